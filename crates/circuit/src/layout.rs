@@ -1,0 +1,97 @@
+//! Copies between slices.
+
+use std::collections::{BTreeMap, HashMap};
+use std::sync::Arc;
+
+use ark_ff::PrimeField;
+
+use crate::{Cell, SliceId, Template, Variable};
+
+/// All that is fixed about one slice.
+#[derive(Clone, Debug)]
+pub struct Layout<F> {
+    /// The gates, and the copies inside the slice. Alike slices share one `Arc`.
+    pub template: Arc<Template<F>>,
+    /// The cells whose successor is not the template's.
+    pub links: Vec<Link>,
+}
+
+/// Overrides one cell's successor, to run its cycle through another slice.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Link {
+    /// A cell of this slice.
+    pub cell: Cell,
+    /// Its successor, in any active slice.
+    pub successor: (SliceId, Cell),
+}
+
+/// A variable of one slice.
+pub type Port = (SliceId, Variable);
+
+/// Lays out one slice for each template, with each pair of `copies` constrained to be equal.
+///
+/// # Panics
+/// If a copy names a slice that has no template, or a variable that is in no row.
+pub fn connect<F: PrimeField>(templates: &[Arc<Template<F>>], copies: &[[Port; 2]]) -> Vec<Layout<F>> {
+    let classes = classes(copies);
+    let ends = ends(templates, classes.iter().flatten());
+    let ends = |(slice, variable): Port| {
+        ends[&Arc::as_ptr(&templates[slice as usize])][&variable].expect("a copied variable must be in some row")
+    };
+    let mut layouts: Vec<_> = templates.iter().map(|t| Layout { template: t.clone(), links: Vec::new() }).collect();
+    for class in &classes {
+        // Each variable's cycle is cut after its last cell, which then leads to the next variable's first.
+        for (&port, &next) in class.iter().zip(class.iter().cycle().skip(1)) {
+            let link = Link { cell: ends(port).last, successor: (next.0, ends(next).first) };
+            layouts[port.0 as usize].links.push(link);
+        }
+    }
+    layouts
+}
+
+/// The sets of ports that `copies` makes equal, in a fixed order.
+fn classes(copies: &[[Port; 2]]) -> Vec<Vec<Port>> {
+    let mut neighbours = BTreeMap::<Port, Vec<Port>>::new();
+    for &[a, b] in copies {
+        neighbours.entry(a).or_default().push(b);
+        neighbours.entry(b).or_default().push(a);
+    }
+    let mut classes = Vec::new();
+    while let Some((first, mut frontier)) = neighbours.pop_first() {
+        let mut class = vec![first];
+        while let Some(port) = frontier.pop() {
+            if let Some(more) = neighbours.remove(&port) {
+                class.push(port);
+                frontier.extend(more);
+            }
+        }
+        classes.push(class);
+    }
+    classes
+}
+
+#[derive(Clone, Copy)]
+struct Ends {
+    first: Cell,
+    last: Cell,
+}
+
+/// The first and last cell of each port's variable, with one pass over each distinct template.
+fn ends<'a, F: PrimeField>(
+    templates: &[Arc<Template<F>>],
+    ports: impl Iterator<Item = &'a Port>,
+) -> HashMap<*const Template<F>, BTreeMap<Variable, Option<Ends>>> {
+    let mut wanted = HashMap::new();
+    for &(slice, variable) in ports {
+        let template = &templates[slice as usize];
+        wanted.entry(Arc::as_ptr(template)).or_insert((template, BTreeMap::new())).1.insert(variable, None);
+    }
+    for (template, ends) in wanted.values_mut() {
+        for (cell, variable) in template.cells() {
+            if let Some(ends) = ends.get_mut(&variable) {
+                *ends = Some(Ends { first: ends.map_or(cell, |ends: Ends| ends.first), last: cell });
+            }
+        }
+    }
+    wanted.into_iter().map(|(template, (_, ends))| (template, ends)).collect()
+}
