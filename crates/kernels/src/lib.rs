@@ -9,7 +9,21 @@
 #![allow(unsafe_code)]
 
 mod backend;
+mod column;
+mod domain;
+mod formula;
+mod portable;
+mod reduce;
 mod scalar;
+mod scan;
 
 pub use backend::Backend;
+pub use column::Column;
+pub use domain::Domain;
+pub use formula::{Expr, Formula};
+pub use reduce::{dot, evaluate_at};
 pub use scalar::Scalar;
+pub use scan::{batch_invert, divide_by_linear, running_product};
+
+/// How many rows a thread takes at a time: enough to hide the cost of a task, and few enough to share 2^16 rows evenly.
+const ROWS_PER_TASK: usize = 1 << 12;
