@@ -56,15 +56,7 @@ impl fmt::Display for Backend {
 /// Whether the processor has every feature that the vector kernels are compiled for.
 #[cfg(target_arch = "x86_64")]
 fn has_ifma() -> bool {
-    is_x86_feature_detected!("avx512ifma")
-        && is_x86_feature_detected!("avx512dq")
-        && is_x86_feature_detected!("avx512bw")
-        && is_x86_feature_detected!("avx512vl")
-        && is_x86_feature_detected!("avx512vbmi")
-        && is_x86_feature_detected!("avx512vbmi2")
-        && is_x86_feature_detected!("bmi1")
-        && is_x86_feature_detected!("bmi2")
-        && is_x86_feature_detected!("popcnt")
+    crate::ifma::vector::available()
 }
 
 #[cfg(not(target_arch = "x86_64"))]

@@ -9,9 +9,13 @@
 #![allow(unsafe_code)]
 
 mod backend;
+mod buffer;
 mod column;
 mod domain;
 mod formula;
+#[cfg(target_arch = "x86_64")]
+mod ifma;
+mod msm;
 mod portable;
 mod reduce;
 mod scalar;
@@ -21,6 +25,7 @@ pub use backend::Backend;
 pub use column::Column;
 pub use domain::Domain;
 pub use formula::{Expr, Formula};
+pub use msm::{Bases, Group, Msm};
 pub use reduce::{dot, evaluate_at};
 pub use scalar::Scalar;
 pub use scan::{batch_invert, divide_by_linear, running_product};

@@ -306,7 +306,8 @@ mod tests {
     use super::*;
 
     fn check<F: Modulus<N>, const N: usize>() {
-        let value = |lanes: Lanes<F, N>| F::from_limbs(lanes.reduce::<8>().reduce::<4>().reduce::<2>().canonical().lane(3));
+        let value =
+            |lanes: Lanes<F, N>| F::from_limbs(lanes.reduce::<8>().reduce::<4>().reduce::<2>().canonical().lane(3));
         let mut rng = test_rng();
         let mut samples = vec![F::ZERO, F::ONE, -F::ONE, F::from_limbs(times(F::JUMP, 0)) - F::from_limbs(F::JUMP)];
         samples.extend((0..12).map(|_| F::rand(&mut rng)));

@@ -1,0 +1,9 @@
+//! The vector backend: eight lanes of AVX-512 IFMA.
+//!
+//! Its one rule: nothing here runs unless [`vector::available`] is true, as it is wherever
+//! [`Backend::Ifma`](crate::Backend::Ifma) is current.
+#![allow(dead_code, unused_imports, unused_macros)]
+
+pub(crate) mod field;
+pub(crate) mod modulus;
+pub(crate) mod vector;
