@@ -1,0 +1,181 @@
+//! A cluster's credentials, made once and copied to its machines.
+//!
+//! ```text
+//! worker/        ca.pem cert.pem key.pem               for each worker
+//! coordinator/   ca.pem cert.pem key.pem api-ca.key    for each coordinator
+//! token                                                for coordinators and clients
+//! api-ca.pem                                           for clients, when the API serves TLS
+//! ```
+//!
+//! Certificates name a role, so that they can be made before the hosts are known. The key of the nodes' authority is
+//! never written. The API has an authority of its own, with which a coordinator certifies its host's names at start.
+
+use std::fs;
+use std::io::{self, Write};
+use std::os::unix::fs::OpenOptionsExt;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+
+use rcgen::{
+    BasicConstraints, CertificateParams, DnType, ExtendedKeyUsagePurpose, IsCa, Issuer, KeyPair, KeyUsagePurpose,
+};
+use rustls::crypto::CryptoProvider;
+use rustls::pki_types::pem::PemObject;
+use rustls::pki_types::{CertificateDer, PrivateKeyDer, ServerName};
+use rustls::{RootCertStore, ServerConfig};
+
+const API_AUTHORITY: &str = "Tutti API";
+
+/// Why credentials could not be made or read.
+#[derive(Debug, thiserror::Error)]
+#[allow(missing_docs, reason = "the messages say it")]
+pub enum Error {
+    #[error("cannot write {path}: {source}")]
+    Write { path: PathBuf, source: io::Error },
+    #[error("cannot use {path}: {reason}; copy it again from the credentials that `tutti setup` made")]
+    Read { path: PathBuf, reason: String },
+    #[error("cannot make a certificate: {0}")]
+    Certificate(#[from] rcgen::Error),
+    #[error("cannot set up TLS: {0}")]
+    Tls(#[from] rustls::Error),
+}
+
+/// Makes a cluster's credentials in `dir`. The token is written last, so a folder with a token is complete.
+pub fn create(dir: &Path) -> Result<(), Error> {
+    let (ca, issuer) = new_authority("Tutti nodes")?;
+    for role in [Role::Worker, Role::Coordinator] {
+        let (certificate, key) = certify(&issuer, vec![role.dns_name().to_owned()], role.purposes())?;
+        let dir = dir.join(role.folder());
+        write(&dir.join("ca.pem"), &ca)?;
+        write(&dir.join("cert.pem"), &certificate.pem())?;
+        write(&dir.join("key.pem"), &key.serialize_pem())?;
+    }
+    let (api_ca, api_issuer) = new_authority(API_AUTHORITY)?;
+    write(&dir.join("api-ca.pem"), &api_ca)?;
+    write(&dir.join("coordinator/api-ca.key"), &api_issuer.key().serialize_pem())?;
+    write(&dir.join("token"), &hex::encode(rand::random::<[u8; 32]>()))
+}
+
+/// The bearer token that clients show.
+pub fn token(dir: &Path) -> Result<String, Error> {
+    read(&dir.join("token"), |text| match text.trim() {
+        token if token.len() < 16 => Err("a token needs at least 16 characters"),
+        token => Ok(token.to_owned()),
+    })
+}
+
+/// TLS for the API, with a new certificate for these host names and addresses.
+pub fn api_tls(dir: &Path, names: Vec<String>) -> Result<Arc<ServerConfig>, Error> {
+    let issuer = Issuer::new(authority(API_AUTHORITY), read(&dir.join("coordinator/api-ca.key"), KeyPair::from_pem)?);
+    let (certificate, key) = certify(&issuer, names, vec![ExtendedKeyUsagePurpose::ServerAuth])?;
+    let key = PrivateKeyDer::Pkcs8(key.serialize_der().into());
+    let config = ServerConfig::builder_with_provider(provider()).with_safe_default_protocol_versions()?;
+    Ok(Arc::new(config.with_no_client_auth().with_single_cert(vec![certificate.into()], key)?))
+}
+
+/// What a node is allowed to be.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Role {
+    /// May only dial coordinators.
+    Worker,
+    /// May accept workers, and forward requests to other coordinators.
+    Coordinator,
+}
+
+impl Role {
+    fn folder(self) -> &'static str {
+        match self {
+            Role::Worker => "worker",
+            Role::Coordinator => "coordinator",
+        }
+    }
+
+    fn dns_name(self) -> &'static str {
+        match self {
+            Role::Worker => "worker.tutti",
+            Role::Coordinator => "coordinator.tutti",
+        }
+    }
+
+    pub(crate) fn server_name(self) -> ServerName<'static> {
+        self.dns_name().try_into().expect("a role's name is a DNS name")
+    }
+
+    fn purposes(self) -> Vec<ExtendedKeyUsagePurpose> {
+        match self {
+            Role::Worker => vec![ExtendedKeyUsagePurpose::ClientAuth],
+            Role::Coordinator => vec![ExtendedKeyUsagePurpose::ClientAuth, ExtendedKeyUsagePurpose::ServerAuth],
+        }
+    }
+}
+
+/// A node's certificate and key, and the authority that it trusts.
+pub struct Identity {
+    pub(crate) roots: Arc<RootCertStore>,
+    pub(crate) certificate: CertificateDer<'static>,
+    pub(crate) key: PrivateKeyDer<'static>,
+}
+
+impl Identity {
+    /// Reads one role's part of the credentials in `dir`.
+    pub fn load(dir: &Path, role: Role) -> Result<Self, Error> {
+        let dir = dir.join(role.folder());
+        let mut roots = RootCertStore::empty();
+        roots.add(read_pem(&dir.join("ca.pem"))?)?;
+        Ok(Identity {
+            roots: roots.into(),
+            certificate: read_pem(&dir.join("cert.pem"))?,
+            key: read_pem(&dir.join("key.pem"))?,
+        })
+    }
+}
+
+pub(crate) fn provider() -> Arc<CryptoProvider> {
+    Arc::new(rustls::crypto::ring::default_provider())
+}
+
+fn authority(name: &str) -> CertificateParams {
+    let mut params = CertificateParams::default();
+    params.distinguished_name.push(DnType::CommonName, name);
+    params.is_ca = IsCa::Ca(BasicConstraints::Constrained(0));
+    params.key_usages = vec![KeyUsagePurpose::KeyCertSign];
+    params
+}
+
+fn new_authority(name: &str) -> Result<(String, Issuer<'static, KeyPair>), Error> {
+    let (params, key) = (authority(name), KeyPair::generate()?);
+    Ok((params.self_signed(&key)?.pem(), Issuer::new(params, key)))
+}
+
+fn certify(
+    issuer: &Issuer<'_, KeyPair>,
+    names: Vec<String>,
+    purposes: Vec<ExtendedKeyUsagePurpose>,
+) -> Result<(rcgen::Certificate, KeyPair), Error> {
+    let mut params = CertificateParams::new(names)?;
+    params.distinguished_name.push(DnType::CommonName, "Tutti");
+    params.extended_key_usages = purposes;
+    params.use_authority_key_identifier_extension = true;
+    let key = KeyPair::generate()?;
+    Ok((params.signed_by(&key, issuer)?, key))
+}
+
+fn write(path: &Path, text: &str) -> Result<(), Error> {
+    let write = || {
+        fs::create_dir_all(path.parent().expect("the file is in a folder"))?;
+        let mut file = fs::OpenOptions::new().write(true).create(true).truncate(true).mode(0o600).open(path)?;
+        file.write_all(text.as_bytes())?;
+        file.sync_all()
+    };
+    write().map_err(|source| Error::Write { path: path.into(), source })
+}
+
+fn read<T, E: ToString>(path: &Path, parse: impl FnOnce(&str) -> Result<T, E>) -> Result<T, Error> {
+    let text = fs::read_to_string(path).map_err(|error| error.to_string());
+    text.and_then(|text| parse(&text).map_err(|error| error.to_string()))
+        .map_err(|reason| Error::Read { path: path.into(), reason })
+}
+
+fn read_pem<T: PemObject>(path: &Path) -> Result<T, Error> {
+    read(path, |text| T::from_pem_slice(text.as_bytes()))
+}

@@ -1,0 +1,42 @@
+//! The links between nodes: who may connect, and how messages are framed.
+//!
+//! Every link is TLS 1.3 with a certificate at both ends. A worker [`dial`]s every coordinator and says [`Hello`]; a
+//! coordinator [`Acceptor`] turns away strangers, other versions and other keys. After that a link carries
+//! [`Down`] and [`Up`] messages. Nothing here sends at a fixed rate, because every byte that a worker writes counts
+//! against its budget: a dead link is found by the kernel's keep-alive.
+//!
+//! This crate knows nothing of scheduling. Orders and reports are type parameters.
+
+pub mod credentials;
+mod frame;
+mod link;
+mod message;
+mod socket;
+
+pub use frame::{Receiver, Sender};
+pub use link::{Acceptor, Caller, Connector, Link, Stream, dial};
+pub use message::{Down, Hello, PROTOCOL_VERSION, Up};
+pub use socket::{ByteCount, listen};
+
+/// Why a link could not be made, or has ended.
+#[derive(Debug, thiserror::Error)]
+pub enum Error {
+    /// The socket or TLS failed, or the peer hung up.
+    #[error(transparent)]
+    Io(#[from] std::io::Error),
+    /// The handshake took too long.
+    #[error("the peer did not finish its handshake in time")]
+    Timeout,
+    /// A frame's length is over the limit.
+    #[error("the peer sent a frame over the limit of {bytes_max} bytes")]
+    FrameTooLarge {
+        /// The limit on this link.
+        bytes_max: usize,
+    },
+    /// A frame does not hold a message.
+    #[error("the peer sent a malformed message: {0}")]
+    Malformed(#[from] postcard::Error),
+    /// The coordinator will not have this worker, for a reason that says what to do.
+    #[error("{0}")]
+    Refused(String),
+}
