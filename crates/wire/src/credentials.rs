@@ -130,6 +130,7 @@ impl Identity {
     }
 }
 
+#[allow(deprecated, reason = "a post-quantum key share alone would take a third of the budget for a reconnection")]
 pub(crate) fn provider() -> Arc<CryptoProvider> {
     Arc::new(rustls::crypto::ring::default_provider())
 }
