@@ -1,0 +1,98 @@
+//! Who leads. The leader counts up a beat; a standby that sees it stand still takes the seat, with the next epoch.
+//!
+//! A wrong guess costs only a change of leader, since the old one's writes all check the seat.
+
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
+
+use bytes::Bytes;
+use tokio::time::{Instant, sleep};
+
+use crate::schema::{BEAT, SEAT, Seat, decode, encode};
+use crate::store::{StoreError, Transaction};
+use crate::{Error, Leader, Ledger, Term};
+
+const BEAT_PERIOD: Duration = Duration::from_millis(150);
+const LOOK_PERIOD: Duration = Duration::from_millis(100);
+/// Time alone is no evidence: while the store or this host stalls, the leader cannot beat either. So a standby must also
+/// have seen the same beat this many times, each a chance that the leader had to write.
+const LOOKS_MIN: u32 = 5;
+
+/// What a standby has seen of the leader.
+struct Watch {
+    seat: Option<Bytes>,
+    beat: Option<Bytes>,
+    since: Instant,
+    looks: u32,
+}
+
+impl Ledger {
+    /// Waits until this coordinator leads, however long that takes. Safe to cancel.
+    ///
+    /// A leader that has resigned is not waited for, and neither is an earlier process of the same `name`.
+    pub async fn campaign(&self, name: &str, address: &str) -> Term {
+        let mut watch = Watch { seat: None, beat: None, since: Instant::now(), looks: 0 };
+        loop {
+            match self.look(name, address, &mut watch).await {
+                Ok(Some(term)) => return term,
+                Ok(None) => {}
+                Err(error) => {
+                    tracing::warn!(%error, "cannot campaign");
+                    watch.looks = 0;
+                }
+            }
+            sleep(LOOK_PERIOD).await;
+        }
+    }
+
+    /// Looks at the seat once, and takes it if it is free.
+    async fn look(&self, name: &str, address: &str, watch: &mut Watch) -> Result<Option<Term>, Error> {
+        let (seat, beat) = futures::future::try_join(self.get(SEAT), self.get(BEAT)).await?;
+        if (&seat, &beat) != (&watch.seat, &watch.beat) {
+            *watch = Watch { seat, beat, since: Instant::now(), looks: 0 };
+        }
+        watch.looks = watch.looks.saturating_add(1);
+        let seat = watch.seat.as_ref().map_or(Ok(Seat::Vacant { epoch: 0 }), |bytes| decode(SEAT, bytes))?;
+        if !self.is_free(&seat, name, watch) {
+            return Ok(None);
+        }
+        let epoch = seat.epoch().checked_add(1).ok_or_else(|| Error::Damaged("the epochs have run out".into()))?;
+        let mine = encode(&Seat::Held(Leader { name: name.into(), address: address.into(), epoch }));
+        let bid = Transaction::default().check(SEAT, watch.seat.clone()).check(BEAT, watch.beat.clone());
+        self.last_bid.store(epoch, Relaxed);
+        // Only a plain yes wins. If the bid landed unseen, the next look finds our name and bids again.
+        if !self.commit(&bid.put(SEAT, mine.clone())).await? {
+            return Ok(None);
+        }
+        Term::begin(self.clone(), epoch, mine).await.map(Some)
+    }
+
+    fn is_free(&self, seat: &Seat, name: &str, watch: &Watch) -> bool {
+        let (Seat::Held(leader), Some(patience)) = (seat, self.options.takeover_after) else { return true };
+        // A later epoch under our name is a live twin. Waiting for it like any rival keeps the two from taking turns.
+        let last_bid = self.last_bid.load(Relaxed);
+        let is_our_past = leader.name == name && (last_bid == 0 || leader.epoch <= last_bid);
+        is_our_past || (watch.looks >= LOOKS_MIN && watch.since.elapsed() >= patience)
+    }
+
+    /// Beats for the holder of `seat`, until it is deposed or the store stays silent for a whole deadline.
+    pub(crate) async fn beat(&self, seat: &Bytes) -> Error {
+        if self.options.takeover_after.is_none() {
+            return std::future::pending().await;
+        }
+        let fenced = Transaction::default().check(SEAT, Some(seat.clone()));
+        let mut count = 0_u64;
+        loop {
+            count += 1;
+            let answer = match self.commit(&fenced.clone().put(BEAT, encode(&count))).await {
+                Err(StoreError::Full) => self.commit(&fenced).await, // Nobody can take the seat of a full store.
+                answer => answer,
+            };
+            match answer {
+                Ok(true) => sleep(BEAT_PERIOD).await,
+                Ok(false) => return Error::Deposed,
+                Err(error) => return error.into(),
+            }
+        }
+    }
+}

@@ -1,0 +1,33 @@
+use crate::store::StoreError;
+
+/// Why the ledger did not do what it was asked.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum Error {
+    /// The term is over. A write that ends with this may have been saved: the next term knows.
+    #[error("this coordinator no longer leads; send the request again, with the same idempotency key")]
+    Deposed,
+    /// Nothing was written, for lack of room.
+    #[error("the ledger is full; wait for the backlog to drain, or free space on the ledger's disks")]
+    Full,
+    /// The store did not answer in time. Nothing was written, and the term, if any, goes on.
+    #[error("the ledger does not answer ({0}); check its disk, or that two of its three members are running")]
+    Unavailable(String),
+    /// The ledger belongs to another verifying key.
+    #[error("this ledger holds batches for the key with digest {0}; use those keys, or start a new ledger")]
+    OtherKey(String),
+    /// Saved bytes are not what was written.
+    #[error("the ledger is damaged: {0}; restore it from a backup")]
+    Damaged(String),
+    /// The caller broke a rule of the interface. Nothing was written.
+    #[error("the ledger refused: {0}")]
+    Refused(String),
+}
+
+impl From<StoreError> for Error {
+    fn from(error: StoreError) -> Self {
+        match error {
+            StoreError::Full => Self::Full,
+            StoreError::Unavailable(why) => Self::Unavailable(why),
+        }
+    }
+}

@@ -1,0 +1,203 @@
+//! Opening the ledger, and all that any coordinator may read.
+
+use std::ops::Range;
+use std::path::Path;
+use std::sync::Arc;
+use std::sync::atomic::AtomicU64;
+use std::time::Duration;
+
+use bytes::Bytes;
+use futures::{StreamExt, TryStreamExt, stream};
+use serde::de::DeserializeOwned;
+use tokio::time::{Instant, sleep, timeout_at};
+
+use crate::schema::{self, BINDING, Binding, PROGRESS, Record, SEAT, Seat, decode, encode};
+use crate::store::{EmbeddedStore, Key, Store, StoreError, Transaction, only};
+use crate::{Batch, BatchId, Digest, Error, Leader, Progress};
+
+/// The most entries asked of the store at once.
+pub(crate) const PAGE_ENTRIES_MAX: usize = 256;
+pub(crate) const RETRY_PAUSE: Duration = Duration::from_millis(50);
+
+/// Sizes and times. None of them bears on safety.
+#[derive(Clone, Copy, Debug)]
+pub struct Options {
+    /// Bodies are saved in chunks of this size.
+    pub chunk_bytes: usize,
+    /// How many chunks are on their way at once. More fill the link; fewer let small writes through sooner.
+    pub chunks_in_flight: usize,
+    /// A batch is refused if the bodies that wait for an outcome would pass this.
+    pub backlog_bytes_max: u64,
+    /// How long a leader may be silent before a standby takes over. `None` where there can be no standby.
+    pub takeover_after: Option<Duration>,
+    /// How long one read or write may take, retries included.
+    pub deadline: Duration,
+}
+
+impl Default for Options {
+    fn default() -> Self {
+        Self {
+            chunk_bytes: 128 << 10,
+            chunks_in_flight: 16,
+            backlog_bytes_max: 2 << 30,
+            takeover_after: Some(Duration::from_millis(1200)),
+            deadline: Duration::from_secs(5),
+        }
+    }
+}
+
+/// A handle on the ledger. No answer is stale, and every call has a deadline. Clones share one coordinator's identity.
+#[derive(Clone)]
+pub struct Ledger {
+    pub(crate) store: Arc<dyn Store>,
+    pub(crate) options: Options,
+    /// The last epoch that this process bid for; 0 before the first.
+    pub(crate) last_bid: Arc<AtomicU64>,
+}
+
+impl Ledger {
+    /// The ledger in any store.
+    pub fn new(store: Arc<dyn Store>, options: Options) -> Self {
+        Self { store, options, last_bid: Arc::default() }
+    }
+
+    /// The ledger of a lone coordinator, in `dir`, which is made if need be.
+    pub fn embedded(dir: &Path) -> Result<Self, Error> {
+        let options = Options {
+            chunk_bytes: (4 << 20) - 4096, // redb rounds a value and its header up to a power of two.
+            chunks_in_flight: 1,
+            takeover_after: None,
+            deadline: Duration::from_secs(60),
+            ..Options::default()
+        };
+        Ok(Self::new(Arc::new(EmbeddedStore::open(dir)?), options))
+    }
+
+    /// Ties a new ledger to a verifying key's digest, or checks that it is tied to this one. Call it before the rest.
+    pub async fn bind(&self, key: Digest) -> Result<(), Error> {
+        if self.get(BINDING).await?.is_none() {
+            let binding = encode(&Binding::V1 { key });
+            self.commit(&Transaction::default().check(BINDING, None).put(BINDING, binding)).await?;
+        }
+        match self.record(BINDING).await? {
+            Some(Binding::V1 { key: bound }) if bound == key => Ok(()),
+            Some(Binding::V1 { key: bound }) => Err(Error::OtherKey(hex::encode(bound))),
+            Some(Binding::Restoring) | None => Err(Error::Refused("a restore has not finished; run it again".into())),
+        }
+    }
+
+    /// Who won the last campaign, unless it has resigned. It may have died since.
+    pub async fn leader(&self) -> Result<Option<Leader>, Error> {
+        Ok(match self.record(SEAT).await? {
+            Some(Seat::Held(leader)) => Some(leader),
+            Some(Seat::Vacant { .. }) | None => None,
+        })
+    }
+
+    /// The last id given out, and the last with an outcome.
+    pub async fn progress(&self) -> Result<Progress, Error> {
+        Ok(self.record(PROGRESS).await?.unwrap_or_default())
+    }
+
+    /// The batch with this id; `None` if the id was never given out, or if a restore lost the batch.
+    pub async fn batch(&self, id: BatchId) -> Result<Option<Batch>, Error> {
+        Ok(self.record::<Record>(&schema::batch(id)).await?.map(|record| record.batch))
+    }
+
+    /// The body, checked against its digest; `None` if there is no such batch, or its outcome is published.
+    pub async fn body(&self, id: BatchId) -> Result<Option<Bytes>, Error> {
+        let Some(record) = self.record::<Record>(&schema::batch(id)).await? else { return Ok(None) };
+        let body = self.chunks(record).await?.filter(|body| crate::digest(body) == record.batch.digest);
+        if body.is_none() && self.progress().await?.last_published < id {
+            return Err(Error::Damaged(format!("the body of batch {id} does not match its digest")));
+        }
+        Ok(body)
+    }
+
+    /// The outcome of this id, once it is published.
+    pub async fn outcome(&self, id: BatchId) -> Result<Option<Bytes>, Error> {
+        let Some(before) = id.checked_sub(1) else { return Ok(None) };
+        Ok(self.outcomes_after(before, 1).await?.pop().map(|(_, outcome)| outcome))
+    }
+
+    /// The published outcomes after `id`, in order and with no gaps: all of them, or the first `limit`.
+    pub async fn outcomes_after(&self, id: BatchId, limit: usize) -> Result<Vec<(BatchId, Bytes)>, Error> {
+        let last = self.progress().await?.last_published.min(id.saturating_add(limit as u64));
+        if last <= id {
+            return Ok(Vec::new());
+        }
+        let entries = self.read_all(schema::outcome(id + 1)..only(&schema::outcome(last)).end).await?;
+        if entries.len() as u64 != last - id {
+            return Err(Error::Damaged(format!("an outcome between {id} and {last} is missing")));
+        }
+        Ok((id + 1..=last).zip(entries).map(|(id, (_, outcome))| (id, outcome)).collect())
+    }
+
+    /// The id and the body's digest of the batch that was saved with this key.
+    pub async fn find(&self, idempotency_key: &str) -> Result<Option<(BatchId, Digest)>, Error> {
+        self.record(&schema::request(idempotency_key)).await
+    }
+
+    /// A body's chunks put together, or `None` if one is missing.
+    async fn chunks(&self, record: Record) -> Result<Option<Bytes>, Error> {
+        let fetch = |index| async move {
+            let key = record.upload.chunk(index);
+            match self.persist(|| self.store.peek(&key)).await? {
+                None => self.get(&key).await,
+                found => Ok(found),
+            }
+        };
+        let mut chunks = stream::iter(0..record.chunks).map(fetch).buffered(self.options.chunks_in_flight);
+        let mut body = Vec::new();
+        while let Some(chunk) = chunks.try_next().await? {
+            let Some(chunk) = chunk else { return Ok(None) };
+            body.extend_from_slice(&chunk);
+        }
+        Ok(Some(body.into()))
+    }
+
+    pub(crate) async fn record<T: DeserializeOwned>(&self, key: &str) -> Result<Option<T>, Error> {
+        self.get(key).await?.map(|bytes| decode(key, &bytes)).transpose()
+    }
+
+    pub(crate) async fn get(&self, key: &str) -> Result<Option<Bytes>, Error> {
+        Ok(self.persist(|| self.store.read(only(key), 1)).await?.pop().map(|(_, value)| value))
+    }
+
+    pub(crate) async fn read_all(&self, mut keys: Range<Key>) -> Result<Vec<(Key, Bytes)>, Error> {
+        let mut entries = Vec::new();
+        loop {
+            let page = self.persist(|| self.store.read(keys.clone(), PAGE_ENTRIES_MAX)).await?;
+            let rest = page.get(PAGE_ENTRIES_MAX - 1).map(|(last, _)| only(last).end);
+            entries.extend(page);
+            match rest {
+                Some(start) if start < keys.end => keys.start = start,
+                _ => return Ok(entries),
+            }
+        }
+    }
+
+    pub(crate) async fn commit(&self, transaction: &Transaction) -> Result<bool, StoreError> {
+        self.persist(|| self.store.commit(transaction.clone())).await
+    }
+
+    /// Repeats a call until it is answered or the deadline passes. `Full` comes back only if no attempt is in doubt.
+    async fn persist<T, F>(&self, call: impl Fn() -> F) -> Result<T, StoreError>
+    where
+        F: Future<Output = Result<T, StoreError>>,
+    {
+        let deadline = Instant::now() + self.options.deadline;
+        let mut doubt = None;
+        while let Ok(answer) = timeout_at(deadline, call()).await {
+            match answer {
+                Err(StoreError::Unavailable(why)) => doubt = Some(why),
+                Err(StoreError::Full) if doubt.is_some() => {}
+                answer => return answer,
+            }
+            if timeout_at(deadline, sleep(RETRY_PAUSE)).await.is_err() {
+                break;
+            }
+        }
+        Err(StoreError::Unavailable(doubt.unwrap_or_else(|| format!("no answer in {:?}", self.options.deadline))))
+    }
+}

@@ -1,0 +1,35 @@
+//! The ledger: saved batches and their outcomes, in order, with one fenced writer.
+//!
+//! Any coordinator reads through a [`Ledger`]. The one that wins [`Ledger::campaign`] holds a [`Term`], and writes.
+//!
+//! - Ids run 1, 2, 3… with no gaps, and a batch has its id only once its whole body is saved.
+//! - Each id gets one outcome, in id order. The body is deleted in the same transaction.
+//! - Every write is a compare-and-set on the leader's epoch. Clocks only decide *when* a standby takes over.
+//! - If the fate of a write cannot be learned, the term ends, and the next term reads the truth.
+//!
+//! The logic runs over any [`store::Store`]. It uses no wall clock and no randomness, so a simulator can replay it.
+//! It knows nothing of proofs: bodies and outcomes are opaque bytes.
+
+mod campaign;
+mod error;
+mod ledger;
+mod schema;
+pub mod store;
+mod term;
+mod uploads;
+
+pub use error::Error;
+pub use ledger::{Ledger, Options};
+pub use schema::{Batch, Leader, Progress};
+pub use term::{Accepted, NewBatch, Term};
+
+/// A batch's place in the order, from 1.
+pub type BatchId = u64;
+
+/// A BLAKE3 hash.
+pub type Digest = [u8; 32];
+
+/// The digest by which the ledger knows a body.
+pub fn digest(body: &[u8]) -> Digest {
+    blake3::hash(body).into()
+}

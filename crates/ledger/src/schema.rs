@@ -1,0 +1,135 @@
+//! What the ledger keeps under which key. Numbers in keys are fixed-width hex, so that they sort; records are postcard.
+//!
+//! ```text
+//! binding                      Binding    the format and the verifying key
+//! seat                         Seat       who leads: every write checks it
+//! beat                         u64        a counter that shows standbys that the leader lives
+//! progress                     Progress   checked and moved by every accept and publish
+//! batch/ID                     Record
+//! body/EPOCH/SEQUENCE/CHUNK    bytes      from the upload until the outcome is published
+//! outcome/ID                   bytes
+//! request/HASH                 (id, digest), by the hash of an idempotency key
+//! ```
+
+use std::ops::Range;
+
+use bytes::Bytes;
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+
+use crate::store::Key;
+use crate::{BatchId, Digest, Error};
+
+pub const BINDING: &str = "binding";
+pub const SEAT: &str = "seat";
+pub const BEAT: &str = "beat";
+pub const PROGRESS: &str = "progress";
+
+/// What a ledger is for. A new format is a new variant.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Binding {
+    Restoring,
+    V1 { key: Digest },
+}
+
+/// The coordinator that may write.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Leader {
+    /// Its name.
+    pub name: String,
+    /// Where to reach it, as it gave it to [`crate::Ledger::campaign`].
+    pub address: String,
+    /// Rises with every term.
+    pub epoch: u64,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Seat {
+    Vacant { epoch: u64 },
+    Held(Leader),
+}
+
+impl Seat {
+    pub fn epoch(&self) -> u64 {
+        match self {
+            Self::Vacant { epoch } | Self::Held(Leader { epoch, .. }) => *epoch,
+        }
+    }
+}
+
+/// How far the ledger has come. Both are 0 at first.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Progress {
+    /// The last id given out.
+    pub last_accepted: BatchId,
+    /// Every id up to this one has its outcome, and no later one does.
+    pub last_published: BatchId,
+}
+
+/// What is known of a batch besides its body.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Batch {
+    /// The caller's own name for it.
+    pub job: u64,
+    /// The body's [`crate::digest`].
+    pub digest: Digest,
+    /// The body's length.
+    pub bytes: u64,
+    /// The caller's clock when it came.
+    pub accepted_at_ms: u64,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Record {
+    pub batch: Batch,
+    pub upload: Upload,
+    pub chunks: u32,
+}
+
+/// One attempt to save a body. Its name is never used again, so a late chunk can spoil no other.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Upload {
+    pub epoch: u64,
+    pub sequence: u64,
+}
+
+impl Upload {
+    pub fn chunk(self, index: u32) -> Key {
+        format!("body/{:016x}/{:016x}/{index:08x}", self.epoch, self.sequence)
+    }
+
+    /// The chunks of every upload from this one to just before `end`.
+    pub fn until(self, end: Self) -> Range<Key> {
+        self.chunk(0)..end.chunk(0)
+    }
+
+    pub fn next(self) -> Self {
+        Self { sequence: self.sequence + 1, ..self }
+    }
+}
+
+pub fn batch(id: BatchId) -> Key {
+    format!("batch/{id:016x}")
+}
+
+pub fn outcome(id: BatchId) -> Key {
+    format!("outcome/{id:016x}")
+}
+
+pub fn request(idempotency_key: &str) -> Key {
+    format!("request/{}", blake3::hash(idempotency_key.as_bytes()))
+}
+
+/// The id in a key made by [`batch`] or [`outcome`].
+pub fn id_in(key: &str) -> Result<BatchId, Error> {
+    let id = key.rsplit('/').next().and_then(|digits| BatchId::from_str_radix(digits, 16).ok());
+    id.ok_or_else(|| Error::Damaged(format!("the key {key} holds no id")))
+}
+
+pub fn encode(record: &impl Serialize) -> Bytes {
+    postcard::to_stdvec(record).expect("records are plain data").into()
+}
+
+pub fn decode<T: DeserializeOwned>(key: &str, bytes: &[u8]) -> Result<T, Error> {
+    postcard::from_bytes(bytes).map_err(|error| Error::Damaged(format!("{key} cannot be read ({error})")))
+}

@@ -1,0 +1,122 @@
+use std::fs::File;
+use std::io::ErrorKind;
+use std::ops::Range;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+
+use async_trait::async_trait;
+use bytes::Bytes;
+use redb::{Database, ReadableDatabase, ReadableTable, TableDefinition};
+use tokio::sync::Mutex;
+
+use super::{Key, Store, StoreError, Transaction};
+
+const TABLE: TableDefinition<&str, &[u8]> = TableDefinition::new("ledger");
+/// Bodies are read once or never, so a large cache would only cost memory.
+const CACHE_BYTES: usize = 16 << 20;
+
+/// A store in one redb file, for one process. Every commit is synced before it returns.
+pub struct EmbeddedStore {
+    path: PathBuf,
+    /// `None` after a failure, when memory and disk may differ. The next call recovers from the disk.
+    database: Arc<Mutex<Option<Database>>>,
+}
+
+impl EmbeddedStore {
+    /// Opens the store in `dir`, or creates it. Fails if another process has it open.
+    pub fn open(dir: &Path) -> Result<Self, StoreError> {
+        let path = dir.join("ledger.redb");
+        let database = create(dir, &path).map_err(|error| explain(&path, error))?;
+        Ok(Self { path, database: Arc::new(Mutex::new(Some(database))) })
+    }
+
+    /// Runs `job` off the async threads. Jobs run one at a time in the order of their calls, even if a caller gives up.
+    async fn run<T: Send + 'static>(
+        &self,
+        job: impl FnOnce(&Database) -> Result<T, redb::Error> + Send + 'static,
+    ) -> Result<T, StoreError> {
+        let mut slot = self.database.clone().lock_owned().await;
+        let path = self.path.clone();
+        let task = tokio::task::spawn_blocking(move || {
+            let database = slot.take().map_or_else(|| builder().open(path), Ok)?;
+            let answer = job(&database)?;
+            *slot = Some(database);
+            Ok(answer)
+        });
+        let answer = task.await.map_err(|panic| StoreError::Unavailable(panic.to_string()))?;
+        answer.map_err(|error| explain(&self.path, error))
+    }
+}
+
+#[async_trait]
+impl Store for EmbeddedStore {
+    async fn read(&self, keys: Range<Key>, limit: usize) -> Result<Vec<(Key, Bytes)>, StoreError> {
+        self.run(move |database| {
+            let table = database.begin_read()?.open_table(TABLE)?;
+            let entries = table.range(keys.start.as_str()..keys.end.as_str())?.take(limit);
+            entries
+                .map(|entry| Ok(entry.map(|(key, value)| (key.value().into(), value.value().to_vec().into()))?))
+                .collect()
+        })
+        .await
+    }
+
+    async fn commit(&self, transaction: Transaction) -> Result<bool, StoreError> {
+        self.run(move |database| apply(database, &transaction)).await
+    }
+}
+
+fn apply(database: &Database, transaction: &Transaction) -> Result<bool, redb::Error> {
+    let write = database.begin_write()?;
+    let mut table = write.open_table(TABLE)?;
+    for (key, value) in &transaction.checks {
+        if table.get(key.as_str())?.as_ref().map(|found| found.value()) != value.as_deref() {
+            return Ok(false);
+        }
+    }
+    for keys in &transaction.deletes {
+        let entries = table.range(keys.start.as_str()..keys.end.as_str())?;
+        let doomed: Result<Vec<Key>, _> = entries.map(|entry| entry.map(|(key, _)| key.value().into())).collect();
+        for key in doomed? {
+            table.remove(key.as_str())?;
+        }
+    }
+    for (key, value) in &transaction.puts {
+        table.insert(key.as_str(), value.as_ref())?;
+    }
+    drop(table);
+    write.commit()?;
+    Ok(true)
+}
+
+fn create(dir: &Path, path: &Path) -> Result<Database, redb::Error> {
+    std::fs::create_dir_all(dir)?;
+    let database = builder().create(path)?;
+    apply(&database, &Transaction::default())?; // Makes the table.
+    // A new file survives a power loss only once the folders that lead to it are synced too.
+    for folder in dir.canonicalize()?.ancestors().filter_map(|folder| File::open(folder).ok()) {
+        folder.sync_all().or_else(|error| match error.kind() {
+            ErrorKind::InvalidInput | ErrorKind::ReadOnlyFilesystem => Ok(()),
+            _ => Err(error),
+        })?;
+    }
+    Ok(database)
+}
+
+fn builder() -> redb::Builder {
+    let mut builder = Database::builder();
+    builder.set_cache_size(CACHE_BYTES);
+    builder
+}
+
+fn explain(path: &Path, error: redb::Error) -> StoreError {
+    match error {
+        redb::Error::Io(io) if matches!(io.kind(), ErrorKind::StorageFull | ErrorKind::QuotaExceeded) => {
+            StoreError::Full
+        }
+        redb::Error::DatabaseAlreadyOpen => {
+            StoreError::Unavailable(format!("{} is open in another process; stop that one first", path.display()))
+        }
+        error => StoreError::Unavailable(format!("{}: {error}", path.display())),
+    }
+}

@@ -1,0 +1,80 @@
+//! The narrow interface under the ledger: ordered keys, reads that are never stale, and compare-and-set.
+
+mod embedded;
+mod memory;
+
+use std::ops::Range;
+
+use async_trait::async_trait;
+use bytes::Bytes;
+pub use embedded::EmbeddedStore;
+pub use memory::MemoryStore;
+
+/// Keys are text, and sort bytewise.
+pub type Key = String;
+
+/// A durable, linearizable map. Each call is one attempt: the ledger sets deadlines and tries again.
+#[async_trait]
+pub trait Store: Send + Sync + 'static {
+    /// The first `limit` entries in `keys`, in order, as of some moment during the call.
+    async fn read(&self, keys: Range<Key>, limit: usize) -> Result<Vec<(Key, Bytes)>, StoreError>;
+
+    /// The value of a key that is written once and never changed. It may be cheaper than [`Store::read`], at a price:
+    /// it may miss a recent write, or return what has since been deleted.
+    async fn peek(&self, key: &str) -> Result<Option<Bytes>, StoreError> {
+        Ok(self.read(only(key), 1).await?.pop().map(|(_, value)| value))
+    }
+
+    /// Applies all the writes, durably, if all the checks hold, and says whether they held.
+    ///
+    /// An engine may send a transaction along several paths, and each copy may arrive at any later time. So a
+    /// transaction must be harmless when repeated, and `false` may mean that another copy came first.
+    async fn commit(&self, transaction: Transaction) -> Result<bool, StoreError>;
+}
+
+/// An atomic compare-and-set.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Transaction {
+    /// Each key must have exactly this value, or be absent.
+    pub checks: Vec<(Key, Option<Bytes>)>,
+    /// Ranges to delete. They hold no key of `puts`.
+    pub deletes: Vec<Range<Key>>,
+    /// Values to write, each under a different key.
+    pub puts: Vec<(Key, Bytes)>,
+}
+
+impl Transaction {
+    /// Adds a check.
+    pub fn check(mut self, key: impl Into<Key>, value: Option<Bytes>) -> Self {
+        self.checks.push((key.into(), value));
+        self
+    }
+
+    /// Adds a range to delete.
+    pub fn delete(mut self, keys: Range<Key>) -> Self {
+        self.deletes.push(keys);
+        self
+    }
+
+    /// Adds a value to write.
+    pub fn put(mut self, key: impl Into<Key>, value: Bytes) -> Self {
+        self.puts.push((key.into(), value));
+        self
+    }
+}
+
+/// Why a store gave no answer.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum StoreError {
+    /// There is no room. The transaction may have been applied, but will not be later: a read tells which.
+    #[error("no space left")]
+    Full,
+    /// The transaction may have been applied, or may be yet.
+    #[error("{0}")]
+    Unavailable(String),
+}
+
+/// The range that holds just `key`.
+pub fn only(key: &str) -> Range<Key> {
+    key.to_owned()..format!("{key}\0")
+}

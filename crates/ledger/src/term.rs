@@ -1,0 +1,307 @@
+//! One term of leadership: the only writer of batches and outcomes.
+
+use std::collections::BTreeMap;
+use std::sync::{Arc, Mutex, MutexGuard};
+use std::time::Duration;
+
+use bytes::Bytes;
+use futures::{StreamExt, TryStreamExt, stream};
+use tokio::task::{JoinError, JoinHandle};
+use tokio::time::sleep;
+use tokio_util::sync::{CancellationToken, DropGuard};
+
+use crate::schema::{self, PROGRESS, Record, SEAT, Seat, Upload, decode, encode};
+use crate::store::{Key, StoreError, Transaction};
+use crate::uploads::Uploads;
+use crate::{Batch, BatchId, Digest, Error, Ledger, Progress};
+
+/// An outcome is one value, and a page of them is one answer.
+const OUTCOME_BYTES_MAX: usize = 256 << 10;
+/// etcd takes 128 operations in a transaction.
+const DELETES_MAX: usize = 64;
+/// Failed uploads are deleted at once. This is for chunks that arrive later still.
+const SWEEP_PERIOD: Duration = Duration::from_secs(30);
+
+/// A batch to save.
+#[derive(Clone, Debug)]
+pub struct NewBatch {
+    /// See [`Batch::job`].
+    pub job: u64,
+    /// The client's name for this request, if it gave one.
+    pub idempotency_key: Option<String>,
+    /// The [`crate::digest`] of `body`.
+    pub digest: Digest,
+    /// The bytes to keep until the outcome is published.
+    pub body: Bytes,
+    /// See [`Batch::accepted_at_ms`].
+    pub accepted_at_ms: u64,
+}
+
+/// What became of a batch.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Accepted {
+    /// It is saved, with this id.
+    New(BatchId),
+    /// The same body was saved before with the same idempotency key.
+    Repeat(BatchId),
+    /// Another body was saved with this idempotency key.
+    Conflict,
+}
+
+/// The right to write, until it is [lost](Term::lost). Dropping the last clone ends it, as a crash would.
+#[derive(Clone)]
+pub struct Term {
+    writer: Arc<Writer>,
+    inherited: Arc<[(BatchId, Batch)]>,
+    _end_on_drop: Arc<DropGuard>,
+}
+
+impl Term {
+    /// Starts the term of whoever has just written `seat`. No earlier term can write now, so what it reads stays true.
+    pub(crate) async fn begin(ledger: Ledger, epoch: u64, seat: Bytes) -> Result<Self, Error> {
+        let saved = ledger.get(PROGRESS).await?;
+        let progress: Progress = saved.as_ref().map_or(Ok(Progress::default()), |bytes| decode(PROGRESS, bytes))?;
+        let backlog = ledger.backlog(progress).await?;
+        let inherited = backlog.iter().map(|(&id, record)| (id, record.batch)).collect();
+        let uploads = Uploads::new(epoch, backlog.values().map(|record| (record.upload, record.batch.bytes)));
+        let over = CancellationToken::new();
+        let head = Head { saved, progress, backlog }.into();
+        let writer = Arc::new(Writer { ledger, epoch, seat, head, uploads: uploads.into(), over: over.clone() });
+        let term = Self { writer, inherited, _end_on_drop: Arc::new(over.drop_guard()) };
+        term.spawn(|writer| async move { Err::<(), _>(writer.end(writer.ledger.beat(&writer.seat).await)) });
+        term.spawn(|writer| async move { writer.keep_sweeping().await });
+        Ok(term)
+    }
+
+    /// Higher than that of every earlier term.
+    pub fn epoch(&self) -> u64 {
+        self.writer.epoch
+    }
+
+    /// The batches that waited for an outcome when the term began, in order. After a restore, ids may be skipped.
+    pub fn backlog(&self) -> &[(BatchId, Batch)] {
+        &self.inherited
+    }
+
+    /// Resolves once the term is known to be over.
+    pub async fn lost(&self) {
+        self.writer.over.cancelled().await;
+    }
+
+    /// Ends the term, and lets a standby take over at once.
+    pub async fn resign(&self) {
+        self.writer.over.cancel();
+        let vacate = self.writer.fenced().put(SEAT, encode(&Seat::Vacant { epoch: self.epoch() }));
+        if let Err(error) = self.writer.ledger.commit(&vacate).await {
+            tracing::warn!(%error, "cannot give up the seat; a standby will take it");
+        }
+    }
+
+    /// Saves a batch durably and gives it the next id. Calls may overlap. One that is dropped runs on.
+    pub async fn accept(&self, batch: NewBatch) -> Result<Accepted, Error> {
+        self.spawn(|writer| async move { writer.accept(batch).await })
+            .await
+            .unwrap_or_else(|stop| Err(self.stopped(&stop)))
+    }
+
+    /// Publishes the outcome of the oldest batch that has none, and deletes its body. A call that is dropped runs on.
+    ///
+    /// After [`Error::Full`] or [`Error::Unavailable`], call again. Repeating a call that succeeded is harmless.
+    pub async fn publish(&self, id: BatchId, outcome: Bytes) -> Result<(), Error> {
+        self.spawn(|writer| async move { writer.publish(id, outcome).await })
+            .await
+            .unwrap_or_else(|stop| Err(self.stopped(&stop)))
+    }
+
+    fn stopped(&self, stop: &JoinError) -> Error {
+        self.writer.end(Error::Unavailable(stop.to_string()))
+    }
+
+    /// Runs `work` until it or the term ends, so that no caller can abandon a write halfway.
+    fn spawn<T, F>(&self, work: impl FnOnce(Arc<Writer>) -> F) -> JoinHandle<Result<T, Error>>
+    where
+        T: Send + 'static,
+        F: Future<Output = Result<T, Error>> + Send + 'static,
+    {
+        let over = self.writer.over.clone();
+        let work = work(self.writer.clone());
+        tokio::spawn(async move {
+            tokio::select! {
+                biased;
+                () = over.cancelled() => Err(Error::Deposed),
+                answer = work => answer,
+            }
+        })
+    }
+}
+
+struct Writer {
+    ledger: Ledger,
+    epoch: u64,
+    seat: Bytes,
+    /// Held across each write that moves it, so that only one is ever in doubt.
+    head: tokio::sync::Mutex<Head>,
+    uploads: Mutex<Uploads>,
+    over: CancellationToken,
+}
+
+struct Head {
+    /// `progress` as it is in the store.
+    saved: Option<Bytes>,
+    progress: Progress,
+    backlog: BTreeMap<BatchId, Record>,
+}
+
+impl Writer {
+    async fn accept(&self, new: NewBatch) -> Result<Accepted, Error> {
+        if crate::digest(&new.body) != new.digest {
+            return Err(Error::Refused("the digest is not that of the body".into()));
+        }
+        if let Some(seen) = self.seen(&new).await? {
+            return Ok(seen);
+        }
+        let bytes_max = self.ledger.options.backlog_bytes_max;
+        let upload = self.uploads().begin(new.body.len() as u64, bytes_max).ok_or(Error::Full)?;
+        let accepted = self.save(&new, upload).await;
+        if !matches!(accepted, Ok(Accepted::New(_)) | Err(Error::Deposed)) {
+            self.uploads().release(upload);
+            self.sweep().await;
+        }
+        accepted
+    }
+
+    async fn save(&self, new: &NewBatch, upload: Upload) -> Result<Accepted, Error> {
+        let chunks = self.ledger.put_chunks(&self.fenced(), upload, &new.body).await;
+        let chunks = chunks.map_err(|error| if error == Error::Deposed { self.end(error) } else { error })?;
+        let batch = Batch {
+            job: new.job,
+            digest: new.digest,
+            bytes: new.body.len() as u64,
+            accepted_at_ms: new.accepted_at_ms,
+        };
+        let record = Record { batch, upload, chunks };
+
+        let mut head = self.head.lock().await;
+        // The same request may have been saved while this copy was uploading.
+        if let Some(seen) = self.seen(new).await? {
+            return Ok(seen);
+        }
+        let id = head.progress.last_accepted + 1;
+        let mut writes = self.fenced();
+        if let Some(key) = &new.idempotency_key {
+            writes = writes.put(schema::request(key), encode(&(id, new.digest)));
+        }
+        let progress = Progress { last_accepted: id, ..head.progress };
+        self.advance(&mut head, progress, (schema::batch(id), encode(&record)), writes).await?;
+        head.backlog.insert(id, record);
+        Ok(Accepted::New(id))
+    }
+
+    async fn seen(&self, new: &NewBatch) -> Result<Option<Accepted>, Error> {
+        let Some(key) = &new.idempotency_key else { return Ok(None) };
+        let found = self.ledger.find(key).await?;
+        Ok(found.map(|(id, digest)| if digest == new.digest { Accepted::Repeat(id) } else { Accepted::Conflict }))
+    }
+
+    async fn publish(&self, id: BatchId, outcome: Bytes) -> Result<(), Error> {
+        if outcome.len() > OUTCOME_BYTES_MAX {
+            return Err(Error::Refused(format!("an outcome has at most {OUTCOME_BYTES_MAX} bytes")));
+        }
+        let mut head = self.head.lock().await;
+        if id <= head.progress.last_published && self.ledger.outcome(id).await?.as_ref() == Some(&outcome) {
+            return Ok(());
+        }
+        let mut waiting = head.backlog.iter();
+        let Some((_, &Record { upload, .. })) = waiting.next().filter(|&(&oldest, _)| oldest == id) else {
+            return Err(Error::Refused(format!("batch {id} is not the oldest without an outcome")));
+        };
+        // Ids between this batch and the next were lost in a restore, which wrote their outcomes.
+        let last_published = waiting.next().map_or(head.progress.last_accepted, |(next, _)| next - 1);
+        let progress = Progress { last_published, ..head.progress };
+        let writes = self.fenced().delete(upload.until(upload.next()));
+        self.advance(&mut head, progress, (schema::outcome(id), outcome), writes).await?;
+        head.backlog.remove(&id);
+        self.uploads().release(upload);
+        Ok(())
+    }
+
+    /// Moves the progress, with `entry` and `writes`, and learns for certain whether it moved, or else ends the term.
+    async fn advance(
+        &self,
+        head: &mut Head,
+        to: Progress,
+        entry: (Key, Bytes),
+        writes: Transaction,
+    ) -> Result<(), Error> {
+        let (key, value) = entry;
+        let step = writes.check(PROGRESS, head.saved.clone()).put(PROGRESS, encode(&to)).put(&key, value.clone());
+        let answer = match self.ledger.commit(&step).await {
+            Err(StoreError::Unavailable(why)) => return Err(self.end(Error::Unavailable(why))),
+            answer => answer,
+        };
+        // No copy can land any more, but one may have. The entry is written by this step alone, so it tells.
+        if answer != Ok(true) && self.ledger.get(&key).await.map_err(|error| self.end(error))? != Some(value) {
+            return Err(if answer.is_err() { Error::Full } else { self.end(Error::Deposed) });
+        }
+        (head.saved, head.progress) = (Some(encode(&to)), to);
+        Ok(())
+    }
+
+    async fn keep_sweeping(&self) -> Result<(), Error> {
+        loop {
+            self.sweep().await;
+            sleep(SWEEP_PERIOD).await;
+        }
+    }
+
+    /// Deletes the chunks that belong to no batch. If that fails, a later sweep does it.
+    async fn sweep(&self) {
+        let garbage = self.uploads().garbage();
+        for deletes in garbage.chunks(DELETES_MAX) {
+            if self.ledger.commit(&Transaction { deletes: deletes.to_vec(), ..self.fenced() }).await != Ok(true) {
+                break;
+            }
+        }
+    }
+
+    /// A transaction that only this term can commit.
+    fn fenced(&self) -> Transaction {
+        Transaction::default().check(SEAT, Some(self.seat.clone()))
+    }
+
+    fn end(&self, why: Error) -> Error {
+        tracing::warn!(epoch = self.epoch, %why, "the term is over");
+        self.over.cancel();
+        Error::Deposed
+    }
+
+    fn uploads(&self) -> MutexGuard<'_, Uploads> {
+        self.uploads.lock().expect("no holder of the lock panics")
+    }
+}
+
+impl Ledger {
+    /// The batches that wait for an outcome.
+    pub(crate) async fn backlog(&self, progress: Progress) -> Result<BTreeMap<BatchId, Record>, Error> {
+        if progress.last_published >= progress.last_accepted {
+            return Ok(BTreeMap::new());
+        }
+        let keys = schema::batch(progress.last_published + 1)..schema::batch(progress.last_accepted.saturating_add(1));
+        let entries = self.read_all(keys).await?;
+        entries.iter().map(|(key, value)| Ok((schema::id_in(key)?, decode(key, value)?))).collect()
+    }
+
+    /// Writes a body, each chunk under the checks of `fenced`, and returns how many chunks it took.
+    pub(crate) async fn put_chunks(&self, fenced: &Transaction, upload: Upload, body: &Bytes) -> Result<u32, Error> {
+        let size = self.options.chunk_bytes;
+        let chunks = u32::try_from(body.len().div_ceil(size)).map_err(|_| Error::Full)?;
+        let put = |index: u32| async move {
+            let start = index as usize * size;
+            let chunk = body.slice(start..body.len().min(start + size));
+            self.commit(&fenced.clone().put(upload.chunk(index), chunk)).await?.then_some(()).ok_or(Error::Deposed)
+        };
+        let puts = stream::iter(0..chunks).map(put).buffer_unordered(self.options.chunks_in_flight);
+        puts.try_collect::<()>().await?;
+        Ok(chunks)
+    }
+}

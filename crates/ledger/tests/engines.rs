@@ -1,0 +1,163 @@
+//! One suite for every engine.
+
+use std::any::Any;
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use futures::future::join_all;
+use tokio::time::timeout;
+use tutti_ledger::store::{EmbeddedStore, MemoryStore, Store, Transaction, only};
+use tutti_ledger::{Accepted, Error, Ledger, NewBatch, Options, Progress, digest};
+
+/// An empty store, and whatever must outlive it.
+type Engine = (Arc<dyn Store>, Box<dyn Any>);
+
+async fn memory() -> Engine {
+    (Arc::new(MemoryStore::default()), Box::new(()))
+}
+
+async fn embedded() -> Engine {
+    let dir = tempfile::tempdir().unwrap();
+    (Arc::new(EmbeddedStore::open(dir.path()).unwrap()), Box::new(dir))
+}
+
+macro_rules! suite {
+    ($($engine:ident),*; $cases:tt) => { $(suite!(@engine $engine $cases);)* };
+    (@engine $engine:ident [$($case:ident),* $(,)?]) => {
+        mod $engine {
+            $(#[tokio::test]
+            async fn $case() {
+                let (store, _keep) = super::$engine().await;
+                super::$case(store).await;
+            })*
+        }
+    };
+}
+
+suite!(memory, embedded; [
+    a_transaction_is_all_or_nothing,
+    batches_get_ids_and_outcomes_in_order,
+    a_repeated_request_gets_its_first_id,
+    a_deposed_leader_writes_nothing,
+    a_standby_waits_for_the_living_only,
+    the_backlog_is_bounded_in_bytes,
+    a_ledger_serves_one_key,
+]);
+
+fn options() -> Options {
+    Options { chunk_bytes: 1000, backlog_bytes_max: 50_000, deadline: Duration::from_secs(30), ..Options::default() }
+}
+
+fn batch(job: u64, bytes: usize, key: Option<&str>) -> NewBatch {
+    let body: Bytes = (0..bytes as u64).map(|index| (index * index / 7 + job) as u8).collect();
+    NewBatch { job, idempotency_key: key.map(String::from), digest: digest(&body), body, accepted_at_ms: 9 }
+}
+
+async fn chunks(store: &Arc<dyn Store>) -> usize {
+    store.read("body/".into().."body0".into(), 1000).await.unwrap().len()
+}
+
+async fn a_transaction_is_all_or_nothing(store: Arc<dyn Store>) {
+    let [empty, x] = [Bytes::new(), Bytes::from("x")];
+    let first =
+        Transaction::default().check("a", None).put("a", empty.clone()).put("ab", x.clone()).put("b", x.clone());
+    store.commit(first).await.unwrap();
+    for (key, wrong) in [("a", None), ("a", Some(x.clone())), ("c", Some(empty.clone()))] {
+        let refused = Transaction::default().check("b", Some(x.clone())).check(key, wrong).delete(only("b"));
+        assert_eq!(store.commit(refused).await, Ok(false));
+    }
+    assert_eq!(store.read("a".into().."z".into(), 2).await.unwrap(), [("a".into(), empty), ("ab".into(), x.clone())]);
+    assert_eq!(store.commit(Transaction::default().delete("a".into().."b".into())).await, Ok(true));
+    assert_eq!(store.read("a".into().."z".into(), 9).await.unwrap(), [("b".into(), x)]);
+}
+
+async fn batches_get_ids_and_outcomes_in_order(store: Arc<dyn Store>) {
+    let ledger = Ledger::new(store.clone(), options());
+    let term = ledger.campaign("a", "here").await;
+    let sizes = [0, 1, 999, 1000, 1001, 20_000];
+    let answers = join_all((0..).zip(sizes).map(|(job, size)| term.accept(batch(job, size, None)))).await;
+    for ((job, size), answer) in (0..).zip(sizes).zip(answers) {
+        let Ok(Accepted::New(id)) = answer else { panic!("{answer:?}") };
+        assert_eq!(ledger.batch(id).await.unwrap().unwrap().job, job);
+        assert_eq!(ledger.body(id).await, Ok(Some(batch(job, size, None).body)));
+    }
+    assert!(matches!(term.publish(2, "early".into()).await, Err(Error::Refused(_))));
+    let outcomes: Vec<(u64, Bytes)> = (1..=6).map(|id| (id, format!("outcome {id}").into())).collect();
+    for (id, outcome) in &outcomes {
+        assert_eq!(ledger.outcome(*id).await, Ok(None));
+        assert_eq!(term.publish(*id, outcome.clone()).await, Ok(()));
+        assert_eq!(term.publish(*id, outcome.clone()).await, Ok(()));
+        assert!(matches!(term.publish(*id, "another".into()).await, Err(Error::Refused(_))));
+        assert_eq!(ledger.body(*id).await, Ok(None));
+    }
+    assert_eq!(ledger.progress().await, Ok(Progress { last_accepted: 6, last_published: 6 }));
+    assert_eq!(ledger.outcomes_after(0, usize::MAX).await.unwrap(), outcomes);
+    assert_eq!(ledger.outcomes_after(2, 3).await.unwrap(), outcomes[2..5]);
+    assert_eq!(ledger.outcomes_after(u64::MAX, 3).await.unwrap(), []);
+    assert_eq!((ledger.outcome(0).await, ledger.batch(7).await), (Ok(None), Ok(None)));
+    assert_eq!(chunks(&store).await, 0);
+}
+
+async fn a_repeated_request_gets_its_first_id(store: Arc<dyn Store>) {
+    let ledger = Ledger::new(store, options());
+    let term = ledger.campaign("a", "here").await;
+    let answers = join_all((0..4).map(|_| term.accept(batch(1, 3000, Some("k"))))).await;
+    assert_eq!(answers.iter().filter(|answer| **answer == Ok(Accepted::New(1))).count(), 1);
+    assert_eq!(answers.iter().filter(|answer| **answer == Ok(Accepted::Repeat(1))).count(), 3);
+    term.publish(1, "done".into()).await.unwrap();
+
+    let next = ledger.campaign("a", "here").await;
+    assert_eq!(next.accept(batch(1, 3000, Some("k"))).await, Ok(Accepted::Repeat(1)));
+    assert_eq!(next.accept(batch(2, 3000, Some("k"))).await, Ok(Accepted::Conflict));
+    assert_eq!(ledger.find("k").await, Ok(Some((1, batch(1, 3000, None).digest))));
+    assert_eq!(ledger.find("other").await, Ok(None));
+}
+
+async fn a_deposed_leader_writes_nothing(store: Arc<dyn Store>) {
+    // With no beat, a leader learns that it is deposed only by writing.
+    let ledger = Ledger::new(store, Options { takeover_after: None, ..options() });
+    let first = ledger.campaign("a", "here").await;
+    first.accept(batch(1, 3000, None)).await.unwrap();
+    let second = ledger.campaign("b", "there").await;
+    let third = ledger.campaign("c", "elsewhere").await;
+    let fourth = ledger.campaign("a", "here").await;
+    assert_eq!(first.publish(1, "stale".into()).await, Err(Error::Deposed));
+    assert_eq!(second.accept(batch(2, 3000, None)).await, Err(Error::Deposed));
+    assert_eq!(third.accept(batch(2, 0, None)).await, Err(Error::Deposed));
+    first.lost().await;
+    first.resign().await;
+    assert_eq!(ledger.leader().await.unwrap().unwrap().epoch, fourth.epoch());
+    assert_eq!(ledger.progress().await, Ok(Progress { last_accepted: 1, last_published: 0 }));
+    assert_eq!(fourth.backlog(), [(1, ledger.batch(1).await.unwrap().unwrap())]);
+    assert_eq!(fourth.publish(1, "fresh".into()).await, Ok(()));
+}
+
+async fn a_standby_waits_for_the_living_only(store: Arc<dyn Store>) {
+    let patient =
+        || Ledger::new(store.clone(), Options { takeover_after: Some(Duration::from_secs(3600)), ..options() });
+    let before_restart = patient().campaign("a", "here").await;
+    assert!(timeout(Duration::from_secs(1), patient().campaign("b", "there")).await.is_err());
+    let restarted = patient().campaign("a", "here").await;
+    before_restart.lost().await;
+    restarted.resign().await;
+    assert_eq!(patient().leader().await, Ok(None));
+    let crashed = patient().campaign("b", "there").await.epoch();
+    assert!(Ledger::new(store.clone(), options()).campaign("c", "elsewhere").await.epoch() > crashed);
+}
+
+async fn the_backlog_is_bounded_in_bytes(store: Arc<dyn Store>) {
+    let ledger = Ledger::new(store, options());
+    let term = ledger.campaign("a", "here").await;
+    assert_eq!(term.accept(batch(1, 30_000, None)).await, Ok(Accepted::New(1)));
+    let term = ledger.campaign("a", "here").await;
+    assert_eq!(term.accept(batch(2, 30_000, None)).await, Err(Error::Full));
+    term.publish(1, "done".into()).await.unwrap();
+    assert_eq!(term.accept(batch(2, 30_000, None)).await, Ok(Accepted::New(2)));
+}
+
+async fn a_ledger_serves_one_key(store: Arc<dyn Store>) {
+    let ledger = Ledger::new(store, options());
+    assert_eq!((ledger.bind([1; 32]).await, ledger.bind([1; 32]).await), (Ok(()), Ok(())));
+    assert!(matches!(ledger.bind([2; 32]).await, Err(Error::OtherKey(_))));
+}
