@@ -108,10 +108,10 @@ impl Ledger {
     pub async fn body(&self, id: BatchId) -> Result<Option<Bytes>, Error> {
         let Some(record) = self.record::<Record>(&schema::batch(id)).await? else { return Ok(None) };
         let body = self.chunks(record).await?.filter(|body| crate::digest(body) == record.batch.digest);
-        if body.is_none() && self.progress().await?.last_published < id {
-            return Err(Error::Damaged(format!("the body of batch {id} does not match its digest")));
+        if self.progress().await?.last_published >= id {
+            return Ok(None);
         }
-        Ok(body)
+        body.map(Some).ok_or_else(|| Error::Damaged(format!("the body of batch {id} does not match its digest")))
     }
 
     /// The outcome of this id, once it is published.
