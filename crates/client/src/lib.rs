@@ -1,0 +1,164 @@
+//! An HTTP client for a Tutti cluster, which rides out the loss of a coordinator.
+//!
+//! Every request may be sent more than once, to any coordinator: reads change nothing, and a batch carries an
+//! idempotency key. So a coordinator that refuses, fails or just stays silent is never waited for; the next one is
+//! asked too, and the first real answer wins. `Retry-After` is always honoured.
+//!
+//! This crate knows nothing of circuits or proofs: a batch is bytes, and checking a receipt is the verifier's job.
+
+mod answers;
+mod race;
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering};
+use std::time::Duration;
+
+pub use answers::{Batch, State, Status, Submitted, Workers};
+use bytes::Bytes;
+use futures::{StreamExt, stream::FuturesUnordered};
+use race::Request;
+pub use reqwest::Url;
+use serde::de::DeserializeOwned;
+
+const CONNECT_TIMEOUT: Duration = Duration::from_secs(5);
+/// How long one long poll may be held open.
+const POLL: Duration = Duration::from_secs(20);
+/// The least time between two polls that bring nothing new.
+const POLL_PAUSE: Duration = Duration::from_millis(100);
+
+/// Why a request got no useful answer.
+#[derive(Debug, thiserror::Error)]
+pub enum Error {
+    /// The client's own settings are wrong.
+    #[error("{0}")]
+    Settings(String),
+    /// The cluster said no, and would say it again.
+    #[error("the cluster answered {status}: {detail}")]
+    Rejected {
+        /// The HTTP status.
+        status: u16,
+        /// The cluster's explanation.
+        detail: String,
+    },
+    /// No coordinator gave an answer in time.
+    #[error("no coordinator answered within {} s; the last said: {last}", patience.as_secs())]
+    GaveUp {
+        /// How long the client kept trying.
+        patience: Duration,
+        /// The last refusal or failure.
+        last: String,
+    },
+    /// The answer is not what this route returns.
+    #[error("the answer is not a Tutti coordinator's, so check the URL: {0}")]
+    Malformed(#[from] serde_json::Error),
+}
+
+/// A cluster's API. Clones share their connections.
+#[derive(Clone)]
+pub struct Client {
+    http: reqwest::Client,
+    urls: Arc<[Url]>,
+    token: Arc<str>,
+    /// The coordinator to ask first.
+    preferred: Arc<AtomicUsize>,
+    patience: Duration,
+}
+
+impl Client {
+    /// A client of the coordinators at `urls`. With `ca_pem`, the cluster's authority, it trusts no other.
+    pub fn new(urls: Vec<Url>, token: &str, ca_pem: Option<&[u8]>) -> Result<Self, Error> {
+        if urls.is_empty() {
+            return Err(Error::Settings("give the URL of at least one coordinator".into()));
+        }
+        Ok(Client {
+            http: http_client(ca_pem)?,
+            urls: urls.into(),
+            token: token.trim().into(),
+            preferred: Arc::default(),
+            patience: Duration::from_secs(600),
+        })
+    }
+
+    /// Sets how long a request is tried before it is given up. Ten minutes unless set.
+    pub fn with_patience(self, patience: Duration) -> Self {
+        Client { patience, ..self }
+    }
+
+    /// Sends a batch until it is saved. Sending it again under the same `idempotency_key` gives the same id.
+    pub async fn submit(&self, batch: Bytes, idempotency_key: &str) -> Result<Submitted, Error> {
+        let answer = self.race(&Request::post("v1/batches", batch).with_key(idempotency_key)).await?;
+        let Submitted { batch_id, .. } = serde_json::from_slice(&answer.body)?;
+        Ok(Submitted { batch_id, refusals: answer.refusals, attempts: answer.attempts })
+    }
+
+    /// Waits until a batch is published or failed, for as long as the cluster keeps answering.
+    pub async fn outcome(&self, batch_id: u64) -> Result<Batch, Error> {
+        let request = Request::long_poll(&format!("v1/batches/{batch_id}?wait={}", POLL.as_secs()), POLL);
+        loop {
+            let batch: Batch = serde_json::from_slice(&self.race(&request).await?.body)?;
+            if batch.state.is_final() {
+                return Ok(batch);
+            }
+            tokio::time::sleep(POLL_PAUSE).await;
+        }
+    }
+
+    /// A batch as it stands.
+    pub async fn batch(&self, batch_id: u64) -> Result<Batch, Error> {
+        self.get(&format!("v1/batches/{batch_id}")).await
+    }
+
+    /// The next outcomes after an id, in order. It may be empty.
+    pub async fn outcomes_after(&self, batch_id: u64) -> Result<Vec<Batch>, Error> {
+        self.get(&format!("v1/outcomes?after={batch_id}")).await
+    }
+
+    /// The cluster's health.
+    pub async fn status(&self) -> Result<Status, Error> {
+        self.get("v1/status").await
+    }
+
+    /// The verifying key that the cluster says it proves for, as 0x and hex.
+    pub async fn key(&self) -> Result<String, Error> {
+        let body = self.race(&Request::get("v1/key")).await?.body;
+        Ok(String::from_utf8_lossy(&body).trim().trim_matches('"').to_owned())
+    }
+
+    /// Asks that a worker be given no more work, so that it can be stopped at no cost.
+    pub async fn drain(&self, worker: &str) -> Result<(), Error> {
+        self.race(&Request::post(&format!("v1/workers/{worker}/drain"), Bytes::new())).await.map(drop)
+    }
+
+    /// Any route that returns JSON, such as `v1/cluster`.
+    pub async fn get<T: DeserializeOwned>(&self, path: &str) -> Result<T, Error> {
+        Ok(serde_json::from_slice(&self.race(&Request::get(path)).await?.body)?)
+    }
+
+    /// Looks for the leader and asks it first from now on, which saves a large batch one hop. It may find none.
+    pub async fn prefer_leader(&self) {
+        let request = Request::get("v1/status");
+        let mut answers: FuturesUnordered<_> = (0..self.urls.len()).map(|k| self.attempt(k, &request)).collect();
+        let search = async {
+            while let Some((coordinator, answer)) = answers.next().await {
+                let status = answer.ok().and_then(|body| serde_json::from_slice::<Status>(&body).ok());
+                if status.is_some_and(|status| status.leader.is_some() && status.leader == status.name) {
+                    return self.preferred.store(coordinator, Ordering::Relaxed);
+                }
+            }
+        };
+        let _ = tokio::time::timeout(race::STAGGER, search).await;
+    }
+}
+
+fn http_client(ca_pem: Option<&[u8]>) -> Result<reqwest::Client, Error> {
+    // This fails only if the program has already chosen a provider, which serves as well.
+    #[expect(deprecated, reason = "ring lacks post-quantum key exchange, but builds with only a C compiler")]
+    let _ = rustls::crypto::ring::default_provider().install_default();
+    let builder = || reqwest::Client::builder().no_proxy().connect_timeout(CONNECT_TIMEOUT);
+    let client = match ca_pem {
+        Some(pem) => reqwest::Certificate::from_pem_bundle(pem).and_then(|ca| builder().tls_certs_only(ca).build()),
+        // A machine with no authorities installed can still speak plain HTTP.
+        None => builder().build().or_else(|_| builder().tls_certs_only([]).build()),
+    };
+    client.map_err(|error| Error::Settings(format!("cannot set up TLS, so check the CA file: {error}")))
+}

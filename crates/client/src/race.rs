@@ -1,0 +1,193 @@
+//! One request, raced across the coordinators.
+//!
+//! Each coordinator has at most one attempt in flight, and a time when its next is due. A paused coordinator accepts
+//! connections and never answers, so no timeout is waited out: the next one's turn comes after a short head start.
+
+use std::error::Error as _;
+use std::sync::atomic::Ordering;
+use std::time::Duration;
+
+use bytes::Bytes;
+use futures::{StreamExt, stream::FuturesUnordered};
+use reqwest::{Method, Response, StatusCode, header};
+use tokio::time::{Instant, sleep_until};
+
+use crate::{Client, Error};
+
+/// The head start that each coordinator has over the next.
+pub(crate) const STAGGER: Duration = Duration::from_millis(750);
+/// A body lengthens the head start by its time at this rate, so that copies do not compete for a healthy link.
+const UPLOAD_BYTES_PER_S: f64 = 10e6;
+/// An attempt is dropped after this many head starts, on top of the time that it asked to be held.
+const ATTEMPT_STAGGERS_MAX: u32 = 40;
+/// The pause before a coordinator that gave no hint is asked again.
+const RETRY_PAUSE: Duration = Duration::from_millis(250);
+const RETRY_AFTER_MAX: Duration = Duration::from_secs(24 * 3600);
+const ANSWER_BYTES_MAX: usize = 64 << 20;
+
+pub(crate) struct Request {
+    method: Method,
+    path: String,
+    body: Bytes,
+    idempotency_key: Option<String>,
+    /// How long the coordinator may keep it before answering.
+    hold: Duration,
+}
+
+pub(crate) struct Answer {
+    pub body: Bytes,
+    pub attempts: u32,
+    pub refusals: u32,
+}
+
+/// How one attempt ended without an answer.
+pub(crate) enum Setback {
+    /// A verdict on the request, which every coordinator would repeat.
+    Rejected(Error),
+    /// 429 speaks for the cluster. 503 may be one coordinator's trouble.
+    Refused {
+        everywhere: bool,
+        retry_after: Duration,
+        detail: String,
+    },
+    Failed(String),
+}
+
+impl Request {
+    pub fn get(path: &str) -> Self {
+        Request::long_poll(path, Duration::ZERO)
+    }
+
+    /// Sent to every coordinator at once, since silence says nothing about its health.
+    pub fn long_poll(path: &str, hold: Duration) -> Self {
+        Request { method: Method::GET, path: path.into(), body: Bytes::new(), idempotency_key: None, hold }
+    }
+
+    pub fn post(path: &str, body: Bytes) -> Self {
+        Request { method: Method::POST, body, ..Request::get(path) }
+    }
+
+    pub fn with_key(self, idempotency_key: &str) -> Self {
+        Request { idempotency_key: Some(idempotency_key.into()), ..self }
+    }
+
+    fn head_start(&self) -> Duration {
+        STAGGER + Duration::from_secs_f64(self.body.len() as f64 / UPLOAD_BYTES_PER_S)
+    }
+}
+
+impl Client {
+    /// Asks until some coordinator answers, rejects the request, or the client's patience ends.
+    pub(crate) async fn race(&self, request: &Request) -> Result<Answer, Error> {
+        let (count, first, start) = (self.urls.len(), self.preferred.load(Ordering::Relaxed), Instant::now());
+        let stagger = if request.hold.is_zero() { request.head_start() } else { Duration::ZERO };
+        let mut untried = (0..count).map(|turn| (first + turn) % count).peekable();
+        let mut next_turn = start;
+        let mut again: Vec<(Instant, usize)> = Vec::new();
+        let mut quiet_until = start;
+        let mut in_flight = FuturesUnordered::new();
+        let (mut attempts, mut refusals, mut last) = (0, 0, "nothing".to_owned());
+        loop {
+            let (turn, repeat) = (untried.peek().map(|&k| (next_turn, k)), again.iter().min().copied());
+            let due = turn.into_iter().chain(repeat).min();
+            tokio::select! {
+                biased;
+                Some((coordinator, result)) = in_flight.next() => {
+                    let (pause, detail) = match result {
+                        Ok(body) => return Ok(self.won(request, coordinator, Answer { body, attempts, refusals })),
+                        Err(Setback::Rejected(error)) => return Err(error),
+                        Err(Setback::Failed(detail)) => (RETRY_PAUSE, detail),
+                        Err(Setback::Refused { everywhere, retry_after, detail }) => {
+                            refusals += 1;
+                            if everywhere {
+                                quiet_until = quiet_until.max(Instant::now() + retry_after);
+                            }
+                            (retry_after, detail)
+                        }
+                    };
+                    tracing::debug!(url = %self.urls[coordinator], ?pause, "{detail}");
+                    again.push((Instant::now() + pause, coordinator));
+                    (next_turn, last) = (Instant::now(), detail);
+                }
+                () = sleep_until(start + self.patience + request.hold) => {
+                    return Err(Error::GaveUp { patience: self.patience, last });
+                }
+                () = sleep_until(due.map_or(start, |(at, _)| at.max(quiet_until))), if due.is_some() => {
+                    let (_, coordinator) = due.expect("the branch is enabled");
+                    untried.next_if_eq(&coordinator);
+                    again.retain(|&(_, k)| k != coordinator);
+                    in_flight.push(self.attempt(coordinator, request));
+                    attempts += 1;
+                    if due == turn {
+                        next_turn = Instant::now() + stagger;
+                    }
+                }
+            }
+        }
+    }
+
+    /// A long poll is won by chance, so it says nothing of who to ask first.
+    fn won(&self, request: &Request, coordinator: usize, answer: Answer) -> Answer {
+        if request.hold.is_zero() {
+            self.preferred.store(coordinator, Ordering::Relaxed);
+        }
+        answer
+    }
+
+    /// Asks one coordinator once.
+    pub(crate) async fn attempt(&self, coordinator: usize, request: &Request) -> (usize, Result<Bytes, Setback>) {
+        let url = format!("{}/{}", self.urls[coordinator].as_str().trim_end_matches('/'), request.path);
+        let mut http = (self.http.request(request.method.clone(), url).bearer_auth(&self.token))
+            .timeout(request.hold + request.head_start() * ATTEMPT_STAGGERS_MAX);
+        if let Some(key) = &request.idempotency_key {
+            http = http.header("idempotency-key", key).header(header::CONTENT_TYPE, "application/octet-stream");
+        }
+        if request.method == Method::POST {
+            http = http.body(request.body.clone());
+        }
+        (coordinator, async { read(http.send().await?).await }.await)
+    }
+}
+
+async fn read(mut response: Response) -> Result<Bytes, Setback> {
+    let mut body = Vec::new();
+    while let Some(chunk) = response.chunk().await? {
+        if body.len() + chunk.len() > ANSWER_BYTES_MAX {
+            return Err(Setback::Failed(format!("an answer of more than {ANSWER_BYTES_MAX} bytes")));
+        }
+        body.extend_from_slice(&chunk);
+    }
+    match response.status() {
+        status if status.is_success() => Ok(body.into()),
+        status @ (StatusCode::TOO_MANY_REQUESTS | StatusCode::SERVICE_UNAVAILABLE) => Err(Setback::Refused {
+            everywhere: status == StatusCode::TOO_MANY_REQUESTS,
+            retry_after: retry_after(&response).unwrap_or_default().clamp(RETRY_PAUSE, RETRY_AFTER_MAX),
+            detail: detail(&body),
+        }),
+        status if status.is_server_error() || status == StatusCode::REQUEST_TIMEOUT => {
+            Err(Setback::Failed(format!("{status}: {}", detail(&body))))
+        }
+        status => Err(Setback::Rejected(Error::Rejected { status: status.as_u16(), detail: detail(&body) })),
+    }
+}
+
+fn retry_after(response: &Response) -> Option<Duration> {
+    response.headers().get(header::RETRY_AFTER)?.to_str().ok()?.parse().ok().map(Duration::from_secs)
+}
+
+/// The explanation in a problem document (RFC 9457), or the start of whatever came instead.
+fn detail(body: &[u8]) -> String {
+    let problem: serde_json::Value = serde_json::from_slice(body).unwrap_or_default();
+    match problem["detail"].as_str().or(problem["title"].as_str()) {
+        Some(detail) => detail.to_owned(),
+        None => String::from_utf8_lossy(body).chars().take(200).collect(),
+    }
+}
+
+impl From<reqwest::Error> for Setback {
+    fn from(error: reqwest::Error) -> Self {
+        let cause = std::iter::successors(error.source(), |&cause| cause.source()).last();
+        let text = cause.map_or_else(|| error.to_string(), |cause| format!("{error}: {cause}"));
+        if error.is_builder() { Setback::Rejected(Error::Settings(text)) } else { Setback::Failed(text) }
+    }
+}

@@ -1,0 +1,98 @@
+//! The client against scripted coordinators.
+
+use std::sync::{Arc, Mutex};
+use std::time::{Duration, Instant};
+
+use axum::http::{HeaderMap, StatusCode};
+use tokio::net::TcpListener;
+use tutti_client::{Client, Error, State, Url};
+
+/// When each request came, and its idempotency key.
+type Seen = Arc<Mutex<Vec<(Instant, String)>>>;
+
+const SAVED: (u16, &str) = (202, r#"{"batch_id": 7}"#);
+
+/// Gives the answers in turn, and repeats the last. Every answer says `Retry-After: 1`.
+async fn scripted(script: &'static [(u16, &'static str)]) -> (Url, Seen) {
+    let seen = Seen::default();
+    let record = seen.clone();
+    let answer = async move |headers: HeaderMap| {
+        let mut record = record.lock().unwrap();
+        let (status, body) = script[record.len().min(script.len() - 1)];
+        let key = headers.get("idempotency-key").map_or("", |key| key.to_str().unwrap());
+        record.push((Instant::now(), key.to_owned()));
+        (StatusCode::from_u16(status).unwrap(), [("retry-after", "1")], body)
+    };
+    let (url, listener) = silent().await;
+    tokio::spawn(axum::serve(listener, axum::Router::new().fallback(answer)).into_future());
+    (url, seen)
+}
+
+/// Takes connections and never answers, like a paused process. Once dropped, it refuses them.
+async fn silent() -> (Url, TcpListener) {
+    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    (format!("http://{}", listener.local_addr().unwrap()).parse().unwrap(), listener)
+}
+
+fn client(urls: &[&Url]) -> Client {
+    Client::new(urls.iter().copied().cloned().collect(), "token", None).unwrap().with_patience(Duration::from_secs(20))
+}
+
+#[tokio::test]
+async fn a_refused_batch_is_sent_again_with_its_key_after_the_hinted_time() {
+    let (url, seen) = scripted(&[(503, "{}"), SAVED]).await;
+    let submitted = client(&[&url]).submit("batch".into(), "key").await.unwrap();
+    assert_eq!((submitted.batch_id, submitted.refusals, submitted.attempts), (7, 1, 2));
+    let seen = seen.lock().unwrap();
+    assert!(seen[1].0 - seen[0].0 >= Duration::from_secs(1));
+    assert!(seen.iter().all(|(_, key)| key == "key"));
+}
+
+#[tokio::test]
+async fn a_full_backlog_is_honoured_at_every_coordinator() {
+    let (full, refused) = scripted(&[(429, "{}")]).await;
+    let (other, saved) = scripted(&[SAVED]).await;
+    client(&[&full, &other]).submit("batch".into(), "key").await.unwrap();
+    assert!(saved.lock().unwrap()[0].0 - refused.lock().unwrap()[0].0 >= Duration::from_secs(1));
+}
+
+#[tokio::test]
+async fn paused_and_failing_coordinators_are_passed_over() {
+    let (paused, _listener) = silent().await;
+    let (failing, _) = scripted(&[(500, "broken")]).await;
+    let (healthy, _) = scripted(&[SAVED]).await;
+    assert_eq!(client(&[&paused, &failing, &healthy]).submit("batch".into(), "key").await.unwrap().batch_id, 7);
+}
+
+#[tokio::test]
+async fn a_rejection_is_final_and_explained() {
+    let (url, seen) = scripted(&[(422, r#"{"title": "Unprocessable", "detail": "another circuit"}"#)]).await;
+    let error = client(&[&url]).submit("batch".into(), "key").await.unwrap_err();
+    assert!(matches!(error, Error::Rejected { status: 422, detail } if detail == "another circuit"));
+    assert_eq!(seen.lock().unwrap().len(), 1);
+}
+
+#[tokio::test]
+async fn an_outcome_comes_from_whoever_has_it() {
+    let (paused, _listener) = silent().await;
+    let (healthy, _) = scripted(&[
+        (200, r#"{"batch_id": 7, "state": "proving"}"#),
+        (200, r#"{"batch_id": 7, "state": "failed", "reason": "payment 3"}"#),
+    ])
+    .await;
+    let batch = client(&[&paused, &healthy]).outcome(7).await.unwrap();
+    assert_eq!(batch.state, State::Failed { reason: "payment 3".into() });
+}
+
+#[tokio::test]
+async fn patience_ends() {
+    let (paused, _listener) = silent().await;
+    let error = client(&[&paused]).with_patience(Duration::from_millis(300)).status().await.unwrap_err();
+    assert!(matches!(error, Error::GaveUp { .. }));
+}
+
+#[tokio::test]
+async fn a_stranger_s_answer_is_an_error() {
+    let (url, _) = scripted(&[(200, "<html>")]).await;
+    assert!(matches!(client(&[&url]).status().await, Err(Error::Malformed(_))));
+}
