@@ -1,0 +1,47 @@
+//! The project's chores. They need only a Rust toolchain on Debian, and install the rest.
+//!
+//! This crate knows nothing of Tutti's code: it only runs other programs.
+
+mod tools;
+
+use std::path::Path;
+
+use anyhow::{Result, bail};
+use xshell::{Shell, cmd};
+
+const USAGE: &str = "\
+usage: cargo xtask test [ARGS]   install what the tests need, then run them all; ARGS go to `cargo test`
+       cargo xtask tools         only install what the tests need
+       cargo xtask lint          rustfmt and clippy";
+
+/// The crates whose answers could depend on the kernels' backend.
+const BACKEND_CRATES: [&str; 2] = ["tutti-kernels", "tutti-prover"];
+
+fn main() -> Result<()> {
+    let sh = Shell::new()?;
+    sh.change_dir(Path::new(env!("CARGO_MANIFEST_DIR")).join("../..").canonicalize()?);
+    let args: Vec<String> = std::env::args().skip(1).collect();
+    match args.split_first().map(|(chore, rest)| (chore.as_str(), rest)) {
+        Some(("test", rest)) => test(&sh, rest),
+        Some(("tools", [])) => tools::install(&sh),
+        Some(("lint", [])) => lint(&sh),
+        _ => bail!("{USAGE}"),
+    }
+}
+
+fn test(sh: &Shell, args: &[String]) -> Result<()> {
+    tools::install(sh)?;
+    if !args.is_empty() {
+        return Ok(cmd!(sh, "cargo test --release {args...}").run()?);
+    }
+    cmd!(sh, "cargo test --release --locked --workspace --no-fail-fast").run()?;
+
+    // The run above took the fastest backend that this processor has. Now the one that every processor has.
+    let packages = BACKEND_CRATES.into_iter().flat_map(|name| ["--package", name]);
+    Ok(cmd!(sh, "cargo test --release --locked --tests {packages...}").env("TUTTI_KERNELS", "portable").run()?)
+}
+
+fn lint(sh: &Shell) -> Result<()> {
+    cmd!(sh, "cargo fmt --all --check").run()?;
+    Ok(cmd!(sh, "cargo clippy --release --locked --workspace --all-targets -- --deny warnings").run()?)
+}
