@@ -4,17 +4,29 @@
 //! that slice's [`Witness`]. All three are deterministic, so any machine gets the same bytes, and none needs more than
 //! one slice in memory.
 //!
-//! This crate knows nothing of curves, commitments or networks: only a prime field.
+//! To write one, make a [`Program`] with a [`Builder`]. Then either repeat it in a [`Chain`], which passes a state from
+//! step to step and from slice to slice, or [`connect`] the slices yourself, with copies between any variables.
+//! [`batch`] has a ready-made batch format, and [`check()`] names the constraint that a batch breaks.
+//!
+//! This crate knows nothing of curves, commitments or networks: only a prime field of at most 256 bits.
 
+pub mod batch;
+mod builder;
+mod chain;
 mod check;
 mod circuit;
 mod gate;
 mod layout;
+mod program;
+pub mod random;
 mod template;
 
+pub use builder::Builder;
+pub use chain::{Chain, Step};
 pub use check::{Broken, check};
 pub use circuit::{BatchError, Circuit, Recipe, Refusal, Shape, ShapeError, Split, Witness};
 pub use gate::{Gate, fifth_power};
 pub use layout::{Layout, Link, Port, connect};
+pub use program::{Program, Unsatisfied};
 pub use template::{Cell, Row, Template, UNUSED, Variable};
 pub use tutti_work::SliceId;

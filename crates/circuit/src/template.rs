@@ -121,7 +121,8 @@ impl<F: PrimeField> Template<F> {
     /// The label that covers `row`.
     pub fn label(&self, row: u32) -> &str {
         let covering = self.labels.partition_point(|&(first, _)| first <= row);
-        self.labels[..covering].last().map_or("unlabelled", |(_, label)| label)
+        let label = self.labels[..covering].last().map(|(_, label)| label.as_str());
+        label.filter(|label| !label.is_empty()).unwrap_or("unlabelled")
     }
 
     /// A hash of the gates and the rows.

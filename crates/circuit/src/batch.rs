@@ -1,0 +1,187 @@
+//! Batch files: the header that every circuit's batches start with, a plain container, and a careful reader.
+//!
+//! ```text
+//! header      "tutti/b1"   the circuit's kind, padded with zeros to 16 bytes   its fingerprint, 8 bytes
+//! container   header   the count of inputs, u32   each one's length, u32   the public inputs   the inputs
+//! ```
+//!
+//! Numbers are big-endian, and a field element is a word of 32 bytes, as in SPEC.md.
+
+use ark_ff::{BigInteger, PrimeField};
+use bytes::{BufMut, Bytes};
+
+use crate::{BatchError, Shape, SliceId, Split};
+
+/// The length of the header.
+pub const HEADER_BYTES: usize = 32;
+/// The length of a field element.
+pub const WORD_BYTES: usize = 32;
+const MAGIC: &[u8; 8] = b"tutti/b1";
+const KIND_BYTES: usize = 16;
+
+/// A field element or another number of 256 bits, big-endian.
+pub type Word = [u8; WORD_BYTES];
+
+/// Says which circuit a batch is for.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Header {
+    kind: [u8; KIND_BYTES],
+    fingerprint: [u8; 8],
+}
+
+impl Header {
+    /// The header for circuits of this `kind` over `F`. `details` is whatever else a batch depends on.
+    pub fn new<F: PrimeField>(kind: &str, details: &[u8]) -> Self {
+        let mut hasher = blake3::Hasher::new_derive_key("tutti/v1/batch");
+        hasher.update(&F::MODULUS.to_bytes_be()).update(&kind.len().to_be_bytes()).update(kind.as_bytes());
+        let mut header = Header { kind: [0; KIND_BYTES], fingerprint: [0; 8] };
+        hasher.update(details).finalize_xof().fill(&mut header.fingerprint);
+        header.kind.iter_mut().zip(kind.bytes()).for_each(|(place, byte)| *place = byte);
+        header
+    }
+
+    /// The start of a batch.
+    pub fn to_vec(&self) -> Vec<u8> {
+        [MAGIC.as_slice(), &self.kind, &self.fingerprint].concat()
+    }
+
+    /// Checks that `batch` starts with this header, and returns a reader of the rest.
+    pub fn open<'a>(&self, batch: &'a [u8]) -> Result<Reader<'a>, BatchError> {
+        let mut reader = Reader::new(batch);
+        if reader.array().ok() != Some(MAGIC) {
+            return Err(BatchError::Malformed("it does not start as a Tutti batch does".into()));
+        }
+        let found = Header { kind: *reader.array()?, fingerprint: *reader.array()? };
+        let difference = if found.kind != self.kind {
+            format!("it is for `{}`, and this is `{}`", found.kind(), self.kind())
+        } else if found.fingerprint != self.fingerprint {
+            format!("it is for `{}` on another curve or with other parameters", self.kind())
+        } else {
+            return Ok(reader);
+        };
+        Err(BatchError::OtherCircuit(difference))
+    }
+
+    /// A batch in the plain container: the public inputs, and one input for each active slice.
+    pub fn pack<F: PrimeField>(&self, public_inputs: &[F], inputs: &[impl AsRef<[u8]>]) -> Bytes {
+        let mut batch = self.to_vec();
+        batch.put_u32(inputs.len() as u32);
+        inputs.iter().for_each(|input| batch.put_u32(input.as_ref().len() as u32));
+        public_inputs.iter().for_each(|&value| batch.extend(to_word(value)));
+        inputs.iter().for_each(|input| batch.extend(input.as_ref()));
+        batch.into()
+    }
+
+    /// Splits a batch in the plain container, with no copying. Read each input with [`open_input`].
+    pub fn split<F: PrimeField>(&self, batch: &Bytes, shape: Shape) -> Result<Split<F>, BatchError> {
+        let mut reader = self.open(batch)?;
+        let (count, active) = (reader.u32()?, shape.active);
+        if count != active {
+            let what = format!("it has inputs for {count} slices, and the circuit has {active}");
+            return Err(if count > active { BatchError::TooLarge(what) } else { BatchError::Malformed(what) });
+        }
+        let mut lengths = (0..count).map(|_| Ok(reader.u32()? as usize)).collect::<Result<Vec<_>, _>>()?;
+        // Slice 0 gets the very bytes that the statement is read from, so the two cannot disagree.
+        lengths[0] += shape.public_inputs as usize * WORD_BYTES;
+        let inputs = lengths.into_iter().map(|length| Ok(batch.slice_ref(reader.bytes(length)?)));
+        let inputs = inputs.collect::<Result<Vec<_>, BatchError>>()?;
+        reader.finish()?;
+        Ok(Split { public_inputs: open_input(shape, 0, &inputs[0])?.0, inputs })
+    }
+
+    fn kind(&self) -> String {
+        self.kind.split(|&byte| byte == 0).next().unwrap_or_default().escape_ascii().to_string()
+    }
+}
+
+/// The longest batch in the plain container, if no input is longer than `input_bytes_max`.
+pub fn container_bytes_max(shape: Shape, input_bytes_max: usize) -> usize {
+    HEADER_BYTES + 4 + shape.public_inputs as usize * WORD_BYTES + shape.active as usize * (4 + input_bytes_max)
+}
+
+/// Opens an input from [`Header::split`]: the public inputs if this is slice 0, and a reader of what was packed.
+pub fn open_input<F: PrimeField>(
+    shape: Shape,
+    slice: SliceId,
+    input: &[u8],
+) -> Result<(Vec<F>, Reader<'_>), BatchError> {
+    let mut reader = Reader::new(input);
+    let public_inputs = reader.scalars(if slice == 0 { shape.public_inputs as usize } else { 0 })?;
+    Ok((public_inputs, reader))
+}
+
+/// A field element's bytes.
+pub fn to_word<F: PrimeField>(value: F) -> Word {
+    let mut word = [0; WORD_BYTES];
+    for (bytes, limb) in word.rchunks_mut(8).zip(value.into_bigint().as_ref()) {
+        bytes.copy_from_slice(&limb.to_be_bytes());
+    }
+    word
+}
+
+/// The field element with these bytes, unless they are the modulus or more.
+pub fn from_word<F: PrimeField>(word: &Word) -> Option<F> {
+    let mut limbs = word.as_chunks().0.iter().rev().map(|&bytes| u64::from_be_bytes(bytes));
+    let mut number = F::BigInt::default();
+    number.as_mut().iter_mut().zip(&mut limbs).for_each(|(place, limb)| *place = limb);
+    F::from_bigint(number).filter(|_| limbs.all(|limb| limb == 0))
+}
+
+/// Reads bytes that came from outside. It never panics, and never allocates more than it has read.
+#[derive(Clone, Debug)]
+pub struct Reader<'a> {
+    rest: &'a [u8],
+}
+
+impl<'a> Reader<'a> {
+    /// A reader at the start of `bytes`.
+    pub fn new(bytes: &'a [u8]) -> Self {
+        Reader { rest: bytes }
+    }
+
+    /// What is still unread.
+    pub fn rest(&self) -> &'a [u8] {
+        self.rest
+    }
+
+    /// The next `count` bytes.
+    #[inline]
+    pub fn bytes(&mut self, count: usize) -> Result<&'a [u8], BatchError> {
+        self.rest.split_off(..count).ok_or_else(|| BatchError::Malformed("it ends too soon".into()))
+    }
+
+    /// The next `N` bytes.
+    #[inline]
+    pub fn array<const N: usize>(&mut self) -> Result<&'a [u8; N], BatchError> {
+        Ok(self.bytes(N)?.try_into().expect("N bytes were taken"))
+    }
+
+    /// The next four bytes, as a number.
+    pub fn u32(&mut self) -> Result<u32, BatchError> {
+        Ok(u32::from_be_bytes(*self.array()?))
+    }
+
+    /// The next eight bytes, as a number.
+    pub fn u64(&mut self) -> Result<u64, BatchError> {
+        Ok(u64::from_be_bytes(*self.array()?))
+    }
+
+    /// The next word, as a field element.
+    pub fn scalar<F: PrimeField>(&mut self) -> Result<F, BatchError> {
+        from_word(self.array()?)
+            .ok_or_else(|| BatchError::Malformed("it holds a number that is outside the field".into()))
+    }
+
+    /// The next `count` words, as field elements.
+    pub fn scalars<F: PrimeField>(&mut self, count: usize) -> Result<Vec<F>, BatchError> {
+        (0..count).map(|_| self.scalar()).collect()
+    }
+
+    /// Checks that nothing is left.
+    pub fn finish(self) -> Result<(), BatchError> {
+        match self.rest.len() {
+            0 => Ok(()),
+            count => Err(BatchError::Malformed(format!("it has {count} bytes too many"))),
+        }
+    }
+}

@@ -1,0 +1,250 @@
+//! Circuits written as a user would write them, and what the checker says of their batches.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use ark_bn254::Fr;
+use ark_ff::{AdditiveGroup, BigInt, Field, PrimeField};
+use bytes::Bytes;
+use rand::{Rng, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+use tutti_circuit::batch::{self, Header};
+use tutti_circuit::random::{Params, Random};
+use tutti_circuit::*;
+
+/// Adds bytes to a total, three to a slice. The state's second value is never looked at.
+struct Sum {
+    chain: Chain<Fr>,
+    addend: Variable,
+}
+
+impl Sum {
+    fn new() -> Self {
+        let mut builder = Builder::new();
+        let [total, ignored, addend] = [(); 3].map(|()| builder.input());
+        builder.labelled("a byte", |builder| builder.to_bits(addend, 8));
+        let state_out = vec![builder.add(total, addend), ignored];
+        let step = Step { program: builder.finish(), state_in: vec![total, ignored], state_out };
+        Sum { chain: Chain::new(step, 3, 6, 4, 3).unwrap(), addend }
+    }
+
+    fn header() -> Header {
+        Header::new::<Fr>("sum", &[])
+    }
+
+    /// Each input is the state that enters the slice, then its addends.
+    fn check(&self, public_inputs: [u64; 4], inputs: [[u64; 5]; 3]) -> Result<(), Broken> {
+        let inputs = inputs.map(|input| input.map(|value| batch::to_word(Fr::from(value))).concat());
+        check(self, &self.split(&Self::header().pack(&public_inputs.map(Fr::from), &inputs)).unwrap())
+    }
+}
+
+impl Circuit<Fr> for Sum {
+    fn shape(&self) -> Shape {
+        self.chain.shape()
+    }
+
+    fn layout(&self, slice: SliceId) -> Layout<Fr> {
+        self.chain.layout(slice)
+    }
+
+    fn batch_bytes_max(&self) -> usize {
+        batch::container_bytes_max(self.shape(), 5 * batch::WORD_BYTES)
+    }
+
+    fn split(&self, batch: &Bytes) -> Result<Split<Fr>, BatchError> {
+        Self::header().split(batch, self.shape())
+    }
+
+    fn witness(&self, slice: SliceId, input: &[u8]) -> Result<Witness<Fr>, Refusal> {
+        let (public_inputs, mut reader) = batch::open_input(self.shape(), slice, input)?;
+        let state = reader.scalars(2)?;
+        let mut witness = self.chain.blank(&public_inputs);
+        for values in self.chain.steps_mut(&mut witness) {
+            values[self.addend as usize] = reader.scalar()?;
+        }
+        self.chain.run(&mut witness, &state)?;
+        Ok(witness)
+    }
+}
+
+const GOOD: [[u64; 5]; 3] = [[10, 7, 1, 2, 3], [16, 7, 4, 5, 6], [31, 7, 0, 0, 255]];
+
+#[test]
+fn a_chain_accepts_a_good_batch_and_shares_one_template() {
+    let sum = Sum::new();
+    assert_eq!(sum.check([10, 7, 286, 7], GOOD), Ok(()));
+    assert!(Arc::ptr_eq(&sum.layout(0).template, &sum.layout(2).template));
+}
+
+#[test]
+fn a_chain_binds_each_public_input_and_each_boundary() {
+    let sum = Sum::new();
+    for index in 0..4 {
+        let mut public_inputs = [10, 7, 286, 7];
+        public_inputs[index] += 1;
+        assert!(matches!(sum.check(public_inputs, GOOD), Err(Broken::Copy { .. })), "public input {index}");
+    }
+    let jumps = [GOOD[0], [17, 7, 3, 5, 6], GOOD[2]];
+    assert_eq!(
+        sum.check([10, 7, 286, 7], jumps).unwrap_err().to_string(),
+        "wire C of row 54 of slice 0 must be a copy of wire B of row 0 of slice 1, and differs"
+    );
+    let forgets = [GOOD[0], [16, 8, 4, 5, 6], GOOD[2]];
+    assert!(matches!(sum.check([10, 7, 286, 7], forgets), Err(Broken::Copy { .. })));
+}
+
+#[test]
+fn a_broken_gate_is_named() {
+    let broken = Sum::new().check([10, 7, 287, 7], [GOOD[0], GOOD[1], [31, 7, 0, 0, 256]]).unwrap_err();
+    assert_eq!(broken.to_string(), "slice 2: the gate of row 15 (a byte) does not hold in step 2");
+
+    let sum = Sum::new();
+    let template = sum.layout(1).template;
+    let mut witness = sum.witness(1, &[0; 160]).unwrap();
+    witness.values[template.rows[22].wires[0] as usize] = Fr::from(2);
+    let broken = template.check(1, &witness, &[]).unwrap_err();
+    assert_eq!(broken.to_string(), "slice 1: the gate of row 22 (step 1: a byte) does not hold");
+}
+
+#[test]
+fn a_step_that_does_not_fit_says_what_would() {
+    let mut builder = Builder::<Fr>::new();
+    builder.input_bits(100);
+    let step = Step { program: builder.finish(), state_in: vec![], state_out: vec![] };
+    let error = Chain::new(step, 1, 6, 1, 1).err().unwrap();
+    assert_eq!(error.to_string(), "a slice needs 100 rows and has 2^6; use slices of 2^7 rows or more");
+}
+
+/// Two cells are in one cycle exactly if the copies make them equal.
+#[test]
+fn copies_between_any_cells_make_the_right_cycles() {
+    const ROWS_LOG2: u32 = 4;
+    for seed in 0..50 {
+        let mut rng = ChaCha8Rng::seed_from_u64(seed);
+        let mut template = || {
+            let mut builder = Builder::<Fr>::new();
+            let variables = [(); 6].map(|()| builder.input());
+            for variable in variables {
+                builder.constrain(Gate::ZERO, [variable, rng.random_range(0..=6), rng.random_range(0..=6)]);
+            }
+            builder.finish().template().clone()
+        };
+        let shared = template();
+        let templates = [shared.clone(), template(), shared];
+        let mut port = || (rng.random_range(0..3), rng.random_range(1..=6));
+        let copies: Vec<_> = (0..seed % 16).map(|_| [port(), port()]).collect();
+
+        let mut class: BTreeMap<Port, Port> = (0..3).flat_map(|s| (1..=6).map(move |v| ((s, v), (s, v)))).collect();
+        for [a, b] in &copies {
+            let (from, to) = (class[a], class[b]);
+            class.values_mut().filter(|class| **class == from).for_each(|class| *class = to);
+        }
+        let (mut successors, mut classes) = (BTreeMap::new(), BTreeMap::new());
+        for (slice, Layout { template, links }) in (0..).zip(connect(&templates, &copies)) {
+            let inside = template.successors(ROWS_LOG2);
+            for (cell, variable) in template.cells() {
+                let successor = Cell::from_index(inside[cell.index(ROWS_LOG2) as usize], ROWS_LOG2);
+                successors.insert((slice, cell), (slice, successor));
+                classes.insert((slice, cell), class[&(slice, variable)]);
+            }
+            successors.extend(links.iter().map(|link| ((slice, link.cell), link.successor)));
+        }
+        for (&start, class) in &classes {
+            let expected: Vec<_> = classes.keys().copied().filter(|cell| classes[cell] == *class).collect();
+            let walk = std::iter::successors(Some(successors[&start]), |cell| Some(successors[cell]));
+            let mut cycle: Vec<_> = walk.take(expected.len()).collect();
+            cycle.sort();
+            assert_eq!(cycle, expected, "seed {seed}");
+        }
+    }
+}
+
+#[test]
+fn at_most_compares_as_integers_do() {
+    for bound in 0..32u64 {
+        let mut builder = Builder::<Fr>::new();
+        let x = builder.input();
+        let bits = builder.to_bits(x, 5);
+        builder.assert_at_most(&bits, BigInt([bound]));
+        let program = builder.finish();
+        for value in 0..34 {
+            assert_eq!(program.witness(&[(x, Fr::from(value))]).is_ok(), value <= bound, "{value} <= {bound}");
+        }
+    }
+}
+
+#[test]
+fn a_zero_divisor_breaks_its_own_instance_alone() {
+    let mut builder = Builder::<Fr>::new();
+    let x = builder.input();
+    builder.assert_differs(x, 5);
+    let program = builder.finish();
+    let mut values = [3, 4, 5, 6, 5].map(|x| [0, x, 0].map(Fr::from)).concat();
+    let one_thread = rayon::ThreadPoolBuilder::new().num_threads(1).build().unwrap();
+    assert_eq!(one_thread.install(|| program.solve(&mut values)).unwrap_err().instance, 2);
+    assert_eq!(program.solve(&mut values).unwrap_err().instance, 2);
+    assert_eq!(values[11], Fr::ONE);
+}
+
+fn random_holds<F: PrimeField>(params: Params) {
+    let circuit = Random::<F>::new(params).unwrap();
+    let batch = circuit.generate(1);
+    assert_eq!(batch.len(), circuit.batch_bytes_max());
+    assert_eq!(check(&circuit, &circuit.split(&batch).unwrap()), Ok(()));
+    let template = circuit.layout(0).template;
+    assert_eq!((template.rows.len(), template.is_plain()), (circuit.shape().rows(), params.plain));
+}
+
+#[test]
+fn random_batches_hold_at_every_size() {
+    for (rows_log2, slices, plain) in [(2, 1, false), (3, 2, true), (10, 8, false), (13, 2, true)] {
+        random_holds::<Fr>(Params { rows_log2, slices, plain });
+        random_holds::<ark_bls12_381::Fr>(Params { rows_log2, slices, plain });
+    }
+}
+
+#[test]
+fn random_witnesses_differ_everywhere_and_their_copies_bind() {
+    let circuit = Random::<Fr>::new(Params { rows_log2: 8, slices: 4, plain: false }).unwrap();
+    let [one, two] = [1, 2].map(|seed| circuit.witness(0, &circuit.split(&circuit.generate(seed)).unwrap().inputs[0]));
+    assert!(one.unwrap().values.iter().zip(two.unwrap().values).skip(1).all(|(&a, b)| a != b && a != Fr::ZERO));
+
+    let split = circuit.split(&circuit.generate_with_broken_copy(1, 2)).unwrap();
+    assert!(matches!(check(&circuit, &split), Err(Broken::Copy { from: (1, _), to: (2, _) })));
+    let mut split = circuit.split(&circuit.generate(1)).unwrap();
+    split.public_inputs[1] += Fr::ONE;
+    assert_eq!(check(&circuit, &split), Err(Broken::PublicInput { index: 1 }));
+}
+
+#[test]
+fn another_circuits_batch_is_recognised() {
+    let params = Params { rows_log2: 4, slices: 2, plain: false };
+    let circuit = Random::<Fr>::new(params).unwrap();
+    let others = [
+        Random::<Fr>::new(Params { plain: true, ..params }).unwrap().generate(1),
+        Random::<Fr>::new(Params { slices: 4, ..params }).unwrap().generate(1),
+        Random::<ark_bls12_381::Fr>::new(params).unwrap().generate(1),
+    ];
+    for batch in others {
+        assert!(matches!(circuit.split(&batch), Err(BatchError::OtherCircuit(_))));
+    }
+    assert!(matches!(circuit.split(&Bytes::from(vec![7; 99])), Err(BatchError::Malformed(_))));
+}
+
+#[test]
+fn mutated_batches_never_panic_and_never_pass() {
+    let circuit = Random::<Fr>::new(Params { rows_log2: 3, slices: 4, plain: true }).unwrap();
+    let good = circuit.generate(1);
+    let mut rng = ChaCha8Rng::seed_from_u64(1);
+    for _ in 0..1_000 {
+        let mut batch = good.to_vec();
+        let at = rng.random_range(0..batch.len());
+        match rng.random_range(0..3) {
+            0 => batch[at] ^= rng.random_range(1..=255),
+            1 => batch.truncate(at),
+            _ => batch.insert(at, rng.random()),
+        }
+        assert!(!circuit.split(&batch.into()).is_ok_and(|split| check(&circuit, &split).is_ok()));
+    }
+}
