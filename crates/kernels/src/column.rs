@@ -1,16 +1,45 @@
-//! Long vectors of scalars.
+//! Long vectors of scalars, and the pool that their memory comes from.
+//!
+//! In a virtual machine the first touch of a page can cost more than a whole transform of what it holds. So a freed
+//! column's memory is kept for the next of its length, and the process holds as many as it ever needed at once.
 
 use std::{
+    collections::BTreeMap,
     fmt,
+    marker::PhantomData,
+    mem,
     ops::{Deref, DerefMut},
+    slice,
+    sync::{Mutex, MutexGuard, PoisonError},
 };
 
+use bytemuck::{Pod, Zeroable};
 use rayon::prelude::*;
 
-use crate::{ROWS_PER_TASK, Scalar};
+use crate::{ROWS_PER_TASK, Scalar, buffer::Buffer};
+
+/// Shorter columns are left to the allocator. So are those whose length is no power of two, and may never recur.
+const POOLED_ROWS_MIN: usize = 1 << 12;
+
+/// The memory of freed columns, by their length.
+static SPARES: Mutex<BTreeMap<usize, Vec<Buffer<Line>>>> = Mutex::new(BTreeMap::new());
 
 /// A vector of scalars of fixed length. It derefs to a slice, which is what every kernel reads.
-pub struct Column<F: Scalar>(Vec<F>);
+pub struct Column<F: Scalar> {
+    lines: Buffer<Line>,
+    len: usize,
+    field: PhantomData<F>,
+}
+
+/// A cache line, which holds two scalars.
+#[derive(Clone, Copy)]
+#[repr(C, align(64))]
+struct Line([u64; 8]);
+
+// SAFETY: 64 bytes with no padding, of which every pattern is valid.
+unsafe impl Zeroable for Line {}
+// SAFETY: as above.
+unsafe impl Pod for Line {}
 
 impl<F: Scalar> Column<F> {
     /// A column of zeros.
@@ -32,23 +61,51 @@ impl<F: Scalar> Column<F> {
         column
     }
 
+    /// Sees to it that `count` more columns of `len` rows, a power of two, can be made without a page fault.
+    pub fn warm(len: usize, count: usize) {
+        drop((0..count).map(|_| Self::zeros(len)).collect::<Vec<_>>());
+    }
+
     /// A column that holds whatever its memory last held, for a kernel that overwrites all of it.
     pub(crate) fn stale(len: usize) -> Self {
-        Self(vec![F::ZERO; len])
+        const { assert!(2 * size_of::<F>() == size_of::<Line>()) };
+        let spare = spares().get_mut(&len).and_then(Vec::pop);
+        Self { lines: spare.unwrap_or_else(|| Buffer::zeroed(len.div_ceil(2))), len, field: PhantomData }
+    }
+}
+
+/// Gives the memory of all freed columns back to the system.
+pub fn release_spare_columns() {
+    spares().clear();
+}
+
+fn spares() -> MutexGuard<'static, BTreeMap<usize, Vec<Buffer<Line>>>> {
+    SPARES.lock().unwrap_or_else(PoisonError::into_inner)
+}
+
+impl<F: Scalar> Drop for Column<F> {
+    fn drop(&mut self) {
+        if self.len >= POOLED_ROWS_MIN && self.len.is_power_of_two() {
+            spares().entry(self.len).or_default().push(mem::replace(&mut self.lines, Buffer::zeroed(0)));
+        }
     }
 }
 
 impl<F: Scalar> Deref for Column<F> {
     type Target = [F];
 
+    #[inline]
     fn deref(&self) -> &[F] {
-        &self.0
+        // SAFETY: a scalar is four words and nothing else, and the lines hold at least `len` of them.
+        unsafe { slice::from_raw_parts(self.lines.as_ptr().cast(), self.len) }
     }
 }
 
 impl<F: Scalar> DerefMut for Column<F> {
+    #[inline]
     fn deref_mut(&mut self) -> &mut [F] {
-        &mut self.0
+        // SAFETY: as in `deref`.
+        unsafe { slice::from_raw_parts_mut(self.lines.as_mut_ptr().cast(), self.len) }
     }
 }
 

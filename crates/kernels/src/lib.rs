@@ -22,7 +22,7 @@ mod scalar;
 mod scan;
 
 pub use backend::Backend;
-pub use column::Column;
+pub use column::{Column, release_spare_columns};
 pub use domain::Domain;
 pub use formula::{Expr, Formula};
 pub use msm::{Bases, Group, Msm};

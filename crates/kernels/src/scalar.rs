@@ -1,18 +1,20 @@
 //! The fields that the kernels work in.
 
-use ark_ff::PrimeField;
+use ark_ff::{BigInt, PrimeField};
 
 /// The scalar field of a supported curve.
 ///
-/// The trait is sealed because the vector backend reads an element as four words in Montgomery form.
-pub trait Scalar: PrimeField<BigInt = ark_ff::BigInt<4>> + sealed::Sealed {}
+/// The trait is sealed because the kernels read an element as four words in Montgomery form.
+#[expect(private_bounds, reason = "the private bound is the seal")]
+pub trait Scalar: PrimeField<BigInt = BigInt<4>> + Sealed {}
 
 impl Scalar for ark_bn254::Fr {}
 impl Scalar for ark_bls12_381::Fr {}
 
-mod sealed {
-    pub trait Sealed {}
+#[cfg(target_arch = "x86_64")]
+trait Sealed: crate::ifma::modulus::Modulus<5> {}
+#[cfg(not(target_arch = "x86_64"))]
+trait Sealed {}
 
-    impl Sealed for ark_bn254::Fr {}
-    impl Sealed for ark_bls12_381::Fr {}
-}
+impl Sealed for ark_bn254::Fr {}
+impl Sealed for ark_bls12_381::Fr {}

@@ -3,14 +3,26 @@
 //! The operators only record a graph. Running it takes the rows a tile at a time, so each input is read once, each
 //! output is written once, and what lies between stays in the cache.
 
+pub(crate) mod compile;
 mod expr;
+pub(crate) mod input;
 
 use std::{array, cell::RefCell, ops::Range};
 
+use compile::Program;
 pub use expr::Expr;
+use input::Input;
 use rayon::prelude::*;
 
+#[cfg(target_arch = "x86_64")]
+use crate::{Backend, ifma};
 use crate::{Column, ROWS_PER_TASK, Scalar, portable};
+
+/// How many rows go through a step before the next step starts.
+pub(crate) const TILE_ROWS: usize = 64;
+
+/// A task has at least this many rows times steps, which take some ten microseconds.
+const TASK_WORK_MIN: usize = 1 << 12;
 
 /// A set of expressions over the same rows, of any number.
 ///
@@ -30,20 +42,13 @@ pub struct Formula<'a, F: Scalar> {
 
 /// A value on each row. Operands are the indices of earlier nodes.
 #[derive(Clone, Copy)]
-pub(crate) enum Node<'a, F> {
+enum Node<'a, F> {
     Constant(F),
     Input(Input<'a, F>),
+    Geometric { first: F, ratio: F },
     Add(usize, usize),
     Sub(usize, usize),
     Mul(usize, usize),
-}
-
-/// Where a formula's values come from.
-#[derive(Clone, Copy)]
-pub(crate) enum Input<'a, F> {
-    Column { values: &'a [F], rotation: usize },
-    Lookup { table: &'a [F], indices: &'a [u32] },
-    Geometric { first: F, ratio: F },
 }
 
 impl<'a, F: Scalar> Formula<'a, F> {
@@ -65,7 +70,7 @@ impl<'a, F: Scalar> Formula<'a, F> {
     /// `values[(row + rotation) % rows]`.
     pub fn rotated(&'a self, values: &'a [F], rotation: usize) -> Expr<'a, F> {
         assert_eq!(values.len(), self.rows, "a column has a value for each row");
-        self.push(Node::Input(Input::Column { values, rotation }))
+        self.push(Node::Input(Input::Column { values, rotation: rotation % self.rows.max(1) }))
     }
 
     /// `table[indices[row]]`. Running it panics on an index outside the table.
@@ -76,7 +81,7 @@ impl<'a, F: Scalar> Formula<'a, F> {
 
     /// `first * ratio^row`.
     pub fn geometric(&'a self, first: F, ratio: F) -> Expr<'a, F> {
-        self.push(Node::Input(Input::Geometric { first, ratio }))
+        self.push(Node::Geometric { first, ratio })
     }
 
     /// The columns of several expressions, in one pass that computes what they share once.
@@ -88,10 +93,10 @@ impl<'a, F: Scalar> Formula<'a, F> {
 
     /// The sums over all rows of several expressions, in one pass.
     pub fn sums<const N: usize>(&'a self, outputs: [Expr<'a, F>; N]) -> [F; N] {
-        let program = self.compile(&outputs);
-        let parts = self.tasks().map(|rows| {
+        let job = self.compile(&outputs);
+        let parts = job.tasks().map(|rows| {
             let mut sums = [F::ZERO; N];
-            program.run(rows, Sink::Sum(&mut sums));
+            job.kernel.run(rows, Sink::Sum(&mut sums));
             sums
         });
         parts.reduce(|| [F::ZERO; N], |a, b| array::from_fn(|i| a[i] + b[i]))
@@ -99,40 +104,76 @@ impl<'a, F: Scalar> Formula<'a, F> {
 
     fn store<const N: usize>(&'a self, outputs: [Expr<'a, F>; N], targets: [&mut [F]; N], add: bool) {
         assert!(targets.iter().all(|target| target.len() == self.rows), "an output has a cell for each row");
-        let program = self.compile(&outputs);
-        let mut chunks = targets.map(|target| target.chunks_mut(ROWS_PER_TASK));
-        let parts = (0..self.tasks().len()).map(|_| chunks.each_mut().map(|chunks| chunks.next().unwrap_or_default()));
-        self.tasks().zip(parts.collect::<Vec<_>>()).for_each(|(rows, mut cells)| {
-            program.run(rows, if add { Sink::Add(&mut cells) } else { Sink::Store(&mut cells) });
+        let job = self.compile(&outputs);
+        let mut chunks = targets.map(|target| target.chunks_mut(job.task_rows));
+        let parts = (0..job.tasks().len()).map(|_| chunks.each_mut().map(|chunks| chunks.next().unwrap_or_default()));
+        job.tasks().zip(parts.collect::<Vec<_>>()).for_each(|(rows, mut cells)| {
+            job.kernel.run(rows, if add { Sink::Add(&mut cells) } else { Sink::Store(&mut cells) });
         });
     }
 
     fn first_nonzero(&'a self, output: Expr<'a, F>) -> Option<usize> {
-        let program = self.compile(&[output]);
-        let scratch = || vec![F::ZERO; ROWS_PER_TASK];
-        let found = self.tasks().map_init(scratch, |cells, rows| {
+        let job = self.compile(&[output]);
+        let scratch = || vec![F::ZERO; job.task_rows];
+        let found = job.tasks().map_init(scratch, |cells, rows| {
             let cells = &mut cells[..rows.len()];
-            program.run(rows.clone(), Sink::Store(&mut [cells]));
+            job.kernel.run(rows.clone(), Sink::Store(&mut [cells]));
             cells.iter().position(|cell| !cell.is_zero()).map(|offset| rows.start + offset)
         });
         found.flatten().min()
     }
 
-    fn tasks(&self) -> impl IndexedParallelIterator<Item = Range<usize>> + use<F> {
-        let rows = self.rows;
-        (0..rows).into_par_iter().step_by(ROWS_PER_TASK).map(move |start| start..rows.min(start + ROWS_PER_TASK))
-    }
-
-    fn compile(&'a self, outputs: &[Expr<'a, F>]) -> portable::Program<'a, F> {
+    fn compile(&'a self, outputs: &[Expr<'a, F>]) -> Job<'a, F> {
         let outputs: Vec<_> = outputs.iter().map(|output| output.node_in(self)).collect();
-        portable::Program::new(&self.nodes.borrow(), &outputs)
+        let program = Program::new(&self.nodes.borrow(), &outputs);
+        // A long formula over few rows, such as a batch of hashes, still gives each thread several tasks.
+        let share = (self.rows / (4 * rayon::current_num_threads())).max(TASK_WORK_MIN / program.steps.len().max(1));
+        let task_rows = share.next_multiple_of(TILE_ROWS).clamp(TILE_ROWS, ROWS_PER_TASK);
+        #[cfg(target_arch = "x86_64")]
+        if Backend::current() == Backend::Ifma {
+            return Job { kernel: Box::new(ifma::formula::Machine::new(program)), rows: self.rows, task_rows };
+        }
+        Job { kernel: Box::new(portable::formula::Machine(program)), rows: self.rows, task_rows }
     }
 
+    /// Records a node. Constants are folded, so a term with a factor of zero costs nothing and one of one no product.
     fn push(&'a self, node: Node<'a, F>) -> Expr<'a, F> {
         let mut nodes = self.nodes.borrow_mut();
+        let constant = |index: usize| if let Node::Constant(value) = nodes[index] { Some(value) } else { None };
+        let node = match node {
+            Node::Add(a, b) if let (Some(a), Some(b)) = (constant(a), constant(b)) => Node::Constant(a + b),
+            Node::Sub(a, b) if let (Some(a), Some(b)) = (constant(a), constant(b)) => Node::Constant(a - b),
+            Node::Mul(a, b) if let (Some(a), Some(b)) = (constant(a), constant(b)) => Node::Constant(a * b),
+            Node::Mul(a, b) if constant(a) == Some(F::ZERO) || constant(b) == Some(F::ONE) => return self.expr(a),
+            Node::Mul(a, b) if constant(b) == Some(F::ZERO) || constant(a) == Some(F::ONE) => return self.expr(b),
+            node => node,
+        };
         nodes.push(node);
-        Expr { formula: self, node: nodes.len() - 1 }
+        self.expr(nodes.len() - 1)
     }
+
+    fn expr(&'a self, node: usize) -> Expr<'a, F> {
+        Expr { formula: self, node }
+    }
+}
+
+/// A compiled formula, and how its rows are shared among threads.
+struct Job<'a, F> {
+    kernel: Box<dyn Kernel<F> + 'a>,
+    rows: usize,
+    task_rows: usize,
+}
+
+impl<F> Job<'_, F> {
+    fn tasks(&self) -> impl IndexedParallelIterator<Item = Range<usize>> + use<F> {
+        let Self { rows, task_rows, .. } = *self;
+        (0..rows).into_par_iter().step_by(task_rows).map(move |start| start..rows.min(start + task_rows))
+    }
+}
+
+/// A backend's form of a program.
+pub(crate) trait Kernel<F>: Sync {
+    fn run(&self, rows: Range<usize>, sink: Sink<F>);
 }
 
 /// What becomes of the outputs on a range of rows. There is an entry for each output.
@@ -140,4 +181,20 @@ pub(crate) enum Sink<'s, 'c, F> {
     Store(&'s mut [&'c mut [F]]),
     Add(&'s mut [&'c mut [F]]),
     Sum(&'s mut [F]),
+}
+
+impl<F: Scalar> Sink<'_, '_, F> {
+    /// Takes an output's values from `offset` in the range on.
+    pub(crate) fn put(&mut self, output: usize, offset: usize, values: &[F]) {
+        match self {
+            Self::Store(cells) => cells[output][offset..][..values.len()].copy_from_slice(values),
+            Self::Add(cells) => cells[output][offset..].iter_mut().zip(values).for_each(|(cell, value)| *cell += value),
+            Self::Sum(sums) => sums[output] += values.iter().sum::<F>(),
+        }
+    }
+}
+
+/// A range of rows, cut into tiles.
+pub(crate) fn tiles(rows: Range<usize>) -> impl Iterator<Item = Range<usize>> {
+    rows.clone().step_by(TILE_ROWS).map(move |start| start..rows.end.min(start + TILE_ROWS))
 }

@@ -232,7 +232,7 @@ impl<F: Modulus<N>, const N: usize> Spread<F, N> {
     #[inline(always)]
     pub(crate) fn times(&self, other: &Lanes<F, N>) -> Lanes<F, N> {
         let mut columns = Columns::before_clearing(1);
-        each!(i in 0..N => columns.add_row(0, other.0[i], &Lanes::splat(&self.0[i])));
+        columns.add_scaled(other, self);
         columns.clear(0);
         columns.finish()
     }
@@ -257,6 +257,12 @@ impl<F: Modulus<N>, const N: usize> Columns<F, N> {
     pub(crate) fn add_row(&mut self, at: usize, limb: Vector, lanes: &Lanes<F, N>) {
         each!(j in 0..N => self.sums[at + j] = self.sums[at + j].add_low(limb, lanes.0[j]));
         each!(j in 0..N => self.sums[at + j + 1] = self.sums[at + j + 1].add_high(limb, lanes.0[j]));
+    }
+
+    /// Adds a product with a spread constant, which only the last column to be cleared divides: 2 N^2 IFMA.
+    #[inline(always)]
+    pub(crate) fn add_scaled(&mut self, lanes: &Lanes<F, N>, factor: &Spread<F, N>) {
+        each!(i in 0..N => self.add_row(self.cleared - 1, lanes.0[i], &Lanes::splat(&factor.0[i])));
     }
 
     /// Clears the lowest column left, which must be complete: 2 N IFMA.

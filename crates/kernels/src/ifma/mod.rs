@@ -5,5 +5,9 @@
 #![allow(dead_code, unused_imports, unused_macros)]
 
 pub(crate) mod field;
+pub(crate) mod formula;
 pub(crate) mod modulus;
+pub(crate) mod ntt;
+mod scalars;
+pub(crate) mod scan;
 pub(crate) mod vector;

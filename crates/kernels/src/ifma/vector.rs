@@ -118,6 +118,11 @@ impl Vector {
         Self(checked!(_mm512_srav_epi64(self.0, Self::splat(bits as u64).0)))
     }
 
+    #[inline(always)]
+    pub(crate) fn max_signed(self, other: Self) -> Self {
+        Self(checked!(_mm512_max_epi64(self.0, other.0)))
+    }
+
     /// A bit for each lane whose top bit is set.
     #[inline(always)]
     pub(crate) fn negative(self) -> u8 {

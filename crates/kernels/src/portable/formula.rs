@@ -1,44 +1,57 @@
-//! Runs a formula one row at a time.
+//! Runs a program one scalar at a time.
 
-use std::ops::Range;
+use std::{mem, ops::Range};
 
 use crate::{
     Scalar,
-    formula::{Input, Node, Sink},
+    formula::{
+        Kernel, Sink, TILE_ROWS,
+        compile::{Program, Sum, Value},
+        tiles,
+    },
 };
 
-pub(crate) struct Program<'a, F> {
-    nodes: Vec<Node<'a, F>>,
-    outputs: Vec<usize>,
-}
+pub(crate) struct Machine<'a, F>(pub Program<'a, F>);
 
-impl<'a, F: Scalar> Program<'a, F> {
-    pub(crate) fn new(nodes: &[Node<'a, F>], outputs: &[usize]) -> Self {
-        Self { nodes: nodes.to_vec(), outputs: outputs.to_vec() }
-    }
-
-    pub(crate) fn run(&self, rows: Range<usize>, mut sink: Sink<F>) {
-        let mut values = vec![F::ZERO; self.nodes.len()];
-        for (offset, row) in rows.enumerate() {
-            for (index, node) in self.nodes.iter().enumerate() {
-                values[index] = match *node {
-                    Node::Constant(value) => value,
-                    Node::Input(Input::Column { values, rotation }) => values[(row + rotation) % values.len()],
-                    Node::Input(Input::Lookup { table, indices }) => table[indices[row] as usize],
-                    Node::Input(Input::Geometric { first, ratio }) if offset == 0 => first * ratio.pow([row as u64]),
-                    Node::Input(Input::Geometric { ratio, .. }) => values[index] * ratio,
-                    Node::Add(a, b) => values[a] + values[b],
-                    Node::Sub(a, b) => values[a] - values[b],
-                    Node::Mul(a, b) => values[a] * values[b],
-                };
-            }
-            for (output, &node) in self.outputs.iter().enumerate() {
-                match &mut sink {
-                    Sink::Store(cells) => cells[output][offset] = values[node],
-                    Sink::Add(cells) => cells[output][offset] += values[node],
-                    Sink::Sum(sums) => sums[output] += values[node],
+impl<F: Scalar> Kernel<F> for Machine<'_, F> {
+    fn run(&self, rows: Range<usize>, mut sink: Sink<F>) {
+        let Program { steps, registers, outputs } = &self.0;
+        let mut registers = vec![vec![F::ZERO; TILE_ROWS]; *registers];
+        // For each geometric sequence, its next term.
+        let mut terms = vec![None; steps.len()];
+        for tile in tiles(rows.clone()) {
+            for (step, term) in steps.iter().zip(&mut terms) {
+                let mut target = mem::take(&mut registers[step.target]);
+                let cells = &mut target[..tile.len()];
+                match &step.value {
+                    Value::Input(input) => input.gather(tile.clone(), cells),
+                    Value::Geometric { first, ratio } => {
+                        let term = term.get_or_insert_with(|| ratio.pow([rows.start as u64]) * first);
+                        cells.fill_with(|| mem::replace(term, *term * ratio));
+                    }
+                    Value::Sum(sum) => add_up(sum, &registers, cells),
                 }
+                registers[step.target] = target;
+            }
+            for (output, &register) in outputs.iter().enumerate() {
+                sink.put(output, tile.start - rows.start, &registers[register][..tile.len()]);
             }
         }
+    }
+}
+
+fn add_up<F: Scalar>(sum: &Sum<F>, registers: &[Vec<F>], cells: &mut [F]) {
+    cells.fill(sum.constant);
+    for &[a, b] in &sum.products {
+        cells.iter_mut().zip(&registers[a]).zip(&registers[b]).for_each(|((cell, a), b)| *cell += *a * b);
+    }
+    for &(register, factor) in &sum.scaled {
+        cells.iter_mut().zip(&registers[register]).for_each(|(cell, value)| *cell += factor * value);
+    }
+    for &register in &sum.added {
+        cells.iter_mut().zip(&registers[register]).for_each(|(cell, value)| *cell += value);
+    }
+    for &register in &sum.subtracted {
+        cells.iter_mut().zip(&registers[register]).for_each(|(cell, value)| *cell -= value);
     }
 }

@@ -1,5 +1,4 @@
 //! The kernels on arkworks' arithmetic, for any processor.
 
-mod formula;
-
-pub(crate) use formula::Program;
+pub(crate) mod formula;
+pub(crate) mod ntt;

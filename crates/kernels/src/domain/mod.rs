@@ -1,0 +1,108 @@
+//! Moves a polynomial between its coefficients and its values on the roots of unity, or on a coset of them.
+
+pub(crate) mod transform;
+
+use transform::{STRIP_WIDTH, Transform};
+
+#[cfg(target_arch = "x86_64")]
+use crate::{Backend, ifma};
+use crate::{Column, Formula, Scalar, batch_invert, evaluate_at, portable};
+
+/// The powers of a root of unity ω whose order is a power of two. Values and coefficients are in natural order.
+///
+/// Its tables grow with the square root of its size: 232 KiB at 2^21.
+pub struct Domain<F: Scalar> {
+    size_log2: u32,
+    generator: F,
+    generator_inverse: F,
+    size_inverse: F,
+    twiddles: Vec<F>,
+    #[cfg(target_arch = "x86_64")]
+    spread_twiddles: Vec<ifma::field::Spread<F, 5>>,
+}
+
+impl<F: Scalar> Domain<F> {
+    /// The domain of `2^size_log2` points.
+    ///
+    /// # Panics
+    /// If the field has no root of unity of that order.
+    pub fn new(size_log2: u32) -> Self {
+        let generator = F::get_root_of_unity(1 << size_log2).expect("the field has a root of unity of this order");
+        let twiddles = transform::twiddles(STRIP_WIDTH.max(1 << size_log2.div_ceil(2)));
+        Self {
+            size_log2,
+            generator,
+            generator_inverse: invert(generator),
+            size_inverse: invert(F::from(1u64 << size_log2)),
+            #[cfg(target_arch = "x86_64")]
+            spread_twiddles: twiddles.iter().copied().map(ifma::field::Spread::new).collect(),
+            twiddles,
+        }
+    }
+
+    /// The number of points.
+    pub fn size(&self) -> usize {
+        1 << self.size_log2
+    }
+
+    /// ω, as arkworks picks it.
+    pub fn generator(&self) -> F {
+        self.generator
+    }
+
+    /// The values at ω^j of the polynomial with these coefficients.
+    pub fn evaluate(&self, coefficients: &[F]) -> Column<F> {
+        self.evaluate_coset(coefficients, F::ONE)
+    }
+
+    /// The coefficients of the polynomial with these values at ω^j.
+    pub fn interpolate(&self, values: &[F]) -> Column<F> {
+        self.interpolate_coset(values, F::ONE)
+    }
+
+    /// The values at shift·ω^j of the polynomial with these coefficients.
+    pub fn evaluate_coset(&self, coefficients: &[F], shift: F) -> Column<F> {
+        self.transform(coefficients, false, [F::ONE, shift, F::ONE])
+    }
+
+    /// The coefficients of the polynomial with these values at shift·ω^j.
+    ///
+    /// # Panics
+    /// If the shift is zero.
+    pub fn interpolate_coset(&self, values: &[F], shift: F) -> Column<F> {
+        self.transform(values, true, [self.size_inverse, F::ONE, invert(shift)])
+    }
+
+    /// `scale`·L_j(point) for each j. Its dot product with a polynomial's values is `scale` times the value at `point`.
+    pub fn lagrange_at(&self, point: F, scale: F) -> Column<F> {
+        // L_j(x) = (x^n - 1)/n / (x·ω^-j - 1).
+        let vanishing = point.pow([self.size() as u64]) - F::ONE;
+        let rows = Formula::new(self.size());
+        let Some(factor) = (vanishing * self.size_inverse * scale).inverse() else {
+            let gaps = (rows.geometric(F::ONE, self.generator) - point).collect();
+            return Column::from_fn(self.size(), |row| if gaps[row].is_zero() { scale } else { F::ZERO });
+        };
+        let mut weights = (rows.geometric(point * factor, self.generator_inverse) - factor).collect();
+        batch_invert(&mut weights);
+        weights
+    }
+
+    fn transform(&self, input: &[F], inverse: bool, factors @ [scale, before, after]: [F; 3]) -> Column<F> {
+        assert_eq!(input.len(), self.size(), "the input has a value for each point of the domain");
+        let root = if inverse { self.generator_inverse } else { self.generator };
+        if input.len() < STRIP_WIDTH * STRIP_WIDTH {
+            let output = |k| scale * after.pow([k]) * evaluate_at(input, before * root.pow([k]));
+            return Column::from_fn(input.len(), |k| output(k as u64));
+        }
+        let transform = Transform::new(self.size_log2, root, inverse, factors);
+        #[cfg(target_arch = "x86_64")]
+        if Backend::current() == Backend::Ifma {
+            return transform.run(&ifma::ntt::Ntt::new(&transform, &self.spread_twiddles), input);
+        }
+        transform.run(&portable::ntt::Ntt { transform: &transform, twiddles: &self.twiddles }, input)
+    }
+}
+
+fn invert<F: Scalar>(value: F) -> F {
+    value.inverse().expect("a shift, a root of unity and a power of two are not zero")
+}

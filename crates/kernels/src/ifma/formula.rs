@@ -1,0 +1,246 @@
+//! Runs a program on eight rows at once.
+//!
+//! Every register holds carried factors. Their bounds are worked out before the program runs, and a sum is reduced
+//! only if it might grow too large to be a factor.
+
+use std::{array, ops::Range};
+
+use super::{
+    field::{Columns, Spread},
+    modulus::times,
+    scalars::{LOADED_BOUND, SCALED_BOUND, SHRUNK_BOUND, Scalars, prefetch, with_scratch},
+    vector::{each, ifma},
+};
+use crate::{
+    Scalar,
+    formula::{
+        Kernel, Sink, TILE_ROWS,
+        compile::{self, Program, Value},
+        input::Input,
+        tiles,
+    },
+};
+
+const TILE_LEN: usize = TILE_ROWS / 8;
+
+type Register<F> = [Scalars<F>; TILE_LEN];
+
+pub(crate) struct Machine<'a, F> {
+    /// Each with the register that it fills.
+    steps: Vec<(usize, Step<'a, F>)>,
+    registers: usize,
+    sequences: Vec<Sequence<F>>,
+    outputs: Vec<usize>,
+}
+
+enum Step<'a, F> {
+    Input(Input<'a, F>),
+    Sequence(usize),
+    Sum(Sum<F>),
+}
+
+/// A geometric sequence, eight terms at a time.
+struct Sequence<F> {
+    firsts: [F; 8],
+    ratio: F,
+    stride: Spread<F, 5>,
+}
+
+struct Sum<F> {
+    products: Vec<[usize; 2]>,
+    scaled: Vec<(usize, Spread<F, 5>)>,
+    added: Vec<usize>,
+    subtracted: Vec<usize>,
+    /// With enough p in it to keep the sum from going below zero.
+    constant: [u64; 5],
+    shrink: bool,
+}
+
+impl<'a, F: Scalar> Machine<'a, F> {
+    pub(crate) fn new(Program { steps, registers, outputs }: Program<'a, F>) -> Self {
+        let (mut bounds, mut sequences) = (vec![0; registers], Vec::new());
+        let lower = |compile::Step { target, value }| {
+            let (step, bound) = match value {
+                Value::Input(input) => (Step::Input(input), LOADED_BOUND),
+                Value::Geometric { first, ratio } => {
+                    sequences.push(Sequence::new(first, ratio));
+                    (Step::Sequence(sequences.len() - 1), SCALED_BOUND)
+                }
+                Value::Sum(sum) => {
+                    let (sum, bound) = Sum::new(sum, &bounds);
+                    (Step::Sum(sum), bound)
+                }
+            };
+            bounds[target] = bound;
+            (target, step)
+        };
+        Self { steps: steps.into_iter().map(lower).collect(), registers, sequences, outputs }
+    }
+}
+
+impl<F: Scalar> Kernel<F> for Machine<'_, F> {
+    fn run(&self, rows: Range<usize>, sink: Sink<F>) {
+        let len = self.registers * TILE_LEN + self.sequences.len() + self.outputs.len();
+        // SAFETY: the backend's rule.
+        with_scratch(len, |scratch| unsafe { self.run_in(scratch, rows, sink) });
+    }
+}
+
+impl<F: Scalar> Machine<'_, F> {
+    ifma! {
+        fn run_in(&self, scratch: &mut [Scalars<F>], rows: Range<usize>, mut sink: Sink<F>) {
+            let (registers, rest) = scratch.split_at_mut(self.registers * TILE_LEN);
+            let (registers, (terms, sums)) = (registers.as_chunks_mut().0, rest.split_at_mut(self.sequences.len()));
+            for (terms, sequence) in terms.iter_mut().zip(&self.sequences) {
+                *terms = sequence.terms_from(rows.start);
+            }
+            sums.fill(Scalars::ZERO);
+            let mut staging = [F::ZERO; TILE_ROWS];
+            for tile in tiles(rows.clone()) {
+                let len = tile.len().div_ceil(8);
+                for &(target, ref step) in &self.steps {
+                    match *step {
+                        Step::Input(ref input) => read(input, tile.clone(), &mut staging, &mut registers[target]),
+                        Step::Sequence(i) => self.sequences[i].fill(&mut terms[i], &mut registers[target][..len]),
+                        Step::Sum(ref sum) => sum.run(registers, target, len),
+                    }
+                }
+                for (output, (&register, sum)) in self.outputs.iter().zip(sums.iter_mut()).enumerate() {
+                    let offsets = tile.start - rows.start..tile.end - rows.start;
+                    write(&registers[register], &mut sink, output, offsets, sum);
+                }
+            }
+            if let Sink::Sum(_) = sink {
+                for (output, sum) in sums.iter().enumerate() {
+                    sink.put(output, 0, &sum.to_array());
+                }
+            }
+        }
+    }
+}
+
+ifma! {
+    #[inline(never)]
+    fn read<F: Scalar>(input: &Input<F>, rows: Range<usize>, staging: &mut [F; TILE_ROWS], target: &mut Register<F>) {
+        let cells = input.run_from(rows.start).first_chunk().unwrap_or_else(|| {
+            input.gather(rows, staging);
+            staging
+        });
+        for (slot, cells) in target.iter_mut().zip(cells.as_chunks().0) {
+            prefetch::<F, 8>(cells.as_ptr().wrapping_add(TILE_ROWS));
+            *slot = Scalars::load(cells);
+        }
+    }
+
+    /// Hands a tile to the sink, except that whole vectors are summed in `sum`, for the sink to have at the end.
+    #[inline(never)]
+    fn write<F: Scalar>(tile: &Register<F>, sink: &mut Sink<F>, output: usize, offsets: Range<usize>, sum: &mut Scalars<F>) {
+        let (whole, rest) = (offsets.len() / 8, offsets.len() % 8);
+        let add = matches!(sink, Sink::Add(_));
+        match sink {
+            Sink::Store(cells) | Sink::Add(cells) => {
+                for (cells, &values) in cells[output][offsets.clone()].as_chunks_mut().0.iter_mut().zip(tile) {
+                    prefetch::<F, 8>(cells.as_ptr().wrapping_add(TILE_ROWS));
+                    if add { values + Scalars::load(cells) } else { values }.store(cells);
+                }
+            }
+            Sink::Sum(_) => {
+                let mut total = *sum;
+                for &values in &tile[..whole] {
+                    total = total + values;
+                }
+                *sum = total.shrink();
+            }
+        }
+        if rest > 0 {
+            sink.put(output, offsets.end - rest, &tile[whole].to_array()[..rest]);
+        }
+    }
+}
+
+impl<F: Scalar> Sequence<F> {
+    fn new(first: F, ratio: F) -> Self {
+        let mut term = first;
+        let firsts = array::from_fn(|_| {
+            let this = term;
+            term *= ratio;
+            this
+        });
+        Self { firsts, ratio, stride: Spread::new(ratio.pow([8])) }
+    }
+
+    ifma! {
+        fn terms_from(&self, row: usize) -> Scalars<F> {
+            (Scalars::load(&self.firsts) * Scalars::splat(&self.ratio.pow([row as u64]).to_limbs())).carry()
+        }
+
+        #[inline(never)]
+        fn fill(&self, next: &mut Scalars<F>, target: &mut [Scalars<F>]) {
+            let mut terms = *next;
+            for slot in target {
+                *slot = terms;
+                terms = self.stride.times(&terms).carry();
+            }
+            *next = terms;
+        }
+    }
+}
+
+impl<F: Scalar> Sum<F> {
+    /// The step, and the bound of its result.
+    fn new(
+        compile::Sum { products, scaled, added, subtracted, constant }: compile::Sum<F>,
+        bounds: &[u64],
+    ) -> (Self, u64) {
+        let factor_bound = Scalars::<F>::FACTOR_BOUND;
+        let total = |registers: &[usize]| registers.iter().map(|&register| bounds[register]).sum::<u64>();
+        let multiplied = products.iter().map(|&[a, b]| bounds[a] * bounds[b]).sum::<u64>();
+        // The reduction adds a hair over p. Rounding the products up to the next whole p covers the hair.
+        let reduced = if products.is_empty() { scaled.len().min(1) as u64 } else { multiplied / factor_bound + 2 };
+        let bound = reduced
+            + scaled.len() as u64 * (SCALED_BOUND - 1)
+            + total(&added)
+            + total(&subtracted)
+            + u64::from(!constant.is_zero());
+        let (offset, constant) = (times(F::P, total(&subtracted)), constant.to_limbs());
+        let scaled = scaled.into_iter().map(|(register, factor)| (register, Spread::new(factor))).collect();
+        let (constant, shrink) = (array::from_fn(|i| constant[i] + offset[i]), bound > factor_bound);
+        (Self { products, scaled, added, subtracted, constant, shrink }, if shrink { SHRUNK_BOUND } else { bound })
+    }
+
+    ifma! {
+        #[inline(never)]
+        fn run(&self, registers: &mut [Register<F>], target: usize, len: usize) {
+            for at in 0..len.min(TILE_LEN) {
+                let mut total = self.multiply(registers, at) + Scalars::splat(&self.constant);
+                for &register in &self.added {
+                    total = total + registers[register][at];
+                }
+                for &register in &self.subtracted {
+                    total = total - registers[register][at];
+                }
+                registers[target][at] = if self.shrink { total.shrink() } else { total.carry() };
+            }
+        }
+    }
+
+    /// The sum of the products and the scaled terms: 50 IFMA each, and 50 to reduce, or 10 without products.
+    #[inline(always)]
+    fn multiply(&self, registers: &[Register<F>], at: usize) -> Scalars<F> {
+        let mut columns = Columns::before_clearing(5);
+        for &[a, b] in &self.products {
+            let (a, b) = (&registers[a][at], &registers[b][at]);
+            each!(i in 0..5 => columns.add_row(i, a.0[i], b));
+        }
+        if !self.products.is_empty() {
+            each!(i in 0..4 => columns.clear(i));
+        } else if self.scaled.is_empty() {
+            return Scalars::ZERO;
+        }
+        for (register, factor) in &self.scaled {
+            columns.add_scaled(&registers[*register][at], factor);
+        }
+        columns.clear(4);
+        columns.finish()
+    }
+}

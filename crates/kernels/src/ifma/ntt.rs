@@ -1,0 +1,190 @@
+//! The two passes of a transform, with a column of the matrix in each lane.
+//!
+//! All lanes then share each twiddle, so a butterfly's product is one with a spread constant: 60 IFMA.
+
+use std::hint::black_box;
+
+use super::{
+    field::Spread,
+    scalars::{LOADED_BOUND, SCALED_BOUND, SHRUNK_BOUND, Scalars, SpreadLanes, prefetch, with_scratch},
+    vector::{each, ifma},
+};
+use crate::{
+    Scalar,
+    domain::transform::{Passes, STRIP_WIDTH, Strip, Transform},
+};
+
+/// A strip's rows are too far apart for the processor to see them coming.
+const PREFETCH_ROWS: usize = 8;
+
+/// A part of a tile this long stays in the first-level cache, so it is finished layer by layer.
+const LEAF_LEN_MAX: usize = 64;
+
+pub(crate) struct Ntt<'a, F: Scalar> {
+    transform: &'a Transform<F>,
+    twiddles: &'a [Spread<F, 5>],
+    before: Vec<Spread<F, 5>>,
+    after: Vec<Spread<F, 5>>,
+}
+
+impl<'a, F: Scalar> Ntt<'a, F> {
+    pub(crate) fn new(transform: &'a Transform<F>, twiddles: &'a [Spread<F, 5>]) -> Self {
+        // SAFETY: the backend's rule.
+        let spread = |factors: Option<&[F]>| unsafe { spread_all(factors.unwrap_or_default()) };
+        let (before, after) = (spread(transform.before.as_deref()), spread(transform.after.as_deref()));
+        Self { transform, twiddles, before, after }
+    }
+}
+
+impl<F: Scalar> Passes<F> for Ntt<'_, F> {
+    fn first(&self, input: &[F], column: usize, rows: &mut [F]) {
+        // SAFETY: the backend's rule.
+        with_scratch(self.transform.height, |tile| unsafe {
+            self.load_input(&input[column..], tile);
+            self.butterflies(tile);
+            self.store_transposed(tile, rows);
+        });
+    }
+
+    fn second(&self, mut strip: Strip<F>) {
+        // SAFETY: the backend's rule.
+        with_scratch(self.transform.width, |tile| unsafe {
+            self.load_twisted(&mut strip, tile);
+            self.butterflies(tile);
+            self.store_output(tile, &mut strip);
+        });
+    }
+}
+
+impl<F: Scalar> Ntt<'_, F> {
+    ifma! {
+        fn load_input(&self, input: &[F], tile: &mut [Scalars<F>]) {
+            let width = self.transform.width;
+            for (row, slot) in tile.iter_mut().enumerate() {
+                prefetch::<F, STRIP_WIDTH>(input.as_ptr().wrapping_add((row + PREFETCH_ROWS) * width));
+                let values = Scalars::load(eight(input, row * width));
+                *slot = match self.before.get(row) {
+                    Some(factor) => factor.times(&values),
+                    None => values,
+                };
+            }
+        }
+
+        fn store_transposed(&self, tile: &[Scalars<F>], rows: &mut [F]) {
+            let len = tile.len();
+            for index in (0..len).step_by(2) {
+                let ahead = rows.as_ptr().wrapping_add(index + PREFETCH_ROWS);
+                each!(row in 0..STRIP_WIDTH => prefetch::<F, 2>(ahead.wrapping_add(row * len)));
+                let pair = [tile[self.transform.slot(index, len)], tile[self.transform.slot(index + 1, len)]];
+                Scalars::store_across(pair, &mut rows[index..], len);
+            }
+        }
+
+        fn load_twisted(&self, strip: &mut Strip<F>, tile: &mut [Scalars<F>]) {
+            let ratios = SpreadLanes::new(Scalars::load(eight(&self.transform.twist_ratios, strip.column)));
+            let mut twists = Scalars::load(eight(&self.transform.twist_firsts, strip.column));
+            for (row, slot) in tile.iter_mut().enumerate() {
+                prefetch::<F, STRIP_WIDTH>(strip.address(row + PREFETCH_ROWS));
+                // At most 16 · 16 / 35 + 1, so within the bound of a load.
+                *slot = Scalars::load(strip.row(row)) * twists;
+                twists = ratios.times(&twists).ripple();
+            }
+        }
+
+        fn store_output(&self, tile: &[Scalars<F>], strip: &mut Strip<F>) {
+            for row in 0..tile.len() {
+                prefetch::<F, STRIP_WIDTH>(strip.address(row + PREFETCH_ROWS));
+                let mut values = tile[self.transform.slot(row, tile.len())];
+                if let Some(factor) = self.after.get(row) {
+                    values = factor.times(&values.ripple());
+                }
+                values.store(strip.row(row));
+            }
+        }
+
+        /// Natural order in, bit-reversed out. Takes loose values within a load's bound, and gives loose factors.
+        fn butterflies(&self, tile: &mut [Scalars<F>]) {
+            if tile.len().ilog2().is_multiple_of(2) {
+                return self.descend(tile, 0, LOADED_BOUND);
+            }
+            let (low, high) = tile.split_at_mut(tile.len() / 2);
+            for (a, b) in low.iter_mut().zip(high.iter_mut()) {
+                [*a, *b] = butterfly(*a, b.shrink());
+            }
+            self.descend(low, 0, LOADED_BOUND + SCALED_BOUND);
+            self.descend(high, 1, LOADED_BOUND + SCALED_BOUND);
+        }
+
+        /// Finishes a block whose length is a power of four, depth first.
+        fn descend(&self, values: &mut [Scalars<F>], mut block: usize, mut bound: u64) {
+            let mut quarter = values.len() / 4;
+            if values.len() > LEAF_LEN_MAX {
+                bound = self.two_layers(values, quarter, block, bound);
+                for (index, part) in values.chunks_exact_mut(quarter).enumerate() {
+                    self.descend(part, 4 * block + index, bound);
+                }
+                return;
+            }
+            while quarter > 0 {
+                bound = self.two_layers(values, quarter, block, bound);
+                (quarter, block) = (quarter / 4, 4 * block);
+            }
+        }
+
+        /// Runs two layers on each block of four quarters, from `first_block` on, and returns the new bound.
+        #[inline(never)]
+        fn two_layers(&self, values: &mut [Scalars<F>], quarter: usize, first_block: usize, bound: u64) -> u64 {
+            // Only the first quarter is never multiplied, so it alone carries the bound on to the next layers.
+            debug_assert!(bound + SCALED_BOUND <= Scalars::<F>::FACTOR_BOUND);
+            let shrink = bound + 3 * SCALED_BOUND > Scalars::<F>::FACTOR_BOUND;
+            for (values, block) in values.chunks_exact_mut(4 * quarter).zip(first_block..) {
+                if block == 0 {
+                    self.block::<true>(values, block, shrink);
+                } else {
+                    self.block::<false>(values, block, shrink);
+                }
+            }
+            2 * SCALED_BOUND + if shrink { SHRUNK_BOUND } else { bound }
+        }
+    }
+
+    /// In the `FIRST` block three twiddles of four are one, and a reduction stands in for the product.
+    #[inline(always)]
+    fn block<const FIRST: bool>(&self, values: &mut [Scalars<F>], block: usize, shrink: bool) {
+        let quarter = values.len() / 4;
+        let (low, high) = values.split_at_mut(2 * quarter);
+        let ((a, b), (c, d)) = (low.split_at_mut(quarter), high.split_at_mut(quarter));
+        let twiddles = (&self.twiddles[block], &self.twiddles[2 * block], &self.twiddles[2 * block + 1]);
+        for (((a, b), c), d) in a.iter_mut().zip(b).zip(c).zip(d) {
+            // Otherwise the compiler copies all 75 broadcasts to the stack for each block.
+            let (outer, left, right) = black_box(twiddles);
+            let [b1, d1] = butterfly(*b, if FIRST { d.shrink() } else { outer.times(&d.ripple()) });
+            let a0 = if shrink { a.shrink() } else { *a };
+            let [a1, c1] = butterfly(a0, if FIRST { c.shrink() } else { outer.times(&c.ripple()) });
+            [*a, *b] = butterfly(a1, if FIRST { b1.shrink() } else { left.times(&b1.ripple()) });
+            [*c, *d] = butterfly(c1, right.times(&d1.ripple()));
+        }
+    }
+}
+
+/// The sum and the difference with a product. Each is at most the product's bound above `a`.
+#[inline(always)]
+fn butterfly<F: Scalar>(a: Scalars<F>, product: Scalars<F>) -> [Scalars<F>; 2] {
+    [a + product, a + Scalars::p_times::<SCALED_BOUND>() - product]
+}
+
+#[inline(always)]
+fn eight<F>(cells: &[F], start: usize) -> &[F; 8] {
+    cells[start..].first_chunk().expect("a strip is inside its matrix")
+}
+
+ifma! {
+    fn spread_all<F: Scalar>(constants: &[F]) -> Vec<Spread<F, 5>> {
+        let mut spread = Vec::with_capacity(constants.len());
+        for constants in constants.as_chunks().0 {
+            let lanes = SpreadLanes::new(Scalars::load(constants));
+            spread.extend((0..8).map(|lane| lanes.lane(lane)));
+        }
+        spread
+    }
+}
