@@ -65,7 +65,7 @@ impl Pieces {
 
     /// Whether the set has no piece.
     pub fn is_empty(self) -> bool {
-        self.iter().next().is_none()
+        self.0.trailing_zeros() > Piece::Audit as u32
     }
 
     /// The pieces, in the spec's order.

@@ -1,0 +1,103 @@
+//! Telling a stalled worker from a slow one, within the byte budget.
+//!
+//! There are no heartbeats during a proof. A busy worker's reports come about a beat apart, and when one is overdue
+//! the leader sends a probe. The worker's network task answers at once, however busy its core is, so a probe that
+//! waits means a worker that is paused, dead or cut off.
+
+use std::time::Duration;
+
+use super::{Cluster, WorkerId};
+use crate::{Note, Order};
+
+/// How long a worker with nothing to do is left alone. During a proof this doubles after every few probes.
+const REST: Duration = Duration::from_secs(2);
+const PROBES_PER_DOUBLING: u32 = 4;
+
+/// The most probes that one worker gets during one proof.
+const PROBES_MAX: u32 = 28;
+
+/// The least that an answer is waited for, and the least before a worker stops counting as alive.
+const PATIENCE_MIN: Duration = Duration::from_millis(8);
+const LAPSE_MIN: Duration = Duration::from_millis(1500);
+
+/// After this long without an answer the connection is closed, which frees what is queued on it.
+const HANG_UP: Duration = Duration::from_secs(60);
+
+impl Cluster {
+    /// Notes that a worker said something, and returns whether it was thought silent.
+    pub fn hear(&mut self, id: WorkerId, beat: Duration) -> bool {
+        let (now, patience) = (self.now, self.patience(beat));
+        self[id].heard_at = now;
+        if let Some(probed_at) = self[id].probed_at.take() {
+            // A late answer makes the leader more patient, but a long stall counts no more than a short one.
+            self.pace.answers.push(now.saturating_sub(probed_at).min(patience).as_secs_f32());
+        }
+        self.placement.is_stale |= std::mem::take(&mut self[id].lapsed);
+        let was_silent = std::mem::take(&mut self[id].silent);
+        if was_silent {
+            self[id].progress_at = now;
+            self.note(Note::Woke { worker: self.name(id) });
+        }
+        was_silent
+    }
+
+    /// Probes those who are overdue and judges those who have not answered. `first` is the rank of the most pressing
+    /// batch, if one is being proven. Returns the workers to hang up on.
+    pub fn call_roll(&mut self, first: Option<u64>, beat: Duration) -> Vec<WorkerId> {
+        let (now, patience) = (self.now, self.patience(beat));
+        let mut hopeless = Vec::new();
+        for id in self.ids() {
+            if self[id].quarantined_until.take_if(|until| *until <= now).is_some() {
+                self.placement.is_stale = true;
+            }
+            match self[id].probed_at.map(|probed_at| now.saturating_sub(probed_at)) {
+                Some(waited) if waited > HANG_UP => hopeless.push(id),
+                Some(waited) if waited > patience => self.miss(id, waited > LAPSE_MIN.max(patience * 2)),
+                None if self[id].greeted && self.is_overdue(id, first, beat) => {
+                    self[id].probed_at = Some(now);
+                    self[id].probes += u32::from(first.is_some());
+                    self.send(id, Order::Probe);
+                }
+                _ => {}
+            }
+        }
+        hopeless
+    }
+
+    /// The leader itself was held up, so answers may be waiting unread. That time is not held against anyone.
+    pub fn excuse(&mut self, delay: Duration) {
+        for worker in self.workers.iter_mut().filter(|worker| !worker.silent) {
+            worker.probed_at = worker.probed_at.map(|at| (at + delay).min(self.now));
+            worker.progress_at = (worker.progress_at + delay).min(self.now);
+        }
+    }
+
+    /// How long an answer is waited for.
+    fn patience(&self, beat: Duration) -> Duration {
+        let usual = Duration::from_secs_f32(self.pace.answers.value().unwrap_or(0.0));
+        beat.mul_f32(0.3).max(usual * 3).clamp(PATIENCE_MIN, REST)
+    }
+
+    fn is_overdue(&self, id: WorkerId, first: Option<u64>, beat: Duration) -> bool {
+        let worker = &self[id];
+        let quiet = self.now.saturating_sub(worker.heard_at);
+        let Some(rank) = first else { return quiet > REST };
+        let doublings = worker.probes / PROBES_PER_DOUBLING;
+        let is_late = |work: f32| {
+            let beats = (1.25 * work * worker.slowness.recent().max(1.0) + 0.2) * (1 + doublings) as f32;
+            quiet.min(self.now.saturating_sub(worker.progress_at)) > beat.mul_f32(beats).max(PATIENCE_MIN)
+        };
+        worker.probes < PROBES_MAX
+            && (quiet > REST * (1 << doublings) || worker.work_to_next_report(rank).is_some_and(is_late))
+    }
+
+    fn miss(&mut self, id: WorkerId, has_lapsed: bool) {
+        if !std::mem::replace(&mut self[id].silent, true) {
+            self[id].slowness.note_silence();
+            self.note(Note::Silent { worker: self.name(id) });
+        }
+        if has_lapsed && !std::mem::replace(&mut self[id].lapsed, true) {
+            self.placement.is_stale = true;
+        }
+    }
+}

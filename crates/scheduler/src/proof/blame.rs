@@ -1,0 +1,235 @@
+//! Telling a wrong worker from an invalid batch.
+//!
+//! When two workers disagree, either may be wrong. So nobody is convicted then: what each said is kept, the slice is
+//! redone, and the verified proof settles it. A batch fails only when two different workers find it invalid.
+
+use bytes::Bytes;
+use tutti_work::{Piece, Pieces, Round, SliceId};
+
+use super::{Phase, Proof};
+use crate::cluster::{Cluster, WorkerId};
+use crate::{Action, Note, Order, Outcome, Tag};
+
+/// The most that is kept of replaced and conflicting replies, for each slice of the batch.
+const STATEMENTS_PER_SLICE_MAX: usize = 64;
+
+/// The most doubts remembered for a slice. Beyond that the oldest are forgiven.
+const DOUBTS_MAX: usize = 64;
+
+/// The evidence on a batch that has gone wrong.
+#[derive(Debug, Default)]
+pub(super) struct Inquiry {
+    statements: Vec<Statement>,
+    is_check_ordered: bool,
+    /// What the coordinator's own check found.
+    check: Option<Result<(), String>>,
+    /// Whether two different workers have found the batch wanting.
+    is_seconded: bool,
+}
+
+/// A reply that is not in the proof.
+#[derive(Debug, PartialEq)]
+struct Statement {
+    worker: WorkerId,
+    slice: SliceId,
+    piece: Piece,
+    tag: Option<Tag>,
+    bytes: Bytes,
+}
+
+impl Proof {
+    /// A worker says that the slice's input is invalid.
+    pub fn take_refusal(&mut self, worker: WorkerId, slice: SliceId, reason: String, cluster: &mut Cluster) {
+        let slot = &mut self.slots[slice as usize];
+        slot.remove_runner(worker, cluster);
+        if slot.refusals.iter().any(|(other, said)| *other != worker && *said == reason) {
+            let named = format!("slice {slice}");
+            let reason = if reason.contains(&named) { reason } else { format!("{named}: {reason}") };
+            self.outcome = Some(Outcome::Failure(reason));
+            return;
+        }
+        if !slot.was_refused_by(worker) {
+            slot.refusals.push((worker, reason));
+        }
+        // Honest workers give the same reason, so with two reasons at least one is wrong.
+        if slot.refusals.len() > 1 {
+            self.inquiry.is_seconded = true;
+            self.order_check(cluster);
+        }
+        self.judge(cluster);
+        self.cover(slice, cluster);
+    }
+
+    pub fn take_check(&mut self, result: Result<(), String>, cluster: &mut Cluster) {
+        self.inquiry.check = Some(result);
+        self.judge(cluster);
+    }
+
+    /// The worker dropped a run by itself, so others are preferred for it.
+    pub fn doubt(&mut self, worker: WorkerId, slice: SliceId) {
+        let doubted = &mut self.slots[slice as usize].doubted;
+        if doubted.len() == DOUBTS_MAX {
+            doubted.remove(0);
+        }
+        doubted.push(worker);
+    }
+
+    /// Nobody can take the slice. If that is for want of a second opinion, the coordinator gives its own.
+    pub(super) fn find_no_witness(&mut self, slice: SliceId, cluster: &mut Cluster) {
+        let slot = &self.slots[slice as usize];
+        let is_anyone_left = || cluster.ids().any(|id| cluster[id].is_alive() && !slot.was_refused_by(id));
+        let wants_opinion = self.phase == Phase::Auditing || (!slot.refusals.is_empty() && !is_anyone_left());
+        if wants_opinion {
+            self.order_check(cluster);
+        }
+    }
+
+    /// A second copy of a piece came in. If it differs, one of the two will be convicted.
+    pub(super) fn compare(&mut self, worker: WorkerId, slice: SliceId, piece: Piece, bytes: Bytes) {
+        if self.slots[slice as usize].replies[piece as usize] != bytes {
+            self.record(worker, slice, piece, bytes);
+        }
+    }
+
+    /// These pieces are not even encodings, which needs no second opinion.
+    pub(super) fn reject(&mut self, pieces: &[(SliceId, Piece)], cluster: &mut Cluster) {
+        for &(slice, piece) in pieces {
+            let slot = &mut self.slots[slice as usize];
+            let author = slot.authors[piece as usize];
+            slot.drop_pieces(piece.into(), cluster);
+            self.convicts.push((author, format!("its piece {piece:?} of slice {slice} was malformed")));
+            self.dismiss(author, slice, cluster);
+        }
+        let round = pieces.iter().map(|(_, piece)| piece.round()).fold(self.round, Round::min);
+        self.open_round(round, cluster);
+    }
+
+    /// Has other workers redo these slices.
+    pub(super) fn dispute(&mut self, slices: &[SliceId], cluster: &mut Cluster) {
+        for &slice in slices {
+            let slot = &self.slots[slice as usize];
+            let (have, replies, by_piece) = (slot.have, slot.replies.clone(), slot.authors);
+            let mut authors = Vec::new();
+            for piece in (have - Piece::Audit).iter() {
+                self.record(by_piece[piece as usize], slice, piece, replies[piece as usize].clone());
+                authors.push(by_piece[piece as usize]);
+            }
+            authors.sort_unstable();
+            authors.dedup();
+            authors.into_iter().for_each(|author| self.dismiss(author, slice, cluster));
+            let slot = &mut self.slots[slice as usize];
+            slot.drop_pieces(have, cluster);
+            slot.disputes += 1;
+            // If it fails again, perhaps nobody can get it right.
+            if slot.disputes > 1 {
+                self.inquiry.is_seconded |= slot.doubted.iter().any(|&worker| worker != slot.doubted[0]);
+                self.order_check(cluster);
+            }
+            cluster.note(Note::Disputed { job: self.job, slice });
+        }
+        self.open_round(Round::Wires, cluster);
+        self.judge(cluster);
+    }
+
+    /// Asks another worker for each slice's product, since the carries do not close.
+    pub(super) fn audit(&mut self, cluster: &mut Cluster) {
+        self.slots.iter_mut().for_each(|slot| slot.drop_pieces(Piece::Audit.into(), cluster));
+        self.open_phase(Phase::Auditing, cluster);
+        self.judge(cluster);
+    }
+
+    /// Returns whether the audit agrees. If not, the slice is in dispute and the audit is over.
+    pub(super) fn take_audit(&mut self, worker: WorkerId, slice: SliceId, bytes: Bytes, cluster: &mut Cluster) -> bool {
+        let slot = &mut self.slots[slice as usize];
+        if worker == slot.authors[Piece::Z as usize] {
+            return false;
+        }
+        if is_product_of(&slot.replies[Piece::Z as usize], &bytes) {
+            slot.have = slot.have | Piece::Audit;
+            return true;
+        }
+        self.record(worker, slice, Piece::Audit, bytes);
+        self.dismiss(worker, slice, cluster);
+        self.dispute(&[slice], cluster);
+        false
+    }
+
+    /// Every product has been seconded, so the batch breaks a copy. The coordinator's check will name it.
+    pub(super) fn close_audit(&mut self, cluster: &mut Cluster) {
+        self.inquiry.is_seconded = true;
+        self.order_check(cluster);
+        self.judge(cluster);
+    }
+
+    /// The proof has verified, so whoever said otherwise was wrong.
+    pub(super) fn convict_liars(&mut self) {
+        for said in std::mem::take(&mut self.inquiry.statements) {
+            let slot = &self.slots[said.slice as usize];
+            let is_true = match said.piece {
+                Piece::Audit => is_product_of(&slot.replies[Piece::Z as usize], &said.bytes),
+                piece => slot.replies[piece as usize] == said.bytes,
+            };
+            if !is_true && said.tag == slot.tag(said.piece) {
+                self.convicts
+                    .push((said.worker, format!("its piece {:?} of slice {} was wrong", said.piece, said.slice)));
+            }
+        }
+        self.convict_refusers();
+    }
+
+    /// Acts on the coordinator's own check, once that is in.
+    pub fn judge(&mut self, cluster: &mut Cluster) {
+        match &self.inquiry.check {
+            Some(Err(reason)) if self.inquiry.is_seconded || cluster.is_alone() => {
+                self.outcome.get_or_insert(Outcome::Failure(reason.clone()));
+            }
+            Some(Ok(())) => {
+                self.convict_refusers();
+                // The batch is valid, and no audit has found the wrong product or can: all are redone.
+                if self.phase == Phase::Auditing && self.slices().all(|slice| self.is_idle(slice, cluster)) {
+                    self.dispute(&self.slices().collect::<Vec<_>>(), cluster);
+                }
+            }
+            _ => {}
+        }
+    }
+
+    fn is_idle(&self, slice: SliceId, cluster: &Cluster) -> bool {
+        let mut responsive = self.slots[slice as usize].runners.iter().filter(|&&id| cluster[id].is_responsive());
+        responsive.all(|&id| self.asked_of(id, slice, cluster).0 == Pieces::NONE)
+    }
+
+    fn convict_refusers(&mut self) {
+        for slot in &mut self.slots {
+            for (worker, _) in slot.refusals.drain(..) {
+                self.convicts.push((worker, format!("it refused slice {}, which is valid", slot.id.slice)));
+            }
+        }
+    }
+
+    fn order_check(&mut self, cluster: &mut Cluster) {
+        if !std::mem::replace(&mut self.inquiry.is_check_ordered, true) {
+            cluster.actions.push(Action::Check { job: self.job });
+        }
+    }
+
+    /// Takes a worker off a slice. It is asked again only if nobody is less doubted, and then it starts afresh.
+    fn dismiss(&mut self, worker: WorkerId, slice: SliceId, cluster: &mut Cluster) {
+        self.doubt(worker, slice);
+        let slot = &mut self.slots[slice as usize];
+        slot.remove_runner(worker, cluster);
+        cluster.send(worker, Order::Discard(slot.id));
+    }
+
+    fn record(&mut self, worker: WorkerId, slice: SliceId, piece: Piece, bytes: Bytes) {
+        if self.inquiry.statements.len() < STATEMENTS_PER_SLICE_MAX * self.slots.len() {
+            let tag = self.slots[slice as usize].tag(piece);
+            self.inquiry.statements.push(Statement { worker, slice, piece, tag, bytes });
+        }
+    }
+}
+
+/// Whether `product` is the `p_i` at the end of the piece `z`.
+fn is_product_of(z: &[u8], product: &[u8]) -> bool {
+    product.len() == 32 && z.ends_with(product)
+}

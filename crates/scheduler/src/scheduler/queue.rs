@@ -1,0 +1,205 @@
+//! Batches from their offer to their publication: which are in memory, which are being proven, and which goes out.
+
+use bytes::Bytes;
+
+use super::Scheduler;
+use crate::proof::Proof;
+use crate::{Action, JobId, Order, Outcome, Stats};
+
+#[derive(Debug)]
+pub(super) struct Job {
+    pub key: JobId,
+    pub id: Option<u64>,
+    /// When it was offered, or saved if it has been, by the scheduler's sequence.
+    since: u64,
+    stage: Stage,
+}
+
+#[derive(Debug)]
+enum Stage {
+    /// Only the ledger has it, or will.
+    Waiting,
+    Loading,
+    Loaded(Vec<Bytes>),
+    Proving,
+    Finished(Outcome, Stats),
+    Publishing,
+}
+
+impl Scheduler {
+    /// Whether workers have been set to work on the batch with this id.
+    pub fn is_proving(&self, id: u64) -> bool {
+        let has_started = |job: &Job| matches!(job.stage, Stage::Proving | Stage::Finished(..) | Stage::Publishing);
+        self.jobs.iter().any(|job| job.id == Some(id) && has_started(job))
+    }
+
+    pub(super) fn offer(&mut self, key: JobId, inputs: Vec<Bytes>) {
+        if self.job_mut(key).is_none() {
+            self.add_job(key, Stage::Loading);
+            self.take_inputs(key, inputs);
+        }
+    }
+
+    pub(super) fn save(&mut self, key: JobId, id: u64) {
+        if self.job_mut(key).is_none() {
+            self.add_job(key, Stage::Waiting);
+        }
+        let since = self.next_in_sequence();
+        let job = self.job_mut(key).expect("it was just added");
+        (job.id, job.since) = (Some(id), since);
+        self.with_proof(key, |proof, cluster| proof.saved(id, cluster));
+        self.advance();
+    }
+
+    pub(super) fn withdraw(&mut self, key: JobId) {
+        let Some(index) = self.jobs.iter().position(|job| job.key == key && job.id.is_none()) else { return };
+        if matches!(self.jobs.remove(index).stage, Stage::Loaded(_) | Stage::Proving) {
+            self.cluster.actions.push(Action::Unload { job: key });
+        }
+        if let Some(index) = self.proofs.iter().position(|proof| proof.job == key) {
+            self.stop_proving(index);
+        }
+        self.forget(key);
+        self.advance();
+    }
+
+    pub(super) fn take_inputs(&mut self, key: JobId, inputs: Vec<Bytes>) {
+        assert_eq!(inputs.len(), self.cluster.config.slices as usize, "a batch has an input for each slice");
+        if let Some(job) = self.job_mut(key).filter(|job| matches!(job.stage, Stage::Loading)) {
+            job.stage = Stage::Loaded(inputs);
+            self.advance();
+        }
+    }
+
+    /// Takes a proof that has its outcome off the workers. They keep their replies until it is published.
+    pub(super) fn finish(&mut self, index: usize) {
+        let proof = self.stop_proving(index);
+        let (key, stats) = (proof.job, proof.stats(&self.cluster));
+        let outcome = proof.outcome.expect("only a proof with an outcome is finished");
+        let is_proven = matches!(outcome, Outcome::Proof(_));
+        if is_proven {
+            self.proof_time = Some(self.cluster.now.saturating_sub(proof.started_at));
+        }
+        self.job_mut(key).expect("a proof has a job").stage = Stage::Finished(outcome, stats);
+        self.cluster.actions.push(Action::Unload { job: key });
+        self.publish();
+        // If it must wait for an earlier id, its runs must not take up the memory which that batch needs.
+        if !is_proven || self.job_mut(key).is_some_and(|job| matches!(job.stage, Stage::Finished(..))) {
+            self.forget(key);
+        }
+        self.cluster.workers.iter_mut().for_each(|worker| worker.slowness.age());
+        self.has_ended_batch = true;
+        self.tick_soon();
+    }
+
+    pub(super) fn published(&mut self, id: u64) {
+        if let Some(index) = self.jobs.iter().position(|job| matches!(job.stage, Stage::Publishing)) {
+            let job = self.jobs.remove(index);
+            self.last_published = id;
+            self.forget(job.key);
+            self.publish();
+        }
+    }
+
+    /// Starts the first batches, loads the next, and keeps the rest out of memory.
+    pub(super) fn advance(&mut self) {
+        self.jobs.sort_by_key(|job| (job.id.is_none(), job.id, job.since));
+        let at_once = self.cluster.config.tactics.batches_at_once.max(1);
+        let (mut unstarted, mut is_next) = (0, self.is_settled);
+        for index in 0..self.jobs.len() {
+            let is_near = self.proofs.len() + unstarted <= at_once;
+            let job = &mut self.jobs[index];
+            match (&job.stage, job.id) {
+                (Stage::Proving | Stage::Finished(..) | Stage::Publishing, _) => continue,
+                (Stage::Loaded(_), _) if is_next && self.proofs.len() < at_once => {
+                    self.start(index);
+                    continue;
+                }
+                (Stage::Loaded(_), _) if !is_near => {
+                    job.stage = Stage::Waiting;
+                    self.cluster.actions.push(Action::Unload { job: job.key });
+                }
+                (Stage::Waiting, Some(id)) if is_near => {
+                    job.stage = Stage::Loading;
+                    self.cluster.actions.push(Action::Load { job: job.key, id });
+                }
+                _ => {}
+            }
+            (unstarted, is_next) = (unstarted + 1, false);
+        }
+        self.publish();
+    }
+
+    fn start(&mut self, index: usize) {
+        if self.cluster.placement.is_stale || self.has_ended_batch {
+            self.place_now(self.has_ended_batch || self.proofs.is_empty());
+        }
+        let rank = self.next_in_sequence();
+        let (job, cluster) = (&mut self.jobs[index], &mut self.cluster);
+        let Stage::Loaded(inputs) = std::mem::replace(&mut job.stage, Stage::Proving) else {
+            unreachable!("only a loaded batch is started");
+        };
+        let mut proof = Proof::new(job.key, job.id, rank, inputs, cluster.now);
+        for id in cluster.ids() {
+            let claims: Vec<_> = cluster[id].claims.extract_if(.., |claim| claim.run.job == job.key).collect();
+            claims.into_iter().for_each(|claim| proof.adopt(id, claim, cluster));
+        }
+        proof.begin(cluster);
+        self.allowance.earn(&cluster.config);
+        self.proofs.push(proof);
+        self.tick_at = self.tick_at.min(self.cluster.now + self.tick_gap());
+    }
+
+    fn stop_proving(&mut self, index: usize) -> Proof {
+        let proof = self.proofs.remove(index);
+        for worker in &mut self.cluster.workers {
+            worker.runs.retain(|run| run.id.job != proof.job);
+            if index == 0 {
+                (worker.probes, worker.progress_at) = (0, self.cluster.now);
+            }
+        }
+        proof
+    }
+
+    /// Publishes the first batch if it is finished.
+    fn publish(&mut self) {
+        let saved = self.jobs.iter().enumerate().filter_map(|(index, job)| Some((job.id?, job.since, index)));
+        let Some((id, since, index)) = saved.min() else { return };
+        // Ids can jump after a restore, but a gap may also be a batch whose save has not been reported yet.
+        let may_be_overtaking = || self.jobs.iter().any(|job| job.id.is_none() && job.since < since);
+        if !matches!(self.jobs[index].stage, Stage::Finished(..))
+            || (id != self.last_published + 1 && may_be_overtaking())
+        {
+            return;
+        }
+        let job = &mut self.jobs[index];
+        if let Stage::Finished(outcome, stats) = std::mem::replace(&mut job.stage, Stage::Publishing) {
+            self.cluster.actions.push(Action::Publish { job: job.key, id, outcome, stats });
+        }
+    }
+
+    fn forget(&mut self, key: JobId) {
+        for id in self.cluster.ids() {
+            let worker = &mut self.cluster[id];
+            worker.claims.retain(|claim| claim.run.job != key);
+            if let Some(index) = worker.jobs.iter().position(|&job| job == key) {
+                worker.jobs.swap_remove(index);
+                self.cluster.send(id, Order::Forget(key));
+            }
+        }
+    }
+
+    fn add_job(&mut self, key: JobId, stage: Stage) {
+        let since = self.next_in_sequence();
+        self.jobs.push(Job { key, id: None, since, stage });
+    }
+
+    fn job_mut(&mut self, key: JobId) -> Option<&mut Job> {
+        self.jobs.iter_mut().find(|job| job.key == key)
+    }
+
+    fn next_in_sequence(&mut self) -> u64 {
+        self.sequence += 1;
+        self.sequence
+    }
+}

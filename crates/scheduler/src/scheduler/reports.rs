@@ -1,0 +1,98 @@
+//! What the leader does with each kind of report. Nothing in one is trusted to be in range or in order.
+
+use tutti_work::Piece;
+
+use super::Scheduler;
+use crate::cluster::WorkerId;
+use crate::{Hello, Order, Progress, Report, RunId, Tag};
+
+impl Scheduler {
+    pub(super) fn take_report(&mut self, id: WorkerId, report: Report) {
+        let beat = self.beat();
+        if self.cluster.hear(id, beat) {
+            self.tick_soon();
+        }
+        match report {
+            Report::Hello(hello) => self.take_hello(id, &hello),
+            _ if !self.cluster[id].greeted => {}
+            Report::Here => {}
+            Report::Mark(progress) => {
+                if let Some(run) = self.take_progress(id, &progress) {
+                    self.with_proof(run.job, |proof, cluster| proof.take_mark(id, run.slice, &progress, cluster));
+                }
+            }
+            Report::Piece { progress, bytes, usage } => {
+                let Some(run) = self.take_progress(id, &progress) else { return };
+                self.with_proof(run.job, |proof, cluster| {
+                    if let Some(usage) = usage {
+                        cluster[id].usage = usage;
+                        proof.take_usage(usage);
+                    }
+                    proof.take_piece(id, run.slice, &progress, bytes, cluster);
+                });
+            }
+            Report::Refused { tag, reason } => {
+                if let Some(run) = self.find_run(id, Piece::A, tag) {
+                    self.with_proof(run.job, |proof, cluster| proof.take_refusal(id, run.slice, reason, cluster));
+                }
+            }
+            Report::KeyHeld(slice) => {
+                self.cluster.set_held(id, slice, true);
+                if !self.cluster[id].own.is_empty() && !self.proofs.is_empty() {
+                    self.tick_soon();
+                }
+            }
+            Report::KeyLost(slice) if slice < self.cluster.config.slices => {
+                self.cluster.set_held(id, slice, false);
+                self.proofs.iter_mut().for_each(|proof| proof.withdraw(id, slice, &mut self.cluster));
+                self.tick_soon();
+            }
+            Report::KeyLost(_) => {}
+            Report::Draining => self.drain(id),
+        }
+    }
+
+    /// A hello replaces all that was believed of the worker.
+    fn take_hello(&mut self, id: WorkerId, hello: &Hello) {
+        let is_claimed = |run: &RunId| hello.runs.iter().any(|claim| claim.run == *run);
+        let dropped: Vec<_> = self.cluster[id].runs.iter().map(|run| run.id).filter(|run| !is_claimed(run)).collect();
+        for run in dropped {
+            self.with_proof(run.job, |proof, _| proof.doubt(id, run.slice));
+        }
+        self.take_runs_from(id);
+        self.cluster.greet(id, hello);
+        if self.cluster[id].quarantined_until.is_some() {
+            return;
+        }
+        for &claim in &hello.runs {
+            let job = claim.run.job;
+            if !self.jobs.iter().any(|known| known.key == job) {
+                self.cluster.send(id, Order::Forget(job));
+                continue;
+            }
+            if !self.cluster[id].jobs.contains(&job) {
+                self.cluster[id].jobs.push(job);
+            }
+            match self.proofs.iter_mut().find(|proof| proof.job == job) {
+                Some(proof) => proof.adopt(id, claim, &mut self.cluster),
+                None => self.cluster[id].claims.push(claim),
+            }
+        }
+    }
+
+    /// Learns the worker's pace from a report, and finds the run that it is about unless it is stale.
+    fn take_progress(&mut self, id: WorkerId, progress: &Progress) -> Option<RunId> {
+        let cluster = &mut self.cluster;
+        let worker = &mut cluster.workers[id.0 as usize];
+        worker.progress_at = cluster.now;
+        cluster.pace.observe(progress, &mut worker.slowness);
+        self.tick_at = self.tick_at.min(self.cluster.now + self.tick_gap());
+        self.find_run(id, progress.piece, progress.tag)
+    }
+
+    fn find_run(&self, id: WorkerId, piece: Piece, tag: Tag) -> Option<RunId> {
+        let is_meant =
+            |run: &RunId| self.proofs.iter().any(|proof| proof.job == run.job && proof.expects(run.slice, piece, tag));
+        self.cluster[id].runs.iter().map(|run| run.id).find(is_meant)
+    }
+}

@@ -1,0 +1,136 @@
+//! What the scheduler shows of itself, for the status, the metrics and the dashboard.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+use tutti_work::{Round, SliceId};
+
+use crate::{Cause, JobId, Usage};
+
+/// Why a new batch is not admitted, and when to try again.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+#[error("{why}; resubmit in {} s", retry_after.as_secs())]
+pub struct Refused {
+    /// What is wrong.
+    pub why: Shortage,
+    /// Whole seconds, and at least one.
+    pub retry_after: Duration,
+}
+
+/// What the cluster is short of.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+#[allow(missing_docs, reason = "the messages explain them")]
+pub enum Shortage {
+    #[error("{alive} workers are alive and {needed} are needed: start more workers")]
+    Workers { alive: u32, needed: u32 },
+    #[error("no live worker holds the keys of {slices} slices yet: they are being fetched")]
+    Keys { slices: u32 },
+    #[error("the backlog is full, with {batches} batches waiting for their proofs")]
+    Backlog { batches: u32 },
+}
+
+/// The cluster in a few numbers.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Summary {
+    /// Workers that are connected, answering and not in quarantine.
+    pub alive: u32,
+    /// With fewer alive, new batches are refused.
+    pub needed: u32,
+    /// How many there are when all is well.
+    pub expected: u32,
+    /// Workers in quarantine.
+    pub quarantined: u32,
+    /// Whether every expected worker is alive and holds all of its keys.
+    pub ready: bool,
+    /// Keys that live workers have still to fetch.
+    pub keys_missing: u32,
+    /// Slices whose key no live worker holds.
+    pub slices_unserved: u32,
+    /// Slices whose key only one live worker holds.
+    pub slices_without_stand_in: u32,
+    /// Saved batches that have no outcome yet.
+    pub backlog: u32,
+    /// What one MSM takes a typical worker, once that is known.
+    pub msm_ms: Option<f32>,
+    /// What is wrong and what to do about it, in plain words.
+    pub problems: Vec<String>,
+}
+
+/// The cluster in full.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Snapshot {
+    /// The totals.
+    pub summary: Summary,
+    /// Every worker that this leader has met.
+    pub workers: Vec<WorkerView>,
+    /// The batches being proven, the most pressing first.
+    pub batches: Vec<BatchView>,
+}
+
+/// One worker.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct WorkerView {
+    /// Its name.
+    pub name: Arc<str>,
+    /// The machine that it runs on.
+    pub host: Arc<str>,
+    /// How it is doing.
+    pub state: WorkerState,
+    /// The slices that it starts on. A spare has none.
+    pub slices: Vec<SliceId>,
+    /// How many keys it holds.
+    pub keys: u32,
+    /// How many it has still to fetch.
+    pub keys_missing: u32,
+    /// Its time for a piece, over a typical worker's.
+    pub slowness: f32,
+    /// What its last proof cost it.
+    pub usage: Usage,
+}
+
+/// How a worker is doing.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum WorkerState {
+    /// Alive, with nothing to compute.
+    Idle,
+    /// Computing.
+    Busy,
+    /// Connected, but not answering.
+    Silent,
+    /// Finishing what it has before it stops.
+    Draining,
+    /// Proven wrong, and given no work for now.
+    Quarantined,
+    /// Not connected.
+    Gone,
+}
+
+/// A batch being proven.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct BatchView {
+    /// Its name since the upload.
+    pub job: JobId,
+    /// Its id, once it is saved.
+    pub id: Option<u64>,
+    /// The round under way.
+    pub round: Round,
+    /// Since its first order.
+    pub elapsed_ms: f64,
+    /// Each slice, in order.
+    pub slices: Vec<SliceView>,
+}
+
+/// One slice of a batch being proven.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct SliceView {
+    /// How many of the five rounds it has replied to.
+    pub rounds_done: u8,
+    /// How many of its pieces are in.
+    pub pieces_done: u8,
+    /// Who is working on it, as indices into [`Snapshot::workers`].
+    pub workers: Vec<u32>,
+    /// Why it last needed a stand-in, if it did.
+    pub stand_in: Option<Cause>,
+}
