@@ -4,6 +4,8 @@
 //!
 //! Every answer is checked. A time is the median of its runs.
 
+mod floor;
+
 use std::{
     env,
     time::{Duration, Instant},
@@ -22,7 +24,7 @@ fn main() {
     let (rows_log2, threads) = (number(1, 21), number(2, 1));
     let fastest = Backend::available()[Backend::available().len() - 1];
     let backend = if env::args().any(|word| word == "portable") { Backend::Portable } else { fastest };
-    let ifma_ns = (backend == Backend::Ifma).then(ifma_ns);
+    let ifma_ns = (backend == Backend::Ifma).then(floor::ifma_ns);
     println!("2^{rows_log2} rows, {threads} threads, {backend} kernels, {:.3} ns an IFMA", ifma_ns.unwrap_or(f64::NAN));
     println!("{:<22}{:>10}{:>10}{:>10}{:>8}", "kernel", "ms", "best ms", "floor ms", "ratio");
     let ms_per_ifma = ifma_ns.unwrap_or(f64::NAN) * f64::from(1 << rows_log2) / 8e6 / f64::from(threads);
@@ -98,30 +100,4 @@ fn gate<T: Copy + std::ops::Add<Output = T> + std::ops::Mul<Output = T>>(columns
     let [a, b, c, qa, qb, qc, qm, qa5, qb5, qk] = columns;
     let (a2, b2) = (a * a, b * b);
     (qa + qm * b + qa5 * (a2 * a2)) * a + (qb + qb5 * (b2 * b2)) * b + qc * c + qk
-}
-
-/// The time of one IFMA when nothing else is in the way.
-#[cfg(target_arch = "x86_64")]
-#[allow(unsafe_code)]
-fn ifma_ns() -> f64 {
-    use std::{arch::x86_64::*, hint::black_box};
-
-    #[target_feature(enable = "avx512f,avx512ifma")]
-    fn once() -> f64 {
-        let (mut sums, start) = (black_box([_mm512_set1_epi64(3); 16]), Instant::now());
-        for _ in 0..100_000 {
-            for sum in &mut sums {
-                *sum = _mm512_madd52hi_epu64(*sum, *sum, *sum);
-            }
-        }
-        black_box(sums);
-        start.elapsed().as_secs_f64() * 1e9 / 1.6e6
-    }
-    // SAFETY: this is called only if the processor runs the vector kernels.
-    (0..50).map(|_| unsafe { once() }).fold(f64::MAX, f64::min)
-}
-
-#[cfg(not(target_arch = "x86_64"))]
-fn ifma_ns() -> f64 {
-    f64::NAN
 }

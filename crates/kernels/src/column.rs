@@ -13,10 +13,12 @@ use std::{
     sync::{Mutex, MutexGuard, PoisonError},
 };
 
-use bytemuck::{Pod, Zeroable};
 use rayon::prelude::*;
 
-use crate::{ROWS_PER_TASK, Scalar, buffer::Buffer};
+use crate::{
+    ROWS_PER_TASK, Scalar,
+    buffer::{Buffer, Line},
+};
 
 /// Shorter columns are left to the allocator. So are those whose length is no power of two, and may never recur.
 const POOLED_ROWS_MIN: usize = 1 << 12;
@@ -30,16 +32,6 @@ pub struct Column<F: Scalar> {
     len: usize,
     field: PhantomData<F>,
 }
-
-/// A cache line, which holds two scalars.
-#[derive(Clone, Copy)]
-#[repr(C, align(64))]
-struct Line([u64; 8]);
-
-// SAFETY: 64 bytes with no padding, of which every pattern is valid.
-unsafe impl Zeroable for Line {}
-// SAFETY: as above.
-unsafe impl Pod for Line {}
 
 impl<F: Scalar> Column<F> {
     /// A column of zeros.

@@ -4,10 +4,14 @@
 //! [`Backend::Ifma`](crate::Backend::Ifma) is current.
 #![allow(dead_code, unused_imports, unused_macros)]
 
+pub(crate) mod affine;
+pub(crate) mod digits;
 pub(crate) mod field;
 pub(crate) mod formula;
+mod ladder;
 pub(crate) mod modulus;
 pub(crate) mod ntt;
 mod scalars;
 pub(crate) mod scan;
+mod transpose;
 pub(crate) mod vector;

@@ -2,11 +2,10 @@
 
 use std::io::{self, Read, Write};
 
-use ark_ec::scalar_mul::BatchMulPreprocessing;
 use ark_ec::short_weierstrass::{Affine, Projective};
 use rayon::prelude::*;
 
-use super::{Group, Msm};
+use super::{Group, Msm, multiples};
 use crate::buffer::Buffer;
 
 /// Points of G1, laid out for the kernels. Their bytes are the same on every backend and processor.
@@ -20,12 +19,7 @@ impl<G: Group> Bases<G> {
 
     /// The generator times each scalar: the work of making a key.
     pub fn multiples_of_generator(scalars: &[G::ScalarField]) -> Self {
-        let table = BatchMulPreprocessing::new(Projective::from(G::GENERATOR), scalars.len());
-        let mut points = Buffer::zeroed(scalars.len());
-        points.par_chunks_mut(1024).zip(scalars.par_chunks(1024)).for_each(|(points, scalars)| {
-            points.iter_mut().zip(table.batch_mul(scalars)).for_each(|(point, multiple)| *point = G::store(&multiple));
-        });
-        Self { points }
+        Self { points: multiples::of_generator::<G>(scalars) }
     }
 
     /// Copies these points.

@@ -1,0 +1,91 @@
+//! Recoding scalars and listing their digits, in lanes.
+
+use std::arch::x86_64::*;
+
+use ark_ff::BigInt;
+
+use super::field::{Columns, Lanes};
+use super::modulus::{Modulus, limbs_of};
+use super::transpose::load_quads;
+use super::vector::{Vector, each, ifma};
+use crate::Scalar;
+use crate::msm::batch::Addition;
+use crate::msm::digits::{Block, RUN_LEN, Window};
+
+/// Writes the first scalars of a block as [`Digits`](crate::msm::digits::Digits) describes, and says how many.
+pub(crate) fn recode<F: Scalar>(scalars: &[F], bias: BigInt<4>, block: &mut Block) -> usize {
+    // SAFETY: the backend runs only where the processor has the features.
+    unsafe { recode_runs(scalars.as_chunks().0, bias, block) };
+    scalars.len() - scalars.len() % RUN_LEN
+}
+
+/// Lists the additions of one window as [`Digits::list`](crate::msm::digits::Digits::list) describes.
+pub(crate) fn list(window: &Window, first_source: usize, first_target: usize, list: &mut Vec<Addition>) {
+    // SAFETY: the backend runs only where the processor has the features.
+    unsafe { list_runs(window, first_source, first_target, list) }
+}
+
+ifma! {
+    fn recode_runs<F: Scalar>(runs: &[[F; RUN_LEN]], bias: BigInt<4>, block: &mut Block) {
+        let bias = Lanes::<F, 5>::splat(&limbs_of(&bias.0));
+        let even = _mm512_setr_epi32(0, 2, 4, 6, 8, 10, 12, 14, 16, 18, 20, 22, 24, 26, 28, 30);
+        let halves = [even, _mm512_add_epi32(even, _mm512_set1_epi32(1))];
+        for (index, run) in runs.iter().enumerate() {
+            let mut words = [[Vector::ZERO; 4]; 2];
+            each!(i in 0..8 => _mm_prefetch::<_MM_HINT_T0>(run.as_ptr().wrapping_add(8 * RUN_LEN + 2 * i).cast()));
+            each!(half in 0..2 => {
+                let mut scalars = [std::ptr::null(); 8];
+                each!(lane in 0..8 => scalars[lane] = (&raw const run[8 * half + lane]).cast());
+                // SAFETY: a scalar is four words.
+                let value = nearest_zero::<F>(unsafe { load_quads(&scalars, 0) });
+                words[half] = (value + bias).carry().to_words();
+            });
+            each!(row in 0..8 => {
+                let run = _mm512_permutex2var_epi32(words[0][row / 2].0, halves[row % 2], words[1][row / 2].0);
+                block[row].as_chunks_mut::<RUN_LEN>().0[index] = bytemuck::must_cast(Vector(run));
+            });
+        }
+    }
+
+    fn list_runs(window: &Window, first_source: usize, first_target: usize, list: &mut Vec<Addition>) {
+        let splat = |word: usize| _mm512_set1_epi32(word as i32);
+        let load = |run: &[u32; RUN_LEN]| bytemuck::must_cast::<_, Vector>(*run).0;
+        let first = _mm512_setr_epi32(0, 16, 1, 17, 2, 18, 3, 19, 4, 20, 5, 21, 6, 22, 7, 23);
+        let pairs = [first, _mm512_add_epi32(first, splat(8))];
+        let lanes = _mm512_setr_epi32(0, 1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 13, 14, 15);
+        let mut sources = _mm512_add_epi32(splat(first_source), lanes);
+        list.reserve(window.low.len());
+        let mut len = list.len();
+        for (low, high) in window.low.as_chunks().0.iter().zip(window.high.as_chunks().0) {
+            let low = _mm512_srlv_epi32(load(low), splat(window.shift));
+            let field = _mm512_or_si512(low, _mm512_sllv_epi32(load(high), splat(32 - window.shift)));
+            let field = _mm512_and_si512(field, splat((1 << window.bits) - 1));
+            let digits = _mm512_sub_epi32(field, splat(1 << (window.bits - 1)));
+            let live = _mm512_test_epi32_mask(digits, digits);
+            let targets = _mm512_add_epi32(_mm512_abs_epi32(digits), splat(first_target.wrapping_sub(1)));
+            let signed = _mm512_or_si512(sources, _mm512_and_si512(digits, splat(1 << 31)));
+            let kept = (_mm512_maskz_compress_epi32(live, targets), _mm512_maskz_compress_epi32(live, signed));
+            each!(half in 0..2 => {
+                let additions = _mm512_permutex2var_epi32(kept.0, pairs[half], kept.1);
+                // SAFETY: room was reserved for every digit, and `len` counts only those before this run.
+                unsafe { _mm512_storeu_si512(list.as_mut_ptr().add(len + 8 * half).cast(), additions) };
+            });
+            len += live.count_ones() as usize;
+            sources = _mm512_add_epi32(sources, splat(RUN_LEN));
+        }
+        // SAFETY: the first `len` additions are written.
+        unsafe { list.set_len(len) };
+    }
+}
+
+/// The integer from about -p/2 to p/2 that arkworks' words stand for. Loose.
+#[inline(always)]
+fn nearest_zero<F: Scalar>(words: [Vector; 4]) -> Lanes<F, 5> {
+    // The words are x 2^256, so 16 times them, over 2^260, is x: at most p, and p only for zero.
+    let mut columns = Columns::<F, 5>::before_clearing(5);
+    columns.add_row(0, Vector::splat(16), &Lanes::from_words(&words));
+    each!(i in 0..5 => columns.clear(i));
+    let value = columns.finish();
+    let high = (Vector::splat(<F as Modulus<5>>::P[4] / 2) - value.0[4]).negative();
+    value.blend(high, value - Lanes::p_times::<1>())
+}

@@ -1,0 +1,48 @@
+//! Moving numbers between scattered memory and lanes, four words at a time.
+
+use std::arch::x86_64::*;
+
+use super::vector::{Vector, each};
+
+/// Word k of the result holds, in each lane, the word `offset + k` words after that lane's pointer.
+///
+/// # Safety
+/// Those words must be readable.
+#[inline(always)]
+pub(crate) unsafe fn load_quads(from: &[*const u64; 8], offset: usize) -> [Vector; 4] {
+    let mut pairs = [Vector::ZERO; 4];
+    // SAFETY: the caller's promise.
+    unsafe {
+        each!(k in 0..4 => {
+            let low = _mm512_castsi256_si512(_mm256_loadu_si256(from[k].add(offset).cast()));
+            pairs[k] = Vector(_mm512_inserti64x4::<1>(low, _mm256_loadu_si256(from[k + 4].add(offset).cast())));
+        });
+    }
+    cross(pairs)
+}
+
+/// The reverse of [`load_quads`].
+///
+/// # Safety
+/// Those words must be writable.
+#[inline(always)]
+pub(crate) unsafe fn store_quads(to: &[*mut u64; 8], offset: usize, words: [Vector; 4]) {
+    let pairs = cross(words);
+    // SAFETY: the caller's promise.
+    unsafe {
+        each!(k in 0..4 => {
+            _mm256_storeu_si256(to[k].add(offset).cast(), _mm512_castsi512_si256(pairs[k].0));
+            _mm256_storeu_si256(to[k + 4].add(offset).cast(), _mm512_extracti64x4_epi64::<1>(pairs[k].0));
+        });
+    }
+}
+
+/// Transposes the four by four words in each half of four vectors.
+#[inline(always)]
+fn cross([a, b, c, d]: [Vector; 4]) -> [Vector; 4] {
+    let (even, odd) = (Vector::new([0, 8, 2, 10, 4, 12, 6, 14]), Vector::new([1, 9, 3, 11, 5, 13, 7, 15]));
+    let (low, high) = (Vector::new([0, 1, 8, 9, 4, 5, 12, 13]), Vector::new([2, 3, 10, 11, 6, 7, 14, 15]));
+    let [a, b, c, d] =
+        [a.permute_with(b, even), a.permute_with(b, odd), c.permute_with(d, even), c.permute_with(d, odd)];
+    [a.permute_with(c, low), b.permute_with(d, low), a.permute_with(c, high), b.permute_with(d, high)]
+}

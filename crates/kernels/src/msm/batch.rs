@@ -1,0 +1,111 @@
+//! A batch of independent point additions: the one kernel behind buckets, their folding and key generation.
+//!
+//! Affine addition needs a division. A batch shares one inversion among all of its additions, which
+//! leaves six products for each, where projective coordinates need ten.
+
+use ark_ff::AdditiveGroup;
+use bytemuck::{Pod, Zeroable};
+
+use super::Group;
+use crate::{Backend, buffer::Line, portable};
+
+/// The additions that share an inversion, roughly. More would push their scratch out of the L2 cache.
+pub(crate) const BATCH_LEN: usize = 2048;
+
+/// The most additions that a backend is given at once.
+pub(crate) const BATCH_LEN_MAX: usize = BATCH_LEN + BATCH_LEN / 2;
+
+/// Additions are listed in groups of this many.
+pub(crate) const LANES: usize = 8;
+
+/// `target += source`, or `target -= source`: two indices and a sign in one word, the sign on top.
+#[derive(Clone, Copy, Debug)]
+#[repr(transparent)]
+pub struct Addition(u64);
+
+// SAFETY: a transparent wrapper of a word.
+unsafe impl Zeroable for Addition {}
+// SAFETY: as above.
+unsafe impl Pod for Addition {}
+
+impl Addition {
+    /// Both indices must be below 2^31.
+    #[inline(always)]
+    pub(crate) fn new(target: usize, source: usize, subtract: bool) -> Self {
+        Self(target as u64 | (source as u64) << 32 | u64::from(subtract) << 63)
+    }
+
+    #[inline(always)]
+    pub(crate) fn target(self) -> usize {
+        self.0 as u32 as usize
+    }
+
+    #[inline(always)]
+    pub(crate) fn source(self) -> usize {
+        (self.0 << 1 >> 33) as usize
+    }
+
+    #[inline(always)]
+    pub(crate) fn subtracts(self) -> bool {
+        self.0 >> 63 == 1
+    }
+
+    /// The point that it adds.
+    #[inline(always)]
+    pub(crate) fn operand<G: Group>(self, sources: &[G::Point]) -> G::Point {
+        let [x, y] = G::split(&sources[self.source()]);
+        G::join([x, [y, G::BaseField::ZERO - y][usize::from(self.subtracts())]])
+    }
+}
+
+/// Fills the last group of a list with its last addition. Every lane reads before any writes, so a
+/// repeat within a group does no harm.
+pub(crate) fn pad(additions: &mut Vec<Addition>) {
+    if let Some(&last) = additions.last() {
+        additions.resize(additions.len().next_multiple_of(LANES), last);
+    }
+}
+
+/// Additions in which no target comes twice or is also a source, but for [padding](pad).
+pub struct Batch<'a, P> {
+    /// The targets.
+    pub(crate) sums: &'a mut [P],
+    /// Points with coordinates below p. Only these can be subtracted.
+    pub(crate) bases: &'a [P],
+    pub(crate) groups: &'a [[Addition; LANES]],
+    /// This many of the first groups have their sources in `bases`. The others have them in `sums`.
+    pub(crate) base_groups: usize,
+    /// At least [`scratch_lines`].
+    pub(crate) scratch: &'a mut [Line],
+    pub(crate) ahead: Ahead<'a>,
+}
+
+/// What will be read after a batch. Its second half leaves memory idle, and fetches this meanwhile.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct Ahead<'a> {
+    /// Additions of bases.
+    pub additions: &'a [Addition],
+    pub words: &'a [u32],
+}
+
+/// The scratch that a batch of `len` additions needs: four numbers each, at 52 bits to a word.
+pub(crate) fn scratch_lines<G: Group>(len: usize) -> usize {
+    4 * (4 * size_of::<G::Point>()).div_ceil(52) * len.min(BATCH_LEN_MAX).div_ceil(LANES)
+}
+
+impl<P> Batch<'_, P> {
+    /// Does the additions. Any points will do, but equal, opposite and infinite ones are slow.
+    pub(crate) fn run<G: Group<Point = P>>(self, backend: Backend) {
+        let Self { sums, bases, groups, mut base_groups, scratch, ahead } = self;
+        let parts = groups.len().div_ceil(BATCH_LEN_MAX / LANES).max(1);
+        for groups in groups.chunks(groups.len().div_ceil(parts).max(1)) {
+            let mut part = Batch { sums, bases, groups, base_groups: base_groups.min(groups.len()), scratch, ahead };
+            base_groups -= part.base_groups;
+            match backend {
+                #[cfg(target_arch = "x86_64")]
+                Backend::Ifma if G::add_in_lanes(&mut part) => {}
+                _ => portable::affine::add::<G>(&mut part),
+            }
+        }
+    }
+}

@@ -1,0 +1,105 @@
+//! Many multiples of the generator: an MSM turned around, in which the digits pick points from a table.
+
+use std::iter::successors;
+use std::mem::{replace, swap};
+use std::ops::Range;
+
+use ark_ec::CurveGroup;
+use ark_ec::short_weierstrass::Projective;
+use ark_ff::{AdditiveGroup, PrimeField};
+use rayon::prelude::*;
+
+use super::Group;
+use super::batch::{Addition, Ahead, Batch, pad, scratch_lines};
+use super::digits::{BLOCK_LEN, Digits};
+use super::plan::Windows;
+use crate::Backend;
+use crate::buffer::{Buffer, Line};
+
+/// Keeps the table to 17 MiB on BN254.
+const WINDOW_BITS_MAX: usize = 15;
+
+/// What a point of the table costs, in additions: it is also new memory, and crowds the caches.
+const TABLE_POINT_COST: usize = 8;
+
+/// The generator times each scalar, with coordinates below p.
+pub(crate) fn of_generator<G: Group>(scalars: &[G::ScalarField]) -> Buffer<G::Point> {
+    let backend = Backend::current();
+    let windows = Windows::all(G::ScalarField::MODULUS_BIT_SIZE as usize, WINDOW_BITS_MAX)
+        .min_by_key(|windows| windows.count * scalars.len() + TABLE_POINT_COST * windows.buckets())
+        .expect("a scalar has several windows");
+    let (table, digits) = (table::<G>(windows, backend), Digits::new(scalars, scalars.len(), windows, backend));
+    let mut points = Buffer::zeroed(scalars.len());
+    points.par_chunks_mut(BLOCK_LEN).enumerate().for_each_init(scratch::<G>, |scratch, (block, sums)| {
+        let run = digits.runs(block..block + 1, BLOCK_LEN).next().expect("a block is not empty");
+        let list = |window, list: &mut _| list_turned(&digits, run.clone(), window, windows, list);
+        let (mut filled, mut additions, mut next) = (vec![false; sums.len()], Vec::new(), Vec::new());
+        list(0, &mut next);
+        for window in 0..windows.count {
+            swap(&mut additions, &mut next);
+            list(window + 1, &mut next);
+            additions.retain(|addition| {
+                let was_filled = replace(&mut filled[addition.target()], true);
+                if !was_filled {
+                    sums[addition.target()] = addition.operand::<G>(&table);
+                }
+                was_filled
+            });
+            pad(&mut additions);
+            let (groups, ahead) = (additions.as_chunks().0, Ahead { additions: &next, words: &[] });
+            Batch { sums, bases: &table, groups, base_groups: groups.len(), scratch, ahead }.run::<G>(backend);
+        }
+        reduce::<G>(sums);
+    });
+    digits.wipe();
+    points
+}
+
+/// Lists the additions of a window's table points to the sums of one block: none past the last window.
+fn list_turned<F: crate::Scalar>(
+    digits: &Digits<F>,
+    run: Range<usize>,
+    window: usize,
+    windows: Windows,
+    list: &mut Vec<Addition>,
+) {
+    list.clear();
+    if window < windows.count {
+        digits.list(run, window, window << windows.bucket_bits(), list);
+    }
+    for addition in list {
+        *addition = Addition::new(addition.source() % BLOCK_LEN, addition.target(), addition.subtracts());
+    }
+}
+
+/// For each window, the generator times the window's weight times 1, 2, 3 and so on.
+fn table<G: Group>(windows: Windows, backend: Backend) -> Buffer<G::Point> {
+    let bits = windows.bucket_bits();
+    let doublings = successors(Some(Projective::from(G::GENERATOR)), |point| Some(point.double()));
+    let doublings = Projective::normalize_batch(&doublings.take(windows.bits + 1).collect::<Vec<_>>());
+    let mut table = Buffer::zeroed(windows.count << bits);
+    table.par_chunks_mut(1 << bits).enumerate().for_each_init(scratch::<G>, |scratch, (window, sums)| {
+        let span = windows.span(window);
+        for (bit, power) in doublings[span.clone()].iter().enumerate() {
+            // Multiple 2^bit is given, and each one between 2^(bit - 1) and it is a smaller one plus 2^(bit - 1).
+            let (last, half) = ((1 << bit) - 1, (1 << bit) / 2);
+            sums[last] = G::store(power);
+            sums.copy_within(..last - half, half);
+            let mut additions = (half..last).map(|target| Addition::new(target, half - 1, false)).collect();
+            pad(&mut additions);
+            let (groups, ahead) = (additions.as_chunks().0, Ahead::default());
+            Batch { sums, bases: &[], groups, base_groups: 0, scratch, ahead }.run::<G>(backend);
+        }
+        reduce::<G>(sums);
+    });
+    table
+}
+
+fn scratch<G: Group>() -> Buffer<Line> {
+    Buffer::zeroed(scratch_lines::<G>(usize::MAX))
+}
+
+/// Brings the coordinates below p.
+fn reduce<G: Group>(points: &mut [G::Point]) {
+    points.iter_mut().for_each(|point| *point = G::join(G::split(point)));
+}

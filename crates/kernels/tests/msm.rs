@@ -1,0 +1,159 @@
+//! The MSM and key generation against arkworks, on both curves and every backend.
+
+use ark_ec::short_weierstrass::{Affine, Projective};
+use ark_ec::{CurveGroup, ScalarMul, VariableBaseMSM};
+use ark_ff::{AdditiveGroup, Field, PrimeField, UniformRand};
+use ark_std::rand::{Rng, seq::SliceRandom};
+use ark_std::test_rng;
+use tutti_kernels::{Backend, Bases, Group, Msm};
+
+type Bn254 = ark_bn254::g1::Config;
+type Bls12_381 = ark_bls12_381::g1::Config;
+
+/// Scalars of every kind that takes its own path through the digits or the buckets.
+fn skewed<F: PrimeField>(len: usize) -> Vec<(&'static str, Vec<F>)> {
+    let rng = &mut test_rng();
+    let few: Vec<F> = (0..16).map(|_| F::rand(rng)).collect();
+    let many: Vec<F> = (0..1000).map(|_| F::rand(rng)).collect();
+    let half = F::from(F::MODULUS_MINUS_ONE_DIV_TWO);
+    let mut edges = vec![F::ZERO, F::ONE, -F::ONE, half, half + F::ONE, half - F::ONE];
+    edges.extend((0..256).flat_map(|bit| [F::ONE, -F::ONE].map(|sign| sign * F::from(2).pow([bit]))));
+    vec![
+        ("random", (0..len).map(|_| F::rand(rng)).collect()),
+        ("zeros", vec![F::ZERO; len]),
+        ("ones", vec![F::ONE; len]),
+        ("one value", vec![few[0]; len]),
+        ("bits", (0..len).map(|_| F::from(rng.gen_bool(0.5))).collect()),
+        ("small", (0..len).map(|_| F::from(rng.r#gen::<i32>())).collect()),
+        ("few values", (0..len).map(|_| *few.choose(rng).unwrap()).collect()),
+        ("many values", (0..len).map(|_| *many.choose(rng).unwrap()).collect()),
+        ("edges", (0..len).map(|_| *edges.choose(rng).unwrap()).collect()),
+        ("zero tail", (0..len).map(|i| if i < len / 3 { F::rand(rng) } else { F::ZERO }).collect()),
+    ]
+}
+
+/// The logarithms of bases: distinct points, and equal, opposite and infinite ones.
+fn logarithms<F: PrimeField>(len: usize) -> Vec<(&'static str, Vec<F>)> {
+    let rng = &mut test_rng();
+    let one = F::rand(rng);
+    vec![
+        ("distinct", (0..len).map(|_| F::rand(rng).square()).collect()),
+        ("equal", vec![one; len]),
+        ("close", (0..len).map(|_| one * F::from(rng.gen_range(-2..=2))).collect()),
+        ("few infinite", (0..len).map(|i| if i % 1500 == 1 { F::ZERO } else { F::rand(rng) }).collect()),
+    ]
+}
+
+fn on_every_backend(threads: &[usize], check: impl Fn(&str) + Sync) {
+    for backend in Backend::available() {
+        threads.iter().for_each(|&threads| backend.run(threads, || check(&format!("{backend} on {threads} threads"))));
+    }
+}
+
+fn sums_are_right<G: Group>(len: usize, kinds_of_bases: usize, threads: &[usize]) {
+    for (bases_kind, logarithms) in logarithms::<G::ScalarField>(len).into_iter().take(kinds_of_bases) {
+        let bases = Bases::<G>::multiples_of_generator(&logarithms);
+        for (kind, scalars) in skewed::<G::ScalarField>(len) {
+            let expected = G::GENERATOR * scalars.iter().zip(&logarithms).map(|(a, b)| *a * b).sum::<G::ScalarField>();
+            on_every_backend(threads, |how| {
+                assert_eq!(bases.msm(&scalars), expected, "{len} {kind} scalars, {bases_kind} bases, {how}");
+            });
+        }
+    }
+}
+
+#[test]
+fn small_sums_are_right_for_all_scalars_and_points() {
+    for len in [0, 1, 4, 17, 64, 300] {
+        sums_are_right::<Bn254>(len, 4, &[1, 3]);
+        sums_are_right::<Bls12_381>(len, 4, &[2]);
+    }
+}
+
+#[test]
+fn sums_of_many_batches_are_right_for_all_scalars_and_points() {
+    sums_are_right::<Bn254>(5000, 4, &[2]);
+    sums_are_right::<Bls12_381>(2500, 4, &[2]);
+}
+
+#[test]
+fn sums_are_right_with_wide_windows_and_with_more_threads_than_windows() {
+    sums_are_right::<Bn254>(1 << 16, 1, &[4]);
+    sums_are_right::<Bn254>(9000, 1, &[120]);
+}
+
+#[test]
+fn a_sum_can_be_put_aside_between_steps() {
+    let rng = &mut test_rng();
+    let points: Vec<Affine<Bn254>> = (0..200).map(|_| Affine::rand(rng)).collect();
+    let (bases, scalars) = (Bases::from_points(&points), skewed(200).swap_remove(0).1);
+    for backend in Backend::available() {
+        let mut msm = backend.run(5, || Msm::start(&scalars));
+        let mut progress = msm.progress();
+        let sum = loop {
+            let sum = backend.run(1, || (bases.msm(&scalars[..50]), msm.step(&bases)).1);
+            assert!(std::mem::replace(&mut progress, msm.progress()) < progress);
+            if let Some(sum) = sum {
+                break sum;
+            }
+        };
+        assert_eq!((sum, progress), (Projective::msm_unchecked(&points, &scalars), 1.0));
+    }
+}
+
+fn bytes<G: Group>(bases: &Bases<G>) -> Vec<u8> {
+    let mut bytes = Vec::new();
+    bases.write(&mut bytes).unwrap();
+    bytes
+}
+
+fn multiples_are_right<G: Group>(len: usize) {
+    for (kind, scalars) in skewed::<G::ScalarField>(len) {
+        let expected = Projective::from(G::GENERATOR).batch_mul(&scalars);
+        on_every_backend(&[2], |how| {
+            let written = bytes(&Bases::<G>::multiples_of_generator(&scalars));
+            assert!(written == bytes(&Bases::from_points(&expected)), "{len} {kind} scalars, {how}");
+            let read = Bases::<G>::read(len, &written[..]).unwrap();
+            assert!((0..len).all(|index| read.point(index) == expected[index]));
+        });
+    }
+}
+
+#[test]
+fn keys_are_the_same_bytes_on_every_backend() {
+    for len in [0, 4, 100, 2100] {
+        multiples_are_right::<Bn254>(len);
+        multiples_are_right::<Bls12_381>(len);
+    }
+}
+
+#[test]
+fn the_stored_form_is_pinned() {
+    // The generator is (1, 2), and a coordinate is stored times 2^260.
+    let stored = bytes(&Bases::from_points(&[
+        Projective::<Bn254>::from(ark_bn254::G1Affine::new(1.into(), 2.into())).into_affine()
+    ]));
+    let x = ark_bn254::Fq::from_le_bytes_mod_order(&stored[..32]);
+    let y = ark_bn254::Fq::from_le_bytes_mod_order(&stored[32..]);
+    assert_eq!((x, y), (ark_bn254::Fq::from(2).pow([260]), x.double()));
+}
+
+fn damage_is_survived<G: Group>() {
+    let rng = &mut test_rng();
+    let scalars = skewed::<G::ScalarField>(40).swap_remove(0).1;
+    let sound = bytes(&Bases::<G>::multiples_of_generator(&scalars));
+    assert!(Bases::<G>::read(41, &sound[..]).is_err());
+    for _ in 0..20 {
+        let (mut damaged, start) = (sound.clone(), rng.gen_range(0..sound.len()));
+        let (len, fill) = (rng.gen_range(1..400), [0, 0xff, rng.r#gen()][rng.gen_range(0..3)]);
+        damaged[start..].iter_mut().take(len).for_each(|byte| *byte = fill);
+        let bases = Bases::<G>::read(40, &damaged[..]).unwrap();
+        on_every_backend(&[1], |_| _ = bases.msm(&scalars).into_affine());
+    }
+}
+
+#[test]
+fn damaged_bases_give_a_wrong_sum_and_no_panic() {
+    damage_is_survived::<Bn254>();
+    damage_is_survived::<Bls12_381>();
+}
