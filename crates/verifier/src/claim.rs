@@ -15,7 +15,7 @@ pub struct Claim<F> {
 }
 
 /// Each committed polynomial's weight in `F`.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Weights<F> {
     /// Of `Qa`, `Qb`, `Qc`, `Qm`, `Qa5`, `Qb5` and `Qk`.
     pub selectors: [F; 7],

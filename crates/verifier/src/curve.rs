@@ -10,7 +10,7 @@ use crate::encoding::WORD_BYTES;
 pub type Point<C> = Affine<<C as Curve>::G1>;
 
 /// A pairing-friendly curve of SPEC.md.
-pub trait Curve: Copy + core::fmt::Debug + Eq + Send + Sync + 'static {
+pub trait Curve: Copy + core::fmt::Debug + Default + Eq + Send + Sync + 'static {
     /// The field of wire values. Its generator and roots of unity are the spec's `u`, `ω` and `μ`.
     type Scalar: PrimeField;
     /// The group of commitments.
@@ -36,7 +36,7 @@ pub trait Curve: Copy + core::fmt::Debug + Eq + Send + Sync + 'static {
 }
 
 /// BN254, encoded as in EIP-196 and EIP-197.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Bn254;
 
 impl Curve for Bn254 {
@@ -51,7 +51,7 @@ impl Curve for Bn254 {
 }
 
 /// BLS12-381, encoded as in EIP-2537.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Bls12_381;
 
 impl Curve for Bls12_381 {

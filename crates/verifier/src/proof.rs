@@ -6,7 +6,7 @@ use crate::encoding::{self, Reader};
 use crate::{Curve, Point, Rejected};
 
 /// A proof, with its fields in the order of its bytes.
-#[derive(Clone, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Proof<C: Curve> {
     /// `[A]`, `[B]` and `[C]`.
     pub wires: [Point<C>; 3],
@@ -25,7 +25,7 @@ pub struct Proof<C: Curve> {
 }
 
 /// SPEC.md (4).
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Evaluations<F> {
     /// `A`, `B` and `C` at `(β, α)`.
     pub wires: [F; 3],

@@ -1,0 +1,246 @@
+//! A proof in the making: the coordinator's column of SPEC.md's table of rounds.
+
+use std::array;
+use std::sync::Arc;
+
+use ark_ec::short_weierstrass::Projective;
+use ark_ec::{AffineRepr, CurveGroup};
+use ark_ff::{AdditiveGroup, FftField, Field, Zero};
+use bytes::Bytes;
+use tutti_circuit::Shape;
+use tutti_kernels::{Bases, Column, Domain, Formula, Scalar, batch_invert, divide_by_linear, dot, running_product};
+use tutti_verifier::domain::{column_shifts, delta, lagranges, powers, root_of_unity, vanishing};
+use tutti_verifier::{Challenges, Claim, Point, Proof, Transcript, Weights, verify};
+use tutti_work::{Piece, Pieces, Round, SliceId, SliceReplies, Verdict};
+
+use super::blame;
+use super::reply::Reply;
+use crate::identity::{Place, Values, left_side};
+use crate::told::{self, Carrying, Mixing, Weighting};
+use crate::{CoordinatorKey, Curve};
+
+/// (3) has degree below `6M` in Y, so `Hy` is found on a coset this many times as large as the slices' domain.
+const BLOWUP: usize = 8;
+
+/// Each field is set by one round, and means nothing before it.
+pub(super) struct Draft<C: Curve> {
+    pub key: Arc<CoordinatorKey<C>>,
+    shape: Shape,
+    batch_id: u64,
+    public_inputs: Vec<C::Scalar>,
+    /// The roots of unity in Y: one for each slice.
+    domain: Domain<C::Scalar>,
+    /// Of the active slices.
+    pub replies: Vec<Reply<C>>,
+    pub challenges: Challenges<C::Scalar>,
+    proof: Proof<C>,
+    /// `w_i`, for all slices.
+    pub carries: Vec<C::Scalar>,
+    /// The 16 values, for all slices.
+    values: Vec<Values<C::Scalar>>,
+    /// The coefficients of `Hy`.
+    h_y: Vec<C::Scalar>,
+    pub weights: Weights<C::Scalar>,
+}
+
+/// The next round's challenges, or why there is no next round.
+type Next = Result<Vec<Bytes>, Verdict>;
+
+impl<C: Curve> Draft<C> {
+    pub fn new(key: Arc<CoordinatorKey<C>>, batch_id: u64, public_inputs: Vec<C::Scalar>) -> Self {
+        let shape = key.shape();
+        let (challenges, proof, carries, values, h_y, weights) = Default::default();
+        let (domain, replies) = (Domain::new(shape.slices.ilog2()), vec![Reply::new(); shape.active as usize]);
+        Draft { key, shape, batch_id, public_inputs, domain, replies, challenges, proof, carries, values, h_y, weights }
+    }
+
+    /// Adds `round`. All earlier rounds have been added, and `transcript` is as the last of them left it.
+    pub fn add(&mut self, round: Round, replies: &[SliceReplies], transcript: &mut Transcript<C>) -> Verdict {
+        let next = self.decode(round, replies).and_then(|()| match round {
+            Round::Wires => self.add_wires(transcript),
+            Round::Product => self.add_products(transcript),
+            Round::Quotient => self.add_quotients(transcript),
+            Round::Values => self.add_values(transcript),
+            Round::Opening => Err(self.finish()?),
+        });
+        next.map_or_else(|verdict| verdict, Verdict::Next)
+    }
+
+    fn decode(&mut self, round: Round, replies: &[SliceReplies]) -> Result<(), Verdict> {
+        let pieces = round.pieces() & self.key.pieces();
+        let mut malformed = Vec::new();
+        for (slice, reply) in self.replies.iter_mut().enumerate() {
+            let bytes = |piece: Piece| replies.get(slice).map_or(&[][..], |pieces| &pieces[piece as usize]);
+            let failed = pieces.iter().filter(|&piece| reply.decode(piece, bytes(piece)).is_err());
+            malformed.extend(failed.map(|piece| (slice as SliceId, piece)));
+        }
+        if malformed.is_empty() { Ok(()) } else { Err(Verdict::Malformed(malformed)) }
+    }
+
+    fn add_wires(&mut self, transcript: &mut Transcript<C>) -> Next {
+        self.proof.wires = self.sums([Piece::A, Piece::B, Piece::C])?;
+        let mixing = Mixing { eta: transcript.after_points(&self.proof.wires), gamma: transcript.after_points(&[]) };
+        (self.challenges.eta, self.challenges.gamma) = (mixing.eta, mixing.gamma);
+        Ok(vec![mixing.encode(); self.replies.len()])
+    }
+
+    fn add_products(&mut self, transcript: &mut Transcript<C>) -> Next {
+        // A copy between two slices leaves a factor in each, so only the product over all of them cancels.
+        self.carries = self.replies.iter().map(|reply| reply.product).collect();
+        if running_product(&mut self.carries) != C::Scalar::ONE {
+            return Err(Verdict::Unclosed);
+        }
+        // In an idle slice Z is the constant 1.
+        let parts: Vec<_> = self.replies.iter().map(|reply| reply.point(Piece::Z)).collect();
+        let z = Bases::from_points(&parts).msm(&self.carries) + self.key.idle;
+        self.carries.resize(self.domain.size(), C::Scalar::ONE);
+        [self.proof.z] = self.in_subgroup([z], Piece::Z.into())?;
+        self.proof.w = self.key.powers_y.msm(&self.domain.interpolate(&self.carries)).into_affine();
+
+        let lambda = transcript.after_points(&[self.proof.z, self.proof.w]);
+        self.challenges.lambda = lambda;
+        let carries = self.carries.iter().zip(self.carries.iter().cycle().skip(1)).take(self.replies.len());
+        Ok(carries.map(|(&w, &w_next)| Carrying { lambda, w, w_next }.encode()).collect())
+    }
+
+    fn add_quotients(&mut self, transcript: &mut Transcript<C>) -> Next {
+        self.proof.h = self.sums([Piece::H0, Piece::H1, Piece::H2, Piece::H3, Piece::H4])?;
+        self.challenges.alpha = transcript.after_points(&self.proof.h);
+        Ok(vec![told::encode([self.challenges.alpha]); self.replies.len()])
+    }
+
+    fn add_values(&mut self, transcript: &mut Transcript<C>) -> Next {
+        self.values = self.replies.iter().map(|reply| reply.values).chain(self.idle_values()).collect();
+        let columns = array::from_fn(|k| self.by_slice(|values| <[_; 16]>::from(*values)[k]));
+        let mut first_slice = Column::zeros(self.domain.size());
+        first_slice[0] = C::Scalar::ONE;
+
+        let errors = self.residual(&columns, &self.carries, &first_slice, C::Scalar::ONE);
+        let suspects: Vec<_> = (0..self.shape.active).filter(|&slice| !errors[slice as usize].is_zero()).collect();
+        if !suspects.is_empty() {
+            return Err(Verdict::Suspect(suspects));
+        }
+        self.h_y = self.quotient_in_y(&columns, &first_slice);
+        self.proof.h_y = self.key.powers_y.msm(&self.h_y).into_affine();
+        self.challenges.beta = transcript.after_points(&[self.proof.h_y]);
+
+        let at_beta = self.domain.lagrange_at(self.challenges.beta, C::Scalar::ONE);
+        let Values { wires: [a, b, c], sigmas: [sa, sb, _], z_next, .. } = Values::from(columns.each_ref().map(|c| &**c));
+        let w_next = [&self.carries[1..], &self.carries[..1]].concat();
+        let evaluations = [a, b, c, sa, sb, z_next, &self.carries, &w_next].map(|column| dot(column, &at_beta));
+        self.proof.evaluations = evaluations.into();
+        self.challenges.nu = transcript.after_scalars(&evaluations);
+
+        let sizes = [self.shape.rows_log2, self.shape.slices.ilog2()];
+        let claim = Claim::new(sizes, &self.public_inputs, &self.challenges, &self.proof.evaluations);
+        self.weights = claim.map_err(|_| Verdict::Suspect(Vec::new()))?.weights;
+        Ok(vec![Weighting::encode(&self.weights); self.replies.len()])
+    }
+
+    /// An idle slice's wires, selectors and quotient are zero, `S` is `u^s·X + δ·μ^i`, and `Z` is 1.
+    fn idle_values(&self) -> impl Iterator<Item = Values<C::Scalar>> + use<C> {
+        let labels = column_shifts::<C::Scalar>().map(|shift| shift * self.challenges.alpha);
+        let (delta, one) = (delta::<C::Scalar>(), C::Scalar::ONE);
+        let idle = powers(self.domain.generator()).take(self.domain.size()).skip(self.replies.len());
+        idle.map(move |y| Values { sigmas: labels.map(|x| x + delta * y), z: one, z_next: one, ..Default::default() })
+    }
+
+    /// (3) less its `Hy` term, left minus right, from the 16 values, `W` and `R_0` on some domain times `shift`.
+    fn residual(&self, columns: &[Column<C::Scalar>; 16], w: &[C::Scalar], r_0: &[C::Scalar], shift: C::Scalar) -> Column<C::Scalar> {
+        let (rows_log2, Challenges { lambda, alpha, .. }) = (self.shape.rows_log2, self.challenges);
+        let public = dot(&self.public_inputs, &lagranges(rows_log2, self.public_inputs.len(), alpha));
+        let points = Formula::new(w.len());
+        let values = Values::from(columns.each_ref().map(|column| points.column(column)));
+        let (y, first_slice) = (points.geometric(shift, root_of_unity(w.len().ilog2())), points.column(r_0));
+        let (w, w_next) = (points.column(w), points.rotated(w, w.len() / self.domain.size()));
+        let left = left_side(rows_log2, &self.challenges, &values, Place { y, w, w_next, public: first_slice * public });
+        (left + first_slice * (w - C::Scalar::ONE) * lambda.pow([3]) - values.h * vanishing(rows_log2, alpha)).collect()
+    }
+
+    /// The coefficients of `Hy`.
+    fn quotient_in_y(&self, columns: &[Column<C::Scalar>; 16], first_slice: &[C::Scalar]) -> Vec<C::Scalar> {
+        let (slices, shift) = (self.domain.size(), C::Scalar::GENERATOR);
+        let large = Domain::new((BLOWUP * slices).ilog2());
+        let extend = |values: &[C::Scalar]| large.evaluate_coset(&padded(&self.domain.interpolate(values), large.size()), shift);
+        let columns = columns.each_ref().map(|column| extend(column));
+        let residual = self.residual(&columns, &extend(&self.carries), &extend(first_slice), shift);
+
+        let [first, ratio] = [shift, large.generator()].map(|y| y.pow([slices as u64]));
+        let mut inverses: Vec<_> = powers(ratio).take(BLOWUP).map(|turn| first * turn - C::Scalar::ONE).collect();
+        batch_invert(&mut inverses);
+        let quotient = Column::from_fn(large.size(), |point| residual[point] * inverses[point % BLOWUP]);
+        large.interpolate_coset(&quotient, shift)[..self.key.powers_y.len()].to_vec()
+    }
+
+    /// Round 5: the proof if it verifies, and if not, the slices at fault.
+    fn finish(&mut self) -> Result<Verdict, Verdict> {
+        // In an idle slice only the `u^s·X` of each `S` has a quotient, which is a constant.
+        let of_idle = self.key.idle.into_group() * dot(&self.weights.sigmas, &column_shifts());
+        let [open_x] = self.sums([Piece::Opening])?;
+        let [open_y, open_w] = self.openings_in_y();
+        self.proof.openings = [open_x + of_idle, open_y, open_w].map(CurveGroup::into_affine);
+
+        let proof = self.proof.to_bytes();
+        if verify(&self.key.verifying, self.batch_id, &self.public_inputs, &proof).is_ok() {
+            return Ok(Verdict::Proven(proof.into()));
+        }
+        self.all_in_subgroup(self.key.pieces())?;
+        Ok(Verdict::Suspect(blame::culprits(self)))
+    }
+
+    /// `[Πy]` and `[Πw]`. Dividing drops the remainder, so the claimed values need not be subtracted first.
+    fn openings_in_y(&self) -> [Projective<C::G1>; 2] {
+        let Challenges { alpha, beta, .. } = self.challenges;
+        let len = self.h_y.len();
+        let mut w = self.domain.interpolate(&self.carries);
+        let of_slices = self.domain.interpolate(&self.by_slice(|values| value_of_f(&self.weights, values)));
+        let in_x = |k| if k < w.len() { of_slices[k] + w[k] * self.weights.w } else { C::Scalar::ZERO };
+        let mut f = Column::from_fn(len, |k| in_x(k) + self.h_y[k] * self.weights.h_y);
+        let mut z = padded(&self.domain.interpolate(&self.by_slice(|values| values.z_next)), len);
+        divide_by_linear(&mut f, beta);
+        divide_by_linear(&mut z, beta);
+        divide_by_linear(&mut w, beta * self.domain.generator());
+
+        let terms = Formula::new(len);
+        let (f, z, omega) = (terms.column(&f), terms.column(&z), root_of_unity::<C::Scalar>(self.shape.rows_log2));
+        let [constant, times_x] = terms.collect([(f * omega + z) * -alpha, f + z]);
+        [self.key.powers_y.msm(&constant) + self.key.powers_xy.msm(&times_x), self.key.powers_y.msm(&w)]
+    }
+
+    fn by_slice(&self, value: impl Fn(&Values<C::Scalar>) -> C::Scalar + Sync) -> Column<C::Scalar> {
+        let values = &self.values;
+        Column::from_fn(values.len(), |slice| value(&values[slice]))
+    }
+
+    /// Each piece's sum over the active slices.
+    fn sums<const N: usize>(&self, pieces: [Piece; N]) -> Result<[Point<C>; N], Verdict> {
+        let sums = pieces.map(|piece| self.replies.iter().map(|reply| reply.point(piece)).sum());
+        self.in_subgroup(sums, pieces.into_iter().collect())
+    }
+
+    /// On BLS12-381 checking every reply would cost more than all else here, so that waits until a sum fails.
+    fn in_subgroup<const N: usize>(&self, sums: [Projective<C::G1>; N], of: Pieces) -> Result<[Point<C>; N], Verdict> {
+        let sums = sums.map(CurveGroup::into_affine);
+        if !sums.iter().all(Point::<C>::is_in_correct_subgroup_assuming_on_curve) {
+            self.all_in_subgroup(of)?;
+        }
+        Ok(sums)
+    }
+
+    fn all_in_subgroup(&self, pieces: Pieces) -> Result<(), Verdict> {
+        let all = (0..self.shape.active).flat_map(|slice| pieces.iter().map(move |piece| (slice, piece)));
+        let point = |(slice, piece): (SliceId, Piece)| self.replies[slice as usize].point(piece);
+        let outside: Vec<_> = all.filter(|&of| !point(of).is_in_correct_subgroup_assuming_on_curve()).collect();
+        if outside.is_empty() { Ok(()) } else { Err(Verdict::Malformed(outside)) }
+    }
+}
+
+/// The spec's `v_i`: `F` at alpha in one slice, without its terms in `W` and `Hy`.
+pub(super) fn value_of_f<F: Scalar>(weights: &Weights<F>, values: &Values<F>) -> F {
+    let terms = weights.iter().zip(<[F; 16]>::from(*values)).take(14);
+    terms.map(|(weight, value)| weight * value).sum::<F>() + weights.h[0] * values.h
+}
+
+fn padded<F: Scalar>(coefficients: &[F], len: usize) -> Column<F> {
+    Column::from_fn(len, |k| coefficients.get(k).copied().unwrap_or_default())
+}

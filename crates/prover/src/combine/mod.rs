@@ -1,0 +1,60 @@
+//! The coordinator's side of the proof: it adds up each round's replies, and does the work in Y.
+
+mod blame;
+mod draft;
+mod reply;
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use tutti_verifier::Transcript;
+use tutti_work::{Challenges, Round, SliceReplies, Verdict};
+
+use self::draft::Draft;
+use crate::{CoordinatorKey, Curve};
+
+/// Turns one batch's replies into challenges, round by round, and at last into its proof.
+///
+/// Its verdict is a pure function of its arguments. It remembers earlier rounds only to save working them out again.
+pub struct Combiner<C: Curve> {
+    draft: Draft<C>,
+    /// The transcript before round 1.
+    statement: Transcript<C>,
+    finished: Vec<Finished<C>>,
+}
+
+/// A round that the draft holds.
+struct Finished<C> {
+    replies: Vec<Bytes>,
+    transcript: Transcript<C>,
+    challenges: Challenges,
+}
+
+impl<C: Curve> Combiner<C> {
+    /// Starts on the statement that `batch_id` has these public inputs.
+    pub fn new(key: Arc<CoordinatorKey<C>>, batch_id: u64, public_inputs: Vec<C::Scalar>) -> Self {
+        let statement = Transcript::new(&key.verifying, batch_id, &public_inputs);
+        Combiner { draft: Draft::new(key, batch_id, public_inputs), statement, finished: Vec::new() }
+    }
+
+    /// Judges `round`, given each active slice's pieces of that round and of all before it. They may be any bytes.
+    ///
+    /// A [`Verdict::Suspect`] that names nobody means that the fault is here: in the key, or in this machine.
+    pub fn combine(&mut self, round: Round, replies: &[SliceReplies]) -> Verdict {
+        for (index, round) in Round::ALL.into_iter().take_while(|&earlier| earlier <= round).enumerate() {
+            let pieces = round.pieces() & self.draft.key.pieces();
+            let of_round = replies.iter().flat_map(|slice| pieces.iter().map(|piece| slice[piece as usize].clone()));
+            let of_round: Vec<_> = of_round.collect();
+            if self.finished.get(index).is_some_and(|finished| finished.replies == of_round) {
+                continue;
+            }
+            self.finished.truncate(index);
+            let mut transcript = self.finished.last().map_or(&self.statement, |last| &last.transcript).clone();
+            match self.draft.add(round, replies, &mut transcript) {
+                Verdict::Next(challenges) => self.finished.push(Finished { replies: of_round, transcript, challenges }),
+                verdict => return verdict,
+            }
+        }
+        Verdict::Next(self.finished[round as usize].challenges.clone())
+    }
+}

@@ -1,0 +1,124 @@
+//! A slice's ten fixed columns. They are never stored: each pass looks them up from a few words a row.
+
+use std::array;
+use std::sync::Arc;
+
+use tutti_circuit::{Cell, Layout, Shape, SliceId, Template, UNUSED};
+use tutti_kernels::{Expr, Formula, Scalar};
+use tutti_verifier::domain::{column_shifts, delta, powers, root_of_unity};
+
+/// A template, laid out by column for the kernels. All slices with that template share it.
+pub(crate) struct Tables<F> {
+    pub template: Arc<Template<F>>,
+    pub rows_log2: u32,
+    /// Whether no gate has a fifth power.
+    pub plain: bool,
+    /// Each selector's value in each gate, and last in the gate of the empty rows.
+    pub palette: [Vec<F>; 7],
+    /// Each row's gate.
+    pub gates: Vec<u32>,
+    /// Each cell's variable, by column.
+    pub variables: [Vec<u32>; 3],
+    /// Each cell's successor in the template, by [`Cell::index`].
+    successors: Vec<u32>,
+    high_bits: Vec<u32>,
+    low_bits: Vec<u32>,
+    /// `u^s·ω^j` is one of these times one of `low_labels`, picked by the high and low bits of the cell's index.
+    /// Both tables stay in the cache, where one table of `3·T` labels would be three more columns of memory.
+    high_labels: Vec<F>,
+    low_labels: Vec<F>,
+}
+
+/// How one slice's permutation columns differ from its template's.
+pub(crate) struct Relabelling<F> {
+    /// `δ·μ^i`, which is added to every label.
+    pub offset: F,
+    /// What is added to `S` beyond that, in the cells whose successor is in another slice.
+    pub links: Vec<(Cell, F)>,
+}
+
+impl<F: Scalar> Tables<F> {
+    pub fn new(template: Arc<Template<F>>, rows_log2: u32) -> Self {
+        let rows = 1 << rows_log2;
+        assert!(template.rows.len() <= rows, "a template has no more rows than its slice");
+        let padded = |mut column: Vec<u32>, filler| {
+            column.reserve_exact(rows - column.len());
+            column.resize(rows, filler);
+            column
+        };
+        let omega = root_of_unity::<F>(rows_log2);
+        let low_len = 1usize << (rows_log2 / 2);
+        let coarse = |shift| powers(omega.pow([low_len as u64])).take(rows / low_len).map(move |power| power * shift);
+        let successors = template.successors(rows_log2);
+        Tables {
+            rows_log2,
+            plain: template.is_plain(),
+            palette: array::from_fn(|k| template.gates.iter().map(|g| g.selectors()[k]).chain([F::ZERO]).collect()),
+            gates: padded(template.rows.iter().map(|row| row.gate).collect(), template.gates.len() as u32),
+            variables: array::from_fn(|s| padded(template.rows.iter().map(|row| row.wires[s]).collect(), UNUSED)),
+            high_bits: successors.iter().map(|index| index >> (rows_log2 / 2)).collect(),
+            low_bits: successors.iter().map(|index| index & (low_len as u32 - 1)).collect(),
+            successors,
+            high_labels: column_shifts::<F>().into_iter().flat_map(coarse).collect(),
+            low_labels: powers(omega).take(low_len).collect(),
+            template,
+        }
+    }
+
+    pub fn rows(&self) -> usize {
+        1 << self.rows_log2
+    }
+
+    /// The seven selectors.
+    pub fn selectors<'a>(&'a self, rows: &'a Formula<'a, F>) -> [Expr<'a, F>; 7] {
+        self.palette.each_ref().map(|values| rows.lookup(values, &self.gates))
+    }
+
+    /// The template's own permutation column, before any [`Relabelling`].
+    pub fn sigma<'a>(&'a self, rows: &'a Formula<'a, F>, column: usize) -> Expr<'a, F> {
+        let cells = column * self.rows()..(column + 1) * self.rows();
+        rows.lookup(&self.high_labels, &self.high_bits[cells.clone()]) * rows.lookup(&self.low_labels, &self.low_bits[cells])
+    }
+
+    /// [`Tables::sigma`] in one cell.
+    pub fn sigma_in(&self, cell: Cell) -> F {
+        self.label(self.successors[cell.index(self.rows_log2) as usize])
+    }
+
+    fn label(&self, index: u32) -> F {
+        let low_len = self.low_labels.len();
+        self.high_labels[index as usize / low_len] * self.low_labels[index as usize % low_len]
+    }
+
+    /// The template's selectors and permutation columns at the point whose Lagrange polynomials are `lagranges`.
+    pub fn evaluate(&self, lagranges: &[F]) -> ([F; 7], [F; 3]) {
+        let rows = Formula::new(self.rows());
+        let (weight, selectors) = (rows.column(lagranges), self.selectors(&rows));
+        let column = |k: usize| if k < 7 { selectors[k] } else { self.sigma(&rows, k - 7) };
+        let [selectors @ .., sa, sb, sc] = rows.sums::<10>(array::from_fn(|k| column(k) * weight));
+        (selectors, [sa, sb, sc])
+    }
+}
+
+impl<F: Scalar> Relabelling<F> {
+    pub fn new(shape: &Shape, slice: SliceId, layout: &Layout<F>, tables: &Tables<F>) -> Self {
+        let (delta, mu) = (delta::<F>(), root_of_unity::<F>(shape.slices.ilog2()));
+        let offset_of = |slice: SliceId| delta * mu.pow([slice as u64]);
+        let offset = offset_of(slice);
+        let links = layout.links.iter().map(|link| {
+            let (slice, successor) = link.successor;
+            let label = tables.label(successor.index(shape.rows_log2)) + offset_of(slice);
+            (link.cell, label - tables.sigma_in(link.cell) - offset)
+        });
+        Relabelling { offset, links: links.collect() }
+    }
+
+    /// Turns the template's permutation columns at a point into the slice's.
+    pub fn evaluate(&self, of_template: [F; 3], lagranges: &[F]) -> [F; 3] {
+        let mut sigmas = of_template.map(|sigma| sigma + self.offset);
+        for &(cell, change) in &self.links {
+            sigmas[cell.column as usize] += change * lagranges[cell.row as usize];
+        }
+        sigmas
+    }
+}

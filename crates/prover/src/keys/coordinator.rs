@@ -1,0 +1,161 @@
+//! The coordinator's key: the verifying key, the powers in Y, and what it takes to check each slice alone.
+
+use std::array;
+use std::sync::Arc;
+
+use ark_ec::short_weierstrass::Projective;
+use ark_ec::{CurveGroup, PrimeGroup};
+use ark_ff::{AdditiveGroup, Field};
+use tutti_circuit::{Circuit, Shape};
+use tutti_kernels::Bases;
+use tutti_verifier::domain::{column_shifts, delta, powers, root_of_unity};
+use tutti_verifier::encoding::{self, Reader, WORD_BYTES};
+use tutti_verifier::{Point, Rejected, VerifyingKey};
+use tutti_work::{Piece, Pieces};
+use zeroize::Zeroizing;
+
+use super::Secrets;
+use crate::Curve;
+use crate::fixed::{Relabelling, Tables};
+
+/// A slice's points in the key: its ten fixed commitments, then `[R_i(τy)]₁`.
+const SLICE_POINTS: usize = 11;
+
+/// `Hy` has fewer than this many times `M` coefficients.
+const Y_POWERS_PER_SLICE: usize = 5;
+
+/// All that the coordinator needs to combine replies, to verify the proof, and to find a slice at fault.
+pub struct CoordinatorKey<C: Curve> {
+    pub(crate) verifying: VerifyingKey<C>,
+    /// Whether no slice has a fifth power.
+    plain: bool,
+    /// Each active slice's points.
+    pub(crate) slices: Vec<[Point<C>; SLICE_POINTS]>,
+    /// The sum of `[R_i(τy)]₁` over the idle slices.
+    pub(crate) idle: Point<C>,
+    /// `[τy^k]₁`.
+    pub(crate) powers_y: Bases<C::G1>,
+    /// `[τx·τy^k]₁`.
+    pub(crate) powers_xy: Bases<C::G1>,
+}
+
+/// Why bytes are no coordinator's key.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+#[error("the coordinator's key is damaged or for another curve ({0}); fetch it again")]
+pub struct KeyError(#[from] Rejected);
+
+impl<C: Curve> CoordinatorKey<C> {
+    /// Makes the key. With the secrets at hand a commitment is one evaluation, so this takes no MSM, and one pass
+    /// over the rows for each run of slices that share a template.
+    pub fn generate(secrets: &Secrets<C>, circuit: &dyn Circuit<C::Scalar>) -> Self {
+        let shape = circuit.shape();
+        let (logs, plain) = slice_logarithms(secrets, circuit);
+        let (active, idle) = logs.split_at(shape.active as usize);
+        let times_generator = |log| (Projective::<C::G1>::generator() * log).into_affine();
+        let sum = |slices: &[[C::Scalar; SLICE_POINTS]], k| times_generator(slices.iter().map(|s| &s[k]).sum::<C::Scalar>());
+        let in_y = |first: C::Scalar| {
+            let logs = powers(*secrets.tau_y).take(Y_POWERS_PER_SLICE * logs.len()).map(|power| power * first);
+            Bases::multiples_of_generator(&Zeroizing::new(logs.collect::<Vec<_>>()))
+        };
+        let points = Bases::<C::G1>::multiples_of_generator(active.as_flattened());
+        let in_g2 = [*secrets.tau_x, secrets.tau_x.square(), *secrets.tau_y];
+        CoordinatorKey {
+            verifying: VerifyingKey {
+                rows_log2: shape.rows_log2,
+                slices_log2: shape.slices.ilog2(),
+                public_inputs: shape.public_inputs,
+                fixed: array::from_fn(|k| sum(&logs, k)),
+                powers: in_g2.map(|log| (Projective::<C::G2>::generator() * log).into_affine()),
+            },
+            plain,
+            slices: (0..active.len()).map(|i| array::from_fn(|k| points.point(i * SLICE_POINTS + k))).collect(),
+            idle: sum(idle, SLICE_POINTS - 1),
+            powers_y: in_y(C::Scalar::ONE),
+            powers_xy: in_y(*secrets.tau_x),
+        }
+    }
+
+    /// The circuit's size.
+    pub fn shape(&self) -> Shape {
+        let VerifyingKey { rows_log2, slices_log2, public_inputs, .. } = self.verifying;
+        Shape { rows_log2, slices: 1 << slices_log2, active: self.slices.len() as u32, public_inputs }
+    }
+
+    /// The verifying key, in the spec's bytes.
+    pub fn verifying_key(&self) -> Vec<u8> {
+        self.verifying.to_bytes()
+    }
+
+    /// The pieces that each active slice owes for a proof. With plain gates `H3` and `H4` are zero, and not among them.
+    pub fn pieces(&self) -> Pieces {
+        let all = Pieces::from_iter(Piece::PROOF);
+        if self.plain { all - Piece::H3 - Piece::H4 } else { all }
+    }
+
+    /// Encodes the key: the verifying key, two counts, and then points, all in the spec's encodings.
+    pub fn to_bytes(&self) -> Vec<u8> {
+        let counts = [self.slices.len() as u32, self.plain.into()].map(C::Scalar::from);
+        let in_y = [&self.powers_y, &self.powers_xy].into_iter().flat_map(|b| (0..b.len()).map(|k| b.point(k)));
+        let points = self.slices.as_flattened().iter().copied().chain([self.idle]).chain(in_y);
+        [self.verifying_key(), encoding::words(counts), encoding::points::<C>(points)].concat()
+    }
+
+    /// Decodes what [`CoordinatorKey::to_bytes`] gave. This checks the form; only a hash can check the content.
+    pub fn from_bytes(bytes: &[u8]) -> Result<Self, KeyError> {
+        const WHAT: &str = "the coordinator's key";
+        let header_bytes = C::KEY_BYTES + 2 * WORD_BYTES;
+        let (header, body) = bytes.split_at(header_bytes.min(bytes.len()));
+        let mut reader = Reader::new(header, header_bytes, WHAT)?;
+        let verifying = VerifyingKey::from_bytes(reader.take(C::KEY_BYTES)?)?;
+        let active = reader.count(1..=1 << verifying.slices_log2)? as usize;
+        let plain = reader.count(0..=1)? == 1;
+
+        let in_y = Y_POWERS_PER_SLICE << verifying.slices_log2;
+        let mut reader = Reader::new(body, (active * SLICE_POINTS + 1 + 2 * in_y) * C::POINT_BYTES, WHAT)?;
+        let mut points = |count| (0..count).map(|_| reader.curve_point::<C>()).collect::<Result<Vec<_>, _>>();
+        Ok(CoordinatorKey {
+            verifying,
+            plain,
+            slices: points(active * SLICE_POINTS)?.as_chunks().0.to_vec(),
+            idle: points(1)?[0],
+            powers_y: Bases::from_points(&points(in_y)?),
+            powers_xy: Bases::from_points(&points(in_y)?),
+        })
+    }
+}
+
+type Logarithms<F> = Zeroizing<Vec<[F; SLICE_POINTS]>>;
+
+/// The discrete logarithm of each of each slice's points, and whether all gates are plain.
+fn slice_logarithms<C: Curve>(secrets: &Secrets<C>, circuit: &dyn Circuit<C::Scalar>) -> (Logarithms<C::Scalar>, bool) {
+    let shape = circuit.shape();
+    let mut logs = Zeroizing::new(Vec::with_capacity(shape.slices as usize));
+    let mut push = |slice, selectors: [C::Scalar; 7], sigmas: [C::Scalar; 3]| {
+        let (weight, at_tau) = (secrets.slice_weight(&shape, slice), [selectors.as_slice(), &sigmas].concat());
+        let at_tau = Zeroizing::new(at_tau);
+        logs.push(array::from_fn(|k| at_tau.get(k).map_or(weight, |&value| value * weight)));
+    };
+    let mut plain = true;
+    secrets.with_lagranges(&shape, C::Scalar::ONE, |lagranges| {
+        let mut latest: Option<(Tables<_>, _)> = None;
+        for slice in 0..shape.active {
+            let layout = circuit.layout(slice);
+            latest.take_if(|(tables, _)| !Arc::ptr_eq(&tables.template, &layout.template));
+            let (tables, (selectors, sigmas)) = latest.get_or_insert_with(|| {
+                let tables = Tables::new(layout.template.clone(), shape.rows_log2);
+                let values = tables.evaluate(lagranges);
+                (tables, values)
+            });
+            plain &= tables.plain;
+            push(slice, *selectors, Relabelling::new(&shape, slice, &layout, tables).evaluate(*sigmas, lagranges));
+        }
+    });
+    // In an idle slice each cell is its own successor, so `S` is `u^s·X + δ·μ^i`.
+    for (slice, y) in (0..shape.slices).zip(powers(root_of_unity::<C::Scalar>(shape.slices.ilog2()))) {
+        if slice >= shape.active {
+            let sigmas = column_shifts::<C::Scalar>().map(|shift| shift * *secrets.tau_x + delta::<C::Scalar>() * y);
+            push(slice, [C::Scalar::ZERO; 7], sigmas);
+        }
+    }
+    (logs, plain)
+}

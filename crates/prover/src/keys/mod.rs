@@ -1,0 +1,93 @@
+//! SPEC.md's "Setup": the secrets, and the keys that are made from them.
+
+mod coordinator;
+
+use std::io::{self, Read, Write};
+
+use ark_ff::PrimeField;
+pub use coordinator::{CoordinatorKey, KeyError};
+use rand::TryRngCore;
+use tutti_circuit::{Shape, SliceId};
+use tutti_kernels::{Bases, Column, Domain};
+use tutti_verifier::domain::{first_and_last, root_of_unity};
+use zeroize::{Zeroize, Zeroizing};
+
+use crate::Curve;
+
+/// `τx` and `τy`. Whoever knows either can forge proofs, so they cannot be printed or saved, and are wiped on drop.
+pub struct Secrets<C: Curve> {
+    tau_x: Zeroizing<C::Scalar>,
+    tau_y: Zeroizing<C::Scalar>,
+}
+
+impl<C: Curve> Secrets<C> {
+    /// Fresh secrets from the operating system.
+    ///
+    /// # Panics
+    /// If the system has no randomness to give.
+    pub fn random() -> Self {
+        Self::drawn(|bytes| rand::rngs::OsRng.try_fill_bytes(bytes).expect("the system gives random bytes"))
+    }
+
+    /// Secrets that anyone with `seed` can make again. **Insecure**: only for tests and benchmarks.
+    pub fn from_seed(seed: &[u8]) -> Self {
+        let mut stream = blake3::Hasher::new_derive_key("tutti/v1/insecure-secrets").update(seed).finalize_xof();
+        Self::drawn(|bytes| stream.fill(bytes))
+    }
+
+    /// These very secrets, as the spec's vectors give them.
+    pub fn from_scalars(tau_x: C::Scalar, tau_y: C::Scalar) -> Self {
+        Secrets { tau_x: tau_x.into(), tau_y: tau_y.into() }
+    }
+
+    fn drawn(mut fill: impl FnMut(&mut [u8])) -> Self {
+        // Twice the field's bytes, so that the reduction leaves no bias.
+        let mut bytes = Zeroizing::new([0; 128]);
+        fill(bytes.as_mut());
+        let (x, y) = bytes.split_at(64);
+        Self::from_scalars(PrimeField::from_le_bytes_mod_order(x), PrimeField::from_le_bytes_mod_order(y))
+    }
+
+    /// Lends `scale·L_j(τx)` for each row to `work`, then wipes them, since any two give `τx` away.
+    fn with_lagranges<T>(&self, shape: &Shape, scale: C::Scalar, work: impl FnOnce(&[C::Scalar]) -> T) -> T {
+        let mut lagranges: Column<_> = Domain::new(shape.rows_log2).lagrange_at(*self.tau_x, scale);
+        let result = work(&lagranges);
+        lagranges.iter_mut().zeroize();
+        result
+    }
+
+    /// `R_i(τy)`, which is `R_0(τy·μ^-i)`.
+    fn slice_weight(&self, shape: &Shape, slice: SliceId) -> C::Scalar {
+        let slices_log2 = shape.slices.ilog2();
+        let turn = ark_ff::Field::pow(&root_of_unity::<C::Scalar>(slices_log2), [u64::from(shape.slices - slice)]);
+        first_and_last(slices_log2, *self.tau_y * turn)[0]
+    }
+}
+
+/// What a worker needs to commit for one slice: `[R_i(τy)·L_j(τx)]₁` for each row `j`.
+pub struct SliceKey<C: Curve> {
+    pub(crate) bases: Bases<C::G1>,
+}
+
+impl<C: Curve> SliceKey<C> {
+    /// Makes one slice's key, on all threads.
+    pub fn generate(secrets: &Secrets<C>, shape: &Shape, slice: SliceId) -> Self {
+        let weight = secrets.slice_weight(shape, slice);
+        SliceKey { bases: secrets.with_lagranges(shape, weight, Bases::multiples_of_generator) }
+    }
+
+    /// The bytes that a key takes, in memory and when written.
+    pub fn bytes(shape: &Shape) -> usize {
+        shape.rows() * Bases::<C::G1>::POINT_BYTES
+    }
+
+    /// Writes the key. Its bytes are the same on every machine.
+    pub fn write(&self, writer: impl Write) -> io::Result<()> {
+        self.bases.write(writer)
+    }
+
+    /// Reads what [`SliceKey::write`] wrote. Damage goes unnoticed here and gives wrong replies, so check its hash.
+    pub fn read(shape: &Shape, reader: impl Read) -> io::Result<Self> {
+        Ok(SliceKey { bases: Bases::read(shape.rows(), reader)? })
+    }
+}

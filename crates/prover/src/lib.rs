@@ -1,0 +1,32 @@
+//! The prover of docs/protocol/SPEC.md: setup, a slice's five rounds, and the combining of their replies.
+//!
+//! A worker holds a [`Prover`], and starts a [`SliceRun`] for each slice of each batch. The coordinator holds a
+//! [`Combiner`] for each batch. [`prove`] plays both parts in one process, and is the cluster's plain twin.
+//!
+//! Invariants:
+//! - A piece's bytes depend only on the key, the slice's input and the challenges: not on the order of the calls,
+//!   interruptions, threads, the kernels' backend or the memory budget.
+//! - No piece needs another piece's MSM.
+//! - Replies and challenges may be any bytes. A proof leaves the combiner only after the verifier has accepted it.
+//!
+//! This crate knows nothing of networks, clocks or who computes what.
+
+mod combine;
+mod fixed;
+mod identity;
+mod keys;
+mod prove;
+mod slice;
+mod told;
+
+pub use combine::Combiner;
+pub use keys::{CoordinatorKey, KeyError, Secrets, SliceKey};
+pub use prove::{ProveError, Proven, prove};
+pub use slice::{ComputeError, Prover, SliceRun};
+pub use tutti_verifier::{Bls12_381, Bn254};
+
+/// A curve of the spec that the kernels can work on.
+pub trait Curve: tutti_verifier::Curve<Scalar: tutti_kernels::Scalar, G1: tutti_kernels::Group> {}
+
+impl Curve for Bn254 {}
+impl Curve for Bls12_381 {}

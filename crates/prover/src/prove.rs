@@ -1,0 +1,71 @@
+//! A whole proof in one process: the cluster's plain twin.
+
+use std::ops::ControlFlow;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use tutti_circuit::{BatchError, Circuit, Refusal, SliceId};
+use tutti_work::{Round, SliceReplies, Verdict};
+
+use crate::{Combiner, ComputeError, CoordinatorKey, Curve, Prover, SliceKey};
+
+/// A batch's public inputs, and the proof of them.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Proven<F> {
+    /// What the batch claims.
+    pub public_inputs: Vec<F>,
+    /// In the spec's bytes. The verifier has accepted it.
+    pub proof: Bytes,
+}
+
+/// Why a batch has no proof.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+#[allow(missing_docs, reason = "the messages say it all")]
+pub enum ProveError {
+    #[error(transparent)]
+    Batch(#[from] BatchError),
+    #[error("slice {slice} has no witness: {refusal}")]
+    Refused { slice: SliceId, refusal: Refusal },
+    #[error(transparent)]
+    Compute(#[from] ComputeError),
+    #[error("the slices disagree about a value that is copied between them; check the batch to find it")]
+    BrokenCopy,
+    #[error("the proof does not verify ({0:?}); check the batch's public inputs, and that the keys are this circuit's")]
+    Unverified(Verdict),
+}
+
+/// Proves a batch, with the same bytes as a cluster would. It holds every slice in memory at once.
+///
+/// `slice_keys` has a key for each active slice.
+pub fn prove<C: Curve>(
+    circuit: Arc<dyn Circuit<C::Scalar>>,
+    key: Arc<CoordinatorKey<C>>,
+    slice_keys: &[SliceKey<C>],
+    batch_id: u64,
+    batch: &Bytes,
+) -> Result<Proven<C::Scalar>, ProveError> {
+    let split = circuit.split(batch)?;
+    let prover = Prover::<C>::new(circuit, usize::MAX, split.inputs.len());
+    let start = |(slice, input): (_, &Bytes)| prover.start(slice, input).map_err(|refusal| ProveError::Refused { slice, refusal });
+    let mut runs = (0..).zip(&split.inputs).map(start).collect::<Result<Vec<_>, _>>()?;
+
+    let pieces = key.pieces();
+    let mut combiner = Combiner::new(key, batch_id, split.public_inputs.clone());
+    let mut replies = vec![SliceReplies::default(); runs.len()];
+    let mut told = vec![Vec::new(); runs.len()];
+    for round in Round::ALL {
+        for (slice, run) in runs.iter_mut().enumerate() {
+            for piece in (round.pieces() & pieces).iter() {
+                let reply = run.compute(piece, slice_keys.get(slice), &told[slice], &mut |_| ControlFlow::Continue(()));
+                replies[slice][piece as usize] = reply?.expect("nothing interrupts the run");
+            }
+        }
+        match combiner.combine(round, &replies) {
+            Verdict::Next(challenges) => told.iter_mut().zip(challenges).for_each(|(told, next)| told.push(next)),
+            Verdict::Proven(proof) => return Ok(Proven { public_inputs: split.public_inputs, proof }),
+            Verdict::Unclosed => return Err(ProveError::BrokenCopy),
+            verdict => return Err(ProveError::Unverified(verdict)),
+        }
+    }
+    unreachable!("the last round has no next")
+}

@@ -1,0 +1,213 @@
+//! One slice of one batch under way: what each piece needs, and what is kept from one piece to the next.
+
+use std::ops::ControlFlow;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
+
+use ark_ec::CurveGroup;
+use ark_ff::Zero;
+use bytes::Bytes;
+use tutti_kernels::{Column, Msm};
+use tutti_verifier::domain::vanishing;
+use tutti_verifier::{Challenges, Point, Rejected, encoding};
+use tutti_work::Piece;
+
+use super::product::{self, Product};
+use super::quotient::{self, High, Terms};
+use super::stage::{PASS_COST, Pace, Stage};
+use super::{Slice, opening};
+use crate::told::{self, Carrying, Mixing, Weighting};
+use crate::{Curve, SliceKey};
+
+/// How many MSMs a run keeps under way: the one in hand, and one that filled a wait until it was interrupted.
+const MSMS_UNDER_WAY_MAX: usize = 2;
+
+/// One slice's witness, and whatever has been worked out from it so far.
+pub struct SliceRun<C: Curve> {
+    slice: Arc<Slice<C::Scalar>>,
+    /// The challenges that the stages and MSMs below were begun with.
+    challenges: Vec<Bytes>,
+    product: Stage<Arc<Product<C::Scalar>>>,
+    high: Stage<High<C::Scalar>>,
+    low: Stage<[Column<C::Scalar>; 3]>,
+    msms: Vec<(Piece, Msm<C::G1>)>,
+    msm_count: Arc<AtomicU64>,
+}
+
+/// Why a request cannot be answered. It is the asker's fault, never the batch's.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+#[allow(missing_docs, reason = "the messages say it all")]
+pub enum ComputeError {
+    #[error("{piece:?} needs the challenges of {needed} rounds, and {given} came; ask again with all of them")]
+    MissingChallenges { piece: Piece, needed: usize, given: usize },
+    #[error("a challenge is malformed ({0}); check that the coordinator runs the same version")]
+    MalformedChallenge(#[from] Rejected),
+    #[error("{piece:?} needs this slice's key; fetch it first")]
+    MissingKey { piece: Piece },
+}
+
+/// The challenges that a piece needs, decoded. Those of later rounds are zero.
+struct Told<F> {
+    mixing: Mixing<F>,
+    carrying: Carrying<F>,
+    alpha: F,
+    weighting: Weighting<F>,
+}
+
+impl<C: Curve> SliceRun<C> {
+    pub(super) fn new(slice: Slice<C::Scalar>, msm_count: Arc<AtomicU64>) -> Self {
+        let (product, high, low) = Default::default();
+        SliceRun { slice: Arc::new(slice), challenges: Vec::new(), product, high, low, msms: Vec::new(), msm_count }
+    }
+
+    /// Computes any piece, in any order, doing only what that piece needs.
+    ///
+    /// `key` is this slice's; [`Piece::Values`] and [`Piece::Audit`] need none. `challenges` holds this slice's
+    /// bytes from each finished round. Where they differ from an earlier call's, what depended on them is dropped.
+    ///
+    /// `pace` hears each step's nominal cost, in MSMs, after the step. If it breaks, this returns `None`, and a later
+    /// call goes on from there. When memory is short, the break waits for the end of the quotient's stage in hand.
+    pub fn compute(
+        &mut self,
+        piece: Piece,
+        key: Option<&SliceKey<C>>,
+        challenges: &[Bytes],
+        pace: &mut dyn FnMut(f32) -> ControlFlow<()>,
+    ) -> Result<Option<Bytes>, ComputeError> {
+        let (needed, given) = (piece.challenges_needed(), challenges.len());
+        let challenges = challenges.get(..needed).ok_or(ComputeError::MissingChallenges { piece, needed, given })?;
+        let told = self.decode(challenges)?;
+        self.adopt(challenges);
+        let flow = match piece {
+            Piece::Audit => ControlFlow::Continue(told::encode([product::audit(&self.slice, told.mixing)])),
+            Piece::Values => self.values(&told, pace),
+            Piece::H3 | Piece::H4 if self.slice.tables().plain => {
+                ControlFlow::Continue(encoding::points::<C>([Point::<C>::identity()]).into())
+            }
+            _ => {
+                let key = key.filter(|key| key.bases.len() == self.slice.shape.rows());
+                self.commit(piece, key.ok_or(ComputeError::MissingKey { piece })?, &told, pace)
+            }
+        };
+        Ok(flow.continue_value())
+    }
+
+    fn decode(&self, challenges: &[Bytes]) -> Result<Told<C::Scalar>, Rejected> {
+        let [alpha] = challenges.get(2).map(|bytes| told::decode(bytes)).transpose()?.unwrap_or_default();
+        if vanishing::<C::Scalar>(self.slice.shape.rows_log2, alpha).is_zero() {
+            return Err(Rejected::ChallengeOnDomain);
+        }
+        Ok(Told {
+            mixing: challenges.first().map(|bytes| Mixing::decode(bytes)).transpose()?.unwrap_or_default(),
+            carrying: challenges.get(1).map(|bytes| Carrying::decode(bytes)).transpose()?.unwrap_or_default(),
+            alpha,
+            weighting: challenges.get(3).map(|bytes| Weighting::decode(bytes)).transpose()?.unwrap_or_default(),
+        })
+    }
+
+    /// Drops all that was begun with other challenges than these.
+    fn adopt(&mut self, challenges: &[Bytes]) {
+        let agreed = self.challenges.iter().zip(challenges).take_while(|(old, new)| old == new).count();
+        if agreed == challenges.len() {
+            return;
+        }
+        self.challenges = challenges.to_vec();
+        self.msms.retain(|(piece, _)| piece.challenges_needed() <= agreed);
+        if agreed < Piece::Z.challenges_needed() {
+            self.product = Stage::Waiting;
+        }
+        if agreed < Piece::H0.challenges_needed() {
+            self.low = Stage::Waiting;
+        }
+    }
+
+    fn commit(&mut self, piece: Piece, key: &SliceKey<C>, told: &Told<C::Scalar>, pace: &mut Pace) -> Reply {
+        let index = match self.msms.iter().position(|(under_way, _)| *under_way == piece) {
+            Some(index) => index,
+            None => {
+                self.msms.drain(..self.msms.len().saturating_sub(MSMS_UNDER_WAY_MAX - 1));
+                let msm = self.start_msm(piece, told, pace)?;
+                self.msms.push((piece, msm));
+                self.msms.len() - 1
+            }
+        };
+        let msm = &mut self.msms[index].1;
+        let sum = loop {
+            let before = msm.progress();
+            let sum = msm.step(&key.bases);
+            let flow = pace(msm.progress() - before);
+            match sum {
+                Some(sum) => break sum,
+                None => flow?,
+            }
+        };
+        self.msms.remove(index);
+        self.msm_count.fetch_add(1, Ordering::Relaxed);
+        let mut reply = encoding::points::<C>([sum.into_affine()]);
+        if piece == Piece::Z {
+            reply.extend(encoding::word(self.product(told, pace)?.total));
+        }
+        ControlFlow::Continue(reply.into())
+    }
+
+    fn start_msm(&mut self, piece: Piece, told: &Told<C::Scalar>, pace: &mut Pace) -> ControlFlow<(), Msm<C::G1>> {
+        let after = |first: Piece| piece as usize - first as usize;
+        ControlFlow::Continue(match piece {
+            Piece::A | Piece::B | Piece::C => Msm::start(&self.slice.wire(after(Piece::A))),
+            Piece::Z => Msm::start(&self.product(told, pace)?.z),
+            Piece::H0 | Piece::H1 | Piece::H2 => Msm::start(&self.low(told, pace)?[after(Piece::H0)]),
+            Piece::H3 | Piece::H4 => Msm::start(&self.high(pace)?.pieces[after(Piece::H3)]),
+            Piece::Opening => Msm::start(&self.opening(told, pace)?),
+            Piece::Values | Piece::Audit => unreachable!("{piece:?} is no commitment"),
+        })
+    }
+
+    fn product(&mut self, told: &Told<C::Scalar>, pace: &mut Pace) -> ControlFlow<(), Arc<Product<C::Scalar>>> {
+        let stage = self.product.begin(|meter| product::product(self.slice.clone(), told.mixing, meter));
+        stage.advance(pace, self.slice.lean).map_continue(|product| product.clone())
+    }
+
+    fn high(&mut self, pace: &mut Pace) -> ControlFlow<(), &mut High<C::Scalar>> {
+        self.high.begin(|meter| quotient::high(self.slice.clone(), meter)).advance(pace, self.slice.lean)
+    }
+
+    fn low(&mut self, told: &Told<C::Scalar>, pace: &mut Pace) -> ControlFlow<(), &mut [Column<C::Scalar>; 3]> {
+        if self.low.is_waiting() {
+            if matches!(self.high, Stage::Done(High { on_cosets: None, .. })) {
+                // They went into pieces for challenges that have since changed.
+                self.high = Stage::Waiting;
+            }
+            let product = self.product(told, pace)?;
+            let high = if self.slice.tables().plain { None } else { Some(self.high(pace)?) };
+            let (high, fifths) = high.map_or((None, None), |high| (Some(high.pieces.clone()), high.on_cosets.take()));
+            let terms = Terms { slice: self.slice.clone(), product, high, mixing: told.mixing, carrying: told.carrying };
+            self.low.begin(|meter| quotient::low(terms, fifths, meter));
+        }
+        self.low.advance(pace, self.slice.lean)
+    }
+
+    fn values(&mut self, told: &Told<C::Scalar>, pace: &mut Pace) -> Reply {
+        let Told { mixing: Mixing { eta, gamma }, carrying, alpha, .. } = *told;
+        let challenges = Challenges { eta, gamma, lambda: carrying.lambda, alpha, ..Default::default() };
+        let product = self.product(told, pace)?;
+        let values = opening::values(&self.slice, &product.z, &challenges, carrying);
+        let _too_late_to_break = pace(3.0 * PASS_COST);
+        ControlFlow::Continue(told::encode(values))
+    }
+
+    fn opening(&mut self, told: &Told<C::Scalar>, pace: &mut Pace) -> ControlFlow<(), Column<C::Scalar>> {
+        self.low(told, pace)?;
+        let (slice, product) = (self.slice.clone(), self.product(told, pace)?);
+        let high = if slice.tables().plain { None } else { Some(self.high(pace)?.pieces.clone()) };
+        let quotient: Vec<_> = self.low(told, pace)?.iter().chain(high.iter().flat_map(|high| &**high)).collect();
+        let at = (told.carrying.w, told.alpha);
+        let f = opening::linearised(&slice, &product.z, &quotient, at, &told.weighting);
+        let opening = opening::opening(&slice, &f, &product.z, at);
+        // The MSM's first step comes next, and is the place to break: there the scalars are kept.
+        let _ = pace(3.0 * PASS_COST);
+        ControlFlow::Continue(opening)
+    }
+}
+
+/// A piece's bytes, or a break.
+type Reply = ControlFlow<(), Bytes>;
