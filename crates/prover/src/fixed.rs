@@ -77,7 +77,8 @@ impl<F: Scalar> Tables<F> {
     /// The template's own permutation column, before any [`Relabelling`].
     pub fn sigma<'a>(&'a self, rows: &'a Formula<'a, F>, column: usize) -> Expr<'a, F> {
         let cells = column * self.rows()..(column + 1) * self.rows();
-        rows.lookup(&self.high_labels, &self.high_bits[cells.clone()]) * rows.lookup(&self.low_labels, &self.low_bits[cells])
+        rows.lookup(&self.high_labels, &self.high_bits[cells.clone()])
+            * rows.lookup(&self.low_labels, &self.low_bits[cells])
     }
 
     /// [`Tables::sigma`] in one cell.

@@ -46,7 +46,9 @@ pub fn prove<C: Curve>(
 ) -> Result<Proven<C::Scalar>, ProveError> {
     let split = circuit.split(batch)?;
     let prover = Prover::<C>::new(circuit, usize::MAX, split.inputs.len());
-    let start = |(slice, input): (_, &Bytes)| prover.start(slice, input).map_err(|refusal| ProveError::Refused { slice, refusal });
+    let start = |(slice, input): (_, &Bytes)| {
+        prover.start(slice, input).map_err(|refusal| ProveError::Refused { slice, refusal })
+    };
     let mut runs = (0..).zip(&split.inputs).map(start).collect::<Result<Vec<_>, _>>()?;
 
     let pieces = key.pieces();

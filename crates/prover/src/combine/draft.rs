@@ -125,7 +125,8 @@ impl<C: Curve> Draft<C> {
         self.challenges.beta = transcript.after_points(&[self.proof.h_y]);
 
         let at_beta = self.domain.lagrange_at(self.challenges.beta, C::Scalar::ONE);
-        let Values { wires: [a, b, c], sigmas: [sa, sb, _], z_next, .. } = Values::from(columns.each_ref().map(|c| &**c));
+        let Values { wires: [a, b, c], sigmas: [sa, sb, _], z_next, .. } =
+            Values::from(columns.each_ref().map(|c| &**c));
         let w_next = [&self.carries[1..], &self.carries[..1]].concat();
         let evaluations = [a, b, c, sa, sb, z_next, &self.carries, &w_next].map(|column| dot(column, &at_beta));
         self.proof.evaluations = evaluations.into();
@@ -146,14 +147,21 @@ impl<C: Curve> Draft<C> {
     }
 
     /// (3) less its `Hy` term, left minus right, from the 16 values, `W` and `R_0` on some domain times `shift`.
-    fn residual(&self, columns: &[Column<C::Scalar>; 16], w: &[C::Scalar], r_0: &[C::Scalar], shift: C::Scalar) -> Column<C::Scalar> {
+    fn residual(
+        &self,
+        columns: &[Column<C::Scalar>; 16],
+        w: &[C::Scalar],
+        r_0: &[C::Scalar],
+        shift: C::Scalar,
+    ) -> Column<C::Scalar> {
         let (rows_log2, Challenges { lambda, alpha, .. }) = (self.shape.rows_log2, self.challenges);
         let public = dot(&self.public_inputs, &lagranges(rows_log2, self.public_inputs.len(), alpha));
         let points = Formula::new(w.len());
         let values = Values::from(columns.each_ref().map(|column| points.column(column)));
         let (y, first_slice) = (points.geometric(shift, root_of_unity(w.len().ilog2())), points.column(r_0));
         let (w, w_next) = (points.column(w), points.rotated(w, w.len() / self.domain.size()));
-        let left = left_side(rows_log2, &self.challenges, &values, Place { y, w, w_next, public: first_slice * public });
+        let left =
+            left_side(rows_log2, &self.challenges, &values, Place { y, w, w_next, public: first_slice * public });
         (left + first_slice * (w - C::Scalar::ONE) * lambda.pow([3]) - values.h * vanishing(rows_log2, alpha)).collect()
     }
 
@@ -161,7 +169,8 @@ impl<C: Curve> Draft<C> {
     fn quotient_in_y(&self, columns: &[Column<C::Scalar>; 16], first_slice: &[C::Scalar]) -> Vec<C::Scalar> {
         let (slices, shift) = (self.domain.size(), C::Scalar::GENERATOR);
         let large = Domain::new((BLOWUP * slices).ilog2());
-        let extend = |values: &[C::Scalar]| large.evaluate_coset(&padded(&self.domain.interpolate(values), large.size()), shift);
+        let extend =
+            |values: &[C::Scalar]| large.evaluate_coset(&padded(&self.domain.interpolate(values), large.size()), shift);
         let columns = columns.each_ref().map(|column| extend(column));
         let residual = self.residual(&columns, &extend(&self.carries), &extend(first_slice), shift);
 

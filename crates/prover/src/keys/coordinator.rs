@@ -52,7 +52,8 @@ impl<C: Curve> CoordinatorKey<C> {
         let (logs, plain) = slice_logarithms(secrets, circuit);
         let (active, idle) = logs.split_at(shape.active as usize);
         let times_generator = |log| (Projective::<C::G1>::generator() * log).into_affine();
-        let sum = |slices: &[[C::Scalar; SLICE_POINTS]], k| times_generator(slices.iter().map(|s| &s[k]).sum::<C::Scalar>());
+        let sum =
+            |slices: &[[C::Scalar; SLICE_POINTS]], k| times_generator(slices.iter().map(|s| &s[k]).sum::<C::Scalar>());
         let in_y = |first: C::Scalar| {
             let logs = powers(*secrets.tau_y).take(Y_POWERS_PER_SLICE * logs.len()).map(|power| power * first);
             Bases::multiples_of_generator(&Zeroizing::new(logs.collect::<Vec<_>>()))

@@ -81,8 +81,8 @@ impl<C: Curve> Prover<C> {
         *templates = Templates { warm: Some(selectors.clone()), latest: None };
         drop(templates);
         selectors.cache(&self.domain, self.plan.cached_columns);
-        // On some virtual machines the first touch of a page costs more than an NTT over it. The pool keeps these.
-        drop(Vec::from_iter((0..self.plan.pooled_columns).map(|_| Column::<C::Scalar>::zeros(self.shape.rows()))));
+        // On some virtual machines the first touch of a page costs more than an NTT over it.
+        Column::<C::Scalar>::warm(self.shape.rows(), self.plan.pooled_columns);
     }
 
     /// Builds a slice's witness from its input, and checks every gate.
@@ -166,7 +166,8 @@ impl<F: Scalar> Slice<F> {
         let checked = self.public_inputs().len()..template.rows.len().max(self.public_inputs().len());
         let rows = Formula::new(checked.len());
         let [a, b, c] = variables.each_ref().map(|variables| rows.lookup(&self.witness, &variables[checked.clone()]));
-        let [qa, qb, qc, qm, qa5, qb5, qk] = palette.each_ref().map(|values| rows.lookup(values, &gates[checked.clone()]));
+        let [qa, qb, qc, qm, qa5, qb5, qk] =
+            palette.each_ref().map(|values| rows.lookup(values, &gates[checked.clone()]));
         let mut gate = qa * a + qb * b + qc * c + qm * (a * b) + qk;
         if !plain {
             gate = gate + qa5 * a.pow5() + qb5 * b.pow5();

@@ -10,7 +10,12 @@ use crate::identity::{Place, Values, left_side};
 use crate::told::{Carrying, Weighting};
 
 /// The 16 values. The last follows from the others by (3), so a stand-in needs no quotient for them.
-pub(super) fn values<F: Scalar>(slice: &Slice<F>, z: &[F], challenges: &Challenges<F>, carrying: Carrying<F>) -> [F; 16] {
+pub(super) fn values<F: Scalar>(
+    slice: &Slice<F>,
+    z: &[F],
+    challenges: &Challenges<F>,
+    carrying: Carrying<F>,
+) -> [F; 16] {
     let (Carrying { w, w_next, .. }, rows_log2) = (carrying, slice.shape.rows_log2);
     let lagranges = slice.domain.lagrange_at(challenges.alpha, F::ONE);
     let (selectors, sigmas) = slice.tables().evaluate(&lagranges);
@@ -36,7 +41,8 @@ pub(super) fn linearised<F: Scalar>(
 ) -> Column<F> {
     let tables = slice.tables();
     let gates = tutti_kernels::Formula::new(tables.palette[0].len());
-    let palette = weighted(&tables.palette.each_ref().map(|values| gates.column(values)), &weighting.selectors).collect();
+    let palette =
+        weighted(&tables.palette.each_ref().map(|values| gates.column(values)), &weighting.selectors).collect();
 
     let vanishing = vanishing(slice.shape.rows_log2, alpha);
     let rows = slice.formula();

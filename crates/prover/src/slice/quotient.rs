@@ -50,7 +50,8 @@ pub(super) async fn high<F: Scalar>(slice: Arc<Slice<F>>, meter: Meter) -> High<
         let selectors = [qa5.on(coset, &meter).await, qb5.on(coset, &meter).await];
         on_cosets.insert(0, {
             let rows = slice.formula();
-            let ([a, b], [qa5, qb5]) = (wires.each_ref().map(|w| rows.column(w)), selectors.each_ref().map(|q| rows.column(q)));
+            let ([a, b], [qa5, qb5]) =
+                (wires.each_ref().map(|w| rows.column(w)), selectors.each_ref().map(|q| rows.column(q)));
             (qa5 * a.pow5() + qb5 * b.pow5()).collect()
         });
         drop((wires, selectors));

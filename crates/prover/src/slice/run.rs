@@ -180,7 +180,8 @@ impl<C: Curve> SliceRun<C> {
             let product = self.product(told, pace)?;
             let high = if self.slice.tables().plain { None } else { Some(self.high(pace)?) };
             let (high, fifths) = high.map_or((None, None), |high| (Some(high.pieces.clone()), high.on_cosets.take()));
-            let terms = Terms { slice: self.slice.clone(), product, high, mixing: told.mixing, carrying: told.carrying };
+            let terms =
+                Terms { slice: self.slice.clone(), product, high, mixing: told.mixing, carrying: told.carrying };
             self.low.begin(|meter| quotient::low(terms, fifths, meter));
         }
         self.low.advance(pace, self.slice.lean)

@@ -1,0 +1,178 @@
+//! Wrong replies are traced to their slices, and no bytes from a peer or a disk cause a panic.
+
+use std::ops::ControlFlow;
+use std::sync::Arc;
+
+use ark_ec::{AffineRepr, CurveGroup};
+use bytes::Bytes;
+use rand::{Rng, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+use tutti_circuit::random::{Params, Random};
+use tutti_prover::{Bls12_381, Bn254, CoordinatorKey, Curve, Secrets, SliceKey};
+use tutti_verifier::Point;
+use tutti_verifier::encoding::{self, Reader};
+use tutti_work::{Piece, Round, Verdict};
+
+use crate::cluster::Cluster;
+
+crate::on_both_curves!(
+    a_wrong_point_in_any_piece_is_traced_to_its_slice,
+    several_culprits_are_all_found,
+    each_wrong_value_is_traced_to_its_slice,
+    mutated_replies_never_give_a_proof_or_blame_another_slice,
+    a_mutated_key_is_refused_or_harmless,
+);
+
+/// Adds `k` times the generator to the point that `reply` starts with.
+fn moved<C: Curve>(reply: Bytes, k: u32) -> Bytes {
+    let point = Reader::new(&reply[..C::POINT_BYTES], C::POINT_BYTES, "a point").unwrap().point::<C>().unwrap();
+    let point = (point + Point::<C>::generator() * C::Scalar::from(k)).into_affine();
+    [encoding::points::<C>([point]).as_slice(), &reply[C::POINT_BYTES..]].concat().into()
+}
+
+fn flipped(reply: &[u8], byte: usize) -> Bytes {
+    let mut reply = reply.to_vec();
+    reply[byte] ^= 1;
+    reply.into()
+}
+
+fn mutated(original: &[u8], rng: &mut impl Rng) -> Bytes {
+    let (mut bytes, at) = (original.to_vec(), rng.random_range(0..original.len()));
+    match rng.random_range(0..6) {
+        0 => bytes.truncate(at),
+        1 => bytes.insert(at, rng.random()),
+        2 => bytes.fill(0),
+        3 => bytes[at..].fill(0xff),
+        _ => bytes[at] ^= 1 << rng.random_range(0..8),
+    }
+    // Filling changes nothing in bytes that were so already, such as the point at infinity.
+    if bytes == original { flipped(original, at) } else { bytes.into() }
+}
+
+fn a_wrong_point_in_any_piece_is_traced_to_its_slice<C: Curve>() {
+    let cluster = Cluster::<C>::random(3, 4, false);
+    for wrong in Piece::PROOF.into_iter().filter(|&piece| piece != Piece::Values) {
+        let culprit = wrong as u32 % 4;
+        let spoil = |slice, piece, reply| if (slice, piece) == (culprit, wrong) { moved::<C>(reply, 1) } else { reply };
+        assert_eq!(cluster.prove_with(spoil).verdict, Verdict::Suspect(vec![culprit]), "{wrong:?}");
+    }
+}
+
+fn several_culprits_are_all_found<C: Curve>() {
+    let cluster = Cluster::<C>::random(3, 8, true);
+    let wrong = [(0, Piece::Opening), (1, Piece::A), (4, Piece::H1), (7, Piece::Z)];
+    let spoil = |slice, piece, reply| if wrong.contains(&(slice, piece)) { moved::<C>(reply, 1) } else { reply };
+    assert_eq!(cluster.prove_with(spoil).verdict, Verdict::Suspect(vec![0, 1, 4, 7]));
+
+    let spoil = |slice, piece, reply| if piece == Piece::B { moved::<C>(reply, slice + 1) } else { reply };
+    assert_eq!(cluster.prove_with(spoil).verdict, Verdict::Suspect((0..8).collect()));
+}
+
+fn each_wrong_value_is_traced_to_its_slice<C: Curve>() {
+    let cluster = Cluster::<C>::random(3, 4, false);
+    let (honest, mut combiner) = (cluster.prove(), cluster.combiner());
+    for value in 0..16 {
+        let mut replies = honest.replies.clone();
+        for slice in [1, 3] {
+            let reply = &mut replies[slice][Piece::Values as usize];
+            *reply = flipped(reply, 32 * value + 31);
+        }
+        assert_eq!(combiner.combine(Round::Values, &replies), Verdict::Suspect(vec![1, 3]));
+    }
+    assert_eq!(combiner.combine(Round::Opening, &honest.replies), honest.verdict);
+}
+
+#[test]
+fn a_wrong_product_and_a_broken_copy_both_leave_the_carries_open() {
+    let mut cluster = Cluster::<Bn254>::random(3, 4, false);
+    let spoil = |slice, piece, reply: Bytes| if (slice, piece) == (2, Piece::Z) { flipped(&reply, 95) } else { reply };
+    assert_eq!(cluster.prove_with(spoil).verdict, Verdict::Unclosed);
+
+    let circuit = Random::<ark_bn254::Fr>::new(Params { rows_log2: 3, slices: 4, plain: false }).unwrap();
+    cluster.split = cluster.circuit.split(&circuit.generate_with_broken_copy(1, 2)).unwrap();
+    let record = cluster.prove();
+    assert_eq!((record.last_round, record.verdict), (Round::Product, Verdict::Unclosed));
+}
+
+#[test]
+fn another_slices_key_is_traced() {
+    let mut cluster = Cluster::<Bn254>::random(3, 4, false);
+    cluster.slice_keys[2] = SliceKey::generate(&Secrets::from_seed(b"tests"), &cluster.circuit.shape(), 3);
+    assert_eq!(cluster.prove().verdict, Verdict::Suspect(vec![2]));
+}
+
+#[test]
+fn an_answer_from_an_earlier_batch_is_traced() {
+    let mut cluster = Cluster::<Bn254>::random(3, 4, false);
+    let earlier = cluster.prove().replies;
+    cluster.batch_id += 1;
+    for stale in [Piece::H0, Piece::Values, Piece::Opening] {
+        let spoil =
+            |slice, piece, reply| if (slice, piece) == (1, stale) { earlier[1][stale as usize].clone() } else { reply };
+        assert_eq!(cluster.prove_with(spoil).verdict, Verdict::Suspect(vec![1]), "{stale:?}");
+    }
+}
+
+#[test]
+fn public_inputs_that_the_wires_do_not_hold_make_slice_0_suspect() {
+    let mut cluster = Cluster::<Bn254>::random(3, 4, false);
+    cluster.split.public_inputs.reverse();
+    let record = cluster.prove();
+    assert_eq!((record.last_round, record.verdict), (Round::Values, Verdict::Suspect(vec![0])));
+}
+
+#[test]
+fn a_point_outside_the_subgroup_is_malformed() {
+    let cluster = Cluster::<Bls12_381>::random(3, 4, false);
+    let of_order_3 = Point::<Bls12_381>::new_unchecked(0.into(), 2.into());
+    let outside = encoding::points::<Bls12_381>([(of_order_3 + Point::<Bls12_381>::generator()).into_affine()]);
+    for wrong in [Piece::B, Piece::Z, Piece::H4, Piece::Opening] {
+        let spoiled = |reply: Bytes| [outside.as_slice(), &reply[outside.len()..]].concat().into();
+        let spoil = |slice, piece, reply| if (slice, piece) == (1, wrong) { spoiled(reply) } else { reply };
+        assert_eq!(cluster.prove_with(spoil).verdict, Verdict::Malformed(vec![(1, wrong)]));
+    }
+}
+
+fn mutated_replies_never_give_a_proof_or_blame_another_slice<C: Curve>() {
+    let (cluster, mut rng) = (Cluster::<C>::random(2, 2, false), ChaCha8Rng::seed_from_u64(1));
+    for _ in 0..150 {
+        let wrong = (rng.random_range(0..2), Piece::PROOF[rng.random_range(0..11)]);
+        let spoil =
+            |slice, piece, reply: Bytes| if (slice, piece) == wrong { mutated(&reply, &mut rng) } else { reply };
+        match cluster.prove_with(spoil).verdict {
+            Verdict::Malformed(pieces) => assert_eq!(pieces, [wrong]),
+            Verdict::Suspect(slices) => assert_eq!(slices, [wrong.0]),
+            verdict => assert_eq!((verdict, wrong.1), (Verdict::Unclosed, Piece::Z)),
+        }
+    }
+    let missing = [Piece::A, Piece::B, Piece::C].map(|piece| (1, piece));
+    let verdict = cluster.combiner().combine(Round::Opening, &cluster.prove().replies[..1]);
+    assert_eq!(verdict, Verdict::Malformed(missing.to_vec()));
+}
+
+#[test]
+fn mutated_challenges_give_an_error_or_a_reply() {
+    let (cluster, mut rng) = (Cluster::<Bn254>::random(2, 1, false), ChaCha8Rng::seed_from_u64(2));
+    let (honest, mut run) = (cluster.prove(), cluster.start(0));
+    for _ in 0..300 {
+        let (mut told, round) = (honest.told[0].clone(), rng.random_range(0..4));
+        told[round] = mutated(&told[round], &mut rng);
+        told.truncate(rng.random_range(0..8));
+        let piece = Piece::PROOF[rng.random_range(0..11)];
+        let _ = run.compute(piece, cluster.slice_keys.first(), &told, &mut |_| ControlFlow::Continue(()));
+    }
+    for piece in Piece::PROOF {
+        assert_eq!(cluster.compute(&mut run, 0, piece, &honest.told[0]), honest.replies[0][piece as usize]);
+    }
+}
+
+fn a_mutated_key_is_refused_or_harmless<C: Curve>() {
+    let (mut cluster, mut rng) = (Cluster::<C>::random(2, 2, false), ChaCha8Rng::seed_from_u64(3));
+    let (bytes, replies) = (cluster.key.to_bytes(), cluster.prove().replies);
+    for _ in 0..300 {
+        if let Ok(key) = CoordinatorKey::from_bytes(&mutated(&bytes, &mut rng)) {
+            cluster.key = Arc::new(key);
+            cluster.combiner().combine(Round::Opening, &replies);
+        }
+    }
+}

@@ -1,0 +1,167 @@
+//! Every valid vector, reply by reply and byte for byte, on every backend.
+
+use std::ops::ControlFlow;
+use std::sync::Arc;
+
+use ark_ff::PrimeField;
+use bytes::Bytes;
+use serde::Deserialize;
+use tutti_circuit::{
+    BatchError, Cell, Circuit, Gate, Layout, Link, Refusal, Row, Shape, SliceId, Split, Template, Witness,
+};
+use tutti_kernels::Backend;
+use tutti_prover::{Curve, Prover, Secrets, prove};
+use tutti_work::{Piece, Round, Verdict};
+
+use crate::cluster::{Cluster, Record};
+
+crate::on_both_curves!(
+    keys_replies_and_proofs_match,
+    each_piece_matches_alone_with_one_msm,
+    pieces_match_when_interrupted_at_every_step_and_interleaved,
+);
+
+#[derive(Clone, Deserialize)]
+struct Vector {
+    name: String,
+    key: String,
+    batch_id: u64,
+    public_inputs: Vec<String>,
+    proof: String,
+    trace: Trace,
+}
+
+#[derive(Clone, Deserialize)]
+struct Trace {
+    rows: u32,
+    slices: u32,
+    tau_x: String,
+    tau_y: String,
+    selectors: Vec<[String; 7]>,
+    copies: Vec<[Vec<[u32; 3]>; 3]>,
+    wires: Vec<[String; 3]>,
+    replies: Vec<Vec<String>>,
+}
+
+fn bytes(text: &str) -> Vec<u8> {
+    hex::decode(&text[2..]).unwrap()
+}
+
+fn scalars<F: PrimeField>(text: &str) -> Vec<F> {
+    bytes(text).chunks(32).map(F::from_be_bytes_mod_order).collect()
+}
+
+/// Each cell is a variable of its own, and every copy is a link.
+impl<F: PrimeField> Circuit<F> for Vector {
+    fn shape(&self) -> Shape {
+        let Trace { rows, slices, .. } = self.trace;
+        Shape { rows_log2: rows.ilog2(), slices, active: slices, public_inputs: self.public_inputs.len() as u32 }
+    }
+
+    fn layout(&self, slice: SliceId) -> Layout<F> {
+        let (rows, selectors) = (self.trace.rows, self.trace.selectors[slice as usize].each_ref().map(|q| scalars(q)));
+        let template = Template {
+            gates: (0..rows as usize).map(|row| Gate::from(selectors.each_ref().map(|q| q[row]))).collect(),
+            rows: (0..rows).map(|row| Row { gate: row, wires: [0, 1, 2].map(|s| 1 + s * rows + row) }).collect(),
+            variables: 1 + 3 * rows,
+            labels: Vec::new(),
+        };
+        let links = (0..).zip(self.trace.copies[slice as usize].concat()).map(|(index, [slice, column, row])| Link {
+            cell: Cell::from_index(index, rows.ilog2()),
+            successor: (slice, Cell { column, row }),
+        });
+        Layout { template: Arc::new(template), links: links.collect() }
+    }
+
+    fn batch_bytes_max(&self) -> usize {
+        0
+    }
+
+    fn split(&self, _: &Bytes) -> Result<Split<F>, BatchError> {
+        let public_inputs = self.public_inputs.iter().flat_map(|input| scalars::<F>(input)).collect();
+        Ok(Split { public_inputs, inputs: vec![Bytes::new(); self.trace.slices as usize] })
+    }
+
+    fn witness(&self, slice: SliceId, _: &[u8]) -> Result<Witness<F>, Refusal> {
+        let cells = self.trace.wires[slice as usize].iter().flat_map(|wire| scalars::<F>(wire));
+        Ok(Witness { values: [F::ZERO].into_iter().chain(cells).collect() })
+    }
+}
+
+/// Calls `check` with each vector's cluster and its record, once every reply in the record has matched.
+fn for_each_vector<C: Curve>(check: impl Fn(&Vector, &mut Cluster<C>, &Record) + Sync) {
+    #[derive(Deserialize)]
+    struct File {
+        valid: Vec<Vector>,
+    }
+    let path = format!("{}/../../docs/protocol/vectors/{}.json", env!("CARGO_MANIFEST_DIR"), C::NAME);
+    let file: File = serde_json::from_slice(&std::fs::read(path).unwrap()).unwrap();
+    assert_eq!(file.valid.len(), 5);
+    for (vector, backend) in file.valid.iter().flat_map(|v| Backend::available().iter().map(move |b| (v, b))) {
+        backend.run(1, || {
+            let secrets = Secrets::from_scalars(scalars(&vector.trace.tau_x)[0], scalars(&vector.trace.tau_y)[0]);
+            let mut cluster = Cluster::<C>::new(Arc::new(vector.clone()), &secrets, &Bytes::new(), vector.batch_id);
+            let mut record = cluster.prove();
+            for (slice, replies) in record.replies.iter_mut().enumerate() {
+                for piece in [Piece::H3, Piece::H4].into_iter().filter(|&piece| !cluster.key.pieces().contains(piece)) {
+                    replies[piece as usize] = vec![0; C::POINT_BYTES].into();
+                }
+                for round in Round::ALL {
+                    let reply: Vec<u8> = round.pieces().iter().flat_map(|p| replies[p as usize].clone()).collect();
+                    let expected = bytes(&vector.trace.replies[round as usize][slice]);
+                    assert_eq!(reply, expected, "{}, {backend}: slice {slice}, {round:?}", vector.name);
+                }
+            }
+            check(vector, &mut cluster, &record);
+        });
+    }
+}
+
+fn keys_replies_and_proofs_match<C: Curve>() {
+    for_each_vector::<C>(|vector, cluster, record| {
+        assert_eq!(cluster.key.verifying_key(), bytes(&vector.key));
+        assert_eq!(cluster.key.pieces().contains(Piece::H3), !vector.name.contains("plain"));
+        assert_eq!(record.verdict, Verdict::Proven(bytes(&vector.proof).into()));
+        assert_eq!(cluster.combiner().combine(Round::Opening, &record.replies), record.verdict);
+        let Cluster { circuit, key, slice_keys, batch_id, .. } = cluster;
+        let proven = prove(circuit.clone(), key.clone(), slice_keys, *batch_id, &Bytes::new()).unwrap();
+        assert_eq!(proven.proof, bytes(&vector.proof));
+    });
+}
+
+fn each_piece_matches_alone_with_one_msm<C: Curve>() {
+    for_each_vector::<C>(|_, cluster, record| {
+        for (slice, (replies, told)) in (0..).zip(record.replies.iter().zip(&record.told)) {
+            for piece in Piece::PROOF {
+                let (before, told) = (cluster.prover.msm_count(), &told[..piece.challenges_needed()]);
+                assert_eq!(cluster.compute(&mut cluster.start(slice), slice, piece, told), replies[piece as usize]);
+                let plain = cluster.circuit.layout(slice).template.is_plain();
+                let is_msm = piece != Piece::Values && !(plain && matches!(piece, Piece::H3 | Piece::H4));
+                assert_eq!(cluster.prover.msm_count() - before, u64::from(is_msm));
+            }
+            let audit = cluster.start(slice).compute(Piece::Audit, None, told, &mut |_| ControlFlow::Break(()));
+            assert_eq!(audit, Ok(Some(replies[Piece::Z as usize].slice(C::POINT_BYTES..))));
+        }
+    });
+}
+
+fn pieces_match_when_interrupted_at_every_step_and_interleaved<C: Curve>() {
+    for_each_vector::<C>(|_, cluster, record| {
+        for memory_bytes_max in [0, usize::MAX] {
+            cluster.prover = Prover::new(cluster.circuit.clone(), memory_bytes_max, 1);
+            let (mut run, key) = (cluster.start(0), Some(&cluster.slice_keys[0]));
+            let mut pending = Piece::PROOF.to_vec();
+            while !pending.is_empty() {
+                // The last two pieces take turns, a step each.
+                for piece in pending.clone().into_iter().rev().take(2) {
+                    if let Some(reply) =
+                        run.compute(piece, key, &record.told[0], &mut |_| ControlFlow::Break(())).unwrap()
+                    {
+                        assert_eq!(reply, record.replies[0][piece as usize], "{piece:?}");
+                        pending.retain(|&other| other != piece);
+                    }
+                }
+            }
+        }
+    });
+}
