@@ -2,6 +2,7 @@
 //!
 //! A wrong guess costs only a change of leader, since the old one's writes all check the seat.
 
+use std::collections::BTreeMap;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
@@ -9,7 +10,7 @@ use bytes::Bytes;
 use tokio::time::{Instant, sleep};
 
 use crate::schema::{BEAT, SEAT, Seat, decode, encode};
-use crate::store::{StoreError, Transaction};
+use crate::store::{StoreError, Transaction, only};
 use crate::{Error, Leader, Ledger, Term};
 
 const BEAT_PERIOD: Duration = Duration::from_millis(150);
@@ -47,7 +48,8 @@ impl Ledger {
 
     /// Looks at the seat once, and takes it if it is free.
     async fn look(&self, name: &str, address: &str, watch: &mut Watch) -> Result<Option<Term>, Error> {
-        let (seat, beat) = futures::future::try_join(self.get(SEAT), self.get(BEAT)).await?;
+        let mut entries: BTreeMap<_, _> = self.read_all(SEAT.into()..only(BEAT).end).await?.into_iter().collect();
+        let (seat, beat) = (entries.remove(SEAT), entries.remove(BEAT));
         if (&seat, &beat) != (&watch.seat, &watch.beat) {
             *watch = Watch { seat, beat, since: Instant::now(), looks: 0 };
         }
@@ -56,6 +58,7 @@ impl Ledger {
         if !self.is_free(&seat, name, watch) {
             return Ok(None);
         }
+        self.progress().await?; // Nobody may lead a ledger that waits to be restored.
         let epoch = seat.epoch().checked_add(1).ok_or_else(|| Error::Damaged("the epochs have run out".into()))?;
         let mine = encode(&Seat::Held(Leader { name: name.into(), address: address.into(), epoch }));
         let bid = Transaction::default().check(SEAT, watch.seat.clone()).check(BEAT, watch.beat.clone());

@@ -3,7 +3,8 @@
 use std::ops::Range;
 use std::path::Path;
 use std::sync::Arc;
-use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicBool, AtomicU64};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -12,8 +13,8 @@ use serde::de::DeserializeOwned;
 use tokio::time::{Instant, sleep, timeout_at};
 
 use crate::schema::{self, BINDING, Binding, PROGRESS, Record, SEAT, Seat, decode, encode};
-use crate::store::{EmbeddedStore, Key, Store, StoreError, Transaction, only};
-use crate::{Batch, BatchId, Digest, Error, Leader, Progress};
+use crate::store::{EmbeddedStore, EtcdStore, Key, Store, StoreError, Transaction, only};
+use crate::{Address, Batch, BatchId, Digest, Error, Leader, Progress, credentials};
 
 /// The most entries asked of the store at once.
 pub(crate) const PAGE_ENTRIES_MAX: usize = 256;
@@ -53,12 +54,14 @@ pub struct Ledger {
     pub(crate) options: Options,
     /// The last epoch that this process bid for; 0 before the first.
     pub(crate) last_bid: Arc<AtomicU64>,
+    /// Once it is set, an empty store means that the ledger was lost, not that it is new.
+    is_bound: Arc<AtomicBool>,
 }
 
 impl Ledger {
     /// The ledger in any store.
     pub fn new(store: Arc<dyn Store>, options: Options) -> Self {
-        Self { store, options, last_bid: Arc::default() }
+        Self { store, options, last_bid: Arc::default(), is_bound: Arc::default() }
     }
 
     /// The ledger of a lone coordinator, in `dir`, which is made if need be.
@@ -73,14 +76,24 @@ impl Ledger {
         Ok(Self::new(Arc::new(EmbeddedStore::open(dir)?), options))
     }
 
+    /// The ledger in etcd, reached with the credentials in `dir`. It connects when first used.
+    pub fn etcd(members: &[Address], dir: &Path) -> Result<Self, credentials::Error> {
+        Ok(Self::new(Arc::new(EtcdStore::new(members, &credentials::Identity::load(dir)?)?), Options::default()))
+    }
+
     /// Ties a new ledger to a verifying key's digest, or checks that it is tied to this one. Call it before the rest.
     pub async fn bind(&self, key: Digest) -> Result<(), Error> {
         if self.get(BINDING).await?.is_none() {
-            let binding = encode(&Binding::V1 { key });
-            self.commit(&Transaction::default().check(BINDING, None).put(BINDING, binding)).await?;
+            let progress = self.get(PROGRESS).await?; // A restore with no backup leaves one.
+            let bind = Transaction::default().check(BINDING, None).put(BINDING, encode(&Binding::V1 { key }));
+            let kept = progress.clone().unwrap_or_else(|| encode(&Progress::default()));
+            self.commit(&bind.check(PROGRESS, progress).put(PROGRESS, kept)).await?;
         }
         match self.record(BINDING).await? {
-            Some(Binding::V1 { key: bound }) if bound == key => Ok(()),
+            Some(Binding::V1 { key: bound }) if bound == key => {
+                self.is_bound.store(true, Relaxed);
+                Ok(())
+            }
             Some(Binding::V1 { key: bound }) => Err(Error::OtherKey(hex::encode(bound))),
             Some(Binding::Restoring) | None => Err(Error::Refused("a restore has not finished; run it again".into())),
         }
@@ -96,7 +109,10 @@ impl Ledger {
 
     /// The last id given out, and the last with an outcome.
     pub async fn progress(&self) -> Result<Progress, Error> {
-        Ok(self.record(PROGRESS).await?.unwrap_or_default())
+        match self.record(PROGRESS).await? {
+            None if self.is_bound.load(Relaxed) => Err(Error::Damaged("it has become empty".into())),
+            progress => Ok(progress.unwrap_or_default()),
+        }
     }
 
     /// The batch with this id; `None` if the id was never given out, or if a restore lost the batch.

@@ -10,15 +10,20 @@
 //! The logic runs over any [`store::Store`]. It uses no wall clock and no randomness, so a simulator can replay it.
 //! It knows nothing of proofs: bodies and outcomes are opaque bytes.
 
+mod backup;
 mod campaign;
+pub mod credentials;
 mod error;
+pub mod etcd;
 mod ledger;
 mod schema;
 pub mod store;
 mod term;
 mod uploads;
 
+pub use backup::{BackupError, Restored};
 pub use error::Error;
+pub use etcd::Address;
 pub use ledger::{Ledger, Options};
 pub use schema::{Batch, Leader, Progress};
 pub use term::{Accepted, NewBatch, Term};

@@ -3,7 +3,7 @@
 //! ```text
 //! binding                      Binding    the format and the verifying key
 //! seat                         Seat       who leads: every write checks it
-//! beat                         u64        a counter that shows standbys that the leader lives
+//! seat/beat                    u64        a counter that shows standbys that the leader lives
 //! progress                     Progress   checked and moved by every accept and publish
 //! batch/ID                     Record
 //! body/EPOCH/SEQUENCE/CHUNK    bytes      from the upload until the outcome is published
@@ -22,7 +22,7 @@ use crate::{BatchId, Digest, Error};
 
 pub const BINDING: &str = "binding";
 pub const SEAT: &str = "seat";
-pub const BEAT: &str = "beat";
+pub const BEAT: &str = "seat/beat";
 pub const PROGRESS: &str = "progress";
 
 /// What a ledger is for. A new format is a new variant.
@@ -118,6 +118,19 @@ pub fn outcome(id: BatchId) -> Key {
 
 pub fn request(idempotency_key: &str) -> Key {
     format!("request/{}", blake3::hash(idempotency_key.as_bytes()))
+}
+
+pub fn requests() -> Range<Key> {
+    under("request")
+}
+
+/// All but the four single keys.
+pub fn contents() -> [Range<Key>; 4] {
+    ["batch", "body", "outcome", "request"].map(under)
+}
+
+fn under(folder: &str) -> Range<Key> {
+    format!("{folder}/")..format!("{folder}0") // '0' follows '/'.
 }
 
 /// The id in a key made by [`batch`] or [`outcome`].

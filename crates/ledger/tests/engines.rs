@@ -1,14 +1,15 @@
 //! One suite for every engine.
 
 use std::any::Any;
+use std::net::Ipv4Addr;
 use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
 use futures::future::join_all;
 use tokio::time::timeout;
-use tutti_ledger::store::{EmbeddedStore, MemoryStore, Store, Transaction, only};
-use tutti_ledger::{Accepted, Error, Ledger, NewBatch, Options, Progress, digest};
+use tutti_ledger::store::{EmbeddedStore, EtcdStore, MemoryStore, Store, Transaction, only};
+use tutti_ledger::{Accepted, Error, Ledger, NewBatch, Options, Progress, credentials, digest};
 
 /// An empty store, and whatever must outlive it.
 type Engine = (Arc<dyn Store>, Box<dyn Any>);
@@ -20,6 +21,25 @@ async fn memory() -> Engine {
 async fn embedded() -> Engine {
     let dir = tempfile::tempdir().unwrap();
     (Arc::new(EmbeddedStore::open(dir.path()).unwrap()), Box::new(dir))
+}
+
+async fn etcd() -> Engine {
+    let dir = tempfile::tempdir().unwrap();
+    credentials::create(dir.path()).unwrap();
+    // A random loopback address keeps the ports apart from those of other tests.
+    let host = Ipv4Addr::new(127, rand::random_range(1..255), rand::random(), rand::random_range(1..255));
+    let members = [2400, 2410, 2420].map(|port| format!("{host}:{port}").parse().unwrap()).to_vec();
+    let cluster = tutti_guard::Cluster { members, credentials: dir.path().into() };
+    for member in 0..3 {
+        let (name, data_dir) = (format!("ledger-{member}"), dir.path().join(member.to_string()));
+        let (cluster, etcd) = (cluster.clone(), "etcd".into());
+        let options = tutti_guard::Options { name, member, cluster, data_dir, etcd, bind: None, quota_mib: 64 };
+        tokio::spawn(async { tutti_guard::run_until(options, std::future::pending()).await.unwrap() });
+    }
+    tutti_guard::find_etcd("etcd".as_ref()).unwrap_or_else(|error| panic!("{error}"));
+    tutti_guard::init(&cluster).await.unwrap();
+    let store = EtcdStore::new(&cluster.members, &credentials::Identity::load(dir.path()).unwrap()).unwrap();
+    (Arc::new(store), Box::new(dir))
 }
 
 macro_rules! suite {
@@ -35,7 +55,7 @@ macro_rules! suite {
     };
 }
 
-suite!(memory, embedded; [
+suite!(memory, embedded, etcd; [
     a_transaction_is_all_or_nothing,
     batches_get_ids_and_outcomes_in_order,
     a_repeated_request_gets_its_first_id,

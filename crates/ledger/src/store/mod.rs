@@ -1,6 +1,7 @@
 //! The narrow interface under the ledger: ordered keys, reads that are never stale, and compare-and-set.
 
 mod embedded;
+mod etcd;
 mod memory;
 
 use std::ops::Range;
@@ -8,6 +9,7 @@ use std::ops::Range;
 use async_trait::async_trait;
 use bytes::Bytes;
 pub use embedded::EmbeddedStore;
+pub use etcd::EtcdStore;
 pub use memory::MemoryStore;
 
 /// Keys are text, and sort bytewise.

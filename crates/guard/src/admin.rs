@@ -1,0 +1,132 @@
+//! An operator's commands.
+
+use std::fmt;
+use std::time::Duration;
+
+use futures::future::{join, join_all};
+use tokio::time::{sleep, timeout};
+use tutti_ledger::Address;
+use tutti_ledger::credentials::Identity;
+
+use crate::disk::Disk;
+use crate::peers::Peers;
+use crate::plan::{Order, Report, Round, State};
+use crate::{Cluster, Error, MEMBERS};
+
+const POLL_PERIOD: Duration = Duration::from_millis(100);
+const WAIT_MAX: Duration = Duration::from_secs(120);
+
+/// How one member is.
+#[derive(Clone, Debug)]
+pub struct MemberStatus {
+    /// Where it is.
+    pub address: Address,
+    /// Whether it votes and can commit. While all three do, any one may be stopped.
+    pub works: bool,
+    /// What it is doing, and what an operator should do, if anything.
+    pub detail: String,
+}
+
+impl fmt::Display for MemberStatus {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "{}:{}  {}", self.address.host, self.address.client_port, self.detail)
+    }
+}
+
+/// Makes the ledger, if all three disks are empty, and waits until all three members work.
+pub async fn init(cluster: &Cluster) -> Result<(), Error> {
+    let peers = connect(cluster)?;
+    let is_blank = |report: &Report| report.state == State::Stopped(Disk::Blank);
+    wait(&peers, async {
+        while !join_all((0..MEMBERS).map(|place| peers.works(place))).await.iter().all(|&works| works) {
+            if peers.reports().await.is_some_and(|reports| reports.iter().all(is_blank)) {
+                give(&peers, Order::Create).await;
+            }
+            sleep(POLL_PERIOD).await;
+        }
+    })
+    .await
+}
+
+/// Brings back a ledger that has just one usable disk left, and waits until all three members work.
+///
+/// The guards will not do this by themselves, since that disk may lack writes that the other two acknowledged.
+pub async fn recover(cluster: &Cluster) -> Result<(), Error> {
+    let peers = connect(cluster)?;
+    let works = || join_all((0..MEMBERS).map(|place| peers.works(place)));
+    if works().await.contains(&true) {
+        return Err(Error::Works);
+    }
+    if peers.reports().await.is_none() {
+        return Err(Error::NotWorking(describe(&peers).await));
+    }
+    give(&peers, Order::Recover).await;
+    wait(&peers, async {
+        while works().await.contains(&false) {
+            sleep(POLL_PERIOD).await;
+        }
+    })
+    .await
+}
+
+/// Asks each member how it is.
+pub async fn status(cluster: &Cluster) -> Result<Vec<MemberStatus>, Error> {
+    Ok(survey(&connect(cluster)?).await)
+}
+
+fn connect(cluster: &Cluster) -> Result<Peers, Error> {
+    Peers::new(cluster.addresses()?, &Identity::load(&cluster.credentials)?)
+}
+
+/// An order takes effect only once all three have it, so one that goes astray does no harm.
+async fn give(peers: &Peers, order: Order) {
+    join_all((0..MEMBERS).map(|place| peers.ask(place, Some(order)))).await;
+}
+
+async fn wait(peers: &Peers, work: impl Future<Output = ()>) -> Result<(), Error> {
+    match timeout(WAIT_MAX, work).await {
+        Ok(()) => Ok(()),
+        Err(_) => Err(Error::NotWorking(describe(peers).await)),
+    }
+}
+
+pub(crate) async fn describe(peers: &Peers) -> String {
+    survey(peers).await.iter().map(MemberStatus::to_string).collect::<Vec<_>>().join("\n")
+}
+
+async fn survey(peers: &Peers) -> Vec<MemberStatus> {
+    let answers = join_all((0..MEMBERS).map(|place| join(peers.ask(place, None), peers.works(place)))).await;
+    let reports: Vec<_> = answers.iter().filter_map(|(report, _)| report.as_ref().ok().cloned()).collect();
+    let advice =
+        reports.try_into().map_or("waits for the other two to work, or for all three guards", |all| advise(&all));
+    let statuses = answers.into_iter().zip(peers.members.clone()).map(|((report, works), address)| {
+        let detail = match report {
+            Ok(report) => format!("{} {}", report.name, activity(&report.state, works, advice)),
+            Err(why) => format!("has no guard that answers ({why}); run `tutti ledger` there, or on a replacement"),
+        };
+        MemberStatus { address, works, detail }
+    });
+    statuses.collect()
+}
+
+fn activity(state: &State, works: bool, advice: &str) -> String {
+    match state {
+        _ if works => "works".into(),
+        State::Voting => "runs, but has no quorum".into(),
+        State::Learning => "is catching up".into(),
+        State::Looking => "is starting; if that lasts, see its log".into(),
+        State::Stopped(Disk::Blank) => format!("has an empty disk, and {advice}"),
+        State::Stopped(Disk::Damaged(why)) => format!("has a damaged disk ({why}), and {advice}"),
+        State::Stopped(Disk::Holds(log)) => format!("has a log up to entry {}, and {advice}", log.end.1),
+    }
+}
+
+fn advise(reports: &[Report; MEMBERS]) -> &'static str {
+    if reports.iter().all(|report| report.state == State::Stopped(Disk::Blank)) {
+        "waits for `tutti ledger init`"
+    } else if reports.iter().all(|report| matches!(report.state, State::Stopped(_))) && Round::plan(reports).is_none() {
+        "waits, since two disks are bad; put one back, or run `tutti ledger recover`, which may lose the last writes"
+    } else {
+        "is about to start"
+    }
+}

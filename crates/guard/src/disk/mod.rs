@@ -1,0 +1,191 @@
+//! What a stopped member's disk holds, read as etcd would read it at its next start.
+//!
+//! The newest snapshot that the log vouches for gives the members at some index; the log's entries after it give the
+//! rest. Nothing here writes.
+
+mod format;
+mod segment;
+
+use std::collections::BTreeMap;
+use std::io;
+use std::path::{Path, PathBuf};
+
+use format::{ConfChange, Entry, HardState, Metadata, Record, SnapshotFile, SnapshotMark};
+use prost::Message;
+use serde::{Deserialize, Serialize};
+use serde_json::Value;
+
+/// What a guard finds in its data folder.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Disk {
+    Blank,
+    Damaged(String),
+    Holds(Log),
+}
+
+/// Enough of a member's log to tell whether it should start, and with whom.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Log {
+    pub member_id: u64,
+    /// The term and index of the last entry. Raft compares logs by this.
+    pub end: (u64, u64),
+    /// The members as far as this disk knows the log to be committed. etcd would start with these.
+    pub members: Members,
+    /// The members if the whole log is committed. That is at most one change more.
+    pub members_at_end: Members,
+}
+
+pub type Members = BTreeMap<u64, Member>;
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Member {
+    pub peer_url: String,
+    pub votes: bool,
+}
+
+/// Reads the data folder of an etcd that is not running.
+pub fn read(dir: &Path) -> Disk {
+    let dir = dir.join("member");
+    match dir.join("wal").try_exists() {
+        Ok(false) => Disk::Blank,
+        _ => read_log(&dir).map_or_else(|error| Disk::Damaged(error.to_string()), Disk::Holds),
+    }
+}
+
+fn read_log(dir: &Path) -> io::Result<Log> {
+    let segments = files(&dir.join("wal"), "wal")?;
+    // A crash can leave a snapshot that the log does not vouch for. etcd then takes the one before, or none.
+    let snapshots = files(&dir.join("snap"), "snap")?.into_iter().rev().filter_map(|(_, path)| Base::read(&path).ok());
+    for base in snapshots.chain([Base::default()]) {
+        let Some(first) = segments.iter().rposition(|&(first_index, _)| first_index <= base.index) else { continue };
+        let mut replay = Replay::new(base);
+        segment::read_all(segments[first..].iter().map(|(_, path)| path), |record| replay.add(record))?;
+        if let Some(log) = replay.finish()? {
+            return Ok(log);
+        }
+    }
+    Err(invalid("no snapshot matches the log"))
+}
+
+/// The files named SOMETHING-INDEX.`extension` in order, each with its index.
+fn files(dir: &Path, extension: &str) -> io::Result<Vec<(u64, PathBuf)>> {
+    let mut paths = dir.read_dir()?.map(|entry| Ok(entry?.path())).collect::<io::Result<Vec<_>>>()?;
+    paths.sort();
+    let index = |path: &Path| {
+        let (stem, _) = path.file_name()?.to_str()?.split_once('.').filter(|&(_, found)| found == extension)?;
+        u64::from_str_radix(stem.split_once('-')?.1, 16).ok()
+    };
+    Ok(paths.into_iter().filter_map(|path| Some((index(&path)?, path))).collect())
+}
+
+/// A snapshot: the point from which the log is read.
+#[derive(Default)]
+struct Base {
+    term: u64,
+    index: u64,
+    members: Members,
+}
+
+impl Base {
+    fn read(path: &Path) -> io::Result<Self> {
+        let file = SnapshotFile::decode(segment::read_bounded(path)?)?;
+        if crc32c::crc32c(&file.data) != file.crc {
+            return Err(invalid("a snapshot's checksum is wrong"));
+        }
+        let snapshot = format::Snapshot::decode(file.data)?;
+        let store: Value = serde_json::from_slice(&snapshot.data)?;
+        let listed = store.pointer("/Root/Children/0/Children/members/Children").and_then(Value::as_object);
+        let members = listed.into_iter().flatten().map(|(id, node)| {
+            let attributes = node.pointer("/Children/raftAttributes/Value").and_then(Value::as_str).unwrap_or_default();
+            let id = u64::from_str_radix(id, 16).map_err(|_| invalid("a member's id is not a number"))?;
+            Ok((id, member(&serde_json::from_str(attributes)?)))
+        });
+        let members = members.collect::<io::Result<_>>()?;
+        Ok(Self { term: snapshot.metadata.term, index: snapshot.metadata.index, members })
+    }
+}
+
+/// The log's records, taken in the order in which they were written.
+struct Replay {
+    base: Base,
+    is_base_marked: bool,
+    member_id: u64,
+    commit: u64,
+    end: (u64, u64),
+    /// The changes of membership after the base, by index.
+    changes: BTreeMap<u64, ConfChange>,
+}
+
+impl Replay {
+    fn new(base: Base) -> Self {
+        let end = (base.term, base.index);
+        Self { base, is_base_marked: false, member_id: 0, commit: 0, end, changes: BTreeMap::new() }
+    }
+
+    fn add(&mut self, record: Record) -> io::Result<()> {
+        match record.kind {
+            Record::METADATA => self.member_id = Metadata::decode(record.data)?.member_id,
+            Record::STATE => self.commit = HardState::decode(record.data)?.commit,
+            Record::SNAPSHOT => {
+                let mark = SnapshotMark::decode(record.data)?;
+                self.is_base_marked |= (mark.term, mark.index) == (self.base.term, self.base.index);
+            }
+            Record::ENTRY => self.add_entry(Entry::decode(record.data)?)?,
+            _ => {}
+        }
+        Ok(())
+    }
+
+    /// An entry replaces the one at its index, and all after it.
+    fn add_entry(&mut self, entry: Entry) -> io::Result<()> {
+        if entry.index > self.base.index {
+            self.end = (entry.term, entry.index);
+            self.changes.split_off(&entry.index);
+            if entry.kind == Entry::CONF_CHANGE {
+                self.changes.insert(entry.index, ConfChange::decode(entry.data)?);
+            }
+        }
+        Ok(())
+    }
+
+    fn finish(self) -> io::Result<Option<Log>> {
+        if !self.is_base_marked || self.commit < self.base.index {
+            return Ok(None);
+        }
+        let (mut members, mut members_at_end) = (self.base.members.clone(), self.base.members);
+        for (index, change) in &self.changes {
+            apply(&mut members_at_end, change)?;
+            if *index <= self.commit {
+                apply(&mut members, change)?;
+            }
+        }
+        Ok(Some(Log { member_id: self.member_id, end: self.end, members, members_at_end }))
+    }
+}
+
+/// Applies a change, unless etcd would refuse it.
+fn apply(members: &mut Members, change: &ConfChange) -> io::Result<()> {
+    match change.kind {
+        ConfChange::REMOVE => drop(members.remove(&change.member_id)),
+        ConfChange::ADD | ConfChange::ADD_LEARNER => {
+            let context: Value = serde_json::from_slice(&change.context)?;
+            let new = member(&context);
+            if context["isPromote"] == true {
+                members.entry(change.member_id).and_modify(|member| member.votes = true);
+            } else if members.values().all(|member| member.peer_url != new.peer_url) {
+                members.entry(change.member_id).or_insert(new);
+            }
+        }
+        _ => {}
+    }
+    Ok(())
+}
+
+fn member(attributes: &Value) -> Member {
+    let peer_url = attributes["peerURLs"][0].as_str().unwrap_or_default().into();
+    Member { peer_url, votes: attributes["isLearner"] != true }
+}
+
+fn invalid(why: &str) -> io::Error {
+    io::Error::new(io::ErrorKind::InvalidData, why)
+}

@@ -1,0 +1,36 @@
+use std::io;
+use std::path::PathBuf;
+use std::process::ExitStatus;
+
+use tutti_ledger::credentials;
+use tutti_ledger::etcd::CallError;
+
+/// Why a guard or a command gave up.
+#[derive(Debug, thiserror::Error)]
+#[allow(missing_docs, reason = "the messages say it")]
+pub enum Error {
+    #[error(
+        "cannot run {path}: {why}; install etcd with `sudo apt-get install etcd-server`, or give its path with --etcd"
+    )]
+    NoEtcd { path: PathBuf, why: String },
+    #[error("--members needs three different addresses, and --member is a place in that list: 0, 1 or 2")]
+    Members,
+    #[error("cannot listen on {address}: {source}; stop what uses it, or change --members or --bind")]
+    Listen { address: String, source: io::Error },
+    #[error(transparent)]
+    Credentials(#[from] credentials::Error),
+    #[error("cannot use the ledger's credentials: {0}; copy them again from those that `tutti setup` made")]
+    Tls(String),
+    #[error("{0}; check the disk under --data-dir")]
+    Disk(#[from] io::Error),
+    #[error("etcd ended ({0})")]
+    Exited(ExitStatus),
+    #[error("etcd said: {}", .0.message())]
+    Etcd(#[from] CallError),
+    #[error("{0}")]
+    StartOver(&'static str),
+    #[error("the ledger works, so there is nothing to recover")]
+    Works,
+    #[error("the ledger does not work yet:\n{0}")]
+    NotWorking(String),
+}

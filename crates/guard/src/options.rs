@@ -1,0 +1,73 @@
+use std::net::{IpAddr, Ipv4Addr};
+use std::path::PathBuf;
+
+use tutti_ledger::Address;
+
+use crate::{Error, MEMBERS};
+
+/// Where a ledger's members are, and how to be trusted by them.
+#[derive(Clone, Debug, clap::Args)]
+pub struct Cluster {
+    /// The three members, in the same order everywhere. Each is HOST:PORT, which takes the next two ports too, or
+    /// HOST:PORT/PEER_PORT/GUARD_PORT
+    #[arg(long, value_delimiter = ',', required = true, value_name = "A,B,C")]
+    pub members: Vec<Address>,
+    /// The folder of credentials that `tutti setup` made
+    #[arg(long, value_name = "DIR")]
+    pub credentials: PathBuf,
+}
+
+impl Cluster {
+    pub(crate) fn addresses(&self) -> Result<[Address; MEMBERS], Error> {
+        let members: [Address; MEMBERS] = self.members.clone().try_into().map_err(|_| Error::Members)?;
+        let [a, b, c] = members.each_ref().map(Address::peer_url);
+        (a != b && b != c && c != a).then_some(members).ok_or(Error::Members)
+    }
+}
+
+/// How to run one member.
+#[derive(Clone, Debug, clap::Args)]
+#[group(skip)]
+pub struct Options {
+    /// This member's name in logs and status
+    #[arg(long, default_value = "ledger")]
+    pub name: String,
+    /// This member's place in --members: 0, 1 or 2
+    #[arg(long, value_name = "K")]
+    pub member: usize,
+    #[command(flatten)]
+    #[allow(missing_docs, reason = "clap would show it")]
+    pub cluster: Cluster,
+    /// Where to keep this member's copy of the ledger
+    #[arg(long, value_name = "DIR")]
+    pub data_dir: PathBuf,
+    /// The etcd program
+    #[arg(long, default_value = "etcd", value_name = "PATH")]
+    pub etcd: PathBuf,
+    /// The IP address to listen on [default: loopback if --members says so, else all]
+    #[arg(long, value_name = "IP")]
+    pub bind: Option<IpAddr>,
+    /// The size at which etcd refuses to store more. Keep it well above the 2 GiB that a backlog may take
+    #[arg(long, default_value_t = 8192, value_name = "MIB", value_parser = clap::value_parser!(u64).range(1..1 << 20))]
+    pub quota_mib: u64,
+}
+
+impl Options {
+    /// This member's address.
+    pub(crate) fn address(&self) -> &Address {
+        &self.cluster.members[self.member]
+    }
+
+    pub(crate) fn listen_ip(&self) -> IpAddr {
+        let host = &self.address().host;
+        self.bind.unwrap_or(match host.parse::<IpAddr>() {
+            Ok(ip) if ip.is_loopback() || ip.is_ipv6() => ip,
+            _ if host == "localhost" => Ipv4Addr::LOCALHOST.into(),
+            _ => Ipv4Addr::UNSPECIFIED.into(),
+        })
+    }
+
+    pub(crate) fn etcd_dir(&self) -> PathBuf {
+        self.data_dir.join("etcd")
+    }
+}

@@ -1,0 +1,143 @@
+//! How guards are reached: over mutual TLS, one question and one answer to a connection, each ended by closing.
+
+use std::collections::VecDeque;
+use std::io;
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::future::join_all;
+use rustls::pki_types::pem::PemObject;
+use rustls::pki_types::{CertificateDer, PrivateKeyDer};
+use rustls::server::WebPkiClientVerifier;
+use rustls::{ClientConfig, RootCertStore, ServerConfig};
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
+use tokio::net::{TcpListener, TcpStream};
+use tokio::time::{sleep, timeout};
+use tokio_rustls::{TlsAcceptor, TlsConnector};
+use tutti_ledger::Address;
+use tutti_ledger::credentials::{Identity, MEMBER_NAME};
+use tutti_ledger::etcd::{Client, barrier};
+
+use crate::plan::{Order, Report};
+use crate::{Error, MEMBERS};
+
+const PROTOCOL: &[u8] = b"tutti-guard/1";
+const MESSAGE_BYTES_MAX: u64 = 16 << 10;
+/// The time for one exchange with a guard, or one probe of etcd.
+const DEADLINE: Duration = Duration::from_secs(3);
+/// Past this the oldest connection is dropped, so that idle strangers cannot keep a guard from being heard.
+const CONNECTIONS_MAX: usize = 256;
+
+/// The three guards and their etcd members, as seen from outside.
+pub struct Peers {
+    pub members: [Address; MEMBERS],
+    pub etcd: Vec<Client>,
+    tls: TlsConnector,
+}
+
+impl Peers {
+    pub fn new(members: [Address; MEMBERS], identity: &Identity) -> Result<Self, Error> {
+        let etcd = members.iter().map(|member| Client::new(member, identity)).collect::<Result<_, _>>()?;
+        Ok(Self { members, etcd, tls: connector(identity).map_err(|error| Error::Tls(error.to_string()))? })
+    }
+
+    /// Whether the etcd at `place` is a voter that can commit now.
+    pub async fn works(&self, place: usize) -> bool {
+        self.etcd[place].call(barrier(), DEADLINE).await.is_ok()
+    }
+
+    /// Every guard's report, if all three answer.
+    pub async fn reports(&self) -> Option<[Report; MEMBERS]> {
+        let answers = join_all((0..MEMBERS).map(|place| self.ask(place, None))).await;
+        answers.into_iter().collect::<io::Result<Vec<_>>>().ok()?.try_into().ok()
+    }
+
+    /// One guard's report, after giving it an order or none.
+    pub async fn ask(&self, place: usize, order: Option<Order>) -> io::Result<Report> {
+        let member = &self.members[place];
+        let exchange = async {
+            let socket = TcpStream::connect((member.host.as_str(), member.guard_port)).await?;
+            socket.set_nodelay(true)?;
+            let mut stream = self.tls.connect(MEMBER_NAME.try_into().expect("it is a DNS name"), socket).await?;
+            send(&mut stream, &order).await?;
+            receive::<Report>(&mut stream).await
+        };
+        let report = timeout(DEADLINE, exchange).await??;
+        let is_ours = report.place == place && report.members == self.members;
+        is_ours.then_some(report).ok_or_else(|| io::Error::other("it was given other --members, or the wrong --member"))
+    }
+}
+
+/// Answers callers for ever.
+pub async fn serve(
+    listener: TcpListener,
+    tls: TlsAcceptor,
+    answer: impl Fn(Option<Order>) -> Report + Clone + Send + Sync + 'static,
+) {
+    let mut connections = VecDeque::<tokio::task::JoinHandle<_>>::new();
+    loop {
+        let Ok((socket, _)) = listener.accept().await else {
+            sleep(Duration::from_millis(50)).await; // Out of descriptors, most likely.
+            continue;
+        };
+        let (tls, answer) = (tls.clone(), answer.clone());
+        connections.retain(|connection| !connection.is_finished());
+        connections.push_back(tokio::spawn(timeout(DEADLINE, async move {
+            socket.set_nodelay(true)?;
+            let mut stream = tls.accept(socket).await?;
+            let report = answer(receive(&mut stream).await?);
+            send(&mut stream, &report).await
+        })));
+        if let Some(oldest) = (connections.len() > CONNECTIONS_MAX).then(|| connections.pop_front()).flatten() {
+            oldest.abort();
+        }
+    }
+}
+
+async fn send(stream: &mut (impl AsyncWrite + Unpin), message: &impl Serialize) -> io::Result<()> {
+    let bytes = postcard::to_stdvec(message).map_err(io::Error::other)?;
+    stream.write_all(&bytes).await?;
+    stream.shutdown().await
+}
+
+async fn receive<T: DeserializeOwned>(stream: &mut (impl AsyncRead + Unpin)) -> io::Result<T> {
+    let mut bytes = Vec::new();
+    stream.take(MESSAGE_BYTES_MAX).read_to_end(&mut bytes).await?;
+    postcard::from_bytes(&bytes).map_err(io::Error::other)
+}
+
+type TlsResult<T> = Result<T, Box<dyn std::error::Error>>;
+
+pub fn acceptor(identity: &Identity) -> TlsResult<TlsAcceptor> {
+    let (roots, chain, key) = parse(identity)?;
+    let mut config = ServerConfig::builder_with_provider(provider())
+        .with_safe_default_protocol_versions()?
+        .with_client_cert_verifier(WebPkiClientVerifier::builder_with_provider(roots, provider()).build()?)
+        .with_single_cert(chain, key)?;
+    config.alpn_protocols = vec![PROTOCOL.into()];
+    Ok(Arc::new(config).into())
+}
+
+fn connector(identity: &Identity) -> TlsResult<TlsConnector> {
+    let (roots, chain, key) = parse(identity)?;
+    let mut config = ClientConfig::builder_with_provider(provider())
+        .with_safe_default_protocol_versions()?
+        .with_root_certificates(roots)
+        .with_client_auth_cert(chain, key)?;
+    config.alpn_protocols = vec![PROTOCOL.into()];
+    Ok(Arc::new(config).into())
+}
+
+fn parse(identity: &Identity) -> TlsResult<(Arc<RootCertStore>, Vec<CertificateDer<'static>>, PrivateKeyDer<'static>)> {
+    let mut roots = RootCertStore::empty();
+    roots.add(CertificateDer::from_pem_slice(identity.authority.as_bytes())?)?;
+    let certificate = CertificateDer::from_pem_slice(identity.certificate.as_bytes())?;
+    Ok((roots.into(), vec![certificate], PrivateKeyDer::from_pem_slice(identity.key.as_bytes())?))
+}
+
+#[allow(deprecated, reason = "for lack of post-quantum key exchange, which etcd lacks too")]
+fn provider() -> Arc<rustls::crypto::CryptoProvider> {
+    Arc::new(rustls::crypto::ring::default_provider())
+}

@@ -1,0 +1,155 @@
+//! Who starts when no quorum is left. Pure: every guard works out the same plan from the same reports.
+//!
+//! An acknowledged write is on two disks, so on one good disk, so in the best log. If only that member and one other
+//! run, neither can lead without the write. The third must stay down, or it and a forgetful partner could elect each
+//! other. So a round takes two steps: each guard pledges itself to it, and one starts only on seeing all three pledges.
+//! A guard leaves a round only by stopping etcd and beginning a new session, so two rounds never overlap.
+
+use std::cmp::Reverse;
+
+use serde::{Deserialize, Serialize};
+use tutti_ledger::Address;
+
+use crate::MEMBERS;
+use crate::disk::{Disk, Log, Members};
+
+/// What a guard says of itself.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Report {
+    pub name: String,
+    pub members: [Address; MEMBERS],
+    pub place: usize,
+    /// Random, and new whenever etcd has stopped. The order, the failures and a stopped disk are fixed within it.
+    pub session: u64,
+    pub order: Option<Order>,
+    /// How often etcd has been started since it last worked.
+    pub failures: u32,
+    pub state: State,
+    pub pledge: Option<Round>,
+}
+
+/// An operator's command.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Order {
+    Create,
+    Recover,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum State {
+    /// Not yet sure that etcd has stopped, or what is on the disk.
+    Looking,
+    Stopped(Disk),
+    Learning,
+    Voting,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Round {
+    pub sessions: [u64; MEMBERS],
+    pub starts: [Start; MEMBERS],
+}
+
+/// One member's part in a round.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Start {
+    /// Stay down until the other two work.
+    No,
+    /// Found a new cluster.
+    Founder,
+    /// Start from the disk as it is.
+    FromDisk,
+    /// Take up the place of a voter that lost its disk, with nothing, among the members at these peer URLs. That is
+    /// the oldest disk there can be, and as safe as any other beside the best log.
+    Blank(Vec<String>),
+}
+
+impl Report {
+    fn log(&self) -> Option<&Log> {
+        match &self.state {
+            State::Stopped(Disk::Holds(log)) => Some(log),
+            _ => None,
+        }
+    }
+
+    /// Whether its etcd votes, or will as soon as its guard has seen the pledges.
+    pub fn will_vote(&self) -> bool {
+        let is_chosen = self.pledge.as_ref().is_some_and(|round| round.starts[self.place] != Start::No);
+        self.state == State::Voting || is_chosen
+    }
+
+    /// Whether `members` has a voter at this guard's address.
+    fn has_voters_place(&self, members: &Members) -> bool {
+        members.values().any(|member| member.votes && member.peer_url == self.members[self.place].peer_url())
+    }
+
+    /// Whether its disk is that of a voter in `members`.
+    fn votes_in(&self, members: &Members) -> bool {
+        self.log().and_then(|log| members.get(&log.member_id)).is_some_and(|member| member.votes)
+    }
+
+    /// Whether its disk is that of a voter, whatever becomes of the end of `log`.
+    fn surely_votes_in(&self, log: &Log) -> bool {
+        self.votes_in(&log.members) && self.votes_in(&log.members_at_end)
+    }
+}
+
+impl Round {
+    /// The round for three stopped members; `None` if one still runs, or an operator must decide.
+    pub fn plan(reports: &[Report; MEMBERS]) -> Option<Self> {
+        let is_ordered = |order| reports.iter().all(|report| report.order == Some(order));
+        let starts = if !reports.iter().all(|report| matches!(report.state, State::Stopped(_))) {
+            return None;
+        } else if is_ordered(Order::Create) && reports.iter().all(|report| report.state == State::Stopped(Disk::Blank))
+        {
+            [const { Start::Founder }; MEMBERS]
+        } else if is_ordered(Order::Recover) {
+            let voters = reports.iter().filter(|report| report.log().is_some_and(|log| report.votes_in(&log.members)));
+            with_blank_partner(reports, best(voters)?)?
+        } else {
+            resume(reports)?
+        };
+        Some(Self { sessions: reports.each_ref().map(|report| report.session), starts })
+    }
+}
+
+/// Starts the best voter's disk, with another voter's.
+fn resume(reports: &[Report; MEMBERS]) -> Option<[Start; MEMBERS]> {
+    let view = best(reports.iter())?.log()?;
+    // A change at the end of the log may have taken effect, so whoever votes on either side of it may hold a write.
+    let voters =
+        reports.iter().filter(|report| report.votes_in(&view.members) || report.votes_in(&view.members_at_end));
+    // Any voter is a safe partner. Prefer one that knows it is a voter, and that has not been failing to start.
+    let fitness = |report: &Report| {
+        let is_sure = report.log().is_some_and(|own| report.surely_votes_in(own) && report.surely_votes_in(view));
+        (is_sure, Reverse(report.failures), report.log().map(|log| log.end))
+    };
+    let first = voters.clone().max_by_key(|report| (report.log().map(|log| log.end), fitness(report)))?;
+    if let Some(partner) = voters.filter(|report| report.place != first.place).max_by_key(|report| fitness(report)) {
+        return Some(pair(first, partner, Start::FromDisk));
+    }
+    // One of two voters lost its disk while the third was a learner. If that one's disk is in order, only one is bad.
+    let is_member = |report: &&Report| report.log().is_some_and(|log| view.members_at_end.contains_key(&log.member_id));
+    let is_one_fault = first.log()?.end == view.end && reports.iter().filter(is_member).count() == 2;
+    is_one_fault.then(|| with_blank_partner(reports, first))?
+}
+
+/// Starts `first`, with an empty disk in the place of another voter: the one with the least to lose.
+fn with_blank_partner(reports: &[Report; MEMBERS], first: &Report) -> Option<[Start; MEMBERS]> {
+    let log = first.log()?;
+    let places = reports.iter().filter(|report| report.place != first.place && report.has_voters_place(&log.members));
+    let partner =
+        places.min_by_key(|report| (!report.has_voters_place(&log.members_at_end), report.log().map(|log| log.end)))?;
+    Some(pair(first, partner, Start::Blank(log.members.values().map(|member| member.peer_url.clone()).collect())))
+}
+
+fn best<'a>(reports: impl Iterator<Item = &'a Report>) -> Option<&'a Report> {
+    reports.max_by_key(|report| report.log().map(|log| log.end))
+}
+
+fn pair(first: &Report, partner: &Report, start: Start) -> [Start; MEMBERS] {
+    let mut starts = [const { Start::No }; MEMBERS];
+    starts[first.place] = Start::FromDisk;
+    starts[partner.place] = start;
+    starts
+}

@@ -1,0 +1,65 @@
+//! Rule 1: leave the cluster, and come back as a learner with a new id, which owes no vote and no write to anyone.
+//!
+//! Each step is in etcd's own log, so a guard that dies midway just begins again.
+
+use std::time::Duration;
+
+use tokio::time::sleep;
+use tutti_ledger::etcd::messages::{Member, MemberAdd, MemberList, MemberPromote, MemberRemove, Status};
+
+use crate::peers::Peers;
+use crate::{Error, MEMBERS};
+
+const DEADLINE: Duration = Duration::from_secs(3);
+const POLL_PERIOD: Duration = Duration::from_millis(50);
+
+/// The two places that are not `me`.
+pub fn others(me: usize) -> [usize; 2] {
+    [(me + 1) % MEMBERS, (me + 2) % MEMBERS]
+}
+
+/// Whether both other members are voters that can commit. If so, they have applied all that came before the call.
+pub async fn others_work(peers: &Peers, me: usize) -> bool {
+    let [a, b] = others(me);
+    futures::future::join(peers.works(a), peers.works(b)).await == (true, true)
+}
+
+/// Swaps whatever member is in our place for a new learner, and returns its id. The other two must be known to work.
+///
+/// Both of them have then stored the whole log, so our disk is no longer needed.
+pub async fn enrol(peers: &Peers, me: usize) -> Result<u64, Error> {
+    let etcd = &peers.etcd[others(me)[0]];
+    let theirs = others(me).map(|place| peers.members[place].peer_url());
+    // Ours is whichever is not theirs, so that a replacement machine may have a new address.
+    let members = etcd.call(MemberList {}, DEADLINE).await?.members;
+    let (theirs, ours): (Vec<Member>, _) =
+        members.into_iter().partition(|member| member.peer_urls.iter().any(|url| theirs.contains(url)));
+    if theirs.iter().filter(|member| !member.is_learner).count() != 2 {
+        return Err(Error::StartOver("etcd knows the other two by other addresses; check --members"));
+    }
+    for member in ours {
+        etcd.call(MemberRemove { id: member.id }, DEADLINE).await?;
+    }
+    let added =
+        etcd.call(MemberAdd { peer_urls: vec![peers.members[me].peer_url()], is_learner: true }, DEADLINE).await?;
+    // A new etcd may ask either of them for the list of members.
+    others_work(peers, me).await.then_some(added.member.id).ok_or(Error::StartOver("the other two no longer work"))
+}
+
+/// Waits until our learner has caught up, and makes it a voter.
+pub async fn promote(peers: &Peers, me: usize, id: u64) {
+    loop {
+        sleep(POLL_PERIOD).await;
+        // etcd serves no client until it has applied an entry of its own, so an answer shows that it has caught up.
+        // etcd 3.4.23 would promote a learner that has not even started.
+        let Ok(status) = peers.etcd[me].call(Status {}, DEADLINE).await else { continue };
+        if !status.is_learner {
+            return;
+        }
+        for place in others(me) {
+            if peers.etcd[place].call(MemberPromote { id }, DEADLINE).await.is_ok() {
+                break;
+            }
+        }
+    }
+}

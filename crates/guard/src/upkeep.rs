@@ -1,0 +1,61 @@
+//! Keeping a running member's database small, and lifting etcd's "no space" alarm once there is space.
+
+use std::convert::Infallible;
+use std::time::Duration;
+
+use tokio::time::sleep;
+use tutti_ledger::etcd::messages::{Alarm, Compact, Defragment, MemberList, MoveLeader, Status};
+use tutti_ledger::etcd::{CallError, Client};
+
+const PERIOD: Duration = Duration::from_secs(1);
+const DEADLINE: Duration = Duration::from_secs(10);
+/// Defragmenting stops the member while it copies what is in use. So it waits for a large file with little in it.
+const DEFRAGMENT_BYTES_MIN: u64 = 512 << 20;
+const DEFRAGMENT_IN_USE_BYTES_MAX: u64 = 32 << 20;
+
+/// Looks after `etcd` for ever.
+pub async fn keep(etcd: &Client, quota_bytes: u64) -> Infallible {
+    let mut compacted = 0;
+    loop {
+        sleep(PERIOD).await;
+        if let Err(error) = tidy(etcd, quota_bytes, &mut compacted).await {
+            tracing::debug!(%error, "cannot tidy etcd now");
+        }
+    }
+}
+
+async fn tidy(etcd: &Client, quota_bytes: u64, compacted: &mut i64) -> Result<(), CallError> {
+    let status = etcd.call(Status {}, DEADLINE).await?;
+    // The ledger never reads the past, so deleted bodies can go at once. Compaction is replicated: one member asks.
+    if status.is_leader() && status.header.revision > *compacted {
+        *compacted = status.header.revision;
+        etcd.call(Compact { revision: *compacted }, DEADLINE).await?;
+    }
+    let is_alarmed = status.errors.iter().any(|error| error.contains("NOSPACE"));
+    let roomy_bytes = quota_bytes / 4 * 3;
+    let is_hollow = status.db_size > DEFRAGMENT_BYTES_MIN && status.db_size_in_use < DEFRAGMENT_IN_USE_BYTES_MAX;
+    if is_hollow || (is_alarmed && status.db_size > roomy_bytes && status.db_size_in_use < roomy_bytes) {
+        etcd.call(Defragment {}, DEADLINE).await?;
+    } else if is_alarmed && status.db_size <= roomy_bytes {
+        // An alarm outlives the member that raised it, so lift them all. A member that is still full raises it again.
+        let alarm = |action, member_id| etcd.call(Alarm { action, member_id, alarm: Alarm::NOSPACE }, DEADLINE);
+        for raised in alarm(Alarm::GET, 0).await?.alarms {
+            alarm(Alarm::DEACTIVATE, raised.member_id).await?;
+        }
+        tracing::info!("the ledger has space again");
+    }
+    Ok(())
+}
+
+/// If `etcd` leads, has another voter lead, so that stopping it costs no election.
+pub async fn hand_over(etcd: &Client) -> Result<(), CallError> {
+    let deadline = Duration::from_secs(1);
+    let status = etcd.call(Status {}, deadline).await?;
+    if status.is_leader() {
+        let members = etcd.call(MemberList {}, deadline).await?.members;
+        if let Some(heir) = members.iter().find(|member| !member.is_learner && member.id != status.leader) {
+            etcd.call(MoveLeader { target_id: heir.id }, deadline).await?;
+        }
+    }
+    Ok(())
+}

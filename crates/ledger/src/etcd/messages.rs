@@ -1,0 +1,253 @@
+//! The calls and fields of etcd's v3 API that we use, by their numbers in `etcdserverpb`.
+//!
+//! prost derives the codecs from these, so the build needs no protoc.
+#![allow(missing_docs, reason = "etcd's API reference describes them")]
+
+use bytes::Bytes;
+use prost::Message;
+
+/// A request that is a method's whole input.
+pub trait Call: Message + Clone + 'static {
+    const PATH: &str;
+    type Answer: Message + Default + 'static;
+}
+
+macro_rules! calls {
+    ($($method:literal: $request:ty => $answer:ty;)*) => {
+        $(impl Call for $request {
+            const PATH: &str = concat!("/etcdserverpb.", $method);
+            type Answer = $answer;
+        })*
+    };
+}
+
+calls! {
+    "KV/Txn": Txn => TxnAnswer;
+    "KV/Compact": Compact => ();
+    "Cluster/MemberList": MemberList => MemberListAnswer;
+    "Cluster/MemberAdd": MemberAdd => MemberAddAnswer;
+    "Cluster/MemberRemove": MemberRemove => ();
+    "Cluster/MemberPromote": MemberPromote => ();
+    "Maintenance/Status": Status => StatusAnswer;
+    "Maintenance/Alarm": Alarm => AlarmAnswer;
+    "Maintenance/Defragment": Defragment => ();
+    "Maintenance/MoveLeader": MoveLeader => ();
+}
+
+#[derive(Clone, Message)]
+pub struct Header {
+    #[prost(uint64, tag = 2)]
+    pub member_id: u64,
+    #[prost(int64, tag = 3)]
+    pub revision: i64,
+    #[prost(uint64, tag = 4)]
+    pub raft_term: u64,
+}
+
+#[derive(Clone, Message)]
+pub struct Txn {
+    #[prost(message, repeated, tag = 1)]
+    pub compare: Vec<Compare>,
+    #[prost(message, repeated, tag = 2)]
+    pub success: Vec<Operation>,
+}
+
+#[derive(Clone, Message)]
+pub struct TxnAnswer {
+    #[prost(message, required, tag = 1)]
+    pub header: Header,
+    #[prost(bool, tag = 2)]
+    pub succeeded: bool,
+    #[prost(message, repeated, tag = 3)]
+    pub responses: Vec<OperationAnswer>,
+}
+
+/// A test for equality, of the version or of the value.
+#[derive(Clone, Message)]
+pub struct Compare {
+    #[prost(int32, tag = 2)]
+    pub target: i32,
+    #[prost(string, tag = 3)]
+    pub key: String,
+    #[prost(int64, optional, tag = 4)]
+    pub version: Option<i64>,
+    #[prost(bytes = "bytes", optional, tag = 7)]
+    pub value: Option<Bytes>,
+}
+
+impl Compare {
+    pub const VERSION: i32 = 0;
+    pub const VALUE: i32 = 3;
+}
+
+/// Exactly one field is set.
+#[derive(Clone, Message)]
+pub struct Operation {
+    #[prost(message, optional, tag = 1)]
+    pub range: Option<Range>,
+    #[prost(message, optional, tag = 2)]
+    pub put: Option<Put>,
+    #[prost(message, optional, tag = 3)]
+    pub delete_range: Option<DeleteRange>,
+}
+
+#[derive(Clone, Message)]
+pub struct OperationAnswer {
+    #[prost(message, optional, tag = 1)]
+    pub range: Option<RangeAnswer>,
+}
+
+#[derive(Clone, Message)]
+pub struct Range {
+    #[prost(string, tag = 1)]
+    pub key: String,
+    #[prost(string, tag = 2)]
+    pub range_end: String,
+    #[prost(int64, tag = 3)]
+    pub limit: i64,
+    #[prost(bool, tag = 7)]
+    pub serializable: bool,
+}
+
+#[derive(Clone, Message)]
+pub struct RangeAnswer {
+    #[prost(message, repeated, tag = 2)]
+    pub kvs: Vec<KeyValue>,
+}
+
+#[derive(Clone, Message)]
+pub struct KeyValue {
+    #[prost(string, tag = 1)]
+    pub key: String,
+    #[prost(bytes = "bytes", tag = 5)]
+    pub value: Bytes,
+}
+
+#[derive(Clone, Message)]
+pub struct Put {
+    #[prost(string, tag = 1)]
+    pub key: String,
+    #[prost(bytes = "bytes", tag = 2)]
+    pub value: Bytes,
+}
+
+#[derive(Clone, Message)]
+pub struct DeleteRange {
+    #[prost(string, tag = 1)]
+    pub key: String,
+    #[prost(string, tag = 2)]
+    pub range_end: String,
+}
+
+#[derive(Clone, Message)]
+pub struct Compact {
+    #[prost(int64, tag = 1)]
+    pub revision: i64,
+}
+
+#[derive(Clone, Message)]
+pub struct Member {
+    #[prost(uint64, tag = 1)]
+    pub id: u64,
+    #[prost(string, repeated, tag = 3)]
+    pub peer_urls: Vec<String>,
+    #[prost(bool, tag = 5)]
+    pub is_learner: bool,
+}
+
+#[derive(Clone, Message)]
+pub struct MemberList {}
+
+#[derive(Clone, Message)]
+pub struct MemberListAnswer {
+    #[prost(message, repeated, tag = 2)]
+    pub members: Vec<Member>,
+}
+
+#[derive(Clone, Message)]
+pub struct MemberAdd {
+    #[prost(string, repeated, tag = 1)]
+    pub peer_urls: Vec<String>,
+    #[prost(bool, tag = 2)]
+    pub is_learner: bool,
+}
+
+#[derive(Clone, Message)]
+pub struct MemberAddAnswer {
+    #[prost(message, required, tag = 2)]
+    pub member: Member,
+}
+
+#[derive(Clone, Message)]
+pub struct MemberRemove {
+    #[prost(uint64, tag = 1)]
+    pub id: u64,
+}
+
+#[derive(Clone, Message)]
+pub struct MemberPromote {
+    #[prost(uint64, tag = 1)]
+    pub id: u64,
+}
+
+#[derive(Clone, Message)]
+pub struct Status {}
+
+#[derive(Clone, Message)]
+pub struct StatusAnswer {
+    #[prost(message, required, tag = 1)]
+    pub header: Header,
+    #[prost(uint64, tag = 3)]
+    pub db_size: u64,
+    #[prost(uint64, tag = 4)]
+    pub leader: u64,
+    #[prost(string, repeated, tag = 8)]
+    pub errors: Vec<String>,
+    #[prost(uint64, tag = 9)]
+    pub db_size_in_use: u64,
+    #[prost(bool, tag = 10)]
+    pub is_learner: bool,
+}
+
+impl StatusAnswer {
+    pub fn is_leader(&self) -> bool {
+        self.leader == self.header.member_id
+    }
+}
+
+#[derive(Clone, Message)]
+pub struct Alarm {
+    #[prost(int32, tag = 1)]
+    pub action: i32,
+    #[prost(uint64, tag = 2)]
+    pub member_id: u64,
+    #[prost(int32, tag = 3)]
+    pub alarm: i32,
+}
+
+impl Alarm {
+    pub const GET: i32 = 0;
+    pub const DEACTIVATE: i32 = 2;
+    pub const NOSPACE: i32 = 1;
+}
+
+#[derive(Clone, Message)]
+pub struct AlarmAnswer {
+    #[prost(message, repeated, tag = 2)]
+    pub alarms: Vec<AlarmMember>,
+}
+
+#[derive(Clone, Message)]
+pub struct AlarmMember {
+    #[prost(uint64, tag = 1)]
+    pub member_id: u64,
+}
+
+#[derive(Clone, Message)]
+pub struct Defragment {}
+
+#[derive(Clone, Message)]
+pub struct MoveLeader {
+    #[prost(uint64, tag = 1)]
+    pub target_id: u64,
+}
