@@ -1,0 +1,163 @@
+//! The slices' keys on a worker's disk.
+//!
+//! A file is named `SLICE.HASH` and checked each time that it is loaded. Nothing is synced: a file that a power cut
+//! has torn fails its check, and is fetched again.
+
+use std::fs::{self, File};
+use std::io::{self, BufWriter, Read, Write};
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+
+use futures::TryStreamExt;
+use tempfile::NamedTempFile;
+use tokio::runtime::Handle;
+use tutti_prover::{Secrets, SliceKey};
+use tutti_work::SliceId;
+
+use crate::store::object_name;
+use crate::{Error, Hash, KeySet, NamedCurve, SliceKeys};
+
+/// More than a point takes on either curve.
+const POINT_BYTES_MAX: usize = 256;
+/// Small enough that what is read is still in the processor's cache when it is hashed.
+const READ_BYTES_MAX: usize = 256 << 10;
+
+/// One worker's copies of some slices' keys. All its methods block.
+pub struct Cache {
+    dir: PathBuf,
+    keys: Arc<KeySet>,
+    runtime: Handle,
+}
+
+impl Cache {
+    /// Opens the cache for these keys under `data_dir`, and clears away half-written files. Fetches will run on the
+    /// current tokio runtime.
+    pub fn open(data_dir: &Path, keys: Arc<KeySet>) -> Result<Self, Error> {
+        let dir = data_dir.join(format!("keys-{:.16}", keys.manifest.digest()));
+        let cache = Cache { dir, keys, runtime: Handle::current() };
+        let tidy = || -> io::Result<()> {
+            fs::create_dir_all(&cache.dir)?;
+            for entry in fs::read_dir(&cache.dir)? {
+                let path = entry?.path();
+                if cache.parse(&path).is_none() {
+                    fs::remove_file(path)?;
+                }
+            }
+            Ok(())
+        };
+        tidy().map_err(|error| cache.error(error))?;
+        Ok(cache)
+    }
+
+    /// The slices that have a file here, in order.
+    pub fn held(&self) -> Vec<SliceId> {
+        let mut slices: Vec<_> = self.files().map(|(slice, ..)| slice).collect();
+        slices.sort_unstable();
+        slices.dedup();
+        slices
+    }
+
+    /// Puts an active slice's key on disk: from the store, or for test keys from the seed.
+    pub fn fetch<C: NamedCurve>(&self, slice: SliceId) -> Result<(), Error> {
+        let file = fs::create_dir_all(&self.dir).and_then(|()| NamedTempFile::new_in(&self.dir));
+        let mut file = Hashed::new(BufWriter::new(file.map_err(|error| self.error(error))?));
+        match &self.keys.manifest.slice_keys {
+            SliceKeys::Stored(hashes) => {
+                let hash = hashes.get(slice as usize).ok_or_else(|| Error::Missing(format!("slice {slice}'s key")))?;
+                self.runtime.block_on(self.download(*hash, &mut file))?;
+            }
+            SliceKeys::InsecureTestSeed(seed) => {
+                let key = SliceKey::generate(&Secrets::<C>::from_seed(seed.as_bytes()), &self.keys.manifest.shape, slice);
+                key.write(&mut file).map_err(|error| self.error(error))?;
+            }
+        }
+        let path = self.dir.join(format!("{slice}.{}", file.hash()));
+        let file = file.inner.into_inner().map_err(|error| self.error(error.into_error()))?;
+        file.persist(path).map(drop).map_err(|error| self.error(error.error))
+    }
+
+    /// Reads a slice's key. A file that fails its check is deleted, so that the key is fetched again.
+    pub fn load<C: NamedCurve>(&self, slice: SliceId) -> Result<SliceKey<C>, Error> {
+        let (_, hash, path) = (self.files().find(|&(held, ..)| held == slice))
+            .ok_or_else(|| Error::Missing(format!("slice {slice}'s key in {}", self.dir.display())))?;
+        let read = || -> anyhow::Result<_> {
+            let mut file = Hashed::new(File::open(&path)?);
+            let key = SliceKey::read(&self.keys.manifest.shape, &mut file)?;
+            anyhow::ensure!(file.hash() == hash, "it does not match its hash");
+            Ok(key)
+        };
+        read().map_err(|reason| {
+            self.remove(slice);
+            Error::damaged(path.display(), reason)
+        })
+    }
+
+    /// Deletes a slice's key, if it can.
+    pub fn remove(&self, slice: SliceId) {
+        for (.., path) in self.files().filter(|&(held, ..)| held == slice) {
+            let _ = fs::remove_file(path);
+        }
+    }
+
+    async fn download(&self, hash: Hash, file: &mut Hashed<impl Write>) -> Result<(), Error> {
+        let (store, name) = (&self.keys.store, object_name(hash));
+        let mut chunks = store.stream(&name, POINT_BYTES_MAX * self.keys.manifest.shape.rows()).await?;
+        while let Some(chunk) = chunks.try_next().await? {
+            file.write_all(&chunk).map_err(|error| self.error(error))?;
+        }
+        (file.hash() == hash).then_some(()).ok_or_else(|| Error::wrong_hash(store.describe(&name)))
+    }
+
+    fn files(&self) -> impl Iterator<Item = (SliceId, Hash, PathBuf)> {
+        let paths = fs::read_dir(&self.dir).into_iter().flatten().flatten().map(|entry| entry.path());
+        paths.filter_map(|path| self.parse(&path).map(|(slice, hash)| (slice, hash, path)))
+    }
+
+    /// What a file claims to be, if that is a key of this set.
+    fn parse(&self, path: &Path) -> Option<(SliceId, Hash)> {
+        let (slice, hash) = path.file_name()?.to_str()?.split_once('.')?;
+        let (slice, hash): (SliceId, _) = (slice.parse().ok()?, Hash(hex::FromHex::from_hex(hash).ok()?));
+        let is_ours = match &self.keys.manifest.slice_keys {
+            SliceKeys::Stored(hashes) => hashes.get(slice as usize) == Some(&hash),
+            SliceKeys::InsecureTestSeed(_) => slice < self.keys.manifest.shape.active,
+        };
+        is_ours.then_some((slice, hash))
+    }
+
+    fn error(&self, source: io::Error) -> Error {
+        Error::Cache { path: self.dir.clone(), source }
+    }
+}
+
+/// Hashes all that is read or written through it.
+struct Hashed<T> {
+    inner: T,
+    hasher: blake3::Hasher,
+}
+
+impl<T> Hashed<T> {
+    fn new(inner: T) -> Self {
+        Hashed { inner, hasher: blake3::Hasher::new() }
+    }
+
+    fn hash(&self) -> Hash {
+        Hash(self.hasher.finalize().into())
+    }
+}
+
+impl<T: Read> Read for Hashed<T> {
+    fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
+        let room = buffer.len().min(READ_BYTES_MAX);
+        self.inner.read(&mut buffer[..room]).inspect(|&count| _ = self.hasher.update(&buffer[..count])))
+    }
+}
+
+impl<T: Write> Write for Hashed<T> {
+    fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
+        self.inner.write(bytes).inspect(|&count| _ = self.hasher.update(&bytes[..count])))
+    }
+
+    fn flush(&mut self) -> io::Result<()> {
+        self.inner.flush()
+    }
+}

@@ -1,0 +1,37 @@
+//! What can be wrong with keys, and what to do about it.
+
+use std::path::PathBuf;
+
+/// Why keys could not be made, fetched or read.
+#[derive(Debug, thiserror::Error)]
+#[allow(missing_docs, reason = "the messages say it")]
+pub enum Error {
+    #[error("{location} is no key store ({reason}); give a folder, or an http://, https:// or s3:// URL")]
+    Location { location: String, reason: String },
+    #[error("{0} is missing; make the keys with `tutti setup`, or check --keys")]
+    Missing(String),
+    #[error("the key store does not answer: {0}")]
+    Unreachable(object_store::Error),
+    #[error("{0} already holds keys; they may be in use, so choose another place for new ones")]
+    Occupied(String),
+    #[error("the key file {file} is damaged: {reason}; put back a good copy")]
+    Damaged { file: String, reason: String },
+    #[error("the keys have format {found}, and this release reads {expected}; use the release that made them")]
+    Format { found: u64, expected: u64 },
+    #[error("cannot build the circuit: {0:#}")]
+    Circuit(anyhow::Error),
+    #[error("this release builds another circuit than the keys were made for; use the release that made them")]
+    CircuitChanged,
+    #[error("cannot use the key cache {path}: {source}; check --data-dir and its free space")]
+    Cache { path: PathBuf, source: std::io::Error },
+}
+
+impl Error {
+    pub(crate) fn damaged(file: impl ToString, reason: impl ToString) -> Self {
+        Error::Damaged { file: file.to_string(), reason: reason.to_string() }
+    }
+
+    pub(crate) fn wrong_hash(file: impl ToString) -> Self {
+        Error::damaged(file, "it does not match its hash")
+    }
+}

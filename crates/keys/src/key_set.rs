@@ -1,0 +1,49 @@
+//! A set of keys, opened by a node.
+
+use std::sync::Arc;
+
+use tutti_circuit::{Circuit, Recipe};
+use tutti_prover::CoordinatorKey;
+
+use crate::store::object_name;
+use crate::{Catalog, Error, KeyStore, Manifest, NamedCurve};
+
+/// A store's manifest, with the recipe that it names.
+pub struct KeySet {
+    /// What the keys are for.
+    pub manifest: Manifest,
+    /// How to build their circuit.
+    pub recipe: Recipe,
+    pub(crate) store: KeyStore,
+}
+
+impl KeySet {
+    /// Reads the manifest and the circuit's files.
+    pub async fn open(store: KeyStore) -> Result<Self, Error> {
+        let manifest = store.manifest().await?;
+        let mut recipe = Recipe::new(&manifest.circuit, &manifest.params);
+        for (name, &hash) in &manifest.assets {
+            recipe.assets.insert(name.clone(), store.object(hash).await?);
+        }
+        Ok(KeySet { manifest, recipe, store })
+    }
+
+    /// The circuit. `C` must be the manifest's curve.
+    pub fn circuit<C: NamedCurve>(&self, catalog: &dyn Catalog) -> Result<Arc<dyn Circuit<C::Scalar>>, Error> {
+        let circuit = C::circuit(catalog, &self.recipe).map_err(Error::Circuit)?;
+        (circuit.shape() == self.manifest.shape).then_some(circuit).ok_or(Error::CircuitChanged)
+    }
+
+    /// The circuit, with its gates built and compared with the keys'. That takes a second or so at full size.
+    pub fn checked_circuit<C: NamedCurve>(&self, catalog: &dyn Catalog) -> Result<Arc<dyn Circuit<C::Scalar>>, Error> {
+        let circuit = self.circuit::<C>(catalog)?;
+        (circuit.layout(0).template.digest() == self.manifest.template.0).then_some(circuit).ok_or(Error::CircuitChanged)
+    }
+
+    /// The points with which a coordinator combines replies.
+    pub async fn coordinator_key<C: NamedCurve>(&self) -> Result<CoordinatorKey<C>, Error> {
+        let hash = self.manifest.coordinator_key;
+        CoordinatorKey::from_bytes(&self.store.object(hash).await?)
+            .map_err(|error| Error::damaged(self.store.describe(&object_name(hash)), error))
+    }
+}

@@ -1,0 +1,29 @@
+//! A cluster's keys: made by [`setup`], kept in a [`KeyStore`], opened as a [`KeySet`], held by a worker's [`Cache`].
+//!
+//! ```text
+//! manifest.json        the circuit's recipe, the verifying key, and the hash of every object
+//! verifying-key.hex    a copy of the verifying key, for `tutti verify`
+//! objects/HASH         the coordinator's key, each slice's key, and the circuit's files
+//! ```
+//!
+//! Everything is checked against its hash each time that it is read, from the store or from a cache. Slices' fixed
+//! columns are not stored at all: a worker builds them from the recipe. Nor are test keys' slices, which each worker
+//! derives from a public seed. Secrets are never written.
+//!
+//! This crate knows nothing of rounds, scheduling or links.
+
+mod cache;
+mod catalog;
+mod error;
+mod key_set;
+mod manifest;
+mod setup;
+mod store;
+
+pub use cache::Cache;
+pub use catalog::{Catalog, CurveName, NamedCurve};
+pub use error::Error;
+pub use key_set::KeySet;
+pub use manifest::{Hash, INSECURE_WARNING, Manifest, SliceKeys};
+pub use setup::{Secrecy, setup};
+pub use store::KeyStore;

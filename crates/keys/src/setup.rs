@@ -1,0 +1,108 @@
+//! Making keys, one slice at a time.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use tutti_circuit::Recipe;
+use tutti_prover::{Bls12_381, Bn254, CoordinatorKey, Secrets, SliceKey};
+
+use crate::{Catalog, CurveName, Error, Hash, KeyStore, Manifest, NamedCurve, SliceKeys, manifest};
+
+const TEST_SEED: &str = "tutti/v1/insecure test keys";
+
+/// Where a setup's secrets come from.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Secrecy {
+    /// The system's randomness. They stay in this process's memory, and are wiped at the end.
+    Real,
+    /// A public seed, so that each worker can derive its own keys. Anyone can forge proofs.
+    TestSeed,
+}
+
+/// Makes keys for a circuit in an empty store, on all cores. `progress` hears how many slices of how many are done.
+///
+/// The manifest is written last, so a setup that is cut short leaves no keys.
+pub async fn setup(
+    store: &KeyStore,
+    curve: CurveName,
+    recipe: &Recipe,
+    catalog: &dyn Catalog,
+    secrecy: Secrecy,
+    mut progress: impl FnMut(u32, u32),
+) -> Result<Manifest, Error> {
+    match store.manifest().await {
+        Err(Error::Missing(_)) => {}
+        Err(error @ Error::Unreachable(_)) => return Err(error),
+        _ => return Err(Error::Occupied(store.describe(""))),
+    }
+    let manifest = match curve {
+        CurveName::Bn254 => generate::<Bn254>(store, curve, recipe, catalog, secrecy, &mut progress).await,
+        CurveName::Bls12_381 => generate::<Bls12_381>(store, curve, recipe, catalog, secrecy, &mut progress).await,
+    }?;
+    store.put("verifying-key.hex", format!("0x{}\n", hex::encode(&manifest.verifying_key)).into()).await?;
+    store.put(manifest::FILE, manifest.to_json().into()).await?;
+    Ok(manifest)
+}
+
+async fn generate<C: NamedCurve>(
+    store: &KeyStore,
+    curve: CurveName,
+    recipe: &Recipe,
+    catalog: &dyn Catalog,
+    secrecy: Secrecy,
+    progress: &mut impl FnMut(u32, u32),
+) -> Result<Manifest, Error> {
+    let circuit = C::circuit(catalog, recipe).map_err(Error::Circuit)?;
+    let shape = circuit.shape();
+    let secrets = Arc::new(match secrecy {
+        Secrecy::Real => Secrets::<C>::random(),
+        Secrecy::TestSeed => Secrets::from_seed(TEST_SEED.as_bytes()),
+    });
+
+    let (key, template) = compute(&secrets, move |secrets| {
+        (CoordinatorKey::generate(secrets, &*circuit), circuit.layout(0).template.digest())
+    })
+    .await;
+
+    let slice_keys = if secrecy == Secrecy::Real {
+        let mut hashes = Vec::new();
+        for slice in 0..shape.active {
+            let bytes = compute(&secrets, move |secrets| {
+                let mut bytes = Vec::new();
+                SliceKey::generate(secrets, &shape, slice).write(&mut bytes).expect("a Vec takes any bytes");
+                bytes
+            });
+            hashes.push(store.put_object(bytes.await.into()).await?);
+            progress(slice + 1, shape.active);
+        }
+        SliceKeys::Stored(hashes)
+    } else {
+        SliceKeys::InsecureTestSeed(TEST_SEED.into())
+    };
+
+    let mut assets = BTreeMap::new();
+    for (name, bytes) in &recipe.assets {
+        assets.insert(name.clone(), store.put_object(bytes.clone()).await?);
+    }
+    Ok(Manifest {
+        curve,
+        circuit: recipe.kind.clone(),
+        params: recipe.params.clone(),
+        assets,
+        shape,
+        template: Hash(template),
+        verifying_key: key.verifying_key().to_vec(),
+        coordinator_key: store.put_object(key.to_bytes().into()).await?,
+        slice_keys,
+    })
+}
+
+/// Runs `work` off the threads that do I/O.
+async fn compute<C: NamedCurve, T: Send + 'static>(
+    secrets: &Arc<Secrets<C>>,
+    work: impl FnOnce(&Secrets<C>) -> T + Send + 'static,
+) -> T {
+    let secrets = secrets.clone();
+    let done = tokio::task::spawn_blocking(move || work(&secrets)).await;
+    done.unwrap_or_else(|error| std::panic::resume_unwind(error.into_panic()))
+}
