@@ -1,0 +1,96 @@
+//! The compute threads: they hold the prover's memory, and do the agenda's chores one at a time.
+
+use std::collections::HashMap;
+use std::collections::hash_map::Entry;
+use std::panic::{AssertUnwindSafe, catch_unwind};
+use std::sync::Arc;
+use std::time::Instant;
+
+use tracing::{debug, error, warn};
+use tutti_keys::{Cache, NamedCurve};
+use tutti_prover::{Prover, SliceKey, SliceRun};
+use tutti_scheduler::{Chore, Finish, RunId, Task, Usage};
+use tutti_work::SliceId;
+
+use crate::desk::Desk;
+use crate::fault::{Fault, Saboteur};
+
+pub(crate) struct Compute<C: NamedCurve> {
+    desk: Arc<Desk>,
+    prover: Prover<C>,
+    cache: Arc<Cache>,
+    keys: HashMap<SliceId, SliceKey<C>>,
+    runs: HashMap<RunId, SliceRun<C>>,
+    saboteur: Option<Saboteur>,
+}
+
+impl<C: NamedCurve> Compute<C> {
+    pub fn new(desk: Arc<Desk>, prover: Prover<C>, cache: Arc<Cache>, fault: Option<Fault>) -> Self {
+        Compute { desk, prover, cache, keys: HashMap::new(), runs: HashMap::new(), saboteur: fault.map(Saboteur::new) }
+    }
+
+    pub fn serve(mut self) -> ! {
+        loop {
+            match self.desk.wait_for(|agenda| agenda.next_chore(self.desk.now())) {
+                Chore::LoadKey(slice) => self.load_key(slice),
+                Chore::UnloadKey(slice) => drop(self.keys.remove(&slice)),
+                Chore::Free(run) => drop(self.runs.remove(&run)),
+                Chore::Compute(task) => {
+                    let (started, Task { run, piece, .. }) = (Instant::now(), task);
+                    let finish = self.compute(&task);
+                    let (ms, done) = (started.elapsed().as_millis(), matches!(finish, Finish::Done(_)));
+                    debug!(job = run.job.0, slice = run.slice, ?piece, ms, done, "computed");
+                    let usage = usage();
+                    self.desk.update(|agenda, reports| agenda.finish(self.desk.now(), finish, usage, reports));
+                }
+            }
+        }
+    }
+
+    fn load_key(&mut self, slice: SliceId) {
+        match self.cache.load(slice) {
+            Ok(key) => {
+                self.keys.insert(slice, key);
+                self.prover.warm(slice);
+            }
+            Err(error) => {
+                warn!(slice, "fetching a key again: {error}");
+                self.desk.update(|agenda, reports| agenda.key_lost(slice, reports));
+            }
+        }
+    }
+
+    fn compute(&mut self, Task { run: id, piece, input, challenges }: &Task) -> Finish {
+        let run = match self.runs.entry(*id) {
+            Entry::Occupied(run) => run.into_mut(),
+            // A circuit may be a rollup's own code. An input that trips it must fail its batch, not each worker in turn.
+            Entry::Vacant(place) => match catch_unwind(AssertUnwindSafe(|| self.prover.start(id.slice, input))) {
+                Ok(Ok(run)) => place.insert(run),
+                Ok(Err(refusal)) => return Finish::Refused(refusal.to_string()),
+                Err(_) => return Finish::Refused("the circuit's code panicked on this input".into()),
+            },
+        };
+        let mut pace = |msms| self.desk.update(|agenda, reports| agenda.pace(self.desk.now(), msms, reports));
+        match run.compute(*piece, self.keys.get(&id.slice), challenges, &mut pace) {
+            Ok(Some(bytes)) => Finish::Done(match &mut self.saboteur {
+                Some(saboteur) => saboteur.spoil(*piece, bytes),
+                None => bytes,
+            }),
+            Ok(None) => Finish::Interrupted,
+            Err(error) => {
+                error!(job = id.job.0, slice = id.slice, ?piece, %error, "cannot compute a piece");
+                Finish::Failed
+            }
+        }
+    }
+}
+
+/// What this process has used so far. The peak is known only on Linux.
+fn usage() -> Usage {
+    let status = std::fs::read_to_string("/proc/self/status").unwrap_or_default();
+    let peak_kib = status.lines().find_map(|line| line.strip_prefix("VmHWM:")?.split_whitespace().next()?.parse().ok());
+    Usage {
+        cpu_ms: cpu_time::ProcessTime::now().as_duration().as_millis() as u64,
+        memory_peak_mib: peak_kib.map_or(0, |kib: u32| kib >> 10),
+    }
+}

@@ -1,0 +1,120 @@
+//! Where the worker's threads meet: the agenda, and the leader to whom its reports go.
+
+use std::collections::BTreeMap;
+use std::sync::{Condvar, Mutex, MutexGuard};
+use std::time::{Duration, Instant};
+
+use tokio::sync::{Notify, mpsc};
+use tracing::info;
+use tutti_scheduler::{Agenda, Order, Report};
+use tutti_wire::Up;
+
+/// The queue to one coordinator. It is bounded by the agenda, which makes only so many reports for each order.
+pub(crate) type Outbox = mpsc::UnboundedSender<Up<Report>>;
+
+pub(crate) struct Desk {
+    state: Mutex<State>,
+    changed: Condvar,
+    dismissed: Notify,
+    opened: Instant,
+}
+
+struct State {
+    agenda: Agenda,
+    /// The coordinators that say they lead, by address. An epoch is forgotten with its link, so that a cluster whose
+    /// ledger was replaced can start again from epoch 1.
+    claims: BTreeMap<String, Claim>,
+    /// The one with the highest epoch.
+    leader: Option<Claim>,
+}
+
+/// A coordinator's word that it leads.
+#[derive(Clone)]
+pub(crate) struct Claim {
+    pub epoch: u64,
+    pub outbox: Outbox,
+}
+
+impl Desk {
+    pub fn new(agenda: Agenda) -> Self {
+        let state = State { agenda, claims: BTreeMap::new(), leader: None };
+        Desk { state: state.into(), changed: Condvar::new(), dismissed: Notify::new(), opened: Instant::now() }
+    }
+
+    /// The agenda's clock.
+    pub fn now(&self) -> Duration {
+        self.opened.elapsed()
+    }
+
+    /// Changes the agenda, sends what it reports, and wakes the threads that wait for a chore.
+    pub fn update<T>(&self, change: impl FnOnce(&mut Agenda, &mut Vec<Report>) -> T) -> T {
+        let result = self.lock().update(change);
+        self.changed.notify_all();
+        result
+    }
+
+    /// Blocks until the agenda has a chore for this thread.
+    pub fn wait_for<T>(&self, mut next_chore: impl FnMut(&mut Agenda) -> Option<T>) -> T {
+        let mut state = self.lock();
+        loop {
+            if let Some(chore) = next_chore(&mut state.agenda) {
+                return chore;
+            }
+            state = self.changed.wait(state).expect("a panic stops the process");
+        }
+    }
+
+    /// Notes whether the coordinator at `address` claims to lead, and follows the best claim.
+    pub fn hear_claim(&self, address: &str, claim: Option<Claim>) {
+        let mut state = self.lock();
+        state.claims.remove(address);
+        state.claims.extend(claim.map(|claim| (address.to_owned(), claim)));
+        let best = state.claims.values().max_by_key(|claim| claim.epoch).cloned();
+        let before = std::mem::replace(&mut state.leader, best.clone());
+        let Some(best) = best else { return };
+        if before.is_none_or(|before| before.epoch != best.epoch || !before.outbox.same_channel(&best.outbox)) {
+            info!(epoch = best.epoch, "following a leader");
+            let _ = best.outbox.send(Up::Follows(best.epoch));
+            state.update(Agenda::greet);
+            self.changed.notify_all();
+        }
+    }
+
+    /// Takes an order, if it came on the leader's link.
+    pub fn hear_order(&self, from: &Outbox, order: Order) {
+        let mut state = self.lock();
+        if state.leader.as_ref().is_some_and(|leader| leader.outbox.same_channel(from)) {
+            state.update(|agenda, reports| agenda.handle(order, reports));
+            self.changed.notify_all();
+        }
+        if state.agenda.is_dismissed() {
+            self.dismissed.notify_one();
+        }
+    }
+
+    pub fn has_leader(&self) -> bool {
+        self.lock().leader.is_some()
+    }
+
+    pub async fn dismissed(&self) {
+        self.dismissed.notified().await;
+    }
+
+    fn lock(&self) -> MutexGuard<'_, State> {
+        // A worker with a broken agenda must not linger, looking alive.
+        self.state.lock().unwrap_or_else(|_| std::process::abort())
+    }
+}
+
+impl State {
+    /// Reports are queued under the lock, so they leave in the order in which they were made.
+    fn update<T>(&mut self, change: impl FnOnce(&mut Agenda, &mut Vec<Report>) -> T) -> T {
+        let mut reports = Vec::new();
+        let result = change(&mut self.agenda, &mut reports);
+        if let Some(leader) = &self.leader {
+            // What a dead link loses, the hello on the next one makes good.
+            reports.into_iter().for_each(|report| drop(leader.outbox.send(Up::Report(report))));
+        }
+        result
+    }
+}

@@ -1,0 +1,153 @@
+//! The worker daemon: a thin shell of sockets, threads and disk around the scheduler's [`Agenda`].
+//!
+//! Three parties meet at one [`Desk`](desk::Desk). The network task talks to every coordinator and obeys the leader.
+//! The compute threads make pieces. The key threads fill the disk. None of them waits for another's work, so a busy
+//! worker still answers, and work goes on while the leader changes.
+//!
+//! A worker saves nothing that matters: with an empty disk it fetches its keys again.
+//!
+//! This crate knows nothing of coordinators' insides, the ledger or batch ids.
+
+mod compute;
+mod desk;
+mod fault;
+mod fetch;
+mod uplink;
+
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::Context;
+use tokio::signal::unix::{SignalKind, signal};
+use tracing::{info, warn};
+use tutti_keys::{Cache, Catalog, CurveName, INSECURE_WARNING, KeySet, KeyStore, NamedCurve};
+use tutti_prover::{Bls12_381, Bn254, Prover};
+use tutti_scheduler::Agenda;
+use tutti_wire::credentials::{Identity, Role};
+use tutti_wire::{Connector, Hello};
+
+use crate::desk::Desk;
+pub use crate::fault::Fault;
+
+/// How long a worker that was asked to stop waits for the leader to take its slices away.
+const DRAIN_TIME_MAX: Duration = Duration::from_secs(80);
+const STORE_RETRY_PAUSE: Duration = Duration::from_secs(2);
+/// What an order may hold besides a slice's input.
+const ORDER_EXTRA_BYTES_MAX: usize = 1 << 20;
+
+/// A worker's settings.
+#[derive(Clone, Debug, clap::Args)]
+pub struct Options {
+    /// This worker's name, unique in the cluster [default: the host's name]
+    #[arg(long)]
+    pub name: Option<String>,
+    /// What this worker fails together with, such as a machine or a rack. Its stand-ins are placed elsewhere
+    /// [default: the host's name]
+    #[arg(long)]
+    pub host: Option<String>,
+    /// Every coordinator's --listen address
+    #[arg(long, required = true, value_delimiter = ',', value_name = "HOST:PORT")]
+    pub coordinators: Vec<String>,
+    /// The key store: a folder, or an http://, https:// or s3:// URL
+    #[arg(long, value_name = "STORE")]
+    pub keys: String,
+    /// The credentials that `tutti setup` made. Only worker/ is needed
+    #[arg(long, value_name = "DIR")]
+    pub credentials: PathBuf,
+    /// Where to cache keys. It is safe to lose
+    #[arg(long, value_name = "DIR")]
+    pub data_dir: PathBuf,
+    /// Threads for proving [default: one for each core]
+    #[arg(long)]
+    pub threads: Option<usize>,
+    /// The memory budget. More of it caches more, and holds more slices at once
+    #[arg(long, value_name = "MIB", default_value_t = 3200)]
+    pub memory: usize,
+    /// Give wrong replies on purpose, to test a cluster: flip:PIECE or stale:PIECE, such as flip:H2
+    #[arg(long, hide_short_help = true, value_name = "FAULT")]
+    pub misbehave: Option<Fault>,
+}
+
+/// Runs a worker until it is dismissed. SIGTERM drains it first; SIGINT, or a second SIGTERM, stops it at once.
+pub async fn run(options: Options, catalog: Arc<dyn Catalog>) -> anyhow::Result<()> {
+    let connector = Connector::new(&Identity::load(&options.credentials, Role::Worker)?)?;
+    let keys = Arc::new(open_keys(&options.keys).await?);
+    if keys.manifest.is_insecure() {
+        warn!("{INSECURE_WARNING}");
+    }
+    let (desk, batch_bytes_max) = match keys.manifest.curve {
+        CurveName::Bn254 => start::<Bn254>(&options, &keys, &*catalog),
+        CurveName::Bls12_381 => start::<Bls12_381>(&options, &keys, &*catalog),
+    }?;
+
+    let host_name = || rustix::system::uname().nodename().to_string_lossy().into_owned();
+    let hello = Hello {
+        keys: keys.manifest.digest().0,
+        name: options.name.unwrap_or_else(host_name),
+        host: options.host.unwrap_or_else(host_name),
+    };
+    let frame_bytes_max = batch_bytes_max.saturating_add(ORDER_EXTRA_BYTES_MAX);
+    for address in options.coordinators {
+        let uplink = uplink::Uplink { address, connector: connector.clone(), hello: hello.clone(), frame_bytes_max };
+        tokio::spawn(uplink.maintain(desk.clone()));
+    }
+    stop_when_asked(&desk).await
+}
+
+async fn open_keys(location: &str) -> Result<KeySet, tutti_keys::Error> {
+    let store = KeyStore::open(location)?;
+    loop {
+        match KeySet::open(store.clone()).await {
+            Err(error @ tutti_keys::Error::Unreachable(_)) => warn!("{error}"),
+            opened => return opened,
+        }
+        tokio::time::sleep(STORE_RETRY_PAUSE).await;
+    }
+}
+
+/// Readies the prover and starts the threads, so that the worker is of use from the moment that it joins.
+fn start<C: NamedCurve>(
+    options: &Options,
+    keys: &Arc<KeySet>,
+    catalog: &dyn Catalog,
+) -> anyhow::Result<(Arc<Desk>, usize)> {
+    let pool = |name: &'static str| {
+        let threads = options.threads.unwrap_or_default();
+        rayon::ThreadPoolBuilder::new().num_threads(threads).thread_name(move |_| name.into()).build()
+    };
+    let (compute_pool, fetch_pool) = (pool("prove")?, pool("keys")?);
+    let circuit = compute_pool.install(|| keys.checked_circuit::<C>(catalog))?;
+    let batch_bytes_max = circuit.batch_bytes_max();
+    let prover = compute_pool
+        .install(|| Prover::<C>::new(circuit, options.memory.saturating_mul(1 << 20)).inspect(|prover| prover.warm(0)))
+        .context("raise --memory")?;
+    let cache = Arc::new(Cache::open(&options.data_dir, keys.clone())?);
+    info!(threads = compute_pool.current_num_threads(), runs_max = prover.runs_max(), "ready to prove");
+
+    let desk = Arc::new(Desk::new(Agenda::new(rand::random(), prover.runs_max(), cache.held())));
+    let compute = compute::Compute::new(desk.clone(), prover, cache.clone(), options.misbehave);
+    // A pool lives as long as a job that it runs, and a panic in the job stops the process.
+    compute_pool.spawn(move || compute.serve());
+    let fetch_desk = desk.clone();
+    fetch_pool.spawn(move || fetch::serve::<C>(&fetch_desk, &cache));
+    Ok((desk, batch_bytes_max))
+}
+
+async fn stop_when_asked(desk: &Desk) -> anyhow::Result<()> {
+    let (mut interrupt, mut terminate) = (signal(SignalKind::interrupt())?, signal(SignalKind::terminate())?);
+    let drain = async {
+        terminate.recv().await;
+        if desk.has_leader() {
+            info!("draining");
+            desk.update(Agenda::drain);
+            let _ = tokio::time::timeout(DRAIN_TIME_MAX, terminate.recv()).await;
+        }
+    };
+    tokio::select! {
+        () = desk.dismissed() => info!("dismissed"),
+        () = drain => {}
+        _ = interrupt.recv() => {}
+    }
+    Ok(())
+}

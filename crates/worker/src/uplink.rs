@@ -1,0 +1,88 @@
+//! The link to one coordinator, dialled again whenever it breaks.
+
+use std::convert::Infallible;
+use std::sync::Arc;
+use std::time::Duration;
+
+use tokio::sync::mpsc;
+use tracing::{error, info, warn};
+use tutti_scheduler::{Assignment, Order};
+use tutti_wire::{Connector, Down, Error, Hello, Link};
+
+use crate::desk::{Claim, Desk};
+
+/// A refused connection writes no bytes, so it can be tried often.
+const REDIAL_PAUSE: Duration = Duration::from_millis(400);
+/// A failed handshake costs bytes, and will fail again until an operator steps in.
+const REFUSED_PAUSE: Duration = Duration::from_secs(5);
+
+pub(crate) struct Uplink {
+    pub address: String,
+    pub connector: Connector,
+    pub hello: Hello,
+    pub frame_bytes_max: usize,
+}
+
+impl Uplink {
+    pub async fn maintain(self, desk: Arc<Desk>) {
+        let coordinator = &self.address;
+        let mut last_complaint = String::new();
+        loop {
+            let mut pause = REDIAL_PAUSE;
+            match tutti_wire::dial(&self.connector, coordinator, &self.hello, self.frame_bytes_max).await {
+                Ok(link) => {
+                    info!(coordinator, "connected");
+                    let Err(error) = self.converse(link, &desk).await;
+                    desk.hear_claim(coordinator, None);
+                    warn!(coordinator, %error, "disconnected");
+                    last_complaint.clear();
+                }
+                Err(Error::Refused(reason)) => {
+                    error!(coordinator, "refused: {reason}");
+                    pause = REFUSED_PAUSE;
+                }
+                Err(Error::Io(error)) if error.kind() == std::io::ErrorKind::InvalidData => {
+                    error!(coordinator, %error, "TLS failed; check that --credentials are this cluster's");
+                    pause = REFUSED_PAUSE;
+                }
+                Err(error) if error.to_string() == last_complaint => {}
+                Err(error) => {
+                    warn!(coordinator, %error, "cannot connect; trying until it answers");
+                    last_complaint = error.to_string();
+                }
+            }
+            tokio::time::sleep(pause.mul_f32(rand::random_range(0.5..1.5))).await;
+        }
+    }
+
+    async fn converse(&self, Link { mut sender, mut receiver, .. }: Link, desk: &Desk) -> Result<Infallible, Error> {
+        let (outbox, mut queue) = mpsc::unbounded_channel();
+        let listen = async {
+            loop {
+                match receiver.receive().await? {
+                    Down::Leads(epoch) => {
+                        desk.hear_claim(&self.address, epoch.map(|epoch| Claim { epoch, outbox: outbox.clone() }));
+                    }
+                    Down::Order(order) => {
+                        if let Order::Assign(Assignment { run, input: Some(input), .. }) = &order {
+                            info!(job = run.job.0, slice = run.slice, bytes = input.len(), "got an input");
+                        }
+                        desk.hear_order(&outbox, order);
+                    }
+                }
+            }
+        };
+        let speak = async {
+            let mut messages = Vec::new();
+            loop {
+                queue.recv_many(&mut messages, usize::MAX).await;
+                messages.drain(..).try_for_each(|message| sender.queue(&message))?;
+                sender.flush().await?;
+            }
+        };
+        tokio::select! {
+            ended = listen => ended,
+            ended = speak => ended,
+        }
+    }
+}
