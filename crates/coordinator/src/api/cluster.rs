@@ -1,0 +1,82 @@
+//! The cluster itself: its health, its key, its workers.
+
+use std::sync::Arc;
+
+use axum::extract::rejection::PathRejection;
+use axum::extract::{Path, State};
+use axum::http::{HeaderMap, StatusCode, header};
+use axum::response::IntoResponse;
+use axum::{Extension, Json};
+use serde_json::{Value, json};
+use tutti_ledger::BatchId;
+use tutti_scheduler::{Event, Snapshot};
+
+use super::{Problem, forward};
+use crate::leader::Leader;
+use crate::node::Node;
+use crate::timeline::Timeline;
+
+pub(super) async fn status(
+    State(node): State<Arc<Node>>,
+    Extension(leader): Extension<Arc<Leader>>,
+    headers: HeaderMap,
+) -> Result<Json<Value>, Problem> {
+    let progress = node.ledger.progress().await?;
+    let (summary, admission) = leader.view(|scheduler, _| (scheduler.summary(), scheduler.admission()));
+    let asked = headers.get(forward::VIA).map_or(node.name.as_bytes(), |name| name.as_bytes());
+    let manifest = &node.manifest;
+    Ok(Json(json!({
+        "name": String::from_utf8_lossy(asked),
+        "leader": node.name,
+        "epoch": leader.term.epoch(),
+        "admitting": admission.is_ok(),
+        "ready": summary.ready,
+        "workers": {
+            "alive": summary.alive,
+            "needed": summary.needed,
+            "expected": summary.expected,
+            "quarantined": summary.quarantined,
+        },
+        "keys_missing": summary.keys_missing,
+        "backlog": progress.last_accepted - progress.last_published,
+        "last_accepted": progress.last_accepted,
+        "last_published": progress.last_published,
+        "problems": summary.problems,
+        "insecure_keys": manifest.is_insecure(),
+        "circuit": {"kind": manifest.circuit, "curve": manifest.curve, "params": manifest.params, "shape": manifest.shape},
+    })))
+}
+
+pub(super) async fn snapshot(Extension(leader): Extension<Arc<Leader>>) -> Json<Snapshot> {
+    Json(leader.view(|scheduler, now| scheduler.snapshot(now)))
+}
+
+pub(super) async fn timeline(
+    Extension(leader): Extension<Arc<Leader>>,
+    id: Result<Path<BatchId>, PathRejection>,
+) -> Result<Json<Timeline>, Problem> {
+    let detail = "only the last few batches of the present leader have timelines";
+    leader.timeline(id?.0).map(Json).ok_or_else(|| Problem::new(StatusCode::NOT_FOUND, detail))
+}
+
+pub(super) async fn drain(
+    Extension(leader): Extension<Arc<Leader>>,
+    name: Result<Path<String>, PathRejection>,
+) -> Result<impl IntoResponse, Problem> {
+    let Path(name) = name?;
+    if !leader.view(|scheduler, _| scheduler.knows_worker(&name)) {
+        return Err(Problem::new(StatusCode::NOT_FOUND, format!("no worker is named {name}; /v1/cluster lists them")));
+    }
+    leader.handle(Event::Drain(name.clone()));
+    Ok((StatusCode::ACCEPTED, Json(json!({"draining": name}))))
+}
+
+pub(super) async fn key(State(node): State<Arc<Node>>) -> impl IntoResponse {
+    let warning = node.manifest.is_insecure().then_some([("tutti-warning", tutti_keys::INSECURE_WARNING)]);
+    (warning, format!("0x{}", hex::encode(&node.manifest.verifying_key)))
+}
+
+pub(super) async fn metrics(State(node): State<Arc<Node>>) -> impl IntoResponse {
+    let leading = node.leader().map(|leader| leader.view(|it, _| (it.summary(), it.admission().is_ok())));
+    ([(header::CONTENT_TYPE, "application/openmetrics-text; version=1.0.0; charset=utf-8")], node.metrics.render(leading))
+}

@@ -1,0 +1,102 @@
+//! HTTP connections: TLS, the token, and keeping strangers from costing anything.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use axum::Router;
+use axum::body::Body;
+use axum::http::{Request, StatusCode, header};
+use axum::response::{IntoResponse, Response};
+use hyper::body::Incoming;
+use hyper_util::rt::{TokioIo, TokioTimer};
+use tokio::io::{AsyncRead, AsyncWrite};
+use tokio::net::TcpListener;
+use tokio::time::timeout;
+use tokio_rustls::{TlsAcceptor, rustls::ServerConfig};
+use tower::ServiceExt;
+
+use super::Problem;
+use crate::lobby::{Lobby, Seat};
+use crate::node::Node;
+
+/// How long a connection may sit without a whole request's head.
+const IDLE_TIME_MAX: Duration = Duration::from_secs(120);
+const BUFFER_BYTES_MAX: usize = 256 << 10;
+/// How long the rest of a refused upload is read and thrown away, so that its sender gets to read the refusal.
+const LINGER_TIME_MAX: Duration = Duration::from_secs(10);
+
+/// Instead of a response: close the connection, as if this coordinator had died.
+///
+/// Every refusal promises that nothing was saved. When that cannot be known, no answer is the only true one.
+#[derive(Clone, Copy)]
+pub(super) struct HangUp;
+
+impl IntoResponse for HangUp {
+    fn into_response(self) -> Response {
+        (StatusCode::BAD_GATEWAY, axum::Extension(HangUp)).into_response()
+    }
+}
+
+/// Serves clients.
+pub(crate) async fn serve(node: Arc<Node>, listener: TcpListener, token: String, tls: Option<Arc<ServerConfig>>) {
+    let (routes, token, tls) = (super::routes(node), blake3::hash(token.as_bytes()), tls.map(TlsAcceptor::from));
+    let mut lobby = Lobby::new(listener, 0);
+    loop {
+        let (stream, _, seat) = lobby.next().await;
+        let (routes, tls) = (routes.clone(), tls.clone());
+        tokio::spawn(async move {
+            let _ = stream.set_nodelay(true);
+            let admit = |request: &_| check_token(request, token, &seat);
+            let session = async {
+                match tls {
+                    None => speak_http(stream, routes, admit).await,
+                    Some(tls) => {
+                        if let Ok(Ok(stream)) = timeout(IDLE_TIME_MAX, tls.accept(stream)).await {
+                            speak_http(stream, routes, admit).await;
+                        }
+                    }
+                }
+            };
+            seat.unless_evicted(session).await;
+        });
+    }
+}
+
+/// Serves another coordinator, whose certificate stands for the token.
+pub(crate) async fn converse(stream: impl AsyncRead + AsyncWrite + Unpin, routes: Router) {
+    speak_http(stream, routes, |_| Ok(())).await;
+}
+
+async fn speak_http(
+    mut stream: impl AsyncRead + AsyncWrite + Unpin,
+    routes: Router,
+    admit: impl Fn(&Request<Incoming>) -> Result<(), Problem>,
+) {
+    let service = hyper::service::service_fn(|request| {
+        let (admitted, routes) = (admit(&request), routes.clone());
+        async move {
+            let Ok(response) = match admitted {
+                Ok(()) => routes.oneshot(request.map(Body::new)).await,
+                Err(problem) => Ok(problem.into_response()),
+            };
+            if response.extensions().get::<HangUp>().is_some() { Err("hung up") } else { Ok(response) }
+        }
+    });
+    let mut http = hyper::server::conn::http1::Builder::new();
+    http.timer(TokioTimer::new()).header_read_timeout(IDLE_TIME_MAX).max_buf_size(BUFFER_BYTES_MAX);
+    if http.serve_connection(TokioIo::new(&mut stream), service).await.is_ok() {
+        let _ = timeout(LINGER_TIME_MAX, tokio::io::copy(&mut stream, &mut tokio::io::sink())).await;
+    }
+}
+
+/// Lets a request through if it needs no token or has the right one, which also takes its connection out of the lobby.
+fn check_token(request: &Request<Incoming>, token: blake3::Hash, seat: &Seat) -> Result<(), Problem> {
+    let shown = request.headers().get(header::AUTHORIZATION).and_then(|value| value.to_str().ok()?.split_once(' '));
+    // Hashes compare in constant time.
+    if shown.is_some_and(|(scheme, shown)| scheme.eq_ignore_ascii_case("bearer") && blake3::hash(shown.as_bytes()) == token) {
+        seat.leave();
+    } else if request.uri().path().starts_with("/v1") {
+        return Err(Problem::new(StatusCode::UNAUTHORIZED, "send the cluster's token as `Authorization: Bearer TOKEN`"));
+    }
+    Ok(())
+}

@@ -1,0 +1,127 @@
+//! Finding the leader, and passing requests on to it.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use axum::body::Body;
+use axum::extract::{Request, State};
+use axum::http::{self, HeaderValue, StatusCode};
+use axum::middleware::Next;
+use axum::response::Response;
+use bytes::Bytes;
+use http_body_util::Full;
+use hyper_util::rt::TokioIo;
+use tokio::time::{sleep, timeout};
+use tutti_ledger::Leader as Seat;
+
+use super::Problem;
+use crate::leader::Leader;
+use crate::node::Node;
+
+/// Names the coordinator that the client asked.
+pub(super) const VIA: &str = "tutti-via";
+/// How long a request waits for there to be a leader. A change of leader takes less, so clients do not notice one.
+pub(super) const LEADER_WAIT_MAX: Duration = Duration::from_secs(4);
+pub(super) const LOOK_PERIOD: Duration = Duration::from_millis(100);
+const ANSWER_BYTES_MAX: usize = 64 << 20;
+
+/// Marks a request that a standby has forwarded.
+#[derive(Clone, Copy)]
+pub(super) struct Forwarded;
+
+/// Who leads, as the ledger has just said.
+pub(super) enum Route {
+    Here(Arc<Leader>),
+    There(Seat),
+}
+
+/// Why a forwarded request has no answer.
+pub(super) enum Unanswered {
+    /// The leader has not acted on it, and will not.
+    Undelivered,
+    /// It may have.
+    InDoubt,
+}
+
+pub(super) async fn route(node: &Node) -> Result<Option<Route>, Problem> {
+    Ok(node.ledger.leader().await?.and_then(|seat| match node.leader() {
+        Some(leader) if leader.term.epoch() == seat.epoch => Some(Route::Here(leader)),
+        _ if seat.name == node.name => None,
+        _ => Some(Route::There(seat)),
+    }))
+}
+
+/// What a coordinator that does not lead says to a forwarded request. The standby looks again; no client sees it.
+pub(super) fn misdirected() -> Problem {
+    Problem::new(StatusCode::MISDIRECTED_REQUEST, "this coordinator does not lead")
+}
+
+pub(super) fn no_leader() -> Problem {
+    let detail = "no leader answers; check that a coordinator and two of the ledger's members can reach each other";
+    Problem::passing(StatusCode::SERVICE_UNAVAILABLE, detail)
+}
+
+/// Middleware for requests that only the leader can answer, have no body, and are safe to repeat.
+pub(super) async fn to_leader(State(node): State<Arc<Node>>, request: Request, next: Next) -> Result<Response, Problem> {
+    let (mut head, _) = request.into_parts();
+    let is_forwarded = head.extensions.get::<Forwarded>().is_some();
+    if !is_forwarded {
+        head.headers.remove(VIA);
+    }
+    let answer = async {
+        loop {
+            match route(&node).await? {
+                Some(Route::Here(leader)) => {
+                    head.extensions.insert(leader);
+                    return Ok(next.run(Request::from_parts(head, Body::empty())).await);
+                }
+                _ if is_forwarded => return Err(misdirected()),
+                Some(Route::There(seat)) => {
+                    let request = http::Request::builder().method(&head.method).uri(&head.uri);
+                    if let Ok(response) = ask(&node, &seat, request, Bytes::new()).await {
+                        return Ok(response);
+                    }
+                }
+                None => {}
+            }
+            sleep(LOOK_PERIOD).await;
+        }
+    };
+    timeout(LEADER_WAIT_MAX, answer).await.unwrap_or_else(|_| Err(no_leader()))
+}
+
+/// Asks the holder of `seat`, and gives up as soon as the ledger says that it has been replaced.
+pub(super) async fn ask(
+    node: &Node,
+    seat: &Seat,
+    request: http::request::Builder,
+    body: Bytes,
+) -> Result<Response, Unanswered> {
+    let via = HeaderValue::from_bytes(node.name.as_bytes()).unwrap_or(HeaderValue::from_static("standby"));
+    let request = request.header(VIA, via).body(Full::new(body)).map_err(|_| Unanswered::Undelivered)?;
+    let mut failure = Unanswered::Undelivered;
+    let exchange = async {
+        let stream = node.connector.connect(&seat.address).await?;
+        let (mut sender, connection) = hyper::client::conn::http1::handshake(TokioIo::new(stream)).await?;
+        let _connection = tokio_util::task::AbortOnDropHandle::new(tokio::spawn(connection));
+        failure = Unanswered::InDoubt;
+        let (head, body) = sender.send_request(request).await?.into_parts();
+        anyhow::Ok(Response::from_parts(head, axum::body::to_bytes(Body::new(body), ANSWER_BYTES_MAX).await?.into()))
+    };
+    let replaced = async {
+        loop {
+            sleep(LOOK_PERIOD).await;
+            if node.ledger.leader().await.is_ok_and(|now| now.is_some_and(|now| now.epoch != seat.epoch)) {
+                return;
+            }
+        }
+    };
+    let answer = tokio::select! {
+        answer = exchange => answer.ok(),
+        () = replaced => None,
+    };
+    match answer {
+        Some(answer) if answer.status() == StatusCode::MISDIRECTED_REQUEST => Err(Unanswered::Undelivered),
+        answer => answer.ok_or(failure),
+    }
+}

@@ -1,0 +1,50 @@
+//! The HTTP API, as docs/openapi.yaml describes it.
+
+mod cluster;
+mod connection;
+mod forward;
+mod outcomes;
+mod problem;
+mod submit;
+mod uploads;
+
+use std::sync::Arc;
+
+use axum::http::{StatusCode, header};
+use axum::routing::{get, post};
+use axum::{Extension, Router, middleware};
+
+pub(crate) use self::connection::{converse, serve};
+use self::problem::Problem;
+pub(crate) use self::uploads::Uploads;
+use crate::node::Node;
+
+const OPENAPI: &str = include_str!("../../../../docs/openapi.yaml");
+
+/// Every route. The token has been checked before a request gets here.
+fn routes(node: Arc<Node>) -> Router {
+    let of_the_leader = Router::new()
+        .route("/v1/status", get(cluster::status))
+        .route("/v1/cluster", get(cluster::snapshot))
+        .route("/v1/batches/{id}/timeline", get(cluster::timeline))
+        .route("/v1/workers/{name}/drain", post(cluster::drain))
+        .route_layer(middleware::from_fn_with_state(node.clone(), forward::to_leader));
+    Router::new()
+        .route("/v1/batches", post(submit::submit))
+        .route("/v1/batches/{id}", get(outcomes::batch))
+        .route("/v1/outcomes", get(outcomes::list))
+        .route("/v1/outcomes/stream", get(outcomes::stream))
+        .route("/v1/key", get(cluster::key))
+        .merge(of_the_leader)
+        .route("/metrics", get(cluster::metrics))
+        .route("/healthz", get("ok\n"))
+        .route("/openapi.yaml", get(([(header::CONTENT_TYPE, "application/yaml")], OPENAPI)))
+        .fallback(Problem::new(StatusCode::NOT_FOUND, "there is no such route; /openapi.yaml lists them"))
+        .method_not_allowed_fallback(Problem::new(StatusCode::METHOD_NOT_ALLOWED, "/openapi.yaml lists the methods"))
+        .with_state(node)
+}
+
+/// The routes as a standby reaches them. What it forwards goes no further.
+pub(crate) fn forwarded_routes(node: Arc<Node>) -> Router {
+    routes(node).layer(Extension(forward::Forwarded))
+}

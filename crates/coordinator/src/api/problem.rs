@@ -1,0 +1,82 @@
+//! Errors, as RFC 9457 has them.
+
+use std::time::Duration;
+
+use axum::extract::rejection::{PathRejection, QueryRejection};
+use axum::http::{StatusCode, header};
+use axum::response::{IntoResponse, Response};
+use serde_json::json;
+use tutti_circuit::BatchError;
+use tutti_scheduler::{Refused, Shortage};
+
+/// About as long as a change of leader takes.
+const RETRY_SOON: Duration = Duration::from_secs(1);
+
+/// A refusal that says what to do. The request has changed nothing.
+#[derive(Clone, Debug)]
+pub(crate) struct Problem {
+    status: StatusCode,
+    detail: String,
+    retry_after: Option<Duration>,
+}
+
+impl Problem {
+    pub fn new(status: StatusCode, detail: impl ToString) -> Self {
+        Problem { status, detail: detail.to_string(), retry_after: None }
+    }
+
+    /// Trouble that should pass in a moment.
+    pub fn passing(status: StatusCode, detail: impl ToString) -> Self {
+        Problem { retry_after: Some(RETRY_SOON), ..Problem::new(status, detail) }
+    }
+}
+
+impl IntoResponse for Problem {
+    fn into_response(self) -> Response {
+        let Problem { status, detail, retry_after } = self;
+        let body = json!({"type": "about:blank", "title": status.canonical_reason(), "status": status.as_u16(), "detail": detail});
+        let retry_after = retry_after.map(|wait| [(header::RETRY_AFTER, wait.as_secs())]);
+        let challenge = (status == StatusCode::UNAUTHORIZED).then_some([(header::WWW_AUTHENTICATE, "Bearer")]);
+        let content_type = [(header::CONTENT_TYPE, "application/problem+json")];
+        (status, content_type, retry_after, challenge, body.to_string()).into_response()
+    }
+}
+
+impl From<Refused> for Problem {
+    fn from(refused: Refused) -> Self {
+        let status = match refused.why {
+            Shortage::Backlog { .. } => StatusCode::TOO_MANY_REQUESTS,
+            Shortage::Workers { .. } | Shortage::Keys { .. } => StatusCode::SERVICE_UNAVAILABLE,
+        };
+        Problem { status, detail: format!("batch not saved: {refused}"), retry_after: Some(refused.retry_after) }
+    }
+}
+
+impl From<BatchError> for Problem {
+    fn from(error: BatchError) -> Self {
+        let status = match error {
+            BatchError::Malformed(_) => StatusCode::BAD_REQUEST,
+            BatchError::TooLarge(_) => StatusCode::PAYLOAD_TOO_LARGE,
+            BatchError::OtherCircuit(_) => StatusCode::UNPROCESSABLE_ENTITY,
+        };
+        Problem::new(status, error)
+    }
+}
+
+impl From<tutti_ledger::Error> for Problem {
+    fn from(error: tutti_ledger::Error) -> Self {
+        Problem::passing(StatusCode::SERVICE_UNAVAILABLE, error)
+    }
+}
+
+impl From<PathRejection> for Problem {
+    fn from(rejection: PathRejection) -> Self {
+        Problem::new(StatusCode::BAD_REQUEST, rejection.body_text())
+    }
+}
+
+impl From<QueryRejection> for Problem {
+    fn from(rejection: QueryRejection) -> Self {
+        Problem::new(StatusCode::BAD_REQUEST, rejection.body_text())
+    }
+}

@@ -1,0 +1,129 @@
+//! `POST /v1/batches`.
+//!
+//! An answer is always true: 202 means saved, and a refusal means that this request saved nothing. If the leader is
+//! lost in mid-write, the request is put to the next one under the same idempotency key, which settles the matter.
+
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use axum::Json;
+use axum::extract::{Request, State};
+use axum::http::{self, HeaderMap, StatusCode};
+use axum::response::{IntoResponse, Response};
+use serde_json::json;
+use tokio::time::{sleep, timeout};
+use tutti_ledger::{Accepted, BatchId, Digest};
+
+use super::Problem;
+use super::connection::HangUp;
+use super::forward::{self, Forwarded, LEADER_WAIT_MAX, LOOK_PERIOD, Route, Unanswered};
+use crate::leader::{Leader, NotSaved, Upload};
+use crate::node::Node;
+
+const IDEMPOTENCY_KEY: &str = "idempotency-key";
+const KEY_BYTES_MAX: usize = 255;
+/// How long a request whose fate is in doubt waits for a leader that can settle it.
+const DOUBT_TIME_MAX: Duration = Duration::from_secs(15);
+const FORWARD_TIME_MAX: Duration = Duration::from_secs(60);
+
+pub(super) async fn submit(State(node): State<Arc<Node>>, request: Request) -> Response {
+    let is_forwarded = request.extensions().get::<Forwarded>().is_some();
+    let response = receive(&node, request, is_forwarded).await.into_response();
+    if !is_forwarded && !response.status().is_success() {
+        node.metrics.refused(response.status().as_u16());
+    }
+    response
+}
+
+async fn receive(node: &Node, request: Request, is_forwarded: bool) -> Result<Response, Problem> {
+    let (began, (head, body)) = (Instant::now(), request.into_parts());
+    let key = idempotency_key(&head.headers)?;
+    node.uploads.declared_bytes(&body)?;
+    // A repeat gets its id whatever state the cluster is in, and needs neither the leader nor room in memory.
+    if let Some(key) = &key
+        && let Some((id, digest)) = node.ledger.find(key).await?
+    {
+        return repeat(id, digest, node.uploads.stream(body, |_| ()).await?);
+    }
+    let (body, digest, _room) = node.uploads.read(body).await?;
+    let idempotency_key = key.unwrap_or_else(|| format!("tutti-{:032x}", rand::random::<u128>()));
+    deliver(node, Upload { idempotency_key, body, digest, began }, is_forwarded).await
+}
+
+/// Puts an upload to the leader, and to the next if that one is lost.
+async fn deliver(node: &Node, upload: Upload, is_forwarded: bool) -> Result<Response, Problem> {
+    // The last epoch that may have saved the upload. Only an id, or a later epoch's refusal, ends the doubt.
+    let mut doubt: Option<u64> = None;
+    let mut deadline = Instant::now() + LEADER_WAIT_MAX;
+    loop {
+        let (epoch, answer) = match forward::route(node).await {
+            Ok(Some(Route::Here(leader))) => (leader.term.epoch(), save(node, &leader, &upload).await),
+            Ok(Some(Route::There(seat))) if !is_forwarded => {
+                let request = http::Request::post("/v1/batches").header(IDEMPOTENCY_KEY, &upload.idempotency_key);
+                let answer = timeout(FORWARD_TIME_MAX, forward::ask(node, &seat, request, upload.body.clone())).await;
+                (seat.epoch, answer.unwrap_or(Err(Unanswered::InDoubt)))
+            }
+            _ => (0, Err(Unanswered::Undelivered)),
+        };
+        match answer {
+            Ok(answer) if doubt.is_none_or(|doubt| ends_doubt(&answer, epoch > doubt)) => return Ok(answer),
+            Err(Unanswered::InDoubt) => {
+                if doubt.replace(epoch).is_none() {
+                    deadline = Instant::now() + DOUBT_TIME_MAX;
+                }
+            }
+            Ok(_) | Err(Unanswered::Undelivered) => {}
+        }
+        if is_forwarded || Instant::now() >= deadline {
+            return match doubt {
+                Some(_) => Ok(HangUp.into_response()),
+                None if is_forwarded => Err(forward::misdirected()),
+                None => Err(forward::no_leader()),
+            };
+        }
+        sleep(LOOK_PERIOD).await;
+    }
+}
+
+/// A 503 may mean only that the leader could not read the ledger, so it tells nothing of an earlier attempt.
+fn ends_doubt(answer: &Response, is_later_epoch: bool) -> bool {
+    answer.status().is_success() || (is_later_epoch && answer.status() != StatusCode::SERVICE_UNAVAILABLE)
+}
+
+async fn save(node: &Node, leader: &Arc<Leader>, upload: &Upload) -> Result<Response, Unanswered> {
+    // Looked up again now that this term has begun: no earlier one can still save it.
+    let answer = match node.ledger.find(&upload.idempotency_key).await {
+        Err(error) => Err(error.into()),
+        Ok(Some((id, digest))) => repeat(id, digest, upload.digest),
+        Ok(None) => match leader.submit(upload.clone()).await {
+            Ok(Accepted::New(id) | Accepted::Repeat(id)) => Ok(acknowledge(id)),
+            Ok(Accepted::Conflict) => Err(conflict()),
+            Err(NotSaved::Refused(refused)) => Err(refused.into()),
+            Err(NotSaved::Invalid(error)) => Err(error.into()),
+            Err(NotSaved::Ledger(tutti_ledger::Error::Deposed)) => return Err(Unanswered::InDoubt),
+            Err(NotSaved::Ledger(error)) => Err(error.into()),
+        },
+    };
+    Ok(answer.into_response())
+}
+
+fn idempotency_key(headers: &HeaderMap) -> Result<Option<String>, Problem> {
+    let Some(key) = headers.get(IDEMPOTENCY_KEY) else { return Ok(None) };
+    let key = key.to_str().ok().filter(|key| (1..=KEY_BYTES_MAX).contains(&key.len()));
+    let detail = || format!("an Idempotency-Key has 1 to {KEY_BYTES_MAX} printable ASCII characters");
+    key.map(|key| Some(key.to_owned())).ok_or_else(|| Problem::new(StatusCode::BAD_REQUEST, detail()))
+}
+
+fn repeat(id: BatchId, saved: Digest, sent: Digest) -> Result<Response, Problem> {
+    if saved == sent { Ok(acknowledge(id)) } else { Err(conflict()) }
+}
+
+fn acknowledge(id: BatchId) -> Response {
+    let location = [(http::header::LOCATION, format!("/v1/batches/{id}"))];
+    (StatusCode::ACCEPTED, location, Json(json!({"batch_id": id}))).into_response()
+}
+
+fn conflict() -> Problem {
+    let detail = "this Idempotency-Key was used for another batch; give each batch a key of its own";
+    Problem::new(StatusCode::UNPROCESSABLE_ENTITY, detail)
+}

@@ -1,0 +1,85 @@
+//! Reading batches from clients, within a fixed amount of memory however many send at once.
+
+use std::time::Duration;
+
+use axum::body::{Body, HttpBody};
+use axum::http::StatusCode;
+use bytes::Bytes;
+use futures::StreamExt;
+use tokio::sync::{Semaphore, SemaphorePermit};
+use tokio::time::{Instant, timeout, timeout_at};
+use tutti_circuit::BatchError;
+use tutti_ledger::Digest;
+
+use super::Problem;
+
+/// Room for this many of the largest batches, or for `ROOM_BYTES_MIN` if that is more.
+const LARGEST_AT_ONCE: usize = 4;
+const ROOM_BYTES_MIN: usize = 64 << 20;
+/// Room is counted in these, so that tiny uploads are bounded in number too.
+const UNIT_BYTES: usize = 256 << 10;
+const WAIT_FOR_ROOM_MAX: Duration = Duration::from_secs(2);
+/// An upload may take this long, and a second more for each `UPLOAD_BYTES_PER_S_MIN` that has come.
+const UPLOAD_GRACE: Duration = Duration::from_secs(15);
+const UPLOAD_BYTES_PER_S_MIN: f64 = 50e3;
+
+pub(crate) struct Uploads {
+    batch_bytes_max: usize,
+    room: Semaphore,
+    units: u32,
+}
+
+impl Uploads {
+    pub fn new(batch_bytes_max: usize) -> Self {
+        let units = units(batch_bytes_max.saturating_mul(LARGEST_AT_ONCE).max(ROOM_BYTES_MIN));
+        Uploads { batch_bytes_max, room: Semaphore::new(units as usize), units }
+    }
+
+    /// Waits for the uploads under way to be answered, and lets no more begin.
+    pub async fn take_all(&self) -> Option<SemaphorePermit<'_>> {
+        self.room.acquire_many(self.units).await.ok()
+    }
+
+    /// A whole body with its digest. Keep the permit for as long as the body.
+    pub(super) async fn read(&self, body: Body) -> Result<(Bytes, Digest, SemaphorePermit<'_>), Problem> {
+        let bytes = self.declared_bytes(&body)?;
+        let Ok(Ok(permit)) = timeout(WAIT_FOR_ROOM_MAX, self.room.acquire_many(units(bytes))).await else {
+            return Err(Problem::passing(StatusCode::TOO_MANY_REQUESTS, "batch not saved: too many uploads at once"));
+        };
+        let mut whole = Vec::with_capacity(bytes);
+        let digest = self.stream(body, |chunk| whole.extend_from_slice(chunk)).await?;
+        Ok((whole.into(), digest, permit))
+    }
+
+    /// Passes a body to `keep` as it comes, and returns its digest.
+    pub(super) async fn stream(&self, body: Body, mut keep: impl FnMut(&[u8])) -> Result<Digest, Problem> {
+        self.declared_bytes(&body)?;
+        let (mut chunks, mut hasher) = (body.into_data_stream(), blake3::Hasher::new());
+        let mut deadline = Instant::now() + UPLOAD_GRACE;
+        let too_slow = |_| Problem::new(StatusCode::REQUEST_TIMEOUT, "the upload stalled; send it again");
+        while let Some(chunk) = timeout_at(deadline, chunks.next()).await.map_err(too_slow)? {
+            let chunk = chunk.map_err(|_| Problem::new(StatusCode::BAD_REQUEST, "the upload broke off; send it again"))?;
+            self.check_length(hasher.count() + chunk.len() as u64)?;
+            hasher.update(&chunk);
+            keep(&chunk);
+            let earned = Duration::from_secs_f64(chunk.len() as f64 / UPLOAD_BYTES_PER_S_MIN);
+            deadline = (deadline + earned).min(Instant::now() + UPLOAD_GRACE);
+        }
+        Ok(hasher.finalize().into())
+    }
+
+    /// The body's length, or the most that it may have if it does not say.
+    pub(super) fn declared_bytes(&self, body: &Body) -> Result<usize, Problem> {
+        body.size_hint().exact().map_or(Ok(self.batch_bytes_max), |bytes| self.check_length(bytes))
+    }
+
+    fn check_length(&self, bytes: u64) -> Result<usize, Problem> {
+        let bytes_max = self.batch_bytes_max;
+        let too_large = || BatchError::TooLarge(format!("no batch for this circuit has over {bytes_max} bytes")).into();
+        usize::try_from(bytes).ok().filter(|&bytes| bytes <= bytes_max).ok_or_else(too_large)
+    }
+}
+
+fn units(bytes: usize) -> u32 {
+    bytes.div_ceil(UNIT_BYTES).clamp(1, 1 << 24) as u32
+}

@@ -1,0 +1,147 @@
+//! Doing what the scheduler asks.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::Context;
+use tracing::{debug, error, info, warn};
+use tutti_ledger::BatchId;
+use tutti_scheduler::{Action, Event, JobId, Note, Outcome};
+
+use super::{Leader, State, unix_ms};
+use crate::node::RETRY_PAUSE;
+use crate::outcome::{self, Stats};
+use crate::proof_system::Statement;
+
+/// A body that cannot be read is an operator's matter, and reading it again is not cheap.
+const LOAD_RETRY_PAUSE: Duration = Duration::from_secs(1);
+
+impl Leader {
+    pub(super) fn act(self: &Arc<Self>, state: &mut State, action: Action) {
+        match action {
+            Action::Send(link, order) => state.followers.send(link, order),
+            Action::Disconnect(link) => _ = state.followers.remove(link).inspect(|gone| gone.hang_up.cancel()),
+            Action::Load { job, id } => self.spawn(self.clone().load(job, id)),
+            Action::Unload { job } => _ = state.jobs.entry(job).and_modify(|job| job.statement = None),
+            Action::Combine { job, id, attempt, round, replies } => self.compute(state, job, move |statement| {
+                Event::Combined { job, attempt, verdict: statement.combine(id, round, &replies) }
+            }),
+            Action::Check { job } => {
+                self.compute(state, job, move |statement| Event::Checked { job, result: statement.check() });
+            }
+            Action::Publish { job, id, outcome, stats } => self.conclude(state, job, id, outcome, stats),
+            Action::Note(note) => self.note(state, note),
+        }
+    }
+
+    /// Machine trouble never fails a batch, so this tries for as long as the term lasts.
+    async fn load(self: Arc<Self>, job: JobId, id: BatchId) {
+        let read = async || -> anyhow::Result<_> {
+            let body = self.node.ledger.body(id).await?.context("another leader has published it")?;
+            Ok(self.split(body).await?)
+        };
+        let statement = loop {
+            match read().await {
+                Ok(statement) => break statement,
+                Err(error) => error!(batch = id, "cannot read a saved batch: {error}"),
+            }
+            tokio::time::sleep(LOAD_RETRY_PAUSE).await;
+        };
+        let (inputs, mut state) = (statement.inputs(), self.lock());
+        state.jobs.entry(job).and_modify(|job| job.statement = Some(statement));
+        self.apply(&mut state, Event::Loaded { job, inputs });
+    }
+
+    /// Runs `work` on a loaded batch, off the threads that do I/O, and hands the scheduler its result.
+    fn compute(
+        self: &Arc<Self>,
+        state: &State,
+        job: JobId,
+        work: impl FnOnce(&dyn Statement) -> Event + Send + 'static,
+    ) {
+        let statement = state.jobs[&job].statement.clone().expect("the scheduler works only on loaded batches");
+        let leader = self.clone();
+        self.spawn(async move {
+            match tokio::task::spawn_blocking(move || work(&*statement)).await {
+                Ok(event) => leader.handle(event),
+                Err(_panic) => leader.term.resign().await,
+            }
+        });
+    }
+
+    fn conclude(
+        self: &Arc<Self>,
+        state: &mut State,
+        job: JobId,
+        id: BatchId,
+        outcome: Outcome,
+        proving: tutti_scheduler::Stats,
+    ) {
+        let ended = state.jobs.remove(&job).expect("a batch is published once");
+        let (bytes, bytes_per_slice_max) = state.followers.settle_bytes(job);
+        let total_ms = unix_ms().saturating_sub(ended.accepted_at_ms);
+        let leader = self.node.name.clone();
+        let stats = Stats { intake: ended.intake, proving, total_ms, bytes, bytes_per_slice_max, leader };
+        let public_inputs = match outcome {
+            Outcome::Proof(_) => ended.statement.expect("a batch is loaded until it is published").public_inputs(),
+            Outcome::Failure(_) => Vec::new(),
+        };
+        let json = outcome::encode(id, &outcome, &public_inputs, &stats);
+        state.timelines.close(job, self.began.elapsed());
+
+        let leader = self.clone();
+        self.spawn(async move {
+            while let Err(error) = leader.term.publish(id, json.clone()).await {
+                warn!(batch = id, "cannot publish yet: {error}");
+                tokio::time::sleep(RETRY_PAUSE).await;
+            }
+            match &outcome {
+                Outcome::Proof(_) => info!(batch = id, ms = total_ms, "published"),
+                Outcome::Failure(reason) => warn!(batch = id, reason, "failed"),
+            }
+            leader.node.metrics.concluded(&outcome, &stats);
+            leader.node.note_published(id);
+            leader.handle(Event::Published { id: leader.last_published_after(id).await });
+        });
+    }
+
+    /// A restore may have left later ids with outcomes of their own, which the ledger has now stepped over.
+    async fn last_published_after(&self, id: BatchId) -> BatchId {
+        while self.term.backlog().last().is_some_and(|&(last, _)| id <= last) {
+            match self.node.ledger.progress().await {
+                Ok(progress) => return progress.last_published,
+                Err(_) => tokio::time::sleep(RETRY_PAUSE).await,
+            }
+        }
+        id
+    }
+
+    fn note(&self, state: &mut State, note: Note) {
+        let batch = note.job().and_then(|job| state.timelines.id(job));
+        match &note {
+            Note::RoundStarted { round, .. } => debug!(batch, ?round, "round started"),
+            Note::SliceDone { .. } => {}
+            Note::StandIn { slice, round, worker, pieces, cause, .. } => {
+                info!(batch, slice, ?round, %worker, ?pieces, ?cause, "asked a stand-in");
+            }
+            Note::Disputed { slice, .. } => warn!(batch, slice, "a reply is wrong"),
+            Note::Silent { worker } => warn!(%worker, "a worker is silent"),
+            Note::Woke { worker } => info!(%worker, "a worker answers again"),
+            Note::Quarantined { worker, reason, seconds } => error!(%worker, reason, seconds, "quarantined a worker"),
+            Note::Moved { slice, from, to } => info!(slice, %from, %to, "moved a slice"),
+        }
+        self.node.metrics.noted(&note);
+        state.timelines.add(note, self.began.elapsed());
+    }
+
+    /// Runs `work` until it or the term ends.
+    fn spawn(self: &Arc<Self>, work: impl Future<Output = ()> + Send + 'static) {
+        let leader = self.clone();
+        tokio::spawn(async move {
+            tokio::select! {
+                () = work => {}
+                () = leader.term.lost() => {}
+            }
+        });
+    }
+}

@@ -1,0 +1,65 @@
+//! The workers that follow this term, and the bytes that they have written.
+
+use std::collections::{BTreeSet, HashMap};
+
+use tokio::sync::mpsc;
+use tokio_util::sync::CancellationToken;
+use tutti_scheduler::{JobId, LinkId, Order, RunId};
+use tutti_wire::{ByteCount, Down};
+
+/// The leader's end of a link.
+#[derive(Clone)]
+pub(crate) struct Follower {
+    pub outbox: mpsc::Sender<Down<Order>>,
+    pub hang_up: CancellationToken,
+    pub received: ByteCount,
+}
+
+#[derive(Default)]
+pub(super) struct Followers {
+    links: HashMap<LinkId, (Follower, BTreeSet<RunId>)>,
+    links_made: u64,
+}
+
+impl Followers {
+    pub fn add(&mut self, follower: Follower) -> LinkId {
+        follower.received.take();
+        self.links_made += 1;
+        self.links.insert(LinkId(self.links_made), (follower, BTreeSet::new()));
+        LinkId(self.links_made)
+    }
+
+    /// Queues an order. A worker that has stopped reading is cut off, and starts afresh when it dials again.
+    pub fn send(&mut self, link: LinkId, order: Order) {
+        let Some((follower, served)) = self.links.get_mut(&link) else { return };
+        if let Order::Assign(assignment) = &order {
+            served.insert(assignment.run);
+        }
+        if follower.outbox.try_send(Down::Order(order)).is_err() {
+            follower.hang_up.cancel();
+        }
+    }
+
+    pub fn remove(&mut self, link: LinkId) -> Option<Follower> {
+        self.links.remove(&link).map(|(follower, _)| follower)
+    }
+
+    /// Puts all that was written since the last call down to `job`: the total, and the most for one slice served.
+    pub fn settle_bytes(&mut self, job: JobId) -> (u64, u64) {
+        let (mut total, mut per_slice_max) = (0, 0);
+        for (follower, served) in self.links.values_mut() {
+            let bytes = follower.received.take();
+            let slices = served.extract_if(.., |run| run.job == job).count().max(1);
+            (total, per_slice_max) = (total + bytes, per_slice_max.max(bytes / slices as u64));
+        }
+        (total, per_slice_max)
+    }
+
+    /// Forgets what was written while no proof ran, and what was served for batches that were withdrawn.
+    pub fn restart_count(&mut self) {
+        for (follower, served) in self.links.values_mut() {
+            follower.received.take();
+            served.clear();
+        }
+    }
+}

@@ -1,0 +1,219 @@
+//! One term of leadership: the scheduler behind a lock, and what feeds it.
+//!
+//! Whoever has news takes the lock, hands the scheduler an event and starts the actions that come back. Actions never
+//! wait under the lock: each either queues a message or spawns a task, which ends in another event.
+
+mod actions;
+mod followers;
+
+use std::collections::HashMap;
+use std::sync::{Arc, Mutex, MutexGuard};
+use std::time::{Duration, Instant, SystemTime};
+
+use bytes::Bytes;
+use tokio::sync::Notify;
+use tracing::info;
+use tutti_circuit::BatchError;
+use tutti_ledger::{Accepted, BatchId, Digest, NewBatch, Term};
+use tutti_scheduler::{Event, JobId, LinkId, Refused, Scheduler};
+use tutti_wire::Hello;
+
+pub(crate) use self::followers::Follower;
+use self::followers::Followers;
+use crate::node::Node;
+use crate::outcome::Intake;
+use crate::proof_system::Statement;
+use crate::timeline::Timelines;
+
+pub(crate) struct Leader {
+    pub term: Term,
+    node: Arc<Node>,
+    began: Instant,
+    state: Mutex<State>,
+    /// Rung when the scheduler wants its next tick sooner than it did.
+    alarm: Notify,
+}
+
+struct State {
+    scheduler: Scheduler,
+    followers: Followers,
+    jobs: HashMap<JobId, Job>,
+    timelines: Timelines,
+    is_over: bool,
+}
+
+/// A batch without an outcome.
+#[derive(Default)]
+struct Job {
+    /// Present while the scheduler has the batch loaded.
+    statement: Option<Arc<dyn Statement>>,
+    accepted_at_ms: u64,
+    intake: Intake,
+}
+
+/// A batch as a client sent it.
+#[derive(Clone)]
+pub(crate) struct Upload {
+    pub idempotency_key: String,
+    pub body: Bytes,
+    pub digest: Digest,
+    pub began: Instant,
+}
+
+/// Why a batch got no id.
+pub(crate) enum NotSaved {
+    Refused(Refused),
+    Invalid(BatchError),
+    /// After [`tutti_ledger::Error::Deposed`] it may have been saved all the same.
+    Ledger(tutti_ledger::Error),
+}
+
+impl Leader {
+    /// Takes over the batches that earlier terms left.
+    pub fn begin(node: Arc<Node>, term: Term, last_published: BatchId) -> Arc<Leader> {
+        node.note_published(last_published);
+        let state = State {
+            scheduler: Scheduler::new(node.config.clone(), last_published, Duration::ZERO),
+            followers: Followers::default(),
+            jobs: HashMap::new(),
+            timelines: Timelines::new(node.config.slices),
+            is_over: false,
+        };
+        let leader = Arc::new(Leader { term, node, began: Instant::now(), state: state.into(), alarm: Notify::new() });
+        for &(id, batch) in leader.term.backlog() {
+            let (job, mut state) = (JobId(batch.job), leader.lock());
+            state.jobs.insert(job, Job { accepted_at_ms: batch.accepted_at_ms, ..Job::default() });
+            leader.saved(&mut state, job, id);
+        }
+        leader
+    }
+
+    /// Gives the scheduler its ticks until the term is over. After that it hears and does nothing.
+    pub async fn keep_time(self: &Arc<Self>) {
+        loop {
+            let due = self.began + self.lock().scheduler.next_tick();
+            tokio::select! {
+                biased;
+                () = self.term.lost() => break,
+                () = tokio::time::sleep_until(due.into()) => self.handle(Event::Tick),
+                () = self.alarm.notified() => {}
+            }
+        }
+        let mut state = self.lock();
+        (state.is_over, state.followers) = (true, Followers::default());
+        state.jobs.values_mut().for_each(|job| job.statement = None);
+    }
+
+    /// Saves a batch. Round 1 needs no id, so the workers start on it while the ledger is still writing.
+    pub async fn submit(self: &Arc<Self>, upload: Upload) -> Result<Accepted, NotSaved> {
+        // On a task of its own, so that a client that hangs up cannot leave a batch offered for ever.
+        let leader = self.clone();
+        let saved = tokio::spawn(async move { leader.offer_and_save(upload).await }).await;
+        saved.unwrap_or(Err(NotSaved::Ledger(tutti_ledger::Error::Deposed)))
+    }
+
+    async fn offer_and_save(self: &Arc<Self>, upload: Upload) -> Result<Accepted, NotSaved> {
+        let Upload { idempotency_key, body, digest, began } = upload;
+        let (job, accepted_at_ms) = (JobId(rand::random()), unix_ms().saturating_sub(ms_since(began)));
+        let mut intake = Intake { upload_ms: Some(ms_since(began)), ..Intake::default() };
+
+        let splitting = Instant::now();
+        let statement = self.split(body.clone()).await.map_err(NotSaved::Invalid)?;
+        intake.split_ms = Some(ms_since(splitting));
+        {
+            let mut state = self.lock();
+            state.scheduler.admission().map_err(NotSaved::Refused)?;
+            if state.jobs.is_empty() {
+                state.followers.restart_count();
+            }
+            let inputs = statement.inputs();
+            state.jobs.insert(job, Job { statement: Some(statement), accepted_at_ms, intake });
+            self.apply(&mut state, Event::Offered { job, inputs });
+        }
+
+        let (saving, bytes) = (Instant::now(), body.len());
+        let batch = NewBatch { job: job.0, idempotency_key: Some(idempotency_key), digest, body, accepted_at_ms };
+        let accepted = self.term.accept(batch).await;
+
+        let mut state = self.lock();
+        match accepted {
+            Ok(Accepted::New(id)) => {
+                info!(batch = id, job = job.0, bytes, "saved");
+                self.node.metrics.accepted.inc();
+                state.jobs.entry(job).and_modify(|job| job.intake.save_ms = Some(ms_since(saving)));
+                self.saved(&mut state, job, id);
+            }
+            // The next term may find it saved, so let the workers keep what they have done.
+            Err(tutti_ledger::Error::Deposed) => {}
+            _ => {
+                self.apply(&mut state, Event::Withdrawn { job });
+                state.jobs.remove(&job);
+                state.timelines.discard(job);
+            }
+        }
+        accepted.map_err(NotSaved::Ledger)
+    }
+
+    /// Takes on a worker that has said that it follows this term.
+    pub fn join(self: &Arc<Self>, hello: &Hello, follower: Follower) -> LinkId {
+        let mut state = self.lock();
+        let link = state.followers.add(follower);
+        self.apply(&mut state, Event::Joined { link, name: hello.name.clone(), host: hello.host.clone() });
+        link
+    }
+
+    pub fn leave(self: &Arc<Self>, link: LinkId) {
+        let mut state = self.lock();
+        state.followers.remove(link);
+        self.apply(&mut state, Event::Left(link));
+    }
+
+    pub fn handle(self: &Arc<Self>, event: Event) {
+        self.apply(&mut self.lock(), event);
+    }
+
+    /// Looks at the scheduler, given the time by its clock.
+    pub fn view<T>(&self, look: impl FnOnce(&Scheduler, Duration) -> T) -> T {
+        look(&self.lock().scheduler, self.began.elapsed())
+    }
+
+    pub fn timeline(&self, id: BatchId) -> Option<crate::timeline::Timeline> {
+        self.lock().timelines.get(id).cloned()
+    }
+
+    fn saved(self: &Arc<Self>, state: &mut State, job: JobId, id: BatchId) {
+        state.timelines.name(job, id, self.began.elapsed());
+        self.apply(state, Event::Saved { job, id });
+    }
+
+    fn apply(self: &Arc<Self>, state: &mut State, event: Event) {
+        if state.is_over {
+            return;
+        }
+        let (due, mut actions) = (state.scheduler.next_tick(), Vec::new());
+        state.scheduler.handle(self.began.elapsed(), event, &mut actions);
+        actions.into_iter().for_each(|action| self.act(state, action));
+        if state.scheduler.next_tick() < due {
+            self.alarm.notify_one();
+        }
+    }
+
+    async fn split(&self, body: Bytes) -> Result<Arc<dyn Statement>, BatchError> {
+        let proofs = self.node.proofs.clone();
+        let split = tokio::task::spawn_blocking(move || proofs.split(&body)).await;
+        split.unwrap_or_else(|_| Err(BatchError::Malformed("the circuit's code panicked on it".into())))
+    }
+
+    fn lock(&self) -> MutexGuard<'_, State> {
+        // A broken invariant: stop, and let a standby or a restart begin again from the ledger.
+        self.state.lock().unwrap_or_else(|_| std::process::abort())
+    }
+}
+
+fn ms_since(start: Instant) -> u64 {
+    start.elapsed().as_millis() as u64
+}
+
+fn unix_ms() -> u64 {
+    SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64
+}

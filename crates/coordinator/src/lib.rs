@@ -1,0 +1,95 @@
+//! The coordinator daemon: a thin shell of HTTP, sockets and tasks around the scheduler and the ledger.
+//!
+//! A batch's way through it: `api::submit` reads the upload, `Leader::submit` splits it, offers it to the scheduler
+//! and saves it; `Leader::act` does what the scheduler asks, which is to send orders, combine replies and at last
+//! publish; `api::outcomes` answers from the ledger.
+//!
+//! - Every coordinator keeps a link to every worker, and campaigns. All that a leader knows dies with its term.
+//! - Nothing is told to a client from memory alone: ids and outcomes come from the ledger, and a leader has the ledger
+//!   confirm its term before it describes the cluster.
+//!
+//! This crate knows nothing of workers' insides, or of any one circuit.
+
+mod api;
+mod leader;
+mod links;
+mod lobby;
+mod metrics;
+mod node;
+mod options;
+pub mod outcome;
+mod proof_system;
+mod timeline;
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::Context;
+use tokio::signal::unix::{SignalKind, signal};
+use tracing::{info, warn};
+use tutti_keys::{Catalog, INSECURE_WARNING, KeySet, KeyStore};
+use tutti_ledger::Ledger;
+use tutti_wire::credentials::{self, Identity, Role};
+use tutti_wire::{Acceptor, Connector};
+
+use crate::node::Node;
+pub use crate::options::Options;
+
+/// How long a coordinator that was asked to stop goes on with the uploads that it has begun.
+const FAREWELL_TIME_MAX: Duration = Duration::from_secs(5);
+
+/// Runs a coordinator until SIGINT or SIGTERM. A leader then resigns, so that a standby takes over at once.
+pub async fn run(options: Options, catalog: Arc<dyn Catalog>) -> anyhow::Result<()> {
+    let identity = Identity::load(&options.credentials, Role::Coordinator)?;
+    let token = credentials::token(&options.credentials)?;
+    let api_tls = options.api_tls.then(|| credentials::api_tls(&options.credentials, options.api_names())).transpose()?;
+
+    let keys = KeySet::open(KeyStore::open(&options.keys)?).await?;
+    if keys.manifest.is_insecure() {
+        warn!("{INSECURE_WARNING}");
+    }
+    let proofs = proof_system::open(&keys, &*catalog).await?;
+    let config = options.scheduling(keys.manifest.shape.active, proofs.pieces())?;
+    let ledger = open_ledger(&options, &keys.manifest.verifying_key).await?;
+    let acceptor = Acceptor::new(&identity, keys.manifest.digest().0)?;
+    let node = Arc::new(Node::new(&options, keys.manifest, proofs, config, ledger, Connector::new(&identity)?));
+
+    let listen = |address| tutti_wire::listen(address).with_context(|| format!("cannot listen on {address}"));
+    let (api_listener, node_listener) = (listen(options.api)?, listen(options.listen)?);
+    let (mut interrupt, mut terminate) = (signal(SignalKind::interrupt())?, signal(SignalKind::terminate())?);
+    info!(name = node.name, api = %options.api, listen = %options.listen, "serving");
+
+    tokio::spawn(links::serve(node.clone(), node_listener, acceptor));
+    tokio::spawn(node.clone().follow_outcomes());
+    let mut campaign = tokio::spawn(node.clone().campaign(options.advertised()));
+    tokio::select! {
+        () = api::serve(node.clone(), api_listener, token, api_tls) => {}
+        ended = &mut campaign => ended?,
+        _ = interrupt.recv() => {}
+        _ = terminate.recv() => {}
+    }
+
+    info!("stopping");
+    let _uploads = tokio::time::timeout(FAREWELL_TIME_MAX, node.uploads.take_all()).await;
+    campaign.abort();
+    if let Some(leader) = node.leader() {
+        leader.term.resign().await;
+    }
+    Ok(())
+}
+
+async fn open_ledger(options: &Options, verifying_key: &[u8]) -> anyhow::Result<Ledger> {
+    let ledger = if options.ledger.is_empty() {
+        Ledger::embedded(&options.data_dir)?
+    } else {
+        Ledger::etcd(&options.ledger, &options.credentials)?
+    };
+    loop {
+        match ledger.bind(tutti_ledger::digest(verifying_key)).await {
+            Ok(()) => return Ok(ledger),
+            Err(error @ (tutti_ledger::Error::Unavailable(_) | tutti_ledger::Error::Full)) => warn!("{error}"),
+            Err(error) => return Err(error.into()),
+        }
+        tokio::time::sleep(node::RETRY_PAUSE).await;
+    }
+}

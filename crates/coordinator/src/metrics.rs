@@ -1,0 +1,117 @@
+//! Prometheus metrics. Those of the cluster come from the leader alone; a standby reports zeros.
+
+use prometheus_client::metrics::{counter::Counter, family::Family, gauge::Gauge, histogram::Histogram};
+use prometheus_client::registry::{Metric, Registry};
+use tutti_scheduler::{Note, Outcome, Summary};
+use tutti_work::Round;
+
+use crate::outcome::Stats;
+
+type Labelled<M> = Family<[(&'static str, String); 1], M>;
+
+/// Finest around the minute that a full batch must meet.
+const SECONDS_BUCKETS: [f64; 16] = [0.1, 0.25, 0.5, 1., 2., 5., 10., 15., 20., 25., 30., 40., 50., 60., 90., 180.];
+
+pub(crate) struct Metrics {
+    registry: Registry,
+    pub terms: Counter,
+    pub accepted: Counter,
+    refused: Labelled<Counter>,
+    outcomes: Labelled<Counter>,
+    wait: Histogram,
+    rounds: Labelled<Histogram>,
+    stand_ins: Labelled<Counter>,
+    quarantines: Counter,
+    msms: Counter,
+    msms_duplicate: Counter,
+    bytes_per_slice_max: Gauge,
+    leading: Gauge,
+    admitting: Gauge,
+    workers: Labelled<Gauge>,
+    backlog: Gauge,
+    slices_unserved: Gauge,
+    slices_without_stand_in: Gauge,
+}
+
+impl Metrics {
+    pub fn new(insecure_keys: bool) -> Self {
+        fn add<M: Metric + Clone>(registry: &mut Registry, name: &str, help: &str, metric: M) -> M {
+            registry.register(name, help, metric.clone());
+            metric
+        }
+        fn plain<M: Metric + Clone + Default>(registry: &mut Registry, name: &str, help: &str) -> M {
+            add(registry, name, help, M::default())
+        }
+        let seconds: fn() -> Histogram = || Histogram::new(SECONDS_BUCKETS);
+        let mut registry = Registry::with_prefix("tutti");
+        let r = &mut registry;
+        plain::<Gauge>(r, "insecure_keys", "1 if anyone can forge proofs for these keys").set(insecure_keys.into());
+        Metrics {
+            terms: plain(r, "terms", "Times that this coordinator has become the leader"),
+            accepted: plain(r, "batches_accepted", "Batches saved"),
+            refused: plain(r, "batches_refused", "Uploads that were not saved, by HTTP status"),
+            outcomes: plain(r, "outcomes", "Batches published or failed"),
+            wait: add(r, "batch_wait_seconds", "From the start of an upload to its proof", seconds()),
+            rounds: add(r, "round_seconds", "The time in each round", Family::new_with_constructor(seconds)),
+            stand_ins: plain(r, "stand_ins", "Times that a further worker was brought to a slice, by cause"),
+            quarantines: plain(r, "quarantines", "Times that a worker was proven wrong"),
+            msms: plain(r, "msms", "MSMs that workers reported"),
+            msms_duplicate: plain(r, "msms_duplicate", "Of those, the ones that were not needed"),
+            bytes_per_slice_max: plain(r, "slice_sent_bytes", "The most that a worker wrote for a slice of the last proof"),
+            leading: plain(r, "leading", "1 if this coordinator leads"),
+            admitting: plain(r, "admitting", "1 if it would take a batch now"),
+            workers: plain(r, "workers", "Workers alive, needed, expected and quarantined"),
+            backlog: plain(r, "backlog", "Saved batches that have no outcome yet"),
+            slices_unserved: plain(r, "slices_unserved", "Slices whose key no live worker holds"),
+            slices_without_stand_in: plain(r, "slices_without_stand_in", "Slices whose key only one live worker holds"),
+            registry,
+        }
+    }
+
+    pub fn refused(&self, status: u16) {
+        self.refused.get_or_create(&[("status", status.to_string())]).inc();
+    }
+
+    pub fn noted(&self, note: &Note) {
+        match note {
+            Note::StandIn { cause, .. } => _ = self.stand_ins.get_or_create(&[("cause", name(cause))]).inc(),
+            Note::Quarantined { .. } => _ = self.quarantines.inc(),
+            _ => {}
+        }
+    }
+
+    pub fn concluded(&self, outcome: &Outcome, stats: &Stats) {
+        let is_proof = matches!(outcome, Outcome::Proof(_));
+        self.outcomes.get_or_create(&[("state", if is_proof { "published" } else { "failed" }.into())]).inc();
+        self.msms.inc_by(stats.proving.msms.into());
+        self.msms_duplicate.inc_by(stats.proving.msms_duplicate.into());
+        if is_proof {
+            self.wait.observe(stats.total_ms as f64 / 1e3);
+            self.bytes_per_slice_max.set(stats.bytes_per_slice_max as i64);
+            for (round, ms) in Round::ALL.iter().zip(stats.proving.rounds_ms) {
+                self.rounds.get_or_create(&[("round", name(round))]).observe(ms / 1e3);
+            }
+        }
+    }
+
+    /// The exposition, given the scheduler's summary and whether it admits batches if this coordinator leads.
+    pub fn render(&self, leading: Option<(Summary, bool)>) -> String {
+        self.leading.set(leading.is_some().into());
+        let (summary, admitting) = leading.unwrap_or_default();
+        let Summary { alive, needed, expected, quarantined, .. } = summary;
+        for (state, count) in [("alive", alive), ("needed", needed), ("expected", expected), ("quarantined", quarantined)] {
+            self.workers.get_or_create(&[("state", state.into())]).set(count.into());
+        }
+        self.admitting.set(admitting.into());
+        self.backlog.set(summary.backlog.into());
+        self.slices_unserved.set(summary.slices_unserved.into());
+        self.slices_without_stand_in.set(summary.slices_without_stand_in.into());
+        let mut text = String::new();
+        prometheus_client::encoding::text::encode(&mut text, &self.registry).expect("a String takes any text");
+        text
+    }
+}
+
+fn name(variant: &impl std::fmt::Debug) -> String {
+    format!("{variant:?}").to_lowercase()
+}

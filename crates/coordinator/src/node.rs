@@ -1,0 +1,104 @@
+//! What a coordinator has whether or not it leads.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use tokio::sync::watch;
+use tracing::{info, warn};
+use tutti_keys::Manifest;
+use tutti_ledger::{BatchId, Ledger};
+use tutti_scheduler::Config;
+use tutti_wire::Connector;
+
+use crate::Options;
+use crate::api::Uploads;
+use crate::leader::Leader;
+use crate::metrics::Metrics;
+use crate::proof_system::ProofSystem;
+
+/// The pause before the ledger is asked again for something that must succeed.
+pub(crate) const RETRY_PAUSE: Duration = Duration::from_millis(250);
+/// How often a standby looks for new outcomes while a client waits for one.
+const OUTCOME_POLL_PERIOD: Duration = Duration::from_millis(50);
+
+pub(crate) struct Node {
+    pub name: String,
+    pub manifest: Manifest,
+    pub proofs: Arc<dyn ProofSystem>,
+    pub config: Config,
+    pub ledger: Ledger,
+    pub connector: Connector,
+    pub uploads: Uploads,
+    pub metrics: Metrics,
+    /// This coordinator's own term, while it has one.
+    pub leadership: watch::Sender<Option<Arc<Leader>>>,
+    /// An id that is known to have its outcome. It wakes clients that wait, and may lag behind the ledger.
+    pub published: watch::Sender<BatchId>,
+}
+
+impl Node {
+    pub fn new(
+        options: &Options,
+        manifest: Manifest,
+        proofs: Arc<dyn ProofSystem>,
+        config: Config,
+        ledger: Ledger,
+        connector: Connector,
+    ) -> Self {
+        Node {
+            name: options.name(),
+            uploads: Uploads::new(proofs.batch_bytes_max()),
+            metrics: Metrics::new(manifest.is_insecure()),
+            leadership: watch::Sender::new(None),
+            published: watch::Sender::new(0),
+            manifest,
+            proofs,
+            config,
+            ledger,
+            connector,
+        }
+    }
+
+    /// The leader, if this coordinator thinks that it is. Only the ledger knows for sure.
+    pub fn leader(&self) -> Option<Arc<Leader>> {
+        self.leadership.borrow().clone()
+    }
+
+    /// Leads whenever the ledger lets it. `address` is where standbys forward to.
+    pub async fn campaign(self: Arc<Self>, address: String) {
+        loop {
+            let term = self.ledger.campaign(&self.name, &address).await;
+            let progress = match self.ledger.progress().await {
+                Ok(progress) => progress,
+                Err(error) => {
+                    warn!("cannot begin to lead: {error}");
+                    continue;
+                }
+            };
+            info!(epoch = term.epoch(), backlog = term.backlog().len(), "leading");
+            self.metrics.terms.inc();
+            let leader = Leader::begin(self.clone(), term, progress.last_published);
+            self.leadership.send_replace(Some(leader.clone()));
+            leader.keep_time().await;
+            self.leadership.send_replace(None);
+            warn!(epoch = leader.term.epoch(), "no longer leading");
+        }
+    }
+
+    /// Keeps `published` fresh while anyone is waiting on it, with one read for all of them.
+    pub async fn follow_outcomes(self: Arc<Self>) {
+        loop {
+            tokio::time::sleep(OUTCOME_POLL_PERIOD).await;
+            if self.published.receiver_count() > 0
+                && self.leader().is_none()
+                && let Ok(progress) = self.ledger.progress().await
+            {
+                self.note_published(progress.last_published);
+            }
+        }
+    }
+
+    pub fn note_published(&self, id: BatchId) {
+        self.published.send_if_modified(|known| id > std::mem::replace(known, id.max(*known)));
+    }
+}

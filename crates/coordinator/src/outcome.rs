@@ -1,0 +1,54 @@
+//! An outcome as the ledger keeps it: the very JSON that clients get, so that every coordinator gives the same bytes.
+
+use bytes::Bytes;
+use serde::Serialize;
+use serde_json::json;
+use tutti_ledger::BatchId;
+use tutti_scheduler::Outcome;
+
+/// With this many, a receipt still fits in one of the ledger's values.
+pub(crate) const PUBLIC_INPUTS_MAX: u32 = 3000;
+
+/// What a batch cost, as its last leader saw it.
+#[derive(Clone, Debug, Serialize)]
+pub(crate) struct Stats {
+    #[serde(flatten)]
+    pub intake: Intake,
+    #[serde(flatten)]
+    pub proving: tutti_scheduler::Stats,
+    /// From the start of the upload to the outcome. After a change of leader it rests on two machines' clocks.
+    pub total_ms: u64,
+    /// What all workers wrote to this leader since the proof before, TLS included.
+    pub bytes: u64,
+    /// The most that one worker wrote, over the slices that it served.
+    pub bytes_per_slice_max: u64,
+    pub leader: String,
+}
+
+/// The time before a batch had its id. It is unknown if another leader took the batch.
+#[derive(Clone, Copy, Debug, Default, Serialize)]
+pub(crate) struct Intake {
+    pub upload_ms: Option<u64>,
+    pub split_ms: Option<u64>,
+    /// Round 1 is under way meanwhile.
+    pub save_ms: Option<u64>,
+}
+
+pub(crate) fn encode(id: BatchId, outcome: &Outcome, public_inputs: &[[u8; 32]], stats: &Stats) -> Bytes {
+    let hex = |bytes: &[u8]| format!("0x{}", hex::encode(bytes));
+    let json = match outcome {
+        Outcome::Proof(proof) => {
+            let inputs: Vec<_> = public_inputs.iter().map(|word| hex(word)).collect();
+            json!({"batch_id": id, "state": "published", "public_inputs": inputs, "proof": hex(proof), "stats": stats})
+        }
+        Outcome::Failure(reason) => json!({"batch_id": id, "state": "failed", "reason": reason, "stats": stats}),
+    };
+    json.to_string().into()
+}
+
+/// The outcome of an id whose batch a restored ledger does not have.
+pub fn lost_in_restore(id: BatchId) -> Bytes {
+    let reason = "the ledger was restored from a backup that does not hold this batch; \
+                  a receipt that was published for this id before is still valid, and otherwise submit it again";
+    json!({"batch_id": id, "state": "failed", "reason": reason}).to_string().into()
+}

@@ -1,0 +1,105 @@
+//! The coordinator's share of the mathematics. The curve is chosen here, and the rest of the daemon sees only bytes.
+
+use std::sync::{Arc, Mutex};
+
+use bytes::Bytes;
+use tutti_circuit::{BatchError, Circuit, Split};
+use tutti_keys::{Catalog, CurveName, KeySet, NamedCurve};
+use tutti_ledger::BatchId;
+use tutti_prover::{Bls12_381, Bn254, Combiner, CoordinatorKey};
+use tutti_work::{Pieces, Round, SliceReplies, Verdict};
+
+use crate::outcome::PUBLIC_INPUTS_MAX;
+
+/// A circuit with its coordinator's key.
+pub(crate) trait ProofSystem: Send + Sync {
+    /// What each slice owes.
+    fn pieces(&self) -> Pieces;
+
+    fn batch_bytes_max(&self) -> usize;
+
+    /// Blocks while it cuts a batch into its slices' inputs.
+    fn split(self: Arc<Self>, body: &Bytes) -> Result<Arc<dyn Statement>, BatchError>;
+}
+
+/// One batch, split. Its methods block.
+pub(crate) trait Statement: Send + Sync {
+    fn inputs(&self) -> Vec<Bytes>;
+
+    fn public_inputs(&self) -> Vec<[u8; 32]>;
+
+    /// Ends a round. A proof comes back only once the verifier has accepted it.
+    fn combine(&self, id: BatchId, round: Round, replies: &[SliceReplies]) -> Verdict;
+
+    /// Builds every slice's witness in turn, and names what is broken.
+    fn check(&self) -> Result<(), String>;
+}
+
+pub(crate) async fn open(keys: &KeySet, catalog: &dyn Catalog) -> anyhow::Result<Arc<dyn ProofSystem>> {
+    anyhow::ensure!(
+        keys.manifest.shape.public_inputs <= PUBLIC_INPUTS_MAX,
+        "a receipt holds at most {PUBLIC_INPUTS_MAX} public inputs; have the circuit publish a hash of them"
+    );
+    Ok(match keys.manifest.curve {
+        CurveName::Bn254 => Arc::new(System::<Bn254>::open(keys, catalog).await?),
+        CurveName::Bls12_381 => Arc::new(System::<Bls12_381>::open(keys, catalog).await?),
+    })
+}
+
+struct System<C: NamedCurve> {
+    circuit: Arc<dyn Circuit<C::Scalar>>,
+    key: Arc<CoordinatorKey<C>>,
+}
+
+impl<C: NamedCurve> System<C> {
+    async fn open(keys: &KeySet, catalog: &dyn Catalog) -> Result<Self, tutti_keys::Error> {
+        // Checked, because this circuit may have the last word on whether a batch fails.
+        Ok(System { circuit: keys.checked_circuit::<C>(catalog)?, key: keys.coordinator_key().await?.into() })
+    }
+}
+
+impl<C: NamedCurve> ProofSystem for System<C> {
+    fn pieces(&self) -> Pieces {
+        self.key.pieces()
+    }
+
+    fn batch_bytes_max(&self) -> usize {
+        self.circuit.batch_bytes_max()
+    }
+
+    fn split(self: Arc<Self>, body: &Bytes) -> Result<Arc<dyn Statement>, BatchError> {
+        let split = self.circuit.split(body)?;
+        Ok(Arc::new(Batch { system: self, split, combiner: Mutex::new(None) }))
+    }
+}
+
+struct Batch<C: NamedCurve> {
+    system: Arc<System<C>>,
+    split: Split<C::Scalar>,
+    /// Made at the end of round 1, since a batch is split before it has an id.
+    combiner: Mutex<Option<Combiner<C>>>,
+}
+
+impl<C: NamedCurve> Statement for Batch<C> {
+    fn inputs(&self) -> Vec<Bytes> {
+        self.split.inputs.clone()
+    }
+
+    fn public_inputs(&self) -> Vec<[u8; 32]> {
+        self.split.public_inputs.iter().map(tutti_verifier::encoding::word).collect()
+    }
+
+    fn combine(&self, id: BatchId, round: Round, replies: &[SliceReplies]) -> Verdict {
+        let mut combiner = self.combiner.lock().expect("a panic ends the term");
+        let new = || Combiner::new(self.system.key.clone(), id, self.split.public_inputs.clone());
+        combiner.get_or_insert_with(new).combine(round, replies)
+    }
+
+    fn check(&self) -> Result<(), String> {
+        let check = std::panic::AssertUnwindSafe(|| tutti_circuit::check(&*self.system.circuit, &self.split));
+        match std::panic::catch_unwind(check) {
+            Ok(checked) => checked.map_err(|broken| broken.to_string()),
+            Err(_) => Err("the circuit's code panicked on this batch".into()),
+        }
+    }
+}

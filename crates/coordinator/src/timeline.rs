@@ -1,0 +1,98 @@
+//! What happened during the last few proofs. It lives in the leader's memory, and is only for people to look at.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use serde::Serialize;
+use tutti_ledger::BatchId;
+use tutti_scheduler::{JobId, Note};
+
+/// Finished timelines that are kept.
+const TIMELINES_MAX: usize = 64;
+/// A calm proof has five notes for each slice.
+const NOTES_PER_SLICE_MAX: usize = 16;
+const NOTES_EXTRA_MAX: usize = 1024;
+
+/// One batch's notes, timed from when this leader first heard of it.
+#[derive(Clone, Serialize)]
+pub(crate) struct Timeline {
+    batch_id: Option<BatchId>,
+    slices: u32,
+    /// Present once the batch has its outcome.
+    ended_ms: Option<f64>,
+    events: Vec<Moment>,
+    #[serde(skip)]
+    job: JobId,
+    #[serde(skip)]
+    began: Duration,
+}
+
+#[derive(Clone, Serialize)]
+struct Moment {
+    at_ms: f64,
+    #[serde(flatten)]
+    note: Note,
+}
+
+pub(crate) struct Timelines {
+    slices: u32,
+    open: Vec<Timeline>,
+    closed: VecDeque<Timeline>,
+}
+
+impl Timelines {
+    pub fn new(slices: u32) -> Self {
+        Timelines { slices, open: Vec::new(), closed: VecDeque::new() }
+    }
+
+    pub fn get(&self, id: BatchId) -> Option<&Timeline> {
+        self.open.iter().chain(&self.closed).find(|timeline| timeline.batch_id == Some(id))
+    }
+
+    pub fn id(&self, job: JobId) -> Option<BatchId> {
+        self.open.iter().find(|timeline| timeline.job == job)?.batch_id
+    }
+
+    pub fn name(&mut self, job: JobId, id: BatchId, now: Duration) {
+        self.open(job, now).batch_id = Some(id);
+    }
+
+    /// Adds a note to its batch's timeline, or if it concerns a worker, to every open one.
+    pub fn add(&mut self, note: Note, now: Duration) {
+        if let Some(job) = note.job() {
+            self.open(job, now);
+        }
+        let notes_max = NOTES_EXTRA_MAX + NOTES_PER_SLICE_MAX * self.slices as usize;
+        for timeline in &mut self.open {
+            if note.job().is_none_or(|job| job == timeline.job) && timeline.events.len() < notes_max {
+                timeline.events.push(Moment { at_ms: timeline.age_ms(now), note: note.clone() });
+            }
+        }
+    }
+
+    pub fn close(&mut self, job: JobId, now: Duration) {
+        for timeline in self.open.extract_if(.., |timeline| timeline.job == job) {
+            self.closed.truncate(TIMELINES_MAX - 1);
+            self.closed.push_front(Timeline { ended_ms: Some(timeline.age_ms(now)), ..timeline });
+        }
+    }
+
+    pub fn discard(&mut self, job: JobId) {
+        self.open.retain(|timeline| timeline.job != job);
+    }
+
+    fn open(&mut self, job: JobId, began: Duration) -> &mut Timeline {
+        let index = self.open.iter().position(|timeline| timeline.job == job).unwrap_or_else(|| {
+            let slices = self.slices;
+            self.open.push(Timeline { batch_id: None, slices, ended_ms: None, events: Vec::new(), job, began });
+            self.open.len() - 1
+        });
+        &mut self.open[index]
+    }
+}
+
+impl Timeline {
+    fn age_ms(&self, now: Duration) -> f64 {
+        now.saturating_sub(self.began).as_micros() as f64 / 1e3
+    }
+}
