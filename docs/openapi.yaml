@@ -1,1 +1,304 @@
 openapi: 3.1.0
+info:
+  title: Tutti
+  version: "1"
+  summary: Batches in, proofs out.
+  description: |
+    Any coordinator may be asked anything. It answers from the ledger, forwards to the leader, or says 503; no answer
+    is stale. Errors are RFC 9457 problem documents whose `detail` says what to do.
+  license: { name: MIT, identifier: MIT }
+servers:
+  - url: /
+security:
+  - token: []
+paths:
+  /v1/batches:
+    post:
+      operationId: submitBatch
+      summary: Save a batch and give it the next id
+      description: |
+        202 means that the batch is on disk and will get an outcome. Any other status means that this request saved
+        nothing. If a coordinator cannot learn which is the case, it closes the connection without an answer: send the
+        batch again, to any coordinator, with the same `Idempotency-Key`.
+      parameters:
+        - name: Idempotency-Key
+          in: header
+          description: A name for this batch. A key seen before gets its first id again, even while new batches are refused.
+          schema: { type: string, minLength: 1, maxLength: 255 }
+      requestBody:
+        required: true
+        content:
+          application/octet-stream: {}
+      responses:
+        "202":
+          description: Saved. Ids run 1, 2, 3… with no gaps.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [batch_id]
+                properties:
+                  batch_id: { $ref: "#/components/schemas/Id" }
+        "400": { $ref: "#/components/responses/Problem", description: The batch is malformed. }
+        "401": { $ref: "#/components/responses/Problem" }
+        "408": { $ref: "#/components/responses/Problem", description: The upload stalled. }
+        "413": { $ref: "#/components/responses/Problem", description: The batch is over the circuit's capacity. }
+        "422":
+          $ref: "#/components/responses/Problem"
+          description: The batch is for another circuit, or its key was used for another batch.
+        "429": { $ref: "#/components/responses/Retry", description: The backlog is full. }
+        "503": { $ref: "#/components/responses/Retry", description: "Too few workers, no leader, or no ledger." }
+  /v1/batches/{id}:
+    get:
+      operationId: getBatch
+      summary: A batch's state. Once it is published, the answer is its receipt
+      parameters:
+        - $ref: "#/components/parameters/Id"
+        - name: wait
+          in: query
+          description: Hold the request until the batch has its outcome, for at most this many seconds (600 at most).
+          schema: { type: number, minimum: 0 }
+      responses:
+        "200":
+          description: The batch.
+          content:
+            application/json:
+              schema:
+                oneOf: [{ $ref: "#/components/schemas/Pending" }, { $ref: "#/components/schemas/Outcome" }]
+        "400": { $ref: "#/components/responses/Problem" }
+        "401": { $ref: "#/components/responses/Problem" }
+        "404": { $ref: "#/components/responses/Problem", description: The id was never given out. }
+        "503": { $ref: "#/components/responses/Retry" }
+  /v1/batches/{id}/timeline:
+    get:
+      operationId: getTimeline
+      summary: What happened during one of the present leader's last 64 proofs
+      parameters:
+        - $ref: "#/components/parameters/Id"
+      responses:
+        "200":
+          description: Rounds, slices, stand-ins and workers' troubles, timed from the batch's first order.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [batch_id, slices, events]
+                properties:
+                  batch_id: { $ref: "#/components/schemas/Id" }
+                  slices: { type: integer }
+                  ended_ms: { type: [number, "null"] }
+                  events:
+                    type: array
+                    items:
+                      type: object
+                      required: [at_ms, what]
+                      properties:
+                        at_ms: { type: number }
+                        what: { type: string, examples: [round_started, slice_done, stand_in] }
+        "400": { $ref: "#/components/responses/Problem" }
+        "401": { $ref: "#/components/responses/Problem" }
+        "404": { $ref: "#/components/responses/Problem" }
+        "503": { $ref: "#/components/responses/Retry" }
+  /v1/outcomes:
+    get:
+      operationId: listOutcomes
+      summary: The outcomes after an id, in order and with no gaps
+      parameters:
+        - $ref: "#/components/parameters/After"
+        - name: limit
+          in: query
+          description: At most 1,000 come at once. Ask again after the last, until the list is empty.
+          schema: { type: integer, minimum: 0 }
+      responses:
+        "200":
+          description: The outcomes.
+          content:
+            application/json:
+              schema: { type: array, items: { $ref: "#/components/schemas/Outcome" } }
+        "400": { $ref: "#/components/responses/Problem" }
+        "401": { $ref: "#/components/responses/Problem" }
+        "503": { $ref: "#/components/responses/Retry" }
+  /v1/outcomes/stream:
+    get:
+      operationId: followOutcomes
+      summary: The outcomes after an id, as server-sent events, for ever
+      description: Each event's `id` is its batch's, and its data an outcome. If the stream ends, resume it on any coordinator.
+      parameters:
+        - $ref: "#/components/parameters/After"
+        - name: Last-Event-ID
+          in: header
+          description: Takes the place of `after`.
+          schema: { type: integer, minimum: 0 }
+      responses:
+        "200":
+          description: The stream.
+          content:
+            text/event-stream: {}
+        "400": { $ref: "#/components/responses/Problem" }
+        "401": { $ref: "#/components/responses/Problem" }
+        "503": { $ref: "#/components/responses/Retry" }
+  /v1/key:
+    get:
+      operationId: getKey
+      summary: The verifying key. A verifier should pin its own copy rather than trust this one
+      responses:
+        "200":
+          description: The key. Test keys come with a `Tutti-Warning` header.
+          content:
+            text/plain:
+              schema: { $ref: "#/components/schemas/Hex" }
+        "401": { $ref: "#/components/responses/Problem" }
+  /v1/status:
+    get:
+      operationId: getStatus
+      summary: The cluster's health, from the leader
+      responses:
+        "200":
+          description: The status.
+          content:
+            application/json:
+              schema: { $ref: "#/components/schemas/Status" }
+        "401": { $ref: "#/components/responses/Problem" }
+        "503": { $ref: "#/components/responses/Retry" }
+  /v1/cluster:
+    get:
+      operationId: getCluster
+      summary: Every worker, and every slice of the batches being proven. For the dashboard; its fields may change
+      responses:
+        "200":
+          description: The leader's view.
+          content:
+            application/json:
+              schema: { type: object, required: [summary, workers, batches] }
+        "401": { $ref: "#/components/responses/Problem" }
+        "503": { $ref: "#/components/responses/Retry" }
+  /v1/workers/{name}/drain:
+    post:
+      operationId: drainWorker
+      summary: Move a worker's slices to others, and then have it exit
+      parameters:
+        - { name: name, in: path, required: true, schema: { type: string } }
+      responses:
+        "202": { description: The worker is draining. }
+        "401": { $ref: "#/components/responses/Problem" }
+        "404": { $ref: "#/components/responses/Problem" }
+        "503": { $ref: "#/components/responses/Retry" }
+  /metrics:
+    get:
+      operationId: getMetrics
+      summary: This coordinator's metrics, for Prometheus
+      security: []
+      responses:
+        "200": { description: The metrics. }
+  /healthz:
+    get:
+      operationId: getLiveness
+      summary: Whether this process is alive
+      security: []
+      responses:
+        "200": { description: It is. }
+  /openapi.yaml:
+    get:
+      operationId: getDescription
+      summary: This description
+      security: []
+      responses:
+        "200": { description: This file. }
+  /:
+    get:
+      operationId: getDashboard
+      summary: The dashboard. It asks for the token
+      security: []
+      responses:
+        "200": { description: A page. }
+components:
+  securitySchemes:
+    token: { type: http, scheme: bearer }
+  parameters:
+    Id: { name: id, in: path, required: true, schema: { $ref: "#/components/schemas/Id" } }
+    After: { name: after, in: query, schema: { type: integer, minimum: 0, default: 0 } }
+  responses:
+    Problem:
+      description: The request is at fault, and would get the same answer again.
+      content:
+        application/problem+json:
+          schema: { $ref: "#/components/schemas/Problem" }
+    Retry:
+      description: The cluster cannot do this now.
+      headers:
+        Retry-After:
+          required: true
+          description: Seconds to wait.
+          schema: { type: integer, minimum: 1 }
+      content:
+        application/problem+json:
+          schema: { $ref: "#/components/schemas/Problem" }
+  schemas:
+    Id: { type: integer, minimum: 1 }
+    Hex: { type: string, pattern: "^0x([0-9a-f]{2})*$" }
+    Problem:
+      type: object
+      required: [title, status, detail]
+      properties:
+        type: { type: string }
+        title: { type: string }
+        status: { type: integer }
+        detail: { type: string }
+    Pending:
+      type: object
+      required: [batch_id, state]
+      properties:
+        batch_id: { $ref: "#/components/schemas/Id" }
+        state:
+          enum: [accepted, proving]
+          description: The oldest batch without an outcome is `proving`. Later ones may already run in its gaps.
+    Outcome:
+      oneOf:
+        - type: object
+          description: A receipt, as docs/protocol/SPEC.md defines it.
+          required: [batch_id, state, public_inputs, proof]
+          properties:
+            batch_id: { $ref: "#/components/schemas/Id" }
+            state: { const: published }
+            public_inputs: { type: array, items: { $ref: "#/components/schemas/Hex" } }
+            proof: { $ref: "#/components/schemas/Hex" }
+            stats: { $ref: "#/components/schemas/Stats" }
+        - type: object
+          required: [batch_id, state, reason]
+          properties:
+            batch_id: { $ref: "#/components/schemas/Id" }
+            state: { const: failed }
+            reason: { type: string, description: "Names the slice, and the payment or constraint." }
+            stats: { $ref: "#/components/schemas/Stats" }
+    Stats:
+      type: object
+      description: What the batch cost, as its last leader saw it. More fields may come and go.
+      properties:
+        total_ms: { type: integer, description: From the start of the upload to the outcome. }
+        rounds_ms: { type: array, items: { type: number }, minItems: 5, maxItems: 5 }
+        bytes_per_slice_max: { type: integer, description: The most that a worker wrote for one slice. }
+    Status:
+      type: object
+      required: [leader, admitting, workers, backlog]
+      properties:
+        name: { type: string, description: The coordinator that was asked. }
+        leader: { type: string }
+        epoch: { type: integer, description: Rises with each change of leader. }
+        admitting: { type: boolean, description: Whether a batch would be taken now. }
+        ready: { type: boolean, description: Whether every expected worker is alive and holds all its keys. }
+        workers:
+          type: object
+          required: [alive, needed]
+          properties:
+            alive: { type: integer }
+            needed: { type: integer, description: "With fewer alive, new batches are refused." }
+            expected: { type: integer }
+            quarantined: { type: integer }
+        keys_missing: { type: integer, description: Keys that live workers have still to fetch. }
+        backlog: { type: integer, description: Saved batches that have no outcome yet. }
+        last_accepted: { type: integer }
+        last_published: { type: integer }
+        deadline_ms: { type: integer, description: The wait that operators want batches to stay under. }
+        problems: { type: array, items: { type: string }, description: "What is wrong, and what to do about it." }
+        insecure_keys: { type: boolean, description: Whether anyone can forge proofs for these keys. }
+        circuit: { type: object }

@@ -5,6 +5,7 @@ use prometheus_client::registry::{Metric, Registry};
 use tutti_scheduler::{Note, Outcome, Summary};
 use tutti_work::Round;
 
+use crate::leader::Health;
 use crate::outcome::Stats;
 
 type Labelled<M> = Family<[(&'static str, String); 1], M>;
@@ -29,12 +30,13 @@ pub(crate) struct Metrics {
     admitting: Gauge,
     workers: Labelled<Gauge>,
     backlog: Gauge,
+    oldest_batch_age: Gauge,
     slices_unserved: Gauge,
     slices_without_stand_in: Gauge,
 }
 
 impl Metrics {
-    pub fn new(insecure_keys: bool) -> Self {
+    pub fn new(insecure_keys: bool, deadline_s: u32) -> Self {
         fn add<M: Metric + Clone>(registry: &mut Registry, name: &str, help: &str, metric: M) -> M {
             registry.register(name, help, metric.clone());
             metric
@@ -46,6 +48,7 @@ impl Metrics {
         let mut registry = Registry::with_prefix("tutti");
         let r = &mut registry;
         plain::<Gauge>(r, "insecure_keys", "1 if anyone can forge proofs for these keys").set(insecure_keys.into());
+        plain::<Gauge>(r, "deadline_seconds", "The wait that batches should stay under").set(deadline_s.into());
         Metrics {
             terms: plain(r, "terms", "Times that this coordinator has become the leader"),
             accepted: plain(r, "batches_accepted", "Batches saved"),
@@ -62,6 +65,7 @@ impl Metrics {
             admitting: plain(r, "admitting", "1 if it would take a batch now"),
             workers: plain(r, "workers", "Workers alive, needed, expected and quarantined"),
             backlog: plain(r, "backlog", "Saved batches that have no outcome yet"),
+            oldest_batch_age: plain(r, "oldest_batch_age_seconds", "How long the oldest of them has waited"),
             slices_unserved: plain(r, "slices_unserved", "Slices whose key no live worker holds"),
             slices_without_stand_in: plain(r, "slices_without_stand_in", "Slices whose key only one live worker holds"),
             registry,
@@ -94,14 +98,15 @@ impl Metrics {
         }
     }
 
-    /// The exposition, given the scheduler's summary and whether it admits batches if this coordinator leads.
-    pub fn render(&self, leading: Option<(Summary, bool)>) -> String {
+    /// The exposition. Only a leader has `Health`.
+    pub fn render(&self, leading: Option<Health>) -> String {
         self.leading.set(leading.is_some().into());
-        let (summary, admitting) = leading.unwrap_or_default();
+        let Health { summary, admitting, oldest_batch_age } = leading.unwrap_or_default();
         let Summary { alive, needed, expected, quarantined, .. } = summary;
         for (state, count) in [("alive", alive), ("needed", needed), ("expected", expected), ("quarantined", quarantined)] {
             self.workers.get_or_create(&[("state", state.into())]).set(count.into());
         }
+        self.oldest_batch_age.set(oldest_batch_age.as_secs() as i64);
         self.admitting.set(admitting.into());
         self.backlog.set(summary.backlog.into());
         self.slices_unserved.set(summary.slices_unserved.into());

@@ -23,6 +23,7 @@ const OUTCOME_POLL_PERIOD: Duration = Duration::from_millis(50);
 
 pub(crate) struct Node {
     pub name: String,
+    pub deadline: Duration,
     pub manifest: Manifest,
     pub proofs: Arc<dyn ProofSystem>,
     pub config: Config,
@@ -47,8 +48,9 @@ impl Node {
     ) -> Self {
         Node {
             name: options.name(),
+            deadline: Duration::from_secs(options.deadline.into()),
             uploads: Uploads::new(proofs.batch_bytes_max()),
-            metrics: Metrics::new(manifest.is_insecure()),
+            metrics: Metrics::new(manifest.is_insecure(), options.deadline),
             leadership: watch::Sender::new(None),
             published: watch::Sender::new(0),
             manifest,

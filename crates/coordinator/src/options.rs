@@ -36,9 +36,9 @@ pub struct Options {
     /// Where the embedded ledger lives. Unused with --ledger
     #[arg(long, value_name = "DIR")]
     pub data_dir: PathBuf,
-    /// The three `tutti ledger` members' client addresses. Without them, this must be the only coordinator
+    /// The three members, as `tutti ledger --members` has them. Without them, this must be the only coordinator
     #[arg(long, value_name = "HOST:PORT", value_delimiter = ',')]
-    pub ledger: Vec<String>,
+    pub ledger: Vec<tutti_ledger::Address>,
     /// How many workers the cluster has when all is well
     #[arg(long, value_parser = clap::value_parser!(u32).range(1..=1 << 20))]
     pub workers: u32,
@@ -54,6 +54,9 @@ pub struct Options {
     /// With this many batches waiting for their proofs, new ones are refused
     #[arg(long, value_name = "N", value_parser = clap::value_parser!(u32).range(1..))]
     pub backlog_max: Option<u32>,
+    /// The wait that batches should stay under. It is shown and alerted on; no batch is given up for it
+    #[arg(long, value_name = "SECONDS", default_value_t = 60)]
+    pub deadline: u32,
 }
 
 impl Options {

@@ -12,7 +12,7 @@ use tutti_ledger::BatchId;
 use tutti_scheduler::{Event, Snapshot};
 
 use super::{Problem, forward};
-use crate::leader::Leader;
+use crate::leader::{Health, Leader};
 use crate::node::Node;
 use crate::timeline::Timeline;
 
@@ -22,14 +22,19 @@ pub(super) async fn status(
     headers: HeaderMap,
 ) -> Result<Json<Value>, Problem> {
     let progress = node.ledger.progress().await?;
-    let (summary, admission) = leader.view(|scheduler, _| (scheduler.summary(), scheduler.admission()));
+    let Health { mut summary, admitting, oldest_batch_age } = leader.health();
+    if oldest_batch_age > node.deadline {
+        let (id, seconds) = (progress.last_published + 1, oldest_batch_age.as_secs());
+        summary.problems.push(format!("batch {id} has waited {seconds} s: the dashboard shows which slices hold it up"));
+    }
     let asked = headers.get(forward::VIA).map_or(node.name.as_bytes(), |name| name.as_bytes());
     let manifest = &node.manifest;
     Ok(Json(json!({
         "name": String::from_utf8_lossy(asked),
         "leader": node.name,
         "epoch": leader.term.epoch(),
-        "admitting": admission.is_ok(),
+        "admitting": admitting,
+        "deadline_ms": node.deadline.as_millis() as u64,
         "ready": summary.ready,
         "workers": {
             "alive": summary.alive,
@@ -77,6 +82,6 @@ pub(super) async fn key(State(node): State<Arc<Node>>) -> impl IntoResponse {
 }
 
 pub(super) async fn metrics(State(node): State<Arc<Node>>) -> impl IntoResponse {
-    let leading = node.leader().map(|leader| leader.view(|it, _| (it.summary(), it.admission().is_ok())));
+    let leading = node.leader().map(|leader| leader.health());
     ([(header::CONTENT_TYPE, "application/openmetrics-text; version=1.0.0; charset=utf-8")], node.metrics.render(leading))
 }

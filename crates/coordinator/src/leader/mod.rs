@@ -15,7 +15,7 @@ use tokio::sync::Notify;
 use tracing::info;
 use tutti_circuit::BatchError;
 use tutti_ledger::{Accepted, BatchId, Digest, NewBatch, Term};
-use tutti_scheduler::{Event, JobId, LinkId, Refused, Scheduler};
+use tutti_scheduler::{Event, JobId, LinkId, Refused, Scheduler, Summary};
 use tutti_wire::Hello;
 
 pub(crate) use self::followers::Follower;
@@ -58,6 +58,14 @@ pub(crate) struct Upload {
     pub body: Bytes,
     pub digest: Digest,
     pub began: Instant,
+}
+
+/// How the cluster is doing.
+#[derive(Default)]
+pub(crate) struct Health {
+    pub summary: Summary,
+    pub admitting: bool,
+    pub oldest_batch_age: Duration,
 }
 
 /// Why a batch got no id.
@@ -175,6 +183,16 @@ impl Leader {
     /// Looks at the scheduler, given the time by its clock.
     pub fn view<T>(&self, look: impl FnOnce(&Scheduler, Duration) -> T) -> T {
         look(&self.lock().scheduler, self.began.elapsed())
+    }
+
+    pub fn health(&self) -> Health {
+        let state = self.lock();
+        let age_ms = state.jobs.values().map(|job| unix_ms().saturating_sub(job.accepted_at_ms)).max();
+        Health {
+            summary: state.scheduler.summary(),
+            admitting: state.scheduler.admission().is_ok(),
+            oldest_batch_age: Duration::from_millis(age_ms.unwrap_or_default()),
+        }
     }
 
     pub fn timeline(&self, id: BatchId) -> Option<crate::timeline::Timeline> {
