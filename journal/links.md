@@ -1,0 +1,36 @@
+# Links between nodes
+
+## The problem
+Every byte that a worker writes counts against 4 KiB a slice, TLS and liveness included, and the replies alone are
+1,184 bytes. Links must also be authenticated, and nobody should write a certificate by hand.
+
+## Framing
+| Option | Cost of a message beyond its body | |
+|---|---|---|
+| gRPC over HTTP/2 | 22 (TLS) + 9 (frame) + 5 (prefix), and window updates as the input arrives | those grow with the input, which breaks P4 in principle |
+| QUIC | about 20 + frames, and every acknowledgement is a socket write | the same, and worse |
+| **TLS 1.3 on TCP, LEB128 length, postcard** | 22 + 1 + 1 | acknowledgements are the kernel's |
+
+The first two rows are counted from their specifications, not built. The last is pinned by a test, as is a handshake of
+under 1,200 bytes from the worker. Post-quantum key exchange would double that handshake, so links use X25519.
+
+## Liveness
+A heartbeat is a fixed rate, and so a number of bytes that grows with the slice. There is none. TCP keep-alive with a
+user timeout finds a machine that is off or cut away, at no cost in writes. It cannot find a paused process, whose kernel
+still answers: that is left to the scheduler, which judges progress and has a bounded number of probes.
+
+## Who leads
+Workers dial every coordinator and keep all links open, so a change of leader needs no handshake: the new leader sends
+its epoch and the worker answers with what it holds. A worker follows the highest epoch *among its open links*. Keeping
+the highest ever seen would be the textbook choice, but then replacing a ledger (whose epochs start again) would need
+every worker restarted. Nothing is lost: a worker that obeys a deposed leader only wastes time, since the ledger fences
+publishing and replies are the same whoever asks.
+
+## Credentials
+Certificates name a role, not a host, so they can be made before the machines exist, and one folder serves all workers.
+The authority's key is never written. The price is that one worker cannot be revoked alone; a stolen worker key means
+new credentials for all. A worker cannot pose as a coordinator, and cannot reach etcd, which has its own authority.
+
+## Strangers
+A cap on connections would let a stranger fill it and shut everyone out. Instead, connections that have not yet
+authenticated sit in a lobby of fixed size, and a newcomer evicts the one that has waited longest.
