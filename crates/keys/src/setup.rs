@@ -91,7 +91,7 @@ async fn generate<C: NamedCurve>(
         assets,
         shape,
         template: Hash(template),
-        verifying_key: key.verifying_key().to_vec(),
+        verifying_key: key.verifying_key(),
         coordinator_key: store.put_object(key.to_bytes().into()).await?,
         slice_keys,
     })

@@ -4,7 +4,7 @@ use std::collections::HashMap;
 use std::collections::hash_map::Entry;
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::Arc;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use tracing::{debug, error, warn};
 use tutti_keys::{Cache, NamedCurve};
@@ -14,6 +14,9 @@ use tutti_work::SliceId;
 
 use crate::desk::Desk;
 use crate::fault::{Fault, Saboteur};
+
+/// The leader may well ask for the same piece again, and the two must not spin.
+const FAILURE_PAUSE: Duration = Duration::from_secs(1);
 
 pub(crate) struct Compute<C: NamedCurve> {
     desk: Arc<Desk>,
@@ -51,7 +54,9 @@ impl<C: NamedCurve> Compute<C> {
         match self.cache.load(slice) {
             Ok(key) => {
                 self.keys.insert(slice, key);
-                self.prover.warm(slice);
+                if self.desk.update(|agenda, _| agenda.is_own(slice)) {
+                    self.prover.warm(slice);
+                }
             }
             Err(error) => {
                 warn!(slice, "fetching a key again: {error}");
@@ -79,6 +84,7 @@ impl<C: NamedCurve> Compute<C> {
             Ok(None) => Finish::Interrupted,
             Err(error) => {
                 error!(job = id.job.0, slice = id.slice, ?piece, %error, "cannot compute a piece");
+                std::thread::sleep(FAILURE_PAUSE);
                 Finish::Failed
             }
         }

@@ -14,11 +14,11 @@ mod fault;
 mod fetch;
 mod uplink;
 
+use std::num::NonZeroUsize;
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
 
-use anyhow::Context;
 use tokio::signal::unix::{SignalKind, signal};
 use tracing::{info, warn};
 use tutti_keys::{Cache, Catalog, CurveName, INSECURE_WARNING, KeySet, KeyStore, NamedCurve};
@@ -33,6 +33,8 @@ pub use crate::fault::Fault;
 /// How long a worker that was asked to stop waits for the leader to take its slices away.
 const DRAIN_TIME_MAX: Duration = Duration::from_secs(80);
 const STORE_RETRY_PAUSE: Duration = Duration::from_secs(2);
+/// The part of the memory budget that is not the prover's: stacks, links and buffers.
+pub const PROCESS_MIB: usize = 6;
 /// What an order may hold besides a slice's input.
 const ORDER_EXTRA_BYTES_MAX: usize = 1 << 20;
 
@@ -64,6 +66,9 @@ pub struct Options {
     /// The memory budget. More of it caches more, and holds more slices at once
     #[arg(long, value_name = "MIB", default_value_t = 3200)]
     pub memory: usize,
+    /// How many slices to make room for: those that this worker serves, and one more to stand in for
+    #[arg(long, value_name = "N", default_value = "2")]
+    pub slices_in_memory: NonZeroUsize,
     /// Give wrong replies on purpose, to test a cluster: flip:PIECE or stale:PIECE, such as flip:H2
     #[arg(long, hide_short_help = true, value_name = "FAULT")]
     pub misbehave: Option<Fault>,
@@ -119,9 +124,13 @@ fn start<C: NamedCurve>(
     let (compute_pool, fetch_pool) = (pool("prove")?, pool("keys")?);
     let circuit = compute_pool.install(|| keys.checked_circuit::<C>(catalog))?;
     let batch_bytes_max = circuit.batch_bytes_max();
-    let prover = compute_pool
-        .install(|| Prover::<C>::new(circuit, options.memory.saturating_mul(1 << 20)).inspect(|prover| prover.warm(0)))
-        .context("raise --memory")?;
+    let shape = circuit.shape();
+    let needed_mib = Prover::<C>::memory_bytes_useful(&shape, 1).start().div_ceil(1 << 20) + PROCESS_MIB;
+    anyhow::ensure!(options.memory >= needed_mib, "a slice of this circuit needs --memory {needed_mib} or more");
+    let budget_bytes = (options.memory - PROCESS_MIB).saturating_mul(1 << 20);
+    let prover = Prover::<C>::new(circuit, budget_bytes, options.slices_in_memory.get());
+    // Nearly all slices are alike, and the first and last are the likeliest not to be.
+    compute_pool.install(|| prover.warm(shape.active / 2));
     let cache = Arc::new(Cache::open(&options.data_dir, keys.clone())?);
     info!(threads = compute_pool.current_num_threads(), runs_max = prover.runs_max(), "ready to prove");
 

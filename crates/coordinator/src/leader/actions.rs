@@ -7,6 +7,7 @@ use anyhow::Context;
 use tracing::{debug, error, info, warn};
 use tutti_ledger::BatchId;
 use tutti_scheduler::{Action, Event, JobId, Note, Outcome};
+use tutti_work::Verdict;
 
 use super::{Leader, State, unix_ms};
 use crate::node::RETRY_PAUSE;
@@ -63,6 +64,10 @@ impl Leader {
         let leader = self.clone();
         self.spawn(async move {
             match tokio::task::spawn_blocking(move || work(&*statement)).await {
+                Ok(Event::Combined { verdict: Verdict::Suspect(slices), .. }) if slices.is_empty() => {
+                    error!("a proof fails though every slice passes its check: this machine's memory may be bad");
+                    leader.term.resign().await;
+                }
                 Ok(event) => leader.handle(event),
                 Err(_panic) => leader.term.resign().await,
             }
