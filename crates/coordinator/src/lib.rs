@@ -42,7 +42,8 @@ const FAREWELL_TIME_MAX: Duration = Duration::from_secs(5);
 pub async fn run(options: Options, catalog: Arc<dyn Catalog>) -> anyhow::Result<()> {
     let identity = Identity::load(&options.credentials, Role::Coordinator)?;
     let token = credentials::token(&options.credentials)?;
-    let api_tls = options.api_tls.then(|| credentials::api_tls(&options.credentials, options.api_names())).transpose()?;
+    let api_tls =
+        options.api_tls.then(|| credentials::api_tls(&options.credentials, options.api_names())).transpose()?;
 
     let keys = KeySet::open(KeyStore::open(&options.keys)?).await?;
     if keys.manifest.is_insecure() {

@@ -60,7 +60,11 @@ impl Metrics {
             quarantines: plain(r, "quarantines", "Times that a worker was proven wrong"),
             msms: plain(r, "msms", "MSMs that workers reported"),
             msms_duplicate: plain(r, "msms_duplicate", "Of those, the ones that were not needed"),
-            bytes_per_slice_max: plain(r, "slice_sent_bytes", "The most that a worker wrote for a slice of the last proof"),
+            bytes_per_slice_max: plain(
+                r,
+                "slice_sent_bytes",
+                "The most that a worker wrote for a slice of the last proof",
+            ),
             leading: plain(r, "leading", "1 if this coordinator leads"),
             admitting: plain(r, "admitting", "1 if it would take a batch now"),
             workers: plain(r, "workers", "Workers alive, needed, expected and quarantined"),
@@ -103,7 +107,9 @@ impl Metrics {
         self.leading.set(leading.is_some().into());
         let Health { summary, admitting, oldest_batch_age } = leading.unwrap_or_default();
         let Summary { alive, needed, expected, quarantined, .. } = summary;
-        for (state, count) in [("alive", alive), ("needed", needed), ("expected", expected), ("quarantined", quarantined)] {
+        for (state, count) in
+            [("alive", alive), ("needed", needed), ("expected", expected), ("quarantined", quarantined)]
+        {
             self.workers.get_or_create(&[("state", state.into())]).set(count.into());
         }
         self.oldest_batch_age.set(oldest_batch_age.as_secs() as i64);

@@ -86,7 +86,7 @@ impl<C: NamedCurve> Statement for Batch<C> {
     }
 
     fn public_inputs(&self) -> Vec<[u8; 32]> {
-        self.split.public_inputs.iter().map(tutti_verifier::encoding::word).collect()
+        self.split.public_inputs.iter().copied().map(tutti_verifier::encoding::word).collect()
     }
 
     fn combine(&self, id: BatchId, round: Round, replies: &[SliceReplies]) -> Verdict {

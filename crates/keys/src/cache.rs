@@ -67,7 +67,8 @@ impl Cache {
                 self.runtime.block_on(self.download(*hash, &mut file))?;
             }
             SliceKeys::InsecureTestSeed(seed) => {
-                let key = SliceKey::generate(&Secrets::<C>::from_seed(seed.as_bytes()), &self.keys.manifest.shape, slice);
+                let key =
+                    SliceKey::generate(&Secrets::<C>::from_seed(seed.as_bytes()), &self.keys.manifest.shape, slice);
                 key.write(&mut file).map_err(|error| self.error(error))?;
             }
         }
@@ -148,13 +149,13 @@ impl<T> Hashed<T> {
 impl<T: Read> Read for Hashed<T> {
     fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
         let room = buffer.len().min(READ_BYTES_MAX);
-        self.inner.read(&mut buffer[..room]).inspect(|&count| _ = self.hasher.update(&buffer[..count])))
+        self.inner.read(&mut buffer[..room]).inspect(|&count| _ = self.hasher.update(&buffer[..count]))
     }
 }
 
 impl<T: Write> Write for Hashed<T> {
     fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
-        self.inner.write(bytes).inspect(|&count| _ = self.hasher.update(&bytes[..count])))
+        self.inner.write(bytes).inspect(|&count| _ = self.hasher.update(&bytes[..count]))
     }
 
     fn flush(&mut self) -> io::Result<()> {

@@ -37,7 +37,9 @@ impl KeySet {
     /// The circuit, with its gates built and compared with the keys'. That takes a second or so at full size.
     pub fn checked_circuit<C: NamedCurve>(&self, catalog: &dyn Catalog) -> Result<Arc<dyn Circuit<C::Scalar>>, Error> {
         let circuit = self.circuit::<C>(catalog)?;
-        (circuit.layout(0).template.digest() == self.manifest.template.0).then_some(circuit).ok_or(Error::CircuitChanged)
+        (circuit.layout(0).template.digest() == self.manifest.template.0)
+            .then_some(circuit)
+            .ok_or(Error::CircuitChanged)
     }
 
     /// The points with which a coordinator combines replies.

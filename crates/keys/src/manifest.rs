@@ -93,7 +93,8 @@ impl Manifest {
         if let Some(found) = json["format"].as_u64().filter(|&found| found != FORMAT) {
             return Err(Error::Format { found, expected: FORMAT });
         }
-        let File { digest, manifest, .. } = serde_json::from_value(json).map_err(|error| Error::damaged(name, error))?;
+        let File { digest, manifest, .. } =
+            serde_json::from_value(json).map_err(|error| Error::damaged(name, error))?;
         (manifest.digest() == digest).then_some(manifest).ok_or_else(|| Error::wrong_hash(name))
     }
 }

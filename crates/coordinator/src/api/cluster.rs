@@ -25,7 +25,9 @@ pub(super) async fn status(
     let Health { mut summary, admitting, oldest_batch_age } = leader.health();
     if oldest_batch_age > node.deadline {
         let (id, seconds) = (progress.last_published + 1, oldest_batch_age.as_secs());
-        summary.problems.push(format!("batch {id} has waited {seconds} s: the dashboard shows which slices hold it up"));
+        summary
+            .problems
+            .push(format!("batch {id} has waited {seconds} s: the dashboard shows which slices hold it up"));
     }
     let asked = headers.get(forward::VIA).map_or(node.name.as_bytes(), |name| name.as_bytes());
     let manifest = &node.manifest;
@@ -83,5 +85,8 @@ pub(super) async fn key(State(node): State<Arc<Node>>) -> impl IntoResponse {
 
 pub(super) async fn metrics(State(node): State<Arc<Node>>) -> impl IntoResponse {
     let leading = node.leader().map(|leader| leader.health());
-    ([(header::CONTENT_TYPE, "application/openmetrics-text; version=1.0.0; charset=utf-8")], node.metrics.render(leading))
+    (
+        [(header::CONTENT_TYPE, "application/openmetrics-text; version=1.0.0; charset=utf-8")],
+        node.metrics.render(leading),
+    )
 }

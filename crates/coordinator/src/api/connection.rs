@@ -93,10 +93,15 @@ async fn speak_http(
 fn check_token(request: &Request<Incoming>, token: blake3::Hash, seat: &Seat) -> Result<(), Problem> {
     let shown = request.headers().get(header::AUTHORIZATION).and_then(|value| value.to_str().ok()?.split_once(' '));
     // Hashes compare in constant time.
-    if shown.is_some_and(|(scheme, shown)| scheme.eq_ignore_ascii_case("bearer") && blake3::hash(shown.as_bytes()) == token) {
+    if shown
+        .is_some_and(|(scheme, shown)| scheme.eq_ignore_ascii_case("bearer") && blake3::hash(shown.as_bytes()) == token)
+    {
         seat.leave();
     } else if request.uri().path().starts_with("/v1") {
-        return Err(Problem::new(StatusCode::UNAUTHORIZED, "send the cluster's token as `Authorization: Bearer TOKEN`"));
+        return Err(Problem::new(
+            StatusCode::UNAUTHORIZED,
+            "send the cluster's token as `Authorization: Bearer TOKEN`",
+        ));
     }
     Ok(())
 }

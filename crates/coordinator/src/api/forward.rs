@@ -62,7 +62,11 @@ pub(super) fn no_leader() -> Problem {
 }
 
 /// Middleware for requests that only the leader can answer, have no body, and are safe to repeat.
-pub(super) async fn to_leader(State(node): State<Arc<Node>>, request: Request, next: Next) -> Result<Response, Problem> {
+pub(super) async fn to_leader(
+    State(node): State<Arc<Node>>,
+    request: Request,
+    next: Next,
+) -> Result<Response, Problem> {
     let (mut head, _) = request.into_parts();
     let is_forwarded = head.extensions.get::<Forwarded>().is_some();
     if !is_forwarded {

@@ -86,7 +86,8 @@ pub(super) async fn stream(
         published(&node, after.saturating_add(1)).await;
         let page = node.ledger.outcomes_after(after, PAGE_OUTCOMES_MAX).await?;
         let last = page.last().map_or(after, |&(id, _)| id);
-        let event = |(id, json): (BatchId, Bytes)| Event::default().id(id.to_string()).data(String::from_utf8_lossy(&json));
+        let event =
+            |(id, json): (BatchId, Bytes)| Event::default().id(id.to_string()).data(String::from_utf8_lossy(&json));
         let events = stream::iter(page.into_iter().map(event).map(Ok::<_, tutti_ledger::Error>));
         Ok::<_, tutti_ledger::Error>(Some((events, (node, last))))
     });

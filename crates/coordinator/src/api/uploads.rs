@@ -58,7 +58,8 @@ impl Uploads {
         let mut deadline = Instant::now() + UPLOAD_GRACE;
         let too_slow = |_| Problem::new(StatusCode::REQUEST_TIMEOUT, "the upload stalled; send it again");
         while let Some(chunk) = timeout_at(deadline, chunks.next()).await.map_err(too_slow)? {
-            let chunk = chunk.map_err(|_| Problem::new(StatusCode::BAD_REQUEST, "the upload broke off; send it again"))?;
+            let chunk =
+                chunk.map_err(|_| Problem::new(StatusCode::BAD_REQUEST, "the upload broke off; send it again"))?;
             self.check_length(hasher.count() + chunk.len() as u64)?;
             hasher.update(&chunk);
             keep(&chunk);
