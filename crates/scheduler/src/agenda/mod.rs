@@ -234,6 +234,11 @@ impl Agenda {
         reports.push(Report::Draining);
     }
 
+    /// Whether this worker starts on the slice, rather than standing in for it.
+    pub fn is_own(&self, slice: SliceId) -> bool {
+        self.keys.is_own(slice)
+    }
+
     /// Whether the worker is drained, at its own wish or an operator's, and should stop.
     pub fn is_dismissed(&self) -> bool {
         self.dismissed
