@@ -1,0 +1,131 @@
+//! A section: some consecutive payments, and the part of the tree that they touch.
+//!
+//! ```text
+//! body    (from: u32   to: u32   amount: u64   nonce: u32   R8x   R8y   S)*
+//!         for each account that the payments name, by index:   0 if there is none | 1   nonce: u32   balance: u64
+//! words   for each of those accounts:   its key's x and y if it sends here, else its key's hash
+//!         their multiproof, by height and then by index
+//! ```
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+
+use bytes::BufMut;
+use tutti_circuit::BatchError;
+use tutti_circuit::batch::{Reader, WORD_BYTES, to_word};
+
+use super::malformed;
+use crate::field::hash;
+use crate::tree::{self, Place};
+use crate::{DEPTH, Funds, Payment, PaymentField, Point, Signature};
+
+pub(super) const BODY_BYTES_PER_PAYMENT_MAX: usize = 20 + 3 * WORD_BYTES + 2 * 13;
+pub(super) const WORDS_PER_PAYMENT_MAX: usize = 3 + 2 * DEPTH;
+
+/// The accounts and the multiproof are as they stand before the first payment.
+#[derive(Clone, Debug)]
+pub(crate) struct Section<F> {
+    /// The first payment's index in its batch.
+    pub first: u64,
+    pub payments: Vec<Payment<F>>,
+    /// Those that the payments name, by index. Only an invalid payment names one that is not here.
+    pub accounts: BTreeMap<u32, Entry<F>>,
+    /// In order of place.
+    pub multiproof: Vec<(Place, F)>,
+}
+
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Entry<F> {
+    pub owner: Owner<F>,
+    pub funds: Funds,
+}
+
+#[derive(Clone, Copy, Debug)]
+pub(crate) enum Owner<F> {
+    /// The account sends in this section.
+    Key(Point<F>),
+    /// It only receives.
+    KeyHash(F),
+}
+
+impl<F: PaymentField> Owner<F> {
+    pub fn key_hash(self) -> F {
+        match self {
+            Owner::Key([x, y]) => hash(x, y),
+            Owner::KeyHash(key_hash) => key_hash,
+        }
+    }
+}
+
+impl<F: PaymentField> Section<F> {
+    /// The payments' indices in their batch.
+    pub fn range(&self) -> Range<u64> {
+        self.first..self.first + self.payments.len() as u64
+    }
+
+    /// The accounts that `payments` name, and whether each one sends.
+    pub fn named(payments: &[Payment<F>]) -> BTreeMap<u32, bool> {
+        let mut named: BTreeMap<_, _> = payments.iter().map(|payment| (payment.to, false)).collect();
+        named.extend(payments.iter().map(|payment| (payment.from, true)));
+        named
+    }
+
+    /// The body and the words.
+    pub(super) fn encode(&self) -> (Vec<u8>, Vec<F>) {
+        let (mut body, mut words) = (Vec::new(), Vec::new());
+        for &Payment { from, to, amount, nonce, signature: Signature { r8: [x, y], s } } in &self.payments {
+            body.put_u32(from);
+            body.put_u32(to);
+            body.put_u64(amount);
+            body.put_u32(nonce);
+            body.put_slice([x, y, s].map(to_word).as_flattened());
+        }
+        for index in Self::named(&self.payments).keys() {
+            let entry = self.accounts.get(index);
+            body.put_u8(entry.is_some().into());
+            let Some(Entry { owner, funds }) = entry else { continue };
+            body.put_u32(funds.nonce);
+            body.put_u64(funds.balance);
+            match *owner {
+                Owner::Key(key) => words.extend(key),
+                Owner::KeyHash(key_hash) => words.push(key_hash),
+            }
+        }
+        words.extend(self.multiproof.iter().map(|&(_, node)| node));
+        (body, words)
+    }
+
+    pub(super) fn decode(first: u64, count: u32, body: &[u8], words: &[u8]) -> Result<Self, BatchError> {
+        let (mut body, mut words) = (Reader::new(body), Reader::new(words));
+        let payments = (0..count).map(|_| read_payment(&mut body)).collect::<Result<Vec<_>, _>>()?;
+        let mut accounts = BTreeMap::new();
+        for (index, sends) in Self::named(&payments) {
+            match body.array()? {
+                [0] => continue,
+                [1] if index >> DEPTH == 0 => {}
+                _ => return Err(malformed("it holds an account that cannot be")),
+            }
+            let funds = Funds { nonce: body.u32()?, balance: body.u64()? };
+            let owner =
+                if sends { Owner::Key([words.scalar()?, words.scalar()?]) } else { Owner::KeyHash(words.scalar()?) };
+            accounts.insert(index, Entry { owner, funds });
+        }
+        let multiproof =
+            tree::multiproof(accounts.keys().copied()).into_iter().map(|place| Ok((place, words.scalar()?)));
+        let multiproof = multiproof.collect::<Result<_, BatchError>>()?;
+        body.finish()?;
+        words.finish()?;
+        Ok(Section { first, payments, accounts, multiproof })
+    }
+}
+
+fn read_payment<F: PaymentField>(body: &mut Reader) -> Result<Payment<F>, BatchError> {
+    let (from, to, amount, nonce) = (body.u32()?, body.u32()?, body.u64()?, body.u32()?);
+    Ok(Payment {
+        from,
+        to,
+        amount,
+        nonce,
+        signature: Signature { r8: [body.scalar()?, body.scalar()?], s: body.scalar()? },
+    })
+}

@@ -1,0 +1,104 @@
+//! The two fields that payments run over, each with its Edwards curve and its Poseidon.
+
+use std::sync::LazyLock;
+
+use ark_ec::CurveConfig;
+use ark_ec::scalar_mul::BatchMulPreprocessing;
+use ark_ec::twisted_edwards::{Affine, MontCurveConfig, Projective, TECurveConfig};
+use ark_ff::{MontFp, PrimeField};
+
+use crate::DEPTH;
+use crate::poseidon::Poseidon;
+
+/// The scalar field of BN254 or of BLS12-381.
+pub trait PaymentField: PrimeField {
+    /// The curve of keys and signatures. Its cofactor is 8, and its addition law is complete.
+    type Curve: TECurveConfig<BaseField = Self>;
+    /// The pairing curve's name, as flags and files spell it.
+    const NAME: &str;
+
+    #[doc(hidden)]
+    fn constants() -> &'static Constants<Self>;
+}
+
+/// A multiplier of curve points.
+pub(crate) type Exponent<F> = <<F as PaymentField>::Curve as CurveConfig>::ScalarField;
+
+impl PaymentField for ark_bn254::Fr {
+    type Curve = BabyJubjub;
+    const NAME: &str = "bn254";
+
+    fn constants() -> &'static Constants<Self> {
+        // circomlib's rounds.
+        static CONSTANTS: LazyLock<Constants<ark_bn254::Fr>> = LazyLock::new(|| Constants::new(57, 60));
+        &CONSTANTS
+    }
+}
+
+impl PaymentField for ark_bls12_381::Fr {
+    type Curve = ark_ed_on_bls12_381::JubjubConfig;
+    const NAME: &str = "bls12-381";
+
+    fn constants() -> &'static Constants<Self> {
+        // The rounds that the Poseidon authors' generate_params_poseidon.sage picks for 128 bits.
+        static CONSTANTS: LazyLock<Constants<ark_bls12_381::Fr>> = LazyLock::new(|| Constants::new(56, 57));
+        &CONSTANTS
+    }
+}
+
+/// What is worked out once for a field.
+pub struct Constants<F: PaymentField> {
+    pub(crate) poseidon2: Poseidon<F, 3>,
+    pub(crate) poseidon5: Poseidon<F, 6>,
+    /// The root of an empty tree of each height.
+    pub(crate) empty: [F; DEPTH + 1],
+    /// Multiples of the curve's base point.
+    pub(crate) base: BatchMulPreprocessing<Projective<F::Curve>>,
+}
+
+impl<F: PaymentField> Constants<F> {
+    fn new(partial_rounds_of_2: usize, partial_rounds_of_5: usize) -> Self {
+        let poseidon2 = Poseidon::new(partial_rounds_of_2);
+        let mut empty = [F::ZERO; DEPTH + 1];
+        for height in 0..DEPTH {
+            empty[height + 1] = poseidon2.hash(&[empty[height]; 2]);
+        }
+        // A thread that waits for the shared pool runs its other tasks, and one that wanted these constants would then
+        // wait for itself. The library may use rayon, so it gets a thread and a pool of its own.
+        let table = || BatchMulPreprocessing::new(<F::Curve as TECurveConfig>::GENERATOR.into(), 1 << 12);
+        let pool = rayon::ThreadPoolBuilder::new().num_threads(1).build().expect("a thread can be started");
+        let base = std::thread::scope(|scope| scope.spawn(|| pool.install(table)).join()).expect("no panic");
+        Constants { poseidon2, poseidon5: Poseidon::new(partial_rounds_of_5), empty, base }
+    }
+}
+
+/// Poseidon of two inputs: the hash of keys, leaves, nodes and payments.
+pub(crate) fn hash<F: PaymentField>(left: F, right: F) -> F {
+    F::constants().poseidon2.hash(&[left, right])
+}
+
+/// Baby Jubjub as ERC-2494 and circomlib give it, with their base point `B8`. arkworks' own has other coordinates.
+pub struct BabyJubjub;
+
+impl CurveConfig for BabyJubjub {
+    type BaseField = ark_bn254::Fr;
+    type ScalarField = ark_ed_on_bn254::Fr;
+    const COFACTOR: &[u64] = &[8];
+    const COFACTOR_INV: Self::ScalarField = ark_ed_on_bn254::EdwardsConfig::COFACTOR_INV;
+}
+
+impl TECurveConfig for BabyJubjub {
+    type MontCurveConfig = Self;
+    const COEFF_A: Self::BaseField = MontFp!("168700");
+    const COEFF_D: Self::BaseField = MontFp!("168696");
+    const GENERATOR: Affine<Self> = Affine::new_unchecked(
+        MontFp!("5299619240641551281634865583518297030282874472190772894086521144482721001553"),
+        MontFp!("16950150798460657717958625567821834550301663161624707787222815936182638968203"),
+    );
+}
+
+impl MontCurveConfig for BabyJubjub {
+    type TECurveConfig = Self;
+    const COEFF_A: Self::BaseField = MontFp!("168698");
+    const COEFF_B: Self::BaseField = MontFp!("1");
+}

@@ -1,0 +1,136 @@
+//! The packer's files: all of this crate's I/O.
+
+use std::fs::{self, File};
+use std::io::{self, Write};
+use std::path::{Path, PathBuf};
+
+use tutti_circuit::batch::Word;
+
+use crate::json::{self, Settings};
+use crate::{PackError, Packing, PaymentField, State, batch};
+
+type Bn254 = ark_bn254::Fr;
+type Bls12_381 = ark_bls12_381::Fr;
+
+/// The files of `tutti payments pack`.
+#[derive(Clone, Copy, Debug)]
+pub struct PackFiles<'a> {
+    /// The state. It is replaced once the batch is safely written, unless the packing is unchecked.
+    pub state: &'a Path,
+    /// The accounts to start from. Give this only if there is no state yet.
+    pub genesis: Option<&'a Path>,
+    /// The signed payments.
+    pub payments: &'a Path,
+    /// Where the batch goes.
+    pub out: &'a Path,
+}
+
+/// What was packed.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Packed {
+    /// How many payments.
+    pub payments: usize,
+    /// The batch's length.
+    pub bytes: usize,
+    /// The public inputs that its proof will have.
+    pub public_inputs: Vec<Word>,
+}
+
+/// Why the files cannot be packed. Nothing has been changed but, perhaps, the batch's file.
+#[derive(Debug, thiserror::Error)]
+#[allow(missing_docs, reason = "the messages say it all")]
+pub enum FileError {
+    #[error("cannot read {}: {error}", .path.display())]
+    Read { path: PathBuf, error: io::Error },
+    #[error("cannot write {}: {error}", .path.display())]
+    Write { path: PathBuf, error: io::Error },
+    #[error("{}: {error}; docs/payments.md gives the format", .path.display())]
+    Json { path: PathBuf, error: serde_json::Error },
+    #[error("{} is damaged, or is not a payments state on {curve}; restore it from a copy", .path.display())]
+    Damaged { path: PathBuf, curve: &'static str },
+    #[error("there is no state at {}; give --genesis to start one", .0.display())]
+    NoState(PathBuf),
+    #[error("{} already holds a state; leave out --genesis to go on from it, or name another file", .0.display())]
+    StateExists(PathBuf),
+    #[error("there is no curve `{0}`; choose bn254 or bls12-381")]
+    Curve(String),
+    #[error(transparent)]
+    Pack(#[from] PackError),
+}
+
+/// Packs a file of payments. The curve and the chain id are those of the state, or of the genesis.
+pub fn pack_files(files: PackFiles, packing: Packing) -> Result<Packed, FileError> {
+    match (files.genesis, files.state.exists()) {
+        (None, false) => Err(FileError::NoState(files.state.into())),
+        (Some(_), true) => Err(FileError::StateExists(files.state.into())),
+        (None, true) => {
+            let bytes = read(files.state)?;
+            if bytes.starts_with(&State::<Bls12_381>::prefix()) {
+                pack(State::<Bls12_381>::decode(files.state, bytes)?, files, packing)
+            } else {
+                pack(State::<Bn254>::decode(files.state, bytes)?, files, packing)
+            }
+        }
+        (Some(path), false) => {
+            let bytes = read(path)?;
+            let settings = Settings::read(&bytes).map_err(json_error(path))?;
+            match settings.curve.as_deref().unwrap_or(Bn254::NAME) {
+                Bn254::NAME => pack(genesis::<Bn254>(path, &bytes, &settings)?, files, packing),
+                Bls12_381::NAME => pack(genesis::<Bls12_381>(path, &bytes, &settings)?, files, packing),
+                other => Err(FileError::Curve(other.into())),
+            }
+        }
+    }
+}
+
+fn genesis<F: PaymentField>(path: &Path, bytes: &[u8], settings: &Settings) -> Result<State<F>, FileError> {
+    Ok(State::genesis(json::accounts(bytes).map_err(json_error(path))?, settings.chain_id())?)
+}
+
+fn pack<F: PaymentField>(mut state: State<F>, files: PackFiles, packing: Packing) -> Result<Packed, FileError> {
+    let payments = json::payments(&read(files.payments)?).map_err(json_error(files.payments))?;
+    let batch = state.pack(&payments, packing)?;
+    // The batch goes first: after a crash in between, packing again gives the same batch.
+    replace(files.out, &batch)?;
+    if !packing.unchecked {
+        state.save(files.state)?;
+    }
+    let public_inputs = batch::claimed_public_inputs(&batch);
+    Ok(Packed { payments: payments.len(), bytes: batch.len(), public_inputs })
+}
+
+impl<F: PaymentField> State<F> {
+    /// Reads a state's file.
+    pub fn load(path: &Path) -> Result<Self, FileError> {
+        Self::decode(path, read(path)?)
+    }
+
+    /// Replaces the file at `path`. After a crash it holds the old state or the new one, whole.
+    pub fn save(&self, path: &Path) -> Result<(), FileError> {
+        replace(path, &self.to_bytes())
+    }
+
+    fn decode(path: &Path, bytes: Vec<u8>) -> Result<Self, FileError> {
+        Self::from_bytes(&bytes).ok_or_else(|| FileError::Damaged { path: path.into(), curve: F::NAME })
+    }
+}
+
+fn read(path: &Path) -> Result<Vec<u8>, FileError> {
+    fs::read(path).map_err(|error| FileError::Read { path: path.into(), error })
+}
+
+fn replace(path: &Path, bytes: &[u8]) -> Result<(), FileError> {
+    let replace = || {
+        let folder = path.parent().filter(|folder| !folder.as_os_str().is_empty()).unwrap_or(Path::new("."));
+        let mut file = tempfile::Builder::new().make_in(folder, |path| File::create_new(path))?;
+        file.write_all(bytes)?;
+        file.as_file().sync_all()?;
+        file.persist(path)?;
+        File::open(folder)?.sync_all()
+    };
+    replace().map_err(|error| FileError::Write { path: path.into(), error })
+}
+
+fn json_error(path: &Path) -> impl FnOnce(serde_json::Error) -> FileError {
+    move |error| FileError::Json { path: path.into(), error }
+}

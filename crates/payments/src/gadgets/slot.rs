@@ -1,0 +1,187 @@
+//! A slot: the rows that take a checkpoint through one payment, or past one that is only padding.
+
+use tutti_circuit::{Builder, Gate, Step, UNUSED, Variable};
+
+use super::Bits;
+use super::curve::Point;
+use super::eddsa::SignatureInputs;
+use crate::payment::{domain, shifted};
+use crate::poseidon::{Input, input};
+use crate::{Checkpoint, DEPTH, PaymentField, Signature};
+
+/// All that a prover chooses for a slot. Numbers are field elements, since nothing but the gates limits them.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Slot<F: PaymentField> {
+    pub before: Checkpoint<F>,
+    /// 1, or 0 for padding. Padding proves a valid payment in some other tree, and leaves the checkpoint as it is.
+    pub real: F,
+    pub amount: F,
+    pub nonce: F,
+    pub sender_key: [F; 2],
+    /// The sender's balance after the payment.
+    pub balance_left: F,
+    pub sender: Leg<F>,
+    pub receiver_key_hash: F,
+    /// The receiver's word after the payment.
+    pub receiver_word: F,
+    /// In the tree that the debit leaves.
+    pub receiver: Leg<F>,
+    pub signature: Signature<F>,
+    pub challenge: F::BigInt,
+}
+
+/// Where an account is.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Leg<F> {
+    pub index: F,
+    pub siblings: [F; DEPTH],
+}
+
+/// The variables that take a [`Slot`]'s values.
+pub(crate) struct SlotInputs {
+    before: [Variable; 2],
+    real: Variable,
+    amount: Bits,
+    nonce: Bits,
+    sender_key: Point,
+    balance_left: Bits,
+    sender: LegInputs,
+    receiver_key_hash: Variable,
+    receiver_word: Bits,
+    receiver: LegInputs,
+    signature: SignatureInputs,
+}
+
+/// The rows of a slot. Its state is the root, then the payments hash.
+pub(crate) fn step<F: PaymentField>(chain_id: u64) -> (Step<F>, SlotInputs) {
+    let mut builder = Builder::new();
+    let (inputs, after) = SlotInputs::new(&mut builder, chain_id);
+    (Step { program: builder.finish(), state_in: inputs.before.to_vec(), state_out: after.to_vec() }, inputs)
+}
+
+impl SlotInputs {
+    fn new<F: PaymentField>(builder: &mut Builder<F>, chain_id: u64) -> (Self, [Variable; 2]) {
+        let [root, payments_hash, real, key_x, key_y, receiver_key_hash] = [(); 6].map(|()| builder.input());
+        let (amount_bits, amount) = Bits::with_number(builder, "amount of 64 bits", 64);
+        let (nonce_bits, nonce) = Bits::with_number(builder, "nonce of 32 bits", 32);
+        // One more would carry into the balance.
+        builder.labelled("nonce not the last", |builder| builder.assert_differs(nonce, u32::MAX));
+        let (left_bits, left) = Bits::with_number(builder, "no overdraft", 64);
+        let (word_bits, word) = Bits::with_number(builder, "no overflow", 96);
+
+        // A word is nonce + 2^32·balance.
+        let (sum, two_32) = (Gate::ZERO.qa(1), shifted::<F>(1, 32));
+        let (sender, debit) = builder.labelled("sender", |builder| {
+            let key_hash = hash(builder, input(key_x), input(key_y));
+            let balance = builder.add(left, amount);
+            LegInputs::update(
+                builder,
+                key_hash,
+                [(sum.qb(two_32), nonce, balance), (sum.qb(two_32).qk(1), nonce, left)],
+            )
+        });
+        let (receiver, credit) = builder.labelled("receiver", |builder| {
+            LegInputs::update(builder, receiver_key_hash, [(sum.qb(-two_32), word, amount), input(word)])
+        });
+        // Otherwise a payment to oneself could credit the balance from before the debit.
+        builder.labelled("credit follows debit", |builder| builder.assert_equal(debit.new_root, credit.old_root));
+
+        // All four parts have been range-checked, so the sum names just one payment.
+        let data = builder.labelled("data", |builder| {
+            let accounts = builder.add_scaled(debit.index, two_32, credit.index);
+            let rest = builder.compute(Gate::ZERO.qa(shifted::<F>(1, 64)).qb(shifted::<F>(1, 128)), amount, nonce);
+            builder.add(accounts, rest)
+        });
+        let message = (sum.qk(domain::<F>(chain_id)), data, UNUSED);
+        let signature =
+            builder.labelled("signature", |builder| SignatureInputs::verify(builder, [key_x, key_y], message));
+        let extended = builder.labelled("payments hash", |builder| hash(builder, input(payments_hash), input(data)));
+
+        builder.labelled("real or padding", |builder| builder.assert_bit(real));
+        builder.labelled("sender in the tree", |builder| {
+            let difference = builder.sub(debit.old_root, root);
+            builder.constrain(Gate::ZERO.qm(1), [real, difference, UNUSED]);
+        });
+        let after = builder.labelled("checkpoint", |builder| {
+            [builder.select(real, root, credit.new_root), builder.select(real, payments_hash, extended)]
+        });
+        let inputs = SlotInputs {
+            before: [root, payments_hash],
+            real,
+            amount: amount_bits,
+            nonce: nonce_bits,
+            sender_key: [key_x, key_y],
+            balance_left: left_bits,
+            sender,
+            receiver_key_hash,
+            receiver_word: word_bits,
+            receiver,
+            signature,
+        };
+        (inputs, after)
+    }
+
+    /// Sets the inputs among one slot's values.
+    pub fn assign<F: PaymentField>(&self, values: &mut [F], slot: &Slot<F>) {
+        for (variable, value) in [
+            (self.before[0], slot.before.root),
+            (self.before[1], slot.before.payments_hash),
+            (self.real, slot.real),
+            (self.sender_key[0], slot.sender_key[0]),
+            (self.sender_key[1], slot.sender_key[1]),
+            (self.receiver_key_hash, slot.receiver_key_hash),
+        ] {
+            values[variable as usize] = value;
+        }
+        for (bits, number) in [
+            (&self.amount, slot.amount),
+            (&self.nonce, slot.nonce),
+            (&self.balance_left, slot.balance_left),
+            (&self.receiver_word, slot.receiver_word),
+        ] {
+            bits.assign(values, number.into_bigint());
+        }
+        self.sender.assign(values, &slot.sender);
+        self.receiver.assign(values, &slot.receiver);
+        self.signature.assign(values, &slot.signature, slot.challenge);
+    }
+}
+
+struct LegInputs {
+    index: Bits,
+    siblings: [Variable; DEPTH],
+}
+
+/// One leaf's change, as the rows see it.
+struct Update {
+    index: Variable,
+    old_root: Variable,
+    new_root: Variable,
+}
+
+impl LegInputs {
+    /// Hashes an account's old and new word up one path: both share the index's bits, and the siblings.
+    fn update<F: PaymentField>(builder: &mut Builder<F>, key_hash: Variable, words: [Input<F>; 2]) -> (Self, Update) {
+        let (bits, index) = Bits::with_number(builder, "index", DEPTH);
+        let siblings = [(); DEPTH].map(|()| builder.input());
+        let [old_root, new_root] = words.map(|word| {
+            let leaf = hash(builder, input(key_hash), word);
+            bits.0.iter().zip(siblings).fold(leaf, |node, (&is_right, sibling)| {
+                // The shift swaps the two, or is zero.
+                let difference = builder.sub(sibling, node);
+                let shift = builder.mul(is_right, difference);
+                hash(builder, (Gate::ZERO.qa(1).qb(1), node, shift), (Gate::ZERO.qa(1).qb(-1), sibling, shift))
+            })
+        });
+        (LegInputs { index: bits, siblings }, Update { index, old_root, new_root })
+    }
+
+    fn assign<F: PaymentField>(&self, values: &mut [F], leg: &Leg<F>) {
+        self.index.assign(values, leg.index.into_bigint());
+        self.siblings.iter().zip(leg.siblings).for_each(|(&variable, value)| values[variable as usize] = value);
+    }
+}
+
+fn hash<F: PaymentField>(builder: &mut Builder<F>, left: Input<F>, right: Input<F>) -> Variable {
+    F::constants().poseidon2.gadget(builder, &[left, right])
+}

@@ -1,0 +1,42 @@
+//! The payment circuit, and all that makes its batches. docs/payments.md has the formats.
+//!
+//! The operator keeps a [`State`]: the accounts and their Merkle tree. [`State::pack`] turns signed [`Payment`]s into a
+//! batch and advances the state. [`Payments`] is the circuit: it cuts a batch into slices, and makes each one's witness
+//! from its input alone.
+//!
+//! - The packer, the witness and the gates apply the same rules, so a batch that packs can be proven.
+//! - Soundness rests on the gates alone. The earlier checks are there to name the payment at fault.
+//! - A batch suits any slicing that has room for it.
+//!
+//! This crate knows nothing of proving.
+
+mod batch;
+mod circuit;
+mod field;
+mod files;
+mod gadgets;
+mod json;
+mod pack;
+mod payment;
+mod poseidon;
+mod replay;
+mod signature;
+mod state;
+mod traffic;
+mod tree;
+
+pub use circuit::{Params, ParamsError, Payments};
+pub use field::PaymentField;
+pub use files::{FileError, PackFiles, Packed, pack_files};
+pub use pack::{PackError, Packing};
+pub use payment::{Account, Checkpoint, Funds, Invalid, Payment};
+pub use signature::{Point, Signature};
+pub use state::State;
+pub use traffic::{Flaw, Traffic, generate};
+
+/// The circuit's name in recipes and in batches.
+pub const KIND: &str = "payments";
+/// The depth of the tree of accounts.
+pub const DEPTH: usize = 24;
+/// The chain id that signatures name, unless another is chosen.
+pub const CHAIN_ID_DEFAULT: u64 = 7;

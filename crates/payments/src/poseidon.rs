@@ -1,0 +1,196 @@
+//! Poseidon, rewritten so that a hash of two inputs takes about 157 rows.
+//!
+//! The usual form carries a state of `T` lanes through the rounds. Here the only values are the S-box inputs, and
+//! **each is affine in `x` and `x^5` of the last `T` S-box inputs before its round**. That one rule covers the full
+//! rounds, the partial rounds (by Cayley-Hamilton), and the ways between them, and such a sum takes `T − 1` rows.
+//! The same sums are the quick way to hash outside the circuit, so both use them.
+
+use ark_crypto_primitives::sponge::poseidon::find_poseidon_ark_and_mds;
+use ark_ff::PrimeField;
+use tutti_circuit::{Builder, Gate, UNUSED, Variable, fifth_power};
+
+const FULL_ROUNDS: usize = 8;
+/// A hash of five inputs has 48 S-boxes in its full rounds, and at most 60 in the others. The digest counts as one.
+const SBOXES_MAX: usize = 109;
+
+/// The hash of `T − 1` inputs: lane 0 of the permutation of `[0, inputs..]`, as in circomlib.
+pub(crate) struct Poseidon<F, const T: usize> {
+    first_constants: [F; T],
+    /// Each S-box input after the first round's, and last the digest.
+    sums: Vec<Sum<F, T>>,
+}
+
+/// `constant + Σ linear[i]·x[first + i] + fifth[i]·x[first + i]^5`, over the S-box inputs `x`.
+struct Sum<F, const T: usize> {
+    first: usize,
+    linear: Option<[F; T]>,
+    fifth: [F; T],
+    constant: F,
+}
+
+/// An input of the gadget: a gate's value on two variables. It rides on the row that adds the first round constant.
+pub(crate) type Input<F> = (Gate<F>, Variable, Variable);
+
+/// The input that is just one variable.
+pub(crate) fn input<F: PrimeField>(variable: Variable) -> Input<F> {
+    (Gate::ZERO.qa(F::ONE), variable, UNUSED)
+}
+
+impl<F: PrimeField, const T: usize> Poseidon<F, T> {
+    pub fn hash(&self, inputs: &[F]) -> F {
+        assert_eq!(inputs.len(), T - 1);
+        let (mut x, mut x5) = ([F::ZERO; SBOXES_MAX], [F::ZERO; SBOXES_MAX]);
+        for (lane, &input) in (1..).zip(inputs) {
+            x5[lane] = fifth_power(input + self.first_constants[lane]);
+        }
+        for (index, sum) in (T..).zip(&self.sums) {
+            let dot = |scales, x: &[F]| F::sum_of_products(scales, x[sum.first..].first_chunk().expect("a window"));
+            x[index] =
+                sum.constant + sum.linear.as_ref().map_or(F::ZERO, |linear| dot(linear, &x)) + dot(&sum.fifth, &x5);
+            x5[index] = fifth_power(x[index]);
+        }
+        x[T + self.sums.len() - 1]
+    }
+
+    pub fn gadget(&self, builder: &mut Builder<F>, inputs: &[Input<F>]) -> Variable {
+        assert_eq!(inputs.len(), T - 1);
+        // Lane 0 starts from a constant, which the sums have absorbed.
+        let mut x = vec![UNUSED];
+        for (&(gate, a, b), &constant) in inputs.iter().zip(&self.first_constants[1..]) {
+            x.push(builder.compute(gate.qk(gate.qk + constant), a, b));
+        }
+        for Sum { first, linear, fifth, constant } in &self.sums {
+            let linear = linear.unwrap_or([F::ZERO; T]);
+            let terms: Vec<_> = (0..T).map(|i| (x[first + i], linear[i], fifth[i])).filter(|t| t.0 != UNUSED).collect();
+            let [(a, qa, qa5), (b, qb, qb5), ref others @ ..] = terms[..] else { unreachable!("T is at least 3") };
+            let mut sum = builder.compute(Gate::ZERO.qa(qa).qa5(qa5).qb(qb).qb5(qb5).qk(*constant), a, b);
+            for &(a, qa, qa5) in others {
+                sum = builder.compute(Gate::ZERO.qa(qa).qa5(qa5).qb(F::ONE), a, sum);
+            }
+            x.push(sum);
+        }
+        x[x.len() - 1]
+    }
+
+    /// Runs the rounds on symbols, with the reference constants from the Grain generator.
+    pub fn new(partial_rounds: usize) -> Self {
+        let (constants, matrix) = reference_constants::<F>(T, partial_rounds);
+        let rounds = constants.len();
+        let mut state: [Form<F>; T] = std::array::from_fn(Form::output);
+        state[0] = Form { constant: fifth_power(constants[0][0]), outputs: [F::ZERO; SBOXES_MAX] };
+        // Each S-box's input, where it is worth knowing: a partial round's is what reveals the lanes that pass it by.
+        let mut inputs: Vec<Option<Form<F>>> = vec![None; T];
+        let mut sums = Vec::new();
+        for round in 1..=rounds {
+            let constant = |lane| constants.get(round).map_or(F::ZERO, |constants: &Vec<F>| constants[lane]);
+            state = std::array::from_fn(|lane| Form::mix(&matrix[lane], &state, constant(lane)));
+            let full = round < FULL_ROUNDS / 2 || (rounds - FULL_ROUNDS / 2..rounds).contains(&round);
+            let first = inputs.len() - T;
+            for lane in &mut state[..if full { T } else { 1 }] {
+                sums.push(Sum::new(lane, first, &inputs[first..][..T]));
+                let input = std::mem::replace(lane, Form::output(inputs.len()));
+                inputs.push((!full).then_some(input));
+            }
+        }
+        Poseidon { first_constants: std::array::from_fn(|lane| constants[0][lane]), sums }
+    }
+}
+
+/// The constants of each round, and the matrix.
+fn reference_constants<F: PrimeField>(width: usize, partial_rounds: usize) -> (Vec<Vec<F>>, Vec<Vec<F>>) {
+    find_poseidon_ark_and_mds(F::MODULUS_BIT_SIZE.into(), width - 1, FULL_ROUNDS as u64, partial_rounds as u64, 0)
+}
+
+/// An affine form in the S-box outputs.
+#[derive(Clone)]
+struct Form<F> {
+    constant: F,
+    outputs: [F; SBOXES_MAX],
+}
+
+impl<F: PrimeField> Form<F> {
+    fn output(sbox: usize) -> Self {
+        Form { constant: F::ZERO, outputs: std::array::from_fn(|index| if index == sbox { F::ONE } else { F::ZERO }) }
+    }
+
+    fn mix(scales: &[F], forms: &[Self], constant: F) -> Self {
+        let sum = |part: &dyn Fn(&Self) -> F| forms.iter().zip(scales).map(|(form, scale)| part(form) * scale).sum();
+        let outputs = std::array::from_fn(|sbox| sum(&|form| form.outputs[sbox]));
+        Form { constant: constant + sum(&|form| form.constant), outputs }
+    }
+}
+
+impl<F: PrimeField, const T: usize> Sum<F, T> {
+    /// Writes `target` over the outputs and the known `inputs` of the S-boxes from `first` on.
+    fn new(target: &Form<F>, first: usize, inputs: &[Option<Form<F>>]) -> Self {
+        let outputs: [_; T] = std::array::from_fn(|index| Form::output(first + index));
+        let known: Vec<_> = (0..T).rev().filter_map(|index| Some((index, inputs[index].as_ref()?))).collect();
+        let basis: Vec<_> = outputs.iter().chain(known.iter().map(|&(_, form)| form)).collect();
+        let scales = solve(&basis, target);
+
+        let (mut linear, mut constant) = ([F::ZERO; T], target.constant);
+        for (&(index, form), &scale) in known.iter().zip(&scales[T..]) {
+            linear[index] = scale;
+            constant -= scale * form.constant;
+        }
+        let linear = (linear != [F::ZERO; T]).then_some(linear);
+        Sum { first, linear, fifth: std::array::from_fn(|index| scales[index]), constant }
+    }
+}
+
+/// Scales that combine `basis` into `target`, up to a constant, by Gauss-Jordan elimination. It prefers earlier forms.
+fn solve<F: PrimeField>(basis: &[&Form<F>], target: &Form<F>) -> Vec<F> {
+    let equation = |sbox| basis.iter().chain([&target]).map(|form| form.outputs[sbox]).collect();
+    let mut equations: Vec<Vec<F>> = (0..SBOXES_MAX).map(equation).collect();
+    let mut pivots: Vec<Option<Vec<F>>> = Vec::new();
+    for unknown in 0..basis.len() {
+        let pivot = equations.iter().find_map(|equation| {
+            let scale = equation[unknown].inverse()?;
+            Some(equation.iter().map(|&x| x * scale).collect::<Vec<_>>())
+        });
+        for equation in equations.iter_mut().chain(pivots.iter_mut().flatten()) {
+            let scale = equation[unknown];
+            if let Some(pivot) = pivot.as_ref().filter(|_| !scale.is_zero()) {
+                equation.iter_mut().zip(pivot).for_each(|(x, y)| *x -= scale * y);
+            }
+        }
+        pivots.push(pivot);
+    }
+    assert!(equations.iter().all(|equation| equation[basis.len()].is_zero()), "the window determines the target");
+    pivots.iter().map(|pivot| pivot.as_ref().map_or(F::ZERO, |pivot| pivot[basis.len()])).collect()
+}
+
+#[cfg(test)]
+mod tests {
+    use ark_crypto_primitives::sponge::poseidon::{PoseidonConfig, PoseidonSponge};
+    use ark_crypto_primitives::sponge::{CryptographicSponge, FieldBasedCryptographicSponge};
+
+    use super::*;
+
+    /// Compares the hash and its gadget with arkworks' round-by-round permutation. Returns the gadget's rows.
+    fn compare<F: PrimeField, const T: usize>(partial_rounds: usize) -> usize {
+        let poseidon = Poseidon::<F, T>::new(partial_rounds);
+        let mut builder = Builder::new();
+        let variables: Vec<_> = (1..T).map(|_| builder.input()).collect();
+        let digest = poseidon.gadget(&mut builder, &variables.iter().copied().map(input).collect::<Vec<_>>());
+        let program = builder.finish();
+
+        let (constants, matrix) = reference_constants(T, partial_rounds);
+        let config = PoseidonConfig::new(FULL_ROUNDS, partial_rounds, 5, matrix, constants.clone(), T - 1, 1);
+        let edges = [F::ZERO, F::ONE, F::NEG_ONE].map(|value| vec![value; T]);
+        for inputs in edges.iter().chain(&constants[..8]).map(|values| &values[1..]) {
+            let mut sponge = PoseidonSponge::new(&config);
+            sponge.state[1..].copy_from_slice(inputs);
+            sponge.squeeze_native_field_elements(1);
+            let witness = program.witness(&variables.iter().copied().zip(inputs.to_vec()).collect::<Vec<_>>()).unwrap();
+            assert_eq!([poseidon.hash(inputs), witness.values[digest as usize]], [sponge.state[0]; 2]);
+        }
+        program.template().rows.len()
+    }
+
+    #[test]
+    fn the_sums_are_the_permutation() {
+        assert_eq!([compare::<ark_bn254::Fr, 3>(57), compare::<ark_bn254::Fr, 6>(60)], [157, 514]);
+        assert_eq!([compare::<ark_bls12_381::Fr, 3>(56), compare::<ark_bls12_381::Fr, 6>(57)], [155, 499]);
+    }
+}

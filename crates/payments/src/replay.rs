@@ -1,0 +1,156 @@
+//! From a section to its slots: plays the payments against the multiproof, to learn each one's paths.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+
+use rayon::prelude::*;
+use tutti_circuit::Refusal;
+
+use crate::batch::{Owner, Section};
+use crate::field::hash;
+use crate::gadgets::{Leg, Slot};
+use crate::payment::shifted;
+use crate::signature::challenge;
+use crate::tree::{self, History, Place, ROOT, Write};
+use crate::{Checkpoint, Funds, Invalid, Payment, PaymentField};
+
+/// The part of a section that falls in one slice, played out. It is played to the end even if it is invalid.
+///
+/// In the tree's history, time 0 is just before the first of these payments. The `k`th of them, from 0, debits at time
+/// `2k + 1` and credits at time `2k + 2`.
+pub(crate) struct Replay<'a, F> {
+    section: &'a Section<F>,
+    chain_id: u64,
+    /// The index in the batch of the first move.
+    first: u64,
+    moves: Vec<Move<'a, F>>,
+    key_hashes: BTreeMap<u32, F>,
+    history: History<F>,
+    /// The one before each move, and the one after the last.
+    checkpoints: Vec<Checkpoint<F>>,
+}
+
+/// A payment, and the funds that it finds. `None` is no account.
+struct Move<'a, F> {
+    payment: &'a Payment<F>,
+    sender: Option<Funds>,
+    /// After the debit.
+    receiver: Option<Funds>,
+}
+
+impl<'a, F: PaymentField> Replay<'a, F> {
+    /// Plays those of `slots` that are in `section`, which is claimed to start at `start`.
+    pub fn new(section: &'a Section<F>, start: Checkpoint<F>, slots: &Range<u64>, chain_id: u64) -> Self {
+        let (first, end) = (slots.start.max(section.first), slots.end.min(section.range().end));
+        let (earlier, own) =
+            section.payments[..(end - section.first) as usize].split_at((first - section.first) as usize);
+        let mut funds: BTreeMap<_, _> = section.accounts.iter().map(|(&index, entry)| (index, entry.funds)).collect();
+        for payment in earlier {
+            Move::play(payment, &mut funds, |_, _| {});
+        }
+        let mut changes: Vec<_> = funds.iter().map(|(&index, &funds)| (index, 0, funds)).collect();
+        let play = |(k, payment): (u32, _)| {
+            Move::play(payment, &mut funds, |leg, (index, funds)| changes.push((index, 2 * k + leg, funds)))
+        };
+        let moves = (0..).zip(own).map(play).collect();
+
+        let key_hashes: BTreeMap<_, _> =
+            section.accounts.par_iter().map(|(&index, entry)| (index, entry.owner.key_hash())).collect();
+        let write =
+            |(index, time, funds): (u32, u32, Funds)| Write { index, time, value: funds.leaf(key_hashes[&index]) };
+        let history = History::new(changes.into_par_iter().map(write).collect(), |place| proven(section, place));
+
+        let mut payments_hash =
+            earlier.iter().fold(start.payments_hash, |so_far, payment| hash(so_far, payment.data()));
+        let root = |time| history.node(ROOT, time).unwrap_or(start.root);
+        let mut checkpoints = vec![Checkpoint { root: root(0), payments_hash }];
+        for (done, payment) in (1..).zip(own) {
+            payments_hash = hash(payments_hash, payment.data());
+            checkpoints.push(Checkpoint { root: root(2 * done), payments_hash });
+        }
+        Replay { section, chain_id, first, moves, key_hashes, history, checkpoints }
+    }
+
+    /// Names the first payment at fault, given the checkpoints that the batch claims on either side of the section.
+    /// A claim is checked by the slice that has the payment next to it.
+    pub fn check(&self, [start, end]: &[Checkpoint<F>; 2]) -> Result<(), Refusal> {
+        let (first, last) = (self.section.first, self.section.range().end - 1);
+        if self.first == first && self.checkpoints[0] != *start {
+            return Err(Refusal(format!(
+                "the accounts and paths given for payments {first} to {last} are not those of the root before them"
+            )));
+        }
+        let faults =
+            self.moves.par_iter().enumerate().find_map_first(|(k, played)| Some((k, self.judge(played).err()?)));
+        if let Some((k, why)) = faults {
+            return Err(Refusal(format!("payment {} is invalid: {why}", self.first + k as u64)));
+        }
+        if self.first + self.moves.len() as u64 > last && self.checkpoints[self.moves.len()] != *end {
+            return Err(Refusal(format!("the root or the payments hash claimed after payment {last} is wrong")));
+        }
+        Ok(())
+    }
+
+    /// One for each payment.
+    pub fn slots(&self) -> Vec<Slot<F>> {
+        self.moves.par_iter().enumerate().map(|(k, played)| self.slot(k, played)).collect()
+    }
+
+    fn judge(&self, &Move { payment, sender, receiver }: &Move<F>) -> Result<(), Invalid> {
+        payment.check_funds(sender, receiver)?;
+        payment.signature.verify(self.key(payment.from), payment.message(self.chain_id))
+    }
+
+    fn slot(&self, k: usize, &Move { payment, sender, receiver }: &Move<F>) -> Slot<F> {
+        let leg = |index: u32, time: usize| {
+            let sibling = |place| self.history.node(place, time as u32).unwrap_or_else(|| proven(self.section, place));
+            Leg { index: index.into(), siblings: tree::path(index).map(sibling) }
+        };
+        let (amount, sender_key) = (F::from(payment.amount), self.key(payment.from));
+        Slot {
+            before: self.checkpoints[k],
+            real: F::ONE,
+            amount,
+            nonce: payment.nonce.into(),
+            sender_key,
+            balance_left: F::from(sender.unwrap_or_default().balance) - amount,
+            sender: leg(payment.from, 2 * k),
+            receiver_key_hash: self.key_hashes.get(&payment.to).copied().unwrap_or_default(),
+            receiver_word: receiver.unwrap_or_default().word::<F>() + shifted::<F>(payment.amount, 32),
+            receiver: leg(payment.to, 2 * k + 1),
+            signature: payment.signature,
+            challenge: challenge(payment.signature.r8, sender_key, payment.message(self.chain_id)).into_bigint(),
+        }
+    }
+
+    fn key(&self, sender: u32) -> [F; 2] {
+        match self.section.accounts.get(&sender).map(|entry| entry.owner) {
+            Some(Owner::Key(key)) => key,
+            _ => [F::ZERO; 2],
+        }
+    }
+}
+
+impl<'a, F> Move<'a, F> {
+    /// Tells `changed` of the debit as leg 1, and of the credit as leg 2.
+    fn play(
+        payment: &'a Payment<F>,
+        funds: &mut BTreeMap<u32, Funds>,
+        mut changed: impl FnMut(u32, (u32, Funds)),
+    ) -> Self {
+        let mut change = |leg, index, apply: fn(&mut Funds, u64)| {
+            let funds = funds.get_mut(&index)?;
+            let before = *funds;
+            apply(funds, payment.amount);
+            changed(leg, (index, *funds));
+            Some(before)
+        };
+        Move { payment, sender: change(1, payment.from, Funds::debit), receiver: change(2, payment.to, Funds::credit) }
+    }
+}
+
+/// A node of the multiproof. Only the path of an account that does not exist asks for another, and gets zero.
+fn proven<F: PaymentField>(section: &Section<F>, place: Place) -> F {
+    let found = section.multiproof.binary_search_by_key(&place, |&(place, _)| place);
+    found.map_or(F::ZERO, |at| section.multiproof[at].1)
+}

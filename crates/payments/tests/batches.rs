@@ -1,0 +1,218 @@
+//! Whole batches: packed, split, and checked against every gate and copy.
+
+use std::sync::Arc;
+
+use ark_bn254::Fr;
+use ark_ff::Field;
+use bytes::Bytes;
+use rand::{Rng, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+use tutti_circuit::random::{self, Random};
+use tutti_circuit::{BatchError, Broken, Circuit, check};
+use tutti_payments::*;
+
+fn circuit<F: PaymentField>(slices: u32) -> Payments<F> {
+    Payments::new(Params::new(16, slices, None)).unwrap()
+}
+
+fn genesis<F: PaymentField>(accounts: u32) -> State<F> {
+    State::for_tests(accounts, CHAIN_ID_DEFAULT)
+}
+
+fn verdict<F: PaymentField>(circuit: &Payments<F>, batch: &Bytes) -> Result<(), Broken> {
+    check(circuit, &circuit.split(batch).unwrap())
+}
+
+fn batches_follow_on<F: PaymentField>() {
+    let (circuit, mut state) = (circuit::<F>(4), genesis::<F>(5));
+    for payments in [None, Some(3), Some(0), Some(4), None] {
+        let before = state.checkpoint();
+        let batch = generate(&mut state, &circuit, Traffic { seed: 1, payments, flaw: None });
+        let (split, after) = (circuit.split(&batch).unwrap(), state.checkpoint());
+        assert_eq!(split.public_inputs, [before.root, before.payments_hash, after.root, after.payments_hash]);
+        assert_eq!(before == after, payments == Some(0));
+        assert_eq!(check(&circuit, &split), Ok(()));
+    }
+    // The tree that was kept up to date is the tree of the accounts.
+    assert_eq!(State::genesis(state.accounts().to_vec(), 0).unwrap().checkpoint().root, state.checkpoint().root);
+}
+
+#[test]
+fn full_part_filled_and_empty_batches_follow_on() {
+    batches_follow_on::<Fr>();
+    batches_follow_on::<ark_bls12_381::Fr>();
+}
+
+#[test]
+fn any_packing_suits_any_slicing_and_gives_the_same_witness() {
+    let genesis = genesis::<Fr>(12);
+    let payments = genesis.make_up_payments(1, 11, None);
+    for (rows_log2, per_slice) in [(15, 1), (17, 5)] {
+        let circuit = Payments::<Fr>::new(Params::new(rows_log2, 16, Some(11))).unwrap();
+        assert_eq!(circuit.per_slice(), per_slice);
+        let witnesses = [None, Some(1), Some(3), Some(91)].map(|per_slice| {
+            let batch = genesis.clone().pack(&payments, Packing { unchecked: false, per_slice }).unwrap();
+            assert!(batch.len() <= circuit.batch_bytes_max());
+            let split = circuit.split(&batch).unwrap();
+            assert_eq!(check(&circuit, &split), Ok(()));
+            (0..).zip(&split.inputs).map(|(slice, input)| circuit.witness(slice, input).unwrap()).collect::<Vec<_>>()
+        });
+        assert!(witnesses.iter().all(|witness| *witness == witnesses[0]));
+    }
+}
+
+#[test]
+fn the_key_fixes_the_capacity() {
+    fn sizes<F: PaymentField>(params: Params) -> Result<[u32; 3], String> {
+        let circuit = Payments::<F>::new(params).map_err(|error| error.to_string())?;
+        Ok([circuit.capacity(), circuit.per_slice(), circuit.shape().active])
+    }
+    let real = Params::new(21, 512, Some(40_000));
+    assert_eq!(sizes::<Fr>(Params::new(16, 8, None)), Ok([16, 2, 8]));
+    assert_eq!(sizes::<Fr>(real), Ok([40_000, 91, 440]));
+    assert_eq!(sizes::<Fr>(Params { per_slice: Some(79), ..real }), Ok([40_000, 79, 507]));
+    assert_eq!(sizes::<ark_bls12_381::Fr>(real), Ok([40_000, 91, 440]));
+    assert!(sizes::<Fr>(Params { slices: 256, ..real }).unwrap_err().contains("need 440 slices"));
+    assert!(sizes::<Fr>(Params { per_slice: Some(92), ..real }).unwrap_err().contains("2^22 rows"));
+    assert!(sizes::<Fr>(Params::new(14, 8, None)).unwrap_err().contains("2^15 rows"));
+    assert!(sizes::<Fr>(Params::new(16, 8, Some(0))).is_err());
+
+    let circuit = Payments::<Fr>::new(Params::new(16, 8, Some(5))).unwrap();
+    assert!(Arc::ptr_eq(&circuit.layout(0).template, &circuit.layout(2).template));
+    let batch = generate(&mut genesis(3), &circuit, Traffic { payments: Some(6), ..Traffic::default() });
+    assert!(matches!(circuit.split(&batch), Err(BatchError::TooLarge(_))));
+}
+
+#[test]
+fn an_invalid_payment_is_named_and_the_gates_alone_refuse_it() {
+    let (circuit, bare, mut state) = (circuit::<Fr>(4), circuit::<Fr>(4).without_early_checks(), genesis::<Fr>(3));
+    let start = state.clone();
+    for (flaw, reason) in [
+        (Flaw::Signature, "its signature is not the sender's"),
+        (Flaw::Nonce, "its nonce is"),
+        (Flaw::Overdraft, "it sends"),
+        (Flaw::NoAccount, "there is no account 3"),
+    ] {
+        let payments = state.make_up_payments(1, 8, Some((5, flaw)));
+        let refusal = state.pack(&payments, Packing::default()).unwrap_err().to_string();
+        assert!(refusal.starts_with(&format!("payment 5 is invalid: {reason}")), "{refusal}");
+
+        for per_slice in [2, 7] {
+            let batch = state.pack(&payments, Packing { unchecked: true, per_slice: Some(per_slice) }).unwrap();
+            let broken = verdict(&circuit, &batch).unwrap_err().to_string();
+            assert!(broken.starts_with(&format!("slice 2: payment 5 is invalid: {reason}")), "{broken}");
+            assert!(matches!(verdict(&bare, &batch), Err(Broken::Gate { slice: 2, .. })));
+            // No later slice takes the blame.
+            assert!(circuit.witness(3, &circuit.split(&batch).unwrap().inputs[3]).is_ok());
+        }
+        assert_eq!(state, start);
+    }
+}
+
+#[test]
+fn slices_that_are_each_valid_must_agree_at_their_boundary() {
+    let circuit = circuit::<Fr>(4);
+    let split =
+        |seed| circuit.split(&generate(&mut genesis(50), &circuit, Traffic { seed, ..Traffic::default() })).unwrap();
+    let (mut mixed, other) = (split(1), split(2));
+    mixed.inputs[2] = other.inputs[2].clone();
+    assert!(matches!(check(&circuit, &mixed), Err(Broken::Copy { from: (1, _), to: (2, _) })));
+}
+
+#[test]
+fn each_claimed_public_input_is_checked_early_and_by_the_gates() {
+    let (circuit, bare) = (circuit::<Fr>(2), circuit::<Fr>(2).without_early_checks());
+    let good = generate(&mut genesis(9), &circuit, Traffic { payments: Some(3), ..Traffic::default() });
+    for last_byte in [67, 99, good.len() - 33, good.len() - 1] {
+        let mut batch = good.to_vec();
+        batch[last_byte] ^= 1;
+        let batch = batch.into();
+        assert!(matches!(verdict(&circuit, &batch), Err(Broken::Refused { .. })));
+        assert!(matches!(verdict(&bare, &batch), Err(Broken::Copy { .. } | Broken::Gate { .. })));
+    }
+    let mut split = circuit.split(&good).unwrap();
+    split.public_inputs[2] += Fr::ONE;
+    assert_eq!(check(&circuit, &split), Err(Broken::PublicInput { index: 2 }));
+}
+
+#[test]
+fn another_circuits_batch_is_recognised() {
+    let circuit = circuit::<Fr>(1);
+    for batch in [
+        State::<Fr>::for_tests(1, 8).pack(&[], Packing::default()).unwrap(),
+        genesis::<ark_bls12_381::Fr>(1).pack(&[], Packing::default()).unwrap(),
+        Random::<Fr>::new(random::Params { rows_log2: 16, slices: 1, plain: false }).unwrap().generate(1),
+    ] {
+        assert!(matches!(circuit.split(&batch), Err(BatchError::OtherCircuit(_))));
+    }
+}
+
+/// Keys and batch files that are out there depend on these bytes.
+#[test]
+fn the_gates_and_the_formats_are_pinned() {
+    let (circuit, mut state) = (circuit::<Fr>(2), genesis::<Fr>(5));
+    let batch = generate(&mut state, &circuit, Traffic::default());
+    let digests = [&circuit.layout(0).template.digest()[..], &batch, &state.to_bytes()];
+    assert_eq!(digests.map(|bytes| blake3::hash(bytes).to_hex()[..8].to_owned()), ["c3591e38", "9d3ce753", "d4a4084f"]);
+}
+
+fn mutate(bytes: &[u8], rng: &mut impl Rng) -> Vec<u8> {
+    let mut bytes = bytes.to_vec();
+    // The sizes and indices are near the front.
+    let reach = if rng.random() { bytes.len() } else { bytes.len().min(450) };
+    let at = rng.random_range(0..reach);
+    match rng.random_range(0..8) {
+        0 => bytes.truncate(at),
+        1 => bytes.insert(at, rng.random()),
+        2 => bytes[at] = if bytes[at] == 0xff { 0 } else { 0xff },
+        _ => bytes[at] ^= 1 << rng.random_range(0..8),
+    }
+    bytes
+}
+
+/// Also, whatever is wrong with a batch is found by `split` or by some slice's own witness.
+#[test]
+fn mutated_batches_never_panic_and_never_pass() {
+    let circuit = circuit::<Fr>(2);
+    let mut state = genesis::<Fr>(40);
+    let good =
+        state.pack(&state.make_up_payments(1, 4, None), Packing { unchecked: false, per_slice: Some(3) }).unwrap();
+    let inputs = circuit.split(&good).unwrap().inputs;
+    let mut rng = ChaCha8Rng::seed_from_u64(1);
+    for _ in 0..600 {
+        if let Ok(split) = circuit.split(&mutate(&good, &mut rng).into()) {
+            // A repeated word can point to another place that holds the same bytes.
+            assert!(split.inputs == inputs || matches!(check(&circuit, &split), Err(Broken::Refused { .. })));
+        }
+    }
+}
+
+#[test]
+fn mutated_inputs_never_panic() {
+    let (circuit, bare) = (circuit::<Fr>(2), circuit::<Fr>(2).without_early_checks());
+    let inputs = circuit.split(&generate(&mut genesis(40), &circuit, Traffic::default())).unwrap().inputs;
+    let mut rng = ChaCha8Rng::seed_from_u64(2);
+    for round in 0..400 {
+        let slice = round % 2;
+        let input = mutate(&inputs[slice], &mut rng);
+        let _ = if round % 8 < 2 { &bare } else { &circuit }.witness(slice as u32, &input);
+    }
+    assert!(circuit.witness(1, &inputs[0]).is_err());
+}
+
+#[test]
+fn a_state_survives_its_file_and_damage_is_noticed() {
+    let mut state = genesis::<Fr>(37);
+    generate(&mut state, &circuit(4), Traffic::default());
+    let bytes = state.to_bytes();
+    assert_eq!(State::from_bytes(&bytes), Some(state));
+    assert_eq!(State::<ark_bls12_381::Fr>::from_bytes(&bytes), None);
+    let mut rng = ChaCha8Rng::seed_from_u64(3);
+    for _ in 0..1_000 {
+        assert_eq!(State::<Fr>::from_bytes(&mutate(&bytes, &mut rng)), None);
+        // With the checksum mended, the decoder itself must stand up to it.
+        let mut forged = mutate(&bytes[..bytes.len() - 32], &mut rng);
+        forged.extend(*blake3::hash(&forged).as_bytes());
+        let _ = State::<Fr>::from_bytes(&forged);
+    }
+}
