@@ -1,0 +1,32 @@
+//! Turns a verifying key into a Solidity verifier, on either curve.
+//!
+//! The contract is the hand-written source in `contracts/verifier`, with the key's bytes put in front. Nothing else
+//! is generated: the constructor works out all that it needs from those bytes, so an auditor reads one source, and a
+//! user compares one constant.
+//!
+//! This crate knows nothing of provers, clusters or chains.
+
+use tutti_verifier::{Bls12_381, Bn254, Curve, Rejected, VerifyingKey};
+
+const HEADER: &str = "\
+// SPDX-License-Identifier: MIT
+// Written by `tutti export-verifier`. Not audited. Compile with --via-ir --optimize, for Cancun or later.
+pragma solidity ^0.8.25;
+";
+const BN254: &str = include_str!("../../../contracts/verifier/Bn254.sol");
+const BLS12_381: &str = include_str!("../../../contracts/verifier/Bls12_381.sol");
+const VERIFIER: &str = include_str!("../../../contracts/verifier/Verifier.sol");
+
+/// The source of `contract TuttiVerifier` for one key, as one file with no imports.
+///
+/// The key is checked here, since the contract trusts it.
+pub fn verifier(key: &[u8]) -> Result<String, Rejected> {
+    let curve = match key.len() {
+        Bn254::KEY_BYTES => VerifyingKey::<Bn254>::from_bytes(key).and(Ok(BN254))?,
+        Bls12_381::KEY_BYTES => VerifyingKey::<Bls12_381>::from_bytes(key).and(Ok(BLS12_381))?,
+        bytes => return Err(Rejected::UnknownCurve { bytes }),
+    };
+    let words: String = key.chunks(32).map(|word| format!("\n    hex\"{}\"", hex::encode(word))).collect();
+    let key = format!("// The verifying key, as `GET /v1/key` gives it.\nbytes constant KEY ={words};\n");
+    Ok([HEADER, &key, VERIFIER, curve].join("\n"))
+}
