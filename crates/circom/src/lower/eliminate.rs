@@ -1,0 +1,108 @@
+//! Solves an equation for a private wire and puts the solution in the wire's place, wherever that saves rows.
+
+use ark_ff::PrimeField;
+
+use super::System;
+use super::emit::rows;
+use crate::sum::{Sum, Term, Wire};
+
+// A long solution, or one that goes into many equations, almost never saves a row, and takes long to try.
+const TERMS_MAX: usize = 8;
+const USERS_MAX: usize = 32;
+const SWEEPS_MAX: usize = 8;
+
+pub(super) fn eliminate<F: PrimeField>(system: &mut System<F>) {
+    let mut eliminator = Eliminator { users: vec![Vec::new(); system.is_public.len()], system };
+    let equations = eliminator.system.equations.len();
+    (0..equations).for_each(|index| eliminator.note_uses(index));
+    for _ in 0..SWEEPS_MAX {
+        if (0..equations).filter(|&index| eliminator.remove(index)).count() == 0 {
+            break;
+        }
+    }
+}
+
+struct Eliminator<'a, F> {
+    system: &'a mut System<F>,
+    /// For each wire, in rising order, every equation that holds it, and perhaps some that no longer do.
+    users: Vec<Vec<usize>>,
+}
+
+/// New equations by their index, and how many more rows they take than the old.
+struct Change<F> {
+    rewritten: Vec<(usize, Sum<F>)>,
+    growth: isize,
+}
+
+impl<F: PrimeField> Eliminator<'_, F> {
+    /// Removes an equation with one of its wires, if the others grow by fewer rows than it takes.
+    fn remove(&mut self, index: usize) -> bool {
+        let equation = &self.system.equations[index];
+        if equation.len() > TERMS_MAX {
+            return false;
+        }
+        let choices = equation.wires().filter_map(|wire| self.without(wire, index));
+        let best = choices.min_by_key(|change| change.growth);
+        let Some(Change { rewritten, .. }) = best.filter(|change| change.growth < rows(equation) as isize) else {
+            return false;
+        };
+        self.system.equations[index] = Sum::default();
+        for (user, equation) in rewritten {
+            self.system.equations[user] = equation;
+            self.note_uses(user);
+        }
+        true
+    }
+
+    /// The other users of `wire`, with the solution of equation `index` in its place.
+    fn without(&self, wire: Wire, index: usize) -> Option<Change<F>> {
+        let (equations, users) = (&self.system.equations, &self.users[wire as usize]);
+        let mut terms = equations[index].terms().filter(|term| term.wires().any(|other| other == wire));
+        let only_linear = terms.all(|term| term == Term::Linear(wire));
+        if !only_linear || self.system.is_public[wire as usize] || users.len() > USERS_MAX {
+            return None;
+        }
+        let solution = Sum::wire(wire).cancel(Term::Linear(wire), &equations[index].monic_in(Term::Linear(wire)));
+        let (mut growth, mut rewritten) = (0, Vec::new());
+        for &user in users.iter().filter(|&&user| user != index) {
+            let equation = substitute(&equations[user], wire, &solution)?;
+            growth += rows(&equation) as isize - rows(&equations[user]) as isize;
+            rewritten.push((user, equation));
+        }
+        Some(Change { growth, rewritten })
+    }
+
+    fn note_uses(&mut self, index: usize) {
+        for wire in self.system.equations[index].wires() {
+            let users = &mut self.users[wire as usize];
+            if let Err(at) = users.binary_search(&index) {
+                users.insert(at, index);
+            }
+        }
+    }
+}
+
+/// `equation` with `solution` for `wire`, if gates can still hold it.
+fn substitute<F: PrimeField>(equation: &Sum<F>, wire: Wire, solution: &Sum<F>) -> Option<Sum<F>> {
+    let value = |x: Wire| if x == wire { solution.clone() } else { Sum::wire(x) };
+    let (changed, kept): (Vec<_>, Vec<_>) = equation.iter().partition(|(term, _)| term.wires().any(|x| x == wire));
+    let mut terms = kept;
+    for (term, coefficient) in changed {
+        let replacement = match term {
+            Term::Linear(_) => solution.clone(),
+            Term::Product(x, y) if solution.is_affine() => value(x).times_affine(&value(y)),
+            Term::Fifth(_) if solution.varying().is_empty() => {
+                Sum::of(Term::One, tutti_circuit::fifth_power(solution.coefficient(Term::One)))
+            }
+            Term::Fifth(_) => {
+                let (x, k) = solution.as_multiple()?;
+                Sum::of(Term::Fifth(x), tutti_circuit::fifth_power(k))
+            }
+            _ => return None,
+        };
+        terms.extend(replacement.times(coefficient).iter());
+    }
+    let equation: Sum<F> = terms.into_iter().collect();
+    let products = equation.terms().filter(|term| matches!(term, Term::Product(..))).count();
+    (products <= 1).then_some(equation)
+}
