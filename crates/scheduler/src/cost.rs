@@ -6,13 +6,13 @@
 use tutti_work::{Piece, Pieces};
 
 /// Building the witness and checking it.
-pub const WITNESS: f32 = 0.4;
+pub const WITNESS: f32 = 0.5;
 
 /// Bringing a new worker to a slice: sending the input, and reading the key.
 pub(crate) const RECRUITING: f32 = 0.3;
 
 /// The most work that a worker does without a word. It is a little over an MSM, so that a piece needs no mark.
-pub(crate) const BETWEEN_MARKS: f32 = 1.15;
+pub(crate) const BETWEEN_MARKS: f32 = 1.25;
 
 /// Work that several of a run's pieces share.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -43,9 +43,9 @@ impl Stage {
     pub fn cost(self) -> f32 {
         match self {
             Stage::Witness => WITNESS,
-            Stage::Product => 0.4,
+            Stage::Product => 0.3,
             Stage::Gate => 2.0,
-            Stage::Copies => 1.5,
+            Stage::Copies => 2.5,
         }
     }
 }
@@ -53,11 +53,10 @@ impl Stage {
 /// What `piece` costs once its stages are done.
 pub fn own(piece: Piece) -> f32 {
     match piece {
-        Piece::A | Piece::B | Piece::C => 0.9,
-        Piece::Z | Piece::H0 | Piece::H1 | Piece::H2 | Piece::H3 | Piece::H4 => 1.0,
-        Piece::Values => 0.3,
-        Piece::Opening => 1.3,
         Piece::Audit => 0.05,
+        Piece::Values => 0.2,
+        Piece::Opening => 1.2,
+        _ => 1.0,
     }
 }
 

@@ -52,13 +52,13 @@ pub enum Action {
     Disconnect(LinkId),
     /// Read a saved batch and split it. Only a few are in memory at once.
     Load { job: JobId, id: u64 },
-    /// Free what is in memory for this batch. It is over, or it will be loaded again when its turn nears.
+    /// Free what is in memory for this batch. It was withdrawn, or will be loaded again when its turn nears.
     Unload { job: JobId },
     /// Combine the replies up to `round`. After a wrong reply, earlier rounds come again.
     Combine { job: JobId, id: u64, attempt: u32, round: Round, replies: Vec<SliceReplies> },
     /// Check the batch against the circuit on the coordinator itself.
     Check { job: JobId },
-    /// Write an outcome to the ledger. These come in id order, each after the last was published.
+    /// Write an outcome to the ledger, and free the batch. These come in id order, each after the last is published.
     Publish { job: JobId, id: u64, outcome: Outcome, stats: Stats },
     /// Something for the log and for a proof's timeline.
     Note(Note),

@@ -53,7 +53,7 @@ impl Scheduler {
 
     pub(super) fn withdraw(&mut self, key: JobId) {
         let Some(index) = self.jobs.iter().position(|job| job.key == key && job.id.is_none()) else { return };
-        if matches!(self.jobs.remove(index).stage, Stage::Loaded(_) | Stage::Proving) {
+        if matches!(self.jobs.remove(index).stage, Stage::Loaded(_) | Stage::Proving | Stage::Finished(..)) {
             self.cluster.actions.push(Action::Unload { job: key });
         }
         if let Some(index) = self.proofs.iter().position(|proof| proof.job == key) {
@@ -81,7 +81,6 @@ impl Scheduler {
             self.proof_time = Some(self.cluster.now.saturating_sub(proof.started_at));
         }
         self.job_mut(key).expect("a proof has a job").stage = Stage::Finished(outcome, stats);
-        self.cluster.actions.push(Action::Unload { job: key });
         self.publish();
         // If it must wait for an earlier id, its runs must not take up the memory which that batch needs.
         if !is_proven || self.job_mut(key).is_some_and(|job| matches!(job.stage, Stage::Finished(..))) {
@@ -110,7 +109,7 @@ impl Scheduler {
             let is_near = self.proofs.len() + unstarted <= at_once;
             let job = &mut self.jobs[index];
             match (&job.stage, job.id) {
-                (Stage::Proving | Stage::Finished(..) | Stage::Publishing, _) => continue,
+                (Stage::Proving | Stage::Publishing, _) => continue,
                 (Stage::Loaded(_), _) if is_next && self.proofs.len() < at_once => {
                     self.start(index);
                     continue;
@@ -122,6 +121,11 @@ impl Scheduler {
                 (Stage::Waiting, Some(id)) if is_near => {
                     job.stage = Stage::Loading;
                     self.cluster.actions.push(Action::Load { job: job.key, id });
+                }
+                // It waits for an earlier id or for its own, and meanwhile it is still in memory.
+                (Stage::Finished(..), _) => {
+                    unstarted += 1;
+                    continue;
                 }
                 _ => {}
             }
