@@ -9,7 +9,7 @@ use tutti_ledger::BatchId;
 use tutti_scheduler::{Action, Event, JobId, Note, Outcome};
 use tutti_work::Verdict;
 
-use super::{Leader, State, unix_ms};
+use super::{Job, Leader, State, unix_ms};
 use crate::node::RETRY_PAUSE;
 use crate::outcome::{self, Stats};
 use crate::proof_system::Statement;
@@ -23,7 +23,7 @@ impl Leader {
             Action::Send(link, order) => state.followers.send(link, order),
             Action::Disconnect(link) => _ = state.followers.remove(link).inspect(|gone| gone.hang_up.cancel()),
             Action::Load { job, id } => self.spawn(self.clone().load(job, id)),
-            Action::Unload { job } => _ = state.jobs.entry(job).and_modify(|job| job.statement = None),
+            Action::Unload { job } => _ = state.jobs.entry(job).and_modify(Job::unload),
             Action::Combine { job, id, attempt, round, replies } => self.compute(state, job, move |statement| {
                 Event::Combined { job, attempt, verdict: statement.combine(id, round, &replies) }
             }),
@@ -87,11 +87,7 @@ impl Leader {
         let total_ms = unix_ms().saturating_sub(ended.accepted_at_ms);
         let leader = self.node.name.clone();
         let stats = Stats { intake: ended.intake, proving, total_ms, bytes, bytes_per_slice_max, leader };
-        let public_inputs = match outcome {
-            Outcome::Proof(_) => ended.statement.expect("a batch is loaded until it is published").public_inputs(),
-            Outcome::Failure(_) => Vec::new(),
-        };
-        let json = outcome::encode(id, &outcome, &public_inputs, &stats);
+        let json = outcome::encode(id, &outcome, &ended.public_inputs, &stats);
         state.timelines.close(job, self.began.elapsed());
 
         let leader = self.clone();
