@@ -1,0 +1,189 @@
+//! A benchmark's results: each batch as it comes, then the summary, and the raw files.
+
+use std::collections::BTreeMap;
+use std::fs::File;
+use std::io::Write;
+use std::path::Path;
+
+use anyhow::Result;
+use serde::Serialize;
+use serde_json::{Value, json};
+use tutti_client::Client;
+
+use super::faults::Fault;
+use super::trial::Record;
+use super::usage::Usage;
+use crate::files;
+use crate::keys::Keys;
+
+/// With fewer waits than this, a 99th percentile is just one of the worst three.
+const P99_WAITS_MIN: usize = 300;
+const MIB: f64 = (1 << 20) as f64;
+
+pub struct Report<'a> {
+    keys: &'a Keys,
+    client: Client,
+    out: Option<(&'a Path, File)>,
+    records: Vec<Record>,
+    /// What the timed batches cost by the kernel's count, if the cluster is local and no node was restarted.
+    pub usage: Option<Usage>,
+}
+
+#[derive(Debug, PartialEq, Serialize)]
+struct Waits {
+    batches: usize,
+    median_ms: f64,
+    p99_ms: Option<f64>,
+    worst_ms: f64,
+}
+
+impl<'a> Report<'a> {
+    pub fn new(keys: &'a Keys, client: &Client, out: Option<&'a Path>) -> Result<Self> {
+        let open = |dir: &'a Path| -> Result<_> {
+            ["receipts", "timelines"].iter().try_for_each(|name| files::create_dir(&dir.join(name)))?;
+            files::write(
+                &dir.join("verifying-key.hex"),
+                format!("0x{}\n", hex::encode(keys.verifying_key())).as_ref(),
+            )?;
+            Ok((dir, File::create(dir.join("batches.jsonl"))?))
+        };
+        println!("Proving {keys}.");
+        keys.warning().iter().for_each(|warning| println!("{warning}."));
+        print_heading();
+        let client = client.clone().with_patience(crate::connection::BRIEFLY);
+        Ok(Report { keys, client, out: out.map(open).transpose()?, records: Vec::new(), usage: None })
+    }
+
+    pub async fn add(&mut self, record: Record, remark: &str) -> Result<()> {
+        print(&record, remark);
+        if let Some((dir, lines)) = &mut self.out {
+            let id = record.batch_id;
+            writeln!(lines, "{}", serde_json::to_string(&record)?)?;
+            files::write(&dir.join(format!("receipts/{id}.json")), &serde_json::to_vec(&record.receipt)?)?;
+            // A timeline lives in its leader's memory, and may have gone with it.
+            if let Ok(timeline) = self.client.get::<Value>(&format!("v1/batches/{id}/timeline")).await {
+                files::write(&dir.join(format!("timelines/{id}.json")), &serde_json::to_vec(&timeline)?)?;
+            }
+        }
+        self.records.push(record);
+        Ok(())
+    }
+
+    pub fn finish(self) -> Result<()> {
+        let mut by_fault = BTreeMap::<Fault, Vec<f64>>::new();
+        for record in &self.records {
+            let fault = record.strike.as_ref().map_or(Fault::Calm, |strike| strike.fault);
+            by_fault.entry(fault).or_default().push(record.wait_ms);
+        }
+        let by_fault: BTreeMap<_, _> = by_fault.into_iter().map(|(fault, waits)| (fault, Waits::of(waits))).collect();
+        let all = Waits::of(self.records.iter().map(|record| record.wait_ms).collect());
+
+        println!("\nAll {} proofs verified, each for its batch's public inputs.\n", all.batches);
+        self.print_costs();
+        if by_fault.keys().any(|&fault| fault != Fault::Calm) {
+            by_fault.iter().for_each(|(fault, waits)| waits.print(&fault.name(), by_fault.get(&Fault::Calm)));
+        }
+        all.print("wait", None);
+
+        let Some((dir, _)) = self.out else { return Ok(()) };
+        let summary = json!({
+            "circuit": self.keys.to_string(), "shape": self.keys.shape(), "warning": self.keys.warning(),
+            "waits": all, "waits_by_fault": by_fault, "usage": self.usage,
+        });
+        files::write(&dir.join("summary.json"), &serde_json::to_vec_pretty(&summary)?)
+    }
+
+    fn print_costs(&self) {
+        let all = |figure: &str| self.records.iter().filter_map(|record| stat(record, figure)).collect::<Vec<_>>();
+        let (typical, most) = (|figure: &str| median(&mut all(figure)), |figure| maximum(&all(figure)));
+        let total = |figure| all(figure).iter().sum::<f64>();
+        let (batches, slices) = (self.records.len() as f64, f64::from(self.keys.shape().active));
+        let rounds: Vec<_> = (0..5).map(|round| format!("{:.0}", typical(&format!("/rounds_ms/{round}")))).collect();
+        let start = self.records[0].started_unix_ms;
+        let ends: Vec<_> = self.records.iter().map(|r| r.started_unix_ms.abs_diff(start) as f64 + r.wait_ms).collect();
+
+        println!("rounds        {} ms (medians)", rounds.join(" + "));
+        println!("combining     {:.0} ms of that, in the leader (median)", typical("/combining_ms"));
+        println!("CPU           {:.0} ms a slice (median)", typical("/cpu_ms") / slices);
+        println!("memory        {:.0} MiB a worker, at most", most("/memory_peak_mib"));
+        println!("bytes sent    {:.0} a slice, at most", most("/bytes_per_slice_max"));
+        println!("duplicate     {:.1}% of all the work", 100.0 * total("/work_duplicate") / total("/work"));
+        println!("pace          a proof every {:.3} s", maximum(&ends) / batches / 1e3);
+        if let Some(usage) = self.usage {
+            println!(
+                "by the kernel {:.0} ms of CPU a slice, {:.0} ms a proof in the coordinators, and {:.1} MiB a worker with \
+                 shared pages counted once",
+                usage.worker_cpu_ms / batches / slices,
+                usage.coordinator_cpu_ms / batches,
+                usage.worker_memory_bytes as f64 / MIB / usage.workers as f64,
+            );
+        }
+    }
+}
+
+impl Waits {
+    fn of(mut waits: Vec<f64>) -> Waits {
+        let (batches, median_ms) = (waits.len(), median(&mut waits));
+        let p99_ms = (batches >= P99_WAITS_MIN).then(|| waits[(batches * 99).div_ceil(100) - 1]);
+        Waits { batches, median_ms, p99_ms, worst_ms: maximum(&waits) }
+    }
+
+    fn print(&self, name: &str, calm: Option<&Waits>) {
+        let show = |ms: f64| match calm {
+            Some(calm) => format!("{:.3} s ({:+.0}%)", ms / 1e3, (ms / calm.median_ms - 1.0) * 100.0),
+            None => format!("{:.3} s", ms / 1e3),
+        };
+        let p99 = self.p99_ms.map(|ms| format!(", p99 {}", show(ms))).unwrap_or_default();
+        println!("{name:<13} median {}{p99}, worst {}, of {}", show(self.median_ms), show(self.worst_ms), self.batches);
+    }
+}
+
+pub fn print_heading() {
+    println!("\nbatch   wait s  saved ms   wires product quotient  values opening   CPU s  bytes/slice");
+}
+
+/// One line under the heading. The rounds are in milliseconds.
+pub fn print(record: &Record, remark: &str) {
+    let figure = |name: &str| stat(record, name).unwrap_or(f64::NAN);
+    let [r0, r1, r2, r3, r4] = std::array::from_fn(|round| figure(&format!("/rounds_ms/{round}")));
+    let strike = record.strike.as_ref().map(|s| format!("{} {} at {:.0} ms", s.fault.name(), s.victim, s.at_ms));
+    let stand_ins = (figure("/stand_ins") > 0.0).then(|| format!("{} stand-ins", figure("/stand_ins")));
+    let retries = (record.attempts > 1).then(|| format!("sent {} times, {} refused", record.attempts, record.refusals));
+    let remark = (!remark.is_empty()).then(|| remark.to_owned());
+    let remarks: Vec<_> = [remark, strike, stand_ins, retries].into_iter().flatten().collect();
+    println!(
+        "{:>5} {:>8.3} {:>9.0} {r0:>7.0} {r1:>7.0} {r2:>8.0} {r3:>7.0} {r4:>7.0} {:>7.1} {:>12.0}  {}",
+        record.batch_id,
+        record.wait_ms / 1e3,
+        record.saved_ms,
+        figure("/cpu_ms") / 1e3,
+        figure("/bytes_per_slice_max"),
+        remarks.join("; "),
+    );
+}
+
+fn stat(record: &Record, pointer: &str) -> Option<f64> {
+    record.stats.pointer(pointer)?.as_f64()
+}
+
+/// Sorts `values` too.
+fn median(values: &mut [f64]) -> f64 {
+    values.sort_by(f64::total_cmp);
+    if values.is_empty() { f64::NAN } else { values[(values.len() - 1) / 2].midpoint(values[values.len() / 2]) }
+}
+
+fn maximum(values: &[f64]) -> f64 {
+    values.iter().copied().fold(f64::NAN, f64::max)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_percentile_is_given_only_when_it_means_something() {
+        let waits = |count: u32| Waits::of((1..=count).rev().map(f64::from).collect());
+        assert_eq!(waits(3), Waits { batches: 3, median_ms: 2.0, p99_ms: None, worst_ms: 3.0 });
+        assert_eq!(waits(300), Waits { batches: 300, median_ms: 150.5, p99_ms: Some(297.0), worst_ms: 300.0 });
+    }
+}

@@ -1,0 +1,95 @@
+//! One batch, timed as its client sees it.
+
+use std::time::{Duration, SystemTime};
+
+use anyhow::{Context, Result, bail, ensure};
+use bytes::Bytes;
+use serde::Serialize;
+use serde_json::Value;
+use tokio::time::Instant;
+use tutti_client::{Client, State, Submitted};
+
+use super::faults::Strike;
+use crate::keys::Keys;
+use crate::receipt::Receipt;
+
+/// A batch, and the statement that its proof must have. Both are worked out before the clock starts.
+pub struct Trial {
+    body: Bytes,
+    public_inputs: Vec<String>,
+}
+
+/// What became of a trial. Times count from when its upload was due, so refusals and retries are in them.
+#[derive(Debug, Serialize)]
+pub struct Record {
+    pub batch_id: u64,
+    pub bytes: usize,
+    pub started_unix_ms: u128,
+    pub saved_ms: f64,
+    pub wait_ms: f64,
+    pub attempts: u32,
+    pub refusals: u32,
+    pub strike: Option<Strike>,
+    /// The leader's account of the proof.
+    pub stats: Value,
+    #[serde(skip)]
+    pub receipt: Receipt,
+}
+
+/// A trial whose batch has an id.
+pub struct Saved<'a> {
+    trial: &'a Trial,
+    due: Instant,
+    after: Duration,
+    submitted: Submitted,
+}
+
+impl Record {
+    pub fn wait(&self) -> Duration {
+        Duration::from_secs_f64(self.wait_ms / 1e3)
+    }
+}
+
+impl Trial {
+    pub fn new(keys: &Keys, body: Bytes) -> Result<Self> {
+        Ok(Trial { public_inputs: keys.public_inputs(&body)?, body })
+    }
+
+    pub async fn run(&self, client: &Client, keys: &Keys) -> Result<Record> {
+        self.submit(client, Instant::now()).await?.finish(client, keys).await
+    }
+
+    pub async fn submit(&self, client: &Client, due: Instant) -> Result<Saved<'_>> {
+        let submitted = client.submit(self.body.clone(), &format!("{:032x}", rand::random::<u128>())).await?;
+        Ok(Saved { trial: self, due, after: due.elapsed(), submitted })
+    }
+}
+
+impl Saved<'_> {
+    /// Waits for the proof, stops the clock, and checks that the proof is valid and is this batch's.
+    pub async fn finish(self, client: &Client, keys: &Keys) -> Result<Record> {
+        let Submitted { batch_id, refusals, attempts } = self.submitted;
+        let outcome = client.outcome(batch_id).await?;
+        let wait = self.due.elapsed();
+        let started = (SystemTime::now() - wait).duration_since(SystemTime::UNIX_EPOCH)?;
+
+        let State::Published { public_inputs, proof } = outcome.state else {
+            bail!("batch {batch_id} was not proven: {:?}", outcome.state);
+        };
+        ensure!(public_inputs == self.trial.public_inputs, "batch {batch_id} came back with other public inputs");
+        let receipt = Receipt { batch_id, public_inputs, proof };
+        receipt.verify(keys.verifying_key()).with_context(|| format!("the proof of batch {batch_id} is invalid"))?;
+        Ok(Record {
+            batch_id,
+            bytes: self.trial.body.len(),
+            started_unix_ms: started.as_millis(),
+            saved_ms: self.after.as_secs_f64() * 1e3,
+            wait_ms: wait.as_secs_f64() * 1e3,
+            attempts,
+            refusals,
+            strike: None,
+            stats: outcome.stats,
+            receipt,
+        })
+    }
+}

@@ -1,0 +1,55 @@
+//! What the kernel says of a local cluster's processes: a check on what the nodes say of themselves.
+
+use procfs::process::Process;
+use serde::Serialize;
+
+use crate::local::{Cluster, Node, Role};
+
+/// Totals over the nodes of each role.
+#[derive(Clone, Copy, Debug, Serialize)]
+pub struct Usage {
+    pub workers: usize,
+    pub worker_cpu_ms: f64,
+    pub coordinator_cpu_ms: f64,
+    /// Proportional set sizes, so a shared page counts once.
+    pub worker_memory_bytes: u64,
+    /// The largest resident set that any worker has had.
+    pub worker_peak_bytes: u64,
+}
+
+impl Usage {
+    pub fn of(cluster: &Cluster) -> Usage {
+        let each = |role| cluster.nodes(role).filter_map(|(_, node)| Process::new(node.pid as i32).ok());
+        Usage {
+            workers: cluster.nodes(Role::Worker).count(),
+            worker_cpu_ms: each(Role::Worker).filter_map(cpu_ms).sum(),
+            coordinator_cpu_ms: each(Role::Coordinator).filter_map(cpu_ms).sum(),
+            worker_memory_bytes: each(Role::Worker).filter_map(proportional_bytes).sum(),
+            worker_peak_bytes: each(Role::Worker).filter_map(|p| p.status().ok()?.vmhwm).max().unwrap_or(0) << 10,
+        }
+    }
+
+    /// The CPU time spent after `earlier`, and the memory now.
+    pub fn since(self, earlier: Usage) -> Usage {
+        Usage {
+            worker_cpu_ms: self.worker_cpu_ms - earlier.worker_cpu_ms,
+            coordinator_cpu_ms: self.coordinator_cpu_ms - earlier.coordinator_cpu_ms,
+            ..self
+        }
+    }
+}
+
+/// Whether a thread other than the main one, which tends the sockets, is running or waiting for a core.
+pub fn is_computing(node: &Node) -> bool {
+    let threads = Process::new(node.pid as i32).and_then(|process| process.tasks()).into_iter().flatten().flatten();
+    threads.filter(|thread| thread.tid != thread.pid).any(|thread| thread.stat().is_ok_and(|stat| stat.state == 'R'))
+}
+
+fn cpu_ms(process: Process) -> Option<f64> {
+    let stat = process.stat().ok()?;
+    Some((stat.utime + stat.stime) as f64 * 1e3 / procfs::ticks_per_second() as f64)
+}
+
+fn proportional_bytes(process: Process) -> Option<u64> {
+    process.smaps_rollup().ok()?.memory_map_rollup.0.first()?.extension.map.get("Pss").copied()
+}

@@ -1,0 +1,110 @@
+//! The circuits that `tutti` itself knows.
+
+use std::path::Path;
+use std::sync::Arc;
+
+use anyhow::{Result, bail, ensure};
+use bytes::Bytes;
+use serde::Deserialize;
+use tutti_circuit::random::{self, Random};
+use tutti_circuit::{Circuit, Recipe};
+use tutti_payments::{self as payments, PaymentField, Payments, State, Traffic};
+
+use crate::{Catalog, Circuits, CurveName, Request};
+
+/// Made-up traffic has this many accounts for each payment in a batch: a million for 40,000.
+const ACCOUNTS_A_PAYMENT: u32 = 25;
+const ACCOUNTS_MIN: u32 = 1000;
+
+/// `payments`, `random` and `random-plain`.
+pub struct Builtin;
+
+enum Known<F: PaymentField> {
+    Payments(Box<Payments<F>>),
+    Random(Random<F>),
+}
+
+impl<F: PaymentField> Known<F> {
+    fn open(recipe: &Recipe) -> Result<Self> {
+        Ok(match recipe.kind.as_str() {
+            payments::KIND => Known::Payments(Payments::new(Deserialize::deserialize(&recipe.params)?)?.into()),
+            "random" | "random-plain" => Known::Random(Random::new(Deserialize::deserialize(&recipe.params)?)?),
+            other => bail!("this program has no circuit `{other}`; run the one that made the keys"),
+        })
+    }
+
+    fn shared(self) -> Arc<dyn Circuit<F>> {
+        match self {
+            Known::Payments(circuit) => Arc::new(*circuit),
+            Known::Random(circuit) => Arc::new(circuit),
+        }
+    }
+
+    fn generate(self, state: &Path, seed: u64) -> Result<Bytes> {
+        match self {
+            Known::Payments(circuit) => next_payments(&circuit, state, seed),
+            Known::Random(circuit) => Ok(circuit.generate(seed)),
+        }
+    }
+}
+
+impl Catalog for Builtin {
+    fn bn254(&self, recipe: &Recipe) -> Result<Arc<dyn Circuit<ark_bn254::Fr>>> {
+        Known::open(recipe).map(Known::shared)
+    }
+
+    fn bls12_381(&self, recipe: &Recipe) -> Result<Arc<dyn Circuit<ark_bls12_381::Fr>>> {
+        Known::open(recipe).map(Known::shared)
+    }
+}
+
+impl Circuits for Builtin {
+    fn recipe(&self, request: &Request) -> Result<Recipe> {
+        let name = request.circuit.as_deref().unwrap_or(payments::KIND);
+        let sized_by_payments = request.payments.or(request.payments_per_slice).is_some();
+        ensure!(name == payments::KIND || !sized_by_payments, "--payments is only for the circuit `payments`");
+        let (rows_log2, slices) = (request.rows_log2(), request.slices());
+        match name {
+            payments::KIND if request.curve() == CurveName::Bn254 => payments_recipe::<ark_bn254::Fr>(request),
+            payments::KIND => payments_recipe::<ark_bls12_381::Fr>(request),
+            "random" | "random-plain" => {
+                Ok(Recipe::new(name, &random::Params { rows_log2, slices, plain: name != "random" }))
+            }
+            other => bail!("there is no circuit `{other}`; choose payments, random or random-plain"),
+        }
+    }
+
+    fn generate(&self, curve: CurveName, recipe: &Recipe, state: &Path, seed: u64) -> Result<Bytes> {
+        match curve {
+            CurveName::Bn254 => Known::<ark_bn254::Fr>::open(recipe)?.generate(state, seed),
+            CurveName::Bls12_381 => Known::<ark_bls12_381::Fr>::open(recipe)?.generate(state, seed),
+        }
+    }
+}
+
+/// Spells every default out, so that the keys stay good if a later version has other defaults.
+fn payments_recipe<F: PaymentField>(request: &Request) -> Result<Recipe> {
+    const SLICES_MAX: u32 = 1 << 20;
+    let fits_capacity = request.slices.is_none() && request.payments.is_some();
+    let slices = if fits_capacity { SLICES_MAX } else { request.slices() };
+    let asked = payments::Params {
+        per_slice: request.payments_per_slice,
+        chain_id: request.chain_id.unwrap_or(payments::CHAIN_ID_DEFAULT),
+        ..payments::Params::new(request.rows_log2(), slices, request.payments)
+    };
+    let circuit = Payments::<F>::new(asked)?;
+    let slices = if fits_capacity { circuit.shape().active.next_power_of_two() } else { slices };
+    let (capacity, per_slice) = (Some(circuit.capacity()), Some(circuit.per_slice()));
+    Ok(Recipe::new(payments::KIND, &payments::Params { slices, capacity, per_slice, ..asked }))
+}
+
+fn next_payments<F: PaymentField>(circuit: &Payments<F>, state_file: &Path, seed: u64) -> Result<Bytes> {
+    let accounts = circuit.capacity().saturating_mul(ACCOUNTS_A_PAYMENT).max(ACCOUNTS_MIN);
+    let mut state = match state_file.exists() {
+        true => State::load(state_file)?,
+        false => State::for_tests(accounts, circuit.chain_id()),
+    };
+    let batch = payments::generate(&mut state, circuit, Traffic { seed, ..Traffic::default() });
+    state.save(state_file)?;
+    Ok(batch)
+}

@@ -1,0 +1,78 @@
+//! What the command line asks of a set of circuits.
+
+use std::path::Path;
+
+use anyhow::{Result, bail};
+use bytes::Bytes;
+use tutti_circuit::Recipe;
+use tutti_keys::{Catalog, CurveName};
+
+/// The circuits that a program knows. The daemons need only the [`Catalog`]; the rest serves the other commands.
+pub trait Circuits: Catalog {
+    /// The circuit that `setup`, `up` and `bench` make keys for, given their flags.
+    fn recipe(&self, request: &Request) -> Result<Recipe>;
+
+    /// The next full, valid batch, for `generate` and `bench`. A circuit whose batches follow on from each other keeps
+    /// what it must in the file `state`, which does not exist at first.
+    fn generate(&self, curve: CurveName, recipe: &Recipe, state: &Path, seed: u64) -> Result<Bytes> {
+        let _ = (curve, state, seed);
+        bail!("batches for the circuit `{}` cannot be made up; pack one from real inputs", recipe.kind)
+    }
+}
+
+/// The flags that choose a circuit. Each may be missing, so that a cluster can resume without them.
+#[derive(Clone, Debug, Default, PartialEq, Eq, clap::Args, serde::Serialize, serde::Deserialize)]
+#[command(next_help_heading = "The circuit")]
+pub struct Request {
+    /// payments, random, random-plain, or the path of a compiled circom step circuit [default: payments]
+    #[arg(long)]
+    pub circuit: Option<String>,
+    /// bn254 is cheaper to prove and to verify on chain; bls12-381 is stronger [default for test keys: bn254]
+    #[arg(long, value_name = "bn254|bls12-381")]
+    pub curve: Option<CurveName>,
+    /// How many slices the circuit is cut into, a power of two [default: 4, or as many as the payments need]
+    #[arg(long, value_name = "M")]
+    pub slices: Option<u32>,
+    /// A slice has 2^K rows [default: 16]
+    #[arg(long, value_name = "K")]
+    pub rows_log2: Option<u32>,
+    /// The most payments in a batch [default: as many as fit]
+    #[arg(long, value_name = "CAPACITY")]
+    pub payments: Option<u32>,
+    /// How many payments each slice takes; fuller slices leave more machines spare
+    #[arg(long, value_name = "COUNT")]
+    pub payments_per_slice: Option<u32>,
+    /// The chain that payments' signatures must name [default: 7]
+    #[arg(long, value_name = "ID")]
+    pub chain_id: Option<u64>,
+}
+
+impl Request {
+    /// `--curve`, or its default.
+    pub fn curve(&self) -> CurveName {
+        self.curve.unwrap_or(CurveName::Bn254)
+    }
+
+    /// `--slices`, or its default.
+    pub fn slices(&self) -> u32 {
+        self.slices.unwrap_or(4)
+    }
+
+    /// `--rows-log2`, or its default.
+    pub fn rows_log2(&self) -> u32 {
+        self.rows_log2.unwrap_or(16)
+    }
+
+    /// These flags, with each missing one taken from `earlier`.
+    pub(crate) fn or(self, earlier: Request) -> Request {
+        Request {
+            circuit: self.circuit.or(earlier.circuit),
+            curve: self.curve.or(earlier.curve),
+            slices: self.slices.or(earlier.slices),
+            rows_log2: self.rows_log2.or(earlier.rows_log2),
+            payments: self.payments.or(earlier.payments),
+            payments_per_slice: self.payments_per_slice.or(earlier.payments_per_slice),
+            chain_id: self.chain_id.or(earlier.chain_id),
+        }
+    }
+}

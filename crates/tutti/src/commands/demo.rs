@@ -1,0 +1,99 @@
+//! `tutti demo`: a small cluster, a few batches of payments, and one machine lost on the way.
+
+use std::io::{IsTerminal, stderr};
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::Result;
+use serde::Deserialize;
+use tutti_client::Client;
+
+use super::progress;
+use crate::bench::faults::Fault;
+use crate::bench::trial::Trial;
+use crate::bench::{report, run_with_fault};
+use crate::keys::GENERATOR_STATE;
+use crate::local::{self, Cluster};
+use crate::{Circuits, Request, logs};
+
+const FAULTS: [Fault; 4] = [Fault::Calm, Fault::Calm, Fault::Calm, Fault::Kill];
+const SLICES_MAX: u32 = 16;
+const ROUNDS: [&str; 5] = ["wires", "product", "quotient", "values", "opening"];
+const WATCH_POLL: Duration = Duration::from_millis(40);
+
+pub async fn run(logs: &logs::Options, circuits: &Arc<dyn Circuits>) -> Result<()> {
+    let cores = std::thread::available_parallelism()?.get() as u32;
+    let slices = (1 << cores.ilog2()).clamp(2, SLICES_MAX);
+    let workers = slices + slices.div_ceil(4);
+    let circuit = Request { slices: Some(slices), ..Request::default() };
+    let options = local::Options { circuit, workers: Some(workers), ..local::Options::default() };
+    let dir = tempfile::Builder::new().prefix("tutti-demo-").tempdir()?;
+
+    println!("Starting a coordinator and {workers} workers, each a process of its own, on {cores} cores.");
+    let cluster = Cluster::start(dir.path(), &options, logs, circuits).await?;
+    println!("They prove {}. The last batch loses a worker.", cluster.keys);
+    cluster.keys.warning().iter().for_each(|warning| println!("{warning}."));
+    report::print_heading();
+
+    let mut last_wait = Duration::ZERO;
+    for fault in FAULTS {
+        let batch = cluster.keys.generate(&dir.path().join(GENERATOR_STATE), rand::random())?;
+        let trial = Trial::new(&cluster.keys, batch)?;
+        let record = tokio::select! {
+            record = run_with_fault(&cluster, &trial, fault, last_wait / 3, None) => record?,
+            never = watch(&cluster.client, slices) => match never {},
+        };
+        report::print(&record, &format!("{} B proof verified", record.receipt.proof.len() / 2 - 1));
+        last_wait = record.wait();
+    }
+    cluster.stop().await;
+    println!("\nEvery proof was verified against its batch. For a cluster that stays, with a dashboard:");
+    println!("  cargo run --release -- up --dir cluster");
+    Ok(())
+}
+
+/// The part of `/v1/cluster` that the demo shows.
+#[derive(Deserialize)]
+struct Snapshot {
+    batches: Vec<Proving>,
+}
+
+#[derive(Deserialize)]
+struct Proving {
+    slices: Vec<Slice>,
+}
+
+#[derive(Deserialize)]
+struct Slice {
+    rounds_done: usize,
+    stand_in: Option<String>,
+}
+
+/// Shows a column for each slice, which rises with every round. Without a terminal, it names each round instead.
+async fn watch(client: &Client, slices: u32) -> std::convert::Infallible {
+    let bar = stderr().is_terminal().then(|| progress::bar("Proving", 5 * u64::from(slices)));
+    let mut named = None;
+    loop {
+        if let Ok(Snapshot { batches }) = client.get("v1/cluster").await
+            && let Some(Proving { slices }) = batches.first()
+        {
+            let round = slices.iter().map(|slice| slice.rounds_done).min().unwrap_or_default().min(4);
+            let title = format!("round {} of 5: {}", round + 1, ROUNDS[round]);
+            if let Some(bar) = &bar {
+                bar.set_position(slices.iter().map(|slice| slice.rounds_done as u64).sum());
+                bar.set_message(format!(
+                    "{} {title}",
+                    slices.iter().map(|slice| column(slice, round)).collect::<String>()
+                ));
+            } else if named.replace(round) != Some(round) {
+                eprintln!("        … {title}");
+            }
+        }
+        tokio::time::sleep(WATCH_POLL).await;
+    }
+}
+
+fn column(slice: &Slice, round: usize) -> char {
+    let helped = slice.stand_in.is_some() && slice.rounds_done <= round;
+    if helped { '!' } else { ['▁', '▂', '▄', '▅', '▇', '█'][slice.rounds_done.min(5)] }
+}

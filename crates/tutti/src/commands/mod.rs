@@ -1,0 +1,140 @@
+//! The commands, one to a file.
+
+mod demo;
+mod generate;
+mod ledger;
+mod outcomes;
+mod payments;
+pub mod progress;
+mod setup;
+mod status;
+mod submit;
+mod up;
+mod verify;
+
+use std::path::PathBuf;
+use std::process::ExitCode;
+use std::sync::Arc;
+
+use anyhow::{Result, bail};
+use clap::CommandFactory;
+use tokio::runtime::Builder;
+use tokio::signal::unix::{SignalKind, signal};
+
+use crate::connection::{BRIEFLY, Connection};
+use crate::{Circuits, bench, logs};
+
+/// A cluster that proves a rollup's batches, and keeps its pace while machines fail.
+#[derive(clap::Parser)]
+#[command(name = "tutti", version, after_help = SOURCES)]
+pub struct Cli {
+    #[command(subcommand)]
+    pub command: Command,
+    /// A TOML file of flags: `data-dir = "…"` at the top for every command, or under `[worker]` for that one
+    #[arg(long, global = true, value_name = "FILE", help_heading = "Settings")]
+    config: Option<PathBuf>,
+    #[command(flatten)]
+    pub logs: logs::Options,
+}
+
+const SOURCES: &str = "Every flag can also come from the environment (--data-dir is TUTTI_DATA_DIR) or from --config.";
+
+#[derive(clap::Subcommand)]
+pub enum Command {
+    /// Prove a few batches of payments on a small cluster, and watch
+    Demo,
+    /// Run a whole cluster on this machine, with insecure test keys unless its folder has keys
+    Up(up::Options),
+    /// Write the next full, valid batch for a cluster's circuit
+    Generate(generate::Options),
+    /// Work with batches of payments
+    #[command(subcommand)]
+    Payments(payments::Command),
+    /// Send a batch, retrying on any coordinator until it is saved
+    Submit(submit::Options),
+    /// Print receipts and failures in order, one JSON object a line
+    Outcomes(outcomes::Options),
+    /// Say how a cluster is, what is wrong and what to do
+    Status(status::Options),
+    /// Check receipts against a verifying key
+    Verify(verify::Options),
+    /// Time fresh batches from upload to verified proof, with or without faults
+    Bench(bench::Options),
+    /// Make a circuit's keys and a cluster's credentials
+    Setup(setup::Options),
+    /// Run a coordinator: it takes batches, leads the rounds and publishes proofs
+    Coordinator(tutti_coordinator::Options),
+    /// Run a worker: it proves slices
+    Worker(tutti_worker::Options),
+    /// Run a member of the replicated ledger, or create, back up or restore a ledger
+    Ledger(ledger::Options),
+    /// Move a worker's slices to others, so that stopping it costs nothing
+    Drain {
+        /// The worker's name
+        worker: String,
+        #[command(flatten)]
+        connection: Connection,
+    },
+    /// Print a shell's completion script
+    Completions {
+        /// The shell
+        shell: clap_complete::Shell,
+    },
+}
+
+impl Cli {
+    pub async fn run(self, circuits: Arc<dyn Circuits>) -> Result<ExitCode> {
+        match self.command {
+            Command::Demo => unless_interrupted(demo::run(&self.logs, &circuits)).await?,
+            Command::Up(options) => options.run(&self.logs, &circuits).await?,
+            Command::Generate(options) => options.run(&circuits).await?,
+            Command::Payments(command) => command.run()?,
+            Command::Submit(options) => options.run().await?,
+            Command::Outcomes(options) => options.run().await?,
+            Command::Status(options) => return options.run().await,
+            Command::Verify(options) => return options.run(),
+            Command::Bench(options) => unless_interrupted(options.run(&self.logs, &circuits)).await?,
+            Command::Setup(options) => options.run(&circuits).await?,
+            Command::Coordinator(options) => tutti_coordinator::run(options, circuits).await?,
+            Command::Worker(options) => tutti_worker::run(options, circuits).await?,
+            Command::Ledger(options) => options.run().await?,
+            Command::Drain { worker, connection } => {
+                connection.client(BRIEFLY)?.drain(&worker).await?;
+                eprintln!("{worker} is draining. It gets work again when it restarts.");
+            }
+            Command::Completions { shell } => {
+                clap_complete::generate(shell, &mut Cli::command(), "tutti", &mut std::io::stdout());
+            }
+        }
+        Ok(ExitCode::SUCCESS)
+    }
+}
+
+impl Command {
+    /// Only a coordinator has enough sockets for several threads. A thousand workers on one host must each be small.
+    pub fn runtime(&self) -> Builder {
+        match self {
+            Command::Coordinator(_) => Builder::new_multi_thread(),
+            _ => Builder::new_current_thread(),
+        }
+    }
+}
+
+/// Catches SIGINT and SIGTERM from now on. The future resolves at the first.
+fn interruption() -> Result<impl Future<Output = ()>> {
+    let (mut interrupt, mut terminate) = (signal(SignalKind::interrupt())?, signal(SignalKind::terminate())?);
+    Ok(async move {
+        tokio::select! {
+            _ = interrupt.recv() => {}
+            _ = terminate.recv() => {}
+        }
+    })
+}
+
+/// Drops `work` at a signal, so that its cluster and temporary folder go too.
+async fn unless_interrupted(work: impl Future<Output = Result<()>>) -> Result<()> {
+    tokio::select! {
+        () = interruption()? => bail!("interrupted"),
+        result = work => result,
+    }
+}

@@ -1,0 +1,72 @@
+//! `tutti setup`: a circuit's keys, and a cluster's credentials.
+
+use std::io::{IsTerminal, stdin};
+use std::path::PathBuf;
+use std::sync::Arc;
+
+use anyhow::{Result, ensure};
+use tutti_keys::Secrecy;
+
+use crate::keys::{self, Keys};
+use crate::{Circuits, CurveName, Request, local};
+
+#[derive(clap::Args)]
+pub struct Options {
+    /// Where to put keys/ and credentials/. `tutti up` can run on this folder
+    #[arg(long, default_value = ".")]
+    dir: PathBuf,
+    /// Put the keys here instead: a folder, or s3://BUCKET/PREFIX
+    #[arg(long, value_name = "STORE")]
+    keys: Option<String>,
+    /// Put the credentials here instead. If there are some already, they are kept
+    #[arg(long, value_name = "DIR")]
+    credentials: Option<PathBuf>,
+    /// Derive the keys from a public seed: quick and small, but anyone can forge proofs
+    #[arg(long)]
+    insecure_test_keys: bool,
+    #[command(flatten)]
+    circuit: Request,
+}
+
+const CURVES: &str = "\
+Which curve? It cannot be changed without new keys.
+  bn254      about 100 bits of security; the faster to prove, and the cheaper to verify on Ethereum
+  bls12-381  about 120 bits; about twice the proving time";
+
+impl Options {
+    pub async fn run(mut self, circuits: &Arc<dyn Circuits>) -> Result<()> {
+        if self.circuit.curve.is_none() {
+            self.circuit.curve = Some(ask_for_curve()?);
+        }
+        let store = self.keys.unwrap_or_else(|| self.dir.join(local::KEYS).display().to_string());
+        let credentials = self.credentials.unwrap_or_else(|| self.dir.join(local::CREDENTIALS));
+        keys::ensure_credentials(&credentials)?;
+        let secrecy = if self.insecure_test_keys { Secrecy::TestSeed } else { Secrecy::Real };
+        let keys = Keys::make(&store, &self.circuit, secrecy, circuits).await?;
+
+        println!("Made keys for {keys}.");
+        match keys.warning() {
+            Some(warning) => println!("{warning}."),
+            None => println!("Their secrets were never written, and are gone. Whoever ran this machine is trusted."),
+        }
+        println!("\n  keys           {store}  (public; every node reads them)");
+        println!("  verifying key  {store}/verifying-key.hex  (give it to verifiers)");
+        println!("  credentials    {}  (secret; docs/operations.md says which node gets what)", credentials.display());
+        let (least, most) = keys.worker_mib(2).into_inner();
+        println!("\nA worker with one slice that also stands in needs --memory {least}, and is fastest with {most}.");
+        Ok(())
+    }
+}
+
+fn ask_for_curve() -> Result<CurveName> {
+    ensure!(stdin().is_terminal(), "give --curve bn254 or --curve bls12-381.\n{CURVES}");
+    eprintln!("{CURVES}");
+    loop {
+        eprint!("curve: ");
+        let mut answer = String::new();
+        ensure!(stdin().read_line(&mut answer)? > 0, "no curve was chosen");
+        if let Ok(curve) = answer.trim().parse() {
+            return Ok(curve);
+        }
+    }
+}

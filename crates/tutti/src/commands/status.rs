@@ -1,0 +1,54 @@
+//! `tutti status`: how the cluster is, in words.
+
+use std::process::ExitCode;
+
+use anyhow::{Context, Result};
+use tutti_client::Status;
+use tutti_keys::INSECURE_WARNING;
+
+use crate::connection::{BRIEFLY, Connection};
+
+#[derive(clap::Args)]
+#[command(after_help = "Exits with 0 if the cluster admits batches, and with 1 if not.")]
+pub struct Options {
+    /// Print the API's answer as it is
+    #[arg(long)]
+    json: bool,
+    /// First wait until every worker is connected and holds its keys
+    #[arg(long)]
+    wait_ready: bool,
+    #[command(flatten)]
+    connection: Connection,
+}
+
+const UNREACHABLE: &str = "cannot get the status; check that a coordinator runs, and two of three ledger members";
+
+impl Options {
+    pub async fn run(self) -> Result<ExitCode> {
+        let client = self.connection.client(if self.wait_ready { crate::connection::PATIENTLY } else { BRIEFLY })?;
+        let mut status = client.status().await.context(UNREACHABLE)?;
+        while self.wait_ready && !status.ready {
+            tokio::time::sleep(std::time::Duration::from_millis(250)).await;
+            status = client.status().await.context(UNREACHABLE)?;
+        }
+        match self.json {
+            true => println!("{}", serde_json::to_string_pretty(&status)?),
+            false => print(&status),
+        }
+        Ok(if status.admitting { ExitCode::SUCCESS } else { ExitCode::FAILURE })
+    }
+}
+
+fn print(status: &Status) {
+    println!("leader     {}", status.leader.as_deref().unwrap_or("none"));
+    println!("admitting  {}", if status.admitting { "yes" } else { "NO" });
+    println!("workers    {} alive, {} needed", status.workers.alive, status.workers.needed);
+    println!("backlog    {}\n", status.backlog);
+    if status.problems.is_empty() {
+        println!("Nothing is wrong.");
+    }
+    status.problems.iter().for_each(|problem| println!("! {problem}"));
+    if status.insecure_keys {
+        println!("{INSECURE_WARNING}.");
+    }
+}

@@ -1,0 +1,53 @@
+//! `tutti up`: a local cluster, until it is told to stop.
+
+use std::path::PathBuf;
+use std::sync::Arc;
+
+use anyhow::Result;
+use tokio::signal::unix::{SignalKind, signal};
+
+use crate::local::{self, Cluster, Role};
+use crate::{Circuits, logs};
+
+#[derive(clap::Args)]
+pub struct Options {
+    /// Where the cluster keeps everything. If one has run there before, it resumes
+    #[arg(long)]
+    dir: PathBuf,
+    #[command(flatten)]
+    cluster: local::Options,
+}
+
+impl Options {
+    pub async fn run(self, logs: &logs::Options, circuits: &Arc<dyn Circuits>) -> Result<()> {
+        let mut interruption = std::pin::pin!(super::interruption()?);
+        let mut child_ended = signal(SignalKind::child())?;
+        let mut cluster = tokio::select! {
+            () = &mut interruption => return Ok(()),
+            cluster = Cluster::start(&self.dir, &self.cluster, logs, circuits) => cluster?,
+        };
+        self.greet(&cluster);
+        loop {
+            tokio::select! {
+                () = &mut interruption => break,
+                _ = child_ended.recv() => for (node, status) in cluster.newly_ended() {
+                    tracing::warn!(node = node.name, %status, "ended; its argv in cluster.json brings it back");
+                },
+            }
+        }
+        cluster.stop().await;
+        Ok(())
+    }
+
+    fn greet(&self, cluster: &Cluster) {
+        let (dir, description) = (self.dir.display(), &cluster.description);
+        let (workers, coordinators) = (cluster.nodes(Role::Worker).count(), description.urls.len());
+        eprintln!("\nReady: {workers} workers and {coordinators} coordinator(s) prove {}.", cluster.keys);
+        description.warning.iter().for_each(|warning| eprintln!("{warning}."));
+        eprintln!("\n  Dashboard   {}/#token={}", description.urls[0], description.token);
+        eprintln!("  A batch     tutti generate --dir {dir} --seed 1 --out batch");
+        eprintln!("  Its proof   tutti submit --dir {dir} batch --wait > receipt.json");
+        eprintln!("  Check it    tutti verify --key {dir}/keys/verifying-key.hex receipt.json");
+        eprintln!("\nThe nodes' logs are in {dir}/logs. Ctrl-C stops the cluster.");
+    }
+}

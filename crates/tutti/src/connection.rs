@@ -1,0 +1,62 @@
+//! How a command finds its cluster.
+
+use std::path::PathBuf;
+use std::time::Duration;
+
+use anyhow::{Context, Result, bail};
+use tutti_client::{Client, Url};
+
+use crate::local::Description;
+
+#[derive(Clone, Debug, clap::Args)]
+#[group(id = "connection")]
+#[command(next_help_heading = "The cluster")]
+pub struct Connection {
+    /// The folder of a cluster that `tutti up` runs [default: the current folder]
+    #[arg(long)]
+    pub dir: Option<PathBuf>,
+    /// Or the coordinators' URLs, separated by commas
+    #[arg(long, value_delimiter = ',')]
+    pub url: Vec<Url>,
+    /// The API's token, to go with --url. Other users can see a flag, so prefer --token-file or TUTTI_TOKEN
+    #[arg(long)]
+    token: Option<String>,
+    /// A file that holds the token: `token` among the credentials
+    #[arg(long, value_name = "FILE")]
+    token_file: Option<PathBuf>,
+    /// The authority to trust for https URLs: `api-ca.pem` among the credentials [default: the system's]
+    #[arg(long, value_name = "FILE")]
+    ca: Option<PathBuf>,
+    /// How long to keep trying while no coordinator answers or admits [default: 600 for batches, else 5]
+    #[arg(long, value_name = "SECONDS")]
+    timeout: Option<u32>,
+}
+
+/// For a question that a person is waiting on.
+pub const BRIEFLY: Duration = Duration::from_secs(5);
+/// For a batch, which should outlast a failover or a full backlog.
+pub const PATIENTLY: Duration = Duration::from_secs(600);
+
+impl Connection {
+    /// A client that keeps trying for `patience`, unless --timeout says otherwise.
+    pub fn client(&self, patience: Duration) -> Result<Client> {
+        let client = match self.url.is_empty() {
+            true => Description::read(&self.dir.clone().unwrap_or_else(|| ".".into()))?.client()?,
+            false => client(self.url.clone(), &self.token()?, self.ca.as_ref())?,
+        };
+        Ok(client.with_patience(self.timeout.map_or(patience, |seconds| Duration::from_secs(seconds.into()))))
+    }
+
+    fn token(&self) -> Result<String> {
+        match (&self.token, &self.token_file) {
+            (Some(token), _) => Ok(token.clone()),
+            (None, Some(file)) => Ok(String::from_utf8(crate::files::read(file)?).context("the token is not text")?),
+            (None, None) => bail!("--url needs the API's token: give --token-file, or set TUTTI_TOKEN"),
+        }
+    }
+}
+
+pub fn client(urls: Vec<Url>, token: &str, ca: Option<&PathBuf>) -> Result<Client> {
+    let ca_pem = ca.map(|file| crate::files::read(file)).transpose()?;
+    Ok(Client::new(urls, token, ca_pem.as_deref())?)
+}

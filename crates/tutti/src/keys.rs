@@ -1,0 +1,139 @@
+//! A set of keys as the commands use it, with the curve chosen at run time.
+
+use std::fmt;
+use std::ops::RangeInclusive;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+
+use anyhow::{Context, Result};
+use ark_ff::PrimeField;
+use bytes::Bytes;
+use tutti_circuit::batch::to_word;
+use tutti_circuit::{Circuit, Recipe, Shape};
+use tutti_keys::{INSECURE_WARNING, KeySet, KeyStore, Secrecy};
+use tutti_prover::{Bls12_381, Bn254, Prover};
+
+use crate::commands::progress;
+use crate::{Circuits, CurveName, Request, local};
+
+/// Where `generate` and `bench` keep the accounts that their payments follow on from, inside a cluster's folder.
+pub const GENERATOR_STATE: &str = "generator.state";
+
+/// The flags that say which circuit a batch is for.
+#[derive(clap::Args)]
+#[group(id = "location")]
+pub struct Location {
+    /// The cluster's folder, from `tutti up` or `tutti setup`
+    #[arg(long, default_value = ".")]
+    pub dir: PathBuf,
+    /// The key store, if it is not DIR/keys. No slice's key is read
+    #[arg(long, value_name = "STORE")]
+    pub keys: Option<String>,
+}
+
+impl Location {
+    pub fn store(&self) -> String {
+        self.keys.clone().unwrap_or_else(|| self.dir.join(local::KEYS).display().to_string())
+    }
+
+    pub async fn open(&self, circuits: &Arc<dyn Circuits>) -> Result<Keys> {
+        Keys::open(&self.store(), circuits).await.context("give --dir, a cluster's folder, or --keys")
+    }
+}
+
+#[derive(Clone)]
+pub struct Keys {
+    set: Arc<KeySet>,
+    circuits: Arc<dyn Circuits>,
+}
+
+impl Keys {
+    pub async fn open(store: &str, circuits: &Arc<dyn Circuits>) -> Result<Self> {
+        Ok(Keys { set: KeySet::open(KeyStore::open(store)?).await?.into(), circuits: circuits.clone() })
+    }
+
+    /// Runs a setup into an empty store.
+    pub async fn make(store: &str, request: &Request, secrecy: Secrecy, circuits: &Arc<dyn Circuits>) -> Result<Self> {
+        let recipe = circuits.recipe(request)?;
+        let bar = match secrecy {
+            Secrecy::Real => progress::bar("Making keys", 1),
+            Secrecy::TestSeed => progress::spinner("Making INSECURE test keys"),
+        };
+        let show = |done: u32, slices: u32| {
+            bar.set_length(slices.into());
+            bar.set_position(done.into());
+        };
+        tutti_keys::setup(&KeyStore::open(store)?, request.curve(), &recipe, &**circuits, secrecy, show).await?;
+        Keys::open(store, circuits).await
+    }
+
+    /// Whether a setup with these flags would be for the same circuit.
+    pub fn are_for(&self, request: &Request) -> Result<bool> {
+        Ok(request.curve() == self.curve() && self.circuits.recipe(request)? == self.set.recipe)
+    }
+
+    pub fn curve(&self) -> CurveName {
+        self.set.manifest.curve
+    }
+
+    pub fn recipe(&self) -> &Recipe {
+        &self.set.recipe
+    }
+
+    pub fn shape(&self) -> Shape {
+        self.set.manifest.shape
+    }
+
+    pub fn verifying_key(&self) -> &[u8] {
+        &self.set.manifest.verifying_key
+    }
+
+    /// What must be shown beside these keys, if they are test keys.
+    pub fn warning(&self) -> Option<&'static str> {
+        self.set.manifest.is_insecure().then_some(INSECURE_WARNING)
+    }
+
+    /// The least memory in which a worker holds `runs` slices at once, and the most that makes it any faster.
+    pub fn worker_mib(&self, runs: usize) -> RangeInclusive<usize> {
+        let bytes = match self.curve() {
+            CurveName::Bn254 => Prover::<Bn254>::memory_bytes_useful(&self.shape(), runs),
+            CurveName::Bls12_381 => Prover::<Bls12_381>::memory_bytes_useful(&self.shape(), runs),
+        };
+        let mib = |bytes: &usize| bytes.div_ceil(1 << 20) + tutti_worker::PROCESS_MIB;
+        mib(bytes.start())..=mib(bytes.end())
+    }
+
+    pub fn generate(&self, state: &Path, seed: u64) -> Result<Bytes> {
+        self.circuits.generate(self.curve(), self.recipe(), state, seed)
+    }
+
+    /// What a batch claims, as a receipt writes it.
+    pub fn public_inputs(&self, batch: &Bytes) -> Result<Vec<String>> {
+        fn claimed<F: PrimeField>(circuit: &dyn Circuit<F>, batch: &Bytes) -> Result<Vec<String>> {
+            let values = circuit.split(batch)?.public_inputs;
+            Ok(values.into_iter().map(|value| format!("0x{}", hex::encode(to_word(value)))).collect())
+        }
+        match self.curve() {
+            CurveName::Bn254 => claimed(&*self.circuits.bn254(self.recipe())?, batch),
+            CurveName::Bls12_381 => claimed(&*self.circuits.bls12_381(self.recipe())?, batch),
+        }
+    }
+}
+
+impl fmt::Display for Keys {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let Shape { rows_log2, slices, active, .. } = self.shape();
+        write!(f, "`{}` on {}, in {slices} slices of 2^{rows_log2} rows", self.recipe().kind, self.curve())?;
+        if active < slices { write!(f, " ({active} in use)") } else { Ok(()) }
+    }
+}
+
+/// Makes a cluster's credentials in `dir`, unless they are there.
+pub fn ensure_credentials(dir: &Path) -> Result<()> {
+    if !dir.join("token").exists() {
+        // The token comes last, so it stands for all the rest.
+        tutti_ledger::credentials::create(dir)?;
+        tutti_wire::credentials::create(dir)?;
+    }
+    Ok(())
+}

@@ -1,0 +1,59 @@
+//! Tutti's command line, and the launcher of a cluster on one machine.
+//!
+//! It is a library too: a program with a circuit of its own passes its [`Circuits`] to [`main`], and gets every command.
+//! Answers go to stdout, and progress and logs to stderr. Wherever test keys are made or shown, they are called insecure.
+//!
+//! This crate knows nothing of how a proof is made or scheduled. Beyond starting the daemons, it sees a cluster only as
+//! any client does.
+
+mod bench;
+mod builtin;
+mod circuits;
+mod commands;
+mod connection;
+mod files;
+mod keys;
+mod local;
+mod logs;
+mod receipt;
+mod settings;
+
+use std::process::ExitCode;
+use std::sync::Arc;
+
+use anyhow::Result;
+pub use builtin::Builtin;
+pub use circuits::{Circuits, Request};
+use clap::{CommandFactory, FromArgMatches};
+use commands::Cli;
+use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
+pub use tutti_keys::{Catalog, CurveName};
+
+/// Runs the command in this process's arguments, with `circuits` as the circuits that it knows.
+pub fn main(circuits: impl Circuits + 'static) -> ExitCode {
+    run(Arc::new(circuits)).unwrap_or_else(|error| {
+        eprintln!("error: {error:#}");
+        ExitCode::FAILURE
+    })
+}
+
+fn run(circuits: Arc<dyn Circuits>) -> Result<ExitCode> {
+    local::end_with_launcher()?;
+    let args: Vec<_> = std::env::args_os().collect();
+    let matches = settings::apply(Cli::command(), &args)?.get_matches_from(args);
+    let cli = Cli::from_arg_matches(&matches).unwrap_or_else(|error| error.exit());
+    cli.logs.install()?;
+    allow_many_files();
+
+    let runtime = cli.command.runtime().enable_all().build()?;
+    let result = runtime.block_on(cli.run(circuits));
+    // An interrupted command may have left a long computation on another thread.
+    runtime.shutdown_background();
+    result
+}
+
+/// The usual soft limit of 1,024 files is too few for a thousand workers' sockets. If it stays, `up` says so.
+fn allow_many_files() {
+    let limit = getrlimit(Resource::Nofile);
+    let _ = setrlimit(Resource::Nofile, Rlimit { current: limit.maximum, ..limit });
+}

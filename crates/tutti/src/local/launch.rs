@@ -1,0 +1,98 @@
+//! What a local cluster remembers from one launch to the next.
+
+use std::path::Path;
+use std::sync::Arc;
+
+use anyhow::{Context, Result, ensure};
+use serde::{Deserialize, Serialize};
+use tutti_keys::Secrecy;
+use tutti_ledger::Address;
+
+use super::Options;
+use super::ports::Port;
+use crate::keys::Keys;
+use crate::{Circuits, Request, files};
+
+const FILE: &str = "launch.json";
+/// A coordinator's two, and the three of the ledger member beside it.
+const PORTS_A_COORDINATOR: usize = 5;
+
+#[derive(Serialize, Deserialize)]
+pub struct Launch {
+    circuit: Request,
+    pub workers: Option<u32>,
+    /// Whether etcd's cluster was made. It is made just once: empty disks may be a loss, and ids must not start again.
+    pub ledger_made: bool,
+    /// One set for each coordinator.
+    pub ports: Vec<[u16; PORTS_A_COORDINATOR]>,
+}
+
+impl Launch {
+    /// Fills in `options` from the last launch in `dir`, if there was one, and reserves the ports.
+    pub fn prepare(dir: &Path, options: &Options) -> Result<(Launch, Vec<Port>)> {
+        let earlier = match dir.join(FILE) {
+            file if file.exists() => files::read_json(&file)?,
+            _ => Launch {
+                circuit: Request::default(),
+                workers: None,
+                ledger_made: false,
+                ports: vec![[0; PORTS_A_COORDINATOR]; options.coordinators.unwrap_or(1)],
+            },
+        };
+        let coordinators = earlier.ports.len();
+        ensure!(
+            options.coordinators.is_none_or(|wanted| wanted == coordinators),
+            "{} holds the ledger of --coordinators {coordinators}; keep that, or use a new --dir",
+            dir.display()
+        );
+        if coordinators > 1 {
+            tutti_guard::find_etcd("etcd".as_ref())?;
+        }
+
+        // etcd's members keep each other's addresses on disk, so theirs cannot move.
+        let reserve = |&number: &u16| match (number != 0).then(|| Port::exactly(number)) {
+            Some(Some(port)) => Ok(port),
+            Some(None) if coordinators > 1 => {
+                None.with_context(|| format!("this cluster needs port {number}; free it"))
+            }
+            _ => Port::any(),
+        };
+        let held = earlier.ports.as_flattened().iter().map(reserve).collect::<Result<Vec<_>>>()?;
+        let launch = Launch {
+            circuit: options.circuit.clone().or(earlier.circuit),
+            workers: options.workers.or(earlier.workers),
+            ledger_made: earlier.ledger_made,
+            ports: held.chunks(PORTS_A_COORDINATOR).map(|set| std::array::from_fn(|k| set[k].number)).collect(),
+        };
+        Ok((launch, held))
+    }
+
+    /// The keys in `store` if they are for the circuit asked for, or new test keys if there are none.
+    pub async fn keys(&self, store: &Path, circuits: &Arc<dyn Circuits>) -> Result<Keys> {
+        let location = store.to_str().context("the folder's name is not UTF-8")?;
+        if !store.join("manifest.json").exists() {
+            return Keys::make(location, &self.circuit, Secrecy::TestSeed, circuits).await;
+        }
+        let keys = Keys::open(location, circuits).await?;
+        ensure!(
+            self.circuit == Request::default() || keys.are_for(&self.circuit)?,
+            "{location} holds keys for {keys}, which is not what the flags ask for; drop them, or use a new --dir"
+        );
+        Ok(keys)
+    }
+
+    /// The members of the replicated ledger, or none if it is embedded.
+    pub fn members(&self) -> Vec<Address> {
+        let member = |&[.., client_port, peer_port, guard_port]: &[u16; PORTS_A_COORDINATOR]| Address {
+            host: "127.0.0.1".into(),
+            client_port,
+            peer_port,
+            guard_port,
+        };
+        self.ports.iter().filter(|_| self.ports.len() > 1).map(member).collect()
+    }
+
+    pub fn save(&self, dir: &Path) -> Result<()> {
+        files::publish_json(&dir.join(FILE), self)
+    }
+}

@@ -1,0 +1,184 @@
+//! A whole cluster on this machine, with a process for each node.
+//!
+//! ```text
+//! DIR/keys/  DIR/credentials/    made once, and shared by the nodes
+//! DIR/data/NAME/                 one node's disk, which may be deleted
+//! DIR/logs/NAME.log
+//! DIR/launch.json                what must stay the same when the cluster resumes
+//! DIR/cluster.json               there while the cluster is up
+//! ```
+
+mod description;
+mod launch;
+mod nodes;
+mod ports;
+mod process;
+
+use std::fs::File;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::{Context, Result, bail};
+pub use description::{Description, Node, Role};
+use launch::Launch;
+use process::Process;
+pub use process::end_with_launcher;
+use rustix::process::Signal;
+use tutti_client::Client;
+
+use crate::keys::{self, Keys};
+use crate::{Circuits, Request, files, logs};
+
+/// The key store, inside the cluster's folder.
+pub const KEYS: &str = "keys";
+/// The credentials, inside the cluster's folder.
+pub const CREDENTIALS: &str = "credentials";
+const READY_POLL: Duration = Duration::from_millis(50);
+
+#[derive(Clone, Debug, Default, clap::Args)]
+#[group(id = "local")]
+pub struct Options {
+    #[command(flatten)]
+    pub circuit: Request,
+    /// How many workers to run [default: one for each slice]
+    #[arg(long, value_name = "N", value_parser = clap::value_parser!(u32).range(1..), help_heading = "The nodes")]
+    pub workers: Option<u32>,
+    /// Threads for each worker [default: an even share of the cores]
+    #[arg(long, value_name = "T", value_parser = clap::value_parser!(u32).range(1..), help_heading = "The nodes")]
+    pub threads: Option<u32>,
+    /// Each worker's memory budget [default: what it can use, within a share of the machine's]
+    #[arg(long, value_name = "MIB", help_heading = "The nodes")]
+    pub worker_memory: Option<usize>,
+    /// One, with an embedded ledger, or three, with etcd [default: 1]
+    #[arg(long, value_name = "1|3", value_parser = one_or_three, help_heading = "The nodes")]
+    pub coordinators: Option<usize>,
+    /// Serve the API over TLS
+    #[arg(long, help_heading = "The nodes")]
+    pub api_tls: bool,
+    /// One more flag for each coordinator, such as --coordinator-flag=--backlog-max=4; may be repeated
+    #[arg(long, value_name = "FLAG", allow_hyphen_values = true, help_heading = "The nodes")]
+    pub coordinator_flag: Vec<String>,
+    /// One more flag for each worker; may be repeated
+    #[arg(long, value_name = "FLAG", allow_hyphen_values = true, help_heading = "The nodes")]
+    pub worker_flag: Vec<String>,
+}
+
+fn one_or_three(text: &str) -> Result<usize, &'static str> {
+    text.parse().ok().filter(|count| matches!(count, 1 | 3)).ok_or("choose 1 or 3")
+}
+
+/// A running cluster. Dropping it kills every node: each is built to be killed, so none is asked politely.
+pub struct Cluster {
+    pub dir: PathBuf,
+    pub keys: Keys,
+    pub description: Description,
+    pub client: Client,
+    /// In the order of the description's.
+    processes: Vec<Process>,
+    _ports: Vec<ports::Port>,
+    _lock: File,
+}
+
+impl Cluster {
+    /// Makes what `dir` lacks, starts the nodes, and returns once every worker holds its keys.
+    pub async fn start(
+        dir: &Path,
+        options: &Options,
+        logs: &logs::Options,
+        circuits: &Arc<dyn Circuits>,
+    ) -> Result<Self> {
+        files::create_dir(&dir.join("logs"))?;
+        let dir = dir.canonicalize()?;
+        let lock = File::create(dir.join("lock"))?;
+        lock.try_lock().ok().with_context(|| format!("a cluster already runs in {}; stop it first", dir.display()))?;
+        let _ = std::fs::remove_file(dir.join(description::FILE));
+
+        let (mut launch, ports) = Launch::prepare(&dir, options)?;
+        let keys = launch.keys(&dir.join(KEYS), circuits).await?;
+        let credentials = dir.join(CREDENTIALS);
+        keys::ensure_credentials(&credentials)?;
+        launch.save(&dir)?;
+
+        let plan = nodes::Plan::new(&dir, options, &launch, &keys, logs)?;
+        let description = Description {
+            urls: plan.urls(),
+            token: tutti_wire::credentials::token(&credentials)?,
+            ca: options.api_tls.then(|| credentials.join("api-ca.pem")),
+            warning: keys.warning().map(String::from),
+            processes: plan.nodes()?,
+        };
+        let client = description.client()?;
+        let mut cluster = Cluster { dir, keys, description, client, processes: Vec::new(), _ports: ports, _lock: lock };
+        for node in &mut cluster.description.processes {
+            cluster.processes.push(Process::start(node)?);
+        }
+        if launch.ports.len() > 1 && !launch.ledger_made {
+            tutti_guard::init(&tutti_guard::Cluster { members: launch.members(), credentials }).await?;
+            launch.ledger_made = true;
+            launch.save(&cluster.dir)?;
+        }
+        cluster.ready().await?;
+        Ok(cluster)
+    }
+
+    /// Waits until every worker is connected and holds its keys, then writes `cluster.json`.
+    pub async fn ready(&mut self) -> Result<()> {
+        let client = self.client.clone().with_patience(Duration::from_secs(1));
+        let bar = crate::commands::progress::spinner("Waiting for the workers to hold their keys");
+        loop {
+            if let Some((node, status)) = self.newly_ended().first() {
+                bail!("{} ended ({status}). The end of {}:\n{}", node.name, node.log.display(), log_tail(&node.log));
+            }
+            match client.status().await {
+                Ok(status) if status.ready && status.admitting => break,
+                Ok(status) => bar.set_message(status.problems.first().cloned().unwrap_or_default()),
+                Err(_) => bar.set_message("no coordinator leads yet"),
+            }
+            tokio::time::sleep(READY_POLL).await;
+        }
+        files::publish_json(&self.dir.join(description::FILE), &self.description)
+    }
+
+    /// The nodes of one role, each with the index that the other methods take.
+    pub fn nodes(&self, role: Role) -> impl Iterator<Item = (usize, &Node)> {
+        self.description.processes.iter().enumerate().filter(move |(_, node)| node.role == role)
+    }
+
+    /// The nodes that have ended since the last call. This also clears their pids from the system.
+    pub fn newly_ended(&mut self) -> Vec<(&Node, std::process::ExitStatus)> {
+        let nodes = self.description.processes.iter().zip(&mut self.processes);
+        nodes.filter_map(|(node, process)| Some((node, process.newly_ended()?))).collect()
+    }
+
+    pub fn signal(&self, node: usize, signal: Signal) {
+        self.processes[node].signal(signal);
+    }
+
+    /// Kills a node if it still runs, and starts it again.
+    pub async fn restart(&mut self, node: usize) -> Result<()> {
+        self.processes[node].kill().await;
+        self.processes[node] = Process::start(&mut self.description.processes[node])?;
+        Ok(())
+    }
+
+    /// Kills every node, and waits until they have let go of their files and ports.
+    pub async fn stop(mut self) {
+        self.processes.iter().for_each(|process| process.signal(Signal::KILL));
+        for process in &mut self.processes {
+            process.kill().await;
+        }
+    }
+}
+
+impl Drop for Cluster {
+    fn drop(&mut self) {
+        let _ = std::fs::remove_file(self.dir.join(description::FILE));
+    }
+}
+
+fn log_tail(log: &Path) -> String {
+    let text = std::fs::read_to_string(log).unwrap_or_default();
+    let lines: Vec<_> = text.lines().collect();
+    lines[lines.len().saturating_sub(5)..].join("\n")
+}

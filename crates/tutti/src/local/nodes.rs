@@ -1,0 +1,134 @@
+//! Each local node's command line.
+
+use std::path::Path;
+
+use anyhow::{Result, ensure};
+use procfs::Current;
+use rustix::process::{Resource, getrlimit};
+
+use super::launch::Launch;
+use super::{CREDENTIALS, KEYS, Node, Options, Role};
+use crate::keys::Keys;
+use crate::logs;
+
+/// Files that a coordinator needs besides one socket for each worker.
+const FILES_SPARE: u64 = 128;
+
+/// By default all workers together get half of the machine's memory, up to this: a thousand stay under 64 MiB each.
+const WORKERS_MIB_MAX: usize = 56_000;
+
+/// What a coordinator's first two ports are for.
+#[derive(Clone, Copy)]
+enum Service {
+    Api,
+    Workers,
+}
+
+pub struct Plan<'a> {
+    dir: &'a Path,
+    options: &'a Options,
+    launch: &'a Launch,
+    keys: &'a Keys,
+    logs: &'a logs::Options,
+    program: String,
+    workers: u32,
+}
+
+impl<'a> Plan<'a> {
+    pub fn new(
+        dir: &'a Path,
+        options: &'a Options,
+        launch: &'a Launch,
+        keys: &'a Keys,
+        logs: &'a logs::Options,
+    ) -> Result<Self> {
+        let workers = launch.workers.unwrap_or(keys.shape().active);
+        let (files, needed) =
+            (getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX), u64::from(workers) + FILES_SPARE);
+        ensure!(
+            files >= needed,
+            "{workers} workers need {needed} open files and {files} are allowed; raise `ulimit -n`"
+        );
+        let program = std::env::current_exe()?.display().to_string();
+        Ok(Plan { dir, options, launch, keys, logs, program, workers })
+    }
+
+    pub fn urls(&self) -> Vec<String> {
+        let scheme = if self.options.api_tls { "https" } else { "http" };
+        self.addresses(Service::Api).iter().map(|address| format!("{scheme}://{address}")).collect()
+    }
+
+    /// The nodes in the order to start them: each finds those that it dials already on their way up.
+    pub fn nodes(&self) -> Result<Vec<Node>> {
+        let members = (0..self.launch.members().len()).map(|k| self.member(k));
+        let coordinators = (0..self.launch.ports.len()).map(|k| self.coordinator(k));
+        let worker_flags = self.worker_flags()?;
+        let workers = (0..self.workers as usize).map(|k| self.node(Role::Worker, k, worker_flags.clone()));
+        Ok(members.chain(coordinators).chain(workers).collect())
+    }
+
+    fn members(&self) -> String {
+        self.launch.members().iter().map(ToString::to_string).collect::<Vec<_>>().join(",")
+    }
+
+    fn member(&self, k: usize) -> Node {
+        self.node(Role::Ledger, k, vec![format!("--member={k}"), format!("--members={}", self.members())])
+    }
+
+    fn coordinator(&self, k: usize) -> Node {
+        let mut flags = vec![
+            format!("--api={}", self.addresses(Service::Api)[k]),
+            format!("--listen={}", self.addresses(Service::Workers)[k]),
+            format!("--keys={}", self.dir.join(KEYS).display()),
+            format!("--workers={}", self.workers),
+        ];
+        flags.extend((self.launch.ports.len() > 1).then(|| format!("--ledger={}", self.members())));
+        flags.extend(self.options.api_tls.then(|| "--api-tls".to_owned()));
+        flags.extend(self.options.coordinator_flag.clone());
+        self.node(Role::Coordinator, k, flags)
+    }
+
+    fn worker_flags(&self) -> Result<Vec<String>> {
+        let cores = std::thread::available_parallelism()?.get() as u32;
+        let runs = self.keys.shape().active.div_ceil(self.workers) as usize + 1;
+        let memory_mib = self.options.worker_memory.map_or_else(|| self.memory_mib(runs), Ok)?;
+        let flags = [
+            format!("--coordinators={}", self.addresses(Service::Workers).join(",")),
+            format!("--keys={}", self.dir.join(KEYS).display()),
+            format!("--threads={}", self.options.threads.unwrap_or((cores / self.workers).max(1))),
+            format!("--memory={memory_mib}"),
+            format!("--slices-in-memory={runs}"),
+        ];
+        Ok([&flags[..], &self.options.worker_flag].concat())
+    }
+
+    /// An even share of the workers' memory, but no less than one slice needs and no more than `runs` can use.
+    fn memory_mib(&self, runs: usize) -> Result<usize> {
+        let machine_mib = (procfs::Meminfo::current()?.mem_total >> 20) as usize;
+        let (least, most) = (*self.keys.worker_mib(1).start(), *self.keys.worker_mib(runs).end());
+        let workers = self.workers as usize;
+        ensure!(
+            least * workers <= machine_mib,
+            "{workers} workers of {least} MiB do not fit in {machine_mib} MiB; use fewer, or smaller slices"
+        );
+        Ok(((machine_mib / 2).min(WORKERS_MIB_MAX) / workers).clamp(least, most))
+    }
+
+    fn node(&self, role: Role, k: usize, flags: Vec<String>) -> Node {
+        let command = format!("{role:?}").to_lowercase();
+        let name = format!("{command}-{k}");
+        let (data_dir, log) = (self.dir.join("data").join(&name), self.dir.join(format!("logs/{name}.log")));
+        let common = [
+            self.program.clone(),
+            command,
+            format!("--name={name}"),
+            format!("--data-dir={}", data_dir.display()),
+            format!("--credentials={}", self.dir.join(CREDENTIALS).display()),
+        ];
+        Node { role, name, pid: 0, data_dir, log, argv: [&common[..], &flags, &self.logs.flags()].concat() }
+    }
+
+    fn addresses(&self, service: Service) -> Vec<String> {
+        self.launch.ports.iter().map(|ports| format!("127.0.0.1:{}", ports[service as usize])).collect()
+    }
+}

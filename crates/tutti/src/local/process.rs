@@ -1,0 +1,60 @@
+//! A node's process, which cannot outlive its launcher.
+
+use std::fs::File;
+use std::process::Stdio;
+
+use anyhow::{Context, Result, ensure};
+use rustix::process::{self, Pid, Signal};
+use tokio::process::{Child, Command};
+
+use super::Node;
+
+/// Holds the launcher's pid. It is no flag, so that a node's argv can be run by anyone.
+const LAUNCHER_VARIABLE: &str = "TUTTI_LAUNCHER_PID";
+
+/// A child in a process group of its own, so that Ctrl-C reaches only the launcher. Dropping it kills the group.
+pub struct Process(Child);
+
+impl Process {
+    /// Runs the node's argv. Call this on the main thread: Linux ties a child's life to the thread that started it.
+    pub fn start(node: &mut Node) -> Result<Self> {
+        let log = File::options().create(true).append(true).open(&node.log)?;
+        let mut command = Command::new(&node.argv[0]);
+        command.args(&node.argv[1..]).env(LAUNCHER_VARIABLE, std::process::id().to_string()).process_group(0);
+        command.stdin(Stdio::null()).stdout(log.try_clone()?).stderr(log);
+        let child = command.spawn().with_context(|| format!("cannot start {}; try fewer workers", node.name))?;
+        node.pid = child.id().expect("it has not been waited for");
+        Ok(Process(child))
+    }
+
+    /// Signals the node and its children, unless it has been seen to end, when its pid may be another's.
+    pub fn signal(&self, signal: Signal) {
+        if let Some(pid) = self.0.id().and_then(|id| Pid::from_raw(id as i32)) {
+            let _ = process::kill_process_group(pid, signal);
+        }
+    }
+
+    /// How the process ended, the first time that it is seen to have.
+    pub fn newly_ended(&mut self) -> Option<std::process::ExitStatus> {
+        self.0.id().and_then(|_| self.0.try_wait().ok()?)
+    }
+
+    pub async fn kill(&mut self) {
+        self.signal(Signal::KILL);
+        let _ = self.0.wait().await;
+    }
+}
+
+impl Drop for Process {
+    fn drop(&mut self) {
+        self.signal(Signal::KILL);
+    }
+}
+
+/// The child's side: if a launcher started this process, has the kernel kill it when the launcher dies.
+pub fn end_with_launcher() -> Result<()> {
+    let Ok(launcher) = std::env::var(LAUNCHER_VARIABLE) else { return Ok(()) };
+    process::set_parent_process_death_signal(Some(Signal::KILL))?;
+    ensure!(Pid::as_raw(process::getppid()).to_string() == launcher, "the launcher has already ended");
+    Ok(())
+}

@@ -1,0 +1,44 @@
+//! Structured logs on stderr, for people or for machines.
+
+use std::io::{IsTerminal, stderr};
+
+use anyhow::{Context, Result};
+use tracing_subscriber::filter::Targets;
+use tracing_subscriber::prelude::*;
+
+#[derive(Clone, Debug, clap::Args)]
+#[group(id = "logs")]
+#[command(next_help_heading = "Logs")]
+pub struct Options {
+    /// Lines of text, or one JSON object a line
+    #[arg(long, global = true, value_enum, value_name = "FORMAT", default_value = "text")]
+    log_format: Format,
+    /// error, warn, info, debug or trace; crates can be named, as in info,tutti_client=debug
+    #[arg(long, global = true, value_name = "FILTER", default_value = "info")]
+    log_level: String,
+}
+
+#[derive(Clone, Copy, Debug, clap::ValueEnum)]
+enum Format {
+    Text,
+    Json,
+}
+
+impl Options {
+    /// Sends this process's logs to stderr.
+    pub fn install(&self) -> Result<()> {
+        let filter: Targets = self.log_level.parse().context("--log-level should be like info or debug")?;
+        let lines = tracing_subscriber::fmt::layer().with_writer(stderr);
+        let lines = match self.log_format {
+            Format::Text => lines.with_target(false).with_ansi(stderr().is_terminal()).boxed(),
+            Format::Json => lines.json().flatten_event(true).with_span_list(false).boxed(),
+        };
+        Ok(tracing_subscriber::registry().with(lines).with(filter).try_init()?)
+    }
+
+    /// The flags that make another process log as this one does.
+    pub fn flags(&self) -> [String; 2] {
+        let format = format!("{:?}", self.log_format).to_lowercase();
+        [format!("--log-format={format}"), format!("--log-level={}", self.log_level)]
+    }
+}

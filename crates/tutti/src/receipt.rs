@@ -1,0 +1,84 @@
+//! Receipts, read as strictly as the frozen verifier reads them.
+
+use std::io::Read;
+use std::path::Path;
+
+use anyhow::{Context, Result, anyhow, ensure};
+use serde::{Deserialize, Serialize};
+
+const FILE_BYTES_MAX: u64 = 1 << 24;
+
+/// A statement and its proof, as in SPEC.md. Other fields may stand beside these.
+#[derive(Debug, Deserialize, Serialize)]
+pub struct Receipt {
+    pub batch_id: u64,
+    pub public_inputs: Vec<String>,
+    pub proof: String,
+}
+
+impl Receipt {
+    pub fn read(path: &Path) -> Result<Self> {
+        Receipt::parse(&read_text(path)?)
+    }
+
+    fn parse(text: &str) -> Result<Self> {
+        // serde would also take the three fields as a list.
+        ensure!(text.trim_start().starts_with('{'), "a receipt is a JSON object");
+        serde_json::from_str(text).context("not a receipt; if the batch is not published yet, wait for it")
+    }
+
+    /// Accepts the proof only if it is valid for exactly this key, batch id and public inputs.
+    pub fn verify(&self, key: &[u8]) -> Result<()> {
+        let word = |text: &String| unhex(text)?.try_into().map_err(|_| anyhow!("a public input is not 32 bytes"));
+        let inputs = self.public_inputs.iter().map(word).collect::<Result<Vec<_>>>()?;
+        Ok(tutti_verifier::verify_bytes(key, self.batch_id, &inputs, &unhex(&self.proof)?)?)
+    }
+}
+
+/// Reads a verifying key from a file of 0x and hex.
+pub fn read_key(path: &Path) -> Result<Vec<u8>> {
+    let key = read_text(path).and_then(|text| unhex(text.trim()));
+    key.with_context(|| format!("cannot read a verifying key from {}", path.display()))
+}
+
+fn read_text(path: &Path) -> Result<String> {
+    let mut text = String::new();
+    std::fs::File::open(path)?.take(FILE_BYTES_MAX + 1).read_to_string(&mut text)?;
+    ensure!(text.len() as u64 <= FILE_BYTES_MAX, "the file has more than {FILE_BYTES_MAX} bytes");
+    Ok(text)
+}
+
+pub fn unhex(text: &str) -> Result<Vec<u8>> {
+    let digits = text.strip_prefix("0x").filter(|digits| !digits.contains(|c: char| c.is_ascii_uppercase()));
+    digits.and_then(|digits| hex::decode(digits).ok()).context("a field is not 0x and lower-case hex bytes")
+}
+
+#[cfg(test)]
+mod tests {
+    use rand::{Rng, SeedableRng};
+
+    use super::*;
+
+    const RECEIPT: &str = r#"{"batch_id": 1, "public_inputs": ["0x00"], "proof": "0xab", "state": "published"}"#;
+
+    #[test]
+    fn an_ambiguous_receipt_is_refused() {
+        assert!(Receipt::parse(RECEIPT).is_ok());
+        for (good, bad) in [(": 1,", ": 1.0,"), (": 1,", ": -1,"), (": 1,", r#": 1, "batch_id": 2,"#)] {
+            assert!(Receipt::parse(&RECEIPT.replace(good, bad)).is_err(), "{bad}");
+        }
+        assert!(Receipt::parse(r#"[1, [], "0x"]"#).is_err());
+        assert!(["ab", "0xAB", "0Xab", "0xa"].iter().all(|text| unhex(text).is_err()));
+    }
+
+    #[test]
+    fn a_mutated_receipt_is_refused_without_a_panic() {
+        let mut rng = rand_chacha::ChaCha8Rng::seed_from_u64(1);
+        for _ in 0..20_000 {
+            let mut bytes = RECEIPT.as_bytes().to_vec();
+            bytes[rng.random_range(0..RECEIPT.len())] = rng.random();
+            let receipt = Receipt::parse(&String::from_utf8_lossy(&bytes));
+            assert!(receipt.and_then(|receipt| receipt.verify(&[0; 1120])).is_err());
+        }
+    }
+}
