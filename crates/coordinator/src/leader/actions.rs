@@ -82,7 +82,8 @@ impl Leader {
         outcome: Outcome,
         proving: tutti_scheduler::Stats,
     ) {
-        let ended = state.jobs.remove(&job).expect("a batch is published once");
+        let mut ended = state.jobs.remove(&job).expect("a batch is published once");
+        ended.unload();
         let (bytes, bytes_per_slice_max) = state.followers.settle_bytes(job);
         let total_ms = unix_ms().saturating_sub(ended.accepted_at_ms);
         let leader = self.node.name.clone();
