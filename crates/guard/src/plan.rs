@@ -11,7 +11,8 @@ use serde::{Deserialize, Serialize};
 use tutti_ledger::Address;
 
 use crate::MEMBERS;
-use crate::disk::{Disk, Log, Members};
+use crate::disk::roster::Members;
+use crate::disk::{Disk, Log};
 
 /// What a guard says of itself.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -152,4 +153,93 @@ fn pair(first: &Report, partner: &Report, start: Start) -> [Start; MEMBERS] {
     starts[first.place] = Start::FromDisk;
     starts[partner.place] = start;
     starts
+}
+
+#[cfg(test)]
+mod tests {
+    use rand::{Rng, SeedableRng};
+    use rand_chacha::ChaCha8Rng;
+
+    use super::*;
+    use crate::disk::roster::Member;
+
+    fn addresses() -> [Address; MEMBERS] {
+        ["a:1", "b:1", "c:1"].map(|address| address.parse().unwrap())
+    }
+
+    /// One letter a place: V for a voter, L for a learner, and - for none. A member's id is its place.
+    fn members(roles: &str) -> Members {
+        let places = (0..).zip(roles.chars().zip(addresses())).filter(|(_, (role, _))| *role != '-');
+        places.map(|(id, (role, address))| (id, Member { peer_url: address.peer_url(), votes: role == 'V' })).collect()
+    }
+
+    /// Each disk is "" if blank, or "LAST_INDEX MEMBERS MEMBERS_AT_END".
+    fn reports(disks: [&str; MEMBERS], order: Option<Order>) -> [Report; MEMBERS] {
+        std::array::from_fn(|place| {
+            let disk = match disks[place].split(' ').collect::<Vec<_>>()[..] {
+                [index, committed, at_end] => Disk::Holds(Log {
+                    member_id: place as u64,
+                    end: (1, index.parse().unwrap()),
+                    members: members(committed),
+                    members_at_end: members(at_end),
+                }),
+                _ => Disk::Blank,
+            };
+            let (name, state) = (String::new(), State::Stopped(disk));
+            Report { name, members: addresses(), place, session: 0, order, failures: 0, state, pledge: None }
+        })
+    }
+
+    #[track_caller]
+    fn check(disks: [&str; MEMBERS], order: Option<Order>, expected: &str) {
+        let letter = |start| match start {
+            Start::No => '-',
+            Start::Founder => 'F',
+            Start::FromDisk => 'D',
+            Start::Blank(_) => 'B',
+        };
+        let round = Round::plan(&reports(disks, order));
+        assert_eq!(round.map_or("none".into(), |round| String::from_iter(round.starts.map(letter))), expected);
+    }
+
+    #[test]
+    fn the_best_log_starts_with_a_voter() {
+        check(["9 VVV VVV", "3 VVV VVV", "8 VVV VVV"], None, "D-D");
+        check(["9 VVV VVV", "8 VVV VVV", ""], None, "DD-");
+        check(["9 VVL VVL", "8 VVL VVL", "10 VVL VVL"], None, "DD-"); // A learner's log commits nothing.
+        check(["9 VVV VVV", "9 VVL VVV", "9 VVL VVV"], None, "DD-"); // The third does not know that it votes.
+        check(["3 VVV VVV", "7 VVV VVV", "9 VVV VV-"], None, "-DD"); // Its removal may never have been committed.
+    }
+
+    #[test]
+    fn one_bad_disk_needs_no_operator_but_two_do() {
+        check(["9 VVL VVL", "", "8 VVL VVL"], None, "DB-");
+        check(["3 VVL VVL", "", "8 VVL VVL"], None, "none");
+        check(["9 VVL VVL", "", ""], None, "none");
+        check(["9 VVL VVL", "", ""], Some(Order::Recover), "DB-");
+        check(["", "", ""], Some(Order::Recover), "none");
+    }
+
+    #[test]
+    fn only_an_order_and_three_empty_disks_make_a_cluster() {
+        check(["", "", ""], None, "none");
+        check(["", "", ""], Some(Order::Create), "FFF");
+        check(["9 VVV VVV", "", ""], Some(Order::Create), "none");
+    }
+
+    #[test]
+    fn no_report_makes_the_plan_panic() {
+        let mut rng = ChaCha8Rng::seed_from_u64(1);
+        for _ in 0..20_000 {
+            let mut reports =
+                reports(["9 VVL VVV", "8 VV- VVL", ""], [None, Some(Order::Recover)][rng.random_range(0..2)]);
+            let mut bytes = postcard::to_stdvec(&reports[0]).unwrap();
+            let at = rng.random_range(0..bytes.len());
+            bytes[at] = rng.random();
+            if let Some(report) = postcard::from_bytes::<Report>(&bytes).ok().filter(|report| report.place == 0) {
+                reports[0] = report;
+                Round::plan(&reports);
+            }
+        }
+    }
 }

@@ -40,10 +40,16 @@ pub async fn enrol(peers: &Peers, me: usize) -> Result<u64, Error> {
     for member in ours {
         etcd.call(MemberRemove { id: member.id }, DEADLINE).await?;
     }
-    let added =
-        etcd.call(MemberAdd { peer_urls: vec![peers.members[me].peer_url()], is_learner: true }, DEADLINE).await?;
+    let add = || etcd.call(MemberAdd { peer_urls: vec![peers.members[me].peer_url()], is_learner: true }, DEADLINE);
+    let mut added = add().await;
+    if added.is_err() {
+        // etcd makes an id from the address and the second, and refuses one that it has just removed.
+        sleep(Duration::from_secs(1)).await;
+        added = add().await;
+    }
+    let id = added?.member.id;
     // A new etcd may ask either of them for the list of members.
-    others_work(peers, me).await.then_some(added.member.id).ok_or(Error::StartOver("the other two no longer work"))
+    others_work(peers, me).await.then_some(id).ok_or(Error::StartOver("the other two no longer work"))
 }
 
 /// Waits until our learner has caught up, and makes it a voter.

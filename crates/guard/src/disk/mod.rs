@@ -4,7 +4,10 @@
 //! rest. Nothing here writes.
 
 mod format;
+pub mod roster;
 mod segment;
+#[cfg(test)]
+mod tests;
 
 use std::collections::BTreeMap;
 use std::io;
@@ -12,8 +15,8 @@ use std::path::{Path, PathBuf};
 
 use format::{ConfChange, Entry, HardState, Metadata, Record, SnapshotFile, SnapshotMark};
 use prost::Message;
+use roster::{Members, Roster};
 use serde::{Deserialize, Serialize};
-use serde_json::Value;
 
 /// What a guard finds in its data folder.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -33,14 +36,6 @@ pub struct Log {
     pub members: Members,
     /// The members if the whole log is committed. That is at most one change more.
     pub members_at_end: Members,
-}
-
-pub type Members = BTreeMap<u64, Member>;
-
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Member {
-    pub peer_url: String,
-    pub votes: bool,
 }
 
 /// Reads the data folder of an etcd that is not running.
@@ -83,7 +78,7 @@ fn files(dir: &Path, extension: &str) -> io::Result<Vec<(u64, PathBuf)>> {
 struct Base {
     term: u64,
     index: u64,
-    members: Members,
+    roster: Roster,
 }
 
 impl Base {
@@ -93,15 +88,8 @@ impl Base {
             return Err(invalid("a snapshot's checksum is wrong"));
         }
         let snapshot = format::Snapshot::decode(file.data)?;
-        let store: Value = serde_json::from_slice(&snapshot.data)?;
-        let listed = store.pointer("/Root/Children/0/Children/members/Children").and_then(Value::as_object);
-        let members = listed.into_iter().flatten().map(|(id, node)| {
-            let attributes = node.pointer("/Children/raftAttributes/Value").and_then(Value::as_str).unwrap_or_default();
-            let id = u64::from_str_radix(id, 16).map_err(|_| invalid("a member's id is not a number"))?;
-            Ok((id, member(&serde_json::from_str(attributes)?)))
-        });
-        let members = members.collect::<io::Result<_>>()?;
-        Ok(Self { term: snapshot.metadata.term, index: snapshot.metadata.index, members })
+        let roster = Roster::from_snapshot(&snapshot.data)?;
+        Ok(Self { term: snapshot.metadata.term, index: snapshot.metadata.index, roster })
     }
 }
 
@@ -152,38 +140,16 @@ impl Replay {
         if !self.is_base_marked || self.commit < self.base.index {
             return Ok(None);
         }
-        let (mut members, mut members_at_end) = (self.base.members.clone(), self.base.members);
+        let (mut committed, mut at_end) = (self.base.roster.clone(), self.base.roster);
         for (index, change) in &self.changes {
-            apply(&mut members_at_end, change)?;
+            at_end.apply(change)?;
             if *index <= self.commit {
-                apply(&mut members, change)?;
+                committed.apply(change)?;
             }
         }
+        let (members, members_at_end) = (committed.members, at_end.members);
         Ok(Some(Log { member_id: self.member_id, end: self.end, members, members_at_end }))
     }
-}
-
-/// Applies a change, unless etcd would refuse it.
-fn apply(members: &mut Members, change: &ConfChange) -> io::Result<()> {
-    match change.kind {
-        ConfChange::REMOVE => drop(members.remove(&change.member_id)),
-        ConfChange::ADD | ConfChange::ADD_LEARNER => {
-            let context: Value = serde_json::from_slice(&change.context)?;
-            let new = member(&context);
-            if context["isPromote"] == true {
-                members.entry(change.member_id).and_modify(|member| member.votes = true);
-            } else if members.values().all(|member| member.peer_url != new.peer_url) {
-                members.entry(change.member_id).or_insert(new);
-            }
-        }
-        _ => {}
-    }
-    Ok(())
-}
-
-fn member(attributes: &Value) -> Member {
-    let peer_url = attributes["peerURLs"][0].as_str().unwrap_or_default().into();
-    Member { peer_url, votes: attributes["isLearner"] != true }
 }
 
 fn invalid(why: &str) -> io::Error {

@@ -1,0 +1,122 @@
+use std::fs;
+
+use rand::{Rng, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+use serde_json::json;
+
+use super::*;
+
+/// A log segment in the making: the kind and data of each record.
+#[derive(Clone)]
+struct Segment(Vec<(i64, Vec<u8>)>);
+
+impl Segment {
+    /// Member 1's log, in which 1, 2 and 3 have founded a cluster.
+    fn founded() -> Self {
+        let empty = Self(Vec::new()).with(Record::CRC, ()).with(Record::METADATA, Metadata { member_id: 1 });
+        let marked = empty.with(Record::SNAPSHOT, SnapshotMark { index: 0, term: 0 });
+        (1..=3).fold(marked, |segment, id| segment.change(1, id, ConfChange::ADD, id)).commit(3)
+    }
+
+    fn with(mut self, kind: i64, message: impl Message) -> Self {
+        self.0.push((kind, message.encode_to_vec()));
+        self
+    }
+
+    fn commit(self, commit: u64) -> Self {
+        self.with(Record::STATE, HardState { commit })
+    }
+
+    fn write(self, term: u64, index: u64) -> Self {
+        self.with(Record::ENTRY, Entry { kind: 0, term, index, data: "a write".into() })
+    }
+
+    fn change(self, term: u64, index: u64, kind: i32, member_id: u64) -> Self {
+        let context = json!({"peerURLs": [member_id.to_string()], "isLearner": kind == ConfChange::ADD_LEARNER});
+        let data = ConfChange { kind, member_id, context: context.to_string().into() }.encode_to_vec().into();
+        self.with(Record::ENTRY, Entry { kind: Entry::CONF_CHANGE, term, index, data })
+    }
+
+    fn bytes(&self) -> Vec<u8> {
+        let (mut bytes, mut crc) = (Vec::new(), 0);
+        for (kind, data) in &self.0 {
+            crc = crc32c::crc32c_append(crc, data);
+            let record = Record { kind: *kind, crc, data: data.clone().into() }.encode_to_vec();
+            let padding = record.len().next_multiple_of(8) - record.len();
+            let top = if padding == 0 { 0 } else { 0x80 | padding as u64 };
+            bytes.extend((record.len() as u64 | top << 56).to_le_bytes());
+            bytes.extend(record.into_iter().chain(std::iter::repeat_n(0, padding)));
+        }
+        bytes
+    }
+}
+
+/// A snapshot at entry 50 of term 4, whose one member is 10.
+fn snapshot() -> Vec<u8> {
+    let member = json!({"Children": {"raftAttributes": {"Value": r#"{"peerURLs": ["a"]}"#}}});
+    let tree = json!({"Root": {"Children": {"0": {"Children": {"members": {"Children": {"a": member}}}}}}});
+    let metadata = format::SnapshotMetadata { index: 50, term: 4 };
+    format::Snapshot { data: tree.to_string().into(), metadata }.encode_to_vec()
+}
+
+fn disk(segment: &[u8], snapshot: &[u8]) -> Disk {
+    let dir = tempfile::tempdir().unwrap();
+    let snapshot = SnapshotFile { crc: crc32c::crc32c(snapshot), data: snapshot.to_vec().into() }.encode_to_vec();
+    for (path, bytes) in [("member/wal/0-0.wal", segment), ("member/snap/4-32.snap", &snapshot)] {
+        let path = dir.path().join(path);
+        fs::create_dir_all(path.parent().unwrap()).and_then(|()| fs::write(path, bytes)).unwrap();
+    }
+    read(dir.path())
+}
+
+#[track_caller]
+fn check(segment: &[u8], end: (u64, u64), members: &[u64], members_at_end: &[u64]) {
+    let Disk::Holds(log) = disk(segment, &snapshot()) else { panic!("no log") };
+    let ids = |members: Members| members.into_keys().collect::<Vec<_>>();
+    assert_eq!((log.member_id, log.end), (1, end));
+    assert_eq!([ids(log.members), ids(log.members_at_end)], [members, members_at_end]);
+}
+
+#[test]
+fn a_change_counts_once_committed_and_not_if_overwritten_or_refused() {
+    let removing = Segment::founded().change(2, 4, ConfChange::REMOVE, 3).write(2, 5);
+    check(&removing.bytes(), (2, 5), &[1, 2, 3], &[1, 2]);
+    check(&removing.clone().write(3, 4).bytes(), (3, 4), &[1, 2, 3], &[1, 2, 3]);
+    check(&removing.change(2, 6, ConfChange::ADD_LEARNER, 3).commit(6).bytes(), (2, 6), &[1, 2], &[1, 2]);
+}
+
+#[test]
+fn a_torn_entry_is_not_in_the_log() {
+    let mut bytes = Segment::founded().write(2, 4).write(2, 5).bytes();
+    let length = bytes.len();
+    bytes[length - 9..].fill(0);
+    check(&bytes, (2, 4), &[1, 2, 3], &[1, 2, 3]);
+}
+
+#[test]
+fn a_snapshot_counts_only_once_the_log_vouches_for_it() {
+    let marked = Segment::founded().with(Record::SNAPSHOT, SnapshotMark { index: 50, term: 4 });
+    check(&marked.bytes(), (1, 3), &[1, 2, 3], &[1, 2, 3]);
+    check(&marked.commit(50).bytes(), (4, 50), &[10], &[10]);
+}
+
+#[test]
+fn no_bytes_make_the_reader_panic() {
+    let mut rng = ChaCha8Rng::seed_from_u64(1);
+    let mut mutate = |bytes: &mut Vec<u8>| {
+        if !bytes.is_empty() && rng.random_ratio(1, 6) {
+            let at = rng.random_range(0..bytes.len());
+            bytes.splice(at..=at, (0..rng.random_range(0..3)).map(|_| rng.random()).collect::<Vec<_>>());
+        }
+    };
+    let whole = Segment::founded().with(Record::SNAPSHOT, SnapshotMark { index: 50, term: 4 }).commit(50);
+    for _ in 0..3000 {
+        // Records are changed under valid checksums too, so that the damage reaches their decoders.
+        let (mut segment, mut snapshot) = (whole.clone().change(4, 51, ConfChange::ADD_LEARNER, 7), snapshot());
+        segment.0.iter_mut().for_each(|(_, data)| mutate(data));
+        let mut bytes = segment.bytes();
+        mutate(&mut bytes);
+        mutate(&mut snapshot);
+        disk(&bytes, &snapshot);
+    }
+}

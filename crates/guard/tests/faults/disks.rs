@@ -1,0 +1,159 @@
+//! Old, empty and damaged disks.
+
+use std::ffi::OsStr;
+use std::fs;
+use std::os::unix::ffi::OsStrExt;
+
+use tutti_guard::Error;
+use tutti_ledger::Accepted;
+
+use crate::load::{Load, batch};
+use crate::rig::{Rig, until};
+
+/// Leaves all three down, with batch 1 on the disks of 0 and 1 only, and with a copy of 1's disk from before it.
+/// Returns the command lines of the three etcd processes.
+async fn write_to_two(rig: &mut Rig) -> [Vec<u8>; 3] {
+    let commands =
+        [0, 1, 2].map(|member| fs::read(format!("/proc/{}/cmdline", rig.etcd_pid(member).unwrap())).unwrap());
+    rig.kill(2);
+    let pid = rig.etcd_pid(1);
+    crate::rig::signal("STOP", pid);
+    rig.keep_copy(1);
+    crate::rig::signal("CONT", pid);
+    save(rig, 1).await;
+    rig.kill_all();
+    commands
+}
+
+async fn save(rig: &Rig, job: u64) {
+    let ledger = rig.ledger();
+    until("a batch is saved", async || {
+        matches!(ledger.campaign("a", "").await.accept(batch(job)).await, Ok(Accepted::New(_) | Accepted::Repeat(_)))
+    })
+    .await;
+}
+
+async fn assert_saved(rig: &Rig, job: u64) {
+    rig.healed().await;
+    assert_eq!(rig.ledger().body(job).await, Ok(Some(batch(job).body)));
+}
+
+#[tokio::test]
+async fn without_guards_an_old_disk_loses_an_acknowledged_write() {
+    let mut rig = Rig::running().await;
+    let commands = write_to_two(&mut rig).await;
+    rig.put_back_copy(1);
+    let _bare = [1, 2].map(|member| {
+        let mut words =
+            commands[member].split(|&byte| byte == 0).filter(|word| !word.is_empty()).map(OsStr::from_bytes);
+        let mut command = tokio::process::Command::new(words.next().unwrap());
+        command.args(words).stderr(std::process::Stdio::null()).kill_on_drop(true).spawn().unwrap()
+    });
+    until("the two make a quorum", async || rig.working().await == [false, true, true]).await;
+    assert_eq!(rig.ledger().batch(1).await, Ok(None));
+}
+
+async fn a_bad_disk_waits_for_the_write(spoil: fn(&Rig, usize)) {
+    let mut rig = Rig::running().await;
+    write_to_two(&mut rig).await;
+    spoil(&rig, 1);
+    rig.start(1);
+    rig.start(2);
+    rig.stays_shut().await;
+    rig.start(0);
+    assert_saved(&rig, 1).await;
+}
+
+#[tokio::test]
+async fn an_old_disk_and_a_lagging_one_wait_for_the_write() {
+    a_bad_disk_waits_for_the_write(Rig::put_back_copy).await;
+}
+
+#[tokio::test]
+async fn an_empty_disk_and_a_lagging_one_wait_for_the_write() {
+    a_bad_disk_waits_for_the_write(Rig::wipe).await;
+}
+
+#[tokio::test]
+async fn a_member_with_a_ruined_database_is_not_tried_for_ever() {
+    let mut rig = Rig::running().await;
+    save(&rig, 1).await;
+    for member in 0..3 {
+        rig.kill_all();
+        fs::write(rig.data_dir(member).join("etcd/member/snap/db"), vec![0x5a; 1 << 16]).unwrap();
+        rig.start_all();
+        assert_saved(&rig, 1).await;
+    }
+}
+
+#[tokio::test]
+async fn one_member_at_a_time_comes_back_with_any_disk_under_load() {
+    let mut rig = Rig::running().await;
+    let mut load = Load::start(&rig);
+    let spoilers: [fn(&Rig, usize); 3] = [Rig::keep_copy, Rig::wipe, Rig::put_back_copy];
+    for (spoil, member) in spoilers.into_iter().flat_map(|spoil| [(spoil, 0), (spoil, 1), (spoil, 2)]) {
+        rig.kill(member);
+        load.advances().await;
+        spoil(&rig, member);
+        rig.start(member);
+        rig.healed().await;
+    }
+    load.check(&rig).await;
+}
+
+#[tokio::test]
+async fn a_voter_destroyed_while_another_rejoins_takes_a_command_and_loses_nothing() {
+    let mut rig = Rig::running().await;
+    assert!(matches!(tutti_guard::recover(&rig.cluster).await, Err(Error::Works)));
+    let mut load = Load::start(&rig);
+    rig.kill(2);
+    rig.wipe(2);
+    // A file where its folder should be lets the guard enrol, and then keeps its etcd from starting.
+    fs::write(rig.data_dir(2), "").unwrap();
+    rig.start(2);
+    until("it has enrolled", async || fs::read_to_string(rig.log(2)).unwrap().contains("check the disk")).await;
+    load.advances().await;
+    rig.kill(1);
+    rig.kill(2);
+    rig.wipe(1);
+    fs::remove_file(rig.data_dir(2)).unwrap();
+    rig.start_all();
+    rig.says(0, "tutti ledger recover").await;
+    rig.stays_shut().await;
+    tutti_guard::recover(&rig.cluster).await.unwrap();
+    load.check(&rig).await;
+}
+
+#[tokio::test]
+async fn empty_disks_make_no_ledger_until_one_is_ordered_and_restored() {
+    let mut rig = Rig::running().await;
+    save(&rig, 1).await;
+    tutti_guard::init(&rig.cluster).await.unwrap();
+    let (survivor, backup) = (rig.ledger(), rig.dir.path().join("backup"));
+    survivor.bind([7; 32]).await.unwrap();
+    survivor.backup(&backup).await.unwrap();
+
+    rig.kill_all();
+    (0..3).for_each(|member| rig.wipe(member));
+    rig.start_all();
+    rig.says(0, "tutti ledger init").await;
+    rig.stays_shut().await;
+    tutti_guard::init(&rig.cluster).await.unwrap();
+    assert!(matches!(survivor.progress().await, Err(tutti_ledger::Error::Damaged(_))));
+    rig.ledger().restore(Some(&backup), 3, |_| "lost".into()).await.unwrap();
+    assert_saved(&rig, 1).await;
+    assert_eq!(survivor.campaign("a", "").await.accept(batch(4)).await, Ok(Accepted::New(4)));
+}
+
+#[tokio::test]
+async fn the_no_space_alarm_lifts_itself() {
+    let mut rig = Rig::on_loopback();
+    rig.quota_mib = 16;
+    let rig = rig.found().await;
+    let oversized = rig.ledger().campaign("a", "").await.accept(crate::load::sized_batch(9, 40 << 20)).await;
+    assert!(oversized.is_err());
+    let was_lifted = |member| fs::read_to_string(rig.log(member)).unwrap().contains("the ledger has space again");
+    until("an alarm is raised and lifted", async || (0..3).any(was_lifted)).await;
+    save(&rig, 1).await;
+    assert_saved(&rig, 1).await;
+}

@@ -1,0 +1,118 @@
+//! The guards as separate processes, with real etcd members, under faults.
+//!
+//! `cargo test --release -p tutti-guard -- --ignored --nocapture NAME` runs the soak, or one of `measure`'s figures.
+
+mod disks;
+mod hosts;
+mod load;
+mod measure;
+mod rig;
+
+use std::time::Duration;
+
+use load::Load;
+use rand::{Rng, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+use rig::{Rig, signal};
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::net::TcpStream;
+use tokio::time::{sleep, timeout};
+use tutti_ledger::{Ledger, credentials};
+
+#[tokio::test]
+async fn guards_that_die_midway_lose_nothing() {
+    storm(1, 5).await;
+}
+
+#[tokio::test]
+#[ignore = "takes many minutes"]
+async fn soak() {
+    let seed = std::env::var("SEED").map_or_else(|_| rand::random(), |seed| seed.parse().unwrap());
+    println!("SEED={seed}");
+    storm(seed, 40).await;
+}
+
+/// In each round some members die, at most one with its disk, and then guards die again while they are coming back.
+async fn storm(seed: u64, rounds: usize) {
+    let mut rng = ChaCha8Rng::seed_from_u64(seed);
+    let mut rig = Rig::running().await;
+    let mut load = Load::start(&rig);
+    rig.kill_all();
+    (0..3).for_each(|member| rig.keep_copy(member));
+    for _ in 0..rounds {
+        rig.start_all();
+        rig.healed().await;
+        load.advances().await;
+        let victim = rng.random_range(0..3);
+        (0..rng.random_range(1..=3)).for_each(|next| rig.kill((victim + next) % 3));
+        [Rig::keep_copy, Rig::wipe, Rig::put_back_copy][rng.random_range(0..3)](&rig, victim);
+        for _ in 0..rng.random_range(0..4) {
+            rig.start_all();
+            sleep(Duration::from_millis(rng.random_range(0..1500))).await;
+            let member = rng.random_range(0..3);
+            match rng.random_range(0..5) {
+                0 => signal("KILL", rig.etcd_pid(member)),
+                1 => pause([rig.guard_pid(member), rig.etcd_pid(member)][rng.random_range(0..2)]).await,
+                _ => rig.kill(member),
+            }
+        }
+    }
+    rig.start_all();
+    load.check(&rig).await;
+}
+
+async fn pause(pid: Option<u32>) {
+    signal("STOP", pid);
+    sleep(Duration::from_secs(2)).await;
+    signal("CONT", pid);
+}
+
+#[tokio::test]
+async fn a_paused_member_is_passed_over() {
+    let rig = Rig::running().await;
+    let mut load = Load::start(&rig);
+    for member in 0..3 {
+        let pids = [rig.guard_pid(member), rig.etcd_pid(member)];
+        pids.into_iter().for_each(|pid| signal("STOP", pid));
+        load.advances().await;
+        pids.into_iter().for_each(|pid| signal("CONT", pid));
+    }
+    load.check(&rig).await;
+}
+
+#[tokio::test]
+async fn a_stranger_gets_nothing_and_stalls_nothing() {
+    let mut rig = Rig::running().await;
+    let mut load = Load::start(&rig);
+    rig.kill(0);
+    let mut idlers = Vec::new();
+    for member in &rig.cluster.members[1..] {
+        for (port, count) in [(member.client_port, 20), (member.peer_port, 20), (member.guard_port, 300)] {
+            let connect = || TcpStream::connect((member.host.as_str(), port));
+            let (mut plain, mut answer) = (connect().await.unwrap(), Vec::new());
+            plain.write_all(b"GET /members HTTP/1.0\r\n\r\n").await.unwrap();
+            timeout(Duration::from_secs(1), plain.read_to_end(&mut answer)).await.ok();
+            assert!(answer.len() < 16, "more than a TLS alert: {}", String::from_utf8_lossy(&answer));
+            for _ in 0..count {
+                idlers.push(connect().await.unwrap());
+            }
+        }
+    }
+    // It trusts the cluster's authority, but its own certificate is from another.
+    let forged = tutti_guard::Cluster { credentials: rig.dir.path().join("forged"), ..rig.cluster.clone() };
+    credentials::create(&forged.credentials).unwrap();
+    std::fs::copy(rig.dir.path().join("ledger/ca.pem"), forged.credentials.join("ledger/ca.pem")).unwrap();
+    let seen = tutti_guard::status(&forged).await.unwrap();
+    assert!(seen.iter().all(|member| !member.works && member.detail.contains("no guard that answers")));
+    assert!(Ledger::etcd(&forged.members, &forged.credentials).unwrap().progress().await.is_err());
+
+    load.advances().await;
+    rig.start(0);
+    load.check(&rig).await;
+}
+
+#[test]
+fn a_missing_etcd_says_how_to_install_it() {
+    let error = tutti_guard::find_etcd("/no/such/etcd".as_ref()).unwrap_err().to_string();
+    assert!(error.contains("/no/such/etcd") && error.contains("apt-get install etcd-server"), "{error}");
+}

@@ -1,0 +1,200 @@
+//! The figures in journal/. These print and assert nothing about speed.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use tokio::time::{Instant, sleep};
+use tutti_ledger::credentials::Identity;
+use tutti_ledger::etcd::Client;
+use tutti_ledger::etcd::messages::Status;
+use tutti_ledger::store::{EtcdStore, Store};
+use tutti_ledger::{Accepted, Ledger, Options, Term};
+
+use crate::hosts::{hosts, on_host};
+use crate::load::{batch, sized_batch};
+use crate::rig::{Rig, run, signal};
+
+const BODY_BYTES: usize = 35_000_000;
+
+/// Saves a full-size batch, and returns its id and how long that took.
+async fn save(term: &Term) -> (u64, Duration) {
+    let batch = sized_batch(rand::random(), BODY_BYTES);
+    let start = Instant::now();
+    let Ok(Accepted::New(id)) = term.accept(batch).await else { panic!("not saved") };
+    (id, start.elapsed())
+}
+
+fn spread(mut times: Vec<Duration>) -> String {
+    times.sort();
+    format!("median {:.0?}, worst {:.0?}", times[times.len() / 2], times[times.len() - 1])
+}
+
+/// The place of etcd's leader, and its term.
+async fn etcd_leader(rig: &Rig) -> (usize, u64) {
+    let identity = Identity::load(rig.dir.path()).unwrap();
+    for place in (0..3).cycle() {
+        let client = Client::new(&rig.cluster.members[place], &identity).unwrap();
+        if let Some(status) =
+            client.call(Status {}, Duration::from_secs(1)).await.ok().filter(|status| status.is_leader())
+        {
+            return (place, status.header.raft_term);
+        }
+    }
+    unreachable!()
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+#[ignore = "a measurement"]
+async fn saving() {
+    let Some(rig) = hosts() else { return };
+    let rig = rig.found().await;
+    for rate in ["none", "120MBps", "60MBps"] {
+        if rate != "none" {
+            let shape = |device| format!("tc qdisc replace dev {device} root tbf rate {rate} burst 256k latency 50ms");
+            (0..3).for_each(|host| on_host(host, &shape("eth")));
+            run(&shape("switch"));
+        }
+        for (chunk_kib, chunks_in_flight) in [(128, 8), (128, 16), (128, 32), (256, 16), (512, 8)] {
+            time_saving(
+                &rig,
+                None,
+                Options { chunk_bytes: chunk_kib << 10, chunks_in_flight, ..Options::default() },
+                rate,
+            )
+            .await;
+        }
+        time_saving(&rig, Some((etcd_leader(&rig).await.0 + 1) % 3), Options::default(), rate).await;
+    }
+}
+
+async fn time_saving(rig: &Rig, through: Option<usize>, options: Options, rate: &str) {
+    let members = through.map_or(&rig.cluster.members[..], |place| &rig.cluster.members[place..=place]);
+    let store = Arc::new(EtcdStore::new(members, &Identity::load(rig.dir.path()).unwrap()).unwrap());
+    let ledger = Ledger::new(store.clone(), options);
+    let (term, raft_term) = (ledger.campaign("a", "").await, etcd_leader(rig).await.1);
+    let (mut saves, mut reads, mut smalls) = (Vec::new(), Vec::new(), Vec::new());
+    for _ in 0..5 {
+        let probe = async {
+            loop {
+                let start = Instant::now();
+                store.read("a".into().."b".into(), 1).await.unwrap();
+                smalls.push(start.elapsed());
+                sleep(Duration::from_millis(20)).await;
+            }
+        };
+        let (id, took) = tokio::select! { saved = save(&term) => saved, never = probe => never };
+        saves.push(took);
+        let start = Instant::now();
+        ledger.body(id).await.unwrap().unwrap();
+        reads.push(start.elapsed());
+        term.publish(id, "done".into()).await.unwrap();
+    }
+    println!(
+        "limit {rate}, {} x {} KiB to {}: save {}; read {}; small {}; {} elections",
+        options.chunks_in_flight,
+        options.chunk_bytes >> 10,
+        through.map_or("the leader", |_| "a follower"),
+        spread(saves),
+        spread(reads),
+        spread(smalls),
+        etcd_leader(rig).await.1 - raft_term,
+    );
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+#[ignore = "a measurement"]
+async fn failover() {
+    let mut rig = Rig::running().await;
+    let faults = [("nothing", 0), ("KILL", 1), ("KILL", 0), ("STOP", 0)];
+    for ((fault, after_leader), dies) in faults.into_iter().flat_map(|fault| [(fault, true), (fault, false)]).skip(1) {
+        let (mut times, mut needless) = (Vec::new(), 0);
+        for _ in 0..10 {
+            let (standby, term) = (rig.ledger(), rig.ledger().campaign("a", "").await);
+            let successor = tokio::spawn(async move { standby.campaign("b", "").await });
+            sleep(Duration::from_millis(rand::random_range(700..1000))).await;
+            let member = (etcd_leader(&rig).await.0 + after_leader) % 3;
+            let (start, pid) = (Instant::now(), rig.etcd_pid(member).filter(|_| fault != "nothing"));
+            signal(fault, pid);
+            let term = if dies || fault == "nothing" {
+                drop(term);
+                successor.await.unwrap()
+            } else {
+                term.accept(batch(rand::random())).await.ok();
+                times.push(start.elapsed());
+                sleep(Duration::from_secs(2)).await;
+                needless += usize::from(successor.is_finished());
+                successor.abort();
+                term
+            };
+            if dies || fault == "nothing" {
+                times.push(start.elapsed());
+            }
+            term.resign().await;
+            signal("CONT", pid);
+            rig.start_all();
+            rig.healed().await;
+        }
+        let (whose, what) =
+            (["leader", "follower"][after_leader], if dies || fault == "nothing" { "a new term" } else { "a write" });
+        println!("{fault} to etcd's {whose}, until {what}: {}; {needless} needless takeovers", spread(times));
+    }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+#[ignore = "a measurement"]
+async fn footprint() {
+    let mut rig = Rig::running().await;
+    let term = rig.ledger().campaign("a", "").await;
+    for count in 1..=300 {
+        term.publish(save(&term).await.0, "done".into()).await.unwrap();
+        if count % 25 == 0 {
+            println!("{count} batches: {}", usage(&rig));
+        }
+    }
+    sleep(Duration::from_secs(45)).await;
+    println!("after 45 s of rest: {}", usage(&rig));
+    let mut backlog = Vec::new();
+    for _ in 0..Options::default().backlog_bytes_max / BODY_BYTES as u64 {
+        backlog.push(save(&term).await.0);
+    }
+    println!("a full backlog of {}: {}", backlog.len(), usage(&rig));
+    time_restart(&mut rig, &[0]).await;
+    for id in backlog {
+        term.publish(id, "done".into()).await.unwrap();
+    }
+    sleep(Duration::from_secs(60)).await;
+    println!("60 s after it has drained: {}", usage(&rig));
+    time_restart(&mut rig, &[1]).await;
+    time_restart(&mut rig, &[0, 1, 2]).await;
+}
+
+async fn time_restart(rig: &mut Rig, members: &[usize]) {
+    members.iter().for_each(|&member| rig.kill(member));
+    let start = Instant::now();
+    rig.start_all();
+    crate::rig::until("a quorum", async || rig.working().await.contains(&true)).await;
+    let quorum = start.elapsed();
+    rig.healed().await;
+    println!("restart of {members:?}: a quorum after {quorum:.1?}, three voters after {:.1?}", start.elapsed());
+}
+
+/// The largest of the three members, in each respect.
+fn usage(rig: &Rig) -> String {
+    let first_number = |text: &str| text.split_whitespace().next().unwrap().parse::<u64>().unwrap();
+    let memory = |member, field: &str| {
+        let status = std::fs::read_to_string(format!("/proc/{}/status", rig.etcd_pid(member).unwrap())).unwrap();
+        first_number(status.split_once(field).unwrap().1) >> 10
+    };
+    let disk = |member, path: &str| {
+        let du = std::process::Command::new("du").arg("-sm").arg(rig.data_dir(member).join(path)).output().unwrap();
+        first_number(&String::from_utf8_lossy(&du.stdout))
+    };
+    let most = |measure: &dyn Fn(usize, &str) -> u64, what| (0..3).map(|member| measure(member, what)).max().unwrap();
+    format!(
+        "heap {} MiB, mapped {} MiB, log {} MiB, database {} MiB",
+        most(&memory, "RssAnon:"),
+        most(&memory, "RssFile:"),
+        most(&disk, "etcd/member/wal"),
+        most(&disk, "etcd/member/snap"),
+    )
+}

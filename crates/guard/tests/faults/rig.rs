@@ -1,0 +1,215 @@
+//! Three guards as separate processes, and the means to hurt them.
+
+use std::fs::{self, File};
+use std::net::Ipv4Addr;
+use std::path::{Path, PathBuf};
+use std::process::{Child, Command, Stdio};
+use std::time::Duration;
+
+use clap::Parser;
+use tempfile::TempDir;
+use tokio::time::{Instant, sleep};
+use tutti_guard::{Cluster, Options};
+use tutti_ledger::{Ledger, credentials};
+
+/// Only a hang should reach this, even on a loaded machine.
+pub const PATIENCE: Duration = Duration::from_secs(180);
+const GUARD_FLAGS: &str = "GUARD_FLAGS";
+
+/// Not a test: the rig runs this program again, with this name, to get a guard in a process of its own.
+#[tokio::test]
+#[ignore = "the other tests run it"]
+async fn guard_process() {
+    #[derive(Parser)]
+    struct Flags {
+        #[command(flatten)]
+        options: Options,
+    }
+    if let Ok(flags) = std::env::var(GUARD_FLAGS) {
+        tracing_subscriber::fmt().with_writer(std::io::stderr).init();
+        tutti_guard::run(Flags::parse_from(flags.lines()).options).await.unwrap();
+    }
+}
+
+pub struct Rig {
+    pub cluster: Cluster,
+    pub dir: TempDir,
+    pub quota_mib: u64,
+    /// Whether member K runs in the network namespace "hostK".
+    has_namespaces: bool,
+    guards: [Option<Child>; 3],
+}
+
+impl Rig {
+    /// A new ledger on loopback.
+    pub async fn running() -> Self {
+        Self::on_loopback().found().await
+    }
+
+    /// Nothing runs yet. A random loopback address keeps the ports apart from those of other tests.
+    pub fn on_loopback() -> Self {
+        let host = Ipv4Addr::new(127, rand::random_range(1..255), rand::random(), rand::random_range(1..255));
+        Self::new([2400, 2410, 2420].map(|port| format!("{host}:{port}")), false)
+    }
+
+    pub fn new(members: [String; 3], has_namespaces: bool) -> Self {
+        tutti_guard::find_etcd("etcd".as_ref()).unwrap_or_else(|error| panic!("{error}"));
+        let dir = tempfile::tempdir().unwrap();
+        credentials::create(dir.path()).unwrap();
+        let members = members.iter().map(|member| member.parse().unwrap()).collect();
+        let cluster = Cluster { members, credentials: dir.path().into() };
+        Self { cluster, dir, quota_mib: 8192, has_namespaces, guards: [None, None, None] }
+    }
+
+    pub async fn found(mut self) -> Self {
+        self.start_all();
+        tutti_guard::init(&self.cluster).await.unwrap();
+        self
+    }
+
+    pub fn ledger(&self) -> Ledger {
+        Ledger::etcd(&self.cluster.members, self.dir.path()).unwrap()
+    }
+
+    pub fn data_dir(&self, member: usize) -> PathBuf {
+        self.dir.path().join(format!("data-{member}"))
+    }
+
+    /// Starts the guard, always with the same flags, unless it is running.
+    pub fn start(&mut self, member: usize) {
+        let members: Vec<_> = self.cluster.members.iter().map(ToString::to_string).collect();
+        let flags = format!(
+            "guard\n--member={member}\n--members={}\n--credentials={}\n--data-dir={}\n--quota-mib={}",
+            members.join(","),
+            self.dir.path().display(),
+            self.data_dir(member).display(),
+            self.quota_mib,
+        );
+        let mut command = Command::new("setpriv");
+        command.args(["--pdeathsig", "KILL"]);
+        if self.has_namespaces {
+            command.args(["nsenter", &format!("--net=/run/netns/host{member}")]);
+        }
+        command.arg(std::env::current_exe().unwrap()).args([
+            "rig::guard_process",
+            "--exact",
+            "--ignored",
+            "--nocapture",
+        ]);
+        let log = File::options().create(true).append(true).open(self.log(member)).unwrap();
+        command.env(GUARD_FLAGS, flags).stdout(Stdio::null()).stderr(log);
+        self.guards[member].get_or_insert_with(|| command.spawn().unwrap());
+    }
+
+    pub fn start_all(&mut self) {
+        (0..3).for_each(|member| self.start(member));
+    }
+
+    /// Kills the guard alone, and waits for its etcd to die of that.
+    pub fn kill(&mut self, member: usize) {
+        let etcd = self.etcd_pid(member);
+        if let Some(mut guard) = self.guards[member].take() {
+            guard.kill().and_then(|()| guard.wait()).unwrap();
+        }
+        let deadline = Instant::now() + PATIENCE;
+        while etcd.is_some_and(is_alive) {
+            assert!(Instant::now() < deadline, "etcd outlived its guard");
+            std::thread::sleep(Duration::from_millis(5));
+        }
+    }
+
+    pub fn kill_all(&mut self) {
+        (0..3).for_each(|member| self.kill(member));
+    }
+
+    pub fn guard_pid(&self, member: usize) -> Option<u32> {
+        self.guards[member].as_ref().map(Child::id)
+    }
+
+    pub fn etcd_pid(&self, member: usize) -> Option<u32> {
+        let threads = fs::read_dir(format!("/proc/{}/task", self.guard_pid(member)?)).ok()?;
+        let children = threads.filter_map(|thread| fs::read_to_string(thread.ok()?.path().join("children")).ok());
+        children.collect::<String>().split_whitespace().next()?.parse().ok()
+    }
+
+    /// Copies the disk of a member that is down.
+    pub fn keep_copy(&self, member: usize) {
+        copy(&self.data_dir(member), &self.data_dir(member).with_extension("old"));
+    }
+
+    pub fn put_back_copy(&self, member: usize) {
+        copy(&self.data_dir(member).with_extension("old"), &self.data_dir(member));
+    }
+
+    pub fn wipe(&self, member: usize) {
+        fs::remove_dir_all(self.data_dir(member)).ok();
+    }
+
+    pub async fn working(&self) -> Vec<bool> {
+        tutti_guard::status(&self.cluster).await.unwrap().iter().map(|member| member.works).collect()
+    }
+
+    /// Waits until all three vote.
+    pub async fn healed(&self) {
+        until("all three work", async || self.working().await == [true; 3]).await;
+    }
+
+    /// Checks, for a few elections' time, that no member serves.
+    pub async fn stays_shut(&self) {
+        let end = Instant::now() + Duration::from_secs(4);
+        while Instant::now() < end {
+            assert_eq!(self.working().await, [false; 3]);
+            sleep(Duration::from_millis(200)).await;
+        }
+    }
+
+    pub async fn says(&self, member: usize, words: &str) {
+        until(words, async || tutti_guard::status(&self.cluster).await.unwrap()[member].detail.contains(words)).await;
+    }
+
+    pub fn log(&self, member: usize) -> PathBuf {
+        self.dir.path().join(format!("{member}.log"))
+    }
+}
+
+impl Drop for Rig {
+    fn drop(&mut self) {
+        self.kill_all();
+        for member in (0..3).filter(|_| std::thread::panicking()) {
+            let log = fs::read_to_string(self.log(member)).unwrap_or_default();
+            let lines: Vec<_> = log.lines().map(|line| line.chars().take(260).collect::<String>()).collect();
+            eprintln!("--- member {member}\n{}", lines[lines.len().saturating_sub(40)..].join("\n"));
+        }
+    }
+}
+
+pub async fn until(what: &str, mut holds: impl AsyncFnMut() -> bool) {
+    let deadline = Instant::now() + PATIENCE;
+    while !holds().await {
+        assert!(Instant::now() < deadline, "waited in vain for: {what}");
+        sleep(Duration::from_millis(50)).await;
+    }
+}
+
+/// Runs a command whose arguments hold no spaces.
+pub fn run(line: &str) {
+    let mut words = line.split_whitespace();
+    assert!(Command::new(words.next().unwrap()).args(words).status().unwrap().success(), "{line}");
+}
+
+/// Sends a signal, unless the process has ended.
+pub fn signal(name: &str, pid: Option<u32>) {
+    if let Some(pid) = pid {
+        Command::new("sh").arg("-c").arg(format!("kill -{name} {pid} 2>/dev/null")).status().unwrap();
+    }
+}
+
+fn is_alive(pid: u32) -> bool {
+    let is_zombie = fs::read_to_string(format!("/proc/{pid}/stat")).is_ok_and(|stat| stat.contains(") Z "));
+    fs::read_dir(format!("/proc/{pid}/task")).is_ok_and(|threads| threads.count() > usize::from(is_zombie))
+}
+
+fn copy(from: &Path, to: &Path) {
+    fs::remove_dir_all(to).ok();
+    assert!(Command::new("cp").args(["-a", "--sparse=always"]).args([from, to]).status().unwrap().success());
+}
