@@ -146,7 +146,7 @@ impl Ledger {
         if entries.len() as u64 != last - id {
             return Err(Error::Damaged(format!("an outcome between {id} and {last} is missing")));
         }
-        Ok((id + 1..=last).zip(entries).map(|(id, (_, outcome))| (id, outcome)).collect())
+        (id + 1..=last).zip(entries).map(|(id, (key, sealed))| Ok((id, schema::unseal(&key, &sealed)?))).collect()
     }
 
     /// The id and the body's digest of the batch that was saved with this key.

@@ -1,4 +1,5 @@
-//! What the ledger keeps under which key. Numbers in keys are fixed-width hex, so that they sort; records are postcard.
+//! What the ledger keeps under which key. Numbers in keys are fixed-width hex, so that they sort.
+//! Records are postcard. Every value ends in a checksum, except a chunk, which its body's digest covers.
 //!
 //! ```text
 //! binding                      Binding    the format and the verifying key
@@ -24,6 +25,7 @@ pub const BINDING: &str = "binding";
 pub const SEAT: &str = "seat";
 pub const BEAT: &str = "seat/beat";
 pub const PROGRESS: &str = "progress";
+const CHECKSUM_BYTES: usize = 8;
 
 /// What a ledger is for. A new format is a new variant.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -140,9 +142,22 @@ pub fn id_in(key: &str) -> Result<BatchId, Error> {
 }
 
 pub fn encode(record: &impl Serialize) -> Bytes {
-    postcard::to_stdvec(record).expect("records are plain data").into()
+    seal(&postcard::to_stdvec(record).expect("records are plain data"))
 }
 
-pub fn decode<T: DeserializeOwned>(key: &str, bytes: &[u8]) -> Result<T, Error> {
-    postcard::from_bytes(bytes).map_err(|error| Error::Damaged(format!("{key} cannot be read ({error})")))
+pub fn decode<T: DeserializeOwned>(key: &str, sealed: &Bytes) -> Result<T, Error> {
+    postcard::from_bytes(&unseal(key, sealed)?)
+        .map_err(|error| Error::Damaged(format!("{key} cannot be read ({error})")))
+}
+
+/// Appends a checksum, since neither engine checks what it reads back.
+pub fn seal(bytes: &[u8]) -> Bytes {
+    [bytes, &crate::digest(bytes)[..CHECKSUM_BYTES]].concat().into()
+}
+
+pub fn unseal(key: &str, sealed: &Bytes) -> Result<Bytes, Error> {
+    let bytes = sealed.slice(..sealed.len().saturating_sub(CHECKSUM_BYTES));
+    (seal(&bytes) == sealed)
+        .then_some(bytes)
+        .ok_or_else(|| Error::Damaged(format!("{key} does not match its checksum")))
 }

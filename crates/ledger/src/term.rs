@@ -219,7 +219,7 @@ impl Writer {
         let last_published = waiting.next().map_or(head.progress.last_accepted, |(next, _)| next - 1);
         let progress = Progress { last_published, ..head.progress };
         let writes = self.fenced().delete(upload.until(upload.next()));
-        self.advance(&mut head, progress, (schema::outcome(id), outcome), writes).await?;
+        self.advance(&mut head, progress, (schema::outcome(id), schema::seal(&outcome)), writes).await?;
         head.backlog.remove(&id);
         self.uploads().release(upload);
         Ok(())

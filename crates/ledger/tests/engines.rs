@@ -1,15 +1,18 @@
 //! One suite for every engine.
 
+mod common;
+
 use std::any::Any;
 use std::net::Ipv4Addr;
 use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
+use common::batch;
 use futures::future::join_all;
 use tokio::time::timeout;
 use tutti_ledger::store::{EmbeddedStore, EtcdStore, MemoryStore, Store, Transaction, only};
-use tutti_ledger::{Accepted, Error, Ledger, NewBatch, Options, Progress, credentials, digest};
+use tutti_ledger::{Accepted, BackupError, Error, Ledger, Options, Progress, Restored, credentials};
 
 /// An empty store, and whatever must outlive it.
 type Engine = (Arc<dyn Store>, Box<dyn Any>);
@@ -63,15 +66,11 @@ suite!(memory, embedded, etcd; [
     a_standby_waits_for_the_living_only,
     the_backlog_is_bounded_in_bytes,
     a_ledger_serves_one_key,
+    a_restore_reuses_no_id_and_leaves_no_gap,
 ]);
 
 fn options() -> Options {
     Options { chunk_bytes: 1000, backlog_bytes_max: 50_000, deadline: Duration::from_secs(30), ..Options::default() }
-}
-
-fn batch(job: u64, bytes: usize, key: Option<&str>) -> NewBatch {
-    let body: Bytes = (0..bytes as u64).map(|index| (index * index / 7 + job) as u8).collect();
-    NewBatch { job, idempotency_key: key.map(String::from), digest: digest(&body), body, accepted_at_ms: 9 }
 }
 
 async fn chunks(store: &Arc<dyn Store>) -> usize {
@@ -180,4 +179,37 @@ async fn a_ledger_serves_one_key(store: Arc<dyn Store>) {
     let ledger = Ledger::new(store, options());
     assert_eq!((ledger.bind([1; 32]).await, ledger.bind([1; 32]).await), (Ok(()), Ok(())));
     assert!(matches!(ledger.bind([2; 32]).await, Err(Error::OtherKey(_))));
+}
+
+async fn a_restore_reuses_no_id_and_leaves_no_gap(store: Arc<dyn Store>) {
+    let dir = tempfile::tempdir().unwrap();
+    let backup = dir.path().join("backup");
+    let original = Ledger::embedded(dir.path()).unwrap();
+    original.bind([1; 32]).await.unwrap();
+    let old_term = original.campaign("a", "here").await;
+    for job in 1..=3 {
+        old_term.accept(batch(job, 2500, Some(&job.to_string()))).await.unwrap();
+    }
+    old_term.publish(1, "one".into()).await.unwrap();
+    assert_eq!(original.backup(&backup).await.unwrap(), 3);
+
+    let ledger = Ledger::new(store, options());
+    let restore = |last_id| ledger.restore(Some(&backup), last_id, |id| format!("lost {id}").into());
+    assert!(matches!(restore(2).await, Err(BackupError::LastId { given: 2, saved: 3 })));
+    assert_eq!(restore(300).await.unwrap(), Restored { waiting: vec![2, 3], lost: 4..=300 });
+    assert!(matches!(restore(300).await, Err(BackupError::InUse)));
+    assert!(matches!(ledger.bind([2; 32]).await, Err(Error::OtherKey(_))));
+
+    let term = ledger.campaign("a", "here").await;
+    assert!(term.epoch() > old_term.epoch() + 1000);
+    assert_eq!(term.accept(batch(2, 2500, Some("2"))).await, Ok(Accepted::Repeat(2)));
+    assert_eq!(term.accept(batch(9, 2500, None)).await, Ok(Accepted::New(301)));
+    assert_eq!(ledger.body(3).await, Ok(Some(batch(3, 2500, None).body)));
+    assert_eq!(ledger.outcomes_after(0, usize::MAX).await.unwrap(), [(1, "one".into())]);
+    for id in [2, 3, 301] {
+        assert_eq!(ledger.outcome(id + 1).await, Ok(None));
+        term.publish(id, "proven".into()).await.unwrap();
+    }
+    let outcomes = ledger.outcomes_after(0, usize::MAX).await.unwrap();
+    assert_eq!((outcomes.len(), &outcomes[299]), (301, &(300, "lost 300".into())));
 }

@@ -11,7 +11,7 @@ use tutti_ledger::store::{EtcdStore, Store};
 use tutti_ledger::{Accepted, Ledger, Options, Term};
 
 use crate::hosts::{hosts, on_host};
-use crate::load::{batch, sized_batch};
+use crate::load::{Load, sized_batch};
 use crate::rig::{Rig, run, signal};
 
 const BODY_BYTES: usize = 35_000_000;
@@ -26,7 +26,7 @@ async fn save(term: &Term) -> (u64, Duration) {
 
 fn spread(mut times: Vec<Duration>) -> String {
     times.sort();
-    format!("median {:.0?}, worst {:.0?}", times[times.len() / 2], times[times.len() - 1])
+    format!("median {} ms, worst {} ms", times[times.len() / 2].as_millis(), times[times.len() - 1].as_millis())
 }
 
 /// The place of etcd's leader, and its term.
@@ -105,39 +105,70 @@ async fn time_saving(rig: &Rig, through: Option<usize>, options: Options, rate: 
 #[ignore = "a measurement"]
 async fn failover() {
     let mut rig = Rig::running().await;
-    let faults = [("nothing", 0), ("KILL", 1), ("KILL", 0), ("STOP", 0)];
-    for ((fault, after_leader), dies) in faults.into_iter().flat_map(|fault| [(fault, true), (fault, false)]).skip(1) {
-        let (mut times, mut needless) = (Vec::new(), 0);
-        for _ in 0..10 {
-            let (standby, term) = (rig.ledger(), rig.ledger().campaign("a", "").await);
-            let successor = tokio::spawn(async move { standby.campaign("b", "").await });
-            sleep(Duration::from_millis(rand::random_range(700..1000))).await;
-            let member = (etcd_leader(&rig).await.0 + after_leader) % 3;
-            let (start, pid) = (Instant::now(), rig.etcd_pid(member).filter(|_| fault != "nothing"));
-            signal(fault, pid);
-            let term = if dies || fault == "nothing" {
-                drop(term);
-                successor.await.unwrap()
-            } else {
-                term.accept(batch(rand::random())).await.ok();
-                times.push(start.elapsed());
-                sleep(Duration::from_secs(2)).await;
-                needless += usize::from(successor.is_finished());
-                successor.abort();
-                term
-            };
-            if dies || fault == "nothing" {
-                times.push(start.elapsed());
+    // Signal 0 does nothing.
+    for (fault, whose) in [("0", "leader"), ("KILL", "follower"), ("KILL", "leader"), ("STOP", "leader")] {
+        for coordinator_dies in [true, false] {
+            let mut runs = Vec::new();
+            for _ in 0..10 {
+                runs.push(fail_once(&mut rig, fault, whose == "leader", coordinator_dies).await);
             }
-            term.resign().await;
-            signal("CONT", pid);
-            rig.start_all();
-            rig.healed().await;
+            let takeovers = runs.iter().filter(|(_, was_replaced)| *was_replaced).count();
+            let times = spread(runs.into_iter().map(|(time, _)| time).collect());
+            println!(
+                "signal {fault} to etcd's {whose}, coordinator dies: {coordinator_dies}: {times}; {takeovers} takeovers"
+            );
         }
-        let (whose, what) =
-            (["leader", "follower"][after_leader], if dies || fault == "nothing" { "a new term" } else { "a write" });
-        println!("{fault} to etcd's {whose}, until {what}: {}; {needless} needless takeovers", spread(times));
     }
+}
+
+/// The time from a fault to the next saved batch, and whether the standby took over.
+async fn fail_once(rig: &mut Rig, fault: &str, hits_etcd_leader: bool, coordinator_dies: bool) -> (Duration, bool) {
+    let (standby, mut term) = (rig.ledger(), rig.ledger().campaign("a", "").await);
+    let mut successor = tokio::spawn(async move { standby.campaign("b", "").await });
+    sleep(Duration::from_millis(rand::random_range(700..1000))).await;
+    let pid = rig.etcd_pid((etcd_leader(rig).await.0 + usize::from(!hits_etcd_leader)) % 3);
+    let start = Instant::now();
+    signal(fault, pid);
+    if coordinator_dies {
+        drop(term);
+        term = (&mut successor).await.unwrap();
+    }
+    term.accept(sized_batch(rand::random(), 800)).await.ok();
+    let took = start.elapsed();
+    sleep(Duration::from_secs(2).saturating_sub(took)).await;
+    let was_replaced = successor.is_finished();
+    successor.abort();
+    signal("CONT", pid);
+    rig.healed().await;
+    (took, was_replaced)
+}
+
+/// Run it under taskset, with SPINNERS set to the number of busy threads that should share those cores.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+#[ignore = "a measurement"]
+async fn crowding() {
+    let rig = Rig::running().await;
+    let mut load = Load::start(&rig);
+    load.advances().await;
+    let terms = async || (rig.ledger().leader().await.unwrap().unwrap().epoch, etcd_leader(&rig).await.1);
+    let (before, acknowledged) = (terms().await, load.acknowledged());
+    let spinners: usize = std::env::var("SPINNERS").map_or(64, |count| count.parse().unwrap());
+    // Like workers, they all wake together at the start of each round.
+    let start = Instant::now();
+    let spin = move || {
+        for round in 0..6 {
+            std::thread::sleep(Duration::from_secs(round * 10 + 2).saturating_sub(start.elapsed()));
+            while start.elapsed() < Duration::from_secs(round * 10 + 10) {}
+        }
+    };
+    (0..spinners).for_each(|_| drop(std::thread::spawn(spin)));
+    sleep(Duration::from_secs(62)).await;
+    let (after, saved) = (terms().await, load.acknowledged() - acknowledged);
+    println!(
+        "{spinners} spinners: {} takeovers, {} elections, {saved} batches",
+        after.0 - before.0,
+        after.1 - before.1
+    );
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]

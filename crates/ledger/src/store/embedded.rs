@@ -1,6 +1,7 @@
 use std::fs::File;
 use std::io::ErrorKind;
 use std::ops::Range;
+use std::panic::catch_unwind;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
@@ -26,7 +27,10 @@ impl EmbeddedStore {
     /// Opens the store in `dir`, or creates it. Fails if another process has it open.
     pub fn open(dir: &Path) -> Result<Self, StoreError> {
         let path = dir.join("ledger.redb");
-        let database = create(dir, &path).map_err(|error| explain(&path, error))?;
+        // redb may panic on a damaged file.
+        let database =
+            catch_unwind(|| create(dir, &path)).unwrap_or_else(|_| Err(redb::Error::Corrupted("unreadable".into())));
+        let database = database.map_err(|error| explain(&path, error))?;
         Ok(Self { path, database: Arc::new(Mutex::new(Some(database))) })
     }
 
@@ -38,7 +42,7 @@ impl EmbeddedStore {
         let mut slot = self.database.clone().lock_owned().await;
         let path = self.path.clone();
         let task = tokio::task::spawn_blocking(move || {
-            let database = slot.take().map_or_else(|| builder().open(path), Ok)?;
+            let database = slot.take().map_or_else(|| reopen(&path), Ok)?;
             let answer = job(&database)?;
             *slot = Some(database);
             Ok(answer)
@@ -67,7 +71,9 @@ impl Store for EmbeddedStore {
 }
 
 fn apply(database: &Database, transaction: &Transaction) -> Result<bool, redb::Error> {
-    let write = database.begin_write()?;
+    let mut write = database.begin_write()?;
+    // With one sync, redb takes damage to the last commit for a torn write, and silently goes back to the one before.
+    write.set_two_phase_commit(true);
     let mut table = write.open_table(TABLE)?;
     for (key, value) in &transaction.checks {
         if table.get(key.as_str())?.as_ref().map(|found| found.value()) != value.as_deref() {
@@ -91,7 +97,7 @@ fn apply(database: &Database, transaction: &Transaction) -> Result<bool, redb::E
 
 fn create(dir: &Path, path: &Path) -> Result<Database, redb::Error> {
     std::fs::create_dir_all(dir)?;
-    let database = builder().create(path)?;
+    let database = if path.try_exists()? { reopen(path)? } else { builder().create(path)? };
     apply(&database, &Transaction::default())?; // Makes the table.
     // A new file survives a power loss only once the folders that lead to it are synced too.
     for folder in dir.canonicalize()?.ancestors().filter_map(|folder| File::open(folder).ok()) {
@@ -103,9 +109,16 @@ fn create(dir: &Path, path: &Path) -> Result<Database, redb::Error> {
     Ok(database)
 }
 
+/// Opens the file as it is on the disk. After a failed sync, the kernel's cache may hold pages that never got there.
+fn reopen(path: &Path) -> Result<Database, redb::Error> {
+    #[cfg(target_os = "linux")]
+    rustix::fs::fadvise(File::open(path)?, 0, None, rustix::fs::Advice::DontNeed).map_err(std::io::Error::from)?;
+    Ok(builder().create(path)?)
+}
+
 fn builder() -> redb::Builder {
     let mut builder = Database::builder();
-    builder.set_cache_size(CACHE_BYTES);
+    builder.set_cache_size(CACHE_BYTES).set_check_integrity_on_open(true);
     builder
 }
 
@@ -116,6 +129,9 @@ fn explain(path: &Path, error: redb::Error) -> StoreError {
         }
         redb::Error::DatabaseAlreadyOpen => {
             StoreError::Unavailable(format!("{} is open in another process; stop that one first", path.display()))
+        }
+        redb::Error::Corrupted(why) => {
+            StoreError::Unavailable(format!("{} is damaged: {why}; restore it from a backup", path.display()))
         }
         error => StoreError::Unavailable(format!("{}: {error}", path.display())),
     }

@@ -1,0 +1,126 @@
+//! Damaged bytes give an error or the right answer: never a panic, and never a wrong answer.
+
+mod common;
+
+use std::fs;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use common::batch;
+use rand::{Rng, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+use tutti_ledger::store::{MemoryStore, Transaction};
+use tutti_ledger::{Error, Ledger, Options, Progress, digest};
+
+fn in_memory() -> (Arc<MemoryStore>, Ledger) {
+    let store = Arc::new(MemoryStore::default());
+    (store.clone(), Ledger::new(store, Options { chunk_bytes: 100, ..Options::default() }))
+}
+
+/// Batch 1 is published, and batch 2 waits.
+async fn fill(ledger: &Ledger) {
+    ledger.bind([1; 32]).await.unwrap();
+    let term = ledger.campaign("a", "here").await;
+    term.accept(batch(1, 150, None)).await.unwrap();
+    term.accept(batch(2, 150, Some("k"))).await.unwrap();
+    term.publish(1, "one".into()).await.unwrap();
+    term.resign().await;
+}
+
+async fn check(ledger: &Ledger) -> Result<(), Error> {
+    ledger.bind([1; 32]).await?;
+    assert_eq!(ledger.progress().await?, Progress { last_accepted: 2, last_published: 1 });
+    assert_eq!(ledger.leader().await?, None);
+    assert_eq!(ledger.batch(1).await?.unwrap().job, 1);
+    assert_eq!(ledger.outcomes_after(0, 9).await?, [(1, "one".into())]);
+    assert_eq!(ledger.body(2).await?, Some(batch(2, 150, None).body));
+    assert_eq!(ledger.find("k").await?, Some((2, batch(2, 150, None).digest)));
+    Ok(())
+}
+
+fn mutate(bytes: &mut Vec<u8>, rng: &mut ChaCha8Rng) {
+    let at = rng.random_range(0..bytes.len());
+    match rng.random_range(0..4) {
+        0 => bytes.truncate(at),
+        1 => bytes.insert(at, rng.random()),
+        _ => bytes[at] ^= rng.random_range(1..=255),
+    }
+}
+
+#[tokio::test]
+async fn the_format_is_pinned() {
+    let (store, ledger) = in_memory();
+    fill(&ledger).await;
+    let entries = store.scan("a".into().."seat/".into(), usize::MAX);
+    let bytes: Vec<u8> = entries.iter().flat_map(|(key, value)| [key.as_bytes(), value].concat()).collect();
+    assert_eq!(hex::encode(&digest(&bytes)[..8]), "d634b2d80c981b64", "a new format needs a new Binding");
+}
+
+#[tokio::test]
+async fn a_damaged_value_is_noticed() {
+    let mut rng = ChaCha8Rng::seed_from_u64(1);
+    let (store, ledger) = in_memory();
+    fill(&ledger).await;
+    for (key, value) in store.scan("a".into().."seat/".into(), usize::MAX) {
+        for _ in 0..200 {
+            let mut damaged = value.to_vec();
+            mutate(&mut damaged, &mut rng);
+            store.apply(Transaction::default().put(&key, damaged.into()));
+            assert!(matches!(check(&ledger).await, Err(Error::Damaged(_))), "{key}");
+        }
+        store.apply(Transaction::default().put(key, value));
+    }
+    check(&ledger).await.unwrap();
+}
+
+#[tokio::test]
+async fn a_damaged_backup_restores_nothing() {
+    let (mut rng, dir) = (ChaCha8Rng::seed_from_u64(1), tempfile::tempdir().unwrap());
+    let (path, (_, original)) = (dir.path().join("backup"), in_memory());
+    fill(&original).await;
+    original.backup(&path).await.unwrap();
+    let whole = fs::read(&path).unwrap();
+    for _ in 0..1000 {
+        let ((store, ledger), mut bytes) = (in_memory(), whole.clone());
+        mutate(&mut bytes, &mut rng);
+        fs::write(&path, &bytes).unwrap();
+        assert!(ledger.restore(Some(&path), 2, |_| Bytes::new()).await.is_err());
+        assert_eq!(store.scan("a".into().."z".into(), 1), []);
+
+        // Under a valid hash, the damage reaches the decoder. If that stops the restore, it can be run again.
+        bytes.truncate(bytes.len().saturating_sub(32));
+        fs::write(&path, [&bytes[..], &digest(&bytes)].concat()).unwrap();
+        if ledger.restore(Some(&path), 2, |_| Bytes::new()).await.is_err() {
+            fs::write(&path, &whole).unwrap();
+            ledger.restore(Some(&path), 2, |_| Bytes::new()).await.unwrap();
+            check(&ledger).await.unwrap();
+        }
+    }
+}
+
+#[tokio::test]
+async fn a_restore_with_no_backup_only_skips_ids() {
+    let (_, ledger) = in_memory();
+    ledger.restore(None, 7, |_| "lost".into()).await.unwrap();
+    ledger.bind([1; 32]).await.unwrap();
+    assert_eq!(ledger.progress().await, Ok(Progress { last_accepted: 7, last_published: 7 }));
+    assert_eq!(ledger.outcomes_after(0, 9).await.unwrap().len(), 7);
+}
+
+#[tokio::test]
+async fn an_embedded_ledger_resumes_and_a_damaged_one_does_not_lie() {
+    let (mut rng, dir) = (ChaCha8Rng::seed_from_u64(1), tempfile::tempdir().unwrap());
+    let first = Ledger::embedded(dir.path()).unwrap();
+    fill(&first).await;
+    assert!(Ledger::embedded(dir.path()).is_err(), "two processes would share the file");
+    let path = dir.path().join("ledger.redb");
+    let whole = fs::read(&path).unwrap(); // As a crash would leave it.
+    let in_use: Vec<_> = (0..whole.len()).filter(|&at| whole[at] != 0).collect();
+    for round in 0..200 {
+        let (copy, mut bytes) = (tempfile::tempdir().unwrap(), whole.clone());
+        bytes[in_use[rng.random_range(0..in_use.len())]] ^= if round == 0 { 0 } else { rng.random() };
+        fs::write(copy.path().join("ledger.redb"), bytes).unwrap();
+        let checked = async { check(&Ledger::embedded(copy.path())?).await }.await;
+        assert!(round > 0 || checked.is_ok());
+    }
+}
