@@ -7,6 +7,7 @@ use anyhow::Context;
 use tracing::{debug, error, info, warn};
 use tutti_ledger::BatchId;
 use tutti_scheduler::{Action, Event, JobId, Note, Outcome};
+use tutti_verifier::verify_bytes;
 use tutti_work::Verdict;
 
 use super::{Job, Leader, State, unix_ms};
@@ -93,6 +94,13 @@ impl Leader {
 
         let leader = self.clone();
         self.spawn(async move {
+            // The combiner has verified its proof. This checks the very statement that goes out beside it.
+            if let Outcome::Proof(proof) = &outcome
+                && let Err(error) = verify_bytes(&leader.node.manifest.verifying_key, id, &ended.public_inputs, proof)
+            {
+                error!(batch = id, %error, "a receipt does not verify, so it is withheld and the batch begins again");
+                return leader.term.resign().await;
+            }
             while let Err(error) = leader.term.publish(id, json.clone()).await {
                 warn!(batch = id, "cannot publish yet: {error}");
                 tokio::time::sleep(RETRY_PAUSE).await;
