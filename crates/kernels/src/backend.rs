@@ -12,7 +12,8 @@ pub enum Backend {
 }
 
 static DEFAULT: LazyLock<Backend> = LazyLock::new(|| match env::var("TUTTI_KERNELS").as_deref() {
-    Ok("ifma") if has_ifma() => Backend::Ifma,
+    Ok("portable") => Backend::Portable,
+    _ if has_ifma() => Backend::Ifma,
     _ => Backend::Portable,
 });
 
