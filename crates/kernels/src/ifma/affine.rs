@@ -21,7 +21,7 @@ use super::modulus::{LIMB_BITS, Modulus, times};
 use super::transpose::{load_quads, store_quads};
 use super::vector::{Vector, each, ifma};
 use crate::msm::batch::{Addition, Batch, LANES};
-use crate::msm::group::Coordinate;
+use crate::msm::coordinate::Coordinate;
 
 type Point<const W: usize> = [[u64; W]; 2];
 type Group = [Addition; LANES];
@@ -51,7 +51,7 @@ where
     F: Modulus<N> + Coordinate,
 {
     let scratch = std::mem::take(&mut batch.scratch);
-    let slots = bytemuck::cast_slice_mut::<_, Slot<F, N>>(&mut scratch[..4 * N * batch.groups.len()]);
+    let slots = bytemuck::cast_slice_mut::<_, Slot<F, N>>(&mut scratch[..4 * N * (batch.groups.len() + 1)]);
     let (of_bases, of_sums) = batch.groups.split_at(batch.base_groups);
     // SAFETY: the backend runs only where the processor has the features, and the indices are checked first.
     let done = unsafe {
@@ -85,16 +85,12 @@ ifma! {
     ) -> Option<[Lanes<F, N>; 2]> {
         let mut products = [Lanes::splat(&F::R); 2];
         let [mut product, mut other] = products.each_mut();
-        let (mut dx, mut dy, mut lowest_y) = (Lanes::ZERO, Lanes::ZERO, Vector::splat(!0));
-        let last = slots.len() - 1;
-        let mut operands = Operands::of(batch, 0);
+        let (mut lowest_y, last) = (Vector::splat(!0), batch.groups.len() - 1);
         // SAFETY: the caller's promise.
-        unsafe { each!(part in 0..4 => operands.load(part, &mut slots[0], &mut dx, &mut dy, &mut lowest_y)) };
-        let mut spill = Slot::zeroed();
+        unsafe { each!(part in 0..4 => Operands::of(batch, 0).load(part, &mut slots[0], &mut lowest_y)) };
         for index in 0..=last {
-            let (slot, later) = slots[index..].split_first_mut()?;
-            let next = later.first_mut().unwrap_or(&mut spill);
-            operands = Operands::of(batch, last.min(index + 1));
+            let [slot, next, ..] = &mut slots[index..] else { unreachable!("there is a slot past the last group's") };
+            let operands = Operands::of(batch, last.min(index + 1));
             let mut ladder = Ladder::new(*product);
             let (mut longer, mut rise) = (Product::new(), Product::new());
             each!(rung in 0..N => {
@@ -102,7 +98,7 @@ ifma! {
                 longer.add(rung, &factor, &slot.dx);
                 rise.add(rung, &factor, &slot.rise);
                 // SAFETY: the caller's promise.
-                unsafe { operands.load(rung, next, &mut dx, &mut dy, &mut lowest_y) };
+                unsafe { operands.load(rung, next, &mut lowest_y) };
             });
             (*product, slot.rise) = (longer.finish(), rise.finish().ripple());
             swap(&mut product, &mut other);
@@ -138,12 +134,12 @@ ifma! {
         let mut slopes = [[Lanes::ZERO; N]; 2];
         let [mut slope_rungs, mut earlier_rungs] = slopes.each_mut();
         let (mut x, mut y, mut x_words) = (Lanes::<F, N>::ZERO, Lanes::<F, N>::ZERO, [Vector::ZERO; W]);
-        let last = slots.len() - 1;
+        let last = batch.groups.len() - 1;
         // Each turn starts one group, takes the one before to its y, and stores the one before that. The first two
         // turns store rubbish in the sums of the last group, which the third overwrites.
         for turn in 0..last + 3 {
             let [slot, earlier] = [&slots[last.saturating_sub(turn)], &slots[last.min((last + 1).saturating_sub(turn))]];
-            let targets = addresses(batch.sums.as_mut_ptr(), &batch.groups[last.min(last + 2 - turn)], Addition::target);
+            let targets = addresses(batch.sums.as_mut_ptr(), &batch.groups[last.min(last + 2 - turn)], TARGET);
             fetch_ahead(batch, turn);
 
             let y_words = pack::<F, N, W>(lift(y).ripple());
@@ -201,50 +197,40 @@ impl<'a, const W: usize> Operands<'a, W> {
     /// # Safety
     /// The group's indices must be in bounds.
     #[inline(always)]
-    unsafe fn load<F: Modulus<N>, const N: usize>(
-        &self,
-        part: usize,
-        slot: &mut Slot<F, N>,
-        dx: &mut Lanes<F, N>,
-        dy: &mut Lanes<F, N>,
-        lowest_y: &mut Vector,
-    ) {
+    unsafe fn load<F: Modulus<N>, const N: usize>(&self, part: usize, slot: &mut Slot<F, N>, lowest_y: &mut Vector) {
         let from = match part {
-            0 | 2 => addresses(self.sums.cast_mut(), self.group, Addition::target),
-            1 | 3 => addresses(self.sources.cast_mut(), self.group, Addition::source),
+            0 | 1 => addresses(self.sums.cast_mut(), self.group, TARGET),
+            2 | 3 => addresses(self.sources.cast_mut(), self.group, SOURCE),
             _ => return,
         };
         // SAFETY: the caller's promise.
-        let value = unsafe { load::<F, N, W>(&from, part / 2 * W) };
-        if part >= 2 {
-            // SAFETY: no memory is touched.
-            *lowest_y = Vector(unsafe { _mm512_min_epu64(lowest_y.0, value.0[0].0) });
+        let value = unsafe { load::<F, N, W>(&from, part % 2 * W) };
+        if part % 2 == 1 {
+            *lowest_y = lowest_y.min(value.0[0]);
         }
         match part {
-            0 => {
-                *dx = Lanes::p_times::<4>() - value;
-                slot.minus_x = *dx;
-            }
-            1 => slot.dx = (*dx + value).carry(),
-            2 => {
-                *dy = Lanes::p_times::<5>() - value;
-                slot.minus_y = *dy;
-            }
+            0 => slot.minus_x = Lanes::p_times::<4>() - value,
+            1 => slot.minus_y = Lanes::p_times::<5>() - value,
+            2 => slot.dx = (slot.minus_x + value).carry(),
             _ => {
                 let subtract = bytemuck::must_cast::<_, Vector>(*self.group).negative();
-                slot.rise = (*dy + value).blend(subtract, *dy - value).ripple();
+                slot.rise = (slot.minus_y + value).blend(subtract, slot.minus_y - value).ripple();
             }
         }
     }
 }
 
+const TARGET: usize = 0;
+const SOURCE: usize = 1;
+
+/// The points that one half of each addition names. The product wraps, which drops the sign.
 #[inline(always)]
-fn addresses<const W: usize>(points: *mut Point<W>, group: &Group, index: fn(Addition) -> usize) -> [*mut u64; 8] {
-    let mut addresses = [std::ptr::null_mut(); 8];
+fn addresses<const W: usize>(points: *mut Point<W>, group: &Group, half: usize) -> [*mut u64; 8] {
+    let (halves, mut addresses) = (bytemuck::must_cast_ref::<_, [[u32; 2]; 8]>(group), [std::ptr::null_mut(); 8]);
     each!(lane in 0..8 => {
         // SAFETY: read through a reference. Volatile, or the compiler loads a vector and picks it apart.
-        let addition = unsafe { std::ptr::read_volatile(&group[lane]) };
-        addresses[lane] = points.wrapping_add(index(addition)).cast();
+        let index = unsafe { std::ptr::read_volatile(&halves[lane][half]) };
+        addresses[lane] = points.wrapping_byte_add(index.wrapping_mul(size_of::<Point<W>>() as u32) as usize).cast();
     });
     addresses
 }
@@ -254,8 +240,8 @@ fn fetch_ahead<const W: usize>(batch: &Batch<Point<W>>, turn: usize) {
     // SAFETY: a prefetch touches no memory, and any address will do.
     let fetch = |address: *const u64| unsafe { _mm_prefetch::<_MM_HINT_T1>(address.cast()) };
     let group = batch.ahead.additions.as_chunks().0.get(turn).unwrap_or(&batch.groups[0]);
-    let sums = addresses(batch.sums.as_ptr().cast_mut(), group, Addition::target);
-    let bases = addresses(batch.bases.as_ptr().cast_mut(), group, Addition::source);
+    let sums = addresses(batch.sums.as_ptr().cast_mut(), group, TARGET);
+    let bases = addresses(batch.bases.as_ptr().cast_mut(), group, SOURCE);
     each!(lane in 0..8 => {
         fetch(sums[lane]);
         fetch(bases[lane]);

@@ -9,30 +9,38 @@ use super::modulus::{LIMB_BITS, LIMB_MASK, Modulus};
 use super::vector::{Vector, each};
 
 /// w, w / 2^52, w / 2^104 and so on, modulo p.
-pub(crate) struct Ladder<F, const N: usize>(Lanes<F, N>);
+pub(crate) struct Ladder<F, const N: usize> {
+    loose: Lanes<F, N>,
+    rippled: Lanes<F, N>,
+}
 
 impl<F: Modulus<N>, const N: usize> Ladder<F, N> {
     /// Takes a loose w, none of whose limbs is negative.
     #[inline(always)]
     pub(crate) fn new(factor: Lanes<F, N>) -> Self {
-        Self(factor)
+        Self { loose: factor, rippled: factor }
     }
 
     /// The next rung, rippled. Each after the first is below (1 + 2^-48) p, and takes 2 N IFMA.
     #[inline(always)]
     pub(crate) fn rung(&mut self, rung: usize) -> Lanes<F, N> {
         if rung > 0 {
+            let m = Vector::ZERO.add_low(self.loose.0[0], Vector::splat(F::NEGATED_INVERSE));
             let mut upper = Lanes::ZERO;
-            each!(i in 1..N => upper.0[i - 1] = self.0.0[i]);
-            self.0 = step(self.0.0[0] + Vector::splat(LIMB_MASK), upper);
+            each!(i in 2..N => upper.0[i - 1] = self.loose.0[i]);
+            // The ripple has passed on all of the lowest limb's carry but the one that m p makes.
+            upper.0[0] = self.rippled.0[1];
+            self.loose = add_upper(upper, m);
+            self.loose.0[0] = self.loose.0[0] + m.min(Vector::splat(1));
         }
-        self.0.ripple()
+        self.rippled = self.loose.ripple();
+        self.rippled
     }
 }
 
 /// A product with a ladder's factor, summed a rung at a time.
 pub(crate) struct Product<F, const N: usize> {
-    /// The column that the last step clears, plus 2^52 - 1.
+    /// The column that the last step clears, plus 2^52 - 1 so that its plain shift is the carry.
     lowest: Vector,
     upper: Lanes<F, N>,
 }
@@ -61,16 +69,16 @@ impl<F: Modulus<N>, const N: usize> Product<F, N> {
     /// a w / R, loose and below a w / R + (N + 2^-40) p: 2 N IFMA.
     #[inline(always)]
     pub(crate) fn finish(self) -> Lanes<F, N> {
-        step(self.lowest, self.upper)
+        let (inverse, mut upper) = (Vector::splat(F::NEGATED_INVERSE), self.upper);
+        upper.0[0] = upper.0[0] + self.lowest.shift_right(LIMB_BITS);
+        add_upper(upper, inverse.add_low(self.lowest, inverse))
     }
 }
 
-/// Divides by 2^52 modulo p. The lowest column comes with 2^52 - 1 added, so that its plain shift is the carry.
+/// Adds m p / 2^52, rounded down: 2 N - 1 IFMA.
 #[inline(always)]
-fn step<F: Modulus<N>, const N: usize>(lowest: Vector, mut upper: Lanes<F, N>) -> Lanes<F, N> {
-    let (p, inverse) = (Lanes::<F, N>::splat(&F::P), Vector::splat(F::NEGATED_INVERSE));
-    let m = inverse.add_low(lowest, inverse);
-    upper.0[0] = upper.0[0] + lowest.shift_right(LIMB_BITS);
+fn add_upper<F: Modulus<N>, const N: usize>(mut upper: Lanes<F, N>, m: Vector) -> Lanes<F, N> {
+    let p = Lanes::<F, N>::splat(&F::P);
     each!(i in 1..N => upper.0[i - 1] = upper.0[i - 1].add_low(m, p.0[i]));
     each!(i in 0..N => upper.0[i] = upper.0[i].add_high(m, p.0[i]));
     upper

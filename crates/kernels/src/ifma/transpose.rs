@@ -4,6 +4,8 @@ use std::arch::x86_64::*;
 
 use super::vector::{Vector, each};
 
+static QUARTERS: [Vector; 2] = [Vector::new([0, 1, 8, 9, 4, 5, 12, 13]), Vector::new([2, 3, 10, 11, 6, 7, 14, 15])];
+
 /// Word k of the result holds, in each lane, the word `offset + k` words after that lane's pointer.
 ///
 /// # Safety
@@ -18,7 +20,7 @@ pub(crate) unsafe fn load_quads(from: &[*const u64; 8], offset: usize) -> [Vecto
             pairs[k] = Vector(_mm512_inserti64x4::<1>(low, _mm256_loadu_si256(from[k + 4].add(offset).cast())));
         });
     }
-    cross(pairs)
+    cross(pairs, QUARTERS)
 }
 
 /// The reverse of [`load_quads`].
@@ -27,7 +29,7 @@ pub(crate) unsafe fn load_quads(from: &[*const u64; 8], offset: usize) -> [Vecto
 /// Those words must be writable.
 #[inline(always)]
 pub(crate) unsafe fn store_quads(to: &[*mut u64; 8], offset: usize, words: [Vector; 4]) {
-    let pairs = cross(words);
+    let pairs = cross(words, unsafe { std::ptr::read_volatile(&QUARTERS) });
     // SAFETY: the caller's promise.
     unsafe {
         each!(k in 0..4 => {
@@ -39,9 +41,8 @@ pub(crate) unsafe fn store_quads(to: &[*mut u64; 8], offset: usize, words: [Vect
 
 /// Transposes the four by four words in each half of four vectors.
 #[inline(always)]
-fn cross([a, b, c, d]: [Vector; 4]) -> [Vector; 4] {
+fn cross([a, b, c, d]: [Vector; 4], [low, high]: [Vector; 2]) -> [Vector; 4] {
     let (even, odd) = (Vector::new([0, 8, 2, 10, 4, 12, 6, 14]), Vector::new([1, 9, 3, 11, 5, 13, 7, 15]));
-    let (low, high) = (Vector::new([0, 1, 8, 9, 4, 5, 12, 13]), Vector::new([2, 3, 10, 11, 6, 7, 14, 15]));
     let [a, b, c, d] =
         [a.permute_with(b, even), a.permute_with(b, odd), c.permute_with(d, even), c.permute_with(d, odd)];
     [a.permute_with(c, low), b.permute_with(d, low), a.permute_with(c, high), b.permute_with(d, high)]

@@ -123,6 +123,11 @@ impl Vector {
         Self(checked!(_mm512_max_epi64(self.0, other.0)))
     }
 
+    #[inline(always)]
+    pub(crate) fn min(self, other: Self) -> Self {
+        Self(checked!(_mm512_min_epu64(self.0, other.0)))
+    }
+
     /// A bit for each lane whose top bit is set.
     #[inline(always)]
     pub(crate) fn negative(self) -> u8 {

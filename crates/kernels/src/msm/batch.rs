@@ -3,10 +3,9 @@
 //! Affine addition needs a division. A batch shares one inversion among all of its additions, which
 //! leaves six products for each, where projective coordinates need ten.
 
-use ark_ff::AdditiveGroup;
 use bytemuck::{Pod, Zeroable};
 
-use super::Group;
+use super::{Group, coordinate::Coordinate};
 use crate::{Backend, buffer::Line, portable};
 
 /// The additions that share an inversion, roughly. More would push their scratch out of the L2 cache.
@@ -50,11 +49,12 @@ impl Addition {
         self.0 >> 63 == 1
     }
 
-    /// The point that it adds.
+    /// Does the addition to a target that is empty.
     #[inline(always)]
-    pub(crate) fn operand<G: Group>(self, sources: &[G::Point]) -> G::Point {
-        let [x, y] = G::split(&sources[self.source()]);
-        G::join([x, [y, G::BaseField::ZERO - y][usize::from(self.subtracts())]])
+    pub(crate) fn copy<G: Group>(self, bases: &[G::Point], target: &mut G::Point) {
+        *target = bases[self.source()];
+        let y = &mut target.as_mut()[1];
+        *y = G::BaseField::from_words(*y).negated_if(self.subtracts()).words();
     }
 }
 
@@ -90,7 +90,7 @@ pub(crate) struct Ahead<'a> {
 
 /// The scratch that a batch of `len` additions needs: four numbers each, at 52 bits to a word.
 pub(crate) fn scratch_lines<G: Group>(len: usize) -> usize {
-    4 * (4 * size_of::<G::Point>()).div_ceil(52) * len.min(BATCH_LEN_MAX).div_ceil(LANES)
+    4 * (4 * size_of::<G::Point>()).div_ceil(52) * (len.min(BATCH_LEN_MAX).div_ceil(LANES) + 1)
 }
 
 impl<P> Batch<'_, P> {

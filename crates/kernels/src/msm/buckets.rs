@@ -1,10 +1,11 @@
 //! Pippenger's buckets, filled in batches with no sorting, and then folded.
 //!
-//! A batch can add only one point to a bucket. A point whose bucket is taken is copied to a *spare*,
-//! and the next such point is added to that spare in the same batch. Spares come back as input to
-//! the batch after. So a popular bucket turns into a tree of additions, and batches stay full under any skew.
+//! A batch can add only one point to a bucket. A few points whose bucket is taken just wait for the next batch. When
+//! there are many, each is copied to a *spare*, and the next point for that bucket is added to the spare in the same
+//! batch. Spares come back as input to the batch after. So a popular bucket turns into a tree of additions, and
+//! batches stay full under any skew.
 //!
-//! Each batch is planned before the one ahead of it is run, so that its points are fetched meanwhile.
+//! A batch waits until the next one is queued, and fetches that one's points while it runs.
 
 use std::mem::{replace, swap};
 
@@ -22,6 +23,11 @@ pub(crate) const QUEUE_LEN_MAX: usize = BATCH_LEN + BATCH_LEN / 4;
 /// A batch makes at most one spare for each queued addition and each returning spare.
 const SPARES_MAX: usize = 2 * QUEUE_LEN_MAX;
 
+/// While at most one addition in this many finds its bucket taken, those wait and need no spare.
+const PATIENCE: usize = 6;
+
+const EMPTY: u8 = 0;
+
 /// The memory that a thread keeps from one task to the next.
 #[derive(Default)]
 pub(crate) struct Workspace {
@@ -32,21 +38,16 @@ pub(crate) struct Workspace {
 
 #[derive(Default)]
 struct Lists {
-    /// For each bucket: zero if no point was planned for it, else the last batch that has one, modulo 255.
+    /// For each bucket: [`EMPTY`], or the last batch that added to it, modulo 255.
     tags: Vec<u8>,
-    /// For each bucket: whether it holds a point.
-    filled: Vec<bool>,
     /// For each bucket: a spare that has no addition yet. Stale unless `owners` agrees.
     open: Vec<u16>,
     /// The bucket of each spare of the waiting batch.
     owners: Vec<u32>,
     /// The same for the batch before.
     returning: Vec<u32>,
-    /// Additions of bases that are not planned yet.
+    /// Additions of bases that are in no batch yet.
     queue: Vec<Addition>,
-    /// Those of them that can go straight into the next batch, and the others.
-    ready: Vec<Addition>,
-    blocked: Vec<Addition>,
     /// The batch that is waiting to be run.
     waiting: Vec<Addition>,
 }
@@ -82,8 +83,8 @@ impl Workspace {
         let sums = bytemuck::cast_slice_mut(&mut sums[..sums_len]);
 
         let lists = &mut self.lists;
-        refill(&mut lists.tags, count, 0);
-        refill(&mut lists.filled, count, false);
+        lists.tags.clear();
+        lists.tags.resize(count, EMPTY);
         lists.open.resize(count, 0);
         lists.owners.clear();
         lists.queue.clear();
@@ -105,11 +106,6 @@ impl Workspace {
     }
 }
 
-fn refill<T: Copy>(list: &mut Vec<T>, len: usize, value: T) {
-    list.clear();
-    list.resize(len, value);
-}
-
 impl<G: Group> Buckets<'_, G> {
     /// Where to put additions of bases to buckets, up to [`QUEUE_LEN_MAX`] of them.
     pub(crate) fn queue(&mut self) -> &mut Vec<Addition> {
@@ -127,67 +123,79 @@ impl<G: Group> Buckets<'_, G> {
     }
 
     fn advance_once(&mut self, words: &[u32]) {
-        self.tag = self.tag % 255 + 1;
-        self.sort_queue();
         self.run_waiting(words);
-
         let lists = &mut *self.lists;
-        lists.queue.clear();
-        swap(&mut lists.waiting, &mut lists.ready);
+        swap(&mut lists.waiting, &mut lists.queue);
         swap(&mut lists.owners, &mut lists.returning);
         lists.owners.clear();
         self.spares.reverse();
+        self.tag = self.tag % 255 + 1;
 
-        for index in 0..self.lists.blocked.len() {
-            let addition = self.lists.blocked[index];
-            self.place(addition, |buckets| addition.operand::<G>(buckets.bases));
+        self.take_buckets();
+        if self.lists.queue.len() * PATIENCE > self.lists.waiting.len() {
+            while let Some(addition) = self.lists.queue.pop() {
+                if let Some(spare) = self.divert(addition) {
+                    addition.copy::<G>(self.bases, &mut self.sums[spare]);
+                }
+            }
         }
         pad(&mut self.lists.waiting);
         self.base_groups = self.lists.waiting.len() / LANES;
         self.return_spares();
     }
 
-    /// Takes a bucket for each queued addition that can have one. There is no branch to mispredict.
-    fn sort_queue(&mut self) {
-        let Lists { tags, queue, ready, blocked, .. } = &mut *self.lists;
-        ready.resize(queue.len(), Addition::new(0, 0, false));
-        blocked.resize(queue.len(), Addition::new(0, 0, false));
-        let (tags, ready_slots, blocked_slots) = (&mut tags[..], &mut ready[..], &mut blocked[..]);
-        let mut ready_len = 0;
-        for (index, &addition) in queue.iter().enumerate() {
-            let tag = replace(&mut tags[addition.target()], self.tag);
-            ready_slots[ready_len] = addition;
-            blocked_slots[index - ready_len] = addition;
-            ready_len += usize::from((tag != 0) & (tag != self.tag));
+    /// Tags the bucket of each waiting addition. A point whose bucket is empty is copied there, and one whose
+    /// bucket is taken goes back to the queue.
+    fn take_buckets(&mut self) {
+        let Lists { tags, queue, waiting, .. } = &mut *self.lists;
+        let (tag, tags) = (self.tag, &mut tags[..]);
+        let mut old_tags = [0; QUEUE_LEN_MAX];
+        let (groups, rest) = waiting.as_chunks::<LANES>();
+        // Where loads may not pass stores of unknown address, as in many clouds, reading a group first is twice as fast.
+        for (old_tags, group) in old_tags.as_chunks_mut::<LANES>().0.iter_mut().zip(groups) {
+            let buckets = group.map(Addition::target);
+            old_tags.iter_mut().zip(buckets).for_each(|(old, bucket)| *old = replace(&mut tags[bucket], tag));
         }
-        ready.truncate(ready_len);
-        blocked.truncate(queue.len() - ready_len);
+        let rest = old_tags[LANES * groups.len()..].iter_mut().zip(rest);
+        rest.for_each(|(old, addition)| *old = replace(&mut tags[addition.target()], tag));
+
+        let len = waiting.len();
+        for (run, old_tags) in old_tags.as_chunks::<64>().0[..len.div_ceil(64)].iter().enumerate().rev() {
+            let taken = matches(old_tags, tag);
+            let mut odd = (taken | matches(old_tags, EMPTY)) & u64::MAX >> (64 * (run + 1)).saturating_sub(len);
+            while let Some(bit) = odd.checked_ilog2() {
+                odd ^= 1 << bit;
+                let addition = waiting.swap_remove(64 * run + bit as usize);
+                if taken >> bit & 1 == 1 {
+                    queue.push(addition);
+                } else {
+                    addition.copy::<G>(self.bases, &mut self.sums[addition.target()]);
+                }
+            }
+        }
     }
 
-    /// Finds a place for a point that cannot simply be added: its empty bucket, an open spare, or a new spare.
-    #[inline(always)]
-    fn place(&mut self, addition: Addition, point: impl Fn(&Self) -> G::Point) {
-        let (bucket, lists) = (addition.target(), &mut *self.lists);
-        if !replace(&mut lists.filled[bucket], true) {
-            self.sums[bucket] = point(self);
-        } else if lists.owners.get(usize::from(lists.open[bucket])) == Some(&(bucket as u32)) {
-            let spare = self.spares[0] + usize::from(replace(&mut lists.open[bucket], u16::MAX));
-            lists.waiting.push(Addition::new(spare, addition.source(), addition.subtracts()));
-        } else {
-            let spare = lists.owners.len();
-            lists.open[bucket] = spare as u16;
-            lists.owners.push(bucket as u32);
-            self.sums[self.spares[0] + spare] = point(self);
+    /// Sends a point whose bucket is taken to the bucket's open spare, or else gives a new spare to copy it to.
+    fn divert(&mut self, addition: Addition) -> Option<usize> {
+        let Lists { open, owners, waiting, .. } = &mut *self.lists;
+        let (bucket, open) = (addition.target() as u32, &mut open[addition.target()]);
+        if owners.get(usize::from(*open)) == Some(&bucket) {
+            let spare = self.spares[0] + usize::from(replace(open, u16::MAX));
+            waiting.push(Addition::new(spare, addition.source(), addition.subtracts()));
+            return None;
         }
+        *open = owners.len() as u16;
+        owners.push(bucket);
+        Some(self.spares[0] + usize::from(*open))
     }
 
     fn return_spares(&mut self) {
         for index in 0..self.lists.returning.len() {
             let addition = Addition::new(self.lists.returning[index] as usize, self.spares[1] + index, false);
-            if replace(&mut self.lists.tags[addition.target()], self.tag) == self.tag {
-                self.place(addition, |buckets| buckets.sums[addition.source()]);
-            } else {
+            if replace(&mut self.lists.tags[addition.target()], self.tag) != self.tag {
                 self.lists.waiting.push(addition);
+            } else if let Some(spare) = self.divert(addition) {
+                self.sums[spare] = self.sums[addition.source()];
             }
         }
     }
@@ -206,10 +214,9 @@ impl<G: Group> Buckets<'_, G> {
             self.advance(&[]);
         }
         self.base_groups = 0;
-        let sets = || (0..self.lists.filled.len()).step_by(1 << bits);
-        let sets: Vec<usize> = sets().collect();
+        let sets = (0..self.lists.tags.len()).step_by(1 << bits);
         for level in (0..bits).rev() {
-            for set in &sets {
+            for set in sets.clone() {
                 let starts = (level + 1..bits).map(|bit| 1 << bit).chain([0]);
                 starts.for_each(|start| self.fold(set + start, 1 << level));
             }
@@ -219,7 +226,7 @@ impl<G: Group> Buckets<'_, G> {
             let by_bits = (0..bits).rev().fold(Projective::ZERO, |sum, bit| self.plus(sum.double(), set + (1 << bit)));
             self.plus(by_bits, set)
         };
-        sets.into_iter().map(weighted_sum).collect()
+        sets.map(weighted_sum).collect()
     }
 
     /// Adds the `half` buckets after `start + half` to those before it, and leaves them as they were.
@@ -228,18 +235,17 @@ impl<G: Group> Buckets<'_, G> {
     /// it leaves behind, it leaves in bucket 2^j the total of those whose index has bit j.
     fn fold(&mut self, start: usize, half: usize) {
         for start in (start..start + half).step_by(BATCH_LEN / 4) {
-            let Lists { filled, waiting, .. } = &mut *self.lists;
+            let Lists { tags, waiting, .. } = &mut *self.lists;
             let targets = start..start + half.min(BATCH_LEN / 4);
-            let full = |start: usize| filled[start..][..targets.len()].iter().fold(true, |all, filled| all & filled);
+            let full = |start: usize| !tags[start..][..targets.len()].contains(&EMPTY);
             if full(start) && full(start + half) {
                 waiting.extend(targets.map(|target| Addition::new(target, target + half, false)));
             } else {
                 for target in targets {
-                    if !filled[target + half] {
-                    } else if replace(&mut filled[target], true) {
-                        waiting.push(Addition::new(target, target + half, false));
-                    } else {
-                        self.sums[target] = self.sums[target + half];
+                    match (tags[target], tags[target + half]) {
+                        (_, EMPTY) => {}
+                        (EMPTY, tag) => (tags[target], self.sums[target]) = (tag, self.sums[target + half]),
+                        _ => waiting.push(Addition::new(target, target + half, false)),
                     }
                 }
             }
@@ -250,6 +256,15 @@ impl<G: Group> Buckets<'_, G> {
     }
 
     fn plus(&self, sum: Projective<G>, bucket: usize) -> Projective<G> {
-        if self.lists.filled[bucket] { sum + G::load(&self.sums[bucket]) } else { sum }
+        if self.lists.tags[bucket] != EMPTY { sum + G::load(&self.sums[bucket]) } else { sum }
     }
+}
+
+/// A bit for each byte that equals `tag`.
+#[inline(always)]
+fn matches(bytes: &[u8; 64], tag: u8) -> u64 {
+    let flags = bytes.map(|byte| u8::from(byte == tag));
+    // The product gathers the low bits of eight bytes into its top byte.
+    let gather = |flags: [u8; 8]| (u64::from_le_bytes(flags).wrapping_mul(0x0102_0408_1020_4080) >> 56) as u8;
+    u64::from_le_bytes(bytemuck::must_cast::<_, [[u8; 8]; 8]>(flags).map(gather))
 }

@@ -2,11 +2,12 @@
 
 use ark_ec::AffineRepr;
 use ark_ec::short_weierstrass::{Affine, SWCurveConfig};
-use ark_ff::{AdditiveGroup, BigInt, BigInteger, Fp, MontBackend, MontConfig, MontFp};
+use ark_ff::{AdditiveGroup, MontFp};
 use bytemuck::Pod;
-use crypto_bigint::{Odd, Uint};
 
+#[cfg(target_arch = "x86_64")]
 use super::batch::Batch;
+use super::coordinate::Coordinate;
 use crate::Scalar;
 
 /// The group G1 of a supported curve.
@@ -26,8 +27,8 @@ pub trait Stored: SWCurveConfig<BaseField: Coordinate> {
     /// One over the scale.
     const UNSCALE: Self::BaseField;
 
-    /// Multiplies by the scale.
-    fn scale(value: Self::BaseField) -> Self::BaseField;
+    /// Multiplies by the scale's square root.
+    fn root_scale(value: Self::BaseField) -> Self::BaseField;
 
     /// Does a batch in lanes. False, with nothing written, if some addition is not of the common kind.
     #[cfg(target_arch = "x86_64")]
@@ -35,7 +36,8 @@ pub trait Stored: SWCurveConfig<BaseField: Coordinate> {
 
     /// The stored form of a point.
     fn store(point: &Affine<Self>) -> Self::Point {
-        Self::join(point.xy().map_or([Self::BaseField::ZERO; 2], |(x, y)| [x, y].map(Self::scale)))
+        let scale = |coordinate| Self::root_scale(Self::root_scale(coordinate));
+        Self::join(point.xy().map_or([Self::BaseField::ZERO; 2], |(x, y)| [scale(x), scale(y)]))
     }
 
     /// The point that was stored.
@@ -72,8 +74,9 @@ impl Stored for ark_bn254::g1::Config {
         MontFp!("12312136615409592312513603231707217237391675025980025810262583815737939742328");
 
     #[inline(always)]
-    fn scale(value: ark_bn254::Fq) -> ark_bn254::Fq {
-        value * const { MontFp!("16") as ark_bn254::Fq }
+    fn root_scale(value: ark_bn254::Fq) -> ark_bn254::Fq {
+        let double = value.plus(value);
+        double.plus(double)
     }
 
     #[cfg(target_arch = "x86_64")]
@@ -90,52 +93,13 @@ impl Stored for ark_bls12_381::g1::Config {
     );
 
     #[inline(always)]
-    fn scale(value: ark_bls12_381::Fq) -> ark_bls12_381::Fq {
-        value * const { MontFp!("4294967296") as ark_bls12_381::Fq }
+    fn root_scale(value: ark_bls12_381::Fq) -> ark_bls12_381::Fq {
+        const ROOT: ark_bls12_381::Fq = MontFp!("65536");
+        value * ROOT
     }
 
     #[cfg(target_arch = "x86_64")]
     fn add_in_lanes(batch: &mut Batch<Self::Point>) -> bool {
         crate::ifma::affine::add::<ark_bls12_381::Fq, 8, 6>(batch)
-    }
-}
-
-/// A base field, with access to the words of its Montgomery form.
-pub trait Coordinate: ark_ff::Field {
-    /// Little-endian words.
-    type Words: Pod;
-
-    /// The element with these words, which may be p or more.
-    fn from_words(words: Self::Words) -> Self;
-
-    /// The element's words, below p.
-    fn words(self) -> Self::Words;
-
-    /// As `inverse`, in a third of the time.
-    fn inverse_quickly(self) -> Option<Self>;
-}
-
-impl<C: MontConfig<W>, const W: usize> Coordinate for Fp<MontBackend<C, W>, W> {
-    type Words = [u64; W];
-
-    #[inline(always)]
-    fn from_words(words: [u64; W]) -> Self {
-        let mut value = BigInt(words);
-        while value >= C::MODULUS {
-            value.sub_with_borrow(&C::MODULUS);
-        }
-        Self::new_unchecked(value)
-    }
-
-    #[inline(always)]
-    fn words(self) -> [u64; W] {
-        self.0.0
-    }
-
-    fn inverse_quickly(self) -> Option<Self> {
-        let p = Odd::new(Uint::from_words(C::MODULUS.0)).expect("the prime is odd");
-        let inverse = Uint::from_words(self.0.0).invert_odd_mod_vartime(&p).into_option()?;
-        // The words are x R, so their inverse is 1 / (x R). `new` multiplies by R, and so does the product.
-        Some(Self::new(BigInt(inverse.to_words())) * Self::new_unchecked(C::R2))
     }
 }

@@ -6,8 +6,9 @@
 mod bases;
 pub(crate) mod batch;
 mod buckets;
+pub(crate) mod coordinate;
 pub(crate) mod digits;
-pub(crate) mod group;
+mod group;
 mod multiples;
 mod plan;
 

@@ -11,6 +11,7 @@ use rayon::prelude::*;
 
 use super::Group;
 use super::batch::{Addition, Ahead, Batch, pad, scratch_lines};
+use super::coordinate::Coordinate;
 use super::digits::{BLOCK_LEN, Digits};
 use super::plan::Windows;
 use crate::Backend;
@@ -38,13 +39,15 @@ pub(crate) fn of_generator<G: Group>(scalars: &[G::ScalarField]) -> Buffer<G::Po
         for window in 0..windows.count {
             swap(&mut additions, &mut next);
             list(window + 1, &mut next);
-            additions.retain(|addition| {
-                let was_filled = replace(&mut filled[addition.target()], true);
-                if !was_filled {
-                    sums[addition.target()] = addition.operand::<G>(&table);
-                }
-                was_filled
-            });
+            if !filled.iter().fold(true, |all, filled| all & filled) {
+                additions.retain(|addition| {
+                    let was_filled = replace(&mut filled[addition.target()], true);
+                    if !was_filled {
+                        addition.copy::<G>(&table, &mut sums[addition.target()]);
+                    }
+                    was_filled
+                });
+            }
             pad(&mut additions);
             let (groups, ahead) = (additions.as_chunks().0, Ahead { additions: &next, words: &[] });
             Batch { sums, bases: &table, groups, base_groups: groups.len(), scratch, ahead }.run::<G>(backend);
@@ -101,5 +104,5 @@ fn scratch<G: Group>() -> Buffer<Line> {
 
 /// Brings the coordinates below p.
 fn reduce<G: Group>(points: &mut [G::Point]) {
-    points.iter_mut().for_each(|point| *point = G::join(G::split(point)));
+    points.iter_mut().flat_map(AsMut::as_mut).for_each(|words| *words = G::BaseField::reduce(*words));
 }
