@@ -23,6 +23,9 @@ use super::vector::{Vector, each, ifma};
 use crate::msm::batch::{Addition, Batch, LANES};
 use crate::msm::coordinate::Coordinate;
 
+/// Offsets are worked out in 32 bits, which is enough for 2^25 points.
+const ARRAY_BYTES_MAX: usize = 1 << 32;
+
 type Point<const W: usize> = [[u64; W]; 2];
 type Group = [Addition; LANES];
 
@@ -50,6 +53,9 @@ pub(crate) fn add<F, const N: usize, const W: usize>(batch: &mut Batch<Point<W>>
 where
     F: Modulus<N> + Coordinate,
 {
+    if size_of_val(batch.sums).max(size_of_val(batch.bases)) > ARRAY_BYTES_MAX {
+        return false;
+    }
     let scratch = std::mem::take(&mut batch.scratch);
     let slots = bytemuck::cast_slice_mut::<_, Slot<F, N>>(&mut scratch[..4 * N * (batch.groups.len() + 1)]);
     let (of_bases, of_sums) = batch.groups.split_at(batch.base_groups);

@@ -4,6 +4,7 @@ use std::arch::x86_64::*;
 
 use super::vector::{Vector, each};
 
+/// The last shuffles of [`cross`].
 static QUARTERS: [Vector; 2] = [Vector::new([0, 1, 8, 9, 4, 5, 12, 13]), Vector::new([2, 3, 10, 11, 6, 7, 14, 15])];
 
 /// Word k of the result holds, in each lane, the word `offset + k` words after that lane's pointer.
@@ -29,6 +30,7 @@ pub(crate) unsafe fn load_quads(from: &[*const u64; 8], offset: usize) -> [Vecto
 /// Those words must be writable.
 #[inline(always)]
 pub(crate) unsafe fn store_quads(to: &[*mut u64; 8], offset: usize, words: [Vector; 4]) {
+    // SAFETY: read through a reference. Volatile, or the compiler splits each shuffle in two before the stores.
     let pairs = cross(words, unsafe { std::ptr::read_volatile(&QUARTERS) });
     // SAFETY: the caller's promise.
     unsafe {
