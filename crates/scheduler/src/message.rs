@@ -25,6 +25,8 @@ pub struct RunId {
 pub enum Order {
     /// Replaces what the worker was asked to do for one run.
     Assign(Assignment),
+    /// The batch is proven but must wait to be published: free its runs' memory, and keep only their replies.
+    Shelve(JobId),
     /// The batch is over: drop all that was kept for it.
     Forget(JobId),
     /// This run's replies are in doubt: drop them, and all that they were computed from.
@@ -39,9 +41,13 @@ pub enum Order {
         pressing: Vec<SliceId>,
         /// Every key to have on disk.
         keys: Vec<SliceId>,
+        /// Those of them that the leader has not heard are there.
+        missing: Vec<SliceId>,
     },
     /// Say something, now.
     Probe,
+    /// Say this number back. After a long silence any other report may be old news.
+    Echo(u8),
     /// The worker is drained, and may stop.
     Dismiss,
 }
@@ -83,6 +89,8 @@ pub enum Report {
     Mark(Progress),
     /// The answer to a probe, when there is no progress to tell of.
     Here,
+    /// The answer to [`Order::Echo`].
+    Echo(u8),
     /// The slice's input has no valid witness.
     Refused {
         /// The run's tag before any challenge.
@@ -90,6 +98,8 @@ pub enum Report {
         /// Names the payment or the constraint.
         reason: String,
     },
+    /// The prover gave up on a run, through no fault of the batch.
+    Failed,
     /// This key is now on disk.
     KeyHeld(SliceId),
     /// This key turned out to be missing or damaged, and is being fetched again.
@@ -135,7 +145,7 @@ pub struct Progress {
     pub piece: Piece,
     /// Nominal work, in 64ths of an MSM.
     pub work: u16,
-    /// The time that it took, by the worker's clock.
+    /// The time that it took, by the worker's clock. Zero for a reply that was kept.
     pub busy_us: u32,
 }
 

@@ -49,7 +49,10 @@ impl Keys {
         self.own.clone()
     }
 
-    pub fn on_disk(&self) -> Vec<SliceId> {
+    /// The keys on disk. A new leader will count on them, so none is deleted until it says so.
+    pub fn declare(&mut self) -> Vec<SliceId> {
+        let unwanted: Vec<_> = self.on_disk.iter().filter(|slice| !self.wanted.contains(slice)).copied().collect();
+        self.wanted.extend(unwanted);
         self.on_disk.iter().copied().collect()
     }
 

@@ -57,7 +57,7 @@ pub enum Finish {
     Interrupted,
     /// The input has no valid witness, for this reason.
     Refused(String),
-    /// The machine failed and not the batch. The run is dropped, and the leader will ask again, here or elsewhere.
+    /// The machine failed and not the batch. The leader will give its work to others for a while.
     Failed,
 }
 
@@ -122,7 +122,7 @@ impl Agenda {
         reports.push(Report::Hello(Hello {
             boot: self.boot,
             runs_max: u32::try_from(self.runs_max).unwrap_or(u32::MAX),
-            keys: self.keys.on_disk(),
+            keys: self.keys.declare(),
             own: self.keys.own(),
             runs: self.runs.iter().map(Run::claim).collect(),
             draining: self.draining,
@@ -133,6 +133,7 @@ impl Agenda {
     pub fn handle(&mut self, order: Order, reports: &mut Vec<Report>) {
         match order {
             Order::Assign(assignment) => self.assign(assignment, reports),
+            Order::Shelve(job) => self.runs.iter_mut().filter(|run| run.id.job == job).for_each(Run::shelve),
             Order::Forget(job) => {
                 self.drop_runs(|run| run.job == job);
                 self.keys.allow_one_fetch();
@@ -142,8 +143,12 @@ impl Agenda {
                 self.drop_runs(|_| true);
                 self.keys.distrust_memory();
             }
-            Order::Hold { own, pressing, keys } => self.keys.hold(own, pressing, keys),
+            Order::Hold { own, pressing, keys, missing } => {
+                reports.extend(missing.into_iter().filter(|&slice| self.keys.is_on_disk(slice)).map(Report::KeyHeld));
+                self.keys.hold(own, pressing, keys);
+            }
             Order::Probe => reports.push(self.mark(0.05).unwrap_or(Report::Here)),
+            Order::Echo(number) => reports.push(Report::Echo(number)),
             Order::Dismiss => self.dismissed = true,
         }
     }
@@ -206,7 +211,7 @@ impl Agenda {
             }
             Finish::Failed => {
                 self.drop_runs(|run| run == hand.run);
-                self.greet(reports);
+                reports.push(Report::Failed);
             }
         }
     }
@@ -249,7 +254,7 @@ impl Agenda {
         let mut run = match (known, &assignment.input) {
             (Some(index), _) => self.runs.remove(index),
             (None, Some(input)) => Run::new(assignment.run, input.clone()),
-            // The order crossed a hello that said the run was dropped. The leader will send it again.
+            // The run was dropped when it failed, and the leader is about to hear of that.
             (None, None) => return,
         };
         let place = known.filter(|_| run.is_urgent()).unwrap_or(self.runs.len());

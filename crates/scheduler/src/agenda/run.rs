@@ -30,6 +30,7 @@ pub(super) struct Run {
     replies: BTreeMap<Piece, Bytes>,
     sent: Pieces,
     refusal: Option<String>,
+    is_shelved: bool,
     last_worked_on: Option<Piece>,
     unreported_msms: f32,
     unreported_time: Duration,
@@ -51,6 +52,7 @@ impl Run {
             replies: BTreeMap::new(),
             sent: Pieces::NONE,
             refusal: None,
+            is_shelved: false,
             last_worked_on: None,
             unreported_msms: 0.0,
             unreported_time: Duration::ZERO,
@@ -61,7 +63,7 @@ impl Run {
     /// Takes new orders, and answers at once with what is already known.
     pub fn assign(&mut self, assignment: Assignment, reports: &mut Vec<Report>) {
         let round = assignment.challenges.len();
-        self.rank = assignment.rank;
+        (self.rank, self.is_shelved) = (assignment.rank, false);
         if self.serial.replace(assignment.serial) != Some(assignment.serial) {
             self.sent = Pieces::NONE;
         }
@@ -107,7 +109,7 @@ impl Run {
 
     /// Whether the prover's state may still be of use.
     pub fn is_needed(&self) -> bool {
-        self.refusal.is_none() && (self.is_urgent() || !self.replies.contains_key(&Piece::Opening))
+        !self.is_shelved && (self.is_urgent() || !self.replies.contains_key(&Piece::Opening))
     }
 
     pub fn task(&self, piece: Piece) -> Task {
@@ -147,8 +149,13 @@ impl Run {
         })
     }
 
-    pub fn refuse(&mut self, reason: String) -> Report {
+    pub fn shelve(&mut self) {
         (self.urgent, self.filler, self.inherited) = Default::default();
+        self.is_shelved = true;
+    }
+
+    pub fn refuse(&mut self, reason: String) -> Report {
+        self.shelve();
         self.refusal = Some(reason.clone());
         Report::Refused { tag: Tag::first(self.id), reason }
     }
@@ -177,6 +184,6 @@ impl Run {
     fn take_progress(&mut self, piece: Piece, tag: Tag) -> Progress {
         let work = (std::mem::take(&mut self.unreported_msms) * Progress::WORK_PER_MSM).round() as u16;
         let busy_us = u32::try_from(std::mem::take(&mut self.unreported_time).as_micros()).unwrap_or(u32::MAX);
-        Progress { tag, piece, work, busy_us }
+        Progress { tag, piece, work, busy_us: busy_us.max(1) }
     }
 }

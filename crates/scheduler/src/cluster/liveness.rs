@@ -7,10 +7,10 @@
 use std::time::Duration;
 
 use super::{Cluster, WorkerId};
-use crate::{Note, Order};
+use crate::{Note, Order, Report};
 
 /// How long a worker with nothing to do is left alone. During a proof this doubles after every few probes.
-const REST: Duration = Duration::from_secs(2);
+const REST: Duration = Duration::from_millis(1500);
 const PROBES_PER_DOUBLING: u32 = 4;
 
 /// The most probes that one worker gets during one proof.
@@ -25,7 +25,10 @@ const HANG_UP: Duration = Duration::from_secs(60);
 
 impl Cluster {
     /// Notes that a worker said something, and returns whether it was thought silent.
-    pub fn hear(&mut self, id: WorkerId, beat: Duration) -> bool {
+    pub fn hear(&mut self, id: WorkerId, report: &Report, beat: Duration) -> bool {
+        if self[id].lapsed && !self.is_back(id, report) {
+            return false;
+        }
         let (now, patience) = (self.now, self.patience(beat));
         self[id].heard_at = now;
         if let Some(probed_at) = self[id].probed_at.take() {
@@ -70,6 +73,23 @@ impl Cluster {
             worker.probed_at = worker.probed_at.map(|at| (at + delay).min(self.now));
             worker.progress_at = (worker.progress_at + delay).min(self.now);
         }
+    }
+
+    /// What was queued behind a partition arrives when it heals, whatever has become of its sender since. So a worker
+    /// that has lapsed is back only when it answers a new question promptly.
+    fn is_back(&mut self, id: WorkerId, report: &Report) -> bool {
+        let (now, number) = (self.now, self.next_serial() as u8);
+        let worker = &mut self[id];
+        let is_answer = worker.echo.take_if(|echo| *report == Report::Echo(*echo)).is_some();
+        let is_prompt = worker.probed_at.is_some_and(|at| now <= at + LAPSE_MIN);
+        if is_answer && (is_prompt || worker.probes >= PROBES_MAX) {
+            return true;
+        }
+        if worker.echo.is_none() {
+            (worker.echo, worker.probed_at, worker.probes) = (Some(number), Some(now), worker.probes + 1);
+            self.send(id, Order::Echo(number));
+        }
+        false
     }
 
     /// How long an answer is waited for.

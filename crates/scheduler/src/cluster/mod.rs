@@ -119,6 +119,7 @@ impl Cluster {
         }
         let worker = &mut self[id];
         (worker.greeted, worker.silent, worker.lapsed, worker.probed_at) = (false, false, false, None);
+        worker.echo = None;
         worker.jobs.clear();
         self.placement.is_stale = true;
     }

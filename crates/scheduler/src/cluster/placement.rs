@@ -73,13 +73,16 @@ impl Cluster {
 
     /// A proof is waiting for somebody besides `unfit` to hold this key.
     pub fn press_for_key(&mut self, slice: SliceId, is_unfit: impl Fn(WorkerId) -> bool) {
-        let is_fit = |cluster: &Cluster, id: WorkerId| cluster[id].is_staying() && !is_unfit(id);
+        let is_fit = |cluster: &Cluster, id: WorkerId| cluster[id].is_alive() && !is_unfit(id);
         if self.holders(slice).any(|id| is_fit(self, id) && self[id].holds(slice)) || !self.placement.is_open {
             return;
         }
         if !self.holders(slice).any(|id| is_fit(self, id)) {
             let fit = self.ids().filter(|&id| is_fit(self, id));
-            let Some(id) = fit.min_by_key(|&id| (self[id].pressing.len(), self[id].own.len())) else { return };
+            let Some(id) = fit.min_by_key(|&id| (self[id].draining, self[id].pressing.len(), self[id].own.len()))
+            else {
+                return;
+            };
             self.give_key(id, slice);
         }
         for id in self.placement.holders[slice as usize].clone() {
@@ -239,7 +242,8 @@ impl Cluster {
         let worker = &mut self[id];
         if worker.greeted && !std::mem::replace(&mut worker.is_told_of_keys, true) {
             let keys = worker.keys.keys().copied().collect();
-            let order = Order::Hold { own: worker.own.clone(), pressing: worker.pressing.clone(), keys };
+            let missing = worker.keys.keys().copied().filter(|&slice| !worker.holds(slice)).collect();
+            let order = Order::Hold { own: worker.own.clone(), pressing: worker.pressing.clone(), keys, missing };
             self.send(id, order);
         }
     }

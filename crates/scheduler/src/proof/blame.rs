@@ -51,8 +51,8 @@ impl Proof {
         if !slot.was_refused_by(worker) {
             slot.refusals.push((worker, reason));
         }
-        // Honest workers give the same reason, so with two reasons at least one is wrong.
-        if slot.refusals.len() > 1 {
+        // Two workers have found two different faults, so at least one of them is wrong.
+        if slot.refusals.len() > 1 || self.phase == Phase::Auditing {
             self.inquiry.is_seconded = true;
             self.order_check(cluster);
         }
@@ -63,15 +63,6 @@ impl Proof {
     pub fn take_check(&mut self, result: Result<(), String>, cluster: &mut Cluster) {
         self.inquiry.check = Some(result);
         self.judge(cluster);
-    }
-
-    /// The worker dropped a run by itself, so others are preferred for it.
-    pub fn doubt(&mut self, worker: WorkerId, slice: SliceId) {
-        let doubted = &mut self.slots[slice as usize].doubted;
-        if doubted.len() == DOUBTS_MAX {
-            doubted.remove(0);
-        }
-        doubted.push(worker);
     }
 
     /// Nobody can take the slice. If that is for want of a second opinion, the coordinator gives its own.
@@ -134,6 +125,7 @@ impl Proof {
     /// Asks another worker for each slice's product, since the carries do not close.
     pub(super) fn audit(&mut self, cluster: &mut Cluster) {
         self.slots.iter_mut().for_each(|slot| slot.drop_pieces(Piece::Audit.into(), cluster));
+        self.inquiry.is_seconded |= self.slots.iter().any(|slot| !slot.refusals.is_empty());
         self.open_phase(Phase::Auditing, cluster);
         self.judge(cluster);
     }
@@ -215,8 +207,11 @@ impl Proof {
 
     /// Takes a worker off a slice. It is asked again only if nobody is less doubted, and then it starts afresh.
     fn dismiss(&mut self, worker: WorkerId, slice: SliceId, cluster: &mut Cluster) {
-        self.doubt(worker, slice);
         let slot = &mut self.slots[slice as usize];
+        if slot.doubted.len() == DOUBTS_MAX {
+            slot.doubted.remove(0);
+        }
+        slot.doubted.push(worker);
         slot.remove_runner(worker, cluster);
         cluster.send(worker, Order::Discard(slot.id));
     }

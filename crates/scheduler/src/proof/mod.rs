@@ -109,7 +109,7 @@ impl Proof {
         let was_owed = self.owed(slice, cluster).contains(piece);
         let slot = &mut self.slots[slice as usize];
         slot.work += progress.msms();
-        self.stats.msms += u32::from(cost::is_msm(piece) && progress.work > 0);
+        self.stats.msms += u32::from(cost::is_msm(piece) && progress.busy_us > 0);
         if let Some(run) = cluster[worker].run_mut(slot.id) {
             run.readiness.complete(piece);
             (run.urgent, run.filler) = (run.urgent - piece, run.filler - piece);

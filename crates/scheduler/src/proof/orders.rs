@@ -81,7 +81,7 @@ impl Proof {
         let is_stalled = slot.runners.iter().any(|&id| !cluster[id].is_responsive());
         let chosen = self.choose(slice, uncovered, cluster);
         if self.phase == Phase::Collecting && chosen.is_none_or(|worker| slot.doubts(worker) > 0) {
-            cluster.press_for_key(slice, |id| slot.doubts(id) > 0 || slot.was_refused_by(id));
+            cluster.press_for_key(slice, |id| slot.was_refused_by(id) || (chosen.is_some() && slot.doubts(id) > 0));
         }
         let Some(worker) = chosen else { return self.find_no_witness(slice, cluster) };
         let cause = match slot {

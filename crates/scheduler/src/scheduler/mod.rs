@@ -179,12 +179,16 @@ impl Scheduler {
     /// Acts on what the event has settled: convictions, and batches that are over.
     fn conclude(&mut self) {
         while let Some((id, reason)) = self.proofs.iter_mut().find_map(|proof| proof.convicts.pop()) {
-            self.cluster.quarantine(id, reason);
-            self.take_runs_from(id);
+            self.convict(id, reason);
         }
         while let Some(index) = self.proofs.iter().position(|proof| proof.outcome.is_some()) {
             self.finish(index);
         }
+    }
+
+    fn convict(&mut self, id: WorkerId, reason: String) {
+        self.cluster.quarantine(id, reason);
+        self.take_runs_from(id);
     }
 
     fn hang_up(&mut self, id: WorkerId) {

@@ -3,6 +3,7 @@
 use bytes::Bytes;
 
 use super::Scheduler;
+use crate::cluster::WorkerId;
 use crate::proof::Proof;
 use crate::{Action, JobId, Order, Outcome, Stats};
 
@@ -76,15 +77,14 @@ impl Scheduler {
         let proof = self.stop_proving(index);
         let (key, stats) = (proof.job, proof.stats(&self.cluster));
         let outcome = proof.outcome.expect("only a proof with an outcome is finished");
-        let is_proven = matches!(outcome, Outcome::Proof(_));
-        if is_proven {
+        if matches!(outcome, Outcome::Proof(_)) {
             self.proof_time = Some(self.cluster.now.saturating_sub(proof.started_at));
         }
         self.job_mut(key).expect("a proof has a job").stage = Stage::Finished(outcome, stats);
         self.publish();
         // If it must wait for an earlier id, its runs must not take up the memory which that batch needs.
-        if !is_proven || self.job_mut(key).is_some_and(|job| matches!(job.stage, Stage::Finished(..))) {
-            self.forget(key);
+        if self.job_mut(key).is_some_and(|job| matches!(job.stage, Stage::Finished(..))) {
+            self.cluster.ids().for_each(|id| self.shelve(id, key));
         }
         self.cluster.workers.iter_mut().for_each(|worker| worker.slowness.age());
         self.has_ended_batch = true;
@@ -179,6 +179,14 @@ impl Scheduler {
         let job = &mut self.jobs[index];
         if let Stage::Finished(outcome, stats) = std::mem::replace(&mut job.stage, Stage::Publishing) {
             self.cluster.actions.push(Action::Publish { job: job.key, id, outcome, stats });
+        }
+    }
+
+    /// Tells a worker to stop on a batch that is finished, if it is and the worker has any of it.
+    pub(super) fn shelve(&mut self, id: WorkerId, key: JobId) {
+        let is_finished = |job: &Job| job.key == key && matches!(job.stage, Stage::Finished(..));
+        if self.cluster[id].jobs.contains(&key) && self.jobs.iter().any(is_finished) {
+            self.cluster.send(id, Order::Shelve(key));
         }
     }
 

@@ -9,13 +9,13 @@ use crate::{Hello, Order, Progress, Report, RunId, Tag};
 impl Scheduler {
     pub(super) fn take_report(&mut self, id: WorkerId, report: Report) {
         let beat = self.beat();
-        if self.cluster.hear(id, beat) {
+        if self.cluster.hear(id, &report, beat) {
             self.tick_soon();
         }
         match report {
             Report::Hello(hello) => self.take_hello(id, &hello),
             _ if !self.cluster[id].greeted => {}
-            Report::Here => {}
+            Report::Here | Report::Echo(_) => {}
             Report::Mark(progress) => {
                 if let Some(run) = self.take_progress(id, &progress) {
                     self.with_proof(run.job, |proof, cluster| proof.take_mark(id, run.slice, &progress, cluster));
@@ -36,6 +36,7 @@ impl Scheduler {
                     self.with_proof(run.job, |proof, cluster| proof.take_refusal(id, run.slice, reason, cluster));
                 }
             }
+            Report::Failed => self.convict(id, "its prover failed".into()),
             Report::KeyHeld(slice) => {
                 self.cluster.set_held(id, slice, true);
                 if !self.cluster[id].own.is_empty() && !self.proofs.is_empty() {
@@ -54,11 +55,6 @@ impl Scheduler {
 
     /// A hello replaces all that was believed of the worker.
     fn take_hello(&mut self, id: WorkerId, hello: &Hello) {
-        let is_claimed = |run: &RunId| hello.runs.iter().any(|claim| claim.run == *run);
-        let dropped: Vec<_> = self.cluster[id].runs.iter().map(|run| run.id).filter(|run| !is_claimed(run)).collect();
-        for run in dropped {
-            self.with_proof(run.job, |proof, _| proof.doubt(id, run.slice));
-        }
         self.take_runs_from(id);
         self.cluster.greet(id, hello);
         if self.cluster[id].quarantined_until.is_some() {
@@ -77,6 +73,7 @@ impl Scheduler {
                 Some(proof) => proof.adopt(id, claim, &mut self.cluster),
                 None => self.cluster[id].claims.push(claim),
             }
+            self.shelve(id, job);
         }
     }
 
