@@ -1,0 +1,135 @@
+//! A whole scenario from one seed: any shape of cluster, any traffic, and many faults at once.
+
+use std::time::Duration;
+
+use rand::seq::IndexedRandom;
+use rand::{Rng, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+use tutti_scheduler::Config;
+use tutti_work::{Piece, Pieces};
+
+use crate::{Batch, Fault, Flaw, Lie, Machines, Network, Scenario, Target, When};
+
+impl Scenario {
+    /// A small cluster in trouble. Changing how this draws changes what every seed means.
+    pub fn chaos(seed: u64) -> Scenario {
+        let mut rng = ChaCha8Rng::seed_from_u64(seed);
+        let slices = pick(&mut rng, &[1, 1, 2, 3, 4, 6, 8, 16]);
+        let workers = pick(&mut rng, &[1, 2, slices / 2 + 1, slices, slices + 1, slices + 3, 2 * slices + 1]);
+        Scenario::chaos_on(seed, slices, workers)
+    }
+
+    /// A cluster of the given size in trouble.
+    pub fn chaos_on(seed: u64, slices: u32, workers: u32) -> Scenario {
+        let rng = &mut ChaCha8Rng::seed_from_u64(!seed);
+        let machines = machines(rng);
+        let proof = machines.msm * 16 * slices.div_ceil(workers);
+        let batches: Vec<_> = (0..rng.random_range(2..7)).map(|_| batch(rng, slices, proof)).collect();
+        let mut scenario = Scenario {
+            seed,
+            config: config(rng, slices, workers),
+            coordinators: pick(rng, &[1, 3, 3]),
+            machines,
+            network: Network {
+                delay: Duration::from_micros(pick(rng, &[100, 500, 5000])),
+                mischief: pick(rng, &[0.0, 0.01, 0.1]),
+                store_errors: pick(rng, &[0.0, 0.01, 0.1]),
+                ..Network::default()
+            },
+            batches,
+            faults: Vec::new(),
+            defect: None,
+            is_traced: false,
+        };
+        // Each run has only some kinds of fault, so that one kind does not always hide another.
+        let kinds: Vec<u32> = (0..FAULT_KINDS).filter(|_| rng.random_bool(0.4)).collect();
+        for _ in 0..if kinds.is_empty() { 0 } else { rng.random_range(1..12) } {
+            let when = When {
+                batch: rng.random_range(0..scenario.batches.len()),
+                after: proof.mul_f64(rng.random_range(0.0..1.5)),
+            };
+            let (kind, victims) =
+                (pick(rng, &kinds), pick(rng, &[1, 1, 1, 2, workers.div_ceil(20), workers.div_ceil(2)]));
+            for _ in 0..if kind < WORKER_FAULT_KINDS { victims } else { 1 } {
+                let fault = fault(rng, kind, &scenario, proof);
+                scenario.faults.push((when, fault));
+            }
+        }
+        scenario
+    }
+}
+
+const WORKER_FAULT_KINDS: u32 = 7;
+const FAULT_KINDS: u32 = 12;
+
+fn pick<T: Copy>(rng: &mut ChaCha8Rng, choices: &[T]) -> T {
+    *choices.choose(rng).expect("there is a choice")
+}
+
+fn machines(rng: &mut ChaCha8Rng) -> Machines {
+    Machines {
+        msm: Duration::from_millis(pick(rng, &[1, 30, 30, 200])),
+        spread: pick(rng, &[0.0, 0.15, 0.5]),
+        noisy_spell: Duration::from_secs(1),
+        cost_error: pick(rng, &[1.0, 1.5, 4.0]),
+        cores: pick(rng, &[None, None, Some(2)]),
+        hosts: pick(rng, &[None, Some(1), Some(3)]),
+        runs_max: pick(rng, &[1, 2, 2, 5]),
+        ..Machines::REAL
+    }
+}
+
+fn config(rng: &mut ChaCha8Rng, slices: u32, workers: u32) -> Config {
+    let all: Pieces = Piece::PROOF.into_iter().collect();
+    let pieces = pick(rng, &[all, all, all - Piece::H3 - Piece::H4]);
+    let mut config = Config::new(slices, pieces, workers);
+    config.stand_ins = pick(rng, &[0, 1, 3]);
+    config.spares_per_slice = pick(rng, &[0, 3]);
+    config.keys_per_spare_max = pick(rng, &[2, 24]);
+    config.backlog_max = pick(rng, &[1, 3, 16]);
+    config.tactics.batches_at_once = pick(rng, &[1, 2, 2]);
+    config
+}
+
+fn batch(rng: &mut ChaCha8Rng, slices: u32, proof: Duration) -> Batch {
+    let flaws = [Flaw::Payment(rng.random_range(0..slices)), Flaw::Copy];
+    Batch {
+        flaw: rng.random_bool(0.15).then(|| pick(rng, &flaws)),
+        waits_for_last: rng.random_bool(0.4),
+        delay: pick(rng, &[Duration::ZERO, proof / 3, proof, Duration::from_secs(9)]),
+    }
+}
+
+fn fault(rng: &mut ChaCha8Rng, kind: u32, scenario: &Scenario, proof: Duration) -> Fault {
+    let config = &scenario.config;
+    let targets = [
+        Target::Worker(rng.random_range(0..config.workers_expected)),
+        Target::Serving(rng.random_range(0..config.slices)),
+    ];
+    let target = pick(rng, &targets);
+    let longest = if rng.random_bool(0.03) { 150 } else { 20 };
+    let length = pick(rng, &[proof / 8, proof, Duration::from_secs(3), Duration::from_secs(longest)])
+        .mul_f64(rng.random_range(0.5..1.0));
+    match kind {
+        0 => Fault::Kill { target, down: length, loses_disk: rng.random(), is_quiet: rng.random() },
+        1 => Fault::Pause { target, length },
+        2 => Fault::Cut { target, length },
+        3 => Fault::Redial { target },
+        4 => Fault::Slow { target, factor: pick(rng, &[2.0, 5.0, 50.0]), length },
+        5 => Fault::Rot { target },
+        6 => Fault::Drain { target },
+        7 => {
+            let piece = pick(rng, &Piece::PROOF);
+            let lies =
+                [Lie::Piece(piece), Lie::Commitments, Lie::Product, Lie::Garbage(piece), Lie::Refusal, Lie::Failure];
+            // Only worker 0 may go on lying, and only where two others can outvote it.
+            let lasts = config.workers_expected > 2 && rng.random_bool(0.3);
+            let (target, times) = if lasts { (Target::Worker(0), u32::MAX) } else { (target, rng.random_range(1..3)) };
+            Fault::Lie { target, lie: pick(rng, &lies), times }
+        }
+        8 => Fault::KillLeader { down: length },
+        9 => Fault::PauseLeader { length },
+        10 => Fault::CutLeader { length },
+        _ => Fault::FillStore { length },
+    }
+}

@@ -1,0 +1,24 @@
+//! A whole cluster in one thread, on a virtual clock, with faults that replay from a seed.
+//!
+//! The scheduler, the workers' agendas and the ledger's logic are the real ones. The prover, the combiner, the
+//! network, the machines and the store under the ledger are models. [`run`] plays a [`Scenario`], checks each promise
+//! as it goes, then heals everything and demands that every batch gets its outcome.
+//!
+//! The same scenario always takes the same steps. It knows nothing of curves, sockets or etcd.
+
+mod chaos;
+mod model;
+mod referee;
+mod scenario;
+mod store;
+pub mod studies;
+mod world;
+
+pub use referee::{BatchRecord, Record, Violation};
+pub use scenario::{Batch, Defect, Fault, Flaw, Lie, Machines, Network, Scenario, Target, When};
+
+/// Plays a scenario to its end, or to the first broken promise.
+pub fn run(scenario: &Scenario) -> Result<Record, Violation> {
+    let runtime = tokio::runtime::Builder::new_current_thread().enable_time().start_paused(true).build();
+    runtime.expect("a runtime with no I/O needs nothing from the system").block_on(world::World::play(scenario))
+}

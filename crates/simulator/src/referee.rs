@@ -1,0 +1,165 @@
+//! The promises, checked against what really happened and not against what the scheduler believes.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use bytes::Bytes;
+use tutti_scheduler::{JobId, Stats, Summary};
+use tutti_work::SliceId;
+
+use crate::Flaw;
+use crate::model::Statement;
+
+/// A broken promise.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+#[error("{promise} broken at {at:.3?}: {what}")]
+pub struct Violation {
+    /// Which one.
+    pub promise: &'static str,
+    /// What happened.
+    pub what: String,
+    /// When, by the virtual clock.
+    pub at: Duration,
+}
+
+/// What a run did and what it cost.
+#[derive(Clone, Debug, Default)]
+pub struct Record {
+    /// In the scenario's order.
+    pub batches: Vec<BatchRecord>,
+    /// How long the new cluster took until every worker had its keys.
+    pub ready_after: Duration,
+    /// Keys fetched until then.
+    pub keys_fetched_at_start: u32,
+    /// Keys fetched in all.
+    pub keys_fetched: u32,
+    /// The workers that were quarantined.
+    pub quarantined: BTreeSet<u32>,
+    /// How often a submission was refused.
+    pub refusals: u32,
+    /// Terms of leadership.
+    pub terms: u32,
+    /// Events given to a scheduler after the cluster was ready.
+    pub events: u64,
+    /// The real time that they took. Nothing else here varies between runs of one scenario.
+    pub scheduler_time: Duration,
+    /// A digest of every step, to show that a replay takes the same ones.
+    pub trace: u64,
+    /// The cluster at the end.
+    pub summary: Summary,
+}
+
+/// What one batch did and what it cost.
+#[derive(Clone, Debug, Default)]
+pub struct BatchRecord {
+    /// Its first submission.
+    pub submitted_at: Duration,
+    /// From then until its outcome was in the ledger.
+    pub wait: Duration,
+    /// By slice, the MSMs that workers finished for it.
+    pub msms: Vec<u32>,
+    /// All the work done for it, in nominal MSMs.
+    pub work: f64,
+    /// The most bytes that a worker wrote for it, for each slice that it served.
+    pub bytes_per_slice_max: usize,
+    /// What the scheduler made of it.
+    pub stats: Stats,
+}
+
+/// The most that a worker may write for one slice of one proof.
+const SLICE_BYTES_MAX: usize = 4096;
+
+#[derive(Debug, Default)]
+pub struct Referee {
+    pub record: Record,
+    pub violation: Option<Violation>,
+    pub now: Duration,
+    pub statements: Vec<Statement>,
+    /// Each job's batch.
+    pub jobs: BTreeMap<JobId, usize>,
+    /// The workers that have given a wrong answer.
+    pub liars: BTreeSet<u32>,
+    /// By id: the batch that it was acknowledged for, and its outcome.
+    acknowledged: BTreeMap<u64, usize>,
+    published: BTreeMap<u64, Bytes>,
+    /// By batch and slice: the workers that have seen for themselves that the batch is invalid.
+    witnesses: BTreeMap<(usize, SliceId), BTreeSet<u32>>,
+}
+
+impl Referee {
+    pub fn require(&mut self, holds: bool, promise: &'static str, what: impl FnOnce() -> String) {
+        if !holds && self.violation.is_none() {
+            self.violation = Some(Violation { promise, what: what(), at: self.now });
+        }
+    }
+
+    pub fn acknowledged(&mut self, batch: usize, id: u64) {
+        let other = self.acknowledged.iter().find(|&(&known, &its)| (known == id) != (its == batch));
+        let other = other.map(|(&id, &batch)| (id, batch));
+        self.require(other.is_none(), "P1", || format!("batch {batch} got id {id}, but (id, batch) was {other:?}"));
+        self.acknowledged.insert(id, batch);
+    }
+
+    /// The ledger shows this outcome.
+    pub fn published(&mut self, id: u64, batch: usize, outcome: Bytes, workers: usize) {
+        if let Some(earlier) = self.published.get(&id) {
+            return self.require(*earlier == outcome, "P3", || format!("id {id} has two outcomes"));
+        }
+        let next = self.published.len() as u64 + 1;
+        self.require(id == next, "P3", || format!("id {id} was published before {next}"));
+        let statement = self.statements[batch];
+        match (outcome.strip_prefix(b"failed: "), statement.flaw) {
+            (None, flaw) => {
+                let verifies = flaw.is_none() && outcome == statement.proof(id);
+                self.require(verifies, "P2", || format!("the proof of id {id} does not verify"));
+            }
+            (Some(reason), None) => {
+                self.require(false, "P8", || format!("valid id {id} failed: {}", String::from_utf8_lossy(reason)));
+            }
+            (Some(_), Some(flaw)) => {
+                let seen = |slice| self.witnesses.get(&(batch, slice)).map_or(0, BTreeSet::len);
+                let most = match flaw {
+                    Flaw::Payment(slice) => seen(slice),
+                    Flaw::Copy => (0..statement.slices).map(seen).max().unwrap_or(0),
+                };
+                let is_enough = most >= workers.min(2) || !self.liars.is_empty();
+                self.require(is_enough, "P8", || format!("id {id} failed on one worker's word"));
+            }
+        }
+        self.published.insert(id, outcome);
+        let record = &mut self.record.batches[batch];
+        record.wait = self.now - record.submitted_at;
+    }
+
+    pub fn last_published(&self) -> u64 {
+        self.published.len() as u64
+    }
+
+    /// The id's outcome is for `batch`, which must be the one that the client was told.
+    pub fn settled(&mut self, id: u64, batch: usize) {
+        let told = self.acknowledged.get(&id).copied();
+        self.require(told == Some(batch), "P1", || format!("id {id} is batch {batch}, but was given to {told:?}"));
+    }
+
+    pub fn witnessed(&mut self, job: JobId, slice: SliceId, worker: u32) {
+        self.witnesses.entry((self.jobs[&job], slice)).or_default().insert(worker);
+    }
+
+    pub fn quarantined(&mut self, worker: u32) {
+        self.require(self.liars.contains(&worker), "P8", || format!("worker {worker} is in quarantine but never lied"));
+        self.record.quarantined.insert(worker);
+    }
+
+    /// A worker wrote `bytes` on one link while it served `runs`. A wrong reply starts a proof again, budget and all.
+    pub fn wrote(&mut self, job: JobId, worker: u32, bytes: usize, runs: usize) {
+        let per_slice = bytes / runs.max(1);
+        let is_within = per_slice <= SLICE_BYTES_MAX || !self.liars.is_empty();
+        self.require(is_within, "P4", || format!("worker {worker} wrote {bytes} bytes for {runs} slices"));
+        let most = &mut self.batch_of(job).bytes_per_slice_max;
+        *most = per_slice.max(*most);
+    }
+
+    pub fn batch_of(&mut self, job: JobId) -> &mut BatchRecord {
+        &mut self.record.batches[self.jobs[&job]]
+    }
+}

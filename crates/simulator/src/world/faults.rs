@@ -1,0 +1,107 @@
+//! Making faults happen.
+
+use std::time::Duration;
+
+use super::worker::WorkerStep;
+use super::{Step, World};
+use crate::{Fault, Target};
+
+impl World<'_> {
+    pub(super) fn strike(&mut self, fault: Fault) {
+        self.trace(|| format!("FAULT {fault:?}"));
+        match fault {
+            Fault::Kill { target, down, loses_disk, is_quiet } => {
+                let index = self.find(target);
+                if self.workers[index as usize].process.is_some() {
+                    self.note_absence(index, down);
+                    self.stop_worker(index, down, is_quiet);
+                    self.workers[index as usize].disk.retain(|_, _| !loses_disk);
+                }
+            }
+            Fault::Pause { target, length } => {
+                let index = self.find(target);
+                let until = self.note_absence(index, length);
+                raise(&mut self.workers[index as usize].frozen_until, until);
+            }
+            Fault::Cut { target, length } => {
+                let index = self.find(target);
+                let until = self.note_absence(index, length);
+                raise(&mut self.workers[index as usize].cut_until, until);
+            }
+            Fault::Redial { target } => {
+                let index = self.find(target);
+                self.hang_up(index);
+                self.after_for_worker(Duration::from_millis(50), index, WorkerStep::Dial);
+            }
+            Fault::Slow { target, factor, length } => {
+                let index = self.find(target);
+                self.workers[index as usize].slow = (factor, self.now + length);
+            }
+            Fault::Lie { target, lie, times } => {
+                let index = self.find(target);
+                self.workers[index as usize].process.iter_mut().for_each(|process| process.lie = Some((lie, times)));
+            }
+            Fault::Rot { target } => {
+                let index = self.find(target);
+                self.workers[index as usize].disk.values_mut().for_each(|is_sound| *is_sound = false);
+            }
+            Fault::Drain { target } => {
+                let index = self.find(target);
+                if self.workers[index as usize].process.is_some() {
+                    self.with_agenda(index, |agenda, _, reports| agenda.drain(reports));
+                }
+            }
+            Fault::KillLeader { down } => {
+                self.last(down);
+                self.leader().into_iter().for_each(|index| self.stop_coordinator(index, down));
+            }
+            Fault::PauseLeader { length } => self.cut_leader(length, true),
+            Fault::CutLeader { length } => self.cut_leader(length, false),
+            Fault::FillStore { length } => self.disk.lock().full_until = self.began + self.last(length),
+        }
+    }
+
+    /// The coordinator with the newest term.
+    pub(super) fn leader(&self) -> Option<usize> {
+        let epoch = |index: usize| Some((self.coordinators[index].leading.as_ref()?.term.epoch(), index));
+        (0..self.coordinators.len()).filter_map(epoch).max().map(|(_, index)| index)
+    }
+
+    fn cut_leader(&mut self, length: Duration, is_frozen: bool) {
+        let Some(index) = self.leader() else { return };
+        let until = self.last(length);
+        raise(&mut self.disk.lock().unreachable_until[index], self.began + until);
+        if is_frozen {
+            raise(&mut self.coordinators[index].frozen_until, until);
+            raise(&mut self.leading(index).idle_since, until);
+            self.calendar.push(until, Step::CallWorkers);
+        }
+    }
+
+    fn find(&self, target: Target) -> u32 {
+        match target {
+            Target::Worker(index) => index,
+            Target::Serving(slice) => self.serving[slice as usize],
+        }
+    }
+
+    /// Notes how long a fault lasts, and returns its end.
+    fn last(&mut self, length: Duration) -> Duration {
+        raise(&mut self.client.calm_at, self.now + length);
+        self.now + length
+    }
+
+    fn note_absence(&mut self, index: u32, length: Duration) -> Duration {
+        let end = self.last(length);
+        let (since, until) = &mut self.workers[index as usize].absence;
+        if *until <= self.now {
+            *since = self.now;
+        }
+        raise(until, end);
+        end
+    }
+}
+
+fn raise<T: Ord + Copy>(value: &mut T, least: T) {
+    *value = least.max(*value);
+}

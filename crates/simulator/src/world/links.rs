@@ -1,0 +1,168 @@
+//! Connections between workers and leaders. Like TCP they lose nothing until they break, and they can stall.
+
+use std::collections::{BTreeSet, VecDeque};
+use std::time::Duration;
+
+use rand::Rng;
+use tutti_scheduler::{Event, JobId, LinkId, Order, Report, RunId};
+
+use super::worker::WorkerStep;
+use super::{Step, World};
+
+/// What TLS and the length prefix add to a report.
+const FRAME_BYTES: usize = 22 + 3;
+
+/// One worker's connection to one term.
+pub(super) struct Link {
+    pub worker: u32,
+    pub coordinator: usize,
+    pub term: u32,
+    pub epoch: u64,
+    /// `None` closes the connection.
+    down: VecDeque<Option<Order>>,
+    up: VecDeque<Event>,
+    down_by: Duration,
+    up_by: Duration,
+    /// Written since the last outcome, and the runs served since then.
+    pub bytes: usize,
+    pub runs: BTreeSet<RunId>,
+}
+
+impl World<'_> {
+    /// Connects a worker to the newest term that it can reach, if that is newer than the one it follows.
+    pub(super) fn dial(&mut self, worker: u32) {
+        let followed = self.workers[worker as usize].epoch;
+        let leaders = self.coordinators.iter().enumerate().filter(|(_, it)| it.frozen_until <= self.now);
+        let newest = leaders.filter_map(|(index, it)| Some((it.leading.as_ref()?.term.epoch(), index, it.term))).max();
+        let Some((epoch, coordinator, term)) = newest else { return };
+        if epoch < followed || (epoch == followed && self.workers[worker as usize].link.is_some()) {
+            return;
+        }
+        self.hang_up(worker);
+        let (link, zero) = (self.links.len(), Duration::ZERO);
+        let (down, up, runs) = Default::default();
+        self.links.push(Link {
+            worker,
+            coordinator,
+            term,
+            epoch,
+            down,
+            up,
+            down_by: zero,
+            up_by: zero,
+            bytes: 0,
+            runs,
+        });
+        (self.workers[worker as usize].link, self.workers[worker as usize].epoch) = (Some(link), epoch);
+        let host = self.scenario.machines.hosts.map_or(worker, |hosts| worker % hosts);
+        self.send_up(
+            link,
+            Event::Joined { link: LinkId(link as u64), name: worker.to_string(), host: host.to_string() },
+        );
+        self.with_agenda(worker, |agenda, _, reports| agenda.greet(reports));
+    }
+
+    /// The worker closes its connection, and what was still on its way is lost.
+    pub(super) fn hang_up(&mut self, worker: u32) {
+        if let Some(link) = self.workers[worker as usize].link.take() {
+            self.links[link].up.retain(|event| matches!(event, Event::Joined { .. }));
+            self.send_up(link, Event::Left(LinkId(link as u64)));
+        }
+    }
+
+    pub(super) fn report(&mut self, worker: u32, report: Report) {
+        let Some(link) = self.workers[worker as usize].link else { return };
+        self.links[link].bytes += FRAME_BYTES + postcard::to_stdvec(&report).expect("reports are plain data").len();
+        let is_news = |report: &Report| matches!(report, Report::Piece { .. } | Report::Mark(_) | Report::Here);
+        let may_wander = is_news(&report);
+        let event = Event::Report(LinkId(link as u64), report);
+        if may_wander && self.is_mischief() {
+            self.send_up(link, event.clone());
+        }
+        self.send_up(link, event);
+        let (overtakes, queue) = (may_wander && self.is_mischief(), &mut self.links[link].up);
+        if overtakes && matches!(queue.iter().nth_back(1), Some(Event::Report(_, before)) if is_news(before)) {
+            queue.swap(queue.len() - 1, queue.len() - 2);
+        }
+    }
+
+    pub(super) fn order(&mut self, link: usize, order: Option<Order>) {
+        let mut bytes = 100;
+        if let Some(Order::Assign(assignment)) = &order {
+            self.links[link].runs.insert(assignment.run);
+            if !assignment.urgent.is_empty() {
+                self.serving[assignment.run.slice as usize] = self.links[link].worker;
+            }
+            bytes += if assignment.input.is_some() { self.scenario.machines.input_bytes } else { 0 };
+        }
+        // Connections share the card fairly, so only large orders queue behind each other.
+        let sending = Duration::from_secs_f64(bytes as f64 / self.scenario.network.bytes_per_second);
+        self.sent_by = self.sent_by.max(self.now) + sending;
+        let sent = if bytes > 100 { self.sent_by } else { self.now };
+        for _ in 0..1 + u32::from(self.is_mischief()) {
+            let at = self.links[link].down_by.max(sent + self.delay() + self.scheduling_delay());
+            self.links[link].down_by = at;
+            self.links[link].down.push_back(order.clone());
+            self.calendar.push(at, Step::Down(link));
+        }
+    }
+
+    pub(super) fn deliver_down(&mut self, link: usize) {
+        let index = self.links[link].worker;
+        let worker = &self.workers[index as usize];
+        let held_until = worker.frozen_until.max(worker.cut_until);
+        if worker.link != Some(link) {
+            self.links[link].down.clear();
+        } else if held_until > self.now {
+            self.calendar.push(held_until, Step::Down(link));
+        } else if let Some(order) = self.links[link].down.pop_front().flatten() {
+            self.obey(index, order);
+        } else {
+            self.hang_up(index);
+            self.after_for_worker(Duration::from_millis(100), index, WorkerStep::Dial);
+        }
+    }
+
+    pub(super) fn deliver_up(&mut self, link: usize) {
+        let Link { worker, coordinator, term, .. } = self.links[link];
+        let held_until = self.coordinators[coordinator].frozen_until.max(self.workers[worker as usize].cut_until);
+        if held_until > self.now {
+            self.calendar.push(held_until, Step::Up(link));
+        } else if let Some(event) = self.links[link].up.pop_front()
+            && self.coordinators[coordinator].term == term
+        {
+            self.handle(coordinator, event);
+        }
+    }
+
+    /// Holds each link of a term to the byte budget, now that `job` is over, and starts the count again.
+    pub(super) fn settle_bytes(&mut self, epoch: u64, job: Option<JobId>) {
+        for link in self.links.iter_mut().filter(|link| link.epoch == epoch) {
+            let bytes = std::mem::take(&mut link.bytes);
+            match job {
+                Some(job) => {
+                    self.referee.wrote(job, link.worker, bytes, link.runs.len());
+                    link.runs.retain(|run| run.job != job);
+                }
+                None => link.runs.clear(),
+            }
+        }
+    }
+
+    fn send_up(&mut self, link: usize, event: Event) {
+        let at = self.links[link].up_by.max(self.now + self.delay());
+        self.links[link].up_by = at;
+        self.links[link].up.push_back(event);
+        self.calendar.push(at, Step::Up(link));
+    }
+
+    fn delay(&mut self) -> Duration {
+        let factor =
+            if self.is_mischief() { self.rng.random_range(2.0..200.0) } else { self.rng.random_range(1.0..2.0) };
+        self.scenario.network.delay.mul_f64(factor)
+    }
+
+    fn is_mischief(&mut self) -> bool {
+        self.scenario.network.mischief > 0.0 && self.rng.random_bool(self.scenario.network.mischief)
+    }
+}

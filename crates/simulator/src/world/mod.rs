@@ -1,0 +1,222 @@
+//! The simulated cluster and its clock.
+//!
+//! Workers, links and the client are plain state, moved by a queue of timed steps. The ledger is async, so its calls
+//! run as tasks on tokio's paused clock, which the queue keeps in step with its own, and come back as more steps.
+
+mod client;
+mod coordinator;
+mod faults;
+mod links;
+mod worker;
+
+use std::collections::{BTreeMap, BinaryHeap};
+use std::sync::{Arc, Mutex};
+use std::time::Duration;
+
+use rand::{Rng, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+use tokio::sync::mpsc;
+use tokio::time::{Instant, sleep_until};
+use tutti_ledger::{Ledger, Options};
+
+use self::coordinator::{Coordinator, News};
+use self::links::Link;
+use self::worker::{Worker, WorkerStep};
+use crate::model::{Statement, mix};
+use crate::referee::Referee;
+use crate::store::{Disk, SharedDisk};
+use crate::{BatchRecord, Defect, Fault, Record, Scenario, Violation};
+
+/// Something that is due at a certain time.
+enum Step {
+    /// For a worker's process, unless that has ended: which worker, and which of its lives.
+    Worker(u32, u32, WorkerStep),
+    StartWorker(u32),
+    /// Every worker looks for a leader.
+    CallWorkers,
+    /// The next message on a link has arrived at the worker, or at the leader.
+    Down(usize),
+    Up(usize),
+    /// For a coordinator's term, unless that has ended: which coordinator, and which of its terms.
+    Coordinator(usize, u32, News),
+    StartCoordinator(usize),
+    /// The client sends a batch, unless it has been acknowledged or this attempt is no longer the latest.
+    Submit(usize, u32),
+    Fault(Fault),
+    /// The client looks at the cluster.
+    Watch,
+}
+
+/// Steps by time, and within one time in the order in which they were queued.
+#[derive(Default)]
+struct Calendar {
+    times: BinaryHeap<std::cmp::Reverse<(Duration, u64, usize)>>,
+    steps: Vec<Option<Step>>,
+    free: Vec<usize>,
+    count: u64,
+}
+
+impl Calendar {
+    fn push(&mut self, at: Duration, step: Step) {
+        let place = self.free.pop().unwrap_or_else(|| {
+            self.steps.push(None);
+            self.steps.len() - 1
+        });
+        self.steps[place] = Some(step);
+        self.count += 1;
+        self.times.push(std::cmp::Reverse((at, self.count, place)));
+    }
+
+    fn next_at(&self) -> Duration {
+        self.times.peek().expect("the client is always watching").0.0
+    }
+
+    fn pop(&mut self) -> Step {
+        let (.., place) = self.times.pop().expect("the client is always watching").0;
+        self.free.push(place);
+        self.steps[place].take().expect("a place holds its step until it is due")
+    }
+}
+
+pub struct World<'a> {
+    scenario: &'a Scenario,
+    now: Duration,
+    began: Instant,
+    rng: ChaCha8Rng,
+    calendar: Calendar,
+    /// How the ledger's tasks get their answers into the calendar.
+    post: mpsc::UnboundedSender<Step>,
+    referee: Referee,
+    workers: Vec<Worker>,
+    /// How many of them are computing.
+    computing: u32,
+    /// By slice: who was last asked to work on it.
+    serving: Vec<u32>,
+    coordinators: Vec<Coordinator>,
+    links: Vec<Link>,
+    /// When the leader's network card will have sent what it has been given.
+    sent_by: Duration,
+    disk: SharedDisk,
+    /// The truth, read without faults or delay.
+    ledger: Ledger,
+    client: client::Client,
+    /// By kind of work: its true cost over its nominal one.
+    cost_errors: BTreeMap<u64, f64>,
+}
+
+impl<'a> World<'a> {
+    pub async fn play(scenario: &'a Scenario) -> Result<Record, Violation> {
+        let (post, mut posted) = mpsc::unbounded_channel();
+        let mut world = World::new(scenario, post);
+        world.ledger.bind([0; 32]).await.expect("the store is new");
+        world.start();
+        while !world.client.is_finished && world.referee.violation.is_none() {
+            let due = world.calendar.next_at();
+            // Tokio's clock moves in whole milliseconds.
+            let whole = Duration::from_millis(due.as_millis() as u64);
+            if whole > world.began.elapsed() {
+                tokio::select! {
+                    biased;
+                    Some(step) = posted.recv() => world.calendar.push(world.now.max(world.began.elapsed()), step),
+                    () = sleep_until(world.began + whole) => {}
+                }
+                continue;
+            }
+            (world.now, world.referee.now) = (due, due);
+            let step = world.calendar.pop();
+            world.take(step).await;
+        }
+        world.referee.violation.map_or(Ok(world.referee.record), Err)
+    }
+
+    fn new(scenario: &'a Scenario, post: mpsc::UnboundedSender<Step>) -> World<'a> {
+        let (config, began) = (&scenario.config, Instant::now());
+        let mut rng = ChaCha8Rng::seed_from_u64(scenario.seed);
+        let disk = Disk {
+            memory: Arc::default(),
+            rng: ChaCha8Rng::seed_from_u64(rng.random()),
+            error_chance: scenario.network.store_errors,
+            is_fenced: scenario.defect != Some(Defect::NoFencing),
+            full_until: began,
+            unreachable_until: vec![began; scenario.coordinators],
+            was_written_by_deposed: false,
+        };
+        let mut referee = Referee::default();
+        for (index, batch) in scenario.batches.iter().enumerate() {
+            referee.statements.push(Statement {
+                index,
+                flaw: batch.flaw,
+                slices: config.slices,
+                pieces: config.pieces,
+            });
+            referee
+                .record
+                .batches
+                .push(BatchRecord { msms: vec![0; config.slices as usize], ..BatchRecord::default() });
+        }
+        World {
+            scenario,
+            now: Duration::ZERO,
+            began,
+            calendar: Calendar::default(),
+            post,
+            referee,
+            workers: (0..config.workers_expected).map(|_| Worker::new(&scenario.machines, &mut rng)).collect(),
+            computing: 0,
+            serving: vec![0; config.slices as usize],
+            coordinators: (0..scenario.coordinators).map(|_| Coordinator::default()).collect(),
+            links: Vec::new(),
+            sent_by: Duration::ZERO,
+            ledger: Ledger::new(disk.memory.clone(), Options::default()),
+            disk: SharedDisk(Arc::new(Mutex::new(disk))),
+            client: client::Client::new(scenario.batches.len()),
+            cost_errors: (0..16)
+                .map(|kind| (kind, scenario.machines.cost_error.powf(rng.random_range(-1.0..=1.0))))
+                .collect(),
+            rng,
+        }
+    }
+
+    fn start(&mut self) {
+        for index in 0..self.coordinators.len() {
+            self.after(Duration::ZERO, Step::StartCoordinator(index));
+        }
+        for index in 0..self.workers.len() as u32 {
+            let delay = Duration::from_millis(self.rng.random_range(0..500));
+            self.after(delay, Step::StartWorker(index));
+        }
+        self.after(Duration::ZERO, Step::Watch);
+    }
+
+    async fn take(&mut self, step: Step) {
+        let record = &mut self.referee.record;
+        record.trace = mix([record.trace, self.now.as_nanos() as u64]);
+        match step {
+            Step::Worker(index, life, step) => self.step_worker(index, life, step),
+            Step::StartWorker(index) => self.start_worker(index),
+            Step::CallWorkers => self.call_workers(),
+            Step::Down(link) => self.deliver_down(link),
+            Step::Up(link) => self.deliver_up(link),
+            Step::Coordinator(index, term, news) => {
+                if matches!(news, News::Published(_)) {
+                    self.read_outcomes().await;
+                }
+                self.tell_coordinator(index, term, news);
+            }
+            Step::StartCoordinator(index) => self.start_coordinator(index),
+            Step::Submit(batch, attempt) => self.submit(batch, attempt),
+            Step::Fault(fault) => self.strike(fault),
+            Step::Watch => self.watch().await,
+        }
+    }
+
+    fn after(&mut self, delay: Duration, step: Step) {
+        self.calendar.push(self.now + delay, step);
+    }
+
+    fn trace(&self, what: impl FnOnce() -> String) {
+        if self.scenario.is_traced {
+            println!("{:11.4} {}", self.now.as_secs_f64(), what());
+        }
+    }
+}
