@@ -10,7 +10,7 @@ use tutti_scheduler::{Action, Event, JobId, Note, Outcome};
 use tutti_verifier::verify_bytes;
 use tutti_work::Verdict;
 
-use super::{Job, Leader, State, unix_ms};
+use super::{Leader, State, unix_ms};
 use crate::node::RETRY_PAUSE;
 use crate::outcome::{self, Stats};
 use crate::proof_system::Statement;
@@ -24,7 +24,7 @@ impl Leader {
             Action::Send(link, order) => state.followers.send(link, order),
             Action::Disconnect(link) => _ = state.followers.remove(link).inspect(|gone| gone.hang_up.cancel()),
             Action::Load { job, id } => self.spawn(self.clone().load(job, id)),
-            Action::Unload { job } => _ = state.jobs.entry(job).and_modify(Job::unload),
+            Action::Unload { job } => _ = state.jobs.entry(job).and_modify(|job| job.statement = None),
             Action::Combine { job, id, attempt, round, replies } => self.compute(state, job, move |statement| {
                 Event::Combined { job, attempt, verdict: statement.combine(id, round, &replies) }
             }),
@@ -83,13 +83,16 @@ impl Leader {
         outcome: Outcome,
         proving: tutti_scheduler::Stats,
     ) {
-        let mut ended = state.jobs.remove(&job).expect("a batch is published once");
-        ended.unload();
+        let ended = state.jobs.remove(&job).expect("a batch is published once");
         let (bytes, bytes_per_slice_max) = state.followers.settle_bytes(job);
         let total_ms = unix_ms().saturating_sub(ended.accepted_at_ms);
         let leader = self.node.name.clone();
         let stats = Stats { intake: ended.intake, proving, total_ms, bytes, bytes_per_slice_max, leader };
-        let json = outcome::encode(id, &outcome, &ended.public_inputs, &stats);
+        let public_inputs = match outcome {
+            Outcome::Proof(_) => ended.statement.expect("a batch is loaded until it is published").public_inputs(),
+            Outcome::Failure(_) => Vec::new(),
+        };
+        let json = outcome::encode(id, &outcome, &public_inputs, &stats);
         state.timelines.close(job, self.began.elapsed());
 
         let leader = self.clone();

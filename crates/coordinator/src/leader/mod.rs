@@ -47,18 +47,8 @@ struct State {
 struct Job {
     /// Present while the scheduler has the batch loaded.
     statement: Option<Arc<dyn Statement>>,
-    /// Kept when it is unloaded: a finished proof may have to wait for an earlier id.
-    public_inputs: Vec<[u8; 32]>,
     accepted_at_ms: u64,
     intake: Intake,
-}
-
-impl Job {
-    fn unload(&mut self) {
-        if let Some(statement) = self.statement.take() {
-            self.public_inputs = statement.public_inputs();
-        }
-    }
 }
 
 /// A batch as a client sent it.
@@ -145,7 +135,7 @@ impl Leader {
                 state.followers.restart_count();
             }
             let inputs = statement.inputs();
-            state.jobs.insert(job, Job { statement: Some(statement), accepted_at_ms, intake, ..Job::default() });
+            state.jobs.insert(job, Job { statement: Some(statement), accepted_at_ms, intake });
             self.apply(&mut state, Event::Offered { job, inputs });
         }
 
