@@ -128,7 +128,8 @@ fn start<C: NamedCurve>(
     let needed_mib = Prover::<C>::memory_bytes_useful(&shape, 1).start().div_ceil(1 << 20) + PROCESS_MIB;
     anyhow::ensure!(options.memory >= needed_mib, "a slice of this circuit needs --memory {needed_mib} or more");
     let budget_bytes = (options.memory - PROCESS_MIB).saturating_mul(1 << 20);
-    let prover = Prover::<C>::new(circuit, budget_bytes, options.slices_in_memory.get());
+    // Outside a pool this would start rayon's global one: a thread for each core, in each of a host's workers.
+    let prover = compute_pool.install(|| Prover::<C>::new(circuit, budget_bytes, options.slices_in_memory.get()));
     // Nearly all slices are alike, and the first and last are the likeliest not to be.
     compute_pool.install(|| prover.warm(shape.active / 2));
     let cache = Arc::new(Cache::open(&options.data_dir, keys.clone())?);
