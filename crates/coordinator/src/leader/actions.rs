@@ -99,7 +99,7 @@ impl Leader {
         self.spawn(async move {
             // The combiner has verified its proof. This checks the very statement that goes out beside it.
             if let Outcome::Proof(proof) = &outcome
-                && let Err(error) = verify_bytes(&leader.node.manifest.verifying_key, id, &ended.public_inputs, proof)
+                && let Err(error) = verify_bytes(&leader.node.manifest.verifying_key, id, &public_inputs, proof)
             {
                 error!(batch = id, %error, "a receipt does not verify, so it is withheld and the batch begins again");
                 return leader.term.resign().await;
