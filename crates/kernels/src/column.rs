@@ -64,6 +64,15 @@ impl<F: Scalar> Column<F> {
         let spare = spares().get_mut(&len).and_then(Vec::pop);
         Self { lines: spare.unwrap_or_else(|| Buffer::zeroed(len.div_ceil(2))), len, field: PhantomData }
     }
+
+    /// The column's memory, for a kernel that only borrows it from the pool.
+    pub(crate) fn bytes(&self) -> &[u8] {
+        bytemuck::cast_slice(&self.lines)
+    }
+
+    pub(crate) fn bytes_mut(&mut self) -> &mut [u8] {
+        bytemuck::cast_slice_mut(&mut self.lines)
+    }
 }
 
 /// Gives the memory of all freed columns back to the system.

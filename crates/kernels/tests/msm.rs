@@ -101,6 +101,28 @@ fn a_sum_can_be_put_aside_between_steps() {
     }
 }
 
+fn sets_add_up<G: Group>(len: usize) {
+    let rng = &mut test_rng();
+    for (kind, logarithms) in logarithms::<G::ScalarField>(len) {
+        let bases = Bases::<G>::multiples_of_generator(&logarithms);
+        let mut set = |_| Vec::from_iter((0..rng.gen_range(1..5)).map(|_| rng.gen_range(0..len as u32)));
+        let sets: Vec<_> = (0..bases.sums_max()).map(&mut set).collect();
+        let ends = sets.iter().scan(0, |end, set| Some(*end + set.len() as u32).inspect(|&next| *end = next));
+        let bounds: Vec<_> = [0].into_iter().chain(ends).collect();
+        let sums: Vec<_> = sets.iter().map(|set| set.iter().map(|&k| logarithms[k as usize]).sum()).collect();
+        let expected = bytes(&Bases::<G>::multiples_of_generator(&sums));
+        on_every_backend(&[2], |how| assert!(bytes(&bases.sums(&bounds, &sets.concat())) == expected, "{kind}, {how}"));
+    }
+}
+
+#[test]
+fn sets_of_any_points_add_up() {
+    for len in [4, 8192] {
+        sets_add_up::<Bn254>(len);
+        sets_add_up::<Bls12_381>(len);
+    }
+}
+
 fn bytes<G: Group>(bases: &Bases<G>) -> Vec<u8> {
     let mut bytes = Vec::new();
     bases.write(&mut bytes).unwrap();

@@ -11,6 +11,7 @@ pub(crate) mod digits;
 mod group;
 mod multiples;
 mod plan;
+mod sums;
 
 use std::cell::RefCell;
 

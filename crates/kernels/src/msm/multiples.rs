@@ -98,11 +98,11 @@ fn table<G: Group>(windows: Windows, backend: Backend) -> Buffer<G::Point> {
     table
 }
 
-fn scratch<G: Group>() -> Buffer<Line> {
+pub(super) fn scratch<G: Group>() -> Buffer<Line> {
     Buffer::zeroed(scratch_lines::<G>(usize::MAX))
 }
 
 /// Brings the coordinates below p.
-fn reduce<G: Group>(points: &mut [G::Point]) {
+pub(super) fn reduce<G: Group>(points: &mut [G::Point]) {
     points.iter_mut().flat_map(AsMut::as_mut).for_each(|words| *words = G::BaseField::reduce(*words));
 }

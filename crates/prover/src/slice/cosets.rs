@@ -10,6 +10,7 @@ use std::sync::OnceLock;
 use tutti_kernels::{Column, Domain, Formula, Scalar};
 
 use super::Slice;
+use super::commitment::Sets;
 use super::stage::{Meter, NTT_COST};
 use crate::fixed::Tables;
 
@@ -51,14 +52,16 @@ pub(super) fn quotient_weights<F: Scalar, const PARTS: usize>(rows: usize) -> Ve
 }
 
 /// A template's tables, and those of its selectors' cosets that the budget has room for.
-pub(super) struct Selectors<F: Scalar> {
+pub(super) struct Prepared<F: Scalar> {
     pub tables: Tables<F>,
+    pub sets: [Option<Sets>; 3],
     cached: OnceLock<[Vec<Column<F>>; 6]>,
 }
 
-impl<F: Scalar> Selectors<F> {
+impl<F: Scalar> Prepared<F> {
     pub fn new(tables: Tables<F>) -> Self {
-        Selectors { tables, cached: OnceLock::new() }
+        let sets = tables.variables.each_ref().map(|column| Sets::new(column, tables.template.variables));
+        Prepared { tables, sets, cached: OnceLock::new() }
     }
 
     /// Computes and keeps at most `columns_max` columns.
@@ -106,8 +109,8 @@ impl<'a, F: Scalar> Extension<'a, F> {
     }
 
     pub fn selector(slice: &'a Slice<F>, selector: usize) -> Self {
-        let cached = slice.selectors.cached.get().map_or(&[][..], |cached| &cached[selector]);
-        Extension { cached, ..Self::new(slice, move || slice.selectors.values(selector)) }
+        let cached = slice.prepared.cached.get().map_or(&[][..], |cached| &cached[selector]);
+        Extension { cached, ..Self::new(slice, move || slice.prepared.values(selector)) }
     }
 
     /// The values on `coset`. Go from the highest coset down: at coset 1 the coefficients are let go.

@@ -4,6 +4,7 @@
 //! `product`, `quotient` and `opening`, as functions of a [`Slice`].
 
 mod budget;
+mod commitment;
 mod cosets;
 mod opening;
 mod product;
@@ -16,11 +17,11 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 
 pub use run::{ComputeError, SliceRun};
-use tutti_circuit::{Circuit, Refusal, Shape, SliceId, Template};
-use tutti_kernels::{Column, Domain, Expr, Formula, Scalar};
+use tutti_circuit::{Circuit, Refusal, Shape, SliceId, Template, UNUSED};
+use tutti_kernels::{Column, Domain, Expr, Formula, Msm, Scalar};
 
 use self::budget::Plan;
-use self::cosets::Selectors;
+use self::cosets::Prepared;
 use crate::Curve;
 use crate::fixed::{Relabelling, Tables};
 
@@ -36,8 +37,8 @@ pub struct Prover<C: Curve> {
 
 /// The templates at hand. Most circuits have just one, or one more for their first or last slice.
 struct Templates<F: Scalar> {
-    warm: Option<Arc<Selectors<F>>>,
-    latest: Option<Arc<Selectors<F>>>,
+    warm: Option<Arc<Prepared<F>>>,
+    latest: Option<Arc<Prepared<F>>>,
 }
 
 impl<C: Curve> Prover<C> {
@@ -73,16 +74,17 @@ impl<C: Curve> Prover<C> {
     /// Does ahead of time what no batch changes for slices like this one, and takes the runs' memory from the system.
     /// Only one template stays warm, so call this for the slice that matters most. A repeated call costs nothing.
     pub fn warm(&self, slice: SliceId) {
-        let selectors = self.selectors(&self.circuit.layout(slice).template);
+        let prepared = self.prepared(&self.circuit.layout(slice).template);
         let mut templates = self.templates();
-        if templates.warm.as_ref().is_some_and(|warm| Arc::ptr_eq(warm, &selectors)) {
+        if templates.warm.as_ref().is_some_and(|warm| Arc::ptr_eq(warm, &prepared)) {
             return;
         }
-        *templates = Templates { warm: Some(selectors.clone()), latest: None };
+        *templates = Templates { warm: Some(prepared.clone()), latest: None };
         drop(templates);
-        selectors.cache(&self.domain, self.plan.cached_columns);
+        prepared.cache(&self.domain, self.plan.cached_columns);
         // On some virtual machines the first touch of a page costs more than an NTT over it.
         Column::<C::Scalar>::warm(self.shape.rows(), self.plan.pooled_columns);
+        Msm::<C::G1>::warm(self.shape.rows());
     }
 
     /// Builds a slice's witness from its input, and checks every gate.
@@ -91,13 +93,18 @@ impl<C: Curve> Prover<C> {
             return Err(Refusal(format!("the circuit has no slice {slice} to prove")));
         }
         let layout = self.circuit.layout(slice);
-        let selectors = self.selectors(&layout.template);
+        let prepared = self.prepared(&layout.template);
+        let mut witness = self.circuit.witness(slice, input)?.values;
+        if let Some(unused) = witness.get_mut(UNUSED as usize) {
+            // It is zero by contract, and the commitments to the wires count on that.
+            *unused = Default::default();
+        }
         let slice = Slice {
             id: slice,
             shape: self.shape,
-            witness: self.circuit.witness(slice, input)?.values,
-            relabelling: Relabelling::new(&self.shape, slice, &layout, &selectors.tables),
-            selectors,
+            witness,
+            relabelling: Relabelling::new(&self.shape, slice, &layout, &prepared.tables),
+            prepared,
             domain: self.domain.clone(),
             lean: self.plan.lean,
         };
@@ -105,14 +112,14 @@ impl<C: Curve> Prover<C> {
         Ok(SliceRun::new(slice, self.msm_count.clone()))
     }
 
-    fn selectors(&self, template: &Arc<Template<C::Scalar>>) -> Arc<Selectors<C::Scalar>> {
+    fn prepared(&self, template: &Arc<Template<C::Scalar>>) -> Arc<Prepared<C::Scalar>> {
         let mut templates = self.templates();
         let mut known = templates.warm.iter().chain(&templates.latest);
-        if let Some(selectors) = known.find(|known| Arc::ptr_eq(&known.tables.template, template)) {
-            return selectors.clone();
+        if let Some(prepared) = known.find(|known| Arc::ptr_eq(&known.tables.template, template)) {
+            return prepared.clone();
         }
         let tables = Tables::new(template.clone(), self.shape.rows_log2);
-        templates.latest.insert(Arc::new(Selectors::new(tables))).clone()
+        templates.latest.insert(Arc::new(Prepared::new(tables))).clone()
     }
 
     fn templates(&self) -> MutexGuard<'_, Templates<C::Scalar>> {
@@ -127,7 +134,7 @@ struct Slice<F: Scalar> {
     /// By variable. The wires are looked up in each pass, which takes a third of the memory that they would.
     witness: Vec<F>,
     relabelling: Relabelling<F>,
-    selectors: Arc<Selectors<F>>,
+    prepared: Arc<Prepared<F>>,
     domain: Arc<Domain<F>>,
     /// See [`Plan::lean`].
     lean: bool,
@@ -135,7 +142,7 @@ struct Slice<F: Scalar> {
 
 impl<F: Scalar> Slice<F> {
     fn tables(&self) -> &Tables<F> {
-        &self.selectors.tables
+        &self.prepared.tables
     }
 
     fn formula(&self) -> Formula<'_, F> {

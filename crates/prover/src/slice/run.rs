@@ -7,11 +7,12 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use ark_ec::CurveGroup;
 use ark_ff::Zero;
 use bytes::Bytes;
-use tutti_kernels::{Column, Msm};
+use tutti_kernels::Column;
 use tutti_verifier::domain::vanishing;
 use tutti_verifier::{Challenges, Point, Rejected, encoding};
 use tutti_work::Piece;
 
+use super::commitment::Commitment;
 use super::product::{self, Product};
 use super::quotient::{self, High, Terms};
 use super::stage::{PASS_COST, Pace, Stage};
@@ -30,7 +31,7 @@ pub struct SliceRun<C: Curve> {
     product: Stage<Arc<Product<C::Scalar>>>,
     high: Stage<High<C::Scalar>>,
     low: Stage<[Column<C::Scalar>; 3]>,
-    msms: Vec<(Piece, Msm<C::G1>)>,
+    msms: Vec<(Piece, Commitment<C::G1>)>,
     msm_count: Arc<AtomicU64>,
 }
 
@@ -133,9 +134,8 @@ impl<C: Curve> SliceRun<C> {
         };
         let msm = &mut self.msms[index].1;
         let sum = loop {
-            let before = msm.progress();
-            let sum = msm.step(&key.bases);
-            let flow = pace(msm.progress() - before);
+            let (cost, sum) = msm.step(&key.bases);
+            let flow = pace(cost);
             match sum {
                 Some(sum) => break sum,
                 None => flow?,
@@ -150,14 +150,19 @@ impl<C: Curve> SliceRun<C> {
         ControlFlow::Continue(reply.into())
     }
 
-    fn start_msm(&mut self, piece: Piece, told: &Told<C::Scalar>, pace: &mut Pace) -> ControlFlow<(), Msm<C::G1>> {
+    fn start_msm(
+        &mut self,
+        piece: Piece,
+        told: &Told<C::Scalar>,
+        pace: &mut Pace,
+    ) -> ControlFlow<(), Commitment<C::G1>> {
         let after = |first: Piece| piece as usize - first as usize;
         ControlFlow::Continue(match piece {
-            Piece::A | Piece::B | Piece::C => Msm::start(&self.slice.wire(after(Piece::A))),
-            Piece::Z => Msm::start(&self.product(told, pace)?.z),
-            Piece::H0 | Piece::H1 | Piece::H2 => Msm::start(&self.low(told, pace)?[after(Piece::H0)]),
-            Piece::H3 | Piece::H4 => Msm::start(&self.high(pace)?.pieces[after(Piece::H3)]),
-            Piece::Opening => Msm::start(&self.opening(told, pace)?),
+            Piece::A | Piece::B | Piece::C => Commitment::to_wire(&self.slice, after(Piece::A)),
+            Piece::Z => Commitment::to(&self.product(told, pace)?.z),
+            Piece::H0 | Piece::H1 | Piece::H2 => Commitment::to(&self.low(told, pace)?[after(Piece::H0)]),
+            Piece::H3 | Piece::H4 => Commitment::to(&self.high(pace)?.pieces[after(Piece::H3)]),
+            Piece::Opening => Commitment::to(&self.opening(told, pace)?),
             Piece::Values | Piece::Audit => unreachable!("{piece:?} is no commitment"),
         })
     }
