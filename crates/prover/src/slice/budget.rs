@@ -1,53 +1,67 @@
 //! What to keep and what to compute again, given a memory budget. The unit is a column: one scalar for each row.
+//!
+//! Spare memory goes first to what saves the most NTTs for each column. journal/slice-memory.md has the sums.
 
 use std::ops::RangeInclusive;
 
 use tutti_circuit::Shape;
 
-use super::cosets::CACHED_COLUMNS_MAX;
+use super::prepared::{Caching, LOW_SELECTOR_COLUMNS, SELECTOR_COLUMNS, SIGMA_COLUMNS};
 use crate::{Curve, SliceKey};
 
-/// What runs share: the template and its tables, and an MSM's scratch.
+/// What runs share: the template and its tables, an MSM's buckets, and the digits of one that was put aside.
 const SHARED_COLUMNS: usize = 4;
 /// A run between stages: the witness, `z` and five quotient pieces.
 const RESTING_COLUMNS: usize = 7;
-/// What a stage adds at its peak: four factors on a coset, their coefficients, and the linear terms' residue.
-const WORKING_COLUMNS: usize = 9;
-/// The same if coefficients are not kept, and there is only the one being transformed.
+/// What the quotient adds at its peak, if it keeps the coefficients of each column, and A and B on three cosets.
+const WORKING_COLUMNS: usize = 11;
+/// The same if it keeps neither.
 const LEAN_WORKING_COLUMNS: usize = 6;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) struct Plan {
     pub runs_max: usize,
-    /// Whether memory is short. A lean run interpolates a column again for each coset. It also finishes a stage that
-    /// it has begun, so that all runs can share one stage's working memory.
+    /// How many runs may have a quotient half done at once.
+    pub quotients_max: usize,
+    /// Whether memory is so short that a column is interpolated again for each coset.
     pub lean: bool,
-    /// How many of the selectors' cosets are kept.
-    pub cached_columns: usize,
-    /// How many columns the wanted runs take from the kernels' pool at most.
-    pub pooled_columns: usize,
+    pub caching: Caching,
+    /// How many columns to take from the system ahead of time.
+    pub warm_columns: usize,
 }
 
 impl Plan {
     pub fn new<C: Curve>(shape: &Shape, bytes_max: usize, runs_wanted: usize) -> Self {
-        let runs_wanted = runs_wanted.max(1);
-        let columns = (bytes_max / column_bytes::<C>(shape)).saturating_sub(SHARED_COLUMNS);
-        let (resting, peak) = (resting_columns::<C>(shape), resting_columns::<C>(shape) + WORKING_COLUMNS);
-        // The witness is the circuit's own allocation.
-        let pooled = RESTING_COLUMNS - 1;
-        if let Some(spare) = columns.checked_sub(runs_wanted.saturating_mul(peak)) {
-            let cached_columns = spare.min(CACHED_COLUMNS_MAX);
-            let runs_max = runs_wanted + (spare - cached_columns) / peak;
-            Plan { runs_max, lean: false, cached_columns, pooled_columns: runs_wanted * (pooled + WORKING_COLUMNS) }
-        } else {
-            let runs_max = (columns.saturating_sub(LEAN_WORKING_COLUMNS) / resting).clamp(1, runs_wanted);
-            Plan { runs_max, lean: true, cached_columns: 0, pooled_columns: 0 }
+        let resting = resting_columns::<C>(shape);
+        let mut spare = (bytes_max / column_bytes::<C>(shape)).saturating_sub(SHARED_COLUMNS + LEAN_WORKING_COLUMNS);
+        // As many of `count_max` as there is room for.
+        let mut take = |columns: usize, count_max: usize| {
+            let count = count_max.min(spare / columns);
+            spare -= count * columns;
+            count
+        };
+        let runs = take(resting, runs_wanted.max(1)).max(1);
+        if take(WORKING_COLUMNS - LEAN_WORKING_COLUMNS + LOW_SELECTOR_COLUMNS, 1) == 0 {
+            let caching = Caching { selector_columns: take(1, SELECTOR_COLUMNS), sigmas: false };
+            return Plan { runs_max: runs, quotients_max: 1, lean: true, caching, warm_columns: 0 };
+        }
+        let sigmas = take(SIGMA_COLUMNS, 1) == 1;
+        let selector_columns = LOW_SELECTOR_COLUMNS + take(1, SELECTOR_COLUMNS - LOW_SELECTOR_COLUMNS);
+        let (more_quotients, more_runs) =
+            (take(WORKING_COLUMNS, runs - 1), take(resting + WORKING_COLUMNS, usize::MAX));
+        Plan {
+            runs_max: runs + more_runs,
+            quotients_max: 1 + more_quotients + more_runs,
+            lean: false,
+            caching: Caching { selector_columns, sigmas },
+            // A witness is the circuit's own allocation.
+            warm_columns: runs * (RESTING_COLUMNS - 1) + WORKING_COLUMNS,
         }
     }
 
     pub fn bytes_useful<C: Curve>(shape: &Shape, runs: usize) -> RangeInclusive<usize> {
         let resting = SHARED_COLUMNS + runs * resting_columns::<C>(shape);
-        let [least, most] = [LEAN_WORKING_COLUMNS, runs * WORKING_COLUMNS + CACHED_COLUMNS_MAX];
+        let [least, most] = [LEAN_WORKING_COLUMNS, runs * WORKING_COLUMNS + SELECTOR_COLUMNS + SIGMA_COLUMNS];
         (resting + least) * column_bytes::<C>(shape)..=(resting + most) * column_bytes::<C>(shape)
     }
 }

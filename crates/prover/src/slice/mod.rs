@@ -5,8 +5,8 @@
 
 mod budget;
 mod commitment;
-mod cosets;
 mod opening;
+mod prepared;
 mod product;
 mod quotient;
 mod run;
@@ -21,7 +21,8 @@ use tutti_circuit::{Circuit, Refusal, Shape, SliceId, Template, UNUSED};
 use tutti_kernels::{Column, Domain, Expr, Formula, Msm, Scalar};
 
 use self::budget::Plan;
-use self::cosets::Prepared;
+use self::prepared::Prepared;
+use self::quotient::Room;
 use crate::Curve;
 use crate::fixed::{Relabelling, Tables};
 
@@ -32,6 +33,7 @@ pub struct Prover<C: Curve> {
     plan: Plan,
     domain: Arc<Domain<C::Scalar>>,
     templates: Mutex<Templates<C::Scalar>>,
+    room: Arc<Room<C::Scalar>>,
     msm_count: Arc<AtomicU64>,
 }
 
@@ -46,12 +48,14 @@ impl<C: Curve> Prover<C> {
     /// for each run. Memory to spare makes the runs faster. With too little, fewer fit: see [`Prover::runs_max`].
     pub fn new(circuit: Arc<dyn Circuit<C::Scalar>>, memory_bytes_max: usize, runs_wanted: usize) -> Self {
         let shape = circuit.shape();
+        let plan = Plan::new::<C>(&shape, memory_bytes_max, runs_wanted);
         Prover {
             circuit,
             shape,
-            plan: Plan::new::<C>(&shape, memory_bytes_max, runs_wanted),
+            plan,
             domain: Arc::new(Domain::new(shape.rows_log2)),
             templates: Mutex::new(Templates { warm: None, latest: None }),
+            room: Room::new(plan.quotients_max),
             msm_count: Arc::default(),
         }
     }
@@ -81,9 +85,9 @@ impl<C: Curve> Prover<C> {
         }
         *templates = Templates { warm: Some(prepared.clone()), latest: None };
         drop(templates);
-        prepared.cache(&self.domain, self.plan.cached_columns);
+        prepared.fill_cache(&self.domain, self.plan.caching);
         // On some virtual machines the first touch of a page costs more than an NTT over it.
-        Column::<C::Scalar>::warm(self.shape.rows(), self.plan.pooled_columns);
+        Column::<C::Scalar>::warm(self.shape.rows(), self.plan.warm_columns);
         Msm::<C::G1>::warm(self.shape.rows());
     }
 
@@ -109,7 +113,7 @@ impl<C: Curve> Prover<C> {
             lean: self.plan.lean,
         };
         slice.check_gates()?;
-        Ok(SliceRun::new(slice, self.msm_count.clone()))
+        Ok(SliceRun::new(slice, self.room.clone(), self.msm_count.clone()))
     }
 
     fn prepared(&self, template: &Arc<Template<C::Scalar>>) -> Arc<Prepared<C::Scalar>> {

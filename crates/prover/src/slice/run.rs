@@ -14,7 +14,7 @@ use tutti_work::Piece;
 
 use super::commitment::Commitment;
 use super::product::{self, Product};
-use super::quotient::{self, High, Terms};
+use super::quotient::{Quotient, Room, Tenant};
 use super::stage::{PASS_COST, Pace, Stage};
 use super::{Slice, opening};
 use crate::told::{self, Carrying, Mixing, Weighting};
@@ -29,8 +29,7 @@ pub struct SliceRun<C: Curve> {
     /// The challenges that the stages and MSMs below were begun with.
     challenges: Vec<Bytes>,
     product: Stage<Arc<Product<C::Scalar>>>,
-    high: Stage<High<C::Scalar>>,
-    low: Stage<[Column<C::Scalar>; 3]>,
+    quotient: Tenant<C::Scalar>,
     msms: Vec<(Piece, Commitment<C::G1>)>,
     msm_count: Arc<AtomicU64>,
 }
@@ -56,9 +55,10 @@ struct Told<F> {
 }
 
 impl<C: Curve> SliceRun<C> {
-    pub(super) fn new(slice: Slice<C::Scalar>, msm_count: Arc<AtomicU64>) -> Self {
-        let (product, high, low) = Default::default();
-        SliceRun { slice: Arc::new(slice), challenges: Vec::new(), product, high, low, msms: Vec::new(), msm_count }
+    pub(super) fn new(slice: Slice<C::Scalar>, room: Arc<Room<C::Scalar>>, msm_count: Arc<AtomicU64>) -> Self {
+        let slice = Arc::new(slice);
+        let quotient = Tenant::new(room, Quotient::new(slice.clone()));
+        SliceRun { slice, challenges: Vec::new(), product: Stage::Waiting, quotient, msms: Vec::new(), msm_count }
     }
 
     /// Computes any piece, in any order, doing only what that piece needs.
@@ -67,7 +67,7 @@ impl<C: Curve> SliceRun<C> {
     /// bytes from each finished round. Where they differ from an earlier call's, what depended on them is dropped.
     ///
     /// `pace` hears each step's nominal cost, in MSMs, after the step. If it breaks, this returns `None`, and a later
-    /// call goes on from there. When memory is short, the break waits for the end of the quotient's stage in hand.
+    /// call goes on from there. Only a quotient that was half done may have had to make room for another run's.
     pub fn compute(
         &mut self,
         piece: Piece,
@@ -118,7 +118,7 @@ impl<C: Curve> SliceRun<C> {
             self.product = Stage::Waiting;
         }
         if agreed < Piece::H0.challenges_needed() {
-            self.low = Stage::Waiting;
+            self.quotient.visit().forget_challenges();
         }
     }
 
@@ -161,7 +161,9 @@ impl<C: Curve> SliceRun<C> {
             Piece::A | Piece::B | Piece::C => Commitment::to_wire(&self.slice, after(Piece::A)),
             Piece::Z => Commitment::to(&self.product(told, pace)?.z),
             Piece::H0 | Piece::H1 | Piece::H2 => Commitment::to(&self.low(told, pace)?[after(Piece::H0)]),
-            Piece::H3 | Piece::H4 => Commitment::to(&self.high(pace)?.pieces[after(Piece::H3)]),
+            Piece::H3 | Piece::H4 => {
+                Commitment::to(self.quotient.occupy().high(pace)?.as_ref().map_or(&[], |high| &high[after(Piece::H3)]))
+            }
             Piece::Opening => Commitment::to(&self.opening(told, pace)?),
             Piece::Values | Piece::Audit => unreachable!("{piece:?} is no commitment"),
         })
@@ -169,27 +171,12 @@ impl<C: Curve> SliceRun<C> {
 
     fn product(&mut self, told: &Told<C::Scalar>, pace: &mut Pace) -> ControlFlow<(), Arc<Product<C::Scalar>>> {
         let stage = self.product.begin(|meter| product::product(self.slice.clone(), told.mixing, meter));
-        stage.advance(pace, self.slice.lean).map_continue(|product| product.clone())
+        stage.advance(pace).map_continue(|product| product.clone())
     }
 
-    fn high(&mut self, pace: &mut Pace) -> ControlFlow<(), &mut High<C::Scalar>> {
-        self.high.begin(|meter| quotient::high(self.slice.clone(), meter)).advance(pace, self.slice.lean)
-    }
-
-    fn low(&mut self, told: &Told<C::Scalar>, pace: &mut Pace) -> ControlFlow<(), &mut [Column<C::Scalar>; 3]> {
-        if self.low.is_waiting() {
-            if matches!(self.high, Stage::Done(High { on_cosets: None, .. })) {
-                // They went into pieces for challenges that have since changed.
-                self.high = Stage::Waiting;
-            }
-            let product = self.product(told, pace)?;
-            let high = if self.slice.tables().plain { None } else { Some(self.high(pace)?) };
-            let (high, fifths) = high.map_or((None, None), |high| (Some(high.pieces.clone()), high.on_cosets.take()));
-            let terms =
-                Terms { slice: self.slice.clone(), product, high, mixing: told.mixing, carrying: told.carrying };
-            self.low.begin(|meter| quotient::low(terms, fifths, meter));
-        }
-        self.low.advance(pace, self.slice.lean)
+    fn low(&mut self, told: &Told<C::Scalar>, pace: &mut Pace) -> ControlFlow<(), Arc<[Column<C::Scalar>; 3]>> {
+        let product = self.product(told, pace)?;
+        self.quotient.occupy().low(product, (told.mixing, told.carrying), pace)
     }
 
     fn values(&mut self, told: &Told<C::Scalar>, pace: &mut Pace) -> Reply {
@@ -202,10 +189,9 @@ impl<C: Curve> SliceRun<C> {
     }
 
     fn opening(&mut self, told: &Told<C::Scalar>, pace: &mut Pace) -> ControlFlow<(), Column<C::Scalar>> {
-        self.low(told, pace)?;
-        let (slice, product) = (self.slice.clone(), self.product(told, pace)?);
-        let high = if slice.tables().plain { None } else { Some(self.high(pace)?.pieces.clone()) };
-        let quotient: Vec<_> = self.low(told, pace)?.iter().chain(high.iter().flat_map(|high| &**high)).collect();
+        let (slice, product, low) = (self.slice.clone(), self.product(told, pace)?, self.low(told, pace)?);
+        let high = self.quotient.occupy().high(pace)?;
+        let quotient: Vec<_> = low.iter().chain(high.iter().flat_map(|high| &**high)).collect();
         let at = (told.carrying.w, told.alpha);
         let f = opening::linearised(&slice, &product.z, &quotient, at, &told.weighting);
         let opening = opening::opening(&slice, &f, &product.z, at);

@@ -33,47 +33,41 @@ impl Meter {
 }
 
 /// A value that is computed once, in steps.
-#[derive(Default)]
 pub(super) enum Stage<T> {
-    #[default]
     Waiting,
     Running(Meter, Pin<Box<dyn Future<Output = T> + Send>>),
     Done(T),
 }
 
 impl<T> Stage<T> {
-    /// Whether the stage has not begun.
-    pub fn is_waiting(&self) -> bool {
-        matches!(self, Stage::Waiting)
-    }
-
     /// Begins the stage with `work`, unless it has begun.
     pub fn begin<Work>(&mut self, work: impl FnOnce(Meter) -> Work) -> &mut Self
     where
         Work: Future<Output = T> + Send + 'static,
     {
-        if self.is_waiting() {
+        if matches!(self, Stage::Waiting) {
             let meter = Meter::default();
             *self = Stage::Running(meter.clone(), Box::pin(work(meter)));
         }
         self
     }
 
-    /// Takes steps until the value is there or `pace` breaks. If `whole`, a break takes effect only at the end.
-    pub fn advance(&mut self, pace: &mut Pace, whole: bool) -> ControlFlow<(), &mut T> {
-        let mut flow = ControlFlow::Continue(());
+    /// Takes steps until the value is there or `pace` breaks.
+    pub fn advance(&mut self, pace: &mut Pace) -> ControlFlow<(), &mut T> {
         while let Stage::Running(meter, work) = self {
-            if let Poll::Ready(value) = work.as_mut().poll(&mut Context::from_waker(Waker::noop())) {
-                *self = Stage::Done(value);
-            } else if pace(f32::from_bits(meter.0.load(Ordering::Relaxed))).is_break() {
-                flow = ControlFlow::Break(());
-            }
-            if !whole {
-                flow?;
+            match work.as_mut().poll(&mut Context::from_waker(Waker::noop())) {
+                Poll::Ready(value) => *self = Stage::Done(value),
+                Poll::Pending => pace(f32::from_bits(meter.0.load(Ordering::Relaxed)))?,
             }
         }
-        flow?;
         let Stage::Done(value) = self else { unreachable!("a stage begins before it advances") };
         ControlFlow::Continue(value)
+    }
+
+    /// Drops the work under way, if there is any, with all that it holds.
+    pub fn abandon(&mut self) {
+        if matches!(self, Stage::Running(..)) {
+            *self = Stage::Waiting;
+        }
     }
 }

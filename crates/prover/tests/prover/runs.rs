@@ -22,10 +22,10 @@ fn backends_threads_and_budgets_give_the_same_proof<C: Curve>() {
         let expected = Backend::Portable.run(1, || cluster.prove().verdict);
         assert!(matches!(expected, Verdict::Proven(_)));
         let useful = Prover::<C>::memory_bytes_useful(&cluster.circuit.shape(), 1);
-        for (third, &backend) in (0..=3).zip(Backend::available().iter().cycle().skip(1)) {
-            let memory = useful.start() + (useful.end() - useful.start()) * third / 3;
+        for (eighths, &backend) in (0..=8).zip(Backend::available().iter().cycle().skip(1)) {
+            let memory = useful.start() + (useful.end() - useful.start()) * eighths / 8;
             cluster.prover = Prover::new(cluster.circuit.clone(), memory, 1);
-            backend.run(third + 1, || {
+            backend.run(eighths % 3 + 1, || {
                 cluster.prover.warm(1);
                 assert_eq!(cluster.prove().verdict, expected, "{backend}, {memory} bytes");
             });
@@ -47,6 +47,23 @@ fn a_run_follows_changed_challenges() {
             let reply = run.compute(piece, cluster.slice_keys.get(1), &record.told[1], &mut pace).unwrap();
             assert!(reply.is_none_or(|reply| reply == record.replies[1][piece as usize]), "{piece:?}");
         }
+    }
+}
+
+#[test]
+fn runs_that_push_each_other_out_of_the_working_memory_redo_no_msm() {
+    let mut cluster = Cluster::<Bn254>::random(8, 2, false);
+    let (record, useful) = (cluster.prove(), Prover::<Bn254>::memory_bytes_useful(&cluster.circuit.shape(), 2));
+    for (steps, memory) in (1..70).step_by(4).zip([*useful.start(), useful.start().midpoint(*useful.end())].repeat(9)) {
+        cluster.prover = Prover::new(cluster.circuit.clone(), memory, 2);
+        cluster.prover.warm(0);
+        let [mut own, mut other] = [0, 1].map(|slice| cluster.start(slice));
+        let mut left = 0..steps;
+        let mut pace = |_| left.next().map_or(ControlFlow::Break(()), |_| ControlFlow::Continue(()));
+        let early = own.compute(Piece::H0, cluster.slice_keys.first(), &record.told[0], &mut pace).unwrap();
+        assert_eq!(cluster.compute(&mut other, 1, Piece::H1, &record.told[1]), record.replies[1][Piece::H1 as usize]);
+        let reply = early.unwrap_or_else(|| cluster.compute(&mut own, 0, Piece::H0, &record.told[0]));
+        assert_eq!((&reply, cluster.prover.msm_count()), (&record.replies[0][Piece::H0 as usize], 2));
     }
 }
 
