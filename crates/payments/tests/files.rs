@@ -1,0 +1,122 @@
+//! The packer's files, with payments that JavaScript libraries signed. tests/js/payments/fixtures.js writes the fixtures.
+
+use std::fs;
+use std::path::{Path, PathBuf};
+
+use rand::{Rng, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+use tempfile::TempDir;
+use tutti_circuit::batch::to_word;
+use tutti_circuit::{Circuit, check};
+use tutti_payments::*;
+
+const CHECKED: Packing = Packing { unchecked: false, per_slice: Some(2) };
+const UNCHECKED: Packing = Packing { unchecked: true, ..CHECKED };
+
+fn fixture(curve: &str, name: &str) -> String {
+    fs::read_to_string(Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/fixtures").join(curve).join(name)).unwrap()
+}
+
+struct Folder(TempDir);
+
+impl Folder {
+    fn new() -> Self {
+        Folder(TempDir::new().unwrap())
+    }
+
+    fn path(&self, name: &str) -> PathBuf {
+        self.0.path().join(name)
+    }
+
+    fn pack(&self, genesis: Option<&str>, payments: &str, packing: Packing) -> Result<Packed, String> {
+        let [state, accounts, json, out] = ["state", "accounts", "payments", "batch"].map(|name| self.path(name));
+        fs::write(&accounts, genesis.unwrap_or_default()).unwrap();
+        fs::write(&json, payments).unwrap();
+        let files = PackFiles { state: &state, genesis: genesis.and(Some(&accounts)), payments: &json, out: &out };
+        pack_files(files, packing).map_err(|error| error.to_string())
+    }
+}
+
+fn agrees_with_javascript<F: PaymentField>() {
+    let (folder, [genesis, payments]) =
+        (Folder::new(), ["accounts.json", "payments.json"].map(|n| fixture(F::NAME, n)));
+    let packed = folder.pack(Some(&genesis), &payments, CHECKED).unwrap();
+    let expected: Vec<String> = serde_json::from_str(&fixture(F::NAME, "public-inputs.json")).unwrap();
+    assert_eq!(
+        packed.public_inputs.iter().map(|word| format!("0x{}", hex::encode(word))).collect::<Vec<_>>(),
+        expected
+    );
+
+    let circuit = Payments::<F>::new(Params::new(16, 2, None)).unwrap();
+    let split = circuit.split(&fs::read(folder.path("batch")).unwrap().into()).unwrap();
+    assert_eq!(split.public_inputs.iter().copied().map(to_word).collect::<Vec<_>>(), packed.public_inputs);
+    assert_eq!(check(&circuit, &split), Ok(()));
+
+    // The state has advanced, and knows its curve.
+    assert!(folder.pack(None, &payments, CHECKED).unwrap_err().starts_with("payment 0 is invalid: its nonce is 0"));
+    assert_eq!(folder.pack(None, "[]", CHECKED).unwrap().public_inputs, packed.public_inputs[2..].repeat(2));
+}
+
+#[test]
+fn the_packer_and_the_gates_agree_with_javascript() {
+    agrees_with_javascript::<ark_bn254::Fr>();
+    agrees_with_javascript::<ark_bls12_381::Fr>();
+}
+
+#[test]
+fn a_state_is_never_overwritten_by_mistake() {
+    let (folder, [genesis, payments]) =
+        (Folder::new(), ["accounts.json", "payments.json"].map(|n| fixture("bn254", n)));
+    assert!(folder.pack(None, "[]", CHECKED).unwrap_err().contains("give --genesis"));
+    folder.pack(Some(&genesis), &payments, UNCHECKED).unwrap();
+    assert!(!folder.path("state").exists());
+
+    folder.pack(Some(&genesis), "[]", CHECKED).unwrap();
+    let state = fs::read(folder.path("state")).unwrap();
+    assert!(folder.pack(Some(&genesis), "[]", CHECKED).unwrap_err().contains("leave out --genesis"));
+    folder.pack(None, &payments, UNCHECKED).unwrap();
+    folder.pack(None, &payments.replace(r#""90""#, r#""89""#), CHECKED).unwrap_err();
+    // If the batch cannot be written, the state must not move on without it.
+    fs::remove_file(folder.path("batch")).unwrap();
+    fs::create_dir(folder.path("batch")).unwrap();
+    assert!(folder.pack(None, &payments, CHECKED).unwrap_err().starts_with("cannot write"));
+    assert_eq!(fs::read(folder.path("state")).unwrap(), state);
+
+    fs::write(folder.path("state"), &state[..state.len() - 1]).unwrap();
+    assert!(folder.pack(None, "[]", CHECKED).unwrap_err().contains("is damaged"));
+}
+
+#[test]
+fn numbers_take_three_forms_and_bad_ones_are_explained() {
+    let pack = |account: &str| Folder::new().pack(Some(&format!("[{{{account}}}]")), "[]", UNCHECKED);
+    let expected = pack(r#""public_key": ["1", "2"], "balance": "255", "nonce": "0""#).unwrap();
+    assert_eq!(pack(r#""publicKey": [1, "0x2"], "balance": "0xff""#), Ok(expected));
+
+    let outside = format!(r#""public_key": [1, "0x{}"], "balance": 1"#, "f".repeat(64));
+    for (account, complaint) in [
+        (r#""public_key": [1, 2], "balance": "18446744073709551616""#, "more than 64 bits at line 1"),
+        (r#""public_key": [1, 2], "balance": 18446744073709551616"#, "in a string if it is large"),
+        (r#""public_key": [1, 2], "balance": "-1""#, "not negative"),
+        (r#""public_key": [1, 2], "balance": 1, "nounce": 1"#, "unknown field `nounce`"),
+        (&outside, "outside the scalar field of bn254"),
+    ] {
+        let error = pack(account).unwrap_err();
+        assert!(error.contains(complaint), "{error}");
+    }
+}
+
+#[test]
+fn mutated_json_never_panics() {
+    let (folder, mut rng) = (Folder::new(), ChaCha8Rng::seed_from_u64(1));
+    let good = ["accounts.json", "payments.json"].map(|name| fixture("bn254", name));
+    for round in 0..600 {
+        let mut texts = good.clone();
+        let text = &mut texts[round % 2];
+        let at = rng.random_range(0..text.len());
+        let with =
+            ["", "9", "99999999", "-", "0x", "\"", "[", "]", "{", "}", ",", "1e9", "null"][rng.random_range(0..13)];
+        text.replace_range(at..text.len().min(at + rng.random_range(0..3)), with);
+        let _ = folder.pack(Some(&texts[0]), &texts[1], if round % 4 < 2 { CHECKED } else { UNCHECKED });
+        let _ = fs::remove_file(folder.path("state"));
+    }
+}
