@@ -5,13 +5,15 @@ use std::sync::LazyLock;
 use ark_ec::CurveConfig;
 use ark_ec::scalar_mul::BatchMulPreprocessing;
 use ark_ec::twisted_edwards::{Affine, MontCurveConfig, Projective, TECurveConfig};
-use ark_ff::{MontFp, PrimeField};
+use ark_ff::MontFp;
+use rayon::prelude::*;
+use tutti_kernels::Scalar;
 
 use crate::DEPTH;
 use crate::poseidon::Poseidon;
 
 /// The scalar field of BN254 or of BLS12-381.
-pub trait PaymentField: PrimeField {
+pub trait PaymentField: Scalar {
     /// The curve of keys and signatures. Its cofactor is 8, and its addition law is complete.
     type Curve: TECurveConfig<BaseField = Self>;
     /// The pairing curve's name, as flags and files spell it.
@@ -75,6 +77,12 @@ impl<F: PaymentField> Constants<F> {
 /// Poseidon of two inputs: the hash of keys, leaves, nodes and payments.
 pub(crate) fn hash<F: PaymentField>(left: F, right: F) -> F {
     F::constants().poseidon2.hash(&[left, right])
+}
+
+/// [`hash`] of each pair, on all threads.
+pub(crate) fn hash_all<F: PaymentField>(pairs: impl IndexedParallelIterator<Item = (F, F)>) -> Vec<F> {
+    let (left, right): (Vec<F>, Vec<F>) = pairs.unzip();
+    F::constants().poseidon2.hash_columns(&[&left, &right])
 }
 
 /// Baby Jubjub as ERC-2494 and circomlib give it, with their base point `B8`. arkworks' own has other coordinates.

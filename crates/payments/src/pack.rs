@@ -6,7 +6,7 @@ use bytes::Bytes;
 use rayon::prelude::*;
 
 use crate::batch::{self, Entry, Owner, SECTION_PAYMENTS_MAX, Section};
-use crate::field::hash;
+use crate::field::{hash, hash_all};
 use crate::tree::{self, History, ROOT, Write};
 use crate::{CHAIN_ID_DEFAULT, Checkpoint, DEPTH, Funds, Invalid, Payment, PaymentField, State, gadgets};
 
@@ -71,9 +71,9 @@ impl<F: PaymentField> State<F> {
         let runs: Vec<_> = payments.chunks(per_section.clamp(1, SECTION_PAYMENTS_MAX) as usize).collect();
         let mut funds = Overlay::new(self);
         let touched: Vec<_> = runs.iter().map(|payments| funds.apply_all(payments)).collect();
-        let funds = funds.changed;
-        let key_hashes =
-            funds.par_iter().map(|(&index, _)| (index, self.accounts[index as usize].key_hash())).collect();
+        let funds = Vec::from_iter(funds.changed);
+        let key_hashes = hash_all(funds.par_iter().map(|&(index, _)| self.accounts[index as usize].key.into()));
+        let key_hashes = funds.iter().map(|&(index, _)| index).zip(key_hashes).collect();
 
         let (history, payments_hashes) =
             rayon::join(|| self.history(&touched, &key_hashes), || self.payments_hashes(&runs));
@@ -111,11 +111,10 @@ impl<F: PaymentField> State<F> {
     }
 
     fn history(&self, touched: &[Touched], key_hashes: &HashMap<u32, F>) -> History<F> {
-        let writes = touched.par_iter().enumerate().flat_map_iter(|(k, touched)| {
-            let time = k as u32 + 1;
-            touched.iter().map(move |(&index, [_, after])| Write { index, time, value: after.leaf(key_hashes[&index]) })
-        });
-        History::new(writes.collect(), |place| self.tree.node(place))
+        let writes = (1..)
+            .zip(touched)
+            .flat_map(|(time, touched)| touched.iter().map(move |(&index, &[_, funds])| Write { index, time, funds }));
+        History::new(writes.collect(), key_hashes, |place| self.tree.node(place))
     }
 
     /// The payments hash before each section, and after the last.

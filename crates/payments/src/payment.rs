@@ -1,6 +1,5 @@
 //! Accounts, payments, and the rules that make a payment valid.
 
-use crate::field::hash;
 use crate::{PaymentField, Point, Signature};
 
 /// A signed payment. Accounts are named by their place in the tree.
@@ -68,12 +67,6 @@ pub struct Account<F> {
     pub funds: Funds,
 }
 
-impl<F: PaymentField> Account<F> {
-    pub(crate) fn key_hash(&self) -> F {
-        hash(self.key[0], self.key[1])
-    }
-}
-
 /// The part of an account that payments change.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Funds {
@@ -87,10 +80,6 @@ impl Funds {
     /// `nonce + 2^32·balance`.
     pub(crate) fn word<F: PaymentField>(self) -> F {
         F::from(u128::from(self.nonce) | u128::from(self.balance) << 32)
-    }
-
-    pub(crate) fn leaf<F: PaymentField>(self, key_hash: F) -> F {
-        hash(key_hash, self.word())
     }
 
     /// Saturates, as does [`Funds::credit`], so that an invalid payment that is packed anyway has an outcome, and the

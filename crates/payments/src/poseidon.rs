@@ -7,11 +7,16 @@
 
 use ark_crypto_primitives::sponge::poseidon::find_poseidon_ark_and_mds;
 use ark_ff::PrimeField;
+use rayon::prelude::*;
 use tutti_circuit::{Builder, Gate, UNUSED, Variable, fifth_power};
+use tutti_kernels::{Backend, Formula, Scalar};
 
 const FULL_ROUNDS: usize = 8;
 /// A hash of five inputs has 48 S-boxes in its full rounds, and at most 60 in the others. The digest counts as one.
 const SBOXES_MAX: usize = 109;
+
+/// Below this many hashes, compiling a formula costs more than it saves.
+const FORMULA_ROWS_MIN: usize = 16;
 
 /// The hash of `T − 1` inputs: lane 0 of the permutation of `[0, inputs..]`, as in circomlib.
 pub(crate) struct Poseidon<F, const T: usize> {
@@ -96,6 +101,30 @@ impl<F: PrimeField, const T: usize> Poseidon<F, T> {
     }
 }
 
+impl<F: Scalar, const T: usize> Poseidon<F, T> {
+    /// The hash of each row, given a column for each input. It uses all threads, and vector lanes if there are any.
+    pub fn hash_columns(&self, columns: &[&[F]]) -> Vec<F> {
+        let rows = columns[0].len();
+        if rows < FORMULA_ROWS_MIN || Backend::current() == Backend::Portable {
+            let inputs = |row| columns.iter().map(|column| column[row]).collect::<Vec<F>>();
+            return (0..rows).into_par_iter().map(|row| self.hash(&inputs(row))).collect();
+        }
+        let formula = Formula::new(rows);
+        let zero = formula.constant(F::ZERO);
+        let inputs =
+            columns.iter().zip(&self.first_constants[1..]).map(|(column, &constant)| formula.column(column) + constant);
+        let mut sboxes: Vec<_> = [zero].into_iter().chain(inputs).map(|x| (x, x.pow5())).collect();
+        for Sum { first, linear, fifth, constant } in &self.sums {
+            let terms = sboxes[*first..].iter().zip(linear.unwrap_or([F::ZERO; T])).zip(fifth);
+            let x = terms.fold(formula.constant(*constant), |sum, ((&(x, x5), q), &q5)| sum + x * q + x5 * q5);
+            sboxes.push((x, x.pow5()));
+        }
+        let mut digests = vec![F::ZERO; rows];
+        sboxes[sboxes.len() - 1].0.store(&mut digests);
+        digests
+    }
+}
+
 /// The constants of each round, and the matrix.
 fn reference_constants<F: PrimeField>(width: usize, partial_rounds: usize) -> (Vec<Vec<F>>, Vec<Vec<F>>) {
     find_poseidon_ark_and_mds(F::MODULUS_BIT_SIZE.into(), width - 1, FULL_ROUNDS as u64, partial_rounds as u64, 0)
@@ -168,7 +197,7 @@ mod tests {
     use super::*;
 
     /// Compares the hash and its gadget with arkworks' round-by-round permutation. Returns the gadget's rows.
-    fn compare<F: PrimeField, const T: usize>(partial_rounds: usize) -> usize {
+    fn compare<F: Scalar, const T: usize>(partial_rounds: usize) -> usize {
         let poseidon = Poseidon::<F, T>::new(partial_rounds);
         let mut builder = Builder::new();
         let variables: Vec<_> = (1..T).map(|_| builder.input()).collect();
@@ -184,6 +213,13 @@ mod tests {
             sponge.squeeze_native_field_elements(1);
             let witness = program.witness(&variables.iter().copied().zip(inputs.to_vec()).collect::<Vec<_>>()).unwrap();
             assert_eq!([poseidon.hash(inputs), witness.values[digest as usize]], [sponge.state[0]; 2]);
+        }
+        let columns: Vec<Vec<F>> =
+            (1..T).map(|lane| edges.iter().chain(&constants).map(|row| row[lane]).collect()).collect();
+        let one_by_one: Vec<F> = edges.iter().chain(&constants).map(|row| poseidon.hash(&row[1..])).collect();
+        for backend in Backend::available() {
+            let columns: Vec<_> = columns.iter().map(Vec::as_slice).collect();
+            assert_eq!(backend.run(2, || poseidon.hash_columns(&columns)), one_by_one);
         }
         program.template().rows.len()
     }

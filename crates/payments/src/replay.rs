@@ -1,6 +1,6 @@
 //! From a section to its slots: plays the payments against the multiproof, to learn each one's paths.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, HashMap};
 use std::ops::Range;
 
 use rayon::prelude::*;
@@ -24,7 +24,7 @@ pub(crate) struct Replay<'a, F> {
     /// The index in the batch of the first move.
     first: u64,
     moves: Vec<Move<'a, F>>,
-    key_hashes: BTreeMap<u32, F>,
+    key_hashes: HashMap<u32, F>,
     history: History<F>,
     /// The one before each move, and the one after the last.
     checkpoints: Vec<Checkpoint<F>>,
@@ -46,19 +46,12 @@ impl<'a, F: PaymentField> Replay<'a, F> {
             section.payments[..(end - section.first) as usize].split_at((first - section.first) as usize);
         let mut funds: BTreeMap<_, _> = section.accounts.iter().map(|(&index, entry)| (index, entry.funds)).collect();
         for payment in earlier {
-            Move::play(payment, &mut funds, |_, _| {});
+            Move::play(payment, 0, &mut funds, &mut Vec::new());
         }
-        let mut changes: Vec<_> = funds.iter().map(|(&index, &funds)| (index, 0, funds)).collect();
-        let play = |(k, payment): (u32, _)| {
-            Move::play(payment, &mut funds, |leg, (index, funds)| changes.push((index, 2 * k + leg, funds)))
-        };
-        let moves = (0..).zip(own).map(play).collect();
-
-        let key_hashes: BTreeMap<_, _> =
-            section.accounts.par_iter().map(|(&index, entry)| (index, entry.owner.key_hash())).collect();
-        let write =
-            |(index, time, funds): (u32, u32, Funds)| Write { index, time, value: funds.leaf(key_hashes[&index]) };
-        let history = History::new(changes.into_par_iter().map(write).collect(), |place| proven(section, place));
+        let mut writes: Vec<_> = funds.iter().map(|(&index, &funds)| Write { index, time: 0, funds }).collect();
+        let moves = (0..).zip(own).map(|(k, payment)| Move::play(payment, 2 * k, &mut funds, &mut writes)).collect();
+        let key_hashes = section.key_hashes();
+        let history = History::new(writes, &key_hashes, |place| proven(section, place));
 
         let mut payments_hash =
             earlier.iter().fold(start.payments_hash, |so_far, payment| hash(so_far, payment.data()));
@@ -132,20 +125,17 @@ impl<'a, F: PaymentField> Replay<'a, F> {
 }
 
 impl<'a, F> Move<'a, F> {
-    /// Tells `changed` of the debit as leg 1, and of the credit as leg 2.
-    fn play(
-        payment: &'a Payment<F>,
-        funds: &mut BTreeMap<u32, Funds>,
-        mut changed: impl FnMut(u32, (u32, Funds)),
-    ) -> Self {
-        let mut change = |leg, index, apply: fn(&mut Funds, u64)| {
-            let funds = funds.get_mut(&index)?;
+    /// Applies a payment to `accounts`, and records its debit and its credit at the two times after `now`.
+    fn play(payment: &'a Payment<F>, now: u32, accounts: &mut BTreeMap<u32, Funds>, writes: &mut Vec<Write>) -> Self {
+        let mut change = |index, time, apply: fn(&mut Funds, u64)| {
+            let funds = accounts.get_mut(&index)?;
             let before = *funds;
             apply(funds, payment.amount);
-            changed(leg, (index, *funds));
+            writes.push(Write { index, time, funds: *funds });
             Some(before)
         };
-        Move { payment, sender: change(1, payment.from, Funds::debit), receiver: change(2, payment.to, Funds::credit) }
+        let sender = change(payment.from, now + 1, Funds::debit);
+        Move { payment, sender, receiver: change(payment.to, now + 2, Funds::credit) }
     }
 }
 

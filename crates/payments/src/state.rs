@@ -11,6 +11,7 @@ use bytes::BufMut;
 use rayon::prelude::*;
 use tutti_circuit::batch::{Reader, WORD_BYTES, from_word, to_word};
 
+use crate::field::hash_all;
 use crate::tree::{ROOT, Tree};
 use crate::{Account, Checkpoint, DEPTH, Funds, PackError, PaymentField};
 
@@ -33,7 +34,8 @@ impl<F: PaymentField> State<F> {
         if accounts.len() > 1 << DEPTH {
             return Err(PackError::TooManyAccounts { count: accounts.len() });
         }
-        let leaves = accounts.par_iter().map(|account| account.funds.leaf(account.key_hash())).collect();
+        let key_hashes = hash_all(accounts.par_iter().map(|account| account.key.into()));
+        let leaves = hash_all(key_hashes.into_par_iter().zip(accounts.par_iter().map(|account| account.funds.word())));
         Ok(State { chain_id, accounts, tree: Tree::new(leaves), payments_hash: F::ZERO })
     }
 

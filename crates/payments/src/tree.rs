@@ -1,9 +1,11 @@
 //! The Merkle tree of accounts, and its history over a run of writes.
 
+use std::collections::HashMap;
+
 use rayon::prelude::*;
 
-use crate::field::hash;
-use crate::{DEPTH, PaymentField};
+use crate::field::hash_all;
+use crate::{DEPTH, Funds, PaymentField};
 
 /// A node's height above the leaves, and its place among the nodes of that height.
 pub(crate) type Place = (usize, u32);
@@ -22,8 +24,8 @@ impl<F: PaymentField> Tree<F> {
     pub fn new(leaves: Vec<F>) -> Self {
         let mut levels = vec![leaves];
         for (height, &empty) in F::constants().empty[..DEPTH].iter().enumerate() {
-            let parents = levels[height].par_chunks(2).map(|pair| hash(pair[0], pair.get(1).copied().unwrap_or(empty)));
-            levels.push(parents.collect());
+            let children = levels[height].par_chunks(2).map(|pair| (pair[0], pair.get(1).copied().unwrap_or(empty)));
+            levels.push(hash_all(children));
         }
         Tree { levels }
     }
@@ -35,55 +37,60 @@ impl<F: PaymentField> Tree<F> {
     /// Moves on to the end of a history that started from this tree.
     pub fn advance(&mut self, history: &History<F>) {
         for (level, writes) in self.levels.iter_mut().zip(&history.levels) {
-            writes.iter().for_each(|write| level[write.index as usize] = write.value);
+            writes.moments.iter().zip(&writes.values).for_each(|(&(index, _), &value)| level[index as usize] = value);
         }
     }
 }
 
-/// A node's new value. Writes at the same time count as one change to the tree.
+/// An account's new funds. Writes at the same time count as one change to the tree.
 #[derive(Clone, Copy, Debug)]
-pub(crate) struct Write<F> {
+pub(crate) struct Write {
     pub index: u32,
     pub time: u32,
-    pub value: F,
+    pub funds: Funds,
 }
 
-/// Every value that the nodes take as some leaves are written.
+/// Every value that the nodes take as some accounts are written.
 ///
 /// One write after another would hash one path after another, on one thread. But a node at any time depends only on
 /// the level below, so this goes level by level, and all of a level's hashes are independent.
 pub(crate) struct History<F> {
-    /// By height, the writes in order of index and then time.
-    levels: Vec<Vec<Write<F>>>,
+    levels: Vec<Level<F>>,
+}
+
+/// The changes to the nodes of one height.
+struct Level<F> {
+    /// Each change's index and time, in that order.
+    moments: Vec<(u32, u32)>,
+    values: Vec<F>,
 }
 
 impl<F: PaymentField> History<F> {
-    /// No leaf may be written twice at one time. `before` gives a node that has not been written yet.
-    pub fn new(mut leaves: Vec<Write<F>>, before: impl Fn(Place) -> F + Sync) -> Self {
-        leaves.sort_unstable_by_key(|write| (write.index, write.time));
-        let mut history = History { levels: vec![leaves] };
+    /// No account may be written twice at one time. `before` gives a node that has not been written yet.
+    pub fn new(mut writes: Vec<Write>, key_hashes: &HashMap<u32, F>, before: impl Fn(Place) -> F + Sync) -> Self {
+        writes.sort_unstable_by_key(|write| (write.index, write.time));
+        let values = hash_all(writes.par_iter().map(|write| (key_hashes[&write.index], write.funds.word())));
+        let moments = writes.iter().map(|write| (write.index, write.time)).collect();
+        let mut history = History { levels: vec![Level { moments, values }] };
         for height in 0..DEPTH {
-            let mut parents: Vec<_> =
-                history.levels[height].iter().map(|write| (write.index / 2, write.time)).collect();
-            parents.sort();
-            parents.dedup();
+            let mut moments: Vec<_> =
+                history.levels[height].moments.iter().map(|&(index, time)| (index / 2, time)).collect();
+            moments.sort();
+            moments.dedup();
             let child = |index, time| history.node((height, index), time).unwrap_or_else(|| before((height, index)));
-            let parents = parents.into_par_iter().map(|(index, time)| Write {
-                index,
-                time,
-                value: hash(child(2 * index, time), child(2 * index + 1, time)),
-            });
-            let parents = parents.collect();
-            history.levels.push(parents);
+            let children =
+                moments.par_iter().map(|&(index, time)| (child(2 * index, time), child(2 * index + 1, time)));
+            let values = hash_all(children);
+            history.levels.push(Level { moments, values });
         }
         history
     }
 
     /// A node once the writes at `time` are done, if it has been written by then.
     pub fn node(&self, (height, index): Place, time: u32) -> Option<F> {
-        let level = &self.levels[height];
-        let done = level.partition_point(|write| (write.index, write.time) <= (index, time));
-        level[..done].last().filter(|write| write.index == index).map(|write| write.value)
+        let Level { moments, values } = &self.levels[height];
+        let latest = moments.partition_point(|&moment| moment <= (index, time)).checked_sub(1)?;
+        (moments[latest].0 == index).then(|| values[latest])
     }
 }
 

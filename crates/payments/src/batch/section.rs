@@ -7,15 +7,16 @@
 //!         their multiproof, by height and then by index
 //! ```
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, HashMap};
 use std::ops::Range;
 
 use bytes::BufMut;
+use rayon::prelude::*;
 use tutti_circuit::BatchError;
 use tutti_circuit::batch::{Reader, WORD_BYTES, to_word};
 
 use super::malformed;
-use crate::field::hash;
+use crate::field::hash_all;
 use crate::tree::{self, Place};
 use crate::{DEPTH, Funds, Payment, PaymentField, Point, Signature};
 
@@ -48,15 +49,6 @@ pub(crate) enum Owner<F> {
     KeyHash(F),
 }
 
-impl<F: PaymentField> Owner<F> {
-    pub fn key_hash(self) -> F {
-        match self {
-            Owner::Key([x, y]) => hash(x, y),
-            Owner::KeyHash(key_hash) => key_hash,
-        }
-    }
-}
-
 impl<F: PaymentField> Section<F> {
     /// The payments' indices in their batch.
     pub fn range(&self) -> Range<u64> {
@@ -68,6 +60,19 @@ impl<F: PaymentField> Section<F> {
         let mut named: BTreeMap<_, _> = payments.iter().map(|payment| (payment.to, false)).collect();
         named.extend(payments.iter().map(|payment| (payment.from, true)));
         named
+    }
+
+    /// The hash of each account's key.
+    pub fn key_hashes(&self) -> HashMap<u32, F> {
+        let (mut hashes, mut keys) = (HashMap::new(), Vec::new());
+        for (&index, entry) in &self.accounts {
+            match entry.owner {
+                Owner::Key(key) => keys.push((index, key)),
+                Owner::KeyHash(key_hash) => hashes.extend([(index, key_hash)]),
+            }
+        }
+        hashes.extend(keys.iter().map(|&(index, _)| index).zip(hash_all(keys.par_iter().map(|&(_, key)| key.into()))));
+        hashes
     }
 
     /// The body and the words.
