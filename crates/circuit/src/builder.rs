@@ -1,11 +1,14 @@
 //! Writing a circuit, row by row.
 
 use std::collections::HashMap;
+use std::ops::Range;
 
 use ark_ff::{BigInteger, PrimeField};
 
 use crate::program::{Hint, Operation};
 use crate::{Gate, Program, Row, Template, UNUSED, Variable};
+
+const DIVISIONS_SHARED_MAX: usize = 64;
 
 /// Records rows, and with them how to work out every variable from the inputs.
 ///
@@ -114,7 +117,16 @@ impl<F: PrimeField> Builder<F> {
         assert!(gate.is_plain(), "only a plain gate can be solved for wire A");
         let a = self.input();
         let row = self.push(gate, [a, b, c]);
-        self.operations.extend([Operation::SolveA { row }, Operation::Check { row }]);
+        let found_in = |rows: &Range<u32>, v| rows.clone().any(|row| self.template.rows[row as usize].wires[0] == v);
+        match self.operations.last_mut() {
+            // Divisions that follow each other, and do not need each other, share an inversion.
+            Some(Operation::SolveA { rows })
+                if !found_in(rows, b) && !found_in(rows, c) && rows.len() < DIVISIONS_SHARED_MAX =>
+            {
+                rows.end += 1
+            }
+            _ => self.operations.push(Operation::SolveA { rows: row..row + 1 }),
+        }
         a
     }
 

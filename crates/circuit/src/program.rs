@@ -25,9 +25,9 @@ pub(crate) enum Operation<F> {
     SolveC {
         row: u32,
     },
-    /// Finds wire A of a plain row, or gives it zero if the divisor is zero.
+    /// Finds wire A of each of some plain rows, then checks them: a divisor may have been zero.
     SolveA {
-        row: u32,
+        rows: Range<u32>,
     },
     Check {
         row: u32,
@@ -103,15 +103,19 @@ impl<F: PrimeField> Program<F> {
             (&self.template.gates[gate as usize], wires)
         };
         let mut broken = None;
+        let mut check = |instances: &mut Instances<F>, row| {
+            let found = instances.first_breaking(row_at(row)).map(|instance| (instance, row));
+            broken = broken.into_iter().chain(found).min();
+        };
         for operation in &self.operations {
-            match *operation {
-                Operation::SolveC { row } => instances.solve_c(row_at(row)),
-                Operation::SolveA { row } => instances.solve_a(row_at(row)),
-                Operation::Check { row } => {
-                    let found = instances.first_breaking(row_at(row)).map(|instance| (instance, row));
-                    broken = broken.into_iter().chain(found).min();
+            match operation {
+                Operation::SolveC { row } => instances.solve_c(row_at(*row)),
+                Operation::SolveA { rows } => {
+                    instances.solve_a(rows.clone().map(row_at));
+                    rows.clone().for_each(|row| check(&mut instances, row));
                 }
-                Operation::Hint(ref hint) => instances.run_hint(hint),
+                Operation::Check { row } => check(&mut instances, *row),
+                Operation::Hint(hint) => instances.run_hint(hint),
             }
         }
         broken
@@ -139,17 +143,22 @@ impl<'a, F: PrimeField> Instances<'a, F> {
         self.store_sums(c);
     }
 
-    fn solve_a(&mut self, (gate, [a, b, c]): (&Gate<F>, [Variable; 3])) {
-        // a = −(qb·b + qc·c + qk) / (qa + qm·b)
-        self.sums.fill(gate.qa);
-        self.add_wire(gate.qm, b);
-        let mut inverses = self.sums.clone();
-        serial_batch_inversion_and_mul(&mut inverses, &-F::ONE);
-        self.sums.fill(gate.qk);
-        self.add_wire(gate.qb, b);
-        self.add_wire(gate.qc, c);
-        self.sums.iter_mut().zip(inverses).for_each(|(sum, inverse)| *sum *= inverse);
-        self.store_sums(a);
+    /// `a = −(qb·b + qc·c + qk) / (qa + qm·b)`, or zero if the divisor is.
+    fn solve_a<'g>(&mut self, rows: impl Iterator<Item = (&'g Gate<F>, [Variable; 3])> + Clone) {
+        let mut inverses = Vec::new();
+        for (gate, [_, b, _]) in rows.clone() {
+            self.sums.fill(gate.qa);
+            self.add_wire(gate.qm, b);
+            inverses.extend(&self.sums);
+        }
+        serial_batch_inversion_and_mul(&mut inverses, &F::NEG_ONE);
+        for ((gate, [a, b, c]), inverses) in rows.zip(inverses.chunks(self.sums.len())) {
+            self.sums.fill(gate.qk);
+            self.add_wire(gate.qb, b);
+            self.add_wire(gate.qc, c);
+            self.sums.iter_mut().zip(inverses).for_each(|(sum, inverse)| *sum *= inverse);
+            self.store_sums(a);
+        }
     }
 
     fn first_breaking(&mut self, (gate, [a, b, c]): (&Gate<F>, [Variable; 3])) -> Option<usize> {
