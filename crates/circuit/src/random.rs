@@ -23,6 +23,8 @@ use crate::{
 
 /// How many distinct gates the rows draw from.
 const GATES: u32 = 1024;
+/// How many rows a thread solves at a time.
+const ROWS_AT_ONCE: usize = 256;
 const PUBLIC: [Variable; 2] = [1, 2];
 /// The value that enters a slice, and the one that leaves it.
 const PORTS: [Variable; 2] = [3, 4];
@@ -159,8 +161,13 @@ impl<F: PrimeField> Circuit<F> for Random<F> {
         for layer in self.layers() {
             let (known, unknown) = values.split_at_mut(layer.start as usize);
             let rows = &template.rows[PUBLIC.len() + (layer.start - FIRST_FOUND) as usize..][..layer.len()];
-            unknown.par_iter_mut().zip(rows).with_min_len(256).for_each(|(c, &Row { gate, wires: [a, b, _] })| {
-                *c = solved[gate as usize].evaluate([known[a as usize], known[b as usize], F::ZERO]);
+            unknown.par_chunks_mut(ROWS_AT_ONCE).zip(rows.par_chunks(ROWS_AT_ONCE)).for_each(|(found, rows)| {
+                // The operands are all over memory. Fetched in a loop of their own, many are on their way at once.
+                let operands: Vec<_> =
+                    rows.iter().map(|row| [0, 1].map(|wire| known[row.wires[wire] as usize])).collect();
+                for ((c, row), [a, b]) in found.iter_mut().zip(rows).zip(operands) {
+                    *c = solved[row.gate as usize].evaluate([a, b, F::ZERO]);
+                }
             });
         }
         Ok(Witness { values })
