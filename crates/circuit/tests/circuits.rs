@@ -248,3 +248,10 @@ fn mutated_batches_never_panic_and_never_pass() {
         assert!(!circuit.split(&batch.into()).is_ok_and(|split| check(&circuit, &split).is_ok()));
     }
 }
+
+/// Keys that are out there depend on these rows, which a new release of `rand` could change.
+#[test]
+fn the_random_rows_are_pinned() {
+    let circuit = Random::<Fr>::new(Params { rows_log2: 8, slices: 2, plain: false }).unwrap();
+    assert_eq!(circuit.layout(0).template.digest()[..4], [60, 253, 215, 140]);
+}
