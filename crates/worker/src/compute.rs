@@ -40,6 +40,7 @@ impl<C: NamedCurve> Compute<C> {
                 Chore::Free(run) => drop(self.runs.remove(&run)),
                 Chore::Compute(task) => {
                     let (started, run, piece) = (Instant::now(), task.run, task.piece);
+                    debug!(job = run.job.0, slice = run.slice, ?piece, "computing");
                     let finish = self.compute(&task);
                     let (ms, done) = (started.elapsed().as_millis(), matches!(finish, Finish::Done(_)));
                     debug!(job = run.job.0, slice = run.slice, ?piece, ms, done, "computed");

@@ -10,7 +10,7 @@ mod usage;
 
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, SystemTime};
 
 use anyhow::{Context, Result, ensure};
 use faults::{Fault, Strike};
@@ -40,6 +40,9 @@ pub struct Options {
     /// Send a batch this often, whatever is under way; 0 makes a backlog [default: each after the last one's proof]
     #[arg(long, value_name = "SECONDS", value_parser = seconds)]
     every: Option<Duration>,
+    /// Send the first timed batch at this Unix time, to keep step with faults that other machines inject
+    #[arg(long, value_name = "SECONDS", value_parser = seconds, requires = "every")]
+    start_at: Option<Duration>,
     /// Faults for the batches to take in turn, each at a random moment, such as calm,pause,kill
     #[arg(long, value_enum, value_delimiter = ',', conflicts_with_all = ["url", "every"])]
     fault: Vec<Fault>,
@@ -101,6 +104,10 @@ impl Options {
             let record = trial.run(client, keys).await?;
             calm = record.wait();
             report::print(&record, "warm-up");
+        }
+        if let Some(start) = self.start_at {
+            let wait = start.checked_sub(SystemTime::UNIX_EPOCH.elapsed()?);
+            tokio::time::sleep(wait.context("the batches were not ready by --start-at; give a later time")?).await;
         }
         match cluster {
             Some(cluster) if !self.fault.is_empty() => self.with_faults(cluster, trials, calm, &mut report).await?,
