@@ -2,6 +2,7 @@
 
 mod cluster;
 mod connection;
+mod dashboard;
 mod forward;
 mod outcomes;
 mod problem;
@@ -36,6 +37,7 @@ fn routes(node: Arc<Node>) -> Router {
         .route("/v1/outcomes/stream", get(outcomes::stream))
         .route("/v1/key", get(cluster::key))
         .merge(of_the_leader)
+        .merge(dashboard::routes())
         .route("/metrics", get(cluster::metrics))
         .route("/healthz", get("ok\n"))
         .route("/openapi.yaml", get(([(header::CONTENT_TYPE, "application/yaml")], OPENAPI)))
