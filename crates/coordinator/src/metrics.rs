@@ -13,6 +13,8 @@ type Labelled<M> = Family<[(&'static str, String); 1], M>;
 /// Finest around the minute that a full batch must meet.
 const SECONDS_BUCKETS: [f64; 16] = [0.1, 0.25, 0.5, 1., 2., 5., 10., 15., 20., 25., 30., 40., 50., 60., 90., 180.];
 
+const CAUSES: [&str; 4] = ["lost", "silent", "slow", "doubted"];
+
 pub(crate) struct Metrics {
     registry: Registry,
     pub terms: Counter,
@@ -52,11 +54,11 @@ impl Metrics {
         Metrics {
             terms: plain(r, "terms", "Times that this coordinator has become the leader"),
             accepted: plain(r, "batches_accepted", "Batches saved"),
-            refused: plain(r, "batches_refused", "Uploads that were not saved, by HTTP status"),
-            outcomes: plain(r, "outcomes", "Batches published or failed"),
+            refused: add(r, "batches_refused", "Uploads not saved, by HTTP status", zeros("status", &["429", "503"])),
+            outcomes: add(r, "outcomes", "Batches published or failed", zeros("state", &["published", "failed"])),
             wait: add(r, "batch_wait_seconds", "From the start of an upload to its proof", seconds()),
             rounds: add(r, "round_seconds", "The time in each round", Family::new_with_constructor(seconds)),
-            stand_ins: plain(r, "stand_ins", "Times that a further worker was brought to a slice, by cause"),
+            stand_ins: add(r, "stand_ins", "Further workers brought to a slice", zeros("cause", &CAUSES)),
             quarantines: plain(r, "quarantines", "Times that a worker was proven wrong"),
             msms: plain(r, "msms", "MSMs that workers reported"),
             msms_duplicate: plain(r, "msms_duplicate", "Of those, the ones that were not needed"),
@@ -121,6 +123,13 @@ impl Metrics {
         prometheus_client::encoding::text::encode(&mut text, &self.registry).expect("a String takes any text");
         text
     }
+}
+
+/// Counters that are there from the start: Prometheus sees no increase in a series that first appears at one.
+fn zeros(label: &'static str, values: &[&str]) -> Labelled<Counter> {
+    let counters = Labelled::<Counter>::default();
+    values.iter().for_each(|&value| drop(counters.get_or_create(&[(label, value.into())])));
+    counters
 }
 
 fn name(variant: &impl std::fmt::Debug) -> String {

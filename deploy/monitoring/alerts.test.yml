@@ -1,0 +1,53 @@
+# promtool test rules alerts.test.yml
+rule_files: [alerts.yml]
+evaluation_interval: 10s
+
+tests:
+  - name: a healthy leader and its standby raise nothing, nor does a quick failover
+    interval: 10s
+    input_series:
+      - { series: 'up{job="tutti", instance="a"}', values: "1x200" }
+      - { series: 'tutti_leading{job="tutti", instance="a"}', values: "1x99 0x100" }
+      - { series: 'tutti_leading{job="tutti", instance="b"}', values: "0x100 1x99" }
+      - { series: 'tutti_admitting{job="tutti", instance="a"}', values: "1x99 0x100" }
+      - { series: 'tutti_admitting{job="tutti", instance="b"}', values: "0x100 1x99" }
+      - { series: 'tutti_deadline_seconds{job="tutti", instance="a"}', values: "60x200" }
+      - { series: 'tutti_oldest_batch_age_seconds{job="tutti", instance="a"}', values: "30x200" }
+    promql_expr_test:
+      - { expr: 'count_over_time(ALERTS{alertstate="firing"}[1h])', eval_time: 30m, exp_samples: [] }
+
+  - name: too few workers make batches late and refused
+    interval: 1m
+    input_series:
+      - { series: 'tutti_leading{job="tutti"}', values: "1x30" }
+      - { series: 'tutti_admitting{job="tutti"}', values: "1 0x30" }
+      - { series: 'tutti_workers{job="tutti", state="alive"}', values: "512 300x30" }
+      - { series: 'tutti_workers{job="tutti", state="expected"}', values: "512x30" }
+      - { series: 'tutti_deadline_seconds{job="tutti"}', values: "60x30" }
+      - { series: 'tutti_oldest_batch_age_seconds{job="tutti"}', values: "0+60x30" }
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 20m
+        exp_samples:
+          - { labels: '{alertname="TuttiBatchLate"}', value: 1 }
+          - { labels: '{alertname="TuttiRefusingBatches"}', value: 1 }
+          - { labels: '{alertname="TuttiWorkersMissing"}', value: 1 }
+
+  - name: with every coordinator down there are no metrics, and still an alert
+    interval: 1m
+    input_series:
+      - { series: 'up{job="tutti", instance="a"}', values: "1 0x10" }
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 10m
+        exp_samples:
+          - { labels: '{alertname="TuttiNoLeader"}', value: 1 }
+          - { labels: '{alertname="TuttiCoordinatorDown"}', value: 1 }
+
+  - name: a failed batch is noticed, for a while
+    interval: 1m
+    input_series:
+      - { series: 'tutti_outcomes_total{job="tutti", state="failed"}', values: "0x20 1x40" }
+    promql_expr_test:
+      - { expr: 'count(ALERTS{alertname="TuttiBatchFailed"})', eval_time: 25m, exp_samples: [{ labels: "{}", value: 1 }] }
+      - { expr: 'count(ALERTS{alertname="TuttiBatchFailed"})', eval_time: 55m, exp_samples: [] }

@@ -1,0 +1,78 @@
+# A standby reports zeros for the cluster's figures, so the rules take each one's maximum over the coordinators.
+# `page` means that batches are late or refused now; `ticket`, that the next fault could make them so.
+groups:
+  - name: tutti
+    rules:
+      - alert: TuttiNoLeader
+        expr: sum by (job) (tutti_leading) == 0 or max by (job) (up{job=~"tutti.*"}) == 0
+        for: 30s
+        labels: { severity: page }
+        annotations:
+          summary: No coordinator leads. Check that one runs, then run `tutti ledger status`.
+
+      - alert: TuttiBatchLate
+        expr: max by (job) (tutti_oldest_batch_age_seconds) > max by (job) (tutti_deadline_seconds)
+        labels: { severity: page }
+        annotations:
+          summary: A batch has waited past the deadline. The dashboard shows which slices hold it up.
+
+      - alert: TuttiRefusingBatches
+        expr: tutti_leading == 1 and tutti_admitting == 0
+        for: 1m
+        labels: { severity: page }
+        annotations:
+          summary: New batches are refused. `tutti status` says why.
+
+      - alert: TuttiInsecureKeys
+        expr: max by (job) (tutti_insecure_keys) == 1
+        labels: { severity: page }
+        annotations:
+          summary: The cluster runs on test keys, so anyone can forge its proofs. Make real ones with `tutti setup`.
+
+      - alert: TuttiWaitNearDeadline
+        expr: >
+          histogram_quantile(0.99, sum by (job, le) (rate(tutti_batch_wait_seconds_bucket[3h])))
+          > 0.85 * max by (job) (tutti_deadline_seconds)
+        for: 10m
+        labels: { severity: ticket }
+        annotations:
+          summary: The slowest 1% of batches are close to the deadline. Look for slow workers, or add spares.
+
+      - alert: TuttiBatchFailed
+        expr: sum by (job) (increase(tutti_outcomes_total{state="failed"}[15m])) > 0
+        labels: { severity: ticket }
+        annotations:
+          summary: A batch was invalid. `tutti outcomes` gives the reason; mend whatever packed it.
+
+      - alert: TuttiWorkersMissing
+        expr: max by (job) (tutti_workers{state="alive"}) < max by (job) (tutti_workers{state="expected"})
+        for: 15m
+        labels: { severity: ticket }
+        annotations:
+          summary: Some workers have been gone for a while. The dashboard names them; restart or replace them.
+
+      - alert: TuttiWorkerQuarantined
+        expr: max by (job) (tutti_workers{state="quarantined"}) > 0
+        labels: { severity: ticket }
+        annotations:
+          summary: A worker gave a wrong reply. Test its memory and its disk, or replace it.
+
+      - alert: TuttiSlicesWithoutStandIn
+        expr: max by (job) (tutti_slices_without_stand_in) > 0
+        for: 10m
+        labels: { severity: ticket }
+        annotations:
+          summary: Only one worker holds some slice's key. Check that workers can reach the key store.
+
+      - alert: TuttiCoordinatorDown
+        expr: up{job=~"tutti.*"} == 0
+        for: 5m
+        labels: { severity: ticket }
+        annotations:
+          summary: "{{ $labels.instance }} is down. Restart or replace it, and run `tutti ledger status`."
+
+      - alert: TuttiLeaderUnsteady
+        expr: sum by (job) (increase(tutti_terms_total[30m])) > 5
+        labels: { severity: ticket }
+        annotations:
+          summary: The leader keeps changing. Check the coordinators' load and network, and the ledger's disks.

@@ -1,0 +1,14 @@
+global:
+  scrape_interval: 10s
+  evaluation_interval: 10s
+
+rule_files: [alerts.yml]
+
+# Only the coordinators are scraped: the leader speaks for the workers.
+scrape_configs:
+  - job_name: tutti
+    static_configs:
+      - targets: ["coordinator-0:7700", "coordinator-1:7700", "coordinator-2:7700"]
+    # With --api-tls:
+    # scheme: https
+    # tls_config: { ca_file: /etc/prometheus/tutti-api-ca.pem }
