@@ -1,0 +1,138 @@
+//! The circuit: a list of entries takes an account from its opening balance to its closing one, and never below zero.
+//!
+//! Each slice runs its share of the entries. Copies between the slices carry the balance along:
+//!
+//! ```text
+//! opening ─▶ slice 0 ─▶ slice 1 ─▶ … ─▶ the last slice ─▶ closing
+//! ```
+//!
+//! To stay short, the statement does not name the entries. A real one would also make their hash public.
+
+use ark_ff::PrimeField;
+use bytes::Bytes;
+use tutti_circuit::batch::{Header, container_bytes_max, open_input};
+use tutti_circuit::{
+    BatchError, Builder, Circuit, Layout, Program, Refusal, Shape, ShapeError, SliceId, Split, Variable, Witness,
+    connect,
+};
+
+pub const KIND: &str = "overdraft";
+/// An entry is one addition and a range check of 64 bits, with rows to spare.
+const ROWS_AN_ENTRY: usize = 256;
+
+pub struct Overdraft<F> {
+    shape: Shape,
+    header: Header,
+    program: Program<F>,
+    /// The opening and closing balances, the balance that enters the slice, and then its entries.
+    inputs: Vec<Variable>,
+    layouts: Vec<Layout<F>>,
+}
+
+impl<F: PrimeField> Overdraft<F> {
+    pub fn new(rows_log2: u32, slices: u32) -> Result<Self, ShapeError> {
+        let shape = Shape { rows_log2, slices, active: slices, public_inputs: 2 }.checked()?;
+        if shape.rows() < ROWS_AN_ENTRY {
+            return Err(ShapeError::TooFewRows { needed: ROWS_AN_ENTRY, rows_log2 });
+        }
+
+        // One slice's rows. All slices share them; the public inputs are zero in all but slice 0.
+        let mut builder = Builder::new();
+        let (opening, closing, entering) = (builder.public_input(), builder.public_input(), builder.input());
+        let (mut inputs, mut balance) = (vec![opening, closing, entering], entering);
+        for k in 0..shape.rows() / ROWS_AN_ENTRY {
+            let entry = builder.input();
+            balance = builder.add(balance, entry);
+            builder.labelled(&format!("entry {k} overdraws the account"), |builder| builder.to_bits(balance, 64));
+            inputs.push(entry);
+        }
+        let program = builder.finish();
+
+        // The wiring. A copy may join any variable of any slice to any other.
+        let mut copies = vec![[(0, opening), (0, entering)], [(slices - 1, balance), (0, closing)]];
+        copies.extend((1..slices).map(|slice| [(slice - 1, balance), (slice, entering)]));
+        let layouts = connect(&vec![program.template().clone(); slices as usize], &copies);
+
+        Ok(Overdraft { shape, header: Header::new::<F>(KIND, &rows_log2.to_be_bytes()), program, inputs, layouts })
+    }
+
+    /// A batch of the first entries, padded with zeros. Each slice is told its first balance, so none waits for another.
+    pub fn pack(&self, opening: i64, mut entries: impl Iterator<Item = i64>) -> Bytes {
+        let mut balance = opening;
+        let mut pack_slice = |_| {
+            let mut input = balance.to_be_bytes().to_vec();
+            for entry in (0..self.entries_a_slice()).map(|_| entries.next().unwrap_or(0)) {
+                balance += entry;
+                input.extend(entry.to_be_bytes());
+            }
+            input
+        };
+        let inputs: Vec<_> = (0..self.shape.active).map(&mut pack_slice).collect();
+        self.header.pack(&[F::from(opening), F::from(balance)], &inputs)
+    }
+
+    fn entries_a_slice(&self) -> usize {
+        self.shape.rows() / ROWS_AN_ENTRY
+    }
+}
+
+impl<F: PrimeField> Circuit<F> for Overdraft<F> {
+    fn shape(&self) -> Shape {
+        self.shape
+    }
+
+    fn layout(&self, slice: SliceId) -> Layout<F> {
+        self.layouts[slice as usize].clone()
+    }
+
+    fn batch_bytes_max(&self) -> usize {
+        container_bytes_max(self.shape, 8 * (1 + self.entries_a_slice()))
+    }
+
+    /// Runs on the coordinator.
+    fn split(&self, batch: &Bytes) -> Result<Split<F>, BatchError> {
+        self.header.split(batch, self.shape)
+    }
+
+    /// Runs on a worker, for its own slice only.
+    fn witness(&self, slice: SliceId, input: &[u8]) -> Result<Witness<F>, Refusal> {
+        let (mut values, mut reader) = open_input::<F>(self.shape, slice, input)?;
+        values.resize(2, F::ZERO);
+        for _ in 0..=self.entries_a_slice() {
+            values.push(F::from(i64::from_be_bytes(*reader.array()?)));
+        }
+        reader.finish()?;
+        let inputs: Vec<_> = self.inputs.iter().copied().zip(values).collect();
+        self.program.witness(&inputs).map_err(|unsatisfied| Refusal(unsatisfied.label))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Checks a batch of two slices of two entries, with no cluster and no proof.
+    fn check(entries: [i64; 4], tamper: impl FnOnce(&mut Vec<u8>)) -> Result<(), String> {
+        let circuit = Overdraft::<ark_bn254::Fr>::new(9, 2).unwrap();
+        let mut batch = circuit.pack(10, entries.into_iter()).to_vec();
+        tamper(&mut batch);
+        tutti_circuit::check(&circuit, &circuit.split(&batch.into()).unwrap()).map_err(|broken| broken.to_string())
+    }
+
+    #[test]
+    fn an_overdraft_is_named() {
+        assert_eq!(check([5, -15, 1, -1], |_| ()), Ok(()));
+        assert!(check([5, -15, 1, -2], |_| ()).unwrap_err().contains("entry 1 overdraws"));
+    }
+
+    #[test]
+    fn a_slice_cannot_make_up_its_first_balance() {
+        // The last slice starts with one more and takes one less, so it is valid alone and closes as claimed.
+        let one_more = |batch: &mut Vec<u8>| {
+            let end = batch.len();
+            batch[end - 17] += 1;
+            batch[end - 1] -= 1;
+        };
+        assert!(check([1, 1, 1, 1], one_more).unwrap_err().contains("copy"));
+    }
+}

@@ -1,0 +1,59 @@
+//! A program with a circuit of its own. It has all of `tutti`'s commands, and changes none of Tutti's crates.
+//!
+//! ```text
+//! cargo run --release -p overdraft -- bench --slices 4 --rows-log2 13
+//! cargo run --release -p overdraft -- up --dir cluster
+//! ```
+
+mod circuit;
+
+use std::path::Path;
+use std::process::ExitCode;
+use std::sync::Arc;
+
+use anyhow::{Result, ensure};
+use ark_ff::PrimeField;
+use bytes::Bytes;
+use circuit::{KIND, Overdraft};
+use rand::{Rng, SeedableRng, rngs::StdRng};
+use tutti::{Catalog, Circuits, CurveName, Request};
+use tutti_circuit::{Circuit, Recipe};
+
+fn main() -> ExitCode {
+    tutti::main(Ours)
+}
+
+struct Ours;
+
+/// Every node makes the circuit again from the recipe, which is stored with the keys.
+fn open<F: PrimeField>(recipe: &Recipe) -> Result<Arc<Overdraft<F>>> {
+    ensure!(recipe.kind == KIND, "these keys are for `{}`, and this program knows only `{KIND}`", recipe.kind);
+    let (rows_log2, slices) = serde_json::from_value(recipe.params.clone())?;
+    Ok(Arc::new(Overdraft::new(rows_log2, slices)?))
+}
+
+impl Catalog for Ours {
+    fn bn254(&self, recipe: &Recipe) -> Result<Arc<dyn Circuit<ark_bn254::Fr>>> {
+        Ok(open(recipe)?)
+    }
+
+    fn bls12_381(&self, recipe: &Recipe) -> Result<Arc<dyn Circuit<ark_bls12_381::Fr>>> {
+        Ok(open(recipe)?)
+    }
+}
+
+impl Circuits for Ours {
+    fn recipe(&self, request: &Request) -> Result<Recipe> {
+        Ok(Recipe::new(KIND, &(request.rows_log2(), request.slices())))
+    }
+
+    /// Only `generate` and `bench` need this. A real program would pack its real entries.
+    fn generate(&self, curve: CurveName, recipe: &Recipe, _state: &Path, seed: u64) -> Result<Bytes> {
+        let mut rng = StdRng::seed_from_u64(seed);
+        let (opening, entries) = (1 << 40, std::iter::repeat_with(|| rng.random_range(-1000..1000)));
+        Ok(match curve {
+            CurveName::Bn254 => open::<ark_bn254::Fr>(recipe)?.pack(opening, entries),
+            CurveName::Bls12_381 => open::<ark_bls12_381::Fr>(recipe)?.pack(opening, entries),
+        })
+    }
+}
