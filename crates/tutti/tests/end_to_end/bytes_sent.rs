@@ -1,0 +1,60 @@
+//! P4, measured at the socket: what a worker sends for a proof does not grow with its slice.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering};
+use std::time::Duration;
+
+use futures::TryStreamExt;
+use rustix::process::Signal;
+use tokio::net::{TcpListener, TcpStream};
+use tokio_util::io::{ReaderStream, StreamReader};
+
+use crate::support::*;
+
+const BUDGET_BYTES: usize = 4096;
+/// A slice's replies on BN254, from SPEC.md.
+const REPLY_BYTES: usize = 1184;
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_worker_keeps_to_its_byte_budget_at_slice_sizes_512_times_apart() {
+    for rows_log2 in [7, 16] {
+        let mut cluster = Cluster::start(&format!("--circuit random --slices 2 --rows-log2 {rows_log2}")).await;
+        let mut meters = Vec::new();
+        for worker in cluster.names("worker") {
+            let (address, sent) = meter(cluster.flag(&worker, "--coordinators")).await;
+            cluster.end(&worker, Signal::KILL).await;
+            cluster.restart(&worker, &[format!("--coordinators={address}")]);
+            meters.push(sent);
+        }
+        let connected = async || meters.iter().all(|sent| sent.load(Ordering::Relaxed) > 0);
+        eventually("both workers have dialled", connected).await;
+        cluster.ready().await;
+
+        for seed in 0..=2 {
+            cluster.prove(seed).await;
+            tokio::time::sleep(Duration::from_millis(300)).await; // Whatever follows a proof counts too.
+            let sent: Vec<_> = meters.iter().map(|sent| sent.swap(0, Ordering::Relaxed)).collect();
+            println!("2^{rows_log2} rows, batch {seed}: {sent:?} bytes");
+            // The first count includes the connection, which has a budget of its own.
+            let budget = if seed == 0 { 2 * BUDGET_BYTES } else { BUDGET_BYTES };
+            assert!(sent.iter().all(|&bytes| bytes <= budget) && sent.iter().sum::<usize>() >= 2 * REPLY_BYTES);
+        }
+    }
+}
+
+/// A relay to `coordinator` that counts every byte sent through it: framing, TLS and liveness too.
+async fn meter(coordinator: String) -> (String, Arc<AtomicUsize>) {
+    let (listener, sent) = (TcpListener::bind("127.0.0.1:0").await.unwrap(), Arc::<AtomicUsize>::default());
+    let (address, counter) = (listener.local_addr().unwrap().to_string(), sent.clone());
+    tokio::spawn(async move {
+        while let Ok((mut near, _)) = listener.accept().await {
+            let mut far = TcpStream::connect(&coordinator).await.unwrap();
+            near.set_nodelay(true).and(far.set_nodelay(true)).unwrap();
+            let (from_worker, to_worker) = near.split();
+            let count = |bytes: &bytes::Bytes| _ = counter.fetch_add(bytes.len(), Ordering::Relaxed);
+            let from_worker = StreamReader::new(ReaderStream::new(from_worker).inspect_ok(count));
+            let _ = tokio::io::copy_bidirectional(&mut tokio::io::join(from_worker, to_worker), &mut far).await;
+        }
+    });
+    (address, sent)
+}

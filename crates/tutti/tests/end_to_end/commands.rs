@@ -1,0 +1,97 @@
+//! The commands as a new user meets them.
+
+use std::io::{BufRead, BufReader};
+use std::process::Stdio;
+
+use serde_json::Value;
+
+use crate::support::*;
+
+#[test]
+fn the_demo_proves_its_batches_and_cleans_up() {
+    let dir = Folder::new();
+    let output = succeeds(tutti(dir.path(), "demo").env("TMPDIR", dir.path()));
+    assert_eq!(output.matches("proof verified").count(), 4, "{output}");
+    assert!(output.contains("INSECURE"));
+    assert_eq!(std::fs::read_dir(dir.path()).unwrap().count(), 0);
+}
+
+#[tokio::test]
+async fn payments_follow_on_and_satisfy_the_frozen_verifier() {
+    let cluster = Cluster::start("--slices 2 --workers 3").await;
+    let receipts = [1, 2].map(|seed| {
+        cluster.generate(seed);
+        let receipt = succeeds(&mut cluster.tutti("submit batch --wait"));
+        std::fs::write(cluster.dir().join("receipt"), &receipt).unwrap();
+        serde_json::from_str::<Value>(&receipt).unwrap()
+    });
+    let [first, second] = receipts.each_ref().map(|receipt| receipt["public_inputs"].as_array().unwrap());
+    assert_eq!(first[2..], second[..2], "a batch starts where the last one ended");
+    succeeds(&mut cluster.frozen_verifier("receipt"));
+    let threads = std::fs::read_dir(format!("/proc/{}/task", cluster.pid("worker-0"))).unwrap().count();
+    assert!(threads <= 6, "a worker of one thread has {threads}, too many for a thousand on a host");
+
+    let mut forged = receipts[1].clone();
+    forged["batch_id"] = 3.into();
+    std::fs::write(cluster.dir().join("forged"), forged.to_string()).unwrap();
+    fails_saying(&mut cluster.tutti("verify --key keys/verifying-key.hex receipt forged"), "forged: REJECTED");
+}
+
+#[tokio::test]
+async fn fewer_workers_than_slices_prove_plain_gates_on_the_other_curve() {
+    let cluster = Cluster::start("--circuit random-plain --curve bls12-381 --slices 8 --rows-log2 8 --workers 3").await;
+    cluster.prove(1).await;
+    succeeds(&mut cluster.frozen_verifier("receipt-1"));
+}
+
+#[tokio::test]
+async fn a_cluster_is_found_by_folder_by_url_by_the_environment_or_by_a_file() {
+    let (cluster, elsewhere) = (Cluster::start(TINY).await, Folder::new());
+    let (url, token) = (cluster.url(), cluster.token());
+    let status = |flags: &str| tutti(elsewhere.path(), &format!("status {flags}"));
+    std::fs::write(elsewhere.path().join("tutti.toml"), format!("url = ['{url}']\n[status]\ntoken = '{token}'"))
+        .unwrap();
+
+    assert!(succeeds(status("--dir").arg(cluster.dir())).contains("INSECURE"));
+    succeeds(&mut status(&format!("--url {url} --token {token}")));
+    succeeds(status("").env("TUTTI_URL", url).env("TUTTI_TOKEN", token));
+    succeeds(&mut status("--config tutti.toml"));
+    fails_saying(status("--config tutti.toml").env("TUTTI_TOKEN", "wrong"), "401");
+    fails_saying(&mut status(""), "give --dir");
+}
+
+#[tokio::test]
+async fn outcomes_are_followed_from_an_id() {
+    let cluster = Cluster::start(TINY).await;
+    cluster.prove(1).await;
+    cluster.prove(2).await;
+    let mut follower = Running(cluster.tutti("outcomes --after 1 --follow").stdout(Stdio::piped()).spawn().unwrap());
+    let lines = BufReader::new(follower.0.stdout.take().unwrap()).lines();
+    let mut ids = lines.map(|line| serde_json::from_str::<Value>(&line.unwrap()).unwrap()["batch_id"].as_u64());
+    assert_eq!(ids.next(), Some(Some(2)));
+    cluster.prove(3).await;
+    assert_eq!(ids.next(), Some(Some(3)));
+}
+
+#[test]
+fn the_benchmark_injects_faults_and_keeps_its_raw_results() {
+    let dir = Folder::new();
+    let faults = "--batches 5 --fault calm,pause,freeze,kill,slow";
+    let bench = format!("bench --circuit random --rows-log2 12 --workers 6 --threads 1 {faults} --dir . --out out");
+    assert!(succeeds(&mut tutti(dir.path(), &bench)).contains("All 5 proofs verified"));
+    assert_eq!(std::fs::read_to_string(dir.path().join("out/batches.jsonl")).unwrap().lines().count(), 5);
+    succeeds(&mut tutti(dir.path(), "verify --key out/verifying-key.hex out/receipts/6.json"));
+}
+
+#[tokio::test]
+async fn the_benchmark_drives_a_running_cluster_past_a_full_backlog() {
+    let cluster = Cluster::start(&format!("{TINY} --coordinator-flag=--backlog-max=2")).await;
+    let bench =
+        format!("bench --url {} --token-file credentials/token --keys keys --batches 5 --every 0", cluster.url());
+    assert!(succeeds(&mut cluster.tutti(&bench)).contains("All 5 proofs verified"));
+}
+
+#[test]
+fn completions_know_the_flags() {
+    assert!(succeeds(&mut tutti(&repository(), "completions bash")).contains("--rows-log2"));
+}

@@ -1,0 +1,91 @@
+//! Real keys from `tutti setup`, their stores, and the API's TLS.
+
+use std::net::TcpListener;
+use std::process::{Command, Stdio};
+
+use rustix::process::Signal;
+use serde_json::Value;
+
+use crate::support::*;
+
+fn real_keys() -> Folder {
+    let dir = Folder::new();
+    assert!(!succeeds(&mut tutti(dir.path(), &format!("setup --curve bn254 {TINY}"))).contains("INSECURE"));
+    dir
+}
+
+#[test]
+fn setup_needs_a_curve_draws_new_secrets_and_overwrites_nothing() {
+    let (first, second, test) = (real_keys(), real_keys(), Folder::new());
+    let key = |dir: &Folder| std::fs::read(dir.path().join("keys/verifying-key.hex")).unwrap();
+    assert_ne!(key(&first), key(&second));
+    fails_saying(&mut tutti(first.path(), &format!("setup --curve bn254 {TINY}")), "already");
+    fails_saying(&mut tutti(test.path(), &format!("setup {TINY}")), "--curve bls12-381");
+    let insecure = format!("setup --curve bls12-381 --insecure-test-keys {TINY}");
+    assert!(succeeds(&mut tutti(test.path(), &insecure)).contains("INSECURE"));
+}
+
+#[tokio::test]
+async fn real_keys_serve_from_a_folder_and_over_http() {
+    let mut cluster = Cluster::start_in(real_keys(), "").await;
+    assert!(!cluster.client.status().await.unwrap().insecure_keys);
+    cluster.prove(1).await;
+
+    let port = TcpListener::bind("127.0.0.1:0").unwrap().local_addr().unwrap().port().to_string();
+    let mut server = Command::new("python3");
+    server.args(["-m", "http.server", "--bind", "127.0.0.1", &port]).current_dir(cluster.dir().join("keys"));
+    let _server = Running(server.stdout(Stdio::null()).stderr(Stdio::null()).spawn().unwrap());
+    for worker in cluster.names("worker") {
+        cluster.end(&worker, Signal::KILL).await;
+        cluster.wipe(&worker);
+    }
+    for worker in cluster.names("worker") {
+        cluster.restart(&worker, &[format!("--keys=http://127.0.0.1:{port}")]);
+    }
+    cluster.prove(2).await;
+    succeeds(&mut cluster.frozen_verifier("receipt-2"));
+}
+
+#[tokio::test]
+async fn a_damaged_key_is_named_and_the_cluster_goes_on_once_it_is_mended() {
+    let mut cluster = Cluster::start_in(real_keys(), "--workers 1").await;
+    let manifest: Value =
+        serde_json::from_slice(&std::fs::read(cluster.dir().join("keys/manifest.json")).unwrap()).unwrap();
+    let hash = manifest["slice_keys"]["stored"][2].as_str().unwrap();
+    let file = cluster.dir().join("keys/objects").join(hash);
+    let mut bytes = std::fs::read(&file).unwrap();
+    cluster.end("worker-0", Signal::KILL).await;
+    cluster.wipe("worker-0");
+
+    bytes[100] ^= 1;
+    std::fs::write(&file, &bytes).unwrap();
+    cluster.restart("worker-0", &[]);
+    eventually("the worker names the file", async || cluster.log("worker-0").contains(hash)).await;
+    assert!(!cluster.client.status().await.unwrap().admitting);
+
+    bytes[100] ^= 1;
+    std::fs::write(&file, &bytes).unwrap();
+    cluster.prove(1).await;
+}
+
+#[tokio::test]
+async fn a_worker_with_other_keys_is_told_so_and_kept_out() {
+    let (mut cluster, other) = (Cluster::start(TINY).await, real_keys());
+    cluster.end("worker-0", Signal::KILL).await;
+    cluster.restart("worker-0", &[format!("--keys={}/keys", other.path().display())]);
+    eventually("the worker is told", async || cluster.log("worker-0").contains("--keys")).await;
+    cluster.prove(1).await;
+    assert_eq!(cluster.client.status().await.unwrap().workers.alive, 3);
+}
+
+#[tokio::test]
+async fn the_api_serves_tls_under_the_cluster_s_own_authority() {
+    let (cluster, other) = (Cluster::start(&format!("{TINY} --api-tls")).await, real_keys());
+    assert!(cluster.url().starts_with("https://"));
+    cluster.prove(1).await;
+
+    let status = |url: &str| cluster.tutti(&format!("status --url {url} --token-file credentials/token --timeout 3"));
+    succeeds(status(cluster.url()).args(["--ca", "credentials/api-ca.pem"]));
+    fails_saying(status(cluster.url()).arg("--ca").arg(other.path().join("credentials/api-ca.pem")), "certificate");
+    fails_saying(&mut status(&cluster.url().replace("https", "http")), "no coordinator answered");
+}

@@ -1,0 +1,90 @@
+//! Stopping, resuming, draining and restarting.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+
+use rustix::process::Signal;
+use serde_json::Value;
+use tutti_client::State;
+
+use crate::support::*;
+
+#[tokio::test]
+async fn a_killed_cluster_resumes_and_proves_what_it_had_acknowledged() {
+    let cluster = Cluster::start(TINY).await;
+    let first = cluster.prove(1).await;
+    fails_saying(&mut cluster.tutti("up --dir ."), "already runs");
+    let waiting = cluster.generate(2);
+    cluster.names("worker").iter().for_each(|worker| signal(cluster.pid(worker), Signal::STOP));
+    assert_eq!(cluster.client.submit(waiting, "batch-2").await.unwrap().batch_id, 2);
+    let dir = cluster.stop(Signal::KILL).await;
+
+    fails_saying(&mut tutti(dir.path(), "up --dir . --slices 8"), "use a new --dir");
+    fails_saying(&mut tutti(dir.path(), "up --dir . --coordinators 3"), "use a new --dir");
+    let cluster = Cluster::start_in(dir, "").await;
+    assert_eq!(cluster.proof(1).await.state, first.state);
+    cluster.proof(2).await;
+    assert_eq!([cluster.submit(2).await, cluster.submit(3).await], [2, 3]);
+    assert!(!cluster.stop(Signal::TERM).await.path().join("cluster.json").exists());
+}
+
+#[tokio::test]
+async fn a_drained_worker_gives_up_its_slices() {
+    let cluster = Cluster::start(&format!("{TINY} --workers 5")).await;
+    let serving = async || {
+        let snapshot: Value = cluster.client.get("v1/cluster").await.unwrap();
+        let workers = snapshot["workers"].as_array().unwrap().iter().filter(|worker| worker["slices"][0].is_u64());
+        workers.map(|worker| worker["name"].as_str().unwrap().to_owned()).collect::<Vec<_>>()
+    };
+    let worker = serving().await.remove(0);
+    succeeds(&mut cluster.tutti(&format!("drain {worker}")));
+    eventually("it has no slices", async || !serving().await.contains(&worker)).await;
+    cluster.prove(1).await;
+    fails_saying(&mut cluster.tutti("drain nobody"), "404");
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn every_node_restarts_in_turn_with_no_batch_failed_or_refused() {
+    let mut cluster = Cluster::start(&format!("{TINY} --workers 5 --coordinators 3")).await;
+    let (client, batch, stop) = (cluster.client.clone(), cluster.generate(1), Arc::new(AtomicBool::new(false)));
+    let stopped = stop.clone();
+    let traffic = tokio::spawn(async move {
+        let mut id = 0;
+        while !stopped.load(Ordering::Relaxed) {
+            id += 1;
+            let submitted = client.submit(batch.clone(), &format!("rolling-{id}")).await.unwrap();
+            assert_eq!((submitted.batch_id, submitted.refusals), (id, 0));
+            assert!(matches!(client.outcome(id).await.unwrap().state, State::Published { .. }));
+        }
+        id
+    });
+
+    let mut leaders = Vec::new();
+    for name in [cluster.names("worker"), cluster.names("coordinator")].concat() {
+        leaders.extend(cluster.client.status().await.unwrap().leader.filter(|leader| *leader == name));
+        cluster.end(&name, Signal::TERM).await;
+        cluster.restart(&name, &[]);
+        match name.starts_with("coordinator") {
+            true => cluster.answers(&name),
+            false => cluster.ready().await,
+        }
+    }
+    stop.store(true, Ordering::Relaxed);
+    cluster.proof(traffic.await.unwrap()).await;
+    assert!(!leaders.is_empty(), "a leader was among those restarted");
+}
+
+#[tokio::test]
+async fn three_coordinators_resume_and_a_wiped_node_returns() {
+    let cluster = Cluster::start(&format!("{TINY} --coordinators 3")).await;
+    let first = cluster.prove(1).await;
+    let mut cluster = Cluster::start_in(cluster.stop(Signal::INT).await, "").await;
+    for name in ["ledger-1", "worker-1"] {
+        cluster.end(name, Signal::KILL).await;
+        cluster.wipe(name);
+        cluster.restart(name, &[]);
+    }
+    cluster.ready().await;
+    assert_eq!(cluster.proof(1).await.state, first.state);
+    assert_eq!(cluster.prove(2).await.batch_id, 2);
+}

@@ -1,0 +1,12 @@
+//! The `tutti` program from outside: real processes, real sockets, and only the documented interface.
+//!
+//! `cargo xtask test` installs the other programs that these tests run.
+
+mod bad_input;
+mod bytes_sent;
+mod commands;
+mod dashboard;
+mod keys;
+mod lifecycle;
+mod monitoring;
+mod support;

@@ -1,0 +1,252 @@
+//! Running the program, and a cluster of it.
+
+use std::fs::File;
+use std::path::{Path, PathBuf};
+use std::process::{Child, Command, Output, Stdio};
+use std::time::{Duration, Instant};
+
+use bytes::Bytes;
+use rustix::process::{Pid, Signal, kill_process};
+use serde_json::Value;
+use tempfile::TempDir;
+use tutti_client::{Batch, Client, State};
+
+/// Long enough for a loaded machine. No test asserts a speed.
+pub const PATIENCE: Duration = Duration::from_secs(240);
+/// A circuit that is proven in milliseconds.
+pub const TINY: &str = "--circuit random --slices 4 --rows-log2 8";
+
+pub fn repository() -> PathBuf {
+    Path::new(env!("CARGO_MANIFEST_DIR")).join("../..")
+}
+
+/// `tutti` with these space-separated arguments, in `dir`.
+pub fn tutti(dir: &Path, args: &str) -> Command {
+    let mut command = Command::new(env!("CARGO_BIN_EXE_tutti"));
+    command.args(args.split_whitespace()).current_dir(dir).stdin(Stdio::null());
+    command
+}
+
+/// Runs a command that must succeed, and returns its stdout.
+#[track_caller]
+pub fn succeeds(command: &mut Command) -> String {
+    let output = command.output().unwrap_or_else(|error| panic!("{command:?}: {error}; run `cargo xtask test`"));
+    assert!(output.status.success(), "{command:?} failed:\n{}", text(&output));
+    String::from_utf8(output.stdout).unwrap()
+}
+
+/// Runs a command that must fail with an error, not a crash, and say `words`.
+#[track_caller]
+pub fn fails_saying(command: &mut Command, words: &str) {
+    let output = command.output().unwrap();
+    assert!(matches!(output.status.code(), Some(1 | 2)), "{command:?}: {}\n{}", output.status, text(&output));
+    assert!(text(&output).contains(words), "{command:?} did not say `{words}`:\n{}", text(&output));
+}
+
+fn text(output: &Output) -> String {
+    String::from_utf8_lossy(&[&output.stdout[..], &output.stderr].concat()).into_owned()
+}
+
+pub async fn eventually(what: &str, mut holds: impl AsyncFnMut() -> bool) {
+    let start = Instant::now();
+    while !holds().await {
+        assert!(start.elapsed() < PATIENCE, "gave up waiting until {what}");
+        tokio::time::sleep(Duration::from_millis(20)).await;
+    }
+}
+
+pub fn signal(pid: u32, signal: Signal) {
+    kill_process(Pid::from_raw(pid as i32).unwrap(), signal).unwrap();
+}
+
+/// Whether a process has ended, even if nobody has collected it yet.
+pub fn has_ended(pid: u32) -> bool {
+    procfs::process::Process::new(pid as i32).and_then(|process| process.stat()).map_or(true, |stat| stat.state == 'Z')
+}
+
+/// A child that is killed when it is dropped.
+pub struct Running(pub Child);
+
+impl Drop for Running {
+    fn drop(&mut self) {
+        let _ = self.0.kill();
+        let _ = self.0.wait();
+    }
+}
+
+/// A running `tutti up`.
+pub struct Cluster {
+    pub launcher: Running,
+    /// Nodes that the test has started again.
+    restarted: Vec<Running>,
+    pub description: Value,
+    pub client: Client,
+    dir: Folder,
+}
+
+/// A cluster's folder. If the test fails, the end of each log is printed before the folder goes.
+pub struct Folder(TempDir);
+
+impl Folder {
+    pub fn new() -> Folder {
+        Folder(tempfile::tempdir().unwrap())
+    }
+
+    pub fn path(&self) -> &Path {
+        self.0.path()
+    }
+}
+
+impl Drop for Folder {
+    fn drop(&mut self) {
+        let logs = std::fs::read_dir(self.path().join("logs")).into_iter().flatten().flatten();
+        for log in logs.filter(|_| std::thread::panicking()) {
+            let text = std::fs::read_to_string(log.path()).unwrap_or_default();
+            let lines: Vec<_> = text.lines().collect();
+            eprintln!("--- {}\n{}", log.file_name().display(), lines[lines.len().saturating_sub(20)..].join("\n"));
+        }
+    }
+}
+
+impl Cluster {
+    pub async fn start(flags: &str) -> Cluster {
+        Cluster::start_in(Folder::new(), flags).await
+    }
+
+    pub async fn start_in(dir: Folder, flags: &str) -> Cluster {
+        let (file, log) = (dir.path().join("cluster.json"), dir.path().join("up.log"));
+        let _ = std::fs::remove_file(&file);
+        let mut up = tutti(dir.path(), &format!("up --dir . --threads 1 {flags}"));
+        let mut launcher = Running(up.stderr(File::create(&log).unwrap()).spawn().unwrap());
+        eventually("the cluster is up", async || {
+            assert!(launcher.0.try_wait().unwrap().is_none(), "{}", std::fs::read_to_string(&log).unwrap());
+            file.exists()
+        })
+        .await;
+        let description: Value = serde_json::from_slice(&std::fs::read(file).unwrap()).unwrap();
+        let urls = description["urls"].as_array().unwrap().iter().map(|url| url.as_str().unwrap().parse().unwrap());
+        let ca = description["ca"].as_str().map(|file| std::fs::read(file).unwrap());
+        let client = Client::new(urls.collect(), description["token"].as_str().unwrap(), ca.as_deref()).unwrap();
+        Cluster { launcher, restarted: Vec::new(), description, client: client.with_patience(PATIENCE), dir }
+    }
+
+    /// Signals the launcher, waits until every node has ended, and gives the folder back.
+    pub async fn stop(mut self, how: Signal) -> Folder {
+        signal(self.launcher.0.id(), how);
+        assert_eq!(self.launcher.0.wait().unwrap().success(), how != Signal::KILL);
+        self.restarted.clear();
+        eventually("every node has ended", async || self.names("").iter().all(|name| has_ended(self.pid(name)))).await;
+        self.dir
+    }
+
+    pub fn dir(&self) -> &Path {
+        self.dir.path()
+    }
+
+    pub fn url(&self) -> &str {
+        self.description["urls"][0].as_str().unwrap()
+    }
+
+    pub fn token(&self) -> &str {
+        self.description["token"].as_str().unwrap()
+    }
+
+    pub fn tutti(&self, args: &str) -> Command {
+        tutti(self.dir(), args)
+    }
+
+    /// The nodes whose role starts with `role`.
+    pub fn names(&self, role: &str) -> Vec<String> {
+        let nodes = self.description["processes"].as_array().unwrap().iter();
+        let nodes = nodes.filter(|node| node["role"].as_str().unwrap().starts_with(role));
+        nodes.map(|node| node["name"].as_str().unwrap().to_owned()).collect()
+    }
+
+    fn index(&self, name: &str) -> usize {
+        self.names("").iter().position(|known| known == name).unwrap()
+    }
+
+    pub fn node(&self, name: &str) -> &Value {
+        &self.description["processes"][self.index(name)]
+    }
+
+    pub fn pid(&self, name: &str) -> u32 {
+        self.node(name)["pid"].as_u64().unwrap() as u32
+    }
+
+    pub fn log(&self, name: &str) -> String {
+        std::fs::read_to_string(self.node(name)["log"].as_str().unwrap()).unwrap()
+    }
+
+    pub fn argv(&self, name: &str) -> Vec<String> {
+        serde_json::from_value(self.node(name)["argv"].clone()).unwrap()
+    }
+
+    /// The value of one of a node's flags.
+    pub fn flag(&self, name: &str, flag: &str) -> String {
+        self.argv(name).iter().find_map(|arg| arg.strip_prefix(flag)?.strip_prefix('=')).unwrap().to_owned()
+    }
+
+    /// Signals a node, and waits until it has ended.
+    pub async fn end(&self, name: &str, how: Signal) {
+        signal(self.pid(name), how);
+        eventually(&format!("{name} has ended"), async || has_ended(self.pid(name))).await;
+    }
+
+    pub fn wipe(&self, name: &str) {
+        std::fs::remove_dir_all(self.node(name)["data_dir"].as_str().unwrap()).unwrap();
+    }
+
+    /// Runs a node's argv again, with each of `changes` in place of the flag of that name.
+    pub fn restart(&mut self, name: &str, changes: &[String]) {
+        let mut argv = self.argv(name);
+        argv.retain(|arg| changes.iter().all(|change| change.split('=').next() != arg.split('=').next()));
+        let log = File::options().append(true).open(self.node(name)["log"].as_str().unwrap()).unwrap();
+        let child = Command::new(&argv[0]).args(&argv[1..]).args(changes).stderr(log).spawn().unwrap();
+        let index = self.index(name);
+        self.description["processes"][index]["pid"] = child.id().into();
+        self.restarted.push(Running(child));
+    }
+
+    pub async fn ready(&self) {
+        eventually("the cluster is ready", async || self.client.status().await.unwrap().ready).await;
+    }
+
+    /// Waits until this very coordinator reports a ready cluster.
+    pub fn answers(&self, coordinator: &str) {
+        let url = format!("http://{}", self.flag(coordinator, "--api"));
+        succeeds(&mut self.tutti(&format!("status --wait-ready --url {url} --token-file credentials/token")));
+    }
+
+    /// Writes the file `batch`, and returns it.
+    pub fn generate(&self, seed: u64) -> Bytes {
+        succeeds(&mut self.tutti(&format!("generate --dir . --seed {seed} --out batch")));
+        std::fs::read(self.dir().join("batch")).unwrap().into()
+    }
+
+    pub async fn submit(&self, seed: u64) -> u64 {
+        self.client.submit(self.generate(seed), &format!("batch-{seed}")).await.unwrap().batch_id
+    }
+
+    pub async fn prove(&self, seed: u64) -> Batch {
+        self.proof(self.submit(seed).await).await
+    }
+
+    /// Waits for a batch's proof, writes it to the file `receipt-ID`, and verifies it.
+    pub async fn proof(&self, id: u64) -> Batch {
+        let batch = tokio::time::timeout(PATIENCE, self.client.outcome(id)).await.expect("an outcome").unwrap();
+        assert!(matches!(batch.state, State::Published { .. }), "{batch:?}");
+        std::fs::write(self.dir().join(format!("receipt-{id}")), serde_json::to_vec(&batch).unwrap()).unwrap();
+        succeeds(&mut self.tutti(&format!("verify --key keys/verifying-key.hex receipt-{id}")));
+        batch
+    }
+
+    /// The frozen verifier, on a receipt in the cluster's folder.
+    pub fn frozen_verifier(&self, receipt: &str) -> Command {
+        let own = repository().join(".venv/bin/python3");
+        let mut command = Command::new(if own.exists() { own } else { "python3".into() });
+        command.arg(repository().join("docs/protocol/verify.py")).args(["keys/verifying-key.hex", receipt]);
+        command.current_dir(self.dir());
+        command
+    }
+}
