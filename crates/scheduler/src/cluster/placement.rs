@@ -71,9 +71,9 @@ impl Cluster {
         }
     }
 
-    /// A proof is waiting for somebody besides `unfit` to hold this key.
-    pub fn press_for_key(&mut self, slice: SliceId, is_unfit: impl Fn(WorkerId) -> bool) {
-        let is_fit = |cluster: &Cluster, id: WorkerId| cluster[id].is_alive() && !is_unfit(id);
+    /// A proof is waiting for a suitable worker to hold this key.
+    pub fn press_for_key(&mut self, slice: SliceId, is_suitable: impl Fn(&Cluster, WorkerId) -> bool) {
+        let is_fit = |cluster: &Cluster, id: WorkerId| cluster[id].is_alive() && is_suitable(cluster, id);
         if self.holders(slice).any(|id| is_fit(self, id) && self[id].holds(slice)) || !self.placement.is_open {
             return;
         }
@@ -134,12 +134,14 @@ impl Cluster {
     pub(super) fn give_key(&mut self, id: WorkerId, slice: SliceId) {
         if self[id].keys.len() >= self.keys_max() && !self[id].keys.contains_key(&slice) {
             let worker = &self[id];
-            let is_in_use =
-                |key: SliceId| worker.own.contains(&key) || worker.runs.iter().any(|run| run.id.slice == key);
-            let spare_keys = worker.keys.keys().copied().filter(|&key| !is_in_use(key));
+            let is_in_use = |key: SliceId| {
+                worker.own.contains(&key)
+                    || worker.pressing.contains(&key)
+                    || worker.runs.iter().any(|run| run.id.slice == key)
+            };
+            let spare_keys = worker.keys.keys().copied().filter(|&key| !is_in_use(key) && self.live_copies(key) > 1);
             if let Some(key) = spare_keys.max_by_key(|&key| self.live_copies(key)) {
                 self[id].keys.remove(&key);
-                self[id].pressing.retain(|&pressing| pressing != key);
                 self.placement.holders[key as usize].retain(|&holder| holder != id);
             }
         }

@@ -141,7 +141,9 @@ impl Proof {
             return true;
         }
         self.record(worker, slice, Piece::Audit, bytes);
-        self.dismiss(worker, slice, cluster);
+        // The author is doubted twice over, or two workers that keep disagreeing would never change places.
+        let author = self.slots[slice as usize].authors[Piece::Z as usize];
+        [worker, author].into_iter().for_each(|worker| self.dismiss(worker, slice, cluster));
         self.dispute(&[slice], cluster);
         false
     }

@@ -80,8 +80,10 @@ impl Proof {
         let slot = &self.slots[slice as usize];
         let is_stalled = slot.runners.iter().any(|&id| !cluster[id].is_responsive());
         let chosen = self.choose(slice, uncovered, cluster);
-        if self.phase == Phase::Collecting && chosen.is_none_or(|worker| slot.doubts(worker) > 0) {
-            cluster.press_for_key(slice, |id| slot.was_refused_by(id) || (chosen.is_some() && slot.doubts(id) > 0));
+        let doubts = chosen.map_or(usize::MAX, |worker| slot.doubts(worker));
+        if self.phase == Phase::Collecting && doubts > 0 {
+            let is_better = |id| !slot.was_refused_by(id) && slot.doubts(id) < doubts;
+            cluster.press_for_key(slice, |cluster, id| is_better(id) && self.has_room(id, slice, cluster));
         }
         let Some(worker) = chosen else { return self.find_no_witness(slice, cluster) };
         let cause = match slot {
@@ -159,9 +161,15 @@ impl Proof {
         if self.phase == Phase::Auditing {
             return id != slot.authors[Piece::Z as usize];
         }
+        worker.holds(slice) && self.has_room(id, slice, cluster)
+    }
+
+    /// A worker serves a bounded number of a batch's slices, unless a second opinion is needed.
+    fn has_room(&self, id: WorkerId, slice: SliceId, cluster: &Cluster) -> bool {
+        let (slot, worker) = (&self.slots[slice as usize], &cluster[id]);
         let is_entitled = slot.runners.contains(&id) || worker.own.contains(&slice) || slot.is_in_doubt();
         let served = || worker.runs.iter().filter(|run| run.id.job == self.job).count();
-        worker.holds(slice) && (is_entitled || served() < cluster.config.slices_per_worker_max as usize)
+        is_entitled || served() < cluster.config.slices_per_worker_max as usize
     }
 
     pub(super) fn note_stand_in(
