@@ -22,8 +22,8 @@ fn poseidon() {
 
 #[test]
 fn eddsa() {
-    assert_eq!(run::<Bn254>("eddsa", "bn128", "--O1", 16), 17_681);
-    assert_eq!(run::<Bls12_381>("eddsa", "bls12381", "--O1", 16), 17_681);
+    assert_eq!(run::<Bn254>("eddsa", "bn128", "--O1", 16), 10_119);
+    assert_eq!(run::<Bls12_381>("eddsa", "bls12381", "--O1", 16), 10_119);
 }
 
 #[test]

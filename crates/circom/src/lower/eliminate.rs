@@ -1,5 +1,7 @@
 //! Solves an equation for a private wire and puts the solution in the wire's place, wherever that saves rows.
 
+use std::collections::BTreeSet;
+
 use ark_ff::PrimeField;
 
 use super::System;
@@ -9,16 +11,14 @@ use crate::sum::{Sum, Term, Wire};
 // A long solution, or one that goes into many equations, almost never saves a row, and takes long to try.
 const TERMS_MAX: usize = 8;
 const USERS_MAX: usize = 32;
-const SWEEPS_MAX: usize = 8;
 
 pub(super) fn eliminate<F: PrimeField>(system: &mut System<F>) {
-    let mut eliminator = Eliminator { users: vec![Vec::new(); system.is_public.len()], system };
-    let equations = eliminator.system.equations.len();
-    (0..equations).for_each(|index| eliminator.note_uses(index));
-    for _ in 0..SWEEPS_MAX {
-        if (0..equations).filter(|&index| eliminator.remove(index)).count() == 0 {
-            break;
-        }
+    let users = vec![Vec::new(); system.is_public.len()];
+    let mut eliminator = Eliminator { users, untried: BTreeSet::new(), system };
+    (0..eliminator.system.equations.len()).for_each(|index| eliminator.note_change(index));
+    // This ends, since equations change only when one is removed. Constants can travel far this way.
+    while let Some(index) = eliminator.untried.pop_first() {
+        eliminator.remove(index);
     }
 }
 
@@ -26,6 +26,7 @@ struct Eliminator<'a, F> {
     system: &'a mut System<F>,
     /// For each wire, in rising order, every equation that holds it, and perhaps some that no longer do.
     users: Vec<Vec<usize>>,
+    untried: BTreeSet<usize>,
 }
 
 /// New equations by their index, and how many more rows they take than the old.
@@ -36,22 +37,21 @@ struct Change<F> {
 
 impl<F: PrimeField> Eliminator<'_, F> {
     /// Removes an equation with one of its wires, if the others grow by fewer rows than it takes.
-    fn remove(&mut self, index: usize) -> bool {
+    fn remove(&mut self, index: usize) {
         let equation = &self.system.equations[index];
         if equation.len() > TERMS_MAX {
-            return false;
+            return;
         }
         let choices = equation.wires().filter_map(|wire| self.without(wire, index));
         let best = choices.min_by_key(|change| change.growth);
         let Some(Change { rewritten, .. }) = best.filter(|change| change.growth < rows(equation) as isize) else {
-            return false;
+            return;
         };
         self.system.equations[index] = Sum::default();
         for (user, equation) in rewritten {
             self.system.equations[user] = equation;
-            self.note_uses(user);
+            self.note_change(user);
         }
-        true
     }
 
     /// The other users of `wire`, with the solution of equation `index` in its place.
@@ -72,7 +72,8 @@ impl<F: PrimeField> Eliminator<'_, F> {
         Some(Change { growth, rewritten })
     }
 
-    fn note_uses(&mut self, index: usize) {
+    fn note_change(&mut self, index: usize) {
+        self.untried.insert(index);
         for wire in self.system.equations[index].wires() {
             let users = &mut self.users[wire as usize];
             if let Err(at) = users.binary_search(&index) {
