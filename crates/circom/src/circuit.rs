@@ -87,6 +87,11 @@ impl<F: PrimeField> Circom<F> {
         self.chain.steps_per_slice() as usize
     }
 
+    /// How many steps would fit in a slice of another size.
+    pub fn fit(&self, rows_log2: u32) -> u32 {
+        self.chain.step().count_max(rows_log2)
+    }
+
     /// How many steps a batch has room for.
     pub fn capacity(&self) -> usize {
         self.steps_per_slice() * self.shape().active as usize

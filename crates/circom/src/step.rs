@@ -23,7 +23,13 @@ pub struct Files {
 
 impl Files {
     /// Reads `NAME.r1cs`, and `NAME.wasm` from beside it or from `NAME_js/`, where circom puts it.
-    pub fn read(r1cs: &Path) -> Result<Self, LoadError> {
+    /// `path` is the `.r1cs`, with or without that ending, or a folder that holds only one.
+    pub fn read(path: &Path) -> Result<Self, LoadError> {
+        let entries = path.read_dir().into_iter().flatten().flatten().map(|entry| entry.path());
+        let r1cs = &match &entries.filter(|file| file.extension() == Some("r1cs".as_ref())).collect::<Vec<_>>()[..] {
+            [only] => only.clone(),
+            _ => path.with_extension("r1cs"),
+        };
         let read = |path: &Path| std::fs::read(path).map_err(|error| LoadError::Read { path: path.to_owned(), error });
         let name = r1cs.file_stem().unwrap_or_default().to_string_lossy();
         let beside = r1cs.with_extension("wasm");

@@ -4,8 +4,10 @@ use std::path::Path;
 use std::sync::Arc;
 
 use anyhow::{Result, bail, ensure};
+use ark_ff::PrimeField;
 use bytes::Bytes;
 use serde::Deserialize;
+use tutti_circom::{self as circom, Circom, Files, Limits};
 use tutti_circuit::random::{self, Random};
 use tutti_circuit::{Circuit, Recipe};
 use tutti_payments::{self as payments, PaymentField, Payments, State, Traffic};
@@ -15,13 +17,15 @@ use crate::{Catalog, Circuits, CurveName, Request};
 /// Made-up traffic has this many accounts for each payment in a batch: a million for 40,000.
 const ACCOUNTS_A_PAYMENT: u32 = 25;
 const ACCOUNTS_MIN: u32 = 1000;
+const SLICES_MAX: u32 = 1 << 20;
 
-/// `payments`, `random` and `random-plain`.
+/// `payments`, `random`, `random-plain`, and any circom step circuit.
 pub struct Builtin;
 
 enum Known<F: PaymentField> {
     Payments(Box<Payments<F>>),
     Random(Random<F>),
+    Circom(Box<Circom<F>>),
 }
 
 impl<F: PaymentField> Known<F> {
@@ -29,6 +33,7 @@ impl<F: PaymentField> Known<F> {
         Ok(match recipe.kind.as_str() {
             payments::KIND => Known::Payments(Payments::new(Deserialize::deserialize(&recipe.params)?)?.into()),
             "random" | "random-plain" => Known::Random(Random::new(Deserialize::deserialize(&recipe.params)?)?),
+            circom::KIND => Known::Circom(Circom::from_recipe(recipe)?.into()),
             other => bail!("this program has no circuit `{other}`; run the one that made the keys"),
         })
     }
@@ -37,6 +42,7 @@ impl<F: PaymentField> Known<F> {
         match self {
             Known::Payments(circuit) => Arc::new(*circuit),
             Known::Random(circuit) => Arc::new(circuit),
+            Known::Circom(circuit) => Arc::new(*circuit),
         }
     }
 
@@ -44,6 +50,7 @@ impl<F: PaymentField> Known<F> {
         match self {
             Known::Payments(circuit) => next_payments(&circuit, state, seed),
             Known::Random(circuit) => Ok(circuit.generate(seed)),
+            Known::Circom(_) => bail!("a circom circuit's steps cannot be made up; use `tutti circom pack`"),
         }
     }
 }
@@ -63,6 +70,9 @@ impl Circuits for Builtin {
         let name = request.circuit.as_deref().unwrap_or(payments::KIND);
         let sized_by_payments = request.payments.or(request.payments_per_slice).is_some();
         ensure!(name == payments::KIND || !sized_by_payments, "--payments is only for the circuit `payments`");
+        let is_circom = name.contains(['.', '/']) || Path::new(name).exists();
+        let has_steps = request.steps.or(request.step_memory).is_some() || request.step_fuel.is_some();
+        ensure!(is_circom || !has_steps, "--steps, --step-fuel and --step-memory are only for circom circuits");
         let (rows_log2, slices) = (request.rows_log2(), request.slices());
         match name {
             payments::KIND if request.curve() == CurveName::Bn254 => payments_recipe::<ark_bn254::Fr>(request),
@@ -70,7 +80,11 @@ impl Circuits for Builtin {
             "random" | "random-plain" => {
                 Ok(Recipe::new(name, &random::Params { rows_log2, slices, plain: name != "random" }))
             }
-            other => bail!("there is no circuit `{other}`; choose payments, random or random-plain"),
+            path if is_circom && request.curve() == CurveName::Bn254 => circom_recipe::<ark_bn254::Fr>(path, request),
+            path if is_circom => circom_recipe::<ark_bls12_381::Fr>(path, request),
+            other => {
+                bail!("there is no circuit `{other}`; choose payments, random, random-plain or a .r1cs file's path")
+            }
         }
     }
 
@@ -84,7 +98,6 @@ impl Circuits for Builtin {
 
 /// Spells every default out, so that the keys stay good if a later version has other defaults.
 fn payments_recipe<F: PaymentField>(request: &Request) -> Result<Recipe> {
-    const SLICES_MAX: u32 = 1 << 20;
     let fits_capacity = request.slices.is_none() && request.payments.is_some();
     let slices = if fits_capacity { SLICES_MAX } else { request.slices() };
     let asked = payments::Params {
@@ -96,6 +109,21 @@ fn payments_recipe<F: PaymentField>(request: &Request) -> Result<Recipe> {
     let slices = if fits_capacity { circuit.shape().active.next_power_of_two() } else { slices };
     let (capacity, per_slice) = (Some(circuit.capacity()), Some(circuit.per_slice()));
     Ok(Recipe::new(payments::KIND, &payments::Params { slices, capacity, per_slice, ..asked }))
+}
+
+fn circom_recipe<F: PrimeField>(path: &str, request: &Request) -> Result<Recipe> {
+    let (files, default) = (Files::read(path.as_ref())?, Limits::default());
+    let limits = Limits {
+        fuel_max: request.step_fuel.unwrap_or(default.fuel_max),
+        memory_mib_max: request.step_memory.unwrap_or(default.memory_mib_max),
+    };
+    let mut params =
+        circom::Params { rows_log2: request.rows_log2(), slices: request.slices(), steps: request.steps, limits };
+    if request.slices.is_none() && request.steps.is_some() {
+        let circuit = Circom::<F>::new(circom::Params { slices: SLICES_MAX, ..params }, &files)?;
+        params.slices = circuit.shape().active.next_power_of_two();
+    }
+    Ok(params.recipe(files))
 }
 
 fn next_payments<F: PaymentField>(circuit: &Payments<F>, state_file: &Path, seed: u64) -> Result<Bytes> {

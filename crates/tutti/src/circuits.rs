@@ -24,13 +24,13 @@ pub trait Circuits: Catalog {
 #[derive(Clone, Debug, Default, PartialEq, Eq, clap::Args, serde::Serialize, serde::Deserialize)]
 #[command(next_help_heading = "The circuit")]
 pub struct Request {
-    /// payments, random, random-plain, or the path of a compiled circom step circuit [default: payments]
+    /// payments, random, random-plain, or the .r1cs file of a circom step circuit [default: payments]
     #[arg(long)]
     pub circuit: Option<String>,
     /// bn254 is cheaper to prove and to verify on chain; bls12-381 is stronger [default for test keys: bn254]
     #[arg(long, value_name = "bn254|bls12-381")]
     pub curve: Option<CurveName>,
-    /// How many slices the circuit is cut into, a power of two [default: 4, or as many as the payments need]
+    /// How many slices the circuit is cut into, a power of two [default: 4, or as many as --payments or --steps needs]
     #[arg(long, value_name = "M")]
     pub slices: Option<u32>,
     /// A slice has 2^K rows [default: 16]
@@ -45,6 +45,15 @@ pub struct Request {
     /// The chain that payments' signatures must name [default: 7]
     #[arg(long, value_name = "ID")]
     pub chain_id: Option<u64>,
+    /// The most steps of a circom circuit in a batch [default: as many as fit]
+    #[arg(long, value_name = "CAPACITY")]
+    pub steps: Option<u32>,
+    /// The most wasm instructions that one circom step may run [default: 100000000000]
+    #[arg(long, value_name = "COUNT")]
+    pub step_fuel: Option<u64>,
+    /// The most memory that one circom step's wasm may have [default: 512]
+    #[arg(long, value_name = "MIB")]
+    pub step_memory: Option<u32>,
 }
 
 impl Request {
@@ -73,6 +82,9 @@ impl Request {
             payments: self.payments.or(earlier.payments),
             payments_per_slice: self.payments_per_slice.or(earlier.payments_per_slice),
             chain_id: self.chain_id.or(earlier.chain_id),
+            steps: self.steps.or(earlier.steps),
+            step_fuel: self.step_fuel.or(earlier.step_fuel),
+            step_memory: self.step_memory.or(earlier.step_memory),
         }
     }
 }

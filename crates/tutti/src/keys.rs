@@ -95,12 +95,7 @@ impl Keys {
 
     /// The least memory in which a worker holds `runs` slices at once, and the most that makes it any faster.
     pub fn worker_mib(&self, runs: usize) -> RangeInclusive<usize> {
-        let bytes = match self.curve() {
-            CurveName::Bn254 => Prover::<Bn254>::memory_bytes_useful(&self.shape(), runs),
-            CurveName::Bls12_381 => Prover::<Bls12_381>::memory_bytes_useful(&self.shape(), runs),
-        };
-        let mib = |bytes: &usize| bytes.div_ceil(1 << 20) + tutti_worker::PROCESS_MIB;
-        mib(bytes.start())..=mib(bytes.end())
+        worker_mib(self.curve(), &self.shape(), runs)
     }
 
     pub fn generate(&self, state: &Path, seed: u64) -> Result<Bytes> {
@@ -126,6 +121,16 @@ impl fmt::Display for Keys {
         write!(f, "`{}` on {}, in {slices} slices of 2^{rows_log2} rows", self.recipe().kind, self.curve())?;
         if active < slices { write!(f, " ({active} in use)") } else { Ok(()) }
     }
+}
+
+/// [`Keys::worker_mib`], before there are keys.
+pub fn worker_mib(curve: CurveName, shape: &Shape, runs: usize) -> RangeInclusive<usize> {
+    let bytes = match curve {
+        CurveName::Bn254 => Prover::<Bn254>::memory_bytes_useful(shape, runs),
+        CurveName::Bls12_381 => Prover::<Bls12_381>::memory_bytes_useful(shape, runs),
+    };
+    let mib = |bytes: &usize| bytes.div_ceil(1 << 20) + tutti_worker::PROCESS_MIB;
+    mib(bytes.start())..=mib(bytes.end())
 }
 
 /// Makes a cluster's credentials in `dir`, unless they are there.

@@ -1,6 +1,8 @@
 //! The commands, one to a file.
 
+mod circom;
 mod demo;
+mod export_verifier;
 mod generate;
 mod ledger;
 mod outcomes;
@@ -50,6 +52,9 @@ pub enum Command {
     /// Work with batches of payments
     #[command(subcommand)]
     Payments(payments::Command),
+    /// Size a circom step circuit, or pack its batches
+    #[command(subcommand)]
+    Circom(circom::Command),
     /// Send a batch, retrying on any coordinator until it is saved
     Submit(submit::Options),
     /// Print receipts and failures in order, one JSON object a line
@@ -58,6 +63,8 @@ pub enum Command {
     Status(status::Options),
     /// Check receipts against a verifying key
     Verify(verify::Options),
+    /// Write a Solidity contract that verifies one key's proofs
+    ExportVerifier(export_verifier::Options),
     /// Time fresh batches from upload to verified proof, with or without faults
     Bench(bench::Options),
     /// Make a circuit's keys and a cluster's credentials
@@ -89,10 +96,12 @@ impl Cli {
             Command::Up(options) => options.run(&self.logs, &circuits).await?,
             Command::Generate(options) => options.run(&circuits).await?,
             Command::Payments(command) => command.run()?,
+            Command::Circom(command) => command.run(&circuits).await?,
             Command::Submit(options) => options.run().await?,
             Command::Outcomes(options) => options.run().await?,
             Command::Status(options) => return options.run().await,
             Command::Verify(options) => return options.run(),
+            Command::ExportVerifier(options) => options.run(&circuits).await?,
             Command::Bench(options) => unless_interrupted(options.run(&self.logs, &circuits)).await?,
             Command::Setup(options) => options.run(&circuits).await?,
             Command::Coordinator(options) => tutti_coordinator::run(options, circuits).await?,

@@ -20,6 +20,9 @@ const PORTS_A_COORDINATOR: usize = 5;
 #[derive(Serialize, Deserialize)]
 pub struct Launch {
     circuit: Request,
+    /// Whether this launch names a circuit. If not, the keys say it all, and a circom circuit's files may be gone.
+    #[serde(skip)]
+    has_circuit_flags: bool,
     pub workers: Option<u32>,
     /// Whether etcd's cluster was made. It is made just once: empty disks may be a loss, and ids must not start again.
     pub ledger_made: bool,
@@ -34,6 +37,7 @@ impl Launch {
             file if file.exists() => files::read_json(&file)?,
             _ => Launch {
                 circuit: Request::default(),
+                has_circuit_flags: false,
                 workers: None,
                 ledger_made: false,
                 ports: vec![[0; PORTS_A_COORDINATOR]; options.coordinators.unwrap_or(1)],
@@ -60,6 +64,7 @@ impl Launch {
         let held = earlier.ports.as_flattened().iter().map(reserve).collect::<Result<Vec<_>>>()?;
         let launch = Launch {
             circuit: options.circuit.clone().or(earlier.circuit),
+            has_circuit_flags: options.circuit != Request::default(),
             workers: options.workers.or(earlier.workers),
             ledger_made: earlier.ledger_made,
             ports: held.chunks(PORTS_A_COORDINATOR).map(|set| std::array::from_fn(|k| set[k].number)).collect(),
@@ -75,7 +80,7 @@ impl Launch {
         }
         let keys = Keys::open(location, circuits).await?;
         ensure!(
-            self.circuit == Request::default() || keys.are_for(&self.circuit)?,
+            !self.has_circuit_flags || keys.are_for(&self.circuit)?,
             "{location} holds keys for {keys}, which is not what the flags ask for; drop them, or use a new --dir"
         );
         Ok(keys)
