@@ -18,14 +18,12 @@ use crate::sum::Term;
 pub(crate) struct SmallConfig;
 pub(crate) type Small = Fp64<MontBackend<SmallConfig, 1>>;
 
-const PUBLIC: [Wire; 3] = [1, 2, 3];
-
 #[test]
 fn rows_allow_exactly_the_statements_that_the_constraints_allow() {
     let (mut fifths, mut shortened, mut telling) = (0, 0, 0);
     for seed in 0..3000 {
-        let (constraints, wires) = Maker::new(seed).circuit();
-        let (program, wiring) = lower(&constraints, wires, &PUBLIC);
+        let (constraints, wires, public) = Maker::new(seed).circuit();
+        let (program, wiring) = lower(&constraints, wires, &public);
         let mut expected = BTreeSet::new();
         let last_wire = |c: &Constraint<_>| [&c.a, &c.b, &c.c].into_iter().flat_map(Sum::wires).max().unwrap_or(0);
         let checks: Vec<Check> =
@@ -34,13 +32,13 @@ fn rows_allow_exactly_the_statements_that_the_constraints_allow() {
             let mut values = vec![Small::ZERO; program.template().variables as usize];
             wiring.assign(witness.to_vec(), &mut values);
             assert_eq!(program.solve(&mut values), Ok(()), "seed {seed}: a witness was lost");
-            expected.insert(witness[1..=PUBLIC.len()].to_vec());
+            expected.insert(public.map(|wire| witness[wire as usize]).to_vec());
         });
-        assert_eq!(statements(program.template(), PUBLIC.len()), expected, "seed {seed}");
+        assert_eq!(statements(program.template(), public.len()), expected, "seed {seed}");
 
         fifths += usize::from(!program.template().is_plain());
         telling += usize::from((1..7usize.pow(3)).contains(&expected.len()));
-        let mut system = import::import(&constraints, wires, &PUBLIC);
+        let mut system = import::import(&constraints, wires, &public);
         eliminate::eliminate(&mut system);
         let before = system.equations.clone();
         shorten::shorten(&mut system);
@@ -52,8 +50,8 @@ fn rows_allow_exactly_the_statements_that_the_constraints_allow() {
 #[test]
 fn the_count_of_rows_is_the_number_emitted() {
     for seed in 0..1000 {
-        let (constraints, wires) = Maker::new(seed).circuit();
-        let mut system = import::import(&constraints, wires, &PUBLIC);
+        let (constraints, wires, public) = Maker::new(seed).circuit();
+        let mut system = import::import(&constraints, wires, &public);
         eliminate::eliminate(&mut system);
         let expected: usize = system.equations.iter().map(emit::rows).sum();
         assert_eq!(emit::emit(system, &[]).0.template().rows.len(), expected, "seed {seed}");
@@ -107,10 +105,11 @@ struct Maker {
 
 impl Maker {
     fn new(seed: u64) -> Self {
-        Maker { rng: ChaCha8Rng::seed_from_u64(seed), wires: 4, live: PUBLIC.to_vec(), constraints: Vec::new() }
+        Maker { rng: ChaCha8Rng::seed_from_u64(seed), wires: 4, live: vec![1, 2, 3], constraints: Vec::new() }
     }
 
-    fn circuit(mut self) -> (Vec<Constraint<Small>>, u32) {
+    /// The constraints, the count of wires, and the public ones.
+    fn circuit(mut self) -> (Vec<Constraint<Small>>, u32, [Wire; 3]) {
         for _ in 0..self.rng.random_range(1..7) {
             let (a, b) = (self.sum(), self.sum());
             let result = match self.rng.random_range(0..10) {
@@ -129,7 +128,7 @@ impl Maker {
             let constraint = Constraint { a, b: self.sum(), c: self.sum() };
             self.constraints.push(constraint);
         }
-        (self.constraints, self.wires)
+        (self.constraints, self.wires, [1, 2, self.rng.random_range(3..self.wires)])
     }
 
     /// A new wire that is a multiple of `a·b`.

@@ -45,7 +45,10 @@ impl Options {
         eprintln!("\nReady: {workers} workers and {coordinators} coordinator(s) prove {}.", cluster.keys);
         description.warning.iter().for_each(|warning| eprintln!("{warning}."));
         eprintln!("\n  Dashboard   {}/#token={}", description.urls[0], description.token);
-        eprintln!("  A batch     tutti generate --dir {dir} --seed 1 --out batch");
+        match cluster.keys.recipe().kind.as_str() {
+            tutti_circom::KIND => eprintln!("  A batch     tutti circom pack --dir {dir} INPUTS.json --out batch"),
+            _ => eprintln!("  A batch     tutti generate --dir {dir} --seed 1 --out batch"),
+        }
         eprintln!("  Its proof   tutti submit --dir {dir} batch --wait > receipt.json");
         eprintln!("  Check it    tutti verify --key {dir}/keys/verifying-key.hex receipt.json");
         eprintln!("\nThe nodes' logs are in {dir}/logs. Ctrl-C stops the cluster.");
