@@ -111,6 +111,17 @@ impl<F: PrimeField> Builder<F> {
         c
     }
 
+    /// `qb·b + qb5·b^5 + qc·c + qk`, on wire A. One row.
+    ///
+    /// The prover pays for each distinct variable in a wire's column, so it helps to keep a variable on one wire.
+    pub fn compute_on_a(&mut self, gate: Gate<F>, b: Variable, c: Variable) -> Variable {
+        assert!([gate.qa, gate.qa5, gate.qm] == [F::ZERO; 3], "wire A is taken by the result");
+        let a = self.input();
+        let row = self.push(gate.qa(-F::ONE), [a, b, c]);
+        self.operations.push(Operation::SolveLinearA { row });
+        a
+    }
+
     /// The `a` for which a plain `gate` holds: the way to divide. One row.
     /// The divisor is `qa + qm·b`. If that and the dividend can both be zero, then `a` can be anything.
     pub fn divide(&mut self, gate: Gate<F>, b: Variable, c: Variable) -> Variable {

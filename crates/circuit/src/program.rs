@@ -25,6 +25,10 @@ pub(crate) enum Operation<F> {
     SolveC {
         row: u32,
     },
+    /// Finds wire A of a row whose only term in A is `−a`.
+    SolveLinearA {
+        row: u32,
+    },
     /// Finds wire A of each of some plain rows, then checks them: a divisor may have been zero.
     SolveA {
         rows: Range<u32>,
@@ -110,6 +114,7 @@ impl<F: PrimeField> Program<F> {
         for operation in &self.operations {
             match operation {
                 Operation::SolveC { row } => instances.solve_c(row_at(*row)),
+                Operation::SolveLinearA { row } => instances.solve_linear_a(row_at(*row)),
                 Operation::SolveA { rows } => {
                     instances.solve_a(rows.clone().map(row_at));
                     rows.clone().for_each(|row| check(&mut instances, row));
@@ -141,6 +146,12 @@ impl<'a, F: PrimeField> Instances<'a, F> {
     fn solve_c(&mut self, (gate, [a, b, c]): (&Gate<F>, [Variable; 3])) {
         self.sum_all_but_c(gate, a, b);
         self.store_sums(c);
+    }
+
+    fn solve_linear_a(&mut self, (gate, [a, b, c]): (&Gate<F>, [Variable; 3])) {
+        self.sum_all_but_c(&gate.qa(F::ZERO), a, b);
+        self.add_wire(gate.qc, c);
+        self.store_sums(a);
     }
 
     /// `a = −(qb·b + qc·c + qk) / (qa + qm·b)`, or zero if the divisor is.

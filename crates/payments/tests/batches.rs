@@ -153,7 +153,7 @@ fn the_gates_and_the_formats_are_pinned() {
     let (circuit, mut state) = (circuit::<Fr>(2), genesis::<Fr>(5));
     let batch = generate(&mut state, &circuit, Traffic::default());
     let digests = [&circuit.layout(0).template.digest()[..], &batch, &state.to_bytes()];
-    assert_eq!(digests.map(|bytes| blake3::hash(bytes).to_hex()[..8].to_owned()), ["c3591e38", "9d3ce753", "d4a4084f"]);
+    assert_eq!(digests.map(|bytes| blake3::hash(bytes).to_hex()[..8].to_owned()), ["8297531c", "9d3ce753", "d4a4084f"]);
 }
 
 fn mutate(bytes: &[u8], rng: &mut impl Rng) -> Vec<u8> {
