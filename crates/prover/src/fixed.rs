@@ -21,8 +21,6 @@ pub(crate) struct Tables<F> {
     pub variables: [Vec<u32>; 3],
     /// Each cell's successor in the template, by [`Cell::index`].
     successors: Vec<u32>,
-    high_bits: Vec<u32>,
-    low_bits: Vec<u32>,
     /// `u^s·ω^j` is one of these times one of `low_labels`, picked by the high and low bits of the cell's index.
     /// Both tables stay in the cache, where one table of `3·T` labels would be three more columns of memory.
     high_labels: Vec<F>,
@@ -49,16 +47,13 @@ impl<F: Scalar> Tables<F> {
         let omega = root_of_unity::<F>(rows_log2);
         let low_len = 1usize << (rows_log2 / 2);
         let coarse = |shift| powers(omega.pow([low_len as u64])).take(rows / low_len).map(move |power| power * shift);
-        let successors = template.successors(rows_log2);
         Tables {
             rows_log2,
             plain: template.is_plain(),
             palette: array::from_fn(|k| template.gates.iter().map(|g| g.selectors()[k]).chain([F::ZERO]).collect()),
             gates: padded(template.rows.iter().map(|row| row.gate).collect(), template.gates.len() as u32),
             variables: array::from_fn(|s| padded(template.rows.iter().map(|row| row.wires[s]).collect(), UNUSED)),
-            high_bits: successors.iter().map(|index| index >> (rows_log2 / 2)).collect(),
-            low_bits: successors.iter().map(|index| index & (low_len as u32 - 1)).collect(),
-            successors,
+            successors: template.successors(rows_log2),
             high_labels: column_shifts::<F>().into_iter().flat_map(coarse).collect(),
             low_labels: powers(omega).take(low_len).collect(),
             template,
@@ -76,9 +71,9 @@ impl<F: Scalar> Tables<F> {
 
     /// The template's own permutation column, before any [`Relabelling`].
     pub fn sigma<'a>(&'a self, rows: &'a Formula<'a, F>, column: usize) -> Expr<'a, F> {
-        let cells = column * self.rows()..(column + 1) * self.rows();
-        rows.lookup(&self.high_labels, &self.high_bits[cells.clone()])
-            * rows.lookup(&self.low_labels, &self.low_bits[cells])
+        let (cells, split) = (&self.successors[column * self.rows()..][..self.rows()], self.low_labels.len().ilog2());
+        rows.lookup_bits(&self.high_labels, cells, split..u32::BITS)
+            * rows.lookup_bits(&self.low_labels, cells, 0..split)
     }
 
     /// [`Tables::sigma`] in one cell.

@@ -5,14 +5,9 @@ use std::ops::Range;
 #[derive(Clone, Copy)]
 pub(crate) enum Input<'a, F> {
     /// The rotation is less than the length.
-    Column {
-        values: &'a [F],
-        rotation: usize,
-    },
-    Lookup {
-        table: &'a [F],
-        indices: &'a [u32],
-    },
+    Column { values: &'a [F], rotation: usize },
+    /// Each index is shifted right, and then masked.
+    Lookup { table: &'a [F], indices: &'a [u32], shift: u32, mask: u32 },
 }
 
 impl<'a, F: Copy> Input<'a, F> {
@@ -31,8 +26,11 @@ impl<'a, F: Copy> Input<'a, F> {
     pub(crate) fn gather(&self, rows: Range<usize>, cells: &mut [F]) {
         match *self {
             Self::Column { .. } => cells.iter_mut().zip(rows).for_each(|(cell, row)| *cell = self.run_from(row)[0]),
-            Self::Lookup { table, indices } => {
-                cells.iter_mut().zip(&indices[rows]).for_each(|(cell, &index)| *cell = table[index as usize]);
+            Self::Lookup { table, indices, shift, mask } => {
+                cells
+                    .iter_mut()
+                    .zip(&indices[rows])
+                    .for_each(|(cell, &index)| *cell = table[(index >> shift & mask) as usize]);
             }
         }
     }

@@ -75,8 +75,14 @@ impl<'a, F: Scalar> Formula<'a, F> {
 
     /// `table[indices[row]]`. Running it panics on an index outside the table.
     pub fn lookup(&'a self, table: &'a [F], indices: &'a [u32]) -> Expr<'a, F> {
+        self.lookup_bits(table, indices, 0..u32::BITS)
+    }
+
+    /// [`Formula::lookup`] by only these bits of each index, of which there is at least one.
+    pub fn lookup_bits(&'a self, table: &'a [F], indices: &'a [u32], bits: Range<u32>) -> Expr<'a, F> {
         assert_eq!(indices.len(), self.rows, "a lookup has an index for each row");
-        self.push(Node::Input(Input::Lookup { table, indices }))
+        let (shift, mask) = (bits.start, u32::MAX >> (u32::BITS - (bits.end - bits.start)));
+        self.push(Node::Input(Input::Lookup { table, indices, shift, mask }))
     }
 
     /// `first * ratio^row`.
