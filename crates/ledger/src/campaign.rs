@@ -23,7 +23,9 @@ const LOOKS_MIN: u32 = 5;
 struct Watch {
     seat: Option<Bytes>,
     beat: Option<Bytes>,
+    /// When the beat was last seen to be another. If the store was silent since, so may the leader have been.
     since: Instant,
+    looked: Instant,
     looks: u32,
 }
 
@@ -32,7 +34,7 @@ impl Ledger {
     ///
     /// A leader that has resigned is not waited for, and neither is an earlier process of the same `name`.
     pub async fn campaign(&self, name: &str, address: &str) -> Term {
-        let mut watch = Watch { seat: None, beat: None, since: Instant::now(), looks: 0 };
+        let mut watch = Watch { seat: None, beat: None, since: Instant::now(), looked: Instant::now(), looks: 0 };
         loop {
             match self.look(name, address, &mut watch).await {
                 Ok(Some(term)) => return term,
@@ -51,9 +53,9 @@ impl Ledger {
         let mut entries: BTreeMap<_, _> = self.read_all(SEAT.into()..only(BEAT).end).await?.into_iter().collect();
         let (seat, beat) = (entries.remove(SEAT), entries.remove(BEAT));
         if (&seat, &beat) != (&watch.seat, &watch.beat) {
-            *watch = Watch { seat, beat, since: Instant::now(), looks: 0 };
+            *watch = Watch { seat, beat, since: watch.looked, looks: 0, ..*watch };
         }
-        watch.looks = watch.looks.saturating_add(1);
+        (watch.looked, watch.looks) = (Instant::now(), watch.looks.saturating_add(1));
         let seat = watch.seat.as_ref().map_or(Ok(Seat::Vacant { epoch: 0 }), |bytes| decode(SEAT, bytes))?;
         if !self.is_free(&seat, name, watch) {
             return Ok(None);

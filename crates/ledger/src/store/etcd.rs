@@ -49,7 +49,7 @@ impl EtcdStore {
             let clients: Result<_, _> = members.iter().map(|member| Client::new(member, identity)).collect();
             clients.map(|clients| Lane { clients, patience: Duration::from_millis(patience_ms) })
         };
-        Ok(Self { small: lane(100)?, bulk: lane(500)?, favourite: Arc::default(), raft_term: AtomicU64::default() })
+        Ok(Self { small: lane(100)?, bulk: lane(1000)?, favourite: Arc::default(), raft_term: AtomicU64::default() })
     }
 
     async fn send(&self, lane: &Lane, txn: Txn) -> Result<TxnAnswer, StoreError> {
