@@ -113,8 +113,7 @@ impl Guard {
 
     async fn session(&self, etcd: &mut Option<Child>) -> Result<Infallible, Error> {
         process::check_stopped(&self.options)?;
-        let dir = self.options.etcd_dir();
-        let disk = tokio::task::spawn_blocking(move || disk::read(&dir)).await.map_err(std::io::Error::from)?;
+        let disk = disk::load(&self.options.etcd_dir()).await;
         self.report.send_modify(|report| report.state = State::Stopped(disk));
         let round = tokio::select! {
             () = self.wait_for_others() => None,
@@ -171,11 +170,12 @@ impl Guard {
         tracing::info!("the other two work; joining them as a new member");
         self.report.send_modify(|report| report.state = State::Learning);
         let id = rejoin::enrol(&self.peers, self.me).await?;
-        process::wipe(&self.options.etcd_dir()).await?;
+        let dir = self.options.etcd_dir();
+        process::wipe(&dir).await?;
         let etcd = etcd.insert(process::spawn(&self.options, &self.identity, &Birth::join_all(&self.options))?);
         tokio::select! {
             status = etcd.wait() => return Err(Error::Exited(status?)),
-            () = rejoin::promote(&self.peers, self.me, id) => {}
+            () = rejoin::promote(&self.peers, self.me, id, &dir) => {}
         }
         tracing::info!("caught up, and voting");
         self.report.send_modify(|report| report.state = State::Voting);

@@ -11,9 +11,6 @@ use tutti_ledger::credentials::Identity;
 
 use crate::{Error, Options};
 
-/// Has the kernel kill etcd when its guard dies, however it dies. setpriv is in util-linux, on every Linux system.
-const TIED_TO_PARENT: [&str; 4] = ["setpriv", "--pdeathsig", "KILL", "--"];
-
 const FIXED_FLAGS: [&str; 14] = [
     // A dead leader is replaced in 0.5 to 1 s, and a member that was cut off does not force an election on its return.
     "--heartbeat-interval=50",
@@ -37,13 +34,22 @@ const FIXED_FLAGS: [&str; 14] = [
 
 /// Checks that etcd can be run from `path`, and says how to install it if not.
 pub fn find_etcd(path: &Path) -> Result<(), Error> {
-    let mut command = std::process::Command::new(TIED_TO_PARENT[0]);
-    let why = match command.args(&TIED_TO_PARENT[1..]).arg(path).arg("--version").output() {
+    let why = match tied_to_us(path).arg("--version").output() {
         Ok(output) if output.status.success() => return Ok(()),
         Ok(output) => String::from_utf8_lossy(&output.stderr).rsplit(": ").next().unwrap_or_default().trim().into(),
         Err(error) => format!("it is started through setpriv, from util-linux, which fails: {error}"),
     };
     Err(Error::NoEtcd { path: path.into(), why })
+}
+
+/// A command that the kernel kills when this process dies, however it dies.
+///
+/// setpriv, from util-linux, asks for that. The shell then checks that we did not die before it asked.
+fn tied_to_us(program: &Path) -> std::process::Command {
+    let mut command = std::process::Command::new("setpriv");
+    command.args(["--pdeathsig", "KILL", "sh", "-c", r#"[ "$PPID" = "$0" ] && exec "$@""#]);
+    command.arg(std::process::id().to_string()).arg(program);
+    command
 }
 
 /// What etcd is told of its cluster. It heeds this only when its disk is empty.
@@ -65,8 +71,8 @@ impl Birth {
 pub fn spawn(options: &Options, identity: &Identity, birth: &Birth) -> Result<Child, Error> {
     let tls = options.data_dir.join("tls");
     identity.save(&tls)?;
-    let mut command = Command::new(TIED_TO_PARENT[0]);
-    command.args(&TIED_TO_PARENT[1..]).arg(&options.etcd).args(FIXED_FLAGS).args(flags(options, birth));
+    let mut command = Command::from(tied_to_us(&options.etcd));
+    command.args(FIXED_FLAGS).args(flags(options, birth));
     command.arg("--data-dir").arg(options.etcd_dir());
     for (flag, file) in [("trusted-ca-file", "ca.pem"), ("cert-file", "cert.pem"), ("key-file", "key.pem")] {
         command.arg(format!("--{flag}")).arg(tls.join(file)).arg(format!("--peer-{flag}")).arg(tls.join(file));

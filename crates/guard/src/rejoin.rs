@@ -2,16 +2,18 @@
 //!
 //! Each step is in etcd's own log, so a guard that dies midway just begins again.
 
+use std::path::Path;
 use std::time::Duration;
 
 use tokio::time::sleep;
-use tutti_ledger::etcd::messages::{Member, MemberAdd, MemberList, MemberPromote, MemberRemove, Status};
+use tutti_ledger::etcd::messages::{Member, MemberAdd, MemberList, MemberListAnswer, MemberPromote, MemberRemove};
 
+use crate::disk::{self, Disk};
 use crate::peers::Peers;
 use crate::{Error, MEMBERS};
 
 const DEADLINE: Duration = Duration::from_secs(3);
-const POLL_PERIOD: Duration = Duration::from_millis(50);
+const POLL_PERIOD: Duration = Duration::from_millis(200);
 
 /// The two places that are not `me`.
 pub fn others(me: usize) -> [usize; 2] {
@@ -52,20 +54,22 @@ pub async fn enrol(peers: &Peers, me: usize) -> Result<u64, Error> {
     others_work(peers, me).await.then_some(id).ok_or(Error::StartOver("the other two no longer work"))
 }
 
-/// Waits until our learner has caught up, and makes it a voter.
-pub async fn promote(peers: &Peers, me: usize, id: u64) {
-    loop {
+/// Waits until the learner `id`, whose files are in `dir`, has caught up, and makes it a voter.
+pub async fn promote(peers: &Peers, me: usize, id: u64, dir: &Path) {
+    // Once its disk holds its own enrolment, it holds every write from before. etcd 3.4.23 cannot be left to judge:
+    // it would promote a learner that has not even started.
+    while !matches!(disk::load(dir).await, Disk::Holds(log) if log.member_id == id && log.members.contains_key(&id)) {
         sleep(POLL_PERIOD).await;
-        // etcd serves no client until it has applied an entry of its own, so an answer shows that it has caught up.
-        // etcd 3.4.23 would promote a learner that has not even started.
-        let Ok(status) = peers.etcd[me].call(Status {}, DEADLINE).await else { continue };
-        if !status.is_learner {
+    }
+    for place in others(me).into_iter().cycle() {
+        let etcd = &peers.etcd[place];
+        // If an earlier answer was lost, only the list shows that it worked.
+        let votes = |list: MemberListAnswer| list.members.iter().any(|member| member.id == id && !member.is_learner);
+        if etcd.call(MemberPromote { id }, DEADLINE).await.is_ok()
+            || etcd.call(MemberList {}, DEADLINE).await.is_ok_and(votes)
+        {
             return;
         }
-        for place in others(me) {
-            if peers.etcd[place].call(MemberPromote { id }, DEADLINE).await.is_ok() {
-                break;
-            }
-        }
+        sleep(POLL_PERIOD).await;
     }
 }

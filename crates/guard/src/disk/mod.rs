@@ -1,4 +1,4 @@
-//! What a stopped member's disk holds, read as etcd would read it at its next start.
+//! What a member's disk holds, read as etcd would read it at its next start.
 //!
 //! The newest snapshot that the log vouches for gives the members at some index; the log's entries after it give the
 //! rest. Nothing here writes.
@@ -38,8 +38,13 @@ pub struct Log {
     pub members_at_end: Members,
 }
 
-/// Reads the data folder of an etcd that is not running.
-pub fn read(dir: &Path) -> Disk {
+/// Reads etcd's data folder. While etcd runs, the answer may be out of date, or `Damaged` by a file that has moved.
+pub async fn load(dir: &Path) -> Disk {
+    let dir = dir.to_owned();
+    tokio::task::spawn_blocking(move || read(&dir)).await.unwrap_or_else(|error| Disk::Damaged(error.to_string()))
+}
+
+fn read(dir: &Path) -> Disk {
     let dir = dir.join("member");
     match dir.join("wal").try_exists() {
         Ok(false) => Disk::Blank,

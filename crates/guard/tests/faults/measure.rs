@@ -6,13 +6,13 @@ use std::time::Duration;
 use tokio::time::{Instant, sleep};
 use tutti_ledger::credentials::Identity;
 use tutti_ledger::etcd::Client;
-use tutti_ledger::etcd::messages::Status;
+use tutti_ledger::etcd::messages::{MemberList, Status};
 use tutti_ledger::store::{EtcdStore, Store};
 use tutti_ledger::{Accepted, Ledger, Options, Term};
 
 use crate::hosts::{hosts, on_host};
 use crate::load::{Load, sized_batch};
-use crate::rig::{Rig, run, signal};
+use crate::rig::{Rig, run, signal, until};
 
 const BODY_BYTES: usize = 35_000_000;
 
@@ -48,13 +48,14 @@ async fn etcd_leader(rig: &Rig) -> (usize, u64) {
 async fn saving() {
     let Some(rig) = hosts() else { return };
     let rig = rig.found().await;
-    for rate in ["none", "120MBps", "60MBps"] {
+    for rate in ["none", "60MBps", "6MBps"] {
         if rate != "none" {
             let shape = |device| format!("tc qdisc replace dev {device} root tbf rate {rate} burst 256k latency 50ms");
             (0..3).for_each(|host| on_host(host, &shape("eth")));
             run(&shape("switch"));
         }
-        for (chunk_kib, chunks_in_flight) in [(128, 8), (128, 16), (128, 32), (256, 16), (512, 8)] {
+        let shapes = [(128, 16), (128, 8), (128, 32), (256, 16), (512, 8)];
+        for (chunk_kib, chunks_in_flight) in shapes.into_iter().take(if rate == "6MBps" { 1 } else { shapes.len() }) {
             time_saving(
                 &rig,
                 None,
@@ -203,10 +204,20 @@ async fn time_restart(rig: &mut Rig, members: &[usize]) {
     members.iter().for_each(|&member| rig.kill(member));
     let start = Instant::now();
     rig.start_all();
-    crate::rig::until("a quorum", async || rig.working().await.contains(&true)).await;
+    until("a quorum", async || rig.working().await.contains(&true)).await;
     let quorum = start.elapsed();
+    let identity = Identity::load(rig.dir.path()).unwrap();
+    let leader = Client::new(&rig.cluster.members[etcd_leader(rig).await.0], &identity).unwrap();
+    let list =
+        async || leader.call(MemberList {}, Duration::from_secs(1)).await.map_or(Vec::new(), |list| list.members);
+    until("a learner", async || list().await.iter().any(|member| member.is_learner)).await;
+    until("its promotion", async || list().await.iter().filter(|member| !member.is_learner).count() == 3).await;
+    let voters = start.elapsed();
     rig.healed().await;
-    println!("restart of {members:?}: a quorum after {quorum:.1?}, three voters after {:.1?}", start.elapsed());
+    println!(
+        "restart of {members:?}: quorum {quorum:.1?}, three voters {voters:.1?}, all serving {:.1?}",
+        start.elapsed()
+    );
 }
 
 /// The largest of the three members, in each respect.

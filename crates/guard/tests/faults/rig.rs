@@ -33,6 +33,7 @@ async fn guard_process() {
 
 pub struct Rig {
     pub cluster: Cluster,
+    /// Holds the credentials, disks and logs, and comes first in the guards' PATH.
     pub dir: TempDir,
     pub quota_mib: u64,
     /// Whether member K runs in the network namespace "hostK".
@@ -97,6 +98,7 @@ impl Rig {
             "--nocapture",
         ]);
         let log = File::options().create(true).append(true).open(self.log(member)).unwrap();
+        command.env("PATH", format!("{}:{}", self.dir.path().display(), std::env::var("PATH").unwrap()));
         command.env(GUARD_FLAGS, flags).stdout(Stdio::null()).stderr(log);
         self.guards[member].get_or_insert_with(|| command.spawn().unwrap());
     }
