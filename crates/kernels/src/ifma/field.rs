@@ -232,7 +232,7 @@ impl<F: Modulus<N>, const N: usize> Spread<F, N> {
     #[inline(always)]
     pub(crate) fn times(&self, other: &Lanes<F, N>) -> Lanes<F, N> {
         let mut columns = Columns::before_clearing(1);
-        columns.add_scaled(other, self);
+        columns.add_scaled(0, other, self);
         columns.clear(0);
         columns.finish()
     }
@@ -259,10 +259,24 @@ impl<F: Modulus<N>, const N: usize> Columns<F, N> {
         each!(j in 0..N => self.sums[at + j + 1] = self.sums[at + j + 1].add_high(limb, lanes.0[j]));
     }
 
-    /// Adds a product with a spread constant, which only the last column to be cleared divides: 2 N^2 IFMA.
+    /// Adds a square to columns that are still zero: N (N + 1) IFMA.
     #[inline(always)]
-    pub(crate) fn add_scaled(&mut self, lanes: &Lanes<F, N>, factor: &Spread<F, N>) {
-        each!(i in 0..N => self.add_row(self.cleared - 1, lanes.0[i], &Lanes::splat(&factor.0[i])));
+    pub(crate) fn start_with_square(&mut self, lanes: &Lanes<F, N>) {
+        let (sums, limbs) = (&mut self.sums, &lanes.0);
+        each!(i in 0..N => each!(j in 0..i => {
+            sums[i + j] = sums[i + j].add_low(limbs[i], limbs[j]);
+            sums[i + j + 1] = sums[i + j + 1].add_high(limbs[i], limbs[j]);
+        }));
+        each!(i in 0..N => {
+            sums[2 * i] = (sums[2 * i] + sums[2 * i]).add_low(limbs[i], limbs[i]);
+            sums[2 * i + 1] = (sums[2 * i + 1] + sums[2 * i + 1]).add_high(limbs[i], limbs[i]);
+        });
+    }
+
+    /// Adds a product with a spread constant at column `at`, the last to be cleared: 2 N^2 IFMA.
+    #[inline(always)]
+    pub(crate) fn add_scaled(&mut self, at: usize, lanes: &Lanes<F, N>, factor: &Spread<F, N>) {
+        each!(i in 0..N => self.add_row(at, lanes.0[i], &Lanes::splat(&factor.0[i])));
     }
 
     /// Clears the lowest column left, which must be complete: 2 N IFMA.

@@ -228,7 +228,12 @@ impl<F: Scalar> Sum<F> {
     #[inline(always)]
     fn multiply(&self, registers: &[Register<F>], at: usize) -> Scalars<F> {
         let mut columns = Columns::before_clearing(5);
-        for &[a, b] in &self.products {
+        let mut products = &self.products[..];
+        if let [[a, b], ref rest @ ..] = *products && a == b {
+            columns.start_with_square(&registers[a][at]);
+            products = rest;
+        }
+        for &[a, b] in products {
             let (a, b) = (&registers[a][at], &registers[b][at]);
             each!(i in 0..5 => columns.add_row(i, a.0[i], b));
         }
@@ -238,7 +243,7 @@ impl<F: Scalar> Sum<F> {
             return Scalars::ZERO;
         }
         for (register, factor) in &self.scaled {
-            columns.add_scaled(&registers[*register][at], factor);
+            columns.add_scaled(4, &registers[*register][at], factor);
         }
         columns.clear(4);
         columns.finish()
