@@ -17,7 +17,7 @@ use tutti_kernels::{
     Backend, Column, Domain, Expr, Formula, batch_invert, divide_by_linear, dot, evaluate_at, running_product,
 };
 
-const TIME_PER_KERNEL: Duration = Duration::from_millis(700);
+const TIME_PER_KERNEL: Duration = Duration::from_millis(300);
 
 fn main() {
     let number = |index, default| env::args().nth(index).map_or(default, |text| text.parse().expect("a number"));

@@ -6,7 +6,7 @@ use std::hint::black_box;
 
 use super::{
     field::Spread,
-    scalars::{LOADED_BOUND, SCALED_BOUND, SHRUNK_BOUND, Scalars, SpreadLanes, prefetch, with_scratch},
+    scalars::{LOADED_BOUND, SCALED_BOUND, SHRUNK_BOUND, Scalars, SpreadLanes, knob, prefetch, with_scratch},
     vector::{each, ifma},
 };
 use crate::{
@@ -15,7 +15,7 @@ use crate::{
 };
 
 /// A strip's rows are too far apart for the processor to see them coming.
-const PREFETCH_ROWS: usize = 8;
+const _X: usize = 8;
 
 /// A part of a tile this long stays in the first-level cache, so it is finished layer by layer.
 const LEAF_LEN_MAX: usize = 64;
@@ -59,7 +59,8 @@ impl<F: Scalar> Passes<F> for Ntt<'_, F> {
 impl<F: Scalar> Ntt<'_, F> {
     ifma! {
         fn load_input(&self, input: &[F], tile: &mut [Scalars<F>]) {
-            let width = self.transform.width;
+            let (nt1, nt2, PREFETCH_ROWS) = (knob(0)==1, knob(1)==1, knob(2));
+let width = self.transform.width;
             for (row, slot) in tile.iter_mut().enumerate() {
                 prefetch::<F, STRIP_WIDTH>(input.as_ptr().wrapping_add((row + PREFETCH_ROWS) * width));
                 let values = Scalars::load(eight(input, row * width));
@@ -71,17 +72,19 @@ impl<F: Scalar> Ntt<'_, F> {
         }
 
         fn store_transposed(&self, tile: &[Scalars<F>], rows: &mut [F]) {
-            let len = tile.len();
+            let (nt1, nt2, PREFETCH_ROWS) = (knob(0)==1, knob(1)==1, knob(2));
+let len = tile.len();
             for index in (0..len).step_by(2) {
                 let ahead = rows.as_ptr().wrapping_add(index + PREFETCH_ROWS);
-                each!(row in 0..STRIP_WIDTH => prefetch::<F, 2>(ahead.wrapping_add(row * len)));
+                if !nt1 { each!(row in 0..STRIP_WIDTH => prefetch::<F, 2>(ahead.wrapping_add(row * len))); }
                 let pair = [tile[self.transform.slot(index, len)], tile[self.transform.slot(index + 1, len)]];
-                Scalars::store_across(pair, &mut rows[index..], len);
+                if nt1 {Scalars::stream_across(pair, &mut rows[index..], len)} else {Scalars::store_across(pair, &mut rows[index..], len)};
             }
         }
 
         fn load_twisted(&self, strip: &mut Strip<F>, tile: &mut [Scalars<F>]) {
-            let ratios = SpreadLanes::new(Scalars::load(eight(&self.transform.twist_ratios, strip.column)));
+            let (nt1, nt2, PREFETCH_ROWS) = (knob(0)==1, knob(1)==1, knob(2));
+let ratios = SpreadLanes::new(Scalars::load(eight(&self.transform.twist_ratios, strip.column)));
             let mut twists = Scalars::load(eight(&self.transform.twist_firsts, strip.column));
             for (row, slot) in tile.iter_mut().enumerate() {
                 prefetch::<F, STRIP_WIDTH>(strip.address(row + PREFETCH_ROWS));
@@ -92,13 +95,14 @@ impl<F: Scalar> Ntt<'_, F> {
         }
 
         fn store_output(&self, tile: &[Scalars<F>], strip: &mut Strip<F>) {
-            for row in 0..tile.len() {
-                prefetch::<F, STRIP_WIDTH>(strip.address(row + PREFETCH_ROWS));
+            let (nt1, nt2, PREFETCH_ROWS) = (knob(0)==1, knob(1)==1, knob(2));
+for row in 0..tile.len() {
+                if !nt2 { prefetch::<F, STRIP_WIDTH>(strip.address(row + PREFETCH_ROWS)); }
                 let mut values = tile[self.transform.slot(row, tile.len())];
                 if let Some(factor) = self.after.get(row) {
                     values = factor.times(&values.ripple());
                 }
-                values.store(strip.row(row));
+                if nt2 {values.stream(strip.row(row))} else {values.store(strip.row(row))};
             }
         }
 

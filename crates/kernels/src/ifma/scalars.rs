@@ -43,6 +43,18 @@ impl<F: Scalar> Scalars<F> {
         unsafe { cells.as_mut_ptr().cast::<[Vector; 4]>().write_unaligned(self.lines()) }
     }
 
+    #[inline(always)]
+    pub(super) fn stream(self, cells: &mut [F; 8]) {
+        let lines = self.lines();
+        each!(i in 0..4 => unsafe { _mm512_stream_si512(cells.as_mut_ptr().cast::<__m512i>().add(i), lines[i].0) });
+    }
+    #[inline(always)]
+    pub(super) fn stream_across(pair: [Self; 2], cells: &mut [F], stride: usize) {
+        let ([a, b, c, d], [e, f, g, h]) = (pair[0].to_library(), pair[1].to_library());
+        let (cells, lines) = (&mut cells[..7 * stride + 2], transpose([a, b, c, d, e, f, g, h]));
+        each!(row in 0..8 => unsafe { _mm512_stream_si512(cells.as_mut_ptr().add(row * stride).cast(), lines[row].0) });
+    }
+
     /// The four cache lines of eight scalars in a row.
     #[inline(always)]
     fn lines(self) -> [Vector; 4] {
@@ -207,4 +219,9 @@ fn transpose(mut rows: [Vector; 8]) -> [Vector; 8] {
     each!(i in 0..8 => if i & 2 == 0 { [rows[i], rows[i ^ 2]] = zip::<2>(rows[i], rows[i ^ 2]) });
     each!(i in 0..8 => if i & 4 == 0 { [rows[i], rows[i ^ 4]] = zip::<4>(rows[i], rows[i ^ 4]) });
     rows
+}
+
+pub(super) fn knob(i: usize) -> usize {
+    static K: std::sync::LazyLock<Vec<usize>> = std::sync::LazyLock::new(|| std::env::var("K").unwrap_or("0,0,8,0,1,0".into()).split(',').map(|x| x.parse().unwrap()).collect());
+    K[i]
 }
