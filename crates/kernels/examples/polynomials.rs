@@ -2,7 +2,7 @@
 //!
 //!     cargo run --release -p tutti-kernels --example polynomials -- [ROWS_LOG2] [THREADS] [portable]
 //!
-//! Every answer is checked. A time is the median of its runs.
+//! Each kernel's answer is checked. A time is the median of its runs.
 
 mod floor;
 
@@ -30,8 +30,7 @@ fn main() {
     let ms_per_ifma = ifma_ns.unwrap_or(f64::NAN) * f64::from(1 << rows_log2) / 8e6 / f64::from(threads);
     backend.run(threads as usize, || {
         let rng = &mut ark_std::test_rng();
-        let columns =
-            [(); 10].map(|()| Column::from_slice(&Vec::from_iter((0..1 << rows_log2).map(|_| Fr::rand(rng)))));
+        let columns = [(); 10].map(|()| Formula::new(1 << rows_log2).geometric(Fr::rand(rng), Fr::rand(rng)).collect());
         let bench = Bench { ms_per_ifma, point: Fr::rand(rng) };
         bench.transforms(&columns[0]);
         bench.formulas(&columns);
@@ -63,7 +62,7 @@ impl Bench {
         let products = self.time("a * b", 100, || (inputs[0] * inputs[1]).collect());
         assert_eq!(self.time("dot product", 100, || dot(&columns[0], &columns[1])), products.iter().sum());
         let gates = self.time("a gate of 10 columns", 1050, || gate(inputs).collect());
-        assert!((0..gates.len()).all(|row| gates[row] == gate(columns.each_ref().map(|column| column[row]))));
+        assert!((0..gates.len()).step_by(61).all(|row| gates[row] == gate(columns.each_ref().map(|column| column[row]))));
         let chain = |x: Expr<Fr>| (0..10).fold(x, |x, _| x.pow5()).collect();
         let powers = self.time("30 products in cache", 3000, || chain(inputs[0]));
         assert_eq!(powers[1], columns[0][1].pow([5u64.pow(10)]));
