@@ -30,9 +30,10 @@ fn main() {
     let ms_per_ifma = ifma_ns.unwrap_or(f64::NAN) * f64::from(1 << rows_log2) / 8e6 / f64::from(threads);
     backend.run(threads as usize, || {
         let rng = &mut ark_std::test_rng();
-        let columns = [(); 10].map(|()| Formula::new(1 << rows_log2).geometric(Fr::rand(rng), Fr::rand(rng)).collect());
+        let columns = [0,1,1,1,1,1,1,1,1,1].map(|i| Formula::new(if i == 1 && env::var("N").is_ok() {1} else {1 << rows_log2}).geometric(Fr::rand(rng), Fr::rand(rng)).collect());
         let bench = Bench { ms_per_ifma, point: Fr::rand(rng) };
         bench.transforms(&columns[0]);
+        if env::var("N").is_ok() { std::process::exit(0) }
         bench.formulas(&columns);
         bench.scans(&columns[0]);
     });

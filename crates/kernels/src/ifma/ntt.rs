@@ -140,15 +140,60 @@ for row in 0..tile.len() {
         fn two_layers(&self, values: &mut [Scalars<F>], quarter: usize, first_block: usize, bound: u64) -> u64 {
             // Only the first quarter is never multiplied, so it alone carries the bound on to the next layers.
             debug_assert!(bound + SCALED_BOUND <= Scalars::<F>::FACTOR_BOUND);
-            let shrink = bound + 3 * SCALED_BOUND > Scalars::<F>::FACTOR_BOUND;
+            let mode = knob(6); let shrink = bound + 3 * SCALED_BOUND > Scalars::<F>::FACTOR_BOUND;
             for (values, block) in values.chunks_exact_mut(4 * quarter).zip(first_block..) {
                 if block == 0 {
                     self.block::<true>(values, block, shrink);
+                } else if mode == 1 {
+                    if shrink { self.block2::<true>(values, block) } else { self.block2::<false>(values, block) };
+                } else if mode == 2 && !shrink {
+                    self.block::<false>(values, block, false);
+                } else if mode == 3 && !shrink && quarter > 1 {
+                    self.block3(values, block);
+                } else if mode == 3 {
+                    if shrink { self.block2::<true>(values, block) } else { self.block2::<false>(values, block) };
                 } else {
                     self.block::<false>(values, block, shrink);
                 }
             }
             2 * SCALED_BOUND + if shrink { SHRUNK_BOUND } else { bound }
+        }
+    }
+
+    #[inline(always)]
+    fn block2<const SHRINK: bool>(&self, values: &mut [Scalars<F>], block: usize) {
+        let quarter = values.len() / 4;
+        let (low, high) = values.split_at_mut(2 * quarter);
+        let ((a, b), (c, d)) = (low.split_at_mut(quarter), high.split_at_mut(quarter));
+        let twiddles = (&self.twiddles[block], &self.twiddles[2 * block], &self.twiddles[2 * block + 1]);
+        for (((a, b), c), d) in a.iter_mut().zip(b).zip(c).zip(d) {
+            let (outer, left, right) = black_box(twiddles);
+            let [d0, c0] = Spread::times_both([outer, outer], [d.ripple(), c.ripple()]);
+            let [b1, d1] = butterfly(*b, d0);
+            let inner = [b1.ripple(), d1.ripple()];
+            let [a1, c1] = butterfly(if SHRINK { a.shrink() } else { *a }, c0);
+            let [b2, d2] = Spread::times_both([left, right], inner);
+            [*a, *b] = butterfly(a1, b2);
+            [*c, *d] = butterfly(c1, d2);
+        }
+    }
+
+    #[inline(always)]
+    fn block3(&self, values: &mut [Scalars<F>], block: usize) {
+        let quarter = values.len() / 4;
+        let (low, high) = values.split_at_mut(2 * quarter);
+        Self::layer(low, high, &self.twiddles[block]);
+        let ((a, b), (c, d)) = (low.split_at_mut(quarter), high.split_at_mut(quarter));
+        Self::layer(a, b, &self.twiddles[2 * block]);
+        Self::layer(c, d, &self.twiddles[2 * block + 1]);
+    }
+    #[inline(always)]
+    fn layer(low: &mut [Scalars<F>], high: &mut [Scalars<F>], twiddle: &Spread<F, 5>) {
+        for ([a, b], [c, d]) in low.as_chunks_mut().0.iter_mut().zip(high.as_chunks_mut().0) {
+            let twiddle = black_box(twiddle);
+            let [c0, d0] = Spread::times_both([twiddle, twiddle], [c.ripple(), d.ripple()]);
+            [*a, *c] = butterfly(*a, c0);
+            [*b, *d] = butterfly(*b, d0);
         }
     }
 

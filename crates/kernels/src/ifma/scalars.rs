@@ -185,9 +185,9 @@ pub(super) fn prefetch<F, const N: usize>(start: *const F) {
 
 /// Lends this thread's scratch space, which holds whatever it last held. `work` must not call rayon.
 pub(super) fn with_scratch<F: Scalar, T>(len: usize, work: impl FnOnce(&mut [Scalars<F>]) -> T) -> T {
-    thread_local!(static SCRATCH: RefCell<Vec<[Vector; 5]>> = const { RefCell::new(Vec::new()) });
+    thread_local!(static SCRATCH: RefCell<crate::buffer::Buffer<[Vector; 5]>> = RefCell::new(crate::buffer::Buffer::zeroed(0)));
     SCRATCH.with_borrow_mut(|scratch| {
-        scratch.resize(len.max(scratch.len()), [Vector::ZERO; 5]);
+        if scratch.len() < len { *scratch = crate::buffer::Buffer::zeroed(if knob(7) == 1 { len.max(14000) } else { len }); }
         work(bytemuck::must_cast_slice_mut(&mut scratch[..len]))
     })
 }
@@ -222,6 +222,6 @@ fn transpose(mut rows: [Vector; 8]) -> [Vector; 8] {
 }
 
 pub(super) fn knob(i: usize) -> usize {
-    static K: std::sync::LazyLock<Vec<usize>> = std::sync::LazyLock::new(|| std::env::var("K").unwrap_or("0,0,8,0,1,0".into()).split(',').map(|x| x.parse().unwrap()).collect());
+    static K: std::sync::LazyLock<Vec<usize>> = std::sync::LazyLock::new(|| std::env::var("K").unwrap_or("0,0,8,1,1,0,0,0".into()).split(',').map(|x| x.parse().unwrap()).collect());
     K[i]
 }
