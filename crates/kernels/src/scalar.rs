@@ -2,6 +2,8 @@
 
 use ark_ff::{BigInt, PrimeField};
 
+use crate::portable::branchless::Branchless;
+
 /// The scalar field of a supported curve.
 ///
 /// The trait is sealed because the kernels read an element as four words in Montgomery form.
@@ -12,9 +14,9 @@ impl Scalar for ark_bn254::Fr {}
 impl Scalar for ark_bls12_381::Fr {}
 
 #[cfg(target_arch = "x86_64")]
-trait Sealed: crate::ifma::modulus::Modulus<5> {}
+trait Sealed: Branchless + crate::ifma::modulus::Modulus<5> {}
 #[cfg(not(target_arch = "x86_64"))]
-trait Sealed {}
+trait Sealed: Branchless {}
 
 impl Sealed for ark_bn254::Fr {}
 impl Sealed for ark_bls12_381::Fr {}

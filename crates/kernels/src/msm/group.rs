@@ -8,6 +8,7 @@ use bytemuck::Pod;
 #[cfg(target_arch = "x86_64")]
 use super::batch::Batch;
 use super::coordinate::Coordinate;
+use crate::portable::branchless::Branchless;
 use crate::Scalar;
 
 /// The group G1 of a supported curve.

@@ -2,6 +2,7 @@
 
 use ark_ff::{AdditiveGroup, Field};
 
+use super::branchless::Branchless;
 use crate::msm::Group;
 use crate::msm::batch::{Batch, LANES};
 use crate::msm::coordinate::Coordinate;

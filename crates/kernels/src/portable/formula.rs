@@ -43,15 +43,15 @@ impl<F: Scalar> Kernel<F> for Machine<'_, F> {
 fn add_up<F: Scalar>(sum: &Sum<F>, registers: &[Vec<F>], cells: &mut [F]) {
     cells.fill(sum.constant);
     for &[a, b] in &sum.products {
-        cells.iter_mut().zip(&registers[a]).zip(&registers[b]).for_each(|((cell, a), b)| *cell += *a * b);
+        cells.iter_mut().zip(&registers[a]).zip(&registers[b]).for_each(|((cell, a), b)| *cell = cell.plus(*a * b));
     }
     for &(register, factor) in &sum.scaled {
-        cells.iter_mut().zip(&registers[register]).for_each(|(cell, value)| *cell += factor * value);
+        cells.iter_mut().zip(&registers[register]).for_each(|(cell, value)| *cell = cell.plus(factor * value));
     }
     for &register in &sum.added {
-        cells.iter_mut().zip(&registers[register]).for_each(|(cell, value)| *cell += value);
+        cells.iter_mut().zip(&registers[register]).for_each(|(cell, &value)| *cell = cell.plus(value));
     }
     for &register in &sum.subtracted {
-        cells.iter_mut().zip(&registers[register]).for_each(|(cell, value)| *cell -= value);
+        cells.iter_mut().zip(&registers[register]).for_each(|(cell, &value)| *cell = cell.minus(value));
     }
 }

@@ -49,7 +49,7 @@ impl<F: Scalar> Ntt<'_, F> {
         let (low, high) = tile.split_at_mut(tile.len() / 2);
         for (a, b) in low.as_flattened_mut().iter_mut().zip(high.as_flattened_mut()) {
             let product = if block == 0 { *b } else { *b * self.twiddles[block] };
-            (*a, *b) = (*a + product, *a - product);
+            (*a, *b) = (a.plus(product), a.minus(product));
         }
         self.butterflies(low, 2 * block);
         self.butterflies(high, 2 * block + 1);
