@@ -17,7 +17,7 @@ use tutti_kernels::{
     Backend, Column, Domain, Expr, Formula, batch_invert, divide_by_linear, dot, evaluate_at, running_product,
 };
 
-const TIME_PER_KERNEL: Duration = Duration::from_millis(300);
+const TIME_PER_KERNEL: Duration = Duration::from_millis(700);
 
 fn main() {
     let number = |index, default| env::args().nth(index).map_or(default, |text| text.parse().expect("a number"));
@@ -30,10 +30,9 @@ fn main() {
     let ms_per_ifma = ifma_ns.unwrap_or(f64::NAN) * f64::from(1 << rows_log2) / 8e6 / f64::from(threads);
     backend.run(threads as usize, || {
         let rng = &mut ark_std::test_rng();
-        let columns = [0,1,1,1,1,1,1,1,1,1].map(|i| Formula::new(if i == 1 && env::var("N").is_ok() {1} else {1 << rows_log2}).geometric(Fr::rand(rng), Fr::rand(rng)).collect());
+        let columns = [(); 10].map(|()| Formula::new(1 << rows_log2).geometric(Fr::rand(rng), Fr::rand(rng)).collect());
         let bench = Bench { ms_per_ifma, point: Fr::rand(rng) };
         bench.transforms(&columns[0]);
-        if env::var("N").is_ok() { std::process::exit(0) }
         bench.formulas(&columns);
         bench.scans(&columns[0]);
     });
@@ -62,10 +61,12 @@ impl Bench {
         let inputs = columns.each_ref().map(|column| rows.column(column));
         let products = self.time("a * b", 100, || (inputs[0] * inputs[1]).collect());
         assert_eq!(self.time("dot product", 100, || dot(&columns[0], &columns[1])), products.iter().sum());
-        let gates = self.time("a gate of 10 columns", 1050, || gate(inputs).collect());
-        assert!((0..gates.len()).step_by(61).all(|row| gates[row] == gate(columns.each_ref().map(|column| column[row]))));
+        let gates = self.time("a gate of 10 columns", 970, || gate(inputs).collect());
+        assert!(
+            (0..gates.len()).step_by(61).all(|row| gates[row] == gate(columns.each_ref().map(|column| column[row])))
+        );
         let chain = |x: Expr<Fr>| (0..10).fold(x, |x, _| x.pow5()).collect();
-        let powers = self.time("30 products in cache", 3000, || chain(inputs[0]));
+        let powers = self.time("30 products in cache", 2600, || chain(inputs[0]));
         assert_eq!(powers[1], columns[0][1].pow([5u64.pow(10)]));
     }
 

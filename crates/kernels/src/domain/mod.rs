@@ -73,7 +73,7 @@ impl<F: Scalar> Domain<F> {
         self.transform(values, true, [self.size_inverse, F::ONE, invert(shift)])
     }
 
-    /// `scale`·L_j(point) for each j. Its dot product with a polynomial's values is `scale` times the value at `point`.
+    /// `scale`·L_j(point) for each j. A dot product with it evaluates a polynomial from its values.
     pub fn lagrange_at(&self, point: F, scale: F) -> Column<F> {
         // L_j(x) = (x^n - 1)/n / (x·ω^-j - 1).
         let vanishing = point.pow([self.size() as u64]) - F::ONE;

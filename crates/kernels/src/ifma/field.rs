@@ -236,16 +236,6 @@ impl<F: Modulus<N>, const N: usize> Spread<F, N> {
         columns.clear(0);
         columns.finish()
     }
-
-    /// Two of [`Self::times`] in lockstep. One alone has too few chains of sums to keep two multipliers busy.
-    #[inline(always)]
-    pub(crate) fn times_both(factors: [&Self; 2], others: [Lanes<F, N>; 2]) -> [Lanes<F, N>; 2] {
-        let mut columns = [Columns::before_clearing(1), Columns::before_clearing(1)];
-        each!(i in 0..N => each!(k in 0..2 => columns[k].add_row(0, others[k].0[i], &Lanes::splat(&factors[k].0[i]))));
-        each!(k in 0..2 => columns[k].clear(0));
-        let [first, second] = columns;
-        [first.finish(), second.finish()]
-    }
 }
 
 /// The column sums of a product, of which the lowest are cleared in turn by Montgomery's reduction.

@@ -8,7 +8,7 @@ use std::{array, ops::Range};
 use super::{
     field::{Columns, Spread},
     modulus::times,
-    scalars::{LOADED_BOUND, SCALED_BOUND, SHRUNK_BOUND, Scalars, knob, prefetch, with_scratch},
+    scalars::{LOADED_BOUND, SCALED_BOUND, SHRUNK_BOUND, Scalars, prefetch, with_scratch},
     vector::{each, ifma},
 };
 use crate::{
@@ -31,6 +31,7 @@ pub(crate) struct Machine<'a, F> {
     registers: usize,
     sequences: Vec<Sequence<F>>,
     outputs: Vec<usize>,
+    /// The inputs that are read in order.
     columns: Vec<Input<'a, F>>,
 }
 
@@ -55,15 +56,19 @@ struct Sum<F> {
     /// With enough p in it to keep the sum from going below zero.
     constant: [u64; 5],
     shrink: bool,
-    streams: Range<usize>,
+    /// The columns and outputs whose next tile this step asks memory for.
+    prefetches: Range<usize>,
 }
 
 impl<'a, F: Scalar> Machine<'a, F> {
     pub(crate) fn new(Program { steps, registers, outputs }: Program<'a, F>) -> Self {
-        let (mut bounds, mut sequences) = (vec![0; registers], Vec::new());
+        let (mut bounds, mut sequences, mut columns) = (vec![0; registers], Vec::new(), Vec::new());
         let lower = |compile::Step { target, value }| {
             let (step, bound) = match value {
-                Value::Input(input) => (Step::Input(input), LOADED_BOUND),
+                Value::Input(input) => {
+                    columns.extend(matches!(input, Input::Column { .. }).then_some(input));
+                    (Step::Input(input), LOADED_BOUND)
+                }
                 Value::Geometric { first, ratio } => {
                     sequences.push(Sequence::new(first, ratio));
                     (Step::Sequence(sequences.len() - 1), SCALED_BOUND)
@@ -77,23 +82,18 @@ impl<'a, F: Scalar> Machine<'a, F> {
             (target, step)
         };
         let mut steps: Vec<_> = steps.into_iter().map(lower).collect();
-        let column = |(_, step): &(_, Step<'a, F>)| match *step {
-            Step::Input(input @ Input::Column { .. }) => Some(input),
-            _ => None,
-        };
-        let columns: Vec<_> = steps.iter().filter_map(column).collect();
-        share_streams(&mut steps, columns.len() + outputs.len());
+        share_prefetches(&mut steps, columns.len() + outputs.len());
         Self { steps, registers, sequences, outputs, columns }
     }
 }
 
-/// Gives each sum a share of the columns to prefetch, in step with its cost, so that memory is busy all the time.
-fn share_streams<F>(steps: &mut [(usize, Step<F>)], streams: usize) {
+/// Shares the prefetching among the sums by their cost. Asked for in bursts, memory and multipliers would take turns.
+fn share_prefetches<F>(steps: &mut [(usize, Step<F>)], streams: usize) {
     let sums = steps.iter_mut().filter_map(|(_, step)| if let Step::Sum(sum) = step { Some(sum) } else { None });
     let sums: Vec<_> = sums.map(|sum| (1 + sum.products.len() + sum.scaled.len(), sum)).collect();
     let (total, mut done) = (sums.iter().map(|(cost, _)| cost).sum::<usize>(), 0);
     for (cost, sum) in sums {
-        sum.streams = done * streams / total..(done + cost) * streams / total;
+        sum.prefetches = done * streams / total..(done + cost) * streams / total;
         done += cost;
     }
 }
@@ -107,6 +107,15 @@ impl<F: Scalar> Kernel<F> for Machine<'_, F> {
 }
 
 impl<F: Scalar> Machine<'_, F> {
+    /// Where each column and output has `row`. Outputs that are summed are nowhere.
+    fn streams(&self, row: usize, sink: &Sink<F>) -> Vec<*const F> {
+        let mut streams: Vec<_> = self.columns.iter().map(|input| input.run_from(row).as_ptr()).collect();
+        if let Sink::Store(outputs) | Sink::Add(outputs) = sink {
+            streams.extend(outputs.iter().map(|cells| cells.as_ptr()));
+        }
+        streams
+    }
+
     ifma! {
         fn run_in(&self, scratch: &mut [Scalars<F>], rows: Range<usize>, mut sink: Sink<F>) {
             let (registers, rest) = scratch.split_at_mut(self.registers * TILE_LEN);
@@ -115,17 +124,10 @@ impl<F: Scalar> Machine<'_, F> {
                 *terms = sequence.terms_from(rows.start);
             }
             sums.fill(Scalars::ZERO);
-            let mut staging = [F::ZERO; TILE_ROWS];
-            let mut streams = Vec::new();
-            let (spread, ahead) = (knob(3) == 1, knob(4) * TILE_ROWS);
+            let (mut staging, mut streams) = ([F::ZERO; TILE_ROWS], self.streams(rows.start, &sink));
             for tile in tiles(rows.clone()) {
-                streams.clear();
-                streams.extend(self.columns.iter().map(|input| input.run_from(tile.start).as_ptr().wrapping_add(ahead)));
-                if let (Sink::Store(cells) | Sink::Add(cells), 0) = (&sink, knob(5)) {
-                    streams.extend(cells.iter().map(|cells| cells.as_ptr().wrapping_add(tile.start - rows.start + ahead)));
-                }
-                if !spread { streams.clear(); }
                 let len = tile.len().div_ceil(8);
+                streams.iter_mut().for_each(|next| *next = next.wrapping_add(TILE_ROWS));
                 for &(target, ref step) in &self.steps {
                     match *step {
                         Step::Input(ref input) => read(input, tile.clone(), &mut staging, &mut registers[target]),
@@ -150,27 +152,29 @@ impl<F: Scalar> Machine<'_, F> {
 ifma! {
     #[inline(never)]
     fn read<F: Scalar>(input: &Input<F>, rows: Range<usize>, staging: &mut [F; TILE_ROWS], target: &mut Register<F>) {
-        let (own, ahead, nt) = (knob(3) == 0, knob(4) * TILE_ROWS, knob(5) == 1);
-let cells = input.run_from(rows.start).first_chunk().unwrap_or_else(|| {
+        let cells = input.run_from(rows.start).first_chunk().unwrap_or_else(|| {
             input.gather(rows, staging);
             staging
         });
         for (slot, cells) in target.iter_mut().zip(cells.as_chunks().0) {
-            if own { prefetch::<F, 8>(cells.as_ptr().wrapping_add(ahead)); }
             *slot = Scalars::load(cells);
         }
     }
 
     /// Hands a tile to the sink, except that whole vectors are summed in `sum`, for the sink to have at the end.
     #[inline(never)]
-    fn write<F: Scalar>(tile: &Register<F>, sink: &mut Sink<F>, output: usize, offsets: Range<usize>, sum: &mut Scalars<F>) {
-        let (own, ahead, nt) = (knob(3) == 0, knob(4) * TILE_ROWS, knob(5) == 1);
-let (whole, rest) = (offsets.len() / 8, offsets.len() % 8);
+    fn write<F: Scalar>(
+        tile: &Register<F>,
+        sink: &mut Sink<F>,
+        output: usize,
+        offsets: Range<usize>,
+        sum: &mut Scalars<F>,
+    ) {
+        let (whole, rest) = (offsets.len() / 8, offsets.len() % 8);
         let add = matches!(sink, Sink::Add(_));
         match sink {
             Sink::Store(cells) | Sink::Add(cells) => {
                 for (cells, &values) in cells[output][offsets.clone()].as_chunks_mut().0.iter_mut().zip(tile) {
-                    if nt && !add { values.stream(cells); continue; } if own { prefetch::<F, 8>(cells.as_ptr().wrapping_add(ahead)); }
                     if add { values + Scalars::load(cells) } else { values }.store(cells);
                 }
             }
@@ -235,17 +239,18 @@ impl<F: Scalar> Sum<F> {
         let (offset, constant) = (times(F::P, total(&subtracted)), constant.to_limbs());
         let scaled = scaled.into_iter().map(|(register, factor)| (register, Spread::new(factor))).collect();
         let (constant, shrink) = (array::from_fn(|i| constant[i] + offset[i]), bound > factor_bound);
-        (Self { products, scaled, added, subtracted, constant, shrink, streams: 0..0 }, if shrink { SHRUNK_BOUND } else { bound })
+        (
+            Self { products, scaled, added, subtracted, constant, shrink, prefetches: 0..0 },
+            if shrink { SHRUNK_BOUND } else { bound },
+        )
     }
 
     ifma! {
         #[inline(never)]
         fn run(&self, registers: &mut [Register<F>], target: usize, len: usize, streams: &[*const F]) {
-let streams = &streams[self.streams.start.min(streams.len())..self.streams.end.min(streams.len())];
+            let streams = &streams[self.prefetches.start.min(streams.len())..self.prefetches.end.min(streams.len())];
             for at in 0..len.min(TILE_LEN) {
-                for stream in streams {
-                    prefetch::<F, 8>(stream.wrapping_add(8 * at));
-                }
+                streams.iter().for_each(|next| prefetch::<F, 8>(next.wrapping_add(8 * at)));
                 let mut total = self.multiply(registers, at) + Scalars::splat(&self.constant);
                 for &register in &self.added {
                     total = total + registers[register][at];
@@ -263,7 +268,9 @@ let streams = &streams[self.streams.start.min(streams.len())..self.streams.end.m
     fn multiply(&self, registers: &[Register<F>], at: usize) -> Scalars<F> {
         let mut columns = Columns::before_clearing(5);
         let mut products = &self.products[..];
-        if let [[a, b], ref rest @ ..] = *products && a == b {
+        if let [[a, b], ref rest @ ..] = *products
+            && a == b
+        {
             columns.start_with_square(&registers[a][at]);
             products = rest;
         }

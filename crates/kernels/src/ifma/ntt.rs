@@ -6,8 +6,10 @@ use std::hint::black_box;
 
 use super::{
     field::Spread,
-    scalars::{LOADED_BOUND, SCALED_BOUND, SHRUNK_BOUND, Scalars, SpreadLanes, knob, prefetch, with_scratch},
-    vector::{each, ifma},
+    scalars::{
+        LOADED_BOUND, SCALED_BOUND, SHRUNK_BOUND, Scalars, SpreadLanes, prefetch, prefetch_across, with_scratch,
+    },
+    vector::ifma,
 };
 use crate::{
     Scalar,
@@ -15,7 +17,7 @@ use crate::{
 };
 
 /// A strip's rows are too far apart for the processor to see them coming.
-const _X: usize = 8;
+const PREFETCH_ROWS: usize = 8;
 
 /// A part of a tile this long stays in the first-level cache, so it is finished layer by layer.
 const LEAF_LEN_MAX: usize = 64;
@@ -59,8 +61,7 @@ impl<F: Scalar> Passes<F> for Ntt<'_, F> {
 impl<F: Scalar> Ntt<'_, F> {
     ifma! {
         fn load_input(&self, input: &[F], tile: &mut [Scalars<F>]) {
-            let (nt1, nt2, PREFETCH_ROWS) = (knob(0)==1, knob(1)==1, knob(2));
-let width = self.transform.width;
+            let width = self.transform.width;
             for (row, slot) in tile.iter_mut().enumerate() {
                 prefetch::<F, STRIP_WIDTH>(input.as_ptr().wrapping_add((row + PREFETCH_ROWS) * width));
                 let values = Scalars::load(eight(input, row * width));
@@ -72,19 +73,16 @@ let width = self.transform.width;
         }
 
         fn store_transposed(&self, tile: &[Scalars<F>], rows: &mut [F]) {
-            let (nt1, nt2, PREFETCH_ROWS) = (knob(0)==1, knob(1)==1, knob(2));
-let len = tile.len();
+            let len = tile.len();
             for index in (0..len).step_by(2) {
-                let ahead = rows.as_ptr().wrapping_add(index + PREFETCH_ROWS);
-                if !nt1 { each!(row in 0..STRIP_WIDTH => prefetch::<F, 2>(ahead.wrapping_add(row * len))); }
+                prefetch_across(rows.as_ptr().wrapping_add(index + PREFETCH_ROWS), len);
                 let pair = [tile[self.transform.slot(index, len)], tile[self.transform.slot(index + 1, len)]];
-                if nt1 {Scalars::stream_across(pair, &mut rows[index..], len)} else {Scalars::store_across(pair, &mut rows[index..], len)};
+                Scalars::store_across(pair, &mut rows[index..], len);
             }
         }
 
         fn load_twisted(&self, strip: &mut Strip<F>, tile: &mut [Scalars<F>]) {
-            let (nt1, nt2, PREFETCH_ROWS) = (knob(0)==1, knob(1)==1, knob(2));
-let ratios = SpreadLanes::new(Scalars::load(eight(&self.transform.twist_ratios, strip.column)));
+            let ratios = SpreadLanes::new(Scalars::load(eight(&self.transform.twist_ratios, strip.column)));
             let mut twists = Scalars::load(eight(&self.transform.twist_firsts, strip.column));
             for (row, slot) in tile.iter_mut().enumerate() {
                 prefetch::<F, STRIP_WIDTH>(strip.address(row + PREFETCH_ROWS));
@@ -95,14 +93,13 @@ let ratios = SpreadLanes::new(Scalars::load(eight(&self.transform.twist_ratios, 
         }
 
         fn store_output(&self, tile: &[Scalars<F>], strip: &mut Strip<F>) {
-            let (nt1, nt2, PREFETCH_ROWS) = (knob(0)==1, knob(1)==1, knob(2));
-for row in 0..tile.len() {
-                if !nt2 { prefetch::<F, STRIP_WIDTH>(strip.address(row + PREFETCH_ROWS)); }
+            for row in 0..tile.len() {
+                prefetch::<F, STRIP_WIDTH>(strip.address(row + PREFETCH_ROWS));
                 let mut values = tile[self.transform.slot(row, tile.len())];
                 if let Some(factor) = self.after.get(row) {
                     values = factor.times(&values.ripple());
                 }
-                if nt2 {values.stream(strip.row(row))} else {values.store(strip.row(row))};
+                values.store(strip.row(row));
             }
         }
 
@@ -140,60 +137,15 @@ for row in 0..tile.len() {
         fn two_layers(&self, values: &mut [Scalars<F>], quarter: usize, first_block: usize, bound: u64) -> u64 {
             // Only the first quarter is never multiplied, so it alone carries the bound on to the next layers.
             debug_assert!(bound + SCALED_BOUND <= Scalars::<F>::FACTOR_BOUND);
-            let mode = knob(6); let shrink = bound + 3 * SCALED_BOUND > Scalars::<F>::FACTOR_BOUND;
+            let shrink = bound + 3 * SCALED_BOUND > Scalars::<F>::FACTOR_BOUND;
             for (values, block) in values.chunks_exact_mut(4 * quarter).zip(first_block..) {
                 if block == 0 {
                     self.block::<true>(values, block, shrink);
-                } else if mode == 1 {
-                    if shrink { self.block2::<true>(values, block) } else { self.block2::<false>(values, block) };
-                } else if mode == 2 && !shrink {
-                    self.block::<false>(values, block, false);
-                } else if mode == 3 && !shrink && quarter > 1 {
-                    self.block3(values, block);
-                } else if mode == 3 {
-                    if shrink { self.block2::<true>(values, block) } else { self.block2::<false>(values, block) };
                 } else {
                     self.block::<false>(values, block, shrink);
                 }
             }
             2 * SCALED_BOUND + if shrink { SHRUNK_BOUND } else { bound }
-        }
-    }
-
-    #[inline(always)]
-    fn block2<const SHRINK: bool>(&self, values: &mut [Scalars<F>], block: usize) {
-        let quarter = values.len() / 4;
-        let (low, high) = values.split_at_mut(2 * quarter);
-        let ((a, b), (c, d)) = (low.split_at_mut(quarter), high.split_at_mut(quarter));
-        let twiddles = (&self.twiddles[block], &self.twiddles[2 * block], &self.twiddles[2 * block + 1]);
-        for (((a, b), c), d) in a.iter_mut().zip(b).zip(c).zip(d) {
-            let (outer, left, right) = black_box(twiddles);
-            let [d0, c0] = Spread::times_both([outer, outer], [d.ripple(), c.ripple()]);
-            let [b1, d1] = butterfly(*b, d0);
-            let inner = [b1.ripple(), d1.ripple()];
-            let [a1, c1] = butterfly(if SHRINK { a.shrink() } else { *a }, c0);
-            let [b2, d2] = Spread::times_both([left, right], inner);
-            [*a, *b] = butterfly(a1, b2);
-            [*c, *d] = butterfly(c1, d2);
-        }
-    }
-
-    #[inline(always)]
-    fn block3(&self, values: &mut [Scalars<F>], block: usize) {
-        let quarter = values.len() / 4;
-        let (low, high) = values.split_at_mut(2 * quarter);
-        Self::layer(low, high, &self.twiddles[block]);
-        let ((a, b), (c, d)) = (low.split_at_mut(quarter), high.split_at_mut(quarter));
-        Self::layer(a, b, &self.twiddles[2 * block]);
-        Self::layer(c, d, &self.twiddles[2 * block + 1]);
-    }
-    #[inline(always)]
-    fn layer(low: &mut [Scalars<F>], high: &mut [Scalars<F>], twiddle: &Spread<F, 5>) {
-        for ([a, b], [c, d]) in low.as_chunks_mut().0.iter_mut().zip(high.as_chunks_mut().0) {
-            let twiddle = black_box(twiddle);
-            let [c0, d0] = Spread::times_both([twiddle, twiddle], [c.ripple(), d.ripple()]);
-            [*a, *c] = butterfly(*a, c0);
-            [*b, *d] = butterfly(*b, d0);
         }
     }
 

@@ -43,18 +43,6 @@ impl<F: Scalar> Scalars<F> {
         unsafe { cells.as_mut_ptr().cast::<[Vector; 4]>().write_unaligned(self.lines()) }
     }
 
-    #[inline(always)]
-    pub(super) fn stream(self, cells: &mut [F; 8]) {
-        let lines = self.lines();
-        each!(i in 0..4 => unsafe { _mm512_stream_si512(cells.as_mut_ptr().cast::<__m512i>().add(i), lines[i].0) });
-    }
-    #[inline(always)]
-    pub(super) fn stream_across(pair: [Self; 2], cells: &mut [F], stride: usize) {
-        let ([a, b, c, d], [e, f, g, h]) = (pair[0].to_library(), pair[1].to_library());
-        let (cells, lines) = (&mut cells[..7 * stride + 2], transpose([a, b, c, d, e, f, g, h]));
-        each!(row in 0..8 => unsafe { _mm512_stream_si512(cells.as_mut_ptr().add(row * stride).cast(), lines[row].0) });
-    }
-
     /// The four cache lines of eight scalars in a row.
     #[inline(always)]
     fn lines(self) -> [Vector; 4] {
@@ -68,8 +56,9 @@ impl<F: Scalar> Scalars<F> {
     #[inline(always)]
     pub(super) fn load_across(cells: &[F], stride: usize) -> [Self; 2] {
         let (cells, mut lines) = (&cells[..7 * stride + 2], [Vector::ZERO; 8]);
+        let start = cells.as_ptr();
         // SAFETY: two scalars are eight words, and the slice reaches past the last two.
-        each!(row in 0..8 => lines[row] = unsafe { cells.as_ptr().add(row * stride).cast::<Vector>().read_unaligned() });
+        each!(row in 0..8 => lines[row] = unsafe { start.add(row * stride).cast::<Vector>().read_unaligned() });
         let [a, b, c, d, e, f, g, h] = transpose(lines);
         [Self::from_library([a, b, c, d]), Self::from_library([e, f, g, h])]
     }
@@ -78,9 +67,9 @@ impl<F: Scalar> Scalars<F> {
     #[inline(always)]
     pub(super) fn store_across(pair: [Self; 2], cells: &mut [F], stride: usize) {
         let ([a, b, c, d], [e, f, g, h]) = (pair[0].to_library(), pair[1].to_library());
-        let (cells, lines) = (&mut cells[..7 * stride + 2], transpose([a, b, c, d, e, f, g, h]));
+        let (start, lines) = (cells[..7 * stride + 2].as_mut_ptr(), transpose([a, b, c, d, e, f, g, h]));
         // SAFETY: as in `load_across`.
-        each!(row in 0..8 => unsafe { cells.as_mut_ptr().add(row * stride).cast::<Vector>().write_unaligned(lines[row]) });
+        each!(row in 0..8 => unsafe { start.add(row * stride).cast::<Vector>().write_unaligned(lines[row]) });
     }
 
     /// The scalar in each lane.
@@ -183,11 +172,17 @@ pub(super) fn prefetch<F, const N: usize>(start: *const F) {
     each!(line in 0..N / 2 => unsafe { _mm_prefetch::<_MM_HINT_T1>(start.wrapping_add(2 * line).cast()) });
 }
 
+/// Asks for what [`Scalars::load_across`] would read at `start`.
+#[inline(always)]
+pub(super) fn prefetch_across<F>(start: *const F, stride: usize) {
+    each!(row in 0..8 => prefetch::<F, 2>(start.wrapping_add(row * stride)));
+}
+
 /// Lends this thread's scratch space, which holds whatever it last held. `work` must not call rayon.
 pub(super) fn with_scratch<F: Scalar, T>(len: usize, work: impl FnOnce(&mut [Scalars<F>]) -> T) -> T {
-    thread_local!(static SCRATCH: RefCell<crate::buffer::Buffer<[Vector; 5]>> = RefCell::new(crate::buffer::Buffer::zeroed(0)));
+    thread_local!(static SCRATCH: RefCell<Vec<[Vector; 5]>> = const { RefCell::new(Vec::new()) });
     SCRATCH.with_borrow_mut(|scratch| {
-        if scratch.len() < len { *scratch = crate::buffer::Buffer::zeroed(if knob(7) == 1 { len.max(14000) } else { len }); }
+        scratch.resize(len.max(scratch.len()), [Vector::ZERO; 5]);
         work(bytemuck::must_cast_slice_mut(&mut scratch[..len]))
     })
 }
@@ -219,9 +214,4 @@ fn transpose(mut rows: [Vector; 8]) -> [Vector; 8] {
     each!(i in 0..8 => if i & 2 == 0 { [rows[i], rows[i ^ 2]] = zip::<2>(rows[i], rows[i ^ 2]) });
     each!(i in 0..8 => if i & 4 == 0 { [rows[i], rows[i ^ 4]] = zip::<4>(rows[i], rows[i ^ 4]) });
     rows
-}
-
-pub(super) fn knob(i: usize) -> usize {
-    static K: std::sync::LazyLock<Vec<usize>> = std::sync::LazyLock::new(|| std::env::var("K").unwrap_or("0,0,8,1,1,0,0,0".into()).split(',').map(|x| x.parse().unwrap()).collect());
-    K[i]
 }

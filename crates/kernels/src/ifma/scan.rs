@@ -2,8 +2,8 @@
 
 use super::{
     field::Spread,
-    scalars::{Scalars, prefetch, with_scratch},
-    vector::{each, ifma},
+    scalars::{Scalars, prefetch, prefetch_across, with_scratch},
+    vector::ifma,
 };
 use crate::{
     ROWS_PER_TASK, Scalar,
@@ -27,7 +27,7 @@ pub(crate) fn sweep<F: Scalar>(
     unsafe {
         match recurrence {
             Recurrence::Product => sweep_product(values, carries, write),
-            Recurrence::Horner(point) => sweep_horner(values, carries, write, &Spread::new(point)),
+            Recurrence::Horner(point) => sweep_horner(values, carries, write, point),
         }
     }
 }
@@ -56,7 +56,7 @@ ifma! {
     fn sweep_product<F: Scalar>(values: &mut [F; ROWS_PER_TASK], carries: &mut [F; 8], write: bool) {
         let mut carry = Scalars::load(carries);
         for row in (0..SEGMENT_ROWS).step_by(2) {
-            each!(lane in 0..8 => prefetch::<F, 2>(values.as_ptr().wrapping_add(lane * SEGMENT_ROWS + row + 8)));
+            prefetch_across(values.as_ptr().wrapping_add(row + 8), SEGMENT_ROWS);
             let [first, second] = Scalars::load_across(&values[row..], SEGMENT_ROWS);
             let middle = (first * carry).carry();
             if write {
@@ -67,10 +67,10 @@ ifma! {
         carry.store(carries);
     }
 
-    fn sweep_horner<F: Scalar>(values: &mut [F; ROWS_PER_TASK], carries: &mut [F; 8], write: bool, point: &Spread<F, 5>) {
-        let mut carry = Scalars::load(carries);
+    fn sweep_horner<F: Scalar>(values: &mut [F; ROWS_PER_TASK], carries: &mut [F; 8], write: bool, point: F) {
+        let (mut carry, point) = (Scalars::load(carries), Spread::new(point));
         for row in (0..SEGMENT_ROWS).step_by(2).rev() {
-            each!(lane in 0..8 => prefetch::<F, 2>(values.as_ptr().wrapping_add(lane * SEGMENT_ROWS + row).wrapping_sub(8)));
+            prefetch_across(values.as_ptr().wrapping_add(row).wrapping_sub(8), SEGMENT_ROWS);
             let [first, second] = Scalars::load_across(&values[row..], SEGMENT_ROWS);
             let middle = (point.times(&carry) + second).carry();
             if write {

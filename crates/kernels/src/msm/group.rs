@@ -8,8 +8,8 @@ use bytemuck::Pod;
 #[cfg(target_arch = "x86_64")]
 use super::batch::Batch;
 use super::coordinate::Coordinate;
-use crate::portable::branchless::Branchless;
 use crate::Scalar;
+use crate::portable::branchless::Branchless;
 
 /// The group G1 of a supported curve.
 pub trait Group: SWCurveConfig<ScalarField: Scalar> + Stored {}

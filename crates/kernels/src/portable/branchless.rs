@@ -1,4 +1,6 @@
-//! Sums and differences without branches. Arkworks branches on every borrow, and the processor guesses half of them wrong.
+//! Sums and differences without branches.
+//!
+//! Arkworks branches on every borrow, and the processor guesses half of them wrong.
 
 use std::hint::select_unpredictable;
 

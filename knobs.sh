@@ -1,1 +1,0 @@
-for n in $*; do for K in 0,0,8,0,1,0 1,0,8,1,1,0 0,1,8,2,1,0 1,1,8,1,1,1 1,1,16,1,2,0 0,0,4,0,2,1 0,0,16,0,2,0; do echo -n "$K "; K=$K target/release/examples/polynomials $n | tail -n +3 | head -9 | cut -c33-42 | tr -s '\n ' ' '; echo; done; done
