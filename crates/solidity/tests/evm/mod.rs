@@ -54,6 +54,7 @@ impl Receipt {
 
 #[derive(Debug)]
 pub struct Reverted {
+    #[allow(dead_code, reason = "not every test that shares this file reads it")]
     pub gas: u64,
     pub data: Vec<u8>,
 }

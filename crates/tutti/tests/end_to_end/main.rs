@@ -4,9 +4,11 @@
 
 mod bad_input;
 mod bytes_sent;
+mod circom;
 mod commands;
 mod dashboard;
 mod keys;
 mod lifecycle;
 mod monitoring;
+mod on_chain;
 mod support;
