@@ -66,7 +66,7 @@ pub enum Command {
     /// Write a Solidity contract that verifies one key's proofs
     ExportVerifier(export_verifier::Options),
     /// Time fresh batches from upload to verified proof, with or without faults
-    Bench(bench::Options),
+    Bench(Box<bench::Options>),
     /// Make a circuit's keys and a cluster's credentials
     Setup(setup::Options),
     /// Run a coordinator: it takes batches, leads the rounds and publishes proofs
