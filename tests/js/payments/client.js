@@ -35,11 +35,12 @@ async function main() {
 
   await settle([[0, 1, 600n], [1, 3, 600n], [2, 2, 2n ** 63n], [3, 0, 0n]], ...genesis);
   await refuse([rollup.sign(0, 1, 1n), rollup.sign(2, 0, 1n, 0)], /payment 1 is invalid: its signature/);
-  await refuse([rollup.sign(0, 1, 1n), rollup.sign(2, 0, 1n), rollup.sign(3, 0, 606n)], /payment 2 is invalid: it sends/);
+  const overdraft = rollup.sign(3, 0, 606n);
+  await refuse([rollup.sign(0, 1, 1n), rollup.sign(2, 0, 1n), overdraft], /payment 2 is invalid: it sends/);
   await settle([]);
   await settle([[2, 1, 2n ** 63n], [0, 3, 400n], [1, 0, 1n]]);
 
-  const key = save("key.hex", (await (await request("/v1/key")).text()).replaceAll('"', ""));
+  const key = save("key.hex", await (await request("/v1/key")).text());
   assert.equal(verify(key, receipts), 0);
   const [first, , last] = receipts;
   assert.equal(verify(key, [{ ...first, public_inputs: last.public_inputs }]), 1);

@@ -20,6 +20,12 @@ pub fn repository() -> PathBuf {
     Path::new(env!("CARGO_MANIFEST_DIR")).join("../..")
 }
 
+/// A Python that can run the frozen verifier.
+pub fn python() -> PathBuf {
+    let own = repository().join(".venv/bin/python3");
+    if own.exists() { own } else { "python3".into() }
+}
+
 /// `tutti` with these space-separated arguments, in `dir`.
 pub fn tutti(dir: &Path, args: &str) -> Command {
     let mut command = Command::new(env!("CARGO_BIN_EXE_tutti"));
@@ -243,8 +249,7 @@ impl Cluster {
 
     /// The frozen verifier, on a receipt in the cluster's folder.
     pub fn frozen_verifier(&self, receipt: &str) -> Command {
-        let own = repository().join(".venv/bin/python3");
-        let mut command = Command::new(if own.exists() { own } else { "python3".into() });
+        let mut command = Command::new(python());
         command.arg(repository().join("docs/protocol/verify.py")).args(["keys/verifying-key.hex", receipt]);
         command.current_dir(self.dir());
         command
