@@ -14,7 +14,7 @@ A Python prototype emitted the rows and counted them before any Rust was written
 | A fourth wire too (counted by hand, never built) | about 80 | | | 11 or 12, for every circuit |
 
 Plain gates do not fit. The fifth power alone is not enough either: with the state carried lane by lane, a partial round still
-takes 6 rows. What gets it to 2 is to drop the state. Each S-box input is affine in `x` and `x^5` of the three before it, so
+takes 6 rows, or 4 with the usual sparse matrices (by hand count). What gets it to 2 is to drop the state. Each S-box input is affine in `x` and `x^5` of the three before it, so
 those are the only values on wires. `poseidon.rs` finds the coefficients by elimination at start-up, for any width and field.
 That is why BLS12-381 needed no new gadget: only two round counts, a curve, and one more bit in each scalar. It takes
 22,797 rows there, and 91 fit as well; 92 miss by 176 rows.
@@ -44,6 +44,15 @@ For the constants, the other side is JavaScript that shares nothing with us: @zk
 poseidon-bls12381 and @noble/curves. On BLS12-381 there are two "standard" Poseidons: the paper's first instances (57 partial
 rounds at width 3), and what the authors' later script gives (56). We took the second because a published library has it at both
 our widths. No wallet library signs with Poseidon on Jubjub, so there the three lines of the scheme are ours on both sides.
+
+## A real slice on each curve
+`tutti bench --slices 1 --rows-log2 21 --workers 1 --threads 1 --curve CURVE` at be11dbf, three proofs each, all verified. Both ran
+at once on a shared Intel Xeon with IFMA under heavy load, with the worker's default memory budget on a host that has plenty.
+
+| | Waits | Peak memory |
+|---|---|---|
+| BN254 | 15.3, 15.5 and 16.2 s | 3,489 MiB |
+| BLS12-381 | 27.1, 27.6 and 29.4 s | 3,556 MiB |
 
 ## Left out
 - The constraints were never mutated automatically. One test changes each variable alone and sees a row break; that cannot find

@@ -73,7 +73,10 @@ pub enum ShapeError {
     Slices { slices: u32 },
     #[error("the circuit needs {active} slices and has {slices}; use more slices or larger ones")]
     Active { active: u32, slices: u32 },
-    #[error("a slice needs {needed} rows and has 2^{rows_log2}; use slices of 2^{} rows or more", .needed.next_power_of_two().ilog2())]
+    #[error(
+        "a slice needs {needed} rows and has 2^{rows_log2}; use slices of 2^{} rows or more",
+        .needed.next_power_of_two().ilog2()
+    )]
     TooFewRows { needed: usize, rows_log2: u32 },
 }
 

@@ -1,4 +1,4 @@
-//! The packer's files, with payments that JavaScript libraries signed. tests/js/payments/fixtures.js writes the fixtures.
+//! The packer's files, with payments that JavaScript libraries signed. tests/js/payments/fixtures.js writes them.
 
 use std::fs;
 use std::path::{Path, PathBuf};

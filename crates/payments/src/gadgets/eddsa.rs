@@ -58,7 +58,7 @@ fn reduced_bits<F: PaymentField, M: PrimeField>(builder: &mut Builder<F>) -> Bit
     Bits(bits)
 }
 
-/// `−8h·A`, as `(2h + 1)·(−4A) + 4A`. It also requires that `A` is on the curve, and that `8A` is not the identity.
+/// `−8h·A`, as `(2h + 1)·(−4A) + 4A`. It also requires `A` to be on the curve, and not of small order.
 fn minus_8h_times<F: PaymentField>(builder: &mut Builder<F>, h: &[Variable], key: Point) -> Point {
     builder.labelled("key on the curve", |builder| curve::assert_on_curve(builder, key));
     let (key4, q, q2) = builder.labelled("key of large order", |builder| {

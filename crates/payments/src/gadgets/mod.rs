@@ -6,6 +6,7 @@ mod slot;
 #[cfg(test)]
 mod tests;
 
+use ark_ff::BigInteger;
 pub(crate) use slot::{Leg, Slot, SlotInputs, step};
 use tutti_circuit::{Builder, Variable};
 
@@ -26,7 +27,6 @@ impl Bits {
 
     /// If `number` is too large, the top digit takes the excess, so the row that breaks is one of these bits' own.
     fn assign<F: PaymentField>(&self, values: &mut [F], number: F::BigInt) {
-        use ark_ff::BigInteger;
         let (&top, lower) = self.0.split_last().expect("a number has at least one bit");
         for (index, &bit) in lower.iter().enumerate() {
             values[bit as usize] = if number.get_bit(index) { F::ONE } else { F::ZERO };
