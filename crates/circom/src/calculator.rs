@@ -1,7 +1,7 @@
 //! circom's `.wasm` witness calculator, in a sandbox.
 //!
 //! Time is counted in fuel and memory in pages, so every machine stops a step at the same place. When the machine
-//! itself cannot give memory within the limit, the process panics, as for any failed allocation: that must cost a
+//! itself cannot give memory within the limit, the process aborts, as for any failed allocation: that must cost a
 //! worker, and never fail a batch.
 
 use ark_ff::{BigInteger, PrimeField};
@@ -128,7 +128,11 @@ fn blame(error: wasmtime::Error, limits: Limits) -> StepError {
         (Some(error), _) => error.clone(),
         (_, Some(Trap::OutOfFuel)) => StepError::OutOfFuel(limits.fuel_max),
         (_, Some(trap)) => StepError::Failed(trap.to_string()),
-        _ => panic!("this machine cannot run the witness calculator: {error:#}"),
+        // Not a panic, which the daemons would take for the circuit's verdict on its input.
+        _ => {
+            eprintln!("this machine cannot run the witness calculator: {error:#}");
+            std::process::abort()
+        }
     }
 }
 

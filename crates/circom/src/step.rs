@@ -113,7 +113,7 @@ impl<F: PrimeField> Step<F> {
     /// Runs one step, and returns all the wires of the R1CS, checked: 1, `step_out`, `step_in` and the others.
     ///
     /// # Panics
-    /// If `step_in` or `inputs` has the wrong length, or the machine is out of memory.
+    /// If `step_in` or `inputs` has the wrong length.
     pub fn wires(&self, step_in: &[F], signals: &Signals, mut inputs: &[F]) -> Result<Vec<F>, StepError> {
         assert_eq!((step_in.len(), inputs.len()), (self.state_length(), self.private_inputs));
         let mut run = self.calculator.start()?;
