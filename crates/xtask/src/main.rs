@@ -14,9 +14,6 @@ usage: cargo xtask test [ARGS]   install what the tests need, then run them all;
        cargo xtask tools         only install what the tests need
        cargo xtask lint          rustfmt and clippy";
 
-/// The crates whose answers could depend on the kernels' backend.
-const BACKEND_CRATES: [&str; 2] = ["tutti-kernels", "tutti-prover"];
-
 fn main() -> Result<()> {
     let sh = Shell::new()?;
     sh.change_dir(Path::new(env!("CARGO_MANIFEST_DIR")).join("../..").canonicalize()?);
@@ -29,16 +26,10 @@ fn main() -> Result<()> {
     }
 }
 
+/// One run covers both of the kernels' backends: their tests loop over all that the processor has.
 fn test(sh: &Shell, args: &[String]) -> Result<()> {
     tools::install(sh)?;
-    if !args.is_empty() {
-        return Ok(cmd!(sh, "cargo test --release {args...}").run()?);
-    }
-    cmd!(sh, "cargo test --release --locked --workspace --no-fail-fast").run()?;
-
-    // The run above took the fastest backend that this processor has. Now the one that every processor has.
-    let packages = BACKEND_CRATES.into_iter().flat_map(|name| ["--package", name]);
-    Ok(cmd!(sh, "cargo test --release --locked --tests {packages...}").env("TUTTI_KERNELS", "portable").run()?)
+    Ok(cmd!(sh, "cargo test --release --locked --no-fail-fast {args...}").run()?)
 }
 
 fn lint(sh: &Shell) -> Result<()> {
