@@ -214,7 +214,7 @@ function showTimeline() {
   const { id, notes = [] } = seen.timeline || {};
   [canvas.width, canvas.height] = [canvas.clientWidth * devicePixelRatio, canvas.clientHeight * devicePixelRatio];
   const spans = roundSpans(notes);
-  const caption = spans.length ? `Batch ${id}, a line for each slice. Dark is waiting for the others.` : `The leader has no timeline of batch ${id}.`;
+  const caption = spans.length ? `Batch ${id}, a line for each slice. Dark is waiting; amber, a stand-in.` : `The leader has no timeline of batch ${id}.`;
   $("timeline-title").textContent = id ? caption : "No batch yet.";
   showEvents(notes, spans);
   if (!spans.length) return;
@@ -225,7 +225,7 @@ function showTimeline() {
   const [slices, end] = [seen.status.circuit.shape.active, notes.at(-1).at_ms];
   const [width, height] = [canvas.clientWidth - PLOT.left - 8, canvas.clientHeight - PLOT.bottom];
   const [x, row] = [(ms) => PLOT.left + (ms / end) * width, height / slices];
-  const thickness = row > 4 ? row - Math.min(3, row / 4) : row;
+  const thickness = row > 4 ? row - Math.min(3, row / 4) : Math.max(1, row);
   pen.scale(devicePixelRatio, devicePixelRatio);
   pen.font = `12px ${palette.fontFamily}`;
   for (const ms of ticks(end * 0.97, 7)) {
@@ -236,12 +236,14 @@ function showTimeline() {
   for (const { slice, round, from, to } of spans) {
     ink(`r${round}`), pen.fillRect(x(from), slice * row, Math.max(1, x(to) - x(from)), thickness);
   }
-  // Stand-ins are drawn thick enough to be seen among a thousand lines.
+  // A few stand-ins are drawn thick enough to be seen among a thousand lines, and many so thin as not to hide them.
+  const standIns = spans.filter((span) => span.helped);
+  const weight = standIns.length > 100 ? row / 2 : Math.min(4, Math.max(2, thickness / 3));
   ink("warn");
-  for (const { slice, helped, to } of spans.filter((span) => span.helped)) {
-    const [middle, weight] = [slice * row + thickness / 2, Math.min(4, Math.max(2, thickness / 3))];
+  for (const { slice, helped, to } of standIns) {
+    const middle = slice * row + thickness / 2;
     pen.fillRect(x(helped), middle - weight / 2, x(to) - x(helped), weight);
-    pen.beginPath(), pen.arc(x(helped), middle, weight + 1.5, 0, 2 * Math.PI), pen.fill();
+    pen.beginPath(), pen.arc(x(helped), middle, weight + 1, 0, 2 * Math.PI), pen.fill();
   }
 }
 
@@ -266,7 +268,8 @@ function showEvents(notes, spans) {
     disputed: (note) => `A reply for slice ${note.slice} was wrong.`,
     quarantined: (note) => `${note.worker} was quarantined: ${note.reason}.`,
   };
-  const troubles = notes.filter((note) => note.what in told).map((note) => [note.at_ms, told[note.what](note), "warn"]);
+  const gravest = notes.filter((note) => note.what in told).sort((a, b) => (a.cause === "slow") - (b.cause === "slow"));
+  const troubles = gravest.map((note) => [note.at_ms, told[note.what](note), "warn"]);
   const stragglers = ROUNDS.flatMap((name, round) => {
     const done = spans.filter((span) => span.round === round);
     const [last, behind] = [done.at(-1), done.at(-1)?.to - median(done.map((span) => span.to))];
