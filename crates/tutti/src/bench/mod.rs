@@ -12,7 +12,7 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, anyhow, ensure};
 use faults::{Fault, Strike};
 use futures::{StreamExt, TryStreamExt, stream};
 use report::Report;
@@ -25,7 +25,7 @@ use usage::Usage;
 use crate::commands::progress;
 use crate::connection::{Connection, PATIENTLY};
 use crate::keys::{GENERATOR_STATE, Keys};
-use crate::local::{self, Cluster};
+use crate::local::{self, Cluster, Role};
 use crate::{Circuits, files, logs};
 
 #[derive(clap::Args)]
@@ -85,7 +85,13 @@ impl Options {
         let mut cluster = Cluster::start(dir, &self.cluster, logs, circuits).await?;
         eprintln!("The cluster was ready in {:.1} s.", start.elapsed().as_secs_f64());
         let (client, keys) = (cluster.client.clone(), cluster.keys.clone());
-        let result = self.measure(&client, &keys, dir, Some(&mut cluster)).await;
+        // A client would wait for a dead coordinator for minutes.
+        let watched =
+            cluster.nodes(Role::Coordinator).filter(|_| !strikes_leader).map(|(_, node)| node.clone()).collect();
+        let result = tokio::select! {
+            result = self.measure(&client, &keys, dir, Some(&mut cluster)) => result,
+            node = usage::first_to_end(watched) => Err(anyhow!("{} ended by itself; see its log", node.name)),
+        };
         cluster.stop().await;
         if result.is_err() && self.connection.dir.is_none() {
             eprintln!("The nodes' logs are kept in {}/logs.", scratch.keep().display());

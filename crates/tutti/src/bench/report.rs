@@ -147,7 +147,7 @@ pub fn print(record: &Record, remark: &str) {
     let figure = |name: &str| stat(record, name).unwrap_or(f64::NAN);
     let [r0, r1, r2, r3, r4] = std::array::from_fn(|round| figure(&format!("/rounds_ms/{round}")));
     let strike = record.strike.as_ref().map(|s| format!("{} {} at {:.0} ms", s.fault.name(), s.victim, s.at_ms));
-    let stand_ins = (figure("/stand_ins") > 0.0).then(|| format!("{} stand-ins", figure("/stand_ins")));
+    let stand_ins = (figure("/stand_ins") > 0.0).then(|| format!("stand-ins: {}", figure("/stand_ins")));
     let retries = (record.attempts > 1).then(|| format!("sent {} times, {} refused", record.attempts, record.refusals));
     let remark = (!remark.is_empty()).then(|| remark.to_owned());
     let remarks: Vec<_> = [remark, strike, stand_ins, retries].into_iter().flatten().collect();

@@ -45,6 +45,17 @@ pub fn is_computing(node: &Node) -> bool {
     threads.filter(|thread| thread.tid != thread.pid).any(|thread| thread.stat().is_ok_and(|stat| stat.state == 'R'))
 }
 
+/// Resolves when one of `nodes` has ended.
+pub async fn first_to_end(nodes: Vec<Node>) -> Node {
+    let runs = |node: &Node| Process::new(node.pid as i32).is_ok_and(|process| process.is_alive());
+    loop {
+        tokio::time::sleep(std::time::Duration::from_secs(1)).await;
+        if let Some(node) = nodes.iter().find(|node| !runs(node)) {
+            return node.clone();
+        }
+    }
+}
+
 fn cpu_ms(process: Process) -> Option<f64> {
     let stat = process.stat().ok()?;
     Some((stat.utime + stat.stime) as f64 * 1e3 / procfs::ticks_per_second() as f64)
