@@ -69,7 +69,14 @@ groups:
         for: 5m
         labels: { severity: ticket }
         annotations:
-          summary: "{{ $labels.instance }} is down. Restart or replace it, and run `tutti ledger status`."
+          summary: "{{ $labels.instance }} is down. Restart or replace it."
+
+      - alert: TuttiLedgerMemberDown
+        expr: max by (job) (tutti_ledger_members_down) > 0
+        for: 5m
+        labels: { severity: ticket }
+        annotations:
+          summary: A ledger member is down, so losing another stops the cluster. Run `tutti ledger status`.
 
       - alert: TuttiLeaderUnsteady
         expr: sum by (job) (increase(tutti_terms_total[30m])) > 5

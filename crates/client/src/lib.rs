@@ -21,6 +21,7 @@ pub use reqwest::Url;
 use serde::de::DeserializeOwned;
 
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(5);
+const LIVENESS_TIMEOUT: Duration = Duration::from_secs(2);
 /// How long one long poll may be held open.
 const POLL: Duration = Duration::from_secs(20);
 /// The least time between two polls that bring nothing new.
@@ -132,6 +133,16 @@ impl Client {
     /// Any route that returns JSON, such as `v1/cluster`.
     pub async fn get<T: DeserializeOwned>(&self, path: &str) -> Result<T, Error> {
         Ok(serde_json::from_slice(&self.race(&Request::get(path)).await?.body)?)
+    }
+
+    /// The coordinators that do not answer a liveness check.
+    pub async fn unreachable(&self) -> Vec<Url> {
+        let request = Request::get("healthz");
+        let check = async |k: usize| match tokio::time::timeout(LIVENESS_TIMEOUT, self.attempt(k, &request)).await {
+            Ok((_, Ok(_))) => None,
+            _ => Some(self.urls[k].clone()),
+        };
+        futures::future::join_all((0..self.urls.len()).map(check)).await.into_iter().flatten().collect()
     }
 
     /// Looks for the leader and asks it first from now on, which saves a large batch one hop. It may find none.

@@ -12,6 +12,7 @@
 
 mod api;
 mod leader;
+mod ledger_watch;
 mod links;
 mod lobby;
 mod metrics;
@@ -62,6 +63,10 @@ pub async fn run(options: Options, catalog: Arc<dyn Catalog>) -> anyhow::Result<
 
     tokio::spawn(links::serve(node.clone(), node_listener, acceptor));
     tokio::spawn(node.clone().follow_outcomes());
+    if !options.ledger.is_empty() {
+        let ledger = tutti_guard::Cluster { members: options.ledger.clone(), credentials: options.credentials.clone() };
+        tokio::spawn(ledger_watch::watch(node.clone(), ledger));
+    }
     let mut campaign = tokio::spawn(node.clone().campaign(options.advertised()));
     tokio::select! {
         () = api::serve(node.clone(), api_listener, token, api_tls) => {}

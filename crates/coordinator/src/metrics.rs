@@ -19,6 +19,7 @@ pub(crate) struct Metrics {
     registry: Registry,
     pub terms: Counter,
     pub accepted: Counter,
+    pub ledger_members_down: Gauge,
     refused: Labelled<Counter>,
     outcomes: Labelled<Counter>,
     wait: Histogram,
@@ -54,6 +55,7 @@ impl Metrics {
         Metrics {
             terms: plain(r, "terms", "Times that this coordinator has become the leader"),
             accepted: plain(r, "batches_accepted", "Batches saved"),
+            ledger_members_down: plain(r, "ledger_members_down", "Members of the ledger that do not work"),
             refused: add(r, "batches_refused", "Uploads not saved, by HTTP status", zeros("status", &["429", "503"])),
             outcomes: add(r, "outcomes", "Batches published or failed", zeros("state", &["published", "failed"])),
             wait: add(r, "batch_wait_seconds", "From the start of an upload to its proof", seconds()),

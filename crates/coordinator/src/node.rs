@@ -35,6 +35,8 @@ pub(crate) struct Node {
     pub leadership: watch::Sender<Option<Arc<Leader>>>,
     /// An id that is known to have its outcome. It wakes clients that wait, and may lag behind the ledger.
     pub published: watch::Sender<BatchId>,
+    /// The ledger's members that did not work a moment ago, in words.
+    pub ledger_problems: watch::Sender<Vec<String>>,
 }
 
 impl Node {
@@ -53,6 +55,7 @@ impl Node {
             metrics: Metrics::new(manifest.is_insecure(), options.deadline),
             leadership: watch::Sender::new(None),
             published: watch::Sender::new(0),
+            ledger_problems: watch::Sender::default(),
             manifest,
             proofs,
             config,

@@ -11,7 +11,7 @@ use crate::connection::{BRIEFLY, Connection};
 #[derive(clap::Args)]
 #[command(after_help = "Exits with 0 if the cluster admits batches, and with 1 if not.")]
 pub struct Options {
-    /// Print the API's answer as it is
+    /// Print JSON
     #[arg(long)]
     json: bool,
     /// First wait until every worker is connected and holds its keys
@@ -31,6 +31,8 @@ impl Options {
             tokio::time::sleep(std::time::Duration::from_millis(250)).await;
             status = client.status().await.context(UNREACHABLE)?;
         }
+        let down = client.unreachable().await;
+        status.problems.extend(down.iter().map(|url| format!("the coordinator at {url} does not answer: restart it")));
         match self.json {
             true => println!("{}", serde_json::to_string_pretty(&status)?),
             false => print(&status),

@@ -75,16 +75,48 @@ async fn every_node_restarts_in_turn_with_no_batch_failed_or_refused() {
 }
 
 #[tokio::test]
-async fn three_coordinators_resume_and_a_wiped_node_returns() {
+async fn three_coordinators_resume_name_what_is_down_and_take_wiped_nodes_back() {
     let cluster = Cluster::start(&format!("{TINY} --coordinators 3")).await;
     let first = cluster.prove(1).await;
     let mut cluster = Cluster::start_in(cluster.stop(Signal::INT).await, "").await;
     for name in ["ledger-1", "worker-1"] {
         cluster.end(name, Signal::KILL).await;
         cluster.wipe(name);
-        cluster.restart(name, &[]);
     }
+    cluster.end("coordinator-2", Signal::KILL).await;
+    let names_the_member = async || cluster.client.status().await.unwrap().problems.concat().contains("tutti ledger");
+    eventually("the status names the ledger's member", names_the_member).await;
+    let status = String::from_utf8(cluster.tutti("status").output().unwrap().stdout).unwrap();
+    assert!(status.contains("does not answer: restart it"), "{status}");
+
+    ["ledger-1", "worker-1", "coordinator-2"].iter().for_each(|name| cluster.restart(name, &[]));
+    let (members, credentials) = (cluster.flag("ledger-1", "--members"), "--credentials credentials");
+    succeeds(&mut cluster.tutti(&format!("ledger init --members {members} {credentials}")));
     cluster.ready().await;
     assert_eq!(cluster.proof(1).await.state, first.state);
     assert_eq!(cluster.prove(2).await.batch_id, 2);
+}
+
+#[tokio::test]
+async fn a_restored_ledger_keeps_its_proofs_and_uses_no_id_twice() {
+    let replicated = Cluster::start(&format!("{TINY} --coordinators 3")).await;
+    let first = replicated.prove(1).await;
+    let members = replicated.flag("ledger-0", "--members");
+    succeeds(
+        &mut replicated.tutti(&format!("ledger backup --out backup --members {members} --credentials credentials")),
+    );
+    replicated.prove(2).await;
+
+    // Test keys are the same everywhere, so the backup fits a new cluster, here with the other engine.
+    let dir = Folder::new();
+    std::fs::copy(replicated.dir().join("backup"), dir.path().join("backup")).unwrap();
+    let restore =
+        |id| tutti(dir.path(), &format!("ledger restore --from backup --last-id {id} --data-dir data/coordinator-0"));
+    fails_saying(&mut restore(0), "goes up to 1");
+    succeeds(&mut restore(2));
+    fails_saying(&mut restore(2), "in use");
+    let restored = Cluster::start_in(dir, TINY).await;
+    assert_eq!(restored.proof(1).await.state, first.state);
+    assert!(matches!(restored.client.batch(2).await.unwrap().state, State::Failed { .. }));
+    assert_eq!(restored.prove(3).await.batch_id, 3);
 }
