@@ -36,18 +36,23 @@ impl Cluster {
 
     /// Takes slices from the workers that would finish last, for as long as that helps.
     pub(super) fn balance(&mut self, is_between_batches: bool) {
-        let heeds_speed = is_between_batches && self.config.tactics.move_slices;
         (0..self.config.slices).for_each(|slice| self.send_home(slice));
         let mut workers: Vec<_> = self.ids().filter(|&id| self[id].is_staying()).collect();
-        workers.sort_by(|&a, &b| self.time_for(b, 0, true).total_cmp(&self.time_for(a, 0, true)));
+        workers.sort_by(|&a, &b| self.time_for(b, 0).total_cmp(&self.time_for(a, 0)));
+        let fair_share = (self.config.slices as usize).div_ceil(workers.len().max(1));
+        let best = workers.iter().map(|&id| self.time_for(id, 1)).fold(f32::INFINITY, f32::min);
         // Workers from which a search has failed. Later searches ask for more, and need not pass through them.
         let mut dead_ends = BTreeSet::new();
-        for &id in &workers {
-            let best = workers.iter().map(|&other| self.time_for(other, 1, heeds_speed)).fold(f32::INFINITY, f32::min);
-            if self.time_for(id, 0, heeds_speed) <= best * GAIN_MIN {
-                break;
+        for id in workers {
+            while self.time_for(id, 0) > best * GAIN_MIN {
+                // Speeds are noisy, so only so many moves are made on their account.
+                let is_for_speed = self[id].own.len() <= fair_share;
+                if is_for_speed && !(is_between_batches && self.placement.moves_left > 0) {
+                    break;
+                }
+                let Some(moves) = self.relieve(id, &mut dead_ends) else { break };
+                self.placement.moves_left = self.placement.moves_left.saturating_sub(moves);
             }
-            while self.relieve(id, heeds_speed, &mut dead_ends) {}
         }
     }
 
@@ -95,14 +100,15 @@ impl Cluster {
     }
 
     /// How long a worker would take over its slices and `more`.
-    fn time_for(&self, id: WorkerId, more: usize, heeds_speed: bool) -> f32 {
-        (self[id].own.len() + more) as f32 * if heeds_speed { self[id].slowness.standing() } else { 1.0 }
+    fn time_for(&self, id: WorkerId, more: usize) -> f32 {
+        let slowness = if self.config.tactics.move_slices { self[id].slowness.standing() } else { 1.0 };
+        (self[id].own.len() + more) as f32 * slowness
     }
 
-    /// Moves one slice off `start` by the shortest chain that ends at a worker with time for it.
-    fn relieve(&mut self, start: WorkerId, heeds_speed: bool, dead_ends: &mut BTreeSet<WorkerId>) -> bool {
-        let time_max = self.time_for(start, 0, heeds_speed) / GAIN_MIN;
-        let time = |id: WorkerId| self.time_for(id, 1, heeds_speed);
+    /// Takes one slice off `start` by the shortest chain that ends at a worker with time for it. Returns its length.
+    fn relieve(&mut self, start: WorkerId, dead_ends: &mut BTreeSet<WorkerId>) -> Option<u32> {
+        let time_max = self.time_for(start, 0) / GAIN_MIN;
+        let time = |id: WorkerId| self.time_for(id, 1);
         // Each worker reached, with the slice that it would take and the worker that it would take it from.
         let mut takes: BTreeMap<WorkerId, (SliceId, WorkerId)> = BTreeMap::new();
         let mut givers = VecDeque::from([start]);
@@ -118,14 +124,15 @@ impl Cluster {
                 }
             }
             if let Some(mut taker) = ends.into_iter().min_by(|&a, &b| time(a).total_cmp(&time(b))) {
+                let mut moves = 0;
                 while let Some(&(slice, giver)) = takes.get(&taker) {
                     self.set_primary(slice, Some(taker));
-                    taker = giver;
+                    (taker, moves) = (giver, moves + 1);
                 }
-                return true;
+                return Some(moves);
             }
         }
         dead_ends.extend(takes.into_keys());
-        false
+        None
     }
 }

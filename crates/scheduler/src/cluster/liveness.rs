@@ -20,6 +20,12 @@ const PROBES_MAX: u32 = 28;
 const PATIENCE_MIN: Duration = Duration::from_millis(8);
 const LAPSE_MIN: Duration = Duration::from_millis(1500);
 
+/// A silence shorter than this was the host's or the network's doing. Each such false alarm makes the leader more
+/// patient, up to a bound, and each batch makes it a little less so.
+const FALSE_ALARM_MAX: Duration = Duration::from_millis(250);
+const CAUTION_MAX: f32 = 50.0;
+const CAUTION_KEPT: f32 = 0.85;
+
 /// After this long without an answer the connection is closed, which frees what is queued on it.
 const HANG_UP: Duration = Duration::from_secs(60);
 
@@ -31,13 +37,14 @@ impl Cluster {
         }
         let (now, patience) = (self.now, self.patience(beat));
         self[id].heard_at = now;
-        if let Some(probed_at) = self[id].probed_at.take() {
-            // A late answer makes the leader more patient, but a long stall counts no more than a short one.
-            self.pace.answers.push(now.saturating_sub(probed_at).min(patience).as_secs_f32());
-        }
+        let waited = self[id].probed_at.take().map(|probed_at| now.saturating_sub(probed_at));
         self.placement.is_stale |= std::mem::take(&mut self[id].lapsed);
         let was_silent = std::mem::take(&mut self[id].silent);
         if was_silent {
+            let is_false_alarm = waited.is_some_and(|waited| waited < FALSE_ALARM_MAX.max(patience * 4));
+            if is_false_alarm && !std::mem::replace(&mut self[id].has_alarmed, true) {
+                self.caution = (self.caution * (1.0 + 8.0 / (self.config.slices + 32) as f32)).min(CAUTION_MAX);
+            }
             self[id].progress_at = now;
             self.note(Note::Woke { worker: self.name(id) });
         }
@@ -47,7 +54,10 @@ impl Cluster {
     /// Probes those who are overdue and judges those who have not answered. `first` is the rank of the most pressing
     /// batch, if one is being proven. Returns the workers to hang up on.
     pub fn call_roll(&mut self, first: Option<u64>, beat: Duration) -> Vec<WorkerId> {
-        let (now, patience) = (self.now, self.patience(beat));
+        // When many keep the leader waiting at once, the likelier cause is something that they share, and it will pass.
+        let waiting = self.workers.iter().filter(|worker| worker.probed_at.is_some() && !worker.silent).count();
+        let is_crowd = waiting > 2 + self.config.slices as usize / 12;
+        let (now, patience) = (self.now, (self.patience(beat) * if is_crowd { 4 } else { 1 }).min(REST));
         let mut hopeless = Vec::new();
         for id in self.ids() {
             if self[id].quarantined_until.take_if(|until| *until <= now).is_some() {
@@ -65,6 +75,14 @@ impl Cluster {
             }
         }
         hopeless
+    }
+
+    /// The first batch has ended: each worker has a new budget of probes, and the next batch's work starts now.
+    pub fn turn_page(&mut self) {
+        self.caution = (self.caution * CAUTION_KEPT).max(1.0);
+        for worker in &mut self.workers {
+            (worker.probes, worker.has_alarmed, worker.progress_at) = (0, false, self.now);
+        }
     }
 
     /// The leader itself was held up, so answers may be waiting unread. That time is not held against anyone.
@@ -94,8 +112,7 @@ impl Cluster {
 
     /// How long an answer is waited for.
     fn patience(&self, beat: Duration) -> Duration {
-        let usual = Duration::from_secs_f32(self.pace.answers.value().unwrap_or(0.0));
-        beat.mul_f32(0.3).max(usual * 3).clamp(PATIENCE_MIN, REST)
+        beat.mul_f32(0.3).max(PATIENCE_MIN).mul_f32(self.caution).min(REST)
     }
 
     fn is_overdue(&self, id: WorkerId, first: Option<u64>, beat: Duration) -> bool {

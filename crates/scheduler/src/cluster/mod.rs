@@ -20,6 +20,10 @@ use crate::{Action, Config, Hello, LinkId, Note, Order};
 const QUARANTINE: Duration = Duration::from_secs(30);
 const QUARANTINE_DOUBLINGS_MAX: u32 = 5;
 
+/// After a batch this many slices may move off slow workers, and one more for so many slices.
+const MOVES_MIN: u32 = 4;
+const SLICES_PER_MOVE: u32 = 8;
+
 /// A worker's place in the cluster's list. A name keeps its place when it comes back.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) struct WorkerId(pub u32);
@@ -35,6 +39,8 @@ pub(crate) struct Cluster {
     pub placement: Placement,
     /// When a worker was last met for the first time.
     pub last_newcomer_at: Duration,
+    /// Multiplies the time that an answer is waited for.
+    caution: f32,
     by_name: HashMap<Arc<str>, WorkerId>,
     by_link: HashMap<LinkId, WorkerId>,
     hosts: HashMap<Arc<str>, u32>,
@@ -50,6 +56,7 @@ impl Cluster {
             pace: Pace::new(config.slices),
             placement: Placement::new(config.slices),
             last_newcomer_at: now,
+            caution: 1.0,
             by_name: HashMap::new(),
             by_link: HashMap::new(),
             hosts: HashMap::new(),
@@ -135,6 +142,15 @@ impl Cluster {
         self.placement.is_stale = true;
         self.send(id, Order::Reset);
         self.note(Note::Quarantined { worker: self.name(id), reason, seconds: length.as_secs() });
+    }
+
+    /// Between batches: takes the middle worker of the last one as the measure of the rest.
+    pub fn age_speeds(&mut self) {
+        let mut observed: Vec<f32> = self.workers.iter().filter_map(|worker| worker.slowness.observed()).collect();
+        observed.sort_by(f32::total_cmp);
+        let middle = if observed.len() >= 3 { observed[(observed.len() - 1) / 2] } else { 1.0 };
+        self.workers.iter_mut().for_each(|worker| worker.slowness.age(middle));
+        self.placement.moves_left = MOVES_MIN + self.config.slices / SLICES_PER_MOVE;
     }
 
     /// A number that no run has had before.

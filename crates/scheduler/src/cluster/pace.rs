@@ -11,19 +11,18 @@ use crate::Progress;
 /// The beat until a first report comes in.
 const BEAT_UNKNOWN: Duration = Duration::from_secs(1);
 
-/// The last few values of something, and one quantile of them.
+/// The last few values of something, and their median.
 #[derive(Clone, Debug)]
-pub(super) struct Recent {
+struct Recent {
     values: Vec<f32>,
     values_max: usize,
     count: usize,
-    quantile: f32,
     value: Option<f32>,
 }
 
 impl Recent {
-    pub fn new(values_max: usize, quantile: f32) -> Recent {
-        Recent { values: Vec::new(), values_max, count: 0, quantile, value: None }
+    pub fn new(values_max: usize) -> Recent {
+        Recent { values: Vec::new(), values_max, count: 0, value: None }
     }
 
     pub fn push(&mut self, value: f32) {
@@ -34,7 +33,7 @@ impl Recent {
         self.count += 1;
         // Selecting only after a sixteenth of the values have changed keeps a push cheap at any size.
         if self.count.is_multiple_of(self.values.len() / 16 + 1) {
-            let index = (self.values.len() as f32 * self.quantile) as usize;
+            let index = self.values.len() / 2;
             self.value = Some(*self.values.clone().select_nth_unstable_by(index, f32::total_cmp).1);
         }
     }
@@ -53,18 +52,15 @@ pub(crate) struct Pace {
     by_piece: [Recent; 12],
     by_round: [Recent; 5],
     overall: Recent,
-    /// Seconds to answer a probe.
-    pub(super) answers: Recent,
 }
 
 impl Pace {
     pub fn new(slices: u32) -> Pace {
-        let window = |per_slice: usize| Recent::new(per_slice * (slices as usize + 8), 0.5);
+        let window = |per_slice: usize| Recent::new(per_slice * (slices as usize + 8));
         Pace {
             by_piece: std::array::from_fn(|_| window(3)),
             by_round: std::array::from_fn(|_| window(6)),
             overall: window(12),
-            answers: Recent::new(64, 0.8),
         }
     }
 
@@ -124,9 +120,16 @@ impl Slowness {
         self.was_silent = true;
     }
 
-    /// Between batches: old news fades, so that a worker that was once slow is tried again some day.
-    pub fn age(&mut self) {
-        if !std::mem::take(&mut self.was_observed) {
+    /// Its standing, if it has worked since the last batch ended.
+    pub fn observed(&self) -> Option<f32> {
+        self.was_observed.then_some(self.standing)
+    }
+
+    /// Between batches. Old news fades, so that a worker that was once slow is tried again some day.
+    pub fn age(&mut self, middle: f32) {
+        if std::mem::take(&mut self.was_observed) {
+            self.standing /= middle;
+        } else {
             self.standing += (1.0 - self.standing) * 0.03;
         }
         self.recent = self.standing;

@@ -27,6 +27,8 @@ pub(crate) struct Placement {
     pub holders: Vec<Vec<WorkerId>>,
     /// By slice: the worker that started on it until it went away, and gets it back if it returns.
     pub(super) homes: Vec<Option<WorkerId>>,
+    /// How many more slices may move off slow workers before the next batch ends.
+    pub(super) moves_left: u32,
     /// Whether anything has happened that may call for a change.
     pub is_stale: bool,
     /// Whether new keys may be handed out. At start-up that waits for the workers to stop trickling in.
@@ -38,7 +40,7 @@ impl Placement {
         let slices = slices as usize;
         let nobody = vec![None; slices];
         let holders = vec![Vec::new(); slices];
-        Placement { primaries: nobody.clone(), holders, homes: nobody, is_stale: true, is_open: false }
+        Placement { primaries: nobody.clone(), holders, homes: nobody, moves_left: 0, is_stale: true, is_open: false }
     }
 }
 

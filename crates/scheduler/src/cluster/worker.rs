@@ -36,6 +36,8 @@ pub(crate) struct Worker {
     pub silent: bool,
     /// It has kept a probe waiting for so long that it does not count as alive.
     pub lapsed: bool,
+    /// Whether it has been taken for silent during the present proof, and was not.
+    pub has_alarmed: bool,
     /// What it must say back to count as alive again.
     pub echo: Option<u8>,
     pub slowness: Slowness,

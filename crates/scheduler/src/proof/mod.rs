@@ -3,6 +3,7 @@
 //! Each round is opened, collected and combined. After a wrong reply the rounds are run again from the first, but
 //! every piece whose challenges come out the same is still there, so only what must be redone is asked for.
 
+mod allowance;
 mod blame;
 mod orders;
 mod slot;
@@ -13,9 +14,9 @@ use std::time::Duration;
 use bytes::Bytes;
 use tutti_work::{Challenges, Piece, Pieces, Round, SliceId, Verdict};
 
+pub(crate) use self::allowance::Allowance;
 use self::blame::Inquiry;
 use self::slot::Slot;
-pub(crate) use self::stragglers::Allowance;
 use crate::cluster::{Cluster, WorkerId};
 use crate::{Action, BatchView, JobId, Note, Outcome, Progress, RunId, Stats, Tag, Usage, cost};
 
@@ -125,7 +126,6 @@ impl Proof {
         }
         self.cancel(slice, piece, cluster);
         if was_owed && self.owed(slice, cluster).is_empty() {
-            self.slots[slice as usize].done_at = cluster.now;
             self.open -= 1;
             cluster.note(Note::SliceDone { job: self.job, slice, round: self.round, worker: cluster.name(worker) });
             self.close_round(cluster);
@@ -163,11 +163,7 @@ impl Proof {
     pub fn stats(&self, cluster: &Cluster) -> Stats {
         let pieces = cluster.config.pieces;
         let msms_needed = pieces.iter().filter(|&piece| cost::is_msm(piece)).count() * self.slots.len();
-        // The prover's nominal costs need not be this crate's, so a slice's due is what the undisturbed ones took.
-        let mut plain: Vec<f32> =
-            self.slots.iter().filter(|slot| slot.stand_in.is_none()).map(|slot| slot.work).collect();
-        plain.sort_by(f32::total_cmp);
-        let due = plain.get(plain.len() / 2).copied().unwrap_or_else(|| cost::from_cold(pieces));
+        let due = self.work_due(cluster);
         Stats {
             proving_ms: milliseconds(cluster.now.saturating_sub(self.started_at)),
             msms_duplicate: self.stats.msms.saturating_sub(msms_needed as u32),
@@ -185,6 +181,14 @@ impl Proof {
             elapsed_ms: milliseconds(now.saturating_sub(self.started_at)),
             slices: self.slots.iter().map(|slot| slot.view(cluster)).collect(),
         }
+    }
+
+    /// What one slice should take. The prover's nominal costs need not be this crate's, so the undisturbed slices tell.
+    fn work_due(&self, cluster: &Cluster) -> f32 {
+        let undisturbed = self.slots.iter().filter(|slot| slot.stand_in.is_none());
+        let mut work: Vec<f32> = undisturbed.map(|slot| slot.work).collect();
+        work.sort_by(f32::total_cmp);
+        work.get(work.len() / 2).copied().unwrap_or_else(|| cost::from_cold(cluster.config.pieces))
     }
 
     fn slices(&self) -> std::ops::Range<SliceId> {
@@ -210,7 +214,6 @@ impl Proof {
     fn open_phase(&mut self, phase: Phase, cluster: &mut Cluster) {
         (self.phase, self.round_started_at) = (phase, cluster.now);
         self.open = self.slices().filter(|&slice| !self.owed(slice, cluster).is_empty()).count();
-        self.slots.iter_mut().for_each(|slot| slot.done_at = cluster.now);
         self.send_orders(cluster);
         self.close_round(cluster);
     }

@@ -29,13 +29,13 @@ impl Proof {
     pub fn lose(&mut self, worker: WorkerId, slice: SliceId, cluster: &mut Cluster) {
         let slot = &mut self.slots[slice as usize];
         slot.remove_runner(worker, cluster);
-        slot.is_troubled = true;
+        slot.has_lost_worker = true;
     }
 
     /// A worker has lost the slice's key, so it cannot do what it was asked.
     pub fn withdraw(&mut self, worker: WorkerId, slice: SliceId, cluster: &mut Cluster) {
         if cluster[worker].run(self.slots[slice as usize].id).is_some() {
-            self.slots[slice as usize].is_troubled = true;
+            self.slots[slice as usize].has_lost_worker = true;
             self.ask(worker, slice, Pieces::NONE, Pieces::NONE, cluster);
         }
     }
@@ -78,7 +78,6 @@ impl Proof {
             return;
         }
         let slot = &self.slots[slice as usize];
-        let is_stalled = slot.runners.iter().any(|&id| !cluster[id].is_responsive());
         let chosen = self.choose(slice, uncovered, cluster);
         let doubts = chosen.map_or(usize::MAX, |worker| slot.doubts(worker));
         if self.phase == Phase::Collecting && doubts > 0 {
@@ -89,12 +88,10 @@ impl Proof {
         let cause = match slot {
             _ if cluster[worker].run(slot.id).is_some() => None,
             _ if self.phase == Phase::Auditing || slot.is_in_doubt() => Some(Cause::Doubted),
-            _ if is_stalled => Some(Cause::Silent),
-            _ => slot.is_troubled.then_some(Cause::Lost),
+            _ => self.trouble(slice, cluster),
         };
         let (urgent, filler) = self.asked_of(worker, slice, cluster);
         let filler = filler | self.filler(slice, cluster);
-        self.slots[slice as usize].is_troubled |= is_stalled;
         self.ask(worker, slice, urgent | uncovered, filler, cluster);
         if let Some(cause) = cause {
             self.note_stand_in(worker, slice, uncovered, cause, cluster);
@@ -239,7 +236,7 @@ impl Proof {
             let timed = workers.filter(is_able).map(|id| (id, self.lane(id, slice, 1.0, cluster).finish(pieces)));
             timed.min_by(|a, b| slot.doubts(a.0).cmp(&slot.doubts(b.0)).then(a.1.total_cmp(&b.1))).map(|(id, _)| id)
         };
-        let is_fresh = slot.runners.is_empty() && !slot.is_troubled;
+        let is_fresh = slot.runners.is_empty() && !slot.has_lost_worker;
         let usual = match slot.runners[..] {
             [] => cluster.placement.primaries[slice as usize].filter(is_able).filter(|_| is_fresh),
             [runner] => Some(runner).filter(is_able),

@@ -1,7 +1,5 @@
 //! One slice of a proof: the pieces that are in, who gave them, and who is working on the rest.
 
-use std::time::Duration;
-
 use bytes::Bytes;
 use tutti_work::{Piece, Pieces, Round, SliceReplies};
 
@@ -17,12 +15,11 @@ pub(super) struct Slot {
     pub have: Pieces,
     /// The workers that have a run of this slice.
     pub runners: Vec<WorkerId>,
-    /// When its reply for this round was complete.
-    pub done_at: Duration,
     /// Why it last needed a stand-in.
     pub stand_in: Option<Cause>,
-    /// Whether it has lost a worker, or had one stall or crawl. Help for it is then not rationed.
-    pub is_troubled: bool,
+    pub has_lost_worker: bool,
+    /// Whether its worker was found crawling, so that help for it is not rationed.
+    pub is_rescued: bool,
     /// A worker appears once for each time that its word on this slice was doubted.
     pub doubted: Vec<WorkerId>,
     /// The workers that say its input is invalid, and why.
@@ -45,9 +42,9 @@ impl Slot {
             authors: Default::default(),
             have: Pieces::NONE,
             runners: Vec::new(),
-            done_at: Duration::ZERO,
             stand_in: None,
-            is_troubled: false,
+            has_lost_worker: false,
+            is_rescued: false,
             doubted: Vec::new(),
             refusals: Vec::new(),
             disputes: 0,

@@ -6,29 +6,13 @@
 
 use tutti_work::{Pieces, SliceId};
 
-use super::{Phase, Proof};
+use super::{Allowance, Phase, Proof};
 use crate::cluster::{Cluster, Lane, WorkerId};
-use crate::{Cause, Config, cost};
+use crate::{Cause, cost};
 
 /// A new plan must save this many beats, and this share of the time left.
 const GAIN_BEATS_MIN: f32 = 0.5;
 const GAIN_SHARE_MIN: f32 = 0.1;
-
-/// A worker this much slower than its peers has something wrong with it.
-const CRAWLING: f32 = 3.0;
-
-/// The duplicate work that may still be spent on workers that are only somewhat slow, in MSMs.
-#[derive(Debug, Default)]
-pub(crate) struct Allowance(f32);
-
-impl Allowance {
-    /// Adds one proof's share. A small cluster can save up for one stand-in, and none for much more.
-    pub fn earn(&mut self, config: &Config) {
-        let slice = cost::from_cold(config.pieces);
-        let share = config.tactics.duplicate_share_max * slice * config.slices as f32;
-        self.0 = (self.0 + share).min(share.max(slice / 2.0));
-    }
-}
 
 /// When a slice will be done, in beats from now, and how slow its last worker is.
 #[derive(Clone, Copy, Debug)]
@@ -63,6 +47,25 @@ impl Proof {
                 break;
             }
             bound = bound.max(self.help(forecast, crowd, allowance, cluster));
+        }
+    }
+
+    /// The duplicate work that went on slices whose workers are all still there.
+    pub fn waste(&self, cluster: &Cluster) -> f32 {
+        let due = self.work_due(cluster);
+        let is_calm = |&slice: &SliceId| !matches!(self.trouble(slice, cluster), Some(Cause::Lost | Cause::Silent));
+        self.slices().filter(is_calm).map(|slice| (self.slots[slice as usize].work - due).max(0.0)).sum()
+    }
+
+    /// What is wrong with a slice, if it is more than being at the slow end of normal.
+    pub(super) fn trouble(&self, slice: SliceId, cluster: &Cluster) -> Option<Cause> {
+        let slot = &self.slots[slice as usize];
+        if slot.runners.iter().any(|&id| !cluster[id].is_responsive()) {
+            Some(Cause::Silent)
+        } else if slot.has_lost_worker {
+            Some(Cause::Lost)
+        } else {
+            slot.is_rescued.then_some(Cause::Slow)
         }
     }
 
@@ -106,21 +109,26 @@ impl Proof {
     fn help(&mut self, forecast: Forecast, crowd: f32, allowance: &mut Allowance, cluster: &mut Cluster) -> f32 {
         let slice = forecast.slice;
         let slot = &self.slots[slice as usize];
+        let is_crawling = forecast.slowness >= allowance.crawling() * crowd;
         // A disputed slice stays with one worker, so that a second wrong reply has one author.
-        if !slot.doubted.is_empty() && forecast.slowness < CRAWLING * crowd {
+        if !slot.doubted.is_empty() && !is_crawling {
             return forecast.finish;
         }
-        let is_free = slot.is_troubled || forecast.slowness >= CRAWLING * crowd;
+        let trouble = self.trouble(slice, cluster);
+        let is_rescue = trouble.is_none() && is_crawling && allowance.has_rescue();
+        let is_free = trouble.is_some() || is_rescue;
         let finish_max = forecast.finish - GAIN_BEATS_MIN.max(GAIN_SHARE_MIN * forecast.finish);
         let plans = self.plans(slice, crowd, cluster).into_iter();
-        let worthwhile = plans.filter(|plan| plan.finish <= finish_max && (is_free || plan.overhead <= allowance.0));
+        let worthwhile = plans.filter(|plan| plan.finish <= finish_max && (is_free || allowance.covers(plan.overhead)));
         let score = |plan: &Plan| plan.finish + plan.overhead / 20.0;
         let Some(plan) = worthwhile.min_by(|a, b| score(a).total_cmp(&score(b))) else { return forecast.finish };
-        if !is_free {
-            allowance.0 -= plan.overhead;
+        if is_rescue {
+            allowance.spend_rescue();
+            self.slots[slice as usize].is_rescued = true;
+        } else if !is_free {
+            allowance.spend(plan.overhead);
         }
-        let cause = slot.stand_in.filter(|_| slot.is_troubled).unwrap_or(Cause::Slow);
-        self.slots[slice as usize].is_troubled = is_free;
+        let cause = trouble.unwrap_or(Cause::Slow);
         for &(worker, share) in &plan.shares {
             self.reassign(worker, slice, share, cause, cluster);
         }

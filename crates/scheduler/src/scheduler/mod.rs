@@ -46,8 +46,9 @@ pub struct Scheduler {
     has_ended_batch: bool,
     placed_at: Duration,
     tick_at: Duration,
-    /// How long the last proof took.
-    proof_time: Option<Duration>,
+    /// When the last proof ended, and how long after its start or after the end of the one before.
+    proven_at: Duration,
+    proof_time: Duration,
 }
 
 impl Scheduler {
@@ -64,7 +65,8 @@ impl Scheduler {
             has_ended_batch: false,
             placed_at: Duration::ZERO,
             tick_at: now,
-            proof_time: None,
+            proven_at: now,
+            proof_time: Duration::ZERO,
         }
     }
 

@@ -76,9 +76,11 @@ impl Scheduler {
     pub(super) fn finish(&mut self, index: usize) {
         let proof = self.stop_proving(index);
         let (key, stats) = (proof.job, proof.stats(&self.cluster));
+        self.allowance.settle(proof.waste(&self.cluster));
         let outcome = proof.outcome.expect("only a proof with an outcome is finished");
         if matches!(outcome, Outcome::Proof(_)) {
-            self.proof_time = Some(self.cluster.now.saturating_sub(proof.started_at));
+            self.proof_time = self.cluster.now.saturating_sub(proof.started_at.max(self.proven_at));
+            self.proven_at = self.cluster.now;
         }
         self.job_mut(key).expect("a proof has a job").stage = Stage::Finished(outcome, stats);
         self.publish();
@@ -86,7 +88,7 @@ impl Scheduler {
         if self.job_mut(key).is_some_and(|job| matches!(job.stage, Stage::Finished(..))) {
             self.cluster.ids().for_each(|id| self.shelve(id, key));
         }
-        self.cluster.workers.iter_mut().for_each(|worker| worker.slowness.age());
+        self.cluster.age_speeds();
         self.has_ended_batch = true;
         self.tick_soon();
     }
@@ -156,11 +158,9 @@ impl Scheduler {
 
     fn stop_proving(&mut self, index: usize) -> Proof {
         let proof = self.proofs.remove(index);
-        for worker in &mut self.cluster.workers {
-            worker.runs.retain(|run| run.id.job != proof.job);
-            if index == 0 {
-                (worker.probes, worker.progress_at) = (0, self.cluster.now);
-            }
+        self.cluster.workers.iter_mut().for_each(|worker| worker.runs.retain(|run| run.id.job != proof.job));
+        if index == 0 {
+            self.cluster.turn_page();
         }
         proof
     }

@@ -82,11 +82,10 @@ impl Scheduler {
         end.map_or(RETRY_UNKNOWN, |end| end.saturating_sub(self.cluster.now))
     }
 
-    /// The time until a place in the backlog is free, going by the last proof.
+    /// The time until a place in the backlog is free, going by the pace of the last proof.
     fn wait_for_outcome(&self) -> Duration {
-        let elapsed =
-            self.proofs.first().map_or(Duration::ZERO, |proof| self.cluster.now.saturating_sub(proof.started_at));
-        self.proof_time.and_then(|time| time.checked_sub(elapsed)).unwrap_or(RETRY_UNKNOWN)
+        let since = self.proofs.first().map_or(self.cluster.now, |proof| proof.started_at.max(self.proven_at));
+        (since + self.proof_time).saturating_sub(self.cluster.now)
     }
 
     fn problems(&self, summary: &Summary) -> Vec<String> {

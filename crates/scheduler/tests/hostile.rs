@@ -1,0 +1,91 @@
+//! Neither core panics or stops on a damaged message. How they behave on sound ones is tested in the simulator.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use bytes::Bytes;
+use rand::{Rng, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+use tutti_scheduler::{
+    Action, Agenda, Chore, Config, Event, Finish, JobId, KeyChore, LinkId, Report, Scheduler, Usage,
+};
+use tutti_work::{Piece, Round, Verdict};
+
+const SLICES: u32 = 3;
+
+/// The message as it arrives: now and then with some bytes changed, and lost if it no longer decodes.
+fn damage<T: Serialize + DeserializeOwned>(message: T, rng: &mut ChaCha8Rng) -> Option<T> {
+    let mut bytes = postcard::to_stdvec(&message).unwrap();
+    while rng.random_bool(0.08) {
+        let index = rng.random_range(0..bytes.len().min(24));
+        bytes[index] = if rng.random() { rng.random() } else { bytes[index] ^ 1 << rng.random_range(0..8) };
+    }
+    postcard::from_bytes(&bytes).ok()
+}
+
+/// Has a worker do one key chore and one other.
+fn work(agenda: &mut Agenda, now: Duration, reports: &mut Vec<Report>) {
+    if let Some(KeyChore::Fetch(slice)) = agenda.next_key_chore() {
+        agenda.key_fetched(slice, reports);
+    }
+    if let Some(Chore::Compute(task)) = agenda.next_chore(now) {
+        assert!(task.challenges.len() >= task.piece.challenges_needed());
+        let _ = agenda.pace(now + Duration::from_millis(9), 1.5, reports);
+        agenda.finish(now + Duration::from_millis(10), Finish::Done(vec![7; 32].into()), Usage::default(), reports);
+    }
+}
+
+/// Returns how many rounds were combined.
+fn play(seed: u64) -> u32 {
+    let rng = &mut ChaCha8Rng::seed_from_u64(seed);
+    let mut scheduler = Scheduler::new(Config::new(SLICES, Piece::PROOF.into_iter().collect(), 4), 0, Duration::ZERO);
+    let mut agendas: Vec<_> = (0..4).map(|boot| Agenda::new(boot, 2, [])).collect();
+    let mut events = VecDeque::new();
+    for id in 1..4 {
+        let (job, inputs) = (JobId(id), vec![Bytes::from_static(b"input"); SLICES as usize]);
+        events.extend([Event::Offered { job, inputs }, Event::Saved { job, id }]);
+    }
+    let mut rounds = 0;
+    for step in 0..400 {
+        let (now, mut reports) = (Duration::from_millis(20 * step), vec![Vec::new(); agendas.len()]);
+        let mut actions = Vec::new();
+        events.push_back(Event::Tick);
+        events.drain(..).for_each(|event| scheduler.handle(now, event, &mut actions));
+        for action in actions {
+            match action {
+                Action::Send(LinkId(link), order) => {
+                    let index = link as usize % agendas.len();
+                    damage(order, rng).into_iter().for_each(|order| agendas[index].handle(order, &mut reports[index]));
+                }
+                Action::Combine { job, attempt, round, .. } => {
+                    let next = Verdict::Next(vec![Bytes::from_static(b"challenge"); SLICES as usize]);
+                    let verdict = if round == Round::Opening { Verdict::Proven(Bytes::new()) } else { next };
+                    events.push_back(Event::Combined { job, attempt, verdict });
+                    rounds += 1;
+                }
+                Action::Publish { id, .. } => events.push_back(Event::Published { id }),
+                _ => {}
+            }
+        }
+        for ((index, agenda), mut reports) in (0..).zip(&mut agendas).zip(reports) {
+            // Damage loses orders, which only a new connection makes good.
+            let link = LinkId(step / 50 * 4 + index);
+            if step % 50 == 0 {
+                events.push_back(Event::Joined { link, name: index.to_string(), host: String::new() });
+                agenda.greet(&mut reports);
+            }
+            work(agenda, now, &mut reports);
+            events.extend(reports.into_iter().filter_map(|report| Some(Event::Report(link, damage(report, rng)?))));
+        }
+        scheduler.snapshot(now);
+    }
+    rounds
+}
+
+#[test]
+fn damaged_messages_panic_nothing() {
+    let rounds: u32 = (0..2000).map(play).sum();
+    assert!(rounds > 2000, "the damage must not stop the proofs from getting anywhere: {rounds} rounds");
+}

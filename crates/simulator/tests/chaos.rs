@@ -1,0 +1,49 @@
+//! Random clusters with random faults keep every promise, and the checks can fail.
+
+use std::time::Duration;
+
+use rayon::prelude::*;
+use tutti_simulator::{Defect, Machines, Scenario, run};
+
+/// Each of these once broke a promise. journal/simulator.md says how.
+const SEEDS_THAT_FAILED: [u64; 14] =
+    [471, 794, 1659, 1675, 3589, 4723, 4940, 7653, 8095, 8300, 8371, 9514, 11090, 13467];
+
+fn failures(seeds: Vec<u64>, scenario: impl Fn(u64) -> Scenario + Sync) -> Vec<String> {
+    let failure = |seed| run(&scenario(seed)).err().map(|violation| format!("seed {seed}: {violation}"));
+    seeds.into_par_iter().filter_map(failure).collect()
+}
+
+#[test]
+fn thousands_of_small_clusters() {
+    let failures = failures((0..3000).chain(SEEDS_THAT_FAILED).collect(), Scenario::chaos);
+    assert!(failures.is_empty(), "`tutti-simulator replay SEED` shows each step of {failures:#?}");
+}
+
+#[test]
+fn some_large_clusters() {
+    let failures = failures((0..12).collect(), |seed| Scenario::chaos_on(seed, 175, 200));
+    assert!(failures.is_empty(), "`tutti-simulator replay SEED --workers 200` shows each step of {failures:#?}");
+}
+
+#[test]
+fn ten_thousand_workers() {
+    let record = run(&Scenario::calm(0, 8192, 10_000, Machines::REAL, 1)).unwrap();
+    assert!(record.batches[0].wait < Duration::from_secs(60));
+}
+
+#[test]
+fn a_seed_replays_step_for_step() {
+    for seed in 0..40 {
+        let trace = || run(&Scenario::chaos(seed)).unwrap().trace;
+        assert_eq!(trace(), trace(), "seed {seed}");
+    }
+}
+
+#[test]
+fn a_missing_safeguard_is_caught() {
+    for (defect, promise) in [(Defect::NoFencing, "P3"), (Defect::NoVerification, "P2")] {
+        let broken = |seed| run(&Scenario { defect: Some(defect), ..Scenario::chaos(seed) }).err();
+        assert!((0..1000).filter_map(broken).any(|violation| violation.promise == promise), "{defect:?}");
+    }
+}

@@ -1,0 +1,143 @@
+//! What each kind of fault costs, counted in MSMs, keys and quarantines.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use tutti_simulator::{Fault, Flaw, Lie, Machines, Record, Scenario, Target, When, run};
+use tutti_work::Piece;
+
+const MSMS: u32 = 10;
+const LONG: Duration = Duration::from_secs(30);
+
+/// Eight slices on twelve workers, where only a fault brings a stand-in.
+fn cluster(batches: usize) -> Scenario {
+    let mut scenario = Scenario::calm(1, 8, 12, Machines::SMALL, batches);
+    scenario.config.tactics.duplicate_share_max = 0.0;
+    scenario
+}
+
+fn with(scenario: Scenario, faults: impl IntoIterator<Item = (Duration, Fault)>) -> Record {
+    let faults = faults.into_iter().map(|(after, fault)| (When { batch: 0, after }, fault)).collect();
+    run(&Scenario { faults, ..scenario }).unwrap()
+}
+
+/// Moments all through a calm proof.
+fn moments() -> impl Iterator<Item = Duration> {
+    let calm = run(&cluster(1)).unwrap().batches[0].wait;
+    (1..40).map(move |step| calm * step / 40)
+}
+
+fn kill(target: Target) -> Fault {
+    Fault::Kill { target, down: LONG, loses_disk: false, is_quiet: false }
+}
+
+#[test]
+fn a_calm_proof_does_each_msm_once_within_two_kibibytes() {
+    let batch = &run(&cluster(1)).unwrap().batches[0];
+    assert_eq!(batch.msms, [MSMS; 8]);
+    assert!(batch.bytes_per_slice_max <= 2048, "{}", batch.bytes_per_slice_max);
+}
+
+#[test]
+fn a_lost_worker_costs_only_its_missing_pieces_and_so_does_its_stand_in() {
+    for at in moments() {
+        let victim = kill(Target::Serving(3));
+        for faults in [vec![(at, victim)], vec![(at, victim), (at + Duration::from_millis(90), victim)]] {
+            let mut msms = with(cluster(1), faults.clone()).batches.remove(0).msms;
+            // A piece that was finished but still on its way goes with its worker.
+            assert!(msms.remove(3) <= MSMS + faults.len() as u32, "at {at:?}");
+            assert_eq!(msms, [MSMS; 7], "at {at:?}");
+        }
+    }
+}
+
+#[test]
+fn a_whole_host_can_go_and_no_key_is_waited_for() {
+    for at in moments() {
+        let mut scenario = cluster(1);
+        (scenario.machines.hosts, scenario.machines.fetch_msms) = (Some(3), 200.0);
+        let batch = with(scenario, [0, 3, 6, 9].map(|worker| (at, kill(Target::Worker(worker))))).batches.remove(0);
+        assert!(batch.wait < Machines::SMALL.msm * 60, "at {at:?}: {batch:?}");
+        assert!(batch.msms.iter().sum::<u32>() <= 8 * MSMS + 4, "at {at:?}: {batch:?}");
+    }
+}
+
+#[test]
+fn a_new_leader_redoes_no_msm_and_moves_no_key() {
+    for at in moments().skip(2) {
+        for fault in [Fault::KillLeader { down: LONG }, Fault::PauseLeader { length: LONG }] {
+            let record = with(Scenario { coordinators: 3, ..cluster(1) }, [(at, fault)]);
+            assert_eq!(record.batches[0].msms, [MSMS; 8], "{fault:?} at {at:?}");
+            assert_eq!(record.keys_fetched, record.keys_fetched_at_start);
+            assert!(record.batches[0].wait < Duration::from_secs(3));
+        }
+    }
+}
+
+#[test]
+fn a_worker_that_comes_back_fetches_only_what_it_lost() {
+    let fetched = |loses_disk| {
+        let fault = Fault::Kill { target: Target::Worker(2), down: LONG, loses_disk, is_quiet: false };
+        let record = with(cluster(1), [(Duration::from_millis(100), fault)]);
+        record.keys_fetched - record.keys_fetched_at_start
+    };
+    assert_eq!(fetched(false), 0);
+    assert!((1..=8).contains(&fetched(true)));
+}
+
+#[test]
+fn a_slice_whose_every_holder_is_gone_is_fetched_again() {
+    let mut scenario = cluster(1);
+    (scenario.config.stand_ins, scenario.config.spares_per_slice) = (0, 0);
+    assert!(with(scenario, [(Duration::from_millis(200), kill(Target::Serving(0)))]).batches[0].wait < LONG / 10);
+}
+
+#[test]
+fn every_kind_of_wrong_reply_is_traced_to_its_worker() {
+    let per_piece = Piece::PROOF.into_iter().flat_map(|piece| [Lie::Piece(piece), Lie::Garbage(piece)]);
+    for lie in per_piece.chain([Lie::Commitments, Lie::Product, Lie::Refusal, Lie::Failure]) {
+        // With no spare, worker 0 has a slice for certain.
+        let fault = Fault::Lie { target: Target::Worker(0), lie, times: u32::MAX };
+        let record = with(Scenario::calm(1, 8, 8, Machines::SMALL, 2), [(Duration::ZERO, fault)]);
+        assert_eq!(record.quarantined, BTreeSet::from([0]), "{lie:?}");
+    }
+}
+
+#[test]
+fn an_invalid_batch_fails_and_nobody_is_blamed() {
+    for (flaw, workers) in [Flaw::Payment(2), Flaw::Copy].into_iter().flat_map(|flaw| [(flaw, 1), (flaw, 2), (flaw, 9)])
+    {
+        let mut scenario = Scenario::calm(1, 4, workers, Machines::SMALL, 2);
+        scenario.batches[0].flaw = Some(flaw);
+        assert!(run(&scenario).unwrap().quarantined.is_empty());
+    }
+}
+
+#[test]
+fn paused_workers_stop_counting_within_seconds_and_count_again_when_they_wake() {
+    let mut scenario = cluster(2);
+    scenario.batches[1].delay = Duration::from_secs(5);
+    let pause = |worker| (Duration::from_secs(1), Fault::Pause { target: Target::Worker(worker), length: LONG });
+    let record = with(scenario, (0..6).map(pause));
+    assert!(record.refusals > 0);
+    assert!(record.batches[1].wait < LONG);
+}
+
+#[test]
+fn a_worker_drains_at_no_cost() {
+    for at in moments() {
+        let record = with(cluster(3), [(at, Fault::Drain { target: Target::Serving(3) })]);
+        assert_eq!(record.refusals, 0);
+        assert!(record.batches.iter().all(|batch| batch.msms == [MSMS; 8]), "at {at:?}");
+    }
+}
+
+#[test]
+fn a_full_backlog_refuses_and_drains_at_the_full_rate() {
+    let mut scenario = cluster(12);
+    scenario.config.backlog_max = 6;
+    scenario.batches.iter_mut().for_each(|batch| (batch.waits_for_last, batch.delay) = (false, Duration::ZERO));
+    let (calm, record) = (run(&cluster(1)).unwrap().batches[0].wait, run(&scenario).unwrap());
+    assert!(record.refusals > 0);
+    assert!(record.batches.iter().all(|batch| batch.wait <= calm * 12));
+}

@@ -1,0 +1,64 @@
+//! What a straggler costs on the virtual clock, which no load on the test's machine can disturb.
+
+use tutti_simulator::Machines;
+use tutti_simulator::studies::{Setup, Trouble, quantile};
+
+const SEEDS: u64 = 60;
+
+/// The median and the worst of what the trouble adds to the calm wait.
+fn added(setup: Setup, trouble: Trouble) -> (f64, f64) {
+    let trials = setup.trials(trouble, SEEDS).unwrap();
+    let added = |share| quantile(trials.iter().map(|trial| trial.slowdown - 1.0), share);
+    (added(0.5), added(1.0))
+}
+
+#[test]
+fn with_spares_a_straggler_adds_little() {
+    for trouble in [Trouble::ShortPause, Trouble::LongPause, Trouble::Kill, Trouble::Crawl] {
+        let (median, worst) = added(Setup::new(16, 24, Machines::SMALL), trouble);
+        assert!(median <= 0.4 && worst <= 0.8, "{trouble:?} adds {median}, and {worst} at worst");
+    }
+}
+
+#[test]
+fn with_no_spare_a_straggler_adds_a_bounded_time() {
+    for trouble in [Trouble::ShortPause, Trouble::LongPause, Trouble::Kill, Trouble::Crawl] {
+        let (_, worst) = added(Setup::new(16, 16, Machines::SMALL), trouble);
+        assert!(worst <= 1.2, "{trouble:?} adds {worst} at worst");
+    }
+}
+
+#[test]
+fn a_lone_slice_needs_no_peers() {
+    for trouble in [Trouble::LongPause, Trouble::Crawl] {
+        let (_, worst) = added(Setup::new(1, 3, Machines::SMALL), trouble);
+        assert!(worst <= 1.2, "{trouble:?} adds {worst} at worst");
+    }
+}
+
+#[test]
+fn a_slow_worker_soon_costs_nothing() {
+    let (median, _) = added(Setup::new(16, 24, Machines::SMALL), Trouble::CrawlBefore);
+    assert!(median <= 0.05, "it adds {median}");
+}
+
+#[test]
+fn duplicate_work_is_rationed() {
+    let crowded = Machines { cores: Some(8), ..Machines::SMALL };
+    for setup in
+        [Setup::new(16, 24, Machines::SMALL), Setup::new(128, 250, crowded), Setup::new(110, 128, Machines::REAL)]
+    {
+        let trials = setup.trials(Trouble::Calm, 6).unwrap();
+        let mean = trials.iter().map(|trial| trial.duplicate).sum::<f64>() / trials.len() as f64;
+        assert!(mean < 0.05, "{mean} on {setup:?}");
+    }
+}
+
+#[test]
+fn the_real_batch_meets_its_minute() {
+    for trouble in [Trouble::Rack, Trouble::Leader] {
+        for trial in Setup::new(440, 512, Machines::REAL).trials(trouble, 2).unwrap() {
+            assert!(trial.batch.wait.as_secs() < 60, "{trouble:?}");
+        }
+    }
+}
