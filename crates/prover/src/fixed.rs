@@ -4,8 +4,9 @@ use std::array;
 use std::sync::Arc;
 
 use tutti_circuit::{Cell, Layout, Shape, SliceId, Template, UNUSED};
-use tutti_kernels::{Expr, Formula, Scalar};
+use tutti_kernels::{Expr, Formula, Scalar, dot};
 use tutti_verifier::domain::{column_shifts, delta, powers, root_of_unity};
+use zeroize::Zeroizing;
 
 /// A template, laid out by column for the kernels. All slices with that template share it.
 pub(crate) struct Tables<F> {
@@ -88,11 +89,13 @@ impl<F: Scalar> Tables<F> {
 
     /// The template's selectors and permutation columns at the point whose Lagrange polynomials are `lagranges`.
     pub fn evaluate(&self, lagranges: &[F]) -> ([F; 7], [F; 3]) {
+        // A selector is the same on all the rows of a gate, so one addition a row serves all seven.
+        let mut of_gates = Zeroizing::new(vec![F::ZERO; self.palette[0].len()]);
+        self.gates.iter().zip(lagranges).for_each(|(&gate, weight)| of_gates[gate as usize] += weight);
         let rows = Formula::new(self.rows());
-        let (weight, selectors) = (rows.column(lagranges), self.selectors(&rows));
-        let column = |k: usize| if k < 7 { selectors[k] } else { self.sigma(&rows, k - 7) };
-        let [selectors @ .., sa, sb, sc] = rows.sums::<10>(array::from_fn(|k| column(k) * weight));
-        (selectors, [sa, sb, sc])
+        let weight = rows.column(lagranges);
+        let sigmas = rows.sums([0, 1, 2].map(|column| self.sigma(&rows, column) * weight));
+        (self.palette.each_ref().map(|values| dot(values, &of_gates)), sigmas)
     }
 }
 

@@ -1,6 +1,6 @@
 //! Rounds 4 and 5, from values on the domain: neither takes an NTT.
 
-use tutti_kernels::{Column, Scalar, dot};
+use tutti_kernels::{Column, Scalar};
 use tutti_verifier::Challenges;
 use tutti_verifier::domain::{powers, root_of_unity, vanishing};
 
@@ -62,11 +62,12 @@ pub(super) fn linearised<F: Scalar>(
 pub(super) fn opening<F: Scalar>(slice: &Slice<F>, f: &[F], z: &[F], (w, alpha): (F, F)) -> Column<F> {
     let lagranges = slice.domain.lagrange_at(alpha, F::ONE);
     let rows = slice.formula();
-    let (at_alpha, at_next) = (rows.column(&lagranges), rows.rotated(&lagranges, z.len() - 1));
-    let z_next = (rows.column(z) * at_next).sum();
+    let (at_alpha, at_next) = (rows.column(&lagranges), rows.rotated(&lagranges, lagranges.len() - 1));
+    let [f, z] = [f, z].map(|values| rows.column(values));
+    let [f_at_alpha, z_next] = rows.sums([f * at_alpha, z * at_next]);
 
     // The Lagrange polynomials hold the inverses already: 1 / (ω^j − x) = L_j(x)·ω^-j·T / (1 − x^T).
-    let scale = -F::from(z.len() as u64) / vanishing(slice.shape.rows_log2, alpha);
+    let scale = -F::from(lagranges.len() as u64) / vanishing(slice.shape.rows_log2, alpha);
     let scale = rows.geometric(scale, F::ONE / slice.domain.generator());
-    (((rows.column(f) - dot(f, &lagranges)) * at_alpha + (rows.column(z) - z_next) * w * at_next) * scale).collect()
+    (((f - f_at_alpha) * at_alpha + (z - z_next) * w * at_next) * scale).collect()
 }

@@ -130,17 +130,21 @@ impl<F: Scalar> Terms<F> {
     /// `Qa·A + Qb·B + Qc·C + λ²·L_0·(Z − W)` on coset 1.
     async fn linear_terms(&self, OnCoset { wires, z, first_row, .. }: OnCoset<'_, F>, meter: &Meter) -> Column<F> {
         let (slice, Carrying { lambda, w, .. }) = (&*self.slice, self.carrying);
+        let cached = |selector: usize| slice.prepared.cache()?.selectors[selector].first();
         let mut sum = {
             let (first_row, rows) = (first_row.unwrap_or_else(|| FirstRow::new(slice, 1)), slice.formula());
-            (first_row.lagrange(&rows, 0, lambda.square() * w) * (rows.column(&z) - F::ONE)).collect()
+            let boundary = first_row.lagrange(&rows, 0, lambda.square() * w) * (rows.column(&z) - F::ONE);
+            let terms = (0..3).filter_map(|column| Some(rows.column(cached(column)?) * rows.column(&wires[column])));
+            terms.fold(boundary, |sum, term| sum + term).collect()
         };
         drop(z);
-        for (column, wire) in wires.into_iter().enumerate() {
+        // The others come one at a time, since memory is short.
+        for (column, wire) in wires.into_iter().enumerate().filter(|&(column, _)| cached(column).is_none()) {
             let selector = Extension::selector(slice, column).on(1, meter).await;
             let rows = slice.formula();
             (rows.column(&selector) * rows.column(&wire)).add_to(&mut sum);
         }
-        meter.spent(2.0 * PASS_COST).await;
+        meter.spent(PASS_COST).await;
         sum
     }
 
@@ -183,10 +187,10 @@ impl<F: Scalar> Terms<F> {
     /// The three pieces, from the residues on cosets 1 to 3 and the linear terms' residue on coset 1.
     fn solve(&self, residues: &[Column<F>]) -> [Column<F>; 3] {
         let (slice, rows, len) = (&*self.slice, self.slice.formula(), self.slice.shape.rows());
-        // On the domain the product rule and `L_0·(Z − W)` are zero, so only the gate's terms have a residue there.
-        let ([a, b, c], [qa, qb, qc, qm, qa5, qb5, _]) = (slice.wires(&rows), slice.tables().selectors(&rows));
-        let product = qm * (a * b);
-        let mut columns = vec![if self.high.is_some() { product + qa5 * a.pow5() + qb5 * b.pow5() } else { product }];
+        // On the domain the product rule is zero and the gates hold, so the linear terms tell the others' residue.
+        let ([a, b, c], [qa, qb, qc, .., qk]) = (slice.wires(&rows), slice.tables().selectors(&rows));
+        let linear = qa * a + qb * b + qc * c;
+        let mut columns = vec![-linear - qk];
         columns.extend(residues[..3].iter().chain(self.high.iter().flat_map(|high| &**high)).map(|r| rows.column(r)));
 
         let weights = quotient_weights::<F, 4>(len);
@@ -196,7 +200,11 @@ impl<F: Scalar> Terms<F> {
             let of_high = [3, 4].map(|power| nodes.clone().map(|(w, t)| w * (F::ONE - t) * t.pow([power])).sum::<F>());
             weighted(&columns, &[weights[k].as_slice(), &of_high].concat())
         });
-        let linear = (rows.column(&residues[3]) - (qa * a + qb * b + qc * c)) * quotient_weights::<F, 2>(len)[0][1];
-        rows.collect([h0 + linear, h1, h2])
+        let of_linear = (rows.column(&residues[3]) - linear) * quotient_weights::<F, 2>(len)[0][1];
+        let mut pieces = rows.collect([h0 + of_linear, h1, h2]);
+        for (piece, weights) in pieces.iter_mut().zip(weights) {
+            piece.iter_mut().zip(slice.public_inputs()).for_each(|(value, input)| *value += weights[0] * input);
+        }
+        pieces
     }
 }
