@@ -44,7 +44,7 @@ pub struct Options {
     #[arg(long, value_name = "SECONDS", value_parser = seconds, requires = "every")]
     start_at: Option<Duration>,
     /// Faults for the batches to take in turn, each at a random moment, such as calm,pause,kill
-    #[arg(long, value_enum, value_delimiter = ',', conflicts_with_all = ["url", "every"])]
+    #[arg(long, value_enum, value_delimiter = ',', conflicts_with = "every")]
     fault: Vec<Fault>,
     /// The first batch's seed [default: a random one]
     #[arg(long, value_name = "S")]
@@ -73,6 +73,7 @@ impl Options {
         let scratch = tempfile::Builder::new().prefix("tutti-bench-").tempdir()?;
         let dir = self.connection.dir.as_deref().unwrap_or(scratch.path());
         if !self.connection.url.is_empty() {
+            ensure!(self.fault.is_empty(), "--fault works only on a cluster that the benchmark starts; drop --url");
             let store = self.keys.as_ref().context("--url needs --keys, to make batches and to check their proofs")?;
             let (client, keys) = (self.connection.client(PATIENTLY)?, Keys::open(store, circuits).await?);
             return self.measure(&client, &keys, dir, None).await;

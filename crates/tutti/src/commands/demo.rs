@@ -43,11 +43,11 @@ pub async fn run(logs: &logs::Options, circuits: &Arc<dyn Circuits>) -> Result<(
             record = run_with_fault(&cluster, &trial, fault, last_wait / 3, None) => record?,
             never = watch(&cluster.client, slices) => match never {},
         };
-        report::print(&record, &format!("{} B proof verified", record.receipt.proof.len() / 2 - 1));
+        report::print(&record, "verified");
         last_wait = record.wait();
     }
     cluster.stop().await;
-    println!("\nEvery proof was verified against its batch. For a cluster that stays, with a dashboard:");
+    println!("\nRounds are in ms. Each proof is 1,152 bytes, whatever the batch's size.\nFor a cluster that stays, with a dashboard:");
     println!("  cargo run --release -- up --dir cluster");
     Ok(())
 }

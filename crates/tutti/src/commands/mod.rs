@@ -75,7 +75,7 @@ pub enum Command {
     Worker(tutti_worker::Options),
     /// Run a member of the replicated ledger, or create, back up or restore a ledger
     Ledger(ledger::Options),
-    /// Move a worker's slices to others, so that stopping it costs nothing
+    /// Move a worker's slices to others, and then stop it
     Drain {
         /// The worker's name
         worker: String,
@@ -109,7 +109,7 @@ impl Cli {
             Command::Ledger(options) => options.run().await?,
             Command::Drain { worker, connection } => {
                 connection.client(BRIEFLY)?.drain(&worker).await?;
-                eprintln!("{worker} is draining. It gets work again when it restarts.");
+                eprintln!("{worker} is handing its slices over, and will then exit. Start it again to bring it back.");
             }
             Command::Completions { shell } => {
                 clap_complete::generate(shell, &mut Cli::command(), "tutti", &mut std::io::stdout());

@@ -11,7 +11,7 @@ use crate::support::*;
 fn the_demo_proves_its_batches_and_cleans_up() {
     let dir = Folder::new();
     let output = succeeds(tutti(dir.path(), "demo").env("TMPDIR", dir.path()));
-    assert_eq!(output.matches("proof verified").count(), 4, "{output}");
+    assert_eq!(output.matches("verified").count(), 4, "{output}");
     assert!(output.contains("INSECURE"));
     assert_eq!(std::fs::read_dir(dir.path()).unwrap().count(), 0);
 }
@@ -69,8 +69,16 @@ async fn outcomes_are_followed_from_an_id() {
     let lines = BufReader::new(follower.0.stdout.take().unwrap()).lines();
     let mut ids = lines.map(|line| serde_json::from_str::<Value>(&line.unwrap()).unwrap()["batch_id"].as_u64());
     assert_eq!(ids.next(), Some(Some(2)));
+    let request = reqwest::Client::new().get(format!("{}/v1/outcomes/stream", cluster.url()));
+    let mut stream = request.bearer_auth(cluster.token()).header("last-event-id", 1).send().await.unwrap();
     cluster.prove(3).await;
     assert_eq!(ids.next(), Some(Some(3)));
+
+    let mut events = String::new();
+    while !events.contains("id: 3") {
+        events += std::str::from_utf8(&stream.chunk().await.unwrap().unwrap()).unwrap();
+    }
+    assert_eq!(events.lines().filter(|line| line.starts_with("id:")).collect::<Vec<_>>(), ["id: 2", "id: 3"]);
 }
 
 #[test]
