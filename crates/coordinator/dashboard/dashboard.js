@@ -144,7 +144,7 @@ function showSlices() {
   const batch = seen.cluster.batches[0];
   const round = ROUNDS.indexOf(batch?.round);
   const owing = (slice) => slice.rounds_done <= round;
-  const kind = (slice) => (slice.stand_in && owing(slice) ? "helped" : `r${slice.rounds_done}`);
+  const kind = (slice) => `r${slice.rounds_done}${slice.stand_in ? " ringed" : ""}`;
   cells($("slices"), batch?.slices.map(kind) ?? Array(seen.status.circuit.shape.active).fill("idle"), 220, 64);
   const name = batch?.id ? `Batch ${batch.id}` : "A new batch";
   $("proving").textContent = batch
@@ -347,5 +347,5 @@ addEventListener("pointermove", showTip);
 addEventListener("resize", () => seen.status && showTimeline());
 const roundEntries = ROUNDS.map((name, round) => [`r${round}`, name]);
 legend($("round-legend"), [["rest", "outside the rounds"], ...roundEntries, ["helped", "had stand-ins"], ["failed", "failed"]]);
-legend($("slice-legend"), [...roundEntries, ["r5", "done"], ["helped", "stand-in"]]);
+legend($("slice-legend"), [...roundEntries, ["r5", "done"], ["ringed", "had a stand-in"]]);
 poll();

@@ -47,7 +47,9 @@ pub async fn run(logs: &logs::Options, circuits: &Arc<dyn Circuits>) -> Result<(
         last_wait = record.wait();
     }
     cluster.stop().await;
-    println!("\nRounds are in ms. Each proof is 1,152 bytes, whatever the batch's size.\nFor a cluster that stays, with a dashboard:");
+    println!(
+        "\nRounds are in ms. Each proof is 1,152 bytes, whatever the batch's size.\nFor a cluster that stays, with a dashboard:"
+    );
     println!("  cargo run --release -- up --dir cluster");
     Ok(())
 }
@@ -94,6 +96,6 @@ async fn watch(client: &Client, slices: u32) -> std::convert::Infallible {
 }
 
 fn column(slice: &Slice, round: usize) -> char {
-    let helped = slice.stand_in.is_some() && slice.rounds_done <= round;
-    if helped { '!' } else { ['▁', '▂', '▄', '▅', '▇', '█'][slice.rounds_done.min(5)] }
+    let lost = slice.stand_in.as_deref() == Some("lost") && slice.rounds_done <= round;
+    if lost { '!' } else { ['▁', '▂', '▄', '▅', '▇', '█'][slice.rounds_done.min(5)] }
 }
