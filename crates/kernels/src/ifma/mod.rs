@@ -2,7 +2,6 @@
 //!
 //! Its one rule: nothing here runs unless [`vector::available`] is true, as it is wherever
 //! [`Backend::Ifma`](crate::Backend::Ifma) is current.
-#![allow(dead_code, unused_imports, unused_macros)]
 
 pub(crate) mod affine;
 pub(crate) mod digits;

@@ -10,8 +10,6 @@ pub(crate) const LIMB_MASK: u64 = (1 << LIMB_BITS) - 1;
 pub(crate) trait Modulus<const N: usize>: PrimeField {
     /// The prime.
     const P: [u64; N];
-    /// The number of 64-bit words in arkworks' form, which holds x 2^(64 WORDS).
-    const WORDS: usize;
     /// -1 / p modulo 2^52.
     const NEGATED_INVERSE: u64 = negated_inverse(Self::P[0]);
     /// 2^-52 mod p.
@@ -20,10 +18,6 @@ pub(crate) trait Modulus<const N: usize>: PrimeField {
     const R: [u64; N] = power_of_two(Self::P, (LIMB_BITS * N) as i32);
     /// R^2 mod p: the factor that takes an integer to lane form.
     const R_SQUARED: [u64; N] = power_of_two(Self::P, (2 * LIMB_BITS * N) as i32);
-    /// The factor that takes arkworks' form to lane form.
-    const FROM_LIBRARY: [u64; N] = power_of_two(Self::P, (2 * LIMB_BITS * N - 64 * Self::WORDS) as i32);
-    /// The factor that takes lane form to arkworks' form.
-    const TO_LIBRARY: [u64; N] = power_of_two(Self::P, 64 * Self::WORDS as i32);
 
     /// The lane form of `self`, below p.
     fn to_limbs(self) -> [u64; N];
@@ -34,7 +28,6 @@ pub(crate) trait Modulus<const N: usize>: PrimeField {
 
 impl<C: MontConfig<W>, const W: usize, const N: usize> Modulus<N> for Fp<MontBackend<C, W>, W> {
     const P: [u64; N] = limbs_of(&C::MODULUS.0);
-    const WORDS: usize = W;
 
     fn to_limbs(self) -> [u64; N] {
         let r = const { words_of(&<Self as Modulus<N>>::R) };

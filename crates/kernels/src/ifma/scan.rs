@@ -44,7 +44,7 @@ ifma! {
             product = (one.blend(loaded.nonzero(), loaded) * product).carry();
         }
         let mut totals = product.to_array();
-        ark_ff::batch_inversion(&mut totals);
+        ark_ff::serial_batch_inversion_and_mul(&mut totals, &F::ONE);
         let mut inverse = Scalars::load(&totals);
         for (cells, before) in values.iter_mut().zip(products.iter()).rev() {
             let (loaded, shared) = (Scalars::load(cells), inverse.share());
