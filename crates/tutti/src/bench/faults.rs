@@ -86,7 +86,7 @@ pub async fn repair(cluster: &mut Cluster, strike: &Strike) -> Result<()> {
     if matches!(strike.fault, Fault::Kill | Fault::KillLeader) {
         cluster.restart(strike.node).await?;
     }
-    cluster.ready().await
+    cluster.ready(drop).await
 }
 
 async fn victim(cluster: &Cluster, fault: Fault, delay: Duration) -> usize {

@@ -108,7 +108,10 @@ impl<'a> Report<'a> {
         println!("memory        {:.0} MiB a worker, at most", most("/memory_peak_mib"));
         println!("bytes sent    {:.0} a slice, at most", most("/bytes_per_slice_max"));
         println!("duplicate     {:.1}% of all the work", 100.0 * total("/work_duplicate") / total("/work"));
-        println!("pace          a proof every {:.3} s", maximum(&ends) / batches / 1e3);
+        // The repairs between faults are no part of the cluster's pace.
+        if self.records.iter().all(|record| record.strike.is_none()) {
+            println!("pace          a proof every {:.3} s", maximum(&ends) / batches / 1e3);
+        }
         if let Some(usage) = self.usage {
             println!(
                 "by the kernel {:.0} ms of CPU a slice, {:.0} ms a proof in the coordinators, and {:.1} MiB a worker with \

@@ -27,6 +27,7 @@ pub use process::end_with_launcher;
 use rustix::process::Signal;
 use tutti_client::Client;
 
+use crate::commands::progress;
 use crate::keys::{self, Keys};
 use crate::{Circuits, Request, files, logs};
 
@@ -110,6 +111,7 @@ impl Cluster {
         };
         let client = description.client()?;
         let mut cluster = Cluster { dir, keys, description, client, processes: Vec::new(), _ports: ports, _lock: lock };
+        let spinner = progress::spinner("Starting the nodes, and waiting until the workers hold their keys");
         for node in &mut cluster.description.processes {
             cluster.processes.push(Process::start(node)?);
         }
@@ -118,22 +120,21 @@ impl Cluster {
             launch.ledger_made = true;
             launch.save(&cluster.dir)?;
         }
-        cluster.ready().await?;
+        cluster.ready(|hindrance| spinner.set_message(hindrance)).await?;
         Ok(cluster)
     }
 
-    /// Waits until every worker is connected and holds its keys, then writes `cluster.json`.
-    pub async fn ready(&mut self) -> Result<()> {
+    /// Waits until every worker is connected and holds its keys, then writes `cluster.json`. `tell` hears what it waits for.
+    pub async fn ready(&mut self, tell: impl Fn(String)) -> Result<()> {
         let client = self.client.clone().with_patience(Duration::from_secs(1));
-        let bar = crate::commands::progress::spinner("Waiting for the workers to hold their keys");
         loop {
             if let Some((node, status)) = self.newly_ended().first() {
                 bail!("{} ended ({status}). The end of {}:\n{}", node.name, node.log.display(), log_tail(&node.log));
             }
             match client.status().await {
                 Ok(status) if status.ready && status.admitting => break,
-                Ok(status) => bar.set_message(status.problems.first().cloned().unwrap_or_default()),
-                Err(_) => bar.set_message("no coordinator leads yet"),
+                Ok(status) => tell(status.problems.first().cloned().unwrap_or_default()),
+                Err(_) => tell("no coordinator leads yet".into()),
             }
             tokio::time::sleep(READY_POLL).await;
         }
