@@ -1,0 +1,31 @@
+# What an operator sees
+
+## The dashboard
+It is three plain files inside the program, with no framework and no build step, so building Tutti needs no npm. It reads
+only the public API, so it cannot show what a client could not know, and a standby serves it as well as the leader.
+
+It polls. A stream of changes would be lighter, but it would be a second way to describe the cluster, with its own resuming
+after a change of leader. A snapshot of 1,000 workers is about 220 kB, and the page asks less often as the cluster grows:
+every 0.2 s for a few workers, every 0.7 s for a thousand. With 1,000 workers and 1,024 slices the page's main thread used
+4% of a core in headless Chromium. The grids are elements, of which only the changed ones are touched. The timeline has
+5,000 bars, so it is a canvas.
+
+Looking at real screenshots changed two things that no test had caught:
+- Stand-ins were drawn thick, to be seen among a thousand lines. On a crowded host there were hundreds, and they hid the
+  timeline. Their weight now depends on how many there are.
+- A slice that had ever had a stand-in was filled in amber, so half of a calm grid looked like trouble and showed no round.
+  It is now a ring.
+
+## Faults that the cluster hides
+Writing the alert rules showed a gap: with one ledger member or one standby dead, every route still answered and
+`tutti status` said that nothing was wrong, one fault away from a stop. Coordinators now ask each member every 3 s, for the
+status and a metric, and `tutti status` checks each coordinator itself.
+
+Counters start at zero for every label that an alert reads. Prometheus sees no increase in a series that first appears at
+one, so the first failed batch would have raised nothing.
+
+## Following the guide
+docs/operations.md was followed on eight network namespaces, with real keys over HTTP, TLS, an unprivileged user, and each
+role given only its own credentials, through replacing a coordinator and a restore. The daemons were started by hand, not
+by systemd. It found one mistake: a drained worker exits, and the unit's `Restart=always` would have put it straight back
+to work.
