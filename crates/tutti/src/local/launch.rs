@@ -50,7 +50,7 @@ impl Launch {
             dir.display()
         );
         if coordinators > 1 {
-            tutti_guard::find_etcd("etcd".as_ref())?;
+            tutti_guard::find_etcd(options.etcd.as_deref().unwrap_or("etcd".as_ref()))?;
         }
 
         // etcd's members keep each other's addresses on disk, so theirs cannot move.

@@ -54,6 +54,9 @@ pub struct Options {
     /// One, with an embedded ledger, or three, with etcd [default: 1]
     #[arg(long, value_name = "1|3", value_parser = one_or_three, help_heading = "The nodes")]
     pub coordinators: Option<usize>,
+    /// The etcd program, for three coordinators [default: the one on the PATH]
+    #[arg(long, value_name = "PATH", help_heading = "The nodes")]
+    pub etcd: Option<PathBuf>,
     /// Serve the API over TLS
     #[arg(long, help_heading = "The nodes")]
     pub api_tls: bool,

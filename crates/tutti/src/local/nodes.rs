@@ -72,7 +72,10 @@ impl<'a> Plan<'a> {
     }
 
     fn member(&self, k: usize) -> Node {
-        self.node(Role::Ledger, k, vec![format!("--member={k}"), format!("--members={}", self.members())])
+        let mut flags = vec![format!("--member={k}"), format!("--members={}", self.members())];
+        let etcd = self.options.etcd.as_ref().map(|path| path.canonicalize().unwrap_or(path.clone()));
+        flags.extend(etcd.map(|path| format!("--etcd={}", path.display())));
+        self.node(Role::Ledger, k, flags)
     }
 
     fn coordinator(&self, k: usize) -> Node {
