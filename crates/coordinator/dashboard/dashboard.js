@@ -147,9 +147,9 @@ function showSlices() {
   const kind = (slice) => `r${slice.rounds_done}${slice.stand_in ? " ringed" : ""}`;
   cells($("slices"), batch?.slices.map(kind) ?? Array(seen.status.circuit.shape.active).fill("idle"), 220, 64);
   const name = batch?.id ? `Batch ${batch.id}` : "A new batch";
-  $("proving").textContent = batch
-    ? `${name} · ${duration(batch.elapsed_ms)} · round ${round + 1} waits for ${count(batch.slices.filter(owing).length)}`
-    : "No batch is being proven.";
+  const awaited = batch?.slices.filter(owing).length;
+  const stage = `round ${round + 1} ${awaited ? `waits for ${count(awaited)}` : "is complete"}`;
+  $("proving").textContent = batch ? `${name} · ${duration(batch.elapsed_ms)} · ${stage}` : "No batch is being proven.";
 }
 
 function describeSlice(index) {
