@@ -11,6 +11,7 @@ use xshell::{Shell, cmd};
 
 const USAGE: &str = "\
 usage: cargo xtask test [ARGS]   install what the tests need, then run them all; ARGS go to `cargo test`
+       cargo xtask faults [ARGS] the fault harness's long run; ARGS go to harness/run.py
        cargo xtask tools         only install what the tests need
        cargo xtask lint          rustfmt and clippy";
 
@@ -20,6 +21,7 @@ fn main() -> Result<()> {
     let args: Vec<String> = std::env::args().skip(1).collect();
     match args.split_first().map(|(chore, rest)| (chore.as_str(), rest)) {
         Some(("test", rest)) => test(&sh, rest),
+        Some(("faults", rest)) => tools::install(&sh).and_then(|()| faults(&sh, rest)),
         Some(("tools", [])) => tools::install(&sh),
         Some(("lint", [])) => lint(&sh),
         _ => bail!("{USAGE}"),
@@ -29,7 +31,13 @@ fn main() -> Result<()> {
 /// One run covers both of the kernels' backends: their tests loop over all that the processor has.
 fn test(sh: &Shell, args: &[String]) -> Result<()> {
     tools::install(sh)?;
-    Ok(cmd!(sh, "cargo test --release --locked --no-fail-fast {args...}").run()?)
+    cmd!(sh, "cargo test --release --locked --no-fail-fast {args...}").run()?;
+    if args.is_empty() { faults(sh, &["--short".to_owned()]) } else { Ok(()) }
+}
+
+fn faults(sh: &Shell, args: &[String]) -> Result<()> {
+    cmd!(sh, "cargo build --release --locked").run()?;
+    Ok(cmd!(sh, ".venv/bin/python3 harness/run.py {args...}").run()?)
 }
 
 fn lint(sh: &Shell) -> Result<()> {

@@ -1,0 +1,156 @@
+"""A local cluster's processes and disks, known only through `tutti up`, cluster.json and /proc."""
+
+import json
+import os
+import re
+import shutil
+import signal
+import subprocess
+import time
+from pathlib import Path
+
+import network
+
+START_S_MAX = 600
+FIRST_GROUP = 61000
+
+
+class Cluster:
+    def __init__(self, tutti, folder, flags, record, isolated):
+        self.tutti, self.folder, self.record, self.isolated, self.nodes = tutti, folder, record, isolated, []
+        self.up_log = folder.parent / "up.log"
+        with open(self.up_log, "w") as log:
+            self.up = subprocess.Popen([tutti, "up", f"--dir={folder}", *flags], stdout=log, stderr=log)
+
+    def adopt(self):
+        """Starts each node again as our own child, in a Unix group of its own that the firewall can tell apart."""
+        path, deadline = self.folder / "cluster.json", time.monotonic() + START_S_MAX
+        while not path.exists():
+            if self.up.poll() is not None or time.monotonic() > deadline:
+                raise SystemExit(f"tutti up did not start a cluster:\n{self.up_log.read_text()}")
+            time.sleep(0.1)
+        described = json.loads(path.read_text())
+        self.urls, self.token = described["urls"], described["token"]
+        for n, process in enumerate(described["processes"]):
+            self.nodes.append(Node(process, FIRST_GROUP + n if self.isolated else None, self.record))
+        self.workers, self.coordinators, self.ledgers = (
+            [node for node in self.nodes if node.role == role] for role in ("worker", "coordinator", "ledger")
+        )
+        network.mark_connections(node.group for node in self.nodes if self.isolated)
+        kill(self.nodes)
+        start(self.nodes)
+
+    def ledger_is_whole(self):
+        if not self.ledgers:
+            return True
+        flags = [flag for flag in self.ledgers[0].argv if flag.startswith(("--members=", "--credentials="))]
+        return subprocess.run([self.tutti, "ledger", "status", *flags], capture_output=True).returncode == 0
+
+    def stop(self):
+        for node in self.nodes:
+            node.asked_to_exit = True
+            node.signal(signal.SIGKILL)
+        self.up.terminate()
+        self.up.wait()
+        for node in self.nodes:
+            panics = re.findall(r".*panicked at.*\n?.*", node.log.read_text(errors="replace"))
+            if panics:
+                self.record.write("panic", node=node.name, count=len(panics), first=panics[0])
+
+
+class Node:
+    def __init__(self, process, group, record):
+        self.role, self.name, self.pid, self.argv = (process[field] for field in ("role", "name", "pid", "argv"))
+        self.disk, self.log = Path(process["data_dir"]), Path(process["log"])
+        self.old_disk = self.disk.with_name(self.name + ".old")
+        self.group, self.record, self.child, self.asked_to_exit = group, record, None, False
+        # A worker only dials. Each address among the others' flags that is their own is a port that they listen on.
+        own = self.flag("members").split(",")[int(self.flag("member"))] if self.role == "ledger" else ""
+        self.ports = [int(port) for port in re.findall(r"[:/](\d+)", f"{own} {self.flag('api')} {self.flag('listen')}")]
+
+    def flag(self, name):
+        return next((word.split("=", 1)[1] for word in self.argv if word.startswith(f"--{name}=")), "")
+
+    def start(self, *more_flags):
+        if self.running():
+            return
+        self.note_exit()
+        with open(self.log, "a") as log:
+            print(f"--- started at {self.record.now():.1f} s of the record", *more_flags, file=log, flush=True)
+            self.child = subprocess.Popen(
+                [*self.argv, *more_flags], stdout=log, stderr=log, start_new_session=True, group=self.group
+            )
+        self.pid, self.asked_to_exit = self.child.pid, False
+        self.record.write("node", node=self.name, did="start", flags=more_flags)
+
+    def running(self):
+        return self.child is not None and self.child.poll() is None
+
+    def note_exit(self):
+        if self.child and not self.running() and not self.asked_to_exit:
+            self.asked_to_exit = True
+            self.record.write("exit", node=self.name, code=self.child.returncode, log=self.log.read_text(errors="replace")[-600:])
+
+    def signal(self, number):
+        """Signals the node and its children."""
+        if self.running():
+            try:
+                os.killpg(self.pid, number)
+            except ProcessLookupError:
+                pass
+
+    def keep_copy_of_disk(self):
+        """What a snapshot of the machine would hold: the node is frozen meanwhile."""
+        shutil.rmtree(self.old_disk, ignore_errors=True)
+        self.disk.mkdir(exist_ok=True)
+        self.signal(signal.SIGSTOP)
+        subprocess.run(["cp", "-a", "--sparse=always", self.disk, self.old_disk], check=True)
+        self.signal(signal.SIGCONT)
+
+    def swap_disk(self, disk):
+        """`disk` is "kept", "empty" or "old". The node must be dead."""
+        if disk != "kept":
+            shutil.rmtree(self.disk, ignore_errors=True)
+        if disk == "old":
+            subprocess.run(["cp", "-a", "--sparse=always", self.old_disk, self.disk], check=True)
+        self.record.write("node", node=self.name, did=f"{disk} disk")
+
+
+def start(nodes):
+    for node in nodes:
+        node.start()
+
+
+def kill(nodes, number=signal.SIGKILL):
+    """Signals only each node's own pid: that its children end too is a promise."""
+    for node in nodes:
+        node.note_exit()
+        node.asked_to_exit = True
+        if node.child is None or node.running():
+            os.kill(node.pid, number)
+    groups = {node.pid for node in nodes}
+    gone = lambda: not any(group in groups for group in process_groups().values())
+    if nodes and not nodes[0].record.demand("nodes", f"{names(nodes)} and their children end on signal {number}", gone, 30):
+        for pid, group in process_groups().items():
+            if group in groups:
+                os.kill(pid, signal.SIGKILL)
+    for node in nodes:
+        if node.child:
+            node.child.wait()
+
+
+def names(nodes):
+    return ", ".join(node.name for node in nodes) if len(nodes) < 7 else f"{len(nodes)} nodes"
+
+
+def process_groups():
+    """Each live process's group."""
+    groups = {}
+    for pid in filter(str.isdigit, os.listdir("/proc")):
+        try:
+            fields = Path(f"/proc/{pid}/stat").read_text().rpartition(")")[2].split()
+        except OSError:
+            continue
+        if fields[0] != "Z" or int(fields[17]) > 1:  # A zombie's other threads may still hold its ports.
+            groups[int(pid)] = int(fields[2])
+    return groups

@@ -1,0 +1,343 @@
+"""The faults. Each is a function that breaks something, waits, and mends it.
+
+Two decks are dealt at once, each shuffled by the seed: one for the workers, and one for all else. Only the second
+touches the ledger, and it waits for three working members after each fault. So at most one ledger disk is ever bad.
+"""
+
+import signal
+import subprocess
+import threading
+import time
+from functools import partial
+
+import network
+import strangers
+from clients import RECOVERY_S_MAX
+from cluster import kill, names, start
+
+PIECES = ["A", "B", "C", "Z", "H0", "H1", "H2", "H3", "H4", "Values", "Opening"]
+
+
+class Dealer:
+    """Deals one deck, and finds the victims."""
+
+    workers_lock = threading.Lock()  # Held by whoever starts or stops workers.
+
+    def __init__(self, cluster, clients, random):
+        self.cluster, self.clients, self.record, self.random = cluster, clients, cluster.record, random
+
+    def play(self, deck, enough):
+        """Plays the whole deck once, and then on until `enough()`. Stops, and says False, if the cluster is stuck."""
+        cards, whole = [], False
+        while not (whole and enough()):
+            cards = cards or self.random.sample(sorted(deck), len(deck))
+            if not self.play_one(cards.pop()):
+                return False
+            whole = whole or not cards
+        return True
+
+    def play_one(self, name):
+        time.sleep(self.random.uniform(0, self.clients.every_s))
+        self.name = name
+        if name in WORKER_FAULTS:
+            with self.workers_lock:
+                WORKER_FAULTS[name](self)
+                recovered = self.demand_ready()
+        else:
+            OTHER_FAULTS[name](self)
+            start(self.cluster.coordinators + self.cluster.ledgers)
+            recovered = self.record.demand("P8", f"the ledger is whole after {name}", self.cluster.ledger_is_whole, RECOVERY_S_MAX)
+        recovered = recovered and self.clients.demand_progress("P8", f"after {name}")
+        self.record.write("mended", fault=name, recovered=recovered)
+        return recovered
+
+    def demand_ready(self):
+        def ready():
+            start(self.cluster.workers)
+            status = self.clients.status()
+            return status.get("ready") and not status["workers"].get("quarantined")
+
+        return self.record.demand("P8", f"every worker is useful again after {self.name}", ready, RECOVERY_S_MAX)
+
+    def strike(self, nodes, **details):
+        self.record.write("fault", fault=self.name, nodes=[node.name for node in nodes], **details)
+        self.record.say(f"{self.name}: {names(nodes)} {details or ''}")
+        return nodes
+
+    def linger(self):
+        time.sleep(self.random.choice([0.2, 1, 2, 2, 4, 7]))
+
+    def view(self):
+        return {worker["name"]: worker for worker in (self.clients.api.ask_any("/v1/cluster") or {"workers": []})["workers"]}
+
+    def busy_workers(self, count=1):
+        view, workers = self.view(), self.random.sample(self.cluster.workers, len(self.cluster.workers))
+        return sorted(workers, key=lambda worker: not view.get(worker.name, {}).get("slices"))[:count]
+
+    def rack(self):
+        """As many workers as the cluster can lose and still admit batches."""
+        return self.busy_workers(max(1, len(self.cluster.workers) // 4))
+
+    def leader(self):
+        name = self.clients.status().get("leader")
+        return [node for node in self.cluster.coordinators if node.name == name] or self.cluster.coordinators[:1]
+
+    def coordinator(self):
+        return self.random.sample(self.cluster.coordinators, 1)
+
+    def coordinators(self):
+        return self.cluster.coordinators
+
+    def member(self):
+        return self.random.sample(self.cluster.ledgers, 1)
+
+    def two_members(self):
+        return self.random.sample(self.cluster.ledgers, 2)
+
+    def members(self):
+        return self.cluster.ledgers
+
+
+def restart(choose, disk, dealer, number=signal.SIGKILL):
+    victims = dealer.strike(choose(dealer))
+    kill(victims, number)
+    dealer.linger()
+    for node in victims:
+        node.swap_disk(disk)
+    start(victims)
+
+
+def pause(choose, dealer, meanwhile=Dealer.linger):
+    victims = dealer.strike(choose(dealer))
+    for node in victims:
+        node.signal(signal.SIGSTOP)
+    meanwhile(dealer)
+    for node in victims:
+        node.signal(signal.SIGCONT)
+
+
+def progress(dealer, promise="P8"):
+    dealer.clients.demand_progress(promise, f"during {dealer.name}")
+
+
+def change_of_leader(dealer):
+    """Ends as soon as another leads, so that the old one wakes to a ledger that still looks as it left it."""
+    others = [at for at, node in enumerate(dealer.cluster.coordinators) if node is not dealer.deposed]
+
+    def replaced():
+        answer = dealer.clients.api.get(dealer.random.choice(others), "/v1/status")
+        return answer.status == 200 and answer.body["leader"] != dealer.deposed.name
+
+    dealer.record.demand("P8", f"another coordinator leads during {dealer.name}", replaced, RECOVERY_S_MAX)
+
+
+def depose(dealer):
+    [dealer.deposed] = dealer.leader()
+    pause(lambda _: [dealer.deposed], dealer, change_of_leader)
+
+
+def slow(choose, dealer):
+    """A fifth of the usual speed."""
+    victims, until = dealer.strike(choose(dealer)), time.monotonic() + dealer.random.uniform(3, 8)
+    while time.monotonic() < until:
+        for number, seconds in ((signal.SIGSTOP, 0.08), (signal.SIGCONT, 0.02)):
+            for node in victims:
+                node.signal(number)
+            time.sleep(seconds)
+
+
+def fill_disk(choose, dealer):
+    """The node comes back on a disk with no room, and later on its own again, which is by then old."""
+    [node] = dealer.strike(choose(dealer))
+    kill([node])
+    node.disk.mkdir(exist_ok=True)
+    subprocess.run(["mount", "-t", "tmpfs", "-o", "size=64k", "full", node.disk], check=True)
+    node.start()
+    node.asked_to_exit = True
+    progress(dealer)
+    kill([node])
+    subprocess.run(["umount", "--lazy", node.disk], check=True)
+    node.start()
+
+
+def damage_keys(restarts, dealer):
+    [worker] = dealer.strike(dealer.busy_workers(), may_lie=True)
+    if restarts:
+        kill([worker])
+    for path in [path for path in worker.disk.rglob("*") if path.is_file()]:
+        try:
+            with open(path, "r+b") as file:
+                at = file.seek(dealer.random.randrange(path.stat().st_size or 1))
+                byte = file.read(1) or b"\0"
+                file.seek(at)
+                file.write(bytes([byte[0] ^ 4]))
+        except FileNotFoundError:
+            pass
+    worker.start()
+    progress(dealer, "P2")
+
+
+def lie(how, count, dealer):
+    """Liars come back as spares, so honest workers are restarted until a liar is given a slice and is caught."""
+    misbehaviour = f"{how}:{dealer.random.choice(PIECES)}"
+    liars = dealer.strike(dealer.rack()[:count], may_lie=True, misbehave=misbehaviour)
+    kill(liars)
+    for liar in liars:
+        liar.start(f"--misbehave={misbehaviour}")
+    caught = False
+    for _ in range(5):
+        progress(dealer, "P2")
+        view = dealer.view()
+        if caught := any(view.get(liar.name, {}).get("state") == "quarantined" for liar in liars):
+            break
+        if not any(view.get(liar.name, {}).get("slices") for liar in liars):
+            honest = [worker for worker in dealer.rack() if worker not in liars][: max(1, len(view) // 4 - count)]
+            kill(honest)
+            start(honest)
+    dealer.record.write("liars", nodes=[liar.name for liar in liars], misbehave=misbehaviour, caught=caught)
+    kill(liars)
+    start(liars)
+
+
+def drain(dealer):
+    [worker] = dealer.strike(dealer.busy_workers())
+    worker.asked_to_exit = True
+
+    def gone():
+        dealer.clients.api.exchange(dealer.random.randrange(3), "POST", f"/v1/workers/{worker.name}/drain")
+        time.sleep(0.5)
+        return not worker.running()
+
+    dealer.record.demand("nodes", f"{worker.name} exits once drained", gone, RECOVERY_S_MAX)
+    worker.start()
+
+
+def partition(choose, peers, way, dealer):
+    """Cuts the chosen nodes from `peers`: "both" ways, or only what goes "out" of them or "in" to them."""
+    victims = dealer.strike(choose(dealer))
+    rest = [node for node in peers(dealer) if node not in victims]
+    if way != "in":
+        network.cut(victims, rest)
+    if way != "out":
+        network.cut(rest, victims)
+    time.sleep(dealer.random.uniform(2, 8))
+    dealer.record.write("healed", packets_lost=network.heal())
+
+
+def lose_most_workers(dealer):
+    with dealer.workers_lock:
+        workers = dealer.cluster.workers
+        restart(lambda _: dealer.random.sample(workers, len(workers) * 3 // 4), dealer.random.choice(["kept", "empty"]), dealer)
+        dealer.demand_ready()
+
+
+def lose_everything(disk, dealer):
+    """Every node dies at once. They come back in any order, one ledger member on a `disk`."""
+    with dealer.workers_lock:
+        nodes = dealer.strike(dealer.cluster.nodes)
+        kill(nodes)
+        for node in dealer.member() if dealer.cluster.ledgers else []:
+            node.swap_disk(disk)
+        for node in dealer.random.sample(nodes, len(nodes)):
+            node.start()
+            time.sleep(dealer.random.uniform(0, 4 / len(nodes)))
+        dealer.demand_ready()
+
+
+def outvote_the_witness(disk, dealer):
+    """Only two members hold a write. Both die, and one returns without it: with the third, it is a majority."""
+    witness, forgetful, lagging = dealer.strike(dealer.random.sample(dealer.cluster.ledgers, 3))
+    forgetful.keep_copy_of_disk()
+    if dealer.cluster.isolated:
+        network.cut([witness, forgetful], [lagging])
+        network.cut([lagging], [witness, forgetful])
+    else:
+        kill([lagging])
+    progress(dealer)
+    kill([witness, forgetful])
+    forgetful.swap_disk(disk)
+    start([forgetful, lagging])
+    if dealer.cluster.isolated:
+        dealer.record.write("healed", packets_lost=network.heal())
+    time.sleep(10)
+    witness.start()
+
+
+def flood(dealer):
+    nodes, stopped = dealer.strike(dealer.cluster.coordinators + dealer.cluster.ledgers), threading.Event()
+    ports = [port for node in nodes for port in node.ports]
+    floods = [dealer.clients.spawn(strangers.flood, port, dealer.clients.random(), stopped) for port in ports]
+    time.sleep(3)
+    progress(dealer, "strangers")
+    # Links that are already up prove little, so some must be made anew through the flood.
+    with dealer.workers_lock:
+        victims = dealer.leader() + dealer.busy_workers()
+        kill(victims)
+        start(victims)
+        dealer.demand_ready()
+    progress(dealer, "strangers")
+    stopped.set()
+    for thread in floods + [dealer.clients.spawn(strangers.pry, node, dealer.record) for node in nodes]:
+        thread.join()
+
+
+def everyone(dealer):
+    return dealer.cluster.nodes
+
+
+def workers(dealer):
+    return dealer.cluster.workers
+
+
+def minority(dealer):
+    return dealer.leader() + dealer.member() + dealer.rack()
+
+
+DISKS, WAYS = ("kept", "empty", "old"), ("both", "out", "in")
+WORKER_FAULTS = {
+    **{f"worker-{disk}-disk": partial(restart, Dealer.busy_workers, disk) for disk in DISKS},
+    "worker-full-disk": partial(fill_disk, Dealer.busy_workers),
+    "worker-pause": partial(pause, Dealer.busy_workers),
+    "worker-freeze": partial(pause, Dealer.busy_workers, meanwhile=partial(progress, promise="P7")),
+    "worker-slow": partial(slow, Dealer.busy_workers),
+    "worker-drain": drain,
+    "worker-damaged-keys": partial(damage_keys, True),
+    "worker-damaged-keys-live": partial(damage_keys, False),
+    "worker-flip": partial(lie, "flip", 1),
+    "worker-stale": partial(lie, "stale", 1),
+    "workers-flip-alike": partial(lie, "flip", 3),
+    "rack-kill": partial(restart, Dealer.rack, "empty"),
+    "rack-pause": partial(pause, Dealer.rack),
+}
+OTHER_FAULTS = {
+    **{f"leader-{disk}-disk": partial(restart, Dealer.leader, disk) for disk in DISKS},
+    "leader-terminate": partial(restart, Dealer.leader, "kept", number=signal.SIGTERM),
+    "leader-pause": partial(pause, Dealer.leader, meanwhile=progress),
+    "leader-depose": depose,
+    "leader-slow": partial(slow, Dealer.leader),
+    "coordinator-pause": partial(pause, Dealer.coordinator),
+    "coordinators-kill": partial(restart, Dealer.coordinators, "empty"),
+    **{f"ledger-{disk}-disk": partial(restart, Dealer.member, disk) for disk in DISKS},
+    "ledger-full-disk": partial(fill_disk, Dealer.member),
+    "ledger-pause": partial(pause, Dealer.member),
+    "ledger-slow": partial(slow, Dealer.member),
+    "ledger-pause-two": partial(pause, Dealer.two_members),
+    "ledger-kill-two": partial(restart, Dealer.two_members, "kept"),
+    **{f"ledger-outvote-{disk}": partial(outvote_the_witness, disk) for disk in ("empty", "old")},
+    "workers-outage": lose_most_workers,
+    **{f"everything-{disk}-disk": partial(lose_everything, disk) for disk in DISKS},
+    **{f"cut-leader-{way}": partial(partition, Dealer.leader, everyone, way) for way in WAYS},
+    **{f"cut-member-{way}": partial(partition, Dealer.member, everyone, way) for way in WAYS},
+    **{f"cut-rack-{way}": partial(partition, Dealer.rack, everyone, way) for way in WAYS},
+    "cut-leader-from-ledger": partial(partition, Dealer.leader, Dealer.members, "both"),
+    "cut-ledger-answers": partial(partition, Dealer.leader, Dealer.members, "in"),
+    "cut-leader-from-workers": partial(partition, Dealer.leader, workers, "both"),
+    "cut-leader-from-standbys": partial(partition, Dealer.leader, Dealer.coordinators, "both"),
+    "cut-answers-to-clients": partial(partition, Dealer.coordinator, lambda _: [network.CLIENTS], "out"),
+    "cut-minority": partial(partition, minority, everyone, "both"),
+    "strangers": flood,
+}
+
+
+def needs_isolation(name):
+    return name.startswith("cut-") or name.endswith("full-disk")

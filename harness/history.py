@@ -1,0 +1,64 @@
+"""A record, indexed: what was sent, what came back, and what every client could know at each moment."""
+
+from bisect import bisect_left
+from collections import defaultdict
+from itertools import accumulate
+from urllib.parse import parse_qsl, urlsplit
+
+
+class History:
+    def __init__(self, events):
+        self.events = defaultdict(list)
+        for event in events:
+            self.events[event["event"]].append(event)
+        [self.run] = self.events["run"]
+        self.batches = {batch["name"]: batch for batch in self.events["batch"]}
+        self.http = self.events["http"]
+        for call in self.http:
+            url = urlsplit(call["path"])
+            last = url.path.rpartition("/")[2]
+            call["id"] = int(last) if last.isdigit() else None
+            call["route"], call["query"] = "/v1/batches/ID" if call["id"] else url.path, dict(parse_qsl(url.query))
+        self.posts = [call for call in self.http if call["route"] == "/v1/batches"]
+        self.acks = [post for post in self.posts if post["status"] == 202]
+        self.statuses = self.answers("/v1/status")
+        self.lists = self.answers("/v1/outcomes") + self.events["stream"]
+        self.circuit = self.statuses[0]["body"]["circuit"]["params"] if self.statuses else {}
+        self.versions = defaultdict(list)  # Every distinct outcome that was ever shown for an id.
+        for event in self.events["outcome"]:
+            self.versions[event["outcome"]["batch_id"]].append(event)
+        self.outcomes = {batch_id: events[0]["outcome"] for batch_id, events in self.versions.items()}
+        facts = list(self.facts())
+        self.saved = HighWater((call, max(saved, done)) for call, saved, done in facts)
+        self.done = HighWater((call, done) for call, _, done in facts)
+        self.epoch = HighWater((call, call["body"].get("epoch", 0)) for call in self.statuses)
+
+    def answers(self, route):
+        return [call for call in self.http if call["route"] == route and call["status"] == 200]
+
+    def facts(self):
+        """Each answer, with the highest id that it shows to be saved, and to have an outcome."""
+        for call in self.acks:
+            yield call, call["body"]["batch_id"], 0
+        for call in self.answers("/v1/batches/ID"):
+            yield call, call["id"], {"accepted": 0, "proving": call["id"] - 1}.get(call["body"]["state"], call["id"])
+        for call in self.lists:
+            yield call, 0, max((outcome["batch_id"] for outcome in call["body"]), default=0)
+        for call in self.statuses:
+            yield call, call["body"].get("last_accepted", 0), call["body"].get("last_published", 0)
+
+
+class HighWater:
+    """The highest value that any answer had shown before a moment."""
+
+    def __init__(self, facts):
+        facts = sorted(facts, key=lambda fact: fact[0]["at"])
+        self.times = [call["at"] for call, _ in facts]
+        self.best = [(0, None), *accumulate(((value, call["line"]) for call, value in facts), lambda a, b: b if b[0] > a[0] else a)]
+
+    def before(self, moment):
+        """The value, and the record's line that shows it."""
+        return self.best[bisect_left(self.times, moment)]
+
+    def ever(self):
+        return self.best[-1][0]

@@ -1,0 +1,300 @@
+"""The checks. Each takes a History, and yields (promise, the event that shows a violation, what is wrong).
+
+README.md lists the promises. A request that got no answer may have taken effect, at any later time.
+"""
+
+import re
+import statistics
+from collections import Counter, defaultdict
+
+SLICE_BYTES_MAX = 4096
+SLICE_MSMS = 10
+REFUSALS_MAX = 5
+MEMORY_MIB_MAX = {"coordinator": 512, "ledger": 1024}
+DISK_MIB_MAX = {"coordinator": 16, "ledger": 1024}
+REFUSED_WITH = {"malformed": {400}, "foreign": {422}, "oversized": {413}, "miscounted": {400, 413}}
+CHECKS = []
+
+
+def check(function):
+    CHECKS.append(function)
+    return function
+
+
+@check
+def the_run_was_whole(history):
+    for event in history.events["harness-error"]:
+        yield "harness", event, event["trace"]
+    if not history.events["audit"] or not history.acks:
+        yield "harness", history.run, "the run saved no batch, or did not reach its audit"
+    for event in history.events["healed"]:
+        if not event["packets_lost"]:
+            yield "harness", event, "a partition lost no packet"
+
+
+@check
+def demands_were_met(history):
+    for demand in history.events["demand"]:
+        if not demand["met"]:
+            yield demand["promise"], demand, f"not within {demand['within_s']:.0f} s: {demand['what']}"
+
+
+@check
+def nothing_saved_is_lost(history):
+    audits = history.events["audit"]
+    for audit in audits:
+        if audit["last_id"] is None:
+            if history.run["local"] or all(other["last_id"] is None for other in audits):
+                yield "P8", audit, f"coordinator {audit['to']} does not list the outcomes of the healed cluster"
+        elif audit["last_id"] != history.saved.ever():
+            yield "P1", audit, f"{history.saved.ever()} ids were given out, and outcomes end at {audit['last_id']}"
+
+
+@check
+def an_id_names_one_submission(history):
+    by_id, by_key, first_sent = {}, {}, {}
+    for post in history.posts:
+        post["submission"] = post["key"] or post["line"]
+        first_sent[post["submission"]] = min(post["began"], first_sent.get(post["submission"], post["began"]))
+    for ack in history.acks:
+        batch_id = ack["body"]["batch_id"]
+        if (first := by_id.setdefault(batch_id, ack))["submission"] != ack["submission"]:
+            yield "P1", ack, f"id {batch_id} went to {ack['batch']}, and to {first['batch']} on line {first['line']}"
+        if (first := by_key.setdefault(ack["submission"], ack))["body"]["batch_id"] != batch_id:
+            yield "idempotency", ack, f"the key got id {batch_id}, and id {first['body']['batch_id']} on line {first['line']}"
+        known, line = history.saved.before(first_sent[ack["submission"]])
+        if batch_id <= known:
+            yield "ids", ack, f"a new batch got id {batch_id}, after line {line} had shown id {known}"
+    for post in history.posts:
+        first = by_key.get(post["submission"])
+        if first and first["at"] < post["began"] and not post.get("reuses_key"):
+            if post["status"] not in (None, 202, 503) or post["status"] == 503 and "are needed" in str(post["body"]):
+                yield "idempotency", post, f"a key that was saved on line {first['line']} got {post['status']}: {post['body']}"
+
+
+@check
+def outcomes_belong_to_their_batches(history):
+    for ack in history.acks:
+        batch = history.batches[ack["batch"]]
+        for event in history.versions.get(ack["body"]["batch_id"], []):
+            outcome = event["outcome"]
+            if outcome["state"] == "published" and outcome["public_inputs"] != batch.get("public_inputs"):
+                yield "P2", event, f"id {outcome['batch_id']} is {batch['name']} (line {ack['line']}), and was published with other inputs"
+            elif outcome["state"] == "failed" and batch["kind"] != "invalid":
+                yield "failures", event, f"{batch['name']} failed: {outcome['reason']}"
+            elif outcome["state"] == "failed":
+                payment, piece = batch["payment"], batch["payment"] // history.circuit["per_slice"]
+                if not all(re.search(rf"\b{name}\b", outcome["reason"]) for name in (f"payment {payment}", f"slice {piece}")):
+                    yield "failures", event, f"payment {payment} in slice {piece} has a bad {batch['flaw']}, not: {outcome['reason']}"
+
+
+@check
+def every_id_has_a_sender(history):
+    """An id that was never acknowledged must come from a whole upload that got no answer. So refusals saved nothing."""
+    acknowledged, keys = {ack["body"]["batch_id"] for ack in history.acks}, {ack["key"] for ack in history.acks} - {None}
+    unanswered = {
+        (post["batch"], post["key"] or post["line"])
+        for post in history.posts
+        if post["sent"] and post["status"] is None and not post["stranger"] and post["key"] not in keys
+    }
+    chances = Counter(
+        tuple(batch["public_inputs"]) if batch["kind"] == "valid" else batch["kind"]
+        for batch in (history.batches[name] for name, _ in unanswered)
+    )
+    for batch_id in sorted(history.outcomes.keys() - acknowledged):
+        outcome = history.outcomes[batch_id]
+        content = tuple(outcome["public_inputs"]) if outcome["state"] == "published" else "invalid"
+        chances[content] -= 1
+        if chances[content] < 0:
+            yield "refusals", history.versions[batch_id][0], f"id {batch_id} is {outcome['state']}, and no unanswered upload explains it"
+
+
+@check
+def batches_chain(history):
+    valid = sorted((batch for batch in history.batches.values() if batch["kind"] == "valid"), key=lambda batch: batch["place"])
+    for earlier, later in zip(valid, valid[1:]):
+        if earlier["public_inputs"][2:] != later["public_inputs"][:2]:
+            yield "P2", later, f"{later['name']} does not start where {earlier['name']} ends"
+
+
+@check
+def outcomes_are_ordered_and_final(history):
+    for batch_id, (first, *others) in history.versions.items():
+        for other in others:
+            fields = [name for name in first["outcome"] | other["outcome"] if first["outcome"].get(name) != other["outcome"].get(name)]
+            yield "P3", other, f"id {batch_id} has a second outcome; {fields} differ from line {first['line']}"
+    for call in history.lists:
+        after = call["after"] if "after" in call else int(call["query"]["after"])
+        ids = [outcome["batch_id"] for outcome in call["body"]]
+        if ids != list(range(after + 1, after + 1 + len(ids))) or any("digest" not in outcome for outcome in call["body"]):
+            yield "P3", call, f"the outcomes after {after} are {ids}"
+
+
+@check
+def no_answer_is_stale(history):
+    for call in history.http:
+        (saved, saved_line), (done, done_line) = history.saved.before(call["began"]), history.done.before(call["began"])
+        body, behind = call["body"], f"after line {done_line} had shown outcome {done}"
+        if call["id"] and call["status"] == 404 and call["id"] <= saved:
+            yield "stale", call, f"id {call['id']} is unknown, after line {saved_line} had shown id {saved}"
+        if call["status"] != 200:
+            continue
+        if call["id"] and call["id"] <= {"proving": done, "accepted": done + 1}.get(body["state"], 0):
+            yield "stale", call, f"id {call['id']} is {body['state']}, {behind}"
+        if call["id"] and body["batch_id"] != call["id"]:
+            yield "answers", call, f"asked for id {call['id']} and got {body['batch_id']}"
+        if call["route"] == "/v1/outcomes":
+            after, limit = int(call["query"]["after"]), int(call["query"].get("limit", 1000))
+            if not min(done - after, limit) <= len(body) <= limit:
+                yield "stale", call, f"{len(body)} outcomes follow {after}, {behind}"
+        if call["route"] == "/v1/status" and (body["last_accepted"] < saved or body["last_published"] < done):
+            shown = f"{body['last_accepted']} saved and {body['last_published']} done"
+            yield "stale", call, f"the status has {shown}, after lines {saved_line} and {done_line} had shown {saved} and {done}"
+
+
+@check
+def deposed_leaders_do_nothing(history):
+    leaders = {}
+    for call in history.statuses:
+        epoch, leader = call["body"]["epoch"], call["body"]["leader"]
+        known, line = history.epoch.before(call["began"])
+        if epoch < known:
+            yield "fencing", call, f"{leader} answers for epoch {epoch}, after line {line} had shown epoch {known}"
+        if leaders.setdefault(epoch, leader) != leader:
+            yield "fencing", call, f"epoch {epoch} has two leaders, {leader} and {leaders[epoch]}"
+    # An outcome is written after the last status that lacks it, and before the first that has it.
+    for batch_id, outcome in history.outcomes.items():
+        before = [call["body"]["epoch"] for call in history.statuses if call["body"]["last_published"] < batch_id]
+        after = [call["body"]["epoch"] for call in history.statuses if call["body"]["last_published"] >= batch_id]
+        author = outcome.get("stats", {}).get("leader")
+        if author and before and after:
+            reigned = {leaders.get(epoch, author) for epoch in range(max(before), max(max(before), min(after)) + 1)}
+            if author not in reigned:
+                yield "fencing", history.versions[batch_id][0], f"{author} published id {batch_id} while {sorted(reigned)} led"
+
+
+@check
+def answers_keep_to_the_interface(history):
+    for call in history.http:
+        status = call["status"]
+        if status is None:
+            continue
+        if status not in allowed_statuses(history, call):
+            yield "answers", call, f"{call['method']} {call['path']} {history.batches.get(call.get('batch'), {}).get('flaw', '')} got {status}: {call['body']}"
+        if status >= 400:
+            body = call["body"] if isinstance(call["body"], dict) else {}
+            if call["content_type"] != "application/problem+json" or body.get("status") != status or not body.get("detail"):
+                yield "answers", call, f"{status} is no problem document: {call['body']}"
+        if status in (429, 503) and not re.fullmatch("[1-9][0-9]*", call["retry_after"] or ""):
+            yield "P6", call, f"{status} has Retry-After: {call['retry_after']}"
+    for call in history.answers("/v1/key"):
+        if call["body"] != history.run["key"]:
+            yield "answers", call, "the verifying key is not the pinned one"
+
+
+def allowed_statuses(history, call):
+    if call["stranger"]:
+        return {401}
+    if call["route"] == "/v1/batches":
+        if call.get("reuses_key"):
+            return {422, 503}
+        usual = REFUSED_WITH.get(history.batches[call["batch"]]["kind"], {202})
+        return {408, 429, 503} | (set() if call.get("too_few_workers") else usual)
+    if call["route"].endswith("/drain"):
+        return {202, 404, 503}
+    if call["id"] or call["route"].endswith("/timeline"):
+        return {200, 404, 503}
+    return {200, 503} if call["route"].startswith("/v1/") and call["route"] != "/v1/key" else {200}
+
+
+@check
+def admission_is_bounded_and_honest(history):
+    for call in history.statuses:
+        body = call["body"]
+        if body["backlog"] > (history.run["backlog_max"] or body["backlog"]):
+            yield "P6", call, f"the backlog is {body['backlog']}"
+        if body["admitting"] and body["workers"]["alive"] < body["workers"]["needed"]:
+            yield "P6", call, f"admitting with {body['workers']}"
+    for wait in (wait for wait in history.events["wait"] if wait["phase"] == "overload"):
+        hints = [post for post in history.posts if post["batch"] == wait["batch"] and post["status"] == 429]
+        if len(hints) > REFUSALS_MAX:
+            yield "P6", wait, f"a lone client obeyed Retry-After, and was refused {len(hints)} times"
+        for hint in hints:
+            idle = (call["at"] for call in history.statuses if call["began"] > hint["at"] and not call["body"]["backlog"])
+            if (unused_s := hint["at"] + int(hint["retry_after"]) - next(idle, wait["at"])) > 2:
+                yield "P6", hint, f"Retry-After: {hint['retry_after']} outlasted the whole backlog by {unused_s:.1f} s"
+
+
+def slice_bytes(trial):
+    """Each worker's bytes in a trial, over the slices that it served and the new leaders and connections that it met."""
+    events = (trial["timeline"] or {"events": []})["events"]
+    before, after = trial["written"]
+    for worker, sockets in after.items():
+        served = len({event["slice"] for event in events if event.get("worker") == worker and "slice" in event})
+        renewals = len(sockets.keys() - before[worker].keys()) + (trial["epochs"][1] or 0) - (trial["epochs"][0] or 0)
+        written = sum(count - before[worker].get(socket, 0) for socket, count in sockets.items())
+        yield worker, written / max(1, served) / (1 + max(0, renewals))
+
+
+@check
+def trials_kept_their_budgets(history):
+    trials = history.events["trial"]
+    for trial in trials:
+        shares = dict(slice_bytes(trial))
+        if not any(shares.values()):
+            yield "harness", trial, "no bytes were seen at any worker's socket"
+        for worker, written in shares.items():
+            if written > SLICE_BYTES_MAX:
+                yield "P4", trial, f"{worker} wrote {written:.0f} bytes a slice for id {trial['batch_id']} ({trial['fault']})"
+        calm_s = statistics.median(other["wait_s"] for other in trials if other["fault"] == "calm")
+        if not trial["finished"] or trial["fault"] == "freeze" and trial["wait_s"] > 3 * calm_s + 5:
+            yield "P7", trial, f"id {trial['batch_id']} ({trial['fault']}) took {trial['wait_s']:.1f} s, against {calm_s:.1f} s in calm"
+        if trial["fault"] == "kill" and trial["timeline"] and trial["batch_id"] in history.outcomes:
+            yield from only_a_share_was_redone(history, trial)
+
+
+def only_a_share_was_redone(history, trial):
+    events = trial["timeline"]["events"]
+    steps = Counter((event["what"], event["round"], event.get("slice")) for event in events if event["what"] in ("round_started", "slice_done"))
+    if repeated := [step for step, count in steps.items() if count > 1]:
+        yield "P5", trial, f"id {trial['batch_id']} repeated {repeated}"
+    helped = {event["slice"] for event in events if event["what"] == "stand_in"}
+    msms = history.outcomes[trial["batch_id"]].get("stats", {}).get("msms", 0)
+    if msms > SLICE_MSMS * (history.circuit["slices"] + len(helped)):
+        yield "P5", trial, f"id {trial['batch_id']} took {msms} MSMs, with stand-ins for {len(helped)} slices"
+
+
+def peak_usage(history):
+    """The highest reading for each role and resource: (MiB, node, event)."""
+    peaks = defaultdict(lambda: (0, None, None))
+    for event in history.events["usage"]:
+        for node, used in event["mib"].items():
+            for resource, mib in used.items():
+                if mib > peaks[kind := (node.partition("-")[0], resource)][0]:
+                    peaks[kind] = mib, node, event
+    return {kind: peak for kind, peak in peaks.items() if peak[0]}
+
+
+@check
+def usage_is_bounded(history):
+    for (role, resource), (mib, node, event) in peak_usage(history).items():
+        all_keys_mib = history.circuit["slices"] * 64 << history.circuit["rows_log2"] >> 20
+        limits = MEMORY_MIB_MAX | {"worker": history.run["worker_memory_mib"]} if resource == "memory" else DISK_MIB_MAX | {"worker": 2 * all_keys_mib}
+        if mib > limits[role]:
+            yield "bounds", event, f"{node} used {mib} MiB of {resource}, and may use {limits[role]}"
+
+
+@check
+def nodes_behave(history):
+    for event in history.events["exit"]:
+        yield "nodes", event, f"{event['node']} exited unasked, with {event['code']}: {event['log']}"
+    for event in history.events["panic"]:
+        yield "nodes", event, f"{event['node']} panicked {event['count']} times: {event['first']}"
+    for call in history.answers("/v1/cluster") if history.run["local"] else []:
+        suspects = {name for fault in history.events["fault"] if fault.get("may_lie") and fault["at"] < call["at"] for name in fault["nodes"]}
+        for worker in call["body"]["workers"]:
+            if worker["state"] == "quarantined" and worker["name"] not in suspects:
+                yield "blame", call, f"{worker['name']} is quarantined, and never lied"
+    for event in history.events["stranger"]:
+        if event["got"] and (event["tls"] or not re.match(r"\x15\x03|HTTP/1\.[01] 4", event["got"])):
+            yield "strangers", event, f"port {event['port']} of {event['node']} said {event['got']!r}"

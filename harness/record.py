@@ -1,0 +1,60 @@
+"""The record: one JSON object a line, all timed by one monotonic clock. It is all that the checker sees."""
+
+import gzip
+import hashlib
+import json
+import threading
+import time
+
+
+class Record:
+    def __init__(self, path):
+        self.file = open(path, "w", buffering=1)
+        self.lock = threading.RLock()
+        self.began = time.monotonic()
+        self.outcomes = set()
+        self.phase = "start"
+
+    def now(self):
+        return round(time.monotonic() - self.began, 6)
+
+    def write(self, event, **fields):
+        line = json.dumps({"event": event, "at": self.now(), "phase": self.phase, **fields}, separators=(",", ":"))
+        with self.lock:
+            self.file.write(line + "\n")
+
+    def say(self, text):
+        print(f"{self.now():7.1f} s  {text}", flush=True)
+
+    def enter(self, phase):
+        self.phase = phase
+        self.write("phase", unix=time.time())
+        self.say(f"== {phase}")
+
+    def shorten(self, answer):
+        """Outcomes are large and are read again and again, so each is written once and then named by its hash."""
+        if isinstance(answer, list):
+            return [self.shorten(item) for item in answer]
+        if not isinstance(answer, dict) or answer.get("state") not in ("published", "failed"):
+            return answer
+        digest = hashlib.sha256(json.dumps(answer, sort_keys=True).encode()).hexdigest()[:24]
+        with self.lock:
+            if digest not in self.outcomes:
+                self.outcomes.add(digest)
+                self.write("outcome", digest=digest, outcome=answer)
+        return {"batch_id": answer.get("batch_id"), "state": answer["state"], "digest": digest}
+
+    def demand(self, promise, what, condition, within_s):
+        """Waits for something that must happen, and records how long it took."""
+        began = self.now()
+        while not (met := bool(condition())) and self.now() - began < within_s:
+            time.sleep(0.1)
+        self.write("demand", promise=promise, what=what, met=met, began=began, within_s=within_s)
+        if not met:
+            self.say(f"NOT within {within_s:.0f} s: {what}")
+        return met
+
+
+def read(path):
+    with (gzip.open if str(path).endswith(".gz") else open)(path, "rt") as file:
+        return [json.loads(line) | {"line": n} for n, line in enumerate(file, 1) if line.endswith("\n")]

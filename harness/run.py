@@ -1,0 +1,154 @@
+#!/usr/bin/env python3
+"""Runs a local cluster through seeded faults under load, records what its clients see, and checks the record."""
+
+import argparse
+import os
+import resource
+import shutil
+import signal
+import statistics
+import subprocess
+import sys
+import tempfile
+from fnmatch import fnmatch
+from pathlib import Path
+from random import Random
+
+import batches
+import faults
+import meter
+import network
+import trials
+from api import Api
+from clients import RECOVERY_S_MAX, Clients
+from cluster import Cluster
+from record import Record
+
+ROOT = Path(__file__).resolve().parent.parent
+LONG = {"slices": 16, "rows_log2": 16, "workers": 24, "backlog_max": 8, "trials": 5, "batches": [40, 110, 150], "faults": ["*"]}
+SHORT = {
+    "slices": 2, "rows_log2": 15, "workers": 4, "backlog_max": 3, "trials": 1, "batches": [3, 0, 0],
+    "faults": [
+        "worker-empty-disk", "worker-flip", "worker-damaged-keys",
+        "leader-depose", "cut-leader-in", "ledger-outvote-old", "everything-empty-disk", "strangers",
+    ],
+}  # fmt: skip
+
+
+def main():
+    options = parse()
+    isolated = network.isolate()
+    signal.signal(signal.SIGTERM, lambda *_: sys.exit("terminated"))
+    resource.setrlimit(resource.RLIMIT_NOFILE, (resource.getrlimit(resource.RLIMIT_NOFILE)[1],) * 2)
+    out = options.out.resolve() if options.out else Path(tempfile.mkdtemp(prefix="tutti-faults-"))
+    out.mkdir(parents=True, exist_ok=True)
+    if (out / "cluster").exists():
+        sys.exit(f"{out} holds an earlier run: name another folder")
+    record = Record(out / "record.jsonl")
+    if not isolated:
+        record.say("SKIPPING partitions and full disks: they need root, unshare, ip and nft")
+    flags = [f"--{name.replace('_', '-')}={getattr(options, name)}" for name in ("slices", "rows_log2", "workers")]
+    flags += ["--threads=1", "--coordinators=3", f"--coordinator-flag=--backlog-max={options.backlog_max}"]
+    cluster = Cluster(options.tutti.resolve(), out / "cluster", flags, record, isolated)
+    try:
+        cluster.adopt()
+        exercise(cluster, options)
+    finally:
+        cluster.stop()
+        shutil.rmtree(cluster.folder / "data", ignore_errors=True)
+    python = ROOT / ".venv/bin/python"
+    verdict = subprocess.run([python if python.exists() else sys.executable, ROOT / "harness/check.py", out / "record.jsonl"])
+    if verdict.returncode or options.out:
+        print(f"The record and the nodes' logs are in {out}")
+    else:
+        shutil.rmtree(out)
+    return verdict.returncode
+
+
+def parse():
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("--short", action="store_true", help="a small cluster and a few faults, as in CI")
+    parser.add_argument("--seed", type=int, default=1)
+    parser.add_argument("--tutti", type=Path, default=ROOT / "target/release/tutti")
+    parser.add_argument("--out", type=Path, help="keep the record and the logs here")
+    parser.add_argument("--faults", nargs="+", metavar="PATTERN", help="only these, such as 'cut-*' (see faults.py)")
+    parser.add_argument("--batches", nargs=3, type=int, metavar=("CALM", "WORKER_FAULTS", "ALL_FAULTS"), help="at least")
+    parser.add_argument("--every", type=float, metavar="SECONDS", help="between batches [default: 1.5 calm waits, at least 1]")
+    for name in ("slices", "rows-log2", "workers", "backlog-max", "trials"):
+        parser.add_argument(f"--{name}", type=int)
+    parser.set_defaults(**SHORT if "--short" in sys.argv else LONG)
+    return parser.parse_args()
+
+
+def exercise(cluster, options):
+    record, keys = cluster.record, cluster.folder / "keys"
+    record.write(
+        "run", seed=options.seed, urls=cluster.urls, key=(keys / "verifying-key.hex").read_text().strip(), local=True,
+        backlog_max=options.backlog_max, cores=len(os.sched_getaffinity(0)), argv=sys.argv[1:],
+        worker_memory_mib=int(cluster.workers[0].flag("memory")),
+    )  # fmt: skip
+    supply = batches.Supply(batches.generated(cluster.tutti, cluster.folder, keys, options.seed), record)
+    clients = Clients(Api(cluster.urls, cluster.token, record), supply, record, options.seed)
+    dealers = [faults.Dealer(cluster, clients, Random(f"{options.seed}/{deck}")) for deck in ("workers", "others")]
+    dealers[0].name = "the start"
+    if dealers[0].demand_ready() and record.demand("P8", "the ledger is whole", cluster.ledger_is_whole, RECOVERY_S_MAX):
+        clients.start(every_s=1)
+        clients.spawn(meter.watch_usage, cluster, clients.stopped)
+        run_trials(dealers[0], options)
+        run_storm(*dealers, options)
+    record.enter("healed")
+    for node in cluster.nodes:
+        node.start()
+    clients.finish()
+
+
+def run_trials(dealer, options):
+    dealer.record.enter("trials")
+    waits = [trials.metered(dealer, "calm")]
+    for _ in range(options.trials):
+        waits.append(trials.metered(dealer, "calm"))
+        trials.metered(dealer, "kill", waits[-1])
+        trials.metered(dealer, "freeze", waits[-1])
+    if options.trials:
+        trials.metered(dealer, "stall", waits[-1])
+        dealer.record.enter("overload")
+        trials.overload(dealer, options.backlog_max)
+        dealer.record.enter("outage")
+        trials.outage(dealer)
+    dealer.clients.every_s = options.every or max(1, 1.5 * statistics.median(waits))
+    dealer.record.write("pace", every_s=dealer.clients.every_s)
+
+
+def run_storm(worker_dealer, other_dealer, options):
+    cluster, clients = worker_dealer.cluster, worker_dealer.clients
+    chosen = lambda name: any(fnmatch(name, pattern) for pattern in options.faults)
+    worker_deck, other_deck = (
+        [name for name in deck if chosen(name) and (cluster.isolated or not faults.needs_isolation(name))]
+        for deck in (faults.WORKER_FAULTS, faults.OTHER_FAULTS)
+    )
+
+    def begin(phase, count):
+        clients.quiesce()
+        for node in cluster.nodes:  # What "old" disks will hold.
+            if node.role != "ledger" or not node.old_disk.exists():
+                node.keep_copy_of_disk()
+        cluster.record.enter(phase)
+        clients.sending.set()
+        goal = clients.sent + count
+        return lambda: clients.sent >= goal
+
+    calm, with_worker_faults, with_all_faults = options.batches
+    cluster.record.demand("P1", "the calm batches are sent", begin("calm", calm), RECOVERY_S_MAX + 5 * calm * clients.every_s)
+    if worker_deck and (with_worker_faults or not other_deck):
+        if not worker_dealer.play(worker_deck, begin("worker faults", with_worker_faults)):
+            return
+    if other_deck:
+        enough, over = begin("all faults", with_all_faults), []
+        beside = clients.spawn(lambda: worker_deck and worker_dealer.play(worker_deck, lambda: over))
+        other_dealer.play(other_deck, enough)
+        over.append(True)
+        beside.join()
+
+
+if __name__ == "__main__":
+    sys.exit(main())

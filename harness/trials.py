@@ -1,0 +1,71 @@
+"""Experiments on an otherwise quiet cluster, for the promises that a storm would blur: P4 to P7."""
+
+import signal
+import time
+
+import meter
+from clients import RECOVERY_S_MAX
+from cluster import kill, start
+
+STALL_S = 6
+NOTICE_S_MAX = 15
+
+
+def metered(dealer, fault, calm_s=0):
+    """One batch alone, with the workers' sockets and CPU read before and after. Returns its wait."""
+    clients, record, workers = dealer.clients, dealer.record, dealer.cluster.workers
+    dealer.name, epoch = f"metered-{fault}", clients.status().get("epoch")
+    victims = dealer.busy_workers(len(workers))[1:] if fault == "stall" else dealer.busy_workers(fault != "calm")
+    written, cpu_s, began = meter.bytes_written(workers), meter.cpu_s(workers), record.now()
+    sender = clients.send_next()
+    if victims:
+        time.sleep(calm_s * dealer.random.uniform(0.3, 0.8))
+        for worker in dealer.strike(victims):
+            kill([worker]) if fault == "kill" else worker.signal(signal.SIGSTOP)
+    if fault == "stall":  # The proof cannot end, and the one worker that runs must stay quiet however long it takes.
+        time.sleep(STALL_S)
+        for worker in victims:
+            worker.signal(signal.SIGCONT)
+    sender.join(RECOVERY_S_MAX)
+    wait_s, batch_id = record.now() - began, clients.last_acknowledged
+    record.write(
+        "trial", fault=fault, batch_id=batch_id, wait_s=wait_s, finished=not sender.is_alive(),
+        written=[written, meter.bytes_written(workers)], cpu_s=[cpu_s, meter.cpu_s(workers)],
+        epochs=[epoch, clients.status().get("epoch")], timeline=clients.api.ask_any(f"/v1/batches/{batch_id}/timeline"),
+    )  # fmt: skip
+    if victims:
+        for worker in victims:
+            worker.signal(signal.SIGCONT)
+        record.write("mended", fault=dealer.name, recovered=dealer.demand_ready())
+    return wait_s
+
+
+def overload(dealer, backlog_max):
+    """A burst that gives up when refused, then one patient client that does as Retry-After says."""
+    clients = dealer.clients
+    burst, patient = [clients.supply.valid() for _ in range(backlog_max + 4)], clients.supply.valid()
+    senders = [
+        clients.spawn(clients.api.post, at, batch, clients.new_key() if at % 2 else None) for at, batch in enumerate(burst * 2)
+    ]
+    for sender in senders:
+        sender.join()
+    clients.api.post(0, *clients.keyed[-1])
+    clients.send(patient, "keyed")
+    clients.quiesce()
+
+
+def outage(dealer):
+    """One worker too few. New batches must be refused, old keys honoured, and what was saved proven afterwards."""
+    clients, record, dealer.name = dealer.clients, dealer.record, "one-worker-too-few"
+    needed, newest = clients.status()["workers"]["needed"], clients.last_acknowledged
+    clients.send_next()
+    record.demand("P1", "a batch is acknowledged", lambda: clients.last_acknowledged > newest, RECOVERY_S_MAX)
+    victims = dealer.strike(dealer.busy_workers(len(dealer.cluster.workers) - needed + 1))
+    kill(victims)
+    refusing = lambda: clients.status().get("admitting") is False
+    record.demand("P6", "the status says that batches are refused", refusing, NOTICE_S_MAX)
+    for at in range(len(clients.api.urls)):
+        clients.api.post(at, clients.supply.valid(), clients.new_key(), too_few_workers=True)
+        clients.api.post(at, *clients.keyed[-1])
+    start(victims)
+    record.write("mended", fault=dealer.name, recovered=dealer.demand_ready() and clients.quiesce())
