@@ -139,7 +139,7 @@ ifma! {
         let [mut inverse, mut other] = inverses.each_mut();
         let mut slopes = [[Lanes::ZERO; N]; 2];
         let [mut slope_rungs, mut earlier_rungs] = slopes.each_mut();
-        let (mut x, mut y, mut x_words) = (Lanes::<F, N>::ZERO, Lanes::<F, N>::ZERO, [Vector::ZERO; W]);
+        let (mut x, mut y, mut x_words) = (Lanes::<F, N>::ZERO, Lanes::<F, N>::ZERO, const { [Vector::ZERO; W] });
         let last = batch.groups.len() - 1;
         // Each turn starts one group, takes the one before to its y, and stores the one before that. The first two
         // turns store rubbish in the sums of the last group, which the third overwrites.
@@ -232,7 +232,7 @@ const SOURCE: usize = 1;
 /// The points that one half of each addition names. The product wraps, which drops the sign.
 #[inline(always)]
 fn addresses<const W: usize>(points: *mut Point<W>, group: &Group, half: usize) -> [*mut u64; 8] {
-    let (halves, mut addresses) = (bytemuck::must_cast_ref::<_, [[u32; 2]; 8]>(group), [std::ptr::null_mut(); 8]);
+    let (halves, mut addresses) = (bytemuck::must_cast_ref::<_, [[u32; 2]; 8]>(group), const { [std::ptr::null_mut(); 8] });
     each!(lane in 0..8 => {
         // SAFETY: read through a reference. Volatile, or the compiler loads a vector and picks it apart.
         let index = unsafe { std::ptr::read_volatile(&halves[lane][half]) };
@@ -263,7 +263,7 @@ fn fetch_ahead<const W: usize>(batch: &Batch<Point<W>>, turn: usize) {
 /// Loads the coordinate that starts `offset` words into each point. One of six words takes two overlapping loads.
 #[inline(always)]
 unsafe fn load<F: Modulus<N>, const N: usize, const W: usize>(from: &[*mut u64; 8], offset: usize) -> Lanes<F, N> {
-    let (mut words, mut points) = ([Vector::ZERO; W], [std::ptr::null(); 8]);
+    let (mut words, mut points) = (const { [Vector::ZERO; W] }, const { [std::ptr::null(); 8] });
     each!(lane in 0..8 => points[lane] = from[lane].cast_const());
     each!(quad in 0..W.div_ceil(4) => {
         // SAFETY: the caller's promise.
@@ -285,7 +285,7 @@ unsafe fn store<const W: usize>(to: &[*mut u64; 8], offset: usize, words: [Vecto
 /// Joins rippled limbs into words.
 #[inline(always)]
 fn pack<F: Modulus<N>, const N: usize, const W: usize>(value: Lanes<F, N>) -> [Vector; W] {
-    let mut words = [Vector::ZERO; W];
+    let mut words = const { [Vector::ZERO; W] };
     each!(word in 0..W => {
         let (limb, bit) = (64 * word / LIMB_BITS, 64 * word % LIMB_BITS);
         let (low, high) = (value.0[limb].shift_right(bit), value.0[limb + 1].shift_left(LIMB_BITS - bit));

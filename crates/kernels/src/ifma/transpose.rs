@@ -13,7 +13,7 @@ static QUARTERS: [Vector; 2] = [Vector::new([0, 1, 8, 9, 4, 5, 12, 13]), Vector:
 /// Those words must be readable.
 #[inline(always)]
 pub(crate) unsafe fn load_quads(from: &[*const u64; 8], offset: usize) -> [Vector; 4] {
-    let mut pairs = [Vector::ZERO; 4];
+    let mut pairs = const { [Vector::ZERO; 4] };
     // SAFETY: the caller's promise.
     unsafe {
         each!(k in 0..4 => {
