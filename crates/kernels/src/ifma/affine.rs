@@ -234,8 +234,7 @@ const SOURCE: usize = 1;
 fn addresses<const W: usize>(points: *mut Point<W>, group: &Group, half: usize) -> [*mut u64; 8] {
     let (halves, mut addresses) = (bytemuck::must_cast_ref::<_, [[u32; 2]; 8]>(group), const { [std::ptr::null_mut(); 8] });
     each!(lane in 0..8 => {
-        // SAFETY: read through a reference. Volatile, or the compiler loads a vector and picks it apart.
-        let index = unsafe { std::ptr::read_volatile(&halves[lane][half]) };
+        let index = halves[lane][half];
         addresses[lane] = points.wrapping_byte_add(index.wrapping_mul(size_of::<Point<W>>() as u32) as usize).cast();
     });
     addresses

@@ -12,13 +12,14 @@ use super::vector::{Vector, each};
 pub(crate) struct Ladder<F, const N: usize> {
     loose: Lanes<F, N>,
     rippled: Lanes<F, N>,
+    one: Vector,
 }
 
 impl<F: Modulus<N>, const N: usize> Ladder<F, N> {
     /// Takes a loose w, none of whose limbs is negative.
     #[inline(always)]
     pub(crate) fn new(factor: Lanes<F, N>) -> Self {
-        Self { loose: factor, rippled: factor }
+        Self { loose: factor, rippled: factor, one: Vector::splat(unsafe { std::ptr::read_volatile(&1) }) }
     }
 
     /// The next rung, rippled. Each after the first is below (1 + 2^-48) p, and takes 2 N IFMA.
@@ -31,7 +32,7 @@ impl<F: Modulus<N>, const N: usize> Ladder<F, N> {
             // The ripple has passed on all of the lowest limb's carry but the one that m p makes.
             upper.0[0] = self.rippled.0[1];
             self.loose = add_upper(upper, m);
-            self.loose.0[0] = self.loose.0[0] + m.min(Vector::splat(1));
+            self.loose.0[0] = self.loose.0[0] + m.min(self.one);
         }
         self.rippled = self.loose.ripple();
         self.rippled
