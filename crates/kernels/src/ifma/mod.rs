@@ -7,7 +7,6 @@ pub(crate) mod affine;
 pub(crate) mod digits;
 pub(crate) mod field;
 pub(crate) mod formula;
-mod ladder;
 pub(crate) mod modulus;
 pub(crate) mod ntt;
 mod scalars;

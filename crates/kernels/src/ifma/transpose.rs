@@ -4,6 +4,10 @@ use std::arch::x86_64::*;
 
 use super::vector::{Vector, each};
 
+#[derive(Clone, Copy)]
+#[repr(C, packed)]
+struct Quad(__m256i);
+
 /// The last shuffles of [`cross`].
 static QUARTERS: [Vector; 2] = [Vector::new([0, 1, 8, 9, 4, 5, 12, 13]), Vector::new([2, 3, 10, 11, 6, 7, 14, 15])];
 
@@ -17,8 +21,8 @@ pub(crate) unsafe fn load_quads(from: &[*const u64; 8], offset: usize) -> [Vecto
     // SAFETY: the caller's promise.
     unsafe {
         each!(k in 0..4 => {
-            let low = _mm512_castsi256_si512(_mm256_loadu_si256(from[k].add(offset).cast()));
-            pairs[k] = Vector(_mm512_inserti64x4::<1>(low, _mm256_loadu_si256(from[k + 4].add(offset).cast())));
+            let low = _mm512_castsi256_si512(from[k].add(offset).cast::<Quad>().read_volatile().0);
+            pairs[k] = Vector(_mm512_inserti64x4::<1>(low, from[k + 4].add(offset).cast::<Quad>().read_volatile().0));
         });
     }
     cross(pairs, QUARTERS)
@@ -35,8 +39,8 @@ pub(crate) unsafe fn store_quads(to: &[*mut u64; 8], offset: usize, words: [Vect
     // SAFETY: the caller's promise.
     unsafe {
         each!(k in 0..4 => {
-            _mm256_storeu_si256(to[k].add(offset).cast(), _mm512_castsi512_si256(pairs[k].0));
-            _mm256_storeu_si256(to[k + 4].add(offset).cast(), _mm512_extracti64x4_epi64::<1>(pairs[k].0));
+            to[k].add(offset).cast::<Quad>().write_volatile(Quad(_mm512_castsi512_si256(pairs[k].0)));
+            to[k + 4].add(offset).cast::<Quad>().write_volatile(Quad(_mm512_extracti64x4_epi64::<1>(pairs[k].0)));
         });
     }
 }

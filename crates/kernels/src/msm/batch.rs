@@ -9,7 +9,7 @@ use super::{Group, coordinate::Coordinate};
 use crate::{Backend, buffer::Line, portable};
 
 /// The additions that share an inversion, roughly. More would push their scratch out of the L2 cache.
-pub(crate) const BATCH_LEN: usize = 2048;
+pub(crate) const BATCH_LEN: usize = 1024;
 
 /// The most additions that a backend is given at once.
 pub(crate) const BATCH_LEN_MAX: usize = BATCH_LEN + BATCH_LEN / 2;
@@ -88,9 +88,9 @@ pub(crate) struct Ahead<'a> {
     pub words: &'a [u32],
 }
 
-/// The scratch that a batch of `len` additions needs: four numbers each, at 52 bits to a word.
+/// The scratch that a batch of `len` additions needs: four numbers each, at 52 bits to a word, and two words.
 pub(crate) fn scratch_lines<G: Group>(len: usize) -> usize {
-    4 * (4 * size_of::<G::Point>()).div_ceil(52) * (len.min(BATCH_LEN_MAX).div_ceil(LANES) + 1)
+    (4 * (4 * size_of::<G::Point>()).div_ceil(52) + 2) * (len.min(BATCH_LEN_MAX).div_ceil(LANES) + 1)
 }
 
 impl<P> Batch<'_, P> {

@@ -1,0 +1,118 @@
+//! Coordinates on their way from points in memory to lanes, and back.
+
+use std::arch::x86_64::*;
+
+use super::ordered::read;
+use crate::ifma::field::Lanes;
+use crate::ifma::modulus::{LIMB_BITS, Modulus, times};
+use crate::ifma::transpose::{load_quads, store_quads};
+use crate::ifma::vector::{Vector, each};
+
+pub(super) type Point<const W: usize> = [[u64; W]; 2];
+
+/// For each lane, where its [`TARGET`] and its [`SOURCE`] lie in their arrays, in bytes.
+pub(super) type Offsets = [[u32; 2]; 8];
+pub(super) const TARGET: usize = 0;
+pub(super) const SOURCE: usize = 1;
+
+/// Loads one coordinate of each lane's target or source. Six words take two loads of four, which overlap.
+///
+/// # Safety
+/// The offsets must be those of points in the array.
+#[inline(always)]
+pub(super) unsafe fn load<const W: usize>(
+    points: *const Point<W>,
+    offsets: &Offsets,
+    half: usize,
+    coordinate: usize,
+) -> [Vector; W] {
+    let (mut words, mut from) = const { ([Vector::ZERO; W], [std::ptr::null(); 8]) };
+    each!(lane in 0..8 => from[lane] = points.wrapping_byte_add(read(&offsets[lane][half]) as usize).cast());
+    each!(quad in 0..W.div_ceil(4) => {
+        let at = quad * (W - 4);
+        // SAFETY: the caller's promise.
+        let loaded = unsafe { load_quads(&from, coordinate * W + at) };
+        each!(k in 0..4 => words[at + k] = loaded[k]);
+    });
+    words
+}
+
+/// Stores one coordinate of each lane's target.
+///
+/// # Safety
+/// The offsets must be those of points in the array.
+#[inline(always)]
+pub(super) unsafe fn store<const W: usize>(
+    points: *mut Point<W>,
+    offsets: &Offsets,
+    coordinate: usize,
+    words: [Vector; W],
+) {
+    let mut to = const { [std::ptr::null_mut(); 8] };
+    each!(lane in 0..8 => to[lane] = points.wrapping_byte_add(read(&offsets[lane][TARGET]) as usize).cast());
+    each!(quad in 0..W.div_ceil(4) => {
+        let at = quad * (W - 4);
+        // SAFETY: the caller's promise.
+        unsafe { store_quads(&to, coordinate * W + at, [words[at], words[at + 1], words[at + 2], words[at + 3]]) };
+    });
+}
+
+/// Joins rippled limbs into words.
+#[inline(always)]
+pub(super) fn pack<F: Modulus<N>, const N: usize, const W: usize>(value: Lanes<F, N>) -> [Vector; W] {
+    let mut words = const { [Vector::ZERO; W] };
+    each!(word in 0..W => {
+        let (limb, bit) = (64 * word / LIMB_BITS, 64 * word % LIMB_BITS);
+        let (low, high) = (value.0[limb].shift_right(bit), value.0[limb + 1].shift_left(LIMB_BITS - bit));
+        words[word] = select(LIMB_BITS - bit, low, high);
+        if 2 * LIMB_BITS - bit < 64 {
+            words[word] = select(2 * LIMB_BITS - bit, words[word], value.0[limb + 2].shift_left(2 * LIMB_BITS - bit));
+        }
+    });
+    words
+}
+
+const MASKS: [Vector; 16] = {
+    let (mut m, mut i) = ([Vector::ZERO; 16], 0);
+    while i < 16 {
+        m[i] = Vector::new([(1 << (4 * i)) - 1; 8]);
+        i += 1;
+    }
+    m
+};
+/// The lowest `bits` bits of `low`, under the others of `high`.
+#[inline(always)]
+fn select(bits: usize, low: Vector, high: Vector) -> Vector {
+    // SAFETY: no memory is touched.
+    Vector(unsafe { _mm512_ternarylogic_epi64::<0xe4>(low.0, high.0, read(&const { &MASKS }[bits / 4]).0) })
+}
+
+/// Brings a loose value from -4p to 14p into 0 to 3.7p, by the multiple of p that its top three bits pick.
+#[inline(always)]
+pub(super) fn lift<F: Modulus<N>, const N: usize>(mut value: Lanes<F, N>) -> Lanes<F, N> {
+    let (table, top) = (const { &lift_table(F::P) }, value.0[N - 1].shift_right(const { lift_shift(F::P) }));
+    each!(i in 0..N => value.0[i] = value.0[i] + read(&table[i]).permute(top));
+    value
+}
+
+/// The unit of those three bits, in the top limb: the power of two from 2p to 4p.
+const fn lift_shift<const N: usize>(p: [u64; N]) -> usize {
+    p[N - 1].ilog2() as usize + 2
+}
+
+const fn lift_table<const N: usize>(p: [u64; N]) -> [Vector; N] {
+    /// More than the carries that a loose value has yet to pass to its top limb.
+    const MARGIN: i64 = 1 << 8;
+    let (mut table, mut units) = ([Vector::ZERO; N], -2);
+    while units < 6 {
+        let k = (MARGIN - (units << lift_shift(p))).div_euclid(p[N - 1] as i64) + 1;
+        let (multiple, mut limb) = (times(p, k.unsigned_abs()), 0);
+        while limb < N {
+            let mut words = table[limb].words();
+            words[units as usize % 8] = (k.signum() * multiple[limb] as i64) as u64;
+            (table[limb], limb) = (Vector::new(words), limb + 1);
+        }
+        units += 1;
+    }
+    table
+}
