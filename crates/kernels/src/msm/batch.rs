@@ -12,7 +12,7 @@ use crate::{Backend, buffer::Line, portable};
 pub(crate) const BATCH_LEN: usize = 1024;
 
 /// The most additions that a backend is given at once.
-pub(crate) const BATCH_LEN_MAX: usize = BATCH_LEN + BATCH_LEN / 2;
+pub(crate) const BATCH_LEN_MAX: usize = 2 * BATCH_LEN;
 
 /// Additions are listed in groups of this many.
 pub(crate) const LANES: usize = 8;
@@ -82,15 +82,17 @@ pub struct Batch<'a, P> {
 
 /// What will be read after a batch. Its second half leaves memory idle, and fetches this meanwhile.
 #[derive(Clone, Copy, Default)]
+#[cfg_attr(not(target_arch = "x86_64"), expect(dead_code, reason = "only the vector backend fetches ahead"))]
 pub(crate) struct Ahead<'a> {
     /// Additions of bases.
     pub additions: &'a [Addition],
     pub words: &'a [u32],
 }
 
-/// The scratch that a batch of `len` additions needs: four numbers each, at 52 bits to a word, and two words.
-pub(crate) fn scratch_lines<G: Group>(len: usize) -> usize {
-    (4 * (4 * size_of::<G::Point>()).div_ceil(52) + 2) * (len.min(BATCH_LEN_MAX).div_ceil(LANES) + 1)
+/// The scratch that the vector backend needs: for each addition, four numbers in limbs of 52 bits, and two words.
+pub(crate) fn scratch_lines<G: Group>() -> usize {
+    let limbs = (8 * size_of::<G::Point>() / 2).div_ceil(52);
+    (4 * limbs + 2) * (BATCH_LEN_MAX / LANES + 1)
 }
 
 impl<P> Batch<'_, P> {

@@ -102,7 +102,7 @@ impl Workspace {
     /// The lines of scratch, and of buckets and spares.
     pub(crate) fn lines<G: Group>(count: usize) -> (usize, usize) {
         let sums_len = (count + 2 * SPARES_MAX).next_multiple_of(2) * size_of::<G::Point>() / size_of::<Line>();
-        (scratch_lines::<G>(usize::MAX), sums_len)
+        (scratch_lines::<G>(), sums_len)
     }
 }
 
@@ -151,7 +151,7 @@ impl<G: Group> Buckets<'_, G> {
         let (tag, tags) = (self.tag, &mut tags[..]);
         let mut old_tags = [0; QUEUE_LEN_MAX];
         let (groups, rest) = waiting.as_chunks::<LANES>();
-        // Where loads may not pass stores of unknown address, as in many clouds, reading a group first is twice as fast.
+        // Where loads may not pass stores of unknown address, as in some clouds, it pays to read a group first.
         for (old_tags, group) in old_tags.as_chunks_mut::<LANES>().0.iter_mut().zip(groups) {
             let buckets = group.map(Addition::target);
             old_tags.iter_mut().zip(buckets).for_each(|(old, bucket)| *old = replace(&mut tags[bucket], tag));
@@ -234,9 +234,10 @@ impl<G: Group> Buckets<'_, G> {
     /// Done to a set again and again, it leaves the total in bucket 0. Done also to each upper half that
     /// it leaves behind, it leaves in bucket 2^j the total of those whose index has bit j.
     fn fold(&mut self, start: usize, half: usize) {
-        for start in (start..start + half).step_by(BATCH_LEN / 4) {
+        let end = start + half;
+        for start in (start..end).step_by(BATCH_LEN / 4) {
             let Lists { tags, waiting, .. } = &mut *self.lists;
-            let targets = start..start + half.min(BATCH_LEN / 4);
+            let targets = start..end.min(start + BATCH_LEN / 4);
             let full = |start: usize| !tags[start..][..targets.len()].contains(&EMPTY);
             if full(start) && full(start + half) {
                 waiting.extend(targets.map(|target| Addition::new(target, target + half, false)));

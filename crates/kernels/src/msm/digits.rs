@@ -5,12 +5,12 @@ use std::ops::Range;
 use ark_ff::{BigInt, BigInteger};
 use rayon::prelude::*;
 
-use super::batch::Addition;
+use super::batch::{Addition, BATCH_LEN};
 use super::plan::Windows;
 use crate::{Backend, Column, Scalar};
 
-/// The scalars in a block.
-pub(crate) const BLOCK_LEN: usize = 2048;
+/// The scalars in a block: one batch fetches the rows that the next will read.
+pub(crate) const BLOCK_LEN: usize = BATCH_LEN;
 
 /// Digits are read for a multiple of this many scalars at a time.
 pub(crate) const RUN_LEN: usize = 16;

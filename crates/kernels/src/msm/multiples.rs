@@ -99,7 +99,7 @@ fn table<G: Group>(windows: Windows, backend: Backend) -> Buffer<G::Point> {
 }
 
 pub(super) fn scratch<G: Group>() -> Buffer<Line> {
-    Buffer::zeroed(scratch_lines::<G>(usize::MAX))
+    Buffer::zeroed(scratch_lines::<G>())
 }
 
 /// Brings the coordinates below p.

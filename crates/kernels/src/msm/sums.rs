@@ -3,12 +3,12 @@
 use rayon::prelude::*;
 
 use super::Group;
-use super::batch::{Addition, Ahead, Batch, pad};
+use super::batch::{Addition, Ahead, BATCH_LEN, Batch, pad};
 use super::multiples::{reduce, scratch};
 use crate::Backend;
 
 /// How many sets are summed side by side.
-const SETS_PER_TASK: usize = 2048;
+const SETS_PER_TASK: usize = 2 * BATCH_LEN;
 
 /// Writes the sum of each set, with coordinates below p. Set `k` is `members[bounds[k]..bounds[k + 1]]`.
 pub(super) fn of_sets<G: Group>(bases: &[G::Point], bounds: &[u32], members: &[u32], sums: &mut [G::Point]) {

@@ -4,7 +4,6 @@ use std::mem::swap;
 
 use super::Slot;
 use super::ladder::{Chores, pair_of_products};
-use super::ordered::{constant, get};
 use super::points::{Offsets, Point, SOURCE, TARGET, load};
 use crate::ifma::field::Lanes;
 use crate::ifma::modulus::{Modulus, times};
@@ -49,7 +48,7 @@ ifma! {
     }
 }
 
-/// Fills one slot in sixteen steps: four for each of x1, y1, x2 and y2.
+/// Fills one slot. Each of x1, y1, x2 and y2 has four steps, of which the second lets its loads arrive.
 struct Loader<'a, F, const N: usize, const W: usize> {
     sums: *const Point<W>,
     sources: *const Point<W>,
@@ -86,25 +85,21 @@ impl<F: Modulus<N>, const N: usize, const W: usize> Chores for Loader<'_, F, N, 
         const Y1: usize = 1;
         const X2: usize = 2;
         const Y2: usize = 3;
-        let (Self { slot, value, .. }, part) = (&mut *self, step / 4);
+        let (slot, value, part) = (&mut *self.slot, self.value, step / 4);
         match (part, step % 4) {
             // SAFETY: the promise made to `run`.
             (X1 | Y1, 0) => self.words = unsafe { load(self.sums, self.offsets, TARGET, part % 2) },
             // SAFETY: as above.
             (X2 | Y2, 0) => self.words = unsafe { load(self.sources, self.offsets, SOURCE, part % 2) },
-            (X1 | Y1 | X2 | Y2, 2) => {
+            (X1 | X2, 2) => self.value = Lanes::from_words(&self.words),
+            (Y1 | Y2, 2) => {
                 self.value = Lanes::from_words(&self.words);
-                if part % 2 == 1 {
-                    self.lowest_y = self.lowest_y.min(self.value.0[0]);
-                }
+                self.lowest_y = self.lowest_y.min(self.value.0[0]);
             }
-            (X1, 3) => slot.minus_x.set(get(constant!(times(F::P, 4))) - *value),
-            (Y1, 3) => slot.minus_y.set(get(constant!(times(F::P, 5))) - *value),
-            (X2, 3) => slot.dx.set((slot.minus_x.get() + *value).carry()),
-            (Y2, 3) => self
-                .slot
-                .rise
-                .set((self.slot.minus_y.get() + self.value.blend(self.subtract, Lanes::ZERO - self.value)).ripple()),
+            (X1, 3) => slot.minus_x.set(const { &Lanes::constant(times(F::P, 4)) }.get() - value),
+            (Y1, 3) => slot.minus_y.set(const { &Lanes::constant(times(F::P, 5)) }.get() - value),
+            (X2, 3) => slot.dx.set((slot.minus_x.get() + value).carry()),
+            (Y2, 3) => slot.rise.set((slot.minus_y.get() + value.blend(self.subtract, Lanes::ZERO - value)).ripple()),
             _ => {}
         }
     }

@@ -61,13 +61,12 @@ impl<F: Modulus<N>, const N: usize> Ladder<F, N> {
     #[inline(always)]
     pub(super) fn descend(&mut self) {
         let (limbs, mut upper) = (self.0.0, Lanes::ZERO);
-        let m = Vector::ZERO.add_low(limbs[0], read(&constant!([F::NEGATED_INVERSE])[0]));
+        let m = Vector::ZERO.add_low(limbs[0], constant!(F::NEGATED_INVERSE));
         each!(i in 1..N => upper.0[i - 1] = limbs[i]);
-        // The first sum is the ripple's too. The low half of m p carries one more, unless it is zero. The compiler
-        // makes three instructions of a minimum with a one that it can see.
+        // The first sum is the ripple's too. The low half of m p carries one more, unless m is zero.
         upper.0[0] = limbs[1] + limbs[0].shift_right_signed(LIMB_BITS);
         self.0 = add_upper(upper, m);
-        self.0.0[0] = self.0.0[0] + m.min(read(&const { Vector::new([1; 8]) }));
+        self.0.0[0] = self.0.0[0] + m.min(constant!(1));
     }
 }
 
@@ -87,10 +86,10 @@ impl<F: Modulus<N>, const N: usize> Product<F, N> {
     /// A product to which a loose value is added, for nothing.
     #[inline(always)]
     pub(super) fn plus(addend: Lanes<F, N>) -> Self {
-        Self { lowest: read(&constant!([LIMB_MASK])[0]), upper: addend }
+        Self { lowest: constant!(LIMB_MASK), upper: addend }
     }
 
-    /// Adds a rung times its limb of the other factor, which must be rippled or carried: 2 N IFMA.
+    /// Adds a rung times its limb of the other factor, rippled or carried, from the top limb down: 2 N IFMA.
     #[inline(always)]
     pub(super) fn add(&mut self, multiple: &Lanes<F, N>, limb: Vector) {
         let upper = &mut self.upper.0;
@@ -102,7 +101,7 @@ impl<F: Modulus<N>, const N: usize> Product<F, N> {
     /// a w / R, loose and below a w / R + (N + 2^-40) p: 2 N IFMA.
     #[inline(always)]
     pub(super) fn finish(&self) -> Lanes<F, N> {
-        let (inverse, mut upper) = (read(&constant!([F::NEGATED_INVERSE])[0]), self.upper);
+        let (inverse, mut upper) = (constant!(F::NEGATED_INVERSE), self.upper);
         upper.0[0] = upper.0[0] + self.lowest.shift_right(LIMB_BITS);
         add_upper(upper, inverse.add_low(self.lowest, inverse))
     }
@@ -111,7 +110,7 @@ impl<F: Modulus<N>, const N: usize> Product<F, N> {
 /// Adds m p / 2^52, rounded down: 2 N - 1 IFMA.
 #[inline(always)]
 fn add_upper<F: Modulus<N>, const N: usize>(mut upper: Lanes<F, N>, m: Vector) -> Lanes<F, N> {
-    let p = constant!(F::P);
+    let p = &const { &Lanes::<F, N>::constant(F::P) }.0;
     each!(i in 1..N => upper.0[i - 1] = upper.0[i - 1].add_low(m, read(&p[i])));
     each!(i in 0..N => upper.0[i] = upper.0[i].add_high(m, read(&p[i])));
     upper

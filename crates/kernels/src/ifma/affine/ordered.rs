@@ -1,7 +1,11 @@
 //! Loads and stores that the compiler must leave where they are.
 //!
-//! It keeps arithmetic in the order of the source, but gathers plain memory accesses at the top of a loop, and drags
-//! what feeds them along. That undoes a pipeline built by hand. Volatile accesses stay put.
+//! It keeps arithmetic in the order of the source, but moves plain memory accesses, and drags along what feeds them.
+//! It also parks constants in registers, runs short of those, and reorders everything to make up. Either undoes a
+//! pipeline built by hand. Volatile accesses stay put.
+//!
+//! For the same reason arrays in this module start as `const { [x; N] }`. A plain `[x; N]` is a loop to the compiler,
+//! which sinks the arithmetic before a loop to below it.
 
 use crate::ifma::field::Lanes;
 use crate::ifma::modulus::Modulus;
@@ -13,7 +17,24 @@ pub(super) fn read<T: Copy>(place: &T) -> T {
     unsafe { std::ptr::read_volatile(place) }
 }
 
+/// A word in every lane, read from memory where it is used.
+macro_rules! constant {
+    ($word:expr) => {
+        $crate::ifma::affine::ordered::read(const { &$crate::ifma::vector::Vector::new([$word; 8]) })
+    };
+}
+pub(super) use constant;
+
 impl<F: Modulus<N>, const N: usize> Lanes<F, N> {
+    /// As `splat`, at compile time.
+    pub(super) const fn constant(limbs: [u64; N]) -> Self {
+        let (mut vectors, mut i) = ([Vector::ZERO; N], 0);
+        while i < N {
+            (vectors[i], i) = (Vector::new([limbs[i]; 8]), i + 1);
+        }
+        Self::new(vectors)
+    }
+
     #[inline(always)]
     pub(super) fn get(&self) -> Self {
         let mut lanes = Self::ZERO;
@@ -26,27 +47,4 @@ impl<F: Modulus<N>, const N: usize> Lanes<F, N> {
         // SAFETY: a mutable reference is valid to write.
         each!(i in 0..N => unsafe { std::ptr::write_volatile(&mut self.0[i], lanes.0[i]) });
     }
-}
-
-/// A constant in every lane, read from memory where it is used, so that it holds no register through the loop.
-macro_rules! constant {
-    ($limbs:expr) => {
-        const { &$crate::ifma::affine::ordered::in_every_lane($limbs) }
-    };
-}
-pub(super) use constant;
-
-pub(super) const fn in_every_lane<const N: usize>(limbs: [u64; N]) -> [Vector; N] {
-    let (mut vectors, mut i) = ([Vector::ZERO; N], 0);
-    while i < N {
-        (vectors[i], i) = (Vector::new([limbs[i]; 8]), i + 1);
-    }
-    vectors
-}
-
-#[inline(always)]
-pub(super) fn get<F: Modulus<N>, const N: usize>(limbs: &[Vector; N]) -> Lanes<F, N> {
-    let mut lanes = Lanes::ZERO;
-    each!(i in 0..N => lanes.0[i] = read(&limbs[i]));
-    lanes
 }

@@ -37,7 +37,7 @@ pub(super) unsafe fn load<const W: usize>(
     words
 }
 
-/// Stores one coordinate of each lane's target.
+/// Stores one coordinate of each lane's target. Where lanes share a target, all of its words are the last lane's.
 ///
 /// # Safety
 /// The offsets must be those of points in the array.
@@ -72,19 +72,20 @@ pub(super) fn pack<F: Modulus<N>, const N: usize, const W: usize>(value: Lanes<F
     words
 }
 
-const MASKS: [Vector; 16] = {
-    let (mut m, mut i) = ([Vector::ZERO; 16], 0);
-    while i < 16 {
-        m[i] = Vector::new([(1 << (4 * i)) - 1; 8]);
-        i += 1;
-    }
-    m
-};
 /// The lowest `bits` bits of `low`, under the others of `high`.
 #[inline(always)]
 fn select(bits: usize, low: Vector, high: Vector) -> Vector {
+    /// Every seam between limbs is at a multiple of four bits.
+    const MASKS: [Vector; 16] = {
+        let (mut masks, mut i) = ([Vector::ZERO; 16], 0);
+        while i < 16 {
+            (masks[i], i) = (Vector::new([(1 << (4 * i)) - 1; 8]), i + 1);
+        }
+        masks
+    };
+    let mask = read(&const { &MASKS }[bits / 4]);
     // SAFETY: no memory is touched.
-    Vector(unsafe { _mm512_ternarylogic_epi64::<0xe4>(low.0, high.0, read(&const { &MASKS }[bits / 4]).0) })
+    Vector(unsafe { _mm512_ternarylogic_epi64::<0xe4>(low.0, high.0, mask.0) })
 }
 
 /// Brings a loose value from -4p to 14p into 0 to 3.7p, by the multiple of p that its top three bits pick.
@@ -115,4 +116,36 @@ const fn lift_table<const N: usize>(p: [u64; N]) -> [Vector; N] {
         units += 1;
     }
     table
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::ifma::vector::available;
+
+    /// Tries both sides of every step of the table, with carries owed to the top limb and by it.
+    fn check_lift<F: Modulus<N>, const N: usize>() {
+        let element = |value: Lanes<F, N>| {
+            let positive = value + Lanes::p_times::<8>();
+            positive.reduce::<16>().reduce::<8>().reduce::<4>().reduce::<2>().canonical().lane(0)
+        };
+        for (units, side) in (-2..6i64).flat_map(|units| [(units, 0), (units + 1, -1)]) {
+            for lower in [-64 << LIMB_BITS, 0, 64i64 << LIMB_BITS] {
+                let mut limbs = [lower as u64; N];
+                limbs[N - 1] = ((units << lift_shift(F::P)) + side) as u64;
+                let value = Lanes::<F, N>::splat(&limbs);
+                let lifted = lift(value).carry();
+                assert!(lifted.lane(0)[N - 1] < F::P[N - 1] / 10 * 37, "{limbs:x?} is lifted out of bounds");
+                assert_eq!(element(lifted), element(value));
+            }
+        }
+    }
+
+    #[test]
+    fn a_lift_keeps_the_value_and_bounds_it() {
+        if available() {
+            check_lift::<ark_bn254::Fq, 5>();
+            check_lift::<ark_bls12_381::Fq, 8>();
+        }
+    }
 }
