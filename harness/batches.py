@@ -70,7 +70,7 @@ class Supply:
         body = self.last.body
         kind, flaw, body, length = random.choice([
             ("malformed", "empty", b"", None),
-            ("malformed", "noise", random.randbytes(random.randrange(1, 4096)), None),
+            ("malformed", "noise", random.randbytes(random.randrange(1, len(body))), None),
             ("malformed", "cut short", body[: random.randrange(1, len(body))], None),
             ("malformed", "trailing bytes", body + b"\0", None),
             ("malformed", "a root outside the field", body[:CHECKPOINT_AT] + b"\xff" + body[CHECKPOINT_AT + 1 :], None),
