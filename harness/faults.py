@@ -221,6 +221,8 @@ def partition(choose, peers, way, dealer):
     if way != "out":
         network.cut(rest, victims)
     time.sleep(dealer.random.uniform(2, 8))
+    if not any(node.role == "worker" for node in victims):  # With the other deck's victims, too few might be left.
+        progress(dealer)
     dealer.record.write("healed", packets_lost=network.heal())
 
 
