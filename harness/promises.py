@@ -3,6 +3,7 @@
 README.md lists the promises. A request that got no answer may have taken effect, at any later time.
 """
 
+import math
 import re
 import statistics
 from collections import Counter, defaultdict
@@ -10,6 +11,7 @@ from collections import Counter, defaultdict
 SLICE_BYTES_MAX = 4096
 SLICE_MSMS = 10
 REFUSALS_MAX = 5
+CONNECT_S_MAX = 15
 MEMORY_MIB_MAX = {"coordinator": 512, "ledger": 1024}
 DISK_MIB_MAX = {"coordinator": 16, "ledger": 1024}
 REFUSED_WITH = {"malformed": {400}, "foreign": {422}, "oversized": {413}, "miscounted": {400, 413}}
@@ -290,11 +292,25 @@ def nodes_behave(history):
         yield "nodes", event, f"{event['node']} exited unasked, with {event['code']}: {event['log']}"
     for event in history.events["panic"]:
         yield "nodes", event, f"{event['node']} panicked {event['count']} times: {event['first']}"
+
+
+@check
+def only_wrong_workers_are_quarantined(history):
+    """A worker is under suspicion from its fault until it has been started honest, and has had time to connect."""
+    starts = [event for event in history.events["node"] if event["did"] == "start" and not event["flags"]]
+    suspicions = defaultdict(list)
+    for fault in (fault for fault in history.events["fault"] if fault.get("may_lie")):
+        for name in fault["nodes"]:
+            cures = (event["at"] for event in starts if event["node"] == name and event["at"] > fault["at"] and fault.get("misbehave"))
+            suspicions[name].append((fault["at"], next(cures, math.inf) + CONNECT_S_MAX))
     for call in history.answers("/v1/cluster") if history.run["local"] else []:
-        suspects = {name for fault in history.events["fault"] if fault.get("may_lie") and fault["at"] < call["at"] for name in fault["nodes"]}
-        for worker in call["body"]["workers"]:
-            if worker["state"] == "quarantined" and worker["name"] not in suspects:
-                yield "blame", call, f"{worker['name']} is quarantined, and never lied"
+        for name in (worker["name"] for worker in call["body"]["workers"] if worker["state"] == "quarantined"):
+            if not any(begin < call["at"] and call["began"] < end for begin, end in suspicions[name]):
+                yield "blame", call, f"{name} is quarantined, and this process never lied"
+
+
+@check
+def strangers_get_nothing(history):
     for event in history.events["stranger"]:
         if event["got"] and (event["tls"] or not re.match(r"\x15\x03|HTTP/1\.[01] 4", event["got"])):
             yield "strangers", event, f"port {event['port']} of {event['node']} said {event['got']!r}"
