@@ -25,7 +25,7 @@ pub struct RunId {
 pub enum Order {
     /// Replaces what the worker was asked to do for one run.
     Assign(Assignment),
-    /// The batch is proven but must wait to be published: free its runs' memory, and keep only their replies.
+    /// The batch must wait: stop on it, and keep its replies. Its runs' memory may go to other runs.
     Shelve(JobId),
     /// The batch is over: drop all that was kept for it.
     Forget(JobId),

@@ -139,5 +139,8 @@ fn a_full_backlog_refuses_and_drains_at_the_full_rate() {
     scenario.batches.iter_mut().for_each(|batch| (batch.waits_for_last, batch.delay) = (false, Duration::ZERO));
     let (calm, record) = (run(&cluster(1)).unwrap().batches[0].wait, run(&scenario).unwrap());
     assert!(record.refusals > 0);
-    assert!(record.batches.iter().all(|batch| batch.wait <= calm * 12));
+    // Starting on uploads that are then saved in another order costs a little, once. After that, nothing may.
+    let waits = || record.batches.iter().map(|batch| batch.wait);
+    let (first, last) = (waits().min().unwrap(), waits().max().unwrap());
+    assert!(first <= calm.mul_f64(1.1) && last - first <= calm * 11, "{first:?} to {last:?}, at {calm:?} each");
 }

@@ -70,7 +70,10 @@ impl Pieces {
 
     /// The pieces, in the spec's order.
     pub fn iter(self) -> impl DoubleEndedIterator<Item = Piece> {
-        Piece::PROOF.into_iter().chain([Piece::Audit]).filter(move |&piece| self.contains(piece))
+        // The scheduler does this for every slice, many times a round, so it skips straight to the pieces in the set.
+        let places = self.0.trailing_zeros()..(u16::BITS - self.0.leading_zeros()).min(Piece::Audit as u32 + 1);
+        let pieces = places.map(|place| Piece::PROOF.get(place as usize).copied().unwrap_or(Piece::Audit));
+        pieces.filter(move |&piece| self.contains(piece))
     }
 }
 

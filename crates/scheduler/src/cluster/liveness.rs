@@ -130,6 +130,7 @@ impl Cluster {
 
     fn miss(&mut self, id: WorkerId, has_lapsed: bool) {
         if !std::mem::replace(&mut self[id].silent, true) {
+            self.has_new_silence = true;
             self[id].slowness.note_silence();
             self.note(Note::Silent { worker: self.name(id) });
         }

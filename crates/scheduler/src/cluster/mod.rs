@@ -39,6 +39,8 @@ pub(crate) struct Cluster {
     pub placement: Placement,
     /// When a worker was last met for the first time.
     pub last_newcomer_at: Duration,
+    /// Whether a worker has fallen silent since the proofs last looked.
+    pub has_new_silence: bool,
     /// Multiplies the time that an answer is waited for.
     caution: f32,
     by_name: HashMap<Arc<str>, WorkerId>,
@@ -56,6 +58,7 @@ impl Cluster {
             pace: Pace::new(config.slices),
             placement: Placement::new(config.slices),
             last_newcomer_at: now,
+            has_new_silence: false,
             caution: 1.0,
             by_name: HashMap::new(),
             by_link: HashMap::new(),

@@ -35,6 +35,8 @@ pub(crate) struct Proof {
     slots: Vec<Slot>,
     /// How many slots still owe something in this phase.
     open: usize,
+    /// Whether some piece may be owed that nobody is working on.
+    may_have_gap: bool,
     /// By round. In a replay there are more than the round needs.
     challenges: Vec<Challenges>,
     attempt: u32,
@@ -55,34 +57,41 @@ enum Phase {
 
 impl Proof {
     /// A proof that has not begun. Workers' claims go in first, and then [`begin`](Proof::begin) sends the orders.
-    pub fn new(job: JobId, id: Option<u64>, rank: u64, inputs: Vec<Bytes>, now: Duration) -> Proof {
+    pub fn new(job: JobId, inputs: Vec<Bytes>) -> Proof {
         let slots = inputs.into_iter().zip(0..).map(|(input, slice)| Slot::new(RunId { job, slice }, input)).collect();
         Proof {
             job,
-            id,
-            rank,
+            id: None,
+            rank: 0,
             round: Round::Wires,
-            started_at: now,
+            started_at: Duration::ZERO,
             outcome: None,
             convicts: Vec::new(),
             phase: Phase::Collecting,
             slots,
             open: 0,
+            may_have_gap: false,
             challenges: Vec::new(),
             attempt: 0,
-            round_started_at: now,
+            round_started_at: Duration::ZERO,
             inquiry: Inquiry::default(),
             stats: Stats::default(),
         }
     }
 
     pub fn begin(&mut self, cluster: &mut Cluster) {
+        self.started_at = cluster.now;
         self.open_round(Round::Wires, cluster);
     }
 
     pub fn saved(&mut self, id: u64, cluster: &mut Cluster) {
         self.id = Some(id);
         self.close_round(cluster);
+    }
+
+    /// Whether nothing has been combined or checked yet, so that no answer is on its way.
+    pub fn is_in_first_round(&self) -> bool {
+        self.attempt == 0 && self.outcome.is_none() && self.slots.iter().all(|slot| !slot.is_in_doubt())
     }
 
     /// Whether this is the tag that the slice's piece has now.

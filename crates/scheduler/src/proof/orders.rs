@@ -14,6 +14,7 @@ impl Proof {
     /// Takes a worker's word for what it already has of a slice.
     pub fn adopt(&mut self, worker: WorkerId, claim: Claim, cluster: &mut Cluster) {
         let Some(slot) = self.slots.get(claim.run.slice as usize) else { return };
+        self.may_have_gap = true;
         if slot.doubts(worker) > 0 || slot.was_refused_by(worker) {
             cluster.send(worker, Order::Discard(claim.run));
         } else if cluster[worker].run(claim.run).is_none() {
@@ -25,24 +26,35 @@ impl Proof {
         }
     }
 
+    /// Lets go of the workers for now. The pieces that are in stay, and so do the inputs that the workers have.
+    pub fn suspend(&mut self, cluster: &mut Cluster) {
+        for slot in &mut self.slots {
+            for worker in slot.runners.drain(..) {
+                cluster[worker].claims.push(Claim { run: slot.id, kept: Pieces::NONE, begun: Pieces::NONE });
+            }
+        }
+    }
+
     /// A worker's run is gone. What it had delivered stays.
     pub fn lose(&mut self, worker: WorkerId, slice: SliceId, cluster: &mut Cluster) {
         let slot = &mut self.slots[slice as usize];
         slot.remove_runner(worker, cluster);
-        slot.has_lost_worker = true;
+        (slot.has_lost_worker, self.may_have_gap) = (true, true);
     }
 
     /// A worker has lost the slice's key, so it cannot do what it was asked.
     pub fn withdraw(&mut self, worker: WorkerId, slice: SliceId, cluster: &mut Cluster) {
         if cluster[worker].run(self.slots[slice as usize].id).is_some() {
-            self.slots[slice as usize].has_lost_worker = true;
+            (self.slots[slice as usize].has_lost_worker, self.may_have_gap) = (true, true);
             self.ask(worker, slice, Pieces::NONE, Pieces::NONE, cluster);
         }
     }
 
     /// Finds a worker for whatever is owed and that no responsive worker has been asked for.
-    pub fn cover_all(&mut self, cluster: &mut Cluster) {
-        self.slices().for_each(|slice| self.cover(slice, cluster));
+    pub fn cover_all(&mut self, has_new_silence: bool, cluster: &mut Cluster) {
+        if std::mem::take(&mut self.may_have_gap) || has_new_silence {
+            self.slices().for_each(|slice| self.cover(slice, cluster));
+        }
     }
 
     /// Starts a phase: one worker for each slice, and nothing left over from the phase before.
@@ -84,7 +96,10 @@ impl Proof {
             let is_better = |id| !slot.was_refused_by(id) && slot.doubts(id) < doubts;
             cluster.press_for_key(slice, |cluster, id| is_better(id) && self.has_room(id, slice, cluster));
         }
-        let Some(worker) = chosen else { return self.find_no_witness(slice, cluster) };
+        let Some(worker) = chosen else {
+            self.may_have_gap = true;
+            return self.find_no_witness(slice, cluster);
+        };
         let cause = match slot {
             _ if cluster[worker].run(slot.id).is_some() => None,
             _ if self.phase == Phase::Auditing || slot.is_in_doubt() => Some(Cause::Doubted),

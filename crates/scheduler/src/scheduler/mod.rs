@@ -14,12 +14,16 @@ use crate::proof::{Allowance, Proof};
 use crate::{Action, Config, Event, JobId, Order};
 
 /// How often the slices are reviewed during a proof, and the bounds on the time between ticks.
-const TICKS_PER_BEAT: u32 = 8;
+const SLICE_REVIEWS_PER_BEAT: u32 = 3200;
+const TICKS_PER_BEAT_MIN: u32 = 3;
+const TICKS_PER_BEAT_MAX: u32 = 8;
 const TICK_MIN: Duration = Duration::from_millis(2);
-const TICK_MAX: Duration = Duration::from_millis(200);
+const TICK_IDLE: Duration = Duration::from_millis(200);
+const TICK_MAX: Duration = Duration::from_millis(400);
 
-/// The least time between changes to the placement, and the most between looks at it.
+/// The least time between changes to the placement, which grows with their cost, and the most.
 const PLACING_GAP_MIN: Duration = Duration::from_millis(200);
+const PLACING_GAP_PER_WORKER: Duration = Duration::from_millis(2);
 const PLACING_GAP_MAX: Duration = Duration::from_secs(20);
 
 /// How long no newcomer must have come before a new leader stops waiting for the rest of its workers: to start
@@ -119,8 +123,9 @@ impl Scheduler {
         self.settle();
         self.place();
         self.advance();
+        let has_new_silence = std::mem::take(&mut self.cluster.has_new_silence);
         for proof in &mut self.proofs {
-            proof.cover_all(&mut self.cluster);
+            proof.cover_all(has_new_silence, &mut self.cluster);
             proof.judge(&mut self.cluster);
         }
         if let Some(first) = self.proofs.first_mut() {
@@ -135,7 +140,13 @@ impl Scheduler {
     }
 
     fn tick_gap(&self) -> Duration {
-        if self.proofs.is_empty() { TICK_MAX } else { (self.beat() / TICKS_PER_BEAT).clamp(TICK_MIN, TICK_MAX) }
+        if self.proofs.is_empty() {
+            return TICK_IDLE;
+        }
+        // A review looks at every slice, so a large circuit gets fewer.
+        let reviews =
+            (SLICE_REVIEWS_PER_BEAT / self.cluster.config.slices).clamp(TICKS_PER_BEAT_MIN, TICKS_PER_BEAT_MAX);
+        (self.beat() / reviews).clamp(TICK_MIN, TICK_MAX)
     }
 
     /// Brings the next tick forward. News that comes in a burst is then dealt with all together.
@@ -161,7 +172,8 @@ impl Scheduler {
 
     fn place(&mut self) {
         let gap = self.cluster.now.saturating_sub(self.placed_at);
-        let is_due = gap >= if self.cluster.placement.is_stale { PLACING_GAP_MIN } else { PLACING_GAP_MAX };
+        let gap_min = PLACING_GAP_MIN + PLACING_GAP_PER_WORKER * self.cluster.workers.len() as u32;
+        let is_due = gap >= if self.cluster.placement.is_stale { gap_min } else { PLACING_GAP_MAX };
         if self.is_settled && (is_due || self.has_ended_batch) {
             self.place_now(self.has_ended_batch || self.proofs.is_empty());
         }

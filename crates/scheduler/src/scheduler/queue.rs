@@ -7,6 +7,9 @@ use crate::cluster::WorkerId;
 use crate::proof::Proof;
 use crate::{Action, JobId, Order, Outcome, Stats};
 
+/// The most batches that stay in memory after stepping aside.
+const SUSPENDED_MAX: usize = 3;
+
 #[derive(Debug)]
 pub(super) struct Job {
     pub key: JobId,
@@ -22,6 +25,8 @@ enum Stage {
     Waiting,
     Loading,
     Loaded(Vec<Bytes>),
+    /// It was started, and has stepped aside for an earlier id.
+    Suspended(Box<Proof>),
     Proving,
     Finished(Outcome, Stats),
     Publishing,
@@ -32,6 +37,10 @@ impl Scheduler {
     pub fn is_proving(&self, id: u64) -> bool {
         let has_started = |job: &Job| matches!(job.stage, Stage::Proving | Stage::Finished(..) | Stage::Publishing);
         self.jobs.iter().any(|job| job.id == Some(id) && has_started(job))
+    }
+
+    pub(super) fn is_finished(&self, key: JobId) -> bool {
+        self.jobs.iter().any(|job| job.key == key && matches!(job.stage, Stage::Finished(..)))
     }
 
     pub(super) fn offer(&mut self, key: JobId, inputs: Vec<Bytes>) {
@@ -48,13 +57,13 @@ impl Scheduler {
         let since = self.next_in_sequence();
         let job = self.job_mut(key).expect("it was just added");
         (job.id, job.since) = (Some(id), since);
-        self.with_proof(key, |proof, cluster| proof.saved(id, cluster));
         self.advance();
+        self.with_proof(key, |proof, cluster| proof.saved(id, cluster));
     }
 
     pub(super) fn withdraw(&mut self, key: JobId) {
         let Some(index) = self.jobs.iter().position(|job| job.key == key && job.id.is_none()) else { return };
-        if matches!(self.jobs.remove(index).stage, Stage::Loaded(_) | Stage::Proving | Stage::Finished(..)) {
+        if !matches!(self.jobs.remove(index).stage, Stage::Waiting) {
             self.cluster.actions.push(Action::Unload { job: key });
         }
         if let Some(index) = self.proofs.iter().position(|proof| proof.job == key) {
@@ -85,7 +94,7 @@ impl Scheduler {
         self.job_mut(key).expect("a proof has a job").stage = Stage::Finished(outcome, stats);
         self.publish();
         // If it must wait for an earlier id, its runs must not take up the memory which that batch needs.
-        if self.job_mut(key).is_some_and(|job| matches!(job.stage, Stage::Finished(..))) {
+        if self.is_finished(key) {
             self.cluster.ids().for_each(|id| self.shelve(id, key));
         }
         self.cluster.age_speeds();
@@ -105,6 +114,7 @@ impl Scheduler {
     /// Starts the first batches, loads the next, and keeps the rest out of memory.
     pub(super) fn advance(&mut self) {
         self.jobs.sort_by_key(|job| (job.id.is_none(), job.id, job.since));
+        self.stop_overtakers();
         let at_once = self.cluster.config.tactics.batches_at_once.max(1);
         let (mut unstarted, mut is_next) = (0, self.is_settled);
         for index in 0..self.jobs.len() {
@@ -112,7 +122,7 @@ impl Scheduler {
             let job = &mut self.jobs[index];
             match (&job.stage, job.id) {
                 (Stage::Proving | Stage::Publishing, _) => continue,
-                (Stage::Loaded(_), _) if is_next && self.proofs.len() < at_once => {
+                (Stage::Loaded(_) | Stage::Suspended(_), _) if is_next && self.proofs.len() < at_once => {
                     self.start(index);
                     continue;
                 }
@@ -136,16 +146,41 @@ impl Scheduler {
         self.publish();
     }
 
+    /// Uploads that overlap start in one order and may get their ids in another. A batch that is in the way of an
+    /// earlier id steps aside, if it has got no further than the first round.
+    fn stop_overtakers(&mut self) {
+        let mut index = 0;
+        let has_room =
+            |jobs: &[Job]| jobs.iter().filter(|job| matches!(job.stage, Stage::Suspended(_))).count() < SUSPENDED_MAX;
+        while let Some(proof) = self.proofs.get(index).filter(|_| has_room(&self.jobs)) {
+            let is_ahead = |job: &Job| self.proofs[..index].iter().any(|ahead| ahead.job == job.key);
+            let is_held_up = |job: &Job| {
+                job.id.is_some() && !is_ahead(job) && !matches!(job.stage, Stage::Finished(..) | Stage::Publishing)
+            };
+            if !proof.is_in_first_round() || !self.jobs.iter().take_while(|job| job.key != proof.job).any(is_held_up) {
+                index += 1;
+                continue;
+            }
+            let mut proof = Box::new(self.stop_proving(index));
+            let key = proof.job;
+            proof.suspend(&mut self.cluster);
+            self.job_mut(key).expect("a proof has a job").stage = Stage::Suspended(proof);
+            self.cluster.ids().for_each(|id| self.shelve(id, key));
+        }
+    }
+
     fn start(&mut self, index: usize) {
         if self.cluster.placement.is_stale || self.has_ended_batch {
             self.place_now(self.has_ended_batch || self.proofs.is_empty());
         }
         let rank = self.next_in_sequence();
         let (job, cluster) = (&mut self.jobs[index], &mut self.cluster);
-        let Stage::Loaded(inputs) = std::mem::replace(&mut job.stage, Stage::Proving) else {
-            unreachable!("only a loaded batch is started");
+        let mut proof = match std::mem::replace(&mut job.stage, Stage::Proving) {
+            Stage::Loaded(inputs) => Proof::new(job.key, inputs),
+            Stage::Suspended(proof) => *proof,
+            _ => unreachable!("only a batch that is in memory is started"),
         };
-        let mut proof = Proof::new(job.key, job.id, rank, inputs, cluster.now);
+        (proof.id, proof.rank) = (job.id, rank);
         for id in cluster.ids() {
             let claims: Vec<_> = cluster[id].claims.extract_if(.., |claim| claim.run.job == job.key).collect();
             claims.into_iter().for_each(|claim| proof.adopt(id, claim, cluster));
@@ -182,10 +217,9 @@ impl Scheduler {
         }
     }
 
-    /// Tells a worker to stop on a batch that is finished, if it is and the worker has any of it.
+    /// Tells a worker to stop on a batch, if it has any of it.
     pub(super) fn shelve(&mut self, id: WorkerId, key: JobId) {
-        let is_finished = |job: &Job| job.key == key && matches!(job.stage, Stage::Finished(..));
-        if self.cluster[id].jobs.contains(&key) && self.jobs.iter().any(is_finished) {
+        if self.cluster[id].jobs.contains(&key) {
             self.cluster.send(id, Order::Shelve(key));
         }
     }

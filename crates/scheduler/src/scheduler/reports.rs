@@ -37,12 +37,7 @@ impl Scheduler {
                 }
             }
             Report::Failed => self.convict(id, "its prover failed".into()),
-            Report::KeyHeld(slice) => {
-                self.cluster.set_held(id, slice, true);
-                if !self.cluster[id].own.is_empty() && !self.proofs.is_empty() {
-                    self.tick_soon();
-                }
-            }
+            Report::KeyHeld(slice) => self.cluster.set_held(id, slice, true),
             Report::KeyLost(slice) if slice < self.cluster.config.slices => {
                 self.cluster.set_held(id, slice, false);
                 self.proofs.iter_mut().for_each(|proof| proof.withdraw(id, slice, &mut self.cluster));
@@ -73,7 +68,9 @@ impl Scheduler {
                 Some(proof) => proof.adopt(id, claim, &mut self.cluster),
                 None => self.cluster[id].claims.push(claim),
             }
-            self.shelve(id, job);
+            if self.is_finished(job) {
+                self.shelve(id, job);
+            }
         }
     }
 
