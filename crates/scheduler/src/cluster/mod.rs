@@ -1,5 +1,6 @@
 //! What the leader knows of its workers, apart from any one batch: who is there, how fast, and with which keys.
 
+mod allowance;
 mod balance;
 mod liveness;
 mod pace;
@@ -11,6 +12,7 @@ use std::ops::{Index, IndexMut};
 use std::sync::Arc;
 use std::time::Duration;
 
+use self::allowance::Allowance;
 use self::pace::Pace;
 use self::placement::Placement;
 pub(crate) use self::worker::{Lane, Run, Worker};
@@ -36,6 +38,7 @@ pub(crate) struct Cluster {
     pub actions: Vec<Action>,
     pub workers: Vec<Worker>,
     pub pace: Pace,
+    pub allowance: Allowance,
     pub placement: Placement,
     /// When a worker was last met for the first time.
     pub last_newcomer_at: Duration,
@@ -59,6 +62,7 @@ impl Cluster {
             placement: Placement::new(config.slices),
             last_newcomer_at: now,
             has_new_silence: false,
+            allowance: Allowance::default(),
             caution: 1.0,
             by_name: HashMap::new(),
             by_link: HashMap::new(),

@@ -3,7 +3,6 @@
 //! Each round is opened, collected and combined. After a wrong reply the rounds are run again from the first, but
 //! every piece whose challenges come out the same is still there, so only what must be redone is asked for.
 
-mod allowance;
 mod blame;
 mod orders;
 mod slot;
@@ -14,7 +13,6 @@ use std::time::Duration;
 use bytes::Bytes;
 use tutti_work::{Challenges, Piece, Pieces, Round, SliceId, Verdict};
 
-pub(crate) use self::allowance::Allowance;
 use self::blame::Inquiry;
 use self::slot::Slot;
 use crate::cluster::{Cluster, WorkerId};

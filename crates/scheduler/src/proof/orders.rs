@@ -59,23 +59,22 @@ impl Proof {
 
     /// Starts a phase: one worker for each slice, and nothing left over from the phase before.
     pub(super) fn send_orders(&mut self, cluster: &mut Cluster) {
+        let mut leftovers = Vec::new();
+        for slot in &self.slots {
+            for &worker in &slot.runners {
+                let run = cluster[worker].run_mut(slot.id).expect("a runner has a run");
+                if !(std::mem::take(&mut run.urgent) | std::mem::take(&mut run.filler)).is_empty() {
+                    leftovers.push((worker, slot.id.slice));
+                }
+            }
+        }
+        self.hand_over(cluster);
         // Slices that have no choice of worker go first, so that the others can avoid those who are then busy.
         let (plain, rest): (Vec<_>, Vec<_>) = self.slices().partition(|&slice| self.has_one_choice(slice, cluster));
-        for slice in plain.into_iter().chain(rest) {
-            let slot = &self.slots[slice as usize];
-            let was_asked =
-                |id: &WorkerId| cluster[*id].run(slot.id).is_some_and(|run| !(run.urgent | run.filler).is_empty());
-            let leftovers: Vec<_> = slot.runners.iter().copied().filter(was_asked).collect();
-            let id = slot.id;
-            for &worker in &leftovers {
-                let run = cluster[worker].run_mut(id).expect("a runner has a run");
-                (run.urgent, run.filler) = (Pieces::NONE, Pieces::NONE);
-            }
-            self.cover(slice, cluster);
-            for worker in leftovers {
-                if cluster[worker].run(id).is_some_and(|run| (run.urgent | run.filler).is_empty()) {
-                    self.ask(worker, slice, Pieces::NONE, Pieces::NONE, cluster);
-                }
+        plain.into_iter().chain(rest).for_each(|slice| self.cover(slice, cluster));
+        for (worker, slice) in leftovers {
+            if self.asked_of(worker, slice, cluster) == (Pieces::NONE, Pieces::NONE) {
+                self.ask(worker, slice, Pieces::NONE, Pieces::NONE, cluster);
             }
         }
     }
@@ -213,7 +212,7 @@ impl Proof {
     }
 
     /// The pieces that a slice's worker may compute ahead of their round, and that nobody has yet.
-    fn filler(&self, slice: SliceId, cluster: &Cluster) -> Pieces {
+    pub(super) fn filler(&self, slice: SliceId, cluster: &Cluster) -> Pieces {
         let slot = &self.slots[slice as usize];
         if !cluster.config.tactics.fill_waits || self.round >= Round::Quotient || self.phase != Phase::Collecting {
             return Pieces::NONE;

@@ -4,15 +4,19 @@
 //! again among their workers and one more, if that brings the end of the round nearer. Help for a worker that is
 //! merely at the slow end of normal is rationed, since on a crowded host everybody looks like that by turns.
 
-use tutti_work::{Pieces, SliceId};
+use tutti_work::{Pieces, Round, SliceId};
 
-use super::{Allowance, Phase, Proof};
+use super::slot::Slot;
+use super::{Phase, Proof};
 use crate::cluster::{Cluster, Lane, WorkerId};
 use crate::{Cause, cost};
 
 /// A new plan must save this many beats, and this share of the time left.
 const GAIN_BEATS_MIN: f32 = 0.5;
 const GAIN_SHARE_MIN: f32 = 0.1;
+
+/// A slice changes hands between rounds if another worker would be through with it this much sooner.
+const HAND_OVER_GAIN_MIN: f32 = 1.25;
 
 /// When a slice will be done, in beats from now, and how slow its last worker is.
 #[derive(Clone, Copy, Debug)]
@@ -33,7 +37,7 @@ struct Plan {
 
 impl Proof {
     /// Looks for slices that are behind their peers, and gets them help.
-    pub fn review(&mut self, allowance: &mut Allowance, cluster: &mut Cluster) {
+    pub fn review(&mut self, cluster: &mut Cluster) {
         if self.phase != Phase::Collecting || self.open == 0 || cluster.pace.msm_seconds().is_none() {
             return;
         }
@@ -46,7 +50,41 @@ impl Proof {
             if forecast.finish <= bound + GAIN_BEATS_MIN {
                 break;
             }
-            bound = bound.max(self.help(forecast, crowd, allowance, cluster));
+            bound = bound.max(self.help(forecast, crowd, cluster));
+        }
+    }
+
+    /// As a round opens, gives the slowest workers' slices to idle ones. Before the quotient is begun that wastes
+    /// little more than a witness, and helping in the middle of that round would waste a third of a slice.
+    pub(super) fn hand_over(&mut self, cluster: &mut Cluster) {
+        let is_early = matches!(self.round, Round::Product | Round::Quotient) && self.phase == Phase::Collecting;
+        if !is_early || !cluster.config.tactics.hand_over {
+            return;
+        }
+        let lone =
+            |slot: &Slot| slot.runners.first().copied().filter(|_| slot.runners.len() == 1 && !slot.is_in_doubt());
+        let workers = self.slots.iter().filter_map(|slot| Some((lone(slot)?, slot.id.slice)));
+        let mut slowest: Vec<_> = workers.map(|(id, slice)| (cluster[id].slowness.recent(), id, slice)).collect();
+        slowest.sort_by(|a, b| b.0.total_cmp(&a.0));
+        let crowd = slowest.get(slowest.len() / 2).map_or(1.0, |middle| middle.0.max(1.0));
+        for (_, worker, slice) in slowest.into_iter().take_while(|worker| worker.0 > crowd * HAND_OVER_GAIN_MIN) {
+            let (rest, owed) = (cluster.config.pieces - self.slots[slice as usize].have, self.owed(slice, cluster));
+            let own = self.lane(worker, slice, 1.0, cluster);
+            let idle =
+                cluster.holders(slice).filter(|&id| cluster[id].runs.is_empty() && self.is_able(id, slice, cluster));
+            let lanes = idle.map(|id| (id, self.lane(id, slice, crowd, cluster)));
+            let Some((taker, lane)) = lanes.min_by(|a, b| a.1.finish(rest).total_cmp(&b.1.finish(rest))) else {
+                continue;
+            };
+            let overhead = lane.work(rest) - own.work(rest);
+            if lane.finish(rest) * HAND_OVER_GAIN_MIN < own.finish(rest)
+                && !owed.is_empty()
+                && cluster.allowance.covers(overhead)
+            {
+                cluster.allowance.spend(overhead);
+                self.ask(taker, slice, owed, self.filler(slice, cluster), cluster);
+                self.note_stand_in(taker, slice, owed, Cause::Slow, cluster);
+            }
         }
     }
 
@@ -106,27 +144,28 @@ impl Proof {
     }
 
     /// Takes the best plan that is worth its cost, if there is one, and returns when the slice will be done.
-    fn help(&mut self, forecast: Forecast, crowd: f32, allowance: &mut Allowance, cluster: &mut Cluster) -> f32 {
+    fn help(&mut self, forecast: Forecast, crowd: f32, cluster: &mut Cluster) -> f32 {
         let slice = forecast.slice;
         let slot = &self.slots[slice as usize];
-        let is_crawling = forecast.slowness >= allowance.crawling() * crowd;
+        let is_crawling = forecast.slowness >= cluster.allowance.crawling() * crowd;
         // A disputed slice stays with one worker, so that a second wrong reply has one author.
         if !slot.doubted.is_empty() && !is_crawling {
             return forecast.finish;
         }
         let trouble = self.trouble(slice, cluster);
-        let is_rescue = trouble.is_none() && is_crawling && allowance.has_rescue();
+        let is_rescue = trouble.is_none() && is_crawling && cluster.allowance.has_rescue();
         let is_free = trouble.is_some() || is_rescue;
         let finish_max = forecast.finish - GAIN_BEATS_MIN.max(GAIN_SHARE_MIN * forecast.finish);
         let plans = self.plans(slice, crowd, cluster).into_iter();
-        let worthwhile = plans.filter(|plan| plan.finish <= finish_max && (is_free || allowance.covers(plan.overhead)));
+        let worthwhile =
+            plans.filter(|plan| plan.finish <= finish_max && (is_free || cluster.allowance.covers(plan.overhead)));
         let score = |plan: &Plan| plan.finish + plan.overhead / 20.0;
         let Some(plan) = worthwhile.min_by(|a, b| score(a).total_cmp(&score(b))) else { return forecast.finish };
         if is_rescue {
-            allowance.spend_rescue();
+            cluster.allowance.spend_rescue();
             self.slots[slice as usize].is_rescued = true;
         } else if !is_free {
-            allowance.spend(plan.overhead);
+            cluster.allowance.spend(plan.overhead);
         }
         let cause = trouble.unwrap_or(Cause::Slow);
         for &(worker, share) in &plan.shares {

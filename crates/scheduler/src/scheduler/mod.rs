@@ -10,7 +10,7 @@ use tutti_work::Round;
 
 use self::queue::Job;
 use crate::cluster::{Cluster, WorkerId};
-use crate::proof::{Allowance, Proof};
+use crate::proof::Proof;
 use crate::{Action, Config, Event, JobId, Order};
 
 /// How often the slices are reviewed during a proof, and the bounds on the time between ticks.
@@ -43,7 +43,6 @@ pub struct Scheduler {
     last_published: u64,
     /// Counts offers and starts, to put them in order.
     sequence: u64,
-    allowance: Allowance,
     /// Whether the workers have had their chance to say what they hold.
     is_settled: bool,
     /// Whether a batch has ended since the placement was last looked at.
@@ -64,7 +63,6 @@ impl Scheduler {
             proofs: Vec::new(),
             last_published,
             sequence: 0,
-            allowance: Allowance::default(),
             is_settled: false,
             has_ended_batch: false,
             placed_at: Duration::ZERO,
@@ -129,7 +127,7 @@ impl Scheduler {
             proof.judge(&mut self.cluster);
         }
         if let Some(first) = self.proofs.first_mut() {
-            first.review(&mut self.allowance, &mut self.cluster);
+            first.review(&mut self.cluster);
         }
         self.dismiss_drained();
         self.tick_at = now + self.tick_gap();

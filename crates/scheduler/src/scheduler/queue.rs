@@ -85,7 +85,8 @@ impl Scheduler {
     pub(super) fn finish(&mut self, index: usize) {
         let proof = self.stop_proving(index);
         let (key, stats) = (proof.job, proof.stats(&self.cluster));
-        self.allowance.settle(proof.waste(&self.cluster));
+        let waste = proof.waste(&self.cluster);
+        self.cluster.allowance.settle(waste);
         let outcome = proof.outcome.expect("only a proof with an outcome is finished");
         if matches!(outcome, Outcome::Proof(_)) {
             self.proof_time = self.cluster.now.saturating_sub(proof.started_at.max(self.proven_at));
@@ -186,7 +187,7 @@ impl Scheduler {
             claims.into_iter().for_each(|claim| proof.adopt(id, claim, cluster));
         }
         proof.begin(cluster);
-        self.allowance.earn(&cluster.config);
+        cluster.allowance.earn(&cluster.config);
         self.proofs.push(proof);
         self.tick_at = self.tick_at.min(self.cluster.now + self.tick_gap());
     }
