@@ -53,8 +53,6 @@ pub struct Tactics {
     pub sharers_max: usize,
     /// The share of a proof's work that may be spent on helping workers that are only somewhat slow.
     pub duplicate_share_max: f32,
-    /// Whether slices leave slow workers between a batch's early rounds.
-    pub hand_over: bool,
     /// Whether slices move off slow workers between batches.
     pub move_slices: bool,
     /// Whether pieces that need no challenge fill the waits at barriers.
@@ -65,13 +63,6 @@ pub struct Tactics {
 
 impl Default for Tactics {
     fn default() -> Tactics {
-        Tactics {
-            sharers_max: 5,
-            duplicate_share_max: 0.03,
-            hand_over: true,
-            move_slices: true,
-            fill_waits: true,
-            batches_at_once: 2,
-        }
+        Tactics { sharers_max: 5, duplicate_share_max: 0.03, move_slices: true, fill_waits: true, batches_at_once: 2 }
     }
 }

@@ -106,10 +106,9 @@ impl Setup {
 }
 
 /// The designs that are compared, each adding one measure to the one before.
-pub fn designs() -> [(&'static str, Tactics); 6] {
+pub fn designs() -> [(&'static str, Tactics); 5] {
     let all = Tactics::default();
-    let filling = Tactics { hand_over: false, ..all };
-    let moving = Tactics { fill_waits: false, ..filling };
+    let moving = Tactics { fill_waits: false, ..all };
     let racing = Tactics { move_slices: false, ..moving };
     let shared = Tactics { duplicate_share_max: 0.0, ..racing };
     let single = Tactics { sharers_max: 1, ..shared };
@@ -118,8 +117,7 @@ pub fn designs() -> [(&'static str, Tactics); 6] {
         ("+ sharing", shared),
         ("+ help the slow", racing),
         ("+ move slices", moving),
-        ("+ fill waits", filling),
-        ("+ hand over", all),
+        ("+ fill waits", all),
     ]
 }
 

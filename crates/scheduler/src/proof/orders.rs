@@ -68,7 +68,6 @@ impl Proof {
                 }
             }
         }
-        self.hand_over(cluster);
         // Slices that have no choice of worker go first, so that the others can avoid those who are then busy.
         let (plain, rest): (Vec<_>, Vec<_>) = self.slices().partition(|&slice| self.has_one_choice(slice, cluster));
         plain.into_iter().chain(rest).for_each(|slice| self.cover(slice, cluster));
@@ -212,7 +211,7 @@ impl Proof {
     }
 
     /// The pieces that a slice's worker may compute ahead of their round, and that nobody has yet.
-    pub(super) fn filler(&self, slice: SliceId, cluster: &Cluster) -> Pieces {
+    fn filler(&self, slice: SliceId, cluster: &Cluster) -> Pieces {
         let slot = &self.slots[slice as usize];
         if !cluster.config.tactics.fill_waits || self.round >= Round::Quotient || self.phase != Phase::Collecting {
             return Pieces::NONE;

@@ -4,9 +4,8 @@
 //! again among their workers and one more, if that brings the end of the round nearer. Help for a worker that is
 //! merely at the slow end of normal is rationed, since on a crowded host everybody looks like that by turns.
 
-use tutti_work::{Pieces, Round, SliceId};
+use tutti_work::{Pieces, SliceId};
 
-use super::slot::Slot;
 use super::{Phase, Proof};
 use crate::cluster::{Cluster, Lane, WorkerId};
 use crate::{Cause, cost};
@@ -14,9 +13,6 @@ use crate::{Cause, cost};
 /// A new plan must save this many beats, and this share of the time left.
 const GAIN_BEATS_MIN: f32 = 0.5;
 const GAIN_SHARE_MIN: f32 = 0.1;
-
-/// A slice changes hands between rounds if another worker would be through with it this much sooner.
-const HAND_OVER_GAIN_MIN: f32 = 1.25;
 
 /// When a slice will be done, in beats from now, and how slow its last worker is.
 #[derive(Clone, Copy, Debug)]
@@ -51,40 +47,6 @@ impl Proof {
                 break;
             }
             bound = bound.max(self.help(forecast, crowd, cluster));
-        }
-    }
-
-    /// As a round opens, gives the slowest workers' slices to idle ones. Before the quotient is begun that wastes
-    /// little more than a witness, and helping in the middle of that round would waste a third of a slice.
-    pub(super) fn hand_over(&mut self, cluster: &mut Cluster) {
-        let is_early = matches!(self.round, Round::Product | Round::Quotient) && self.phase == Phase::Collecting;
-        if !is_early || !cluster.config.tactics.hand_over {
-            return;
-        }
-        let lone =
-            |slot: &Slot| slot.runners.first().copied().filter(|_| slot.runners.len() == 1 && !slot.is_in_doubt());
-        let workers = self.slots.iter().filter_map(|slot| Some((lone(slot)?, slot.id.slice)));
-        let mut slowest: Vec<_> = workers.map(|(id, slice)| (cluster[id].slowness.recent(), id, slice)).collect();
-        slowest.sort_by(|a, b| b.0.total_cmp(&a.0));
-        let crowd = slowest.get(slowest.len() / 2).map_or(1.0, |middle| middle.0.max(1.0));
-        for (_, worker, slice) in slowest.into_iter().take_while(|worker| worker.0 > crowd * HAND_OVER_GAIN_MIN) {
-            let (rest, owed) = (cluster.config.pieces - self.slots[slice as usize].have, self.owed(slice, cluster));
-            let own = self.lane(worker, slice, 1.0, cluster);
-            let idle =
-                cluster.holders(slice).filter(|&id| cluster[id].runs.is_empty() && self.is_able(id, slice, cluster));
-            let lanes = idle.map(|id| (id, self.lane(id, slice, crowd, cluster)));
-            let Some((taker, lane)) = lanes.min_by(|a, b| a.1.finish(rest).total_cmp(&b.1.finish(rest))) else {
-                continue;
-            };
-            let overhead = lane.work(rest) - own.work(rest);
-            if lane.finish(rest) * HAND_OVER_GAIN_MIN < own.finish(rest)
-                && !owed.is_empty()
-                && cluster.allowance.covers(overhead)
-            {
-                cluster.allowance.spend(overhead);
-                self.ask(taker, slice, owed, self.filler(slice, cluster), cluster);
-                self.note_stand_in(taker, slice, owed, Cause::Slow, cluster);
-            }
         }
     }
 
