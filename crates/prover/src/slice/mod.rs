@@ -48,19 +48,21 @@ impl<C: Curve> Prover<C> {
     /// for each run. Memory to spare makes the runs faster. With too little, fewer fit: see [`Prover::runs_max`].
     pub fn new(circuit: Arc<dyn Circuit<C::Scalar>>, memory_bytes_max: usize, runs_wanted: usize) -> Self {
         let shape = circuit.shape();
-        let plan = Plan::new::<C>(&shape, memory_bytes_max, runs_wanted);
+        let other_threads = (rayon::current_num_threads() - 1) * Msm::<C::G1>::thread_bytes(shape.rows());
+        let plan = Plan::new::<C>(&shape, memory_bytes_max.saturating_sub(other_threads), runs_wanted);
         Prover {
             circuit,
             shape,
             plan,
             domain: Arc::new(Domain::new(shape.rows_log2)),
             templates: Mutex::new(Templates { warm: None, latest: None }),
-            room: Room::new(plan.quotients_max),
+            room: Room::new(plan),
             msm_count: Arc::default(),
         }
     }
 
-    /// The least memory that `runs` runs fit in, and the most that makes them any faster.
+    /// The least memory that `runs` runs fit in, and the most that makes them any faster, on one thread.
+    /// Each further thread takes a few MiB.
     pub fn memory_bytes_useful(shape: &Shape, runs: usize) -> std::ops::RangeInclusive<usize> {
         Plan::bytes_useful::<C>(shape, runs)
     }
@@ -110,10 +112,10 @@ impl<C: Curve> Prover<C> {
             relabelling: Relabelling::new(&self.shape, slice, &layout, &prepared.tables),
             prepared,
             domain: self.domain.clone(),
-            lean: self.plan.lean,
+            room: self.room.clone(),
         };
         slice.check_gates()?;
-        Ok(SliceRun::new(slice, self.room.clone(), self.msm_count.clone()))
+        Ok(SliceRun::new(slice, self.msm_count.clone()))
     }
 
     fn prepared(&self, template: &Arc<Template<C::Scalar>>) -> Arc<Prepared<C::Scalar>> {
@@ -140,8 +142,7 @@ struct Slice<F: Scalar> {
     relabelling: Relabelling<F>,
     prepared: Arc<Prepared<F>>,
     domain: Arc<Domain<F>>,
-    /// See [`Plan::lean`].
-    lean: bool,
+    room: Arc<Room<F>>,
 }
 
 impl<F: Scalar> Slice<F> {

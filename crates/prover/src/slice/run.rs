@@ -10,11 +10,11 @@ use bytes::Bytes;
 use tutti_kernels::Column;
 use tutti_verifier::domain::vanishing;
 use tutti_verifier::{Challenges, Point, Rejected, encoding};
-use tutti_work::Piece;
+use tutti_work::{Piece, Round};
 
 use super::commitment::Commitment;
 use super::product::{self, Product};
-use super::quotient::{Quotient, Room, Tenant};
+use super::quotient::Tenant;
 use super::stage::{PASS_COST, Pace, Stage};
 use super::{Slice, opening};
 use crate::told::{self, Carrying, Mixing, Weighting};
@@ -55,9 +55,9 @@ struct Told<F> {
 }
 
 impl<C: Curve> SliceRun<C> {
-    pub(super) fn new(slice: Slice<C::Scalar>, room: Arc<Room<C::Scalar>>, msm_count: Arc<AtomicU64>) -> Self {
+    pub(super) fn new(slice: Slice<C::Scalar>, msm_count: Arc<AtomicU64>) -> Self {
         let slice = Arc::new(slice);
-        let quotient = Tenant::new(room, Quotient::new(slice.clone()));
+        let quotient = Tenant::new(slice.clone());
         SliceRun { slice, challenges: Vec::new(), product: Stage::Waiting, quotient, msms: Vec::new(), msm_count }
     }
 
@@ -67,7 +67,7 @@ impl<C: Curve> SliceRun<C> {
     /// bytes from each finished round. Where they differ from an earlier call's, what depended on them is dropped.
     ///
     /// `pace` hears each step's nominal cost, in MSMs, after the step. If it breaks, this returns `None`, and a later
-    /// call goes on from there. Only a quotient that was half done may have had to make room for another run's.
+    /// call goes on from there. Only where memory runs short is work that was put aside dropped to make room.
     pub fn compute(
         &mut self,
         piece: Piece,
@@ -126,6 +126,10 @@ impl<C: Curve> SliceRun<C> {
         let index = match self.msms.iter().position(|(under_way, _)| *under_way == piece) {
             Some(index) => index,
             None => {
+                if piece.round() >= Round::Quotient {
+                    // The earlier rounds' pieces are never put aside for these, so they are no longer wanted.
+                    self.msms.retain(|(other, _)| other.round() >= Round::Quotient);
+                }
                 self.msms.drain(..self.msms.len().saturating_sub(MSMS_UNDER_WAY_MAX - 1));
                 let msm = self.start_msm(piece, told, pace)?;
                 self.msms.push((piece, msm));
@@ -176,7 +180,11 @@ impl<C: Curve> SliceRun<C> {
 
     fn low(&mut self, told: &Told<C::Scalar>, pace: &mut Pace) -> ControlFlow<(), Arc<[Column<C::Scalar>; 3]>> {
         let product = self.product(told, pace)?;
-        self.quotient.occupy().low(product, (told.mixing, told.carrying), pace)
+        let mut quotient = self.quotient.occupy();
+        if self.slice.room.is_short() && !quotient.is_done() {
+            self.msms.clear();
+        }
+        quotient.low(product, (told.mixing, told.carrying), pace)
     }
 
     fn values(&mut self, told: &Told<C::Scalar>, pace: &mut Pace) -> Reply {

@@ -93,7 +93,8 @@ impl<'a> Plan<'a> {
 
     fn worker_flags(&self) -> Result<Vec<String>> {
         let cores = std::thread::available_parallelism()?.get() as u32;
-        let runs = self.keys.shape().active.div_ceil(self.workers) as usize + 1;
+        // One more for standing in, if there is anyone to stand in for.
+        let runs = self.keys.shape().active.div_ceil(self.workers) as usize + usize::from(self.workers > 1);
         let memory_mib = self.options.worker_memory.map_or_else(|| self.memory_mib(runs), Ok)?;
         let flags = [
             format!("--coordinators={}", self.addresses(Service::Workers).join(",")),

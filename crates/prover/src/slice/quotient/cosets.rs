@@ -79,7 +79,7 @@ impl<'a, F: Scalar> Extension<'a, F> {
         let cost = if self.coefficients.is_some() { NTT_COST } else { 2.0 * NTT_COST };
         let coefficients = self.coefficients.take().unwrap_or_else(|| self.slice.domain.interpolate(&(self.values)()));
         let values = self.slice.domain.evaluate_coset(&coefficients, shift(coset));
-        self.coefficients = Some(coefficients).filter(|_| !self.slice.lean && coset > self.known.len() + 1);
+        self.coefficients = Some(coefficients).filter(|_| !self.slice.room.is_short() && coset > self.known.len() + 1);
         meter.spent(cost).await;
         Cow::Owned(values)
     }

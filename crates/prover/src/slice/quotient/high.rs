@@ -57,8 +57,8 @@ pub(super) async fn high<F: Scalar>(slice: Arc<Slice<F>>, meter: Meter) -> High<
 async fn on_five_cosets<F: Scalar>(slice: &Slice<F>, meter: &Meter) -> Leftovers<F> {
     let [mut a, mut b] = [0, 1].map(|column| Extension::wire(slice, column, Vec::new()));
     let [mut qa5, mut qb5] = [4, 5].map(|selector| Extension::selector(slice, selector));
-    // With no cache, the memory for A and B goes to `Qm` instead.
-    let keeps_wires = !slice.lean && slice.prepared.cache().is_some();
+    // Unless `Qm` is cached, the memory for A and B goes to extending it.
+    let keeps_wires = !slice.room.is_short() && slice.prepared.cache().is_some_and(|c| c.selectors[3].len() == 3);
     let mut leftovers = Leftovers { fifths: Vec::new(), wires: Default::default() };
     for coset in (1..=5).rev() {
         let wires = [a.on(coset, meter).await, b.on(coset, meter).await];

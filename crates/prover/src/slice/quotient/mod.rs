@@ -37,7 +37,7 @@ pub(super) struct Quotient<F: Scalar> {
 }
 
 impl<F: Scalar> Quotient<F> {
-    pub fn new(slice: Arc<Slice<F>>) -> Self {
+    fn new(slice: Arc<Slice<F>>) -> Self {
         Quotient { slice, high: Stage::Waiting, low: Stage::Waiting }
     }
 
@@ -67,6 +67,10 @@ impl<F: Scalar> Quotient<F> {
             self.low.begin(|meter| low::low(terms, leftovers, meter));
         }
         self.low.advance(pace).map_continue(|pieces| pieces.clone())
+    }
+
+    pub fn is_done(&self) -> bool {
+        matches!(self.low, Stage::Done(_))
     }
 
     pub fn forget_challenges(&mut self) {

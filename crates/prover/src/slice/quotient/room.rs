@@ -5,33 +5,53 @@
 //! That costs NTTs, never an MSM.
 
 use std::collections::VecDeque;
+use std::sync::atomic::{AtomicUsize, Ordering};
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError, Weak};
 
 use tutti_kernels::Scalar;
 
 use super::Quotient;
+use crate::slice::Slice;
+use crate::slice::budget::Plan;
 
 pub(in crate::slice) struct Room<F: Scalar> {
-    quotients_max: usize,
-    /// The latest to be worked on is last.
-    quotients: Mutex<VecDeque<Weak<Mutex<Quotient<F>>>>>,
+    plan: Plan,
+    tenants: AtomicUsize,
+    /// Those that may hold working memory. The latest to be worked on is last.
+    occupants: Mutex<Occupants<F>>,
 }
 
-/// A quotient that shares a [`Room`].
+type Occupants<F> = VecDeque<Weak<Mutex<Quotient<F>>>>;
+
+/// A run's quotient, in its prover's [`Room`].
 pub(in crate::slice) struct Tenant<F: Scalar> {
     room: Arc<Room<F>>,
     quotient: Arc<Mutex<Quotient<F>>>,
 }
 
 impl<F: Scalar> Room<F> {
-    pub fn new(quotients_max: usize) -> Arc<Self> {
-        Arc::new(Room { quotients_max, quotients: Mutex::default() })
+    pub fn new(plan: Plan) -> Arc<Self> {
+        Arc::new(Room { plan, tenants: AtomicUsize::new(0), occupants: Mutex::default() })
+    }
+
+    /// Whether a quotient must hold as little as it can, and pay for that in NTTs.
+    pub fn is_short(&self) -> bool {
+        self.tenants.load(Ordering::Relaxed) > self.plan.roomy_runs_max
+    }
+
+    fn occupants(&self) -> MutexGuard<'_, Occupants<F>> {
+        self.occupants.lock().unwrap_or_else(PoisonError::into_inner)
     }
 }
 
 impl<F: Scalar> Tenant<F> {
-    pub fn new(room: Arc<Room<F>>, quotient: Quotient<F>) -> Self {
-        Tenant { room, quotient: Arc::new(Mutex::new(quotient)) }
+    pub fn new(slice: Arc<Slice<F>>) -> Self {
+        let room = slice.room.clone();
+        if room.tenants.fetch_add(1, Ordering::Relaxed) == room.plan.roomy_runs_max {
+            // The others may have spread into this run's memory.
+            evict(&mut room.occupants(), 0);
+        }
+        Tenant { room, quotient: Arc::new(Mutex::new(Quotient::new(slice))) }
     }
 
     /// The quotient, for a use that needs no working memory.
@@ -41,18 +61,27 @@ impl<F: Scalar> Tenant<F> {
 
     /// The quotient, with room to work on it.
     pub fn occupy(&self) -> MutexGuard<'_, Quotient<F>> {
-        let mut quotients = self.room.quotients.lock().unwrap_or_else(PoisonError::into_inner);
-        let own = Arc::downgrade(&self.quotient);
-        quotients.retain(|other| other.strong_count() > 0 && !other.ptr_eq(&own));
-        quotients.push_back(own);
-        let excess = quotients.len().saturating_sub(self.room.quotients_max);
-        for other in quotients.drain(..excess).filter_map(|other| other.upgrade()) {
-            // One that is locked is being worked on by another thread, which is its caller's to budget for.
-            if let Ok(mut other) = other.try_lock() {
-                other.shed();
-            }
-        }
-        drop(quotients);
+        let (mut occupants, own) = (self.room.occupants(), Arc::downgrade(&self.quotient));
+        occupants.retain(|other| other.strong_count() > 0 && !other.ptr_eq(&own));
+        occupants.push_back(own);
+        evict(&mut occupants, self.room.plan.quotients_max);
+        drop(occupants);
         self.visit()
+    }
+}
+
+impl<F: Scalar> Drop for Tenant<F> {
+    fn drop(&mut self) {
+        self.room.tenants.fetch_sub(1, Ordering::Relaxed);
+    }
+}
+
+/// Takes the working memory of all but the latest `kept`.
+fn evict<F: Scalar>(occupants: &mut Occupants<F>, kept: usize) {
+    for quotient in occupants.drain(..occupants.len().saturating_sub(kept)).filter_map(|weak| weak.upgrade()) {
+        // One that is locked is being worked on by another thread, which is its caller's to budget for.
+        if let Ok(mut quotient) = quotient.try_lock() {
+            quotient.shed();
+        }
     }
 }
