@@ -22,7 +22,7 @@ mod told;
 pub use combine::Combiner;
 pub use keys::{CoordinatorKey, KeyError, Secrets, SliceKey};
 pub use prove::{ProveError, Proven, prove};
-pub use slice::{ComputeError, Prover, SliceRun};
+pub use slice::{ComputeError, Prover, SliceRun, THREAD_BYTES_MAX};
 pub use tutti_verifier::{Bls12_381, Bn254};
 
 /// A curve of the spec that the kernels can work on.

@@ -36,10 +36,11 @@ struct Bench<C: Curve> {
 pub fn measure<C: Curve<Scalar: PaymentField>>(case: Case) -> Figures {
     let (circuit, batches) = circuit_and_batches::<C::Scalar>(case);
     let secrets = Secrets::<C>::from_seed(b"benchmark");
+    let runs = 1 + usize::from(case.stand_in);
     let bench = Bench {
         key: Arc::new(CoordinatorKey::generate(&secrets, &*circuit)),
         slice_key: SliceKey::generate(&secrets, &circuit.shape(), 0),
-        prover: Prover::new(circuit.clone(), case.memory << 20, 1 + usize::from(case.stand_in)),
+        prover: Backend::current().run(case.threads, || Prover::new(circuit.clone(), case.memory << 20, runs)),
         circuit,
     };
     Backend::current().run(case.threads, || {

@@ -26,6 +26,9 @@ use self::quotient::Room;
 use crate::Curve;
 use crate::fixed::{Relabelling, Tables};
 
+/// The most memory that one more thread takes, on either curve and at any size.
+pub const THREAD_BYTES_MAX: usize = 10 << 20;
+
 /// Computes any slice of one circuit, within a memory budget. One serves all of a worker's threads and runs.
 pub struct Prover<C: Curve> {
     circuit: Arc<dyn Circuit<C::Scalar>>,
@@ -45,7 +48,7 @@ struct Templates<F: Scalar> {
 
 impl<C: Curve> Prover<C> {
     /// Plans to hold `runs_wanted` runs at once in `memory_bytes_max`, which counts one [`SliceKey`](crate::SliceKey)
-    /// for each run. Memory to spare makes the runs faster. With too little, fewer fit: see [`Prover::runs_max`].
+    /// for each run, and the threads of the ambient pool. Memory to spare makes the runs faster. With too little, fewer fit: see [`Prover::runs_max`].
     pub fn new(circuit: Arc<dyn Circuit<C::Scalar>>, memory_bytes_max: usize, runs_wanted: usize) -> Self {
         let shape = circuit.shape();
         let other_threads = (rayon::current_num_threads() - 1) * Msm::<C::G1>::thread_bytes(shape.rows());
@@ -62,7 +65,7 @@ impl<C: Curve> Prover<C> {
     }
 
     /// The least memory that `runs` runs fit in, and the most that makes them any faster, on one thread.
-    /// Each further thread takes a few MiB.
+    /// Each further thread takes up to [`THREAD_BYTES_MAX`].
     pub fn memory_bytes_useful(shape: &Shape, runs: usize) -> std::ops::RangeInclusive<usize> {
         Plan::bytes_useful::<C>(shape, runs)
     }

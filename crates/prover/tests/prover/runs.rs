@@ -8,8 +8,8 @@ use bytes::Bytes;
 use tutti_circuit::{
     BatchError, Circuit, Gate, Layout, Refusal, Row, Shape, SliceId, Split, Template, UNUSED, Witness, connect,
 };
-use tutti_kernels::Backend;
-use tutti_prover::{Bn254, ComputeError, Curve, Prover, Secrets};
+use tutti_kernels::{Backend, Msm};
+use tutti_prover::{Bls12_381, Bn254, ComputeError, Curve, Prover, Secrets, THREAD_BYTES_MAX};
 use tutti_work::{Piece, Verdict};
 
 use crate::cluster::Cluster;
@@ -24,7 +24,7 @@ fn backends_threads_and_budgets_give_the_same_proof<C: Curve>() {
         let useful = Prover::<C>::memory_bytes_useful(&cluster.circuit.shape(), 1);
         for (eighths, &backend) in (0..=8).zip(Backend::available().iter().cycle().skip(1)) {
             let memory = useful.start() + (useful.end() - useful.start()) * eighths / 8;
-            cluster.prover = Prover::new(cluster.circuit.clone(), memory, 1);
+            cluster.prover = cluster.prover_within(memory, 1);
             backend.run(eighths % 3 + 1, || {
                 cluster.prover.warm(1);
                 assert_eq!(cluster.prove().verdict, expected, "{backend}, {memory} bytes");
@@ -55,7 +55,7 @@ fn runs_that_push_each_other_out_of_the_working_memory_redo_no_msm() {
     let mut cluster = Cluster::<Bn254>::random(8, 2, false);
     let (record, useful) = (cluster.prove(), Prover::<Bn254>::memory_bytes_useful(&cluster.circuit.shape(), 2));
     for (steps, memory) in (1..70).step_by(4).zip([*useful.start(), useful.start().midpoint(*useful.end())].repeat(9)) {
-        cluster.prover = Prover::new(cluster.circuit.clone(), memory, 2);
+        cluster.prover = cluster.prover_within(memory, 2);
         cluster.prover.warm(0);
         let [mut own, mut other] = [0, 1].map(|slice| cluster.start(slice));
         let mut left = 0..steps;
@@ -77,12 +77,21 @@ fn a_request_without_what_it_needs_is_an_error() {
 }
 
 #[test]
+fn no_thread_takes_more_than_its_bound() {
+    Backend::current().run(2, || {
+        for rows_log2 in 2..=28 {
+            assert!(Msm::<<Bls12_381 as tutti_verifier::Curve>::G1>::thread_bytes(1 << rows_log2) <= THREAD_BYTES_MAX);
+        }
+    });
+}
+
+#[test]
 fn the_budget_bounds_the_runs() {
-    let circuit = Cluster::<Bn254>::random(4, 1, false).circuit;
+    let cluster = Cluster::<Bn254>::random(4, 1, false);
     for runs in 1..4 {
-        let least = *Prover::<Bn254>::memory_bytes_useful(&circuit.shape(), runs).start();
-        assert_eq!(Prover::<Bn254>::new(circuit.clone(), least, runs).runs_max(), runs);
-        assert_eq!(Prover::<Bn254>::new(circuit.clone(), least - 1, runs).runs_max(), 1.max(runs - 1));
+        let least = *Prover::<Bn254>::memory_bytes_useful(&cluster.circuit.shape(), runs).start();
+        assert_eq!(cluster.prover_within(least, runs).runs_max(), runs);
+        assert_eq!(cluster.prover_within(least - 1, runs).runs_max(), 1.max(runs - 1));
     }
 }
 

@@ -95,11 +95,12 @@ impl<'a> Plan<'a> {
         let cores = std::thread::available_parallelism()?.get() as u32;
         // One more for standing in, if there is anyone to stand in for.
         let runs = self.keys.shape().active.div_ceil(self.workers) as usize + usize::from(self.workers > 1);
-        let memory_mib = self.options.worker_memory.map_or_else(|| self.memory_mib(runs), Ok)?;
+        let threads = self.options.threads.unwrap_or((cores / self.workers).max(1));
+        let memory_mib = self.options.worker_memory.map_or_else(|| self.memory_mib(runs, threads), Ok)?;
         let flags = [
             format!("--coordinators={}", self.addresses(Service::Workers).join(",")),
             format!("--keys={}", self.dir.join(KEYS).display()),
-            format!("--threads={}", self.options.threads.unwrap_or((cores / self.workers).max(1))),
+            format!("--threads={threads}"),
             format!("--memory={memory_mib}"),
             format!("--slices-in-memory={runs}"),
         ];
@@ -107,9 +108,10 @@ impl<'a> Plan<'a> {
     }
 
     /// An even share of the workers' memory, but no less than one slice needs and no more than `runs` can use.
-    fn memory_mib(&self, runs: usize) -> Result<usize> {
+    fn memory_mib(&self, runs: usize, threads: u32) -> Result<usize> {
         let machine_mib = (procfs::Meminfo::current()?.mem_total >> 20) as usize;
         let (least, most) = (*self.keys.worker_mib(1).start(), *self.keys.worker_mib(runs).end());
+        let most = most + threads.saturating_sub(1) as usize * (tutti_prover::THREAD_BYTES_MAX >> 20);
         let workers = self.workers as usize;
         ensure!(
             least * workers <= machine_mib,
