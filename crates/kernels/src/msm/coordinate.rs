@@ -20,6 +20,9 @@ pub trait Coordinate: Branchless {
     /// Brings words that are below 4p below p.
     fn reduce(words: Self::Words) -> Self::Words;
 
+    /// As `==`, a word at a time. Wider loads of words that were just stored would stall.
+    fn equals(self, other: Self) -> bool;
+
     /// `-self` or `self`.
     fn negated_if(self, negate: bool) -> Self;
 
@@ -50,6 +53,11 @@ macro_rules! coordinate {
             fn reduce(words: Self::Words) -> Self::Words {
                 let p = $curve::FqConfig::MODULUS.0;
                 below(below(words, add(p, p)), p)
+            }
+
+            #[inline(always)]
+            fn equals(self, other: Self) -> bool {
+                self.words().into_iter().zip(other.words()).all(|(a, b)| a == b)
             }
 
             #[inline(always)]

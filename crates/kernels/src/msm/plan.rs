@@ -2,7 +2,7 @@
 
 use std::ops::Range;
 
-use ark_ff::{BigInt, BigInteger};
+use ark_ff::BigInt;
 
 use super::digits::BLOCK_LEN;
 
@@ -46,11 +46,7 @@ impl Windows {
     /// Half of each window. Added to a scalar, it lets each signed digit be read with no carry from the one below.
     pub(crate) fn bias(self) -> BigInt<4> {
         let half = |window| BigInt::one() << (self.span(window).end - 1) as u32;
-        (0..self.count).fold(BigInt::zero(), |bias, window| {
-            let mut bias = bias;
-            bias.add_with_carry(&half(window));
-            bias
-        })
+        (0..self.count).fold(BigInt::zero(), |bias, window| bias | half(window))
     }
 }
 
@@ -72,20 +68,28 @@ impl Plan {
     /// The plan in which the busiest thread does the fewest additions.
     pub(crate) fn new(len: usize, bits: usize, threads: usize) -> Self {
         let blocks = len.div_ceil(BLOCK_LEN);
-        // With more threads than windows, the points are cut into parts too, each with its own buckets.
-        let parts = |windows: Windows| (threads / windows.count).clamp(1, blocks.max(1));
-        // Folding takes two additions for a bucket, and its first point takes none.
-        let cost = |&windows: &Windows| {
-            let turns = (windows.count * parts(windows)).div_ceil(threads);
-            turns * (len / parts(windows) + 2 * windows.buckets() / windows.count)
+        // Where the windows do not share out evenly, the points are cut into parts too, each with its own buckets.
+        let choices = Windows::all(bits, WINDOW_BITS_MAX)
+            .flat_map(|windows| (1..=threads.min(blocks).max(1)).map(move |parts| (windows, parts)));
+        // Folding takes two additions for a bucket, and its first point is only copied, at about half the cost.
+        let cost = |&(windows, parts): &(Windows, usize)| {
+            (windows.count * parts).div_ceil(threads) * (len / parts + 3 * windows.buckets() / (2 * windows.count))
         };
-        let windows = Windows::all(bits, WINDOW_BITS_MAX).min_by_key(cost).expect("a scalar has several windows");
+        let (windows, parts) = choices.min_by_key(cost).expect("a scalar has several windows");
 
-        let side_by_side = (TASK_BUCKETS >> windows.bucket_bits()).max(1);
-        let groups = windows.count.div_ceil(side_by_side).next_multiple_of(threads).min(windows.count);
-        let tasks = cut(windows.count, groups)
-            .flat_map(|group| cut(blocks, parts(windows)).map(move |blocks| Task { windows: group.clone(), blocks }));
-        Self { windows, tasks: tasks.collect() }
+        // Windows go side by side in as few groups as keep no thread waiting longer.
+        let groups_min = windows.count.div_ceil((TASK_BUCKETS >> windows.bucket_bits()).max(1));
+        let plans = (groups_min..=windows.count).map(|groups| {
+            let tasks = cut(windows.count, groups)
+                .flat_map(|group| cut(blocks, parts).map(move |blocks| Task { windows: group.clone(), blocks }));
+            Self { windows, tasks: tasks.collect() }
+        });
+        plans.min_by_key(|plan| plan.turns(threads)).expect("each window can be its own group")
+    }
+
+    /// The windows of each step's widest task, summed.
+    fn turns(&self, threads: usize) -> usize {
+        self.tasks.chunks(threads).filter_map(|step| step.iter().map(|task| task.windows.len()).max()).sum()
     }
 
     /// The buckets that the largest task fills.
@@ -97,4 +101,29 @@ impl Plan {
 /// `0..len` in nearly equal parts.
 fn cut(len: usize, parts: usize) -> impl Iterator<Item = Range<usize>> {
     (0..parts).map(move |part| part * len / parts..(part + 1) * len / parts)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn tasks_cover_each_window_of_each_block_once_and_share_out_evenly() {
+        for (len, threads) in [0, 5, 3000, 1 << 16, 1 << 21].into_iter().flat_map(|len| (1..40).map(move |t| (len, t)))
+        {
+            let plan = Plan::new(len, 254, threads);
+            let mut visits = vec![vec![0; len.div_ceil(BLOCK_LEN)]; plan.windows.count];
+            for task in &plan.tasks {
+                visits[task.windows.clone()]
+                    .iter_mut()
+                    .flat_map(|row| &mut row[task.blocks.clone()])
+                    .for_each(|n| *n += 1);
+            }
+            assert!(visits.concat().iter().all(|&visits| visits == 1), "{len} points, {threads} threads");
+
+            let size = |task: &Task| task.windows.len() * task.blocks.len();
+            let longest: usize = plan.tasks.chunks(threads).filter_map(|step| step.iter().map(size).max()).sum();
+            assert!(len < 1 << 21 || 4 * longest * threads <= 5 * visits.concat().len(), "{threads} threads");
+        }
+    }
 }

@@ -43,12 +43,12 @@ fn forward<G: Group>(batch: &mut Batch<G::Point>) -> (Vec<Slot<G::BaseField>>, G
         let sources = if index < LANES * batch.base_groups { batch.bases } else { &*batch.sums };
         let ([x1, y1], [x2, y2]) = (G::split(&batch.sums[target]), G::split(&sources[addition.source()]));
         let y2 = y2.negated_if(addition.subtracts());
-        let (rise, run) = if y2 == zero {
+        let (rise, run) = if y2.equals(zero) {
             continue;
-        } else if y1 == zero {
+        } else if y1.equals(zero) {
             batch.sums[target] = G::join([x2, y2]);
             continue;
-        } else if x1 != x2 {
+        } else if !x1.equals(x2) {
             (y2.minus(y1), x2.minus(x1))
         } else if y1 == y2 {
             let square = x1.square() * G::UNSCALE;
