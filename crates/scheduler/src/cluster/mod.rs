@@ -30,6 +30,13 @@ const SLICES_PER_MOVE: u32 = 8;
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) struct WorkerId(pub u32);
 
+/// Who said something. Blame does not pass to a worker that has restarted or been in quarantine since.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub(crate) struct Author {
+    pub worker: WorkerId,
+    fresh_starts: u32,
+}
+
 #[derive(Debug)]
 pub(crate) struct Cluster {
     pub config: Config,
@@ -117,6 +124,7 @@ impl Cluster {
         if worker.boot.replace(hello.boot) != Some(hello.boot) {
             // A restart is what an operator would try, so it ends a quarantine. The strikes stay.
             (worker.quarantined_until, worker.draining) = (None, false);
+            worker.fresh_starts += 1;
         }
         (worker.greeted, worker.dismissed) = (true, false);
         worker.draining |= hello.draining;
@@ -145,6 +153,7 @@ impl Cluster {
         }
         let length = QUARANTINE * (1 << self[id].strikes.min(QUARANTINE_DOUBLINGS_MAX));
         self[id].strikes += 1;
+        self[id].fresh_starts += 1;
         self[id].quarantined_until = Some(self.now + length);
         self.placement.is_stale = true;
         self.send(id, Order::Reset);
@@ -164,6 +173,10 @@ impl Cluster {
     pub fn next_serial(&mut self) -> u32 {
         self.serial = self.serial.wrapping_add(1);
         self.serial
+    }
+
+    pub fn author(&self, id: WorkerId) -> Author {
+        Author { worker: id, fresh_starts: self[id].fresh_starts }
     }
 
     pub fn name(&self, id: WorkerId) -> Arc<str> {

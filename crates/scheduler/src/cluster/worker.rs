@@ -44,6 +44,8 @@ pub(crate) struct Worker {
 
     pub quarantined_until: Option<Duration>,
     pub strikes: u32,
+    /// Counts its restarts and quarantines.
+    pub fresh_starts: u32,
     pub draining: bool,
     pub dismissed: bool,
 

@@ -7,7 +7,7 @@ use bytes::Bytes;
 use tutti_work::{Piece, Pieces, Round, SliceId};
 
 use super::{Phase, Proof};
-use crate::cluster::{Cluster, WorkerId};
+use crate::cluster::{Author, Cluster, WorkerId};
 use crate::{Action, Note, Order, Outcome, Tag};
 
 /// The most that is kept of replaced and conflicting replies, for each slice of the batch.
@@ -30,7 +30,7 @@ pub(super) struct Inquiry {
 /// A reply that is not in the proof.
 #[derive(Debug, PartialEq)]
 struct Statement {
-    worker: WorkerId,
+    author: Author,
     slice: SliceId,
     piece: Piece,
     tag: Option<Tag>,
@@ -42,14 +42,14 @@ impl Proof {
     pub fn take_refusal(&mut self, worker: WorkerId, slice: SliceId, reason: String, cluster: &mut Cluster) {
         let slot = &mut self.slots[slice as usize];
         slot.remove_runner(worker, cluster);
-        if slot.refusals.iter().any(|(other, said)| *other != worker && *said == reason) {
+        if slot.refusals.iter().any(|(other, said)| other.worker != worker && *said == reason) {
             let named = format!("slice {slice}");
             let reason = if reason.contains(&named) { reason } else { format!("{named}: {reason}") };
             self.outcome = Some(Outcome::Failure(reason));
             return;
         }
         if !slot.was_refused_by(worker) {
-            slot.refusals.push((worker, reason));
+            slot.refusals.push((cluster.author(worker), reason));
         }
         // Two workers have found two different faults, so at least one of them is wrong.
         if slot.refusals.len() > 1 || self.phase == Phase::Auditing {
@@ -76,9 +76,9 @@ impl Proof {
     }
 
     /// A second copy of a piece came in. If it differs, one of the two will be convicted.
-    pub(super) fn compare(&mut self, worker: WorkerId, slice: SliceId, piece: Piece, bytes: Bytes) {
+    pub(super) fn compare(&mut self, author: Author, slice: SliceId, piece: Piece, bytes: Bytes) {
         if self.slots[slice as usize].replies[piece as usize] != bytes {
-            self.record(worker, slice, piece, bytes);
+            self.record(author, slice, piece, bytes);
         }
     }
 
@@ -89,10 +89,24 @@ impl Proof {
             let author = slot.authors[piece as usize];
             slot.drop_pieces(piece.into(), cluster);
             self.convicts.push((author, format!("its piece {piece:?} of slice {slice} was malformed")));
-            self.dismiss(author, slice, cluster);
+            self.dismiss(author.worker, slice, cluster);
         }
         let round = pieces.iter().map(|(_, piece)| piece.round()).fold(self.round, Round::min);
         self.open_round(round, cluster);
+    }
+
+    /// A worker has been proven wrong, so what else it gave is redone now and not when this proof fails to verify.
+    pub fn distrust(&mut self, author: Author, cluster: &mut Cluster) {
+        let mut dropped = Pieces::NONE;
+        for slot in self.slots.iter_mut().filter(|_| self.outcome.is_none()) {
+            let given =
+                (slot.have - Piece::Audit).iter().filter(|&piece| slot.authors[piece as usize] == author).collect();
+            slot.drop_pieces(given, cluster);
+            dropped = dropped | given;
+        }
+        if let Some(round) = dropped.iter().map(Piece::round).find(|&round| round <= self.round) {
+            self.open_round(round, cluster);
+        }
     }
 
     /// Has other workers redo these slices.
@@ -103,7 +117,7 @@ impl Proof {
             let mut authors = Vec::new();
             for piece in (have - Piece::Audit).iter() {
                 self.record(by_piece[piece as usize], slice, piece, replies[piece as usize].clone());
-                authors.push(by_piece[piece as usize]);
+                authors.push(by_piece[piece as usize].worker);
             }
             authors.sort_unstable();
             authors.dedup();
@@ -133,16 +147,16 @@ impl Proof {
     /// Returns whether the audit agrees. If not, the slice is in dispute and the audit is over.
     pub(super) fn take_audit(&mut self, worker: WorkerId, slice: SliceId, bytes: Bytes, cluster: &mut Cluster) -> bool {
         let slot = &mut self.slots[slice as usize];
-        if worker == slot.authors[Piece::Z as usize] {
+        if worker == slot.authors[Piece::Z as usize].worker {
             return false;
         }
         if is_product_of(&slot.replies[Piece::Z as usize], &bytes) {
             slot.have = slot.have | Piece::Audit;
             return true;
         }
-        self.record(worker, slice, Piece::Audit, bytes);
+        self.record(cluster.author(worker), slice, Piece::Audit, bytes);
         // The author is doubted twice over, or two workers that keep disagreeing would never change places.
-        let author = self.slots[slice as usize].authors[Piece::Z as usize];
+        let author = self.slots[slice as usize].authors[Piece::Z as usize].worker;
         [worker, author].into_iter().for_each(|worker| self.dismiss(worker, slice, cluster));
         self.dispute(&[slice], cluster);
         false
@@ -165,7 +179,7 @@ impl Proof {
             };
             if !is_true && said.tag == slot.tag(said.piece) {
                 self.convicts
-                    .push((said.worker, format!("its piece {:?} of slice {} was wrong", said.piece, said.slice)));
+                    .push((said.author, format!("its piece {:?} of slice {} was wrong", said.piece, said.slice)));
             }
         }
         self.convict_refusers();
@@ -195,8 +209,8 @@ impl Proof {
 
     fn convict_refusers(&mut self) {
         for slot in &mut self.slots {
-            for (worker, _) in slot.refusals.drain(..) {
-                self.convicts.push((worker, format!("it refused slice {}, which is valid", slot.id.slice)));
+            for (author, _) in slot.refusals.drain(..) {
+                self.convicts.push((author, format!("it refused slice {}, which is valid", slot.id.slice)));
             }
         }
     }
@@ -218,10 +232,10 @@ impl Proof {
         cluster.send(worker, Order::Discard(slot.id));
     }
 
-    fn record(&mut self, worker: WorkerId, slice: SliceId, piece: Piece, bytes: Bytes) {
+    fn record(&mut self, author: Author, slice: SliceId, piece: Piece, bytes: Bytes) {
         if self.inquiry.statements.len() < STATEMENTS_PER_SLICE_MAX * self.slots.len() {
             let tag = self.slots[slice as usize].tag(piece);
-            self.inquiry.statements.push(Statement { worker, slice, piece, tag, bytes });
+            self.inquiry.statements.push(Statement { author, slice, piece, tag, bytes });
         }
     }
 }

@@ -15,7 +15,7 @@ use tutti_work::{Challenges, Piece, Pieces, Round, SliceId, Verdict};
 
 use self::blame::Inquiry;
 use self::slot::Slot;
-use crate::cluster::{Cluster, WorkerId};
+use crate::cluster::{Author, Cluster, WorkerId};
 use crate::{Action, BatchView, JobId, Note, Outcome, Progress, RunId, Stats, Tag, Usage, cost};
 
 #[derive(Debug)]
@@ -28,7 +28,7 @@ pub(crate) struct Proof {
     /// Set once, when the batch is proven or failed.
     pub outcome: Option<Outcome>,
     /// Workers that have been proven wrong, and why. The scheduler takes them from here.
-    pub convicts: Vec<(WorkerId, String)>,
+    pub convicts: Vec<(Author, String)>,
     phase: Phase,
     slots: Vec<Slot>,
     /// How many slots still owe something in this phase.
@@ -127,9 +127,9 @@ impl Proof {
                 return;
             }
         } else if slot.have.contains(piece) {
-            return self.compare(worker, slice, piece, bytes);
+            return self.compare(cluster.author(worker), slice, piece, bytes);
         } else if cluster.config.pieces.contains(piece) {
-            slot.keep(piece, bytes, worker);
+            slot.keep(piece, bytes, cluster.author(worker));
         }
         self.cancel(slice, piece, cluster);
         if was_owed && self.owed(slice, cluster).is_empty() {

@@ -169,7 +169,7 @@ impl Proof {
             return false;
         }
         if self.phase == Phase::Auditing {
-            return id != slot.authors[Piece::Z as usize];
+            return id != slot.authors[Piece::Z as usize].worker;
         }
         worker.holds(slice) && self.has_room(id, slice, cluster)
     }

@@ -3,7 +3,7 @@
 use bytes::Bytes;
 use tutti_work::{Piece, Pieces, Round, SliceReplies};
 
-use crate::cluster::{Cluster, WorkerId};
+use crate::cluster::{Author, Cluster, WorkerId};
 use crate::{Cause, RunId, SliceView, Tag};
 
 #[derive(Debug)]
@@ -11,7 +11,7 @@ pub(super) struct Slot {
     pub id: RunId,
     pub input: Bytes,
     pub replies: SliceReplies,
-    pub authors: [WorkerId; Piece::PROOF.len()],
+    pub authors: [Author; Piece::PROOF.len()],
     pub have: Pieces,
     /// The workers that have a run of this slice.
     pub runners: Vec<WorkerId>,
@@ -23,7 +23,7 @@ pub(super) struct Slot {
     /// A worker appears once for each time that its word on this slice was doubted.
     pub doubted: Vec<WorkerId>,
     /// The workers that say its input is invalid, and why.
-    pub refusals: Vec<(WorkerId, String)>,
+    pub refusals: Vec<(Author, String)>,
     pub disputes: u32,
     /// All the work reported for it, in nominal MSMs.
     pub work: f32,
@@ -62,7 +62,7 @@ impl Slot {
         self.tags.push(self.tags[self.tags.len() - 1].then(challenge));
     }
 
-    pub fn keep(&mut self, piece: Piece, bytes: Bytes, author: WorkerId) {
+    pub fn keep(&mut self, piece: Piece, bytes: Bytes, author: Author) {
         self.replies[piece as usize] = bytes;
         self.authors[piece as usize] = author;
         self.have = self.have | piece;
@@ -70,6 +70,9 @@ impl Slot {
 
     /// Drops pieces. Workers that have already sent them will send them again when asked.
     pub fn drop_pieces(&mut self, pieces: Pieces, cluster: &mut Cluster) {
+        if pieces.is_empty() {
+            return;
+        }
         self.have = self.have - pieces;
         for piece in (pieces - Piece::Audit).iter() {
             self.replies[piece as usize] = Bytes::new();
@@ -107,7 +110,7 @@ impl Slot {
     }
 
     pub fn was_refused_by(&self, worker: WorkerId) -> bool {
-        self.refusals.iter().any(|(refuser, _)| *refuser == worker)
+        self.refusals.iter().any(|(refuser, _)| refuser.worker == worker)
     }
 
     pub fn view(&self, cluster: &Cluster) -> SliceView {

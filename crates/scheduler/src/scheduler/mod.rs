@@ -190,8 +190,11 @@ impl Scheduler {
 
     /// Acts on what the event has settled: convictions, and batches that are over.
     fn conclude(&mut self) {
-        while let Some((id, reason)) = self.proofs.iter_mut().find_map(|proof| proof.convicts.pop()) {
-            self.convict(id, reason);
+        while let Some((author, reason)) = self.proofs.iter_mut().find_map(|proof| proof.convicts.pop()) {
+            if author == self.cluster.author(author.worker) {
+                self.convict(author.worker, reason);
+            }
+            self.proofs.iter_mut().for_each(|proof| proof.distrust(author, &mut self.cluster));
         }
         while let Some(index) = self.proofs.iter().position(|proof| proof.outcome.is_some()) {
             self.finish(index);

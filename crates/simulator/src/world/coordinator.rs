@@ -251,7 +251,7 @@ impl World<'_> {
             Action::Note(note) => {
                 self.trace(|| format!("coordinator {index}: {note:?}"));
                 match note {
-                    Note::Quarantined { worker, .. } => self.referee.quarantined(worker.parse().expect("a number")),
+                    Note::Quarantined { worker, .. } => self.check_quarantine(index, worker.parse().expect("a number")),
                     Note::SliceDone { job, slice, round, .. } => {
                         _ = self.leading(index).complete.insert((RunId { job, slice }, round))
                     }
@@ -269,6 +269,16 @@ impl World<'_> {
         let again = pieces.find(|piece| complete.contains(&(run, piece.round())));
         let is_fine = again.is_none() || !self.referee.liars.is_empty();
         self.referee.require(is_fine, "P5", || format!("{again:?} of {run:?} is asked for again"));
+    }
+
+    /// Once the leader has met a worker's new process, it may not blame that one for the last one's lies.
+    fn check_quarantine(&mut self, index: usize, worker: u32) {
+        let machine = &self.workers[worker as usize];
+        let is_met =
+            machine.link.is_some_and(|link| self.links[link].coordinator == index && self.links[link].is_greeted);
+        let is_innocent = is_met && machine.process.as_ref().is_some_and(|process| !process.has_lied);
+        self.referee.require(!is_innocent, "P8", || format!("worker {worker} is blamed for an earlier process"));
+        self.referee.quarantined(worker);
     }
 
     fn statement(&mut self, index: usize, job: JobId) -> model::Statement {

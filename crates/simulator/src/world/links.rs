@@ -18,6 +18,8 @@ pub(super) struct Link {
     pub coordinator: usize,
     pub term: u32,
     pub epoch: u64,
+    /// Whether the leader has had the worker's hello.
+    pub is_greeted: bool,
     /// `None` closes the connection.
     down: VecDeque<Option<Order>>,
     up: VecDeque<Event>,
@@ -42,6 +44,7 @@ impl World<'_> {
         let (link, zero) = (self.links.len(), Duration::ZERO);
         let (down, up, runs) = Default::default();
         self.links.push(Link {
+            is_greeted: false,
             worker,
             coordinator,
             term,
@@ -131,6 +134,7 @@ impl World<'_> {
         } else if let Some(event) = self.links[link].up.pop_front()
             && self.coordinators[coordinator].term == term
         {
+            self.links[link].is_greeted |= matches!(event, Event::Report(_, Report::Hello(_)));
             self.handle(coordinator, event);
         }
     }

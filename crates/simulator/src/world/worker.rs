@@ -50,6 +50,7 @@ pub(super) struct Worker {
 pub(super) struct Process {
     pub agenda: Agenda,
     pub lie: Option<(Lie, u32)>,
+    pub has_lied: bool,
     pub runs: BTreeMap<RunId, Run>,
     keys: BTreeSet<SliceId>,
     task: Option<(Task, Vec<u64>)>,
@@ -76,8 +77,17 @@ impl World<'_> {
         let agenda = Agenda::new(self.rng.random(), self.scenario.machines.runs_max, worker.disk.keys().copied());
         let (runs, keys, finished) = Default::default();
         let (is_computing, is_fetching) = (false, false);
-        worker.process =
-            Some(Process { agenda, lie: None, runs, keys, task: None, is_computing, is_fetching, finished });
+        worker.process = Some(Process {
+            agenda,
+            lie: None,
+            has_lied: false,
+            runs,
+            keys,
+            task: None,
+            is_computing,
+            is_fetching,
+            finished,
+        });
         self.after_for_worker(Duration::ZERO, index, WorkerStep::Dial);
     }
 
@@ -276,6 +286,7 @@ impl World<'_> {
         let lie = self.process(index).lie.as_mut().filter(|(lie, times)| applies(*lie) && *times > 0);
         let Some((_, times)) = lie else { return false };
         *times -= 1;
+        self.process(index).has_lied = true;
         self.referee.liars.insert(index);
         true
     }
