@@ -5,6 +5,7 @@ use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures::FutureExt;
 use futures::future::join_all;
 use rustls::pki_types::pem::PemObject;
 use rustls::pki_types::{CertificateDer, PrivateKeyDer};
@@ -45,7 +46,12 @@ impl Peers {
 
     /// Whether the etcd at `place` is a voter that can commit now.
     pub async fn works(&self, place: usize) -> bool {
-        self.etcd[place].call(barrier(), DEADLINE).await.is_ok()
+        let probe = || self.etcd[place].call(barrier(), DEADLINE);
+        // A probe that was passed to a leader just dead is never answered, so a second follows it.
+        tokio::select! {
+            answer = probe() => answer.is_ok(),
+            Ok(_) = sleep(DEADLINE / 3).then(|()| probe()) => true,
+        }
     }
 
     /// Every guard's report, if all three answer.
