@@ -90,6 +90,26 @@ async fn a_guard_killed_as_it_starts_etcd_leaves_none_behind() {
 }
 
 #[tokio::test]
+async fn a_replacement_may_have_a_new_address() {
+    let mut rig = Rig::running().await;
+    let mut load = Load::start(&rig);
+    rig.kill(2);
+    rig.wipe(2);
+    rig.cluster.members[2] = format!("{}:2430", rig.cluster.members[2].host).parse().unwrap();
+    rig.start(2);
+    for member in [0, 1] {
+        rig.healed().await;
+        rig.terminate(member);
+        rig.start(member);
+    }
+    rig.healed().await;
+    load.advances().await;
+    rig.kill_all();
+    rig.start_all();
+    load.check(&rig).await;
+}
+
+#[tokio::test]
 async fn a_paused_member_is_passed_over() {
     let rig = Rig::running().await;
     let mut load = Load::start(&rig);

@@ -120,6 +120,12 @@ impl Rig {
         }
     }
 
+    /// Stops the guard as an operator would.
+    pub fn terminate(&mut self, member: usize) {
+        signal("TERM", self.guard_pid(member));
+        assert!(self.guards[member].take().unwrap().wait().unwrap().success());
+    }
+
     pub fn kill_all(&mut self) {
         (0..3).for_each(|member| self.kill(member));
     }

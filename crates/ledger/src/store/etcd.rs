@@ -19,8 +19,8 @@ use crate::etcd::{Address, CallError, Client, barrier};
 const CALL_DEADLINE: Duration = Duration::from_secs(10);
 /// A transaction larger than this takes the bulk lane.
 const SMALL_BYTES_MAX: usize = 32 << 10;
-/// The most copies of one call. Each waits a little longer than the one before.
-const COPIES_MAX: u32 = 9;
+/// The most copies of one call. They are evenly spaced, so that one arrives soon after an election, whenever that ends.
+const COPIES_MAX: usize = 20;
 
 /// A store in an etcd cluster.
 ///
@@ -54,15 +54,15 @@ impl EtcdStore {
 
     async fn send(&self, lane: &Lane, txn: Txn) -> Result<TxnAnswer, StoreError> {
         let first = self.favourite.load(Relaxed);
-        let attempt = |copy: u32| {
-            let (member, txn) = ((first + copy as usize) % lane.clients.len(), txn.clone());
+        let attempt = |copy: usize| {
+            let (member, txn) = ((first + copy) % lane.clients.len(), txn.clone());
             async move { (member, lane.clients[member].call(txn, CALL_DEADLINE).await) }
         };
         let mut attempts = FuturesUnordered::new();
         let mut why = String::from("no member answers");
         for copy in 0..COPIES_MAX {
             attempts.push(attempt(copy));
-            match timeout(lane.patience * (4 + copy) / 4, attempts.next()).await {
+            match timeout(lane.patience, attempts.next()).await {
                 Ok(Some((member, Ok(answer)))) => {
                     self.follow_leader(member != first, member, answer.header.raft_term);
                     return Ok(answer);
@@ -73,7 +73,7 @@ impl EtcdStore {
             }
         }
         // On a slow disk every copy is late. One that has been overtaken by an election never ends, so do not wait long.
-        match timeout(lane.patience * COPIES_MAX, attempts.next()).await {
+        match timeout(lane.patience * 10, attempts.next()).await {
             Ok(Some((_, Ok(answer)))) => Ok(answer),
             _ => Err(StoreError::Unavailable(why)),
         }
