@@ -3,6 +3,7 @@
 //! Buckets, bases and twiddles are read all over, so with 4 KiB pages a kernel waits on the TLB.
 
 use std::{
+    alloc::{Layout, handle_alloc_error},
     marker::PhantomData,
     ops::{Deref, DerefMut},
 };
@@ -43,9 +44,10 @@ impl<T: Pod> Buffer<T> {
     pub(crate) fn zeroed(len: usize) -> Self {
         let bytes = len.checked_mul(size_of::<T>()).expect("a buffer's size fits in a word");
         let storage = if bytes < HUGE_PAGE_BYTES {
-            Storage::Heap(bytemuck::zeroed_slice_box(bytes.div_ceil(size_of::<Line>())))
+            let lines = bytemuck::try_zeroed_slice_box(bytes.div_ceil(size_of::<Line>()));
+            Storage::Heap(lines.unwrap_or_else(|()| out_of_memory(bytes)))
         } else {
-            let map = MmapMut::map_anon(bytes + HUGE_PAGE_BYTES).expect("out of memory");
+            let map = MmapMut::map_anon(bytes + HUGE_PAGE_BYTES).unwrap_or_else(|_| out_of_memory(bytes));
             let start = map.as_ptr().addr().wrapping_neg() % HUGE_PAGE_BYTES;
             // Only advice: where the kernel declines, small pages serve.
             #[cfg(target_os = "linux")]
@@ -54,6 +56,11 @@ impl<T: Pod> Buffer<T> {
         };
         Self { storage, len, item: PhantomData }
     }
+}
+
+/// Aborts, as any failed allocation does. A panic could be caught, and taken for a circuit's verdict on its input.
+fn out_of_memory(bytes: usize) -> ! {
+    handle_alloc_error(Layout::array::<u8>(bytes).unwrap_or(Layout::new::<u8>()))
 }
 
 impl<T: Pod> Deref for Buffer<T> {
