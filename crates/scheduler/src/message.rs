@@ -7,6 +7,12 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use tutti_work::{Piece, Pieces, SliceId};
 
+/// The most of a refusal's reason that is sent.
+pub(crate) const REASON_BYTES_MAX: usize = 400;
+
+/// The largest piece: 16 values.
+const PIECE_BYTES_MAX: usize = 512;
+
 /// A batch's name from the moment it is uploaded, before the ledger gives it an id. Random, and never used again.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct JobId(pub u64);
@@ -106,6 +112,17 @@ pub enum Report {
     KeyLost(SliceId),
     /// The worker was asked to stop, and would like to be dismissed.
     Draining,
+}
+
+impl Report {
+    /// Whether it holds more than any sound worker sends. The leader keeps what it is told, so it must not take these.
+    pub(crate) fn is_oversized(&self) -> bool {
+        match self {
+            Report::Piece { bytes, .. } => bytes.len() > PIECE_BYTES_MAX,
+            Report::Refused { reason, .. } => reason.len() > REASON_BYTES_MAX,
+            _ => false,
+        }
+    }
 }
 
 /// All that a leader needs to know of a worker that it meets.

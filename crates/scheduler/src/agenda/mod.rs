@@ -17,10 +17,8 @@ use tutti_work::{Piece, SliceId};
 
 use self::keys::Keys;
 use self::run::Run;
+use crate::message::REASON_BYTES_MAX;
 use crate::{Assignment, Hello, Order, Report, RunId, Tag, Usage, cost};
-
-/// The most of a refusal's reason that is sent.
-const REASON_BYTES_MAX: usize = 400;
 
 /// Something for the compute thread to do.
 #[derive(Clone, Debug, PartialEq)]

@@ -15,6 +15,7 @@ impl Scheduler {
         match report {
             Report::Hello(hello) => self.take_hello(id, &hello),
             _ if !self.cluster[id].greeted => {}
+            _ if report.is_oversized() => self.convict(id, "its report was longer than any can be".into()),
             Report::Here | Report::Echo(_) => {}
             Report::Mark(progress) => {
                 if let Some(run) = self.take_progress(id, &progress) {

@@ -1,0 +1,219 @@
+//! Workers that say anything at all, with the right tags, while the combiner finds every kind of fault.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use bytes::Bytes;
+use rand::seq::{IndexedRandom, IteratorRandom};
+use rand::{Rng, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+use tutti_scheduler::*;
+use tutti_work::{Piece, Pieces, Round, Verdict};
+
+const SEEDS: u64 = 500;
+const SLICES: u32 = 3;
+const WORKERS: u64 = 4;
+/// The largest piece.
+const VALUES_BYTES: usize = 512;
+
+struct Game {
+    rng: ChaCha8Rng,
+    now: Duration,
+    scheduler: Scheduler,
+    /// Each worker's link, and the sound worker whose reports it twists.
+    workers: Vec<(LinkId, Agenda)>,
+    /// On their way to the scheduler, in no order.
+    events: Vec<Event>,
+    loaded: BTreeSet<JobId>,
+    ids: BTreeMap<JobId, u64>,
+    published: u64,
+}
+
+fn inputs() -> Vec<Bytes> {
+    vec![Bytes::new(); SLICES as usize]
+}
+
+impl Game {
+    fn new(seed: u64) -> Game {
+        let config = Config::new(SLICES, Piece::PROOF.into_iter().collect(), WORKERS as u32);
+        let mut game = Game {
+            rng: ChaCha8Rng::seed_from_u64(seed),
+            now: Duration::ZERO,
+            scheduler: Scheduler::new(config, 0, Duration::ZERO),
+            workers: (0..WORKERS).map(|link| (LinkId(link), Agenda::new(0, 2, 0..SLICES))).collect(),
+            events: Vec::new(),
+            loaded: BTreeSet::new(),
+            ids: BTreeMap::new(),
+            published: 0,
+        };
+        (0..game.workers.len()).for_each(|worker| game.restart(worker));
+        game
+    }
+
+    fn step(&mut self) {
+        let worker = self.rng.random_range(0..self.workers.len());
+        match self.rng.random_range(0..200) {
+            0 => self.restart(worker),
+            1 => self.handle(Event::Left(self.workers[worker].0)),
+            2..8 if self.scheduler.admission().is_ok() => self.offer(),
+            8..14 => {
+                let lie = self.lie();
+                self.handle(Event::Report(self.workers[worker].0, lie));
+            }
+            14..40 => {
+                self.now += Duration::from_millis(*[1, 1, 5, 20, 20, 300, 2000].choose(&mut self.rng).unwrap());
+                self.handle(Event::Tick);
+                self.scheduler.snapshot(self.now);
+            }
+            40..110 => self.work(worker),
+            _ if self.events.is_empty() => {}
+            _ => {
+                let event = self.events.swap_remove(self.rng.random_range(0..self.events.len()));
+                self.handle(event);
+            }
+        }
+    }
+
+    fn restart(&mut self, worker: usize) {
+        let link = LinkId(self.workers[worker].0.0 + WORKERS);
+        self.workers[worker] = (link, Agenda::new(self.rng.random(), 2, 0..SLICES));
+        self.handle(Event::Joined { link, name: worker.to_string(), host: (worker / 2).to_string() });
+        let mut reports = Vec::new();
+        self.workers[worker].1.greet(&mut reports);
+        reports.into_iter().for_each(|hello| self.handle(Event::Report(link, hello)));
+    }
+
+    fn offer(&mut self) {
+        let job = JobId(self.rng.random());
+        self.loaded.insert(job);
+        self.handle(Event::Offered { job, inputs: inputs() });
+        if self.rng.random_bool(0.2) {
+            return self.events.push(Event::Withdrawn { job });
+        }
+        let id = self.ids.len() as u64 + 1;
+        self.ids.insert(job, id);
+        self.events.push(Event::Saved { job, id });
+    }
+
+    fn work(&mut self, worker: usize) {
+        let (agenda, mut reports) = (&mut self.workers[worker].1, Vec::new());
+        if let Some(KeyChore::Fetch(slice)) = agenda.next_key_chore() {
+            agenda.key_fetched(slice, &mut reports);
+        }
+        if let Some(Chore::Compute(_)) = agenda.next_chore(self.now) {
+            let _ = agenda.pace(self.now, 1.5, &mut reports);
+            let finish = match self.rng.random_range(0..200) {
+                0..3 => Finish::Refused(self.rng.random::<bool>().to_string()),
+                3 => Finish::Failed,
+                4 => Finish::Done(vec![7; VALUES_BYTES + 1].into()),
+                5..15 => Finish::Done(vec![8; 32].into()),
+                _ => Finish::Done(vec![7; 32].into()),
+            };
+            agenda.finish(self.now, finish, Usage { cpu_ms: self.rng.random(), memory_peak_mib: 0 }, &mut reports);
+        }
+        self.send(worker, reports);
+    }
+
+    fn send(&mut self, worker: usize, reports: Vec<Report>) {
+        for mut report in reports {
+            let link = self.workers[worker].0;
+            self.events.push(Event::Report(link, report.clone()));
+            if let Report::Piece { progress, .. } | Report::Mark(progress) = &mut report
+                && self.rng.random_bool(0.2)
+            {
+                progress.piece = self.pieces().iter().choose(&mut self.rng).unwrap_or(Piece::Audit);
+                progress.work = *[0, 4, 64, u16::MAX].choose(&mut self.rng).unwrap();
+                progress.busy_us = *[0, 1, 1000, u32::MAX].choose(&mut self.rng).unwrap();
+                self.events.push(Event::Report(link, report));
+            }
+        }
+    }
+
+    fn lie(&mut self) -> Report {
+        match self.rng.random_range(0..20) {
+            0 => Report::Draining,
+            1..4 => Report::KeyLost(self.slice()),
+            4..12 => Report::KeyHeld(self.slice()),
+            _ => Report::Hello(Hello {
+                boot: self.rng.random_range(0..3),
+                runs_max: *[0, 1, u32::MAX].choose(&mut self.rng).unwrap(),
+                keys: (0..8).map(|_| self.slice()).collect(),
+                own: (0..2).map(|_| self.slice()).collect(),
+                runs: (0..3).map(|_| self.claim()).collect(),
+                draining: false,
+            }),
+        }
+    }
+
+    fn claim(&mut self) -> Claim {
+        let job = self.loaded.iter().copied().choose(&mut self.rng).unwrap_or(JobId(0));
+        Claim { run: RunId { job, slice: self.slice() }, kept: self.pieces(), begun: self.pieces() }
+    }
+
+    fn slice(&mut self) -> u32 {
+        *[0, 1, 2, SLICES, u32::MAX].choose(&mut self.rng).unwrap()
+    }
+
+    fn pieces(&mut self) -> Pieces {
+        Piece::PROOF.into_iter().chain([Piece::Audit]).filter(|_| self.rng.random()).collect()
+    }
+
+    fn verdict(&mut self, round: Round) -> Verdict {
+        let slice = self.rng.random_range(0..SLICES);
+        match (self.rng.random_range(0..12), round) {
+            (0, _) => Verdict::Malformed(vec![(slice, round.pieces().iter().choose(&mut self.rng).unwrap())]),
+            (1..4, Round::Product) => Verdict::Unclosed,
+            (1, Round::Values | Round::Opening) => Verdict::Suspect(vec![slice]),
+            (_, Round::Opening) => Verdict::Proven(Bytes::new()),
+            (number, _) => Verdict::Next(vec![vec![number / 9].into(); SLICES as usize]),
+        }
+    }
+
+    /// Does what the daemon would, and checks all that the daemon counts on.
+    fn handle(&mut self, event: Event) {
+        if let Event::Loaded { job, .. } = event {
+            self.loaded.insert(job);
+        }
+        let mut actions = Vec::new();
+        self.scheduler.handle(self.now, event, &mut actions);
+        for action in actions {
+            match action {
+                Action::Send(link, order) => {
+                    let (worker, mut reports) = ((link.0 % WORKERS) as usize, Vec::new());
+                    self.workers[worker].1.handle(order, &mut reports);
+                    self.send(worker, reports);
+                }
+                Action::Load { job, .. } => self.events.push(Event::Loaded { job, inputs: inputs() }),
+                Action::Unload { job } => assert!(self.loaded.remove(&job)),
+                Action::Combine { job, attempt, round, replies, .. } => {
+                    assert!(self.loaded.contains(&job));
+                    assert!(replies.as_flattened().iter().all(|piece| piece.len() <= VALUES_BYTES));
+                    let verdict = self.verdict(round);
+                    self.events.push(Event::Combined { job, attempt, verdict });
+                }
+                Action::Check { job } => {
+                    assert!(self.loaded.contains(&job));
+                    let result = self.rng.random::<bool>().then_some(()).ok_or_else(String::new);
+                    self.events.push(Event::Checked { job, result });
+                }
+                Action::Publish { job, id, .. } => {
+                    self.published += 1;
+                    assert!(self.loaded.remove(&job) && id == self.ids[&job] && id == self.published);
+                    self.events.push(Event::Published { id });
+                }
+                Action::Disconnect(_) | Action::Note(_) => {}
+            }
+        }
+    }
+}
+
+#[test]
+fn no_lie_panics_the_leader_or_upsets_the_order_of_outcomes() {
+    let play = |seed| {
+        let mut game = Game::new(seed);
+        (0..10_000).for_each(|_| game.step());
+        game.published
+    };
+    let published: u64 = (0..SEEDS).map(play).sum();
+    assert!(published > SEEDS, "the lies must not stop every batch from getting anywhere: {published} outcomes");
+}
