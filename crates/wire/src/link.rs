@@ -124,8 +124,8 @@ impl Acceptor {
             )));
         }
         let hello: Hello = link.receiver.receive().await?;
-        Ok(if [&hello.name, &hello.host].iter().any(|name| !(1..=NAME_BYTES_MAX).contains(&name.len())) {
-            Err(format!("a worker's --name and --host must have 1 to {NAME_BYTES_MAX} bytes"))
+        Ok(if [&hello.name, &hello.host].iter().any(|name| !is_name(name)) {
+            Err(format!("a worker's --name and --host must have 1 to {NAME_BYTES_MAX} bytes, and be printable"))
         } else if hello.keys != self.keys {
             let [theirs, ours] = [hello.keys, self.keys].map(|digest| hex::encode(&digest[..8]));
             Err(format!(
@@ -136,6 +136,11 @@ impl Acceptor {
             Ok(hello)
         })
     }
+}
+
+/// Names go into logs and onto operators' terminals.
+fn is_name(name: &str) -> bool {
+    (1..=NAME_BYTES_MAX).contains(&name.len()) && !name.contains(char::is_control)
 }
 
 fn is_coordinator(stream: &Stream) -> bool {

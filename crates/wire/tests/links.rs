@@ -84,6 +84,14 @@ async fn a_worker_with_other_keys_is_told_what_to_do() {
 }
 
 #[tokio::test]
+async fn a_name_cannot_forge_a_line_of_the_log() {
+    let cluster = Cluster::new();
+    let (address, _caller) = cluster.accept_one(Role::Coordinator);
+    let forger = Hello { name: "w1\nINFO published".into(), ..hello(KEYS) };
+    assert!(matches!(dial(&cluster.connector(Role::Worker), &address, &forger, 1024).await, Err(Error::Refused(_))));
+}
+
+#[tokio::test]
 async fn a_worker_of_another_version_is_told_what_to_do() {
     let cluster = Cluster::new();
     let (address, _caller) = cluster.accept_one(Role::Coordinator);
