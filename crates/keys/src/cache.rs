@@ -59,11 +59,13 @@ impl Cache {
 
     /// Puts an active slice's key on disk: from the store, or for test keys from the seed.
     pub fn fetch<C: NamedCurve>(&self, slice: SliceId) -> Result<(), Error> {
+        let missing = || Error::Missing(format!("slice {slice}'s key"));
+        (slice < self.keys.manifest.shape.active).then_some(()).ok_or_else(missing)?;
         let file = fs::create_dir_all(&self.dir).and_then(|()| NamedTempFile::new_in(&self.dir));
         let mut file = Hashed::new(BufWriter::new(file.map_err(|error| self.error(error))?));
         match &self.keys.manifest.slice_keys {
             SliceKeys::Stored(hashes) => {
-                let hash = hashes.get(slice as usize).ok_or_else(|| Error::Missing(format!("slice {slice}'s key")))?;
+                let hash = hashes.get(slice as usize).ok_or_else(missing)?;
                 self.runtime.block_on(self.download(*hash, &mut file))?;
             }
             SliceKeys::InsecureTestSeed(seed) => {

@@ -96,6 +96,13 @@ fn a_damaged_cache_file_is_dropped_and_fetched_again() {
 }
 
 #[test]
+fn a_slice_that_the_circuit_lacks_has_no_key() {
+    for secrecy in [Secrecy::Real, Secrecy::TestSeed] {
+        assert!(matches!(Keys::new(secrecy).cache().fetch::<Bn254>(5), Err(Error::Missing(_))));
+    }
+}
+
+#[test]
 fn a_damaged_object_is_named_and_not_cached() {
     let keys = Keys::new(Secrecy::Real);
     let SliceKeys::Stored(hashes) = &keys.manifest.slice_keys else { panic!("real keys are stored") };
