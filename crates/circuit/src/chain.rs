@@ -11,6 +11,7 @@
 //! The first `2n` rows have `Qa = 1`, so they are the public inputs. Wire B is there to give each value of the state
 //! a cell even if the step ignores it.
 
+use std::collections::BTreeSet;
 use std::slice::ChunksMut;
 use std::sync::{Arc, OnceLock};
 
@@ -49,6 +50,9 @@ pub struct Chain<F> {
 
 impl<F: PrimeField> Chain<F> {
     /// Runs `steps_per_slice` steps in each of the first `active` slices. The rows are laid out on first use.
+    ///
+    /// # Panics
+    /// If the step's state is not as [`Step`] says.
     pub fn new(
         step: Step<F>,
         steps_per_slice: u32,
@@ -57,6 +61,12 @@ impl<F: PrimeField> Chain<F> {
         active: u32,
     ) -> Result<Self, ShapeError> {
         assert_eq!(step.state_in.len(), step.state_out.len(), "a step must give a state of the size that it takes");
+        // Otherwise a value of the state would be tied to nothing from one step to the next.
+        let distinct: BTreeSet<_> = step.state_in.iter().collect();
+        assert_eq!(distinct.len(), step.state_in.len(), "each value of a step's state needs a variable of its own");
+        let variables = UNUSED + 1..step.program.template().variables;
+        let mut state = step.state_in.iter().chain(&step.state_out);
+        assert!(state.all(|variable| variables.contains(variable)), "a step's state is made of its own variables");
         let shape = Shape { rows_log2, slices, active, public_inputs: 2 * step.state_in.len() as u32 }.checked()?;
         let steps_per_slice = steps_per_slice.max(1);
         if steps_per_slice > step.count_max(rows_log2) {

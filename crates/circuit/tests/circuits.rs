@@ -117,6 +117,16 @@ fn a_step_that_does_not_fit_says_what_would() {
 }
 
 /// Two cells are in one cycle exactly if the copies make them equal.
+/// The second step would ignore the first one's first output, and nothing would show it.
+#[test]
+#[should_panic(expected = "a variable of its own")]
+fn a_state_that_repeats_a_variable_is_refused() {
+    let mut builder = Builder::<Fr>::new();
+    let x = builder.input();
+    let state_out = vec![builder.add(x, x), builder.mul(x, x)];
+    let _ = Chain::new(Step { program: builder.finish(), state_in: vec![x, x], state_out }, 2, 6, 1, 1);
+}
+
 #[test]
 fn copies_between_any_cells_make_the_right_cycles() {
     const ROWS_LOG2: u32 = 4;
