@@ -1,5 +1,6 @@
 //! Whole batches: packed, split, and checked against every gate and copy.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use ark_bn254::Fr;
@@ -8,7 +9,7 @@ use bytes::Bytes;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use tutti_circuit::random::{self, Random};
-use tutti_circuit::{BatchError, Broken, Circuit, check};
+use tutti_circuit::{BatchError, Broken, Cell, Circuit, Link, Shape, check};
 use tutti_payments::*;
 
 fn circuit<F: PaymentField>(slices: u32) -> Payments<F> {
@@ -215,4 +216,38 @@ fn a_state_survives_its_file_and_damage_is_noticed() {
         forged.extend(*blake3::hash(&forged).as_bytes());
         let _ = State::<Fr>::from_bytes(&forged);
     }
+}
+
+/// The checker compares the values of variables. The key holds only the permutation, so this walks the permutation.
+#[test]
+fn the_permutation_ties_each_variable_and_each_boundary_and_nothing_else() {
+    let circuit = Payments::<Fr>::new(Params::new(16, 4, Some(6))).unwrap();
+    let (Shape { rows_log2, active, .. }, template) = (circuit.shape(), circuit.layout(0).template);
+    let mut successors = Vec::new();
+    for slice in 0..active {
+        let mut own: Vec<_> = template.successors(rows_log2).into_iter().map(|cell| Some((slice, cell))).collect();
+        for Link { cell, successor: (to, next) } in circuit.layout(slice).links {
+            own[cell.index(rows_log2) as usize] = Some((to, next.index(rows_log2)));
+        }
+        successors.push(own);
+    }
+
+    let (mut seen, mut ties) = (BTreeSet::new(), BTreeSet::new());
+    for (slice, (cell, _)) in (0..active).flat_map(|slice| template.cells().map(move |cell| (slice, cell))) {
+        let (start, mut cycle) = ((slice, cell.index(rows_log2)), BTreeSet::new());
+        let mut at = start;
+        while let Some(next) = successors[at.0 as usize][at.1 as usize].take() {
+            cycle.insert((at.0, template.variable(Cell::from_index(at.1, rows_log2))));
+            at = next;
+        }
+        assert_eq!(at, start, "the successors are no permutation");
+        assert!(cycle.iter().all(|&port| seen.insert(port)), "a variable is in two cycles");
+        ties.extend((cycle.len() > 1).then_some(cycle));
+    }
+
+    let step = |k: usize| {
+        let ([first, enters, _], [last, leaves, _]) = (template.rows[k].wires, template.rows[2 + k].wires);
+        [[(0, first), (0, enters)], [(0, leaves), (1, enters)], [(1, leaves), (2, enters)], [(2, leaves), (0, last)]]
+    };
+    assert_eq!(ties, (0..2).flat_map(step).map(BTreeSet::from).collect());
 }

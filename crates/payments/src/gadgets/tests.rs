@@ -9,7 +9,7 @@ use ark_ec::twisted_edwards::{Affine, TECurveConfig};
 use ark_ec::{AffineRepr, CurveGroup};
 use ark_ff::{AdditiveGroup, BigInteger, Field, PrimeField};
 use tutti_circuit::batch::{from_word, to_word};
-use tutti_circuit::{Builder, Step, UNUSED, Witness};
+use tutti_circuit::{Builder, Gate, Step, UNUSED, Witness};
 
 use super::{Bits, Leg, Slot, SlotInputs, curve, step};
 use crate::field::{Exponent, hash};
@@ -38,6 +38,7 @@ on_both_fields!(
     paths_must_be_those_of_the_root,
     padding_changes_nothing_and_excuses_nothing,
     no_variable_can_change_alone,
+    a_prover_chooses_only_the_slot_and_its_bits_are_bits,
     products_match_the_library,
 );
 
@@ -305,6 +306,42 @@ fn no_variable_can_change_alone<F: PaymentField>() {
     }
     let free: Vec<_> = (0..).zip(bound).filter_map(|(variable, bound)| (!bound).then_some(variable)).collect();
     assert_eq!(free, [UNUSED]);
+}
+
+/// Read from the rows alone, with no help from the builder: once the slot's own values are chosen, each other variable
+/// is the only unknown of some row, which is linear in it. So no group of variables can change together either.
+fn a_prover_chooses_only_the_slot_and_its_bits_are_bits<F: PaymentField>() {
+    let bench = Bench::<F>::new();
+    let (template, slot) = (bench.step.program.template(), bench.pay(0, 2, 1));
+    let assigned = |slot: &Slot<F>, blank: F| {
+        let mut values = vec![blank; template.variables as usize];
+        bench.inputs.assign(&mut values, slot);
+        values
+    };
+    let (chosen, again) = (assigned(&slot, F::ZERO), assigned(&slot, F::ONE));
+    let mut is_known: Vec<_> = chosen.iter().zip(again).map(|(&value, again)| value == again).collect();
+    let (is_chosen, witness) = (is_known.clone(), bench.solve(&slot));
+
+    let mut bits = BTreeSet::new();
+    for row in &template.rows {
+        let (gate, [a, b, c]) = (template.gates[row.gate as usize], row.wires);
+        bits.extend((a == b && gate == Gate::ZERO.qm(1).qa(-1)).then_some(a));
+        let reads = [[gate.qa, gate.qa5, gate.qm], [gate.qb, gate.qb5, gate.qm], [gate.qc; 3]];
+        let unknown: Vec<_> =
+            (0..3).filter(|&k| reads[k] != [F::ZERO; 3] && !is_known[row.wires[k] as usize]).collect();
+        let (variable, slope) = match unknown[..] {
+            [] => continue,
+            [0] if gate.qa5 == F::ZERO => (a, gate.qa + gate.qm * witness.values[b as usize]),
+            [2] => (c, gate.qc),
+            _ => panic!("{row:?} leaves a choice"),
+        };
+        assert!(variable != UNUSED && slope != F::ZERO, "{row:?} leaves a choice");
+        is_known[variable as usize] = true;
+    }
+    assert!(is_known[1..].iter().all(|&known| known));
+    // The checkpoint, the sender's key, the receiver's key hash, R8 and the siblings: all of them go into hashes.
+    let wide = (0..template.variables).filter(|variable| is_chosen[*variable as usize] && !bits.contains(variable));
+    assert_eq!(wide.count(), 2 + 2 + 1 + 2 + 2 * DEPTH);
 }
 
 fn products_match_the_library<F: PaymentField>() {
