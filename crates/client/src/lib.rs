@@ -16,6 +16,7 @@ use std::time::Duration;
 pub use answers::{Batch, State, Status, Submitted, Workers};
 use bytes::Bytes;
 use futures::{StreamExt, stream::FuturesUnordered};
+use percent_encoding::{NON_ALPHANUMERIC, utf8_percent_encode};
 use race::Request;
 pub use reqwest::Url;
 use serde::de::DeserializeOwned;
@@ -127,6 +128,8 @@ impl Client {
 
     /// Asks that a worker be given no more work, so that it can be stopped at no cost.
     pub async fn drain(&self, worker: &str) -> Result<(), Error> {
+        // A name may hold any character, such as the slash in rack1/host2.
+        let worker = utf8_percent_encode(worker, NON_ALPHANUMERIC);
         self.race(&Request::post(&format!("v1/workers/{worker}/drain"), Bytes::new())).await.map(drop)
     }
 

@@ -4,6 +4,8 @@ use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
 
 use axum::http::{HeaderMap, StatusCode};
+use rand::{Rng, SeedableRng};
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpListener;
 use tutti_client::{Client, Error, State, Url};
 
@@ -95,4 +97,35 @@ async fn patience_ends() {
 async fn a_stranger_s_answer_is_an_error() {
     let (url, _) = scripted(&[(200, "<html>")]).await;
     assert!(matches!(client(&[&url]).status().await, Err(Error::Malformed(_))));
+}
+
+#[tokio::test]
+async fn a_workers_name_reaches_its_route_whole() {
+    let (url, listener) = silent().await;
+    let drain = async |axum::extract::Path(name): axum::extract::Path<String>| assert_eq!(name, "rack 1/a?#");
+    let routes = axum::Router::new().route("/v1/workers/{name}/drain", axum::routing::post(drain));
+    tokio::spawn(axum::serve(listener, routes).into_future());
+    client(&[&url]).drain("rack 1/a?#").await.unwrap();
+}
+
+#[tokio::test]
+async fn mutated_answers_neither_panic_nor_hang() {
+    let (url, listener) = silent().await;
+    tokio::spawn(async move {
+        let body = r#"{"batch_id": 7, "state": "published", "public_inputs": ["0x00"], "proof": "0x", "detail": "é"}"#;
+        for mut rng in (0..).map(rand_chacha::ChaCha8Rng::seed_from_u64) {
+            let (status, length) = ([200, 404, 429, 503][rng.random_range(0..4)], body.len());
+            let head = format!("HTTP/1.1 {status} \r\nretry-after: {}\r\ncontent-length: {length}", u64::MAX);
+            let mut answer = format!("{head}\r\nconnection: close\r\n\r\n{body}").into_bytes();
+            let at = rng.random_range(0..answer.len());
+            answer[at] = rng.random();
+            let (mut stream, _) = listener.accept().await.unwrap();
+            let _ = stream.read(&mut [0; 1024]).await;
+            let _ = stream.write_all(&answer).await;
+        }
+    });
+    let client = client(&[&url]).with_patience(Duration::from_millis(500));
+    for _ in 0..10 {
+        futures::future::join_all((0..100).map(|_| client.batch(7))).await;
+    }
 }
