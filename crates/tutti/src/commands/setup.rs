@@ -4,7 +4,9 @@ use std::io::{IsTerminal, stdin};
 use std::path::PathBuf;
 use std::sync::Arc;
 
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, ensure};
+use procfs::Current;
+use rustix::process::{DumpableBehavior, set_dumpable_behavior};
 use tutti_keys::Secrecy;
 
 use crate::keys::{self, Keys};
@@ -42,6 +44,9 @@ impl Options {
         let credentials = self.credentials.unwrap_or_else(|| self.dir.join(local::CREDENTIALS));
         keys::ensure_credentials(&credentials)?;
         let secrecy = if self.insecure_test_keys { Secrecy::TestSeed } else { Secrecy::Real };
+        if secrecy == Secrecy::Real {
+            keep_memory_private()?;
+        }
         let keys = Keys::make(&store, &self.circuit, secrecy, circuits).await?;
 
         println!("Made keys for {keys}.");
@@ -56,6 +61,16 @@ impl Options {
         println!("\nA worker with one slice that also stands in needs --memory {least}, and is fastest with {most}.");
         Ok(())
     }
+}
+
+/// A crash or a SIGQUIT would write the secrets to a core dump. This also shuts out the user's other processes.
+fn keep_memory_private() -> Result<()> {
+    if procfs::Meminfo::current().is_ok_and(|memory| memory.swap_total > 0) {
+        eprintln!(
+            "This machine has swap, which could keep a copy of the secrets. To rule that out, `swapoff -a` first."
+        );
+    }
+    set_dumpable_behavior(DumpableBehavior::NotDumpable).context("cannot turn off core dumps")
 }
 
 fn ask_for_curve() -> Result<CurveName> {

@@ -1,6 +1,7 @@
 //! Real keys from `tutti setup`, their stores, and the API's TLS.
 
 use std::net::TcpListener;
+use std::os::unix::process::ExitStatusExt;
 use std::process::{Command, Stdio};
 
 use rustix::process::Signal;
@@ -23,6 +24,19 @@ fn setup_needs_a_curve_draws_new_secrets_and_overwrites_nothing() {
     fails_saying(&mut tutti(test.path(), &format!("setup {TINY}")), "--curve bls12-381");
     let insecure = format!("setup --curve bls12-381 --insecure-test-keys {TINY}");
     assert!(succeeds(&mut tutti(test.path(), &insecure)).contains("INSECURE"));
+}
+
+#[tokio::test]
+async fn a_setup_that_crashes_leaves_no_core_dump() {
+    let dir = Folder::new();
+    let script = r#"ulimit -c hard && exec "$0" setup --curve bn254 --circuit random --slices 4096 --rows-log2 12"#;
+    let mut setup = Command::new("bash");
+    setup.args(["-c", script, env!("CARGO_BIN_EXE_tutti")]).current_dir(dir.path()).stderr(Stdio::null());
+    let mut setup = Running(setup.spawn().unwrap());
+    eventually("the secrets are in use", async || dir.path().join("keys/objects").exists()).await;
+    signal(setup.0.id(), Signal::ABORT);
+    let status = setup.0.wait().unwrap();
+    assert!(status.signal().is_some() && !status.core_dumped(), "{status}");
 }
 
 #[tokio::test]
