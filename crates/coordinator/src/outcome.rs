@@ -8,9 +8,11 @@ use tutti_scheduler::Outcome;
 
 /// With this many, a receipt still fits in one of the ledger's values.
 pub(crate) const PUBLIC_INPUTS_MAX: u32 = 3000;
+/// A circuit's reason may be of any length. An outcome too large for the ledger would hold up every later one for good.
+const REASON_BYTES_MAX: usize = 4096;
 
 /// What a batch cost, as its last leader saw it.
-#[derive(Clone, Debug, Serialize)]
+#[derive(Clone, Debug, Default, Serialize)]
 pub(crate) struct Stats {
     #[serde(flatten)]
     pub intake: Intake,
@@ -41,7 +43,10 @@ pub(crate) fn encode(id: BatchId, outcome: &Outcome, public_inputs: &[[u8; 32]],
             let inputs: Vec<_> = public_inputs.iter().map(|word| hex(word)).collect();
             json!({"batch_id": id, "state": "published", "public_inputs": inputs, "proof": hex(proof), "stats": stats})
         }
-        Outcome::Failure(reason) => json!({"batch_id": id, "state": "failed", "reason": reason, "stats": stats}),
+        Outcome::Failure(reason) => {
+            let reason = &reason[..reason.floor_char_boundary(REASON_BYTES_MAX)];
+            json!({"batch_id": id, "state": "failed", "reason": reason, "stats": stats})
+        }
     };
     json.to_string().into()
 }
@@ -51,4 +56,24 @@ pub fn lost_in_restore(id: BatchId) -> Bytes {
     let reason = "the ledger was restored from a backup that does not hold this batch; \
                   a receipt that was published for this id before is still valid, and otherwise submit it again";
     json!({"batch_id": id, "state": "failed", "reason": reason}).to_string().into()
+}
+
+#[cfg(test)]
+mod tests {
+    use tutti_ledger::{Ledger, NewBatch, Options, store::MemoryStore};
+
+    use super::*;
+
+    #[tokio::test]
+    async fn the_ledger_takes_the_largest_outcomes() {
+        let ledger = Ledger::new(std::sync::Arc::new(MemoryStore::default()), Options::default());
+        let term = ledger.campaign("a", "a").await;
+        let outcomes = [Outcome::Failure("\0€".repeat(1 << 20)), Outcome::Proof(vec![0; 2048].into())];
+        for (id, outcome) in (1..).zip(outcomes) {
+            let (body, digest) = (Bytes::new(), tutti_ledger::digest(&[]));
+            term.accept(NewBatch { job: id, idempotency_key: None, digest, body, accepted_at_ms: 0 }).await.unwrap();
+            let json = encode(id, &outcome, &[[0; 32]; PUBLIC_INPUTS_MAX as usize], &Stats::default());
+            assert_eq!(term.publish(id, json).await, Ok(()));
+        }
+    }
 }
