@@ -113,8 +113,9 @@ impl Leader {
                 Outcome::Failure(reason) => warn!(batch = id, reason, "failed"),
             }
             leader.node.metrics.concluded(&outcome, &stats);
+            let id = leader.last_published_after(id).await;
             leader.node.note_published(id);
-            leader.handle(Event::Published { id: leader.last_published_after(id).await });
+            leader.handle(Event::Published { id });
         });
     }
 
