@@ -61,6 +61,10 @@ pub async fn run(options: Options, catalog: Arc<dyn Catalog>) -> anyhow::Result<
     let (mut interrupt, mut terminate) = (signal(SignalKind::interrupt())?, signal(SignalKind::terminate())?);
     info!(name = node.name, api = %options.api, listen = %options.listen, "serving");
 
+    if !options.api_tls && !options.api.ip().is_loopback() {
+        warn!("the API is plain HTTP, so the token can be read on the network; give --api-tls");
+    }
+
     tokio::spawn(links::serve(node.clone(), node_listener, acceptor));
     tokio::spawn(node.clone().follow_outcomes());
     if !options.ledger.is_empty() {
