@@ -21,6 +21,8 @@ use crate::leader::{Leader, NotSaved, Upload};
 use crate::node::Node;
 
 const IDEMPOTENCY_KEY: &str = "idempotency-key";
+/// Names the term for which a standby has forwarded an upload.
+const EPOCH: &str = "tutti-epoch";
 const KEY_BYTES_MAX: usize = 255;
 /// How long a request whose fate is in doubt waits for a leader that can settle it.
 const DOUBT_TIME_MAX: Duration = Duration::from_secs(15);
@@ -45,21 +47,23 @@ async fn receive(node: &Node, request: Request, is_forwarded: bool) -> Result<Re
     {
         return repeat(id, digest, node.uploads.stream(body, |_| ()).await?);
     }
-    let (body, digest, _room) = node.uploads.read(body).await?;
+    let (body, digest, room) = node.uploads.read(body).await?;
     let idempotency_key = key.unwrap_or_else(|| format!("tutti-{:032x}", rand::random::<u128>()));
-    deliver(node, Upload { idempotency_key, body, digest, began }, is_forwarded).await
+    let upload = Upload { idempotency_key, body, digest, began, room: room.into() };
+    if is_forwarded { save_forwarded(node, &upload, &head.headers).await } else { deliver(node, &upload).await }
 }
 
 /// Puts an upload to the leader, and to the next if that one is lost.
-async fn deliver(node: &Node, upload: Upload, is_forwarded: bool) -> Result<Response, Problem> {
+async fn deliver(node: &Node, upload: &Upload) -> Result<Response, Problem> {
     // The last epoch that may have saved the upload. Only an id, or a later epoch's refusal, ends the doubt.
     let mut doubt: Option<u64> = None;
     let mut deadline = Instant::now() + LEADER_WAIT_MAX;
     loop {
         let (epoch, answer) = match forward::route(node).await {
-            Ok(Some(Route::Here(leader))) => (leader.term.epoch(), save(node, &leader, &upload).await),
-            Ok(Some(Route::There(seat))) if !is_forwarded => {
+            Ok(Some(Route::Here(leader))) => (leader.term.epoch(), save(node, &leader, upload).await),
+            Ok(Some(Route::There(seat))) => {
                 let request = http::Request::post("/v1/batches").header(IDEMPOTENCY_KEY, &upload.idempotency_key);
+                let request = request.header(EPOCH, seat.epoch);
                 let answer = timeout(FORWARD_TIME_MAX, forward::ask(node, &seat, request, upload.body.clone())).await;
                 (seat.epoch, answer.unwrap_or(Err(Unanswered::InDoubt)))
             }
@@ -74,12 +78,8 @@ async fn deliver(node: &Node, upload: Upload, is_forwarded: bool) -> Result<Resp
             }
             Ok(_) | Err(Unanswered::Undelivered) => {}
         }
-        if is_forwarded || Instant::now() >= deadline {
-            return match doubt {
-                Some(_) => Ok(HangUp.into_response()),
-                None if is_forwarded => Err(forward::misdirected()),
-                None => Err(forward::no_leader()),
-            };
+        if Instant::now() >= deadline {
+            return doubt.map(|_| HangUp.into_response()).ok_or_else(forward::no_leader);
         }
         sleep(LOOK_PERIOD).await;
     }
@@ -88,6 +88,17 @@ async fn deliver(node: &Node, upload: Upload, is_forwarded: bool) -> Result<Resp
 /// A 503 may mean only that the leader could not read the ledger, so it tells nothing of an earlier attempt.
 fn ends_doubt(answer: &Response, is_later_epoch: bool) -> bool {
     answer.status().is_success() || (is_later_epoch && answer.status() != StatusCode::SERVICE_UNAVAILABLE)
+}
+
+/// Saves an upload only in the term that the standby meant. If a later term took one that was held up on its way, it
+/// could save what that same term has refused, and the client would have been told that nothing was saved.
+async fn save_forwarded(node: &Node, upload: &Upload, headers: &HeaderMap) -> Result<Response, Problem> {
+    match forward::route(node).await {
+        Ok(Some(Route::Here(leader))) if headers.get(EPOCH) == Some(&leader.term.epoch().into()) => {
+            Ok(save(node, &leader, upload).await.unwrap_or_else(|_| HangUp.into_response()))
+        }
+        _ => Err(forward::misdirected()),
+    }
 }
 
 async fn save(node: &Node, leader: &Arc<Leader>, upload: &Upload) -> Result<Response, Unanswered> {

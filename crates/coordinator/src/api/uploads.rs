@@ -1,12 +1,13 @@
 //! Reading batches from clients, within a fixed amount of memory however many send at once.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use axum::body::{Body, HttpBody};
 use axum::http::StatusCode;
 use bytes::Bytes;
 use futures::StreamExt;
-use tokio::sync::{Semaphore, SemaphorePermit};
+use tokio::sync::{OwnedSemaphorePermit, Semaphore, SemaphorePermit};
 use tokio::time::{Instant, timeout, timeout_at};
 use tutti_circuit::BatchError;
 use tutti_ledger::Digest;
@@ -25,14 +26,14 @@ const UPLOAD_BYTES_PER_S_MIN: f64 = 50e3;
 
 pub(crate) struct Uploads {
     batch_bytes_max: usize,
-    room: Semaphore,
+    room: Arc<Semaphore>,
     units: u32,
 }
 
 impl Uploads {
     pub fn new(batch_bytes_max: usize) -> Self {
         let units = units(batch_bytes_max.saturating_mul(LARGEST_AT_ONCE).max(ROOM_BYTES_MIN));
-        Uploads { batch_bytes_max, room: Semaphore::new(units as usize), units }
+        Uploads { batch_bytes_max, room: Semaphore::new(units as usize).into(), units }
     }
 
     /// Waits for the uploads under way to be answered, and lets no more begin.
@@ -41,9 +42,10 @@ impl Uploads {
     }
 
     /// A whole body with its digest. Keep the permit for as long as the body.
-    pub(super) async fn read(&self, body: Body) -> Result<(Bytes, Digest, SemaphorePermit<'_>), Problem> {
+    pub(super) async fn read(&self, body: Body) -> Result<(Bytes, Digest, OwnedSemaphorePermit), Problem> {
         let bytes = self.declared_bytes(&body)?;
-        let Ok(Ok(permit)) = timeout(WAIT_FOR_ROOM_MAX, self.room.acquire_many(units(bytes))).await else {
+        let room = self.room.clone().acquire_many_owned(units(bytes));
+        let Ok(Ok(permit)) = timeout(WAIT_FOR_ROOM_MAX, room).await else {
             return Err(Problem::passing(StatusCode::TOO_MANY_REQUESTS, "batch not saved: too many uploads at once"));
         };
         let mut whole = Vec::with_capacity(bytes);

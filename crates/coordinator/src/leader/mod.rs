@@ -11,7 +11,7 @@ use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::{Duration, Instant, SystemTime};
 
 use bytes::Bytes;
-use tokio::sync::Notify;
+use tokio::sync::{Notify, OwnedSemaphorePermit};
 use tracing::info;
 use tutti_circuit::BatchError;
 use tutti_ledger::{Accepted, BatchId, Digest, NewBatch, Term};
@@ -58,6 +58,8 @@ pub(crate) struct Upload {
     pub body: Bytes,
     pub digest: Digest,
     pub began: Instant,
+    /// Its share of the memory for uploads. A save goes on when its client hangs up, so the share must go with it.
+    pub room: Arc<OwnedSemaphorePermit>,
 }
 
 /// How the cluster is doing.
@@ -121,7 +123,7 @@ impl Leader {
     }
 
     async fn offer_and_save(self: &Arc<Self>, upload: Upload) -> Result<Accepted, NotSaved> {
-        let Upload { idempotency_key, body, digest, began } = upload;
+        let Upload { idempotency_key, body, digest, began, room: _room } = upload;
         let (job, accepted_at_ms) = (JobId(rand::random()), unix_ms().saturating_sub(ms_since(began)));
         let mut intake = Intake { upload_ms: Some(ms_since(began)), ..Intake::default() };
 

@@ -7,6 +7,7 @@ mod bytes_sent;
 mod circom;
 mod commands;
 mod dashboard;
+mod forwarding;
 mod javascript;
 mod keys;
 mod lifecycle;

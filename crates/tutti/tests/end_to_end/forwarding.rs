@@ -1,0 +1,31 @@
+//! What a coordinator does with a batch that a standby has passed on.
+
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tutti_wire::Connector;
+use tutti_wire::credentials::{Identity, Role};
+
+use crate::support::*;
+
+/// Plays a standby that takes the coordinator for the leader of `epoch`, and returns the answer's status.
+async fn forward(cluster: &Cluster, epoch: u64, batch: &[u8]) -> String {
+    let identity = Identity::load(&cluster.dir().join("credentials"), Role::Coordinator).unwrap();
+    let address = cluster.flag("coordinator-0", "--listen");
+    let mut stream = Connector::new(&identity).unwrap().connect(&address).await.unwrap();
+    let head = format!("POST /v1/batches HTTP/1.1\r\ntutti-epoch: {epoch}\r\ncontent-length: {}\r\n\r\n", batch.len());
+    stream.write_all(&[head.as_bytes(), batch].concat()).await.unwrap();
+    stream.flush().await.unwrap();
+    let mut start = [0; "HTTP/1.1 202".len()];
+    stream.read_exact(&mut start).await.unwrap();
+    String::from_utf8_lossy(&start["HTTP/1.1 ".len()..]).into()
+}
+
+/// The standby may since have asked the new term, and passed its refusal on to the client.
+#[tokio::test]
+async fn a_batch_that_was_held_up_until_a_later_term_is_not_saved() {
+    let cluster = Cluster::start(TINY).await;
+    let (batch, epoch) = (cluster.generate(1), cluster.client.status().await.unwrap().more["epoch"].as_u64().unwrap());
+    assert_eq!(forward(&cluster, epoch - 1, &batch).await, "421");
+    assert_eq!(cluster.client.status().await.unwrap().more["last_accepted"], 0);
+    assert_eq!(forward(&cluster, epoch, &batch).await, "202");
+    cluster.proof(1).await;
+}
