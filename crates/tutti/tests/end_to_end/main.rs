@@ -13,4 +13,5 @@ mod keys;
 mod lifecycle;
 mod monitoring;
 mod on_chain;
+mod strangers;
 mod support;

@@ -1,0 +1,170 @@
+//! Every port against callers with no credentials, and every route against damaged requests.
+
+use std::os::unix::fs::PermissionsExt;
+use std::process::{Command, Stdio};
+use std::time::Duration;
+
+use rand::seq::IndexedRandom;
+use rand::{Rng, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+use rustix::process::{Resource, Rlimit, Signal, getrlimit, setrlimit};
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::net::TcpStream;
+use tokio::task::JoinSet;
+use tokio::time::timeout;
+use tutti_ledger::Address;
+
+use crate::support::*;
+
+const ROUTES: [&str; 12] = [
+    "POST /v1/batches",
+    "GET /v1/batches/1?wait=0.001",
+    "GET /v1/batches/18446744073709551615",
+    "GET /v1/batches/1/timeline",
+    "GET /v1/outcomes?after=0&limit=9",
+    "GET /v1/outcomes?after=18446744073709551615&limit=18446744073709551615",
+    "GET /v1/outcomes/stream?after=0",
+    "GET /v1/key",
+    "GET /v1/status",
+    "HEAD /v1/cluster",
+    "POST /v1/workers/nobody%ff/drain",
+    "POST /v1/workers/nobody/drain",
+];
+
+/// More than a coordinator or a guard has seats for.
+const IDLERS: usize = 600;
+
+fn request(route: &str, token: &str, body: &[u8], rng: &mut impl Rng) -> Vec<u8> {
+    let (length, key) = (body.len(), rng.random::<u8>());
+    let (framing, end) = match rng.random() {
+        true => (format!("content-length: {length}\r\n\r\n"), ""),
+        false => (format!("transfer-encoding: chunked\r\n\r\n{length:x}\r\n"), "\r\n0\r\n\r\n"),
+    };
+    let headers = format!("idempotency-key: {key}\r\nlast-event-id: 0\r\nauthorization: Bearer {token}\r\n");
+    [format!("{route} HTTP/1.1\r\n{headers}{framing}").as_bytes(), body, end.as_bytes()].concat()
+}
+
+/// Changes a few bytes, mostly near the start and mostly into ones that mean something.
+fn mutate(mut bytes: Vec<u8>, rng: &mut impl Rng) -> Vec<u8> {
+    for _ in 0..rng.random_range(0..4) {
+        let reach = *[40, 120, bytes.len()].choose(rng).unwrap();
+        let at = rng.random_range(0..reach.min(bytes.len()));
+        let byte = if rng.random_bool(0.7) { *b"0199-.e%/?&=: \r\n".choose(rng).unwrap() } else { rng.random() };
+        let (removed, added) = (rng.random_range(0..2), *[0, 1, 1, 1, 30].choose(rng).unwrap());
+        bytes.splice(at..at + removed, std::iter::repeat_n(byte, added));
+    }
+    bytes
+}
+
+/// The start of the answer. A damaged request may rightly be waited on, so after a moment this hangs up.
+async fn exchange(address: String, request: Vec<u8>) -> String {
+    let (mut stream, mut answer) = (TcpStream::connect(address).await.unwrap(), Vec::with_capacity(4096));
+    let _ = stream.write_all(&request).await;
+    let _ = timeout(Duration::from_secs(1), stream.read_buf(&mut answer)).await;
+    String::from_utf8_lossy(&answer).into()
+}
+
+/// Sends `count` damaged requests, and returns the answers.
+async fn fuzz(address: &str, token: &str, batch: &[u8], count: u64) -> Vec<String> {
+    let (mut pending, mut answers) = (JoinSet::new(), Vec::new());
+    for mut rng in (0..count).map(ChaCha8Rng::seed_from_u64) {
+        let request = request(ROUTES.choose(&mut rng).unwrap(), token, batch, &mut rng);
+        pending.spawn(exchange(address.into(), mutate(request, &mut rng)));
+        if pending.len() >= 100 {
+            answers.push(pending.join_next().await.unwrap().unwrap());
+        }
+    }
+    [answers, pending.join_all().await].concat()
+}
+
+fn members(cluster: &Cluster) -> Vec<Address> {
+    cluster.flag("ledger-0", "--members").split(',').map(|member| member.parse().unwrap()).collect()
+}
+
+fn assert_unharmed(cluster: &Cluster) {
+    for name in cluster.names("") {
+        assert!(!has_ended(cluster.pid(&name)) && !cluster.log(&name).contains("panicked"), "{name} was harmed");
+    }
+}
+
+#[tokio::test]
+async fn damaged_requests_harm_no_coordinator() {
+    let cluster = Cluster::start(&format!("{TINY} --coordinators 3")).await;
+    cluster.prove(1).await;
+    let batch = cluster.generate(2);
+    for coordinator in cluster.names("coordinator") {
+        let answers = fuzz(&cluster.flag(&coordinator, "--api"), cluster.token(), &batch, 3000).await;
+        let count = |status: &str| answers.iter().filter(|answer| answer.starts_with(status)).count();
+        assert!(["200", "202", "400", "404"].iter().all(|status| count(&format!("HTTP/1.1 {status}")) > 0));
+        assert_eq!(count("HTTP/1.1 5"), count("HTTP/1.1 503"));
+    }
+    // Whatever was saved has its outcome, since a later batch has.
+    cluster.prove(3).await;
+    assert_unharmed(&cluster);
+}
+
+#[tokio::test]
+async fn a_stranger_on_any_port_gets_nothing_and_stalls_nothing() {
+    let mut cluster = Cluster::start(&format!("{TINY} --coordinators 3")).await;
+    let of_coordinators = |flag| cluster.names("coordinator").iter().map(|name| cluster.flag(name, flag)).collect();
+    let of_member =
+        |at: Address| [at.client_port, at.peer_port, at.guard_port].map(|port| format!("{}:{port}", at.host));
+    let of_members = members(&cluster).into_iter().flat_map(of_member).collect();
+    let addresses: [Vec<String>; 3] = [of_coordinators("--api"), of_coordinators("--listen"), of_members];
+
+    let limit = getrlimit(Resource::Nofile);
+    setrlimit(Resource::Nofile, Rlimit { current: limit.maximum, ..limit }).unwrap();
+    let (batch, mut idlers) = (cluster.generate(1), Vec::new());
+    for address in addresses.concat() {
+        let answers = fuzz(&address, &"0".repeat(64), &batch, 300).await;
+        assert!(answers.iter().all(|answer| !answer.starts_with("HTTP/1.1 2") || answer.contains("text/html")));
+        for _ in 0..IDLERS {
+            idlers.push(TcpStream::connect(&address).await.unwrap());
+        }
+    }
+
+    // Nodes and clients still get in.
+    for name in ["worker-0", "worker-1", "coordinator-0"] {
+        cluster.end(name, Signal::KILL).await;
+        cluster.restart(name, &[]);
+    }
+    cluster.ready().await;
+    assert_eq!(cluster.prove(1).await.batch_id, 1);
+    assert_unharmed(&cluster);
+}
+
+#[tokio::test]
+async fn only_the_ledgers_own_certificate_opens_etcd() {
+    const FETCH: &str = "import ssl, sys, urllib.request as http
+tls = ssl._create_unverified_context()
+if sys.argv[2]: tls.load_cert_chain(sys.argv[2] + '/cert.pem', sys.argv[2] + '/key.pem')
+http.build_opener(http.ProxyHandler({}), http.HTTPSHandler(context=tls)).open(sys.argv[1] + '/version').read()";
+    let cluster = Cluster::start(&format!("{TINY} --coordinators 3")).await;
+    let member = &members(&cluster)[0];
+    for url in [member.client_url(), member.peer_url()] {
+        let opens = |folder| {
+            let mut fetch = Command::new(python());
+            fetch.args(["-c", FETCH, &url, folder]).current_dir(cluster.dir().join("credentials"));
+            fetch.stderr(Stdio::null()).status().unwrap().success()
+        };
+        assert_eq!(["", "worker", "coordinator", "ledger"].map(opens), [false, false, false, true], "{url}");
+    }
+}
+
+#[tokio::test]
+async fn secrets_are_for_their_owner_alone() {
+    let cluster = Cluster::start(&format!("{TINY} --coordinators 3 --log-level debug")).await;
+    cluster.prove(1).await;
+    assert!(cluster.names("").iter().all(|name| !cluster.argv(name).concat().contains(cluster.token())));
+    let (mut paths, mut secrets) = (vec![cluster.dir().to_owned()], 0);
+    while let Some(path) = paths.pop() {
+        paths.extend(path.read_dir().into_iter().flatten().map(|entry| entry.unwrap().path()));
+        let text = std::fs::read_to_string(&path).unwrap_or_default();
+        // The test itself has put the launcher's greeting, with its link to the dashboard, in up.log.
+        if (text.contains(cluster.token()) || text.contains("PRIVATE KEY")) && !path.ends_with("up.log") {
+            assert_eq!(path.metadata().unwrap().permissions().mode() & 0o077, 0, "{}", path.display());
+            secrets += 1;
+        }
+    }
+    assert!(secrets >= 10);
+}
