@@ -31,6 +31,11 @@ worker now has about four threads, and a test counts them.
 
 With that, 1,000 workers and 1,024 slices of 2^10 rows were ready in 3.3 s and 1.6 s (two runs, on a busy 32-core host).
 
+`up` first called a cluster ready once the leader said so. On a loaded machine a test resumed three coordinators, killed
+one ledger member, and the ledger stopped. After a full stop only the best two members start, and the third was still
+joining: the test had killed one of two voters. We left the test alone. `up` now also waits until all three members work
+and every coordinator answers, so `cluster.json` means that any one fault is survivable.
+
 ## Memory
 A worker's own default budget suits a machine to itself. Under `up` each gets an even share of half of the machine, within
 what the prover says that it needs and can use. The total is capped at 56,000 MiB, so that a thousand workers have a budget

@@ -80,6 +80,8 @@ pub struct Cluster {
     pub client: Client,
     /// In the order of the description's.
     processes: Vec<Process>,
+    /// The replicated ledger, unless it is embedded.
+    ledger: Option<tutti_guard::Cluster>,
     _ports: Vec<ports::Port>,
     _lock: File,
 }
@@ -113,13 +115,15 @@ impl Cluster {
             processes: plan.nodes()?,
         };
         let client = description.client()?;
-        let mut cluster = Cluster { dir, keys, description, client, processes: Vec::new(), _ports: ports, _lock: lock };
+        let ledger = (launch.ports.len() > 1).then(|| tutti_guard::Cluster { members: launch.members(), credentials });
+        let mut cluster =
+            Cluster { dir, keys, description, client, processes: Vec::new(), ledger, _ports: ports, _lock: lock };
         let spinner = progress::spinner("Starting the nodes, and waiting until the workers hold their keys");
         for node in &mut cluster.description.processes {
             cluster.processes.push(Process::start(node)?);
         }
-        if launch.ports.len() > 1 && !launch.ledger_made {
-            tutti_guard::init(&tutti_guard::Cluster { members: launch.members(), credentials }).await?;
+        if let Some(ledger) = cluster.ledger.as_ref().filter(|_| !launch.ledger_made) {
+            tutti_guard::init(ledger).await?;
             launch.ledger_made = true;
             launch.save(&cluster.dir)?;
         }
@@ -127,21 +131,33 @@ impl Cluster {
         Ok(cluster)
     }
 
-    /// Waits until every worker is connected and holds its keys, then writes `cluster.json`. `tell` hears what it waits for.
+    /// Waits until every node works and every worker holds its keys, then writes `cluster.json`. `tell` hears what it waits for.
     pub async fn ready(&mut self, tell: impl Fn(String)) -> Result<()> {
-        let client = self.client.clone().with_patience(Duration::from_secs(1));
         loop {
             if let Some((node, status)) = self.newly_ended().first() {
                 bail!("{} ended ({status}). The end of {}:\n{}", node.name, node.log.display(), log_tail(&node.log));
             }
-            match client.status().await {
-                Ok(status) if status.ready && status.admitting => break,
-                Ok(status) => tell(status.problems.first().cloned().unwrap_or_default()),
-                Err(_) => tell("no coordinator leads yet".into()),
+            match self.hindrance().await? {
+                Some(hindrance) => tell(hindrance),
+                None => break,
             }
             tokio::time::sleep(READY_POLL).await;
         }
         files::publish_json(&self.dir.join(description::FILE), &self.description)
+    }
+
+    /// Why the cluster is not whole yet. It admits batches with less, but then one fault could stop it.
+    async fn hindrance(&self) -> Result<Option<String>> {
+        match self.client.clone().with_patience(Duration::from_secs(1)).status().await {
+            Ok(status) if status.ready && status.admitting => {}
+            Ok(status) => return Ok(Some(status.problems.first().cloned().unwrap_or_default())),
+            Err(_) => return Ok(Some("no coordinator leads yet".into())),
+        }
+        if let Some(url) = self.client.unreachable().await.first() {
+            return Ok(Some(format!("the coordinator at {url} does not answer yet")));
+        }
+        let Some(ledger) = &self.ledger else { return Ok(None) };
+        Ok(tutti_guard::status(ledger).await?.iter().find(|member| !member.works).map(ToString::to_string))
     }
 
     /// The nodes of one role, each with the index that the other methods take.
