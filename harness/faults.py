@@ -265,6 +265,31 @@ def outvote_the_witness(disk, dealer):
     witness.start()
 
 
+def interrupt_rejoin(disk, dealer):
+    """While one member is catching up from a bad disk, it and others are killed, again and again."""
+    [member] = dealer.strike(dealer.member())
+    kill([member])
+    member.swap_disk(disk)
+    for _ in range(4):
+        start(dealer.cluster.ledgers)
+        time.sleep(dealer.random.uniform(0, 1.5))
+        kill(dealer.random.sample(dealer.cluster.ledgers, dealer.random.randint(1, 3)))
+
+
+def overload(dealer):
+    """Clients that ignore Retry-After."""
+    clients, until = dealer.clients, time.monotonic() + 4
+    batch, _ = clients.supply.valid(), dealer.strike(dealer.cluster.coordinators)
+
+    def hammer(at):
+        while time.monotonic() < until:
+            clients.api.post(at, batch, clients.new_key() if at % 2 else None)
+            time.sleep(0.05)
+
+    for thread in [clients.spawn(hammer, at) for at in range(32)]:
+        thread.join()
+
+
 def flood(dealer):
     nodes, stopped = dealer.strike(dealer.cluster.coordinators + dealer.cluster.ledgers), threading.Event()
     ports = [port for node in nodes for port in node.ports]
@@ -326,6 +351,8 @@ OTHER_FAULTS = {
     "ledger-pause-two": partial(pause, Dealer.two_members),
     "ledger-kill-two": partial(restart, Dealer.two_members, "kept"),
     **{f"ledger-outvote-{disk}": partial(outvote_the_witness, disk) for disk in ("empty", "old")},
+    **{f"ledger-interrupted-{disk}": partial(interrupt_rejoin, disk) for disk in DISKS},
+    "overload": overload,
     "workers-outage": lose_most_workers,
     **{f"everything-{disk}-disk": partial(lose_everything, disk) for disk in DISKS},
     **{f"cut-leader-{way}": partial(partition, Dealer.leader, everyone, way) for way in WAYS},
