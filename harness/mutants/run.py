@@ -4,10 +4,12 @@
 usage: run.py [MUTANT...]     Exits 0 only if each is caught, or survives, as expected. All is kept in target/mutants.
 """
 
+import os
 import re
 import shutil
 import subprocess
 import sys
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 HERE = Path(__file__).resolve().parent
@@ -33,9 +35,10 @@ def main(names):
     shutil.rmtree(tree, ignore_errors=True)
     SCRATCH.mkdir(parents=True, exist_ok=True)
     subprocess.run(["git", "clone", "--quiet", ROOT, tree], check=True)
-    for name in names:
-        patches, faults, expected = MUTANTS[name]
-        broken = judge(name, build(name, tree, patches), faults)
+    with ThreadPoolExecutor(max(1, os.cpu_count() // 4)) as pool:
+        verdicts = {name: pool.submit(judge, name, build(name, tree, MUTANTS[name][0]), MUTANTS[name][1]) for name in names}
+    for name, verdict in verdicts.items():
+        broken, expected = verdict.result(), MUTANTS[name][2]
         surprises += not (broken & expected if expected else not broken)
         print(f"{name}: {f'caught, by {sorted(broken)}' if broken else 'survived'} (expected: {expected})", flush=True)
     return 1 if surprises else 0
