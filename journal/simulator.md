@@ -1,0 +1,60 @@
+# The simulator
+
+Real processes give a few hundred faults an hour, and none of them twice. The scheduler's bugs are in the corners where
+three things go wrong at once, so it needed millions of faults and a way to see one again.
+
+    cargo run --release -p tutti-simulator -- chaos --seeds 10000
+    cargo run --release -p tutti-simulator -- replay 8371
+
+## What is real
+The scheduler, every worker's agenda, their messages' encoding, and the ledger's logic with its elections. The prover
+and the combiner are models: a piece is a hash of what the real one depends on, and a wrong one is noticed no sooner
+than the real combiner could. The daemons, TLS, etcd and its guard are not there; the fault harness covers those.
+
+The worker's half of the conversation lives in the scheduler's crate for this reason. Had it been part of the daemon,
+the simulator would have tested a copy, and several of the bugs below were on that side.
+
+## One clock or two
+The ledger is async. Running everything as tokio tasks on paused time would be simplest, but tokio's timers tick in
+milliseconds, and a step of an MSM at 2^16 rows is three. So workers and links are plain state on a queue of timed
+steps, and only the ledger's calls are tasks, on a paused clock that the queue keeps in step. A seed takes about 17 ms
+of one core; 3,000 run with the tests.
+
+## What a seed draws
+1 to 16 slices on 1 to 33 workers (`--workers` sets any size), one or three coordinators, MSMs of 1 to 200 ms, nominal
+costs that are wrong by up to four times, and tight or loose limits. Valid and invalid batches, one by one or all at
+once. Workers are killed (with or without their disks, with or without closing their connections), paused, cut off,
+slowed and drained, their keys rot, and they lie in six ways. Leaders are killed, paused and cut off from the store,
+which makes rivals. Messages are delayed and repeated, and reports overtake each other; orders on one connection keep
+their order, as TLS ensures. The store fails, fills, and applies writes late or twice. Each seed uses only some kinds
+of fault, so that the loud ones do not hide the quiet ones.
+
+## What is checked
+| | |
+|---|---|
+| P1 | an id belongs to one batch and gets an outcome; after the faults, every worker is ready again and holds no run |
+| P2 | each proof equals the one worked out from the batch and the id alone |
+| P3 | outcomes come in order and never change; no deposed leader moves the ledger |
+| P4 | no worker writes more than 4,096 bytes for a slice |
+| P5 | no process computes an MSM twice, and no leader asks for a reply that it has |
+| P6 | the backlog and everybody's memory stay bounded; an idle leader admits nothing once too many have been away for 7 s |
+| P8 | no valid batch fails, none fails on one worker's word, and only a process that lied is quarantined |
+
+P4 and P5 are waived once a worker has lied. P7 has tests of its own, on the virtual clock. With the fencing or the
+verification left out, the checks must fail, and a test sees that they do.
+
+## What it found
+The first 10,000 seeds had 50 failures, from code that would have passed any test we had thought of. None was a wrong
+proof: verifying before publishing leaves the scheduler only ways to be slow or stuck.
+
+| Seeds | Bug |
+|---|---|
+| 471 | a worker whose prover failed was asked again for ever |
+| 1675, 7653 | a sole holder that lost its key while draining or in doubt was never told to fetch it |
+| 4723, 8300 | a key that arrived during a change of leader was never counted |
+| 8371 | a batch that finished before an earlier id was forgotten too soon, so a new leader redid its MSMs |
+| 8095, 9514, 3589 | second opinions that could not be had (wrong-replies.md) |
+| 4940, 11090, 1659 | old news taken for life, and a loop of key evictions (byte-budget.md) |
+
+It missed two things that real processes showed: how wild timings are on an overloaded host (stragglers.md), and blame
+passing to a restarted worker (wrong-replies.md).
