@@ -18,6 +18,7 @@ const SLICE_REVIEWS_PER_BEAT: u32 = 3200;
 const TICKS_PER_BEAT_MIN: u32 = 3;
 const TICKS_PER_BEAT_MAX: u32 = 8;
 const TICK_MIN: Duration = Duration::from_millis(2);
+const TICK_MIN_PER_WORKER: Duration = Duration::from_micros(20);
 const TICK_IDLE: Duration = Duration::from_millis(200);
 const TICK_MAX: Duration = Duration::from_millis(400);
 
@@ -144,12 +145,16 @@ impl Scheduler {
         // A review looks at every slice, so a large circuit gets fewer.
         let reviews =
             (SLICE_REVIEWS_PER_BEAT / self.cluster.config.slices).clamp(TICKS_PER_BEAT_MIN, TICKS_PER_BEAT_MAX);
-        (self.beat() / reviews).clamp(TICK_MIN, TICK_MAX)
+        (self.beat() / reviews).min(TICK_MAX).max(self.tick_gap_min())
+    }
+
+    fn tick_gap_min(&self) -> Duration {
+        TICK_MIN.max(TICK_MIN_PER_WORKER * self.cluster.workers.len() as u32)
     }
 
     /// Brings the next tick forward. News that comes in a burst is then dealt with all together.
     fn tick_soon(&mut self) {
-        self.tick_at = self.tick_at.min(self.cluster.now + TICK_MIN);
+        self.tick_at = self.tick_at.min(self.cluster.now + self.tick_gap_min());
     }
 
     fn settle(&mut self) {
