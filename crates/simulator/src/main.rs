@@ -42,6 +42,9 @@ enum Command {
         /// The host's cores, if the workers share them.
         #[arg(long)]
         cores: Option<u32>,
+        /// Holders of each key besides the first.
+        #[arg(long)]
+        stand_ins: Option<u32>,
         #[arg(long, default_value_t = 200)]
         seeds: u64,
         /// Only the design in use.
@@ -62,9 +65,9 @@ fn main() -> ExitCode {
             println!("{scenario:?}");
             run(&scenario).map(drop)
         }
-        Command::Stragglers { slices, workers, real, cores, seeds, last } => {
+        Command::Stragglers { slices, workers, real, cores, stand_ins, seeds, last } => {
             let machines = Machines { cores, ..if real { Machines::REAL } else { Machines::SMALL } };
-            stragglers(Setup::new(slices, workers, machines), seeds, last)
+            stragglers(Setup { stand_ins, ..Setup::new(slices, workers, machines) }, seeds, last)
         }
         Command::Backlog => backlog(),
         Command::Scale => scale(),

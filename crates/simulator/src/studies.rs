@@ -43,6 +43,8 @@ pub struct Setup {
     pub workers: u32,
     /// What they run on.
     pub machines: Machines,
+    /// Holders of each key besides the first, if not the default.
+    pub stand_ins: Option<u32>,
     /// The design under test.
     pub tactics: Tactics,
 }
@@ -61,7 +63,7 @@ pub struct Trial {
 impl Setup {
     /// The default tactics on this cluster.
     pub fn new(slices: u32, workers: u32, machines: Machines) -> Setup {
-        Setup { slices, workers, machines, tactics: Tactics::default() }
+        Setup { slices, workers, machines, stand_ins: None, tactics: Tactics::default() }
     }
 
     /// Runs seeds `0..seeds`, each with the trouble at a moment of its own.
@@ -73,6 +75,7 @@ impl Setup {
     pub fn trial(&self, trouble: Trouble, seed: u64, is_traced: bool) -> Result<Trial, Violation> {
         let mut scenario = Scenario::calm(seed, self.slices, self.workers, self.machines, WARM_UPS + 1);
         scenario.config.tactics = self.tactics;
+        scenario.config.stand_ins = self.stand_ins.unwrap_or(scenario.config.stand_ins);
         scenario.coordinators = if trouble == Trouble::Leader { 3 } else { 1 };
         scenario.batches.iter_mut().for_each(|batch| batch.delay = self.machines.msm * 80);
         scenario.is_traced = is_traced && trouble == Trouble::Calm;

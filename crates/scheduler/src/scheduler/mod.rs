@@ -50,9 +50,9 @@ pub struct Scheduler {
     has_ended_batch: bool,
     placed_at: Duration,
     tick_at: Duration,
-    /// When the last proof ended, and how long after its start or after the end of the one before.
     proven_at: Duration,
-    proof_time: Duration,
+    /// What the last few proofs took, from their starts or from the end of the one before.
+    proof_times: [Duration; 4],
 }
 
 impl Scheduler {
@@ -69,7 +69,7 @@ impl Scheduler {
             placed_at: Duration::ZERO,
             tick_at: now,
             proven_at: now,
-            proof_time: Duration::ZERO,
+            proof_times: Default::default(),
         }
     }
 

@@ -89,7 +89,8 @@ impl Scheduler {
         self.cluster.allowance.settle(waste);
         let outcome = proof.outcome.expect("only a proof with an outcome is finished");
         if matches!(outcome, Outcome::Proof(_)) {
-            self.proof_time = self.cluster.now.saturating_sub(proof.started_at.max(self.proven_at));
+            self.proof_times.rotate_right(1);
+            self.proof_times[0] = self.cluster.now.saturating_sub(proof.started_at.max(self.proven_at));
             self.proven_at = self.cluster.now;
         }
         self.job_mut(key).expect("a proof has a job").stage = Stage::Finished(outcome, stats);

@@ -82,10 +82,12 @@ impl Scheduler {
         end.map_or(RETRY_UNKNOWN, |end| end.saturating_sub(self.cluster.now))
     }
 
-    /// The time until a place in the backlog is free, going by the pace of the last proof.
+    /// The time until a place in the backlog is free, going by the last few proofs.
     fn wait_for_outcome(&self) -> Duration {
         let since = self.proofs.first().map_or(self.cluster.now, |proof| proof.started_at.max(self.proven_at));
-        (since + self.proof_time).saturating_sub(self.cluster.now)
+        // The quickest, since one stalled proof says little of the next, and asking too soon costs only a refusal.
+        let quickest = self.proof_times.into_iter().filter(|time| !time.is_zero()).min().unwrap_or_default();
+        (since + quickest).saturating_sub(self.cluster.now)
     }
 
     fn problems(&self, summary: &Summary) -> Vec<String> {
