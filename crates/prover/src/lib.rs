@@ -1,7 +1,7 @@
 //! The prover of docs/protocol/SPEC.md: setup, a slice's five rounds, and the combining of their replies.
 //!
 //! A worker holds a [`Prover`], and starts a [`SliceRun`] for each slice of each batch. The coordinator holds a
-//! [`Combiner`] for each batch. [`prove`] plays both parts in one process, and is the cluster's plain twin.
+//! [`Combiner`] for each batch. [`prove()`] plays both parts in one process, and is the cluster's plain twin.
 //!
 //! Invariants:
 //! - A piece's bytes depend only on the key, the slice's input and the challenges: not on the order of the calls,

@@ -53,7 +53,9 @@ pub fn measure<C: Curve<Scalar: PaymentField>>(case: Case) -> Figures {
         let msm_seconds = median([msm_before, bench.msm_seconds(case.repeats)].concat());
         let (worst, seconds) = (seconds.iter().copied().fold(0.0, f64::max), median(seconds));
         let msms = seconds / msm_seconds;
-        println!("median {seconds:.3} s, worst {worst:.3} s; an MSM {msm_seconds:.4} s, so {msms:.1} MSMs; peak {peak_mib} MiB");
+        println!(
+            "median {seconds:.3} s = {msms:.1} MSMs of {msm_seconds:.4} s; worst {worst:.3} s; peak {peak_mib} MiB"
+        );
         Figures { seconds, msm_seconds, peak_mib }
     })
 }

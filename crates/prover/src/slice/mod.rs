@@ -48,7 +48,8 @@ struct Templates<F: Scalar> {
 
 impl<C: Curve> Prover<C> {
     /// Plans to hold `runs_wanted` runs at once in `memory_bytes_max`, which counts one [`SliceKey`](crate::SliceKey)
-    /// for each run, and the threads of the ambient pool. Memory to spare makes the runs faster. With too little, fewer fit: see [`Prover::runs_max`].
+    /// for each run, and the threads of the ambient pool. Memory to spare makes the runs faster. With too little, fewer
+    /// fit: see [`Prover::runs_max`].
     pub fn new(circuit: Arc<dyn Circuit<C::Scalar>>, memory_bytes_max: usize, runs_wanted: usize) -> Self {
         let shape = circuit.shape();
         let other_threads = (rayon::current_num_threads() - 1) * Msm::<C::G1>::thread_bytes(shape.rows());

@@ -148,8 +148,8 @@ impl<F: Scalar> Terms<F> {
         sum
     }
 
-    /// Adds `−λ·(Z(ωX) + L_(T−1)·(w' − w))·g` on cosets 1 to 3, when `S` is not cached. Each factor is formed on the
-    /// domain and extended whole: no more NTTs than `S` alone would take, and the links and the carry come for free.
+    /// Adds `−λ·(Z(ωX) + L_(T−1)·(w' − w))·g` on cosets 1 to 3, when `S` is not cached. Each factor is formed on
+    /// the domain and extended whole: no more NTTs than `S` alone would take, and links and the carry come for free.
     async fn add_successor_term(&self, on_cosets: &mut [Column<F>], meter: &Meter) {
         let slice = &*self.slice;
         let [mut a, mut b, mut c] = [0, 1, 2].map(|column| Extension::new(slice, move || self.factor_of_g(column)));
