@@ -47,7 +47,7 @@ class Dealer:
             OTHER_FAULTS[name](self)
             start(self.cluster.coordinators + self.cluster.ledgers)
             recovered = self.record.demand("P8", f"the ledger is whole after {name}", self.cluster.ledger_is_whole, RECOVERY_S_MAX)
-        recovered = recovered and self.clients.demand_progress("P8", f"after {name}")
+        recovered = recovered and self.clients.demand_progress("P8", f"after {name}") and not self.record.stuck
         self.record.write("mended", fault=name, recovered=recovered)
         return recovered
 
@@ -184,11 +184,11 @@ def lie(how, count, dealer):
     kill(liars)
     for liar in liars:
         liar.start(f"--misbehave={misbehaviour}")
-    caught = False
     for _ in range(5):
         progress(dealer, "P2")
         view = dealer.view()
-        if caught := any(view.get(liar.name, {}).get("state") == "quarantined" for liar in liars):
+        caught = any(view.get(liar.name, {}).get("state") == "quarantined" for liar in liars)
+        if caught or dealer.record.stuck:
             break
         if not any(view.get(liar.name, {}).get("slices") for liar in liars):
             honest = [worker for worker in dealer.rack() if worker not in liars][: max(1, len(view) // 4 - count)]

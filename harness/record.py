@@ -14,6 +14,7 @@ class Record:
         self.began = time.monotonic()
         self.outcomes = set()
         self.phase = "start"
+        self.stuck = False  # A demand was not met, so the run has failed already.
 
     def now(self):
         return round(time.monotonic() - self.began, 6)
@@ -51,6 +52,7 @@ class Record:
             time.sleep(0.1)
         self.write("demand", promise=promise, what=what, met=met, began=began, within_s=within_s)
         if not met:
+            self.stuck = True
             self.say(f"NOT within {within_s:.0f} s: {what}")
         return met
 
