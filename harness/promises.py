@@ -227,6 +227,14 @@ def admission_is_bounded_and_honest(history):
                 yield "P6", hint, f"Retry-After: {hint['retry_after']} outlasted the whole backlog by {unused_s:.1f} s"
 
 
+@check
+def planned_restarts_refuse_nothing(history):
+    """A 429 is left to P6: it says that the clients outran this host."""
+    for post in history.posts:
+        if post["phase"] == "rolling restart" and post["status"] == 503 and history.batches[post["batch"]]["kind"] == "valid":
+            yield "restarts", post, f"coordinator {post['to']} refused {post['batch']}: {post['body']}"
+
+
 def slice_bytes(trial):
     """Each worker's bytes in a trial, over the slices that it served and the new leaders and connections that it met."""
     events = (trial["timeline"] or {"events": []})["events"]

@@ -29,7 +29,7 @@ LONG = {"slices": 16, "rows_log2": 16, "workers": 24, "backlog_max": 8, "trials"
 SHORT = {
     "slices": 2, "rows_log2": 15, "workers": 4, "backlog_max": 3, "trials": 1, "batches": [3, 0, 0],
     "faults": [
-        "worker-empty-disk", "worker-flip", "worker-damaged-keys",
+        "worker-empty-disk", "worker-flip", "worker-stale", "worker-damaged-keys",
         "leader-depose", "cut-leader-in", "ledger-outvote-old", "everything-empty-disk", "strangers",
     ],
 }  # fmt: skip
@@ -139,6 +139,9 @@ def run_storm(worker_dealer, other_dealer, options):
 
     calm, with_worker_faults, with_all_faults = options.batches
     cluster.record.demand("P1", "the calm batches are sent", begin("calm", calm), RECOVERY_S_MAX + 5 * calm * clients.every_s)
+    if chosen("rolling-restart"):
+        begin("rolling restart", 0)
+        trials.rolling_restart(worker_dealer)
     if worker_deck and (with_worker_faults or not other_deck):
         if not worker_dealer.play(worker_deck, begin("worker faults", with_worker_faults)):
             return

@@ -69,3 +69,16 @@ def outage(dealer):
         clients.api.post(at, *clients.keyed[-1])
     start(victims)
     record.write("mended", fault=dealer.name, recovered=dealer.demand_ready() and clients.quiesce())
+
+
+def rolling_restart(dealer):
+    """Restarts nodes one at a time under load, as docs/operations.md says to. Nothing may be refused."""
+    clients, cluster, record, dealer.name = dealer.clients, dealer.cluster, dealer.record, "rolling-restart"
+    for node in dealer.busy_workers(2) + dealer.leader() + cluster.coordinators + cluster.ledgers:
+        time.sleep(dealer.random.uniform(0, clients.every_s))
+        kill(dealer.strike([node]), signal.SIGTERM)
+        clients.send_next()  # So that one always meets the gap.
+        node.start()
+        whole = record.demand("P8", "the ledger is whole", cluster.ledger_is_whole, RECOVERY_S_MAX)
+        recovered = whole and dealer.demand_ready() and clients.demand_progress("P8", f"after restarting {node.name}")
+        record.write("mended", fault=dealer.name, recovered=recovered)
