@@ -34,3 +34,17 @@ new credentials for all. A worker cannot pose as a coordinator, and cannot reach
 ## Strangers
 A cap on connections would let a stranger fill it and shut everyone out. Instead, connections that have not yet
 authenticated sit in a lobby of fixed size, and a newcomer evicts the one that has waited longest.
+
+## A leader that has lost its workers
+The fault harness cut a leader off from every worker but not from the ledger. It kept its seat, and two saved batches had
+no proof for the 120 s that the cut lasted. I had assumed that a leader is cut off from everything or from nothing.
+
+| Option | Trouble |
+|---|---|
+| A leader that is short of workers resigns | If the workers really are down, the seat goes round for ever. |
+| It resigns if a standby has more links | A paused worker is still linked, so the same again. And the cut may be between the coordinators too. |
+| Beats from the leader, which cost workers no bytes | Quick, but 1,000 writes a second is more CPU than all the leader's other work. |
+| **Workers tell the standbys when they have no leader** | Waits for the link to time out: about 10 s. |
+
+With the last, a standby takes the seat once the leader has had too few workers for 2 s while the standby has enough. It
+costs a worker 25 bytes to each coordinator when it loses or finds a leader, and nothing otherwise.

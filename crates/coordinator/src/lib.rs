@@ -20,6 +20,7 @@ mod node;
 mod options;
 pub mod outcome;
 mod proof_system;
+mod reach;
 mod timeline;
 
 use std::sync::Arc;

@@ -64,10 +64,12 @@ async fn attend(node: &Node, hello: &Hello, Link { mut sender, mut receiver, rec
         }
     };
     let listen = async {
+        let mut counted = node.reach.count();
         loop {
             match (receiver.receive().await?, &following) {
                 (Up::Report(report), Some(Following { leader, link })) => leader.handle(Event::Report(*link, report)),
                 (Up::Report(_), None) => {}
+                (Up::Orphaned(is_orphaned), _) => counted.set_led(!is_orphaned),
                 (Up::Follows(epoch), _) => {
                     drop(following.take());
                     let leader = node.leader().filter(|leader| leader.term.epoch() == epoch);

@@ -15,6 +15,7 @@ use crate::api::Uploads;
 use crate::leader::Leader;
 use crate::metrics::Metrics;
 use crate::proof_system::ProofSystem;
+use crate::reach::Reach;
 
 /// The pause before the ledger is asked again for something that must succeed.
 pub(crate) const RETRY_PAUSE: Duration = Duration::from_millis(250);
@@ -31,6 +32,7 @@ pub(crate) struct Node {
     pub connector: Connector,
     pub uploads: Uploads,
     pub metrics: Metrics,
+    pub reach: Reach,
     /// This coordinator's own term, while it has one.
     pub leadership: watch::Sender<Option<Arc<Leader>>>,
     /// An id that is known to have its outcome. It wakes clients that wait, and may lag behind the ledger.
@@ -53,6 +55,7 @@ impl Node {
             deadline: Duration::from_secs(options.deadline.into()),
             uploads: Uploads::new(proofs.batch_bytes_max()),
             metrics: Metrics::new(manifest.is_insecure(), options.deadline),
+            reach: Reach::default(),
             leadership: watch::Sender::new(None),
             published: watch::Sender::new(0),
             ledger_problems: watch::Sender::default(),
@@ -72,7 +75,8 @@ impl Node {
     /// Leads whenever the ledger lets it. `address` is where standbys forward to.
     pub async fn campaign(self: Arc<Self>, address: String) {
         loop {
-            let term = self.ledger.campaign(&self.name, &address).await;
+            let is_cut_off = self.reach.judge(self.config.workers_needed);
+            let term = self.ledger.campaign_against(&self.name, &address, is_cut_off).await;
             let progress = match self.ledger.progress().await {
                 Ok(progress) => progress,
                 Err(error) => {

@@ -32,4 +32,6 @@ pub enum Up<Report> {
     Report(Report),
     /// The reports from here on are for this epoch.
     Follows(u64),
+    /// Whether the worker has no link to any leader, as is assumed of a new link. Sent only when that changes.
+    Orphaned(bool),
 }

@@ -18,7 +18,7 @@ const PENDING_CONNECTIONS_MAX: u32 = 4096;
 const KEEPALIVE_IDLE: Duration = Duration::from_secs(3);
 /// How long the peer's kernel may fail to answer. A paused process's kernel still answers.
 #[cfg(target_os = "linux")]
-const UNANSWERED_MAX: Duration = Duration::from_secs(12);
+const UNANSWERED_MAX: Duration = Duration::from_secs(8);
 
 /// Listens on an address, even if this node has only just been killed there.
 pub fn listen(address: SocketAddr) -> io::Result<TcpListener> {

@@ -21,23 +21,24 @@ pub(crate) struct Desk {
 
 struct State {
     agenda: Agenda,
-    /// The coordinators that say they lead, by address. An epoch is forgotten with its link, so that a cluster whose
-    /// ledger was replaced can start again from epoch 1.
-    claims: BTreeMap<String, Claim>,
-    /// The one with the highest epoch.
-    leader: Option<Claim>,
+    /// Each open link, by address. An epoch is forgotten with its link, so that a cluster whose ledger was replaced
+    /// can start again from epoch 1.
+    contacts: BTreeMap<String, Contact>,
+    /// The one that leads in the highest epoch.
+    leader: Option<Contact>,
 }
 
-/// A coordinator's word that it leads.
+/// An open link to a coordinator.
 #[derive(Clone)]
-pub(crate) struct Claim {
-    pub epoch: u64,
+pub(crate) struct Contact {
+    /// The epoch in which it says that it leads.
+    pub epoch: Option<u64>,
     pub outbox: Outbox,
 }
 
 impl Desk {
     pub fn new(agenda: Agenda) -> Self {
-        let state = State { agenda, claims: BTreeMap::new(), leader: None };
+        let state = State { agenda, contacts: BTreeMap::new(), leader: None };
         Desk { state: state.into(), changed: Condvar::new(), dismissed: Notify::new(), opened: Instant::now() }
     }
 
@@ -64,17 +65,27 @@ impl Desk {
         }
     }
 
-    /// Notes whether the coordinator at `address` claims to lead, and follows the best claim.
-    pub fn hear_claim(&self, address: &str, claim: Option<Claim>) {
+    /// Notes what has become of the link to `address`, and follows the best leader that is left.
+    pub fn set_contact(&self, address: &str, contact: Option<Contact>) {
         let mut state = self.lock();
-        state.claims.remove(address);
-        state.claims.extend(claim.map(|claim| (address.to_owned(), claim)));
-        let best = state.claims.values().max_by_key(|claim| claim.epoch).cloned();
+        let is_new = state.contacts.remove(address).is_none();
+        state.contacts.extend(contact.map(|contact| (address.to_owned(), contact)));
+        let leaders = state.contacts.values().filter(|contact| contact.epoch.is_some());
+        let best = leaders.max_by_key(|contact| contact.epoch).cloned();
         let before = std::mem::replace(&mut state.leader, best.clone());
-        let Some(best) = best else { return };
-        if before.is_none_or(|before| before.epoch != best.epoch || !before.outbox.same_channel(&best.outbox)) {
-            info!(epoch = best.epoch, "following a leader");
-            let _ = best.outbox.send(Up::Follows(best.epoch));
+
+        // Standbys learn from this that a leader has lost its workers, though it still holds the ledger.
+        for (other, contact) in &state.contacts {
+            let was_orphaned = before.is_none() || (is_new && other == address);
+            if was_orphaned != best.is_none() {
+                let _ = contact.outbox.send(Up::Orphaned(best.is_none()));
+            }
+        }
+        if let Some(Contact { epoch: Some(epoch), outbox }) = best
+            && before.is_none_or(|before| before.epoch != Some(epoch) || !before.outbox.same_channel(&outbox))
+        {
+            info!(epoch, "following a leader");
+            let _ = outbox.send(Up::Follows(epoch));
             state.update(Agenda::greet);
             self.changed.notify_all();
         }

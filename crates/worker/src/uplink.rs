@@ -9,7 +9,7 @@ use tracing::{error, info, warn};
 use tutti_scheduler::{Assignment, Order};
 use tutti_wire::{Connector, Down, Error, Hello, Link};
 
-use crate::desk::{Claim, Desk};
+use crate::desk::{Contact, Desk};
 
 /// A refused connection writes no bytes, so it can be tried often.
 const REDIAL_PAUSE: Duration = Duration::from_millis(400);
@@ -33,7 +33,7 @@ impl Uplink {
                 Ok(link) => {
                     info!(coordinator, "connected");
                     let Err(error) = self.converse(link, &desk).await;
-                    desk.hear_claim(coordinator, None);
+                    desk.set_contact(coordinator, None);
                     warn!(coordinator, %error, "disconnected");
                     last_complaint.clear();
                 }
@@ -61,7 +61,7 @@ impl Uplink {
             loop {
                 match receiver.receive().await? {
                     Down::Leads(epoch) => {
-                        desk.hear_claim(&self.address, epoch.map(|epoch| Claim { epoch, outbox: outbox.clone() }));
+                        desk.set_contact(&self.address, Some(Contact { epoch, outbox: outbox.clone() }));
                     }
                     Down::Order(order) => {
                         if let Order::Assign(Assignment { run, input: Some(input), .. }) = &order {

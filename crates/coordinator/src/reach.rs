@@ -1,0 +1,60 @@
+//! Noticing a leader that holds the ledger but is cut off from the workers.
+//!
+//! Its beat in the ledger goes on, so no standby would take over. But workers dial every coordinator, and say when
+//! they have no leader. Paused or dead workers say nothing, so a mere shortage of workers unseats nobody.
+
+use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
+use std::time::{Duration, Instant};
+
+use tutti_ledger::Leader;
+
+/// Longer than workers take to find a new leader.
+const PATIENCE: Duration = Duration::from_secs(2);
+
+/// The workers that are linked to this coordinator.
+#[derive(Default)]
+pub(crate) struct Reach {
+    linked: AtomicU32,
+    /// Those of them that follow a leader.
+    led: AtomicU32,
+}
+
+/// One worker's place in the count.
+pub(crate) struct Counted<'a> {
+    reach: &'a Reach,
+    is_led: bool,
+}
+
+impl Reach {
+    pub fn count(&self) -> Counted<'_> {
+        self.linked.fetch_add(1, Relaxed);
+        Counted { reach: self, is_led: false }
+    }
+
+    /// Says of a leader whether it has for some time had too few workers, while this coordinator would have enough.
+    pub fn judge(&self, needed: u32) -> impl FnMut(&Leader) -> bool {
+        let mut suspect: Option<(u64, Instant)> = None;
+        move |leader| {
+            let is_short = self.led.load(Relaxed) < needed && needed <= self.linked.load(Relaxed);
+            suspect.take_if(|(epoch, _)| !is_short || *epoch != leader.epoch);
+            is_short && suspect.get_or_insert((leader.epoch, Instant::now())).1.elapsed() >= PATIENCE
+        }
+    }
+}
+
+impl Counted<'_> {
+    pub fn set_led(&mut self, is_led: bool) {
+        match (std::mem::replace(&mut self.is_led, is_led), is_led) {
+            (false, true) => _ = self.reach.led.fetch_add(1, Relaxed),
+            (true, false) => _ = self.reach.led.fetch_sub(1, Relaxed),
+            _ => {}
+        }
+    }
+}
+
+impl Drop for Counted<'_> {
+    fn drop(&mut self) {
+        self.set_led(false);
+        self.reach.linked.fetch_sub(1, Relaxed);
+    }
+}
