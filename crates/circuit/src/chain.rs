@@ -16,6 +16,7 @@ use std::slice::ChunksMut;
 use std::sync::{Arc, OnceLock};
 
 use ark_ff::PrimeField;
+use rayon::prelude::*;
 
 use crate::{
     Gate, Layout, Port, Program, Row, Shape, ShapeError, SliceId, Template, UNUSED, Unsatisfied, Variable, Witness,
@@ -99,7 +100,9 @@ impl<F: PrimeField> Chain<F> {
     /// A slice's witness, with nothing set but `public_inputs`, which is empty for all slices but slice 0.
     /// Set each step's inputs through [`Chain::steps_mut`], then call [`Chain::run`] or [`Chain::solve`].
     pub fn blank(&self, public_inputs: &[F]) -> Witness<F> {
-        let mut values = vec![F::ZERO; self.first_variable(self.steps_per_slice) as usize];
+        // On all threads, since the page faults are a good part of a witness's time.
+        let mut values: Vec<_> =
+            rayon::iter::repeat_n(F::ZERO, self.first_variable(self.steps_per_slice) as usize).collect();
         values[1..self.first_variable(0) as usize][..public_inputs.len()].copy_from_slice(public_inputs);
         Witness { values }
     }

@@ -3,6 +3,7 @@
 use std::array;
 use std::sync::Arc;
 
+use rayon::prelude::*;
 use tutti_circuit::{Cell, Layout, Shape, SliceId, Template, UNUSED};
 use tutti_kernels::{Expr, Formula, Scalar, dot};
 use tutti_verifier::domain::{column_shifts, delta, powers, root_of_unity};
@@ -90,12 +91,19 @@ impl<F: Scalar> Tables<F> {
     /// The template's selectors and permutation columns at the point whose Lagrange polynomials are `lagranges`.
     pub fn evaluate(&self, lagranges: &[F]) -> ([F; 7], [F; 3]) {
         // A selector is the same on all the rows of a gate, so one addition a row serves all seven.
-        let mut of_gates = Zeroizing::new(vec![F::ZERO; self.palette[0].len()]);
-        self.gates.iter().zip(lagranges).for_each(|(&gate, weight)| of_gates[gate as usize] += weight);
+        let gates = self.palette[0].len();
+        let task_rows = (self.rows() / rayon::current_num_threads()).max(16 * gates);
+        let tasks = self.gates.par_chunks(task_rows).zip(lagranges.par_chunks(task_rows));
+        let selectors = tasks.map(|(of_rows, lagranges)| {
+            let mut of_gates = Zeroizing::new(vec![F::ZERO; gates]);
+            of_rows.iter().zip(lagranges).for_each(|(&gate, weight)| of_gates[gate as usize] += weight);
+            self.palette.each_ref().map(|values| dot(values, &of_gates))
+        });
+        let selectors = selectors.reduce(|| [F::ZERO; 7], |a, b| array::from_fn(|k| a[k] + b[k]));
         let rows = Formula::new(self.rows());
         let weight = rows.column(lagranges);
         let sigmas = rows.sums([0, 1, 2].map(|column| self.sigma(&rows, column) * weight));
-        (self.palette.each_ref().map(|values| dot(values, &of_gates)), sigmas)
+        (selectors, sigmas)
     }
 }
 

@@ -48,7 +48,9 @@ pub struct Msm<G: Group> {
 impl<G: Group> Msm<G> {
     /// Copies the scalars, into as much memory as a column. Zeros and small values of either sign make the steps cheap.
     pub fn start(scalars: &[G::ScalarField]) -> Self {
-        let len = scalars.iter().rposition(|scalar| *scalar != G::ScalarField::ZERO).map_or(0, |last| last + 1);
+        let used = |scalars: &[G::ScalarField]| scalars.iter().rposition(|scalar| *scalar != G::ScalarField::ZERO);
+        let blocks = scalars.par_chunks(BLOCK_LEN).enumerate();
+        let len = blocks.filter_map(|(block, scalars)| Some(block * BLOCK_LEN + used(scalars)? + 1)).max().unwrap_or(0);
         let (backend, plan) = (Backend::current(), Self::plan(len));
         let digits = Digits::new(scalars, len, plan.windows, backend);
         Self { backend, digits, tasks_done: 0, sums: vec![Projective::ZERO; plan.windows.count], plan }
