@@ -11,7 +11,7 @@ use tutti_scheduler::Config;
 use tutti_wire::Connector;
 
 use crate::Options;
-use crate::api::Uploads;
+use crate::api::{Scrapes, Uploads};
 use crate::leader::Leader;
 use crate::metrics::Metrics;
 use crate::proof_system::ProofSystem;
@@ -33,6 +33,7 @@ pub(crate) struct Node {
     pub uploads: Uploads,
     pub metrics: Metrics,
     pub reach: Reach,
+    pub scrapes: Scrapes,
     /// This coordinator's own term, while it has one.
     pub leadership: watch::Sender<Option<Arc<Leader>>>,
     /// An id that is known to have its outcome. It wakes clients that wait, and may lag behind the ledger.
@@ -56,6 +57,7 @@ impl Node {
             uploads: Uploads::new(proofs.batch_bytes_max()),
             metrics: Metrics::new(manifest.is_insecure(), options.deadline),
             reach: Reach::default(),
+            scrapes: Scrapes::default(),
             leadership: watch::Sender::new(None),
             published: watch::Sender::new(0),
             ledger_problems: watch::Sender::default(),

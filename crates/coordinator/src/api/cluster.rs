@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use axum::extract::rejection::PathRejection;
 use axum::extract::{Path, State};
-use axum::http::{HeaderMap, StatusCode, header};
+use axum::http::{HeaderMap, StatusCode};
 use axum::response::IntoResponse;
 use axum::{Extension, Json};
 use serde_json::{Value, json};
@@ -82,12 +82,4 @@ pub(super) async fn drain(
 pub(super) async fn key(State(node): State<Arc<Node>>) -> impl IntoResponse {
     let warning = node.manifest.is_insecure().then_some([("tutti-warning", tutti_keys::INSECURE_WARNING)]);
     (warning, format!("0x{}", hex::encode(&node.manifest.verifying_key)))
-}
-
-pub(super) async fn metrics(State(node): State<Arc<Node>>) -> impl IntoResponse {
-    let leading = node.leader().map(|leader| leader.health());
-    (
-        [(header::CONTENT_TYPE, "application/openmetrics-text; version=1.0.0; charset=utf-8")],
-        node.metrics.render(leading),
-    )
 }

@@ -6,6 +6,7 @@ mod dashboard;
 mod forward;
 mod outcomes;
 mod problem;
+mod scrapes;
 mod submit;
 mod uploads;
 
@@ -17,6 +18,7 @@ use axum::{Extension, Router, middleware};
 
 pub(crate) use self::connection::{converse, serve};
 use self::problem::Problem;
+pub(crate) use self::scrapes::Scrapes;
 pub(crate) use self::uploads::Uploads;
 use crate::node::Node;
 
@@ -38,7 +40,7 @@ fn routes(node: Arc<Node>) -> Router {
         .route("/v1/key", get(cluster::key))
         .merge(of_the_leader)
         .merge(dashboard::routes())
-        .route("/metrics", get(cluster::metrics))
+        .route("/metrics", get(scrapes::metrics))
         .route("/healthz", get("ok\n"))
         .route("/openapi.yaml", get(([(header::CONTENT_TYPE, "application/yaml")], OPENAPI)))
         .fallback(Problem::new(StatusCode::NOT_FOUND, "there is no such route; /openapi.yaml lists them"))
