@@ -11,7 +11,7 @@ use hyper::body::Incoming;
 use hyper_util::rt::{TokioIo, TokioTimer};
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::net::TcpListener;
-use tokio::time::timeout;
+use tokio::time::{sleep, timeout};
 use tokio_rustls::{TlsAcceptor, rustls::ServerConfig};
 use tower::ServiceExt;
 
@@ -24,6 +24,8 @@ const IDLE_TIME_MAX: Duration = Duration::from_secs(120);
 const BUFFER_BYTES_MAX: usize = 256 << 10;
 /// How long the rest of a refused upload is read and thrown away, so that its sender gets to read the refusal.
 const LINGER_TIME_MAX: Duration = Duration::from_secs(10);
+/// The wait before each answer to a stranger. With the lobby's seats it bounds how many they get in a second.
+const STRANGER_PAUSE: Duration = Duration::from_millis(50);
 
 /// Instead of a response: close the connection, as if this coordinator had died.
 ///
@@ -46,13 +48,13 @@ pub(crate) async fn serve(node: Arc<Node>, listener: TcpListener, token: String,
         let (routes, tls) = (routes.clone(), tls.clone());
         tokio::spawn(async move {
             let _ = stream.set_nodelay(true);
-            let admit = |request: &_| check_token(request, token, &seat);
+            let is_known = |request: &_| shows_token(request, token, &seat);
             let session = async {
                 match tls {
-                    None => speak_http(stream, routes, admit).await,
+                    None => speak_http(stream, routes, is_known).await,
                     Some(tls) => {
                         if let Ok(Ok(stream)) = timeout(IDLE_TIME_MAX, tls.accept(stream)).await {
-                            speak_http(stream, routes, admit).await;
+                            speak_http(stream, routes, is_known).await;
                         }
                     }
                 }
@@ -64,17 +66,18 @@ pub(crate) async fn serve(node: Arc<Node>, listener: TcpListener, token: String,
 
 /// Serves another coordinator, whose certificate stands for the token.
 pub(crate) async fn converse(stream: impl AsyncRead + AsyncWrite + Unpin, routes: Router) {
-    speak_http(stream, routes, |_| Ok(())).await;
+    speak_http(stream, routes, |_| true).await;
 }
 
 async fn speak_http(
     mut stream: impl AsyncRead + AsyncWrite + Unpin,
     routes: Router,
-    admit: impl Fn(&Request<Incoming>) -> Result<(), Problem>,
+    is_known: impl Fn(&Request<Incoming>) -> bool,
 ) {
     let service = hyper::service::service_fn(|request| {
-        let (admitted, routes) = (admit(&request), routes.clone());
+        let (is_known, routes) = (is_known(&request), routes.clone());
         async move {
+            let admitted = if is_known { Ok(()) } else { admit_stranger(request.uri().path()).await };
             let Ok(response) = match admitted {
                 Ok(()) => routes.oneshot(request.map(Body::new)).await,
                 Err(problem) => Ok(problem.into_response()),
@@ -89,19 +92,21 @@ async fn speak_http(
     }
 }
 
-/// Lets a request through if it needs no token or has the right one, which also takes its connection out of the lobby.
-fn check_token(request: &Request<Incoming>, token: blake3::Hash, seat: &Seat) -> Result<(), Problem> {
+/// Whether a request has the right token, which also takes its connection out of the lobby.
+fn shows_token(request: &Request<Incoming>, token: blake3::Hash, seat: &Seat) -> bool {
     let shown = request.headers().get(header::AUTHORIZATION).and_then(|value| value.to_str().ok()?.split_once(' '));
     // Hashes compare in constant time.
-    if shown
-        .is_some_and(|(scheme, shown)| scheme.eq_ignore_ascii_case("bearer") && blake3::hash(shown.as_bytes()) == token)
-    {
+    let is_right = shown.is_some_and(|(scheme, shown)| {
+        scheme.eq_ignore_ascii_case("bearer") && blake3::hash(shown.as_bytes()) == token
+    });
+    if is_right {
         seat.leave();
-    } else if request.uri().path().starts_with("/v1") {
-        return Err(Problem::new(
-            StatusCode::UNAUTHORIZED,
-            "send the cluster's token as `Authorization: Bearer TOKEN`",
-        ));
     }
-    Ok(())
+    is_right
+}
+
+async fn admit_stranger(path: &str) -> Result<(), Problem> {
+    sleep(STRANGER_PAUSE).await;
+    let detail = "send the cluster's token as `Authorization: Bearer TOKEN`";
+    if path.starts_with("/v1") { Err(Problem::new(StatusCode::UNAUTHORIZED, detail)) } else { Ok(()) }
 }

@@ -56,11 +56,11 @@ fn mutate(mut bytes: Vec<u8>, rng: &mut impl Rng) -> Vec<u8> {
     bytes
 }
 
-/// The start of the answer. A damaged request may rightly be waited on, so after a moment this hangs up.
-async fn exchange(address: String, request: Vec<u8>) -> String {
+/// The start of the answer, if it comes within `patience`.
+async fn exchange(address: String, request: Vec<u8>, patience: Duration) -> String {
     let (mut stream, mut answer) = (TcpStream::connect(address).await.unwrap(), Vec::with_capacity(4096));
     let _ = stream.write_all(&request).await;
-    let _ = timeout(Duration::from_secs(1), stream.read_buf(&mut answer)).await;
+    let _ = timeout(patience, stream.read_buf(&mut answer)).await;
     String::from_utf8_lossy(&answer).into()
 }
 
@@ -69,7 +69,10 @@ async fn fuzz(address: &str, token: &str, batch: &[u8], count: u64) -> Vec<Strin
     let (mut pending, mut answers) = (JoinSet::new(), Vec::new());
     for mut rng in (0..count).map(ChaCha8Rng::seed_from_u64) {
         let request = request(ROUTES.choose(&mut rng).unwrap(), token, batch, &mut rng);
-        pending.spawn(exchange(address.into(), mutate(request, &mut rng)));
+        // A damaged request may rightly be waited on for ever. A whole one is answered, however slow the machine.
+        let damaged = mutate(request.clone(), &mut rng);
+        let patience = if damaged == request { PATIENCE } else { Duration::from_secs(1) };
+        pending.spawn(exchange(address.into(), damaged, patience));
         if pending.len() >= 100 {
             answers.push(pending.join_next().await.unwrap().unwrap());
         }
@@ -131,6 +134,16 @@ async fn a_stranger_on_any_port_gets_nothing_and_stalls_nothing() {
     cluster.ready().await;
     assert_eq!(cluster.prove(1).await.batch_id, 1);
     assert_unharmed(&cluster);
+}
+
+#[tokio::test]
+async fn a_stranger_cannot_keep_a_coordinator_busy() {
+    let cluster = Cluster::start(TINY).await;
+    let mut stream = TcpStream::connect(cluster.flag("coordinator-0", "--api")).await.unwrap();
+    stream.write_all("GET /v1/key HTTP/1.1\r\n\r\n".repeat(1000).as_bytes()).await.unwrap();
+    let mut answers = Vec::new();
+    let _ = timeout(Duration::from_secs(1), stream.read_to_end(&mut answers)).await;
+    assert!(String::from_utf8_lossy(&answers).matches("HTTP/1.1 401").count() < 500);
 }
 
 #[tokio::test]
