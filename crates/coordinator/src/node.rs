@@ -11,7 +11,7 @@ use tutti_scheduler::Config;
 use tutti_wire::Connector;
 
 use crate::Options;
-use crate::api::{Scrapes, Uploads};
+use crate::api::{Reads, Scrapes, Uploads};
 use crate::leader::Leader;
 use crate::metrics::Metrics;
 use crate::proof_system::ProofSystem;
@@ -33,6 +33,7 @@ pub(crate) struct Node {
     pub uploads: Uploads,
     pub metrics: Metrics,
     pub reach: Reach,
+    pub reads: Reads,
     pub scrapes: Scrapes,
     /// This coordinator's own term, while it has one.
     pub leadership: watch::Sender<Option<Arc<Leader>>>,
@@ -57,6 +58,7 @@ impl Node {
             uploads: Uploads::new(proofs.batch_bytes_max()),
             metrics: Metrics::new(manifest.is_insecure(), options.deadline),
             reach: Reach::default(),
+            reads: Reads::new(),
             scrapes: Scrapes::default(),
             leadership: watch::Sender::new(None),
             published: watch::Sender::new(0),

@@ -74,7 +74,7 @@ pub(super) async fn to_leader(
     }
     let answer = async {
         loop {
-            match route(&node).await? {
+            match node.reads.in_turn(route(&node)).await? {
                 Some(Route::Here(leader)) => {
                     head.extensions.insert(leader);
                     return Ok(next.run(Request::from_parts(head, Body::empty())).await);

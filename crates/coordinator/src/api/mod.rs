@@ -6,6 +6,7 @@ mod dashboard;
 mod forward;
 mod outcomes;
 mod problem;
+mod reads;
 mod scrapes;
 mod submit;
 mod uploads;
@@ -18,6 +19,7 @@ use axum::{Extension, Router, middleware};
 
 pub(crate) use self::connection::{converse, serve};
 use self::problem::Problem;
+pub(crate) use self::reads::Reads;
 pub(crate) use self::scrapes::Scrapes;
 pub(crate) use self::uploads::Uploads;
 use crate::node::Node;

@@ -43,17 +43,17 @@ pub(super) async fn batch(
     let wait = Duration::try_from_secs_f64(wait.min(WAIT_S_MAX))
         .map_err(|_| Problem::new(StatusCode::BAD_REQUEST, "wait is a number of seconds, and not negative"))?;
 
-    let mut progress = node.ledger.progress().await?;
+    let mut progress = node.reads.in_turn(node.ledger.progress()).await?;
     if !(1..=progress.last_accepted).contains(&id) {
         let detail = format!("no batch has id {id}; the last id given out is {}", progress.last_accepted);
         return Err(Problem::new(StatusCode::NOT_FOUND, detail));
     }
     if id > progress.last_published && !wait.is_zero() {
         let _ = tokio::time::timeout(wait, published(&node, id)).await;
-        progress = node.ledger.progress().await?;
+        progress = node.reads.in_turn(node.ledger.progress()).await?;
     }
     if id <= progress.last_published
-        && let Some(outcome) = node.ledger.outcome(id).await?
+        && let Some(outcome) = node.reads.in_turn(node.ledger.outcome(id)).await?
     {
         return Ok(raw_json(outcome));
     }
@@ -66,7 +66,8 @@ pub(super) async fn list(
     query: Result<Query<Page>, QueryRejection>,
 ) -> Result<Response, Problem> {
     let Query(Page { after, limit }) = query?;
-    let outcomes = node.ledger.outcomes_after(after, limit.unwrap_or(usize::MAX).min(PAGE_OUTCOMES_MAX)).await?;
+    let limit = limit.unwrap_or(usize::MAX).min(PAGE_OUTCOMES_MAX);
+    let outcomes = node.reads.in_turn(node.ledger.outcomes_after(after, limit)).await?;
     let outcomes: Vec<Bytes> = outcomes.into_iter().map(|(_, outcome)| outcome).collect();
     Ok(raw_json([b"[".as_slice(), &outcomes.join(&b','), b"]"].concat().into()))
 }
@@ -80,7 +81,7 @@ pub(super) async fn stream(
 ) -> Result<Response, Problem> {
     let resumed = headers.get("last-event-id").and_then(|id| id.to_str().ok()?.parse().ok());
     let after: BatchId = resumed.unwrap_or(query?.after);
-    node.note_published(node.ledger.progress().await?.last_published);
+    node.note_published(node.reads.in_turn(node.ledger.progress()).await?.last_published);
 
     let pages = stream::try_unfold((node, after), async |(node, after)| {
         published(&node, after.saturating_add(1)).await;
