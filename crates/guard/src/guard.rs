@@ -5,7 +5,6 @@ use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
-use tokio::net::TcpListener;
 use tokio::process::Child;
 use tokio::signal::unix::{SignalKind, signal};
 use tokio::sync::watch;
@@ -45,7 +44,7 @@ pub async fn run_until(options: Options, stop: impl Future<Output = ()>) -> Resu
     let guard = Arc::new(Guard::new(options)?);
     let tls = peers::acceptor(&guard.identity).map_err(|error| Error::Tls(error.to_string()))?;
     let address = SocketAddr::new(guard.options.listen_ip(), guard.options.address().guard_port);
-    let listener = TcpListener::bind(address).await;
+    let listener = tutti_wire::listen(address);
     let listener = listener.map_err(|source| Error::Listen { address: address.to_string(), source })?;
     let answering = guard.clone();
     tokio::select! {

@@ -124,3 +124,14 @@ async fn an_embedded_ledger_resumes_and_a_damaged_one_does_not_lie() {
         assert!(round > 0 || checked.is_ok());
     }
 }
+
+#[test]
+fn an_embedded_ledger_is_waited_for_while_its_last_owner_dies() {
+    let dir = tempfile::tempdir().unwrap();
+    let dying = Ledger::embedded(dir.path()).unwrap();
+    std::thread::spawn(move || {
+        std::thread::sleep(std::time::Duration::from_millis(100));
+        drop(dying);
+    });
+    Ledger::embedded(dir.path()).unwrap();
+}

@@ -6,7 +6,7 @@ use std::pin::Pin;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::task::{Context, Poll};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use socket2::{SockRef, TcpKeepalive};
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
@@ -20,8 +20,23 @@ const KEEPALIVE_IDLE: Duration = Duration::from_secs(3);
 #[cfg(target_os = "linux")]
 const UNANSWERED_MAX: Duration = Duration::from_secs(8);
 
-/// Listens on an address, even if this node has only just been killed there.
+/// How long a killed process may take to let go of its port. It looks dead before its last thread has ended.
+const RELEASE_TIME_MAX: Duration = Duration::from_secs(3);
+const RELEASE_POLL_PERIOD: Duration = Duration::from_millis(20);
+
+/// Listens on an address, even if this node has only just been killed there. It blocks while it waits for the port.
 pub fn listen(address: SocketAddr) -> io::Result<TcpListener> {
+    let began = Instant::now();
+    loop {
+        match listen_now(address) {
+            Err(error) if error.kind() == io::ErrorKind::AddrInUse && began.elapsed() < RELEASE_TIME_MAX => {}
+            result => return result,
+        }
+        std::thread::sleep(RELEASE_POLL_PERIOD);
+    }
+}
+
+fn listen_now(address: SocketAddr) -> io::Result<TcpListener> {
     let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
     socket.set_reuseaddr(true)?;
     socket.bind(address)?;

@@ -102,6 +102,17 @@ async fn a_worker_of_another_version_is_told_what_to_do() {
 }
 
 #[tokio::test]
+async fn a_port_is_waited_for_while_its_last_owner_dies() {
+    let dying = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+    let address = dying.local_addr().unwrap();
+    std::thread::spawn(move || {
+        std::thread::sleep(std::time::Duration::from_millis(100));
+        drop(dying);
+    });
+    tutti_wire::listen(address).unwrap();
+}
+
+#[tokio::test]
 async fn mutated_frames_give_errors_and_never_panics() {
     let mut frames = Vec::new();
     let mut sender = Sender::new(&mut frames);

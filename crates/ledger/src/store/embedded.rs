@@ -4,6 +4,7 @@ use std::ops::Range;
 use std::panic::catch_unwind;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::time::{Duration, Instant};
 
 use async_trait::async_trait;
 use bytes::Bytes;
@@ -15,6 +16,9 @@ use super::{Key, Store, StoreError, Transaction};
 const TABLE: TableDefinition<&str, &[u8]> = TableDefinition::new("ledger");
 /// Bodies are read once or never, so a large cache would only cost memory.
 const CACHE_BYTES: usize = 16 << 20;
+/// How long a killed process may take to let go of the file. It looks dead before its last thread has ended.
+const RELEASE_TIME_MAX: Duration = Duration::from_secs(3);
+const RELEASE_POLL_PERIOD: Duration = Duration::from_millis(20);
 
 /// A store in one redb file, for one process. Every commit is synced before it returns.
 pub struct EmbeddedStore {
@@ -28,8 +32,8 @@ impl EmbeddedStore {
     pub fn open(dir: &Path) -> Result<Self, StoreError> {
         let path = dir.join("ledger.redb");
         // redb may panic on a damaged file.
-        let database =
-            catch_unwind(|| create(dir, &path)).unwrap_or_else(|_| Err(redb::Error::Corrupted("unreadable".into())));
+        let database = catch_unwind(|| create_once_free(dir, &path))
+            .unwrap_or_else(|_| Err(redb::Error::Corrupted("unreadable".into())));
         let database = database.map_err(|error| explain(&path, error))?;
         Ok(Self { path, database: Arc::new(Mutex::new(Some(database))) })
     }
@@ -93,6 +97,17 @@ fn apply(database: &Database, transaction: &Transaction) -> Result<bool, redb::E
     drop(table);
     write.commit()?;
     Ok(true)
+}
+
+fn create_once_free(dir: &Path, path: &Path) -> Result<Database, redb::Error> {
+    let began = Instant::now();
+    loop {
+        match create(dir, path) {
+            Err(redb::Error::DatabaseAlreadyOpen) if began.elapsed() < RELEASE_TIME_MAX => {}
+            result => return result,
+        }
+        std::thread::sleep(RELEASE_POLL_PERIOD);
+    }
 }
 
 fn create(dir: &Path, path: &Path) -> Result<Database, redb::Error> {
