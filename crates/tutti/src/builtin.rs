@@ -10,9 +10,9 @@ use serde::Deserialize;
 use tutti_circom::{self as circom, Circom, Files, Limits};
 use tutti_circuit::random::{self, Random};
 use tutti_circuit::{Circuit, Recipe};
-use tutti_payments::{self as payments, PaymentField, Payments, State, Traffic};
+use tutti_payments::{self as payments, PaymentField, Payments, State};
 
-use crate::{Catalog, Circuits, CurveName, Request};
+use crate::{Catalog, Circuits, CurveName, Request, Traffic};
 
 /// Made-up traffic has this many accounts for each payment in a batch: a million for 40,000.
 const ACCOUNTS_A_PAYMENT: u32 = 25;
@@ -46,10 +46,10 @@ impl<F: PaymentField> Known<F> {
         }
     }
 
-    fn generate(self, state: &Path, seed: u64) -> Result<Bytes> {
+    fn generate(self, state: &Path, traffic: Traffic) -> Result<Bytes> {
         match self {
-            Known::Payments(circuit) => next_payments(&circuit, state, seed),
-            Known::Random(circuit) => Ok(circuit.generate(seed)),
+            Known::Payments(circuit) => next_payments(&circuit, state, traffic),
+            Known::Random(circuit) => Ok(circuit.generate(traffic.only_seed()?)),
             Known::Circom(_) => bail!("a circom circuit's steps cannot be made up; use `tutti circom pack`"),
         }
     }
@@ -88,10 +88,10 @@ impl Circuits for Builtin {
         }
     }
 
-    fn generate(&self, curve: CurveName, recipe: &Recipe, state: &Path, seed: u64) -> Result<Bytes> {
+    fn generate(&self, curve: CurveName, recipe: &Recipe, state: &Path, traffic: Traffic) -> Result<Bytes> {
         match curve {
-            CurveName::Bn254 => Known::<ark_bn254::Fr>::open(recipe)?.generate(state, seed),
-            CurveName::Bls12_381 => Known::<ark_bls12_381::Fr>::open(recipe)?.generate(state, seed),
+            CurveName::Bn254 => Known::<ark_bn254::Fr>::open(recipe)?.generate(state, traffic),
+            CurveName::Bls12_381 => Known::<ark_bls12_381::Fr>::open(recipe)?.generate(state, traffic),
         }
     }
 }
@@ -126,13 +126,23 @@ fn circom_recipe<F: PrimeField>(path: &str, request: &Request) -> Result<Recipe>
     Ok(params.recipe(files))
 }
 
-fn next_payments<F: PaymentField>(circuit: &Payments<F>, state_file: &Path, seed: u64) -> Result<Bytes> {
-    let accounts = circuit.capacity().saturating_mul(ACCOUNTS_A_PAYMENT).max(ACCOUNTS_MIN);
+fn next_payments<F: PaymentField>(circuit: &Payments<F>, state_file: &Path, traffic: Traffic) -> Result<Bytes> {
+    let Traffic { seed, accounts, fill, flaw } = traffic;
+    let (capacity, count) = (circuit.capacity(), fill.unwrap_or(circuit.capacity()));
+    ensure!(count <= capacity, "a batch holds at most {capacity} payments; lower --fill");
+    ensure!(flaw.is_none_or(|(index, _)| index < count), "--flaw must name one of the {count} payments, from 0");
+    let accounts_default = capacity.saturating_mul(ACCOUNTS_A_PAYMENT).max(ACCOUNTS_MIN);
     let mut state = match state_file.exists() {
         true => State::load(state_file)?,
-        false => State::for_tests(accounts, circuit.chain_id()),
+        false => State::for_tests(accounts.unwrap_or(accounts_default), circuit.chain_id()),
     };
-    let batch = payments::generate(&mut state, circuit, Traffic { seed, ..Traffic::default() });
+    let held = state.accounts().len();
+    ensure!(
+        accounts.is_none_or(|accounts| accounts as usize == held),
+        "the batches so far have {held} accounts; drop --accounts, or delete {} to start again",
+        state_file.display()
+    );
+    let batch = payments::generate(&mut state, circuit, payments::Traffic { seed, payments: Some(count), flaw });
     state.save(state_file)?;
     Ok(batch)
 }

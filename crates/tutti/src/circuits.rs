@@ -7,15 +7,17 @@ use bytes::Bytes;
 use tutti_circuit::Recipe;
 use tutti_keys::{Catalog, CurveName};
 
+use crate::Traffic;
+
 /// The circuits that a program knows. The daemons need only the [`Catalog`]; the rest serves the other commands.
 pub trait Circuits: Catalog {
     /// The circuit that `setup`, `up` and `bench` make keys for, given their flags.
     fn recipe(&self, request: &Request) -> Result<Recipe>;
 
-    /// The next full, valid batch, for `generate` and `bench`. A circuit whose batches follow on from each other keeps
-    /// what it must in the file `state`, which does not exist at first.
-    fn generate(&self, curve: CurveName, recipe: &Recipe, state: &Path, seed: u64) -> Result<Bytes> {
-        let _ = (curve, state, seed);
+    /// The next batch, for `generate` and `bench`. A circuit whose batches follow on from each other keeps what it must
+    /// in the file `state`, which does not exist at first.
+    fn generate(&self, curve: CurveName, recipe: &Recipe, state: &Path, traffic: Traffic) -> Result<Bytes> {
+        let _ = (curve, state, traffic);
         bail!("batches for the circuit `{}` cannot be made up; pack one from real inputs", recipe.kind)
     }
 }

@@ -14,7 +14,7 @@ use tutti_keys::{INSECURE_WARNING, KeySet, KeyStore, Secrecy};
 use tutti_prover::{Bls12_381, Bn254, Prover};
 
 use crate::commands::progress;
-use crate::{Circuits, CurveName, Request, local};
+use crate::{Circuits, CurveName, Request, Traffic, local};
 
 /// Where `generate` and `bench` keep the accounts that their payments follow on from, inside a cluster's folder.
 pub const GENERATOR_STATE: &str = "generator.state";
@@ -98,8 +98,8 @@ impl Keys {
         worker_mib(self.curve(), &self.shape(), runs)
     }
 
-    pub fn generate(&self, state: &Path, seed: u64) -> Result<Bytes> {
-        self.circuits.generate(self.curve(), self.recipe(), state, seed)
+    pub fn generate(&self, state: &Path, traffic: Traffic) -> Result<Bytes> {
+        self.circuits.generate(self.curve(), self.recipe(), state, traffic)
     }
 
     /// What a batch claims, as a receipt writes it.

@@ -17,6 +17,7 @@ mod local;
 mod logs;
 mod receipt;
 mod settings;
+mod traffic;
 
 use std::process::ExitCode;
 use std::sync::Arc;
@@ -27,6 +28,7 @@ pub use circuits::{Circuits, Request};
 use clap::{CommandFactory, FromArgMatches};
 use commands::Cli;
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
+pub use traffic::Traffic;
 pub use tutti_keys::{Catalog, CurveName};
 
 /// Runs the command in this process's arguments, with `circuits` as the circuits that it knows.

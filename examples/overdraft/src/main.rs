@@ -16,7 +16,7 @@ use ark_ff::PrimeField;
 use bytes::Bytes;
 use circuit::{KIND, Overdraft};
 use rand::{Rng, SeedableRng, rngs::StdRng};
-use tutti::{Catalog, Circuits, CurveName, Request};
+use tutti::{Catalog, Circuits, CurveName, Request, Traffic};
 use tutti_circuit::{Circuit, Recipe};
 
 fn main() -> ExitCode {
@@ -48,8 +48,8 @@ impl Circuits for Ours {
     }
 
     /// Only `generate` and `bench` need this. A real program would pack its real entries.
-    fn generate(&self, curve: CurveName, recipe: &Recipe, _state: &Path, seed: u64) -> Result<Bytes> {
-        let mut rng = StdRng::seed_from_u64(seed);
+    fn generate(&self, curve: CurveName, recipe: &Recipe, _state: &Path, traffic: Traffic) -> Result<Bytes> {
+        let mut rng = StdRng::seed_from_u64(traffic.only_seed()?);
         let (opening, entries) = (1 << 40, std::iter::repeat_with(|| rng.random_range(-1000..1000)));
         Ok(match curve {
             CurveName::Bn254 => open::<ark_bn254::Fr>(recipe)?.pack(opening, entries),

@@ -26,7 +26,7 @@ use crate::commands::progress;
 use crate::connection::{Connection, PATIENTLY};
 use crate::keys::{GENERATOR_STATE, Keys};
 use crate::local::{self, Cluster, Role};
-use crate::{Circuits, files, logs};
+use crate::{Circuits, Traffic, files, logs};
 
 #[derive(clap::Args)]
 #[command(after_help = "Without --url it starts a cluster as `tutti up` does, in --dir or else a temporary folder.")]
@@ -138,7 +138,10 @@ impl Options {
         let bar = progress::bar(&format!("Making {count} batches from seed {first}"), count);
         let mut trials = Vec::new();
         for k in bar.wrap_iter(0..count) {
-            trials.push(Trial::new(keys, keys.generate(&dir.join(GENERATOR_STATE), first.wrapping_add(k))?)?);
+            trials.push(Trial::new(
+                keys,
+                keys.generate(&dir.join(GENERATOR_STATE), Traffic::full(first.wrapping_add(k)))?,
+            )?);
             tokio::task::yield_now().await; // Lets Ctrl-C in.
         }
         Ok(trials)

@@ -14,7 +14,7 @@ use crate::bench::trial::Trial;
 use crate::bench::{report, run_with_fault};
 use crate::keys::GENERATOR_STATE;
 use crate::local::{self, Cluster};
-use crate::{Circuits, Request, logs};
+use crate::{Circuits, Request, Traffic, logs};
 
 const FAULTS: [Fault; 4] = [Fault::Calm, Fault::Calm, Fault::Calm, Fault::Kill];
 const SLICES_MAX: u32 = 16;
@@ -37,7 +37,7 @@ pub async fn run(logs: &logs::Options, circuits: &Arc<dyn Circuits>) -> Result<(
 
     let mut last_wait = Duration::ZERO;
     for fault in FAULTS {
-        let batch = cluster.keys.generate(&dir.path().join(GENERATOR_STATE), rand::random())?;
+        let batch = cluster.keys.generate(&dir.path().join(GENERATOR_STATE), Traffic::full(rand::random()))?;
         let trial = Trial::new(&cluster.keys, batch)?;
         let record = tokio::select! {
             record = run_with_fault(&cluster, &trial, fault, last_wait / 3, None) => record?,

@@ -6,15 +6,14 @@ use std::sync::Arc;
 use anyhow::Result;
 
 use crate::keys::{self, GENERATOR_STATE};
-use crate::{Circuits, files};
+use crate::{Circuits, Traffic, files};
 
 #[derive(clap::Args)]
 pub struct Options {
     #[command(flatten)]
     keys: keys::Location,
-    /// The same seed gives the same batch, from the same state
-    #[arg(long, value_name = "S")]
-    seed: u64,
+    #[command(flatten)]
+    traffic: Traffic,
     /// Where to write the batch
     #[arg(long, value_name = "FILE")]
     out: PathBuf,
@@ -23,6 +22,6 @@ pub struct Options {
 impl Options {
     pub async fn run(self, circuits: &Arc<dyn Circuits>) -> Result<()> {
         let keys = self.keys.open(circuits).await?;
-        files::write(&self.out, &keys.generate(&self.keys.dir.join(GENERATOR_STATE), self.seed)?)
+        files::write(&self.out, &keys.generate(&self.keys.dir.join(GENERATOR_STATE), self.traffic)?)
     }
 }

@@ -4,7 +4,6 @@ use bytes::Bytes;
 use rustix::process::Signal;
 use tutti_circuit::random::{Params, Random};
 use tutti_client::{Client, Error, State};
-use tutti_payments::{self as payments, Flaw, Payments, Traffic};
 
 use crate::support::*;
 
@@ -56,10 +55,7 @@ async fn a_batch_whose_slices_disagree_fails_in_its_place() {
 #[tokio::test]
 async fn an_invalid_payment_fails_its_batch_and_is_named() {
     let cluster = Cluster::start("--payments 4").await;
-    let circuit = Payments::<ark_bn254::Fr>::new(payments::Params::new(16, 2, Some(4))).unwrap();
-    let traffic = Traffic { flaw: Some((3, Flaw::Signature)), ..Traffic::default() };
-    let batch = payments::generate(&mut payments::State::for_tests(16, circuit.chain_id()), &circuit, traffic);
-    std::fs::write(cluster.dir().join("forged"), batch).unwrap();
+    succeeds(&mut cluster.tutti("generate --seed 1 --flaw signature:3 --out forged"));
     fails_saying(&mut cluster.tutti("submit forged --wait"), "payment 3");
     assert_eq!(cluster.prove(1).await.batch_id, 2);
 }

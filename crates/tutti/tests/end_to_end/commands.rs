@@ -113,3 +113,19 @@ fn both_kernel_backends_give_the_same_proof() {
 fn completions_know_the_flags() {
     assert!(succeeds(&mut tutti(&repository(), "completions bash")).contains("--rows-log2"));
 }
+
+#[tokio::test]
+async fn part_filled_and_empty_batches_are_proven_and_follow_on() {
+    let cluster = Cluster::start("--payments 4").await;
+    let mut last_end = None;
+    for (flags, moves) in [("--accounts 20 --fill 3", true), ("--fill 0", false), ("--accounts 20", true)] {
+        succeeds(&mut cluster.tutti(&format!("generate --seed 1 {flags} --out batch")));
+        let receipt: Value = serde_json::from_str(&succeeds(&mut cluster.tutti("submit batch --wait"))).unwrap();
+        let (start, end) = receipt["public_inputs"].as_array().unwrap().split_at(2);
+        assert_eq!(start[0] != end[0], moves, "{flags}");
+        assert!(last_end.replace(end.to_vec()).is_none_or(|last_end| last_end == start), "{flags}");
+    }
+    for (flags, words) in [("--accounts 21", "20 accounts"), ("--fill 5", "at most 4"), ("--flaw nonce:4", "--flaw")] {
+        fails_saying(&mut cluster.tutti(&format!("generate --seed 1 {flags} --out batch")), words);
+    }
+}
