@@ -20,8 +20,8 @@ const SYSTEM_TOOLS: [(&[&str], &str); 6] = [
 /// Programs whose packages would start a system service. We take the one program out, and install nothing.
 const UNPACKED_TOOLS: [(&str, &str); 2] = [("etcd", "etcd-server"), ("promtool", "prometheus")];
 
-/// What docs/protocol/verify.py imports.
-const PYTHON_PACKAGES: [&str; 2] = ["py_ecc==8.0.0", "pycryptodome"];
+/// What docs/protocol/verify.py imports, then an S3 server and what it serves HTTP with.
+const PYTHON_PACKAGES: [&str; 5] = ["py_ecc==8.0.0", "pycryptodome", "moto[s3]==5.2.5", "flask", "flask-cors"];
 
 /// Installs what is missing, and puts it on the shell's `PATH`.
 pub fn install(sh: &Shell) -> Result<()> {
@@ -60,7 +60,7 @@ fn unpack(sh: &Shell, program: &str, package: &str) -> Result<()> {
 
 fn python_packages(sh: &Shell) -> Result<()> {
     let python = sh.current_dir().join(".venv/bin/python3");
-    if !works(sh, &[&python.to_string_lossy(), "-c", "import py_ecc, Crypto"]) {
+    if !works(sh, &[&python.to_string_lossy(), "-c", "import py_ecc, Crypto, moto.server"]) {
         cmd!(sh, "python3 -m venv .venv").run()?;
         cmd!(sh, "{python} -m pip install --quiet {PYTHON_PACKAGES...}").run()?;
     }

@@ -15,6 +15,10 @@ fn real_keys() -> Folder {
     dir
 }
 
+fn free_port() -> String {
+    TcpListener::bind("127.0.0.1:0").unwrap().local_addr().unwrap().port().to_string()
+}
+
 #[test]
 fn setup_needs_a_curve_draws_new_secrets_and_overwrites_nothing() {
     let (first, second, test) = (real_keys(), real_keys(), Folder::new());
@@ -45,7 +49,7 @@ async fn real_keys_serve_from_a_folder_and_over_http() {
     assert!(!cluster.client.status().await.unwrap().insecure_keys);
     cluster.prove(1).await;
 
-    let port = TcpListener::bind("127.0.0.1:0").unwrap().local_addr().unwrap().port().to_string();
+    let port = free_port();
     let mut server = Command::new("python3");
     server.args(["-m", "http.server", "--bind", "127.0.0.1", &port]).current_dir(cluster.dir().join("keys"));
     let _server = Running(server.stdout(Stdio::null()).stderr(Stdio::null()).spawn().unwrap());
@@ -58,6 +62,39 @@ async fn real_keys_serve_from_a_folder_and_over_http() {
     }
     cluster.prove(2).await;
     succeeds(&mut cluster.frozen_verifier("receipt-2"));
+}
+
+#[tokio::test]
+async fn setup_writes_to_s3_and_the_nodes_read_from_it() {
+    let (dir, port) = (Folder::new(), free_port());
+    let mut server = Command::new(python());
+    server.args(["-m", "moto.server", "--host", "127.0.0.1", "--port", &port]);
+    let mut server = Running(server.stdout(Stdio::null()).stderr(Stdio::null()).spawn().unwrap());
+    let endpoint = format!("http://127.0.0.1:{port}");
+    eventually("the bucket is made", async || {
+        assert!(server.0.try_wait().unwrap().is_none(), "the S3 server ended; run `cargo xtask test`");
+        let make = format!("import urllib.request as r; r.urlopen(r.Request('{endpoint}/bucket', method='PUT'))");
+        Command::new(python()).args(["-c", &make]).output().unwrap().status.success()
+    })
+    .await;
+    let with_s3 = |args: &str| {
+        let mut command = tutti(dir.path(), &format!("{args} --keys s3://bucket/rollup"));
+        command.envs([("AWS_ENDPOINT", &*endpoint), ("AWS_ACCESS_KEY_ID", "id"), ("AWS_SECRET_ACCESS_KEY", "secret")]);
+        command
+    };
+    succeeds(&mut with_s3(&format!("setup --curve bn254 {TINY}")));
+    assert!(!dir.path().join("keys").exists());
+    fails_saying(&mut with_s3(&format!("setup --curve bn254 {TINY}")), "already");
+
+    let [api, listen] = [(); 2].map(|()| format!("127.0.0.1:{}", free_port()));
+    let start = |name: &str, args: &str| {
+        let mut node = with_s3(&format!("{args} --name {name} --data-dir {name} --credentials credentials"));
+        Running(node.spawn().unwrap())
+    };
+    let _coordinator = start("leader", &format!("coordinator --api {api} --listen {listen} --workers 2"));
+    let _workers = ["one", "two"].map(|name| start(name, &format!("worker --coordinators {listen} --threads 1")));
+    let connection = format!("--url http://{api} --token-file credentials/token");
+    assert!(succeeds(&mut with_s3(&format!("bench {connection} --batches 1"))).contains("All 1 proofs verified"));
 }
 
 #[tokio::test]
