@@ -68,8 +68,8 @@ async fn generate<C: NamedCurve>(
         let mut hashes = Vec::new();
         for slice in 0..shape.active {
             let bytes = compute(&secrets, move |secrets| {
-                let mut bytes = Vec::new();
-                SliceKey::generate(secrets, &shape, slice).write(&mut bytes).expect("a Vec takes any bytes");
+                let mut bytes = Vec::with_capacity(SliceKey::<C>::bytes(&shape));
+                SliceKey::generate_into(secrets, &shape, slice, &mut bytes).expect("a Vec takes any bytes");
                 bytes
             });
             hashes.push(store.put_object(bytes.await.into()).await?);

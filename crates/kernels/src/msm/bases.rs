@@ -6,7 +6,9 @@ use std::ops::Deref;
 use ark_ec::short_weierstrass::{Affine, Projective};
 use rayon::prelude::*;
 
-use super::{Group, Msm, multiples, sums};
+use super::digits::BLOCK_LEN;
+use super::multiples::Multiplier;
+use super::{Group, Msm, sums};
 use crate::Column;
 use crate::buffer::Buffer;
 
@@ -38,7 +40,15 @@ impl<G: Group> Bases<G> {
 
     /// The generator times each scalar: the work of making a key.
     pub fn multiples_of_generator(scalars: &[G::ScalarField]) -> Self {
-        Self { points: Points::Own(multiples::of_generator::<G>(scalars)) }
+        Self { points: Points::Own(Multiplier::<G>::new(scalars.len()).times(scalars)) }
+    }
+
+    /// Writes [`Bases::multiples_of_generator`] as they are made, so that they are never all in memory.
+    pub fn write_multiples_of_generator(scalars: &[G::ScalarField], mut writer: impl Write) -> io::Result<()> {
+        let multiplier = Multiplier::<G>::new(scalars.len());
+        // Not a power of two, so that the digits' memory is not kept in the pool of columns.
+        let mut parts = scalars.chunks(3 * BLOCK_LEN * rayon::current_num_threads());
+        parts.try_for_each(|part| writer.write_all(bytemuck::cast_slice(&multiplier.times(part))))
     }
 
     /// Copies these points.

@@ -23,39 +23,54 @@ const WINDOW_BITS_MAX: usize = 15;
 /// What a point of the table costs, in additions: it is also new memory, and crowds the caches.
 const TABLE_POINT_COST: usize = 8;
 
-/// The generator times each scalar, with coordinates below p.
-pub(crate) fn of_generator<G: Group>(scalars: &[G::ScalarField]) -> Buffer<G::Point> {
-    let backend = Backend::current();
-    let windows = Windows::all(G::ScalarField::MODULUS_BIT_SIZE as usize, WINDOW_BITS_MAX)
-        .min_by_key(|windows| windows.count * scalars.len() + TABLE_POINT_COST * windows.buckets())
-        .expect("a scalar has several windows");
-    let (table, digits) = (table::<G>(windows, backend), Digits::new(scalars, scalars.len(), windows, backend));
-    let mut points = Buffer::zeroed(scalars.len());
-    points.par_chunks_mut(BLOCK_LEN).enumerate().for_each_init(scratch::<G>, |scratch, (block, sums)| {
-        let run = digits.runs(block..block + 1, BLOCK_LEN).next().expect("a block is not empty");
-        let list = |window, list: &mut _| list_turned(&digits, run.clone(), window, windows, list);
-        let (mut filled, mut additions, mut next) = (vec![false; sums.len()], Vec::new(), Vec::new());
-        list(0, &mut next);
-        for window in 0..windows.count {
-            swap(&mut additions, &mut next);
-            list(window + 1, &mut next);
-            if !filled.iter().fold(true, |all, filled| all & filled) {
-                additions.retain(|addition| {
-                    let was_filled = replace(&mut filled[addition.target()], true);
-                    if !was_filled {
-                        addition.copy::<G>(&table, &mut sums[addition.target()]);
-                    }
-                    was_filled
-                });
+/// Multiplies the generator.
+pub(crate) struct Multiplier<G: Group> {
+    backend: Backend,
+    windows: Windows,
+    table: Buffer<G::Point>,
+}
+
+impl<G: Group> Multiplier<G> {
+    /// Makes the table that is best for `len` scalars in all.
+    pub(crate) fn new(len: usize) -> Self {
+        let backend = Backend::current();
+        let windows = Windows::all(G::ScalarField::MODULUS_BIT_SIZE as usize, WINDOW_BITS_MAX)
+            .min_by_key(|windows| windows.count * len + TABLE_POINT_COST * windows.buckets())
+            .expect("a scalar has several windows");
+        Self { backend, windows, table: table::<G>(windows, backend) }
+    }
+
+    /// The generator times each scalar, with coordinates below p.
+    pub(crate) fn times(&self, scalars: &[G::ScalarField]) -> Buffer<G::Point> {
+        let Self { backend, windows, ref table } = *self;
+        let digits = Digits::new(scalars, scalars.len(), windows, backend);
+        let mut points = Buffer::zeroed(scalars.len());
+        points.par_chunks_mut(BLOCK_LEN).enumerate().for_each_init(scratch::<G>, |scratch, (block, sums)| {
+            let run = digits.runs(block..block + 1, BLOCK_LEN).next().expect("a block is not empty");
+            let list = |window, list: &mut _| list_turned(&digits, run.clone(), window, windows, list);
+            let (mut filled, mut additions, mut next) = (vec![false; sums.len()], Vec::new(), Vec::new());
+            list(0, &mut next);
+            for window in 0..windows.count {
+                swap(&mut additions, &mut next);
+                list(window + 1, &mut next);
+                if !filled.iter().fold(true, |all, filled| all & filled) {
+                    additions.retain(|addition| {
+                        let was_filled = replace(&mut filled[addition.target()], true);
+                        if !was_filled {
+                            addition.copy::<G>(table, &mut sums[addition.target()]);
+                        }
+                        was_filled
+                    });
+                }
+                pad(&mut additions);
+                let (groups, ahead) = (additions.as_chunks().0, Ahead { additions: &next, words: &[] });
+                Batch { sums, bases: table, groups, base_groups: groups.len(), scratch, ahead }.run::<G>(backend);
             }
-            pad(&mut additions);
-            let (groups, ahead) = (additions.as_chunks().0, Ahead { additions: &next, words: &[] });
-            Batch { sums, bases: &table, groups, base_groups: groups.len(), scratch, ahead }.run::<G>(backend);
-        }
-        reduce::<G>(sums);
-    });
-    digits.wipe();
-    points
+            reduce::<G>(sums);
+        });
+        digits.wipe();
+        points
+    }
 }
 
 /// Lists the additions of a window's table points to the sums of one block: none past the last window.

@@ -76,6 +76,12 @@ impl<C: Curve> SliceKey<C> {
         SliceKey { bases: secrets.with_lagranges(shape, weight, Bases::multiples_of_generator) }
     }
 
+    /// Writes what [`SliceKey::generate`] would make, and never holds more than a little of it.
+    pub fn generate_into(secrets: &Secrets<C>, shape: &Shape, slice: SliceId, writer: impl Write) -> io::Result<()> {
+        let weight = secrets.slice_weight(shape, slice);
+        secrets.with_lagranges(shape, weight, |scalars| Bases::<C::G1>::write_multiples_of_generator(scalars, writer))
+    }
+
     /// The bytes that a key takes, in memory and when written.
     pub fn bytes(shape: &Shape) -> usize {
         shape.rows() * Bases::<C::G1>::POINT_BYTES
