@@ -114,11 +114,14 @@ impl<'a> Report<'a> {
         }
         if let Some(usage) = self.usage {
             println!(
-                "by the kernel {:.0} ms of CPU a slice, {:.0} ms a proof in the coordinators, and {:.1} MiB a worker with \
-                 shared pages counted once",
+                "by the kernel {:.0} ms of CPU a slice, and {:.0} ms a proof in the coordinators",
                 usage.worker_cpu_ms / batches / slices,
                 usage.coordinator_cpu_ms / batches,
+            );
+            println!(
+                "              {:.1} MiB a worker at its peak, and {:.1} at most, with shared pages counted once",
                 usage.worker_memory_bytes as f64 / MIB / usage.workers as f64,
+                usage.worker_peak_bytes as f64 / MIB,
             );
         }
     }

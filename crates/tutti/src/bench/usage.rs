@@ -11,21 +11,22 @@ pub struct Usage {
     pub workers: usize,
     pub worker_cpu_ms: f64,
     pub coordinator_cpu_ms: f64,
-    /// Proportional set sizes, so a shared page counts once.
+    /// The sum of the workers' peaks since they started, with a shared page counted once.
     pub worker_memory_bytes: u64,
-    /// The largest resident set that any worker has had.
+    /// The highest of those peaks.
     pub worker_peak_bytes: u64,
 }
 
 impl Usage {
     pub fn of(cluster: &Cluster) -> Usage {
         let each = |role| cluster.nodes(role).filter_map(|(_, node)| Process::new(node.pid as i32).ok());
+        let peaks: Vec<_> = each(Role::Worker).filter_map(peak_bytes).collect();
         Usage {
             workers: cluster.nodes(Role::Worker).count(),
             worker_cpu_ms: each(Role::Worker).filter_map(cpu_ms).sum(),
             coordinator_cpu_ms: each(Role::Coordinator).filter_map(cpu_ms).sum(),
-            worker_memory_bytes: each(Role::Worker).filter_map(proportional_bytes).sum(),
-            worker_peak_bytes: each(Role::Worker).filter_map(|p| p.status().ok()?.vmhwm).max().unwrap_or(0) << 10,
+            worker_memory_bytes: peaks.iter().sum(),
+            worker_peak_bytes: peaks.into_iter().max().unwrap_or(0),
         }
     }
 
@@ -61,6 +62,8 @@ fn cpu_ms(process: Process) -> Option<f64> {
     Some((stat.utime + stat.stime) as f64 * 1e3 / procfs::ticks_per_second() as f64)
 }
 
-fn proportional_bytes(process: Process) -> Option<u64> {
-    process.smaps_rollup().ok()?.memory_map_rollup.0.first()?.extension.map.get("Pss").copied()
+/// The kernel keeps only the peak of all resident pages, so the other processes' share of them is taken off.
+fn peak_bytes(process: Process) -> Option<u64> {
+    let rollup = process.smaps_rollup().ok()?.memory_map_rollup.0.pop()?.extension.map;
+    (process.status().ok()?.vmhwm? << 10).checked_sub(rollup.get("Rss")? - rollup.get("Pss")?)
 }
