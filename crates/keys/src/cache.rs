@@ -2,9 +2,13 @@
 //!
 //! A file is named `SLICE.HASH` and checked each time that it is loaded. Nothing is synced: a file that a power cut
 //! has torn fails its check, and is fetched again.
+//!
+//! The workers of one host may share a folder, with a hard link to each key that any of them holds. A key is then
+//! fetched once and stored once. Nobody locks it, since a worker may be paused at any moment.
 
 use std::fs::{self, File};
 use std::io::{self, BufWriter, Read, Write};
+use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
@@ -25,6 +29,8 @@ const READ_BYTES_MAX: usize = 256 << 10;
 /// One worker's copies of some slices' keys. All its methods block.
 pub struct Cache {
     dir: PathBuf,
+    /// It has a folder for each slice, so that finding a key takes no long listing.
+    shared_dir: Option<PathBuf>,
     keys: Arc<KeySet>,
     runtime: Handle,
 }
@@ -32,9 +38,10 @@ pub struct Cache {
 impl Cache {
     /// Opens the cache for these keys under `data_dir`, and clears away half-written files. Fetches will run on the
     /// current tokio runtime.
-    pub fn open(data_dir: &Path, keys: Arc<KeySet>) -> Result<Self, Error> {
-        let dir = data_dir.join(format!("keys-{:.16}", keys.manifest.digest()));
-        let cache = Cache { dir, keys, runtime: Handle::current() };
+    pub fn open(data_dir: &Path, shared_dir: Option<&Path>, keys: Arc<KeySet>) -> Result<Self, Error> {
+        let name = format!("keys-{:.16}", keys.manifest.digest());
+        let (dir, shared_dir) = (data_dir.join(&name), shared_dir.map(|dir| dir.join(&name)));
+        let cache = Cache { dir, shared_dir, keys, runtime: Handle::current() };
         let tidy = || -> io::Result<()> {
             fs::create_dir_all(&cache.dir)?;
             for entry in fs::read_dir(&cache.dir)? {
@@ -51,37 +58,48 @@ impl Cache {
 
     /// The slices that have a file here, in order.
     pub fn held(&self) -> Vec<SliceId> {
-        let mut slices: Vec<_> = self.files().map(|(slice, ..)| slice).collect();
+        let mut slices: Vec<_> = self.files(&self.dir).map(|(slice, ..)| slice).collect();
         slices.sort_unstable();
         slices.dedup();
         slices
     }
 
-    /// Puts an active slice's key on disk: from the store, or for test keys from the seed.
+    /// Puts an active slice's key on disk: from a neighbour, from the store, or for test keys from the seed.
     pub fn fetch<C: NamedCurve>(&self, slice: SliceId) -> Result<(), Error> {
-        let missing = || Error::Missing(format!("slice {slice}'s key"));
-        (slice < self.keys.manifest.shape.active).then_some(()).ok_or_else(missing)?;
-        let file = fs::create_dir_all(&self.dir).and_then(|()| NamedTempFile::new_in(&self.dir));
-        let mut file = Hashed::new(BufWriter::new(file.map_err(|error| self.error(error))?));
+        (slice < self.keys.manifest.shape.active).then_some(()).ok_or_else(|| missing(slice))?;
+        fs::create_dir_all(&self.dir).map_err(|error| self.error(error))?;
+        let Some(shared) = self.shared(slice) else { return self.fetch_alone::<C>(slice).map(drop) };
+        if self.files(&shared).any(|(.., path)| link_into(&self.dir, &path).is_ok()) {
+            return Ok(());
+        }
+        let path = self.fetch_alone::<C>(slice)?;
+        // Sharing only saves time and space, so it may fail.
+        let _ = fs::create_dir_all(&shared).and_then(|()| link_into(&shared, &path));
+        Ok(())
+    }
+
+    fn fetch_alone<C: NamedCurve>(&self, slice: SliceId) -> Result<PathBuf, Error> {
+        let file = NamedTempFile::new_in(&self.dir).map_err(|error| self.error(error))?;
+        let mut file = Hashed::new(BufWriter::new(file));
         match &self.keys.manifest.slice_keys {
             SliceKeys::Stored(hashes) => {
-                let hash = hashes.get(slice as usize).ok_or_else(missing)?;
+                let hash = hashes.get(slice as usize).ok_or_else(|| missing(slice))?;
                 self.runtime.block_on(self.download(*hash, &mut file))?;
             }
             SliceKeys::InsecureTestSeed(seed) => {
-                let key =
-                    SliceKey::generate(&Secrets::<C>::from_seed(seed.as_bytes()), &self.keys.manifest.shape, slice);
-                key.write(&mut file).map_err(|error| self.error(error))?;
+                let (secrets, shape) = (Secrets::<C>::from_seed(seed.as_bytes()), &self.keys.manifest.shape);
+                SliceKey::generate_into(&secrets, shape, slice, &mut file).map_err(|error| self.error(error))?;
             }
         }
         let path = self.dir.join(format!("{slice}.{}", file.hash()));
         let file = file.inner.into_inner().map_err(|error| self.error(error.into_error()))?;
-        file.persist(path).map(drop).map_err(|error| self.error(error.error))
+        file.persist(&path).map_err(|error| self.error(error.error))?;
+        Ok(path)
     }
 
     /// Reads a slice's key. A file that fails its check is deleted, so that the key is fetched again.
     pub fn load<C: NamedCurve>(&self, slice: SliceId) -> Result<SliceKey<C>, Error> {
-        let (_, hash, path) = (self.files().find(|&(held, ..)| held == slice))
+        let (_, hash, path) = (self.files(&self.dir).find(|&(held, ..)| held == slice))
             .ok_or_else(|| Error::Missing(format!("slice {slice}'s key in {}", self.dir.display())))?;
         let read = || -> anyhow::Result<_> {
             let mut file = Hashed::new(File::open(&path)?);
@@ -90,16 +108,26 @@ impl Cache {
             Ok(key)
         };
         read().map_err(|reason| {
-            self.remove(slice);
+            self.remove_with_shared(slice, |_| true);
             Error::damaged(path.display(), reason)
         })
     }
 
-    /// Deletes a slice's key, if it can.
+    /// Deletes a slice's key, if it can. The shared link goes when no neighbour holds the key.
     pub fn remove(&self, slice: SliceId) {
-        for (.., path) in self.files().filter(|&(held, ..)| held == slice) {
+        self.remove_with_shared(slice, |link| link.metadata().is_ok_and(|file| file.nlink() == 1));
+    }
+
+    fn remove_with_shared(&self, slice: SliceId, is_spent: impl Fn(&Path) -> bool) {
+        let own = self.files(&self.dir).filter(|&(held, ..)| held == slice);
+        let shared = self.shared(slice).into_iter().flat_map(|dir| self.files(&dir));
+        for (.., path) in own.chain(shared.filter(|(.., path)| is_spent(path))) {
             let _ = fs::remove_file(path);
         }
+    }
+
+    fn shared(&self, slice: SliceId) -> Option<PathBuf> {
+        self.shared_dir.as_ref().map(|dir| dir.join(slice.to_string()))
     }
 
     async fn download(&self, hash: Hash, file: &mut Hashed<impl Write>) -> Result<(), Error> {
@@ -111,8 +139,8 @@ impl Cache {
         (file.hash() == hash).then_some(()).ok_or_else(|| Error::wrong_hash(store.describe(&name)))
     }
 
-    fn files(&self) -> impl Iterator<Item = (SliceId, Hash, PathBuf)> {
-        let paths = fs::read_dir(&self.dir).into_iter().flatten().flatten().map(|entry| entry.path());
+    fn files<'a>(&'a self, dir: &Path) -> impl Iterator<Item = (SliceId, Hash, PathBuf)> + use<'a> {
+        let paths = fs::read_dir(dir).into_iter().flatten().flatten().map(|entry| entry.path());
         paths.filter_map(|path| self.parse(&path).map(|(slice, hash)| (slice, hash, path)))
     }
 
@@ -130,6 +158,14 @@ impl Cache {
     fn error(&self, source: io::Error) -> Error {
         Error::Cache { path: self.dir.clone(), source }
     }
+}
+
+fn missing(slice: SliceId) -> Error {
+    Error::Missing(format!("slice {slice}'s key"))
+}
+
+fn link_into(dir: &Path, file: &Path) -> io::Result<()> {
+    fs::hard_link(file, dir.join(file.file_name().unwrap_or_default()))
 }
 
 /// Hashes all that is read or written through it.

@@ -43,9 +43,13 @@ impl Keys {
     }
 
     fn cache(&self) -> Cache {
+        self.cache_of("worker", None)
+    }
+
+    fn cache_of(&self, worker: &str, shared_dir: Option<&Path>) -> Cache {
         let keys = Arc::new(self.open().unwrap());
         let _context = self.runtime.enter();
-        Cache::open(&self.dir.path().join("worker"), keys).unwrap()
+        Cache::open(&self.dir.path().join(worker), shared_dir, keys).unwrap()
     }
 
     fn cached_file(&self) -> PathBuf {
@@ -100,6 +104,33 @@ fn a_slice_that_the_circuit_lacks_has_no_key() {
     for secrecy in [Secrecy::Real, Secrecy::TestSeed] {
         assert!(matches!(Keys::new(secrecy).cache().fetch::<Bn254>(5), Err(Error::Missing(_))));
     }
+}
+
+#[test]
+fn neighbours_fetch_a_key_once_unless_it_is_damaged_or_all_have_dropped_it() {
+    let keys = Keys::new(Secrecy::Real);
+    let [store, away, shared] = ["store", "away", "shared"].map(|name| keys.dir.path().join(name));
+    let [worker, neighbour] = ["worker", "neighbour"].map(|name| keys.cache_of(name, Some(&shared)));
+    let gets_it_without_the_store = |cache: &Cache| {
+        fs::rename(&store, &away).unwrap();
+        let fetched = cache.fetch::<Bn254>(2).and_then(|()| cache.load::<Bn254>(2));
+        fs::rename(&away, &store).unwrap();
+        fetched.is_ok()
+    };
+    worker.fetch::<Bn254>(2).unwrap();
+    assert!(gets_it_without_the_store(&neighbour));
+
+    flip_a_bit(&keys.cached_file());
+    assert!(worker.load::<Bn254>(2).is_err());
+    worker.fetch::<Bn254>(2).unwrap();
+    assert!(worker.load::<Bn254>(2).is_ok() && neighbour.load::<Bn254>(2).is_err());
+
+    neighbour.fetch::<Bn254>(2).unwrap();
+    worker.remove(2);
+    assert!(gets_it_without_the_store(&worker));
+    worker.remove(2);
+    neighbour.remove(2);
+    assert!(!gets_it_without_the_store(&worker));
 }
 
 #[test]

@@ -60,9 +60,15 @@ pub struct Options {
     /// Where to cache keys. It is safe to lose
     #[arg(long, value_name = "DIR")]
     pub data_dir: PathBuf,
+    /// A folder through which this host's workers share their keys, on the same disk as --data-dir. It is safe to lose
+    #[arg(long, value_name = "DIR")]
+    pub shared_dir: Option<PathBuf>,
     /// Threads for proving [default: one for each core]
     #[arg(long)]
     pub threads: Option<usize>,
+    /// Lower those threads' priority by this much, so that on a crowded host whatever must answer in time goes first
+    #[arg(long, value_name = "0..19", default_value_t = 0, value_parser = clap::value_parser!(i32).range(0..=19))]
+    pub nice: i32,
     /// The memory budget. More of it caches more, and holds more slices at once
     #[arg(long, value_name = "MIB", default_value_t = 3200)]
     pub memory: usize,
@@ -118,8 +124,10 @@ fn start<C: NamedCurve>(
     catalog: &dyn Catalog,
 ) -> anyhow::Result<(Arc<Desk>, usize)> {
     let pool = |name: &'static str| {
-        let threads = options.threads.unwrap_or_default();
-        rayon::ThreadPoolBuilder::new().num_threads(threads).thread_name(move |_| name.into()).build()
+        let (threads, nice) = (options.threads.unwrap_or_default(), options.nice);
+        let pool = rayon::ThreadPoolBuilder::new().num_threads(threads).thread_name(move |_| name.into());
+        // On Linux a priority is one thread's, so the network's keeps its own.
+        pool.start_handler(move |_| _ = rustix::process::nice(nice)).build()
     };
     let (compute_pool, fetch_pool) = (pool("prove")?, pool("keys")?);
     let circuit = compute_pool.install(|| keys.checked_circuit::<C>(catalog))?;
@@ -132,7 +140,7 @@ fn start<C: NamedCurve>(
     let prover = compute_pool.install(|| Prover::<C>::new(circuit, budget_bytes, options.slices_in_memory.get()));
     // Nearly all slices are alike, and the first and last are the likeliest not to be.
     compute_pool.install(|| prover.warm(shape.active / 2));
-    let cache = Arc::new(Cache::open(&options.data_dir, keys.clone())?);
+    let cache = Arc::new(Cache::open(&options.data_dir, options.shared_dir.as_deref(), keys.clone())?);
     info!(threads = compute_pool.current_num_threads(), runs_max = prover.runs_max(), "ready to prove");
 
     let desk = Arc::new(Desk::new(Agenda::new(rand::random(), prover.runs_max(), cache.held())));

@@ -3,6 +3,7 @@
 //! ```text
 //! DIR/keys/  DIR/credentials/    made once, and shared by the nodes
 //! DIR/data/NAME/                 one node's disk, which may be deleted
+//! DIR/shared/                    what a crowd of workers shares, which may be deleted too
 //! DIR/logs/NAME.log
 //! DIR/launch.json                what must stay the same when the cluster resumes
 //! DIR/cluster.json               there while the cluster is up

@@ -14,8 +14,12 @@ use crate::logs;
 /// Files that a coordinator needs besides one socket for each worker.
 const FILES_SPARE: u64 = 128;
 
-/// By default all workers together get half of the machine's memory, up to this: a thousand stay under 64 MiB each.
-const WORKERS_MIB_MAX: usize = 56_000;
+/// By default all workers together get half of the machine's memory, up to this: 64 MiB each for a thousand.
+const WORKERS_MIB_MAX: usize = 64_000;
+
+/// This many workers share their keys' files, and let the coordinators and the ledger go first. Fewer stand for
+/// machines of their own, so that a test can damage the disk of just one.
+const CROWD_MIN: u32 = 64;
 
 /// What a coordinator's first two ports are for.
 #[derive(Clone, Copy)]
@@ -104,7 +108,9 @@ impl<'a> Plan<'a> {
             format!("--memory={memory_mib}"),
             format!("--slices-in-memory={runs}"),
         ];
-        Ok([&flags[..], &self.options.worker_flag].concat())
+        let crowded = [format!("--shared-dir={}", self.dir.join("shared").display()), "--nice=19".into()];
+        let crowded = if self.workers >= CROWD_MIN { &crowded[..] } else { &[] };
+        Ok([&flags[..], crowded, &self.options.worker_flag].concat())
     }
 
     /// An even share of the workers' memory, but no less than one slice needs and no more than `runs` can use.
