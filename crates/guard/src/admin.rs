@@ -74,6 +74,15 @@ pub async fn status(cluster: &Cluster) -> Result<Vec<MemberStatus>, Error> {
     Ok(survey(&connect(cluster)?).await)
 }
 
+/// Asks as [`status`] does, again after each `period`, for ever. It keeps its connections, since a handshake is dear.
+pub async fn watch(cluster: &Cluster, period: Duration, mut hear: impl FnMut(Vec<MemberStatus>)) -> Result<(), Error> {
+    let peers = connect(cluster)?;
+    loop {
+        hear(survey(&peers).await);
+        sleep(period).await;
+    }
+}
+
 fn connect(cluster: &Cluster) -> Result<Peers, Error> {
     Peers::new(cluster.addresses()?, &Identity::load(&cluster.credentials)?)
 }
