@@ -1,5 +1,6 @@
 //! Real keys from `tutti setup`, their stores, and the API's TLS.
 
+use std::fs::File;
 use std::net::TcpListener;
 use std::os::unix::process::ExitStatusExt;
 use std::process::{Command, Stdio};
@@ -87,9 +88,10 @@ async fn setup_writes_to_s3_and_the_nodes_read_from_it() {
     fails_saying(&mut with_s3(&format!("setup --curve bn254 {TINY}")), "already");
 
     let [api, listen] = [(); 2].map(|()| format!("127.0.0.1:{}", free_port()));
+    std::fs::create_dir(dir.path().join("logs")).unwrap();
     let start = |name: &str, args: &str| {
         let mut node = with_s3(&format!("{args} --name {name} --data-dir {name} --credentials credentials"));
-        Running(node.spawn().unwrap())
+        Running(node.stderr(File::create(dir.path().join("logs").join(name)).unwrap()).spawn().unwrap())
     };
     let _coordinator = start("leader", &format!("coordinator --api {api} --listen {listen} --workers 2"));
     let _workers = ["one", "two"].map(|name| start(name, &format!("worker --coordinators {listen} --threads 1")));

@@ -6,6 +6,7 @@ mod bad_input;
 mod bytes_sent;
 mod circom;
 mod commands;
+mod crowd;
 mod dashboard;
 mod forwarding;
 mod javascript;

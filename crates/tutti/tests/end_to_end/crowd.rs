@@ -1,0 +1,65 @@
+//! Many workers on one host, few workers for many slices, and a backlog.
+
+use std::os::unix::fs::MetadataExt;
+use std::time::Duration;
+
+use procfs::process::Process;
+use rustix::process::Signal;
+use tutti_circuit::Circuit;
+use tutti_circuit::batch::to_word;
+use tutti_circuit::random::{Params, Random};
+use tutti_client::State;
+
+use crate::support::*;
+
+#[tokio::test]
+async fn a_crowd_shares_its_keys_files_and_proves_at_a_lower_priority_than_it_answers() {
+    let mut cluster = Cluster::start("--circuit random --slices 64 --rows-log2 8").await;
+    cluster.prove(1).await;
+    let entries = |dir| std::fs::read_dir(dir).unwrap().map(|entry| entry.unwrap().path());
+    let keys = entries(cluster.dir().join("data")).flat_map(entries).filter(|path| path.is_dir()).flat_map(entries);
+    assert!(keys.into_iter().any(|key| key.metadata().is_ok_and(|file| file.nlink() > 2)));
+
+    let worker = Process::new(cluster.pid("worker-0") as i32).unwrap();
+    for thread in worker.tasks().unwrap().map(|thread| thread.unwrap().stat().unwrap()) {
+        let nice = if matches!(&*thread.comm, "prove" | "keys") { 19 } else { worker.stat().unwrap().nice };
+        assert_eq!(thread.nice, nice, "{}", thread.comm);
+    }
+
+    std::fs::remove_dir_all(cluster.dir().join("shared")).unwrap();
+    cluster.end("worker-0", Signal::KILL).await;
+    cluster.wipe("worker-0");
+    cluster.restart("worker-0", &[]);
+    cluster.ready().await;
+    cluster.prove(2).await;
+}
+
+#[tokio::test]
+async fn after_an_outage_the_backlog_drains_in_order_while_new_batches_arrive() {
+    let mut cluster = Cluster::start("--circuit random --slices 16 --rows-log2 8 --workers 3").await;
+    let batches: Vec<_> = (1..=12).map(|seed| (cluster.generate(seed), seed.to_string())).collect();
+
+    // Paused workers count as alive for a second or two, and the batches that get in by then are the backlog.
+    cluster.names("worker").iter().for_each(|worker| signal(cluster.pid(worker), Signal::STOP));
+    let hasty = cluster.client.clone().with_patience(Duration::from_secs(5));
+    for (batch, key) in &batches[..8] {
+        let Ok(_) = hasty.submit(batch.clone(), key).await else { break };
+    }
+    assert!(cluster.client.outcomes_after(0).await.unwrap().is_empty());
+    for node in cluster.names("") {
+        cluster.end(&node, Signal::KILL).await;
+    }
+    cluster.names("").iter().for_each(|node| cluster.restart(node, &[]));
+
+    for ((batch, key), id) in batches.iter().zip(1..) {
+        assert_eq!(cluster.client.submit(batch.clone(), key).await.unwrap().batch_id, id);
+    }
+    cluster.proof(12).await;
+    assert_eq!(cluster.client.outcomes_after(0).await.unwrap().len(), 12, "the last came out last");
+    let circuit = Random::<ark_bn254::Fr>::new(Params { rows_log2: 8, slices: 16, plain: false }).unwrap();
+    for ((batch, _), id) in batches.iter().zip(1..) {
+        let State::Published { public_inputs, .. } = cluster.proof(id).await.state else { unreachable!() };
+        let first = circuit.split(batch).unwrap().public_inputs[0];
+        assert_eq!(public_inputs[0], format!("0x{}", hex::encode(to_word(first))), "batch {id}");
+    }
+}
