@@ -91,8 +91,7 @@ impl<'a> Plan<'a> {
         ];
         flags.extend((self.launch.ports.len() > 1).then(|| format!("--ledger={}", self.members())));
         flags.extend(self.options.api_tls.then(|| "--api-tls".to_owned()));
-        flags.extend(self.options.coordinator_flag.clone());
-        self.node(Role::Coordinator, k, flags)
+        self.node(Role::Coordinator, k, overridden(flags, &self.options.coordinator_flag))
     }
 
     fn worker_flags(&self) -> Result<Vec<String>> {
@@ -110,7 +109,7 @@ impl<'a> Plan<'a> {
         ];
         let crowded = [format!("--shared-dir={}", self.dir.join("shared").display()), "--nice=19".into()];
         let crowded = if self.workers >= CROWD_MIN { &crowded[..] } else { &[] };
-        Ok([&flags[..], crowded, &self.options.worker_flag].concat())
+        Ok(overridden([&flags[..], crowded].concat(), &self.options.worker_flag))
     }
 
     /// An even share of the workers' memory, but no less than one slice needs and no more than `runs` can use.
@@ -143,4 +142,10 @@ impl<'a> Plan<'a> {
     fn addresses(&self, service: Service) -> Vec<String> {
         self.launch.ports.iter().map(|ports| format!("127.0.0.1:{}", ports[service as usize])).collect()
     }
+}
+
+/// `flags` and `more`, which take the place of any with the same name.
+fn overridden(mut flags: Vec<String>, more: &[String]) -> Vec<String> {
+    flags.retain(|flag| more.iter().all(|other| other.split('=').next() != flag.split('=').next()));
+    [&flags[..], more].concat()
 }
