@@ -99,10 +99,13 @@ impl Cluster {
         }
     }
 
-    /// How long a worker would take over its slices and `more`.
+    /// How long a worker would take over its slices and `more`. If they do not all fit in its memory, those that take
+    /// turns in it are built again for each round, which about doubles their cost.
     fn time_for(&self, id: WorkerId, more: usize) -> f32 {
         let slowness = if self.config.tactics.move_slices { self[id].slowness.standing() } else { 1.0 };
-        (self[id].own.len() + more) as f32 * slowness
+        let slices = self[id].own.len() + more;
+        let rebuilt = if slices > self[id].runs_max { slices + 1 - self[id].runs_max } else { 0 };
+        (slices + rebuilt) as f32 * slowness
     }
 
     /// Takes one slice off `start` by the shortest chain that ends at a worker with time for it. Returns its length.
