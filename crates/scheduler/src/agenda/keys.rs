@@ -16,7 +16,7 @@ pub(super) struct Keys {
     in_memory: BTreeSet<SliceId>,
     /// In memory, but to be read again before they are used.
     distrusted: BTreeSet<SliceId>,
-    /// How many of its own keys stay in memory between batches.
+    /// How many keys fit in memory. Between batches they are its own.
     resident_max: usize,
     may_fetch_while_busy: bool,
     /// Steps through the missing keys, so that one that cannot be had does not hold up the rest.
@@ -100,14 +100,20 @@ impl Keys {
 
     /// One of its own keys to load ahead of time.
     pub fn preload(&mut self) -> Option<SliceId> {
+        if self.in_memory.len() >= self.resident_max {
+            return None;
+        }
         let slice = self.resident().find(|&slice| self.is_on_disk(slice) && !self.in_memory.contains(&slice))?;
         self.in_memory.insert(slice);
         Some(slice)
     }
 
-    /// A key to drop from memory.
-    pub fn unload(&mut self, is_in_use: impl Fn(SliceId) -> bool) -> Option<SliceId> {
-        let is_spent = |slice: &SliceId| !is_in_use(*slice) && !self.resident().any(|resident| resident == *slice);
+    /// A key to drop from memory. One of its own goes too, if the `next` slice's key needs the room.
+    pub fn unload(&mut self, next: Option<SliceId>, is_in_use: impl Fn(SliceId) -> bool) -> Option<SliceId> {
+        let is_full =
+            self.in_memory.len() >= self.resident_max && next.is_some_and(|next| !self.in_memory.contains(&next));
+        let may_go = |slice: SliceId| is_full || !self.resident().any(|resident| resident == slice);
+        let is_spent = |&slice: &SliceId| Some(slice) != next && !is_in_use(slice) && may_go(slice);
         let spent = self.in_memory.iter().copied().find(is_spent);
         let slice = self.distrusted.pop_first().or(spent)?;
         self.in_memory.remove(&slice);

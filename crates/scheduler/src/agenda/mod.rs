@@ -156,8 +156,8 @@ impl Agenda {
         if let Some(run) = self.stale.pop() {
             return Some(Chore::Free(run));
         }
-        let next = self.most_pressing().map(|(run, _)| run.id);
-        if let Some(slice) = self.keys.unload(|slice| self.started.iter().chain(&next).any(|run| run.slice == slice)) {
+        let next = self.most_pressing().map(|(run, _)| run.id.slice);
+        if let Some(slice) = self.keys.unload(next, |slice| self.started.iter().any(|run| run.slice == slice)) {
             return Some(Chore::UnloadKey(slice));
         }
         let Some((run, piece)) = self.most_pressing() else {

@@ -210,7 +210,7 @@ impl World<'_> {
         let (runs_max, process) = (self.scenario.machines.runs_max, self.process(index));
         process.runs.entry(task.run).or_default();
         let has_key = task.piece == Piece::Audit || process.keys.contains(&task.run.slice);
-        let fits = process.runs.len() <= runs_max && process.keys.len() <= 2 * runs_max + 1;
+        let fits = process.runs.len() <= runs_max && process.keys.len() <= runs_max;
         let challenges = task.challenges.iter().map(|challenge| model::word(challenge)).collect();
         process.task = Some((task, challenges));
         self.referee.require(has_key, "P8", || format!("worker {index} computes without its key"));
