@@ -339,7 +339,7 @@ fn a_prover_chooses_only_the_slot_and_its_bits_are_bits<F: PaymentField>() {
         is_known[variable as usize] = true;
     }
     assert!(is_known[1..].iter().all(|&known| known));
-    // The checkpoint, the sender's key, the receiver's key hash, R8 and the siblings: all of them go into hashes.
+    // The checkpoint, the sender's key, the receiver's key hash, R8 and the siblings.
     let wide = (0..template.variables).filter(|variable| is_chosen[*variable as usize] && !bits.contains(variable));
     assert_eq!(wide.count(), 2 + 2 + 1 + 2 + 2 * DEPTH);
 }
