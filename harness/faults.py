@@ -120,20 +120,27 @@ def progress(dealer, promise="P8"):
     dealer.clients.demand_progress(promise, f"during {dealer.name}")
 
 
-def change_of_leader(dealer):
-    """Ends as soon as another leads, so that the old one wakes to a ledger that still looks as it left it."""
-    others = [at for at, node in enumerate(dealer.cluster.coordinators) if node is not dealer.deposed]
+def depose(successor_writes, dealer):
+    """Freezes the leader while it saves batches, and wakes it as soon as another leads, or has used the next id."""
+    clients, [leader] = dealer.clients, dealer.strike(dealer.leader())
+    at, batch = dealer.cluster.coordinators.index(leader), clients.supply.valid()
+    uploads = []
+    for _ in range(2):
+        uploads.append(clients.spawn(clients.api.post, at, batch, clients.new_key()))
+        time.sleep(dealer.random.uniform(0, 0.004))
+    leader.signal(signal.SIGSTOP)
+    uploads.append(clients.spawn(clients.api.post, at, batch, clients.new_key()))
 
     def replaced():
-        answer = dealer.clients.api.get(dealer.random.choice(others), "/v1/status")
-        return answer.status == 200 and answer.body["leader"] != dealer.deposed.name
+        answer = clients.api.get(at + 1, "/v1/status")
+        return answer.status == 200 and answer.body["leader"] != leader.name
 
     dealer.record.demand("P8", f"another coordinator leads during {dealer.name}", replaced, RECOVERY_S_MAX)
-
-
-def depose(dealer):
-    [dealer.deposed] = dealer.leader()
-    pause(lambda _: [dealer.deposed], dealer, change_of_leader)
+    if successor_writes:
+        clients.api.post(at + 1, clients.supply.valid(), clients.new_key())
+    leader.signal(signal.SIGCONT)
+    for upload in uploads:
+        upload.join()
 
 
 def slow(choose, dealer):
@@ -340,7 +347,8 @@ OTHER_FAULTS = {
     **{f"leader-{disk}-disk": partial(restart, Dealer.leader, disk) for disk in DISKS},
     "leader-terminate": partial(restart, Dealer.leader, "kept", number=signal.SIGTERM),
     "leader-pause": partial(pause, Dealer.leader, meanwhile=progress),
-    "leader-depose": depose,
+    "leader-depose": partial(depose, True),
+    "leader-depose-idle": partial(depose, False),
     "leader-slow": partial(slow, Dealer.leader),
     "coordinator-pause": partial(pause, Dealer.coordinator),
     "coordinators-kill": partial(restart, Dealer.coordinators, "empty"),

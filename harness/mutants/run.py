@@ -15,7 +15,7 @@ from pathlib import Path
 HERE = Path(__file__).resolve().parent
 ROOT = HERE.parent.parent
 SCRATCH = ROOT / "target/mutants"
-LEADERS = ["--faults", "leader-depose", "leader-pause", "cut-leader-both", "cut-leader-from-ledger", "--batches", "0", "0", "80"]
+LEADERS = ["--faults", "leader-depose*", "--batches", "0", "0", "80"]
 LIARS = ["--faults", "worker-flip", "worker-stale", "--batches", "0", "30", "0"]
 DISKS = ["--faults", "ledger-outvote-old", "--batches", "0", "0", "0"]
 
