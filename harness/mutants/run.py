@@ -22,7 +22,7 @@ DISKS = ["--faults", "ledger-outvote-old", "--batches", "0", "0", "0"]
 # The patches, the faults, and the promises of which one must be seen broken. None: another defence hides the loss.
 MUTANTS = {
     "fencing": (["epoch-check", "other-fences"], LEADERS, {"P1", "P3", "fencing"}),
-    "epoch-check-alone": (["epoch-check"], LEADERS, None),
+    "epoch-check-alone": (["epoch-check"], LEADERS, {"P1", "fencing", "stale"}),
     "verification": (["combiner-check", "receipt-check"], LIARS, {"P2"}),
     "combiner-check-alone": (["combiner-check"], LIARS, {"P2", "P8"}),
     "receipt-check-alone": (["receipt-check"], LIARS, None),
