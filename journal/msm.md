@@ -1,0 +1,83 @@
+# The MSM
+
+## The problem
+MSMs are about two thirds of a slice, so of the wait. [A sketch](kernels.md) had shown the method: Pippenger's buckets
+with signed digits, filled with no sorting, by affine additions that share an inversion. At 2^21 that is 15 windows and
+32.4 million additions. The sketch reached its best only with generated assembly, and had one curve and one thread.
+
+`cargo run --release -p tutti-kernels --example msm -- 21 1` prints the times and the floor: the IFMA that those
+additions need, at the rate that it measures. Both machines below are guests whose sibling hyperthread is someone else's.
+The same binary varies by a quarter from one minute to the next, so we timed every batch and compared low percentiles.
+
+## Where it stands
+One core, BN254, in ms. A range covers the best times of separate runs.
+
+| | Zen 5 at 4 GHz, 2^21 | 2^16 | Emerald Rapids, 2^21 | 2^16 |
+|---|---|---|---|---|
+| The sketch in `std::arch` | 620 to 657 | | 971 | 41 |
+| The sketch in assembly | 516 to 522 | | 866 | 37 |
+| Our first version (`e70f408`) | | | 1,050 | 43 |
+| With the scheduler and inversion below | 556 to 572 | 21 | 926 to 953 | 37 to 38 |
+| **Pipelined, in batches of 1024** | **498 to 514** | **20 to 21** | **901 to 916** | **36 to 37** |
+| Floor | 241 | 10 | 337 | 14 |
+
+The last Zen 5 figures are from a build with timers in it, just before `cb00cd8`; the medians were 499 and 530. Eight
+additions there take 35 ns in the forward pass, 58 in the backward pass, 7 in the inversion and 7 in the scheduler.
+
+On the Xeon at 2^21: key generation 1,000 ms; bits 79; 32-bit values 145; half zeros 540; and the worst that we found,
+a few full-size values repeated, 1,300. A tail of zeros costs only the scan that finds it. BLS12-381 takes 2.3 times as
+long as BN254, where its IFMA alone would make it 2.5.
+
+## The addition
+An addition has six products, in three pairs with a factor in common. The sketch shared two of a product's five
+reduction steps within a pair. A *ladder* shares four: 480 IFMA for eight additions instead of 540.
+
+**Wrong guess: that IFMA is the limit.** The ladder's carries cost back almost all that it saved: 892 vector operations
+against 919. Zen 5 does four of those a cycle, at most two of them IFMA, and the Xeon two of any kind. So the true floor
+is about 240 cycles on Zen 5, either way you count, and we take 375. We kept the ladder, which needs no second way to
+reduce and should be the better one when a sibling thread also wants the multipliers (not measured).
+
+**Wrong guess: that the loops wait for memory.** With the scratch, or the points, forced into the first-level cache
+they were no faster. They wait for their own chains of carries. A small model of the processor's schedulers matched
+our loops and both of the sketch's once it looked only 40 instructions ahead, so the order of instructions matters.
+
+**The compiler does not keep the source's order**, for four separate reasons, found by reading its output pass by pass:
+
+| What it did | The cure |
+|---|---|
+| `[x; N]` is a loop, and arithmetic before a loop is sunk below it | `const { [x; N] }` |
+| Plain loads and stores are moved up, and drag their arithmetic along | volatile accesses |
+| The shifts that turn indices into addresses held back whole stages | work out offsets before the loop |
+| Constants are parked in registers, and it reorders to relieve the pressure | read each constant where it is used |
+
+The model then promised 15% for the two loops. The machine gave 7% in the forward pass and nothing in the backward
+one. We do not know why; the clock may fall under real load, and a guest has no counters to tell.
+
+## The scheduler
+A byte for each bucket says whether the batch has it already. Our first loop wrote each point to one of two lists with
+no branch. It stalled on the stores, whose addresses hung on the byte just loaded. Now the loop only swaps bytes, and the
+few odd points are picked out afterwards, 64 at a time. When under a sixth collide, they wait for the next batch instead
+of being copied to spares. Together: from 11% of an MSM to 6% on the Xeon.
+
+Doublings, cancellations and points at infinity are noticed before anything is written, and that batch goes to the
+portable adder. So the scheduler knows nothing of them, and repeated bases are right but slow.
+
+## Settings
+| Tried | Result |
+|---|---|
+| Inversion by `crypto-bigint` (`e70f408`), by Lehmer's method from `ruint` | about 8% of an MSM; 3%, in batches of 2048 on the Xeon |
+| Batches of 1024, 2048, 4096 at 2^21 on Zen 5 | medians of 499 and 530 ms against 567 and 572. 4096 was a fifth worse than 2048 before the pipelining. 1024 spends twice as long inverting, but leaves room in the second-level cache, which the sibling shares. On the Xeon, with twice the cache, 2048 was 2% better |
+| 14 windows, or 16 | no difference above the noise. 15 stays: its buckets take 4 MiB |
+| Prefetching points, or scratch, into the first level | no gain above the noise |
+
+Threads take whole windows, and the plan picks a number of windows that shares out evenly: 16 for eight threads, which
+is 5% more additions. Where none does, the points are cut into parts too. Each thread keeps its buckets between MSMs, and
+the digits borrow a column's memory, so a warm MSM touches no new page.
+
+## Not built
+- **Shifted copies of the bases.** The sketch gained 4% at 2^21 for 1.5 GiB, and 20 to 25% at 2^16 for 64 MiB a key,
+  which is all that a worker has at that size.
+- **Digits in the Eisenstein integers.** The curve has six cheap automorphisms, not two, so a window could be 1.6 bits
+  wider for the same buckets: 7 to 11% fewer additions. We estimate that splitting the scalars and rotating the buckets
+  would leave about 4%, for a second digit system that is also worse on small values.
+- **Sorting by bucket**, which would keep sums in lanes. It trades 4 MiB of random access for 128 MiB.
