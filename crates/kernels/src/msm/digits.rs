@@ -54,6 +54,10 @@ impl<F: Scalar> Digits<F> {
         digits
     }
 
+    pub(crate) fn windows(&self) -> Windows {
+        self.windows
+    }
+
     /// The number of scalars.
     pub(crate) fn len(&self) -> usize {
         self.len

@@ -12,8 +12,9 @@ mod group;
 mod multiples;
 mod plan;
 mod sums;
+mod task;
 
-use std::cell::RefCell;
+use std::iter;
 
 use ark_ec::short_weierstrass::Projective;
 use ark_ff::{AdditiveGroup, PrimeField};
@@ -21,19 +22,11 @@ use rayon::prelude::*;
 
 use crate::{Backend, buffer::Line};
 pub use bases::Bases;
-use batch::BATCH_LEN;
-use buckets::{QUEUE_LEN_MAX, Workspace};
+use buckets::Workspace;
 use digits::{BLOCK_LEN, Digits};
 pub use group::Group;
-use plan::{Plan, Task};
-
-/// The scalars whose digits are queued at a time. Windows that are filled side by side take turns this often.
-const TURN_LEN: usize = 256;
-const _: () = assert!(BATCH_LEN + TURN_LEN <= QUEUE_LEN_MAX);
-
-thread_local! {
-    static WORKSPACE: RefCell<Workspace> = RefCell::default();
-}
+use plan::Plan;
+use task::{Task, WORKSPACE};
 
 /// A sum of points times scalars, under way. It borrows nothing, so it can be put aside and taken up later.
 pub struct Msm<G: Group> {
@@ -64,11 +57,15 @@ impl<G: Group> Msm<G> {
     /// If a scalar other than zero has no point.
     pub fn step(&mut self, bases: &Bases<G>) -> Option<Projective<G>> {
         assert!(self.digits.len() <= bases.len(), "{} scalars for {} points", self.digits.len(), bases.len());
-        let left = &self.plan.tasks[self.tasks_done..];
-        let tasks = &left[..left.len().min(rayon::current_num_threads())];
-        let sums: Vec<_> = tasks.par_iter().with_max_len(1).map(|task| self.window_sums(task, bases)).collect();
-        for (task, sums) in tasks.iter().zip(sums) {
-            self.sums[task.windows.clone()].iter_mut().zip(sums).for_each(|(total, sum)| *total += sum);
+        let threads = rayon::current_num_threads();
+        let windows = self.plan.tasks[self.tasks_done..].iter().take(threads);
+        let tasks: Vec<_> = windows.map(|windows| Task::new(windows.clone(), &self.digits)).collect();
+        if !tasks.is_empty() {
+            let parts =
+                (0..threads).into_par_iter().with_max_len(1).flat_map_iter(|thread| self.work(thread, &tasks, bases));
+            for (window, sum) in parts.collect::<Vec<_>>() {
+                self.sums[window] += sum;
+            }
         }
         self.tasks_done += tasks.len();
         (self.tasks_done == self.plan.tasks.len()).then(|| self.total())
@@ -95,20 +92,14 @@ impl<G: Group> Msm<G> {
         Plan::new(len, G::ScalarField::MODULUS_BIT_SIZE as usize, rayon::current_num_threads())
     }
 
-    fn window_sums(&self, task: &Task, bases: &Bases<G>) -> Vec<Projective<G>> {
-        let bits = self.plan.windows.bucket_bits();
-        WORKSPACE.with_borrow_mut(|workspace| {
-            let mut buckets = workspace.buckets::<G>(task.windows.len() << bits, &bases.points, self.backend);
-            for run in self.digits.runs(task.blocks.clone(), TURN_LEN) {
-                for (set, window) in task.windows.clone().enumerate() {
-                    self.digits.list(run.clone(), window, set << bits, buckets.queue());
-                    if buckets.queue().len() > BATCH_LEN - TURN_LEN / 2 {
-                        buckets.advance(self.digits.rows(run.start / BLOCK_LEN + 1, window));
-                    }
-                }
-            }
-            buckets.weighted_sums(bits)
-        })
+    /// One thread's part in a step: its own task, and then whichever has the most left, while that is worth joining.
+    fn work(&self, thread: usize, tasks: &[Task<G>], bases: &Bases<G>) -> Vec<(usize, Projective<G>)> {
+        let own = Some(&tasks[thread % tasks.len()]).filter(|task| thread < tasks.len() || task.wants_help());
+        let others = iter::from_fn(|| tasks.iter().filter(|task| task.wants_help()).max_by_key(|task| task.left()));
+        own.into_iter()
+            .chain(others)
+            .flat_map(|task| task.windows.clone().zip(task.work(&bases.points, self.backend)))
+            .collect()
     }
 
     fn total(&self) -> Projective<G> {

@@ -4,8 +4,6 @@ use std::ops::Range;
 
 use ark_ff::BigInt;
 
-use super::digits::BLOCK_LEN;
-
 /// The narrowest window in which the biased digits of every scalar still fit.
 const WINDOW_BITS_MIN: usize = 5;
 
@@ -50,80 +48,36 @@ impl Windows {
     }
 }
 
-/// One thread's share of a step: some windows of some blocks of scalars.
-#[derive(Clone, Debug)]
-pub(crate) struct Task {
-    pub windows: Range<usize>,
-    pub blocks: Range<usize>,
-}
-
-/// The windows and tasks of an MSM.
+/// The windows of an MSM, and which of them each task fills side by side.
 #[derive(Debug)]
 pub(crate) struct Plan {
     pub windows: Windows,
-    pub tasks: Vec<Task>,
+    pub tasks: Vec<Range<usize>>,
 }
 
 impl Plan {
-    /// The plan in which the busiest thread does the fewest additions.
+    /// The plan with the fewest additions.
     pub(crate) fn new(len: usize, bits: usize, threads: usize) -> Self {
-        let blocks = len.div_ceil(BLOCK_LEN);
-        // Where the windows do not share out evenly, the points are cut into parts too, each with its own buckets.
-        let choices = Windows::all(bits, WINDOW_BITS_MAX)
-            .flat_map(|windows| (1..=threads.min(blocks).max(1)).map(move |parts| (windows, parts)));
-        // Folding takes two additions for a bucket, and its first point is only copied, at about half the cost.
-        let cost = |&(windows, parts): &(Windows, usize)| {
-            (windows.count * parts).div_ceil(threads) * (len / parts + 3 * windows.buckets() / (2 * windows.count))
+        let cost = |windows: &Windows| {
+            // Where windows do not share out evenly, threads help each other, and each folds one more task's buckets.
+            let helpers = if windows.count.is_multiple_of(threads) { 0 } else { threads };
+            let helper_buckets = windows.buckets() / Self::task_count(*windows, threads);
+            // Folding takes two additions for a bucket, and its first point is only copied, at about half the cost.
+            windows.count * len + 3 * (windows.buckets() + helpers * helper_buckets) / 2
         };
-        let (windows, parts) = choices.min_by_key(cost).expect("a scalar has several windows");
-
-        // Windows go side by side in as few groups as keep no thread waiting longer.
-        let groups_min = windows.count.div_ceil((TASK_BUCKETS >> windows.bucket_bits()).max(1));
-        let plans = (groups_min..=windows.count).map(|groups| {
-            let tasks = cut(windows.count, groups)
-                .flat_map(|group| cut(blocks, parts).map(move |blocks| Task { windows: group.clone(), blocks }));
-            Self { windows, tasks: tasks.collect() }
-        });
-        plans.min_by_key(|plan| plan.turns(threads)).expect("each window can be its own group")
-    }
-
-    /// The windows of each step's widest task, summed.
-    fn turns(&self, threads: usize) -> usize {
-        self.tasks.chunks(threads).filter_map(|step| step.iter().map(|task| task.windows.len()).max()).sum()
+        let windows = Windows::all(bits, WINDOW_BITS_MAX).min_by_key(cost).expect("a scalar has several windows");
+        let tasks = Self::task_count(windows, threads);
+        let first_window = |task: usize| task * windows.count / tasks;
+        Self { windows, tasks: (0..tasks).map(|task| first_window(task)..first_window(task + 1)).collect() }
     }
 
     /// The buckets that the largest task fills.
     pub(crate) fn task_buckets(&self) -> usize {
-        self.tasks.iter().map(|task| task.windows.len()).max().unwrap_or(0) << self.windows.bucket_bits()
+        self.tasks.iter().map(Range::len).max().unwrap_or(0) << self.windows.bucket_bits()
     }
-}
 
-/// `0..len` in nearly equal parts.
-fn cut(len: usize, parts: usize) -> impl Iterator<Item = Range<usize>> {
-    (0..parts).map(move |part| part * len / parts..(part + 1) * len / parts)
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn tasks_cover_each_window_of_each_block_once_and_share_out_evenly() {
-        for (len, threads) in [0, 5, 3000, 1 << 16, 1 << 21].into_iter().flat_map(|len| (1..40).map(move |t| (len, t)))
-        {
-            let plan = Plan::new(len, 254, threads);
-            let mut visits = vec![vec![0; len.div_ceil(BLOCK_LEN)]; plan.windows.count];
-            for task in &plan.tasks {
-                visits[task.windows.clone()]
-                    .iter_mut()
-                    .flat_map(|row| &mut row[task.blocks.clone()])
-                    .for_each(|n| *n += 1);
-            }
-            assert!(visits.concat().iter().all(|&visits| visits == 1), "{len} points, {threads} threads");
-
-            let size = |task: &Task| task.windows.len() * task.blocks.len();
-            let longest: usize = plan.tasks.chunks(threads).filter_map(|step| step.iter().map(size).max()).sum();
-            assert!(len < 1 << 21 || 4 * longest * threads <= 5 * visits.concat().len(), "{threads} threads");
-        }
+    fn task_count(windows: Windows, threads: usize) -> usize {
+        let side_by_side = (TASK_BUCKETS >> windows.bucket_bits()).max(1);
+        windows.count.div_ceil(side_by_side).next_multiple_of(threads).min(windows.count)
     }
 }

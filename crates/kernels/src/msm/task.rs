@@ -1,0 +1,74 @@
+//! Some windows of an MSM, which one thread starts on and others may join.
+//!
+//! Threads differ in speed, by half where two share a core, and a step lasts as long as its slowest. So a task's
+//! blocks are claimed a few at a time, and a thread that is done helps with another's, in buckets of its own.
+
+use std::cell::RefCell;
+use std::ops::Range;
+use std::sync::atomic::{AtomicUsize, Ordering};
+
+use ark_ec::short_weierstrass::Projective;
+
+use super::Group;
+use super::batch::BATCH_LEN;
+use super::buckets::{QUEUE_LEN_MAX, Workspace};
+use super::digits::{BLOCK_LEN, Digits};
+use crate::Backend;
+
+/// The scalars whose digits are queued at a time. Windows that are filled side by side take turns this often.
+const TURN_LEN: usize = 256;
+const _: () = assert!(BATCH_LEN + TURN_LEN <= QUEUE_LEN_MAX);
+
+/// The blocks that a thread claims at a time.
+const CLAIM_BLOCKS: usize = 2;
+
+/// A helper does half of what is left and then folds its buckets, which pays from this many points a bucket on.
+const POINTS_PER_BUCKET_MIN: usize = 4;
+
+thread_local! {
+    pub(super) static WORKSPACE: RefCell<Workspace> = RefCell::default();
+}
+
+pub(super) struct Task<'a, G: Group> {
+    pub windows: Range<usize>,
+    digits: &'a Digits<G::ScalarField>,
+    next_block: AtomicUsize,
+}
+
+impl<'a, G: Group> Task<'a, G> {
+    pub(super) fn new(windows: Range<usize>, digits: &'a Digits<G::ScalarField>) -> Self {
+        Self { windows, digits, next_block: AtomicUsize::new(0) }
+    }
+
+    /// Does blocks until none is unclaimed, and gives each window's sum over those.
+    pub(super) fn work(&self, bases: &[G::Point], backend: Backend) -> Vec<Projective<G>> {
+        let bits = self.digits.windows().bucket_bits();
+        WORKSPACE.with_borrow_mut(|workspace| {
+            let mut buckets = workspace.buckets::<G>(self.windows.len() << bits, bases, backend);
+            for run in std::iter::from_fn(|| self.claim()).flat_map(|blocks| self.digits.runs(blocks, TURN_LEN)) {
+                for (set, window) in self.windows.clone().enumerate() {
+                    self.digits.list(run.clone(), window, set << bits, buckets.queue());
+                    if buckets.queue().len() > BATCH_LEN - TURN_LEN / 2 {
+                        buckets.advance(self.digits.rows(run.start / BLOCK_LEN + 1, window));
+                    }
+                }
+            }
+            buckets.weighted_sums(bits)
+        })
+    }
+
+    /// The scalars that nobody has claimed.
+    pub(super) fn left(&self) -> usize {
+        self.digits.len().saturating_sub(self.next_block.load(Ordering::Relaxed) * BLOCK_LEN)
+    }
+
+    /// Whether another thread would make it end sooner.
+    pub(super) fn wants_help(&self) -> bool {
+        self.left() >= POINTS_PER_BUCKET_MIN << self.digits.windows().bucket_bits()
+    }
+
+    fn claim(&self) -> Option<Range<usize>> {
+        let first = self.next_block.fetch_add(CLAIM_BLOCKS, Ordering::Relaxed);
+        (first * BLOCK_LEN < self.digits.len()).then_some(first..first + CLAIM_BLOCKS)
+    }
+}
