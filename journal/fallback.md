@@ -9,15 +9,18 @@ An MSM of 2^16 points on BN254, on one core of a shared Emerald Rapids guest.
 
 | | ms | |
 |---|---|---|
-| arkworks 0.6 (`22aabc0`) | 432 | Projective buckets. Its assembly is on only if the build assumes ADX |
+| arkworks 0.6 | 432 | Projective buckets. Its assembly is on only if the build assumes ADX |
 | halo2curves 0.10 with `asm` | 333 | Uses ADX without checking for it, has its own types, and is assembly |
 | Our buckets, on arkworks' field (`e70f408`) | 312 to 319 | |
 | **The same, with no branch on a borrow** | **266 to 292** | |
 | The same, with our own inlined product | 260 | Not kept |
 
+On a Zen 3 guest, which really lacks IFMA, the medians of three runs were 395 to 542 ms for `e70f408`, and 280 to 345
+without the branches.
+
 ## The choice
 The scheduler, digits, plan and key generation are the same code on both backends. Only the batch of additions has a
-portable twin, of 60 lines. We needed that twin anyway: the vector code hands it any batch with a doubling, a
+portable twin, of some 60 lines. We needed that twin anyway: the vector code hands it any batch with a doubling, a
 cancellation or a point at infinity. With it, the whole prover at 2^16 rows took 2.8 s against halo2-axiom's 5.8.
 
 Points are stored in the vector backend's Montgomery form, so that a key is the same file everywhere and loads with one

@@ -20,7 +20,8 @@ We found no library that does BN254 in IFMA; mcl's is for the BLS12 curves. Cons
 ## The choice
 Our own kernels in eight IFMA lanes, picked at run time, with arkworks as the oracle in tests and under the
 [fallback](fallback.md). They are in Rust with `std::arch` and no assembly, since the whole system is to be Rust. We
-expected that to cost a fifth of an MSM. It cost nothing in the end: see [the MSM](msm.md).
+expected that to cost a fifth of an MSM. In the end [our MSM](msm.md) matches that assembly on Zen 5, and is 5% behind
+it on a Xeon.
 
 One generic field serves both curves: five limbs of 52 bits for both scalar fields and BN254's base field, and eight for
 BLS12-381's. Its constants are worked out at compile time from arkworks' modulus, so none is typed in.

@@ -57,7 +57,7 @@ one. We do not know why; the clock may fall under real load, and a guest has no 
 A byte for each bucket says whether the batch has it already. Our first loop wrote each point to one of two lists with
 no branch. It stalled on the stores, whose addresses hung on the byte just loaded. Now the loop only swaps bytes, and the
 few odd points are picked out afterwards, 64 at a time. When under a sixth collide, they wait for the next batch instead
-of being copied to spares. Together: from 11% of an MSM to 6% on the Xeon.
+of being copied to spares. Together: from about 12% of an MSM to 7% on the Xeon.
 
 Doublings, cancellations and points at infinity are noticed before anything is written, and that batch goes to the
 portable adder. So the scheduler knows nothing of them, and repeated bases are right but slow.
@@ -70,9 +70,21 @@ portable adder. So the scheduler knows nothing of them, and repeated bases are r
 | 14 windows, or 16 | no difference above the noise. 15 stays: its buckets take 4 MiB |
 | Prefetching points, or scratch, into the first level | no gain above the noise |
 
-Threads take whole windows, and the plan picks a number of windows that shares out evenly: 16 for eight threads, which
-is 5% more additions. Where none does, the points are cut into parts too. Each thread keeps its buckets between MSMs, and
-the digits borrow a column's memory, so a warm MSM touches no new page.
+## Threads
+Threads take whole windows, and the plan prefers a number of windows that shares out evenly: 16 for eight threads, which
+is 5% more additions. A step ends at a barrier, where the caller may stop.
+
+**Wrong guess: that even shares end together.** With fixed shares (`85b71e8`) eight threads were only 5 times faster than
+one on an otherwise idle Zen 3 guest (portable, 2^19), where key generation, whose threads steal work, was 7 to 8 times.
+Now a thread claims a window's points a few thousand at a time, and when it is done it joins the window that has the most
+left, with buckets of its own. That also replaced the planning for more threads than windows.
+
+We could time that only on the Xeon while it was busy with other work. In the last five alternate pairs of runs at 2^21 on
+eight threads, fixed shares had medians of 184 to 390 ms and joining 145 to 257, the better in each pair. Five earlier
+pairs, under heavier load, went either way. One thread takes 900 ms, so that is 6.2 times faster at the best median and
+7.1 in the best single run. At 2^16 four threads take 10 to 11 ms at the best medians, against 37.
+
+Each thread keeps its buckets between MSMs, and the digits borrow a column's memory, so a warm MSM touches no new page.
 
 ## Not built
 - **Shifted copies of the bases.** The sketch gained 4% at 2^21 for 1.5 GiB, and 20 to 25% at 2^16 for 64 MiB a key,
