@@ -52,7 +52,7 @@ pub async fn run(options: Options, catalog: Arc<dyn Catalog>) -> anyhow::Result<
         warn!("{INSECURE_WARNING}");
     }
     let proofs = proof_system::open(&keys, &*catalog).await?;
-    let config = options.scheduling(keys.manifest.shape.active, proofs.pieces())?;
+    let config = options.scheduling(keys.manifest.shape.active, keys.manifest.shape.rows_log2, proofs.pieces())?;
     let ledger = open_ledger(&options, &keys.manifest.verifying_key).await?;
     let acceptor = Acceptor::new(&identity, keys.manifest.digest().0)?;
     let node = Arc::new(Node::new(&options, keys.manifest, proofs, config, ledger, Connector::new(&identity)?));

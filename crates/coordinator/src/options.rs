@@ -48,7 +48,7 @@ pub struct Options {
     /// The most slices that one worker serves [default: twice an even share, and at least 4]
     #[arg(long, value_name = "N", value_parser = clap::value_parser!(u32).range(1..))]
     pub slices_per_worker: Option<u32>,
-    /// How many other workers hold each slice's key, at least
+    /// How many other workers hold each slice's key, at least [default: 3, or 6 from 2^19 rows a slice]
     #[arg(long, value_name = "N")]
     pub stand_ins: Option<u32>,
     /// With this many batches waiting for their proofs, new ones are refused
@@ -76,12 +76,14 @@ impl Options {
         own.into_iter().chain(self.api_name.iter().cloned()).collect()
     }
 
-    pub(crate) fn scheduling(&self, slices: u32, pieces: Pieces) -> anyhow::Result<Config> {
+    pub(crate) fn scheduling(&self, slices: u32, rows_log2: u32, pieces: Pieces) -> anyhow::Result<Config> {
         let defaults = Config::new(slices, pieces, self.workers);
+        // Large slices have a machine each, and room for more keys. Small ones share a host and its disk.
+        let stand_ins = if rows_log2 >= 19 { 2 * defaults.stand_ins } else { defaults.stand_ins };
         let config = Config {
             workers_needed: self.workers_needed.unwrap_or(defaults.workers_needed),
             slices_per_worker_max: self.slices_per_worker.unwrap_or(defaults.slices_per_worker_max),
-            stand_ins: self.stand_ins.unwrap_or(defaults.stand_ins),
+            stand_ins: self.stand_ins.unwrap_or(stand_ins),
             backlog_max: self.backlog_max.unwrap_or(defaults.backlog_max),
             ..defaults
         };
