@@ -63,6 +63,6 @@ pub struct Tactics {
 
 impl Default for Tactics {
     fn default() -> Tactics {
-        Tactics { sharers_max: 5, duplicate_share_max: 0.03, move_slices: true, fill_waits: true, batches_at_once: 2 }
+        Tactics { sharers_max: 5, duplicate_share_max: 0.025, move_slices: true, fill_waits: true, batches_at_once: 2 }
     }
 }

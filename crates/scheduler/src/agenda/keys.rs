@@ -12,6 +12,8 @@ pub(super) struct Keys {
     pressing: Vec<SliceId>,
     /// Until a leader says otherwise, what is on disk.
     wanted: Vec<SliceId>,
+    /// Whether `wanted` is the present leader's list.
+    is_told: bool,
     on_disk: BTreeSet<SliceId>,
     in_memory: BTreeSet<SliceId>,
     /// In memory, but to be read again before they are used.
@@ -31,6 +33,7 @@ impl Keys {
             own: Vec::new(),
             pressing: Vec::new(),
             wanted: on_disk.iter().copied().collect(),
+            is_told: false,
             on_disk,
             in_memory: BTreeSet::new(),
             distrusted: BTreeSet::new(),
@@ -43,6 +46,12 @@ impl Keys {
 
     pub fn hold(&mut self, own: Vec<SliceId>, pressing: Vec<SliceId>, wanted: Vec<SliceId>) {
         (self.own, self.pressing, self.wanted) = (own, pressing, wanted);
+        self.is_told = true;
+    }
+
+    /// Whether the key came while the leader had no use for it, and so took no note of it.
+    pub fn is_news(&self, slice: SliceId) -> bool {
+        self.is_on_disk(slice) && !(self.is_told && self.wanted.contains(&slice))
     }
 
     pub fn own(&self) -> Vec<SliceId> {
@@ -53,6 +62,7 @@ impl Keys {
     pub fn declare(&mut self) -> Vec<SliceId> {
         let unwanted: Vec<_> = self.on_disk.iter().filter(|slice| !self.wanted.contains(slice)).copied().collect();
         self.wanted.extend(unwanted);
+        self.is_told = false;
         self.on_disk.iter().copied().collect()
     }
 

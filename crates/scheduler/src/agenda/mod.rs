@@ -142,7 +142,7 @@ impl Agenda {
                 self.keys.distrust_memory();
             }
             Order::Hold { own, pressing, keys, missing } => {
-                reports.extend(missing.into_iter().filter(|&slice| self.keys.is_on_disk(slice)).map(Report::KeyHeld));
+                reports.extend(missing.into_iter().filter(|&slice| self.keys.is_news(slice)).map(Report::KeyHeld));
                 self.keys.hold(own, pressing, keys);
             }
             Order::Probe => reports.push(self.mark(0.05).unwrap_or(Report::Here)),

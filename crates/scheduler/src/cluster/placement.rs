@@ -16,6 +16,9 @@ use crate::{Hello, Order};
 /// A worker that went less long ago is expected back, and its keys are not all replaced.
 const ABSENCE_MAX: Duration = Duration::from_secs(120);
 
+/// A worker is given no further key in a hurry while a proof is waiting for this many of its keys.
+const PRESSING_MAX: usize = 2;
+
 /// How many of the emptiest workers are looked at to find one on a new host.
 const HOSTS_TRIED_MAX: usize = 8;
 
@@ -80,9 +83,10 @@ impl Cluster {
             return;
         }
         if !self.holders(slice).any(|id| is_fit(self, id)) {
-            let fit = self.ids().filter(|&id| is_fit(self, id));
-            let Some(id) = fit.min_by_key(|&id| (self[id].draining, self[id].pressing.len(), self[id].own.len()))
-            else {
+            let fit = self.ids().filter(|&id| self[id].pressing.len() < PRESSING_MAX && is_fit(self, id));
+            let Some(id) = fit.min_by_key(|&id| {
+                (self[id].draining, self[id].pressing.len(), self[id].own.len(), self[id].keys.len())
+            }) else {
                 return;
             };
             self.give_key(id, slice);
