@@ -37,12 +37,12 @@ batches, all of them noise. Moves for speed are now limited to an eighth of the 
 
 | | Calm | One killed | 5% killed at once |
 |---|---|---|---|
-| 3 stand-ins, all of them spares (the default) | 18.9 / 21.5 | 20.3 / 26.9 | 24.2 / 31.7 |
-| 4 spares for each slice | 19.1 / 21.0 | 19.6 / 24.6 | 25.6 / 33.8 |
-| `--stand-ins 6`: three spares and three busy workers | 18.8 / 21.2 | 19.5 / 23.2 | 21.1 / 30.9 |
+| 3 stand-ins, all of them spares | 19.1 / 21.3 | 19.8 / 24.5 | 25.3 / 34.3 |
+| 4 spares for each slice (an earlier commit) | 19.1 / 21.0 | 19.6 / 24.6 | 25.6 / 33.8 |
+| 6 stand-ins: three spares and three busy workers | 18.9 / 20.6 | 19.5 / 24.4 | 21.9 / 29.3 |
 
 We had guessed that spares were what mattered. But spares are the slowest machines, since slices move off those, while
-a fast busy worker is free for much of each round. On separate machines, `--stand-ins 6` is worth its three more keys.
-The default stays at 3 because a thousand workers on one host share a disk.
+a fast busy worker is free for much of each round. So from 2^19 rows the default is 6. For smaller slices it is 3,
+because a thousand workers on one host share a disk.
 
 Moving for a gain of 10% or 5% instead of 25% changed the medians by less than the noise.

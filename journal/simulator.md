@@ -55,6 +55,7 @@ proof: verifying before publishing leaves the scheduler only ways to be slow or 
 | 8371 | a batch that finished before an earlier id was forgotten too soon, so a new leader redid its MSMs |
 | 8095, 9514, 3589 | second opinions that could not be had (wrong-replies.md) |
 | 4940, 11090, 1659 | old news taken for life, and a loop of key evictions (byte-budget.md) |
+| 5, with `--workers 2000` | one worker was told to fetch hundreds of keys, and reported each again at every new order |
 
 It missed two things that real processes showed: how wild timings are on an overloaded host (stragglers.md), and blame
 passing to a restarted worker (wrong-replies.md).
