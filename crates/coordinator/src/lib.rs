@@ -66,7 +66,7 @@ pub async fn run(options: Options, catalog: Arc<dyn Catalog>) -> anyhow::Result<
         warn!("the API is plain HTTP, so the token can be read on the network; give --api-tls");
     }
 
-    tokio::spawn(links::serve(node.clone(), node_listener, acceptor));
+    let _links = links::start(node.clone(), node_listener, acceptor)?;
     tokio::spawn(node.clone().follow_outcomes());
     if !options.ledger.is_empty() {
         let ledger = tutti_guard::Cluster { members: options.ledger.clone(), credentials: options.credentials.clone() };

@@ -1,11 +1,15 @@
 //! The port for nodes: workers' links, which outlive terms, and requests that standbys forward.
+//!
+//! All links share one thread. Their reports are tiny and queue for the same lock, so more threads would spend their
+//! time waking each other. Handshakes and forwarded uploads are real work, and go to the daemon's other threads.
 
 use std::convert::Infallible;
 use std::sync::Arc;
 
 use tokio::net::TcpListener;
+use tokio::runtime::{Builder, Handle};
 use tokio::sync::mpsc;
-use tokio_util::sync::CancellationToken;
+use tokio_util::sync::{CancellationToken, DropGuard};
 use tracing::{debug, warn};
 use tutti_scheduler::{Event, LinkId};
 use tutti_wire::{Acceptor, Caller, Down, Error, Hello, Link, Up};
@@ -19,19 +23,27 @@ const ORDERS_PER_SLICE_MAX: usize = 64;
 const ORDERS_EXTRA_MAX: usize = 1024;
 const ORDERS_PER_WRITE_MAX: usize = 64;
 
-pub(crate) async fn serve(node: Arc<Node>, listener: TcpListener, acceptor: Acceptor) {
+/// Serves the port until the guard is dropped.
+pub(crate) fn start(node: Arc<Node>, listener: TcpListener, acceptor: Acceptor) -> std::io::Result<DropGuard> {
+    let (runtime, stop) = (Builder::new_current_thread().enable_all().build()?, CancellationToken::new());
+    let serving = stop.clone().run_until_cancelled_owned(serve(node, listener, acceptor, Handle::current()));
+    std::thread::Builder::new().name("links".into()).spawn(move || runtime.block_on(serving))?;
+    Ok(stop.drop_guard())
+}
+
+async fn serve(node: Arc<Node>, listener: TcpListener, acceptor: Acceptor, others: Handle) {
     let forwarded = crate::api::forwarded_routes(node.clone());
     // Every worker dials at once when a coordinator starts.
     let mut lobby = Lobby::new(listener, node.config.workers_expected as usize);
     loop {
         let (stream, peer, seat) = lobby.next().await;
         let (node, acceptor, forwarded) = (node.clone(), acceptor.clone(), forwarded.clone());
+        let handshake = others.spawn(async move { seat.unless_evicted(acceptor.accept(stream)).await });
+        let others = others.clone();
         tokio::spawn(async move {
-            let caller = seat.unless_evicted(acceptor.accept(stream)).await;
-            seat.leave();
-            match caller {
+            match handshake.await.ok().flatten() {
                 Some(Ok(Caller::Worker(hello, link))) => attend(&node, &hello, link).await,
-                Some(Ok(Caller::Coordinator(stream))) => crate::api::converse(stream, forwarded).await,
+                Some(Ok(Caller::Coordinator(stream))) => _ = others.spawn(crate::api::converse(stream, forwarded)),
                 Some(Err(Error::Refused(reason))) => warn!(%peer, "refused a worker: {reason}"),
                 Some(Err(error)) => debug!(%peer, %error, "turned away a stranger"),
                 None => {}

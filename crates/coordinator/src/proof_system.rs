@@ -11,6 +11,9 @@ use tutti_work::{Pieces, Round, SliceReplies, Verdict};
 
 use crate::outcome::PUBLIC_INPUTS_MAX;
 
+/// Combining is a few MSMs of a few thousand points. More threads than this only spin.
+const COMBINING_THREADS_MAX: usize = 4;
+
 /// A circuit with its coordinator's key.
 pub(crate) trait ProofSystem: Send + Sync {
     /// What each slice owes.
@@ -49,12 +52,18 @@ pub(crate) async fn open(keys: &KeySet, catalog: &dyn Catalog) -> anyhow::Result
 struct System<C: NamedCurve> {
     circuit: Arc<dyn Circuit<C::Scalar>>,
     key: Arc<CoordinatorKey<C>>,
+    combining: rayon::ThreadPool,
 }
 
 impl<C: NamedCurve> System<C> {
-    async fn open(keys: &KeySet, catalog: &dyn Catalog) -> Result<Self, tutti_keys::Error> {
-        // Checked, because this circuit may have the last word on whether a batch fails.
-        Ok(System { circuit: keys.checked_circuit::<C>(catalog)?, key: keys.coordinator_key().await?.into() })
+    async fn open(keys: &KeySet, catalog: &dyn Catalog) -> anyhow::Result<Self> {
+        let threads = std::thread::available_parallelism()?.get().min(COMBINING_THREADS_MAX);
+        Ok(System {
+            // Checked, because this circuit may have the last word on whether a batch fails.
+            circuit: keys.checked_circuit::<C>(catalog)?,
+            key: keys.coordinator_key().await?.into(),
+            combining: rayon::ThreadPoolBuilder::new().num_threads(threads).build()?,
+        })
     }
 }
 
@@ -92,7 +101,8 @@ impl<C: NamedCurve> Statement for Batch<C> {
     fn combine(&self, id: BatchId, round: Round, replies: &[SliceReplies]) -> Verdict {
         let mut combiner = self.combiner.lock().expect("a panic ends the term");
         let new = || Combiner::new(self.system.key.clone(), id, self.split.public_inputs.clone());
-        combiner.get_or_insert_with(new).combine(round, replies)
+        let combiner = combiner.get_or_insert_with(new);
+        self.system.combining.install(|| combiner.combine(round, replies))
     }
 
     fn check(&self) -> Result<(), String> {
