@@ -12,6 +12,8 @@ use bytemuck::{Pod, Zeroable};
 use memmap2::MmapMut;
 
 const HUGE_PAGE_BYTES: usize = 2 << 20;
+/// The allocator would keep a buffer this large after it is freed, in an arena that only one thread reuses.
+const MAPPED_BYTES_MIN: usize = 1 << 20;
 
 /// A fixed-length array that starts as zeros, on a cache line. It never holds more memory than its length needs.
 pub(crate) struct Buffer<T> {
@@ -43,7 +45,7 @@ impl<T: Pod> Buffer<T> {
     /// `len` zeroed items. A large buffer's pages cost nothing until they are touched.
     pub(crate) fn zeroed(len: usize) -> Self {
         let bytes = len.checked_mul(size_of::<T>()).expect("a buffer's size fits in a word");
-        let storage = if bytes < HUGE_PAGE_BYTES {
+        let storage = if bytes < MAPPED_BYTES_MIN {
             let lines = bytemuck::try_zeroed_slice_box(bytes.div_ceil(size_of::<Line>()));
             Storage::Heap(lines.unwrap_or_else(|()| out_of_memory(bytes)))
         } else {
