@@ -19,14 +19,16 @@ mod gate;
 mod layout;
 mod program;
 pub mod random;
+mod shape;
 mod template;
 
 pub use builder::Builder;
 pub use chain::{Chain, Step};
 pub use check::{Broken, check};
-pub use circuit::{BatchError, Circuit, Recipe, Refusal, Shape, ShapeError, Split, Witness};
+pub use circuit::{BatchError, Circuit, Recipe, Refusal, Split, Witness};
 pub use gate::{Gate, fifth_power};
 pub use layout::{Layout, Link, Port, connect};
 pub use program::{Program, Unsatisfied};
+pub use shape::{Shape, ShapeError};
 pub use template::{Cell, Row, Template, UNUSED, Variable};
 pub use tutti_work::SliceId;

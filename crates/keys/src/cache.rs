@@ -7,7 +7,7 @@
 //! fetched once and stored once. Nobody locks it, since a worker may be paused at any moment.
 
 use std::fs::{self, File};
-use std::io::{self, BufWriter, Read, Write};
+use std::io::{self, BufWriter, Write};
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
@@ -18,13 +18,12 @@ use tokio::runtime::Handle;
 use tutti_prover::{Secrets, SliceKey};
 use tutti_work::SliceId;
 
+use crate::hash::Hashed;
 use crate::store::object_name;
 use crate::{Error, Hash, KeySet, NamedCurve, SliceKeys};
 
 /// More than a point takes on either curve.
 const POINT_BYTES_MAX: usize = 256;
-/// Small enough that what is read is still in the processor's cache when it is hashed.
-const READ_BYTES_MAX: usize = 256 << 10;
 
 /// One worker's copies of some slices' keys. All its methods block.
 pub struct Cache {
@@ -166,37 +165,4 @@ fn missing(slice: SliceId) -> Error {
 
 fn link_into(dir: &Path, file: &Path) -> io::Result<()> {
     fs::hard_link(file, dir.join(file.file_name().unwrap_or_default()))
-}
-
-/// Hashes all that is read or written through it.
-struct Hashed<T> {
-    inner: T,
-    hasher: blake3::Hasher,
-}
-
-impl<T> Hashed<T> {
-    fn new(inner: T) -> Self {
-        Hashed { inner, hasher: blake3::Hasher::new() }
-    }
-
-    fn hash(&self) -> Hash {
-        Hash(self.hasher.finalize().into())
-    }
-}
-
-impl<T: Read> Read for Hashed<T> {
-    fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
-        let room = buffer.len().min(READ_BYTES_MAX);
-        self.inner.read(&mut buffer[..room]).inspect(|&count| _ = self.hasher.update(&buffer[..count]))
-    }
-}
-
-impl<T: Write> Write for Hashed<T> {
-    fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
-        self.inner.write(bytes).inspect(|&count| _ = self.hasher.update(&bytes[..count]))
-    }
-
-    fn flush(&mut self) -> io::Result<()> {
-        self.inner.flush()
-    }
 }

@@ -15,6 +15,7 @@
 mod cache;
 mod catalog;
 mod error;
+mod hash;
 mod key_set;
 mod manifest;
 mod setup;
@@ -23,7 +24,8 @@ mod store;
 pub use cache::Cache;
 pub use catalog::{Catalog, CurveName, NamedCurve};
 pub use error::Error;
+pub use hash::Hash;
 pub use key_set::KeySet;
-pub use manifest::{Hash, INSECURE_WARNING, Manifest, SliceKeys};
+pub use manifest::{INSECURE_WARNING, Manifest, SliceKeys};
 pub use setup::{Secrecy, setup};
 pub use store::KeyStore;

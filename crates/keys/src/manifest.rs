@@ -1,34 +1,17 @@
 //! The one small file that names all the others.
 
 use std::collections::BTreeMap;
-use std::fmt;
 
 use serde::{Deserialize, Serialize};
 use tutti_circuit::Shape;
 
-use crate::{CurveName, Error};
+use crate::{CurveName, Error, Hash};
 
 pub(crate) const FILE: &str = "manifest.json";
 const FORMAT: u64 = 1;
 
 /// What to say wherever test keys are shown.
 pub const INSECURE_WARNING: &str = "INSECURE test keys: their secrets are public, so anyone can forge a proof";
-
-/// A BLAKE3 hash.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Hash(#[serde(with = "hex")] pub [u8; 32]);
-
-impl Hash {
-    pub(crate) fn of(bytes: &[u8]) -> Self {
-        Hash(blake3::hash(bytes).into())
-    }
-}
-
-impl fmt::Display for Hash {
-    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        f.pad(&hex::encode(self.0))
-    }
-}
 
 /// What a set of keys is for, and where its parts are.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

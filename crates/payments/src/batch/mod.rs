@@ -14,12 +14,14 @@
 //! The words are keys and hashes. Many are the same in several sections, so the file has each once, and after that only
 //! its offset. Splitting writes them out again, into one buffer that all the inputs are views of.
 
+mod input;
 mod section;
 
 use std::collections::HashMap;
 use std::ops::Range;
 
 use bytes::{BufMut, Bytes};
+pub(crate) use input::Input;
 pub(crate) use section::{Entry, Owner, Section};
 use tutti_circuit::batch::{HEADER_BYTES, Header, Reader, WORD_BYTES, Word, to_word};
 use tutti_circuit::{BatchError, SliceId, Split};
@@ -156,40 +158,6 @@ fn expand_section(
         buffer.extend(word);
     }
     Ok(payments)
-}
-
-/// A slice's input, decoded.
-pub(crate) struct Input<F> {
-    /// For slice 0, the batch's last checkpoint.
-    pub last: Option<Checkpoint<F>>,
-    /// One more than there are sections.
-    pub checkpoints: Vec<Checkpoint<F>>,
-    /// Each follows on from the one before, and overlaps the slice.
-    pub sections: Vec<Section<F>>,
-}
-
-impl<F: PaymentField> Input<F> {
-    pub fn read(slots: Range<u64>, input: &[u8]) -> Result<Self, BatchError> {
-        let mut reader = Reader::new(input);
-        let last = (slots.start == 0).then(|| read_checkpoint(&mut reader)).transpose()?;
-        let (mut checkpoints, mut sections) = (vec![read_checkpoint(&mut reader)?], Vec::<Section<F>>::new());
-        while !reader.rest().is_empty() {
-            let first = reader.u32()?;
-            let Sizes { payments, body_bytes, words } = Sizes::read(&mut reader)?;
-            let (body, words) = (reader.bytes(body_bytes)?, reader.bytes(words * WORD_BYTES)?);
-            let section = Section::decode(first.into(), payments, body, words)?;
-            let follows = match sections.last() {
-                None => section.range().contains(&slots.start),
-                Some(before) => before.range().end == section.first && section.first < slots.end,
-            };
-            if !follows {
-                return Err(malformed("a slice was given payments that are not its own"));
-            }
-            sections.push(section);
-            checkpoints.push(read_checkpoint(&mut reader)?);
-        }
-        Ok(Input { last, checkpoints, sections })
-    }
 }
 
 /// The start of a section.

@@ -2,6 +2,7 @@
 
 mod blame;
 mod draft;
+mod in_y;
 mod reply;
 
 use std::sync::Arc;

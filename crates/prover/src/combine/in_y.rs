@@ -1,0 +1,74 @@
+//! The coordinator's own polynomials, which are in Y: the quotient `Hy`, and the two openings.
+
+use ark_ec::short_weierstrass::Projective;
+use ark_ff::{AdditiveGroup, FftField, Field};
+use tutti_kernels::{Column, Domain, Formula, Scalar, batch_invert, divide_by_linear, dot};
+use tutti_verifier::Challenges;
+use tutti_verifier::domain::{lagranges, powers, root_of_unity, vanishing};
+
+use super::draft::{Draft, value_of_f};
+use crate::Curve;
+use crate::identity::{Place, Values, left_side};
+
+/// (3) has degree below `6M` in Y, so `Hy` is found on a coset this many times as large as the slices' domain.
+const BLOWUP: usize = 8;
+
+impl<C: Curve> Draft<C> {
+    /// (3) less its `Hy` term, left minus right, from the 16 values, `W` and `R_0` on some domain times `shift`.
+    pub fn residual(
+        &self,
+        columns: &[Column<C::Scalar>; 16],
+        w: &[C::Scalar],
+        r_0: &[C::Scalar],
+        shift: C::Scalar,
+    ) -> Column<C::Scalar> {
+        let (rows_log2, Challenges { lambda, alpha, .. }) = (self.shape.rows_log2, self.challenges);
+        let public = dot(&self.public_inputs, &lagranges(rows_log2, self.public_inputs.len(), alpha));
+        let points = Formula::new(w.len());
+        let values = Values::from(columns.each_ref().map(|column| points.column(column)));
+        let (y, first_slice) = (points.geometric(shift, root_of_unity(w.len().ilog2())), points.column(r_0));
+        let (w, w_next) = (points.column(w), points.rotated(w, w.len() / self.domain.size()));
+        let left =
+            left_side(rows_log2, &self.challenges, &values, Place { y, w, w_next, public: first_slice * public });
+        (left + first_slice * (w - C::Scalar::ONE) * lambda.pow([3]) - values.h * vanishing(rows_log2, alpha)).collect()
+    }
+
+    /// The coefficients of `Hy`.
+    pub fn quotient_in_y(&self, columns: &[Column<C::Scalar>; 16], first_slice: &[C::Scalar]) -> Vec<C::Scalar> {
+        let (slices, shift) = (self.domain.size(), C::Scalar::GENERATOR);
+        let large = Domain::new((BLOWUP * slices).ilog2());
+        let extend =
+            |values: &[C::Scalar]| large.evaluate_coset(&padded(&self.domain.interpolate(values), large.size()), shift);
+        let columns = columns.each_ref().map(|column| extend(column));
+        let residual = self.residual(&columns, &extend(&self.carries), &extend(first_slice), shift);
+
+        let [first, ratio] = [shift, large.generator()].map(|y| y.pow([slices as u64]));
+        let mut inverses: Vec<_> = powers(ratio).take(BLOWUP).map(|turn| first * turn - C::Scalar::ONE).collect();
+        batch_invert(&mut inverses);
+        let quotient = Column::from_fn(large.size(), |point| residual[point] * inverses[point % BLOWUP]);
+        large.interpolate_coset(&quotient, shift)[..self.key.powers_y.len()].to_vec()
+    }
+
+    /// `[Πy]` and `[Πw]`. Dividing drops the remainder, so the claimed values need not be subtracted first.
+    pub fn openings_in_y(&self) -> [Projective<C::G1>; 2] {
+        let Challenges { alpha, beta, .. } = self.challenges;
+        let len = self.h_y.len();
+        let mut w = self.domain.interpolate(&self.carries);
+        let of_slices = self.domain.interpolate(&self.by_slice(|values| value_of_f(&self.weights, values)));
+        let in_x = |k| if k < w.len() { of_slices[k] + w[k] * self.weights.w } else { C::Scalar::ZERO };
+        let mut f = Column::from_fn(len, |k| in_x(k) + self.h_y[k] * self.weights.h_y);
+        let mut z = padded(&self.domain.interpolate(&self.by_slice(|values| values.z_next)), len);
+        divide_by_linear(&mut f, beta);
+        divide_by_linear(&mut z, beta);
+        divide_by_linear(&mut w, beta * self.domain.generator());
+
+        let terms = Formula::new(len);
+        let (f, z, omega) = (terms.column(&f), terms.column(&z), root_of_unity::<C::Scalar>(self.shape.rows_log2));
+        let [constant, times_x] = terms.collect([(f * omega + z) * -alpha, f + z]);
+        [self.key.powers_y.msm(&constant) + self.key.powers_xy.msm(&times_x), self.key.powers_y.msm(&w)]
+    }
+}
+
+fn padded<F: Scalar>(coefficients: &[F], len: usize) -> Column<F> {
+    Column::from_fn(len, |k| coefficients.get(k).copied().unwrap_or_default())
+}
