@@ -10,6 +10,7 @@
 use ark_ff::{BigInteger, PrimeField};
 use serde::{Deserialize, Serialize};
 use tutti_circuit::BatchError;
+use tutti_circuit::batch::malformed;
 
 pub(crate) const NUMBER_BYTES_MAX: usize = 33;
 pub(crate) const NAMES_BYTES_MAX: usize = 1 << 16;
@@ -55,10 +56,6 @@ pub(crate) fn take<'a, T: Deserialize<'a>>(bytes: &mut &'a [u8]) -> Result<T, Ba
 
 pub(crate) fn encode(item: &impl Serialize) -> Vec<u8> {
     postcard::to_stdvec(item).expect("these types have a postcard form")
-}
-
-pub(crate) fn malformed(why: &str) -> BatchError {
-    BatchError::Malformed(why.to_owned())
 }
 
 pub(crate) fn encode_numbers<F: PrimeField>(numbers: &[F]) -> Vec<u8> {

@@ -3,10 +3,10 @@
 use ark_ff::PrimeField;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use tutti_circuit::batch::{HEADER_BYTES, Header};
+use tutti_circuit::batch::{HEADER_BYTES, Header, malformed};
 use tutti_circuit::{BatchError, Chain, Circuit, Layout, Recipe, Refusal, Shape, SliceId, Split, Witness};
 
-use crate::batch::{self, Outline, Part, SliceInput, malformed, numbers};
+use crate::batch::{self, Outline, Part, SliceInput, numbers};
 use crate::lower::Wiring;
 use crate::{Files, Limits, LoadError, Step, slot};
 

@@ -4,8 +4,9 @@ use std::fmt;
 use std::marker::PhantomData;
 
 use num_bigint::BigUint;
-use serde::de::{self, DeserializeOwned, Visitor};
+use serde::de::{self, Visitor};
 use serde::{Deserialize, Deserializer};
+use serde_json::from_slice;
 
 use crate::{Account, CHAIN_ID_DEFAULT, Funds, Payment, PaymentField, Signature};
 
@@ -24,7 +25,7 @@ pub(crate) struct Settings {
 
 impl Settings {
     pub fn read(genesis: &[u8]) -> serde_json::Result<Self> {
-        if is_list(genesis) { Ok(Settings::default()) } else { serde_json::from_slice(genesis) }
+        if is_list(genesis) { Ok(Settings::default()) } else { from_slice(genesis) }
     }
 
     pub fn chain_id(&self) -> u64 {
@@ -47,7 +48,7 @@ pub(crate) fn accounts<F: PaymentField>(genesis: &[u8]) -> serde_json::Result<Ve
         accounts: T,
     }
     let accounts: Vec<Json<F>> =
-        if is_list(genesis) { parse(genesis)? } else { parse::<Genesis<_>>(genesis)?.accounts };
+        if is_list(genesis) { from_slice(genesis)? } else { from_slice::<Genesis<_>>(genesis)?.accounts };
     let account = |Json { public_key, balance, nonce }: Json<F>| Account {
         key: public_key.map(|element| element.0),
         funds: Funds { nonce: nonce.0, balance: balance.0 },
@@ -75,11 +76,7 @@ pub(crate) fn payments<F: PaymentField>(json: &[u8]) -> serde_json::Result<Vec<P
         let signature = Signature { r8: signature.r8.map(|element| element.0), s: signature.s.0 };
         Payment { from: from.0, to: to.0, amount: amount.0, nonce: nonce.0, signature }
     };
-    Ok(parse::<Vec<_>>(json)?.into_iter().map(payment).collect())
-}
-
-fn parse<T: DeserializeOwned>(json: &[u8]) -> serde_json::Result<T> {
-    serde_json::from_slice(json)
+    Ok(from_slice::<Vec<_>>(json)?.into_iter().map(payment).collect())
 }
 
 fn is_list(json: &[u8]) -> bool {

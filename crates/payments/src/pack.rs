@@ -84,13 +84,8 @@ impl<F: PaymentField> State<F> {
             let named = Section::named(payments);
             let entry = |(&index, &[funds, _]): (&u32, &[Funds; 2])| {
                 let key = self.accounts[index as usize].key;
-                (
-                    index,
-                    Entry {
-                        owner: if named[&index] { Owner::Key(key) } else { Owner::KeyHash(key_hashes[&index]) },
-                        funds,
-                    },
-                )
+                let owner = if named[&index] { Owner::Key(key) } else { Owner::KeyHash(key_hashes[&index]) };
+                (index, Entry { owner, funds })
             };
             let multiproof = tree::multiproof(touched.keys().copied()).into_iter();
             Section {

@@ -47,7 +47,7 @@ impl<'a> Reader<'a> {
     /// The next `count` bytes.
     #[inline]
     pub fn bytes(&mut self, count: usize) -> Result<&'a [u8], BatchError> {
-        self.rest.split_off(..count).ok_or_else(|| BatchError::Malformed("it ends too soon".into()))
+        self.rest.split_off(..count).ok_or_else(|| malformed("it ends too soon"))
     }
 
     /// The next `N` bytes.
@@ -68,8 +68,7 @@ impl<'a> Reader<'a> {
 
     /// The next word, as a field element.
     pub fn scalar<F: PrimeField>(&mut self) -> Result<F, BatchError> {
-        from_word(self.array()?)
-            .ok_or_else(|| BatchError::Malformed("it holds a number that is outside the field".into()))
+        from_word(self.array()?).ok_or_else(|| malformed("it holds a number that is outside the field"))
     }
 
     /// The next `count` words, as field elements.
@@ -81,7 +80,12 @@ impl<'a> Reader<'a> {
     pub fn finish(self) -> Result<(), BatchError> {
         match self.rest.len() {
             0 => Ok(()),
-            count => Err(BatchError::Malformed(format!("it has {count} bytes too many"))),
+            count => Err(malformed(format!("it has {count} bytes too many"))),
         }
     }
+}
+
+/// The error for bytes that are no batch. `why` follows "the batch is malformed: ".
+pub fn malformed(why: impl Into<String>) -> BatchError {
+    BatchError::Malformed(why.into())
 }

@@ -12,7 +12,7 @@ mod encoding;
 use ark_ff::{BigInteger, PrimeField};
 use bytes::{BufMut, Bytes};
 
-pub use self::encoding::{Reader, WORD_BYTES, Word, from_word, to_word};
+pub use self::encoding::{Reader, WORD_BYTES, Word, from_word, malformed, to_word};
 use crate::{BatchError, Shape, SliceId, Split};
 
 /// The length of the header.
@@ -48,7 +48,7 @@ impl Header {
     pub fn open<'a>(&self, batch: &'a [u8]) -> Result<Reader<'a>, BatchError> {
         let mut reader = Reader::new(batch);
         if reader.array().ok() != Some(MAGIC) {
-            return Err(BatchError::Malformed("it does not start as a Tutti batch does".into()));
+            return Err(malformed("it does not start as a Tutti batch does"));
         }
         let found = Header { kind: *reader.array()?, fingerprint: *reader.array()? };
         let difference = if found.kind != self.kind {
@@ -77,7 +77,7 @@ impl Header {
         let (count, active) = (reader.u32()?, shape.active);
         if count != active {
             let what = format!("it has inputs for {count} slices, and the circuit has {active}");
-            return Err(if count > active { BatchError::TooLarge(what) } else { BatchError::Malformed(what) });
+            return Err(if count > active { BatchError::TooLarge(what) } else { malformed(what) });
         }
         let mut lengths = (0..count).map(|_| Ok(reader.u32()? as usize)).collect::<Result<Vec<_>, _>>()?;
         // Slice 0 gets the very bytes that the statement is read from, so the two cannot disagree.

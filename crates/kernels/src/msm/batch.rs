@@ -6,7 +6,11 @@
 use bytemuck::{Pod, Zeroable};
 
 use super::{Group, coordinate::Coordinate};
-use crate::{Backend, buffer::Line, portable};
+use crate::{
+    Backend,
+    buffer::{Buffer, Line},
+    portable,
+};
 
 /// The additions that share an inversion, roughly. More would push their scratch out of the L2 cache.
 pub(crate) const BATCH_LEN: usize = 1024;
@@ -93,6 +97,16 @@ pub(crate) struct Ahead<'a> {
 pub(crate) fn scratch_lines<G: Group>() -> usize {
     let limbs = (8 * size_of::<G::Point>() / 2).div_ceil(52);
     (4 * limbs + 2) * (BATCH_LEN_MAX / LANES + 1)
+}
+
+/// New scratch, for one thread.
+pub(super) fn scratch<G: Group>() -> Buffer<Line> {
+    Buffer::zeroed(scratch_lines::<G>())
+}
+
+/// Brings the coordinates of sums below p, so that they can serve as bases.
+pub(super) fn reduce<G: Group>(points: &mut [G::Point]) {
+    points.iter_mut().flat_map(AsMut::as_mut).for_each(|words| *words = G::BaseField::reduce(*words));
 }
 
 impl<P> Batch<'_, P> {

@@ -10,12 +10,11 @@ use ark_ff::{AdditiveGroup, PrimeField};
 use rayon::prelude::*;
 
 use super::Group;
-use super::batch::{Addition, Ahead, Batch, pad, scratch_lines};
-use super::coordinate::Coordinate;
+use super::batch::{Addition, Ahead, Batch, pad, reduce, scratch};
 use super::digits::{BLOCK_LEN, Digits};
 use super::plan::Windows;
 use crate::Backend;
-use crate::buffer::{Buffer, Line};
+use crate::buffer::Buffer;
 
 /// Keeps the table to 17 MiB on BN254.
 const WINDOW_BITS_MAX: usize = 15;
@@ -111,13 +110,4 @@ fn table<G: Group>(windows: Windows, backend: Backend) -> Buffer<G::Point> {
         reduce::<G>(sums);
     });
     table
-}
-
-pub(super) fn scratch<G: Group>() -> Buffer<Line> {
-    Buffer::zeroed(scratch_lines::<G>())
-}
-
-/// Brings the coordinates below p.
-pub(super) fn reduce<G: Group>(points: &mut [G::Point]) {
-    points.iter_mut().flat_map(AsMut::as_mut).for_each(|words| *words = G::BaseField::reduce(*words));
 }

@@ -3,8 +3,7 @@
 use rayon::prelude::*;
 
 use super::Group;
-use super::batch::{Addition, Ahead, BATCH_LEN, Batch, pad};
-use super::multiples::{reduce, scratch};
+use super::batch::{Addition, Ahead, BATCH_LEN, Batch, pad, reduce, scratch};
 use crate::Backend;
 
 /// How many sets are summed side by side.

@@ -3,9 +3,9 @@
 use std::ops::Range;
 
 use tutti_circuit::BatchError;
-use tutti_circuit::batch::{Reader, WORD_BYTES};
+use tutti_circuit::batch::{Reader, WORD_BYTES, malformed};
 
-use super::{Section, Sizes, malformed, read_checkpoint};
+use super::{Section, Sizes, read_checkpoint};
 use crate::{Checkpoint, PaymentField};
 
 /// A slice's input, decoded.

@@ -23,7 +23,7 @@ use std::ops::Range;
 use bytes::{BufMut, Bytes};
 pub(crate) use input::Input;
 pub(crate) use section::{Entry, Owner, Section};
-use tutti_circuit::batch::{HEADER_BYTES, Header, Reader, WORD_BYTES, Word, to_word};
+use tutti_circuit::batch::{HEADER_BYTES, Header, Reader, WORD_BYTES, Word, malformed, to_word};
 use tutti_circuit::{BatchError, SliceId, Split};
 
 use crate::{Checkpoint, KIND, PaymentField};
@@ -187,8 +187,4 @@ fn put_checkpoint<F: PaymentField>(bytes: &mut impl BufMut, checkpoint: Checkpoi
 
 fn read_checkpoint<F: PaymentField>(reader: &mut Reader) -> Result<Checkpoint<F>, BatchError> {
     Ok(Checkpoint { root: reader.scalar()?, payments_hash: reader.scalar()? })
-}
-
-fn malformed(what: &str) -> BatchError {
-    BatchError::Malformed(what.to_owned())
 }

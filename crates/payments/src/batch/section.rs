@@ -13,9 +13,8 @@ use std::ops::Range;
 use bytes::BufMut;
 use rayon::prelude::*;
 use tutti_circuit::BatchError;
-use tutti_circuit::batch::{Reader, WORD_BYTES, to_word};
+use tutti_circuit::batch::{Reader, WORD_BYTES, malformed, to_word};
 
-use super::malformed;
 use crate::field::hash_all;
 use crate::tree::{self, Place};
 use crate::{DEPTH, Funds, Payment, PaymentField, Point, Signature};
