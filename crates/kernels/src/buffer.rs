@@ -32,14 +32,9 @@ enum Storage {
 }
 
 /// A cache line.
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, Pod, Zeroable)]
 #[repr(C, align(64))]
 pub(crate) struct Line([u64; 8]);
-
-// SAFETY: 64 bytes with no padding, of which every pattern is valid.
-unsafe impl Zeroable for Line {}
-// SAFETY: as above.
-unsafe impl Pod for Line {}
 
 impl<T: Pod> Buffer<T> {
     /// `len` zeroed items. A large buffer's pages cost nothing until they are touched.

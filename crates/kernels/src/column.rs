@@ -97,7 +97,8 @@ impl<F: Scalar> Deref for Column<F> {
 
     #[inline]
     fn deref(&self) -> &[F] {
-        // SAFETY: a scalar is four words and nothing else, and the lines hold at least `len` of them.
+        // SAFETY: a scalar is four words and nothing else, so any bytes are a valid one. The lines are initialised,
+        // aligned, and hold at least `len` scalars.
         unsafe { slice::from_raw_parts(self.lines.as_ptr().cast(), self.len) }
     }
 }

@@ -81,6 +81,7 @@ impl<'a, F: Scalar> Formula<'a, F> {
     /// [`Formula::lookup`] by only these bits of each index, of which there is at least one.
     pub fn lookup_bits(&'a self, table: &'a [F], indices: &'a [u32], bits: Range<u32>) -> Expr<'a, F> {
         assert_eq!(indices.len(), self.rows, "a lookup has an index for each row");
+        assert!(bits.start < bits.end && bits.end <= u32::BITS, "an index has no bits {bits:?}");
         let (shift, mask) = (bits.start, u32::MAX >> (u32::BITS - (bits.end - bits.start)));
         self.push(Node::Input(Input::Lookup { table, indices, shift, mask }))
     }

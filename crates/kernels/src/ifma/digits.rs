@@ -14,14 +14,14 @@ use crate::msm::digits::{Block, RUN_LEN, Window};
 
 /// Writes the first scalars of a block as [`Digits`](crate::msm::digits::Digits) describes, and says how many.
 pub(crate) fn recode<F: Scalar>(scalars: &[F], bias: BigInt<4>, block: &mut Block) -> usize {
-    // SAFETY: the backend runs only where the processor has the features.
+    // SAFETY: the vector backend is only chosen on a processor that has its features.
     unsafe { recode_runs(scalars.as_chunks().0, bias, block) };
     scalars.len() - scalars.len() % RUN_LEN
 }
 
 /// Lists the additions of one window as [`Digits::list`](crate::msm::digits::Digits::list) describes.
 pub(crate) fn list(window: &Window, first_source: usize, first_target: usize, list: &mut Vec<Addition>) {
-    // SAFETY: the backend runs only where the processor has the features.
+    // SAFETY: the vector backend is only chosen on a processor that has its features.
     unsafe { list_runs(window, first_source, first_target, list) }
 }
 

@@ -101,7 +101,7 @@ fn share_prefetches<F>(steps: &mut [(usize, Step<F>)], streams: usize) {
 impl<F: Scalar> Kernel<F> for Machine<'_, F> {
     fn run(&self, rows: Range<usize>, sink: Sink<F>) {
         let len = self.registers * TILE_LEN + self.sequences.len() + self.outputs.len();
-        // SAFETY: the backend's rule.
+        // SAFETY: the vector backend is only chosen on a processor that has its features.
         with_scratch(len, |scratch| unsafe { self.run_in(scratch, rows, sink) });
     }
 }

@@ -31,7 +31,7 @@ pub(crate) struct Ntt<'a, F: Scalar> {
 
 impl<'a, F: Scalar> Ntt<'a, F> {
     pub(crate) fn new(transform: &'a Transform<F>, twiddles: &'a [Spread<F, 5>]) -> Self {
-        // SAFETY: the backend's rule.
+        // SAFETY: the vector backend is only chosen on a processor that has its features.
         let spread = |factors: Option<&[F]>| unsafe { spread_all(factors.unwrap_or_default()) };
         let (before, after) = (spread(transform.before.as_deref()), spread(transform.after.as_deref()));
         Self { transform, twiddles, before, after }
@@ -40,7 +40,7 @@ impl<'a, F: Scalar> Ntt<'a, F> {
 
 impl<F: Scalar> Passes<F> for Ntt<'_, F> {
     fn first(&self, input: &[F], column: usize, rows: &mut [F]) {
-        // SAFETY: the backend's rule.
+        // SAFETY: the vector backend is only chosen on a processor that has its features.
         with_scratch(self.transform.height, |tile| unsafe {
             self.load_input(&input[column..], tile);
             self.butterflies(tile);
@@ -49,7 +49,7 @@ impl<F: Scalar> Passes<F> for Ntt<'_, F> {
     }
 
     fn second(&self, mut strip: Strip<F>) {
-        // SAFETY: the backend's rule.
+        // SAFETY: the vector backend is only chosen on a processor that has its features.
         with_scratch(self.transform.width, |tile| unsafe {
             self.load_twisted(&mut strip, tile);
             self.butterflies(tile);

@@ -12,7 +12,7 @@ use crate::{
 
 /// Inverts all values but zeros, with one inversion.
 pub(crate) fn invert<F: Scalar>(values: &mut [[F; 8]]) {
-    // SAFETY: the backend's rule.
+    // SAFETY: the vector backend is only chosen on a processor that has its features.
     with_scratch(values.len(), |products| unsafe { invert_with(values, products) });
 }
 
@@ -23,7 +23,7 @@ pub(crate) fn sweep<F: Scalar>(
     carries: &mut [F; 8],
     write: bool,
 ) {
-    // SAFETY: the backend's rule.
+    // SAFETY: the vector backend is only chosen on a processor that has its features.
     unsafe {
         match recurrence {
             Recurrence::Product => sweep_product(values, carries, write),

@@ -19,7 +19,7 @@ static QUARTERS: [Vector; 2] = [Vector::new([0, 1, 8, 9, 4, 5, 12, 13]), Vector:
 #[inline(always)]
 pub(crate) unsafe fn load_quads(from: &[*const u64; 8], offset: usize) -> [Vector; 4] {
     let mut pairs = const { [Vector::ZERO; 4] };
-    // SAFETY: the caller's promise.
+    // SAFETY: the caller vouches for these words, and a `Quad` needs no alignment.
     unsafe {
         each!(k in 0..4 => {
             let low = _mm512_castsi256_si512(from[k].add(offset).cast::<Quad>().read_volatile().0);
@@ -37,7 +37,7 @@ pub(crate) unsafe fn load_quads(from: &[*const u64; 8], offset: usize) -> [Vecto
 pub(crate) unsafe fn store_quads(to: &[*mut u64; 8], offset: usize, words: [Vector; 4]) {
     // SAFETY: read through a reference. Volatile, or the compiler splits each shuffle in two before the stores.
     let pairs = cross(words, unsafe { std::ptr::read_volatile(&QUARTERS) });
-    // SAFETY: the caller's promise.
+    // SAFETY: the caller vouches for these words, and a `Quad` needs no alignment.
     unsafe {
         each!(k in 0..4 => {
             to[k].add(offset).cast::<Quad>().write_volatile(Quad(_mm512_castsi512_si256(pairs[k].0)));

@@ -1,6 +1,6 @@
 //! Eight 64-bit words in one register, and the two macros that all lane code is written with.
 //!
-//! The methods here are safe to call only because of this backend's one rule: nothing in it runs
+//! The methods here are safe to call only because nothing in this backend runs
 //! unless [`available`] returned true. They are always inlined, and are fast only inside an
 //! [`ifma!`] function. A closure that is not inlined leaves that function, so prefer [`each!`].
 
@@ -55,8 +55,8 @@ pub(crate) const fn index(i: usize) -> usize {
     i
 }
 
-/// Runs intrinsics under the backend's rule.
-macro_rules! checked {
+/// Calls an intrinsic that works on registers alone.
+macro_rules! intrinsic {
     ($intrinsics:expr) => {
         // SAFETY: these touch no memory, and the backend runs only where `available` is true.
         unsafe { $intrinsics }
@@ -64,14 +64,9 @@ macro_rules! checked {
 }
 
 /// Eight 64-bit lanes. Sums and differences wrap, so a lane may be read as signed.
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Copy, Debug, Pod, Zeroable)]
 #[repr(transparent)]
 pub(crate) struct Vector(pub __m512i);
-
-// SAFETY: 64 bytes with no padding, of which every pattern is valid.
-unsafe impl Zeroable for Vector {}
-// SAFETY: as above.
-unsafe impl Pod for Vector {}
 
 impl Vector {
     pub(crate) const ZERO: Self = Self::new([0; 8]);
@@ -88,74 +83,74 @@ impl Vector {
 
     #[inline(always)]
     pub(crate) fn splat(word: u64) -> Self {
-        Self(checked!(_mm512_set1_epi64(word as i64)))
+        Self(intrinsic!(_mm512_set1_epi64(word as i64)))
     }
 
     /// Adds the low 52 bits of `a b`. Only the low 52 bits of each factor count.
     #[inline(always)]
     pub(crate) fn add_low(self, a: Self, b: Self) -> Self {
-        Self(checked!(_mm512_madd52lo_epu64(self.0, a.0, b.0)))
+        Self(intrinsic!(_mm512_madd52lo_epu64(self.0, a.0, b.0)))
     }
 
     /// Adds the high 52 bits of `a b`. Only the low 52 bits of each factor count.
     #[inline(always)]
     pub(crate) fn add_high(self, a: Self, b: Self) -> Self {
-        Self(checked!(_mm512_madd52hi_epu64(self.0, a.0, b.0)))
+        Self(intrinsic!(_mm512_madd52hi_epu64(self.0, a.0, b.0)))
     }
 
     #[inline(always)]
     pub(crate) fn shift_left(self, bits: usize) -> Self {
-        Self(checked!(_mm512_sllv_epi64(self.0, Self::splat(bits as u64).0)))
+        Self(intrinsic!(_mm512_sllv_epi64(self.0, Self::splat(bits as u64).0)))
     }
 
     #[inline(always)]
     pub(crate) fn shift_right(self, bits: usize) -> Self {
-        Self(checked!(_mm512_srlv_epi64(self.0, Self::splat(bits as u64).0)))
+        Self(intrinsic!(_mm512_srlv_epi64(self.0, Self::splat(bits as u64).0)))
     }
 
     #[inline(always)]
     pub(crate) fn shift_right_signed(self, bits: usize) -> Self {
-        Self(checked!(_mm512_srav_epi64(self.0, Self::splat(bits as u64).0)))
+        Self(intrinsic!(_mm512_srav_epi64(self.0, Self::splat(bits as u64).0)))
     }
 
     #[inline(always)]
     pub(crate) fn max_signed(self, other: Self) -> Self {
-        Self(checked!(_mm512_max_epi64(self.0, other.0)))
+        Self(intrinsic!(_mm512_max_epi64(self.0, other.0)))
     }
 
     #[inline(always)]
     pub(crate) fn min(self, other: Self) -> Self {
-        Self(checked!(_mm512_min_epu64(self.0, other.0)))
+        Self(intrinsic!(_mm512_min_epu64(self.0, other.0)))
     }
 
     /// A bit for each lane whose top bit is set.
     #[inline(always)]
     pub(crate) fn negative(self) -> u8 {
-        checked!(_mm512_movepi64_mask(self.0))
+        intrinsic!(_mm512_movepi64_mask(self.0))
     }
 
     /// A bit for each lane that is not zero.
     #[inline(always)]
     pub(crate) fn nonzero(self) -> u8 {
-        checked!(_mm512_test_epi64_mask(self.0, self.0))
+        intrinsic!(_mm512_test_epi64_mask(self.0, self.0))
     }
 
     /// `self`, with the lanes named in `lanes` taken from `other`.
     #[inline(always)]
     pub(crate) fn blend(self, lanes: u8, other: Self) -> Self {
-        Self(checked!(_mm512_mask_mov_epi64(self.0, lanes, other.0)))
+        Self(intrinsic!(_mm512_mask_mov_epi64(self.0, lanes, other.0)))
     }
 
     /// Lane k of the result is lane `from[k] % 8` of `self`.
     #[inline(always)]
     pub(crate) fn permute(self, from: Self) -> Self {
-        Self(checked!(_mm512_permutexvar_epi64(from.0, self.0)))
+        Self(intrinsic!(_mm512_permutexvar_epi64(from.0, self.0)))
     }
 
     /// Lane k of the result is lane `from[k] % 16` of `self` followed by `other`.
     #[inline(always)]
     pub(crate) fn permute_with(self, other: Self, from: Self) -> Self {
-        Self(checked!(_mm512_permutex2var_epi64(self.0, from.0, other.0)))
+        Self(intrinsic!(_mm512_permutex2var_epi64(self.0, from.0, other.0)))
     }
 }
 
@@ -166,7 +161,7 @@ macro_rules! operator {
 
             #[inline(always)]
             fn $method(self, other: Self) -> Self {
-                Self(checked!($intrinsic(self.0, other.0)))
+                Self(intrinsic!($intrinsic(self.0, other.0)))
             }
         }
     };

@@ -22,14 +22,9 @@ pub(crate) const BATCH_LEN_MAX: usize = 2 * BATCH_LEN;
 pub(crate) const LANES: usize = 8;
 
 /// `target += source`, or `target -= source`: two indices and a sign in one word, the sign on top.
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Copy, Debug, Pod, Zeroable)]
 #[repr(transparent)]
 pub struct Addition(u64);
-
-// SAFETY: a transparent wrapper of a word.
-unsafe impl Zeroable for Addition {}
-// SAFETY: as above.
-unsafe impl Pod for Addition {}
 
 impl Addition {
     /// Both indices must be below 2^31.

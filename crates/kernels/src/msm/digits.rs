@@ -99,13 +99,11 @@ impl<F: Scalar> Digits<F> {
     }
 
     fn blocks(&self) -> &[Block] {
-        // SAFETY: a scalar is four words of plain data, so `BLOCK_LEN` of them are the size of a block.
-        unsafe { std::slice::from_raw_parts(self.memory.as_ptr().cast(), self.memory.len() / BLOCK_LEN) }
+        bytemuck::cast_slice(self.memory.bytes())
     }
 
     fn blocks_mut(&mut self) -> &mut [Block] {
-        // SAFETY: as in `blocks`. The words written are never read as scalars: a stale column is overwritten first.
-        unsafe { std::slice::from_raw_parts_mut(self.memory.as_mut_ptr().cast(), self.memory.len() / BLOCK_LEN) }
+        bytemuck::cast_slice_mut(self.memory.bytes_mut())
     }
 }
 

@@ -87,7 +87,7 @@ impl<F: Modulus<N>, const N: usize, const W: usize> Chores for Loader<'_, F, N, 
         const Y2: usize = 3;
         let (slot, value, part) = (&mut *self.slot, self.value, step / 4);
         match (part, step % 4) {
-            // SAFETY: the promise made to `run`.
+            // SAFETY: only `run` makes a loader, and its caller vouches for the offsets.
             (X1 | Y1, 0) => self.words = unsafe { load(self.sums, self.offsets, TARGET, part % 2) },
             // SAFETY: as above.
             (X2 | Y2, 0) => self.words = unsafe { load(self.sources, self.offsets, SOURCE, part % 2) },

@@ -62,7 +62,8 @@ where
     let (later, scratch) = scratch.split_at_mut(groups.len() + 2);
     let (offsets, later) = (bytemuck::cast_slice_mut(offsets), bytemuck::cast_slice_mut(later));
     let slots = bytemuck::cast_slice_mut::<_, Slot<F, N>>(&mut scratch[..4 * N * (groups.len() + 1)]);
-    // SAFETY: the backend runs only where the processor has the features. The indices are checked before any is used.
+    // SAFETY: the vector backend is only chosen on a processor that has its features.
+    // Both passes need offsets of points in the arrays: each index is checked first, and no offset overflows.
     unsafe {
         check_indices(&groups[..*base_groups], sums.len(), bases.len());
         check_indices(&groups[*base_groups..], sums.len(), sums.len());

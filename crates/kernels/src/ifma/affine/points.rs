@@ -30,7 +30,7 @@ pub(super) unsafe fn load<const W: usize>(
     each!(lane in 0..8 => from[lane] = points.wrapping_byte_add(read(&offsets[lane][half]) as usize).cast());
     each!(quad in 0..W.div_ceil(4) => {
         let at = quad * (W - 4);
-        // SAFETY: the caller's promise.
+        // SAFETY: the caller vouches for the points, and these four words lie within a coordinate of each.
         let loaded = unsafe { load_quads(&from, coordinate * W + at) };
         each!(k in 0..4 => words[at + k] = loaded[k]);
     });
@@ -52,7 +52,7 @@ pub(super) unsafe fn store<const W: usize>(
     each!(lane in 0..8 => to[lane] = points.wrapping_byte_add(read(&offsets[lane][TARGET]) as usize).cast());
     each!(quad in 0..W.div_ceil(4) => {
         let at = quad * (W - 4);
-        // SAFETY: the caller's promise.
+        // SAFETY: the caller vouches for the points, and these four words lie within a coordinate of each.
         unsafe { store_quads(&to, coordinate * W + at, [words[at], words[at + 1], words[at + 2], words[at + 3]]) };
     });
 }
@@ -84,7 +84,7 @@ fn select(bits: usize, low: Vector, high: Vector) -> Vector {
         masks
     };
     let mask = read(&const { &MASKS }[bits / 4]);
-    // SAFETY: no memory is touched.
+    // SAFETY: no memory is touched, and the vector backend is only chosen where the instruction exists.
     Vector(unsafe { _mm512_ternarylogic_epi64::<0xe4>(low.0, high.0, mask.0) })
 }
 
