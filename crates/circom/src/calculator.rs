@@ -122,7 +122,7 @@ impl Run {
     }
 }
 
-/// The step's fault behind an error. Any other error is the machine's.
+/// Turns an error that is the step's fault into a [`StepError`]. Any other is the machine's fault, and aborts.
 fn blame(error: wasmtime::Error, limits: Limits) -> StepError {
     match (error.downcast_ref::<StepError>(), error.downcast_ref::<Trap>()) {
         (Some(error), _) => error.clone(),
@@ -223,7 +223,7 @@ impl ResourceLimiter for Host {
         Ok(true)
     }
 
-    /// Left alone, the wasm would see the machine's failure and report it as the step's.
+    /// By default the wasm would see that memory did not grow, and report the machine's failure as the step's.
     fn memory_grow_failed(&mut self, error: wasmtime::Error) -> wasmtime::Result<()> {
         Err(error)
     }

@@ -24,7 +24,7 @@ thread_local! {
 impl Backend {
     /// The backend that kernels called from this thread use. It is never one that the processor lacks.
     ///
-    /// `TUTTI_KERNELS=portable` or `ifma` picks it for the process, and [`Backend::run`] for one call.
+    /// It is the fastest one, unless `TUTTI_KERNELS=portable` is set or the call is inside [`Backend::run`].
     pub fn current() -> Self {
         FORCED.get().unwrap_or_else(|| *DEFAULT)
     }

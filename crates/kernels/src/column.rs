@@ -53,7 +53,7 @@ impl<F: Scalar> Column<F> {
         column
     }
 
-    /// Sees to it that `count` more columns of `len` rows, a power of two, can be made without a page fault.
+    /// Makes sure that `count` more columns of `len` rows, a power of two, can be made without a page fault.
     pub fn warm(len: usize, count: usize) {
         drop((0..count).map(|_| Self::zeros(len)).collect::<Vec<_>>());
     }

@@ -4,7 +4,7 @@ use std::path::PathBuf;
 
 /// Why keys could not be made, fetched or read.
 #[derive(Debug, thiserror::Error)]
-#[allow(missing_docs, reason = "the messages say it")]
+#[allow(missing_docs, reason = "the messages say it all")]
 pub enum Error {
     #[error("{location} is no key store ({reason}); give a folder, or an http://, https:// or s3:// URL")]
     Location { location: String, reason: String },

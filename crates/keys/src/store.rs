@@ -94,7 +94,7 @@ fn open_folder(folder: &str) -> anyhow::Result<(Arc<dyn ObjectStore>, Path)> {
 }
 
 fn open_url(url: &str) -> anyhow::Result<(Arc<dyn ObjectStore>, Path)> {
-    #[allow(deprecated, reason = "ring is the one provider that this binary links")]
+    // The HTTP client asks for the process's default provider, and ring is the only one linked.
     let _already_installed = rustls::crypto::ring::default_provider().install_default();
     // Plain HTTP is as safe as the manifest is: objects are checked by hash, and nodes compare manifests over TLS.
     let options = [("allow_http", "true"), ("timeout", REQUEST_TIME_MAX)].map(|(k, v)| (k.to_owned(), v.to_owned()));

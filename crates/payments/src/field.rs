@@ -69,7 +69,8 @@ impl<F: PaymentField> Constants<F> {
         // wait for itself. The library may use rayon, so it gets a thread and a pool of its own.
         let table = || BatchMulPreprocessing::new(<F::Curve as TECurveConfig>::GENERATOR.into(), 1 << 12);
         let pool = rayon::ThreadPoolBuilder::new().num_threads(1).build().expect("a thread can be started");
-        let base = std::thread::scope(|scope| scope.spawn(|| pool.install(table)).join()).expect("no panic");
+        let base = std::thread::scope(|scope| scope.spawn(|| pool.install(table)).join())
+            .expect("making the table does not panic");
         Constants { poseidon2, poseidon5: Poseidon::new(partial_rounds_of_5), empty, base }
     }
 }

@@ -65,6 +65,8 @@ impl<F: PaymentField> State<F> {
         unsigned.or(unfunded).map_or(Ok(()), |(index, why)| Err(PackError::Invalid { index, why }))
     }
 
+    /// Packs without checking anything.
+    ///
     /// In the tree's history, all of section `k`, from 0, happens at time `k + 1`. So each node is hashed once for each
     /// section that changes it, not once for each payment.
     pub(crate) fn pack_as_they_are(&mut self, payments: &[Payment<F>], per_section: u32, advance: bool) -> Bytes {

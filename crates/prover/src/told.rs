@@ -5,6 +5,9 @@ use bytes::Bytes;
 use tutti_verifier::encoding::{self, Reader, WORD_BYTES};
 use tutti_verifier::{Rejected, Weights};
 
+/// How many of [`Weights::iter`] a slice is told: those of the ten fixed columns, the three wires and `Z`.
+pub(crate) const SLICE_WEIGHTS: usize = 14;
+
 /// The challenges of the permutation, after round 1.
 #[derive(Clone, Copy, Default)]
 pub(crate) struct Mixing<F> {
@@ -51,11 +54,11 @@ impl<F: PrimeField> Carrying<F> {
 
 impl<F: PrimeField> Weighting<F> {
     pub fn encode(weights: &Weights<F>) -> Bytes {
-        encode(weights.iter().take(14))
+        encode(weights.iter().take(SLICE_WEIGHTS))
     }
 
     pub fn decode(bytes: &[u8]) -> Result<Self, Rejected> {
-        let [selectors @ .., sa, sb, sc, a, b, c, z] = decode::<F, 14>(bytes)?;
+        let [selectors @ .., sa, sb, sc, a, b, c, z] = decode::<F, SLICE_WEIGHTS>(bytes)?;
         Ok(Weighting { selectors, sigmas: [sa, sb, sc], wires: [a, b, c], z })
     }
 }

@@ -27,7 +27,7 @@ pub use verify::{verify, verify_bytes};
 
 /// Why a key, a statement or a proof was not accepted.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
-#[allow(missing_docs, reason = "each message documents its variant")]
+#[allow(missing_docs, reason = "the messages say it all")]
 pub enum Rejected {
     #[error("no curve has verifying keys of {bytes} bytes; check that the file holds a whole key")]
     UnknownCurve { bytes: usize },

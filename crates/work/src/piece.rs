@@ -65,6 +65,7 @@ impl Pieces {
 
     /// Whether the set has no piece.
     pub fn is_empty(self) -> bool {
+        // Bits past the last piece can come from a peer, and name nothing.
         self.0.trailing_zeros() > Piece::Audit as u32
     }
 

@@ -39,7 +39,7 @@ impl Round {
 /// One slice's pieces, indexed by `piece as usize`. A piece that is missing or was not asked for is empty.
 pub type SliceReplies = [Bytes; Piece::PROOF.len()];
 
-/// What the end of a round gives each slice that has a worker, by slice: the spec's "a worker gets" for the next.
+/// What each active slice is told at the end of a round, by slice: SPEC.md's "a worker gets".
 pub type Challenges = Vec<Bytes>;
 
 /// What the combiner makes of a round's replies.

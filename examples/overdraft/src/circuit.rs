@@ -18,7 +18,7 @@ use tutti_circuit::{
 
 pub const KIND: &str = "overdraft";
 /// An entry is one addition and a range check of 64 bits, with rows to spare.
-const ROWS_AN_ENTRY: usize = 256;
+const ROWS_PER_ENTRY: usize = 256;
 
 pub struct Overdraft<F> {
     shape: Shape,
@@ -32,15 +32,15 @@ pub struct Overdraft<F> {
 impl<F: PrimeField> Overdraft<F> {
     pub fn new(rows_log2: u32, slices: u32) -> Result<Self, ShapeError> {
         let shape = Shape { rows_log2, slices, active: slices, public_inputs: 2 }.checked()?;
-        if shape.rows() < ROWS_AN_ENTRY {
-            return Err(ShapeError::TooFewRows { needed: ROWS_AN_ENTRY, rows_log2 });
+        if shape.rows() < ROWS_PER_ENTRY {
+            return Err(ShapeError::TooFewRows { needed: ROWS_PER_ENTRY, rows_log2 });
         }
 
         // One slice's rows. All slices share them; the public inputs are zero in all but slice 0.
         let mut builder = Builder::new();
         let (opening, closing, entering) = (builder.public_input(), builder.public_input(), builder.input());
         let (mut inputs, mut balance) = (vec![opening, closing, entering], entering);
-        for k in 0..shape.rows() / ROWS_AN_ENTRY {
+        for k in 0..shape.rows() / ROWS_PER_ENTRY {
             let entry = builder.input();
             balance = builder.add(balance, entry);
             builder.labelled(&format!("entry {k} overdraws the account"), |builder| builder.to_bits(balance, 64));
@@ -61,7 +61,7 @@ impl<F: PrimeField> Overdraft<F> {
         let mut balance = opening;
         let mut pack_slice = |_| {
             let mut input = balance.to_be_bytes().to_vec();
-            for entry in (0..self.entries_a_slice()).map(|_| entries.next().unwrap_or(0)) {
+            for entry in (0..self.entries_per_slice()).map(|_| entries.next().unwrap_or(0)) {
                 balance += entry;
                 input.extend(entry.to_be_bytes());
             }
@@ -71,8 +71,8 @@ impl<F: PrimeField> Overdraft<F> {
         self.header.pack(&[F::from(opening), F::from(balance)], &inputs)
     }
 
-    fn entries_a_slice(&self) -> usize {
-        self.shape.rows() / ROWS_AN_ENTRY
+    fn entries_per_slice(&self) -> usize {
+        self.shape.rows() / ROWS_PER_ENTRY
     }
 }
 
@@ -86,7 +86,7 @@ impl<F: PrimeField> Circuit<F> for Overdraft<F> {
     }
 
     fn batch_bytes_max(&self) -> usize {
-        container_bytes_max(self.shape, 8 * (1 + self.entries_a_slice()))
+        container_bytes_max(self.shape, 8 * (1 + self.entries_per_slice()))
     }
 
     /// Runs on the coordinator.
@@ -98,7 +98,7 @@ impl<F: PrimeField> Circuit<F> for Overdraft<F> {
     fn witness(&self, slice: SliceId, input: &[u8]) -> Result<Witness<F>, Refusal> {
         let (mut values, mut reader) = open_input::<F>(self.shape, slice, input)?;
         values.resize(2, F::ZERO);
-        for _ in 0..=self.entries_a_slice() {
+        for _ in 0..=self.entries_per_slice() {
             values.push(F::from(i64::from_be_bytes(*reader.array()?)));
         }
         reader.finish()?;

@@ -219,7 +219,7 @@ unsafe impl<F: Copy + 'static, const N: usize> Pod for Spread<F, N> {}
 impl<F: Modulus<N>, const N: usize> Spread<F, N> {
     pub(crate) fn new(constant: F) -> Self {
         let (mut rows, mut row, step) = ([[0; N]; N], constant, F::from_limbs(F::JUMP));
-        // `step` is 2^-52 / R, so the lane form of `step R` is 2^-52.
+        // `from_limbs` divides by R, so `step` is 2^-52 / R so far. Times R, it takes each row to the one below.
         let step = step * F::from_limbs(F::R_SQUARED);
         for limbs in rows.iter_mut().rev() {
             *limbs = row.to_limbs();
@@ -322,14 +322,14 @@ impl<F: Modulus<N>, const N: usize> Columns<F, N> {
 mod tests {
     use ark_std::test_rng;
 
-    use super::super::vector::available;
     use super::*;
+    use crate::ifma::vector::available;
 
     fn check<F: Modulus<N>, const N: usize>() {
         let value =
             |lanes: Lanes<F, N>| F::from_limbs(lanes.reduce::<8>().reduce::<4>().reduce::<2>().canonical().lane(3));
         let mut rng = test_rng();
-        let mut samples = vec![F::ZERO, F::ONE, -F::ONE, F::from_limbs(times(F::JUMP, 0)) - F::from_limbs(F::JUMP)];
+        let mut samples = vec![F::ZERO, F::ONE, -F::ONE, -F::from_limbs(F::JUMP)];
         samples.extend((0..12).map(|_| F::rand(&mut rng)));
         for (a, b) in samples.iter().flat_map(|a| samples.iter().map(move |b| (*a, *b))) {
             let x = (Lanes::<F, N>::splat(&a.to_limbs()) + Lanes::p_times::<4>()).carry();

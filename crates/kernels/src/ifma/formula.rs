@@ -87,7 +87,7 @@ impl<'a, F: Scalar> Machine<'a, F> {
     }
 }
 
-/// Shares the prefetching among the sums by their cost. Asked for in bursts, memory and multipliers would take turns.
+/// Shares the prefetching among the sums by their cost. In one burst it would leave the multipliers idle.
 fn share_prefetches<F>(steps: &mut [(usize, Step<F>)], streams: usize) {
     let sums = steps.iter_mut().filter_map(|(_, step)| if let Step::Sum(sum) = step { Some(sum) } else { None });
     let sums: Vec<_> = sums.map(|sum| (1 + sum.products.len() + sum.scaled.len(), sum)).collect();
@@ -107,7 +107,7 @@ impl<F: Scalar> Kernel<F> for Machine<'_, F> {
 }
 
 impl<F: Scalar> Machine<'_, F> {
-    /// Where each column and output has `row`. Outputs that are summed are nowhere.
+    /// Where each column and output has `row`. Outputs that are summed are left out.
     fn streams(&self, row: usize, sink: &Sink<F>) -> Vec<*const F> {
         let mut streams: Vec<_> = self.columns.iter().map(|input| input.run_from(row).as_ptr()).collect();
         if let Sink::Store(outputs) | Sink::Add(outputs) = sink {
@@ -229,7 +229,7 @@ impl<F: Scalar> Sum<F> {
         let factor_bound = Scalars::<F>::FACTOR_BOUND;
         let total = |registers: &[usize]| registers.iter().map(|&register| bounds[register]).sum::<u64>();
         let multiplied = products.iter().map(|&[a, b]| bounds[a] * bounds[b]).sum::<u64>();
-        // The reduction adds a hair over p. Rounding the products up to the next whole p covers the hair.
+        // The reduction adds slightly more than p. Rounding the products up to the next whole p covers the excess.
         let reduced = if products.is_empty() { scaled.len().min(1) as u64 } else { multiplied / factor_bound + 2 };
         let bound = reduced
             + scaled.len() as u64 * (SCALED_BOUND - 1)

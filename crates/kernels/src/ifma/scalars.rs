@@ -31,9 +31,9 @@ impl<F: Scalar> Scalars<F> {
     pub(super) fn load(cells: &[F; 8]) -> Self {
         // SAFETY: eight scalars are 32 words, with no padding.
         let lines = unsafe { cells.as_ptr().cast::<[Vector; 4]>().read_unaligned() };
-        let (a, b) = (trade(lines[0], lines[1]), trade(lines[2], lines[3]));
+        let (a, b) = (transpose_four(lines[0], lines[1]), transpose_four(lines[2], lines[3]));
         let (low, high) = (zip::<4>(a[0], b[0]), zip::<4>(a[1], b[1]));
-        Self::from_library([low[0], low[1], high[0], high[1]])
+        Self::from_arkworks([low[0], low[1], high[0], high[1]])
     }
 
     /// Takes what [`Self::shrink`] takes.
@@ -46,9 +46,9 @@ impl<F: Scalar> Scalars<F> {
     /// The four cache lines of eight scalars in a row.
     #[inline(always)]
     fn lines(self) -> [Vector; 4] {
-        let words = self.to_library();
+        let words = self.to_arkworks();
         let (low, high) = (zip::<4>(words[0], words[1]), zip::<4>(words[2], words[3]));
-        let (a, b) = (trade(low[0], high[0]), trade(low[1], high[1]));
+        let (a, b) = (transpose_four(low[0], high[0]), transpose_four(low[1], high[1]));
         [a[0], a[1], b[0], b[1]]
     }
 
@@ -60,13 +60,13 @@ impl<F: Scalar> Scalars<F> {
         // SAFETY: two scalars are eight words, and the slice reaches past the last two.
         each!(row in 0..8 => lines[row] = unsafe { start.add(row * stride).cast::<Vector>().read_unaligned() });
         let [a, b, c, d, e, f, g, h] = transpose(lines);
-        [Self::from_library([a, b, c, d]), Self::from_library([e, f, g, h])]
+        [Self::from_arkworks([a, b, c, d]), Self::from_arkworks([e, f, g, h])]
     }
 
     /// The reverse of [`Self::load_across`].
     #[inline(always)]
     pub(super) fn store_across(pair: [Self; 2], cells: &mut [F], stride: usize) {
-        let ([a, b, c, d], [e, f, g, h]) = (pair[0].to_library(), pair[1].to_library());
+        let ([a, b, c, d], [e, f, g, h]) = (pair[0].to_arkworks(), pair[1].to_arkworks());
         let (start, lines) = (cells[..7 * stride + 2].as_mut_ptr(), transpose([a, b, c, d, e, f, g, h]));
         // SAFETY: as in `load_across`.
         each!(row in 0..8 => unsafe { start.add(row * stride).cast::<Vector>().write_unaligned(lines[row]) });
@@ -89,7 +89,7 @@ impl<F: Scalar> Scalars<F> {
     /// Never above the value over p, and below it by at most 1.001.
     #[inline(always)]
     fn quotient(self) -> Vector {
-        // The lower limbs may still owe the top one 2^10, so leave more than that.
+        // A carry of up to 2^10 may still come from the lower limbs, so subtract more than that.
         let top = self.0[4].shift_right_signed(10) - Vector::splat(2);
         let reciprocal = Vector::splat(const { ((1 << 94) / (F::P[4] as u128 + 1)) as u64 });
         Vector::ZERO.add_high(top.max_signed(Vector::ZERO), reciprocal).shift_right(32)
@@ -107,7 +107,7 @@ impl<F: Scalar> Scalars<F> {
     }
 
     #[inline(always)]
-    fn from_library(words: [Vector; 4]) -> Self {
+    fn from_arkworks(words: [Vector; 4]) -> Self {
         let mut limbs = [words[0].shift_left(4); 5];
         each!(i in 1..4 => limbs[i] = words[i - 1].shift_right(60 - 12 * i) | words[i].shift_left(4 + 12 * i));
         each!(i in 0..4 => limbs[i] = limbs[i] & Vector::splat(LIMB_MASK));
@@ -116,7 +116,7 @@ impl<F: Scalar> Scalars<F> {
     }
 
     #[inline(always)]
-    fn to_library(self) -> [Vector; 4] {
+    fn to_arkworks(self) -> [Vector; 4] {
         // p is 1 modulo 16, so the greatest q that matches the low four bits leaves 16 times the answer.
         const { assert!(F::P[0] % 16 == 1) };
         let raised = self + Self::p_times::<16>();
@@ -194,7 +194,7 @@ const fn negated([a, b, c, d, e]: [u64; 5]) -> [u64; 5] {
 
 /// Transposes four scalars of four words, held in two vectors.
 #[inline(always)]
-fn trade(a: Vector, b: Vector) -> [Vector; 2] {
+fn transpose_four(a: Vector, b: Vector) -> [Vector; 2] {
     let (low, high) = ([0, 4, 8, 12, 1, 5, 9, 13], [2, 6, 10, 14, 3, 7, 11, 15]);
     [a.permute_with(b, Vector::new(low)), a.permute_with(b, Vector::new(high))]
 }

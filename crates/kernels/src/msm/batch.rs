@@ -79,7 +79,7 @@ pub struct Batch<'a, P> {
     pub(crate) ahead: Ahead<'a>,
 }
 
-/// What will be read after a batch. Its second half leaves memory idle, and fetches this meanwhile.
+/// What will be read after a batch. The backward pass makes little use of memory, so it prefetches this.
 #[derive(Clone, Copy, Default)]
 #[cfg_attr(not(target_arch = "x86_64"), expect(dead_code, reason = "only the vector backend fetches ahead"))]
 pub(crate) struct Ahead<'a> {

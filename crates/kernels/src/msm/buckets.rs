@@ -24,7 +24,7 @@ pub(crate) const QUEUE_LEN_MAX: usize = BATCH_LEN + BATCH_LEN / 4;
 const SPARES_MAX: usize = 2 * QUEUE_LEN_MAX;
 
 /// While at most one addition in this many finds its bucket taken, those wait and need no spare.
-const PATIENCE: usize = 6;
+const ADDITIONS_PER_COLLISION_MIN: usize = 6;
 
 const EMPTY: u8 = 0;
 
@@ -132,7 +132,7 @@ impl<G: Group> Buckets<'_, G> {
         self.tag = self.tag % 255 + 1;
 
         self.take_buckets();
-        if self.lists.queue.len() * PATIENCE > self.lists.waiting.len() {
+        if self.lists.queue.len() * ADDITIONS_PER_COLLISION_MIN > self.lists.waiting.len() {
             while let Some(addition) = self.lists.queue.pop() {
                 if let Some(spare) = self.divert(addition) {
                     addition.copy::<G>(self.bases, &mut self.sums[spare]);
@@ -151,7 +151,7 @@ impl<G: Group> Buckets<'_, G> {
         let (tag, tags) = (self.tag, &mut tags[..]);
         let mut old_tags = [0; QUEUE_LEN_MAX];
         let (groups, rest) = waiting.as_chunks::<LANES>();
-        // Where loads may not pass stores of unknown address, as in some clouds, it pays to read a group first.
+        // Some clouds forbid a load to pass an earlier store of unknown address, so a group's indices are read first.
         for (old_tags, group) in old_tags.as_chunks_mut::<LANES>().0.iter_mut().zip(groups) {
             let buckets = group.map(Addition::target);
             old_tags.iter_mut().zip(buckets).for_each(|(old, bucket)| *old = replace(&mut tags[bucket], tag));
@@ -162,9 +162,9 @@ impl<G: Group> Buckets<'_, G> {
         let len = waiting.len();
         for (run, old_tags) in old_tags.as_chunks::<64>().0[..len.div_ceil(64)].iter().enumerate().rev() {
             let taken = matches(old_tags, tag);
-            let mut odd = (taken | matches(old_tags, EMPTY)) & u64::MAX >> (64 * (run + 1)).saturating_sub(len);
-            while let Some(bit) = odd.checked_ilog2() {
-                odd ^= 1 << bit;
+            let mut not_added = (taken | matches(old_tags, EMPTY)) & u64::MAX >> (64 * (run + 1)).saturating_sub(len);
+            while let Some(bit) = not_added.checked_ilog2() {
+                not_added ^= 1 << bit;
                 let addition = waiting.swap_remove(64 * run + bit as usize);
                 if taken >> bit & 1 == 1 {
                     queue.push(addition);
@@ -231,8 +231,8 @@ impl<G: Group> Buckets<'_, G> {
 
     /// Adds the `half` buckets after `start + half` to those before it, and leaves them as they were.
     ///
-    /// Done to a set again and again, it leaves the total in bucket 0. Done also to each upper half that
-    /// it leaves behind, it leaves in bucket 2^j the total of those whose index has bit j.
+    /// Folding a set in half until one bucket is left puts its total in bucket 0. Folding each upper half in the same
+    /// way puts in bucket 2^j the total of the buckets whose index has bit j.
     fn fold(&mut self, start: usize, half: usize) {
         let end = start + half;
         for start in (start..end).step_by(BATCH_LEN / 4) {

@@ -1,4 +1,4 @@
-//! Many multiples of the generator: an MSM turned around, in which the digits pick points from a table.
+//! Many multiples of the generator: each is a sum of points from a table, one for each digit of its scalar.
 
 use std::iter::successors;
 use std::mem::{replace, swap};
@@ -46,7 +46,7 @@ impl<G: Group> Multiplier<G> {
         let mut points = Buffer::zeroed(scalars.len());
         points.par_chunks_mut(BLOCK_LEN).enumerate().for_each_init(scratch::<G>, |scratch, (block, sums)| {
             let run = digits.runs(block..block + 1, BLOCK_LEN).next().expect("a block is not empty");
-            let list = |window, list: &mut _| list_turned(&digits, run.clone(), window, windows, list);
+            let list = |window, list: &mut _| list_from_table(&digits, run.clone(), window, windows, list);
             let (mut filled, mut additions, mut next) = (vec![false; sums.len()], Vec::new(), Vec::new());
             list(0, &mut next);
             for window in 0..windows.count {
@@ -73,7 +73,7 @@ impl<G: Group> Multiplier<G> {
 }
 
 /// Lists the additions of a window's table points to the sums of one block: none past the last window.
-fn list_turned<F: crate::Scalar>(
+fn list_from_table<F: crate::Scalar>(
     digits: &Digits<F>,
     run: Range<usize>,
     window: usize,

@@ -13,7 +13,7 @@ impl<F: PrimeField, const T: usize> Poseidon<F, T> {
         let rounds = constants.len();
         let mut state: [Form<F>; T] = std::array::from_fn(Form::output);
         state[0] = Form { constant: fifth_power(constants[0][0]), outputs: [F::ZERO; SBOXES_MAX] };
-        // Each S-box's input, where it is worth knowing: a partial round's is what reveals the lanes that pass it by.
+        // The input of each partial round's S-box. The lanes that skip the S-box are worked out from these.
         let mut inputs: Vec<Option<Form<F>>> = vec![None; T];
         let mut sums = Vec::new();
         for round in 1..=rounds {

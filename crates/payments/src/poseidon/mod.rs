@@ -34,7 +34,7 @@ struct Sum<F, const T: usize> {
     constant: F,
 }
 
-/// An input of the gadget: a gate's value on two variables. It rides on the row that adds the first round constant.
+/// An input of the gadget: a gate's value on two variables. It shares the row that adds the first round's constant.
 pub(crate) type Input<F> = (Gate<F>, Variable, Variable);
 
 /// The input that is just one variable.

@@ -16,7 +16,7 @@ use tutti_work::{Piece, Pieces, Round, SliceId, SliceReplies, Verdict};
 use super::blame;
 use super::reply::Reply;
 use crate::identity::Values;
-use crate::told::{self, Carrying, Mixing, Weighting};
+use crate::told::{self, Carrying, Mixing, SLICE_WEIGHTS, Weighting};
 use crate::{CoordinatorKey, Curve};
 
 /// Each field is set by one round, and means nothing before it.
@@ -53,14 +53,14 @@ impl<C: Curve> Draft<C> {
 
     /// Adds `round`. All earlier rounds have been added, and `transcript` is as the last of them left it.
     pub fn add(&mut self, round: Round, replies: &[SliceReplies], transcript: &mut Transcript<C>) -> Verdict {
-        let next = self.decode(round, replies).and_then(|()| match round {
-            Round::Wires => self.add_wires(transcript),
-            Round::Product => self.add_products(transcript),
-            Round::Quotient => self.add_quotients(transcript),
-            Round::Values => self.add_values(transcript),
-            Round::Opening => Err(self.finish()?),
+        let verdict = self.decode(round, replies).and_then(|()| match round {
+            Round::Wires => self.add_wires(transcript).map(Verdict::Next),
+            Round::Product => self.add_products(transcript).map(Verdict::Next),
+            Round::Quotient => self.add_quotients(transcript).map(Verdict::Next),
+            Round::Values => self.add_values(transcript).map(Verdict::Next),
+            Round::Opening => self.finish(),
         });
-        next.map_or_else(|verdict| verdict, Verdict::Next)
+        verdict.unwrap_or_else(|fault| fault)
     }
 
     fn decode(&mut self, round: Round, replies: &[SliceReplies]) -> Result<(), Verdict> {
@@ -156,7 +156,7 @@ impl<C: Curve> Draft<C> {
             return Ok(Verdict::Proven(proof.into()));
         }
         self.all_in_subgroup(self.key.pieces())?;
-        Ok(Verdict::Suspect(blame::culprits(self)))
+        Err(Verdict::Suspect(blame::culprits(self)))
     }
 
     pub fn by_slice(&self, value: impl Fn(&Values<C::Scalar>) -> C::Scalar + Sync) -> Column<C::Scalar> {
@@ -189,6 +189,6 @@ impl<C: Curve> Draft<C> {
 
 /// The spec's `v_i`: `F` at alpha in one slice, without its terms in `W` and `Hy`.
 pub(super) fn value_of_f<F: Scalar>(weights: &Weights<F>, values: &Values<F>) -> F {
-    let terms = weights.iter().zip(<[F; 16]>::from(*values)).take(14);
+    let terms = weights.iter().zip(<[F; 16]>::from(*values)).take(SLICE_WEIGHTS);
     terms.map(|(weight, value)| weight * value).sum::<F>() + weights.h[0] * values.h
 }

@@ -20,8 +20,10 @@ const WORKING_COLUMNS: usize = 11;
 /// The same if it keeps neither.
 const LEAN_WORKING_COLUMNS: usize = 6;
 
+/// How a budget is spent.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) struct Plan {
+    /// How many runs may be alive at once.
     pub runs_max: usize,
     /// How many runs may have a quotient half done at once.
     pub quotients_max: usize,

@@ -101,11 +101,9 @@ impl<G: Group> BySet<G> {
             self.sets_left.start += count;
             let (witness, variables) = (&self.slice.witness, &self.slice.tables().variables[self.column]);
             let value = |set: usize| witness[variables[rows[bounds[set] as usize] as usize] as usize];
-            let msm =
-                Msm::start(&Column::from_fn(
-                    key.len(),
-                    |set| if set < count { value(set) } else { Default::default() },
-                ));
+            // Padded to a whole column, so that its memory comes from the pool.
+            let padded = |set| if set < count { value(set) } else { Default::default() };
+            let msm = Msm::start(&Column::from_fn(key.len(), padded));
             (key.sums(bounds, rows), msm)
         });
         let (cost, sum) = step(msm, bases);

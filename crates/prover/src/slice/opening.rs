@@ -1,6 +1,6 @@
 //! Rounds 4 and 5, from values on the domain: neither takes an NTT.
 
-use tutti_kernels::{Column, Scalar};
+use tutti_kernels::{Column, Formula, Scalar};
 use tutti_verifier::Challenges;
 use tutti_verifier::domain::{powers, root_of_unity, vanishing};
 
@@ -40,7 +40,7 @@ pub(super) fn linearised<F: Scalar>(
     weighting: &Weighting<F>,
 ) -> Column<F> {
     let tables = slice.tables();
-    let gates = tutti_kernels::Formula::new(tables.palette[0].len());
+    let gates = Formula::new(tables.palette[0].len());
     let palette =
         weighted(&tables.palette.each_ref().map(|values| gates.column(values)), &weighting.selectors).collect();
 

@@ -64,9 +64,8 @@ impl<F: Scalar> Prepared<F> {
             if cosets == 0 { Vec::new() } else { extend(self.selector(selector), cosets) }
         };
         let sigma = |column| extend(self.tables.sigma(&Formula::new(domain.size()), column).collect(), 3);
-        let _ = self
-            .cache
-            .set(Cache { selectors: array::from_fn(selector), sigmas: sigmas.then(|| array::from_fn(sigma)) });
+        let cache = Cache { selectors: array::from_fn(selector), sigmas: sigmas.then(|| array::from_fn(sigma)) };
+        let _already_filled = self.cache.set(cache);
     }
 
     /// One selector's values on the domain.

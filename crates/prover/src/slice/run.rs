@@ -127,7 +127,7 @@ impl<C: Curve> SliceRun<C> {
             Some(index) => index,
             None => {
                 if piece.round() >= Round::Quotient {
-                    // The earlier rounds' pieces are never put aside for these, so they are no longer wanted.
+                    // A worker never interrupts rounds 1 and 2 for these, so any of their MSMs left here were cancelled.
                     self.msms.retain(|(other, _)| other.round() >= Round::Quotient);
                 }
                 self.msms.drain(..self.msms.len().saturating_sub(MSMS_UNDER_WAY_MAX - 1));
@@ -203,8 +203,8 @@ impl<C: Curve> SliceRun<C> {
         let at = (told.carrying.w, told.alpha);
         let f = opening::linearised(&slice, &product.z, &quotient, at, &told.weighting);
         let opening = opening::opening(&slice, &f, &product.z, at);
-        // The MSM's first step comes next, and is the place to break: there the scalars are kept.
-        let _ = pace(3.0 * PASS_COST);
+        // A break here would lose the column. The MSM keeps it, and can break after its first step.
+        let _too_soon_to_break = pace(3.0 * PASS_COST);
         ControlFlow::Continue(opening)
     }
 }

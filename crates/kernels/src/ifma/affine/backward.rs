@@ -48,8 +48,8 @@ ifma! {
         let mut pending = Pending { x: Lanes::ZERO, y: Lanes::ZERO, run: Lanes::ZERO };
         let mut nowhere: Point<W> = [[0; W]; 2];
         let (sums, nowhere, len) = (sums.as_mut_ptr(), &raw mut nowhere, offsets.len());
-        // A turn takes one group to its x3, the one before from there to its y3, and stores the y3 before that.
-        // At both ends some of those are no group, and what is worked out for them is stored nowhere.
+        // A turn works on three groups: it finds x3 for one, y3 for the previous one, and stores y3 for the one before.
+        // In the first and last turns some of those do not exist, and their results go to the dummy point `nowhere`.
         for (turn, later) in ahead.offsets.iter().enumerate() {
             let group = len.wrapping_sub(turn + 1);
             let (slot, earlier) = (&slots[group.min(len)], &slots[group.wrapping_add(1).min(len)]);

@@ -20,8 +20,8 @@ pub(super) struct Operands<'a, const W: usize> {
 }
 
 ifma! {
-    /// Fills a slot for each group, and scribbles on one more. Gives the products of the dx in two chains, which groups
-    /// take in turn so as not to wait for each other, the last group's first. None if some y may be zero.
+    /// Fills a slot for each group, and overwrites one more. Groups multiply their dx into two products in turn, so
+    /// that none waits for the one before. Gives both products, the last group's first, or None if some y may be zero.
     ///
     /// # Safety
     /// The offsets must be those of points in the arrays.

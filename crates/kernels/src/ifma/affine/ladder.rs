@@ -83,7 +83,7 @@ impl<F: Modulus<N>, const N: usize> Product<F, N> {
         Self::plus(Lanes::ZERO)
     }
 
-    /// A product to which a loose value is added, for nothing.
+    /// A product to which a loose value is added, at no cost.
     #[inline(always)]
     pub(super) fn plus(addend: Lanes<F, N>) -> Self {
         Self { lowest: constant!(LIMB_MASK), upper: addend }

@@ -59,7 +59,7 @@ impl<F: Scalar> Quotient<F> {
     ) -> ControlFlow<(), Arc<[Column<F>; 3]>> {
         if matches!(self.low, Stage::Waiting) {
             if matches!(self.high, Stage::Done(High { leftovers: None, .. })) {
-                // They went into an earlier attempt.
+                // An earlier attempt used up the leftovers, so they must be made again.
                 self.high = Stage::Waiting;
             }
             let terms = Terms { high: self.high(pace)?, slice: self.slice.clone(), product, mixing, carrying };

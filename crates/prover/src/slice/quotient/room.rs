@@ -1,8 +1,8 @@
 //! The working memory that a prover's runs share.
 //!
-//! A quotient that is half done holds more than twice the memory of a resting run, and two seldom are at once. So the
-//! budget has room for few, and when one more is worked on, the one that was put aside longest ago loses its progress.
-//! That costs NTTs, never an MSM.
+//! A half-done quotient holds more than twice the memory of a resting run, and a worker seldom has two at once. So the
+//! budget has room for only a few. When one more is worked on, the one that was put aside longest ago loses its
+//! progress. That costs NTTs, never an MSM.
 
 use std::collections::VecDeque;
 use std::sync::atomic::{AtomicUsize, Ordering};
@@ -16,6 +16,7 @@ use crate::slice::budget::Plan;
 
 pub(in crate::slice) struct Room<F: Scalar> {
     plan: Plan,
+    /// How many runs are alive.
     tenants: AtomicUsize,
     /// Those that may hold working memory. The latest to be worked on is last.
     occupants: Mutex<Occupants<F>>,
@@ -79,7 +80,7 @@ impl<F: Scalar> Drop for Tenant<F> {
 /// Takes the working memory of all but the latest `kept`.
 fn evict<F: Scalar>(occupants: &mut Occupants<F>, kept: usize) {
     for quotient in occupants.drain(..occupants.len().saturating_sub(kept)).filter_map(|weak| weak.upgrade()) {
-        // One that is locked is being worked on by another thread, which is its caller's to budget for.
+        // A locked one is in use on another thread. A caller that works on several at once must budget for them.
         if let Ok(mut quotient) = quotient.try_lock() {
             quotient.shed();
         }
