@@ -116,7 +116,6 @@ fn a_step_that_does_not_fit_says_what_would() {
     assert_eq!(error.to_string(), "a slice needs 100 rows and has 2^6; use slices of 2^7 rows or more");
 }
 
-/// Two cells are in one cycle exactly if the copies make them equal.
 /// The second step would ignore the first one's first output, and nothing would show it.
 #[test]
 #[should_panic(expected = "a variable of its own")]
@@ -127,6 +126,7 @@ fn a_state_that_repeats_a_variable_is_refused() {
     let _ = Chain::new(Step { program: builder.finish(), state_in: vec![x, x], state_out }, 2, 6, 1, 1);
 }
 
+/// Two cells are in one cycle exactly if the copies make them equal.
 #[test]
 fn copies_between_any_cells_make_the_right_cycles() {
     const ROWS_LOG2: u32 = 4;

@@ -5,11 +5,6 @@ use ark_ff::{BigInteger, PrimeField};
 use crate::{Builder, Gate, UNUSED, Variable};
 
 impl<F: PrimeField> Builder<F> {
-    /// A variable that holds `value`. One row.
-    pub fn constant(&mut self, value: impl Into<F>) -> Variable {
-        self.compute(Gate::ZERO.qk(value), UNUSED, UNUSED)
-    }
-
     /// `a + b`. One row.
     pub fn add(&mut self, a: Variable, b: Variable) -> Variable {
         self.add_scaled(a, F::ONE, b)
