@@ -6,13 +6,12 @@
 
 mod floor;
 
-use std::{
-    env,
-    time::{Duration, Instant},
-};
+use std::env;
+use std::time::{Duration, Instant};
 
 use ark_ff::{AdditiveGroup, PrimeField, UniformRand};
-use ark_std::rand::{Rng, SeedableRng, rngs::StdRng};
+use ark_std::rand::rngs::StdRng;
+use ark_std::rand::{Rng, SeedableRng};
 use tutti_kernels::{Backend, Bases, Column, Group, dot};
 
 const TIME_PER_KERNEL: Duration = Duration::from_millis(1500);

@@ -6,10 +6,8 @@
 
 mod floor;
 
-use std::{
-    env,
-    time::{Duration, Instant},
-};
+use std::env;
+use std::time::{Duration, Instant};
 
 use ark_bn254::Fr;
 use ark_ff::{Field, UniformRand};

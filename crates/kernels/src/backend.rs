@@ -1,6 +1,8 @@
 //! The run-time choice between the vector kernels and the portable ones.
 
-use std::{cell::Cell, env, fmt, sync::LazyLock};
+use std::cell::Cell;
+use std::sync::LazyLock;
+use std::{env, fmt};
 
 /// A set of kernels. All give the same answers.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

@@ -2,11 +2,9 @@
 //!
 //! Buckets, bases and twiddles are read all over, so with 4 KiB pages a kernel waits on the TLB.
 
-use std::{
-    alloc::{Layout, handle_alloc_error},
-    marker::PhantomData,
-    ops::{Deref, DerefMut},
-};
+use std::alloc::{Layout, handle_alloc_error};
+use std::marker::PhantomData;
+use std::ops::{Deref, DerefMut};
 
 use bytemuck::{Pod, Zeroable};
 use memmap2::MmapMut;

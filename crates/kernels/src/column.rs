@@ -3,22 +3,16 @@
 //! In a virtual machine the first touch of a page can cost more than a whole transform of what it holds. So a freed
 //! column's memory is kept for the next of its length, and the process holds as many as it ever needed at once.
 
-use std::{
-    collections::BTreeMap,
-    fmt,
-    marker::PhantomData,
-    mem,
-    ops::{Deref, DerefMut},
-    slice,
-    sync::{Mutex, MutexGuard, PoisonError},
-};
+use std::collections::BTreeMap;
+use std::marker::PhantomData;
+use std::ops::{Deref, DerefMut};
+use std::sync::{Mutex, MutexGuard, PoisonError};
+use std::{fmt, mem, slice};
 
 use rayon::prelude::*;
 
-use crate::{
-    ROWS_PER_TASK, Scalar,
-    buffer::{Buffer, Line},
-};
+use crate::buffer::{Buffer, Line};
+use crate::{ROWS_PER_TASK, Scalar};
 
 /// Shorter columns are left to the allocator. So are those whose length is no power of two, and may never recur.
 const POOLED_ROWS_MIN: usize = 1 << 12;

@@ -3,7 +3,8 @@
 use ark_ec::short_weierstrass::{Affine, Projective};
 use ark_ec::{CurveGroup, ScalarMul, VariableBaseMSM};
 use ark_ff::{AdditiveGroup, Field, PrimeField, UniformRand};
-use ark_std::rand::{Rng, seq::SliceRandom};
+use ark_std::rand::Rng;
+use ark_std::rand::seq::SliceRandom;
 use ark_std::test_rng;
 use tutti_kernels::{Backend, Bases, Group, Msm};
 

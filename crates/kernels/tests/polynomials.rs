@@ -1,7 +1,8 @@
 //! The polynomial kernels against plain arkworks, on every backend and in both fields.
 
 use ark_poly::{EvaluationDomain, Radix2EvaluationDomain};
-use ark_std::rand::{Rng, SeedableRng, rngs::StdRng};
+use ark_std::rand::rngs::StdRng;
+use ark_std::rand::{Rng, SeedableRng};
 use tutti_kernels::{
     Backend, Column, Domain, Expr, Formula, Scalar, batch_invert, divide_by_linear, dot, evaluate_at, running_product,
 };

@@ -1,6 +1,8 @@
 //! From the names in a manifest to a curve and a circuit.
 
-use std::{fmt, str::FromStr, sync::Arc};
+use std::fmt;
+use std::str::FromStr;
+use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 use tutti_circuit::{Circuit, Recipe};

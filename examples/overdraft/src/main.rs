@@ -15,7 +15,8 @@ use anyhow::{Result, ensure};
 use ark_ff::PrimeField;
 use bytes::Bytes;
 use circuit::{KIND, Overdraft};
-use rand::{Rng, SeedableRng, rngs::StdRng};
+use rand::rngs::StdRng;
+use rand::{Rng, SeedableRng};
 use tutti::{Catalog, Circuits, CurveName, Request, Traffic};
 use tutti_circuit::{Circuit, Recipe};
 

@@ -6,7 +6,6 @@ use std::collections::BTreeSet;
 use ark_ff::{AdditiveGroup, Field, Fp64, MontBackend, MontConfig};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
-
 use tutti_circuit::{Row, Template};
 
 use super::*;

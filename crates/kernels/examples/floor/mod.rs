@@ -4,7 +4,9 @@
 #[cfg(target_arch = "x86_64")]
 #[allow(unsafe_code)]
 pub fn ifma_ns() -> f64 {
-    use std::{arch::x86_64::*, hint::black_box, time::Instant};
+    use std::arch::x86_64::*;
+    use std::hint::black_box;
+    use std::time::Instant;
 
     #[target_feature(enable = "avx512f,avx512ifma")]
     fn once() -> f64 {

@@ -4,7 +4,8 @@
 
 use std::mem;
 
-use super::{Node, input::Input};
+use super::Node;
+use super::input::Input;
 use crate::Scalar;
 
 /// The most terms that two merged sums may have. It keeps the vector backend's limbs from overflowing.

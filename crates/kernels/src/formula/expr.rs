@@ -1,9 +1,7 @@
 //! Expressions and their operators.
 
-use std::{
-    ops::{Add, AddAssign, Mul, MulAssign, Neg, Sub, SubAssign},
-    ptr,
-};
+use std::ops::{Add, AddAssign, Mul, MulAssign, Neg, Sub, SubAssign};
+use std::ptr;
 
 use super::{Formula, Node};
 use crate::{Column, Scalar};

@@ -7,7 +7,9 @@ pub(crate) mod compile;
 mod expr;
 pub(crate) mod input;
 
-use std::{array, cell::RefCell, ops::Range};
+use std::array;
+use std::cell::RefCell;
+use std::ops::Range;
 
 use compile::Program;
 pub use expr::Expr;

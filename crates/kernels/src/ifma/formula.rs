@@ -3,23 +3,17 @@
 //! Every register holds carried factors. Their bounds are worked out before the program runs, and a sum is reduced
 //! only if it might grow too large to be a factor.
 
-use std::{array, ops::Range};
+use std::array;
+use std::ops::Range;
 
-use super::{
-    field::{Columns, Spread},
-    modulus::times,
-    scalars::{LOADED_BOUND, SCALED_BOUND, SHRUNK_BOUND, Scalars, prefetch, with_scratch},
-    vector::{each, ifma},
-};
-use crate::{
-    Scalar,
-    formula::{
-        Kernel, Sink, TILE_ROWS,
-        compile::{self, Program, Value},
-        input::Input,
-        tiles,
-    },
-};
+use super::field::{Columns, Spread};
+use super::modulus::times;
+use super::scalars::{LOADED_BOUND, SCALED_BOUND, SHRUNK_BOUND, Scalars, prefetch, with_scratch};
+use super::vector::{each, ifma};
+use crate::Scalar;
+use crate::formula::compile::{self, Program, Value};
+use crate::formula::input::Input;
+use crate::formula::{Kernel, Sink, TILE_ROWS, tiles};
 
 const TILE_LEN: usize = TILE_ROWS / 8;
 

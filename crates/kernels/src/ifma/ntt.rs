@@ -4,17 +4,13 @@
 
 use std::hint::black_box;
 
-use super::{
-    field::Spread,
-    scalars::{
-        LOADED_BOUND, SCALED_BOUND, SHRUNK_BOUND, Scalars, SpreadLanes, prefetch, prefetch_across, with_scratch,
-    },
-    vector::ifma,
+use super::field::Spread;
+use super::scalars::{
+    LOADED_BOUND, SCALED_BOUND, SHRUNK_BOUND, Scalars, SpreadLanes, prefetch, prefetch_across, with_scratch,
 };
-use crate::{
-    Scalar,
-    domain::transform::{Passes, STRIP_WIDTH, Strip, Transform},
-};
+use super::vector::ifma;
+use crate::Scalar;
+use crate::domain::transform::{Passes, STRIP_WIDTH, Strip, Transform};
 
 /// A strip's rows are too far apart for the processor to see them coming.
 const PREFETCH_ROWS: usize = 8;

@@ -3,13 +3,12 @@
 //! Arkworks holds x 2^256 and lanes hold x 2^260, so loading is a shift by four bits and costs no product.
 //! Bounds are in multiples of p.
 
-use std::{arch::x86_64::*, cell::RefCell};
+use std::arch::x86_64::*;
+use std::cell::RefCell;
 
-use super::{
-    field::{Columns, Lanes, Spread},
-    modulus::{LIMB_BITS, LIMB_MASK},
-    vector::{Vector, each},
-};
+use super::field::{Columns, Lanes, Spread};
+use super::modulus::{LIMB_BITS, LIMB_MASK};
+use super::vector::{Vector, each};
 use crate::Scalar;
 
 /// Eight scalars.

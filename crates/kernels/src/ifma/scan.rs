@@ -1,14 +1,10 @@
 //! Batch inversion and recurrences, with a chain of products in each lane.
 
-use super::{
-    field::Spread,
-    scalars::{Scalars, prefetch, prefetch_across, with_scratch},
-    vector::ifma,
-};
-use crate::{
-    ROWS_PER_TASK, Scalar,
-    scan::{Recurrence, SEGMENT_ROWS},
-};
+use super::field::Spread;
+use super::scalars::{Scalars, prefetch, prefetch_across, with_scratch};
+use super::vector::ifma;
+use crate::scan::{Recurrence, SEGMENT_ROWS};
+use crate::{ROWS_PER_TASK, Scalar};
 
 /// Inverts all values but zeros, with one inversion.
 pub(crate) fn invert<F: Scalar>(values: &mut [[F; 8]]) {

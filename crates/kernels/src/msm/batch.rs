@@ -5,12 +5,10 @@
 
 use bytemuck::{Pod, Zeroable};
 
-use super::{Group, coordinate::Coordinate};
-use crate::{
-    Backend,
-    buffer::{Buffer, Line},
-    portable,
-};
+use super::Group;
+use super::coordinate::Coordinate;
+use crate::buffer::{Buffer, Line};
+use crate::{Backend, portable};
 
 /// The additions that share an inversion, roughly. More would push their scratch out of the L2 cache.
 pub(crate) const BATCH_LEN: usize = 1024;

@@ -18,15 +18,16 @@ use std::iter;
 
 use ark_ec::short_weierstrass::Projective;
 use ark_ff::{AdditiveGroup, PrimeField};
-use rayon::prelude::*;
-
-use crate::{Backend, buffer::Line};
 pub use bases::Bases;
 use buckets::Workspace;
 use digits::{BLOCK_LEN, Digits};
 pub use group::Group;
 use plan::Plan;
+use rayon::prelude::*;
 use task::{Task, WORKSPACE};
+
+use crate::Backend;
+use crate::buffer::Line;
 
 /// A sum of points times scalars, under way. It borrows nothing, so it can be put aside and taken up later.
 pub struct Msm<G: Group> {

@@ -1,15 +1,11 @@
 //! Runs a program one scalar at a time.
 
-use std::{mem, ops::Range};
+use std::mem;
+use std::ops::Range;
 
-use crate::{
-    Scalar,
-    formula::{
-        Kernel, Sink, TILE_ROWS,
-        compile::{Program, Sum, Value},
-        tiles,
-    },
-};
+use crate::Scalar;
+use crate::formula::compile::{Program, Sum, Value};
+use crate::formula::{Kernel, Sink, TILE_ROWS, tiles};
 
 pub(crate) struct Machine<'a, F>(pub Program<'a, F>);
 

@@ -2,10 +2,8 @@
 
 use std::array;
 
-use crate::{
-    Scalar,
-    domain::transform::{Passes, STRIP_WIDTH, Strip, Transform},
-};
+use crate::Scalar;
+use crate::domain::transform::{Passes, STRIP_WIDTH, Strip, Transform};
 
 pub(crate) struct Ntt<'a, F: Scalar> {
     pub transform: &'a Transform<F>,

@@ -19,13 +19,13 @@ mod points;
 use std::arch::x86_64::*;
 
 use bytemuck::{Pod, Zeroable};
+use points::{Offsets, Point};
 
 use super::field::Lanes;
 use super::modulus::Modulus;
 use super::vector::{Vector, ifma};
 use crate::msm::batch::{Addition, Batch, LANES};
 use crate::msm::coordinate::Coordinate;
-use points::{Offsets, Point};
 
 /// Offsets have 32 bits, which is enough for 2^25 points.
 const ARRAY_BYTES_MAX: usize = 1 << 32;
