@@ -25,7 +25,7 @@ algebra. Eliminate the lanes; order the S-boxes by how many others each depends 
 with the equations before it. That gives **164 rows, with padding and a counter, against 157 for the hand-written hash
 alone**. It knows nothing of Poseidon, and gets the same from `--O2`'s dense sums, which took 1,878 rows without it.
 
-**A wrong guess.** I took 8 sweeps of elimination to be plenty. Then EdDSA from `--O2` came out at 10,873 rows against
+**A wrong guess.** We took 8 sweeps of elimination to be plenty. Then EdDSA from `--O2` came out at 10,873 rows against
 17,681 from `--O1`, which should not happen if we can do all that circom does. `--O1` leaves chains of constraints whose
 values are all constant, and a sweep follows such a chain only while it runs in the file's order. A work list follows it
 to the end.
@@ -58,7 +58,7 @@ equations. The price is that a proof says "at most n steps"; a circuit that care
 ## The wasm
 A deadline on the clock would let two slow workers fail a good batch, so time is wasmtime's fuel. It costs about 20%
 (EdDSA: 39.5 and 39.9 ms a step with it, 31.0 and 34.2 without, alternately on a busy host). For the same reason, a host
-that cannot give memory panics instead of telling the wasm, which would report it as the step's own failure. Each step
+that cannot give memory aborts instead of telling the wasm, which would report it as the step's own failure. Each step
 gets a fresh instance, so no result depends on which steps ran before it.
 
 **What is still slow.** circom's wasm takes 2 to 8 s for the steps of a 2^21 slice, and filling in the rows 0.3 to 0.5 s

@@ -1,7 +1,7 @@
 # The gate
 
 ## The problem
-The job is set in Plonk gates of three wires: 2^30 of them for 40,000 payments, so at most 26,500 rows a payment. With the plain
+The target is 2^30 Plonk gates of three wires for 40,000 payments, so at most 26,500 rows a payment. With the plain
 gate a payment takes 59,834 rows, nearly all of them Poseidon's fifth powers. Rows were counted by a prototype that emitted them.
 
 | Gate | Rows a payment | Payments in 2^21 rows | Quotient pieces | MSMs a slice |
@@ -10,7 +10,7 @@ gate a payment takes 59,834 rows, nearly all of them Poseidon's fifth powers. Ro
 | **With `Qa5·A^5 + Qb5·B^5`** | 22,993 | 91 | 5 | 10 |
 | With a fourth wire too (by hand count, not built) | a hash about halves | | 5 | 11 or 12 |
 
-The plain gate does not fit. A fourth wire would tax every other circuit, and is no longer the job's gate. Lookups do nothing for
+The plain gate does not fit. A fourth wire would tax every other circuit, and is no longer a gate of three wires. Lookups do nothing for
 Poseidon, and would add a round. So the gate has two more selectors, and with both zero it is plain Plonk.
 
 ## What it turned out to cost

@@ -14,8 +14,9 @@ A Python prototype emitted the rows and counted them before any Rust was written
 | A fourth wire too (counted by hand, never built) | about 80 | | | 11 or 12, for every circuit |
 
 Plain gates do not fit. The fifth power alone is not enough either: with the state carried lane by lane, a partial round still
-takes 6 rows, or 4 with the usual sparse matrices (by hand count). What gets it to 2 is to drop the state. Each S-box input is affine in `x` and `x^5` of the three before it, so
-those are the only values on wires. `poseidon.rs` finds the coefficients by elimination at start-up, for any width and field.
+takes 6 rows, or 4 with the usual sparse matrices (by hand count). What gets it to 2 is to drop the state.
+Each S-box input is affine in `x` and `x^5` of the three before it, so
+those are the only values on wires. `poseidon/derive.rs` finds the coefficients by elimination at start-up, for any width and field.
 That is why BLS12-381 needed no new gadget: only two round counts, a curve, and one more bit in each scalar. It takes
 22,797 rows there, and 91 fit as well; 92 miss by 176 rows.
 
@@ -55,6 +56,6 @@ at once on a shared Intel Xeon with IFMA under heavy load, with the worker's def
 | BLS12-381 | 27.1, 27.6 and 29.4 s | 3,556 MiB |
 
 ## Left out
-- The constraints were never mutated automatically. One test changes each variable alone and sees a row break; that cannot find
-  two variables that are free together.
+- The constraints were never mutated automatically. One test changes each variable alone and sees a row break. Another reads
+  from the rows that a slot's inputs determine every other variable. Neither shows that the rules are the right ones.
 - No audit.

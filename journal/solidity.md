@@ -33,7 +33,7 @@ subtraction. And all the Lagrange values share one inversion, with the public in
 | only a sum's first weight may be ±1, so the loop has no branch | 439,254 |
 | **the same through the IR**, 200 runs | **435,951** |
 
-I guessed that plain Solidity would add 15,000 to the floor. It added 39,000, and compiler settings took back only a
+We guessed that plain Solidity would add 15,000 to the floor. It added 39,000, and compiler settings took back only a
 sixth. At 200 runs the compiler copies a 32-byte constant out of the code at each use, which is why the modulus is an
 immutable: with that, 100,000 runs saved 17 gas.
 

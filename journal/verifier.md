@@ -20,8 +20,8 @@ Proofs are deterministic and not zero-knowledge. A rollup publishes its data any
 
 ## The Rust twin
 `tutti-verifier` is `no_std` (it builds for `thumbv7em-none-eabi`) and accepts exactly what the frozen one does.
-It also holds the transcript, the encodings and the
-weights of (5), and the prover takes them from there. So a mistake in those would be shared, and a round trip would not show it.
+It also holds the transcript, the encodings and the weights of (5), and the prover takes them from there.
+So a mistake in those would be shared, and a round trip would not show it.
 The spec's vectors are the outside check: every valid one is accepted, and every invalid one is rejected *for its own reason*.
 Without that, a point outside the subgroup would pass as "rejected" merely because the pairing failed.
 

@@ -49,5 +49,5 @@ before any arithmetic, took 2^21 rows from 950 ms to 720 on one thread, and plai
 
 ## What is left
 The solver is still scalar. In vector lanes it might save another 0.2 s (an estimate), about 1% of the wait, but circuits would
-then depend on the kernels and on their two fields. Eight threads give only three times one; the 64 MiB of values are zeroed
-on one thread, and the replay has a barrier at each level, but we have not measured which matters more.
+then depend on the kernels and on their two fields. Eight threads gave only three times one. At that time the 64 MiB of
+values were zeroed on one thread, which all now share. The replay still has a barrier at each level; its cost is not measured.
