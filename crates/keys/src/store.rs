@@ -97,6 +97,7 @@ fn open_folder(folder: &str) -> anyhow::Result<(Arc<dyn ObjectStore>, Path)> {
 
 fn open_url(url: &str) -> anyhow::Result<(Arc<dyn ObjectStore>, Path)> {
     // The HTTP client asks for the process's default provider, and ring is the only one linked.
+    #[allow(deprecated, reason = "ring has no post-quantum key exchange, which public keys do not need")]
     let _already_installed = rustls::crypto::ring::default_provider().install_default();
     // Plain HTTP is as safe as the manifest is: objects are checked by hash, and nodes compare manifests over TLS.
     let options = [("allow_http", "true"), ("timeout", REQUEST_TIME_MAX)].map(|(k, v)| (k.to_owned(), v.to_owned()));
