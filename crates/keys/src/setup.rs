@@ -13,7 +13,8 @@ const TEST_SEED: &str = "tutti/v1/insecure test keys";
 /// Where a setup's secrets come from.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Secrecy {
-    /// The system's randomness. They stay in this process's memory, and are wiped at the end.
+    /// The system's randomness. They stay in this process's memory, and the two scalars are wiped at the end.
+    /// Values derived from them may stay in the kernels' scratch memory until the process exits.
     Real,
     /// A public seed, so that each worker can derive its own keys. Anyone can forge proofs.
     TestSeed,

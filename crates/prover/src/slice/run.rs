@@ -127,7 +127,7 @@ impl<C: Curve> SliceRun<C> {
             Some(index) => index,
             None => {
                 if piece.round() >= Round::Quotient {
-                    // A worker never interrupts rounds 1 and 2 for these, so any of their MSMs left here were cancelled.
+                    // A worker never interrupts rounds 1 and 2 for these, so their MSMs here are no longer wanted.
                     self.msms.retain(|(other, _)| other.round() >= Round::Quotient);
                 }
                 self.msms.drain(..self.msms.len().saturating_sub(MSMS_UNDER_WAY_MAX - 1));

@@ -122,7 +122,7 @@ impl<'a, F: Modulus<N>, const N: usize, const W: usize> Storer<'a, F, N, W> {
     #[inline(always)]
     fn store(&self, coordinate: usize) {
         let (points, offsets) = self.targets[coordinate];
-        // SAFETY: `run` pairs `sums` with offsets that its caller vouches for, and its dummy point with offsets of zero.
+        // SAFETY: `run` pairs `sums` with offsets that its caller vouches for, and its dummy point with zeros.
         unsafe { store(points, offsets, coordinate, self.words) }
     }
 }
