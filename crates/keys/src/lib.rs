@@ -1,4 +1,4 @@
-//! A cluster's keys: made by [`setup`], kept in a [`KeyStore`], opened as a [`KeySet`], held by a worker's [`Cache`].
+//! A cluster's keys: made by [`setup()`], kept in a [`KeyStore`], opened as a [`KeySet`], held in a [`Cache`].
 //!
 //! ```text
 //! manifest.json        the circuit's recipe, the verifying key, and the hash of every object

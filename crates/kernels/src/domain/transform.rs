@@ -14,7 +14,7 @@ use crate::{Column, Formula, Scalar};
 /// How many columns of the matrix are transformed together.
 pub(crate) const STRIP_WIDTH: usize = 8;
 
-/// X[k] = scale·after^k·Σ x[j]·before^j·ω^(±jk), for one choice of those constants.
+/// `X[k] = scale·after^k·Σ x[j]·before^j·ω^(±jk)`, for one choice of those constants.
 pub(crate) struct Transform<F: Scalar> {
     pub height: usize,
     pub width: usize,
