@@ -9,8 +9,6 @@ use futures::FutureExt;
 use futures::future::join_all;
 use rustls::pki_types::pem::PemObject;
 use rustls::pki_types::{CertificateDer, PrivateKeyDer};
-use rustls::server::WebPkiClientVerifier;
-use rustls::{ClientConfig, RootCertStore, ServerConfig};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
@@ -117,33 +115,20 @@ async fn receive<T: DeserializeOwned>(stream: &mut (impl AsyncRead + Unpin)) -> 
 type TlsResult<T> = Result<T, Box<dyn std::error::Error>>;
 
 pub fn acceptor(identity: &Identity) -> TlsResult<TlsAcceptor> {
-    let (roots, chain, key) = parse(identity)?;
-    let mut config = ServerConfig::builder_with_provider(provider())
-        .with_safe_default_protocol_versions()?
-        .with_client_cert_verifier(WebPkiClientVerifier::builder_with_provider(roots, provider()).build()?)
-        .with_single_cert(chain, key)?;
+    let mut config = parse(identity)?.server_config()?;
     config.alpn_protocols = vec![PROTOCOL.into()];
     Ok(Arc::new(config).into())
 }
 
 fn connector(identity: &Identity) -> TlsResult<TlsConnector> {
-    let (roots, chain, key) = parse(identity)?;
-    let mut config = ClientConfig::builder_with_provider(provider())
-        .with_safe_default_protocol_versions()?
-        .with_root_certificates(roots)
-        .with_client_auth_cert(chain, key)?;
+    let mut config = parse(identity)?.client_config()?;
     config.alpn_protocols = vec![PROTOCOL.into()];
     Ok(Arc::new(config).into())
 }
 
-fn parse(identity: &Identity) -> TlsResult<(Arc<RootCertStore>, Vec<CertificateDer<'static>>, PrivateKeyDer<'static>)> {
-    let mut roots = RootCertStore::empty();
-    roots.add(CertificateDer::from_pem_slice(identity.authority.as_bytes())?)?;
+fn parse(identity: &Identity) -> TlsResult<tutti_wire::credentials::Identity> {
+    let authority = CertificateDer::from_pem_slice(identity.authority.as_bytes())?;
     let certificate = CertificateDer::from_pem_slice(identity.certificate.as_bytes())?;
-    Ok((roots.into(), vec![certificate], PrivateKeyDer::from_pem_slice(identity.key.as_bytes())?))
-}
-
-#[allow(deprecated, reason = "for lack of post-quantum key exchange, which etcd lacks too")]
-fn provider() -> Arc<rustls::crypto::CryptoProvider> {
-    Arc::new(rustls::crypto::ring::default_provider())
+    let key = PrivateKeyDer::from_pem_slice(identity.key.as_bytes())?;
+    Ok(tutti_wire::credentials::Identity::new(authority, certificate, key)?)
 }

@@ -8,17 +8,15 @@
 //! etcd checks its peers' host names, which are not known when the credentials are made. So each member holds the
 //! authority's key, and certifies its own host when it starts.
 
-use std::fs;
-use std::io::{self, Write};
-use std::os::unix::fs::OpenOptionsExt;
 use std::path::{Path, PathBuf};
+use std::{fs, io};
 
-use rcgen::{
-    BasicConstraints, CertificateParams, DnType, ExtendedKeyUsagePurpose, IsCa, Issuer, KeyPair, KeyUsagePurpose,
-};
+use rcgen::{ExtendedKeyUsagePurpose, Issuer, KeyPair};
+use tutti_wire::certificates::{self, authority};
 
 /// The name in every member's certificate, by which clients know it.
 pub const MEMBER_NAME: &str = "ledger.tutti";
+const AUTHORITY: &str = "Tutti ledger";
 
 /// Why credentials could not be made or used.
 #[derive(Debug, thiserror::Error)]
@@ -37,7 +35,7 @@ pub enum Error {
 /// Makes the ledger's credentials in `dir`/ledger.
 pub fn create(dir: &Path) -> Result<(), Error> {
     let key = KeyPair::generate()?;
-    let authority_pem = authority().self_signed(&key)?.pem();
+    let authority_pem = authority(AUTHORITY).self_signed(&key)?.pem();
     write(&dir.join("ledger/ca.key"), &key.serialize_pem())?;
     let client = certify(authority_pem, key, Vec::new(), vec![ExtendedKeyUsagePurpose::ClientAuth])?;
     client.save(&dir.join("ledger"))
@@ -73,25 +71,15 @@ impl Identity {
     }
 }
 
-fn authority() -> CertificateParams {
-    let mut params = CertificateParams::default();
-    params.distinguished_name.push(DnType::CommonName, "Tutti ledger");
-    params.is_ca = IsCa::Ca(BasicConstraints::Constrained(0));
-    params.key_usages = vec![KeyUsagePurpose::KeyCertSign];
-    params
-}
-
 fn certify(
     authority_pem: String,
     authority_key: KeyPair,
     names: Vec<String>,
     purposes: Vec<ExtendedKeyUsagePurpose>,
 ) -> Result<Identity, Error> {
-    let mut params = CertificateParams::new(names)?;
-    params.distinguished_name.push(DnType::CommonName, "Tutti");
-    params.extended_key_usages = purposes;
+    let params = certificates::node(names, purposes)?;
     let key = KeyPair::generate()?;
-    let certificate = params.signed_by(&key, &Issuer::new(authority(), authority_key))?.pem();
+    let certificate = params.signed_by(&key, &Issuer::new(authority(AUTHORITY), authority_key))?.pem();
     Ok(Identity { authority: authority_pem, certificate, key: key.serialize_pem() })
 }
 
@@ -101,11 +89,5 @@ fn read(dir: &Path, name: &str) -> Result<String, Error> {
 }
 
 fn write(path: &Path, text: &str) -> Result<(), Error> {
-    let write = || {
-        fs::create_dir_all(path.parent().expect("the file is in a folder"))?;
-        let mut file = fs::OpenOptions::new().write(true).create(true).truncate(true).mode(0o600).open(path)?;
-        file.write_all(text.as_bytes())?;
-        file.sync_all()
-    };
-    write().map_err(|source| Error::Write { path: path.into(), source })
+    certificates::write_private(path, text).map_err(|source| Error::Write { path: path.into(), source })
 }

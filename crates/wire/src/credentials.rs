@@ -10,19 +10,18 @@
 //! Certificates name a role, so that they can be made before the hosts are known. The key of the nodes' authority is
 //! never written. The API has an authority of its own, with which a coordinator certifies its host's names at start.
 
-use std::fs;
-use std::io::{self, Write};
-use std::os::unix::fs::OpenOptionsExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::{fs, io};
 
-use rcgen::{
-    BasicConstraints, CertificateParams, DnType, ExtendedKeyUsagePurpose, IsCa, Issuer, KeyPair, KeyUsagePurpose,
-};
-use rustls::crypto::CryptoProvider;
+use rcgen::{ExtendedKeyUsagePurpose, Issuer, KeyPair};
+use rustls::ServerConfig;
 use rustls::pki_types::pem::PemObject;
-use rustls::pki_types::{CertificateDer, PrivateKeyDer, ServerName};
-use rustls::{RootCertStore, ServerConfig};
+use rustls::pki_types::{PrivateKeyDer, ServerName};
+
+use crate::certificates::{self, authority};
+pub use crate::tls::Identity;
+use crate::tls::provider;
 
 const API_AUTHORITY: &str = "Tutti API";
 
@@ -109,38 +108,13 @@ impl Role {
     }
 }
 
-/// A node's certificate and key, and the authority that it trusts.
-pub struct Identity {
-    pub(crate) roots: Arc<RootCertStore>,
-    pub(crate) certificate: CertificateDer<'static>,
-    pub(crate) key: PrivateKeyDer<'static>,
-}
-
 impl Identity {
     /// Reads one role's part of the credentials in `dir`.
     pub fn load(dir: &Path, role: Role) -> Result<Self, Error> {
         let dir = dir.join(role.folder());
-        let mut roots = RootCertStore::empty();
-        roots.add(read_pem(&dir.join("ca.pem"))?)?;
-        Ok(Identity {
-            roots: roots.into(),
-            certificate: read_pem(&dir.join("cert.pem"))?,
-            key: read_pem(&dir.join("key.pem"))?,
-        })
+        let authority = read_pem(&dir.join("ca.pem"))?;
+        Ok(Identity::new(authority, read_pem(&dir.join("cert.pem"))?, read_pem(&dir.join("key.pem"))?)?)
     }
-}
-
-#[allow(deprecated, reason = "a post-quantum key share alone would take a third of the budget for a reconnection")]
-pub(crate) fn provider() -> Arc<CryptoProvider> {
-    Arc::new(rustls::crypto::ring::default_provider())
-}
-
-fn authority(name: &str) -> CertificateParams {
-    let mut params = CertificateParams::default();
-    params.distinguished_name.push(DnType::CommonName, name);
-    params.is_ca = IsCa::Ca(BasicConstraints::Constrained(0));
-    params.key_usages = vec![KeyUsagePurpose::KeyCertSign];
-    params
 }
 
 fn new_authority(name: &str) -> Result<(String, Issuer<'static, KeyPair>), Error> {
@@ -153,22 +127,14 @@ fn certify(
     names: Vec<String>,
     purposes: Vec<ExtendedKeyUsagePurpose>,
 ) -> Result<(rcgen::Certificate, KeyPair), Error> {
-    let mut params = CertificateParams::new(names)?;
-    params.distinguished_name.push(DnType::CommonName, "Tutti");
-    params.extended_key_usages = purposes;
+    let mut params = certificates::node(names, purposes)?;
     params.use_authority_key_identifier_extension = true;
     let key = KeyPair::generate()?;
     Ok((params.signed_by(&key, issuer)?, key))
 }
 
 fn write(path: &Path, text: &str) -> Result<(), Error> {
-    let write = || {
-        fs::create_dir_all(path.parent().expect("the file is in a folder"))?;
-        let mut file = fs::OpenOptions::new().write(true).create(true).truncate(true).mode(0o600).open(path)?;
-        file.write_all(text.as_bytes())?;
-        file.sync_all()
-    };
-    write().map_err(|source| Error::Write { path: path.into(), source })
+    certificates::write_private(path, text).map_err(|source| Error::Write { path: path.into(), source })
 }
 
 fn read<T, E: ToString>(path: &Path, parse: impl FnOnce(&str) -> Result<T, E>) -> Result<T, Error> {

@@ -7,11 +7,13 @@
 //!
 //! This crate knows nothing of scheduling. Orders and reports are type parameters.
 
+pub mod certificates;
 pub mod credentials;
 mod frame;
 mod link;
 mod message;
 mod socket;
+mod tls;
 
 pub use frame::{Receiver, Sender};
 pub use link::{Acceptor, Caller, Connector, Link, Stream, dial};

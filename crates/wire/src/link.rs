@@ -3,14 +3,13 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use rustls::server::{ParsedCertificate, WebPkiClientVerifier};
-use rustls::{ClientConfig, ServerConfig};
+use rustls::server::ParsedCertificate;
 use tokio::io::{ReadHalf, WriteHalf};
 use tokio::net::TcpStream;
 use tokio::time::timeout;
 use tokio_rustls::{TlsAcceptor, TlsConnector, TlsStream};
 
-use crate::credentials::{Identity, Role, provider};
+use crate::credentials::{Identity, Role};
 use crate::socket::Socket;
 use crate::{ByteCount, Error, Hello, PROTOCOL_VERSION, Receiver, Sender};
 
@@ -59,10 +58,7 @@ pub struct Connector(TlsConnector);
 impl Connector {
     /// A connector that proves itself with `identity`.
     pub fn new(identity: &Identity) -> Result<Self, rustls::Error> {
-        let mut config = ClientConfig::builder_with_provider(provider())
-            .with_safe_default_protocol_versions()?
-            .with_root_certificates(identity.roots.clone())
-            .with_client_auth_cert(vec![identity.certificate.clone()], identity.key.clone_key())?;
+        let mut config = identity.client_config()?;
         config.resumption = rustls::client::Resumption::disabled();
         Ok(Connector(Arc::new(config).into()))
     }
@@ -92,13 +88,7 @@ pub struct Acceptor {
 impl Acceptor {
     /// An acceptor for the nodes of `identity`'s cluster whose manifest has the digest `keys`.
     pub fn new(identity: &Identity, keys: [u8; 32]) -> Result<Self, rustls::Error> {
-        let verifier = WebPkiClientVerifier::builder_with_provider(identity.roots.clone(), provider())
-            .build()
-            .map_err(|error| rustls::Error::General(error.to_string()))?;
-        let mut config = ServerConfig::builder_with_provider(provider())
-            .with_safe_default_protocol_versions()?
-            .with_client_cert_verifier(verifier)
-            .with_single_cert(vec![identity.certificate.clone()], identity.key.clone_key())?;
+        let mut config = identity.server_config()?;
         config.send_tls13_tickets = 0;
         Ok(Acceptor { tls: Arc::new(config).into(), keys })
     }
