@@ -27,7 +27,6 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::Context;
-use tokio::signal::unix::{SignalKind, signal};
 use tracing::{info, warn};
 use tutti_keys::{Catalog, INSECURE_WARNING, KeySet, KeyStore};
 use tutti_ledger::Ledger;
@@ -59,7 +58,7 @@ pub async fn run(options: Options, catalog: Arc<dyn Catalog>) -> anyhow::Result<
 
     let listen = |address| tutti_wire::listen(address).with_context(|| format!("cannot listen on {address}"));
     let (api_listener, node_listener) = (listen(options.api)?, listen(options.listen)?);
-    let (mut interrupt, mut terminate) = (signal(SignalKind::interrupt())?, signal(SignalKind::terminate())?);
+    let interruption = tutti_wire::host::interruption()?;
     info!(name = node.name, api = %options.api, listen = %options.listen, "serving");
 
     if !options.api_tls && !options.api.ip().is_loopback() {
@@ -76,8 +75,7 @@ pub async fn run(options: Options, catalog: Arc<dyn Catalog>) -> anyhow::Result<
     tokio::select! {
         () = api::serve(node.clone(), api_listener, token, api_tls) => {}
         ended = &mut campaign => ended?,
-        _ = interrupt.recv() => {}
-        _ = terminate.recv() => {}
+        () = interruption => {}
     }
 
     info!("stopping");

@@ -4,6 +4,7 @@ use std::net::SocketAddr;
 use std::path::PathBuf;
 
 use tutti_scheduler::Config;
+use tutti_wire::host;
 use tutti_work::Pieces;
 
 /// A coordinator's settings.
@@ -61,18 +62,18 @@ pub struct Options {
 
 impl Options {
     pub(crate) fn name(&self) -> String {
-        self.name.clone().unwrap_or_else(host_name)
+        self.name.clone().unwrap_or_else(host::name)
     }
 
     pub(crate) fn advertised(&self) -> String {
         self.advertise.clone().unwrap_or_else(|| match self.listen {
-            any if any.ip().is_unspecified() => format!("{}:{}", host_name(), any.port()),
+            any if any.ip().is_unspecified() => format!("{}:{}", host::name(), any.port()),
             one => one.to_string(),
         })
     }
 
     pub(crate) fn api_names(&self) -> Vec<String> {
-        let own = [host_name(), "localhost".into(), "127.0.0.1".into(), self.api.ip().to_string()];
+        let own = [host::name(), "localhost".into(), "127.0.0.1".into(), self.api.ip().to_string()];
         own.into_iter().chain(self.api_name.iter().cloned()).collect()
     }
 
@@ -96,8 +97,4 @@ impl Options {
         );
         Ok(config)
     }
-}
-
-fn host_name() -> String {
-    rustix::system::uname().nodename().to_string_lossy().into_owned()
 }

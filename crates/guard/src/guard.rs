@@ -6,7 +6,6 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use tokio::process::Child;
-use tokio::signal::unix::{SignalKind, signal};
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep};
 use tutti_ledger::credentials::Identity;
@@ -29,14 +28,7 @@ const ORDER_LIFE: Duration = Duration::from_secs(30);
 
 /// Runs one member until SIGINT or SIGTERM.
 pub async fn run(options: Options) -> Result<(), Error> {
-    let (mut interrupt, mut terminate) = (signal(SignalKind::interrupt())?, signal(SignalKind::terminate())?);
-    run_until(options, async {
-        tokio::select! {
-            _ = interrupt.recv() => {}
-            _ = terminate.recv() => {}
-        }
-    })
-    .await
+    run_until(options, tutti_wire::host::interruption()?).await
 }
 
 /// Runs one member until `stop` resolves. Only a mistake in the options is an error: the guard outlasts all else.

@@ -5,11 +5,14 @@
 //! [`Down`] and [`Up`] messages. Nothing here sends at a fixed rate, because every byte that a worker writes counts
 //! against its budget: a dead link is found by the kernel's keep-alive.
 //!
+//! The ledger and its guards make their [`certificates`] the same way, under an authority of their own.
+//!
 //! This crate knows nothing of scheduling. Orders and reports are type parameters.
 
 pub mod certificates;
 pub mod credentials;
 mod frame;
+pub mod host;
 mod link;
 mod message;
 mod socket;

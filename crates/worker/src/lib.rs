@@ -25,7 +25,7 @@ use tutti_keys::{Cache, Catalog, CurveName, INSECURE_WARNING, KeySet, KeyStore, 
 use tutti_prover::{Bls12_381, Bn254, Prover};
 use tutti_scheduler::Agenda;
 use tutti_wire::credentials::{Identity, Role};
-use tutti_wire::{Connector, Hello};
+use tutti_wire::{Connector, Hello, host};
 
 use crate::desk::Desk;
 pub use crate::fault::Fault;
@@ -92,11 +92,10 @@ pub async fn run(options: Options, catalog: Arc<dyn Catalog>) -> anyhow::Result<
         CurveName::Bls12_381 => start::<Bls12_381>(&options, &keys, &*catalog),
     }?;
 
-    let host_name = || rustix::system::uname().nodename().to_string_lossy().into_owned();
     let hello = Hello {
         keys: keys.manifest.digest().0,
-        name: options.name.unwrap_or_else(host_name),
-        host: options.host.unwrap_or_else(host_name),
+        name: options.name.unwrap_or_else(host::name),
+        host: options.host.unwrap_or_else(host::name),
     };
     let frame_bytes_max = batch_bytes_max.saturating_add(ORDER_EXTRA_BYTES_MAX);
     for address in options.coordinators {

@@ -21,7 +21,7 @@ use std::sync::Arc;
 use anyhow::{Result, bail};
 use clap::CommandFactory;
 use tokio::runtime::Builder;
-use tokio::signal::unix::{SignalKind, signal};
+use tutti_wire::host::interruption;
 
 use crate::connection::{BRIEFLY, Connection};
 use crate::{Circuits, bench, logs};
@@ -127,17 +127,6 @@ impl Command {
             _ => Builder::new_current_thread(),
         }
     }
-}
-
-/// Catches SIGINT and SIGTERM from now on. The future resolves at the first.
-fn interruption() -> Result<impl Future<Output = ()>> {
-    let (mut interrupt, mut terminate) = (signal(SignalKind::interrupt())?, signal(SignalKind::terminate())?);
-    Ok(async move {
-        tokio::select! {
-            _ = interrupt.recv() => {}
-            _ = terminate.recv() => {}
-        }
-    })
 }
 
 /// Drops `work` at a signal, so that its cluster and temporary folder go too.
