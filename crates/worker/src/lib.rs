@@ -1,6 +1,6 @@
 //! The worker daemon: a thin shell of sockets, threads and disk around the scheduler's [`Agenda`].
 //!
-//! Three parties meet at one [`Desk`](desk::Desk). The network task talks to every coordinator and obeys the leader.
+//! Three parties meet at one `Desk`. The network task talks to every coordinator and obeys the leader.
 //! The compute threads make pieces. The key threads fill the disk. None of them waits for another's work, so a busy
 //! worker still answers, and work goes on while the leader changes.
 //!
@@ -12,10 +12,9 @@ mod compute;
 mod desk;
 mod fault;
 mod fetch;
+mod options;
 mod uplink;
 
-use std::num::NonZeroUsize;
-use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -29,6 +28,7 @@ use tutti_wire::{Connector, Hello, host};
 
 use crate::desk::Desk;
 pub use crate::fault::Fault;
+pub use crate::options::Options;
 
 /// How long a worker that was asked to stop waits for the leader to take its slices away.
 const DRAIN_TIME_MAX: Duration = Duration::from_secs(80);
@@ -37,48 +37,6 @@ const STORE_RETRY_PAUSE: Duration = Duration::from_secs(2);
 pub const PROCESS_MIB: usize = 6;
 /// What an order may hold besides a slice's input.
 const ORDER_EXTRA_BYTES_MAX: usize = 1 << 20;
-
-/// A worker's settings.
-#[derive(Clone, Debug, clap::Args)]
-pub struct Options {
-    /// This worker's name, unique in the cluster [default: the host's name]
-    #[arg(long)]
-    pub name: Option<String>,
-    /// What this worker fails together with, such as a machine or a rack. Its stand-ins are placed elsewhere
-    /// [default: the host's name]
-    #[arg(long)]
-    pub host: Option<String>,
-    /// Every coordinator's --listen address
-    #[arg(long, required = true, value_delimiter = ',', value_name = "HOST:PORT")]
-    pub coordinators: Vec<String>,
-    /// The key store: a folder, or an http://, https:// or s3:// URL
-    #[arg(long, value_name = "STORE")]
-    pub keys: String,
-    /// The credentials that `tutti setup` made. Only worker/ is needed
-    #[arg(long, value_name = "DIR")]
-    pub credentials: PathBuf,
-    /// Where to cache keys. It is safe to lose
-    #[arg(long, value_name = "DIR")]
-    pub data_dir: PathBuf,
-    /// A folder through which this host's workers share their keys, on the same disk as --data-dir. It is safe to lose
-    #[arg(long, value_name = "DIR")]
-    pub shared_dir: Option<PathBuf>,
-    /// Threads for proving [default: one for each core]
-    #[arg(long)]
-    pub threads: Option<usize>,
-    /// Lower those threads' priority by this much, so that on a crowded host whatever must answer in time goes first
-    #[arg(long, value_name = "0..19", default_value_t = 0, value_parser = clap::value_parser!(i32).range(0..=19))]
-    pub nice: i32,
-    /// The memory budget. More of it caches more, and holds more slices at once
-    #[arg(long, value_name = "MIB", default_value_t = 3200)]
-    pub memory: usize,
-    /// How many slices to make room for: those that this worker serves, and one more to stand in for
-    #[arg(long, value_name = "N", default_value = "2")]
-    pub slices_in_memory: NonZeroUsize,
-    /// Give wrong replies on purpose, to test a cluster: flip:PIECE or stale:PIECE, such as flip:H2
-    #[arg(long, hide_short_help = true, value_name = "FAULT")]
-    pub misbehave: Option<Fault>,
-}
 
 /// Runs a worker until it is dismissed. SIGTERM drains it first; SIGINT, or a second SIGTERM, stops it at once.
 pub async fn run(options: Options, catalog: Arc<dyn Catalog>) -> anyhow::Result<()> {

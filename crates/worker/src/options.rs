@@ -1,0 +1,48 @@
+//! The worker's flags.
+
+use std::num::NonZeroUsize;
+use std::path::PathBuf;
+
+use crate::Fault;
+
+/// A worker's settings.
+#[derive(Clone, Debug, clap::Args)]
+pub struct Options {
+    /// This worker's name, unique in the cluster [default: the host's name]
+    #[arg(long)]
+    pub name: Option<String>,
+    /// What this worker fails together with, such as a machine or a rack. Its stand-ins are placed elsewhere
+    /// [default: the host's name]
+    #[arg(long)]
+    pub host: Option<String>,
+    /// Every coordinator's --listen address
+    #[arg(long, required = true, value_delimiter = ',', value_name = "HOST:PORT")]
+    pub coordinators: Vec<String>,
+    /// The key store: a folder, or an http://, https:// or s3:// URL
+    #[arg(long, value_name = "STORE")]
+    pub keys: String,
+    /// The credentials that `tutti setup` made. Only worker/ is needed
+    #[arg(long, value_name = "DIR")]
+    pub credentials: PathBuf,
+    /// Where to cache keys. It is safe to lose
+    #[arg(long, value_name = "DIR")]
+    pub data_dir: PathBuf,
+    /// A folder through which this host's workers share their keys, on the same disk as --data-dir. It is safe to lose
+    #[arg(long, value_name = "DIR")]
+    pub shared_dir: Option<PathBuf>,
+    /// Threads for proving [default: one for each core]
+    #[arg(long)]
+    pub threads: Option<usize>,
+    /// Lower those threads' priority by this much, so that on a crowded host whatever must answer in time goes first
+    #[arg(long, value_name = "0..19", default_value_t = 0, value_parser = clap::value_parser!(i32).range(0..=19))]
+    pub nice: i32,
+    /// The memory budget. More of it caches more, and holds more slices at once
+    #[arg(long, value_name = "MIB", default_value_t = 3200)]
+    pub memory: usize,
+    /// How many slices to make room for: those that this worker serves, and one more to stand in for
+    #[arg(long, value_name = "N", default_value = "2")]
+    pub slices_in_memory: NonZeroUsize,
+    /// Give wrong replies on purpose, to test a cluster: flip:PIECE or stale:PIECE, such as flip:H2
+    #[arg(long, hide_short_help = true, value_name = "FAULT")]
+    pub misbehave: Option<Fault>,
+}
