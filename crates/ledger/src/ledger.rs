@@ -1,5 +1,6 @@
 //! Opening the ledger, and all that any coordinator may read.
 
+use std::collections::BTreeMap;
 use std::ops::Range;
 use std::path::Path;
 use std::sync::Arc;
@@ -8,7 +9,6 @@ use std::sync::atomic::{AtomicBool, AtomicU64};
 use std::time::Duration;
 
 use bytes::Bytes;
-use futures::{StreamExt, TryStreamExt, stream};
 use serde::de::DeserializeOwned;
 use tokio::time::{Instant, sleep, timeout_at};
 
@@ -17,8 +17,8 @@ use crate::store::{EmbeddedStore, EtcdStore, Key, Store, StoreError, Transaction
 use crate::{Address, Batch, BatchId, Digest, Error, Leader, Progress, credentials};
 
 /// The most entries asked of the store at once.
-pub(crate) const PAGE_ENTRIES_MAX: usize = 256;
-pub(crate) const RETRY_PAUSE: Duration = Duration::from_millis(50);
+const PAGE_ENTRIES_MAX: usize = 256;
+const RETRY_PAUSE: Duration = Duration::from_millis(50);
 
 /// Sizes and times. None of them bears on safety.
 #[derive(Clone, Copy, Debug)]
@@ -123,7 +123,7 @@ impl Ledger {
     /// The body, checked against its digest; `None` if there is no such batch, or its outcome is published.
     pub async fn body(&self, id: BatchId) -> Result<Option<Bytes>, Error> {
         let Some(record) = self.record::<Record>(&schema::batch(id)).await? else { return Ok(None) };
-        let body = self.chunks(record).await?.filter(|body| crate::digest(body) == record.batch.digest);
+        let body = self.get_chunks(record).await?.filter(|body| crate::digest(body) == record.batch.digest);
         if self.progress().await?.last_published >= id {
             return Ok(None);
         }
@@ -154,22 +154,14 @@ impl Ledger {
         self.record(&schema::request(idempotency_key)).await
     }
 
-    /// A body's chunks put together, or `None` if one is missing.
-    async fn chunks(&self, record: Record) -> Result<Option<Bytes>, Error> {
-        let fetch = |index| async move {
-            let key = record.upload.chunk(index);
-            match self.persist(|| self.store.peek(&key)).await? {
-                None => self.get(&key).await,
-                found => Ok(found),
-            }
-        };
-        let mut chunks = stream::iter(0..record.chunks).map(fetch).buffered(self.options.chunks_in_flight);
-        let mut body = Vec::new();
-        while let Some(chunk) = chunks.try_next().await? {
-            let Some(chunk) = chunk else { return Ok(None) };
-            body.extend_from_slice(&chunk);
+    /// The batches that wait for an outcome.
+    pub(crate) async fn backlog(&self, progress: Progress) -> Result<BTreeMap<BatchId, Record>, Error> {
+        if progress.last_published >= progress.last_accepted {
+            return Ok(BTreeMap::new());
         }
-        Ok(Some(body.into()))
+        let keys = schema::batch(progress.last_published + 1)..schema::batch(progress.last_accepted.saturating_add(1));
+        let entries = self.read_all(keys).await?;
+        entries.iter().map(|(key, value)| Ok((schema::id_in(key)?, decode(key, value)?))).collect()
     }
 
     pub(crate) async fn record<T: DeserializeOwned>(&self, key: &str) -> Result<Option<T>, Error> {
@@ -198,7 +190,7 @@ impl Ledger {
     }
 
     /// Repeats a call until it is answered or the deadline passes. `Full` comes back only if no attempt is in doubt.
-    async fn persist<T, F>(&self, call: impl Fn() -> F) -> Result<T, StoreError>
+    pub(crate) async fn persist<T, F>(&self, call: impl Fn() -> F) -> Result<T, StoreError>
     where
         F: Future<Output = Result<T, StoreError>>,
     {

@@ -12,6 +12,7 @@
 
 mod backup;
 mod campaign;
+mod chunks;
 pub mod credentials;
 mod error;
 pub mod etcd;

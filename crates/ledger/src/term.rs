@@ -5,7 +5,6 @@ use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::Duration;
 
 use bytes::Bytes;
-use futures::{StreamExt, TryStreamExt, stream};
 use tokio::task::{JoinError, JoinHandle};
 use tokio::time::sleep;
 use tokio_util::sync::{CancellationToken, DropGuard};
@@ -277,31 +276,5 @@ impl Writer {
 
     fn uploads(&self) -> MutexGuard<'_, Uploads> {
         self.uploads.lock().expect("no holder of the lock panics")
-    }
-}
-
-impl Ledger {
-    /// The batches that wait for an outcome.
-    pub(crate) async fn backlog(&self, progress: Progress) -> Result<BTreeMap<BatchId, Record>, Error> {
-        if progress.last_published >= progress.last_accepted {
-            return Ok(BTreeMap::new());
-        }
-        let keys = schema::batch(progress.last_published + 1)..schema::batch(progress.last_accepted.saturating_add(1));
-        let entries = self.read_all(keys).await?;
-        entries.iter().map(|(key, value)| Ok((schema::id_in(key)?, decode(key, value)?))).collect()
-    }
-
-    /// Writes a body, each chunk under the checks of `fenced`, and returns how many chunks it took.
-    pub(crate) async fn put_chunks(&self, fenced: &Transaction, upload: Upload, body: &Bytes) -> Result<u32, Error> {
-        let size = self.options.chunk_bytes;
-        let chunks = u32::try_from(body.len().div_ceil(size)).map_err(|_| Error::Full)?;
-        let put = |index: u32| async move {
-            let start = index as usize * size;
-            let chunk = body.slice(start..body.len().min(start + size));
-            self.commit(&fenced.clone().put(upload.chunk(index), chunk)).await?.then_some(()).ok_or(Error::Deposed)
-        };
-        let puts = stream::iter(0..chunks).map(put).buffer_unordered(self.options.chunks_in_flight);
-        puts.try_collect::<()>().await?;
-        Ok(chunks)
     }
 }

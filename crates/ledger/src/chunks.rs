@@ -1,0 +1,42 @@
+//! A body is too large for one value, so it is saved in chunks.
+
+use bytes::Bytes;
+use futures::{StreamExt, TryStreamExt, stream};
+
+use crate::schema::{Record, Upload};
+use crate::store::Transaction;
+use crate::{Error, Ledger};
+
+impl Ledger {
+    /// Writes a body, each chunk under the checks of `fenced`, and returns how many chunks it took.
+    pub(crate) async fn put_chunks(&self, fenced: &Transaction, upload: Upload, body: &Bytes) -> Result<u32, Error> {
+        let size = self.options.chunk_bytes;
+        let chunks = u32::try_from(body.len().div_ceil(size)).map_err(|_| Error::Full)?;
+        let put = |index: u32| async move {
+            let start = index as usize * size;
+            let chunk = body.slice(start..body.len().min(start + size));
+            self.commit(&fenced.clone().put(upload.chunk(index), chunk)).await?.then_some(()).ok_or(Error::Deposed)
+        };
+        let puts = stream::iter(0..chunks).map(put).buffer_unordered(self.options.chunks_in_flight);
+        puts.try_collect::<()>().await?;
+        Ok(chunks)
+    }
+
+    /// A body's chunks put together, or `None` if one is missing.
+    pub(crate) async fn get_chunks(&self, record: Record) -> Result<Option<Bytes>, Error> {
+        let fetch = |index| async move {
+            let key = record.upload.chunk(index);
+            match self.persist(|| self.store.peek(&key)).await? {
+                None => self.get(&key).await,
+                found => Ok(found),
+            }
+        };
+        let mut chunks = stream::iter(0..record.chunks).map(fetch).buffered(self.options.chunks_in_flight);
+        let mut body = Vec::new();
+        while let Some(chunk) = chunks.try_next().await? {
+            let Some(chunk) = chunk else { return Ok(None) };
+            body.extend_from_slice(&chunk);
+        }
+        Ok(Some(body.into()))
+    }
+}
