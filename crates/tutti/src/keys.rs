@@ -6,15 +6,12 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use anyhow::{Context, Result};
-use ark_ff::PrimeField;
 use bytes::Bytes;
-use tutti_circuit::batch::to_word;
-use tutti_circuit::{Circuit, Recipe, Shape};
+use tutti_circuit::{Recipe, Shape};
 use tutti_keys::{INSECURE_WARNING, KeySet, KeyStore, Secrecy};
 use tutti_prover::{Bls12_381, Bn254, Prover};
 
-use crate::commands::progress;
-use crate::{Circuits, CurveName, Request, Traffic, local};
+use crate::{Circuits, CurveName, Request, Traffic, local, progress, receipt};
 
 /// Where `generate` and `bench` keep the accounts that their payments follow on from, inside a cluster's folder.
 pub const GENERATOR_STATE: &str = "generator.state";
@@ -104,13 +101,9 @@ impl Keys {
 
     /// What a batch claims, as a receipt writes it.
     pub fn public_inputs(&self, batch: &Bytes) -> Result<Vec<String>> {
-        fn claimed<F: PrimeField>(circuit: &dyn Circuit<F>, batch: &Bytes) -> Result<Vec<String>> {
-            let values = circuit.split(batch)?.public_inputs;
-            Ok(values.into_iter().map(|value| format!("0x{}", hex::encode(to_word(value)))).collect())
-        }
         match self.curve() {
-            CurveName::Bn254 => claimed(&*self.circuits.bn254(self.recipe())?, batch),
-            CurveName::Bls12_381 => claimed(&*self.circuits.bls12_381(self.recipe())?, batch),
+            CurveName::Bn254 => receipt::public_inputs(&*self.circuits.bn254(self.recipe())?, batch),
+            CurveName::Bls12_381 => receipt::public_inputs(&*self.circuits.bls12_381(self.recipe())?, batch),
         }
     }
 }
@@ -131,14 +124,4 @@ pub fn worker_mib(curve: CurveName, shape: &Shape, runs: usize) -> RangeInclusiv
     };
     let mib = |bytes: &usize| bytes.div_ceil(1 << 20) + tutti_worker::PROCESS_MIB;
     mib(bytes.start())..=mib(bytes.end())
-}
-
-/// Makes a cluster's credentials in `dir`, unless they are there.
-pub fn ensure_credentials(dir: &Path) -> Result<()> {
-    if !dir.join("token").exists() {
-        // The token comes last, so it stands for all the rest.
-        tutti_ledger::credentials::create(dir)?;
-        tutti_wire::credentials::create(dir)?;
-    }
-    Ok(())
 }

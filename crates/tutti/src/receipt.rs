@@ -4,7 +4,11 @@ use std::io::Read;
 use std::path::Path;
 
 use anyhow::{Context, Result, anyhow, ensure};
+use ark_ff::PrimeField;
+use bytes::Bytes;
 use serde::{Deserialize, Serialize};
+use tutti_circuit::Circuit;
+use tutti_circuit::batch::to_word;
 
 const FILE_BYTES_MAX: u64 = 1 << 24;
 
@@ -29,15 +33,15 @@ impl Receipt {
 
     /// Accepts the proof only if it is valid for exactly this key, batch id and public inputs.
     pub fn verify(&self, key: &[u8]) -> Result<()> {
-        let word = |text: &String| unhex(text)?.try_into().map_err(|_| anyhow!("a public input is not 32 bytes"));
+        let word = |text: &String| from_hex(text)?.try_into().map_err(|_| anyhow!("a public input is not 32 bytes"));
         let inputs = self.public_inputs.iter().map(word).collect::<Result<Vec<_>>>()?;
-        Ok(tutti_verifier::verify_bytes(key, self.batch_id, &inputs, &unhex(&self.proof)?)?)
+        Ok(tutti_verifier::verify_bytes(key, self.batch_id, &inputs, &from_hex(&self.proof)?)?)
     }
 }
 
 /// Reads a verifying key from a file of 0x and hex.
 pub fn read_key(path: &Path) -> Result<Vec<u8>> {
-    let key = read_text(path).and_then(|text| unhex(text.trim()));
+    let key = read_text(path).and_then(|text| from_hex(text.trim()));
     key.with_context(|| format!("cannot read a verifying key from {}", path.display()))
 }
 
@@ -48,7 +52,16 @@ fn read_text(path: &Path) -> Result<String> {
     Ok(text)
 }
 
-pub fn unhex(text: &str) -> Result<Vec<u8>> {
+/// What a batch claims, as its receipt will have it.
+pub fn public_inputs<F: PrimeField>(circuit: &dyn Circuit<F>, batch: &Bytes) -> Result<Vec<String>> {
+    Ok(circuit.split(batch)?.public_inputs.into_iter().map(|value| to_hex(&to_word(value))).collect())
+}
+
+pub fn to_hex(bytes: &[u8]) -> String {
+    format!("0x{}", hex::encode(bytes))
+}
+
+fn from_hex(text: &str) -> Result<Vec<u8>> {
     let digits = text.strip_prefix("0x").filter(|digits| !digits.contains(|c: char| c.is_ascii_uppercase()));
     digits.and_then(|digits| hex::decode(digits).ok()).context("a field is not 0x and lower-case hex bytes")
 }
@@ -68,7 +81,7 @@ mod tests {
             assert!(Receipt::parse(&RECEIPT.replace(good, bad)).is_err(), "{bad}");
         }
         assert!(Receipt::parse(r#"[1, [], "0x"]"#).is_err());
-        assert!(["ab", "0xAB", "0Xab", "0xa"].iter().all(|text| unhex(text).is_err()));
+        assert!(["ab", "0xAB", "0Xab", "0xa"].iter().all(|text| from_hex(text).is_err()));
     }
 
     #[test]

@@ -22,11 +22,10 @@ use trial::{Record, Trial};
 use tutti_client::Client;
 use usage::Usage;
 
-use crate::commands::progress;
 use crate::connection::{Connection, PATIENTLY};
 use crate::keys::{GENERATOR_STATE, Keys};
 use crate::local::{self, Cluster, Role};
-use crate::{Circuits, Traffic, files, logs};
+use crate::{Circuits, Traffic, files, logs, progress};
 
 #[derive(clap::Args)]
 #[command(after_help = "Without --url it starts a cluster as `tutti up` does, in --dir or else a temporary folder.")]

@@ -15,6 +15,7 @@ use super::trial::Record;
 use super::usage::Usage;
 use crate::files;
 use crate::keys::Keys;
+use crate::receipt::to_hex;
 
 /// With fewer waits than this, a 99th percentile is just one of the worst three.
 const P99_WAITS_MIN: usize = 300;
@@ -41,10 +42,7 @@ impl<'a> Report<'a> {
     pub fn new(keys: &'a Keys, client: &Client, out: Option<&'a Path>) -> Result<Self> {
         let open = |dir: &'a Path| -> Result<_> {
             ["receipts", "timelines"].iter().try_for_each(|name| files::create_dir(&dir.join(name)))?;
-            files::write(
-                &dir.join("verifying-key.hex"),
-                format!("0x{}\n", hex::encode(keys.verifying_key())).as_ref(),
-            )?;
+            files::write(&dir.join("verifying-key.hex"), (to_hex(keys.verifying_key()) + "\n").as_ref())?;
             Ok((dir, File::create(dir.join("batches.jsonl"))?))
         };
         println!("Proving {keys}.");

@@ -7,10 +7,9 @@ use anyhow::{Result, ensure};
 use ark_ff::PrimeField;
 use bytes::Bytes;
 use tutti_circom::{Circom, Files, Limits, LoadError, Params};
-use tutti_circuit::batch::to_word;
 use tutti_circuit::{Circuit, Recipe, Shape};
 
-use crate::{Circuits, CurveName, files, keys};
+use crate::{Circuits, CurveName, files, keys, receipt};
 
 const ROWS_LOG2_SHOWN: std::ops::RangeInclusive<u32> = 16..=22;
 const ROWS_LOG2_MAX: u32 = 28;
@@ -67,8 +66,8 @@ impl Command {
 fn pack<F: PrimeField>(recipe: &Recipe, inputs: &[u8]) -> Result<(Bytes, Vec<String>)> {
     let circuit = Circom::<F>::from_recipe(recipe)?;
     let batch = circuit.pack(inputs)?.into();
-    let public_inputs = circuit.split(&batch)?.public_inputs;
-    Ok((batch, public_inputs.into_iter().map(|value| format!("0x{}", hex::encode(to_word(value)))).collect()))
+    let public_inputs = receipt::public_inputs(&circuit, &batch)?;
+    Ok((batch, public_inputs))
 }
 
 fn info<F: PrimeField>(curve: CurveName, files: &Files, steps: u32) -> Result<(), LoadError> {

@@ -8,13 +8,12 @@ use anyhow::Result;
 use serde::Deserialize;
 use tutti_client::Client;
 
-use super::progress;
 use crate::bench::faults::Fault;
 use crate::bench::trial::Trial;
 use crate::bench::{report, run_with_fault};
 use crate::keys::GENERATOR_STATE;
 use crate::local::{self, Cluster};
-use crate::{Circuits, Request, Traffic, logs};
+use crate::{Circuits, Request, Traffic, logs, progress};
 
 const FAULTS: [Fault; 4] = [Fault::Calm, Fault::Calm, Fault::Calm, Fault::Kill];
 const SLICES_MAX: u32 = 16;

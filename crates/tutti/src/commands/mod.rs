@@ -7,7 +7,6 @@ mod generate;
 mod ledger;
 mod outcomes;
 mod payments;
-pub mod progress;
 mod setup;
 mod status;
 mod submit;

@@ -5,6 +5,8 @@ use std::path::PathBuf;
 use anyhow::Result;
 use tutti_payments::{PackFiles, Packed, Packing, pack_files};
 
+use crate::receipt::to_hex;
+
 #[derive(clap::Subcommand)]
 pub enum Command {
     /// Turn signed payments into a batch, and advance the state. docs/payments.md has the formats
@@ -37,7 +39,7 @@ impl Command {
         let files = PackFiles { state: &state, genesis: genesis.as_deref(), payments: &payments, out: &out };
         let Packed { payments, bytes, public_inputs } =
             pack_files(files, Packing { unchecked, per_slice: payments_per_slice })?;
-        let public_inputs: Vec<_> = public_inputs.iter().map(|word| format!("0x{}", hex::encode(word))).collect();
+        let public_inputs: Vec<_> = public_inputs.iter().map(|word| to_hex(word)).collect();
         println!("{}", serde_json::json!({ "payments": payments, "bytes": bytes, "public_inputs": public_inputs }));
         Ok(())
     }

@@ -9,8 +9,8 @@ use procfs::Current;
 use rustix::process::{DumpableBehavior, set_dumpable_behavior};
 use tutti_keys::Secrecy;
 
-use crate::keys::{self, Keys};
-use crate::{Circuits, CurveName, Request, local};
+use crate::keys::Keys;
+use crate::{Circuits, CurveName, Request, credentials, local};
 
 #[derive(clap::Args)]
 pub struct Options {
@@ -42,7 +42,7 @@ impl Options {
         }
         let store = self.keys.unwrap_or_else(|| self.dir.join(local::KEYS).display().to_string());
         let credentials = self.credentials.unwrap_or_else(|| self.dir.join(local::CREDENTIALS));
-        keys::ensure_credentials(&credentials)?;
+        credentials::ensure(&credentials)?;
         let secrecy = if self.insecure_test_keys { Secrecy::TestSeed } else { Secrecy::Real };
         if secrecy == Secrecy::Real {
             keep_memory_private()?;

@@ -5,9 +5,8 @@ use std::path::PathBuf;
 use anyhow::{Context, Result, bail};
 use tutti_client::{Error, State};
 
-use super::progress;
 use crate::connection::{Connection, PATIENTLY};
-use crate::files;
+use crate::{files, progress};
 
 #[derive(clap::Args)]
 pub struct Options {

@@ -28,9 +28,8 @@ pub use process::end_with_launcher;
 use rustix::process::Signal;
 use tutti_client::Client;
 
-use crate::commands::progress;
-use crate::keys::{self, Keys};
-use crate::{Circuits, Request, files, logs};
+use crate::keys::Keys;
+use crate::{Circuits, Request, credentials, files, logs, progress};
 
 /// The key store, inside the cluster's folder.
 pub const KEYS: &str = "keys";
@@ -104,7 +103,7 @@ impl Cluster {
         let (mut launch, ports) = Launch::prepare(&dir, options)?;
         let keys = launch.keys(&dir.join(KEYS), circuits).await?;
         let credentials = dir.join(CREDENTIALS);
-        keys::ensure_credentials(&credentials)?;
+        credentials::ensure(&credentials)?;
         launch.save(&dir)?;
 
         let plan = nodes::Plan::new(&dir, options, &launch, &keys, logs)?;

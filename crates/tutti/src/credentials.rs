@@ -1,0 +1,15 @@
+//! A cluster's credentials: the nodes', the API's and the ledger's.
+
+use std::path::Path;
+
+use anyhow::Result;
+
+/// Makes a cluster's credentials in `dir`, unless they are there.
+pub fn ensure(dir: &Path) -> Result<()> {
+    if !dir.join("token").exists() {
+        // The token comes last, so it stands for all the rest.
+        tutti_ledger::credentials::create(dir)?;
+        tutti_wire::credentials::create(dir)?;
+    }
+    Ok(())
+}
