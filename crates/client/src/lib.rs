@@ -120,12 +120,6 @@ impl Client {
         self.get("v1/status").await
     }
 
-    /// The verifying key that the cluster says it proves for, as 0x and hex.
-    pub async fn key(&self) -> Result<String, Error> {
-        let body = self.race(&Request::get("v1/key")).await?.body;
-        Ok(String::from_utf8_lossy(&body).trim().trim_matches('"').to_owned())
-    }
-
     /// Asks that a worker be given no more work, so that it can be stopped at no cost.
     pub async fn drain(&self, worker: &str) -> Result<(), Error> {
         // A name may hold any character, such as the slash in rack1/host2.

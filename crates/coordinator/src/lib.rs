@@ -18,7 +18,7 @@ mod lobby;
 mod metrics;
 mod node;
 mod options;
-pub mod outcome;
+mod outcome;
 mod proof_system;
 mod reach;
 mod timeline;
@@ -35,6 +35,7 @@ use tutti_wire::{Acceptor, Connector};
 
 use crate::node::Node;
 pub use crate::options::Options;
+pub use crate::outcome::lost_in_restore;
 
 /// How long a coordinator that was asked to stop goes on with the uploads that it has begun.
 const FAREWELL_TIME_MAX: Duration = Duration::from_secs(5);

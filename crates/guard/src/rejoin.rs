@@ -16,7 +16,7 @@ const DEADLINE: Duration = Duration::from_secs(3);
 const POLL_PERIOD: Duration = Duration::from_millis(200);
 
 /// The two places that are not `me`.
-pub fn others(me: usize) -> [usize; 2] {
+fn others(me: usize) -> [usize; 2] {
     [(me + 1) % MEMBERS, (me + 2) % MEMBERS]
 }
 

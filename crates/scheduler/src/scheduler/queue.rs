@@ -33,12 +33,6 @@ enum Stage {
 }
 
 impl Scheduler {
-    /// Whether workers have been set to work on the batch with this id.
-    pub fn is_proving(&self, id: u64) -> bool {
-        let has_started = |job: &Job| matches!(job.stage, Stage::Proving | Stage::Finished(..) | Stage::Publishing);
-        self.jobs.iter().any(|job| job.id == Some(id) && has_started(job))
-    }
-
     pub(super) fn is_finished(&self, key: JobId) -> bool {
         self.jobs.iter().any(|job| job.key == key && matches!(job.stage, Stage::Finished(..)))
     }

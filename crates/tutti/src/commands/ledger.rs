@@ -3,6 +3,7 @@
 use std::path::PathBuf;
 
 use anyhow::{Context, Result, ensure};
+use tutti_coordinator::lost_in_restore;
 use tutti_guard::Cluster;
 use tutti_ledger::{Address, Ledger};
 
@@ -86,8 +87,7 @@ impl Command {
                 println!("{} holds the ledger up to batch {last_id}.", out.display());
             }
             Command::Restore { from, last_id, ledger } => {
-                let lost_outcome = tutti_coordinator::outcome::lost_in_restore;
-                let restored = ledger.open()?.restore(from.as_deref(), last_id, lost_outcome).await?;
+                let restored = ledger.open()?.restore(from.as_deref(), last_id, lost_in_restore).await?;
                 println!("Restored. The next id is {}; {} batches await proof.", last_id + 1, restored.waiting.len());
                 if !restored.lost.is_empty() {
                     let (first, last) = restored.lost.into_inner();
