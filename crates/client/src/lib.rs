@@ -21,10 +21,10 @@ use race::Request;
 pub use reqwest::Url;
 use serde::de::DeserializeOwned;
 
-const CONNECT_TIMEOUT: Duration = Duration::from_secs(5);
-const LIVENESS_TIMEOUT: Duration = Duration::from_secs(2);
+const CONNECT_TIME_MAX: Duration = Duration::from_secs(5);
+const LIVENESS_TIME_MAX: Duration = Duration::from_secs(2);
 /// How long one long poll may be held open.
-const POLL: Duration = Duration::from_secs(20);
+const POLL_TIME_MAX: Duration = Duration::from_secs(20);
 /// The least time between two polls that bring nothing new.
 const POLL_PAUSE: Duration = Duration::from_millis(100);
 
@@ -95,7 +95,8 @@ impl Client {
 
     /// Waits until a batch is published or failed, for as long as the cluster keeps answering.
     pub async fn outcome(&self, batch_id: u64) -> Result<Batch, Error> {
-        let request = Request::long_poll(&format!("v1/batches/{batch_id}?wait={}", POLL.as_secs()), POLL);
+        let request =
+            Request::long_poll(&format!("v1/batches/{batch_id}?wait={}", POLL_TIME_MAX.as_secs()), POLL_TIME_MAX);
         loop {
             let batch: Batch = serde_json::from_slice(&self.race(&request).await?.body)?;
             if batch.state.is_final() {
@@ -135,7 +136,7 @@ impl Client {
     /// The coordinators that do not answer a liveness check.
     pub async fn unreachable(&self) -> Vec<Url> {
         let request = Request::get("healthz");
-        let check = async |k: usize| match tokio::time::timeout(LIVENESS_TIMEOUT, self.attempt(k, &request)).await {
+        let check = async |k: usize| match tokio::time::timeout(LIVENESS_TIME_MAX, self.attempt(k, &request)).await {
             Ok((_, Ok(_))) => None,
             _ => Some(self.urls[k].clone()),
         };
@@ -162,7 +163,7 @@ fn http_client(ca_pem: Option<&[u8]>) -> Result<reqwest::Client, Error> {
     // This fails only if the program has already chosen a provider, which serves as well.
     #[expect(deprecated, reason = "ring lacks post-quantum key exchange, but builds with only a C compiler")]
     let _ = rustls::crypto::ring::default_provider().install_default();
-    let builder = || reqwest::Client::builder().no_proxy().connect_timeout(CONNECT_TIMEOUT);
+    let builder = || reqwest::Client::builder().no_proxy().connect_timeout(CONNECT_TIME_MAX);
     let client = match ca_pem {
         Some(pem) => reqwest::Certificate::from_pem_bundle(pem).and_then(|ca| builder().tls_certs_only(ca).build()),
         // A machine with no authorities installed can still speak plain HTTP.

@@ -36,9 +36,9 @@ async fn serve(node: Arc<Node>, listener: TcpListener, acceptor: Acceptor, other
     // Every worker dials at once when a coordinator starts.
     let mut lobby = Lobby::new(listener, node.config.workers_expected as usize);
     loop {
-        let (stream, peer, seat) = lobby.next().await;
+        let (stream, peer, ticket) = lobby.next().await;
         let (node, acceptor, forwarded) = (node.clone(), acceptor.clone(), forwarded.clone());
-        let handshake = others.spawn(async move { seat.unless_evicted(acceptor.accept(stream)).await });
+        let handshake = others.spawn(async move { ticket.unless_evicted(acceptor.accept(stream)).await });
         let others = others.clone();
         tokio::spawn(async move {
             match handshake.await.ok().flatten() {

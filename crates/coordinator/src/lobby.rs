@@ -11,35 +11,35 @@ use std::time::Duration;
 use tokio::net::{TcpListener, TcpStream};
 use tokio_util::sync::CancellationToken;
 
-/// Seats besides those for the callers that are expected all at once.
-const SEATS_EXTRA: usize = 512;
+/// Tickets besides those for the callers that are expected all at once.
+const TICKETS_EXTRA: usize = 512;
 const ACCEPT_RETRY_PAUSE: Duration = Duration::from_millis(50);
 
-type Seats = Arc<Mutex<BTreeMap<u64, CancellationToken>>>;
+type Tickets = Arc<Mutex<BTreeMap<u64, CancellationToken>>>;
 
 pub(crate) struct Lobby {
     listener: TcpListener,
-    seats: Seats,
-    seats_max: usize,
+    tickets: Tickets,
+    tickets_max: usize,
     arrivals: u64,
 }
 
 /// One connection's place in the lobby.
-pub(crate) struct Seat {
-    seats: Seats,
+pub(crate) struct Ticket {
+    tickets: Tickets,
     number: u64,
     evicted: CancellationToken,
 }
 
 impl Lobby {
     pub fn new(listener: TcpListener, callers_expected: usize) -> Self {
-        Lobby { listener, seats: Seats::default(), seats_max: callers_expected + SEATS_EXTRA, arrivals: 0 }
+        Lobby { listener, tickets: Tickets::default(), tickets_max: callers_expected + TICKETS_EXTRA, arrivals: 0 }
     }
 
-    pub async fn next(&mut self) -> (TcpStream, SocketAddr, Seat) {
+    pub async fn next(&mut self) -> (TcpStream, SocketAddr, Ticket) {
         loop {
             match self.listener.accept().await {
-                Ok((stream, peer)) => return (stream, peer, self.seat()),
+                Ok((stream, peer)) => return (stream, peer, self.issue_ticket()),
                 Err(error) => {
                     // Most likely out of file descriptors, and a stranger may be holding them.
                     tracing::warn!(%error, "cannot accept a connection");
@@ -50,40 +50,40 @@ impl Lobby {
         }
     }
 
-    fn seat(&mut self) -> Seat {
-        self.evict_down_to(|_| self.seats_max - 1);
+    fn issue_ticket(&mut self) -> Ticket {
+        self.evict_down_to(|_| self.tickets_max - 1);
         self.arrivals += 1;
-        let seat = Seat { seats: self.seats.clone(), number: self.arrivals, evicted: CancellationToken::new() };
-        lock(&self.seats).insert(seat.number, seat.evicted.clone());
-        seat
+        let ticket = Ticket { tickets: self.tickets.clone(), number: self.arrivals, evicted: CancellationToken::new() };
+        lock(&self.tickets).insert(ticket.number, ticket.evicted.clone());
+        ticket
     }
 
     fn evict_down_to(&self, limit: impl FnOnce(usize) -> usize) {
-        let mut seats = lock(&self.seats);
-        for _ in limit(seats.len())..seats.len() {
-            seats.pop_first().inspect(|(_, evicted)| evicted.cancel());
+        let mut tickets = lock(&self.tickets);
+        for _ in limit(tickets.len())..tickets.len() {
+            tickets.pop_first().inspect(|(_, evicted)| evicted.cancel());
         }
     }
 }
 
-impl Seat {
-    /// Runs `work`, unless the seat is needed for a newcomer first.
+impl Ticket {
+    /// Runs `work`, unless the connection is evicted first.
     pub async fn unless_evicted<T>(&self, work: impl Future<Output = T>) -> Option<T> {
         self.evicted.run_until_cancelled(work).await
     }
 
-    /// Gives up the seat. The connection can no longer be evicted.
+    /// Leaves the lobby. The connection can no longer be evicted.
     pub fn leave(&self) {
-        lock(&self.seats).remove(&self.number);
+        lock(&self.tickets).remove(&self.number);
     }
 }
 
-impl Drop for Seat {
+impl Drop for Ticket {
     fn drop(&mut self) {
         self.leave();
     }
 }
 
-fn lock(seats: &Seats) -> std::sync::MutexGuard<'_, BTreeMap<u64, CancellationToken>> {
-    seats.lock().expect("no holder of the lock panics")
+fn lock(tickets: &Tickets) -> std::sync::MutexGuard<'_, BTreeMap<u64, CancellationToken>> {
+    tickets.lock().expect("no holder of the lock panics")
 }

@@ -79,7 +79,7 @@ impl Node {
     /// Leads whenever the ledger lets it. `address` is where standbys forward to.
     pub async fn campaign(self: Arc<Self>, address: String) {
         loop {
-            let is_cut_off = self.reach.judge(self.config.workers_needed);
+            let is_cut_off = self.reach.cut_off_test(self.config.workers_needed);
             let term = self.ledger.campaign_against(&self.name, &address, is_cut_off).await;
             let progress = match self.ledger.progress().await {
                 Ok(progress) => progress,

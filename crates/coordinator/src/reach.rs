@@ -31,8 +31,8 @@ impl Reach {
         Counted { reach: self, is_led: false }
     }
 
-    /// Says of a leader whether it has for some time had too few workers, while this coordinator would have enough.
-    pub fn judge(&self, needed: u32) -> impl FnMut(&Leader) -> bool {
+    /// A test to repeat on the leader: has it had too few workers for some time, while this coordinator has enough?
+    pub fn cut_off_test(&self, needed: u32) -> impl FnMut(&Leader) -> bool {
         let mut suspect: Option<(u64, Instant)> = None;
         move |leader| {
             let is_short = self.led.load(Relaxed) < needed && needed <= self.linked.load(Relaxed);

@@ -14,7 +14,7 @@ use crate::plan::{Order, Report, Round, State};
 use crate::{Cluster, Error, MEMBERS};
 
 const POLL_PERIOD: Duration = Duration::from_millis(100);
-const WAIT_MAX: Duration = Duration::from_secs(120);
+const WAIT_TIME_MAX: Duration = Duration::from_secs(120);
 
 /// How one member is.
 #[derive(Clone, Debug)]
@@ -93,7 +93,7 @@ async fn give(peers: &Peers, order: Order) {
 }
 
 async fn wait(peers: &Peers, work: impl Future<Output = ()>) -> Result<(), Error> {
-    match timeout(WAIT_MAX, work).await {
+    match timeout(WAIT_TIME_MAX, work).await {
         Ok(()) => Ok(()),
         Err(_) => Err(Error::NotWorking(describe(peers).await)),
     }

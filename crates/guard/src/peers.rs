@@ -25,7 +25,7 @@ use crate::{Error, MEMBERS};
 const PROTOCOL: &[u8] = b"tutti-guard/1";
 const MESSAGE_BYTES_MAX: u64 = 16 << 10;
 /// The time for one exchange with a guard, or one probe of etcd.
-const DEADLINE: Duration = Duration::from_secs(3);
+const CALL_TIME_MAX: Duration = Duration::from_secs(3);
 /// Past this the oldest connection is dropped, so that idle strangers cannot keep a guard from being heard.
 const CONNECTIONS_MAX: usize = 256;
 
@@ -44,11 +44,11 @@ impl Peers {
 
     /// Whether the etcd at `place` is a voter that can commit now.
     pub async fn works(&self, place: usize) -> bool {
-        let probe = || self.etcd[place].call(barrier(), DEADLINE);
+        let probe = || self.etcd[place].call(barrier(), CALL_TIME_MAX);
         // A probe that was passed to a leader just dead is never answered, so a second follows it.
         tokio::select! {
             answer = probe() => answer.is_ok(),
-            Ok(_) = sleep(DEADLINE / 3).then(|()| probe()) => true,
+            Ok(_) = sleep(CALL_TIME_MAX / 3).then(|()| probe()) => true,
         }
     }
 
@@ -68,7 +68,7 @@ impl Peers {
             send(&mut stream, &order).await?;
             receive::<Report>(&mut stream).await
         };
-        let report = timeout(DEADLINE, exchange).await??;
+        let report = timeout(CALL_TIME_MAX, exchange).await??;
         let is_ours = report.place == place && report.members == self.members;
         is_ours.then_some(report).ok_or_else(|| io::Error::other("it was given other --members, or the wrong --member"))
     }
@@ -88,7 +88,7 @@ pub async fn serve(
         };
         let (tls, answer) = (tls.clone(), answer.clone());
         connections.retain(|connection| !connection.is_finished());
-        connections.push_back(tokio::spawn(timeout(DEADLINE, async move {
+        connections.push_back(tokio::spawn(timeout(CALL_TIME_MAX, async move {
             socket.set_nodelay(true)?;
             let mut stream = tls.accept(socket).await?;
             let report = answer(receive(&mut stream).await?);

@@ -12,7 +12,7 @@ use crate::disk::{self, Disk};
 use crate::peers::Peers;
 use crate::{Error, MEMBERS};
 
-const DEADLINE: Duration = Duration::from_secs(3);
+const CALL_TIME_MAX: Duration = Duration::from_secs(3);
 const POLL_PERIOD: Duration = Duration::from_millis(200);
 
 /// The two places that are not `me`.
@@ -33,16 +33,17 @@ pub async fn enrol(peers: &Peers, me: usize) -> Result<u64, Error> {
     let etcd = &peers.etcd[others(me)[0]];
     let theirs = others(me).map(|place| peers.members[place].peer_url());
     // Ours is whichever is not theirs, so that a replacement machine may have a new address.
-    let members = etcd.call(MemberList {}, DEADLINE).await?.members;
+    let members = etcd.call(MemberList {}, CALL_TIME_MAX).await?.members;
     let (theirs, ours): (Vec<Member>, _) =
         members.into_iter().partition(|member| member.peer_urls.iter().any(|url| theirs.contains(url)));
     if theirs.iter().filter(|member| !member.is_learner).count() != 2 {
         return Err(Error::StartOver("etcd knows the other two by other addresses; check --members"));
     }
     for member in ours {
-        etcd.call(MemberRemove { id: member.id }, DEADLINE).await?;
+        etcd.call(MemberRemove { id: member.id }, CALL_TIME_MAX).await?;
     }
-    let add = || etcd.call(MemberAdd { peer_urls: vec![peers.members[me].peer_url()], is_learner: true }, DEADLINE);
+    let add =
+        || etcd.call(MemberAdd { peer_urls: vec![peers.members[me].peer_url()], is_learner: true }, CALL_TIME_MAX);
     let mut added = add().await;
     if added.is_err() {
         // etcd makes an id from the address and the second, and refuses one that it has just removed.
@@ -65,8 +66,8 @@ pub async fn promote(peers: &Peers, me: usize, id: u64, dir: &Path) {
         let etcd = &peers.etcd[place];
         // If an earlier answer was lost, only the list shows that it worked.
         let votes = |list: MemberListAnswer| list.members.iter().any(|member| member.id == id && !member.is_learner);
-        if etcd.call(MemberPromote { id }, DEADLINE).await.is_ok()
-            || etcd.call(MemberList {}, DEADLINE).await.is_ok_and(votes)
+        if etcd.call(MemberPromote { id }, CALL_TIME_MAX).await.is_ok()
+            || etcd.call(MemberList {}, CALL_TIME_MAX).await.is_ok_and(votes)
         {
             return;
         }

@@ -8,7 +8,7 @@ use tutti_ledger::etcd::messages::{Alarm, Compact, Defragment, MemberList, MoveL
 use tutti_ledger::etcd::{CallError, Client};
 
 const PERIOD: Duration = Duration::from_secs(1);
-const DEADLINE: Duration = Duration::from_secs(10);
+const CALL_TIME_MAX: Duration = Duration::from_secs(10);
 /// Defragmenting stops the member while it copies what is in use. So it waits for a large file with little in it.
 const DEFRAGMENT_BYTES_MIN: u64 = 512 << 20;
 const DEFRAGMENT_IN_USE_BYTES_MAX: u64 = 32 << 20;
@@ -25,20 +25,20 @@ pub async fn keep(etcd: &Client, quota_bytes: u64) -> Infallible {
 }
 
 async fn tidy(etcd: &Client, quota_bytes: u64, compacted: &mut i64) -> Result<(), CallError> {
-    let status = etcd.call(Status {}, DEADLINE).await?;
+    let status = etcd.call(Status {}, CALL_TIME_MAX).await?;
     // The ledger never reads the past, so deleted bodies can go at once. Compaction is replicated: one member asks.
     if status.is_leader() && status.header.revision > *compacted {
         *compacted = status.header.revision;
-        etcd.call(Compact { revision: *compacted }, DEADLINE).await?;
+        etcd.call(Compact { revision: *compacted }, CALL_TIME_MAX).await?;
     }
     let is_alarmed = status.errors.iter().any(|error| error.contains("NOSPACE"));
     let roomy_bytes = quota_bytes / 4 * 3;
     let is_hollow = status.db_size > DEFRAGMENT_BYTES_MIN && status.db_size_in_use < DEFRAGMENT_IN_USE_BYTES_MAX;
     if is_hollow || (is_alarmed && status.db_size > roomy_bytes && status.db_size_in_use < roomy_bytes) {
-        etcd.call(Defragment {}, DEADLINE).await?;
+        etcd.call(Defragment {}, CALL_TIME_MAX).await?;
     } else if is_alarmed && status.db_size <= roomy_bytes {
         // An alarm outlives the member that raised it, so lift them all. A member that is still full raises it again.
-        let alarm = |action, member_id| etcd.call(Alarm { action, member_id, alarm: Alarm::NOSPACE }, DEADLINE);
+        let alarm = |action, member_id| etcd.call(Alarm { action, member_id, alarm: Alarm::NOSPACE }, CALL_TIME_MAX);
         for raised in alarm(Alarm::GET, 0).await?.alarms {
             alarm(Alarm::DEACTIVATE, raised.member_id).await?;
         }

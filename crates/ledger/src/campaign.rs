@@ -37,16 +37,16 @@ impl Ledger {
         self.campaign_against(name, address, |_| false).await
     }
 
-    /// As [`Ledger::campaign`], but takes the seat from a live leader too, once `is_useless` says so of it.
+    /// As [`Ledger::campaign`], but takes the seat from a live leader too, once `should_replace` says so.
     pub async fn campaign_against(
         &self,
         name: &str,
         address: &str,
-        mut is_useless: impl FnMut(&Leader) -> bool,
+        mut should_replace: impl FnMut(&Leader) -> bool,
     ) -> Term {
         let mut watch = Watch { seat: None, beat: None, since: Instant::now(), looked: Instant::now(), looks: 0 };
         loop {
-            match self.look(name, address, &mut watch, &mut is_useless).await {
+            match self.look(name, address, &mut watch, &mut should_replace).await {
                 Ok(Some(term)) => return term,
                 Ok(None) => {}
                 Err(error) => {
@@ -64,7 +64,7 @@ impl Ledger {
         name: &str,
         address: &str,
         watch: &mut Watch,
-        is_useless: &mut impl FnMut(&Leader) -> bool,
+        should_replace: &mut impl FnMut(&Leader) -> bool,
     ) -> Result<Option<Term>, Error> {
         let mut entries: BTreeMap<_, _> = self.read_all(SEAT.into()..only(BEAT).end).await?.into_iter().collect();
         let (seat, beat) = (entries.remove(SEAT), entries.remove(BEAT));
@@ -73,7 +73,7 @@ impl Ledger {
         }
         (watch.looked, watch.looks) = (Instant::now(), watch.looks.saturating_add(1));
         let seat = watch.seat.as_ref().map_or(Ok(Seat::Vacant { epoch: 0 }), |bytes| decode(SEAT, bytes))?;
-        if !self.is_free(&seat, name, watch) && !matches!(&seat, Seat::Held(leader) if is_useless(leader)) {
+        if !self.is_free(&seat, name, watch) && !matches!(&seat, Seat::Held(leader) if should_replace(leader)) {
             return Ok(None);
         }
         self.progress().await?; // Nobody may lead a ledger that waits to be restored.

@@ -15,7 +15,7 @@ use tutti_payments::{self as payments, PaymentField, Payments, State};
 use crate::{Catalog, Circuits, CurveName, Request, Traffic};
 
 /// Made-up traffic has this many accounts for each payment in a batch: a million for 40,000.
-const ACCOUNTS_A_PAYMENT: u32 = 25;
+const ACCOUNTS_PER_PAYMENT: u32 = 25;
 const ACCOUNTS_MIN: u32 = 1000;
 const SLICES_MAX: u32 = 1 << 20;
 
@@ -131,10 +131,11 @@ fn next_payments<F: PaymentField>(circuit: &Payments<F>, state_file: &Path, traf
     let (capacity, count) = (circuit.capacity(), fill.unwrap_or(circuit.capacity()));
     ensure!(count <= capacity, "a batch holds at most {capacity} payments; lower --fill");
     ensure!(flaw.is_none_or(|(index, _)| index < count), "--flaw must name one of the {count} payments, from 0");
-    let accounts_default = capacity.saturating_mul(ACCOUNTS_A_PAYMENT).max(ACCOUNTS_MIN);
-    let mut state = match state_file.exists() {
-        true => State::load(state_file)?,
-        false => State::for_tests(accounts.unwrap_or(accounts_default), circuit.chain_id()),
+    let accounts_default = capacity.saturating_mul(ACCOUNTS_PER_PAYMENT).max(ACCOUNTS_MIN);
+    let mut state = if state_file.exists() {
+        State::load(state_file)?
+    } else {
+        State::for_tests(accounts.unwrap_or(accounts_default), circuit.chain_id())
     };
     let held = state.accounts().len();
     ensure!(

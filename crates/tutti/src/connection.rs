@@ -40,9 +40,10 @@ pub const PATIENTLY: Duration = Duration::from_secs(600);
 impl Connection {
     /// A client that keeps trying for `patience`, unless --timeout says otherwise.
     pub fn client(&self, patience: Duration) -> Result<Client> {
-        let client = match self.url.is_empty() {
-            true => Description::read(&self.dir.clone().unwrap_or_else(|| ".".into()))?.client()?,
-            false => client(self.url.clone(), &self.token()?, self.ca.as_ref())?,
+        let client = if self.url.is_empty() {
+            Description::read(&self.dir.clone().unwrap_or_else(|| ".".into()))?.client()?
+        } else {
+            client(self.url.clone(), &self.token()?, self.ca.as_ref())?
         };
         Ok(client.with_patience(self.timeout.map_or(patience, |seconds| Duration::from_secs(seconds.into()))))
     }

@@ -17,9 +17,10 @@ pub fn bar(what: &str, steps: u64) -> ProgressBar {
 fn start(what: &str, template: &str) -> ProgressBar {
     let style = ProgressStyle::with_template(template).expect("the template is ours").progress_chars("━╸─");
     let bar = ProgressBar::no_length().with_style(style).with_prefix(what.to_owned());
-    match bar.is_hidden() {
-        true => eprintln!("{what}…"),
-        false => bar.enable_steady_tick(Duration::from_millis(100)),
+    if bar.is_hidden() {
+        eprintln!("{what}…")
+    } else {
+        bar.enable_steady_tick(Duration::from_millis(100))
     }
     bar.with_finish(ProgressFinish::AndClear)
 }

@@ -62,9 +62,12 @@ fn has_flag(command: &Command, flag: &str) -> bool {
 }
 
 fn with_default(command: Command, flag: &str, values: &[String]) -> Command {
-    let set = |arg: Arg| match arg.get_long() == Some(flag) {
-        true => arg.required(false).default_values(values.to_vec()).hide_default_value(true),
-        false => arg,
+    let set = |arg: Arg| {
+        if arg.get_long() == Some(flag) {
+            arg.required(false).default_values(values.to_vec()).hide_default_value(true)
+        } else {
+            arg
+        }
     };
     command.mut_args(set).mut_subcommands(|subcommand| with_default(subcommand, flag, values))
 }

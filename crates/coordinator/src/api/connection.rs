@@ -16,7 +16,7 @@ use tokio_rustls::{TlsAcceptor, rustls::ServerConfig};
 use tower::ServiceExt;
 
 use super::Problem;
-use crate::lobby::{Lobby, Seat};
+use crate::lobby::{Lobby, Ticket};
 use crate::node::Node;
 
 /// How long a connection may sit without a whole request's head.
@@ -24,7 +24,7 @@ const IDLE_TIME_MAX: Duration = Duration::from_secs(120);
 const BUFFER_BYTES_MAX: usize = 256 << 10;
 /// How long the rest of a refused upload is read and thrown away, so that its sender gets to read the refusal.
 const LINGER_TIME_MAX: Duration = Duration::from_secs(10);
-/// The wait before each answer to a stranger. With the lobby's seats it bounds how many they get in a second.
+/// The wait before each answer to a stranger. With the lobby's size it bounds how many they get in a second.
 const STRANGER_PAUSE: Duration = Duration::from_millis(50);
 
 /// Instead of a response: close the connection, as if this coordinator had died.
@@ -44,11 +44,11 @@ pub(crate) async fn serve(node: Arc<Node>, listener: TcpListener, token: String,
     let (routes, token, tls) = (super::routes(node), blake3::hash(token.as_bytes()), tls.map(TlsAcceptor::from));
     let mut lobby = Lobby::new(listener, 0);
     loop {
-        let (stream, _, seat) = lobby.next().await;
+        let (stream, _, ticket) = lobby.next().await;
         let (routes, tls) = (routes.clone(), tls.clone());
         tokio::spawn(async move {
             let _ = stream.set_nodelay(true);
-            let is_known = |request: &_| shows_token(request, token, &seat);
+            let is_known = |request: &_| shows_token(request, token, &ticket);
             let session = async {
                 match tls {
                     None => speak_http(stream, routes, is_known).await,
@@ -59,7 +59,7 @@ pub(crate) async fn serve(node: Arc<Node>, listener: TcpListener, token: String,
                     }
                 }
             };
-            seat.unless_evicted(session).await;
+            ticket.unless_evicted(session).await;
         });
     }
 }
@@ -93,14 +93,14 @@ async fn speak_http(
 }
 
 /// Whether a request has the right token, which also takes its connection out of the lobby.
-fn shows_token(request: &Request<Incoming>, token: blake3::Hash, seat: &Seat) -> bool {
+fn shows_token(request: &Request<Incoming>, token: blake3::Hash, ticket: &Ticket) -> bool {
     let shown = request.headers().get(header::AUTHORIZATION).and_then(|value| value.to_str().ok()?.split_once(' '));
     // Hashes compare in constant time.
     let is_right = shown.is_some_and(|(scheme, shown)| {
         scheme.eq_ignore_ascii_case("bearer") && blake3::hash(shown.as_bytes()) == token
     });
     if is_right {
-        seat.leave();
+        ticket.leave();
     }
     is_right
 }

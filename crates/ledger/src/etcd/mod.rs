@@ -14,10 +14,10 @@ use tonic::transport::{Certificate, Channel, ClientTlsConfig, Endpoint};
 
 use crate::credentials::{self, Identity, MEMBER_NAME};
 
-const CONNECT_TIMEOUT: Duration = Duration::from_secs(2);
+const CONNECT_TIME_MAX: Duration = Duration::from_secs(2);
 /// After a partition TCP may wait minutes to try again. Pings give up on such a connection, and a new one is made.
 const PING_PERIOD: Duration = Duration::from_secs(2);
-const PING_TIMEOUT: Duration = Duration::from_secs(3);
+const PING_TIME_MAX: Duration = Duration::from_secs(3);
 /// A page of the largest outcomes.
 const ANSWER_BYTES_MAX: usize = 80 << 20;
 
@@ -32,12 +32,12 @@ impl Client {
             .domain_name(MEMBER_NAME)
             .ca_certificate(Certificate::from_pem(&identity.authority))
             .identity(tonic::transport::Identity::from_pem(&identity.certificate, &identity.key))
-            .timeout(CONNECT_TIMEOUT);
+            .timeout(CONNECT_TIME_MAX);
         let endpoint = Endpoint::from_shared(member.client_url())?
             .tls_config(tls)?
-            .connect_timeout(CONNECT_TIMEOUT)
+            .connect_timeout(CONNECT_TIME_MAX)
             .http2_keep_alive_interval(PING_PERIOD)
-            .keep_alive_timeout(PING_TIMEOUT);
+            .keep_alive_timeout(PING_TIME_MAX);
         Ok(Self(endpoint.connect_lazy()))
     }
 

@@ -16,7 +16,7 @@ use crate::credentials::{self, Identity};
 use crate::etcd::messages::{self, Compare, DeleteRange, Operation, Put, Status, Txn, TxnAnswer};
 use crate::etcd::{Address, CallError, Client, barrier};
 
-const CALL_DEADLINE: Duration = Duration::from_secs(10);
+const CALL_TIME_MAX: Duration = Duration::from_secs(10);
 /// A transaction larger than this takes the bulk lane.
 const SMALL_BYTES_MAX: usize = 32 << 10;
 /// The most copies of one call. They are evenly spaced, so that one arrives soon after an election, whenever that ends.
@@ -56,7 +56,7 @@ impl EtcdStore {
         let first = self.favourite.load(Relaxed);
         let attempt = |copy: usize| {
             let (member, txn) = ((first + copy) % lane.clients.len(), txn.clone());
-            async move { (member, lane.clients[member].call(txn, CALL_DEADLINE).await) }
+            async move { (member, lane.clients[member].call(txn, CALL_TIME_MAX).await) }
         };
         let mut attempts = FuturesUnordered::new();
         let mut why = String::from("no member answers");

@@ -18,7 +18,7 @@ use crate::{Circuits, Request, Traffic, logs, progress};
 const FAULTS: [Fault; 4] = [Fault::Calm, Fault::Calm, Fault::Calm, Fault::Kill];
 const SLICES_MAX: u32 = 16;
 const ROUNDS: [&str; 5] = ["wires", "product", "quotient", "values", "opening"];
-const WATCH_POLL: Duration = Duration::from_millis(40);
+const WATCH_POLL_PERIOD: Duration = Duration::from_millis(40);
 
 pub async fn run(logs: &logs::Options, circuits: &Arc<dyn Circuits>) -> Result<()> {
     let cores = std::thread::available_parallelism()?.get() as u32;
@@ -90,7 +90,7 @@ async fn watch(client: &Client, slices: u32) -> std::convert::Infallible {
                 eprintln!("        … {title}");
             }
         }
-        tokio::time::sleep(WATCH_POLL).await;
+        tokio::time::sleep(WATCH_POLL_PERIOD).await;
     }
 }
 

@@ -108,9 +108,10 @@ async fn status(cluster: &Cluster) -> Result<()> {
 
 impl Location {
     fn open(&self) -> Result<Ledger> {
-        Ok(match self.members.is_empty() {
-            true => Ledger::embedded(self.data_dir.as_ref().context("give --members, or --data-dir")?)?,
-            false => Ledger::etcd(&self.members, self.credentials.as_ref().context("--members needs --credentials")?)?,
+        Ok(if self.members.is_empty() {
+            Ledger::embedded(self.data_dir.as_ref().context("give --members, or --data-dir")?)?
+        } else {
+            Ledger::etcd(&self.members, self.credentials.as_ref().context("--members needs --credentials")?)?
         })
     }
 }

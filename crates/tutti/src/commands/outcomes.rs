@@ -7,7 +7,7 @@ use tutti_client::{Client, Error};
 
 use crate::connection::{BRIEFLY, Connection, PATIENTLY};
 
-const IDLE_POLL: std::time::Duration = std::time::Duration::from_millis(250);
+const IDLE_POLL_PERIOD: std::time::Duration = std::time::Duration::from_millis(250);
 
 #[derive(clap::Args)]
 pub struct Options {
@@ -42,7 +42,7 @@ impl Options {
 
 async fn wait_for(client: &Client, batch_id: u64) -> Result<()> {
     match client.outcome(batch_id).await {
-        Err(Error::Rejected { status: 404, .. }) => tokio::time::sleep(IDLE_POLL).await,
+        Err(Error::Rejected { status: 404, .. }) => tokio::time::sleep(IDLE_POLL_PERIOD).await,
         outcome => drop(outcome?),
     }
     Ok(())

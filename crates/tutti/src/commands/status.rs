@@ -33,9 +33,10 @@ impl Options {
         }
         let down = client.unreachable().await;
         status.problems.extend(down.iter().map(|url| format!("the coordinator at {url} does not answer: restart it")));
-        match self.json {
-            true => println!("{}", serde_json::to_string_pretty(&status)?),
-            false => print(&status),
+        if self.json {
+            println!("{}", serde_json::to_string_pretty(&status)?)
+        } else {
+            print(&status)
         }
         Ok(if status.admitting { ExitCode::SUCCESS } else { ExitCode::FAILURE })
     }

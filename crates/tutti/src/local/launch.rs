@@ -15,7 +15,7 @@ use crate::{Circuits, Request, files};
 
 const FILE: &str = "launch.json";
 /// A coordinator's two, and the three of the ledger member beside it.
-const PORTS_A_COORDINATOR: usize = 5;
+const PORTS_PER_COORDINATOR: usize = 5;
 
 #[derive(Serialize, Deserialize)]
 pub struct Launch {
@@ -27,7 +27,7 @@ pub struct Launch {
     /// Whether etcd's cluster was made. It is made just once: empty disks may be a loss, and ids must not start again.
     pub ledger_made: bool,
     /// One set for each coordinator.
-    pub ports: Vec<[u16; PORTS_A_COORDINATOR]>,
+    pub ports: Vec<[u16; PORTS_PER_COORDINATOR]>,
 }
 
 impl Launch {
@@ -40,7 +40,7 @@ impl Launch {
                 has_circuit_flags: false,
                 workers: None,
                 ledger_made: false,
-                ports: vec![[0; PORTS_A_COORDINATOR]; options.coordinators.unwrap_or(1)],
+                ports: vec![[0; PORTS_PER_COORDINATOR]; options.coordinators.unwrap_or(1)],
             },
         };
         let coordinators = earlier.ports.len();
@@ -67,7 +67,7 @@ impl Launch {
             has_circuit_flags: options.circuit != Request::default(),
             workers: options.workers.or(earlier.workers),
             ledger_made: earlier.ledger_made,
-            ports: held.chunks(PORTS_A_COORDINATOR).map(|set| std::array::from_fn(|k| set[k].number)).collect(),
+            ports: held.chunks(PORTS_PER_COORDINATOR).map(|set| std::array::from_fn(|k| set[k].number)).collect(),
         };
         Ok((launch, held))
     }
@@ -88,7 +88,7 @@ impl Launch {
 
     /// The members of the replicated ledger, or none if it is embedded.
     pub fn members(&self) -> Vec<Address> {
-        let member = |&[.., client_port, peer_port, guard_port]: &[u16; PORTS_A_COORDINATOR]| Address {
+        let member = |&[.., client_port, peer_port, guard_port]: &[u16; PORTS_PER_COORDINATOR]| Address {
             host: "127.0.0.1".into(),
             client_port,
             peer_port,

@@ -35,7 +35,7 @@ use crate::{Circuits, Request, credentials, files, logs, progress};
 pub const KEYS: &str = "keys";
 /// The credentials, inside the cluster's folder.
 pub const CREDENTIALS: &str = "credentials";
-const READY_POLL: Duration = Duration::from_millis(50);
+const READY_POLL_PERIOD: Duration = Duration::from_millis(50);
 
 #[derive(Clone, Debug, Default, clap::Args)]
 #[group(id = "local")]
@@ -141,7 +141,7 @@ impl Cluster {
                 Some(hindrance) => tell(hindrance),
                 None => break,
             }
-            tokio::time::sleep(READY_POLL).await;
+            tokio::time::sleep(READY_POLL_PERIOD).await;
         }
         files::publish_json(&self.dir.join(description::FILE), &self.description)
     }
