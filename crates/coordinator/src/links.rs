@@ -18,7 +18,7 @@ use crate::leader::{Follower, Leader};
 use crate::lobby::Lobby;
 use crate::node::Node;
 
-/// Orders that may wait for one worker, for each slice that it may serve, and besides.
+/// A worker's queue holds this many orders for each slice that it may serve, and `ORDERS_EXTRA_MAX` more.
 const ORDERS_PER_SLICE_MAX: usize = 64;
 const ORDERS_EXTRA_MAX: usize = 1024;
 const ORDERS_PER_WRITE_MAX: usize = 64;

@@ -11,7 +11,7 @@ use std::time::Duration;
 use tokio::net::{TcpListener, TcpStream};
 use tokio_util::sync::CancellationToken;
 
-/// Tickets besides those for the callers that are expected all at once.
+/// Room in the lobby, on top of that for the callers that are expected all at once.
 const TICKETS_EXTRA: usize = 512;
 const ACCEPT_RETRY_PAUSE: Duration = Duration::from_millis(50);
 

@@ -74,7 +74,7 @@ pub async fn status(cluster: &Cluster) -> Result<Vec<MemberStatus>, Error> {
     Ok(survey(&connect(cluster)?).await)
 }
 
-/// Asks as [`status`] does, again after each `period`, for ever. It keeps its connections, since a handshake is dear.
+/// Asks as [`status`] does, again after each `period`, for ever. It keeps its connections, to save handshakes.
 pub async fn watch(cluster: &Cluster, period: Duration, mut hear: impl FnMut(Vec<MemberStatus>)) -> Result<(), Error> {
     let peers = connect(cluster)?;
     loop {

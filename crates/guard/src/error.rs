@@ -1,3 +1,5 @@
+//! The guard's errors.
+
 use std::io;
 use std::path::PathBuf;
 use std::process::ExitStatus;

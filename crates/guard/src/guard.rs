@@ -1,4 +1,4 @@
-//! A guard's life is a row of sessions. In each it stops, finds a safe way in, and runs etcd for as long as that works.
+//! The guard's main loop. Each pass is a session: with etcd stopped, find a safe way in, then run etcd while it works.
 
 use std::convert::Infallible;
 use std::net::SocketAddr;
@@ -31,7 +31,7 @@ pub async fn run(options: Options) -> Result<(), Error> {
     run_until(options, tutti_wire::host::interruption()?).await
 }
 
-/// Runs one member until `stop` resolves. Only a mistake in the options is an error: the guard outlasts all else.
+/// Runs one member until `stop` resolves. Only a mistake in the options is an error: all else is tried again.
 pub async fn run_until(options: Options, stop: impl Future<Output = ()>) -> Result<(), Error> {
     let guard = Arc::new(Guard::new(options)?);
     let tls = peers::acceptor(&guard.identity).map_err(|error| Error::Tls(error.to_string()))?;
@@ -156,7 +156,7 @@ impl Guard {
         }
     }
 
-    /// Rule 1.
+    /// Rule 1 of the crate's two: joins the working pair as a new member.
     async fn rejoin(&self, etcd: &mut Option<Child>) -> Result<Infallible, Error> {
         tracing::info!("the other two work; joining them as a new member");
         self.report.send_modify(|report| report.state = State::Learning);
@@ -173,7 +173,7 @@ impl Guard {
         self.tend(etcd).await
     }
 
-    /// Rule 2, and the making of a cluster.
+    /// Rule 2: starts as the round says. A new cluster is founded this way too.
     async fn take_part(&self, round: &Round, etcd: &mut Option<Child>) -> Result<Infallible, Error> {
         tracing::info!(plan = ?round.starts, "all three guards agree; starting");
         self.report.send_modify(|report| report.state = State::Voting);

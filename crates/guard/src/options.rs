@@ -1,3 +1,5 @@
+//! The flags of `tutti ledger`.
+
 use std::net::{IpAddr, Ipv4Addr};
 use std::path::PathBuf;
 

@@ -15,15 +15,15 @@ use crate::{Error, Leader, Ledger, Term};
 
 const BEAT_PERIOD: Duration = Duration::from_millis(150);
 const LOOK_PERIOD: Duration = Duration::from_millis(100);
-/// Time alone is no evidence: while the store or this host stalls, the leader cannot beat either. So a standby must also
-/// have seen the same beat this many times, each a chance that the leader had to write.
+/// Time alone is no evidence: while the store or this host stalls, the leader cannot beat either. So a standby must
+/// also have seen the same beat this many times, each a chance that the leader had to write.
 const LOOKS_MIN: u32 = 5;
 
 /// What a standby has seen of the leader.
 struct Watch {
     seat: Option<Bytes>,
     beat: Option<Bytes>,
-    /// When the beat was last seen to be another. If the store was silent since, so may the leader have been.
+    /// The last look that found a different beat. The wait counts from there, so that it overlaps a stall of the store.
     since: Instant,
     looked: Instant,
     looks: u32,

@@ -1,3 +1,5 @@
+//! The ledger's errors.
+
 use crate::store::StoreError;
 
 /// Why the ledger did not do what it was asked.

@@ -7,8 +7,8 @@
 //! - Every write is a compare-and-set on the leader's epoch. Clocks only decide *when* a standby takes over.
 //! - If the fate of a write cannot be learned, the term ends, and the next term reads the truth.
 //!
-//! The logic runs over any [`store::Store`]. It uses no wall clock and no randomness, so a simulator can replay it.
-//! It knows nothing of proofs: bodies and outcomes are opaque bytes.
+//! The logic runs over any [`store::Store`]. It uses no randomness, and only a restore reads the wall clock, so a
+//! simulator can replay it. It knows nothing of proofs: bodies and outcomes are opaque bytes.
 
 mod backup;
 mod campaign;

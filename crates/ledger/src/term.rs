@@ -238,7 +238,7 @@ impl Writer {
             Err(StoreError::Unavailable(why)) => return Err(self.end(Error::Unavailable(why))),
             answer => answer,
         };
-        // No copy can land any more, but one may have. The entry is written by this step alone, so it tells.
+        // No copy of this step can land any more, but one may have. Only this step writes the entry, so look at that.
         if answer != Ok(true) && self.ledger.get(&key).await.map_err(|error| self.end(error))? != Some(value) {
             return Err(if answer.is_err() { Error::Full } else { self.end(Error::Deposed) });
         }

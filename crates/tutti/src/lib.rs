@@ -1,7 +1,8 @@
 //! Tutti's command line, and the launcher of a cluster on one machine.
 //!
-//! It is a library too: a program with a circuit of its own passes its [`Circuits`] to [`main`], and gets every command.
-//! Answers go to stdout, and progress and logs to stderr. Wherever test keys are made or shown, they are called insecure.
+//! It is a library too: a program with a circuit of its own passes its [`Circuits`] to [`main`], and gets every
+//! command. Answers go to stdout, and progress and logs to stderr. Wherever test keys are made or shown, they are
+//! called insecure.
 //!
 //! This crate knows nothing of how a proof is made or scheduled. Beyond starting the daemons, it sees a cluster only as
 //! any client does.

@@ -5,7 +5,7 @@ use serde::{Deserialize, Serialize};
 /// Raised with every change to a message, or to the bytes of a slice's input or challenges.
 pub const PROTOCOL_VERSION: u32 = 1;
 
-/// A worker's introduction. It follows a frame that holds only the version, so that any two versions can part clearly.
+/// A worker's introduction. The version goes first, in a frame of its own, so that any release can read it.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Hello {
     /// The digest of the keys' manifest.

@@ -15,7 +15,7 @@ use tutti_work::SliceId;
 use crate::desk::Desk;
 use crate::fault::{Fault, Saboteur};
 
-/// The leader may well ask for the same piece again, and the two must not spin.
+/// The pause after a failure, so that a leader that asks again at once causes no tight loop.
 const FAILURE_PAUSE: Duration = Duration::from_secs(1);
 
 pub(crate) struct Compute<C: NamedCurve> {
@@ -69,7 +69,7 @@ impl<C: NamedCurve> Compute<C> {
     fn compute(&mut self, Task { run: id, piece, input, challenges }: &Task) -> Finish {
         let run = match self.runs.entry(*id) {
             Entry::Occupied(run) => run.into_mut(),
-            // A circuit may be a rollup's own code. An input that trips it must fail its batch, not each worker in turn.
+            // A circuit may be a rollup's own code. A panic in it must fail the batch, not each worker in turn.
             Entry::Vacant(place) => match catch_unwind(AssertUnwindSafe(|| self.prover.start(id.slice, input))) {
                 Ok(Ok(run)) => place.insert(run),
                 Ok(Err(refusal)) => return Finish::Refused(refusal.to_string()),

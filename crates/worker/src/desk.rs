@@ -123,7 +123,7 @@ impl State {
         let mut reports = Vec::new();
         let result = change(&mut self.agenda, &mut reports);
         if let Some(leader) = &self.leader {
-            // What a dead link loses, the hello on the next one makes good.
+            // Reports on a dead link are lost. The hello on the next link makes up for them.
             reports.into_iter().for_each(|report| drop(leader.outbox.send(Up::Report(report))));
         }
         result

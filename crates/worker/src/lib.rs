@@ -83,7 +83,7 @@ fn start<C: NamedCurve>(
     let pool = |name: &'static str| {
         let (threads, nice) = (options.threads.unwrap_or_default(), options.nice);
         let pool = rayon::ThreadPoolBuilder::new().num_threads(threads).thread_name(move |_| name.into());
-        // On Linux a priority is one thread's, so the network's keeps its own.
+        // Linux sets priorities by thread, so this does not slow the network's thread.
         pool.start_handler(move |_| _ = rustix::process::nice(nice)).build()
     };
     let (compute_pool, fetch_pool) = (pool("prove")?, pool("keys")?);

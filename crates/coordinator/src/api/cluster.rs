@@ -51,7 +51,12 @@ pub(super) async fn status(
         "last_published": progress.last_published,
         "problems": summary.problems,
         "insecure_keys": manifest.is_insecure(),
-        "circuit": {"kind": manifest.circuit, "curve": manifest.curve, "params": manifest.params, "shape": manifest.shape},
+        "circuit": {
+            "kind": manifest.circuit,
+            "curve": manifest.curve,
+            "params": manifest.params,
+            "shape": manifest.shape,
+        },
     })))
 }
 

@@ -90,8 +90,8 @@ fn ends_doubt(answer: &Response, is_later_epoch: bool) -> bool {
     answer.status().is_success() || (is_later_epoch && answer.status() != StatusCode::SERVICE_UNAVAILABLE)
 }
 
-/// Saves an upload only in the term that the standby meant. If a later term took one that was held up on its way, it
-/// could save what that same term has refused, and the client would have been told that nothing was saved.
+/// Saves an upload only in the term that the standby meant. Otherwise a delayed copy could be saved by a later term
+/// that has already refused the upload, after the client was told that nothing was saved.
 async fn save_forwarded(node: &Node, upload: &Upload, headers: &HeaderMap) -> Result<Response, Problem> {
     match forward::route(node).await {
         Ok(Some(Route::Here(leader))) if headers.get(EPOCH) == Some(&leader.term.epoch().into()) => {

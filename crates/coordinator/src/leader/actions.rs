@@ -15,7 +15,7 @@ use crate::node::RETRY_PAUSE;
 use crate::outcome::{self, Stats};
 use crate::proof_system::Statement;
 
-/// A body that cannot be read is an operator's matter, and reading it again is not cheap.
+/// Longer than other pauses, since a body is large and an unreadable one usually needs an operator.
 const LOAD_RETRY_PAUSE: Duration = Duration::from_secs(1);
 
 impl Leader {

@@ -44,7 +44,7 @@ impl Followers {
         self.links.remove(&link).map(|(follower, _)| follower)
     }
 
-    /// Puts all that was written since the last call down to `job`: the total, and the most for one slice served.
+    /// Charges `job` with all the bytes since the last call. Returns their total, and the most for one slice served.
     pub fn settle_bytes(&mut self, job: JobId) -> (u64, u64) {
         let (mut total, mut per_slice_max) = (0, 0);
         for (follower, served) in self.links.values_mut() {

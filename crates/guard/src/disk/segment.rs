@@ -1,6 +1,6 @@
 //! The framing of etcd's write-ahead log.
 //!
-//! A segment is a row of frames, then zeros. A frame is 8 bytes, little-endian, then a record, then padding: the low
+//! A segment is a series of frames, then zeros. A frame is 8 bytes, little-endian, then a record, then padding: the low
 //! 56 bits are the record's length, and the low 3 of the top byte are the padding's.
 
 use std::fs::File;

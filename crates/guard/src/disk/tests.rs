@@ -1,3 +1,5 @@
+//! The reader, on logs and snapshots that are written here by hand.
+
 use std::fs;
 
 use rand::{Rng, SeedableRng};

@@ -1,3 +1,5 @@
+//! Filling a new ledger from a backup's items.
+
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::{SystemTime, UNIX_EPOCH};
 

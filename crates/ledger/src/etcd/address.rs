@@ -1,3 +1,5 @@
+//! A member's address, as the flags give it.
+
 use std::fmt;
 use std::str::FromStr;
 

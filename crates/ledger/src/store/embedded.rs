@@ -1,3 +1,5 @@
+//! The embedded engine: one redb file.
+
 use std::fs::File;
 use std::io::ErrorKind;
 use std::ops::Range;

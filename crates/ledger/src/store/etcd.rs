@@ -1,3 +1,5 @@
+//! The replicated engine: three etcd members.
+
 use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
@@ -72,14 +74,14 @@ impl EtcdStore {
                 Ok(None) | Err(_) => {}
             }
         }
-        // On a slow disk every copy is late. One that has been overtaken by an election never ends, so do not wait long.
+        // On a slow disk every copy is late. But an election leaves a copy unanswered, so do not wait long.
         match timeout(lane.patience * 10, attempts.next()).await {
             Ok(Some((_, Ok(answer)))) => Ok(answer),
             _ => Err(StoreError::Unavailable(why)),
         }
     }
 
-    /// Favours the member that has just answered, until etcd's leader says that it is the leader.
+    /// Favours the member that has just answered, and after any change asks all the members which one leads.
     fn follow_leader(&self, has_moved: bool, answered: usize, raft_term: u64) {
         if has_moved {
             self.favourite.store(answered, Relaxed);

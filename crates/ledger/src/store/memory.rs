@@ -1,3 +1,5 @@
+//! An engine in memory, for tests and the simulator.
+
 use std::collections::BTreeMap;
 use std::ops::Range;
 use std::sync::{Mutex, MutexGuard};

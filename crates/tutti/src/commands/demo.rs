@@ -46,9 +46,8 @@ pub async fn run(logs: &logs::Options, circuits: &Arc<dyn Circuits>) -> Result<(
         last_wait = record.wait();
     }
     cluster.stop().await;
-    println!(
-        "\nRounds are in ms. Each proof is 1,152 bytes, whatever the batch's size.\nFor a cluster that stays, with a dashboard:"
-    );
+    println!("\nRounds are in ms. Each proof is 1,152 bytes, whatever the batch's size.");
+    println!("For a cluster that stays, with a dashboard:");
     println!("  cargo run --release -- up --dir cluster");
     Ok(())
 }

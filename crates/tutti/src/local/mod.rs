@@ -72,7 +72,7 @@ fn one_or_three(text: &str) -> Result<usize, &'static str> {
     text.parse().ok().filter(|count| matches!(count, 1 | 3)).ok_or("choose 1 or 3")
 }
 
-/// A running cluster. Dropping it kills every node: each is built to be killed, so none is asked politely.
+/// A running cluster. Dropping it kills every node with SIGKILL, which they must survive anyway.
 pub struct Cluster {
     pub dir: PathBuf,
     pub keys: Keys,
@@ -131,7 +131,8 @@ impl Cluster {
         Ok(cluster)
     }
 
-    /// Waits until every node works and every worker holds its keys, then writes `cluster.json`. `tell` hears what it waits for.
+    /// Waits until every node works and every worker holds its keys, then writes `cluster.json`.
+    /// Meanwhile `tell` hears what it waits for.
     pub async fn ready(&mut self, tell: impl Fn(String)) -> Result<()> {
         loop {
             if let Some((node, status)) = self.newly_ended().first() {

@@ -17,8 +17,8 @@ const FILES_SPARE: u64 = 128;
 /// By default all workers together get half of the machine's memory, up to this: 64 MiB each for a thousand.
 const WORKERS_MIB_MAX: usize = 64_000;
 
-/// This many workers share their keys' files, and let the coordinators and the ledger go first. Fewer stand for
-/// machines of their own, so that a test can damage the disk of just one.
+/// From this many up, workers share their key files and run at a low priority. Fewer are treated as separate
+/// machines, so that a test can damage the disk of just one.
 const CROWD_MIN: u32 = 64;
 
 /// What a coordinator's first two ports are for.

@@ -9,7 +9,7 @@ use tokio::process::{Child, Command};
 
 use super::Node;
 
-/// Holds the launcher's pid. It is no flag, so that a node's argv can be run by anyone.
+/// Holds the launcher's pid. It is not a flag, so that anyone can run a node's argv again.
 const LAUNCHER_VARIABLE: &str = "TUTTI_LAUNCHER_PID";
 
 /// A child in a process group of its own, so that Ctrl-C reaches only the launcher. Dropping it kills the group.
