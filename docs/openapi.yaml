@@ -46,7 +46,7 @@ paths:
         "422":
           $ref: "#/components/responses/Problem"
           description: The batch is for another circuit, or its key was used for another batch.
-        "429": { $ref: "#/components/responses/Retry", description: The backlog is full. }
+        "429": { $ref: "#/components/responses/Retry", description: "The backlog is full, or too many uploads are under way." }
         "503": { $ref: "#/components/responses/Retry", description: "Too few workers, no leader, or no ledger." }
   /v1/batches/{id}:
     get:

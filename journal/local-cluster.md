@@ -38,8 +38,8 @@ and every coordinator answers, so `cluster.json` means that any one fault is sur
 
 ## Memory
 A worker's own default budget suits a machine to itself. Under `up` each gets an even share of half of the machine, within
-what the prover says that it needs and can use. The total is capped at 56,000 MiB, so that a thousand workers have a budget
-under 64 MiB each on a large machine too.
+what the prover says that it needs and can use. The total is capped at 64,000 MiB, so that a thousand workers have a budget
+of 64 MiB each on a large machine too.
 
 ## Faults in the benchmark
 `tutti bench --fault` picks its victim by the kernel's word on which workers are computing, not by the scheduler's: the
