@@ -113,7 +113,7 @@ pub fn check_stopped(options: &Options) -> Result<(), Error> {
     Ok(())
 }
 
-/// Empties the disk. If that is cut short, the disk reads as damaged or blank, and etcd is not started on it.
+/// Empties the disk. If that is cut short, what is left counts as one more bad disk.
 pub async fn wipe(dir: &Path) -> io::Result<()> {
     // The log goes first, so that it cannot outlive the database that it describes.
     for dir in [&dir.join("member/wal"), dir] {

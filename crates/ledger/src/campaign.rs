@@ -23,7 +23,7 @@ const LOOKS_MIN: u32 = 5;
 struct Watch {
     seat: Option<Bytes>,
     beat: Option<Bytes>,
-    /// The last look that found a different beat. The wait counts from there, so that it overlaps a stall of the store.
+    /// The last look before this beat appeared. The wait counts from there, so that it overlaps a stall of the store.
     since: Instant,
     looked: Instant,
     looks: u32,

@@ -18,9 +18,9 @@ fn start(what: &str, template: &str) -> ProgressBar {
     let style = ProgressStyle::with_template(template).expect("the template is ours").progress_chars("━╸─");
     let bar = ProgressBar::no_length().with_style(style).with_prefix(what.to_owned());
     if bar.is_hidden() {
-        eprintln!("{what}…")
+        eprintln!("{what}…");
     } else {
-        bar.enable_steady_tick(Duration::from_millis(100))
+        bar.enable_steady_tick(Duration::from_millis(100));
     }
     bar.with_finish(ProgressFinish::AndClear)
 }

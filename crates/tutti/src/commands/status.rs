@@ -34,9 +34,9 @@ impl Options {
         let down = client.unreachable().await;
         status.problems.extend(down.iter().map(|url| format!("the coordinator at {url} does not answer: restart it")));
         if self.json {
-            println!("{}", serde_json::to_string_pretty(&status)?)
+            println!("{}", serde_json::to_string_pretty(&status)?);
         } else {
-            print(&status)
+            print(&status);
         }
         Ok(if status.admitting { ExitCode::SUCCESS } else { ExitCode::FAILURE })
     }
