@@ -60,7 +60,7 @@ runs, and they evict each other.
   adds thirteen. Sharing a late slice, the design we thought most of, does nothing there until it may help the merely
   slow, because some slow machine finishes later than the stand-in.
 - **Handing a slice over between rounds** looked free: before the quotient, a faster machine only has to redo the
-  witness. It gained nothing (19.6 / 22.0 s calm against 19.5 / 23.4), since a helper from round 1 already takes the
+  witness. It gained nothing (19.6 / 22.0 s calm against 19.5 / 23.4), since a stand-in from round 1 already takes the
   slice over if it is faster. Built in 162f1e1 and removed in the next commit.
 - A larger ration gains nothing either: 5% and 30% gave the same figures. What runs out is idle holders of the key.
 - **A crowded host.** The first version helped any worker that looked three times slower than its peers, without limit.

@@ -78,7 +78,7 @@ impl Cluster {
     }
 
     /// The first batch has ended: each worker has a new budget of probes, and the next batch's work starts now.
-    pub fn turn_page(&mut self) {
+    pub fn renew_probes(&mut self) {
         self.caution = (self.caution * CAUTION_KEPT).max(1.0);
         for worker in &mut self.workers {
             (worker.probes, worker.has_alarmed, worker.progress_at) = (0, false, self.now);

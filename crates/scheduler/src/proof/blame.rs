@@ -66,7 +66,7 @@ impl Proof {
     }
 
     /// Nobody can take the slice. If that is for want of a second opinion, the coordinator gives its own.
-    pub(super) fn find_no_witness(&mut self, slice: SliceId, cluster: &mut Cluster) {
+    pub(super) fn seek_second_opinion(&mut self, slice: SliceId, cluster: &mut Cluster) {
         let slot = &self.slots[slice as usize];
         let is_anyone_left = || cluster.ids().any(|id| cluster[id].is_alive() && !slot.was_refused_by(id));
         let wants_opinion = self.phase == Phase::Auditing || (!slot.refusals.is_empty() && !is_anyone_left());
@@ -89,7 +89,7 @@ impl Proof {
             let author = slot.authors[piece as usize];
             slot.drop_pieces(piece.into(), cluster);
             self.convicts.push((author, format!("its piece {piece:?} of slice {slice} was malformed")));
-            self.dismiss(author.worker, slice, cluster);
+            self.doubt(author.worker, slice, cluster);
         }
         let round = pieces.iter().map(|(_, piece)| piece.round()).fold(self.round, Round::min);
         self.open_round(round, cluster);
@@ -121,7 +121,7 @@ impl Proof {
             }
             authors.sort_unstable();
             authors.dedup();
-            authors.into_iter().for_each(|author| self.dismiss(author, slice, cluster));
+            authors.into_iter().for_each(|author| self.doubt(author, slice, cluster));
             let slot = &mut self.slots[slice as usize];
             slot.drop_pieces(have, cluster);
             slot.disputes += 1;
@@ -157,7 +157,7 @@ impl Proof {
         self.record(cluster.author(worker), slice, Piece::Audit, bytes);
         // The author is doubted twice over, or two workers that keep disagreeing would never change places.
         let author = self.slots[slice as usize].authors[Piece::Z as usize].worker;
-        [worker, author].into_iter().for_each(|worker| self.dismiss(worker, slice, cluster));
+        [worker, author].into_iter().for_each(|worker| self.doubt(worker, slice, cluster));
         self.dispute(&[slice], cluster);
         false
     }
@@ -222,7 +222,7 @@ impl Proof {
     }
 
     /// Takes a worker off a slice. It is asked again only if nobody is less doubted, and then it starts afresh.
-    fn dismiss(&mut self, worker: WorkerId, slice: SliceId, cluster: &mut Cluster) {
+    fn doubt(&mut self, worker: WorkerId, slice: SliceId, cluster: &mut Cluster) {
         let slot = &mut self.slots[slice as usize];
         if slot.doubted.len() == DOUBTS_MAX {
             slot.doubted.remove(0);

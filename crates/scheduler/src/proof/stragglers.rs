@@ -69,7 +69,7 @@ impl Proof {
         }
     }
 
-    /// When the middle slice will be done, and how much slower than usual the middle worker is.
+    /// When a typical slice will be done, and how much slower than usual its worker is.
     fn par(&self, forecasts: &[Forecast]) -> (f32, f32) {
         let middle = |value: fn(&Forecast) -> f32, done: f32| {
             let mut values: Vec<f32> = forecasts.iter().map(value).collect();

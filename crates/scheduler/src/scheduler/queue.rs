@@ -191,7 +191,7 @@ impl Scheduler {
         let proof = self.proofs.remove(index);
         self.cluster.workers.iter_mut().for_each(|worker| worker.runs.retain(|run| run.id.job != proof.job));
         if index == 0 {
-            self.cluster.turn_page();
+            self.cluster.renew_probes();
         }
         proof
     }
