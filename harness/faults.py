@@ -121,8 +121,11 @@ def progress(dealer, promise="P8"):
 
 
 def depose(successor_writes, dealer):
-    """Freezes the leader while it saves batches, and wakes it as soon as another leads, or has used the next id."""
-    clients, [leader] = dealer.clients, dealer.strike(dealer.leader())
+    """Freezes the leader while it saves batches, and wakes it once another has used the next id, or has only led."""
+    clients = dealer.clients
+    if not successor_writes:  # Then nothing but the epoch can tell the old leader that its turn is over.
+        clients.quiesce()
+    [leader] = dealer.strike(dealer.leader())
     at, batch = dealer.cluster.coordinators.index(leader), clients.supply.valid()
     uploads = []
     for _ in range(2):
@@ -141,6 +144,7 @@ def depose(successor_writes, dealer):
     leader.signal(signal.SIGCONT)
     for upload in uploads:
         upload.join()
+    clients.sending.set()
 
 
 def slow(choose, dealer):
@@ -204,6 +208,23 @@ def lie(how, count, dealer):
     dealer.record.write("liars", nodes=[liar.name for liar in liars], misbehave=misbehaviour, caught=caught)
     kill(liars)
     start(liars)
+
+
+def lie_together(dealer):
+    """Every worker repeats an earlier batch's commitment. That lie is sure to be told, and only the pairing shows it."""
+    clients, misbehaviour = dealer.clients, "stale:" + dealer.random.choice(["A", "B", "C", "H0", "H1", "H2", "Opening"])
+    with dealer.workers_lock:
+        liars = dealer.strike(dealer.cluster.workers, may_lie=True, misbehave=misbehaviour)
+        kill(liars)
+        for liar in liars:
+            liar.start(f"--misbehave={misbehaviour}")
+        caught = lambda: clients.status().get("workers", {}).get("quarantined")
+        unnoticed = clients.last_acknowledged + 2 * len(liars)
+        dealer.record.demand("P2", "a liar is quarantined", lambda: caught() or clients.last_finished > unnoticed, RECOVERY_S_MAX)
+        dealer.record.write("liars", nodes=[liar.name for liar in liars], misbehave=misbehaviour, caught=bool(caught()))
+        kill(liars)
+        start(liars)
+        dealer.demand_ready()
 
 
 def drain(dealer):
@@ -361,6 +382,7 @@ OTHER_FAULTS = {
     **{f"ledger-outvote-{disk}": partial(outvote_the_witness, disk) for disk in ("empty", "old")},
     **{f"ledger-interrupted-{disk}": partial(interrupt_rejoin, disk) for disk in DISKS},
     "overload": overload,
+    "workers-all-stale": lie_together,
     "workers-outage": lose_most_workers,
     **{f"everything-{disk}-disk": partial(lose_everything, disk) for disk in DISKS},
     **{f"cut-leader-{way}": partial(partition, Dealer.leader, everyone, way) for way in WAYS},

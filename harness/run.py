@@ -29,7 +29,7 @@ LONG = {"slices": 16, "rows_log2": 16, "workers": 24, "backlog_max": 8, "trials"
 SHORT = {
     "slices": 2, "rows_log2": 15, "workers": 4, "backlog_max": 3, "trials": 1, "batches": [3, 0, 0],
     "faults": [
-        "worker-empty-disk", "worker-flip", "worker-stale", "worker-damaged-keys",
+        "worker-empty-disk", "worker-flip", "workers-all-stale", "worker-damaged-keys",
         "leader-depose", "cut-leader-in", "ledger-outvote-old", "everything-empty-disk", "strangers",
     ],
 }  # fmt: skip

@@ -16,7 +16,7 @@ HERE = Path(__file__).resolve().parent
 ROOT = HERE.parent.parent
 SCRATCH = ROOT / "target/mutants"
 LEADERS = ["--faults", "leader-depose*", "--batches", "0", "0", "80"]
-LIARS = ["--faults", "worker-flip", "worker-stale", "--batches", "0", "30", "0"]
+LIARS = ["--faults", "workers-all-stale", "--batches", "0", "0", "20"]
 DISKS = ["--faults", "ledger-outvote-old", "--batches", "0", "0", "0"]
 
 # The patches, the faults, and the promises of which one must be seen broken. None: another defence hides the loss.
