@@ -88,7 +88,9 @@ class Api:
         url = self.urls[at]
         if url.scheme == "http":
             return http.client.HTTPConnection(url.netloc, timeout=timeout)
-        return http.client.HTTPSConnection(url.netloc, timeout=timeout, context=ssl.create_default_context(cafile=self.ca))
+        return http.client.HTTPSConnection(
+            url.netloc, timeout=timeout, context=ssl.create_default_context(cafile=self.ca)
+        )
 
 
 def decode(response):

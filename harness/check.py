@@ -32,7 +32,11 @@ def main(path):
     for promise, event, text in violations:
         by_promise[promise].append(f"VIOLATION of {promise}, line {event['line']}, at {event['at']:.1f} s: {text}")
     for promise, lines in by_promise.items():
-        print(*lines[:SHOWN_MAX], *[f"… and {len(lines) - SHOWN_MAX} more of {promise}"] * (len(lines) > SHOWN_MAX), sep="\n")
+        print(
+            *lines[:SHOWN_MAX],
+            *[f"… and {len(lines) - SHOWN_MAX} more of {promise}"] * (len(lines) > SHOWN_MAX),
+            sep="\n",
+        )
     print(f"{len(violations)} violations")
     return 1 if violations else 0
 
@@ -41,7 +45,11 @@ def bad_proofs(history):
     events = [event for event in history.events["outcome"] if event["outcome"]["state"] == "published"]
     with ProcessPoolExecutor(len(os.sched_getaffinity(0))) as pool:
         reasons = list(pool.map(partial(rejection, history.run["key"]), [event["outcome"] for event in events]))
-    return [("P2", event, f"the proof of id {event['outcome']['batch_id']} is rejected: {why}") for event, why in zip(events, reasons) if why]
+    return [
+        ("P2", event, f"the proof of id {event['outcome']['batch_id']} is rejected: {why}")
+        for event, why in zip(events, reasons)
+        if why
+    ]
 
 
 def rejection(key, receipt):
@@ -62,31 +70,49 @@ def report(history):
     if faults := events["fault"]:
         survived = sum(event["recovered"] for event in events["mended"])
         print(f"Faults: {survived} survived of {len(faults)}, of {len({fault['fault'] for fault in faults})} kinds")
-        print(f"Liars seen in quarantine: {sum(event['caught'] for event in events['liars'])} of {len(events['liars'])} times")
+        print(
+            f"Liars seen in quarantine: {sum(event['caught'] for event in events['liars'])} of {len(events['liars'])} times"
+        )
     for fault in ("calm", "kill", "freeze", "stall"):
         if trials := [trial for trial in events["trial"] if trial["fault"] == fault]:
             written = max(count for trial in trials for _, count in promises.slice_bytes(trial))
-            cpu_s = statistics.median(sum(used - t["cpu_s"][0][name] for name, used in t["cpu_s"][1].items()) for t in trials)
+            cpu_s = statistics.median(
+                sum(used - t["cpu_s"][0][name] for name, used in t["cpu_s"][1].items()) for t in trials
+            )
             waits = " ".join(f"{trial['wait_s']:.2f}" for trial in trials)
-            print(f"One batch alone, {fault}: at most {written:.0f} bytes a slice, {cpu_s:.1f} s of live workers' CPU, waits {waits} s")
+            print(
+                f"One batch alone, {fault}: at most {written:.0f} bytes a slice, {cpu_s:.1f} s of live workers' CPU, waits {waits} s"
+            )
     if events["usage"]:
         print("Peak MiB:", tally({" ".join(kind): peak[0] for kind, peak in promises.peak_usage(history).items()}))
-        print(f"Host: {history.run['cores']} cores, median load {statistics.median(event['load'] for event in events['usage']):.0f}")
+        print(
+            f"Host: {history.run['cores']} cores, median load {statistics.median(event['load'] for event in events['usage']):.0f}"
+        )
     report_waits(history)
 
 
 def report_waits(history):
     phases = defaultdict(list)
     for wait in history.events["wait"]:
-        if history.batches[wait["batch"]]["kind"] == "valid" and wait["phase"] not in ("trials", "overload", "outage", "healed"):
+        if history.batches[wait["batch"]]["kind"] == "valid" and wait["phase"] not in (
+            "trials",
+            "overload",
+            "outage",
+            "healed",
+        ):
             phases[wait["phase"]].append(wait)
     for pace in history.events["pace"]:
-        print(f"\nWaits in seconds, from the first try to holding the proof, with a batch every {pace['every_s']:.1f} s")
+        print(
+            f"\nWaits in seconds, from the first try to holding the proof, with a batch every {pace['every_s']:.1f} s"
+        )
     print(f"{'':24}{'batches':>9}{'refusals':>9}{'median':>9}{'p99':>9}{'worst':>9}")
     for phase, waits in phases.items():
         seconds = sorted(wait["at"] - wait["began"] if wait["finished"] else math.inf for wait in waits)
         figures = statistics.median(seconds), seconds[math.ceil(0.99 * len(seconds)) - 1], seconds[-1]
-        print(f"{phase:24}{len(waits):9}{sum(wait['refusals'] for wait in waits):9}", *(f"{figure:8.2f}" for figure in figures))
+        print(
+            f"{phase:24}{len(waits):9}{sum(wait['refusals'] for wait in waits):9}",
+            *(f"{figure:8.2f}" for figure in figures),
+        )
     print()
 
 

@@ -79,7 +79,15 @@ class Clients:
             self.senders.append(self.spawn(self.api.post, at + 1, batch, key))
         batch_id, refusals = self.submit(batch, key, at)
         finished = batch_id and self.await_outcome(batch_id, at)
-        self.record.write("wait", began=began, phase=phase, batch=batch.name, batch_id=batch_id, finished=bool(finished), refusals=refusals)
+        self.record.write(
+            "wait",
+            began=began,
+            phase=phase,
+            batch=batch.name,
+            batch_id=batch_id,
+            finished=bool(finished),
+            refusals=refusals,
+        )
 
     def submit(self, batch, key, at):
         refusals = 0
@@ -149,7 +157,15 @@ class Clients:
                     self.api.post(at, batch, self.new_key(), hang_up="midway")
                 case 4:
                     self.api.post(at, batch, token=token)
-                    routes = ["status", "key", "cluster", "outcomes", "outcomes/stream", "batches/1", "batches/1/timeline"]
+                    routes = [
+                        "status",
+                        "key",
+                        "cluster",
+                        "outcomes",
+                        "outcomes/stream",
+                        "batches/1",
+                        "batches/1/timeline",
+                    ]
                     self.api.get(at, "/v1/" + random.choice(routes), token=token)
                     self.api.exchange(at, "POST", "/v1/workers/worker-0/drain", token=token)
                 case _:
@@ -167,7 +183,9 @@ class Clients:
     def demand_progress(self, promise, what, within_s=RECOVERY_S_MAX):
         """A batch that is not yet acknowledged must reach its outcome."""
         newest = self.last_acknowledged
-        return self.record.demand(promise, f"a new batch is proven {what}", lambda: self.last_finished > newest, within_s)
+        return self.record.demand(
+            promise, f"a new batch is proven {what}", lambda: self.last_finished > newest, within_s
+        )
 
     def finish(self, within_s=RECOVERY_S_MAX):
         """Demands progress of the healed cluster, then reads all of its history from each coordinator."""

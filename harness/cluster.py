@@ -89,7 +89,9 @@ class Node:
     def note_exit(self):
         if self.child and not self.running() and not self.asked_to_exit:
             self.asked_to_exit = True
-            self.record.write("exit", node=self.name, code=self.child.returncode, log=self.log.read_text(errors="replace")[-600:])
+            self.record.write(
+                "exit", node=self.name, code=self.child.returncode, log=self.log.read_text(errors="replace")[-600:]
+            )
 
     def signal(self, number):
         """Signals the node and its children."""
@@ -130,7 +132,9 @@ def kill(nodes, number=signal.SIGKILL):
             os.kill(node.pid, number)
     groups = {node.pid for node in nodes}
     gone = lambda: not any(group in groups for group in process_groups().values())
-    if nodes and not nodes[0].record.demand("nodes", f"{names(nodes)} and their children end on signal {number}", gone, 30):
+    if nodes and not nodes[0].record.demand(
+        "nodes", f"{names(nodes)} and their children end on signal {number}", gone, 30
+    ):
         for pid, group in process_groups().items():
             if group in groups:
                 os.kill(pid, signal.SIGKILL)

@@ -46,7 +46,9 @@ class Dealer:
         else:
             OTHER_FAULTS[name](self)
             start(self.cluster.coordinators + self.cluster.ledgers)
-            recovered = self.record.demand("P8", f"the ledger is whole after {name}", self.cluster.ledger_is_whole, RECOVERY_S_MAX)
+            recovered = self.record.demand(
+                "P8", f"the ledger is whole after {name}", self.cluster.ledger_is_whole, RECOVERY_S_MAX
+            )
         recovered = recovered and self.clients.demand_progress("P8", f"after {name}") and not self.record.stuck
         self.record.write("mended", fault=name, recovered=recovered)
         return recovered
@@ -68,7 +70,9 @@ class Dealer:
         time.sleep(self.random.choice([0.2, 1, 2, 2, 4, 7]))
 
     def view(self):
-        return {worker["name"]: worker for worker in (self.clients.api.ask_any("/v1/cluster") or {"workers": []})["workers"]}
+        return {
+            worker["name"]: worker for worker in (self.clients.api.ask_any("/v1/cluster") or {"workers": []})["workers"]
+        }
 
     def busy_workers(self, count=1):
         view, workers = self.view(), self.random.sample(self.cluster.workers, len(self.cluster.workers))
@@ -212,7 +216,10 @@ def lie(how, count, dealer):
 
 def lie_together(dealer):
     """Every worker repeats an earlier batch's commitment. That lie is sure to be told, and only the pairing shows it."""
-    clients, misbehaviour = dealer.clients, "stale:" + dealer.random.choice(["A", "B", "C", "H0", "H1", "H2", "Opening"])
+    clients, misbehaviour = (
+        dealer.clients,
+        "stale:" + dealer.random.choice(["A", "B", "C", "H0", "H1", "H2", "Opening"]),
+    )
     with dealer.workers_lock:
         liars = dealer.strike(dealer.cluster.workers, may_lie=True, misbehave=misbehaviour)
         kill(liars)
@@ -220,7 +227,9 @@ def lie_together(dealer):
             liar.start(f"--misbehave={misbehaviour}")
         caught = lambda: clients.status().get("workers", {}).get("quarantined")
         unnoticed = clients.last_acknowledged + 2 * len(liars)
-        dealer.record.demand("P2", "a liar is quarantined", lambda: caught() or clients.last_finished > unnoticed, RECOVERY_S_MAX)
+        dealer.record.demand(
+            "P2", "a liar is quarantined", lambda: caught() or clients.last_finished > unnoticed, RECOVERY_S_MAX
+        )
         dealer.record.write("liars", nodes=[liar.name for liar in liars], misbehave=misbehaviour, caught=bool(caught()))
         kill(liars)
         start(liars)
@@ -257,7 +266,11 @@ def partition(choose, peers, way, dealer):
 def lose_most_workers(dealer):
     with dealer.workers_lock:
         workers = dealer.cluster.workers
-        restart(lambda _: dealer.random.sample(workers, len(workers) * 3 // 4), dealer.random.choice(["kept", "empty"]), dealer)
+        restart(
+            lambda _: dealer.random.sample(workers, len(workers) * 3 // 4),
+            dealer.random.choice(["kept", "empty"]),
+            dealer,
+        )
         dealer.demand_ready()
 
 

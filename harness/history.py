@@ -54,7 +54,10 @@ class HighWater:
     def __init__(self, facts):
         facts = sorted(facts, key=lambda fact: fact[0]["at"])
         self.times = [call["at"] for call, _ in facts]
-        self.best = [(0, None), *accumulate(((value, call["line"]) for call, value in facts), lambda a, b: b if b[0] > a[0] else a)]
+        self.best = [
+            (0, None),
+            *accumulate(((value, call["line"]) for call, value in facts), lambda a, b: b if b[0] > a[0] else a),
+        ]
 
     def before(self, moment):
         """The value, and the record's line that shows it."""

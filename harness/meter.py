@@ -21,7 +21,11 @@ def bytes_written(workers):
 
 
 def cpu_s(nodes):
-    stats = {node.name: Path(f"/proc/{node.pid}/stat").read_text().rpartition(")")[2].split() for node in nodes if node.running()}
+    stats = {
+        node.name: Path(f"/proc/{node.pid}/stat").read_text().rpartition(")")[2].split()
+        for node in nodes
+        if node.running()
+    }
     return {name: (int(fields[11]) + int(fields[12])) / os.sysconf("SC_CLK_TCK") for name, fields in stats.items()}
 
 
@@ -30,10 +34,14 @@ def watch_usage(cluster, stopped):
         memory_kib = Counter()
         for pid, group in process_groups().items():
             try:
-                memory_kib[group] += sum(map(int, re.findall(r"RssAnon:\s+(\d+)", Path(f"/proc/{pid}/status").read_text())))
+                memory_kib[group] += sum(
+                    map(int, re.findall(r"RssAnon:\s+(\d+)", Path(f"/proc/{pid}/status").read_text()))
+                )
             except OSError:
                 pass
-        used = {node.name: {"memory": memory_kib[node.pid] >> 10, "disk": disk_mib(node.disk)} for node in cluster.nodes}
+        used = {
+            node.name: {"memory": memory_kib[node.pid] >> 10, "disk": disk_mib(node.disk)} for node in cluster.nodes
+        }
         cluster.record.write("usage", mib=used, load=os.getloadavg()[0])
 
 

@@ -41,10 +41,15 @@ def mark_connections(groups):
 
 def cut(senders, receivers):
     """Loses all that `senders` send to `receivers`, and nothing in the other direction."""
-    for diallers, dialled, direction, port in ((senders, receivers, "original", "dport"), (receivers, senders, "reply", "sport")):
+    for diallers, dialled, direction, port in (
+        (senders, receivers, "original", "dport"),
+        (receivers, senders, "reply", "sport"),
+    ):
         groups = ",".join(str(node.group) for node in diallers)
         if (ports := ",".join(str(port) for node in dialled for port in node.ports)) and groups:
-            nft(f"add rule inet faults cut ct mark {{ {groups} }} ct direction {direction} tcp {port} {{ {ports} }} counter drop")
+            nft(
+                f"add rule inet faults cut ct mark {{ {groups} }} ct direction {direction} tcp {port} {{ {ports} }} counter drop"
+            )
 
 
 def heal():

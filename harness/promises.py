@@ -63,7 +63,11 @@ def an_id_names_one_submission(history):
         if (first := by_id.setdefault(batch_id, ack))["submission"] != ack["submission"]:
             yield "P1", ack, f"id {batch_id} went to {ack['batch']}, and to {first['batch']} on line {first['line']}"
         if (first := by_key.setdefault(ack["submission"], ack))["body"]["batch_id"] != batch_id:
-            yield "idempotency", ack, f"the key got id {batch_id}, and id {first['body']['batch_id']} on line {first['line']}"
+            yield (
+                "idempotency",
+                ack,
+                f"the key got id {batch_id}, and id {first['body']['batch_id']} on line {first['line']}",
+            )
         known, line = history.saved.before(first_sent[ack["submission"]])
         if batch_id <= known:
             yield "ids", ack, f"a new batch got id {batch_id}, after line {line} had shown id {known}"
@@ -71,7 +75,11 @@ def an_id_names_one_submission(history):
         first = by_key.get(post["submission"])
         if first and first["at"] < post["began"] and not post.get("reuses_key"):
             if post["status"] not in (None, 202, 503) or post["status"] == 503 and "are needed" in str(post["body"]):
-                yield "idempotency", post, f"a key that was saved on line {first['line']} got {post['status']}: {post['body']}"
+                yield (
+                    "idempotency",
+                    post,
+                    f"a key that was saved on line {first['line']} got {post['status']}: {post['body']}",
+                )
 
 
 @check
@@ -81,19 +89,32 @@ def outcomes_belong_to_their_batches(history):
         for event in history.versions.get(ack["body"]["batch_id"], []):
             outcome = event["outcome"]
             if outcome["state"] == "published" and outcome["public_inputs"] != batch.get("public_inputs"):
-                yield "P2", event, f"id {outcome['batch_id']} is {batch['name']} (line {ack['line']}), and was published with other inputs"
+                yield (
+                    "P2",
+                    event,
+                    f"id {outcome['batch_id']} is {batch['name']} (line {ack['line']}), and was published with other inputs",
+                )
             elif outcome["state"] == "failed" and batch["kind"] != "invalid":
                 yield "failures", event, f"{batch['name']} failed: {outcome['reason']}"
             elif outcome["state"] == "failed":
                 payment, piece = batch["payment"], batch["payment"] // history.circuit["per_slice"]
-                if not all(re.search(rf"\b{name}\b", outcome["reason"]) for name in (f"payment {payment}", f"slice {piece}")):
-                    yield "failures", event, f"payment {payment} in slice {piece} has a bad {batch['flaw']}, not: {outcome['reason']}"
+                if not all(
+                    re.search(rf"\b{name}\b", outcome["reason"]) for name in (f"payment {payment}", f"slice {piece}")
+                ):
+                    yield (
+                        "failures",
+                        event,
+                        f"payment {payment} in slice {piece} has a bad {batch['flaw']}, not: {outcome['reason']}",
+                    )
 
 
 @check
 def every_id_has_a_sender(history):
     """An id that was never acknowledged must come from a whole upload that got no answer. So refusals saved nothing."""
-    acknowledged, keys = {ack["body"]["batch_id"] for ack in history.acks}, {ack["key"] for ack in history.acks} - {None}
+    acknowledged, keys = (
+        {ack["body"]["batch_id"] for ack in history.acks},
+        {ack["key"] for ack in history.acks} - {None},
+    )
     unanswered = {
         (post["batch"], post["key"] or post["line"])
         for post in history.posts
@@ -108,12 +129,18 @@ def every_id_has_a_sender(history):
         content = tuple(outcome["public_inputs"]) if outcome["state"] == "published" else "invalid"
         chances[content] -= 1
         if chances[content] < 0:
-            yield "refusals", history.versions[batch_id][0], f"id {batch_id} is {outcome['state']}, and no unanswered upload explains it"
+            yield (
+                "refusals",
+                history.versions[batch_id][0],
+                f"id {batch_id} is {outcome['state']}, and no unanswered upload explains it",
+            )
 
 
 @check
 def batches_chain(history):
-    valid = sorted((batch for batch in history.batches.values() if batch["kind"] == "valid"), key=lambda batch: batch["place"])
+    valid = sorted(
+        (batch for batch in history.batches.values() if batch["kind"] == "valid"), key=lambda batch: batch["place"]
+    )
     for earlier, later in zip(valid, valid[1:]):
         if earlier["public_inputs"][2:] != later["public_inputs"][:2]:
             yield "P2", later, f"{later['name']} does not start where {earlier['name']} ends"
@@ -123,12 +150,18 @@ def batches_chain(history):
 def outcomes_are_ordered_and_final(history):
     for batch_id, (first, *others) in history.versions.items():
         for other in others:
-            fields = [name for name in first["outcome"] | other["outcome"] if first["outcome"].get(name) != other["outcome"].get(name)]
+            fields = [
+                name
+                for name in first["outcome"] | other["outcome"]
+                if first["outcome"].get(name) != other["outcome"].get(name)
+            ]
             yield "P3", other, f"id {batch_id} has a second outcome; {fields} differ from line {first['line']}"
     for call in history.lists:
         after = call["after"] if "after" in call else int(call["query"]["after"])
         ids = [outcome["batch_id"] for outcome in call["body"]]
-        if ids != list(range(after + 1, after + 1 + len(ids))) or any("digest" not in outcome for outcome in call["body"]):
+        if ids != list(range(after + 1, after + 1 + len(ids))) or any(
+            "digest" not in outcome for outcome in call["body"]
+        ):
             yield "P3", call, f"the outcomes after {after} are {ids}"
 
 
@@ -151,7 +184,11 @@ def no_answer_is_stale(history):
                 yield "stale", call, f"{len(body)} outcomes follow {after}, {behind}"
         if call["route"] == "/v1/status" and (body["last_accepted"] < saved or body["last_published"] < done):
             shown = f"{body['last_accepted']} saved and {body['last_published']} done"
-            yield "stale", call, f"the status has {shown}, after lines {saved_line} and {done_line} had shown {saved} and {done}"
+            yield (
+                "stale",
+                call,
+                f"the status has {shown}, after lines {saved_line} and {done_line} had shown {saved} and {done}",
+            )
 
 
 @check
@@ -172,7 +209,11 @@ def deposed_leaders_do_nothing(history):
         if author and before and after:
             reigned = {leaders.get(epoch, author) for epoch in range(max(before), max(max(before), min(after)) + 1)}
             if author not in reigned:
-                yield "fencing", history.versions[batch_id][0], f"{author} published id {batch_id} while {sorted(reigned)} led"
+                yield (
+                    "fencing",
+                    history.versions[batch_id][0],
+                    f"{author} published id {batch_id} while {sorted(reigned)} led",
+                )
 
 
 @check
@@ -182,10 +223,18 @@ def answers_keep_to_the_interface(history):
         if status is None:
             continue
         if status not in allowed_statuses(history, call):
-            yield "answers", call, f"{call['method']} {call['path']} {history.batches.get(call.get('batch'), {}).get('flaw', '')} got {status}: {call['body']}"
+            yield (
+                "answers",
+                call,
+                f"{call['method']} {call['path']} {history.batches.get(call.get('batch'), {}).get('flaw', '')} got {status}: {call['body']}",
+            )
         if status >= 400:
             body = call["body"] if isinstance(call["body"], dict) else {}
-            if call["content_type"] != "application/problem+json" or body.get("status") != status or not body.get("detail"):
+            if (
+                call["content_type"] != "application/problem+json"
+                or body.get("status") != status
+                or not body.get("detail")
+            ):
                 yield "answers", call, f"{status} is no problem document: {call['body']}"
         if status in (429, 503) and not re.fullmatch("[1-9][0-9]*", call["retry_after"] or ""):
             yield "P6", call, f"{status} has Retry-After: {call['retry_after']}"
@@ -222,7 +271,9 @@ def admission_is_bounded_and_honest(history):
         if len(hints) > REFUSALS_MAX:
             yield "P6", wait, f"a lone client obeyed Retry-After, and was refused {len(hints)} times"
         for hint in hints:
-            idle = (call["at"] for call in history.statuses if call["began"] > hint["at"] and not call["body"]["backlog"])
+            idle = (
+                call["at"] for call in history.statuses if call["began"] > hint["at"] and not call["body"]["backlog"]
+            )
             if (unused_s := hint["at"] + int(hint["retry_after"]) - next(idle, wait["at"])) > 2:
                 yield "P6", hint, f"Retry-After: {hint['retry_after']} outlasted the whole backlog by {unused_s:.1f} s"
 
@@ -231,7 +282,11 @@ def admission_is_bounded_and_honest(history):
 def planned_restarts_refuse_nothing(history):
     """A 429 is left to P6: it says that the clients outran this host."""
     for post in history.posts:
-        if post["phase"] == "rolling restart" and post["status"] == 503 and history.batches[post["batch"]]["kind"] == "valid":
+        if (
+            post["phase"] == "rolling restart"
+            and post["status"] == 503
+            and history.batches[post["batch"]]["kind"] == "valid"
+        ):
             yield "restarts", post, f"coordinator {post['to']} refused {post['batch']}: {post['body']}"
 
 
@@ -255,17 +310,29 @@ def trials_kept_their_budgets(history):
             yield "harness", trial, "no bytes were seen at any worker's socket"
         for worker, written in shares.items():
             if written > SLICE_BYTES_MAX:
-                yield "P4", trial, f"{worker} wrote {written:.0f} bytes a slice for id {trial['batch_id']} ({trial['fault']})"
+                yield (
+                    "P4",
+                    trial,
+                    f"{worker} wrote {written:.0f} bytes a slice for id {trial['batch_id']} ({trial['fault']})",
+                )
         calm_s = statistics.median(other["wait_s"] for other in trials if other["fault"] == "calm")
         if not trial["finished"] or trial["fault"] == "freeze" and trial["wait_s"] > 3 * calm_s + 5:
-            yield "P7", trial, f"id {trial['batch_id']} ({trial['fault']}) took {trial['wait_s']:.1f} s, against {calm_s:.1f} s in calm"
+            yield (
+                "P7",
+                trial,
+                f"id {trial['batch_id']} ({trial['fault']}) took {trial['wait_s']:.1f} s, against {calm_s:.1f} s in calm",
+            )
         if trial["fault"] == "kill" and trial["timeline"] and trial["batch_id"] in history.outcomes:
             yield from only_a_share_was_redone(history, trial)
 
 
 def only_a_share_was_redone(history, trial):
     events = trial["timeline"]["events"]
-    steps = Counter((event["what"], event["round"], event.get("slice")) for event in events if event["what"] in ("round_started", "slice_done"))
+    steps = Counter(
+        (event["what"], event["round"], event.get("slice"))
+        for event in events
+        if event["what"] in ("round_started", "slice_done")
+    )
     if repeated := [step for step, count in steps.items() if count > 1]:
         yield "P5", trial, f"id {trial['batch_id']} repeated {repeated}"
     helped = {event["slice"] for event in events if event["what"] == "stand_in"}
@@ -289,7 +356,11 @@ def peak_usage(history):
 def usage_is_bounded(history):
     for (role, resource), (mib, node, event) in peak_usage(history).items():
         all_keys_mib = history.circuit["slices"] * 64 << history.circuit["rows_log2"] >> 20
-        limits = MEMORY_MIB_MAX | {"worker": history.run["worker_memory_mib"]} if resource == "memory" else DISK_MIB_MAX | {"worker": 2 * all_keys_mib}
+        limits = (
+            MEMORY_MIB_MAX | {"worker": history.run["worker_memory_mib"]}
+            if resource == "memory"
+            else DISK_MIB_MAX | {"worker": 2 * all_keys_mib}
+        )
         if mib > limits[role]:
             yield "bounds", event, f"{node} used {mib} MiB of {resource}, and may use {limits[role]}"
 
@@ -309,7 +380,11 @@ def only_wrong_workers_are_quarantined(history):
     suspicions = defaultdict(list)
     for fault in (fault for fault in history.events["fault"] if fault.get("may_lie")):
         for name in fault["nodes"]:
-            cures = (event["at"] for event in starts if event["node"] == name and event["at"] > fault["at"] and fault.get("misbehave"))
+            cures = (
+                event["at"]
+                for event in starts
+                if event["node"] == name and event["at"] > fault["at"] and fault.get("misbehave")
+            )
             suspicions[name].append((fault["at"], next(cures, math.inf) + CONNECT_S_MAX))
     for call in history.answers("/v1/cluster") if history.run["local"] else []:
         for name in (worker["name"] for worker in call["body"]["workers"] if worker["state"] == "quarantined"):

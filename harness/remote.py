@@ -27,11 +27,17 @@ def main():
     if (api.ask_any("/v1/status") or {}).get("last_accepted") != 0:
         sys.exit("the cluster must answer, and must not have taken a batch yet")
     key = options.key.read_text().strip() if options.key else api.ask_any("/v1/key")
-    record.write("run", seed=options.seed, urls=options.url.split(","), key=key, local=False, backlog_max=options.backlog_max)
+    record.write(
+        "run", seed=options.seed, urls=options.url.split(","), key=key, local=False, backlog_max=options.backlog_max
+    )
     record.write("pace", every_s=options.every)
 
     with tempfile.TemporaryDirectory() as state:
-        bodies = batches.stored(options.folder) if options.folder else batches.generated(options.tutti, state, options.keys, options.seed)
+        bodies = (
+            batches.stored(options.folder)
+            if options.folder
+            else batches.generated(options.tutti, state, options.keys, options.seed)
+        )
         clients = Clients(api, batches.Supply(bodies, record), record, options.seed)
         record.enter("calm")
         clients.start(options.every)
@@ -43,7 +49,9 @@ def main():
                 record.say(f"{clients.sent} batches sent, outcomes up to {clients.last_finished}")
         record.enter("healed")
         clients.finish(options.patience)
-    record.say(f"done: {clients.sent} batches sent, outcomes up to {clients.last_finished}. Now run check.py {options.out}")
+    record.say(
+        f"done: {clients.sent} batches sent, outcomes up to {clients.last_finished}. Now run check.py {options.out}"
+    )
 
 
 def parse():
@@ -60,7 +68,9 @@ def parse():
     parser.add_argument("--seconds", type=float, default=600)
     parser.add_argument("--every", type=float, default=2, metavar="SECONDS", help="between batches")
     parser.add_argument("--patience", type=float, default=180, metavar="SECONDS", help="for the last outcomes")
-    parser.add_argument("--phase-file", type=Path, help="waits are reported under the label that this file holds at the time")
+    parser.add_argument(
+        "--phase-file", type=Path, help="waits are reported under the label that this file holds at the time"
+    )
     parser.add_argument("--backlog-max", type=int, help="the coordinators' setting, to check it")
     parser.add_argument("--seed", type=int, default=1)
     return parser.parse_args()

@@ -25,7 +25,15 @@ from cluster import Cluster
 from record import Record
 
 ROOT = Path(__file__).resolve().parent.parent
-LONG = {"slices": 16, "rows_log2": 16, "workers": 24, "backlog_max": 8, "trials": 5, "batches": [40, 110, 150], "faults": ["*"]}
+LONG = {
+    "slices": 16,
+    "rows_log2": 16,
+    "workers": 24,
+    "backlog_max": 8,
+    "trials": 5,
+    "batches": [40, 110, 150],
+    "faults": ["*"],
+}
 SHORT = {
     "slices": 2, "rows_log2": 15, "workers": 4, "backlog_max": 3, "trials": 1, "batches": [3, 0, 0],
     "faults": [
@@ -57,7 +65,9 @@ def main():
         cluster.stop()
         shutil.rmtree(cluster.folder / "data", ignore_errors=True)
     python = ROOT / ".venv/bin/python"
-    verdict = subprocess.run([python if python.exists() else sys.executable, ROOT / "harness/check.py", out / "record.jsonl"])
+    verdict = subprocess.run(
+        [python if python.exists() else sys.executable, ROOT / "harness/check.py", out / "record.jsonl"]
+    )
     if verdict.returncode or options.out:
         print(f"The record and the nodes' logs are in {out}")
     else:
@@ -72,8 +82,12 @@ def parse():
     parser.add_argument("--tutti", type=Path, default=ROOT / "target/release/tutti")
     parser.add_argument("--out", type=Path, help="keep the record and the logs here")
     parser.add_argument("--faults", nargs="+", metavar="PATTERN", help="only these, such as 'cut-*' (see faults.py)")
-    parser.add_argument("--batches", nargs=3, type=int, metavar=("CALM", "WORKER_FAULTS", "ALL_FAULTS"), help="at least")
-    parser.add_argument("--every", type=float, metavar="SECONDS", help="between batches [default: 1.5 calm waits, at least 1]")
+    parser.add_argument(
+        "--batches", nargs=3, type=int, metavar=("CALM", "WORKER_FAULTS", "ALL_FAULTS"), help="at least"
+    )
+    parser.add_argument(
+        "--every", type=float, metavar="SECONDS", help="between batches [default: 1.5 calm waits, at least 1]"
+    )
     for name in ("slices", "rows-log2", "workers", "backlog-max", "trials"):
         parser.add_argument(f"--{name}", type=int)
     parser.set_defaults(**SHORT if "--short" in sys.argv else LONG)
@@ -91,7 +105,9 @@ def exercise(cluster, options):
     clients = Clients(Api(cluster.urls, cluster.token, record), supply, record, options.seed)
     dealers = [faults.Dealer(cluster, clients, Random(f"{options.seed}/{deck}")) for deck in ("workers", "others")]
     dealers[0].name = "the start"
-    if dealers[0].demand_ready() and record.demand("P8", "the ledger is whole", cluster.ledger_is_whole, RECOVERY_S_MAX):
+    if dealers[0].demand_ready() and record.demand(
+        "P8", "the ledger is whole", cluster.ledger_is_whole, RECOVERY_S_MAX
+    ):
         clients.start(every_s=1)
         clients.spawn(meter.watch_usage, cluster, clients.stopped)
         run_trials(dealers[0], options)
@@ -138,7 +154,9 @@ def run_storm(worker_dealer, other_dealer, options):
         return lambda: clients.sent >= goal
 
     calm, with_worker_faults, with_all_faults = options.batches
-    cluster.record.demand("P1", "the calm batches are sent", begin("calm", calm), RECOVERY_S_MAX + 5 * calm * clients.every_s)
+    cluster.record.demand(
+        "P1", "the calm batches are sent", begin("calm", calm), RECOVERY_S_MAX + 5 * calm * clients.every_s
+    )
     if chosen("rolling-restart"):
         begin("rolling restart", 0)
         trials.rolling_restart(worker_dealer)

@@ -45,7 +45,8 @@ def overload(dealer, backlog_max):
     clients = dealer.clients
     burst, patient = [clients.supply.valid() for _ in range(backlog_max + 4)], clients.supply.valid()
     senders = [
-        clients.spawn(clients.api.post, at, batch, clients.new_key() if at % 2 else None) for at, batch in enumerate(burst * 2)
+        clients.spawn(clients.api.post, at, batch, clients.new_key() if at % 2 else None)
+        for at, batch in enumerate(burst * 2)
     ]
     for sender in senders:
         sender.join()

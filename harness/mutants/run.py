@@ -36,7 +36,9 @@ def main(names):
     SCRATCH.mkdir(parents=True, exist_ok=True)
     subprocess.run(["git", "clone", "--quiet", ROOT, tree], check=True)
     with ThreadPoolExecutor(max(1, os.cpu_count() // 4)) as pool:
-        verdicts = {name: pool.submit(judge, name, build(name, tree, MUTANTS[name][0]), MUTANTS[name][1]) for name in names}
+        verdicts = {
+            name: pool.submit(judge, name, build(name, tree, MUTANTS[name][0]), MUTANTS[name][1]) for name in names
+        }
     for name, verdict in verdicts.items():
         broken, expected = verdict.result(), MUTANTS[name][2]
         surprises += not (broken & expected if expected else not broken)
