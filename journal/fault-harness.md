@@ -1,0 +1,88 @@
+# The fault harness
+
+The simulator runs the scheduler and the ledger's logic, but no sockets, etcd, disks or HTTP, and its authors wrote the
+code that it tests. So someone who had not read the code listed the promises from the documents, and wrote
+[harness/](../harness/README.md) to check them from outside. They first read the code afterwards, to write the mutants.
+
+## Choices
+- **Record, then judge.** The clients decide nothing, so they can run on a bare machine, and an old record can be judged
+  by a new check. That is how the check for violation 2 was confirmed.
+- **High-water marks, not a search for a linearization.** Ids, outcomes and epochs only rise. So an answer is stale
+  exactly if it shows less than one that ended before it began, which takes one sort.
+- **Refusals are checked by counting.** Each valid batch has public inputs of its own. An id that nobody was told of
+  must match an upload of those bytes that got no answer.
+- **Partitions on loopback.** `tutti up` puts all nodes on one address, and a port names only who was dialled. Each node
+  is restarted in a Unix group of its own, and nftables marks a connection with its dialler's group. A cut that drops no
+  packet fails the run.
+- **A steady pace, not clients that wait for each other.** Those would put queueing into the calm median, and flatter
+  every ratio to it.
+
+## Runs
+All on one 32-core host that others were also loading heavily (median load average in the table), so the waits are
+noisy, and say nothing of the real size. 16 slices of 2^16 rows, 24 one-thread workers, three coordinators, seed 1.
+Every proof went through the frozen verifier. Waits are median / p99 / worst, in seconds, with refusals and retries.
+
+| | First run, `e851965` | After the fixes, `4b4bce1` |
+|---|---|---|
+| Valid and invalid batches sent | 453, 35 | 481, 41 |
+| Malformed, foreign or oversized | 256 | 328 |
+| Faults, kinds, epochs of leadership | 108, 58, 22 | 143, 64, 26 |
+| Violations | numbers 2 and 3 below | none |
+| Load average; seconds between batches | 107; 1.1 | 372; 1.3 |
+| Calm (40 batches) | 0.70 / 1.22 / 1.22 | 0.79 / 1.34 / 1.34 |
+| Rolling restart (32) | not yet written | 1.03 / 2.44 / 2.44 |
+| Worker faults (113, 111) | 0.78 / 6.84 / 7.50 | 0.85 / 1.66 / 2.44 |
+| All faults (265, 259) | 1.92 / 16.4 / 18.3 | 1.52 / 14.0 / 16.6 |
+| Most bytes for a slice, at the socket | 1,814 | 1,786 |
+| Peak MiB of memory: worker, coordinator, ledger | 141, 82, 69 | 140, 58, 62 |
+
+The aim was a p99 under worker faults of twice the calm median. It is **2.1 times: a narrow miss**, on a host where the
+calm p99 was already 1.7 times. Under all faults the tail is outages that the harness holds open: one stops the ledger
+for 10 s.
+
+Three smaller clusters (4 slices on 8 workers twice, and 8 on 4; seeds 11 to 13) took 1,016 ids through 299 faults
+on `ba91026`, with no violation. They left out the fault of violation 1, which was then still open. The short run takes
+2 min 14 s on two cores with IFMA.
+
+## Violations
+None lost a batch, or gave a wrong or stale answer.
+
+1. **A leader cut off from all workers, but not from the ledger, kept its seat.** Nothing was proven in 120 s, though
+   both standbys could reach every worker. Fixed in `5195485`: a standby takes the seat. Under that fault a batch now
+   waits for the links to time out, about 11 s. The first long run missed this, because its cuts healed within 8 s. Cuts
+   of one coordinator or member now last until a batch is proven through them.
+2. **A liar that had been restarted honest was quarantined again**, for 60 s, for a reply that the old process had given
+   to the next batch. Six more workers then died, which left one too few: that is the whole 7 s tail of the first run.
+   Fixed in `8ca44ac`. No check saw this at first; a 60 s gap in the log did, and the check of blame was tightened.
+3. **`Retry-After` said 7 s when a place was free in 0.5 s**, and the whole backlog gone in 4.2 s. The hint was the last
+   proof's time, and that proof had been stalled. Fixed in `ceb5da2`: the quickest of the last four.
+
+One test was wrong. Random noise of up to 4 KiB had to get 400, but the short run's circuit takes at most 3,814 bytes,
+and rightly said 413. Noise is now shorter than a valid batch, and must still get 400.
+
+## Can it fail?
+`harness/mutants/run.py` removes one defence at a time.
+
+| Removed | Result |
+|---|---|
+| All fencing: the epoch, the next id, and the beat's news of a successor | Caught within 10 s: one id for two batches, and a proof of the wrong one (P1, P2) |
+| Only the epoch check on writes | Caught, but it is a race. A deposed leader saved a batch whose body its successor had swept away (P1) |
+| Both verifications | Caught: the frozen verifier rejects published proofs (P2) |
+| Only the combiner's | Caught: the coordinator withholds the proofs, but no liar is found, and nothing is proven |
+| Only the coordinator's | **Survives**, as it must: the combiner lets no bad proof reach it. The two rows above show its worth |
+| The guard | Caught within 10 s: an acknowledged batch vanishes, and its id is given out again (P1, P2, P3) |
+
+The mutants found two weak faults, both of which had looked thorough:
+- **Pausing or cutting off a leader at a random moment does not test fencing.** With none at all, only progress broke:
+  an old leader has no workers, so it refuses batches. It must be frozen within the few milliseconds of a save.
+- **One lying worker seldom tests verification.** A flipped point is off the curve, and is refused on arrival. A stale
+  one needs the liar to serve two batches, and a restarted worker is usually a spare. With no verification at all, one
+  run published two bad proofs and the next none. Now one fault makes every worker repeat an old commitment.
+
+The second long run came before that fault was added, and before deposing waited for an idle cluster. Both then ran on
+`efff081`: 26 times in one small run, and the former in the short run too, with no violation.
+
+## Not shown
+P5 rests on the cluster's own timeline and count of MSMs; the kernel's CPU time is only reported. P4 is read around
+single batches, and not across a change of leader. Batches here are 23 KB, so the bounds on memory and disk say nothing
+of 26 MB ones. Killed processes keep their unsynced writes: power loss needs `remote.py` and separate machines.
