@@ -20,6 +20,9 @@ those are the only values on wires. `poseidon/derive.rs` finds the coefficients 
 That is why BLS12-381 needed no new gadget: only two round counts, a curve, and one more bit in each scalar. It takes
 22,797 rows there, and 91 fit as well; 92 miss by 176 rows.
 
+A partial sum is read on the wire that it was made on, so that each column holds half as many distinct variables. That makes the
+wires' MSMs 40% cheaper: see [slice-speed.md](slice-speed.md).
+
 The curve gadgets use the complete Edwards law with signed odd digits. Incomplete formulas on the Montgomery form would be
 shorter, but the products are only 4,400 rows of the 22,993, and each exceptional case would need an argument of its own.
 
