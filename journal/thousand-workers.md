@@ -59,7 +59,7 @@ Measuring real processes showed three things that the prover's own test could no
   twice as many keys as runs, and now allows no more.
 - The allocator kept the 1.5 MiB table of key derivation for good. Buffers of a MiB or more are now mapped.
 - The leader moved slices onto workers with no room for them, which then rebuilt two in each round. It now counts that
-  cost. We cannot show a gain: 8 full workers on the loaded Xeon duplicated 11.5% before, and 2 to 13% either side of it.
+  cost. We cannot show a gain: 8 full workers on the loaded Xeon duplicated 11.5% and 1.9% before, 13.1% and 8.1% after.
 
 At 2^21 rows, with payments. The first two ran seven batches, with two kills, two freezes and a pause:
 
