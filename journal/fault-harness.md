@@ -61,12 +61,12 @@ One test was wrong. Random noise of up to 4 KiB had to get 400, but the short ru
 and rightly said 413. Noise is now shorter than a valid batch, and must still get 400.
 
 ## Can it fail?
-`harness/mutants/run.py` removes one defence at a time.
+`harness/mutants/run.py` removes one defence at a time. On `7b56aec`:
 
 | Removed | Result |
 |---|---|
 | All fencing: the epoch, the next id, and the beat's news of a successor | Caught within 10 s: one id for two batches, and a proof of the wrong one (P1, P2) |
-| Only the epoch check on writes | Caught, but it is a race. A deposed leader saved a batch whose body its successor had swept away (P1) |
+| Only the epoch check on writes | Caught in 3 runs of 4, since it is a race; in both since deposing waits for an idle cluster. A deposed leader saved a batch whose body its successor had swept away (P1) |
 | Both verifications | Caught: the frozen verifier rejects published proofs (P2) |
 | Only the combiner's | Caught: the coordinator withholds the proofs, but no liar is found, and nothing is proven |
 | Only the coordinator's | **Survives**, as it must: the combiner lets no bad proof reach it. The two rows above show its worth |
