@@ -17,6 +17,10 @@ const SLICES_PER_RESCUE: u32 = 100;
 /// The most proofs' shares that can be owed.
 const DEBT_SHARES_MAX: f32 = 3.0;
 
+/// Help costs more than its plan says, since pieces are raced and dropped. Until a first proof has shown how much
+/// more, this is assumed.
+const FIRST_MARKUP: f32 = 2.5;
+
 /// All in MSMs.
 #[derive(Debug, Default)]
 pub(crate) struct Allowance {
@@ -25,6 +29,7 @@ pub(crate) struct Allowance {
     /// Paid in advance since a proof last ended.
     spent: f32,
     rescues: u32,
+    has_settled: bool,
 }
 
 impl Allowance {
@@ -38,17 +43,18 @@ impl Allowance {
 
     /// Charges what a proof wasted beyond what was paid in advance.
     pub fn settle(&mut self, waste: f32) {
+        self.has_settled = true;
         let unpaid = (waste - std::mem::take(&mut self.spent)).max(0.0);
         self.balance = (self.balance - unpaid).max(-DEBT_SHARES_MAX * self.share);
     }
 
     pub fn covers(&self, msms: f32) -> bool {
-        msms <= self.balance.max(0.0)
+        self.price(msms) <= self.balance.max(0.0)
     }
 
     pub fn spend(&mut self, msms: f32) {
-        self.balance -= msms;
-        self.spent += msms;
+        self.balance -= self.price(msms);
+        self.spent += self.price(msms);
     }
 
     pub fn crawling(&self) -> f32 {
@@ -61,5 +67,9 @@ impl Allowance {
 
     pub fn spend_rescue(&mut self) {
         self.rescues -= 1;
+    }
+
+    fn price(&self, msms: f32) -> f32 {
+        if self.has_settled { msms } else { msms * FIRST_MARKUP }
     }
 }
