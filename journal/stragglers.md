@@ -50,6 +50,25 @@ as median / worst, in each of three runs of 8 to 10 faults:
 A worker that stays slow soon costs nothing: 0.53 s in the median, against 0.51 to 0.55 calm. Without IFMA an MSM is a
 larger share of the work, so a cold start is cheaper than it will be with it.
 
+**Payments at 2^16 with IFMA**, all measures, on 24 cores of a shared host. The targets are 40% in the median and 80% at
+worst with spares, and 120% at worst without. Median / worst added, for every run that was made; the host's other work
+died down from the first to the last, as the calm batches' own worst shows:
+
+| Run | Workers | Calm, s | Calm's own worst | Paused for 2 s | Paused for good | At a fifth |
+|---|---|---|---|---|---|---|
+| 1 | 24 | 0.82 | 70% | -1/87% | 2/90% | 5/136% |
+| 2 | 24 | 0.84 | 112% | 25/142% | 14/139% | 13/183% |
+| 3 | 24 | 0.76 | 202% | 11/125% | 26/102% | 22/202% |
+| 4 | 24 | 0.67 | 105% | 29/85% | 22/56% | 19/46% |
+| 5 | 24 | 0.62 | 40% | 13/34% | 16/43% | 25/44% |
+| 1 | 16 | 0.81 | 19% | | 5/54% | 18/47% |
+| 2 | 16 | 1.01 | 38% | | 6/56% | 9/29% |
+| 3 | 16 | 1.03 | 49% | | -1/174% | 3/183% |
+| 5 | 16 | 0.78 | 26% | | 11/45% | 24/38% |
+
+The medians meet the target in every run. The worst case meets it with spares only in the last and quietest; in the
+others, batches with no fault at all were about as late. Calm duplicate work was 3.0%.
+
 **The next batch in the gaps.** A backlog drained at a proof every 0.39 to 0.45 s with two batches at once, against
 0.52 to 0.55 s with one at a time and no other measure (real processes, as above). Simulated at the real size it is
 16.3 s against 17.9, and the first batch pays 2 s for it. Three at once were worse, 17.4 s: a worker has memory for two
@@ -68,5 +87,8 @@ runs, and they evict each other.
   a proof, and 9.7% duplicate work. Now only a few such rescues are given on credit, all help is charged afterwards at
   what it really cost, and each silence that ends quickly makes the leader more patient. The same run then had 27 to
   339 stand-ins and 3.5%. The ration was 3% in all the figures above; it is now 2.5%, for more room under the limit of 5.
+- Charging afterwards does nothing for a cluster's first batch, which duplicated 5.9% with 1,000 workers, and 10 to 25%
+  when the host had other work too. Plans leave out the pieces that are raced and dropped, so help cost 2.3 times its
+  price. The first batch now pays 2.5 times: 2.1%, 2.2% and 3.2% in three runs, with no other work on the host.
 - Batches were proven in the order in which their uploads began, but overlapping uploads get their ids in another.
   The first of a burst then waited for up to three proofs. A batch in round 1 now steps aside for an earlier id.
