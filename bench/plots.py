@@ -1,0 +1,80 @@
+#!/usr/bin/env python3
+"""Draws bench/results/*.svg from the raw results beside them. Needs matplotlib."""
+
+import gzip
+import json
+import statistics
+from pathlib import Path
+
+import matplotlib.pyplot as plt
+
+RESULTS = Path(__file__).parent / "results"
+ROUNDS = {"wires": "#4477aa", "product": "#66ccee", "quotient": "#228833", "values": "#ccbb44", "opening": "#aa3377"}
+TIMELINE = "30-hosts/faulty", 7, "24 slices of 2^21 rows on 30 machines; three workers are killed in round 3"
+
+plt.rcParams.update({"svg.fonttype": "none", "svg.hashsalt": "", "axes.spines.top": False, "axes.spines.right": False})
+
+
+def runs(pattern):
+    """Each matching run's shape and batches, the smallest first."""
+    found = []
+    for run in RESULTS.glob(pattern):
+        batches = [json.loads(line) for line in (run / "batches.jsonl").open()]
+        found.append((json.loads((run / "summary.json").read_text())["shape"], batches))
+    return sorted(found, key=lambda run: (run[0]["active"], run[0]["rows_log2"]))
+
+
+def save(axes, name, **labels):
+    axes.set(**labels)
+    axes.figure.savefig(RESULTS / name, bbox_inches="tight", facecolor="white", metadata={"Date": None})
+
+
+def wait_against_machines():
+    axes = plt.subplots(figsize=(6, 3.2))[1]
+    points = [(shape["active"], [batch["wait_ms"] / 1e3 for batch in batches]) for shape, batches in runs("*/small-*")]
+    for machines, waits in points:
+        axes.plot([machines] * len(waits), waits, ".", color="#4477aa", alpha=0.4)
+    machines = [machines for machines, _ in points]
+    axes.plot(machines, [statistics.median(waits) for _, waits in points], "o-", color="black", label="median")
+    axes.set_xscale("log", base=2)
+    axes.set_xticks(machines, map(str, machines))
+    axes.legend(frameon=False)
+    save(axes, "wait.svg", xlabel="machines, each with one slice of 2^16 rows", ylabel="wait, s", ylim=0)
+
+
+def bytes_against_rows():
+    axes = plt.subplots(figsize=(6, 3.2))[1]
+    found = runs("one-host/bytes-*")
+    most = [max(batch["stats"]["bytes_per_slice_max"] for batch in batches) for _, batches in found]
+    rows = [shape["rows_log2"] for shape, _ in found]
+    axes.axhline(4096, color="#cc3311", label="the budget")
+    axes.plot(rows, most, "o-", color="black", label="the most that a worker wrote, TLS included")
+    axes.axhline(1184, color="grey", linestyle=":", label="the replies alone")
+    axes.set_xticks(rows, [f"2^{k}" for k in rows])
+    axes.legend(frameon=False, loc=(0.02, 0.6))
+    save(axes, "bytes.svg", xlabel="rows in a slice", ylabel="bytes for a slice", ylim=(0, 4400))
+
+
+def timeline():
+    run, batch, title = TIMELINE
+    events = json.load(gzip.open(RESULTS / run / f"timelines/{batch}.json.gz"))["events"]
+    axes, began = plt.subplots(figsize=(9, 4.5))[1], {}
+    for event in events:
+        at = event["at_ms"] / 1e3
+        if event["what"] == "round_started":
+            began[event["round"]] = at
+        elif event["what"] == "slice_done":
+            start = began[event["round"]]
+            axes.barh(event["slice"], at - start, left=start, height=0.8, color=ROUNDS[event["round"]], linewidth=0)
+    handles = [plt.Rectangle((0, 0), 1, 1, color=colour, label=name) for name, colour in ROUNDS.items()]
+    for causes, style, label in ((["slow"], "k.", "help for a slow worker"), (["lost", "silent"], "rx", "stand-in for a lost one")):
+        asked = [event for event in events if event.get("cause") in causes]
+        handles += axes.plot([e["at_ms"] / 1e3 for e in asked], [e["slice"] for e in asked], style, ms=5, label=label)
+    axes.legend(handles=handles, frameon=False, loc="upper left", bbox_to_anchor=(1, 1))
+    save(axes, "timeline.svg", title=title, xlabel="seconds", ylabel="slice")
+
+
+if __name__ == "__main__":
+    wait_against_machines()
+    bytes_against_rows()
+    timeline()
