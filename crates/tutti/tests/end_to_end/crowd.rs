@@ -26,7 +26,8 @@ async fn a_crowd_shares_its_keys_files_and_proves_at_a_lower_priority_than_it_an
         assert_eq!(thread.nice, nice, "{}", thread.comm);
     }
 
-    std::fs::remove_dir_all(cluster.dir().join("shared")).unwrap();
+    // Stand-ins may still be adding keys to the folder, and then it cannot be deleted file by file.
+    std::fs::rename(cluster.dir().join("shared"), cluster.dir().join("lost")).unwrap();
     cluster.end("worker-0", Signal::KILL).await;
     cluster.wipe("worker-0");
     cluster.restart("worker-0", &[]);
