@@ -132,15 +132,30 @@ fn a_worker_drains_at_no_cost() {
     }
 }
 
-#[test]
-fn a_full_backlog_refuses_and_drains_at_the_full_rate() {
+/// Twelve batches at once, with room for six.
+fn burst() -> Scenario {
     let mut scenario = cluster(12);
     scenario.config.backlog_max = 6;
     scenario.batches.iter_mut().for_each(|batch| (batch.waits_for_last, batch.delay) = (false, Duration::ZERO));
-    let (calm, record) = (run(&cluster(1)).unwrap().batches[0].wait, run(&scenario).unwrap());
+    scenario
+}
+
+#[test]
+fn a_full_backlog_refuses_and_drains_at_the_full_rate() {
+    let (calm, record) = (run(&cluster(1)).unwrap().batches[0].wait, run(&burst()).unwrap());
     assert!(record.refusals > 0);
     // Starting on uploads that are then saved in another order costs a little, once. After that, nothing may.
     let waits = || record.batches.iter().map(|batch| batch.wait);
     let (first, last) = (waits().min().unwrap(), waits().max().unwrap());
     assert!(first <= calm.mul_f64(1.1) && last - first <= calm * 11, "{first:?} to {last:?}, at {calm:?} each");
+}
+
+/// One calm wait varies by more than a burst gains, so the yardstick is all twelve, on the same machines.
+#[test]
+fn a_burst_never_takes_longer_than_its_batches_one_by_one() {
+    for seed in 1..=200 {
+        let waits = |scenario| run(&Scenario { seed, ..scenario }).unwrap().batches.into_iter().map(|batch| batch.wait);
+        let (last, one_by_one) = (waits(burst()).max().unwrap(), waits(cluster(12)).sum::<Duration>());
+        assert!(last <= one_by_one, "seed {seed}: {last:?}, against {one_by_one:?}");
+    }
 }
