@@ -44,6 +44,62 @@ Three smaller clusters (4 slices on 8 workers twice, and 8 on 4; seeds 11 to 13)
 on `ba91026`, with no violation. They left out the fault of violation 1, which was then still open. The short run takes
 2 min 14 s on two cores with IFMA.
 
+## The last check
+Someone who wrote neither the system nor the harness repeated the long run after the last fixes, once, with a new seed.
+They also judged two records that `remote.py` made on separate machines. All three have 16 slices of 2^16 rows and three
+coordinators. **None has a violation.** Waits are median / p99 / worst in seconds, then the number of batches; under
+100 batches the p99 is just the worst.
+
+| | One host | 36 machines | A machine destroyed |
+|---|---|---|---|
+| Commit | `7e902d3`, seed 108134 | `e8085f7` | `54551f6`; workers `e8085f7` |
+| Machines | a shared 32-core Xeon with IFMA, median load 39; 24 workers | Zen 5 VMs; 32 one-core workers; real keys, TLS | the same, with 4 workers |
+| Seconds between batches | 1.5 | 1.5 | 3 |
+| Valid and invalid batches sent | 510, 34 | 735, 58 | 38, 5 |
+| Malformed, foreign or oversized | 409 | 691 | 27 |
+| Proofs verified | 529 | 747 | 39 |
+| Faults; epochs of leadership | 149 of 65 kinds; 27 | 12; 6 | 1; 2 |
+| Calm | 0.96 / 1.20 / 1.20 (40) | 0.46 / 0.79 / 0.79 (21) | 2.10 / 2.31 / 2.31 (7) |
+| Rolling restart | 1.07 / 2.27 / 2.27 (31) | | |
+| Worker faults | 1.01 / 2.08 / 2.09 (112) | 0.46 / 0.79 / 0.79 (33) | |
+| All faults | 2.23 / **79.6** / 80.5 (288) | 0.52 / 6.82 / 7.75 (154) | 3.14 / 10.3 / 10.3 (30) |
+| Calm again | | 0.46 / 0.78 / 0.86 (526) | |
+
+Proofs outnumber valid batches because some clients lose an answer on purpose, and send again with no key.
+
+- **The 80 s is a miss.** It is all one fault, in which every worker lies at once. A well-formed lie is convicted only
+  by a proof that verifies, and the liars took 65 s to make one between them. Meanwhile the status showed 24 workers alive
+  and none in quarantine. After they were restarted honest the next proof took 10 s more, and we did not find why. No bad
+  proof came out. Without the 13 batches that met this fault, the row reads 2.05 / 14.5 / 16.4.
+- The p99 under worker faults is 2.2 times the calm median on the one host, which misses the aim of 2 again, and 1.7
+  times on separate machines, from only 33 batches.
+- The 36 machines had power cut to one worker, all workers, the leader, and twice to all three coordinators, of which one
+  came back with an empty ledger disk. They also had a pause, five partitions and a full disk.
+- The destroyed machine held the leader and a ledger member, and was never replaced. A new leader answered 1.2 s after
+  the old one's last answer. The harness's clients go on trying the dead address, and that costs them 5 s a time.
+
+### Three tests that their authors had replaced
+- **Noise as a batch** is as strict. By hand, every length up to the circuit's 3,814 bytes got 400, and each from there
+  to 4,095 got 413.
+- **The prover's mutated replies** is as strict. A mutation that changes nothing, 5 of 300, now flips a bit, and draws
+  no more random numbers. The first version was never committed, so only this one could be read.
+- **The simulator's full backlog was looser**: 12.1 calm waits for twelve batches, where it had been 12. The old bound
+  still fails, by 4 ms in 7.6 s. Two changes to the scheduler (step aside only once the earlier batch is loaded; keep
+  unsaved batches in memory) left the median of 200 seeds at 11.91 to 11.92, so neither was kept. The fault is in the
+  yardstick: it is one calm wait, which here is the quickest of twelve, and the old bound fails 3 seeds in 200. A second
+  test now holds the burst to the same twelve batches sent one by one, on 200 seeds. On the first seed alone that allows
+  0.8% more than the old bound did. Over all of them it catches MSMs that are 0.4% slower, which the replacement lets pass.
+
+### Promises outside the harness's table
+The documents were read afresh for these. Other tests were matched to them by name, and not read.
+
+| Checked by | Promises |
+|---|---|
+| other tests | circom, BLS12-381 and the contracts; backup, restore and `recover`; damaged or foreign keys; other versions; P4 across slice sizes; alerts |
+| hand, once; all held | 408 for a stalled upload; limits on an idempotency key and a page of outcomes; 64 timelines; `Last-Event-ID`; which paths need no token; workers listen on nothing; a lone worker fails each kind of bad payment by name; a proof is the same bytes after a restore on empty workers; keys for idempotency survive a restore; a ledger refuses other keys; new credentials shut out the old; adding workers |
+| only the simulator | P4 across a change of leader; stand-ins on other hosts |
+| **nothing here** | **the 60 s at 2^30 gates while machines fail**, which is simulated and is beyond these runs; memory bounds under many 26 MB uploads; power loss with the embedded ledger; the units under a real systemd; the warning about swap; the cap of 600 s on `wait` |
+
 ## Violations
 None lost a batch, or gave a wrong or stale answer.
 
@@ -85,4 +141,4 @@ The second long run came before that fault was added, and before deposing waited
 ## Not shown
 P5 rests on the cluster's own timeline and count of MSMs; the kernel's CPU time is only reported. P4 is read around
 single batches, and not across a change of leader. Batches here are 23 KB, so the bounds on memory and disk say nothing
-of 26 MB ones. Killed processes keep their unsynced writes: power loss needs `remote.py` and separate machines.
+of 26 MB ones. Killed processes keep their unsynced writes: power loss was tried only in the run on 36 machines.
