@@ -159,3 +159,16 @@ fn a_burst_never_takes_longer_than_its_batches_one_by_one() {
         assert!(last <= one_by_one, "seed {seed}: {last:?}, against {one_by_one:?}");
     }
 }
+
+/// Found on 512 machines: a new leader took what was left of the batch in hand for waste, and then helped nobody.
+#[test]
+fn a_new_leader_goes_on_helping_slow_workers() {
+    let scenario = || Scenario { coordinators: 3, ..Scenario::calm(1, 110, 128, Machines::REAL, 3) };
+    let usual = run(&scenario()).unwrap().batches[2].stats.stand_ins;
+    for seconds in 2..=15 {
+        let fault = (When { batch: 1, after: Duration::from_secs(seconds) }, Fault::KillLeader { down: LONG });
+        let record = run(&Scenario { faults: vec![fault], ..scenario() }).unwrap();
+        let helped = record.batches[2].stats.stand_ins;
+        assert!(helped * 2 > usual, "killed at {seconds} s: {helped} stand-ins, against {usual}");
+    }
+}

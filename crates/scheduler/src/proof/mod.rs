@@ -29,6 +29,8 @@ pub(crate) struct Proof {
     pub outcome: Option<Outcome>,
     /// Workers that have been proven wrong, and why. The scheduler takes them from here.
     pub convicts: Vec<(Author, String)>,
+    /// Whether workers had begun on it before this leader did.
+    is_inherited: bool,
     phase: Phase,
     slots: Vec<Slot>,
     /// How many slots still owe something in this phase.
@@ -65,6 +67,7 @@ impl Proof {
             started_at: Duration::ZERO,
             outcome: None,
             convicts: Vec::new(),
+            is_inherited: false,
             phase: Phase::Collecting,
             slots,
             open: 0,
@@ -79,6 +82,7 @@ impl Proof {
 
     pub fn begin(&mut self, cluster: &mut Cluster) {
         self.started_at = cluster.now;
+        self.is_inherited = self.slots.iter().any(|slot| !slot.runners.is_empty());
         self.open_round(Round::Wires, cluster);
     }
 

@@ -52,6 +52,10 @@ impl Proof {
 
     /// The duplicate work that went on slices whose workers are all still there.
     pub fn waste(&self, cluster: &Cluster) -> f32 {
+        // This leader saw only what was left of each slice, so more than a peer's work does not mean work done twice.
+        if self.is_inherited {
+            return 0.0;
+        }
         let due = self.work_due(cluster);
         let is_calm = |&slice: &SliceId| !matches!(self.trouble(slice, cluster), Some(Cause::Lost | Cause::Silent));
         self.slices().filter(is_calm).map(|slice| (self.slots[slice as usize].work - due).max(0.0)).sum()
