@@ -10,7 +10,7 @@ import matplotlib.pyplot as plt
 
 RESULTS = Path(__file__).parent / "results"
 ROUNDS = {"wires": "#4477aa", "product": "#66ccee", "quotient": "#228833", "values": "#ccbb44", "opening": "#aa3377"}
-TIMELINE = "30-hosts/faulty", 7, "24 slices of 2^21 rows on 30 machines; three workers are killed in round 3"
+TIMELINE = "512-hosts/91-faulty", 13, "40,000 payments on 512 machines; 5% of the workers are killed in round 3"
 
 plt.rcParams.update({"svg.fonttype": "none", "svg.hashsalt": "", "axes.spines.top": False, "axes.spines.right": False})
 
@@ -26,12 +26,12 @@ def runs(pattern):
 
 def save(axes, name, **labels):
     axes.set(**labels)
-    axes.figure.savefig(RESULTS / name, bbox_inches="tight", facecolor="white", metadata={"Date": None})
+    axes.figure.savefig(RESULTS / name, bbox_inches="tight", facecolor="white", dpi=200, metadata={"Date": None})
 
 
 def wait_against_machines():
     axes = plt.subplots(figsize=(6, 3.2))[1]
-    points = [(shape["active"], [batch["wait_ms"] / 1e3 for batch in batches]) for shape, batches in runs("*/small-*")]
+    points = [(shape["active"], [batch["wait_ms"] / 1e3 for batch in batches]) for shape, batches in runs("512-hosts/small-*")]
     for machines, waits in points:
         axes.plot([machines] * len(waits), waits, ".", color="#4477aa", alpha=0.4)
     machines = [machines for machines, _ in points]
@@ -59,13 +59,14 @@ def timeline():
     run, batch, title = TIMELINE
     events = json.load(gzip.open(RESULTS / run / f"timelines/{batch}.json.gz"))["events"]
     axes, began = plt.subplots(figsize=(9, 4.5))[1], {}
+    axes.set_rasterization_zorder(1.5)
     for event in events:
         at = event["at_ms"] / 1e3
         if event["what"] == "round_started":
             began[event["round"]] = at
         elif event["what"] == "slice_done":
             start = began[event["round"]]
-            axes.barh(event["slice"], at - start, left=start, height=0.8, color=ROUNDS[event["round"]], linewidth=0)
+            axes.barh(event["slice"], at - start, left=start, height=1, color=ROUNDS[event["round"]])
     handles = [plt.Rectangle((0, 0), 1, 1, color=colour, label=name) for name, colour in ROUNDS.items()]
     for causes, style, label in ((["slow"], "k.", "help for a slow worker"), (["lost", "silent"], "rx", "stand-in for a lost one")):
         asked = [event for event in events if event.get("cause") in causes]

@@ -98,7 +98,7 @@ The documents were read afresh for these. Other tests were matched to them by na
 | other tests | circom, BLS12-381 and the contracts; backup, restore and `recover`; damaged or foreign keys; other versions; P4 across slice sizes; alerts |
 | hand, once; all held | 408 for a stalled upload; limits on an idempotency key and a page of outcomes; 64 timelines; `Last-Event-ID`; which paths need no token; workers listen on nothing; a lone worker fails each kind of bad payment by name; a proof is the same bytes after a restore on empty workers; keys for idempotency survive a restore; a ledger refuses other keys; new credentials shut out the old; adding workers |
 | only the simulator | P4 across a change of leader; stand-ins on other hosts |
-| **nothing here** | **the 60 s at 2^30 gates while machines fail**, which is simulated and is beyond these runs; memory bounds under many 26 MB uploads; power loss with the embedded ledger; the units under a real systemd; the warning about swap; the cap of 600 s on `wait` |
+| **nothing here** | the 60 s at 2^30 gates while machines fail, which [a benchmark](real-batch.md) measures; memory bounds under many 26 MB uploads; power loss with the embedded ledger; the units under a real systemd; the warning about swap; the cap of 600 s on `wait` |
 
 ## Violations
 None lost a batch, or gave a wrong or stale answer.
