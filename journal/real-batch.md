@@ -13,7 +13,7 @@ There are too few batches for a 99th percentile, so every one is listed.
 | Circuit | Spare machines | Waits, s | Median |
 |---|---|---|---|
 | **91 payments a slice** | 72 | 19.7, 16.8, 16.5, 17.3, 16.1, 17.1 | **16.9** |
-| 79 a slice | 5 | CALM79 |
+| 79 a slice | 5 | 19.7, 18.5, 17.6, 18.2, 18.7 | 18.5 |
 | `random`, all 2^30 rows in use | 0 | 22.3, 20.6, 21.5, 21.1 | 21.3 |
 
 The first of each is a new cluster's first batch, when nobody's speed is known.
@@ -25,26 +25,29 @@ at three workers, or at every twentieth, and those that are idle spares at that 
 
 | Fault | 91 a slice, s | 79 a slice, s |
 |---|---|---|
-| killed in round 1 | 16.2 | F1 |
-| killed in round 2 | 16.2 | F2 |
-| killed in round 3 | 17.9 | F3 |
-| killed in round 5 | 20.3 | F4 |
-| paused for 2 s | 17.5 | F5 |
-| slowed to a fifth | 17.9 | F6 |
-| 5% killed in round 3 | 17.7 | F7 |
-| the leader killed, with its ledger member | 17.1 | F8 |
-| paused for good in round 3 | 24.1 * | F9 |
-| 5% paused for good in round 5 | **32.3** * | F10 |
+| killed in round 1 | 16.2 | 18.9 |
+| killed in round 2 | 16.2 | 18.9 |
+| killed in round 3 | 17.9 | 19.3 |
+| killed in round 5 | 20.3 | 20.8 |
+| paused for 2 s | 17.5 | 17.5 |
+| slowed to a fifth | 17.9 | 18.5 |
+| 5% killed in round 3 | 17.7 | 18.2 |
+| the leader killed, with its ledger member | 17.1 | 20.2 |
+| paused for good in round 3 | 24.1 * | 17.7 |
+| 5% paused for good in round 5 | **32.3** * | **23.5** |
 
 ![One proof, with 5% of the workers killed](../bench/results/timeline.svg)
 
-\* **These two found a bug.** Every batch before them had about 90 stand-ins for slow machines, and they had none. Help for slow
+\* **These two found a bug.** Under the first leader each batch had about 90 stand-ins for slow machines, and they had none. Help for slow
 workers is rationed, and a proof's waste is charged afterwards, as the work on each slice beyond the median slice's. But a
 new leader sees only what was left of the batch in hand, so it took the slow machines' longer remainders for waste, and
 began its term in debt. The simulator's tests looked at the batch with the fault, and never at the next. It shows the same once asked
-(29.6 s against 16.9), and that is now a test. The fix is 097624d. In the run with 79 the standbys had it.
+(29.6 s against 16.9), and that is now a test. The fix is 097624d. In the run with 79 the standbys had it, and the two batches after
+the change of leader had their help again. The run with 91 was not repeated.
 
-DECISION
+**91 a slice is the default.** It is 1.5 s quicker when calm, and 1.4 s on average over the first eight faults, which compare like with
+like: its slices can move off the slowest machines. We expected 79 to suffer far more for having only 5 spares. It does not, because most
+workers are idle for half of each round, and stand in as well as a spare would.
 
 ## Where the time goes
 
