@@ -78,6 +78,14 @@ Proofs outnumber valid batches because some clients lose an answer on purpose, a
 - The destroyed machine held the leader and a ledger member, and was never replaced. A new leader answered 1.2 s after
   the old one's last answer. The harness's clients go on trying the dead address, and that costs them 5 s a time.
 
+One more fix came after that, so the long run was repeated once on `097624d`, with seed 118693: **no violation**. It sent
+611 valid and 38 invalid batches through 145 faults of 65 kinds and 26 epochs, and 636 proofs verified. The host was also
+running the test suite (median load 21). Waits were 0.80 / 1.65 / 1.65 calm (40), 0.85 / 1.61 / 1.61 in the rolling
+restart (32), 0.81 / 1.79 / 2.03 under worker faults (111), and 3.71 / 16.8 / 20.6 under all faults (389). The p99 under
+worker faults is again 2.2 times the calm median, a miss. The 80 s did not recur, but this fix was not aimed at it.
+Read against the promises, the fix breaks none: it changes only what is charged for duplicate work. It does also
+excuse a batch that stepped aside and resumed under the same leader, though help for that batch is still paid in advance.
+
 ### Three tests that their authors had replaced
 - **Noise as a batch** is as strict. By hand, every length up to the circuit's 3,814 bytes got 400, and each from there
   to 4,095 got 413.
