@@ -27,5 +27,5 @@ pub use error::Error;
 pub use hash::Hash;
 pub use key_set::KeySet;
 pub use manifest::{INSECURE_WARNING, Manifest, SliceKeys};
-pub use setup::{Secrecy, setup};
+pub use setup::{Secrecy, is_test_key, setup};
 pub use store::KeyStore;

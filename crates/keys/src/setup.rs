@@ -5,6 +5,7 @@ use std::sync::Arc;
 
 use tutti_circuit::Recipe;
 use tutti_prover::{Bls12_381, Bn254, CoordinatorKey, Secrets, SliceKey};
+use tutti_verifier::VerifyingKey;
 
 use crate::{Catalog, CurveName, Error, Hash, KeyStore, Manifest, NamedCurve, SliceKeys, manifest};
 
@@ -43,6 +44,14 @@ pub async fn setup(
     store.put("verifying-key.hex", format!("0x{}\n", hex::encode(&manifest.verifying_key)).into()).await?;
     store.put(manifest::FILE, manifest.to_json().into()).await?;
     Ok(manifest)
+}
+
+/// Whether a verifying key, on either curve, was made from the public seed of [`Secrecy::TestSeed`].
+pub fn is_test_key(verifying_key: &[u8]) -> bool {
+    fn on<C: NamedCurve>(key: &[u8]) -> bool {
+        VerifyingKey::<C>::from_bytes(key).is_ok_and(|key| Secrets::from_seed(TEST_SEED.as_bytes()).can_forge_for(&key))
+    }
+    on::<Bn254>(verifying_key) || on::<Bls12_381>(verifying_key)
 }
 
 async fn generate<C: NamedCurve>(

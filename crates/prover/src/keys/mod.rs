@@ -4,11 +4,14 @@ mod coordinator;
 
 use std::io::{self, Read, Write};
 
+use ark_ec::AffineRepr;
+use ark_ec::short_weierstrass::Affine;
 use ark_ff::PrimeField;
 pub use coordinator::{CoordinatorKey, KeyError};
 use rand::TryRngCore;
 use tutti_circuit::{Shape, SliceId};
 use tutti_kernels::{Bases, Column, Domain};
+use tutti_verifier::VerifyingKey;
 use tutti_verifier::domain::{first_and_last, root_of_unity};
 use zeroize::{Zeroize, Zeroizing};
 
@@ -38,6 +41,12 @@ impl<C: Curve> Secrets<C> {
     /// These very secrets, as the spec's vectors give them.
     pub fn from_scalars(tau_x: C::Scalar, tau_y: C::Scalar) -> Self {
         Secrets { tau_x: tau_x.into(), tau_y: tau_y.into() }
+    }
+
+    /// Whether a verifying key has either of these secrets, whatever its circuit. One is enough to forge with.
+    pub fn can_forge_for(&self, key: &VerifyingKey<C>) -> bool {
+        let in_g2 = |secret: C::Scalar| Affine::<C::G2>::generator() * secret;
+        key.powers[0] == in_g2(*self.tau_x) || key.powers[2] == in_g2(*self.tau_y)
     }
 
     fn drawn(mut fill: impl FnMut(&mut [u8])) -> Self {

@@ -4,6 +4,7 @@ use std::path::PathBuf;
 use std::process::ExitCode;
 
 use anyhow::Result;
+use tutti_keys::{INSECURE_WARNING, is_test_key};
 
 use crate::receipt::{Receipt, read_key};
 
@@ -20,6 +21,9 @@ pub struct Options {
 impl Options {
     pub fn run(self) -> Result<ExitCode> {
         let key = read_key(&self.key)?;
+        if is_test_key(&key) {
+            eprintln!("warning: {INSECURE_WARNING}, so \"accepted\" proves nothing.");
+        }
         let mut code = ExitCode::SUCCESS;
         for path in &self.receipts {
             match Receipt::read(path).and_then(|receipt| receipt.verify(&key)) {

@@ -31,6 +31,32 @@ fn setup_needs_a_curve_draws_new_secrets_and_overwrites_nothing() {
     assert!(succeeds(&mut tutti(test.path(), &insecure)).contains("INSECURE"));
 }
 
+#[test]
+fn a_test_key_is_known_by_its_bytes_alone() {
+    for (flags, is_test) in
+        [("bn254 --insecure-test-keys", true), ("bls12-381 --insecure-test-keys", true), ("bn254", false)]
+    {
+        let dir = Folder::new();
+        let run = |args: &str| tutti(dir.path(), args);
+        succeeds(&mut run(&format!("setup {TINY} --curve {flags}")));
+        let verified = run("verify --key keys/verifying-key.hex receipt").output().unwrap();
+        assert_eq!(String::from_utf8_lossy(&verified.stderr).contains("INSECURE"), is_test);
+
+        for source in ["--dir .", "--key keys/verifying-key.hex"] {
+            let contract = dir.path().join("TuttiVerifier.sol");
+            let mut export = run(&format!("export-verifier {source}"));
+            if is_test {
+                fails_saying(&mut export, "--force");
+                assert!(!contract.exists());
+                export.arg("--force");
+            }
+            succeeds(&mut export);
+            assert_eq!(std::fs::read_to_string(&contract).unwrap().contains("INSECURE"), is_test);
+            std::fs::remove_file(contract).unwrap();
+        }
+    }
+}
+
 #[tokio::test]
 async fn a_setup_that_crashes_leaves_no_core_dump() {
     let dir = Folder::new();

@@ -53,7 +53,7 @@ async fn batches_settle_only_in_order_and_from_the_last_root() {
 }
 
 pub fn deploy_verifier(chain: &mut Chain, cluster: &Cluster) -> Address {
-    succeeds(&mut cluster.tutti("export-verifier --out Verifier.sol"));
+    succeeds(&mut cluster.tutti("export-verifier --force --out Verifier.sol"));
     let source = std::fs::read_to_string(cluster.dir().join("Verifier.sol")).unwrap();
     assert!(source.starts_with("// INSECURE"));
     chain.deploy(&compile(&source, "TuttiVerifier"))
