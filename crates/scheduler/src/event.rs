@@ -30,6 +30,9 @@ pub enum Event {
     Saved { job: JobId, id: u64 },
     /// An offered batch was not saved after all.
     Withdrawn { job: JobId },
+    /// A saved batch must fail in its turn, however far it has got, and its workers must stop. It need not be loaded,
+    /// and an [`Action::Load`] for it needs no answer. This does nothing once [`Action::Publish`] has been asked for.
+    Rejected { job: JobId, reason: String },
     /// Answers [`Action::Load`].
     Loaded { job: JobId, inputs: Vec<Bytes> },
     /// Answers [`Action::Combine`].
@@ -69,7 +72,7 @@ pub enum Action {
 pub enum Outcome {
     /// The proof, verified.
     Proof(Bytes),
-    /// The batch is invalid, for this reason.
+    /// The batch is invalid or was rejected, for this reason.
     Failure(String),
 }
 

@@ -26,6 +26,7 @@ struct Game {
     events: Vec<Event>,
     loaded: BTreeSet<JobId>,
     ids: BTreeMap<JobId, u64>,
+    rejected: BTreeSet<JobId>,
     published: u64,
 }
 
@@ -44,6 +45,7 @@ impl Game {
             events: Vec::new(),
             loaded: BTreeSet::new(),
             ids: BTreeMap::new(),
+            rejected: BTreeSet::new(),
             published: 0,
         };
         (0..game.workers.len()).for_each(|worker| game.restart(worker));
@@ -65,6 +67,7 @@ impl Game {
                 self.handle(Event::Tick);
                 self.scheduler.snapshot(self.now);
             }
+            40 if self.rng.random_bool(0.2) => self.reject(),
             40..110 => self.work(worker),
             _ if self.events.is_empty() => {}
             _ => {
@@ -93,6 +96,15 @@ impl Game {
         let id = self.ids.len() as u64 + 1;
         self.ids.insert(job, id);
         self.events.push(Event::Saved { job, id });
+    }
+
+    fn reject(&mut self) {
+        let is_saved = |job| !self.events.iter().any(|event| matches!(event, Event::Saved { job: j, .. } if *j == job));
+        let waiting = self.ids.iter().filter(|&(&job, &id)| id > self.published && is_saved(job));
+        if let Some((&job, _)) = waiting.choose(&mut self.rng) {
+            self.rejected.insert(job);
+            self.handle(Event::Rejected { job, reason: "rejected".into() });
+        }
     }
 
     fn work(&mut self, worker: usize) {
@@ -179,6 +191,9 @@ impl Game {
         for action in actions {
             match action {
                 Action::Send(link, order) => {
+                    if let Order::Assign(assignment) = &order {
+                        assert!(!self.rejected.contains(&assignment.run.job), "work was ordered for a rejected batch");
+                    }
                     let (worker, mut reports) = ((link.0 % WORKERS) as usize, Vec::new());
                     self.workers[worker].1.handle(order, &mut reports);
                     self.send(worker, reports);
@@ -196,9 +211,15 @@ impl Game {
                     let result = self.rng.random::<bool>().then_some(()).ok_or_else(String::new);
                     self.events.push(Event::Checked { job, result });
                 }
-                Action::Publish { job, id, .. } => {
+                Action::Publish { job, id, outcome, .. } => {
                     self.published += 1;
-                    assert!(self.loaded.remove(&job) && id == self.ids[&job] && id == self.published);
+                    let was_loaded = self.loaded.remove(&job);
+                    if self.rejected.contains(&job) {
+                        assert_eq!(outcome, Outcome::Failure("rejected".into()));
+                    } else {
+                        assert!(was_loaded);
+                    }
+                    assert!(id == self.ids[&job] && id == self.published);
                     self.events.push(Event::Published { id });
                 }
                 Action::Disconnect(_) | Action::Note(_) => {}

@@ -93,6 +93,7 @@ impl Scheduler {
             Event::Offered { job, inputs } => self.offer(job, inputs),
             Event::Saved { job, id } => self.save(job, id),
             Event::Withdrawn { job } => self.withdraw(job),
+            Event::Rejected { job, reason } => self.reject(job, reason),
             Event::Loaded { job, inputs } => self.take_inputs(job, inputs),
             Event::Combined { job, attempt, verdict } => {
                 self.with_proof(job, |proof, cluster| proof.take_verdict(attempt, verdict, cluster));

@@ -67,6 +67,19 @@ impl Scheduler {
         self.advance();
     }
 
+    pub(super) fn reject(&mut self, key: JobId, reason: String) {
+        if self.job_mut(key).is_none_or(|job| matches!(job.stage, Stage::Publishing)) {
+            return;
+        }
+        let proof = self.proofs.iter().position(|proof| proof.job == key).map(|index| self.stop_proving(index));
+        let stats = proof.map(|proof| proof.stats(&self.cluster)).unwrap_or_default();
+        self.job_mut(key).expect("it was just found").stage = Stage::Finished(Outcome::Failure(reason), stats);
+        self.forget(key);
+        self.publish();
+        // The next batch starts at the tick, so that a run of rejections starts none of those in the run.
+        self.tick_soon();
+    }
+
     pub(super) fn take_inputs(&mut self, key: JobId, inputs: Vec<Bytes>) {
         assert_eq!(inputs.len(), self.cluster.config.slices as usize, "a batch has an input for each slice");
         if let Some(job) = self.job_mut(key).filter(|job| matches!(job.stage, Stage::Loading)) {
@@ -104,6 +117,9 @@ impl Scheduler {
             self.last_published = id;
             self.forget(job.key);
             self.publish();
+            if self.proofs.is_empty() && !self.jobs.is_empty() {
+                self.tick_soon();
+            }
         }
     }
 
