@@ -1,8 +1,18 @@
-//! The run-time choice between the vector kernels and the portable ones.
+//! The run-time choice of a backend, and the curves and fields that every backend serves.
 
 use std::cell::Cell;
 use std::sync::LazyLock;
 use std::{env, fmt};
+
+use crate::element::FourWords;
+use crate::element::stored::Stored;
+#[cfg(target_arch = "x86_64")]
+use crate::ifma::Ifma;
+use crate::interface::Kernels;
+use crate::portable::Portable;
+
+/// The environment variable that forces a backend by its [name](Backend::name).
+const VARIABLE: &str = "TUTTI_KERNELS";
 
 /// A set of kernels. All give the same answers.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -13,27 +23,60 @@ pub enum Backend {
     Ifma,
 }
 
-static DEFAULT: LazyLock<Backend> = LazyLock::new(|| match env::var("TUTTI_KERNELS").as_deref() {
-    Ok("portable") => Backend::Portable,
-    _ if has_ifma() => Backend::Ifma,
-    _ => Backend::Portable,
-});
+/// Why `TUTTI_KERNELS` cannot be followed.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum BackendError {
+    /// No backend has this name.
+    #[error("{VARIABLE}={0} names no kernels; unset it, or set it to one of {names}", names = names(&Backend::ALL))]
+    Unknown(String),
+    /// The processor lacks instructions that this backend needs.
+    #[error(
+        "{VARIABLE}={0} needs instructions that this processor lacks; unset it, or set it to one of {names}",
+        names = names(Backend::available())
+    )]
+    Unsupported(Backend),
+}
 
 thread_local! {
     static FORCED: Cell<Option<Backend>> = const { Cell::new(None) };
 }
 
 impl Backend {
-    /// The backend that kernels called from this thread use. It is never one that the processor lacks.
+    /// Every backend, slowest first.
+    pub const ALL: [Self; 2] = [Self::Portable, Self::Ifma];
+
+    /// The backend that kernels called from this thread use: that of [`Backend::run`] inside it, and otherwise
+    /// [`Backend::configured`]. It is never one that the processor lacks.
     ///
-    /// It is the fastest one, unless `TUTTI_KERNELS=portable` is set or the call is inside [`Backend::run`].
+    /// # Panics
+    /// If [`Backend::configured`] is an error. A program should call that first, and report it.
     pub fn current() -> Self {
-        FORCED.get().unwrap_or_else(|| *DEFAULT)
+        FORCED.get().unwrap_or_else(|| Self::configured().unwrap_or_else(|error| panic!("{error}")))
+    }
+
+    /// The backend that `TUTTI_KERNELS` names, or the processor's fastest if that is unset or empty.
+    pub fn configured() -> Result<Self, BackendError> {
+        static CONFIGURED: LazyLock<Result<Backend, BackendError>> = LazyLock::new(|| {
+            Backend::named(&env::var_os(VARIABLE).unwrap_or_default().to_string_lossy(), Backend::available())
+        });
+        CONFIGURED.clone()
     }
 
     /// The backends that this processor can run, slowest first.
     pub fn available() -> &'static [Self] {
-        if has_ifma() { &[Self::Portable, Self::Ifma] } else { &[Self::Portable] }
+        static AVAILABLE: LazyLock<Vec<Backend>> = LazyLock::new(|| {
+            let runs_here = |backend: &Backend| ark_bn254::g1::Config::kernels(*backend).is_some();
+            Backend::ALL.into_iter().filter(runs_here).collect()
+        });
+        &AVAILABLE
+    }
+
+    /// What `TUTTI_KERNELS` calls this backend.
+    pub fn name(self) -> &'static str {
+        match self {
+            Self::Portable => "portable",
+            Self::Ifma => "ifma",
+        }
     }
 
     /// Runs `work` on a new pool of `threads` threads that all use this backend. For tests and benchmarks.
@@ -45,24 +88,88 @@ impl Backend {
         let pool = rayon::ThreadPoolBuilder::new().num_threads(threads).start_handler(move |_| FORCED.set(Some(self)));
         pool.build().expect("threads can be started").install(work)
     }
+
+    fn named(name: &str, available: &[Self]) -> Result<Self, BackendError> {
+        if name.is_empty() {
+            return Ok(*available.last().expect("the portable backend runs everywhere"));
+        }
+        match Self::ALL.into_iter().find(|backend| backend.name() == name) {
+            Some(backend) if available.contains(&backend) => Ok(backend),
+            Some(backend) => Err(BackendError::Unsupported(backend)),
+            None => Err(BackendError::Unknown(name.to_owned())),
+        }
+    }
 }
 
 impl fmt::Display for Backend {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        f.pad(match self {
-            Self::Portable => "portable",
-            Self::Ifma => "ifma",
-        })
+        f.pad(self.name())
     }
 }
 
-/// Whether the processor has every feature that the vector kernels are compiled for.
-#[cfg(target_arch = "x86_64")]
-fn has_ifma() -> bool {
-    crate::ifma::vector::available()
+fn names(backends: &[Backend]) -> String {
+    Vec::from_iter(backends.iter().map(|backend| backend.name())).join(", ")
 }
 
-#[cfg(not(target_arch = "x86_64"))]
-fn has_ifma() -> bool {
-    false
+/// The kernels of the [current](Backend::current) backend.
+pub(crate) fn kernels<G: Group>() -> &'static dyn Kernels<G> {
+    G::kernels(Backend::current()).expect("the current backend is one that the processor has")
+}
+
+/// The group G1 of a supported curve. Other crates cannot implement it.
+pub trait Group: Stored<ScalarField: Scalar<Group = Self>> + HasKernels {}
+
+/// The scalar field of a supported curve. Other crates cannot implement it.
+pub trait Scalar: FourWords {
+    /// The group whose scalars these are.
+    type Group: Group<ScalarField = Self>;
+}
+
+/// A curve for which the backends are compiled: once, in this crate, and not again in each crate that uses them.
+pub trait HasKernels: Stored {
+    /// A backend's kernels, if the processor has their instructions.
+    fn kernels(backend: Backend) -> Option<&'static dyn Kernels<Self>>;
+}
+
+macro_rules! supported_curve {
+    ($curve:ident) => {
+        impl Group for $curve::g1::Config {}
+
+        impl Scalar for $curve::Fr {
+            type Group = $curve::g1::Config;
+        }
+
+        impl HasKernels for $curve::g1::Config {
+            fn kernels(backend: Backend) -> Option<&'static dyn Kernels<Self>> {
+                match backend {
+                    Backend::Portable => Some(&Portable),
+                    #[cfg(target_arch = "x86_64")]
+                    Backend::Ifma => Some(Ifma::detect()?),
+                    #[cfg(not(target_arch = "x86_64"))]
+                    Backend::Ifma => None,
+                }
+            }
+        }
+    };
+}
+supported_curve!(ark_bn254);
+supported_curve!(ark_bls12_381);
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_name_picks_its_backend_and_no_name_the_fastest() {
+        for backend in Backend::ALL {
+            assert_eq!(Backend::named(backend.name(), &Backend::ALL), Ok(backend));
+        }
+        assert_eq!(Backend::named("", &[Backend::Portable, Backend::Ifma]), Ok(Backend::Ifma));
+    }
+
+    #[test]
+    fn an_unknown_name_and_missing_instructions_are_errors() {
+        assert_eq!(Backend::named("IFMA", &Backend::ALL), Err(BackendError::Unknown("IFMA".to_owned())));
+        assert_eq!(Backend::named("ifma", &[Backend::Portable]), Err(BackendError::Unsupported(Backend::Ifma)));
+    }
 }

@@ -11,8 +11,9 @@ use std::{fmt, mem, slice};
 
 use rayon::prelude::*;
 
+use crate::Scalar;
 use crate::buffer::{Buffer, Line};
-use crate::{ROWS_PER_TASK, Scalar};
+use crate::interface::ROWS_PER_TASK;
 
 /// Shorter columns are left to the allocator. So are those whose length is no power of two, and may never recur.
 const POOLED_ROWS_MIN: usize = 1 << 12;

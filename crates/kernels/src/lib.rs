@@ -1,9 +1,18 @@
 //! Field and curve arithmetic in bulk. This crate knows nothing of Plonk, circuits or slices.
 //!
-//! Every kernel has two [`Backend`]s, picked at run time: eight lanes of AVX-512 IFMA, and a portable one on arkworks.
+//! The algorithms are written once. Their inner loops are a [`Backend`]'s, which is picked at run time.
+//! Imports only go down this list:
+//!
+//! | Modules | |
+//! |---|---|
+//! | `msm`, `domain`, `formula`, `scan`, `reduce`, `column` | the algorithms and their threads |
+//! | `backend` | the choice of a backend |
+//! | `portable`, `ifma` | the backends |
+//! | `interface` | the trait that a backend implements, and the jobs that it is handed |
+//! | `element`, `buffer` | scalars and points in memory |
 //!
 //! Invariants:
-//! - Both backends give the same bytes, on any number of threads. The threads are those of the ambient rayon pool.
+//! - All backends give the same bytes, on any number of threads. The threads are those of the ambient rayon pool.
 //! - Scalars at rest are plain arkworks elements. Lanes and lazy reduction never leave a kernel.
 //! - The API is safe. This is the only crate of the project that holds `unsafe`.
 #![allow(unsafe_code)]
@@ -12,23 +21,20 @@ mod backend;
 mod buffer;
 mod column;
 mod domain;
+mod element;
 mod formula;
 #[cfg(target_arch = "x86_64")]
 mod ifma;
+mod interface;
 mod msm;
 mod portable;
 mod reduce;
-mod scalar;
 mod scan;
 
-pub use backend::Backend;
+pub use backend::{Backend, BackendError, Group, Scalar};
 pub use column::{Column, release_spare_columns};
 pub use domain::Domain;
 pub use formula::{Expr, Formula};
-pub use msm::{Bases, Group, Msm};
+pub use msm::{Bases, Msm};
 pub use reduce::{dot, evaluate_at};
-pub use scalar::Scalar;
 pub use scan::{batch_invert, divide_by_linear, running_product};
-
-/// How many rows a thread takes at a time: enough to hide the cost of a task, and few enough to share 2^16 rows evenly.
-const ROWS_PER_TASK: usize = 1 << 12;

@@ -7,23 +7,13 @@ use std::mem;
 
 use rayon::prelude::*;
 
-#[cfg(target_arch = "x86_64")]
-use crate::{Backend, ifma};
-use crate::{ROWS_PER_TASK, Scalar};
-
-pub(crate) const SEGMENT_ROWS: usize = ROWS_PER_TASK / 8;
+use crate::interface::{ROWS_PER_TASK, Recurrence, SEGMENT_ROWS};
+use crate::{Scalar, backend};
 
 /// Replaces each value by its inverse. Zeros stay zero.
 pub fn batch_invert<F: Scalar>(values: &mut [F]) {
-    #[cfg(target_arch = "x86_64")]
-    let values = if Backend::current() == Backend::Ifma {
-        let (vectors, rest) = values.as_chunks_mut();
-        vectors.par_chunks_mut(ROWS_PER_TASK / 8).for_each(ifma::scan::invert);
-        rest
-    } else {
-        values
-    };
-    values.par_chunks_mut(ROWS_PER_TASK).for_each(ark_ff::batch_inversion);
+    let kernels = backend::kernels::<F::Group>();
+    values.par_chunks_mut(ROWS_PER_TASK).for_each(|values| kernels.invert(values));
 }
 
 /// Replaces each value by the product of those before it, and returns the product of all.
@@ -48,31 +38,9 @@ pub fn divide_by_linear<F: Scalar>(coefficients: &mut [F], point: F) -> F {
     remainder
 }
 
-#[derive(Clone, Copy)]
-pub(crate) enum Recurrence<F> {
-    /// From the first row on, the carry is multiplied by each value.
-    Product,
-    /// From the last row back, the carry is multiplied by this point and each value is added.
-    Horner(F),
-}
-
 /// Takes each segment's carry through it. With `write`, each value is replaced by the carry that reached it.
 fn sweep<F: Scalar>(recurrence: Recurrence<F>, values: &mut [F], carries: &mut [F], write: bool) {
-    #[cfg(target_arch = "x86_64")]
-    let (values, carries) = if Backend::current() == Backend::Ifma {
-        let (tasks, rest) = values.as_chunks_mut();
-        let (carries, rest_carries) = carries.split_at_mut(8 * tasks.len());
-        let tasks = tasks.par_iter_mut().zip(carries.as_chunks_mut().0);
-        tasks.for_each(|(values, carries)| ifma::scan::sweep(recurrence, values, carries, write));
-        (rest, rest_carries)
-    } else {
-        (values, carries)
-    };
-    values.par_chunks_mut(SEGMENT_ROWS).zip(carries).for_each(|(values, carry)| {
-        let pass = |value: &mut F, carry| if write { mem::replace(value, carry) } else { *value };
-        *carry = match recurrence {
-            Recurrence::Product => values.iter_mut().fold(*carry, |carry, value| carry * pass(value, carry)),
-            Recurrence::Horner(x) => values.iter_mut().rfold(*carry, |carry, value| carry * x + pass(value, carry)),
-        };
-    });
+    let kernels = backend::kernels::<F::Group>();
+    let tasks = values.par_chunks_mut(ROWS_PER_TASK).zip(carries.par_chunks_mut(ROWS_PER_TASK / SEGMENT_ROWS));
+    tasks.for_each(|(values, carries)| kernels.sweep(recurrence, values, carries, write));
 }

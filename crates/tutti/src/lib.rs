@@ -48,6 +48,7 @@ fn run(circuits: Arc<dyn Circuits>) -> Result<ExitCode> {
     let matches = settings::apply(Cli::command(), &args)?.get_matches_from(args);
     let cli = Cli::from_arg_matches(&matches).unwrap_or_else(|error| error.exit());
     cli.logs.install()?;
+    tutti_kernels::Backend::configured()?;
     allow_many_files();
 
     let runtime = cli.command.runtime().enable_all().build()?;

@@ -5,40 +5,8 @@
 use std::mem;
 
 use super::Node;
-use super::input::Input;
 use crate::Scalar;
-
-/// The most terms that two merged sums may have. It keeps the vector backend's limbs from overflowing.
-const TERMS_MAX: usize = 32;
-
-pub(crate) struct Program<'a, F> {
-    pub steps: Vec<Step<'a, F>>,
-    pub registers: usize,
-    /// The register that holds each output after the last step.
-    pub outputs: Vec<usize>,
-}
-
-/// The target is none of the step's own operands.
-pub(crate) struct Step<'a, F> {
-    pub target: usize,
-    pub value: Value<'a, F>,
-}
-
-pub(crate) enum Value<'a, F> {
-    Input(Input<'a, F>),
-    Geometric { first: F, ratio: F },
-    Sum(Sum<F>),
-}
-
-/// A sum whose terms are made of registers.
-#[derive(Clone, Default)]
-pub(crate) struct Sum<F> {
-    pub products: Vec<[usize; 2]>,
-    pub scaled: Vec<(usize, F)>,
-    pub added: Vec<usize>,
-    pub subtracted: Vec<usize>,
-    pub constant: F,
-}
+use crate::interface::program::{Program, Step, Sum, TERMS_MAX, Value};
 
 impl<'a, F: Scalar> Program<'a, F> {
     pub(super) fn new(nodes: &[Node<'a, F>], outputs: &[usize]) -> Self {

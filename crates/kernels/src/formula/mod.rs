@@ -3,25 +3,20 @@
 //! The operators only record a graph. Running it takes the rows a tile at a time, so each input is read once, each
 //! output is written once, and what lies between stays in the cache.
 
-pub(crate) mod compile;
+mod compile;
 mod expr;
-pub(crate) mod input;
 
 use std::array;
 use std::cell::RefCell;
 use std::ops::Range;
 
-use compile::Program;
 pub use expr::Expr;
-use input::Input;
 use rayon::prelude::*;
 
-#[cfg(target_arch = "x86_64")]
-use crate::{Backend, ifma};
-use crate::{Column, ROWS_PER_TASK, Scalar, portable};
-
-/// How many rows go through a step before the next step starts.
-pub(crate) const TILE_ROWS: usize = 64;
+use crate::interface::ROWS_PER_TASK;
+use crate::interface::input::Input;
+use crate::interface::program::{Machine, Program, Sink, TILE_ROWS};
+use crate::{Column, Scalar, backend};
 
 /// A task has at least this many rows times steps, which take some ten microseconds.
 const TASK_WORK_MIN: usize = 1 << 12;
@@ -105,7 +100,7 @@ impl<'a, F: Scalar> Formula<'a, F> {
         let job = self.compile(&outputs);
         let parts = job.tasks().map(|rows| {
             let mut sums = [F::ZERO; N];
-            job.kernel.run(rows, Sink::Sum(&mut sums));
+            job.machine.run(rows, Sink::Sum(&mut sums));
             sums
         });
         parts.reduce(|| [F::ZERO; N], |a, b| array::from_fn(|i| a[i] + b[i]))
@@ -117,7 +112,7 @@ impl<'a, F: Scalar> Formula<'a, F> {
         let mut chunks = targets.map(|target| target.chunks_mut(job.task_rows));
         let parts = (0..job.tasks().len()).map(|_| chunks.each_mut().map(|chunks| chunks.next().unwrap_or_default()));
         job.tasks().zip(parts.collect::<Vec<_>>()).for_each(|(rows, mut cells)| {
-            job.kernel.run(rows, if add { Sink::Add(&mut cells) } else { Sink::Store(&mut cells) });
+            job.machine.run(rows, if add { Sink::Add(&mut cells) } else { Sink::Store(&mut cells) });
         });
     }
 
@@ -126,7 +121,7 @@ impl<'a, F: Scalar> Formula<'a, F> {
         let scratch = || vec![F::ZERO; job.task_rows];
         let found = job.tasks().map_init(scratch, |cells, rows| {
             let cells = &mut cells[..rows.len()];
-            job.kernel.run(rows.clone(), Sink::Store(&mut [cells]));
+            job.machine.run(rows.clone(), Sink::Store(&mut [cells]));
             cells.iter().position(|cell| !cell.is_zero()).map(|offset| rows.start + offset)
         });
         found.flatten().min()
@@ -138,11 +133,7 @@ impl<'a, F: Scalar> Formula<'a, F> {
         // A long formula over few rows, such as a batch of hashes, still gives each thread several tasks.
         let share = (self.rows / (4 * rayon::current_num_threads())).max(TASK_WORK_MIN / program.steps.len().max(1));
         let task_rows = share.next_multiple_of(TILE_ROWS).clamp(TILE_ROWS, ROWS_PER_TASK);
-        #[cfg(target_arch = "x86_64")]
-        if Backend::current() == Backend::Ifma {
-            return Job { kernel: Box::new(ifma::formula::Machine::new(program)), rows: self.rows, task_rows };
-        }
-        Job { kernel: Box::new(portable::formula::Machine(program)), rows: self.rows, task_rows }
+        Job { machine: backend::kernels::<F::Group>().machine(program), rows: self.rows, task_rows }
     }
 
     /// Records a node. Constants are folded, so a term with a factor of zero costs nothing and one of one no product.
@@ -168,7 +159,7 @@ impl<'a, F: Scalar> Formula<'a, F> {
 
 /// A compiled formula, and how its rows are shared among threads.
 struct Job<'a, F> {
-    kernel: Box<dyn Kernel<F> + 'a>,
+    machine: Box<dyn Machine<F> + 'a>,
     rows: usize,
     task_rows: usize,
 }
@@ -178,32 +169,4 @@ impl<F> Job<'_, F> {
         let Self { rows, task_rows, .. } = *self;
         (0..rows).into_par_iter().step_by(task_rows).map(move |start| start..rows.min(start + task_rows))
     }
-}
-
-/// A backend's form of a program.
-pub(crate) trait Kernel<F>: Sync {
-    fn run(&self, rows: Range<usize>, sink: Sink<F>);
-}
-
-/// What becomes of the outputs on a range of rows. There is an entry for each output.
-pub(crate) enum Sink<'s, 'c, F> {
-    Store(&'s mut [&'c mut [F]]),
-    Add(&'s mut [&'c mut [F]]),
-    Sum(&'s mut [F]),
-}
-
-impl<F: Scalar> Sink<'_, '_, F> {
-    /// Takes an output's values from `offset` in the range on.
-    pub(crate) fn put(&mut self, output: usize, offset: usize, values: &[F]) {
-        match self {
-            Self::Store(cells) => cells[output][offset..][..values.len()].copy_from_slice(values),
-            Self::Add(cells) => cells[output][offset..].iter_mut().zip(values).for_each(|(cell, value)| *cell += value),
-            Self::Sum(sums) => sums[output] += values.iter().sum::<F>(),
-        }
-    }
-}
-
-/// A range of rows, cut into tiles.
-pub(crate) fn tiles(rows: Range<usize>) -> impl Iterator<Item = Range<usize>> {
-    rows.clone().step_by(TILE_ROWS).map(move |start| start..rows.end.min(start + TILE_ROWS))
 }

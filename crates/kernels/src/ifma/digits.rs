@@ -5,21 +5,20 @@ use std::arch::x86_64::*;
 use ark_ff::BigInt;
 
 use super::field::{Columns, Lanes};
-use super::modulus::{Modulus, limbs_of};
+use super::modulus::{Modulus, Scalar, limbs_of};
 use super::transpose::load_quads;
 use super::vector::{Vector, each, ifma};
-use crate::Scalar;
-use crate::msm::batch::Addition;
-use crate::msm::digits::{Block, RUN_LEN, Window};
+use crate::interface::batch::Addition;
+use crate::interface::digits::{Block, RUN_LEN, Window};
 
-/// Writes the first scalars of a block as [`Digits`](crate::msm::digits::Digits) describes, and says how many.
+/// Recodes the scalars that make whole runs, and says how many those are.
 pub(crate) fn recode<F: Scalar>(scalars: &[F], bias: BigInt<4>, block: &mut Block) -> usize {
     // SAFETY: the vector backend is only chosen on a processor that has its features.
     unsafe { recode_runs(scalars.as_chunks().0, bias, block) };
     scalars.len() - scalars.len() % RUN_LEN
 }
 
-/// Lists the additions of one window as [`Digits::list`](crate::msm::digits::Digits::list) describes.
+/// Lists the additions of one window.
 pub(crate) fn list(window: &Window, first_source: usize, first_target: usize, list: &mut Vec<Addition>) {
     // SAFETY: the vector backend is only chosen on a processor that has its features.
     unsafe { list_runs(window, first_source, first_target, list) }

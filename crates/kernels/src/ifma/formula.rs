@@ -7,19 +7,17 @@ use std::array;
 use std::ops::Range;
 
 use super::field::{Columns, Spread};
-use super::modulus::times;
+use super::modulus::{Scalar, times};
 use super::scalars::{LOADED_BOUND, SCALED_BOUND, SHRUNK_BOUND, Scalars, prefetch, with_scratch};
 use super::vector::{each, ifma};
-use crate::Scalar;
-use crate::formula::compile::{self, Program, Value};
-use crate::formula::input::Input;
-use crate::formula::{Kernel, Sink, TILE_ROWS, tiles};
+use crate::interface::input::Input;
+use crate::interface::program::{self, Machine, Program, Sink, TILE_ROWS, Value, tiles};
 
 const TILE_LEN: usize = TILE_ROWS / 8;
 
 type Register<F> = [Scalars<F>; TILE_LEN];
 
-pub(crate) struct Machine<'a, F> {
+pub(crate) struct Interpreter<'a, F> {
     /// Each with the register that it fills.
     steps: Vec<(usize, Step<'a, F>)>,
     registers: usize,
@@ -54,10 +52,10 @@ struct Sum<F> {
     prefetches: Range<usize>,
 }
 
-impl<'a, F: Scalar> Machine<'a, F> {
+impl<'a, F: Scalar> Interpreter<'a, F> {
     pub(crate) fn new(Program { steps, registers, outputs }: Program<'a, F>) -> Self {
         let (mut bounds, mut sequences, mut columns) = (vec![0; registers], Vec::new(), Vec::new());
-        let lower = |compile::Step { target, value }| {
+        let lower = |program::Step { target, value }| {
             let (step, bound) = match value {
                 Value::Input(input) => {
                     columns.extend(matches!(input, Input::Column { .. }).then_some(input));
@@ -92,7 +90,7 @@ fn share_prefetches<F>(steps: &mut [(usize, Step<F>)], streams: usize) {
     }
 }
 
-impl<F: Scalar> Kernel<F> for Machine<'_, F> {
+impl<F: Scalar> Machine<F> for Interpreter<'_, F> {
     fn run(&self, rows: Range<usize>, sink: Sink<F>) {
         let len = self.registers * TILE_LEN + self.sequences.len() + self.outputs.len();
         // SAFETY: the vector backend is only chosen on a processor that has its features.
@@ -100,7 +98,7 @@ impl<F: Scalar> Kernel<F> for Machine<'_, F> {
     }
 }
 
-impl<F: Scalar> Machine<'_, F> {
+impl<F: Scalar> Interpreter<'_, F> {
     /// Where each column and output has `row`. Outputs that are summed are left out.
     fn streams(&self, row: usize, sink: &Sink<F>) -> Vec<*const F> {
         let mut streams: Vec<_> = self.columns.iter().map(|input| input.run_from(row).as_ptr()).collect();
@@ -217,7 +215,7 @@ impl<F: Scalar> Sequence<F> {
 impl<F: Scalar> Sum<F> {
     /// The step, and the bound of its result.
     fn new(
-        compile::Sum { products, scaled, added, subtracted, constant }: compile::Sum<F>,
+        program::Sum { products, scaled, added, subtracted, constant }: program::Sum<F>,
         bounds: &[u64],
     ) -> (Self, u64) {
         let factor_bound = Scalars::<F>::FACTOR_BOUND;

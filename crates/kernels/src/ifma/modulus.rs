@@ -2,6 +2,8 @@
 
 use ark_ff::{Fp, MontBackend, MontConfig, PrimeField};
 
+use crate::element::FourWords;
+
 /// The width of the processor's multiplier.
 pub(crate) const LIMB_BITS: usize = 52;
 pub(crate) const LIMB_MASK: u64 = (1 << LIMB_BITS) - 1;
@@ -25,6 +27,11 @@ pub(crate) trait Modulus<const N: usize>: PrimeField {
     /// The element whose lane form this is. The limbs must be carried and the value below p.
     fn from_limbs(limbs: [u64; N]) -> Self;
 }
+
+/// A scalar field: four words in memory, and five limbs in lanes.
+pub(crate) trait Scalar: FourWords + Modulus<5> {}
+
+impl<F: FourWords + Modulus<5>> Scalar for F {}
 
 impl<C: MontConfig<W>, const W: usize, const N: usize> Modulus<N> for Fp<MontBackend<C, W>, W> {
     const P: [u64; N] = limbs_of(&C::MODULUS.0);

@@ -5,12 +5,12 @@
 use std::hint::black_box;
 
 use super::field::Spread;
+use super::modulus::Scalar;
 use super::scalars::{
     LOADED_BOUND, SCALED_BOUND, SHRUNK_BOUND, Scalars, SpreadLanes, prefetch, prefetch_across, with_scratch,
 };
 use super::vector::ifma;
-use crate::Scalar;
-use crate::domain::transform::{Passes, STRIP_WIDTH, Strip, Transform};
+use crate::interface::transform::{Passes, STRIP_WIDTH, Strip, Transform};
 
 /// A strip's rows are too far apart for the processor to see them coming.
 const PREFETCH_ROWS: usize = 8;
@@ -19,18 +19,18 @@ const PREFETCH_ROWS: usize = 8;
 const LEAF_LEN_MAX: usize = 64;
 
 pub(crate) struct Ntt<'a, F: Scalar> {
-    transform: &'a Transform<F>,
-    twiddles: &'a [Spread<F, 5>],
+    transform: &'a Transform<'a, F>,
+    twiddles: Vec<Spread<F, 5>>,
     before: Vec<Spread<F, 5>>,
     after: Vec<Spread<F, 5>>,
 }
 
 impl<'a, F: Scalar> Ntt<'a, F> {
-    pub(crate) fn new(transform: &'a Transform<F>, twiddles: &'a [Spread<F, 5>]) -> Self {
+    pub(crate) fn new(transform: &'a Transform<'a, F>) -> Self {
         // SAFETY: the vector backend is only chosen on a processor that has its features.
         let spread = |factors: Option<&[F]>| unsafe { spread_all(factors.unwrap_or_default()) };
-        let (before, after) = (spread(transform.before.as_deref()), spread(transform.after.as_deref()));
-        Self { transform, twiddles, before, after }
+        let twiddles = spread(Some(transform.twiddles));
+        Self { transform, twiddles, before: spread(transform.before), after: spread(transform.after) }
     }
 }
 
@@ -78,8 +78,8 @@ impl<F: Scalar> Ntt<'_, F> {
         }
 
         fn load_twisted(&self, strip: &mut Strip<F>, tile: &mut [Scalars<F>]) {
-            let ratios = SpreadLanes::new(Scalars::load(eight(&self.transform.twist_ratios, strip.column)));
-            let mut twists = Scalars::load(eight(&self.transform.twist_firsts, strip.column));
+            let ratios = SpreadLanes::new(Scalars::load(eight(self.transform.twist_ratios, strip.column)));
+            let mut twists = Scalars::load(eight(self.transform.twist_firsts, strip.column));
             for (row, slot) in tile.iter_mut().enumerate() {
                 prefetch::<F, STRIP_WIDTH>(strip.address(row + PREFETCH_ROWS));
                 // At most 16 · 16 / 35 + 1, so within the bound of a load.

@@ -7,9 +7,8 @@ use std::arch::x86_64::*;
 use std::cell::RefCell;
 
 use super::field::{Columns, Lanes, Spread};
-use super::modulus::{LIMB_BITS, LIMB_MASK};
+use super::modulus::{LIMB_BITS, LIMB_MASK, Scalar};
 use super::vector::{Vector, each};
-use crate::Scalar;
 
 /// Eight scalars.
 pub(super) type Scalars<F> = Lanes<F, 5>;

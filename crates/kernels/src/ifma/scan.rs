@@ -1,10 +1,10 @@
 //! Batch inversion and recurrences, with a chain of products in each lane.
 
 use super::field::Spread;
+use super::modulus::Scalar;
 use super::scalars::{Scalars, prefetch, prefetch_across, with_scratch};
 use super::vector::ifma;
-use crate::scan::{Recurrence, SEGMENT_ROWS};
-use crate::{ROWS_PER_TASK, Scalar};
+use crate::interface::{ROWS_PER_TASK, Recurrence, SEGMENT_ROWS};
 
 /// Inverts all values but zeros, with one inversion.
 pub(crate) fn invert<F: Scalar>(values: &mut [[F; 8]]) {

@@ -6,11 +6,11 @@ use std::ops::Deref;
 use ark_ec::short_weierstrass::{Affine, Projective};
 use rayon::prelude::*;
 
-use super::digits::BLOCK_LEN;
 use super::multiples::Multiplier;
-use super::{Group, Msm, sums};
-use crate::Column;
+use super::{Msm, sums};
 use crate::buffer::Buffer;
+use crate::interface::digits::BLOCK_LEN;
+use crate::{Column, Group};
 
 /// Points of G1, laid out for the kernels. Their bytes are the same on every backend and processor.
 pub struct Bases<G: Group> {

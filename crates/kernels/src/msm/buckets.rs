@@ -12,10 +12,10 @@ use std::mem::{replace, swap};
 use ark_ec::short_weierstrass::Projective;
 use ark_ff::AdditiveGroup;
 
-use super::Group;
-use super::batch::{Addition, Ahead, BATCH_LEN, Batch, LANES, pad, scratch_lines};
-use crate::Backend;
+use crate::Group;
 use crate::buffer::{Buffer, Line};
+use crate::interface::Kernels;
+use crate::interface::batch::{Addition, Ahead, BATCH_LEN, Batch, LANES, pad};
 
 /// The most additions that may be queued for one batch.
 pub(crate) const QUEUE_LEN_MAX: usize = BATCH_LEN + BATCH_LEN / 4;
@@ -54,7 +54,7 @@ struct Lists {
 
 /// Buckets, and the additions on their way into them.
 pub(crate) struct Buckets<'a, G: Group> {
-    backend: Backend,
+    kernels: &'static dyn Kernels<G>,
     bases: &'a [G::Point],
     /// The buckets, and then two sets of spares that batches use in turn.
     sums: &'a mut [G::Point],
@@ -74,9 +74,9 @@ impl Workspace {
         &'a mut self,
         count: usize,
         bases: &'a [G::Point],
-        backend: Backend,
+        kernels: &'static dyn Kernels<G>,
     ) -> Buckets<'a, G> {
-        let (scratch_len, sums_len) = Self::lines::<G>(count);
+        let (scratch_len, sums_len) = Self::lines(count, kernels);
         self.lines.take_if(|lines| lines.len() < scratch_len + sums_len);
         let lines = self.lines.get_or_insert_with(|| Buffer::zeroed(scratch_len + sums_len));
         let (scratch, sums) = lines.split_at_mut(scratch_len);
@@ -89,20 +89,20 @@ impl Workspace {
         lists.owners.clear();
         lists.queue.clear();
         lists.waiting.clear();
-        Buckets { backend, bases, sums, scratch, lists, base_groups: 0, tag: 1, spares: [count, count + SPARES_MAX] }
+        Buckets { kernels, bases, sums, scratch, lists, base_groups: 0, tag: 1, spares: [count, count + SPARES_MAX] }
     }
 
     /// Takes and touches the memory for `count` buckets.
-    pub(crate) fn warm<G: Group>(&mut self, count: usize) {
-        let buckets = self.buckets::<G>(count, &[], Backend::Portable);
+    pub(crate) fn warm<G: Group>(&mut self, count: usize, kernels: &'static dyn Kernels<G>) {
+        let buckets = self.buckets::<G>(count, &[], kernels);
         bytemuck::fill_zeroes(buckets.scratch);
         bytemuck::fill_zeroes(buckets.sums);
     }
 
     /// The lines of scratch, and of buckets and spares.
-    pub(crate) fn lines<G: Group>(count: usize) -> (usize, usize) {
+    pub(crate) fn lines<G: Group>(count: usize, kernels: &dyn Kernels<G>) -> (usize, usize) {
         let sums_len = (count + 2 * SPARES_MAX).next_multiple_of(2) * size_of::<G::Point>() / size_of::<Line>();
-        (scratch_lines::<G>(), sums_len)
+        (kernels.scratch_lines(), sums_len)
     }
 }
 
@@ -204,7 +204,7 @@ impl<G: Group> Buckets<'_, G> {
         pad(&mut self.lists.waiting);
         let Self { bases, sums, scratch, lists, base_groups, .. } = self;
         let (groups, ahead) = (lists.waiting.as_chunks().0, Ahead { additions: &lists.queue, words });
-        Batch { sums, bases, groups, base_groups: *base_groups, scratch, ahead }.run::<G>(self.backend);
+        Batch { sums, bases, groups, base_groups: *base_groups, scratch, ahead }.run(self.kernels);
         lists.waiting.clear();
     }
 

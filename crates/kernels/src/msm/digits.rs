@@ -2,21 +2,13 @@
 
 use std::ops::Range;
 
-use ark_ff::{BigInt, BigInteger};
 use rayon::prelude::*;
 
-use super::batch::{Addition, BATCH_LEN};
 use super::plan::Windows;
-use crate::{Backend, Column, Scalar};
-
-/// The scalars in a block: one batch fetches the rows that the next will read.
-pub(crate) const BLOCK_LEN: usize = BATCH_LEN;
-
-/// Digits are read for a multiple of this many scalars at a time.
-pub(crate) const RUN_LEN: usize = 16;
-
-/// Row k holds bits 32 k to 32 k + 31 of each scalar, so that a window reads at most two rows.
-pub(crate) type Block = [[u32; BLOCK_LEN]; 8];
+use crate::interface::Kernels;
+use crate::interface::batch::Addition;
+use crate::interface::digits::{BLOCK_LEN, Block, RUN_LEN, Window};
+use crate::{Column, Scalar};
 
 /// Each scalar's representative nearest zero, plus the windows' bias. Small negative values so get few digits too.
 pub(crate) struct Digits<F: Scalar> {
@@ -24,32 +16,16 @@ pub(crate) struct Digits<F: Scalar> {
     memory: Column<F>,
     windows: Windows,
     len: usize,
-    backend: Backend,
-}
-
-/// Where a window lies in some scalars: its digit is the `bits` bits at `shift` of `high:low`, less half the window.
-pub(crate) struct Window<'a> {
-    pub low: &'a [u32],
-    pub high: &'a [u32],
-    pub shift: usize,
-    pub bits: usize,
+    kernels: &'static dyn Kernels<F::Group>,
 }
 
 impl<F: Scalar> Digits<F> {
     /// Recodes the first `len` scalars. The memory is for all of them, since the pool has columns of that size.
-    pub(crate) fn new(scalars: &[F], len: usize, windows: Windows, backend: Backend) -> Self {
+    pub(crate) fn new(scalars: &[F], len: usize, windows: Windows, kernels: &'static dyn Kernels<F::Group>) -> Self {
         let (memory, scalars) = (Column::stale(scalars.len().next_multiple_of(BLOCK_LEN)), &scalars[..len]);
-        let (mut digits, bias) = (Self { memory, windows, len: scalars.len(), backend }, windows.bias());
+        let (mut digits, bias) = (Self { memory, windows, len: scalars.len(), kernels }, windows.bias());
         digits.blocks_mut().par_iter_mut().zip(scalars.par_chunks(BLOCK_LEN)).for_each(|(block, scalars)| {
-            let done = match backend {
-                #[cfg(target_arch = "x86_64")]
-                Backend::Ifma => crate::ifma::digits::recode(scalars, bias, block),
-                _ => 0,
-            };
-            for index in done..scalars.len().next_multiple_of(RUN_LEN) {
-                let words: [u32; 8] = bytemuck::cast(recode(scalars.get(index).unwrap_or(&F::ZERO), bias).0);
-                block.iter_mut().zip(words).for_each(|(row, word)| row[index] = word);
-            }
+            kernels.recode(scalars, bias, block);
         });
         digits
     }
@@ -75,15 +51,7 @@ impl<F: Scalar> Digits<F> {
         let (block, span) = (&self.blocks()[run.start / BLOCK_LEN], self.windows.span(window));
         let row = |bit: usize| &block[bit / 32][run.start % BLOCK_LEN..][..run.len()];
         let window = Window { low: row(span.start), high: row(span.end - 1), shift: span.start % 32, bits: span.len() };
-        match self.backend {
-            #[cfg(target_arch = "x86_64")]
-            Backend::Ifma => crate::ifma::digits::list(&window, run.start, first_target, list),
-            _ => list.extend(window.low.iter().zip(window.high).zip(run).filter_map(|((&low, &high), index)| {
-                let field = (u64::from(high) << 32 | u64::from(low)) >> window.shift & ((1 << window.bits) - 1);
-                let digit = field as isize - (1 << (window.bits - 1));
-                (digit != 0).then(|| Addition::new(first_target + digit.unsigned_abs() - 1, index, digit < 0))
-            })),
-        }
+        self.kernels.list_digits(&window, run.start, first_target, list);
     }
 
     /// The rows that `window` reads in a block, or nothing past the last block.
@@ -105,13 +73,4 @@ impl<F: Scalar> Digits<F> {
     fn blocks_mut(&mut self) -> &mut [Block] {
         bytemuck::cast_slice_mut(self.memory.bytes_mut())
     }
-}
-
-fn recode<F: Scalar>(scalar: &F, bias: BigInt<4>) -> BigInt<4> {
-    let mut value = scalar.into_bigint();
-    if value > F::MODULUS_MINUS_ONE_DIV_TWO {
-        value.sub_with_borrow(&F::MODULUS);
-    }
-    value.add_with_carry(&bias);
-    value
 }

@@ -1,14 +1,11 @@
 //! Multi-scalar multiplication, in steps that a caller can stop between.
 //!
 //! Pippenger's method: a [`plan`] cuts the scalars into windows of signed [`digits`], each point goes into the
-//! one of a window's [`buckets`] that its digit names, and all additions are done a [`batch`] at a time.
+//! one of a window's [`buckets`] that its digit names, and all additions are done a [batch](crate::interface::batch) at a time.
 
 mod bases;
-pub(crate) mod batch;
 mod buckets;
-pub(crate) mod coordinate;
-pub(crate) mod digits;
-mod group;
+mod digits;
 mod multiples;
 mod plan;
 mod sums;
@@ -20,18 +17,19 @@ use ark_ec::short_weierstrass::Projective;
 use ark_ff::{AdditiveGroup, PrimeField};
 pub use bases::Bases;
 use buckets::Workspace;
-use digits::{BLOCK_LEN, Digits};
-pub use group::Group;
+use digits::Digits;
 use plan::Plan;
 use rayon::prelude::*;
 use task::{Task, WORKSPACE};
 
-use crate::Backend;
 use crate::buffer::Line;
+use crate::interface::Kernels;
+use crate::interface::digits::BLOCK_LEN;
+use crate::{Group, backend};
 
 /// A sum of points times scalars, under way. It borrows nothing, so it can be put aside and taken up later.
 pub struct Msm<G: Group> {
-    backend: Backend,
+    kernels: &'static dyn Kernels<G>,
     plan: Plan,
     digits: Digits<G::ScalarField>,
     tasks_done: usize,
@@ -45,9 +43,9 @@ impl<G: Group> Msm<G> {
         let used = |scalars: &[G::ScalarField]| scalars.iter().rposition(|scalar| *scalar != G::ScalarField::ZERO);
         let blocks = scalars.par_chunks(BLOCK_LEN).enumerate();
         let len = blocks.filter_map(|(block, scalars)| Some(block * BLOCK_LEN + used(scalars)? + 1)).max().unwrap_or(0);
-        let (backend, plan) = (Backend::current(), Self::plan(len));
-        let digits = Digits::new(scalars, len, plan.windows, backend);
-        Self { backend, digits, tasks_done: 0, sums: vec![Projective::ZERO; plan.windows.count], plan }
+        let (kernels, plan) = (backend::kernels::<G>(), Self::plan(len));
+        let digits = Digits::new(scalars, len, plan.windows, kernels);
+        Self { kernels, digits, tasks_done: 0, sums: vec![Projective::ZERO; plan.windows.count], plan }
     }
 
     /// Does a task on each thread, and gives the sum once none is left. At 2^21 points a task is a fifteenth of all.
@@ -80,12 +78,13 @@ impl<G: Group> Msm<G> {
     /// Has each thread of the pool take and touch the memory that it keeps for MSMs of `len` points.
     pub fn warm(len: usize) {
         let buckets = Self::plan(len).task_buckets();
-        rayon::broadcast(|_| WORKSPACE.with_borrow_mut(|workspace| workspace.warm::<G>(buckets)));
+        let kernels = backend::kernels::<G>();
+        rayon::broadcast(|_| WORKSPACE.with_borrow_mut(|workspace| workspace.warm(buckets, kernels)));
     }
 
     /// About how much that is, for one thread.
     pub fn thread_bytes(len: usize) -> usize {
-        let (scratch, sums) = Workspace::lines::<G>(Self::plan(len).task_buckets());
+        let (scratch, sums) = Workspace::lines(Self::plan(len).task_buckets(), backend::kernels::<G>());
         (scratch + sums) * size_of::<Line>() * 9 / 8
     }
 
@@ -99,7 +98,7 @@ impl<G: Group> Msm<G> {
         let others = iter::from_fn(|| tasks.iter().filter(|task| task.wants_help()).max_by_key(|task| task.left()));
         own.into_iter()
             .chain(others)
-            .flat_map(|task| task.windows.clone().zip(task.work(&bases.points, self.backend)))
+            .flat_map(|task| task.windows.clone().zip(task.work(&bases.points, self.kernels)))
             .collect()
     }
 

@@ -2,33 +2,34 @@
 
 use rayon::prelude::*;
 
-use super::Group;
-use super::batch::{Addition, Ahead, BATCH_LEN, Batch, pad, reduce, scratch};
-use crate::Backend;
+use crate::interface::batch::{Addition, Ahead, BATCH_LEN, Batch, pad, reduce, scratch};
+use crate::{Group, backend};
 
 /// How many sets are summed side by side.
 const SETS_PER_TASK: usize = 2 * BATCH_LEN;
 
 /// Writes the sum of each set, with coordinates below p. Set `k` is `members[bounds[k]..bounds[k + 1]]`.
 pub(super) fn of_sets<G: Group>(bases: &[G::Point], bounds: &[u32], members: &[u32], sums: &mut [G::Point]) {
-    let backend = Backend::current();
-    sums.par_chunks_mut(SETS_PER_TASK).enumerate().for_each_init(scratch::<G>, |scratch, (task, sums)| {
-        let bounds = &bounds[task * SETS_PER_TASK..][..=sums.len()];
-        let member = |set: usize, turn: u32| members[(bounds[set] + turn) as usize] as usize;
-        sums.iter_mut().enumerate().for_each(|(set, sum)| *sum = bases[member(set, 0)]);
-        let (mut sets, mut additions) = (Vec::from_iter(0..sums.len()), Vec::new());
-        for turn in 1.. {
-            sets.retain(|&set| bounds[set] + turn < bounds[set + 1]);
-            if sets.is_empty() {
-                break;
+    let kernels = backend::kernels::<G>();
+    sums.par_chunks_mut(SETS_PER_TASK).enumerate().for_each_init(
+        || scratch(kernels),
+        |scratch, (task, sums)| {
+            let bounds = &bounds[task * SETS_PER_TASK..][..=sums.len()];
+            let member = |set: usize, turn: u32| members[(bounds[set] + turn) as usize] as usize;
+            sums.iter_mut().enumerate().for_each(|(set, sum)| *sum = bases[member(set, 0)]);
+            let (mut sets, mut additions) = (Vec::from_iter(0..sums.len()), Vec::new());
+            for turn in 1.. {
+                sets.retain(|&set| bounds[set] + turn < bounds[set + 1]);
+                if sets.is_empty() {
+                    break;
+                }
+                additions.clear();
+                additions.extend(sets.iter().map(|&set| Addition::new(set, member(set, turn), false)));
+                pad(&mut additions);
+                let groups = additions.as_chunks().0;
+                Batch { sums, bases, groups, base_groups: groups.len(), scratch, ahead: Ahead::default() }.run(kernels);
             }
-            additions.clear();
-            additions.extend(sets.iter().map(|&set| Addition::new(set, member(set, turn), false)));
-            pad(&mut additions);
-            let groups = additions.as_chunks().0;
-            Batch { sums, bases, groups, base_groups: groups.len(), scratch, ahead: Ahead::default() }
-                .run::<G>(backend);
-        }
-        reduce::<G>(sums);
-    });
+            reduce::<G>(sums);
+        },
+    );
 }

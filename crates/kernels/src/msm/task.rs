@@ -9,11 +9,12 @@ use std::sync::atomic::{AtomicUsize, Ordering};
 
 use ark_ec::short_weierstrass::Projective;
 
-use super::Group;
-use super::batch::BATCH_LEN;
 use super::buckets::{QUEUE_LEN_MAX, Workspace};
-use super::digits::{BLOCK_LEN, Digits};
-use crate::Backend;
+use super::digits::Digits;
+use crate::Group;
+use crate::interface::Kernels;
+use crate::interface::batch::BATCH_LEN;
+use crate::interface::digits::BLOCK_LEN;
 
 /// The scalars whose digits are queued at a time. Windows that are filled side by side take turns this often.
 const TURN_LEN: usize = 256;
@@ -41,10 +42,10 @@ impl<'a, G: Group> Task<'a, G> {
     }
 
     /// Does blocks until none is unclaimed, and gives each window's sum over those.
-    pub(super) fn work(&self, bases: &[G::Point], backend: Backend) -> Vec<Projective<G>> {
+    pub(super) fn work(&self, bases: &[G::Point], kernels: &'static dyn Kernels<G>) -> Vec<Projective<G>> {
         let bits = self.digits.windows().bucket_bits();
         WORKSPACE.with_borrow_mut(|workspace| {
-            let mut buckets = workspace.buckets::<G>(self.windows.len() << bits, bases, backend);
+            let mut buckets = workspace.buckets::<G>(self.windows.len() << bits, bases, kernels);
             for run in std::iter::from_fn(|| self.claim()).flat_map(|blocks| self.digits.runs(blocks, TURN_LEN)) {
                 for (set, window) in self.windows.clone().enumerate() {
                     self.digits.list(run.clone(), window, set << bits, buckets.queue());

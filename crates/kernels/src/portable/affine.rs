@@ -2,10 +2,10 @@
 
 use ark_ff::{AdditiveGroup, Field};
 
-use super::branchless::Branchless;
-use crate::msm::Group;
-use crate::msm::batch::{Batch, LANES};
-use crate::msm::coordinate::Coordinate;
+use crate::element::branchless::Branchless;
+use crate::element::coordinate::Coordinate;
+use crate::element::stored::Stored;
+use crate::interface::batch::{Batch, LANES};
 
 /// What the forward pass leaves for the backward pass, for one addition.
 struct Slot<F> {
@@ -19,7 +19,7 @@ struct Slot<F> {
 }
 
 /// Does the batch. Coordinates stay scaled: a chord's slope does not see the scale, and only its square needs it.
-pub(crate) fn add<G: Group>(batch: &mut Batch<G::Point>) {
+pub(crate) fn add<G: Stored>(batch: &mut Batch<G::Point>) {
     let (slots, product) = forward::<G>(batch);
     let mut inverse = product.inverse_quickly().expect("no denominator is zero");
     for slot in slots.iter().rev() {
@@ -32,7 +32,7 @@ pub(crate) fn add<G: Group>(batch: &mut Batch<G::Point>) {
 }
 
 /// Does the additions that need no slope. Gives slots for the others, and the product of their denominators.
-fn forward<G: Group>(batch: &mut Batch<G::Point>) -> (Vec<Slot<G::BaseField>>, G::BaseField) {
+fn forward<G: Stored>(batch: &mut Batch<G::Point>) -> (Vec<Slot<G::BaseField>>, G::BaseField) {
     let (zero, additions) = (G::BaseField::ZERO, batch.groups.as_flattened());
     let (mut slots, mut product) = (Vec::with_capacity(additions.len()), G::BaseField::ONE);
     for (index, addition) in additions.iter().enumerate() {

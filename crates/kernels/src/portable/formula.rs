@@ -3,13 +3,12 @@
 use std::mem;
 use std::ops::Range;
 
-use crate::Scalar;
-use crate::formula::compile::{Program, Sum, Value};
-use crate::formula::{Kernel, Sink, TILE_ROWS, tiles};
+use crate::element::FourWords;
+use crate::interface::program::{Machine, Program, Sink, Sum, TILE_ROWS, Value, tiles};
 
-pub(crate) struct Machine<'a, F>(pub Program<'a, F>);
+pub(crate) struct Interpreter<'a, F>(pub Program<'a, F>);
 
-impl<F: Scalar> Kernel<F> for Machine<'_, F> {
+impl<F: FourWords> Machine<F> for Interpreter<'_, F> {
     fn run(&self, rows: Range<usize>, mut sink: Sink<F>) {
         let Program { steps, registers, outputs } = &self.0;
         let mut registers = vec![vec![F::ZERO; TILE_ROWS]; *registers];
@@ -36,7 +35,7 @@ impl<F: Scalar> Kernel<F> for Machine<'_, F> {
     }
 }
 
-fn add_up<F: Scalar>(sum: &Sum<F>, registers: &[Vec<F>], cells: &mut [F]) {
+fn add_up<F: FourWords>(sum: &Sum<F>, registers: &[Vec<F>], cells: &mut [F]) {
     cells.fill(sum.constant);
     for &[a, b] in &sum.products {
         cells.iter_mut().zip(&registers[a]).zip(&registers[b]).for_each(|((cell, a), b)| *cell = cell.plus(*a * b));

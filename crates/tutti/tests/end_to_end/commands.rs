@@ -110,6 +110,14 @@ fn both_kernel_backends_give_the_same_proof() {
 }
 
 #[test]
+fn kernels_of_an_unknown_name_are_refused_at_the_start() {
+    let dir = Folder::new();
+    let output = tutti(dir.path(), &format!("bench {TINY}")).env("TUTTI_KERNELS", "sse2").output().unwrap();
+    assert_eq!(output.status.code(), Some(1));
+    assert!(String::from_utf8_lossy(&output.stderr).contains("TUTTI_KERNELS=sse2 names no kernels"));
+}
+
+#[test]
 fn completions_know_the_flags() {
     assert!(succeeds(&mut tutti(&repository(), "completions bash")).contains("--rows-log2"));
 }

@@ -8,7 +8,7 @@ use super::points::{Offsets, Point, SOURCE, TARGET, load};
 use crate::ifma::field::Lanes;
 use crate::ifma::modulus::{Modulus, times};
 use crate::ifma::vector::{Vector, each, ifma};
-use crate::msm::batch::{Addition, LANES};
+use crate::interface::batch::{Addition, LANES};
 
 /// A batch's points, and where each addition finds its two.
 pub(super) struct Operands<'a, const W: usize> {

@@ -24,8 +24,8 @@ use points::{Offsets, Point};
 use super::field::Lanes;
 use super::modulus::Modulus;
 use super::vector::{Vector, ifma};
-use crate::msm::batch::{Addition, Batch, LANES};
-use crate::msm::coordinate::Coordinate;
+use crate::element::coordinate::Coordinate;
+use crate::interface::batch::{Addition, BATCH_LEN_MAX, Batch, LANES};
 
 /// Offsets have 32 bits, which is enough for 2^25 points.
 const ARRAY_BYTES_MAX: usize = 1 << 32;
@@ -48,6 +48,11 @@ struct Slot<F, const N: usize> {
 unsafe impl<F, const N: usize> Zeroable for Slot<F, N> {}
 // SAFETY: as above.
 unsafe impl<F: Copy + 'static, const N: usize> Pod for Slot<F, N> {}
+
+/// For each group and one more, a slot and two lines of offsets.
+pub(crate) const fn scratch_lines(limbs: usize) -> usize {
+    (4 * limbs + 2) * (BATCH_LEN_MAX / LANES + 1)
+}
 
 /// Does the batch. False, with no sum written, if it may hold a doubling, a cancellation or a point at infinity.
 pub(crate) fn add<F, const N: usize, const W: usize>(batch: &mut Batch<Point<W>>) -> bool

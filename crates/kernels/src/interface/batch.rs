@@ -5,10 +5,10 @@
 
 use bytemuck::{Pod, Zeroable};
 
-use super::Group;
-use super::coordinate::Coordinate;
+use super::Kernels;
 use crate::buffer::{Buffer, Line};
-use crate::{Backend, portable};
+use crate::element::coordinate::Coordinate;
+use crate::element::stored::Stored;
 
 /// The additions that share an inversion, roughly. More would push their scratch out of the L2 cache.
 pub(crate) const BATCH_LEN: usize = 1024;
@@ -48,7 +48,7 @@ impl Addition {
 
     /// Does the addition to a target that is empty.
     #[inline(always)]
-    pub(crate) fn copy<G: Group>(self, bases: &[G::Point], target: &mut G::Point) {
+    pub(crate) fn copy<G: Stored>(self, bases: &[G::Point], target: &mut G::Point) {
         *target = bases[self.source()];
         let y = &mut target.as_mut()[1];
         *y = G::BaseField::from_words(*y).negated_if(self.subtracts()).words();
@@ -72,49 +72,39 @@ pub struct Batch<'a, P> {
     pub(crate) groups: &'a [[Addition; LANES]],
     /// This many of the first groups have their sources in `bases`. The others have them in `sums`.
     pub(crate) base_groups: usize,
-    /// At least [`scratch_lines`].
+    /// At least [`Kernels::scratch_lines`].
     pub(crate) scratch: &'a mut [Line],
     pub(crate) ahead: Ahead<'a>,
 }
 
 /// What will be read after a batch. The backward pass makes little use of memory, so it prefetches this.
 #[derive(Clone, Copy, Default)]
-#[cfg_attr(not(target_arch = "x86_64"), expect(dead_code, reason = "only the vector backend fetches ahead"))]
+#[cfg_attr(not(target_arch = "x86_64"), expect(dead_code, reason = "only the vector backends fetch ahead"))]
 pub(crate) struct Ahead<'a> {
     /// Additions of bases.
     pub additions: &'a [Addition],
     pub words: &'a [u32],
 }
 
-/// The scratch that the vector backend needs: for each addition, four numbers in limbs of 52 bits, and two words.
-pub(crate) fn scratch_lines<G: Group>() -> usize {
-    let limbs = (8 * size_of::<G::Point>() / 2).div_ceil(52);
-    (4 * limbs + 2) * (BATCH_LEN_MAX / LANES + 1)
-}
-
 /// New scratch, for one thread.
-pub(super) fn scratch<G: Group>() -> Buffer<Line> {
-    Buffer::zeroed(scratch_lines::<G>())
+pub(crate) fn scratch<G: Stored>(kernels: &dyn Kernels<G>) -> Buffer<Line> {
+    Buffer::zeroed(kernels.scratch_lines())
 }
 
 /// Brings the coordinates of sums below p, so that they can serve as bases.
-pub(super) fn reduce<G: Group>(points: &mut [G::Point]) {
+pub(crate) fn reduce<G: Stored>(points: &mut [G::Point]) {
     points.iter_mut().flat_map(AsMut::as_mut).for_each(|words| *words = G::BaseField::reduce(*words));
 }
 
 impl<P> Batch<'_, P> {
     /// Does the additions. Any points will do, but equal, opposite and infinite ones are slow.
-    pub(crate) fn run<G: Group<Point = P>>(self, backend: Backend) {
+    pub(crate) fn run<G: Stored<Point = P>>(self, kernels: &dyn Kernels<G>) {
         let Self { sums, bases, groups, mut base_groups, scratch, ahead } = self;
         let parts = groups.len().div_ceil(BATCH_LEN_MAX / LANES).max(1);
         for groups in groups.chunks(groups.len().div_ceil(parts).max(1)) {
             let mut part = Batch { sums, bases, groups, base_groups: base_groups.min(groups.len()), scratch, ahead };
             base_groups -= part.base_groups;
-            match backend {
-                #[cfg(target_arch = "x86_64")]
-                Backend::Ifma if G::add_in_lanes(&mut part) => {}
-                _ => portable::affine::add::<G>(&mut part),
-            }
+            kernels.add_points(&mut part);
         }
     }
 }

@@ -7,30 +7,28 @@
 
 use std::marker::PhantomData;
 
-use rayon::prelude::*;
-
-use crate::{Column, Formula, Scalar};
-
 /// How many columns of the matrix are transformed together.
 pub(crate) const STRIP_WIDTH: usize = 8;
 
 /// `X[k] = scale·after^k·Σ x[j]·before^j·ω^(±jk)`, for one choice of those constants.
-pub(crate) struct Transform<F: Scalar> {
+pub struct Transform<'a, F> {
     pub height: usize,
     pub width: usize,
     /// Whether the sign is minus.
     pub inverse: bool,
+    /// The factors of a tile's butterflies: block k of every layer uses entry k. There are at least eight.
+    pub twiddles: &'a [F],
     /// The factor of each row of the input, unless all are one.
-    pub before: Option<Column<F>>,
+    pub before: Option<&'a [F]>,
     /// Between the passes, column k1 is multiplied by the powers of `twist_ratios[k1]`, from `twist_firsts[k1]`.
-    pub twist_firsts: Column<F>,
-    pub twist_ratios: Column<F>,
+    pub twist_firsts: &'a [F],
+    pub twist_ratios: &'a [F],
     /// The factor of each row of the output, unless all are one.
-    pub after: Option<Column<F>>,
+    pub after: Option<&'a [F]>,
 }
 
 /// A backend's two passes of a [`Transform`].
-pub(crate) trait Passes<F>: Sync {
+pub trait Passes<F>: Sync {
     /// Transforms the strip of the input that starts at `column`, into as many rows.
     fn first(&self, input: &[F], column: usize, rows: &mut [F]);
 
@@ -38,31 +36,7 @@ pub(crate) trait Passes<F>: Sync {
     fn second(&self, strip: Strip<F>);
 }
 
-impl<F: Scalar> Transform<F> {
-    /// `root` is ω, or its inverse if `inverse`. The size is at least the square of [`STRIP_WIDTH`].
-    pub(super) fn new(size_log2: u32, root: F, inverse: bool, [scale, before, after]: [F; 3]) -> Self {
-        let (height, width) = (1 << (size_log2 / 2), 1 << size_log2.div_ceil(2));
-        let factors =
-            |shift: F, step: usize, len| (!shift.is_one()).then(|| powers(F::ONE, shift.pow([step as u64]), len));
-        Self {
-            height,
-            width,
-            inverse,
-            before: factors(before, width, height),
-            twist_firsts: powers(scale, after, height),
-            twist_ratios: powers(before, root, height),
-            after: factors(after, height, width),
-        }
-    }
-
-    pub(super) fn run(&self, passes: &impl Passes<F>, input: &[F]) -> Column<F> {
-        let mut output = Column::stale(input.len());
-        let bands = output.par_chunks_mut(STRIP_WIDTH * self.height).with_max_len(1).enumerate();
-        bands.for_each(|(band, rows)| passes.first(input, band * STRIP_WIDTH, rows));
-        Strip::split(&mut output, self.height).into_par_iter().with_max_len(1).for_each(|strip| passes.second(strip));
-        output
-    }
-
+impl<F> Transform<'_, F> {
     /// Where butterflies leave output `index` of a tile of `len`. The inverse is the forward transform read backwards.
     #[inline(always)]
     pub(crate) fn slot(&self, index: usize, len: usize) -> usize {
@@ -70,25 +44,14 @@ impl<F: Scalar> Transform<F> {
     }
 }
 
-/// The factors of a tile's butterflies: block k of every layer uses entry k. Those of shorter tiles are a prefix.
-pub(super) fn twiddles<F: Scalar>(tile_len: usize) -> Vec<F> {
-    let root = F::get_root_of_unity(tile_len as u64).expect("the order divides the domain's");
-    let natural = powers(F::ONE, root, tile_len / 2);
-    (0..natural.len()).map(|block| natural[reverse_bits(block, natural.len())]).collect()
-}
-
-fn powers<F: Scalar>(first: F, ratio: F, len: usize) -> Column<F> {
-    Formula::new(len).geometric(first, ratio).collect()
-}
-
 /// `index` modulo `len`, a power of two above one, with its bits reversed.
 #[inline(always)]
-fn reverse_bits(index: usize, len: usize) -> usize {
+pub(crate) fn reverse_bits(index: usize, len: usize) -> usize {
     index.reverse_bits() >> (usize::BITS - len.trailing_zeros())
 }
 
 /// A mutable borrow of [`STRIP_WIDTH`] neighbouring columns of a matrix.
-pub(crate) struct Strip<'a, F> {
+pub struct Strip<'a, F> {
     /// The index of the first column.
     pub column: usize,
     matrix: *mut F,
@@ -101,7 +64,8 @@ pub(crate) struct Strip<'a, F> {
 unsafe impl<F: Send> Send for Strip<'_, F> {}
 
 impl<'a, F> Strip<'a, F> {
-    fn split(matrix: &'a mut [F], row_len: usize) -> Vec<Self> {
+    /// All strips of a matrix.
+    pub(crate) fn split(matrix: &'a mut [F], row_len: usize) -> Vec<Self> {
         let (rows, matrix) = (matrix.len() / row_len, matrix.as_mut_ptr());
         let strip = |index| Self { column: index * STRIP_WIDTH, matrix, rows, row_len, borrow: PhantomData };
         (0..row_len / STRIP_WIDTH).map(strip).collect()

@@ -1,24 +1,19 @@
 //! Moves a polynomial between its coefficients and its values on the roots of unity, or on a coset of them.
 
-pub(crate) mod transform;
+use rayon::prelude::*;
 
-use transform::{STRIP_WIDTH, Transform};
-
-#[cfg(target_arch = "x86_64")]
-use crate::{Backend, ifma};
-use crate::{Column, Formula, Scalar, batch_invert, evaluate_at, portable};
+use crate::interface::transform::{STRIP_WIDTH, Strip, Transform, reverse_bits};
+use crate::{Column, Formula, Scalar, backend, batch_invert, evaluate_at};
 
 /// The powers of a root of unity ω whose order is a power of two. Values and coefficients are in natural order.
 ///
-/// Its tables grow with the square root of its size: 232 KiB at 2^21.
+/// Its tables grow with the square root of its size: 32 KiB at 2^21.
 pub struct Domain<F: Scalar> {
     size_log2: u32,
     generator: F,
     generator_inverse: F,
     size_inverse: F,
     twiddles: Vec<F>,
-    #[cfg(target_arch = "x86_64")]
-    spread_twiddles: Vec<ifma::field::Spread<F, 5>>,
 }
 
 impl<F: Scalar> Domain<F> {
@@ -28,15 +23,12 @@ impl<F: Scalar> Domain<F> {
     /// If the field has no root of unity of that order.
     pub fn new(size_log2: u32) -> Self {
         let generator = F::get_root_of_unity(1 << size_log2).expect("the field has a root of unity of this order");
-        let twiddles = transform::twiddles(STRIP_WIDTH.max(1 << size_log2.div_ceil(2)));
         Self {
             size_log2,
             generator,
             generator_inverse: invert(generator),
             size_inverse: invert(F::from(1u64 << size_log2)),
-            #[cfg(target_arch = "x86_64")]
-            spread_twiddles: twiddles.iter().copied().map(ifma::field::Spread::new).collect(),
-            twiddles,
+            twiddles: twiddles((2 * STRIP_WIDTH).max(1 << size_log2.div_ceil(2))),
         }
     }
 
@@ -87,20 +79,47 @@ impl<F: Scalar> Domain<F> {
         weights
     }
 
-    fn transform(&self, input: &[F], inverse: bool, factors @ [scale, before, after]: [F; 3]) -> Column<F> {
+    /// `X[k] = scale·after^k·Σ input[j]·before^j·ω^(±jk)`, where the sign is minus if `inverse`.
+    fn transform(&self, input: &[F], inverse: bool, [scale, before, after]: [F; 3]) -> Column<F> {
         assert_eq!(input.len(), self.size(), "the input has a value for each point of the domain");
         let root = if inverse { self.generator_inverse } else { self.generator };
         if input.len() < STRIP_WIDTH * STRIP_WIDTH {
             let output = |k| scale * after.pow([k]) * evaluate_at(input, before * root.pow([k]));
             return Column::from_fn(input.len(), |k| output(k as u64));
         }
-        let transform = Transform::new(self.size_log2, root, inverse, factors);
-        #[cfg(target_arch = "x86_64")]
-        if Backend::current() == Backend::Ifma {
-            return transform.run(&ifma::ntt::Ntt::new(&transform, &self.spread_twiddles), input);
-        }
-        transform.run(&portable::ntt::Ntt { transform: &transform, twiddles: &self.twiddles }, input)
+        let height = 1 << (self.size_log2 / 2);
+        let width = input.len() / height;
+        let factors =
+            |shift: F, step: usize, len| (!shift.is_one()).then(|| powers(F::ONE, shift.pow([step as u64]), len));
+        let row_factors = [factors(before, width, height), factors(after, height, width)];
+        let transform = Transform {
+            height,
+            width,
+            inverse,
+            twiddles: &self.twiddles,
+            before: row_factors[0].as_deref(),
+            twist_firsts: &powers(scale, after, height),
+            twist_ratios: &powers(before, root, height),
+            after: row_factors[1].as_deref(),
+        };
+        let passes = backend::kernels::<F::Group>().passes(&transform);
+        let mut output = Column::stale(input.len());
+        let bands = output.par_chunks_mut(STRIP_WIDTH * height).with_max_len(1).enumerate();
+        bands.for_each(|(band, rows)| passes.first(input, band * STRIP_WIDTH, rows));
+        Strip::split(&mut output, height).into_par_iter().with_max_len(1).for_each(|strip| passes.second(strip));
+        output
     }
+}
+
+/// The factors of a tile's butterflies: block k of every layer uses entry k. Those of shorter tiles are a prefix.
+fn twiddles<F: Scalar>(tile_len: usize) -> Vec<F> {
+    let root = F::get_root_of_unity(tile_len as u64).expect("the order divides the domain's");
+    let natural = powers(F::ONE, root, tile_len / 2);
+    (0..natural.len()).map(|block| natural[reverse_bits(block, natural.len())]).collect()
+}
+
+fn powers<F: Scalar>(first: F, ratio: F, len: usize) -> Column<F> {
+    Formula::new(len).geometric(first, ratio).collect()
 }
 
 fn invert<F: Scalar>(value: F) -> F {

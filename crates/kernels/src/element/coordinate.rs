@@ -4,7 +4,7 @@ use ark_ff::{BigInt, BigInteger, MontConfig};
 use bytemuck::Pod;
 use ruint::Uint;
 
-use crate::portable::branchless::{Branchless, add, below, select};
+use super::branchless::{Branchless, add, below, select};
 
 /// A base field, with access to the words of its Montgomery form.
 pub trait Coordinate: Branchless {

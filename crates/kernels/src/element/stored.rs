@@ -1,28 +1,20 @@
-//! The curves that the kernels work on, and the one form in which their points are stored.
+//! The one form in which points are stored.
 
 use ark_ec::AffineRepr;
 use ark_ec::short_weierstrass::{Affine, SWCurveConfig};
 use ark_ff::{AdditiveGroup, MontFp};
 use bytemuck::Pod;
 
-#[cfg(target_arch = "x86_64")]
-use super::batch::Batch;
+use super::FourWords;
+use super::branchless::Branchless;
 use super::coordinate::Coordinate;
-use crate::Scalar;
-use crate::portable::branchless::Branchless;
 
-/// The group G1 of a supported curve.
-pub trait Group: SWCurveConfig<ScalarField: Scalar> + Stored {}
-
-impl Group for ark_bn254::g1::Config {}
-impl Group for ark_bls12_381::g1::Config {}
-
-/// How a curve's points lie in memory and in files. The crate does not export it, which seals [`Group`].
+/// How a curve's points lie in memory and in key files, whichever backend made them.
 ///
-/// Coordinates are in the Montgomery form of the vector backend. Read as arkworks' elements, they are
-/// the true ones times a power of two, the *scale*.
-pub trait Stored: SWCurveConfig<BaseField: Coordinate> {
-    /// x and then y. A y of zero marks the point at infinity. Those of a sum may be a few times p.
+/// A coordinate x is stored as x·2^260 mod p on BN254, and x·2^416 mod p on BLS12-381. Read as arkworks' elements,
+/// the words are the true coordinates times a power of two, the *scale*.
+pub trait Stored: SWCurveConfig<BaseField: Coordinate, ScalarField: FourWords> {
+    /// x and then y. A y of zero marks the point at infinity. Those of a sum may be up to 4p.
     type Point: Pod + Send + Sync + AsRef<[Words<Self>]> + AsMut<[Words<Self>]>;
 
     /// One over the scale.
@@ -30,10 +22,6 @@ pub trait Stored: SWCurveConfig<BaseField: Coordinate> {
 
     /// Multiplies by the scale's square root.
     fn root_scale(value: Self::BaseField) -> Self::BaseField;
-
-    /// Does a batch in lanes. False, with nothing written, if some addition is not of the common kind.
-    #[cfg(target_arch = "x86_64")]
-    fn add_in_lanes(batch: &mut Batch<Self::Point>) -> bool;
 
     /// The stored form of a point.
     fn store(point: &Affine<Self>) -> Self::Point {
@@ -79,11 +67,6 @@ impl Stored for ark_bn254::g1::Config {
         let double = value.plus(value);
         double.plus(double)
     }
-
-    #[cfg(target_arch = "x86_64")]
-    fn add_in_lanes(batch: &mut Batch<Self::Point>) -> bool {
-        crate::ifma::affine::add::<ark_bn254::Fq, 5, 4>(batch)
-    }
 }
 
 impl Stored for ark_bls12_381::g1::Config {
@@ -97,10 +80,5 @@ impl Stored for ark_bls12_381::g1::Config {
     fn root_scale(value: ark_bls12_381::Fq) -> ark_bls12_381::Fq {
         const ROOT: ark_bls12_381::Fq = MontFp!("65536");
         value * ROOT
-    }
-
-    #[cfg(target_arch = "x86_64")]
-    fn add_in_lanes(batch: &mut Batch<Self::Point>) -> bool {
-        crate::ifma::affine::add::<ark_bls12_381::Fq, 8, 6>(batch)
     }
 }
