@@ -71,6 +71,12 @@ pub struct Status {
     pub workers: Workers,
     /// Batches that are saved and have no outcome yet.
     pub backlog: u64,
+    /// The last id given out.
+    #[serde(default)]
+    pub last_accepted: u64,
+    /// The last id that has an outcome.
+    #[serde(default)]
+    pub last_published: u64,
     /// Whether every expected worker holds all its keys.
     #[serde(default)]
     pub ready: bool,

@@ -27,6 +27,8 @@ const LIVENESS_TIME_MAX: Duration = Duration::from_secs(2);
 const POLL_TIME_MAX: Duration = Duration::from_secs(20);
 /// The least time between two polls that bring nothing new.
 const POLL_PAUSE: Duration = Duration::from_millis(100);
+/// How many outcomes are read at once, going backwards.
+const PAGE_OUTCOMES: u64 = 100;
 
 /// Why a request got no useful answer.
 #[derive(Debug, thiserror::Error)]
@@ -114,6 +116,20 @@ impl Client {
     /// The next outcomes after an id, in order. It may be empty.
     pub async fn outcomes_after(&self, batch_id: u64) -> Result<Vec<Batch>, Error> {
         self.get(&format!("v1/outcomes?after={batch_id}")).await
+    }
+
+    /// The latest batch that has a proof.
+    pub async fn last_proof(&self) -> Result<Option<Batch>, Error> {
+        let mut last = self.status().await?.last_published;
+        while last > 0 {
+            let after = last.saturating_sub(PAGE_OUTCOMES);
+            let page: Vec<Batch> = self.get(&format!("v1/outcomes?after={after}&limit={}", last - after)).await?;
+            if let Some(proof) = page.into_iter().rfind(|batch| matches!(batch.state, State::Published { .. })) {
+                return Ok(Some(proof));
+            }
+            last = after;
+        }
+        Ok(None)
     }
 
     /// The cluster's health.

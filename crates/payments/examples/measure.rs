@@ -37,7 +37,7 @@ fn measure<F: PaymentField>(accounts: u32, count: u32) {
         println!();
         let payments = time("make up and sign", || state.make_up_payments(seed, count, None));
         let batch = time("check and pack", || state.pack(&payments, Packing::default()).unwrap());
-        time("save the state", || state.save(&path).unwrap());
+        time("save the state", || state.save(&path, &state.snapshot()).unwrap());
         state = time("load the state", || State::load(&path).unwrap());
 
         let split = time("split", || circuit.split(&batch).unwrap());

@@ -1,13 +1,14 @@
-//! The packer's files: all of this crate's I/O.
+//! The packer's files: payments and a state in, a batch and the next state out.
 
 use std::fs::{self, File};
 use std::io::{self, Write};
 use std::path::{Path, PathBuf};
 
+use bytes::Bytes;
 use tutti_circuit::batch::Word;
 
 use crate::json::{self, Settings};
-use crate::{PackError, Packing, PaymentField, State, batch};
+use crate::{CheckpointWords, Invalid, PackError, Packing, PaymentField, Snapshot, State, Target, UndoLog, batch};
 
 type Bn254 = ark_bn254::Fr;
 type Bls12_381 = ark_bls12_381::Fr;
@@ -36,7 +37,7 @@ pub struct Packed {
     pub public_inputs: Vec<Word>,
 }
 
-/// Why the files cannot be packed. Nothing has been changed but, perhaps, the batch's file.
+/// Why the files cannot be packed or rewound. The state is as it was.
 #[derive(Debug, thiserror::Error)]
 #[allow(missing_docs, reason = "the messages say it all")]
 pub enum FileError {
@@ -54,46 +55,96 @@ pub enum FileError {
     StateExists(PathBuf),
     #[error("there is no curve `{0}`; choose bn254 or bls12-381")]
     Curve(String),
+    #[error("the cluster would refuse the batch, so nothing was written: {0}")]
+    WouldBeRefused(String),
+    #[error(
+        "{0}. If it was packed before, in a batch that will never be proven, take that batch back first, \
+         with `tutti payments rewind`"
+    )]
+    NonceUsed(PackError),
+    #[error("{} is damaged; restore it from a copy", .0.display())]
+    DamagedUndo(PathBuf),
+    #[error("the undo log goes back only {batches} batches")]
+    TooFarBack { batches: usize },
+    #[error(
+        "this state never reached that checkpoint, or the way there has been deleted from {}; \
+         check that this is the state that the batch was packed from", .0.display()
+    )]
+    NeverReached(PathBuf),
     #[error(transparent)]
     Pack(#[from] PackError),
 }
 
 /// Packs a file of payments. The curve and the chain id are those of the state, or of the genesis.
-pub fn pack_files(files: PackFiles, packing: Packing) -> Result<Packed, FileError> {
+///
+/// `admit` sees the batch before anything is written, and may say why the cluster would refuse it.
+pub fn pack_files(
+    files: PackFiles,
+    packing: Packing,
+    admit: impl FnOnce(&Bytes) -> Result<(), String>,
+) -> Result<Packed, FileError> {
     match (files.genesis, files.state.exists()) {
         (None, false) => Err(FileError::NoState(files.state.into())),
         (Some(_), true) => Err(FileError::StateExists(files.state.into())),
         (None, true) => {
             let bytes = read(files.state)?;
             if bytes.starts_with(&State::<Bls12_381>::prefix()) {
-                pack(State::<Bls12_381>::decode(files.state, bytes)?, files, packing)
+                pack(State::<Bls12_381>::decode(files.state, bytes)?, files, packing, admit)
             } else {
-                pack(State::<Bn254>::decode(files.state, bytes)?, files, packing)
+                pack(State::<Bn254>::decode(files.state, bytes)?, files, packing, admit)
             }
         }
         (Some(path), false) => {
             let bytes = read(path)?;
             let settings = Settings::read(&bytes).map_err(json_error(path))?;
             match settings.curve.as_deref().unwrap_or(Bn254::NAME) {
-                Bn254::NAME => pack(genesis::<Bn254>(path, &bytes, &settings)?, files, packing),
-                Bls12_381::NAME => pack(genesis::<Bls12_381>(path, &bytes, &settings)?, files, packing),
+                Bn254::NAME => pack(genesis::<Bn254>(path, &bytes, &settings)?, files, packing, admit),
+                Bls12_381::NAME => pack(genesis::<Bls12_381>(path, &bytes, &settings)?, files, packing, admit),
                 other => Err(FileError::Curve(other.into())),
             }
         }
     }
 }
 
+/// Takes the state in a file to `target`, by its undo log, and returns the checkpoint that it is then at.
+pub fn rewind_file(path: &Path, target: Target) -> Result<CheckpointWords, FileError> {
+    let bytes = read(path)?;
+    if bytes.starts_with(&State::<Bls12_381>::prefix()) {
+        rewind(State::<Bls12_381>::decode(path, bytes)?, path, target)
+    } else {
+        rewind(State::<Bn254>::decode(path, bytes)?, path, target)
+    }
+}
+
+fn rewind<F: PaymentField>(mut state: State<F>, path: &Path, target: Target) -> Result<CheckpointWords, FileError> {
+    UndoLog::of(path).rewind(&mut state, target)?;
+    replace(path, &state.to_bytes())?;
+    Ok(state.checkpoint_words())
+}
+
 fn genesis<F: PaymentField>(path: &Path, bytes: &[u8], settings: &Settings) -> Result<State<F>, FileError> {
     Ok(State::genesis(json::accounts(bytes).map_err(json_error(path))?, settings.chain_id())?)
 }
 
-fn pack<F: PaymentField>(mut state: State<F>, files: PackFiles, packing: Packing) -> Result<Packed, FileError> {
+fn pack<F: PaymentField>(
+    mut state: State<F>,
+    files: PackFiles,
+    packing: Packing,
+    admit: impl FnOnce(&Bytes) -> Result<(), String>,
+) -> Result<Packed, FileError> {
     let payments = json::payments(&read(files.payments)?).map_err(json_error(files.payments))?;
-    let batch = state.pack(&payments, packing)?;
+    let before = state.snapshot();
+    let batch = state.pack(&payments, packing).map_err(|error| match error {
+        PackError::Invalid { why: Invalid::Nonce { nonce, expected }, .. } if nonce < expected => {
+            FileError::NonceUsed(error)
+        }
+        error => error.into(),
+    })?;
+    admit(&batch).map_err(FileError::WouldBeRefused)?;
     // The batch goes first: after a crash in between, packing again gives the same batch.
     replace(files.out, &batch)?;
     if !packing.unchecked {
-        state.save(files.state)?;
+        state.save(files.state, &before)?;
     }
     let public_inputs = batch::claimed_public_inputs(&batch);
     Ok(Packed { payments: payments.len(), bytes: batch.len(), public_inputs })
@@ -105,8 +156,10 @@ impl<F: PaymentField> State<F> {
         Self::decode(path, read(path)?)
     }
 
-    /// Replaces the file at `path`. After a crash it holds the old state or the new one, whole.
-    pub fn save(&self, path: &Path) -> Result<(), FileError> {
+    /// Replaces the file at `path`, once its undo log holds the way back to `before`. After a crash the file holds the
+    /// old state or the new one, whole.
+    pub fn save(&self, path: &Path, before: &Snapshot) -> Result<(), FileError> {
+        UndoLog::of(path).record(before, self)?;
         replace(path, &self.to_bytes())
     }
 
@@ -115,11 +168,11 @@ impl<F: PaymentField> State<F> {
     }
 }
 
-fn read(path: &Path) -> Result<Vec<u8>, FileError> {
+pub(crate) fn read(path: &Path) -> Result<Vec<u8>, FileError> {
     fs::read(path).map_err(|error| FileError::Read { path: path.into(), error })
 }
 
-fn replace(path: &Path, bytes: &[u8]) -> Result<(), FileError> {
+pub(crate) fn replace(path: &Path, bytes: &[u8]) -> Result<(), FileError> {
     let replace = || {
         let folder = path.parent().filter(|folder| !folder.as_os_str().is_empty()).unwrap_or(Path::new("."));
         let mut file = tempfile::Builder::new().make_in(folder, |path| File::create_new(path))?;

@@ -24,15 +24,17 @@ mod signature;
 mod state;
 mod traffic;
 mod tree;
+mod undo;
 
 pub use circuit::{Params, ParamsError, Payments};
 pub use field::PaymentField;
-pub use files::{FileError, PackFiles, Packed, pack_files};
+pub use files::{FileError, PackFiles, Packed, pack_files, rewind_file};
 pub use pack::{PackError, Packing};
 pub use payment::{Account, Checkpoint, Funds, Invalid, Payment};
 pub use signature::{Point, Signature};
 pub use state::State;
 pub use traffic::{Flaw, Traffic, generate};
+pub use undo::{CheckpointWords, Snapshot, Target, UndoLog};
 
 /// The circuit's name in recipes and in batches.
 pub const KIND: &str = "payments";

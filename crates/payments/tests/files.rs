@@ -33,7 +33,7 @@ impl Folder {
         fs::write(&accounts, genesis.unwrap_or_default()).unwrap();
         fs::write(&json, payments).unwrap();
         let files = PackFiles { state: &state, genesis: genesis.and(Some(&accounts)), payments: &json, out: &out };
-        pack_files(files, packing).map_err(|error| error.to_string())
+        pack_files(files, packing, |_| Ok(())).map_err(|error| error.to_string())
     }
 }
 
@@ -84,6 +84,39 @@ fn a_state_is_never_overwritten_by_mistake() {
 
     fs::write(folder.path("state"), &state[..state.len() - 1]).unwrap();
     assert!(folder.pack(None, "[]", CHECKED).unwrap_err().contains("is damaged"));
+}
+
+#[test]
+fn a_state_returns_to_any_checkpoint_on_any_branch_and_notices_a_damaged_record() {
+    let folder = Folder::new();
+    let path = folder.path("state");
+    let circuit = Payments::<ark_bn254::Fr>::new(Params::new(16, 4, None)).unwrap();
+    let mut rng = ChaCha8Rng::seed_from_u64(1);
+    let mut state = State::for_tests(20, CHAIN_ID_DEFAULT);
+    let mut visited = vec![state.clone()];
+    for seed in 0..40 {
+        let before = state.snapshot();
+        generate(&mut state, &circuit, Traffic { seed, payments: Some(rng.random_range(0..8)), flaw: None });
+        state.save(&path, &before).unwrap();
+        visited.push(state.clone());
+        if rng.random_bool(0.4) {
+            state = visited[rng.random_range(0..visited.len())].clone();
+            let Checkpoint { root, payments_hash } = state.checkpoint();
+            rewind_file(&path, Target::Checkpoint([root, payments_hash].map(to_word))).unwrap();
+            assert_eq!(State::load(&path).unwrap(), state);
+        }
+    }
+
+    let record = folder.path("state.undo").join(hex::encode(to_word(state.checkpoint().payments_hash)));
+    let sound = fs::read(&record).unwrap();
+    let mut damaged = sound.clone();
+    damaged[140] ^= 1;
+    fs::write(&record, damaged).unwrap();
+    assert!(matches!(rewind_file(&path, Target::Back(1)), Err(FileError::DamagedUndo(_))));
+    assert_eq!(State::load(&path).unwrap(), state);
+    fs::write(&record, sound).unwrap();
+    rewind_file(&path, Target::Oldest).unwrap();
+    assert_eq!(State::load(&path).unwrap(), visited[0]);
 }
 
 #[test]

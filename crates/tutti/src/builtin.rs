@@ -143,7 +143,8 @@ fn next_payments<F: PaymentField>(circuit: &Payments<F>, state_file: &Path, traf
         "the batches so far have {held} accounts; drop --accounts, or delete {} to start again",
         state_file.display()
     );
+    let before = state.snapshot();
     let batch = payments::generate(&mut state, circuit, payments::Traffic { seed, payments: Some(count), flaw });
-    state.save(state_file)?;
+    state.save(state_file, &before)?;
     Ok(batch)
 }

@@ -36,6 +36,14 @@ impl Location {
     pub async fn open(&self, circuits: &Arc<dyn Circuits>) -> Result<Keys> {
         Keys::open(&self.store(), circuits).await.context("give --dir, a cluster's folder, or --keys")
     }
+
+    /// `None` if no flag names any keys, and the current folder has none.
+    pub async fn open_if_given(&self, circuits: &Arc<dyn Circuits>) -> Result<Option<Keys>> {
+        if self.keys.is_none() && self.dir == Path::new(".") {
+            return Ok(self.open(circuits).await.ok());
+        }
+        self.open(circuits).await.map(Some)
+    }
 }
 
 #[derive(Clone)]

@@ -94,7 +94,7 @@ impl Cli {
             Command::Demo => unless_interrupted(demo::run(&self.logs, &circuits)).await?,
             Command::Up(options) => options.run(&self.logs, &circuits).await?,
             Command::Generate(options) => options.run(&circuits).await?,
-            Command::Payments(command) => command.run()?,
+            Command::Payments(command) => command.run(&circuits).await?,
             Command::Circom(command) => command.run(&circuits).await?,
             Command::Submit(options) => options.run().await?,
             Command::Outcomes(options) => options.run().await?,

@@ -25,7 +25,7 @@ async fn a_batch_that_was_held_up_until_a_later_term_is_not_saved() {
     let cluster = Cluster::start(TINY).await;
     let (batch, epoch) = (cluster.generate(1), cluster.client.status().await.unwrap().more["epoch"].as_u64().unwrap());
     assert_eq!(forward(&cluster, epoch - 1, &batch).await, "421");
-    assert_eq!(cluster.client.status().await.unwrap().more["last_accepted"], 0);
+    assert_eq!(cluster.client.status().await.unwrap().last_accepted, 0);
     assert_eq!(forward(&cluster, epoch, &batch).await, "202");
     cluster.proof(1).await;
 }

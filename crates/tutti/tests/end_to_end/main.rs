@@ -14,5 +14,6 @@ mod keys;
 mod lifecycle;
 mod monitoring;
 mod on_chain;
+mod sequencer;
 mod strangers;
 mod support;

@@ -1,0 +1,192 @@
+//! The undo log: what each batch changed, so that a state can return to any checkpoint that it has been at.
+//!
+//! It is the folder `STATE.undo`, with a file for each batch that had payments, named by the payments hash after it.
+//!
+//! ```text
+//! checkpoint before   checkpoint after   (account: u32   (nonce: u32   balance: u64) before and after)*   BLAKE3 of all that
+//! ```
+//!
+//! Rewinding deletes no record, and a record can be applied in either direction. So a rewind can itself be undone.
+
+use std::collections::HashSet;
+use std::fs::{self, File};
+use std::io::{ErrorKind, Read};
+use std::path::{Path, PathBuf};
+
+use bytes::BufMut;
+use rayon::prelude::*;
+use tutti_circuit::batch::{Reader, Word, to_word};
+
+use crate::field::hash_all;
+use crate::files::{read, replace};
+use crate::tree::{History, Write};
+use crate::{FileError, Funds, PaymentField, State};
+
+/// A root and a payments hash, as a receipt's public inputs have them.
+pub type CheckpointWords = [Word; 2];
+
+/// Where a rewind goes.
+#[derive(Clone, Copy, Debug)]
+pub enum Target {
+    /// To this checkpoint.
+    Checkpoint(CheckpointWords),
+    /// To before this many of the latest batches. Empty ones change nothing, and do not count.
+    Back(usize),
+    /// As far back as the log goes.
+    Oldest,
+}
+
+/// As much of a state as it takes to work out, later, what a batch has changed.
+pub struct Snapshot {
+    checkpoint: CheckpointWords,
+    funds: Vec<Funds>,
+}
+
+/// The undo log of one state's file.
+pub struct UndoLog {
+    folder: PathBuf,
+}
+
+impl UndoLog {
+    /// The log that lies beside `state`. It need not exist.
+    pub fn of(state: &Path) -> Self {
+        UndoLog { folder: state.with_added_extension("undo") }
+    }
+
+    /// Deletes the records of the batches up to the one that ended at `proven`, but for the last `keep` of them.
+    /// Returns how many it deleted.
+    pub fn prune(&self, proven: CheckpointWords, keep: usize) -> Result<usize, FileError> {
+        let lineage = self.lineage(proven)?;
+        let unwanted = lineage[..lineage.len() - 1].get(keep..).unwrap_or_default();
+        // Oldest first, so that whatever a crash leaves is found the next time.
+        for &end in unwanted.iter().rev() {
+            let path = self.path(end);
+            fs::remove_file(&path).map_err(|error| FileError::Write { path, error })?;
+        }
+        Ok(unwanted.len())
+    }
+
+    /// Durably records how `state` differs from `before`.
+    pub(crate) fn record<F: PaymentField>(&self, before: &Snapshot, state: &State<F>) -> Result<(), FileError> {
+        let after = state.checkpoint_words();
+        if after == before.checkpoint {
+            return Ok(());
+        }
+        let mut bytes = [before.checkpoint, after].as_flattened().as_flattened().to_vec();
+        for (index, (&old, account)) in (0..).zip(before.funds.iter().zip(&state.accounts)) {
+            if old != account.funds {
+                bytes.put_u32(index);
+                for funds in [old, account.funds] {
+                    bytes.put_u32(funds.nonce);
+                    bytes.put_u64(funds.balance);
+                }
+            }
+        }
+        bytes.extend(*blake3::hash(&bytes).as_bytes());
+        fs::create_dir_all(&self.folder).map_err(|error| FileError::Write { path: self.folder.clone(), error })?;
+        replace(&self.path(after), &bytes)
+    }
+
+    /// Takes `state` to `target`: back to the last checkpoint that the two have in common, and forward from there.
+    pub(crate) fn rewind<F: PaymentField>(&self, state: &mut State<F>, target: Target) -> Result<(), FileError> {
+        let here = self.lineage(state.checkpoint_words())?;
+        let batches = here.len() - 1;
+        let target = match target {
+            Target::Checkpoint(checkpoint) => checkpoint,
+            Target::Back(count) => *here.get(count).ok_or(FileError::TooFarBack { batches })?,
+            Target::Oldest => here[batches],
+        };
+        let there = self.lineage(target)?;
+        let before_target: HashSet<_> = there.iter().collect();
+        let undone = here.iter().position(|checkpoint| before_target.contains(checkpoint));
+        let undone = undone.ok_or_else(|| FileError::NeverReached(self.folder.clone()))?;
+        let redone = there.iter().take_while(|&&checkpoint| checkpoint != here[undone]).count();
+
+        for &end in &here[..undone] {
+            state.set_funds(self.changes(end)?.iter().map(|change| (change.account, change.before)));
+        }
+        for &end in there[..redone].iter().rev() {
+            state.set_funds(self.changes(end)?.iter().map(|change| (change.account, change.after)));
+        }
+        state.payments_hash = F::from_be_bytes_mod_order(&target[1]);
+        // The root was hashed afresh, so this checks every balance.
+        if state.checkpoint_words() == target { Ok(()) } else { Err(FileError::DamagedUndo(self.folder.clone())) }
+    }
+
+    /// `last` and the checkpoints before it, the latest first, as far as there are records.
+    fn lineage(&self, mut last: CheckpointWords) -> Result<Vec<CheckpointWords>, FileError> {
+        let mut lineage = vec![last];
+        let mut seen = HashSet::from([last]);
+        while let Some(before) = self.checkpoint_before(last)? {
+            if !seen.insert(before) {
+                return Err(FileError::DamagedUndo(self.path(last)));
+            }
+            lineage.push(before);
+            last = before;
+        }
+        Ok(lineage)
+    }
+
+    fn checkpoint_before(&self, end: CheckpointWords) -> Result<Option<CheckpointWords>, FileError> {
+        let path = self.path(end);
+        let mut checkpoints = [CheckpointWords::default(); 2];
+        match File::open(&path).and_then(|mut file| file.read_exact(checkpoints.as_flattened_mut().as_flattened_mut()))
+        {
+            Ok(()) => Ok((checkpoints[1] == end).then_some(checkpoints[0])),
+            Err(error) if error.kind() == ErrorKind::NotFound => Ok(None),
+            Err(error) => Err(FileError::Read { path, error }),
+        }
+    }
+
+    fn changes(&self, end: CheckpointWords) -> Result<Vec<Change>, FileError> {
+        let path = self.path(end);
+        decode_changes(&read(&path)?).ok_or(FileError::DamagedUndo(path))
+    }
+
+    fn path(&self, [_, payments_hash]: CheckpointWords) -> PathBuf {
+        self.folder.join(hex::encode(payments_hash))
+    }
+}
+
+/// What a batch did to one account.
+struct Change {
+    account: u32,
+    before: Funds,
+    after: Funds,
+}
+
+fn decode_changes(record: &[u8]) -> Option<Vec<Change>> {
+    let (record, digest) = record.split_last_chunk()?;
+    let changes = record.get(2 * size_of::<CheckpointWords>()..).filter(|_| blake3::hash(record) == *digest)?;
+    let funds = |reader: &mut Reader| Some(Funds { nonce: reader.u32().ok()?, balance: reader.u64().ok()? });
+    let mut reader = Reader::new(changes);
+    let mut changes = Vec::new();
+    while !reader.rest().is_empty() {
+        changes.push(Change { account: reader.u32().ok()?, before: funds(&mut reader)?, after: funds(&mut reader)? });
+    }
+    Some(changes)
+}
+
+impl<F: PaymentField> State<F> {
+    /// Take one before packing, for [`State::save`].
+    pub fn snapshot(&self) -> Snapshot {
+        let funds = self.accounts.iter().map(|account| account.funds).collect();
+        Snapshot { checkpoint: self.checkpoint_words(), funds }
+    }
+
+    pub(crate) fn checkpoint_words(&self) -> CheckpointWords {
+        let checkpoint = self.checkpoint();
+        [checkpoint.root, checkpoint.payments_hash].map(to_word)
+    }
+
+    /// Sets the funds of distinct accounts, and hashes their paths again. It skips accounts that do not exist.
+    fn set_funds(&mut self, funds: impl Iterator<Item = (u32, Funds)>) {
+        let writes = funds.filter(|&(index, _)| (index as usize) < self.accounts.len());
+        let writes: Vec<_> = writes.map(|(index, funds)| Write { index, time: 1, funds }).collect();
+        writes.iter().for_each(|write| self.accounts[write.index as usize].funds = write.funds);
+        let key_hashes = hash_all(writes.par_iter().map(|write| self.accounts[write.index as usize].key.into()));
+        let key_hashes = writes.iter().map(|write| write.index).zip(key_hashes).collect();
+        let history = History::new(writes, &key_hashes, |place| self.tree.node(place));
+        self.tree.advance(&history);
+    }
+}
