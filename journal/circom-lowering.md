@@ -53,7 +53,11 @@ whose constraints are not in the R1CS.
 
 A spare slot needs some valid step, and the batch always has one: its first. The wasm runs once for all of a slice's
 spare slots. The switch is added as R1CS constraints before lowering, so it needs no proof of its own beyond three
-equations. The price is that a proof says "at most n steps"; a circuit that cares counts them in its state.
+equations.
+
+**A mistake.** At first a proof said only "at most n steps", and we left the counting to circuits that care. But "at most"
+includes none, so a step that checks a preimage and passes its state on unchanged could be "proven" without the preimage.
+Now the count is the last public input and is at least one, for two more rows a step, and such a step is refused.
 
 ## The wasm
 A deadline on the clock would let two slow workers fail a good batch, so time is wasmtime's fuel. It costs about 20%

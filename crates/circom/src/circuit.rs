@@ -36,7 +36,7 @@ impl Params {
     }
 }
 
-/// A chain of steps. Its public inputs are the first `step_in`, and then the last `step_out`.
+/// A chain of steps. Its public inputs are the first `step_in`, the last `step_out`, and the count of steps.
 pub struct Circom<F> {
     pub(crate) step: Step<F>,
     chain: Chain<F>,
@@ -53,13 +53,13 @@ impl<F: PrimeField> Circom<F> {
         let fit = slot.count_max(rows_log2);
         if fit == 0 {
             let rows = slot.program.template().rows.len();
-            let rows_log2_min = (rows + 2 * step.state_length()).next_power_of_two().ilog2();
+            let rows_log2_min = (rows + 2 * step.state_length() + 2).next_power_of_two().ilog2();
             return Err(LoadError::StepTooLarge { rows, rows_log2, rows_log2_min });
         }
         // A padded slice costs as much as a full one, so the steps take as few slices as they can.
         let active = steps.map_or(slices, |steps| steps.div_ceil(fit).max(1));
         let slots = steps.map_or(fit, |steps| steps.div_ceil(active));
-        let chain = Chain::new(slot, slots, rows_log2, slices, active)?;
+        let chain = Chain::new(slot, slots, rows_log2, slices, active)?.counting();
         let header = Header::new::<F>(KIND, &[&step.digest[..], &slots.to_le_bytes()].concat());
         Ok(Circom { step, chain, wiring, header })
     }
@@ -139,7 +139,7 @@ impl<F: PrimeField> Circuit<F> for Circom<F> {
         let state = |bytes| numbers::<F>(bytes, self.step.state_length());
         parts.iter().try_for_each(|part| state(part.end).map(drop))?;
         let batch_end = parts[parts.len() - 1].end;
-        let public_inputs = [state(outline.start)?, state(batch_end)?].concat();
+        let public_inputs = [state(outline.start)?, state(batch_end)?, vec![outline.steps.into()]].concat();
 
         let mut start = outline.start;
         let input = |slice: usize| {
@@ -159,8 +159,8 @@ impl<F: PrimeField> Circuit<F> for Circom<F> {
         let steps = self.steps_per_slice().min((outline.steps as usize).saturating_sub(first));
         let signals =
             self.step.signals(outline.names.split_whitespace()).map_err(|error| Refusal(error.to_string()))?;
-        let (public, inputs) =
-            ([numbers(outline.start, n)?, numbers(batch_end, n)?], numbers(part.inputs, steps * width)?);
+        let public = [numbers(outline.start, n)?, numbers(batch_end, n)?, vec![outline.steps.into()]];
+        let inputs = numbers(part.inputs, steps * width)?;
 
         let mut witness = self.chain.blank(&if slice == 0 { public.concat() } else { Vec::new() });
         let mut slots = self.chain.steps_mut(&mut witness);
@@ -168,7 +168,7 @@ impl<F: PrimeField> Circuit<F> for Circom<F> {
         for (index, slot) in (0..steps).zip(&mut slots) {
             let wires = self.step.wires(&state, &signals, &inputs[index * width..][..width]);
             let wires = wires.map_err(|error| Refusal(format!("step {}: {error}", first + index)))?;
-            self.wiring.assign(slot::wires(wires, true, &mut state), slot);
+            self.wiring.assign(slot::wires(wires, true, &mut state, (first + index) as u64), slot);
         }
         if state != numbers(part.end, n)? {
             let last = (first + steps).saturating_sub(1);
@@ -177,7 +177,7 @@ impl<F: PrimeField> Circuit<F> for Circom<F> {
         if let Some(padding) = slots.next() {
             let wires = self.step.wires(&public[0], &signals, &numbers(outline.filler, width)?);
             let wires = wires.map_err(|error| Refusal(format!("step 0, repeated as padding: {error}")))?;
-            self.wiring.assign(slot::wires(wires, false, &mut state), padding);
+            self.wiring.assign(slot::wires(wires, false, &mut state, outline.steps), padding);
             slots.for_each(|slot| slot.copy_from_slice(padding));
         }
         self.chain.solve(&mut witness)?;

@@ -27,6 +27,11 @@ pub enum LoadError {
          give it one public input step_in[n] and one output step_out[n], with `component main {{public [step_in]}}`"
     )]
     NotAStep { outputs: u32, public_inputs: u32, step_in: u32 },
+    #[error(
+        "this step's step_out is only its step_in, so a proof of many steps would say no more than a proof of one; \
+         put what each step shows into step_out"
+    )]
+    UnchangingStep,
     #[error("a step takes {rows} rows, too many for 2^{rows_log2}; use --rows-log2 {rows_log2_min} or more")]
     StepTooLarge { rows: usize, rows_log2: u32, rows_log2_min: u32 },
     #[error("the recipe is not one of a circom circuit: {0}; make the keys again")]

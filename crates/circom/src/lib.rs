@@ -1,8 +1,8 @@
 //! Runs a compiled circom step circuit as a Tutti circuit. docs/circom.md is the guide.
 //!
 //! A step maps `step_in` to `step_out`. Its R1CS is lowered to rows once, each slice repeats those rows, and copy
-//! constraints chain the state from step to step and from slice to slice. A proof says that at most
-//! [`Circom::capacity`] steps lead from the first half of the public inputs to the second.
+//! constraints chain the state from step to step and from slice to slice. The public inputs are the first
+//! state, the last state and the count of steps between them, which is from 1 to [`Circom::capacity`].
 //!
 //! Only the `.r1cs` decides what can be proven. The `.wasm` is untrusted advice: it runs with limits, and its answer is
 //! checked. A refusal depends on the input alone, never on the machine or a clock.

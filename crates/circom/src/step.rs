@@ -6,7 +6,8 @@ use ark_ff::PrimeField;
 use bytes::Bytes;
 
 use crate::calculator::{Calculator, Run};
-use crate::r1cs::R1cs;
+use crate::r1cs::{Constraint, R1cs};
+use crate::sum::{Term, Wire};
 use crate::{Limits, LoadError, StepError};
 
 const STEP_IN: &str = "step_in";
@@ -64,6 +65,9 @@ impl<F: PrimeField> Step<F> {
         let R1cs { outputs, public_inputs, .. } = r1cs;
         if step_in == 0 || outputs != step_in || public_inputs != step_in {
             return Err(LoadError::NotAStep { outputs, public_inputs, step_in });
+        }
+        if copies_its_input(&r1cs) {
+            return Err(LoadError::UnchangingStep);
         }
         let mut hasher = blake3::Hasher::new_derive_key("tutti/v1/circom");
         hasher.update(blake3::hash(&files.r1cs).as_bytes()).update(&files.wasm);
@@ -130,4 +134,27 @@ impl<F: PrimeField> Step<F> {
             None => Ok(wires),
         }
     }
+}
+
+/// Whether constraints of the form `x = y` lead from each value of `step_in` to the same one of `step_out`.
+fn copies_its_input<F: PrimeField>(step: &R1cs<F>) -> bool {
+    // A union-find forest, with path halving.
+    let mut parents: Vec<Wire> = (0..step.wires).collect();
+    let root = |parents: &mut [Wire], mut wire: Wire| {
+        while parents[wire as usize] != wire {
+            parents[wire as usize] = parents[parents[wire as usize] as usize];
+            wire = parents[wire as usize];
+        }
+        wire
+    };
+    for Constraint { a, b, c } in &step.constraints {
+        if let [(Term::Linear(x), j), (Term::Linear(y), k)] = c.iter().collect::<Vec<_>>()[..]
+            && j == -k
+            && (a.is_zero() || b.is_zero())
+        {
+            let joined = root(&mut parents, x);
+            parents[joined as usize] = root(&mut parents, y);
+        }
+    }
+    (1..=step.outputs).all(|k| root(&mut parents, k) == root(&mut parents, step.outputs + k))
 }

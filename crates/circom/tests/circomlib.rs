@@ -15,27 +15,27 @@ type Bls12_381 = ark_bls12_381::Fr;
 
 #[test]
 fn poseidon() {
-    assert_eq!(run::<Bn254>("poseidon", "bn128", "--O1", 11), 164);
-    assert_eq!(run::<Bn254>("poseidon", "bn128", "--O2", 11), 164);
-    assert_eq!(run::<Bls12_381>("poseidon", "bls12381", "--O1", 11), 164);
+    assert_eq!(run::<Bn254>("poseidon", "bn128", "--O1", 11), 166);
+    assert_eq!(run::<Bn254>("poseidon", "bn128", "--O2", 11), 166);
+    assert_eq!(run::<Bls12_381>("poseidon", "bls12381", "--O1", 11), 166);
 }
 
 #[test]
 fn eddsa() {
-    assert_eq!(run::<Bn254>("eddsa", "bn128", "--O1", 16), 10_119);
-    assert_eq!(run::<Bls12_381>("eddsa", "bls12381", "--O1", 16), 10_119);
+    assert_eq!(run::<Bn254>("eddsa", "bn128", "--O1", 16), 10_121);
+    assert_eq!(run::<Bls12_381>("eddsa", "bls12381", "--O1", 16), 10_121);
 }
 
 #[test]
 fn sha256() {
-    assert_eq!(run::<Bn254>("sha256", "bn128", "--O1", 18), 73_683);
-    assert_eq!(run::<Bls12_381>("sha256", "bls12381", "--O1", 18), 73_683);
+    assert_eq!(run::<Bn254>("sha256", "bn128", "--O1", 18), 73_685);
+    assert_eq!(run::<Bls12_381>("sha256", "bls12381", "--O1", 18), 73_685);
 }
 
 #[test]
 fn sparse_merkle_tree() {
-    assert_eq!(run::<Bn254>("smt", "bn128", "--O1", 14), 6_092);
-    assert_eq!(run::<Bls12_381>("smt", "bls12381", "--O1", 14), 6_092);
+    assert_eq!(run::<Bn254>("smt", "bn128", "--O1", 14), 6_094);
+    assert_eq!(run::<Bls12_381>("smt", "bls12381", "--O1", 14), 6_094);
 }
 
 #[derive(Deserialize)]
@@ -65,7 +65,8 @@ fn run<F: PrimeField>(name: &str, prime: &str, optimisation: &str, rows_log2: u3
     }
 
     let split = circuit.split(&circuit.pack(inputs.to_string().as_bytes()).unwrap().into()).unwrap();
-    assert_eq!(split.public_inputs, [&witnesses[0][1 + n..][..n], &witnesses[witnesses.len() - 1][1..][..n]].concat());
+    let (first, last) = (&witnesses[0][1 + n..][..n], &witnesses[witnesses.len() - 1][1..][..n]);
+    assert_eq!(split.public_inputs, [first, last, &[F::from(witnesses.len() as u64)]].concat());
     assert!(witnesses.len() < circuit.capacity());
     check(&circuit, &split).unwrap();
     circuit.rows_per_step()

@@ -57,8 +57,31 @@ fn a_batch_of_any_length_holds_and_claims_its_own_end() {
         // The balance ends at 0, where no further step is valid: padding must not need one.
         let inputs = inputs(10 * steps as u32, steps);
         assert!(pack(&inputs).unwrap().len() <= PURSE.batch_bytes_max());
-        assert_eq!(split(&inputs).public_inputs, [Fr::from(10 * steps as u32), Fr::from(0)]);
+        assert_eq!(split(&inputs).public_inputs, [Fr::from(10 * steps as u32), Fr::from(0), Fr::from(steps as u32)]);
         check(&*PURSE, &split(&inputs)).unwrap();
+    }
+}
+
+#[test]
+fn the_count_of_steps_cannot_be_another() {
+    for claimed in [0, 4, 6] {
+        let mut split = split(&inputs(100, 5));
+        split.public_inputs[2] = Fr::from(claimed);
+        assert_eq!(check(&*PURSE, &split), Err(Broken::PublicInput { index: 2 }));
+    }
+    // Slice 0 is full in both, and the states are the same, so only the counts tell the two batches apart.
+    let free = |steps| json!({"step_in": [9], "steps": vec![json!({"spends": vec![json!({"amount": 0, "fee": 0}); 2], "spin": 0}); steps]});
+    let mut mixed = split(&free(5));
+    mixed.inputs[1..].clone_from_slice(&split(&free(4)).inputs[1..]);
+    assert!(matches!(check(&*PURSE, &mixed), Err(Broken::Copy { .. })));
+}
+
+#[test]
+fn a_step_that_only_passes_its_state_on_is_refused() {
+    for optimisation in ["--O0", "--O1", "--O2"] {
+        let dir = tempfile::tempdir().unwrap();
+        let files = Files::read(&compiler::compile("unchanging", "bn128", optimisation, dir.path())).unwrap();
+        assert_says(Circom::<Fr>::new(PARAMS, &files), "step_out is only its step_in");
     }
 }
 

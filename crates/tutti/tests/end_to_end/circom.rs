@@ -23,7 +23,7 @@ async fn prove_steps(curve: &str, prime: &str) {
     let dir = Folder::new();
     let r1cs = compiler::compile("poseidon", prime, "--O1", dir.path());
     let info = succeeds(&mut tutti(dir.path(), "circom info poseidon.r1cs"));
-    assert!(info.contains(&format!("A step on {curve} takes 164 rows")), "{info}");
+    assert!(info.contains(&format!("A step on {curve} takes 166 rows")), "{info}");
     let flags = format!("--circuit poseidon.r1cs --curve {curve} --steps 9");
     fails_saying(&mut tutti(dir.path(), &format!("up --dir . {flags} --rows-log2 7")), "use --rows-log2 8 or more");
     let cluster = Cluster::start_in(dir, &format!("{flags} --rows-log2 9")).await;
@@ -34,7 +34,7 @@ async fn prove_steps(curve: &str, prime: &str) {
     succeeds(&mut cluster.tutti("submit batch"));
     cluster.proof(1).await;
     assert_eq!(json!(receipt(&cluster, 1).public_inputs), claimed);
-    assert_eq!(claimed[3], format!("0x{:064x}", 4));
+    assert_eq!(claimed[4], format!("0x{:064x}", 4), "the count of steps");
     succeeds(&mut cluster.frozen_verifier("receipt-1"));
     let mut chain = Chain::new(SpecId::OSAKA);
     let verifier = deploy_verifier(&mut chain, &cluster);
