@@ -63,6 +63,7 @@ class Node:
         self.role, self.name, self.pid, self.argv = (process[field] for field in ("role", "name", "pid", "argv"))
         self.disk, self.log = Path(process["data_dir"]), Path(process["log"])
         self.old_disk = self.disk.with_name(self.name + ".old")
+        self.disk_aside = self.disk.with_name(self.name + ".aside")
         self.group, self.record, self.child, self.asked_to_exit = group, record, None, False
         # A worker only dials. Each address among the others' flags that is their own is a port that they listen on.
         own = self.flag("members").split(",")[int(self.flag("member"))] if self.role == "ledger" else ""
@@ -109,12 +110,17 @@ class Node:
         subprocess.run(["cp", "-a", "--sparse=always", self.disk, self.old_disk], check=True)
         self.signal(signal.SIGCONT)
 
+    def set_disk_aside(self):
+        self.disk.rename(self.disk_aside)
+
     def swap_disk(self, disk):
-        """`disk` is "kept", "empty" or "old". The node must be dead."""
+        """`disk` is "kept", "empty", "old" or "set aside". The node must be dead."""
         if disk != "kept":
             shutil.rmtree(self.disk, ignore_errors=True)
         if disk == "old":
             subprocess.run(["cp", "-a", "--sparse=always", self.old_disk, self.disk], check=True)
+        if disk == "set aside":
+            self.disk_aside.rename(self.disk)
         self.record.write("node", node=self.name, did=f"{disk} disk")
 
 

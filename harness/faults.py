@@ -1,7 +1,8 @@
 """The faults. Each is a function that breaks something, waits, and mends it.
 
 Two decks are dealt at once, each shuffled by the seed: one for the workers, and one for all else. Only the second
-touches the ledger, and it waits for three working members after each fault. So at most one ledger disk is ever bad.
+touches the ledger, and it waits for three working members after each fault. So at most one ledger disk is ever bad,
+except in `roll_back`, which keeps the good disks and puts them back.
 """
 
 import signal
@@ -306,6 +307,37 @@ def outvote_the_witness(disk, dealer):
     witness.start()
 
 
+def roll_back(dealer):
+    """The only two members that hold some batches return with old disks, and the leader with an empty one.
+
+    The ledger has gone back, so every coordinator must refuse it. Then the good disks are put back: nothing was lost,
+    and all the other checks hold as they are.
+    """
+    clients, members = dealer.clients, dealer.strike(dealer.random.sample(dealer.cluster.ledgers, 3))
+    lagging, *pair = members
+    kill([lagging])
+    for member in pair:
+        member.keep_copy_of_disk()
+    progress(dealer)
+    progress(dealer)
+    [leader] = dealer.leader()
+    kill([leader, *pair])
+    leader.swap_disk("empty")
+    for member in pair:
+        member.set_disk_aside()
+        member.swap_disk("old")
+    start([leader, *members])
+    for at, coordinator in enumerate(dealer.cluster.coordinators):
+        says_so = lambda: "gone back" in str(clients.api.get(at, "/v1/status").body)
+        dealer.record.demand("rollback", f"{coordinator.name} says that the ledger has gone back", says_so, RECOVERY_S_MAX)
+    time.sleep(3)  # The clients go on asking.
+    kill(members)
+    lagging.swap_disk("empty")
+    for member in pair:
+        member.swap_disk("set aside")
+    start(members)
+
+
 def interrupt_rejoin(disk, dealer):
     """While one member is catching up from a bad disk, it and others are killed, again and again."""
     [member] = dealer.strike(dealer.member())
@@ -394,6 +426,7 @@ OTHER_FAULTS = {
     "ledger-kill-two": partial(restart, Dealer.two_members, "kept"),
     **{f"ledger-outvote-{disk}": partial(outvote_the_witness, disk) for disk in ("empty", "old")},
     **{f"ledger-interrupted-{disk}": partial(interrupt_rejoin, disk) for disk in DISKS},
+    "ledger-two-old-disks": roll_back,
     "overload": overload,
     "workers-all-stale": lie_together,
     "workers-outage": lose_most_workers,

@@ -38,7 +38,8 @@ SHORT = {
     "slices": 2, "rows_log2": 15, "workers": 4, "backlog_max": 3, "trials": 1, "batches": [3, 0, 0],
     "faults": [
         "worker-empty-disk", "worker-flip", "workers-all-stale", "worker-damaged-keys",
-        "leader-depose", "cut-leader-in", "ledger-outvote-old", "everything-empty-disk", "strangers",
+        "leader-depose", "cut-leader-in", "ledger-outvote-old", "ledger-two-old-disks",
+        "everything-empty-disk", "strangers",
     ],
 }  # fmt: skip
 

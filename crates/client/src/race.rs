@@ -93,6 +93,8 @@ impl Client {
             tokio::select! {
                 biased;
                 Some((coordinator, result)) = in_flight.next() => {
+                    // A coordinator's own explanation is worth more than another's failure to connect.
+                    let is_best_account = refusals == 0 || matches!(result, Err(Setback::Refused { .. }));
                     let (pause, detail) = match result {
                         Ok(body) => return Ok(self.won(request, coordinator, Answer { body, attempts, refusals })),
                         Err(Setback::Rejected(error)) => return Err(error),
@@ -107,7 +109,10 @@ impl Client {
                     };
                     tracing::debug!(url = %self.urls[coordinator], ?pause, "{detail}");
                     again.push((Instant::now() + pause, coordinator));
-                    (next_turn, last) = (Instant::now(), detail);
+                    next_turn = Instant::now();
+                    if is_best_account {
+                        last = detail;
+                    }
                 }
                 () = sleep_until(start + self.patience + request.hold) => {
                     return Err(Error::GaveUp { patience: self.patience, last });

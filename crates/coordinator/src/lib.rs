@@ -11,6 +11,7 @@
 //! This crate knows nothing of workers' insides, or of any one circuit.
 
 mod api;
+mod contact;
 mod leader;
 mod ledger_watch;
 mod links;
@@ -53,9 +54,13 @@ pub async fn run(options: Options, catalog: Arc<dyn Catalog>) -> anyhow::Result<
     }
     let proofs = proof_system::open(&keys, &*catalog).await?;
     let config = options.scheduling(keys.manifest.shape.active, keys.manifest.shape.rows_log2, proofs.pieces())?;
-    let ledger = open_ledger(&options, &keys.manifest.verifying_key).await?;
+    let key = tutti_ledger::digest(&keys.manifest.verifying_key);
+    let ledger = open_ledger(&options)?.with_mark_file(&options.mark_file(), key);
     let acceptor = Acceptor::new(&identity, keys.manifest.digest().0)?;
     let node = Arc::new(Node::new(&options, keys.manifest, proofs, config, ledger, Connector::new(&identity)?));
+    contact::establish(&node, key, options.ledger.is_empty()).await?;
+    tokio::spawn(contact::keep(node.clone(), key));
+    node.contact.await_objections().await;
 
     let listen = |address| tutti_wire::listen(address).with_context(|| format!("cannot listen on {address}"));
     let (api_listener, node_listener) = (listen(options.api)?, listen(options.listen)?);
@@ -67,7 +72,6 @@ pub async fn run(options: Options, catalog: Arc<dyn Catalog>) -> anyhow::Result<
     }
 
     let _links = links::start(node.clone(), node_listener, acceptor)?;
-    tokio::spawn(node.clone().follow_outcomes());
     if !options.ledger.is_empty() {
         let ledger = tutti_guard::Cluster { members: options.ledger.clone(), credentials: options.credentials.clone() };
         tokio::spawn(ledger_watch::watch(node.clone(), ledger));
@@ -88,18 +92,10 @@ pub async fn run(options: Options, catalog: Arc<dyn Catalog>) -> anyhow::Result<
     Ok(())
 }
 
-async fn open_ledger(options: &Options, verifying_key: &[u8]) -> anyhow::Result<Ledger> {
-    let ledger = if options.ledger.is_empty() {
+fn open_ledger(options: &Options) -> anyhow::Result<Ledger> {
+    Ok(if options.ledger.is_empty() {
         Ledger::embedded(&options.data_dir)?
     } else {
         Ledger::etcd(&options.ledger, &options.credentials)?
-    };
-    loop {
-        match ledger.bind(tutti_ledger::digest(verifying_key)).await {
-            Ok(()) => return Ok(ledger),
-            Err(error @ (tutti_ledger::Error::Unavailable(_) | tutti_ledger::Error::Full)) => warn!("{error}"),
-            Err(error) => return Err(error.into()),
-        }
-        tokio::time::sleep(node::RETRY_PAUSE).await;
-    }
+    })
 }

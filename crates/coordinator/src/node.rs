@@ -12,6 +12,7 @@ use tutti_wire::Connector;
 
 use crate::Options;
 use crate::api::{Reads, Scrapes, Uploads};
+use crate::contact::Contact;
 use crate::leader::Leader;
 use crate::metrics::Metrics;
 use crate::proof_system::ProofSystem;
@@ -19,8 +20,6 @@ use crate::reach::Reach;
 
 /// The pause before the ledger is asked again for something that must succeed.
 pub(crate) const RETRY_PAUSE: Duration = Duration::from_millis(250);
-/// How often a standby looks for new outcomes while a client waits for one.
-const OUTCOME_POLL_PERIOD: Duration = Duration::from_millis(50);
 
 pub(crate) struct Node {
     pub name: String,
@@ -29,6 +28,7 @@ pub(crate) struct Node {
     pub proofs: Arc<dyn ProofSystem>,
     pub config: Config,
     pub ledger: Ledger,
+    pub contact: Contact,
     pub connector: Connector,
     pub uploads: Uploads,
     pub metrics: Metrics,
@@ -57,6 +57,7 @@ impl Node {
             deadline: Duration::from_secs(options.deadline.into()),
             uploads: Uploads::new(proofs.batch_bytes_max()),
             metrics: Metrics::new(manifest.is_insecure(), options.deadline),
+            contact: Contact::new(!options.ledger.is_empty()),
             reach: Reach::default(),
             reads: Reads::new(),
             scrapes: Scrapes::default(),
@@ -81,6 +82,7 @@ impl Node {
         loop {
             let is_cut_off = self.reach.cut_off_test(self.config.workers_needed);
             let term = self.ledger.campaign_against(&self.name, &address, is_cut_off).await;
+            self.contact.await_objections().await;
             let progress = match self.ledger.progress().await {
                 Ok(progress) => progress,
                 Err(error) => {
@@ -95,19 +97,6 @@ impl Node {
             leader.keep_time().await;
             self.leadership.send_replace(None);
             warn!(epoch = leader.term.epoch(), "no longer leading");
-        }
-    }
-
-    /// Keeps `published` fresh while anyone is waiting on it, with one read for all of them.
-    pub async fn follow_outcomes(self: Arc<Self>) {
-        loop {
-            tokio::time::sleep(OUTCOME_POLL_PERIOD).await;
-            if self.published.receiver_count() > 0
-                && self.leader().is_none()
-                && let Ok(progress) = self.ledger.progress().await
-            {
-                self.note_published(progress.last_published);
-            }
         }
     }
 

@@ -34,9 +34,13 @@ pub struct Options {
     /// The credentials that `tutti setup` made
     #[arg(long, value_name = "DIR")]
     pub credentials: PathBuf,
-    /// Where the embedded ledger lives. Unused with --ledger
+    /// Where the high-water mark and the embedded ledger live
     #[arg(long, value_name = "DIR")]
     pub data_dir: PathBuf,
+    /// Where to record how far the ledger has got, so that an old one is refused. Best on another disk than the
+    /// ledger's [default: high-water-mark in --data-dir]
+    #[arg(long, value_name = "FILE")]
+    pub mark_file: Option<PathBuf>,
     /// The three members, as `tutti ledger --members` has them. Without them, this must be the only coordinator
     #[arg(long, value_name = "HOST:PORT", value_delimiter = ',')]
     pub ledger: Vec<tutti_ledger::Address>,
@@ -63,6 +67,10 @@ pub struct Options {
 impl Options {
     pub(crate) fn name(&self) -> String {
         self.name.clone().unwrap_or_else(host::name)
+    }
+
+    pub(crate) fn mark_file(&self) -> PathBuf {
+        self.mark_file.clone().unwrap_or_else(|| self.data_dir.join("high-water-mark"))
     }
 
     pub(crate) fn advertised(&self) -> String {

@@ -50,7 +50,7 @@ impl Ledger {
                 Ok(Some(term)) => return term,
                 Ok(None) => {}
                 Err(error) => {
-                    tracing::warn!(%error, "cannot campaign");
+                    tracing::debug!(%error, "cannot campaign");
                     watch.looks = 0;
                 }
             }
@@ -76,7 +76,7 @@ impl Ledger {
         if !self.is_free(&seat, name, watch) && !matches!(&seat, Seat::Held(leader) if should_replace(leader)) {
             return Ok(None);
         }
-        self.progress().await?; // Nobody may lead a ledger that waits to be restored.
+        self.progress().await?; // Nobody may lead a ledger that is halted, or waits to be restored.
         let epoch = seat.epoch().checked_add(1).ok_or_else(|| Error::Damaged("the epochs have run out".into()))?;
         let mine = encode(&Seat::Held(Leader { name: name.into(), address: address.into(), epoch }));
         let bid = Transaction::default().check(SEAT, watch.seat.clone()).check(BEAT, watch.beat.clone());

@@ -1,5 +1,6 @@
 //! The ledger's errors.
 
+use crate::Halt;
 use crate::store::StoreError;
 
 /// Why the ledger did not do what it was asked.
@@ -20,6 +21,15 @@ pub enum Error {
     /// Saved bytes are not what was written.
     #[error("the ledger is damaged: {0}; restore it from a backup")]
     Damaged(String),
+    /// The store has lost writes that a coordinator saw. Nothing more is read or written until it is restored.
+    #[error(
+        "the ledger has gone back: {why}. It is halted, so that no id is used twice. To go on, run `tutti ledger backup \
+         --out FILE`, unless you have a later backup, then `tutti ledger restore --from FILE --last-id {last_id}`, or \
+         a higher id if a client holds one (see docs/ledger.md)",
+        why = .0.why,
+        last_id = .0.last_id
+    )]
+    WentBack(Halt),
     /// The caller broke a rule of the interface. Nothing was written.
     #[error("the ledger refused: {0}")]
     Refused(String),

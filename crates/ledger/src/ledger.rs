@@ -12,6 +12,8 @@ use bytes::Bytes;
 use serde::de::DeserializeOwned;
 use tokio::time::{Instant, sleep, timeout_at};
 
+use crate::high_water::HighWater;
+use crate::rollback::CompareBatch;
 use crate::schema::{self, BINDING, Binding, PROGRESS, Record, SEAT, Seat, decode, encode};
 use crate::store::{EmbeddedStore, EtcdStore, Key, Store, StoreError, Transaction, only};
 use crate::{Address, Batch, BatchId, Digest, Error, Leader, Progress, credentials};
@@ -55,13 +57,14 @@ pub struct Ledger {
     /// The last epoch that this process bid for; 0 before the first.
     pub(crate) last_bid: Arc<AtomicU64>,
     /// Once it is set, an empty store means that the ledger was lost, not that it is new.
-    is_bound: Arc<AtomicBool>,
+    pub(crate) is_bound: Arc<AtomicBool>,
+    pub(crate) high_water: HighWater,
 }
 
 impl Ledger {
     /// The ledger in any store.
     pub fn new(store: Arc<dyn Store>, options: Options) -> Self {
-        Self { store, options, last_bid: Arc::default(), is_bound: Arc::default() }
+        Self { store, options, last_bid: Arc::default(), is_bound: Arc::default(), high_water: HighWater::default() }
     }
 
     /// The ledger of a lone coordinator, in `dir`, which is made if need be.
@@ -81,9 +84,16 @@ impl Ledger {
         Ok(Self::new(Arc::new(EtcdStore::new(members, &credentials::Identity::load(dir)?)?), Options::default()))
     }
 
-    /// Ties a new ledger to a verifying key's digest, or checks that it is tied to this one. Call it before the rest.
+    /// Keeps this handle's high-water mark in a file too, and starts from the one that is there for this verifying key.
+    pub fn with_mark_file(self, path: &Path, key: Digest) -> Self {
+        Self { high_water: HighWater::open(path, key), ..self }
+    }
+
+    /// Ties a new ledger to a verifying key's digest, or checks that it is tied to this one and has not gone back.
+    /// Call it before the rest, and again after losing contact with the store.
     pub async fn bind(&self, key: Digest) -> Result<(), Error> {
         if self.get(BINDING).await?.is_none() {
+            self.progress().await?; // An empty store is not new if its ids are remembered.
             let progress = self.get(PROGRESS).await?; // A restore with no backup leaves one.
             let bind = Transaction::default().check(BINDING, None).put(BINDING, encode(&Binding::V1 { key }));
             let kept = progress.clone().unwrap_or_else(|| encode(&Progress::default()));
@@ -91,6 +101,7 @@ impl Ledger {
         }
         match self.record(BINDING).await? {
             Some(Binding::V1 { key: bound }) if bound == key => {
+                self.checked_progress(CompareBatch::Always).await?;
                 self.is_bound.store(true, Relaxed);
                 Ok(())
             }
@@ -101,17 +112,9 @@ impl Ledger {
 
     /// Who won the last campaign, unless it has resigned. It may have died since.
     pub async fn leader(&self) -> Result<Option<Leader>, Error> {
-        Ok(match self.record(SEAT).await? {
-            Some(Seat::Held(leader)) => Some(leader),
-            Some(Seat::Vacant { .. }) | None => None,
-        })
-    }
-
-    /// The last id given out, and the last with an outcome.
-    pub async fn progress(&self) -> Result<Progress, Error> {
-        match self.record(PROGRESS).await? {
-            None if self.is_bound.load(Relaxed) => Err(Error::Damaged("it has become empty".into())),
-            progress => Ok(progress.unwrap_or_default()),
+        match self.record(SEAT).await? {
+            Some(Seat::Held(leader)) => Ok(Some(leader)),
+            Some(Seat::Vacant { .. }) | None => self.progress().await.map(|_| None), // A halt vacates the seat.
         }
     }
 
@@ -124,7 +127,7 @@ impl Ledger {
     pub async fn body(&self, id: BatchId) -> Result<Option<Bytes>, Error> {
         let Some(record) = self.record::<Record>(&schema::batch(id)).await? else { return Ok(None) };
         let body = self.get_chunks(record).await?.filter(|body| crate::digest(body) == record.batch.digest);
-        if self.progress().await?.last_published >= id {
+        if self.stored_progress().await?.last_published >= id {
             return Ok(None);
         }
         body.map(Some).ok_or_else(|| Error::Damaged(format!("the body of batch {id} does not match its digest")))

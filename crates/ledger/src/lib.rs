@@ -6,6 +6,7 @@
 //! - Each id gets one outcome, in id order. The body is deleted in the same transaction.
 //! - Every write is a compare-and-set on the leader's epoch. Clocks only decide *when* a standby takes over.
 //! - If the fate of a write cannot be learned, the term ends, and the next term reads the truth.
+//! - A ledger that is behind what any coordinator has seen of it is halted, until it is restored.
 //!
 //! The logic runs over any [`store::Store`]. It uses no randomness, and only a restore reads the wall clock, so a
 //! simulator can replay it. It knows nothing of proofs: bodies and outcomes are opaque bytes.
@@ -16,7 +17,9 @@ mod chunks;
 pub mod credentials;
 mod error;
 pub mod etcd;
+mod high_water;
 mod ledger;
+mod rollback;
 mod schema;
 pub mod store;
 mod term;
@@ -26,7 +29,7 @@ pub use backup::{BackupError, Restored};
 pub use error::Error;
 pub use etcd::Address;
 pub use ledger::{Ledger, Options};
-pub use schema::{Batch, Leader, Progress};
+pub use schema::{Batch, Halt, Leader, Progress};
 pub use term::{Accepted, NewBatch, Term};
 
 /// A batch's place in the order, from 1.

@@ -6,6 +6,8 @@
 //! seat                         Seat       who leads: every write checks it
 //! seat/beat                    u64        a counter that shows standbys that the leader lives
 //! progress                     Progress   checked and moved by every accept and publish
+//! progress/halt                Halt       there while the ledger is known to have gone back
+//! progress/restore             LastRestore
 //! batch/ID                     Record
 //! body/EPOCH/SEQUENCE/CHUNK    bytes      from the upload until the outcome is published
 //! outcome/ID                   bytes
@@ -25,6 +27,8 @@ pub const BINDING: &str = "binding";
 pub const SEAT: &str = "seat";
 pub const BEAT: &str = "seat/beat";
 pub const PROGRESS: &str = "progress";
+pub const HALT: &str = "progress/halt";
+pub const RESTORE: &str = "progress/restore";
 const CHECKSUM_BYTES: usize = 8;
 
 /// What a ledger is for. A new format is a new variant.
@@ -66,6 +70,24 @@ pub struct Progress {
     pub last_accepted: BatchId,
     /// Every id up to this one has its outcome, and no later one does.
     pub last_published: BatchId,
+}
+
+/// A coordinator's finding that the ledger has gone back.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Halt {
+    /// What the ledger lacks, in words.
+    pub why: String,
+    /// The highest id that is known to have been given out.
+    pub last_id: BatchId,
+}
+
+/// The restore that filled this ledger. Both are 0 if none did.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct LastRestore {
+    /// The epoch that the restore held, which sets it apart from any other.
+    pub epoch: u64,
+    /// No id up to this one is given out again.
+    pub last_id: BatchId,
 }
 
 /// What is known of a batch besides its body.
@@ -126,7 +148,7 @@ pub fn requests() -> Range<Key> {
     under("request")
 }
 
-/// All but the four single keys.
+/// All but the single keys.
 pub fn contents() -> [Range<Key>; 4] {
     ["batch", "body", "outcome", "request"].map(under)
 }

@@ -9,7 +9,8 @@ use tokio::task::{JoinError, JoinHandle};
 use tokio::time::sleep;
 use tokio_util::sync::{CancellationToken, DropGuard};
 
-use crate::schema::{self, PROGRESS, Record, SEAT, Seat, Upload, decode, encode};
+use crate::high_water::{Fingerprint, Mark};
+use crate::schema::{self, LastRestore, PROGRESS, Record, SEAT, Seat, Upload, decode, encode};
 use crate::store::{Key, StoreError, Transaction};
 use crate::uploads::Uploads;
 use crate::{Batch, BatchId, Digest, Error, Ledger, Progress};
@@ -65,7 +66,9 @@ impl Term {
         let uploads = Uploads::new(epoch, backlog.values().map(|record| (record.upload, record.batch.bytes)));
         let over = CancellationToken::new();
         let head = Head { saved, progress, backlog }.into();
-        let writer = Arc::new(Writer { ledger, epoch, seat, head, uploads: uploads.into(), over: over.clone() });
+        let restore = ledger.high_water.mark().restore; // The campaign has just compared the ledger with the mark.
+        let writer = Writer { ledger, epoch, seat, restore, head, uploads: uploads.into(), over: over.clone() };
+        let writer = Arc::new(writer);
         let term = Self { writer, inherited, _end_on_drop: Arc::new(over.drop_guard()) };
         term.spawn(|writer| async move { Err::<(), _>(writer.end(writer.ledger.beat(&writer.seat).await)) });
         term.spawn(|writer| async move { writer.keep_sweeping().await });
@@ -138,6 +141,7 @@ struct Writer {
     ledger: Ledger,
     epoch: u64,
     seat: Bytes,
+    restore: LastRestore,
     /// Held across each write that moves it, so that only one is ever in doubt.
     head: tokio::sync::Mutex<Head>,
     uploads: Mutex<Uploads>,
@@ -193,6 +197,7 @@ impl Writer {
         let progress = Progress { last_accepted: id, ..head.progress };
         self.advance(&mut head, progress, (schema::batch(id), encode(&record)), writes).await?;
         head.backlog.insert(id, record);
+        self.raise_mark(progress, Some(Fingerprint::of(&batch))).await;
         Ok(Accepted::New(id))
     }
 
@@ -221,7 +226,13 @@ impl Writer {
         self.advance(&mut head, progress, (schema::outcome(id), schema::seal(&outcome)), writes).await?;
         head.backlog.remove(&id);
         self.uploads().release(upload);
+        self.raise_mark(Progress { last_accepted: 0, last_published }, None).await;
         Ok(())
+    }
+
+    /// Records progress on this coordinator's own disk, before any client hears of it.
+    async fn raise_mark(&self, progress: Progress, last_batch: Option<Fingerprint>) {
+        self.ledger.high_water.raise(self.restore, Mark { restore: self.restore, progress, last_batch }).await;
     }
 
     /// Moves the progress, with `entry` and `writes`, and learns for certain whether it moved, or else ends the term.

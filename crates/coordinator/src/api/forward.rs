@@ -43,7 +43,7 @@ pub(super) enum Unanswered {
     InDoubt,
 }
 
-pub(super) async fn route(node: &Node) -> Result<Option<Route>, Problem> {
+pub(super) async fn route(node: &Node) -> Result<Option<Route>, tutti_ledger::Error> {
     Ok(node.ledger.leader().await?.and_then(|seat| match node.leader() {
         Some(leader) if leader.term.epoch() == seat.epoch => Some(Route::Here(leader)),
         _ if seat.name == node.name => None,

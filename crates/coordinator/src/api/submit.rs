@@ -67,6 +67,7 @@ async fn deliver(node: &Node, upload: &Upload) -> Result<Response, Problem> {
                 let answer = timeout(FORWARD_TIME_MAX, forward::ask(node, &seat, request, upload.body.clone())).await;
                 (seat.epoch, answer.unwrap_or(Err(Unanswered::InDoubt)))
             }
+            Err(error @ tutti_ledger::Error::WentBack(_)) if doubt.is_none() => return Err(error.into()),
             _ => (0, Err(Unanswered::Undelivered)),
         };
         match answer {

@@ -139,7 +139,7 @@ async fn empty_disks_make_no_ledger_until_one_is_ordered_and_restored() {
     rig.says(0, "tutti ledger init").await;
     rig.stays_shut().await;
     tutti_guard::init(&rig.cluster).await.unwrap();
-    assert!(matches!(survivor.progress().await, Err(tutti_ledger::Error::Damaged(_))));
+    assert!(matches!(survivor.progress().await, Err(tutti_ledger::Error::WentBack(_))));
     rig.ledger().restore(Some(&backup), 3, |_| "lost".into()).await.unwrap();
     assert_saved(&rig, 1).await;
     assert_eq!(survivor.campaign("a", "").await.accept(batch(4)).await, Ok(Accepted::New(4)));

@@ -33,6 +33,10 @@ pub enum BackupError {
     Unused,
     #[error("this ledger is in use; restore to a new one, before any coordinator starts on it")]
     InUse,
+    #[error("this ledger holds batches up to {held}, which the restore would lose; back it up, and restore that file")]
+    OlderBackup { held: BatchId },
+    #[error("a coordinator has seen id {seen} given out; give that as --last-id, or a higher one")]
+    IdSeen { seen: BatchId },
     #[error("{given} cannot be the last id given out: the backup goes up to {saved}")]
     LastId { given: BatchId, saved: BatchId },
 }
@@ -53,7 +57,7 @@ impl Ledger {
     pub async fn backup(&self, path: &Path) -> Result<BatchId, BackupError> {
         let Some(binding @ Binding::V1 { .. }) = self.record(BINDING).await? else { return Err(BackupError::Unused) };
         let epoch = self.record::<Seat>(SEAT).await?.map_or(0, |seat| seat.epoch());
-        let progress @ Progress { last_accepted, .. } = self.progress().await?;
+        let progress @ Progress { last_accepted, .. } = self.stored_progress().await?;
         let partial = path.with_added_extension("partial");
         let mut file = Writer::create(&partial)?;
         file.item(&Item::Head { binding, epoch, last_accepted })?;
@@ -80,7 +84,7 @@ impl Ledger {
         Ok(last_accepted)
     }
 
-    /// Fills a new ledger from a backup, or from none, so that the next id is `last_id + 1`.
+    /// Fills a new or halted ledger from a backup, or from none, so that the next id is `last_id + 1`.
     ///
     /// `last_id` is the last that any client was given. Each id after the backup gets `lost_outcome(id)`, published in
     /// its turn. A restore that is cut short can be run again; until it ends, no coordinator can use the ledger.
@@ -100,7 +104,7 @@ impl Ledger {
         if last_id.checked_sub(saved).is_none_or(|lost| lost > LOST_MAX) || last_id == BatchId::MAX {
             return Err(BackupError::LastId { given: last_id, saved });
         }
-        let mut restore = Restore::begin(self, epoch).await?;
+        let mut restore = Restore::begin(self, epoch, saved, last_id).await?;
         while let Some(item) = next()? {
             restore.add(item).await?;
         }

@@ -1,4 +1,4 @@
-//! Filling a new ledger from a backup's items.
+//! Filling a new or halted ledger from a backup's items.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::{SystemTime, UNIX_EPOCH};
@@ -7,9 +7,11 @@ use bytes::Bytes;
 
 use super::BackupError;
 use super::file::Item;
-use crate::schema::{self, BINDING, Binding, PROGRESS, Record, SEAT, Seat, Upload, decode, encode};
+use crate::schema::{
+    self, BINDING, Binding, HALT, LastRestore, PROGRESS, RESTORE, Record, SEAT, Seat, Upload, decode, encode,
+};
 use crate::store::{Key, Transaction, only};
-use crate::{BatchId, Error, Ledger, Progress};
+use crate::{BatchId, Error, Halt, Ledger, Progress};
 
 /// etcd takes 128 operations and 1.5 MiB in a transaction.
 const PUTS_MAX: usize = 64;
@@ -28,11 +30,23 @@ pub struct Restore<'a> {
 }
 
 impl<'a> Restore<'a> {
-    pub async fn begin(ledger: &'a Ledger, backup_epoch: u64) -> Result<Self, BackupError> {
+    /// `backup_epoch` and `saved` are the backup's epoch and last id. No id up to `last_id` will be given out again.
+    pub async fn begin(
+        ledger: &'a Ledger,
+        backup_epoch: u64,
+        saved: BatchId,
+        last_id: BatchId,
+    ) -> Result<Self, BackupError> {
         let restoring = encode(&Binding::Restoring);
-        let (binding, seat) = (ledger.get(BINDING).await?, ledger.get(SEAT).await?);
-        if binding.as_ref().map_or(seat.is_some(), |binding| *binding != restoring) {
-            return Err(BackupError::InUse);
+        let binding = ledger.get(BINDING).await?;
+        let seat = ledger.get(SEAT).await?;
+        let is_bound = binding.as_ref().is_some_and(|binding| *binding != restoring);
+        let held = if is_bound { ledger.stored_progress().await?.last_accepted } else { 0 };
+        match ledger.record::<Halt>(HALT).await? {
+            None if is_bound || (binding.is_none() && seat.is_some()) => return Err(BackupError::InUse),
+            Some(_) if saved < held => return Err(BackupError::OlderBackup { held }),
+            Some(halt) if last_id < halt.last_id => return Err(BackupError::IdSeen { seen: halt.last_id }),
+            _ => {}
         }
         // Workers obey the highest epoch they have seen, which may be later than the backup's. No ledger goes through
         // a term a millisecond, so the clock is above them all.
@@ -92,11 +106,13 @@ impl<'a> Restore<'a> {
         }
         let last_published = self.waiting.first().map_or(last_id, |first| first.saturating_sub(1));
         let open = self.fenced.put(PROGRESS, encode(&Progress { last_accepted: last_id, last_published }));
+        let restore = encode(&LastRestore { epoch: self.epoch, last_id });
+        let open = open.put(RESTORE, restore.clone()).delete(only(HALT));
         let open = match binding {
             Some(binding) => open.put(BINDING, encode(&binding)),
             None => open.delete(only(BINDING)),
         };
-        if !self.ledger.commit(&open).await.map_err(Error::from)? && self.ledger.get(PROGRESS).await?.is_none() {
+        if !self.ledger.commit(&open).await.map_err(Error::from)? && self.ledger.get(RESTORE).await? != Some(restore) {
             return Err(BackupError::InUse);
         }
         Ok(self.waiting.into_iter().collect())

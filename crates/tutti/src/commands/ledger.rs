@@ -35,7 +35,7 @@ enum Command {
         #[command(flatten)]
         ledger: Location,
     },
-    /// Fill a new, empty ledger from a backup, before any coordinator starts on it
+    /// Fill a new ledger from a backup, or one that is halted because it has gone back
     Restore {
         /// The backup. Without one, only the ids carry on
         #[arg(long, value_name = "FILE")]
@@ -77,10 +77,13 @@ impl Command {
                 tutti_guard::init(&cluster).await?;
                 status(&cluster).await?;
             }
-            Command::Status(cluster) => status(&cluster).await?,
+            Command::Status(cluster) => {
+                status(&cluster).await?;
+                Ledger::etcd(&cluster.members, &cluster.credentials)?.progress().await?; // An error if it is halted.
+            }
             Command::Recover(cluster) => {
                 tutti_guard::recover(&cluster).await?;
-                println!("The ledger works again. Check that its last id is the last that a client was given.");
+                println!("The ledger works again. If it has lost writes, the coordinators will halt it and say so.");
             }
             Command::Backup { out, ledger } => {
                 let last_id = ledger.open()?.backup(&out).await?;

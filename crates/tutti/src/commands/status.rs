@@ -21,7 +21,7 @@ pub struct Options {
     connection: Connection,
 }
 
-const UNREACHABLE: &str = "cannot get the status; check that a coordinator runs, and two of three ledger members";
+const UNREACHABLE: &str = "cannot get the status";
 
 impl Options {
     pub async fn run(self) -> Result<ExitCode> {

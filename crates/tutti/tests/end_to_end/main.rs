@@ -13,6 +13,7 @@ mod javascript;
 mod keys;
 mod lifecycle;
 mod monitoring;
+mod old_ledger;
 mod on_chain;
 mod sequencer;
 mod strangers;

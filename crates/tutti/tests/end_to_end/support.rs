@@ -199,8 +199,33 @@ impl Cluster {
         eventually(&format!("{name} has ended"), async || has_ended(self.pid(name))).await;
     }
 
+    /// Signals a node and the processes that it has started, such as a guard's etcd.
+    pub fn signal_with_children(&self, name: &str, how: Signal) {
+        let pid = self.pid(name);
+        let stats = procfs::process::all_processes().unwrap().filter_map(|process| process.ok()?.stat().ok());
+        stats.filter(|stat| stat.ppid as u32 == pid).for_each(|child| signal(child.pid as u32, how));
+        signal(pid, how);
+    }
+
+    pub fn data_dir(&self, name: &str) -> PathBuf {
+        self.node(name)["data_dir"].as_str().unwrap().into()
+    }
+
     pub fn wipe(&self, name: &str) {
-        std::fs::remove_dir_all(self.node(name)["data_dir"].as_str().unwrap()).unwrap();
+        std::fs::remove_dir_all(self.data_dir(name)).unwrap();
+    }
+
+    /// `tutti ledger` with these arguments, on the replicated ledger.
+    pub fn ledger(&self, args: &str) -> Command {
+        let members = self.flag("ledger-0", "--members");
+        self.tutti(&format!("ledger {args} --members {members} --credentials credentials"))
+    }
+
+    /// One request to one coordinator, with the token and with no retries.
+    pub fn request(&self, coordinator: &str, method: &str, path: &str) -> reqwest::RequestBuilder {
+        let http = reqwest::Client::builder().no_proxy().tls_certs_only([]).timeout(PATIENCE).build().unwrap();
+        let url = format!("http://{}{path}", self.flag(coordinator, "--api"));
+        http.request(method.parse().unwrap(), url).bearer_auth(self.token())
     }
 
     /// Runs a node's argv again, with each of `changes` in place of the flag of that name.

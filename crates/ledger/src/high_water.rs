@@ -1,0 +1,132 @@
+//! A coordinator's high-water mark: the furthest that it has seen the ledger get. `rollback` compares the two.
+//!
+//! The mark is kept in memory and, if a file is given, on disk. It is only a second witness to what the ledger holds, so
+//! a file that is lost, damaged or cannot be written earns a warning and stops nothing.
+
+use std::fs::File;
+use std::io::{self, Write};
+use std::path::{Path, PathBuf};
+use std::sync::{Arc, Mutex, MutexGuard};
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+
+use crate::schema::{LastRestore, decode, encode};
+use crate::{Batch, Digest, Progress};
+
+/// How long an answer waits for the mark to reach the disk. A slower write goes on behind it.
+const SAVE_WAIT_MAX: Duration = Duration::from_millis(500);
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Mark {
+    /// The restore that the ledger came from. Progress is comparable only between ledgers from the same one.
+    pub restore: LastRestore,
+    pub progress: Progress,
+    /// The batch with the last id given out; `None` if there is none, or a restore lost it.
+    pub last_batch: Option<Fingerprint>,
+}
+
+/// Enough of a batch to tell it from any other.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Fingerprint {
+    job: u64,
+    digest: Digest,
+}
+
+impl Fingerprint {
+    pub fn of(batch: &Batch) -> Self {
+        Self { job: batch.job, digest: batch.digest }
+    }
+}
+
+#[derive(Clone, Default)]
+pub struct HighWater {
+    mark: Arc<Mutex<Mark>>,
+    /// Locked for the whole of a write.
+    file: Option<Arc<tokio::sync::Mutex<MarkFile>>>,
+}
+
+struct MarkFile {
+    path: PathBuf,
+    /// The verifying key's digest. A mark says nothing about the ledger of another key.
+    key: Digest,
+}
+
+impl HighWater {
+    /// The mark that `path` holds for this verifying key, or else a blank one.
+    pub fn open(path: &Path, key: Digest) -> Self {
+        let file = MarkFile { path: path.into(), key };
+        let mark = file.load().unwrap_or_else(|error| {
+            tracing::warn!(path = %path.display(), %error, "cannot read the high-water mark; starting without it");
+            Mark::default()
+        });
+        Self { mark: Arc::new(mark.into()), file: Some(Arc::new(file.into())) }
+    }
+
+    pub fn mark(&self) -> Mark {
+        *self.lock()
+    }
+
+    /// Raises the mark to `seen`, and saves it. `judged_by` is the restore of the mark that `seen` was checked against.
+    pub async fn raise(&self, judged_by: LastRestore, seen: Mark) {
+        if self.merge(judged_by, seen) {
+            let _ = tokio::time::timeout(SAVE_WAIT_MAX, self.save()).await;
+        }
+    }
+
+    /// Says whether the mark has moved. Reads end in any order, so `seen` may be older than the mark.
+    fn merge(&self, judged_by: LastRestore, seen: Mark) -> bool {
+        let mut mark = self.lock();
+        let before = *mark;
+        if seen.restore == mark.restore {
+            mark.progress.last_published = mark.progress.last_published.max(seen.progress.last_published);
+            if seen.progress.last_accepted > mark.progress.last_accepted {
+                mark.progress.last_accepted = seen.progress.last_accepted;
+                mark.last_batch = seen.last_batch;
+            }
+        } else if judged_by == mark.restore {
+            *mark = seen;
+        }
+        *mark != before
+    }
+
+    async fn save(&self) {
+        let Some(file) = self.file.clone() else { return };
+        let file = file.lock_owned().await;
+        let mark = self.mark();
+        let write = move || {
+            if let Err(error) = file.store(mark) {
+                tracing::warn!(path = %file.path.display(), %error, "cannot save the high-water mark; check that disk");
+            }
+        };
+        let _ = tokio::task::spawn_blocking(write).await;
+    }
+
+    fn lock(&self) -> MutexGuard<'_, Mark> {
+        self.mark.lock().expect("no holder of the lock panics")
+    }
+}
+
+impl MarkFile {
+    fn load(&self) -> io::Result<Mark> {
+        let bytes = match std::fs::read(&self.path) {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(Mark::default()),
+            bytes => bytes?,
+        };
+        let (key, mark): (Digest, Mark) = decode("", &bytes.into()).map_err(|_| io::Error::other("it is damaged"))?;
+        Ok(if key == self.key { mark } else { Mark::default() })
+    }
+
+    /// Replaces the file in one step, so that a crash leaves the old mark or the new.
+    fn store(&self, mark: Mark) -> io::Result<()> {
+        let path = std::path::absolute(&self.path)?;
+        let folder = path.parent().ok_or(io::ErrorKind::IsADirectory)?;
+        std::fs::create_dir_all(folder)?;
+        let partial = path.with_added_extension("partial");
+        let mut file = File::create(&partial)?;
+        file.write_all(&encode(&(self.key, mark)))?;
+        file.sync_all()?;
+        std::fs::rename(partial, &path)?;
+        File::open(folder)?.sync_all()
+    }
+}

@@ -1,0 +1,137 @@
+//! A store that goes back, under coordinators that remember more or less of it.
+
+mod common;
+
+use std::path::Path;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use common::batch;
+use tutti_ledger::store::{Key, MemoryStore, Transaction};
+use tutti_ledger::{Accepted, BackupError, Error, Ledger, Options, Progress};
+
+const KEY: [u8; 32] = [1; 32];
+
+/// A store that holds batch 1 with no outcome, and a copy of it in that state.
+struct Rig {
+    store: Arc<MemoryStore>,
+    old: Vec<(Key, Bytes)>,
+    dir: tempfile::TempDir,
+}
+
+impl Rig {
+    async fn new() -> Self {
+        let mut rig = Rig { store: Arc::default(), old: Vec::new(), dir: tempfile::tempdir().unwrap() };
+        let ledger = rig.forgetful();
+        ledger.bind(KEY).await.unwrap();
+        accept(&ledger, 1).await;
+        rig.old = rig.store.scan("a".into().."z".into(), usize::MAX);
+        rig
+    }
+
+    fn forgetful(&self) -> Ledger {
+        Ledger::new(self.store.clone(), Options { takeover_after: None, ..Options::default() })
+    }
+
+    /// A new process of the coordinator that has a disk.
+    fn restarted(&self) -> Ledger {
+        self.forgetful().with_mark_file(&self.dir.path().join("mark"), KEY)
+    }
+
+    fn replace(&self, puts: Vec<(Key, Bytes)>) {
+        self.store.apply(Transaction::default().delete("a".into().."z".into()));
+        self.store.apply(Transaction { puts, ..Transaction::default() });
+    }
+
+    fn go_back(&self) {
+        self.replace(self.old.clone());
+    }
+
+    async fn restore(&self, backup: Option<&Path>, last_id: u64) -> Result<(), BackupError> {
+        self.forgetful().restore(backup, last_id, |_| "lost".into()).await.map(drop)
+    }
+}
+
+async fn accept(ledger: &Ledger, job: u64) -> Accepted {
+    ledger.campaign("a", "").await.accept(batch(job, 10, None)).await.unwrap()
+}
+
+#[track_caller]
+fn assert_halted<T: std::fmt::Debug>(answer: Result<T, Error>, why: &str, last_id: u64) {
+    let Err(Error::WentBack(halt)) = answer else { panic!("{answer:?}") };
+    assert!(halt.why.contains(why) && halt.last_id == last_id, "{halt:?}");
+}
+
+#[tokio::test]
+async fn a_witness_deposes_a_forgetful_leader_and_the_best_witness_names_the_id() {
+    let rig = Rig::new().await;
+    let standby = rig.forgetful();
+    accept(&rig.restarted(), 2).await;
+    standby.progress().await.unwrap();
+    accept(&rig.restarted(), 3).await;
+    rig.go_back();
+
+    let term = rig.forgetful().campaign("b", "").await;
+    assert_halted(standby.progress().await, "only up to 1", 2);
+    assert_eq!(term.accept(batch(9, 10, None)).await, Err(Error::Deposed));
+    assert_halted(rig.forgetful().leader().await, "only up to 1", 2);
+    assert_halted(rig.restarted().bind(KEY).await, "only up to 1", 3);
+    assert_halted(rig.forgetful().bind(KEY).await, "only up to 1", 3);
+}
+
+#[tokio::test]
+async fn a_lost_outcome_is_a_rollback_too() {
+    let rig = Rig::new().await;
+    rig.restarted().campaign("a", "").await.publish(1, "one".into()).await.unwrap();
+    rig.go_back();
+    assert_halted(rig.restarted().bind(KEY).await, "1 was published", 1);
+}
+
+#[tokio::test]
+async fn a_ledger_that_went_back_and_grew_again_is_noticed() {
+    for last_id in [2, 3] {
+        let rig = Rig::new().await;
+        accept(&rig.restarted(), 2).await;
+        rig.go_back();
+        for id in 2..=last_id {
+            accept(&rig.forgetful(), 10 + id).await;
+        }
+        assert_halted(rig.restarted().bind(KEY).await, "id 2 has gone to a second batch", last_id);
+    }
+}
+
+#[tokio::test]
+async fn a_restore_is_trusted_only_if_it_skips_every_id_that_was_seen() {
+    let rig = Rig::new().await;
+    let backup = rig.dir.path().join("backup");
+    rig.forgetful().backup(&backup).await.unwrap();
+    accept(&rig.restarted(), 2).await;
+    rig.restarted().campaign("a", "").await.publish(1, "one".into()).await.unwrap();
+
+    rig.replace(Vec::new());
+    rig.restore(Some(&backup), 1).await.unwrap();
+    assert_halted(rig.restarted().bind(KEY).await, "only up to 1", 2);
+    assert!(matches!(rig.restore(None, 2).await, Err(BackupError::OlderBackup { held: 1 })));
+    assert!(matches!(rig.restore(Some(&backup), 1).await, Err(BackupError::IdSeen { seen: 2 })));
+    rig.restore(Some(&backup), 2).await.unwrap();
+    assert_eq!(rig.restarted().progress().await, Ok(Progress { last_accepted: 2, last_published: 0 }));
+    assert_eq!(accept(&rig.restarted(), 3).await, Accepted::New(3));
+
+    rig.go_back();
+    assert_halted(rig.restarted().bind(KEY).await, "id 3 was given out", 3);
+}
+
+#[tokio::test]
+async fn a_mark_for_another_key_or_in_a_bad_file_stops_nothing() {
+    let rig = Rig::new().await;
+    let file = rig.dir.path().join("mark");
+    accept(&rig.restarted(), 2).await;
+    rig.replace(Vec::new());
+    rig.forgetful().with_mark_file(&file, [2; 32]).bind([2; 32]).await.unwrap();
+
+    rig.go_back();
+    std::fs::write(&file, "damaged").unwrap();
+    rig.restarted().bind(KEY).await.unwrap();
+    let unwritable = rig.forgetful().with_mark_file(&file.join("not-a-folder"), KEY);
+    assert_eq!(accept(&unwritable, 2).await, Accepted::New(2));
+}

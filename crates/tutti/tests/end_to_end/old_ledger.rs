@@ -1,0 +1,130 @@
+//! A ledger that has gone back, because old disks were put in place of its own.
+
+use std::path::{Path, PathBuf};
+use std::process::Command;
+
+use rustix::process::Signal;
+use tutti_client::State;
+
+use crate::support::*;
+
+const MEMBERS: [&str; 3] = ["ledger-0", "ledger-1", "ledger-2"];
+
+fn old_copy(path: &Path) -> PathBuf {
+    path.with_added_extension("old")
+}
+
+fn keep_copy(path: &Path) {
+    succeeds(Command::new("cp").arg("-a").arg(path).arg(old_copy(path)));
+}
+
+/// A cluster that has proven batch 1. From then on only two members work, and each has a copy of its disk as it was.
+async fn cluster_with_old_copies() -> Cluster {
+    let cluster = Cluster::start(&format!("{TINY} --coordinators 3")).await;
+    cluster.prove(1).await;
+    cluster.end(MEMBERS[2], Signal::KILL).await;
+    for member in &MEMBERS[..2] {
+        cluster.signal_with_children(member, Signal::STOP);
+        keep_copy(&cluster.data_dir(member));
+        cluster.signal_with_children(member, Signal::CONT);
+    }
+    cluster
+}
+
+/// Starts all three members, two of them from their old copies, so that no disk holds what came after batch 1.
+async fn go_back(cluster: &mut Cluster) {
+    for member in &MEMBERS[..2] {
+        cluster.end(member, Signal::KILL).await;
+    }
+    for member in &MEMBERS[..2] {
+        cluster.wipe(member);
+        std::fs::rename(old_copy(&cluster.data_dir(member)), cluster.data_dir(member)).unwrap();
+    }
+    MEMBERS.iter().for_each(|member| cluster.restart(member, &[]));
+}
+
+/// Offers a new batch to one coordinator until it says that the ledger has gone back. It must never give an id.
+async fn assert_refuses(cluster: &Cluster, coordinator: &str) {
+    let batch = cluster.generate(9);
+    eventually("the coordinator says that the ledger has gone back", async || {
+        let request = cluster.request(coordinator, "POST", "/v1/batches").body(batch.clone());
+        let Ok(answer) = request.send().await else { return false };
+        let status = answer.status();
+        let text = answer.text().await.unwrap_or_default();
+        assert_eq!(status, 503, "{text}");
+        text.contains("gone back") && text.contains("--last-id 2")
+    })
+    .await;
+    for path in ["/v1/batches/2", "/v1/outcomes", "/v1/status"] {
+        assert_eq!(cluster.request(coordinator, "GET", path).send().await.unwrap().status(), 503, "{path}");
+    }
+}
+
+#[tokio::test]
+async fn standbys_stop_a_forgetful_leader_from_giving_out_a_published_id_again() {
+    let mut cluster = cluster_with_old_copies().await;
+    cluster.prove(2).await;
+    let leader = cluster.client.status().await.unwrap().leader.unwrap();
+    // The leader's machine goes back too. Standbys have had a moment to see batch 2, though nobody asked them for it.
+    tokio::time::sleep(std::time::Duration::from_secs(1)).await;
+    cluster.end(&leader, Signal::KILL).await;
+    let _ = std::fs::remove_dir_all(cluster.data_dir(&leader));
+    go_back(&mut cluster).await;
+    cluster.restart(&leader, &[]);
+    assert_refuses(&cluster, &leader).await;
+    fails_saying(&mut cluster.tutti("status"), "tutti ledger restore");
+    let says_so =
+        async || cluster.ledger("status").output().unwrap().stderr.windows(9).any(|text| text == b"gone back");
+    eventually("the ledger's status says that it has gone back", says_so).await;
+
+    // The advice works, with no coordinator restarted.
+    succeeds(&mut cluster.ledger("backup --out backup"));
+    fails_saying(&mut cluster.ledger("restore --last-id 2"), "back it up");
+    fails_saying(&mut cluster.ledger("restore --from backup --last-id 1"), "id 2");
+    succeeds(&mut cluster.ledger("restore --from backup --last-id 2"));
+    assert_eq!(cluster.prove(3).await.batch_id, 3);
+    cluster.proof(1).await;
+    assert!(matches!(cluster.client.batch(2).await.unwrap().state, State::Failed { .. }));
+}
+
+#[tokio::test]
+async fn a_coordinator_remembers_an_unproven_id_across_its_own_crash() {
+    let mut cluster = cluster_with_old_copies().await;
+    let batch = cluster.generate(2);
+    cluster.ready().await;
+    cluster.names("worker").iter().for_each(|worker| signal(cluster.pid(worker), Signal::STOP));
+    assert_eq!(cluster.client.submit(batch, "batch-2").await.unwrap().batch_id, 2);
+    let leader = cluster.client.status().await.unwrap().leader.unwrap();
+    for coordinator in cluster.names("coordinator") {
+        cluster.end(&coordinator, Signal::KILL).await;
+    }
+    cluster.names("worker").iter().for_each(|worker| signal(cluster.pid(worker), Signal::CONT));
+    go_back(&mut cluster).await;
+    cluster.restart(&leader, &[]);
+    assert_refuses(&cluster, &leader).await;
+}
+
+#[tokio::test]
+async fn an_old_embedded_ledger_is_refused_and_a_new_one_must_be_deliberate() {
+    let cluster = Cluster::start(TINY).await;
+    cluster.prove(1).await;
+    let data_dir = cluster.data_dir("coordinator-0");
+    let file = data_dir.join("ledger.redb");
+    keep_copy(&file);
+    cluster.prove(2).await;
+    let dir = cluster.stop(Signal::KILL).await;
+
+    let up = || {
+        let mut command = Command::new("timeout");
+        command.arg(PATIENCE.as_secs().to_string()).args([env!("CARGO_BIN_EXE_tutti"), "up", "--dir=."]);
+        command.current_dir(dir.path());
+        command
+    };
+    std::fs::rename(old_copy(&file), &file).unwrap();
+    fails_saying(&mut up(), "--last-id 2");
+    std::fs::remove_file(&file).unwrap();
+    fails_saying(&mut up(), "it is empty");
+
+    std::fs::remove_dir_all(data_dir).unwrap();
+    assert_eq!(Cluster::start_in(dir, "").await.prove(1).await.batch_id, 1);
+}
