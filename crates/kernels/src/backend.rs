@@ -79,14 +79,19 @@ impl Backend {
         }
     }
 
-    /// Runs `work` on a new pool of `threads` threads that all use this backend. For tests and benchmarks.
+    /// Runs `work` on a new [pool](Backend::pool).
+    pub fn run<T: Send>(self, threads: usize, work: impl FnOnce() -> T + Send) -> T {
+        self.pool(threads).install(work)
+    }
+
+    /// A pool of `threads` threads that all use this backend. For tests and benchmarks.
     ///
     /// # Panics
     /// If the backend is not [available](Backend::available).
-    pub fn run<T: Send>(self, threads: usize, work: impl FnOnce() -> T + Send) -> T {
+    pub fn pool(self, threads: usize) -> rayon::ThreadPool {
         assert!(Self::available().contains(&self), "this processor cannot run the {self} kernels");
         let pool = rayon::ThreadPoolBuilder::new().num_threads(threads).start_handler(move |_| FORCED.set(Some(self)));
-        pool.build().expect("threads can be started").install(work)
+        pool.build().expect("threads can be started")
     }
 
     fn named(name: &str, available: &[Self]) -> Result<Self, BackendError> {

@@ -15,6 +15,8 @@ usage: cargo xtask test [ARGS]   install what the tests need, then run them all;
        cargo xtask tools         only install what the tests need
        cargo xtask lint          rustfmt and clippy";
 
+const KERNEL_ASSERTIONS: &str = "profile.release.package.tutti-kernels.debug-assertions=true";
+
 fn main() -> Result<()> {
     let sh = Shell::new()?;
     sh.change_dir(Path::new(env!("CARGO_MANIFEST_DIR")).join("../..").canonicalize()?);
@@ -28,11 +30,16 @@ fn main() -> Result<()> {
     }
 }
 
-/// One run covers both of the kernels' backends: their tests loop over all that the processor has.
+/// The kernels' tests loop over all the backends that the processor has. They run twice: as they ship, and with the
+/// debug assertions that check each lazy reduction against its bounds.
 fn test(sh: &Shell, args: &[String]) -> Result<()> {
     tools::install(sh)?;
     cmd!(sh, "cargo test --release --locked --no-fail-fast {args...}").run()?;
-    if args.is_empty() { faults(sh, &["--short".to_owned()]) } else { Ok(()) }
+    if !args.is_empty() {
+        return Ok(());
+    }
+    cmd!(sh, "cargo test --release --locked --package tutti-kernels --config {KERNEL_ASSERTIONS}").run()?;
+    faults(sh, &["--short".to_owned()])
 }
 
 fn faults(sh: &Shell, args: &[String]) -> Result<()> {
