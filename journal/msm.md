@@ -5,8 +5,8 @@ MSMs are about two thirds of a slice, so of the wait. [A sketch](kernels.md) had
 with signed digits, filled with no sorting, by affine additions that share an inversion. At 2^21 that is 15 windows and
 32.4 million additions. The sketch reached its best only with generated assembly, and had one curve and one thread.
 
-`cargo run --release -p tutti-kernels --example msm -- 21 1` prints the times and the floor: the IFMA that those
-additions need, at the rate that it measures. Both machines below are guests whose sibling hyperthread is someone else's.
+`ROWS_LOG2=21 cargo bench -p tutti-kernels -- msm` prints the times. The floor is the IFMA that those additions need,
+at the rate that the example `msm` of `a6db99d` measured. Both machines below are guests whose sibling hyperthread is someone else's.
 The same binary varies by a quarter from one minute to the next, so we timed every batch and compared low percentiles.
 
 ## Where it stands

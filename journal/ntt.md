@@ -32,7 +32,7 @@ cache, one to a lane, so that all lanes share each twiddle and a product costs 6
 - **It is out of place**, which is what the prover wants: it nearly always keeps the input.
 
 ## Figures
-BN254, one core, medians in ms, from `cargo run --release -p tutti-kernels --example polynomials -- 21` (and `16`).
+BN254, one core, medians in ms, from the example `polynomials` of `a6db99d`. Today `cargo bench -p tutti-kernels -- ntt` times them.
 The floor is this algorithm's IFMA count times the time of one IFMA, measured in the same run.
 
 | Zen 5 guest | 2^21 | floor | 2^16 | floor |

@@ -23,7 +23,7 @@ Only the last was built. Seeing the whole formula is worth more than the interpr
 A formula may have any number of rows, so it also hashes many Poseidon inputs at once, one to a row.
 
 ## Figures
-BN254, 2^21 rows, medians in ms, from `cargo run --release -p tutti-kernels --example polynomials`. The floor is the
+BN254, 2^21 rows, medians in ms, from the example `polynomials` of `a6db99d` (today, `cargo bench -p tutti-kernels`). The floor is the
 algorithm's IFMA count times the measured time of one; it leaves out memory. The Xeon was shared with other work.
 
 | | Zen 5 | over its floor | Xeon | Xeon, 8 threads |

@@ -20,6 +20,9 @@ pub trait Coordinate: Branchless {
     /// Brings words that are below 4p below p.
     fn reduce(words: Self::Words) -> Self::Words;
 
+    /// Whether the words are below `times` p, which is at most 4p.
+    fn is_below(words: Self::Words, times: usize) -> bool;
+
     /// As `==`, a word at a time. Wider loads of words that were just stored would stall.
     fn equals(self, other: Self) -> bool;
 
@@ -53,6 +56,10 @@ macro_rules! coordinate {
             fn reduce(words: Self::Words) -> Self::Words {
                 let p = $curve::FqConfig::MODULUS.0;
                 below(below(words, add(p, p)), p)
+            }
+
+            fn is_below(words: Self::Words, times: usize) -> bool {
+                BigInt(words) < BigInt((0..times).fold([0; $words], |sum, _| add(sum, $curve::FqConfig::MODULUS.0)))
             }
 
             #[inline(always)]

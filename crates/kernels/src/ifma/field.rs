@@ -109,7 +109,15 @@ impl<F: Modulus<N>, const N: usize> Lanes<F, N> {
     /// A loose value below 2p to the carried one below p.
     #[inline(always)]
     pub(crate) fn canonical(self) -> Self {
+        debug_assert!(self.is_below(2));
         self.reduce::<1>()
+    }
+
+    /// Whether every lane of a loose value is from 0 to `bound` p, for debug assertions. The bound is below 2^12.
+    #[inline(always)]
+    pub(crate) fn is_below(self, bound: u64) -> bool {
+        let excess = self - Self::splat(&times(F::P, bound));
+        self.carry().0[N - 1].negative() == 0 && excess.carry().0[N - 1].negative() == u8::MAX
     }
 
     /// A bit for each lane whose limbs are not all zero.
@@ -234,7 +242,9 @@ impl<F: Modulus<N>, const N: usize> Spread<F, N> {
         let mut columns = Columns::before_clearing(1);
         columns.add_scaled(0, other, self);
         columns.clear(0);
-        columns.finish()
+        let product = columns.finish();
+        debug_assert!(product.is_below(N as u64 + 1));
+        product
     }
 }
 

@@ -47,6 +47,8 @@ struct Sum<F> {
     subtracted: Vec<usize>,
     /// With enough p in it to keep the sum from going below zero.
     constant: [u64; 5],
+    /// The bound of the result, before it is shrunk.
+    bound: u64,
     shrink: bool,
     /// The columns and outputs whose next tile this step asks memory for.
     prefetches: Range<usize>,
@@ -232,7 +234,7 @@ impl<F: Scalar> Sum<F> {
         let scaled = scaled.into_iter().map(|(register, factor)| (register, Spread::new(factor))).collect();
         let (constant, shrink) = (array::from_fn(|i| constant[i] + offset[i]), bound > factor_bound);
         (
-            Self { products, scaled, added, subtracted, constant, shrink, prefetches: 0..0 },
+            Self { products, scaled, added, subtracted, constant, bound, shrink, prefetches: 0..0 },
             if shrink { SHRUNK_BOUND } else { bound },
         )
     }
@@ -250,6 +252,7 @@ impl<F: Scalar> Sum<F> {
                 for &register in &self.subtracted {
                     total = total - registers[register][at];
                 }
+                debug_assert!(total.is_below(self.bound + 1));
                 registers[target][at] = if self.shrink { total.shrink() } else { total.carry() };
             }
         }

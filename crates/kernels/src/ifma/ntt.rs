@@ -133,6 +133,7 @@ impl<F: Scalar> Ntt<'_, F> {
         fn two_layers(&self, values: &mut [Scalars<F>], quarter: usize, first_block: usize, bound: u64) -> u64 {
             // Only the first quarter is never multiplied, so it alone carries the bound on to the next layers.
             debug_assert!(bound + SCALED_BOUND <= Scalars::<F>::FACTOR_BOUND);
+            debug_assert!(values.iter().all(|value| value.is_below(bound + 1)));
             let shrink = bound + 3 * SCALED_BOUND > Scalars::<F>::FACTOR_BOUND;
             for (values, block) in values.chunks_exact_mut(4 * quarter).zip(first_block..) {
                 if block == 0 {

@@ -81,7 +81,10 @@ impl<F: Scalar> Scalars<F> {
     /// Takes a loose value below 4096 p whose limbs are within 2^62. Gives a carried one below 1.001 p: 10 IFMA.
     #[inline(always)]
     pub(super) fn shrink(self) -> Self {
-        self.minus_p_times(self.quotient())
+        debug_assert!(self.is_below(4095));
+        let rest = self.minus_p_times(self.quotient());
+        debug_assert!(rest.is_below(SHRUNK_BOUND));
+        rest
     }
 
     /// Never above the value over p, and below it by at most 1.001.
@@ -124,6 +127,7 @@ impl<F: Scalar> Scalars<F> {
         if (Vector::splat(16 * F::P[4] - 1) - rest.0[4]).negative() != 0 {
             rest = rest.reduce::<16>();
         }
+        debug_assert!(rest.is_below(16));
         let mut words = [Vector::ZERO; 4];
         each!(i in 0..4 => words[i] = rest.0[i].shift_right(4 + 12 * i) | rest.0[i + 1].shift_left(48 - 12 * i));
         words

@@ -98,13 +98,31 @@ pub(crate) fn reduce<G: Stored>(points: &mut [G::Point]) {
 
 impl<P> Batch<'_, P> {
     /// Does the additions. Any points will do, but equal, opposite and infinite ones are slow.
-    pub(crate) fn run<G: Stored<Point = P>>(self, kernels: &dyn Kernels<G>) {
+    pub(crate) fn run<G: Stored<Point = P>>(self, kernels: &dyn Kernels<G>)
+    where
+        P: AsRef<[<G::BaseField as Coordinate>::Words]>,
+    {
         let Self { sums, bases, groups, mut base_groups, scratch, ahead } = self;
         let parts = groups.len().div_ceil(BATCH_LEN_MAX / LANES).max(1);
         for groups in groups.chunks(groups.len().div_ceil(parts).max(1)) {
             let mut part = Batch { sums, bases, groups, base_groups: base_groups.min(groups.len()), scratch, ahead };
             base_groups -= part.base_groups;
+            // Damaged bases may be out of bounds, and then so may their sums.
+            let check = cfg!(debug_assertions) && part.is_in_bounds::<G>();
             kernels.add_points(&mut part);
+            assert!(!check || part.is_in_bounds::<G>(), "the coordinates of sums stay below 4p");
         }
+    }
+
+    /// Whether the batch's bases have coordinates below p, and its sums below 4p.
+    fn is_in_bounds<G: Stored<Point = P>>(&self) -> bool
+    where
+        P: AsRef<[<G::BaseField as Coordinate>::Words]>,
+    {
+        let is_below = |point: &P, times| point.as_ref().iter().all(|&words| G::BaseField::is_below(words, times));
+        self.groups.as_flattened().iter().enumerate().all(|(index, addition)| {
+            let (sources, times) = if index < LANES * self.base_groups { (self.bases, 1) } else { (&*self.sums, 4) };
+            is_below(&sources[addition.source()], times) && is_below(&self.sums[addition.target()], 4)
+        })
     }
 }

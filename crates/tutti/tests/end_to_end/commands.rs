@@ -100,24 +100,6 @@ async fn the_benchmark_drives_a_running_cluster_past_a_full_backlog() {
 }
 
 #[test]
-fn both_kernel_backends_give_the_same_proof() {
-    let dir = Folder::new();
-    let bench = |out: &str| tutti(dir.path(), &format!("bench {TINY} --seed 1 --batches 1 --threads 1 --out {out}"));
-    succeeds(bench("fastest").env_remove("TUTTI_KERNELS"));
-    succeeds(bench("portable").env("TUTTI_KERNELS", "portable"));
-    let receipt = |out: &str| std::fs::read_to_string(dir.path().join(out).join("receipts/2.json")).unwrap();
-    assert_eq!(receipt("fastest"), receipt("portable"));
-}
-
-#[test]
-fn kernels_of_an_unknown_name_are_refused_at_the_start() {
-    let dir = Folder::new();
-    let output = tutti(dir.path(), &format!("bench {TINY}")).env("TUTTI_KERNELS", "sse2").output().unwrap();
-    assert_eq!(output.status.code(), Some(1));
-    assert!(String::from_utf8_lossy(&output.stderr).contains("TUTTI_KERNELS=sse2 names no kernels"));
-}
-
-#[test]
 fn completions_know_the_flags() {
     assert!(succeeds(&mut tutti(&repository(), "completions bash")).contains("--rows-log2"));
 }

@@ -10,6 +10,7 @@ mod crowd;
 mod dashboard;
 mod forwarding;
 mod javascript;
+mod kernels;
 mod keys;
 mod lifecycle;
 mod monitoring;

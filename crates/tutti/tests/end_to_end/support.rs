@@ -230,10 +230,16 @@ impl Cluster {
 
     /// Runs a node's argv again, with each of `changes` in place of the flag of that name.
     pub fn restart(&mut self, name: &str, changes: &[String]) {
+        self.restart_with_variables(name, changes, &[]);
+    }
+
+    /// As [`Cluster::restart`], with these environment variables set.
+    pub fn restart_with_variables(&mut self, name: &str, changes: &[String], variables: &[(&str, &str)]) {
         let mut argv = self.argv(name);
         argv.retain(|arg| changes.iter().all(|change| change.split('=').next() != arg.split('=').next()));
         let log = File::options().append(true).open(self.node(name)["log"].as_str().unwrap()).unwrap();
-        let child = Command::new(&argv[0]).args(&argv[1..]).args(changes).stderr(log).spawn().unwrap();
+        let mut command = Command::new(&argv[0]);
+        let child = command.args(&argv[1..]).args(changes).envs(variables.iter().copied()).stderr(log).spawn().unwrap();
         let index = self.index(name);
         self.description["processes"][index]["pid"] = child.id().into();
         self.restarted.push(Running(child));
