@@ -25,9 +25,8 @@ The replay needs no code of its own. The proof goes back to round 1, and a round
 keeps everything that depended on them. A wrong `[a_i]` is the dear case: it shows only at the end and has spoilt every
 challenge, so that batch takes about twice as long. Checking commitments sooner would take an opening in every round.
 
-A batch fails when two different workers refuse a slice in the same words, or when two have found it wanting in some
-other way and the coordinator's own check agrees. In a cluster of one worker the check is the second opinion. A lone
-refusal is passed to another worker, and convicts its author if the batch is then proven.
+A batch fails only when the coordinator's own check says so ([checks.md](checks.md)). A refusal orders that check, and
+convicts its author if the slice is valid.
 
 A quarantine lasts 30 s, doubles each time up to 16 minutes, and ends when the worker restarts. The worker drops all
 that it kept and reads its keys again. A new leader starts with a clean slate.
@@ -43,5 +42,4 @@ that it kept and reads its keys again. A new leader starts with a clean slate.
   every open batch. The simulator had missed this because it too kept its liars by name. It now checks it.
 
 ## Limits
-Two workers that refuse a valid slice in the same words, say from the same bug, fail the batch. Naming a broken copy
-takes the coordinator a witness of every slice, and later outcomes wait for it.
+Naming a broken copy takes the coordinator a witness of every slice, and later outcomes wait for it.

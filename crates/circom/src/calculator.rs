@@ -122,16 +122,16 @@ impl Run {
     }
 }
 
-/// Turns an error that is the step's fault into a [`StepError`]. Any other is the machine's fault, and aborts.
+/// Turns an error that is the step's fault into a [`StepError`]. Any other is the machine's fault, and ends the process.
 fn blame(error: wasmtime::Error, limits: Limits) -> StepError {
     match (error.downcast_ref::<StepError>(), error.downcast_ref::<Trap>()) {
         (Some(error), _) => error.clone(),
         (_, Some(Trap::OutOfFuel)) => StepError::OutOfFuel(limits.fuel_max),
         (_, Some(trap)) => StepError::Failed(trap.to_string()),
-        // Not a panic, which the daemons would take for the circuit's verdict on its input.
+        // Not a panic or an abort, which a coordinator would hold against the batch.
         _ => {
             eprintln!("this machine cannot run the witness calculator: {error:#}");
-            std::process::abort()
+            std::process::exit(tutti_circuit::MACHINE_TROUBLE_EXIT_CODE)
         }
     }
 }

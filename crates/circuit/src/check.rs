@@ -1,39 +1,54 @@
 //! The checker: finds and names the first constraint that a batch breaks, with no cryptography.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use ark_ff::PrimeField;
+use rayon::prelude::*;
 
-use crate::{Cell, Circuit, Refusal, SliceId, Split};
+use crate::{Cell, Circuit, Refusal, SliceId, Split, Witness};
 
-/// Checks every constraint of a batch, with one slice's witness in memory at a time.
+/// Checks every constraint of a batch, with as many slices' witnesses in memory as the ambient pool has threads.
 pub fn check<F: PrimeField>(circuit: &dyn Circuit<F>, split: &Split<F>) -> Result<(), Broken> {
     let shape = circuit.shape();
     if (split.inputs.len(), split.public_inputs.len()) != (shape.active as usize, shape.public_inputs as usize) {
         return Err(Broken::Split);
     }
-    // The value that each link expects of its successor, and the cell that it starts from.
-    let mut expected = BTreeMap::new();
-    let layouts: Vec<_> = (0..shape.active).map(|slice| circuit.layout(slice).links).collect();
-    let mut found: BTreeMap<_, _> = layouts.iter().flatten().map(|link| (link.successor, F::ZERO)).collect();
-    for (slice, input) in (0..).zip(&split.inputs) {
-        let template = circuit.layout(slice).template;
-        let witness = circuit.witness(slice, input).map_err(|refusal| Broken::Refused { slice, refusal })?;
-        template.check(slice, &witness, if slice == 0 { &split.public_inputs } else { &[] })?;
+    let slices: Vec<SliceId> = (0..shape.active).collect();
+    let links_from = |&slice: &SliceId| circuit.layout(slice).links.into_iter().map(move |link| (slice, link));
+    let copies: BTreeMap<_, _> =
+        slices.iter().flat_map(links_from).map(|(slice, link)| ((slice, link.cell), link.successor)).collect();
+    let linked_cells: BTreeSet<_> = copies.iter().flat_map(|(&from, &to)| [from, to]).collect();
 
-        let value = |cell| witness.values[template.variable(cell) as usize];
-        for link in &layouts[slice as usize] {
-            expected.insert(((slice, link.cell), link.successor), value(link.cell));
-        }
+    let linked_values = |&slice: &SliceId| {
+        let witness = check_slice(circuit, slice, &split.inputs[slice as usize], &split.public_inputs)?;
+        let template = circuit.layout(slice).template;
         let first = Cell { column: 0, row: 0 };
-        for (&(_, cell), found) in found.range_mut((slice, first)..(slice + 1, first)) {
-            *found = value(cell);
+        let cells = linked_cells.range((slice, first)..(slice + 1, first));
+        Ok(cells.map(|&(_, cell)| ((slice, cell), witness.values[template.variable(cell) as usize])).collect())
+    };
+    let mut values = BTreeMap::new();
+    for at_once in slices.chunks(rayon::current_num_threads()) {
+        // In order, so that the same fault is named on any number of threads.
+        for found in at_once.par_iter().map(linked_values).collect::<Vec<Result<Vec<_>, Broken>>>() {
+            values.extend(found?);
         }
     }
-    match expected.into_iter().find(|((_, to), value)| found[to] != *value) {
-        Some(((from, to), _)) => Err(Broken::Copy { from, to }),
+    match copies.into_iter().find(|(from, to)| values[from] != values[to]) {
+        Some((from, to)) => Err(Broken::Copy { from, to }),
         None => Ok(()),
     }
+}
+
+/// Builds one slice's witness, and returns it if its gates hold. `public_inputs` are the batch's.
+pub fn check_slice<F: PrimeField>(
+    circuit: &dyn Circuit<F>,
+    slice: SliceId,
+    input: &[u8],
+    public_inputs: &[F],
+) -> Result<Witness<F>, Broken> {
+    let witness = circuit.witness(slice, input).map_err(|refusal| Broken::Refused { slice, refusal })?;
+    circuit.layout(slice).template.check(slice, &witness, if slice == 0 { public_inputs } else { &[] })?;
+    Ok(witness)
 }
 
 /// A constraint that does not hold.

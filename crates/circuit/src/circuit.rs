@@ -8,6 +8,9 @@ use serde::{Deserialize, Serialize};
 
 use crate::{Layout, Shape, SliceId, Variable};
 
+/// The exit code of a process that gives up through no fault of the batch: `EX_TEMPFAIL` of sysexits.h.
+pub const MACHINE_TROUBLE_EXIT_CODE: i32 = 75;
+
 /// A circuit, and the way from its batches to its witnesses. Every method is deterministic.
 pub trait Circuit<F: PrimeField>: Send + Sync {
     /// The circuit's size.
@@ -24,6 +27,9 @@ pub trait Circuit<F: PrimeField>: Send + Sync {
     fn split(&self, batch: &Bytes) -> Result<Split<F>, BatchError>;
 
     /// Works out the values of an active slice from its input, which may be any bytes.
+    ///
+    /// If this crashes, loops or eats memory on an input, that batch fails. So if it cannot go on for a reason that has
+    /// nothing to do with the input, it must exit the process with [`MACHINE_TROUBLE_EXIT_CODE`].
     fn witness(&self, slice: SliceId, input: &[u8]) -> Result<Witness<F>, Refusal>;
 }
 

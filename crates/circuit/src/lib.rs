@@ -24,8 +24,8 @@ mod template;
 
 pub use builder::Builder;
 pub use chain::{Chain, Step};
-pub use check::{Broken, check};
-pub use circuit::{BatchError, Circuit, Recipe, Refusal, Split, Witness};
+pub use check::{Broken, check, check_slice};
+pub use circuit::{BatchError, Circuit, MACHINE_TROUBLE_EXIT_CODE, Recipe, Refusal, Split, Witness};
 pub use gate::{Gate, fifth_power};
 pub use layout::{Layout, Link, Port, connect};
 pub use program::{Program, Unsatisfied};

@@ -4,6 +4,7 @@
 //! and saves it; `Leader::act` does what the scheduler asks, which is to send orders, combine replies and at last
 //! publish; `api::outcomes` answers from the ledger.
 //!
+//! - A worker's word never fails a batch: `check` confirms the fault, in a child process.
 //! - Every coordinator keeps a link to every worker, and campaigns. All that a leader knows dies with its term.
 //! - Nothing is told to a client from memory alone: ids and outcomes come from the ledger, and a leader has the ledger
 //!   confirm its term before it describes the cluster.
@@ -11,6 +12,7 @@
 //! This crate knows nothing of workers' insides, or of any one circuit.
 
 mod api;
+mod check;
 mod contact;
 mod leader;
 mod ledger_watch;
@@ -34,6 +36,8 @@ use tutti_ledger::Ledger;
 use tutti_wire::credentials::{self, Identity, Role};
 use tutti_wire::{Acceptor, Connector};
 
+use crate::check::Checker;
+pub use crate::check::{is_check_process, run_check_process};
 use crate::node::Node;
 pub use crate::options::Options;
 pub use crate::outcome::lost_in_restore;
@@ -42,6 +46,8 @@ pub use crate::outcome::lost_in_restore;
 const FAREWELL_TIME_MAX: Duration = Duration::from_secs(5);
 
 /// Runs a coordinator until SIGINT or SIGTERM. A leader then resigns, so that a standby takes over at once.
+///
+/// It starts this same program to check suspect batches, so `main` must first ask [`is_check_process`].
 pub async fn run(options: Options, catalog: Arc<dyn Catalog>) -> anyhow::Result<()> {
     let identity = Identity::load(&options.credentials, Role::Coordinator)?;
     let token = credentials::token(&options.credentials)?;
@@ -57,7 +63,9 @@ pub async fn run(options: Options, catalog: Arc<dyn Catalog>) -> anyhow::Result<
     let key = tutti_ledger::digest(&keys.manifest.verifying_key);
     let ledger = open_ledger(&options)?.with_mark_file(&options.mark_file(), key);
     let acceptor = Acceptor::new(&identity, keys.manifest.digest().0)?;
-    let node = Arc::new(Node::new(&options, keys.manifest, proofs, config, ledger, Connector::new(&identity)?));
+    let checker = Checker::new(&options, &keys);
+    let node =
+        Arc::new(Node::new(&options, keys.manifest, proofs, checker, config, ledger, Connector::new(&identity)?));
     contact::establish(&node, key, options.ledger.is_empty()).await?;
     tokio::spawn(contact::keep(node.clone(), key));
     node.contact.await_objections().await;

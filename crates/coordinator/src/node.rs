@@ -12,6 +12,7 @@ use tutti_wire::Connector;
 
 use crate::Options;
 use crate::api::{Reads, Scrapes, Uploads};
+use crate::check::Checker;
 use crate::contact::Contact;
 use crate::leader::Leader;
 use crate::metrics::Metrics;
@@ -26,6 +27,7 @@ pub(crate) struct Node {
     pub deadline: Duration,
     pub manifest: Manifest,
     pub proofs: Arc<dyn ProofSystem>,
+    pub checker: Checker,
     pub config: Config,
     pub ledger: Ledger,
     pub contact: Contact,
@@ -48,6 +50,7 @@ impl Node {
         options: &Options,
         manifest: Manifest,
         proofs: Arc<dyn ProofSystem>,
+        checker: Checker,
         config: Config,
         ledger: Ledger,
         connector: Connector,
@@ -66,6 +69,7 @@ impl Node {
             ledger_problems: watch::Sender::default(),
             manifest,
             proofs,
+            checker,
             config,
             ledger,
             connector,

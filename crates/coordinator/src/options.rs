@@ -62,6 +62,13 @@ pub struct Options {
     /// The wait that batches should stay under. It is shown and alerted on; no batch is given up for it
     #[arg(long, value_name = "SECONDS", default_value_t = 60)]
     pub deadline: u32,
+    /// The processor time that building one slice's witness may take when the leader checks a suspect batch. A batch
+    /// that needs more fails [default: 30, and 1 more for each 2^14 rows of a slice]
+    #[arg(long, value_name = "SECONDS", value_parser = clap::value_parser!(u64).range(1..))]
+    pub check_time: Option<u64>,
+    /// The memory that it may take [default: 2048, and 1 more for each 2^10 rows of a slice]
+    #[arg(long, value_name = "MIB", value_parser = clap::value_parser!(u64).range(1..))]
+    pub check_memory: Option<u64>,
 }
 
 impl Options {

@@ -33,9 +33,6 @@ pub(crate) trait Statement: Send + Sync {
 
     /// Ends a round. A proof comes back only once the verifier has accepted it.
     fn combine(&self, id: BatchId, round: Round, replies: &[SliceReplies]) -> Verdict;
-
-    /// Builds every slice's witness in turn, and names what is broken.
-    fn check(&self) -> Result<(), String>;
 }
 
 pub(crate) async fn open(keys: &KeySet, catalog: &dyn Catalog) -> anyhow::Result<Arc<dyn ProofSystem>> {
@@ -59,7 +56,7 @@ impl<C: NamedCurve> System<C> {
     async fn open(keys: &KeySet, catalog: &dyn Catalog) -> anyhow::Result<Self> {
         let threads = std::thread::available_parallelism()?.get().min(COMBINING_THREADS_MAX);
         Ok(System {
-            // Checked, because this circuit may have the last word on whether a batch fails.
+            // Checked, so that a program with another circuit does not start, to find out only at its first check.
             circuit: keys.checked_circuit::<C>(catalog)?,
             key: keys.coordinator_key().await?.into(),
             combining: rayon::ThreadPoolBuilder::new().num_threads(threads).build()?,
@@ -103,13 +100,5 @@ impl<C: NamedCurve> Statement for Batch<C> {
         let new = || Combiner::new(self.system.key.clone(), id, self.split.public_inputs.clone());
         let combiner = combiner.get_or_insert_with(new);
         self.system.combining.install(|| combiner.combine(round, replies))
-    }
-
-    fn check(&self) -> Result<(), String> {
-        let check = std::panic::AssertUnwindSafe(|| tutti_circuit::check(&*self.system.circuit, &self.split));
-        match std::panic::catch_unwind(check) {
-            Ok(checked) => checked.map_err(|broken| broken.to_string()),
-            Err(_) => Err("the circuit's code panicked on this batch".into()),
-        }
     }
 }

@@ -37,8 +37,8 @@ pub enum Event {
     Loaded { job: JobId, inputs: Vec<Bytes> },
     /// Answers [`Action::Combine`].
     Combined { job: JobId, attempt: u32, verdict: Verdict },
-    /// Answers [`Action::Check`], with the reason if the batch is invalid.
-    Checked { job: JobId, result: Result<(), String> },
+    /// Answers [`Action::Check`], with the reason if the batch is invalid. No report of a worker fails a batch.
+    Checked { job: JobId, slice: Option<SliceId>, result: Result<(), String> },
     /// Answers [`Action::Publish`], with the last id that has an outcome. After a restore that may be a later one.
     Published { id: u64 },
     /// The time that [`next_tick`](crate::Scheduler::next_tick) named has come.
@@ -59,8 +59,9 @@ pub enum Action {
     Unload { job: JobId },
     /// Combine the replies up to `round`. After a wrong reply, earlier rounds come again.
     Combine { job: JobId, id: u64, attempt: u32, round: Round, replies: Vec<SliceReplies> },
-    /// Check the batch against the circuit on the coordinator itself.
-    Check { job: JobId },
+    /// On the coordinator itself, build one slice's witness and check its gates; with `None`, every slice's, and the
+    /// copies between them. The answer may take long, and does not come once the batch is published or withdrawn.
+    Check { job: JobId, slice: Option<SliceId> },
     /// Write an outcome to the ledger, and free the batch. These come in id order, each after the last is published.
     Publish { job: JobId, id: u64, outcome: Outcome, stats: Stats },
     /// Something for the log and for a proof's timeline.

@@ -7,7 +7,7 @@
 //!
 //! Invariants:
 //! - A piece is a pure function of its [`Tag`], so the first to arrive wins and a late one is harmless.
-//! - Only the combiner's `Proven` makes a proof, and only two workers' evidence fails a batch.
+//! - Only the combiner's `Proven` makes a proof, and only the coordinator's own check fails a batch.
 //! - Outcomes are published in id order, one at a time.
 //! - A worker sends a bounded number of reports for a proof, however long it takes.
 //! - Nothing here is saved: a new leader learns the placement and the kept replies from the workers.

@@ -206,10 +206,10 @@ impl Game {
                     let verdict = self.verdict(round);
                     self.events.push(Event::Combined { job, attempt, verdict });
                 }
-                Action::Check { job } => {
+                Action::Check { job, slice } => {
                     assert!(self.loaded.contains(&job));
                     let result = self.rng.random::<bool>().then_some(()).ok_or_else(String::new);
-                    self.events.push(Event::Checked { job, result });
+                    self.events.push(Event::Checked { job, slice, result });
                 }
                 Action::Publish { job, id, outcome, .. } => {
                     self.published += 1;

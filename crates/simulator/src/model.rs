@@ -51,8 +51,9 @@ impl Statement {
     }
 
     /// The coordinator's own check.
-    pub fn check(&self) -> Result<(), String> {
-        self.flaw.map_or(Ok(()), |flaw| Err(format!("the batch is invalid: {flaw:?}")))
+    pub fn check(&self, slice: Option<SliceId>) -> Result<(), String> {
+        let is_seen = |flaw: &Flaw| slice.is_none_or(|slice| *flaw == Flaw::Payment(slice));
+        self.flaw.filter(is_seen).map_or(Ok(()), |flaw| Err(format!("the batch is invalid: {flaw:?}")))
     }
 
     pub fn combine(&self, id: u64, round: Round, replies: &[SliceReplies], verifies: bool) -> Verdict {

@@ -5,9 +5,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use tutti_scheduler::{JobId, Stats, Summary};
-use tutti_work::SliceId;
 
-use crate::Flaw;
 use crate::model::Statement;
 
 /// A broken promise.
@@ -82,8 +80,8 @@ pub struct Referee {
     /// By id: the batch that it was acknowledged for, and its outcome.
     acknowledged: BTreeMap<u64, usize>,
     published: BTreeMap<u64, Bytes>,
-    /// By batch and slice: the workers that have seen for themselves that the batch is invalid.
-    witnesses: BTreeMap<(usize, SliceId), BTreeSet<u32>>,
+    /// The batches that a coordinator has seen for itself to be invalid.
+    confirmed: BTreeSet<usize>,
 }
 
 impl Referee {
@@ -101,7 +99,7 @@ impl Referee {
     }
 
     /// The ledger shows this outcome.
-    pub fn published(&mut self, id: u64, batch: usize, outcome: Bytes, workers: usize) {
+    pub fn published(&mut self, id: u64, batch: usize, outcome: Bytes) {
         if let Some(earlier) = self.published.get(&id) {
             return self.require(*earlier == outcome, "P3", || format!("id {id} has two outcomes"));
         }
@@ -116,14 +114,8 @@ impl Referee {
             (Some(reason), None) => {
                 self.require(false, "P8", || format!("valid id {id} failed: {}", String::from_utf8_lossy(reason)));
             }
-            (Some(_), Some(flaw)) => {
-                let seen = |slice| self.witnesses.get(&(batch, slice)).map_or(0, BTreeSet::len);
-                let most = match flaw {
-                    Flaw::Payment(slice) => seen(slice),
-                    Flaw::Copy => (0..statement.slices).map(seen).max().unwrap_or(0),
-                };
-                let is_enough = most >= workers.min(2) || !self.liars.is_empty();
-                self.require(is_enough, "P8", || format!("id {id} failed on one worker's word"));
+            (Some(_), Some(_)) => {
+                self.require(self.confirmed.contains(&batch), "P8", || format!("id {id} failed on workers' word"));
             }
         }
         self.published.insert(id, outcome);
@@ -141,8 +133,8 @@ impl Referee {
         self.require(told == Some(batch), "P1", || format!("id {id} is batch {batch}, but was given to {told:?}"));
     }
 
-    pub fn witnessed(&mut self, job: JobId, slice: SliceId, worker: u32) {
-        self.witnesses.entry((self.jobs[&job], slice)).or_default().insert(worker);
+    pub fn confirmed(&mut self, job: JobId) {
+        self.confirmed.insert(self.jobs[&job]);
     }
 
     pub fn quarantined(&mut self, worker: u32) {

@@ -36,6 +36,9 @@ pub use tutti_keys::{Catalog, CurveName};
 
 /// Runs the command in this process's arguments, with `circuits` as the circuits that it knows.
 pub fn main(circuits: impl Circuits + 'static) -> ExitCode {
+    if tutti_coordinator::is_check_process() {
+        tutti_coordinator::run_check_process(&circuits);
+    }
     run(Arc::new(circuits)).unwrap_or_else(|error| {
         eprintln!("error: {error:#}");
         ExitCode::FAILURE

@@ -67,6 +67,9 @@ impl<C: NamedCurve> Compute<C> {
     }
 
     fn compute(&mut self, Task { run: id, piece, input, challenges }: &Task) -> Finish {
+        if let Some(reason) = self.saboteur.as_ref().and_then(Saboteur::refusal) {
+            return Finish::Refused(reason);
+        }
         let run = match self.runs.entry(*id) {
             Entry::Occupied(run) => run.into_mut(),
             // A circuit may be a rollup's own code. A panic in it must fail the batch, not each worker in turn.

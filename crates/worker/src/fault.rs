@@ -1,17 +1,19 @@
-//! Wrong replies on demand, so that a real cluster can be shown to catch them.
+//! Misbehaviour on demand, so that a real cluster can be shown to cope with it.
 
 use std::str::FromStr;
 
 use bytes::Bytes;
 use tutti_work::Piece;
 
-/// A way to be wrong about one piece, every time.
+/// A way to misbehave, every time.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Fault {
     /// Flip the lowest bit of the reply, as bad memory would.
     Flip(Piece),
     /// Give the reply that was right the time before.
     Stale(Piece),
+    /// Say of every input that it is invalid.
+    Refuse,
 }
 
 impl FromStr for Fault {
@@ -22,9 +24,10 @@ impl FromStr for Fault {
         let fault = match text.split_once(':') {
             Some(("flip", name)) => piece(name).map(Fault::Flip),
             Some(("stale", name)) => piece(name).map(Fault::Stale),
+            None if text == "refuse" => Some(Fault::Refuse),
             _ => None,
         };
-        fault.ok_or_else(|| format!("give flip:PIECE or stale:PIECE, with one of {:?}", Piece::PROOF))
+        fault.ok_or_else(|| format!("give refuse, or flip:PIECE or stale:PIECE, with one of {:?}", Piece::PROOF))
     }
 }
 
@@ -35,8 +38,13 @@ pub(crate) struct Saboteur {
 
 impl Saboteur {
     pub fn new(fault: Fault) -> Self {
-        tracing::warn!(?fault, "this worker gives wrong replies on purpose");
+        tracing::warn!(?fault, "this worker misbehaves on purpose");
         Saboteur { fault, last: None }
+    }
+
+    /// What to say of an input instead of building its witness.
+    pub fn refusal(&self) -> Option<String> {
+        (self.fault == Fault::Refuse).then(|| "this worker refuses every input".to_owned())
     }
 
     pub fn spoil(&mut self, piece: Piece, reply: Bytes) -> Bytes {

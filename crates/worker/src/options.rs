@@ -42,7 +42,8 @@ pub struct Options {
     /// How many slices to make room for: those that this worker serves, and one more to stand in for
     #[arg(long, value_name = "N", default_value = "2")]
     pub slices_in_memory: NonZeroUsize,
-    /// Give wrong replies on purpose, to test a cluster: flip:PIECE or stale:PIECE, such as flip:H2
+    /// Misbehave on purpose, to test a cluster: flip:PIECE or stale:PIECE, such as flip:H2, gives wrong replies, and
+    /// refuse calls every input invalid
     #[arg(long, hide_short_help = true, value_name = "FAULT")]
     pub misbehave: Option<Fault>,
 }

@@ -29,6 +29,7 @@ pub(super) async fn status(
             .problems
             .push(format!("batch {id} has waited {seconds} s: the dashboard shows which slices hold it up"));
     }
+    summary.problems.extend(node.checker.problem());
     summary.problems.extend(node.ledger_problems.borrow().iter().cloned());
     let asked = headers.get(forward::VIA).map_or(node.name.as_bytes(), |name| name.as_bytes());
     let manifest = &node.manifest;

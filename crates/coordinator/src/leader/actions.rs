@@ -8,9 +8,10 @@ use tracing::{debug, error, info, warn};
 use tutti_ledger::BatchId;
 use tutti_scheduler::{Action, Event, JobId, Note, Outcome};
 use tutti_verifier::verify_bytes;
-use tutti_work::Verdict;
+use tutti_work::{SliceId, Verdict};
 
 use super::{Leader, State, unix_ms};
+use crate::check::Subject;
 use crate::node::RETRY_PAUSE;
 use crate::outcome::{self, Stats};
 use crate::proof_system::Statement;
@@ -28,9 +29,7 @@ impl Leader {
             Action::Combine { job, id, attempt, round, replies } => self.compute(state, job, move |statement| {
                 Event::Combined { job, attempt, verdict: statement.combine(id, round, &replies) }
             }),
-            Action::Check { job } => {
-                self.compute(state, job, move |statement| Event::Checked { job, result: statement.check() });
-            }
+            Action::Check { job, slice } => self.check(state, job, slice),
             Action::Publish { job, id, outcome, stats } => self.conclude(state, job, id, outcome, stats),
             Action::Note(note) => self.note(state, note),
         }
@@ -75,6 +74,24 @@ impl Leader {
         });
     }
 
+    /// Checks a loaded batch, unless it has its outcome or is withdrawn first.
+    fn check(self: &Arc<Self>, state: &State, job: JobId, slice: Option<SliceId>) {
+        let subject = subject(state.jobs[&job].statement.as_deref().expect("only a loaded batch is checked"));
+        let mut job_ended = state.jobs[&job].ended.subscribe();
+        let batch = state.timelines.id(job);
+        info!(batch, slice, "checking a suspect batch");
+        let leader = self.clone();
+        self.spawn(async move {
+            tokio::select! {
+                result = leader.node.checker.check(&subject, slice) => {
+                    info!(batch, slice, is_valid = result.is_ok(), "checked");
+                    leader.handle(Event::Checked { job, slice, result });
+                }
+                _ = job_ended.changed() => {}
+            }
+        });
+    }
+
     fn conclude(
         self: &Arc<Self>,
         state: &mut State,
@@ -89,7 +106,11 @@ impl Leader {
         let leader = self.node.name.clone();
         let stats = Stats { intake: ended.intake, proving, total_ms, bytes, bytes_per_slice_max, leader };
         let public_inputs = match outcome {
-            Outcome::Proof(_) => ended.statement.expect("a batch is loaded until it is published").public_inputs(),
+            Outcome::Proof(_) => {
+                let statement = ended.statement.expect("a batch is loaded until it is published");
+                self.node.checker.note_proven(subject(&*statement));
+                statement.public_inputs()
+            }
             Outcome::Failure(_) => Vec::new(),
         };
         let json = outcome::encode(id, &outcome, &public_inputs, &stats);
@@ -158,4 +179,8 @@ impl Leader {
             }
         });
     }
+}
+
+fn subject(statement: &dyn Statement) -> Subject {
+    Subject { public_inputs: statement.public_inputs(), inputs: statement.inputs() }
 }

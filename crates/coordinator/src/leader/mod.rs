@@ -11,7 +11,7 @@ use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::{Duration, Instant, SystemTime};
 
 use bytes::Bytes;
-use tokio::sync::{Notify, OwnedSemaphorePermit};
+use tokio::sync::{Notify, OwnedSemaphorePermit, watch};
 use tracing::info;
 use tutti_circuit::BatchError;
 use tutti_ledger::{Accepted, BatchId, Digest, NewBatch, Term};
@@ -49,6 +49,8 @@ struct Job {
     statement: Option<Arc<dyn Statement>>,
     accepted_at_ms: u64,
     intake: Intake,
+    /// Nothing is sent on it. It closes when the job is dropped, which stops the job's checks.
+    ended: watch::Sender<()>,
 }
 
 /// A batch as a client sent it.
@@ -137,7 +139,7 @@ impl Leader {
                 state.followers.restart_count();
             }
             let inputs = statement.inputs();
-            state.jobs.insert(job, Job { statement: Some(statement), accepted_at_ms, intake });
+            state.jobs.insert(job, Job { statement: Some(statement), accepted_at_ms, intake, ..Job::default() });
             self.apply(&mut state, Event::Offered { job, inputs });
         }
 

@@ -95,11 +95,6 @@ impl Cluster {
         self.workers.iter().filter(|worker| worker.is_alive()).count() as u32
     }
 
-    /// Whether there will never be a second worker to ask.
-    pub fn is_alone(&self) -> bool {
-        self.config.workers_expected <= 1 && self.workers.iter().filter(|worker| worker.link.is_some()).count() <= 1
-    }
-
     /// Connects a worker that has no link.
     pub fn join(&mut self, link: LinkId, name: &str, host: &str) {
         let id = self.named(name).unwrap_or_else(|| {

@@ -1,7 +1,9 @@
 //! Telling a wrong worker from an invalid batch.
 //!
 //! When two workers disagree, either may be wrong. So nobody is convicted then: what each said is kept, the slice is
-//! redone, and the verified proof settles it. A batch fails only when two different workers find it invalid.
+//! redone, and the verified proof settles it. A batch fails only when the coordinator's own check finds it invalid.
+
+use std::collections::BTreeMap;
 
 use bytes::Bytes;
 use tutti_work::{Piece, Pieces, Round, SliceId};
@@ -20,11 +22,14 @@ const DOUBTS_MAX: usize = 64;
 #[derive(Debug, Default)]
 pub(super) struct Inquiry {
     statements: Vec<Statement>,
-    is_check_ordered: bool,
-    /// What the coordinator's own check found.
-    check: Option<Result<(), String>>,
-    /// Whether two different workers have found the batch wanting.
-    is_seconded: bool,
+    /// The coordinator's own checks, by slice. `None` is the whole batch. One that fails ends the proof.
+    checks: BTreeMap<Option<SliceId>, Check>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum Check {
+    Ordered,
+    Passed,
 }
 
 /// A reply that is not in the proof.
@@ -38,40 +43,35 @@ struct Statement {
 }
 
 impl Proof {
-    /// A worker says that the slice's input is invalid.
-    pub fn take_refusal(&mut self, worker: WorkerId, slice: SliceId, reason: String, cluster: &mut Cluster) {
+    /// A worker says that the slice's input is invalid. While the coordinator checks, another worker tries the slice.
+    pub fn take_refusal(&mut self, worker: WorkerId, slice: SliceId, cluster: &mut Cluster) {
         let slot = &mut self.slots[slice as usize];
         slot.remove_runner(worker, cluster);
-        if slot.refusals.iter().any(|(other, said)| other.worker != worker && *said == reason) {
-            let named = format!("slice {slice}");
-            let reason = if reason.contains(&named) { reason } else { format!("{named}: {reason}") };
-            self.outcome = Some(Outcome::Failure(reason));
-            return;
-        }
         if !slot.was_refused_by(worker) {
-            slot.refusals.push((cluster.author(worker), reason));
+            slot.refusals.push(cluster.author(worker));
         }
-        // Two workers have found two different faults, so at least one of them is wrong.
-        if slot.refusals.len() > 1 || self.phase == Phase::Auditing {
-            self.inquiry.is_seconded = true;
-            self.order_check(cluster);
-        }
+        self.order_check(Some(slice), cluster);
         self.judge(cluster);
         self.cover(slice, cluster);
     }
 
-    pub fn take_check(&mut self, result: Result<(), String>, cluster: &mut Cluster) {
-        self.inquiry.check = Some(result);
+    pub fn take_check(&mut self, slice: Option<SliceId>, result: Result<(), String>, cluster: &mut Cluster) {
+        if let Err(reason) = result {
+            self.outcome.get_or_insert(Outcome::Failure(reason));
+            return;
+        }
+        self.inquiry.checks.insert(slice, Check::Passed);
         self.judge(cluster);
     }
 
-    /// Nobody can take the slice. If that is for want of a second opinion, the coordinator gives its own.
-    pub(super) fn seek_second_opinion(&mut self, slice: SliceId, cluster: &mut Cluster) {
-        let slot = &self.slots[slice as usize];
-        let is_anyone_left = || cluster.ids().any(|id| cluster[id].is_alive() && !slot.was_refused_by(id));
-        let wants_opinion = self.phase == Phase::Auditing || (!slot.refusals.is_empty() && !is_anyone_left());
-        if wants_opinion {
-            self.order_check(cluster);
+    pub(super) fn is_being_checked(&self) -> bool {
+        self.inquiry.checks.values().any(|&check| check == Check::Ordered)
+    }
+
+    /// Nobody can take a slice. If it is an audit that nobody can do, the coordinator gives its own opinion.
+    pub(super) fn seek_second_opinion(&mut self, cluster: &mut Cluster) {
+        if self.phase == Phase::Auditing {
+            self.order_check(None, cluster);
         }
     }
 
@@ -127,8 +127,7 @@ impl Proof {
             slot.disputes += 1;
             // If it fails again, perhaps nobody can get it right.
             if slot.disputes > 1 {
-                self.inquiry.is_seconded |= slot.doubted.iter().any(|&worker| worker != slot.doubted[0]);
-                self.order_check(cluster);
+                self.order_check(None, cluster);
             }
             cluster.note(Note::Disputed { job: self.job, slice });
         }
@@ -139,7 +138,6 @@ impl Proof {
     /// Asks another worker for each slice's product, since the carries do not close.
     pub(super) fn audit(&mut self, cluster: &mut Cluster) {
         self.slots.iter_mut().for_each(|slot| slot.drop_pieces(Piece::Audit.into(), cluster));
-        self.inquiry.is_seconded |= self.slots.iter().any(|slot| !slot.refusals.is_empty());
         self.open_phase(Phase::Auditing, cluster);
         self.judge(cluster);
     }
@@ -164,8 +162,7 @@ impl Proof {
 
     /// Every product has been seconded, so the batch breaks a copy. The coordinator's check will name it.
     pub(super) fn close_audit(&mut self, cluster: &mut Cluster) {
-        self.inquiry.is_seconded = true;
-        self.order_check(cluster);
+        self.order_check(None, cluster);
         self.judge(cluster);
     }
 
@@ -182,24 +179,29 @@ impl Proof {
                     .push((said.author, format!("its piece {:?} of slice {} was wrong", said.piece, said.slice)));
             }
         }
-        self.convict_refusers();
+        self.slices().for_each(|slice| self.convict_refusers(slice));
     }
 
-    /// Acts on the coordinator's own check, once that is in.
+    /// Acts on the coordinator's own checks that have passed.
     pub fn judge(&mut self, cluster: &mut Cluster) {
-        match &self.inquiry.check {
-            Some(Err(reason)) if self.inquiry.is_seconded || cluster.is_alone() => {
-                self.outcome.get_or_insert(Outcome::Failure(reason.clone()));
-            }
-            Some(Ok(())) => {
-                self.convict_refusers();
-                // The batch is valid, and no audit has found the wrong product or can: all are redone.
-                if self.phase == Phase::Auditing && self.slices().all(|slice| self.is_idle(slice, cluster)) {
-                    self.dispute(&self.slices().collect::<Vec<_>>(), cluster);
-                }
-            }
-            _ => {}
+        if self.inquiry.checks.is_empty() {
+            return;
         }
+        for slice in self.slices() {
+            if self.has_passed(None) || self.has_passed(Some(slice)) {
+                self.convict_refusers(slice);
+            }
+        }
+        // The batch is valid, and no audit has found the wrong product or can: all are redone.
+        let is_audit_spent =
+            || self.phase == Phase::Auditing && self.slices().all(|slice| self.is_idle(slice, cluster));
+        if self.has_passed(None) && is_audit_spent() {
+            self.dispute(&self.slices().collect::<Vec<_>>(), cluster);
+        }
+    }
+
+    fn has_passed(&self, slice: Option<SliceId>) -> bool {
+        self.inquiry.checks.get(&slice) == Some(&Check::Passed)
     }
 
     fn is_idle(&self, slice: SliceId, cluster: &Cluster) -> bool {
@@ -207,18 +209,17 @@ impl Proof {
         responsive.all(|&id| self.asked_of(id, slice, cluster).0 == Pieces::NONE)
     }
 
-    fn convict_refusers(&mut self) {
-        for slot in &mut self.slots {
-            for (author, _) in slot.refusals.drain(..) {
-                self.convicts.push((author, format!("it refused slice {}, which is valid", slot.id.slice)));
-            }
+    fn convict_refusers(&mut self, slice: SliceId) {
+        for author in self.slots[slice as usize].refusals.drain(..) {
+            self.convicts.push((author, format!("it refused slice {slice}, which is valid")));
         }
     }
 
-    fn order_check(&mut self, cluster: &mut Cluster) {
-        if !std::mem::replace(&mut self.inquiry.is_check_ordered, true) {
-            cluster.actions.push(Action::Check { job: self.job });
-        }
+    fn order_check(&mut self, slice: Option<SliceId>, cluster: &mut Cluster) {
+        self.inquiry.checks.entry(slice).or_insert_with(|| {
+            cluster.actions.push(Action::Check { job: self.job, slice });
+            Check::Ordered
+        });
     }
 
     /// Takes a worker off a slice. It is asked again only if nobody is less doubted, and then it starts afresh.

@@ -93,7 +93,10 @@ impl Proof {
 
     /// Whether nothing has been combined or checked yet, so that no answer is on its way.
     pub fn is_in_first_round(&self) -> bool {
-        self.attempt == 0 && self.outcome.is_none() && self.slots.iter().all(|slot| !slot.is_in_doubt())
+        self.attempt == 0
+            && self.outcome.is_none()
+            && !self.is_being_checked()
+            && self.slots.iter().all(|slot| !slot.is_in_doubt())
     }
 
     /// Whether this is the tag that the slice's piece has now.

@@ -96,7 +96,7 @@ impl Proof {
         }
         let Some(worker) = chosen else {
             self.may_have_gap = true;
-            return self.seek_second_opinion(slice, cluster);
+            return self.seek_second_opinion(cluster);
         };
         let cause = match slot {
             _ if cluster[worker].run(slot.id).is_some() => None,

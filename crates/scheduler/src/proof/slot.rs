@@ -22,8 +22,8 @@ pub(super) struct Slot {
     pub is_rescued: bool,
     /// A worker appears once for each time that its word on this slice was doubted.
     pub doubted: Vec<WorkerId>,
-    /// The workers that say its input is invalid, and why.
-    pub refusals: Vec<(Author, String)>,
+    /// The workers that say its input is invalid.
+    pub refusals: Vec<Author>,
     pub disputes: u32,
     /// All the work reported for it, in nominal MSMs.
     pub work: f32,
@@ -110,7 +110,7 @@ impl Slot {
     }
 
     pub fn was_refused_by(&self, worker: WorkerId) -> bool {
-        self.refusals.iter().any(|(refuser, _)| refuser.worker == worker)
+        self.refusals.iter().any(|refuser| refuser.worker == worker)
     }
 
     pub fn view(&self, cluster: &Cluster) -> SliceView {

@@ -98,7 +98,9 @@ impl Scheduler {
             Event::Combined { job, attempt, verdict } => {
                 self.with_proof(job, |proof, cluster| proof.take_verdict(attempt, verdict, cluster));
             }
-            Event::Checked { job, result } => self.with_proof(job, |proof, cluster| proof.take_check(result, cluster)),
+            Event::Checked { job, slice, result } => {
+                self.with_proof(job, |proof, cluster| proof.take_check(slice, result, cluster));
+            }
             Event::Published { id } => self.published(id),
             Event::Tick => self.tick(),
         }

@@ -32,9 +32,9 @@ impl Scheduler {
                     proof.take_piece(id, run.slice, &progress, bytes, cluster);
                 });
             }
-            Report::Refused { tag, reason } => {
+            Report::Refused { tag, .. } => {
                 if let Some(run) = self.find_run(id, Piece::A, tag) {
-                    self.with_proof(run.job, |proof, cluster| proof.take_refusal(id, run.slice, reason, cluster));
+                    self.with_proof(run.job, |proof, cluster| proof.take_refusal(id, run.slice, cluster));
                 }
             }
             Report::Failed => self.convict(id, "its prover failed".into()),

@@ -110,7 +110,7 @@ impl World<'_> {
         for (id, outcome) in outcomes.unwrap_or_default() {
             let batch = self.batch_with(id).await;
             self.trace(|| format!("id {id}, batch {batch}, has its outcome"));
-            self.referee.published(id, batch, outcome, self.workers.len());
+            self.referee.published(id, batch, outcome);
             self.client.calm_at = self.client.calm_at.max(self.now);
             if let Some(next) = self.scenario.batches.get(batch + 1).filter(|next| next.waits_for_last) {
                 self.after(next.delay, Step::Submit(batch + 1, 0));
@@ -156,7 +156,7 @@ impl World<'_> {
     async fn finish(&mut self) {
         for (id, outcome) in self.ledger.outcomes_after(0, usize::MAX).await.unwrap_or_default() {
             let batch = self.batch_with(id).await;
-            self.referee.published(id, batch, outcome, self.workers.len());
+            self.referee.published(id, batch, outcome);
             self.referee.settled(id, batch);
         }
         self.client.is_finished = true;

@@ -238,10 +238,14 @@ impl World<'_> {
                 let time = COMBINING_PER_SLICE * self.scenario.config.slices / Round::ALL.len() as u32;
                 self.answer_after(index, time, Event::Combined { job, attempt, verdict });
             }
-            Action::Check { job } => {
-                let result = self.statement(index, job).check();
-                let time = self.scenario.machines.msm * self.scenario.config.slices / 8;
-                self.answer_after(index, time, Event::Checked { job, result });
+            Action::Check { job, slice } => {
+                let result = self.statement(index, job).check(slice);
+                if result.is_err() {
+                    self.referee.confirmed(job);
+                }
+                let time =
+                    self.scenario.machines.msm * if slice.is_some() { 8 } else { self.scenario.config.slices } / 8;
+                self.answer_after(index, time, Event::Checked { job, slice, result });
             }
             Action::Publish { job, id, outcome, stats } => {
                 self.statement(index, job);

@@ -255,10 +255,7 @@ impl World<'_> {
         if self.lies(index, |lie| lie == Lie::Refusal) {
             return Some(Finish::Refused(format!("worker {index} imagines a fault")));
         }
-        (!model::is_valid(&task.input)).then(|| {
-            self.referee.witnessed(task.run.job, task.run.slice, index);
-            Finish::Refused("payment 7 overdraws its account".into())
-        })
+        (!model::is_valid(&task.input)).then(|| Finish::Refused("payment 7 overdraws its account".into()))
     }
 
     fn answer(&mut self, index: u32) -> Finish {
@@ -271,7 +268,6 @@ impl World<'_> {
         }
         let mut product = 0;
         if matches!(piece, Piece::Z | Piece::Audit) {
-            self.referee.witnessed(run.job, run.slice, index);
             product = model::true_value(&input, Piece::Audit, &challenges);
             product ^= if self.lies(index, |lie| lie == Lie::Product) { u64::from(index) + 1 } else { 0 };
         }

@@ -4,6 +4,7 @@
 
 mod bad_input;
 mod bytes_sent;
+mod checks;
 mod circom;
 mod commands;
 mod crowd;

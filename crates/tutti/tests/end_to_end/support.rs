@@ -28,7 +28,11 @@ pub fn python() -> PathBuf {
 
 /// `tutti` with these space-separated arguments, in `dir`.
 pub fn tutti(dir: &Path, args: &str) -> Command {
-    let mut command = Command::new(env!("CARGO_BIN_EXE_tutti"));
+    program(env!("CARGO_BIN_EXE_tutti"), dir, args)
+}
+
+fn program(path: &str, dir: &Path, args: &str) -> Command {
+    let mut command = Command::new(path);
     command.args(args.split_whitespace()).current_dir(dir).stdin(Stdio::null());
     command
 }
@@ -80,6 +84,15 @@ impl Drop for Running {
     }
 }
 
+/// What a batch can make the circuits of `tutti-poisoned` do.
+#[derive(Clone, Copy, Debug)]
+#[repr(u8)]
+pub enum Poison {
+    Loop = b'l',
+    /// Two seconds of processor time, and then a sound witness.
+    Slow = b's',
+}
+
 /// A running `tutti up`.
 pub struct Cluster {
     pub launcher: Running,
@@ -120,9 +133,18 @@ impl Cluster {
     }
 
     pub async fn start_in(dir: Folder, flags: &str) -> Cluster {
+        Cluster::launch(env!("CARGO_BIN_EXE_tutti"), dir, flags).await
+    }
+
+    /// A cluster that takes batches from [`Cluster::submit_poisoned`].
+    pub async fn start_poisoned(flags: &str) -> Cluster {
+        Cluster::launch(env!("CARGO_BIN_EXE_tutti-poisoned"), Folder::new(), flags).await
+    }
+
+    async fn launch(path: &str, dir: Folder, flags: &str) -> Cluster {
         let (file, log) = (dir.path().join("cluster.json"), dir.path().join("up.log"));
         let _ = std::fs::remove_file(&file);
-        let mut up = tutti(dir.path(), &format!("up --dir . --threads 1 {flags}"));
+        let mut up = program(path, dir.path(), &format!("up --dir . --threads 1 {flags}"));
         let mut launcher = Running(up.stderr(File::create(&log).unwrap()).spawn().unwrap());
         eventually("the cluster is up", async || {
             assert!(launcher.0.try_wait().unwrap().is_none(), "{}", std::fs::read_to_string(&log).unwrap());
@@ -249,6 +271,11 @@ impl Cluster {
         eventually("the cluster is ready", async || self.client.status().await.unwrap().ready).await;
     }
 
+    /// Whether one of the problems in the status has these words.
+    pub async fn has_problem(&self, words: &str) -> bool {
+        self.client.status().await.unwrap().problems.iter().any(|problem| problem.contains(words))
+    }
+
     /// Waits until this very coordinator reports a ready cluster.
     pub fn answers(&self, coordinator: &str) {
         let url = format!("http://{}", self.flag(coordinator, "--api"));
@@ -263,6 +290,12 @@ impl Cluster {
 
     pub async fn submit(&self, seed: u64) -> u64 {
         self.client.submit(self.generate(seed), &format!("batch-{seed}")).await.unwrap().batch_id
+    }
+
+    /// Submits a batch that is valid but for what it does to whoever builds the witness of `slice`.
+    pub async fn submit_poisoned(&self, seed: u64, poison: Poison, slice: u8) -> u64 {
+        let batch = [&self.generate(seed)[..], b"POISON", &[poison as u8, slice]].concat();
+        self.client.submit(batch.into(), &format!("batch-{seed}")).await.unwrap().batch_id
     }
 
     pub async fn prove(&self, seed: u64) -> Batch {

@@ -1,0 +1,68 @@
+//! What a coordinator and the process that runs a check say to each other. Both are the same program.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+use tutti_circuit::Recipe;
+use tutti_keys::{CurveName, KeySet};
+use tutti_work::SliceId;
+
+/// The first argument of a process that runs a check.
+pub(super) const COMMAND: &str = "check-batch";
+
+/// All that a check needs, so that the child reads no file and no key store.
+#[derive(Serialize, Deserialize)]
+pub(super) struct Request {
+    pub circuit: Arc<CircuitSource>,
+    /// `None` asks for every slice, and the copies between them.
+    pub slice: Option<SliceId>,
+    pub public_inputs: Vec<[u8; 32]>,
+    /// One for each slice that is checked.
+    pub inputs: Vec<Bytes>,
+    pub threads: u32,
+    pub limits: Limits,
+}
+
+/// What the circuit's code may use on an input, on top of what opening the circuit took.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub(super) struct Limits {
+    pub seconds: u64,
+    pub memory_mib: u64,
+}
+
+/// How to build the circuit again.
+#[derive(Serialize, Deserialize)]
+pub(super) struct CircuitSource {
+    pub curve: CurveName,
+    /// The digest of slice 0's template, as the keys have it.
+    pub template: [u8; 32],
+    kind: String,
+    /// JSON.
+    params: String,
+    assets: BTreeMap<String, Bytes>,
+}
+
+impl CircuitSource {
+    pub fn of(keys: &KeySet) -> CircuitSource {
+        let Recipe { kind, params, assets } = keys.recipe.clone();
+        let template = keys.manifest.template.0;
+        CircuitSource { curve: keys.manifest.curve, template, kind, params: params.to_string(), assets }
+    }
+
+    pub fn recipe(&self) -> serde_json::Result<Recipe> {
+        Ok(Recipe { kind: self.kind.clone(), params: self.params.parse()?, assets: self.assets.clone() })
+    }
+}
+
+/// From the child, as a line of JSON: first `Ready`, and then one of the others.
+#[derive(Debug, Serialize, Deserialize)]
+pub(super) enum Reply {
+    /// The circuit is built, and its code is about to see the batch. Nothing before this can be the batch's fault.
+    Ready,
+    Checked(Result<(), String>),
+    Panicked(String),
+    OutOfTime,
+    OutOfMemory,
+}

@@ -1,0 +1,117 @@
+//! `tutti-poisoned`, for tests only: `tutti`, with circuits whose witness code goes wrong when a batch tells it to.
+//!
+//! To poison a batch, append `POISON`, one of the letters in [`suffer`], and a slice's number as one byte. The marker
+//! travels with that slice's input. Keys and unmarked batches are the same as `tutti`'s.
+
+use std::hint::black_box;
+use std::path::Path;
+use std::process::ExitCode;
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::Result;
+use ark_ff::PrimeField;
+use bytes::Bytes;
+use rustix::process::{Signal, getpid, kill_process};
+use tutti::{Builtin, Catalog, Circuits, CurveName, Request, Traffic};
+use tutti_circuit::{BatchError, Circuit, Layout, Recipe, Refusal, Shape, SliceId, Split, Witness};
+
+const MAGIC: &[u8] = b"POISON";
+const MARKER_BYTES: usize = MAGIC.len() + 2;
+/// So that a test does not take the machine down, a process that has eaten this much is killed as the kernel would.
+const EATEN_MIB_MAX: usize = 1024;
+const SLOW_WITNESS_TIME: Duration = Duration::from_secs(2);
+
+fn main() -> ExitCode {
+    tutti::main(PoisonedCircuits)
+}
+
+fn suffer(letter: u8) {
+    match letter {
+        b'a' => std::process::abort(),
+        b'p' => panic!("the input is poison"),
+        b'l' => loop {
+            std::hint::spin_loop();
+        },
+        b'd' => loop {
+            std::thread::park(); // As in a deadlock.
+        },
+        b'm' => {
+            (0..EATEN_MIB_MAX).for_each(|_| _ = black_box(vec![1_u8; 1 << 20].leak()));
+            kill_process(getpid(), Signal::KILL).expect("a process may kill itself");
+        }
+        // Slow, but sound.
+        b's' => {
+            let until = thread_time() + SLOW_WITNESS_TIME;
+            while thread_time() < until {}
+        }
+        _ => {}
+    }
+}
+
+fn thread_time() -> Duration {
+    rustix::time::clock_gettime(rustix::time::ClockId::ThreadCPUTime).try_into().expect("it is not negative")
+}
+
+/// The bytes before the marker, and the marker's letter and slice if there is one.
+fn take_marker(bytes: &[u8]) -> (&[u8], Option<(u8, u8)>) {
+    match bytes.split_last_chunk::<MARKER_BYTES>() {
+        Some((rest, [magic @ .., letter, slice])) if magic == MAGIC => (rest, Some((*letter, *slice))),
+        _ => (bytes, None),
+    }
+}
+
+struct Poisoned<F>(Arc<dyn Circuit<F>>);
+
+impl<F: PrimeField> Circuit<F> for Poisoned<F> {
+    fn shape(&self) -> Shape {
+        self.0.shape()
+    }
+
+    fn layout(&self, slice: SliceId) -> Layout<F> {
+        self.0.layout(slice)
+    }
+
+    fn batch_bytes_max(&self) -> usize {
+        self.0.batch_bytes_max() + MARKER_BYTES
+    }
+
+    fn split(&self, batch: &Bytes) -> Result<Split<F>, BatchError> {
+        let (rest, marker) = take_marker(batch);
+        let mut split = self.0.split(&batch.slice_ref(rest))?;
+        if let Some(input) = marker.and_then(|(_, slice)| split.inputs.get_mut(usize::from(slice))) {
+            *input = [input, &batch[rest.len()..]].concat().into();
+        }
+        Ok(split)
+    }
+
+    fn witness(&self, slice: SliceId, input: &[u8]) -> Result<Witness<F>, Refusal> {
+        let (input, marker) = take_marker(input);
+        if let Some((letter, _)) = marker {
+            suffer(letter);
+        }
+        self.0.witness(slice, input)
+    }
+}
+
+struct PoisonedCircuits;
+
+impl Catalog for PoisonedCircuits {
+    fn bn254(&self, recipe: &Recipe) -> Result<Arc<dyn Circuit<ark_bn254::Fr>>> {
+        Ok(Arc::new(Poisoned(Builtin.bn254(recipe)?)))
+    }
+
+    fn bls12_381(&self, recipe: &Recipe) -> Result<Arc<dyn Circuit<ark_bls12_381::Fr>>> {
+        Ok(Arc::new(Poisoned(Builtin.bls12_381(recipe)?)))
+    }
+}
+
+impl Circuits for PoisonedCircuits {
+    fn recipe(&self, request: &Request) -> Result<Recipe> {
+        Builtin.recipe(request)
+    }
+
+    fn generate(&self, curve: CurveName, recipe: &Recipe, state: &Path, traffic: Traffic) -> Result<Bytes> {
+        Builtin.generate(curve, recipe, state, traffic)
+    }
+}

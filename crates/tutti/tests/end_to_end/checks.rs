@@ -1,0 +1,124 @@
+//! Only the coordinator's own check fails a batch, and no trouble with that check does.
+
+use std::time::Duration;
+
+use procfs::process::Stat;
+use rustix::process::Signal;
+use tutti_client::State;
+
+use crate::support::*;
+
+/// Replaces every worker with one that calls each input invalid, under a name that the cluster never had.
+async fn bring_in_false_accusers(cluster: &mut Cluster) {
+    for name in cluster.names("worker") {
+        cluster.end(&name, Signal::KILL).await;
+        cluster.restart(&name, &[format!("--name=invented-{name}"), "--misbehave=refuse".into()]);
+    }
+    cluster.ready().await;
+}
+
+async fn bring_back_sound_workers(cluster: &mut Cluster) {
+    for name in cluster.names("worker") {
+        cluster.end(&name, Signal::KILL).await;
+        cluster.restart(&name, &[]);
+    }
+}
+
+/// Waits until the status has a problem with these words. The batch must not get an outcome meanwhile.
+async fn waits_with_problem(cluster: &Cluster, id: u64, words: &str) {
+    eventually(&format!("the status says `{words}`"), async || {
+        let batch = cluster.client.batch(id).await.unwrap();
+        assert!(matches!(batch.state, State::Accepted | State::Proving), "{batch:?}");
+        cluster.has_problem(words).await
+    })
+    .await;
+}
+
+#[tokio::test]
+async fn refusals_under_many_names_do_not_fail_a_valid_batch() {
+    let mut cluster = Cluster::start(TINY).await;
+    bring_in_false_accusers(&mut cluster).await;
+    let id = cluster.submit(1).await;
+    waits_with_problem(&cluster, id, "quarantine").await;
+    bring_back_sound_workers(&mut cluster).await;
+    cluster.proof(id).await;
+}
+
+#[tokio::test]
+async fn a_check_needs_neither_the_key_store_nor_the_program_on_disk() {
+    let cluster = Cluster::start("--payments 4").await;
+    succeeds(&mut cluster.tutti("generate --seed 1 --flaw signature:3 --out forged"));
+    let program = cluster.dir().join("program");
+    succeeds(std::process::Command::new("cp").arg(env!("CARGO_BIN_EXE_tutti")).arg(&program));
+    cluster.end("coordinator-0", Signal::KILL).await;
+    let coordinator = std::process::Command::new(&program).args(&cluster.argv("coordinator-0")[1..]).spawn();
+    let _coordinator = Running(coordinator.unwrap());
+    cluster.ready().await;
+
+    std::fs::remove_file(&program).unwrap();
+    std::fs::write(&program, "not a program").unwrap();
+    std::fs::rename(cluster.dir().join("keys"), cluster.dir().join("moved")).unwrap();
+    fails_saying(&mut cluster.tutti("submit forged --wait"), "payment 3");
+}
+
+#[tokio::test]
+async fn killing_or_pausing_a_check_does_not_fail_a_valid_batch() {
+    let mut cluster = Cluster::start_poisoned(&format!("{TINY} --coordinator-flag=--check-time=3")).await;
+    bring_in_false_accusers(&mut cluster).await;
+    let id = cluster.submit_poisoned(1, Poison::Slow, 2).await;
+    let coordinator = cluster.pid("coordinator-0");
+    for how in [Signal::KILL, Signal::KILL, Signal::TERM, Signal::TERM, Signal::STOP] {
+        let check = busy_check(coordinator).await;
+        signal(check, how);
+        eventually("the check has ended", async || has_ended(check)).await;
+    }
+    waits_with_problem(&cluster, id, "cannot check").await;
+
+    // A pause of the whole machine, for longer than the limit.
+    let check = busy_check(coordinator).await;
+    [coordinator, check].into_iter().for_each(|pid| signal(pid, Signal::STOP));
+    tokio::time::sleep(Duration::from_secs(4)).await;
+    [check, coordinator].into_iter().for_each(|pid| signal(pid, Signal::CONT));
+    eventually("the check has passed", async || cluster.log("coordinator-0").contains("slice=2 is_valid=true")).await;
+    assert!(!cluster.log("coordinator-0").contains("ran for more than"), "the pause was held against the batch");
+    bring_back_sound_workers(&mut cluster).await;
+    cluster.proof(id).await;
+}
+
+#[tokio::test]
+async fn a_limit_that_even_a_proven_batch_passes_fails_nothing() {
+    let mut cluster = Cluster::start_poisoned(&format!("{TINY} --coordinator-flag=--check-time=1")).await;
+    cluster.proof(cluster.submit_poisoned(1, Poison::Slow, 2).await).await;
+    bring_in_false_accusers(&mut cluster).await;
+    let id = cluster.submit_poisoned(2, Poison::Slow, 2).await;
+    waits_with_problem(&cluster, id, "even on a proven batch").await;
+    bring_back_sound_workers(&mut cluster).await;
+    cluster.proof(id).await;
+    eventually("the check is dropped", async || !cluster.has_problem("cannot check").await).await;
+}
+
+#[tokio::test]
+async fn a_check_dies_with_its_coordinator() {
+    let mut cluster = Cluster::start_poisoned(&format!("{TINY} --coordinator-flag=--check-time=1000")).await;
+    bring_in_false_accusers(&mut cluster).await;
+    cluster.submit_poisoned(1, Poison::Loop, 2).await;
+    let check = busy_check(cluster.pid("coordinator-0")).await;
+    cluster.end("coordinator-0", Signal::KILL).await;
+    eventually("the check has ended", async || has_ended(check)).await;
+}
+
+/// A child of the coordinator that has had a fifth of a second of processor time, which only a poisoned slice takes.
+async fn busy_check(coordinator: u32) -> u32 {
+    let is_busy_check = |stat: &Stat| {
+        let is_busy = stat.utime + stat.stime > procfs::ticks_per_second() / 5;
+        stat.ppid == coordinator as i32 && stat.state != 'Z' && is_busy
+    };
+    let mut found = None;
+    eventually("a check is under way", async || {
+        let processes = procfs::process::all_processes().unwrap().flatten();
+        found = processes.filter_map(|process| process.stat().ok()).find(is_busy_check);
+        found.is_some()
+    })
+    .await;
+    found.unwrap().pid as u32
+}
