@@ -12,6 +12,7 @@ use xshell::{Shell, cmd};
 const USAGE: &str = "\
 usage: cargo xtask test [ARGS]   install what the tests need, then run them all; ARGS go to `cargo test`
        cargo xtask faults [ARGS] the fault harness's long run; ARGS go to harness/run.py
+       cargo xtask emulated      the kernels' tests under qemu, on aarch64 and on an x86-64 with only AVX2
        cargo xtask tools         only install what the tests need
        cargo xtask lint          rustfmt and clippy";
 
@@ -24,6 +25,7 @@ fn main() -> Result<()> {
     match args.split_first().map(|(chore, rest)| (chore.as_str(), rest)) {
         Some(("test", rest)) => test(&sh, rest),
         Some(("faults", rest)) => tools::install(&sh).and_then(|()| faults(&sh, rest)),
+        Some(("emulated", [])) => emulated(&sh),
         Some(("tools", [])) => tools::install(&sh),
         Some(("lint", [])) => lint(&sh),
         _ => bail!("{USAGE}"),
@@ -40,6 +42,22 @@ fn test(sh: &Shell, args: &[String]) -> Result<()> {
     }
     cmd!(sh, "cargo test --release --locked --package tutti-kernels --config {KERNEL_ASSERTIONS}").run()?;
     faults(sh, &["--short".to_owned()])
+}
+
+/// Emulation is slow, so the largest cases are left out.
+fn emulated(sh: &Shell) -> Result<()> {
+    tools::install_emulator(sh)?;
+    let arm = [
+        "--target=aarch64-unknown-linux-gnu",
+        "--config=target.aarch64-unknown-linux-gnu.linker='aarch64-linux-gnu-gcc'",
+        "--config=target.aarch64-unknown-linux-gnu.runner='qemu-aarch64 -L /usr/aarch64-linux-gnu'",
+    ];
+    let haswell = ["--config=target.x86_64-unknown-linux-gnu.runner='qemu-x86_64 -cpu Haswell'"];
+    let tests = ["--lib", "--test=msm", "--test=polynomials", "--", "--skip=full_size", "--skip=wide_windows"];
+    for processor in [&arm[..], &haswell] {
+        cmd!(sh, "cargo test --release --locked --package tutti-kernels {processor...} {tests...}").run()?;
+    }
+    Ok(())
 }
 
 fn faults(sh: &Shell, args: &[String]) -> Result<()> {

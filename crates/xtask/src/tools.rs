@@ -17,6 +17,15 @@ const SYSTEM_TOOLS: [(&[&str], &str); 6] = [
     (&["ip", "-V"], "iproute2"),
 ];
 
+/// The same for running the kernels' tests on other processors.
+const EMULATOR_TOOLS: [(&[&str], &str); 3] = [
+    (&["qemu-aarch64", "--version"], "qemu-user"),
+    (&["aarch64-linux-gnu-gcc", "--version"], "gcc-aarch64-linux-gnu"),
+    (&["test", "-e", "/usr/aarch64-linux-gnu/lib/libc.so"], "libc6-dev-arm64-cross"),
+];
+
+const OUTSIDE_DEBIAN: &str = "could not install the tests' tools; outside Debian, install them by hand";
+
 /// Programs whose packages would start a system service. We take the one program out, and install nothing.
 const UNPACKED_TOOLS: [(&str, &str); 2] = [("etcd", "etcd-server"), ("promtool", "prometheus")];
 
@@ -29,14 +38,20 @@ pub fn install(sh: &Shell) -> Result<()> {
     let path = sh.var_os("PATH").unwrap_or_default();
     sh.set_var("PATH", std::env::join_paths(own_dirs.into_iter().chain(std::env::split_paths(&path)))?);
 
-    debian_packages(sh).context("could not install the tests' tools; outside Debian, install them by hand")?;
+    debian_packages(sh, &SYSTEM_TOOLS, &UNPACKED_TOOLS).context(OUTSIDE_DEBIAN)?;
     python_packages(sh)?;
     npm_projects(sh, &sh.current_dir())?.iter().try_for_each(|project| npm_packages(sh, project))
 }
 
-fn debian_packages(sh: &Shell) -> Result<()> {
-    let missing: Vec<_> = SYSTEM_TOOLS.iter().filter(|(probe, _)| !works(sh, probe)).map(|tool| tool.1).collect();
-    let packed: Vec<_> = UNPACKED_TOOLS.iter().filter(|(program, _)| !works(sh, &[program, "--version"])).collect();
+/// Installs qemu, and what Rust needs to build for aarch64.
+pub fn install_emulator(sh: &Shell) -> Result<()> {
+    debian_packages(sh, &EMULATOR_TOOLS, &[]).context(OUTSIDE_DEBIAN)?;
+    Ok(cmd!(sh, "rustup target add aarch64-unknown-linux-gnu").run()?)
+}
+
+fn debian_packages(sh: &Shell, installed: &[(&[&str], &str)], unpacked: &[(&str, &str)]) -> Result<()> {
+    let missing: Vec<_> = installed.iter().filter(|(probe, _)| !works(sh, probe)).map(|tool| tool.1).collect();
+    let packed: Vec<_> = unpacked.iter().filter(|(program, _)| !works(sh, &[program, "--version"])).collect();
     if missing.is_empty() && packed.is_empty() {
         return Ok(());
     }
