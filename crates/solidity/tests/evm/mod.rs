@@ -77,7 +77,12 @@ impl Chain {
 
     /// Sends a transaction, and returns all the gas that it cost.
     pub fn call(&mut self, contract: Address, call: &impl SolCall) -> Result<u64, Reverted> {
-        match self.transact(TxKind::Call(contract), &call.abi_encode()) {
+        self.send(contract, &call.abi_encode())
+    }
+
+    /// [`Chain::call`], for any bytes.
+    pub fn send(&mut self, contract: Address, data: &[u8]) -> Result<u64, Reverted> {
+        match self.transact(TxKind::Call(contract), data) {
             result if result.is_success() => Ok(result.tx_gas_used()),
             result => {
                 Err(Reverted { gas: result.tx_gas_used(), data: result.into_output().unwrap_or_default().to_vec() })
