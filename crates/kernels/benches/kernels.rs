@@ -9,7 +9,9 @@ use ark_std::rand::rngs::StdRng;
 use ark_std::rand::{Rng, SeedableRng};
 use divan::Bencher;
 use divan::counter::ItemsCount;
-use tutti_kernels::{Backend, Bases, Column, Domain, Formula, Scalar, batch_invert, divide_by_linear, running_product};
+use tutti_kernels::{
+    Backend, Bases, Column, Domain, Formula, Scalar, Secret, batch_invert, divide_by_linear, running_product,
+};
 
 fn main() {
     divan::Divan::default().sample_count(9).sample_size(1).config_with_args().main();
@@ -63,6 +65,23 @@ benchmarks! {
     fn msm_of_1000_values<F>(rows) {
         let (values, mut rng) = (random::<F>(1000, 1), StdRng::seed_from_u64(1));
         msm_of(Vec::from_iter((0..rows).map(|_| values[rng.gen_range(0..values.len())])))
+    }
+
+    // The ceremony's kernels cost far more for each point, so they get a sixty-fourth of the rows.
+    fn decompress_a_64th<F>(rows) {
+        let bytes = Bases::<F::Group>::multiples_of_generator(&random::<F>(rows / 64, 0)).compress();
+        move || drop(Bases::<F::Group>::decompress(&bytes))
+    }
+
+    fn multiply_a_64th<F>(rows) {
+        let mut points = Some(Bases::<F::Group>::multiples_of_generator(&random::<F>(rows / 64, 0)));
+        let secret = Secret::random();
+        move || points = points.take().map(|points| points.times_powers(rows, 1, &secret, &secret))
+    }
+
+    fn point_fft_of_a_64th<F>(rows) {
+        let mut points = Some(Bases::<F::Group>::multiples_of_generator(&random::<F>(rows / 64, 0)));
+        move || points = points.take().map(|points| points.inverse_fft(1))
     }
 
     fn ntt<F>(rows) {

@@ -84,7 +84,7 @@ impl Backend {
         self.pool(threads).install(work)
     }
 
-    /// A pool of `threads` threads that all use this backend. For tests and benchmarks.
+    /// A pool of `threads` threads that all use this backend.
     ///
     /// # Panics
     /// If the backend is not [available](Backend::available).

@@ -5,7 +5,7 @@
 //!
 //! | Modules | |
 //! |---|---|
-//! | `msm`, `domain`, `formula`, `scan`, `reduce`, `column` | the algorithms and their threads |
+//! | `msm`, `domain`, `formula`, `scan`, `reduce`, `column`, `points`, `secret` | the algorithms and their threads |
 //! | `backend` | the choice of a backend |
 //! | `portable`, `ifma` | the backends |
 //! | `interface` | the trait that a backend implements, and the jobs that it is handed |
@@ -27,14 +27,19 @@ mod formula;
 mod ifma;
 mod interface;
 mod msm;
+mod points;
 mod portable;
 mod reduce;
 mod scan;
+mod secret;
 
 pub use backend::{Backend, BackendError, Group, Scalar};
 pub use column::{Column, release_spare_columns};
 pub use domain::Domain;
+pub use element::branchless::Branchless;
 pub use formula::{Expr, Formula};
 pub use msm::{Bases, Msm};
+pub use points::{BadPoint, Flaw};
 pub use reduce::{dot, evaluate_at};
 pub use scan::{batch_invert, divide_by_linear, running_product};
+pub use secret::Secret;

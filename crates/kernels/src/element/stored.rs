@@ -1,8 +1,9 @@
 //! The one form in which points are stored.
 
 use ark_ec::AffineRepr;
+use ark_ec::scalar_mul::glv::GLVConfig;
 use ark_ec::short_weierstrass::{Affine, SWCurveConfig};
-use ark_ff::{AdditiveGroup, MontFp};
+use ark_ff::{AdditiveGroup, MontFp, PrimeField};
 use bytemuck::Pod;
 
 use super::FourWords;
@@ -13,9 +14,12 @@ use super::coordinate::Coordinate;
 ///
 /// A coordinate x is stored as x·2^260 mod p on BN254, and x·2^416 mod p on BLS12-381. Read as arkworks' elements,
 /// the words are the true coordinates times a power of two, the *scale*.
-pub trait Stored: SWCurveConfig<BaseField: Coordinate, ScalarField: FourWords> {
+pub trait Stored: SWCurveConfig<BaseField: Coordinate + PrimeField, ScalarField: FourWords> + GLVConfig {
     /// x and then y. A y of zero marks the point at infinity. Those of a sum may be up to 4p.
     type Point: Pod + Send + Sync + AsRef<[Words<Self>]> + AsMut<[Words<Self>]>;
+
+    /// The size of the curve's parameter z, if the curve has points outside the subgroup.
+    const SUBGROUP_TEST: Option<u64>;
 
     /// One over the scale.
     const UNSCALE: Self::BaseField;
@@ -54,11 +58,13 @@ pub trait Stored: SWCurveConfig<BaseField: Coordinate, ScalarField: FourWords> {
     }
 }
 
-type Words<G> = <<G as ark_ec::CurveConfig>::BaseField as Coordinate>::Words;
+/// A coordinate in memory.
+pub type Words<G> = <<G as ark_ec::CurveConfig>::BaseField as Coordinate>::Words;
 
 impl Stored for ark_bn254::g1::Config {
     type Point = [[u64; 4]; 2];
 
+    const SUBGROUP_TEST: Option<u64> = None;
     const UNSCALE: ark_bn254::Fq =
         MontFp!("12312136615409592312513603231707217237391675025980025810262583815737939742328");
 
@@ -72,6 +78,7 @@ impl Stored for ark_bn254::g1::Config {
 impl Stored for ark_bls12_381::g1::Config {
     type Point = [[u64; 6]; 2];
 
+    const SUBGROUP_TEST: Option<u64> = Some(0xd201_0000_0001_0000);
     const UNSCALE: ark_bls12_381::Fq = MontFp!(
         "4002226336656582029087256104932590323395596554049799347740589821185271874195946455303686366462020333114954887637676"
     );

@@ -9,6 +9,7 @@ mod field;
 mod formula;
 mod modulus;
 mod ntt;
+mod points;
 mod scalars;
 mod scan;
 mod transpose;
@@ -18,6 +19,7 @@ use ark_ff::BigInt;
 
 use crate::interface::batch::{Addition, Batch};
 use crate::interface::digits::{Block, Window};
+use crate::interface::points::PointJob;
 use crate::interface::program::{Machine, Program};
 use crate::interface::transform::{Passes, Transform};
 use crate::interface::{Kernels, Recurrence};
@@ -43,6 +45,10 @@ macro_rules! kernels {
 
             fn scratch_lines(&self) -> usize {
                 affine::scratch_lines($limbs)
+            }
+
+            fn map_points(&self, job: PointJob<$curve::g1::Config>) {
+                points::run::<_, $limbs, $words>(job);
             }
 
             fn recode(&self, scalars: &[$curve::Fr], bias: BigInt<4>, block: &mut Block) {

@@ -4,14 +4,17 @@
 //! it do one job on one thread. Neither side imports the other.
 
 pub(crate) mod batch;
+mod curve;
 pub(crate) mod digits;
 pub(crate) mod input;
+pub(crate) mod points;
 pub(crate) mod program;
 pub(crate) mod transform;
 
 use ark_ff::BigInt;
 use batch::{Addition, Batch};
 use digits::{Block, Window};
+use points::PointJob;
 use program::{Machine, Program};
 use transform::{Passes, Transform};
 
@@ -30,6 +33,9 @@ pub trait Kernels<G: Stored>: Sync {
 
     /// How many cache lines of scratch [`Kernels::add_points`] needs.
     fn scratch_lines(&self) -> usize;
+
+    /// Does the same to each of at most [`points::JOB_POINTS_MAX`] points.
+    fn map_points(&self, job: PointJob<G>);
 
     /// Writes each scalar's representative nearest zero, plus `bias`, to a block. Zeros fill the last run.
     fn recode(&self, scalars: &[G::ScalarField], bias: BigInt<4>, block: &mut Block);

@@ -51,6 +51,20 @@ impl<G: Group> Bases<G> {
         parts.try_for_each(|part| writer.write_all(bytemuck::cast_slice(&multiplier.times(part))))
     }
 
+    /// So many points at infinity.
+    pub(crate) fn zeroed(len: usize) -> Self {
+        Self { points: Points::Own(Buffer::zeroed(len)) }
+    }
+
+    pub(crate) fn points_mut(&mut self) -> &mut [G::Point] {
+        match &mut self.points {
+            Points::Own(points) => points,
+            Points::Pooled(memory, len) => {
+                bytemuck::cast_slice_mut(&mut memory.bytes_mut()[..*len * Self::POINT_BYTES])
+            }
+        }
+    }
+
     /// Copies these points.
     pub fn from_points(points: &[Affine<G>]) -> Self {
         let mut stored = Buffer::zeroed(points.len());

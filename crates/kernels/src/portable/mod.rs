@@ -5,6 +5,7 @@ pub(crate) mod affine;
 pub(crate) mod digits;
 mod formula;
 mod ntt;
+pub(crate) mod points;
 pub(crate) mod scan;
 
 use ark_ff::BigInt;
@@ -12,6 +13,7 @@ use ark_ff::BigInt;
 use crate::element::stored::Stored;
 use crate::interface::batch::{Addition, Batch};
 use crate::interface::digits::{Block, Window};
+use crate::interface::points::PointJob;
 use crate::interface::program::{Machine, Program};
 use crate::interface::transform::{Passes, Transform};
 use crate::interface::{Kernels, Recurrence};
@@ -25,6 +27,10 @@ impl<G: Stored> Kernels<G> for Portable {
 
     fn scratch_lines(&self) -> usize {
         0
+    }
+
+    fn map_points(&self, job: PointJob<G>) {
+        points::run(job);
     }
 
     fn recode(&self, scalars: &[G::ScalarField], bias: BigInt<4>, block: &mut Block) {

@@ -1,0 +1,75 @@
+//! Work that is the same for each of many points, and the arithmetic that a backend lends to it.
+//!
+//! The algorithms are written once, in [`curve`](super::curve), on [`Coordinates`]: a few elements of the base field
+//! side by side. A backend implements that trait, and calls [`PointJob::run`] with its instructions enabled.
+
+use super::curve;
+use crate::element::halves::Halves;
+use crate::element::stored::{Stored, Words};
+
+/// The most points that a backend is given at once. Their scratch then fits the L2 cache.
+pub(crate) const JOB_POINTS_MAX: usize = 2048;
+
+/// What to do to each point. All results have coordinates below p.
+pub enum PointJob<'a, G: Stored> {
+    /// Multiplies both coordinates by a factor.
+    Scale(&'a mut [G::Point], G::BaseField),
+    /// Sets y to either root of `x³ + b`, or to zero if there is none.
+    Solve(&'a mut [G::Point]),
+    /// Sets y to zero if the point, which is on the curve, is outside the subgroup.
+    CheckSubgroup(&'a mut [G::Point]),
+    /// Multiplies each point by its scalar, with the same steps and memory accesses for every scalar. It sets y to zero
+    /// if the formulas do not cover the case: for infinity, and for a negligible share of the scalars.
+    Multiply(&'a mut [G::Point], &'a [Halves]),
+}
+
+impl<G: Stored> PointJob<'_, G> {
+    /// Does the job. All of it is inlined, so that it takes on the caller's instruction set.
+    #[inline(always)]
+    pub(crate) fn run<C: Coordinates<G>>(self) {
+        match self {
+            PointJob::Scale(points, factor) => curve::scale::<G, C>(points, factor),
+            PointJob::Solve(points) => curve::solve::<G, C>(points),
+            PointJob::CheckSubgroup(points) => curve::check_subgroup::<G, C>(points),
+            PointJob::Multiply(points, scalars) => curve::multiply::<G, C>(points, scalars),
+        }
+    }
+}
+
+/// One element of the base field in each of up to eight lanes. No method may branch on a value or on `lanes`.
+///
+/// Values are lazy: each is some integer from 0 to 8p that stands for its residue. A product of a and b must come out
+/// below `p + a·b / 80p`. A backend that always reduces meets that too.
+pub(crate) trait Coordinates<G: Stored>: Copy {
+    /// A value made ready for multiplying.
+    type Factor: Copy;
+
+    /// How many lanes there are.
+    const LANES: usize;
+
+    /// Loads stored coordinates, each below 4p. Words past [`Coordinates::LANES`] are ignored.
+    fn load(words: &[Words<G>; 8]) -> Self;
+
+    /// The stored form of a value that is below 2p, brought below p.
+    fn store(self) -> [Words<G>; 8];
+
+    fn plus(self, other: Self) -> Self;
+
+    /// `self + K·p - other`, where `other` is at most `K·p`.
+    fn minus<const K: u64>(self, other: Self) -> Self;
+
+    fn factor(self) -> Self::Factor;
+
+    fn product(a: Self::Factor, b: Self::Factor) -> Self;
+
+    fn square(a: Self::Factor) -> Self;
+
+    /// `a·b + c·d`, with one reduction: below `p + (a·b + c·d) / 80p`.
+    fn sum_of_products(a: Self::Factor, b: Self::Factor, c: Self::Factor, d: Self::Factor) -> Self;
+
+    /// `self`, with each lane whose bit is set in `lanes` taken from `other`.
+    fn blend(self, lanes: u8, other: Self) -> Self;
+
+    /// A bit for each lane that is zero modulo p. The value must be below 2p.
+    fn zeros(self) -> u8;
+}
