@@ -22,7 +22,7 @@ impl Keys {
     pub fn new(circuit: Arc<dyn Circuit<Fr>>) -> Self {
         let secrets = Secrets::from_seed(b"benchmark");
         let prover = Prover::new(circuit.clone(), MEMORY_BYTES_MAX, 1);
-        prover.warm(0);
+        prover.expect(&[0]);
         let coordinator = Arc::new(CoordinatorKey::generate(&secrets, &*circuit));
         Keys { coordinator, slice: SliceKey::generate(&secrets, &circuit.shape(), 0), prover }
     }

@@ -6,7 +6,7 @@ use ark_ff::PrimeField;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use crate::{Layout, Shape, SliceId, Variable};
+use crate::{Footprint, Layout, Shape, SliceId, Variable};
 
 /// The exit code of a process that gives up through no fault of the batch: `EX_TEMPFAIL` of sysexits.h.
 pub const MACHINE_TROUBLE_EXIT_CODE: i32 = 75;
@@ -18,6 +18,11 @@ pub trait Circuit<F: PrimeField>: Send + Sync {
 
     /// The gates and copies of an active slice. Alike slices should share one template.
     fn layout(&self, slice: SliceId) -> Layout<F>;
+
+    /// Bounds on what one slice takes in memory, known without loading any layout. A worker plans its memory by them.
+    fn footprint(&self) -> Footprint {
+        Footprint::typical(&self.shape())
+    }
 
     /// No batch for this circuit is longer.
     fn batch_bytes_max(&self) -> usize;

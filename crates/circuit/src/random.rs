@@ -17,8 +17,8 @@ use serde::{Deserialize, Serialize};
 use crate::batch::{self, Header, WORD_BYTES};
 use crate::chain::chain_copies;
 use crate::{
-    BatchError, Circuit, Gate, Layout, Refusal, Row, Shape, ShapeError, SliceId, Split, Template, UNUSED, Variable,
-    Witness, connect,
+    BatchError, Circuit, Footprint, Gate, Layout, Refusal, Row, Shape, ShapeError, SliceId, Split, Template, UNUSED,
+    Variable, Witness, connect,
 };
 
 /// How many distinct gates the rows draw from.
@@ -137,6 +137,10 @@ impl<F: PrimeField> Circuit<F> for Random<F> {
             connect(&vec![template; self.shape.active as usize], &copies)
         };
         self.layouts.get_or_init(lay_out)[slice as usize].clone()
+    }
+
+    fn footprint(&self) -> Footprint {
+        Footprint { gates: GATES + 1, ..Footprint::typical(&self.shape) }
     }
 
     fn batch_bytes_max(&self) -> usize {

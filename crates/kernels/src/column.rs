@@ -18,8 +18,16 @@ use crate::interface::ROWS_PER_TASK;
 /// Shorter columns are left to the allocator. So are those whose length is no power of two, and may never recur.
 const POOLED_ROWS_MIN: usize = 1 << 12;
 
-/// The memory of freed columns, by their length.
-static SPARES: Mutex<BTreeMap<usize, Vec<Buffer<Line>>>> = Mutex::new(BTreeMap::new());
+/// By the columns' length.
+static POOLS: Mutex<BTreeMap<usize, Pool>> = Mutex::new(BTreeMap::new());
+
+/// The memory of the columns of one length.
+#[derive(Default)]
+struct Pool {
+    /// The memory of freed columns.
+    spares: Vec<Buffer<Line>>,
+    in_use: usize,
+}
 
 /// A vector of scalars of fixed length. It derefs to a slice, which is what every kernel reads.
 pub struct Column<F: Scalar> {
@@ -48,15 +56,33 @@ impl<F: Scalar> Column<F> {
         column
     }
 
-    /// Makes sure that `count` more columns of `len` rows, a power of two, can be made without a page fault.
-    pub fn warm(len: usize, count: usize) {
-        drop((0..count).map(|_| Self::zeros(len)).collect::<Vec<_>>());
+    /// Grows the pool until it has memory for `count` columns of `len` rows, in use or spare, and touches every page.
+    pub fn reserve(len: usize, count: usize) {
+        let is_short = || pools().get(&len).map_or(0, |pool| pool.in_use + pool.spares.len()) < count;
+        while is_pooled(len) && is_short() {
+            let mut lines = Buffer::zeroed(len / 2);
+            lines.par_chunks_mut(ROWS_PER_TASK).for_each(bytemuck::fill_zeroes);
+            pools().entry(len).or_default().spares.push(lines);
+        }
+    }
+
+    /// Gives spare memory back to the system, until the pool has at most `count` columns of `len` rows or no spare.
+    pub fn trim(len: usize, count: usize) {
+        if let Some(pool) = pools().get_mut(&len) {
+            pool.spares.truncate(count.saturating_sub(pool.in_use));
+        }
     }
 
     /// A column that holds whatever its memory last held, for a kernel that overwrites all of it.
     pub(crate) fn stale(len: usize) -> Self {
         const { assert!(2 * size_of::<F>() == size_of::<Line>()) };
-        let spare = spares().get_mut(&len).and_then(Vec::pop);
+        let mut spare = None;
+        if is_pooled(len) {
+            let mut pools = pools();
+            let pool = pools.entry(len).or_default();
+            pool.in_use += 1;
+            spare = pool.spares.pop();
+        }
         Self { lines: spare.unwrap_or_else(|| Buffer::zeroed(len.div_ceil(2))), len, field: PhantomData }
     }
 
@@ -72,17 +98,24 @@ impl<F: Scalar> Column<F> {
 
 /// Gives the memory of all freed columns back to the system.
 pub fn release_spare_columns() {
-    spares().clear();
+    pools().values_mut().for_each(|pool| pool.spares.clear());
 }
 
-fn spares() -> MutexGuard<'static, BTreeMap<usize, Vec<Buffer<Line>>>> {
-    SPARES.lock().unwrap_or_else(PoisonError::into_inner)
+fn is_pooled(len: usize) -> bool {
+    len >= POOLED_ROWS_MIN && len.is_power_of_two()
+}
+
+fn pools() -> MutexGuard<'static, BTreeMap<usize, Pool>> {
+    POOLS.lock().unwrap_or_else(PoisonError::into_inner)
 }
 
 impl<F: Scalar> Drop for Column<F> {
     fn drop(&mut self) {
-        if self.len >= POOLED_ROWS_MIN && self.len.is_power_of_two() {
-            spares().entry(self.len).or_default().push(mem::replace(&mut self.lines, Buffer::zeroed(0)));
+        if is_pooled(self.len) {
+            let mut pools = pools();
+            let pool = pools.entry(self.len).or_default();
+            pool.in_use -= 1;
+            pool.spares.push(mem::replace(&mut self.lines, Buffer::zeroed(0)));
         }
     }
 }

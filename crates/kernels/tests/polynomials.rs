@@ -216,7 +216,7 @@ fn division_and_evaluation_agree<F: Scalar>(rng: &mut StdRng) {
 }
 
 fn a_reused_column_holds_nothing_old<F: Scalar>(rng: &mut StdRng) {
-    Column::<F>::warm(1 << 15, 1);
+    Column::<F>::reserve(1 << 15, 1);
     drop(Column::from_slice(&mixed::<F>(rng, 1 << 15)));
     assert!(Column::<F>::zeros(1 << 15).iter().all(F::is_zero));
 }

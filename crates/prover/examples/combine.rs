@@ -26,7 +26,7 @@ fn measure<C: Curve>(slices: u32) {
     let key = Arc::new(CoordinatorKey::generate(&secrets, &*circuit));
     let generate = |slice| SliceKey::generate(&secrets, &key.shape(), slice);
     let slice_keys: Vec<_> = (0..slices).into_par_iter().map(generate).collect();
-    let prover = Prover::<C>::new(circuit.clone(), usize::MAX, slices as usize);
+    let prover = Prover::<C>::new(circuit.clone(), usize::MAX, 1);
 
     for batch_id in 1..=3 {
         let split = circuit.split(&circuit.generate(batch_id)).unwrap();

@@ -16,7 +16,7 @@ pub(crate) struct Tables<F> {
     /// Whether no gate has a fifth power.
     pub plain: bool,
     /// Each selector's value in each gate, and last in the gate of the empty rows.
-    pub palette: [Vec<F>; 7],
+    pub selector_table: [Vec<F>; 7],
     /// Each row's gate.
     pub gates: Vec<u32>,
     /// Each cell's variable, by column.
@@ -52,7 +52,9 @@ impl<F: Scalar> Tables<F> {
         Tables {
             rows_log2,
             plain: template.is_plain(),
-            palette: array::from_fn(|k| template.gates.iter().map(|g| g.selectors()[k]).chain([F::ZERO]).collect()),
+            selector_table: array::from_fn(|k| {
+                template.gates.iter().map(|g| g.selectors()[k]).chain([F::ZERO]).collect()
+            }),
             gates: padded(template.rows.iter().map(|row| row.gate).collect(), template.gates.len() as u32),
             variables: array::from_fn(|s| padded(template.rows.iter().map(|row| row.wires[s]).collect(), UNUSED)),
             successors: template.successors(rows_log2),
@@ -68,7 +70,7 @@ impl<F: Scalar> Tables<F> {
 
     /// The seven selectors.
     pub fn selectors<'a>(&'a self, rows: &'a Formula<'a, F>) -> [Expr<'a, F>; 7] {
-        self.palette.each_ref().map(|values| rows.lookup(values, &self.gates))
+        self.selector_table.each_ref().map(|values| rows.lookup(values, &self.gates))
     }
 
     /// The template's own permutation column, before any [`Relabelling`].
@@ -91,13 +93,13 @@ impl<F: Scalar> Tables<F> {
     /// The template's selectors and permutation columns at the point whose Lagrange polynomials are `lagranges`.
     pub fn evaluate(&self, lagranges: &[F]) -> ([F; 7], [F; 3]) {
         // A selector is the same on all the rows of a gate, so one addition a row serves all seven.
-        let gates = self.palette[0].len();
+        let gates = self.selector_table[0].len();
         let task_rows = (self.rows() / rayon::current_num_threads()).max(16 * gates);
         let tasks = self.gates.par_chunks(task_rows).zip(lagranges.par_chunks(task_rows));
         let selectors = tasks.map(|(of_rows, lagranges)| {
             let mut of_gates = Zeroizing::new(vec![F::ZERO; gates]);
             of_rows.iter().zip(lagranges).for_each(|(&gate, weight)| of_gates[gate as usize] += weight);
-            self.palette.each_ref().map(|values| dot(values, &of_gates))
+            self.selector_table.each_ref().map(|values| dot(values, &of_gates))
         });
         let selectors = selectors.reduce(|| [F::ZERO; 7], |a, b| array::from_fn(|k| a[k] + b[k]));
         let rows = Formula::new(self.rows());

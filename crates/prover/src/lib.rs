@@ -4,25 +4,28 @@
 //! [`Combiner`] for each batch. [`prove()`] plays both parts in one process, and is the cluster's plain twin.
 //!
 //! Invariants:
-//! - A piece's bytes depend only on the key, the slice's input and the challenges: not on the order of the calls,
-//!   interruptions, threads, the kernels' backend or the memory budget.
-//! - No piece needs another piece's MSM.
+//! - A [`Task`]'s reply depends only on the key, the slice's input and the challenges: not on the order of the tasks,
+//!   threads, the kernels' backend or the memory budget.
+//! - No task needs another task's MSM.
 //! - Replies and challenges may be any bytes. A proof leaves the combiner only after the verifier has accepted it.
 //!
-//! This crate knows nothing of networks, clocks or who computes what.
+//! This crate knows nothing of networks or who computes what, and only [`bench`] reads a clock.
 
+pub mod bench;
+mod challenges;
 mod combine;
 mod fixed;
 mod identity;
 mod keys;
 mod prove;
 mod slice;
-mod told;
+mod tasks;
 
 pub use combine::Combiner;
 pub use keys::{CoordinatorKey, KeyError, Secrets, SliceKey};
 pub use prove::{ProveError, Proven, prove};
-pub use slice::{ComputeError, Prover, SliceRun, THREAD_BYTES_MAX};
+pub use slice::{ComputeError, Prover, SliceRun, StartError};
+pub use tasks::Task;
 pub use tutti_verifier::{Bls12_381, Bn254};
 
 /// A curve of the spec that the kernels can work on.

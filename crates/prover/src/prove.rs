@@ -7,7 +7,7 @@ use bytes::Bytes;
 use tutti_circuit::{BatchError, Circuit, Refusal, SliceId};
 use tutti_work::{Round, SliceReplies, Verdict};
 
-use crate::{Combiner, ComputeError, CoordinatorKey, Curve, Prover, SliceKey};
+use crate::{Combiner, ComputeError, CoordinatorKey, Curve, Prover, SliceKey, StartError};
 
 /// A batch's public inputs, and the proof of them.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -26,12 +26,23 @@ pub enum ProveError {
     Batch(#[from] BatchError),
     #[error("slice {slice} has no witness: {refusal}")]
     Refused { slice: SliceId, refusal: Refusal },
+    #[error("slice {slice}'s layout cannot be loaded: {reason}")]
+    Layout { slice: SliceId, reason: String },
     #[error(transparent)]
     Compute(#[from] ComputeError),
     #[error("the slices disagree about a value that is copied between them; check the batch to find it")]
     BrokenCopy,
     #[error("the proof does not verify ({0:?}); check the batch's public inputs, and that the keys are this circuit's")]
     Unverified(Verdict),
+}
+
+impl ProveError {
+    pub(crate) fn at(slice: SliceId, error: StartError) -> Self {
+        match error {
+            StartError::Refused(refusal) => ProveError::Refused { slice, refusal },
+            StartError::Layout(reason) => ProveError::Layout { slice, reason },
+        }
+    }
 }
 
 /// Proves a batch, with the same bytes as a cluster would. It holds every slice in memory at once.
@@ -45,10 +56,8 @@ pub fn prove<C: Curve>(
     batch: &Bytes,
 ) -> Result<Proven<C::Scalar>, ProveError> {
     let split = circuit.split(batch)?;
-    let prover = Prover::<C>::new(circuit, usize::MAX, split.inputs.len());
-    let start = |(slice, input): (_, &Bytes)| {
-        prover.start(slice, input).map_err(|refusal| ProveError::Refused { slice, refusal })
-    };
+    let prover = Prover::<C>::new(circuit, usize::MAX, 1);
+    let start = |(slice, input): (_, &Bytes)| prover.start(slice, input).map_err(|error| ProveError::at(slice, error));
     let mut runs = (0..).zip(&split.inputs).map(start).collect::<Result<Vec<_>, _>>()?;
 
     let pieces = key.pieces();

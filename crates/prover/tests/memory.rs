@@ -1,65 +1,123 @@
 //! A prover keeps to its budget. This is a program of its own, since it measures the whole process.
 #![cfg(target_os = "linux")]
 
-use std::ops::ControlFlow;
 use std::sync::Arc;
 
 use ark_bn254::Fr;
 use bytes::Bytes;
-use tutti_circuit::Circuit;
 use tutti_circuit::random::{Params, Random};
+use tutti_circuit::{BatchError, Circuit, Footprint, Layout, Refusal, Shape, SliceId, Split, Witness};
 use tutti_kernels::Backend;
-use tutti_prover::{Bn254, Prover, SliceKey};
-use tutti_work::Piece;
+use tutti_prover::{Bn254, Prover, SliceKey, Task};
 
-/// The budget in MiB, and the runs, for the test that this program starts in a process of its own.
+/// Tells this program to check one case, in a process of its own.
 const CASE: &str = "TUTTI_MEMORY_CASE";
 
+#[derive(Clone, Copy, Debug)]
+struct Case {
+    budget_mib: usize,
+    expected: u32,
+    threads: usize,
+    own_templates: bool,
+    runs_max: usize,
+}
+
+const fn case(budget_mib: usize, expected: u32, threads: usize, own_templates: bool, runs_max: usize) -> Case {
+    Case { budget_mib, expected, threads, own_templates, runs_max }
+}
+
+/// The least for one run and for two, then budgets whose caches must give way.
+const CASES: [Case; 7] = [
+    case(40, 1, 1, false, 1),
+    case(58, 2, 1, false, 2),
+    case(58, 1, 1, false, 2),
+    case(90, 1, 1, false, 3),
+    case(160, 2, 1, false, 7),
+    case(160, 2, 2, false, 6),
+    case(160, 2, 1, true, 6),
+];
+
 #[test]
-fn runs_that_interrupt_each_other_keep_to_the_budget() {
-    if let Ok(case) = std::env::var(CASE) {
-        let (mib, runs) = case.split_once(' ').unwrap();
-        return Backend::current().run(1, || check(mib.parse().unwrap(), runs.parse().unwrap()));
+fn more_runs_than_expected_keep_to_the_budget() {
+    if let Ok(index) = std::env::var(CASE) {
+        return Backend::current().run(1, || check(CASES[index.parse::<usize>().unwrap()]));
     }
-    // The least for one run and for two, then each just enough to be fast, then two with everything cached.
-    for case in ["40 1", "58 2", "62 1", "82 2", "120 2"] {
-        let output = std::process::Command::new(std::env::current_exe().unwrap()).env(CASE, case).output().unwrap();
-        assert!(output.status.success(), "{case}: {}", String::from_utf8_lossy(&output.stdout));
+    for (index, case) in CASES.iter().enumerate() {
+        let mut program = std::process::Command::new(std::env::current_exe().unwrap());
+        let output = program.env(CASE, index.to_string()).output().unwrap();
+        assert!(output.status.success(), "{case:?}: {}", String::from_utf8_lossy(&output.stdout));
     }
 }
 
-fn check(budget_mib: usize, runs: usize) {
+/// Runs a batch of the expected slices, and then one of as many slices as fit, task by task.
+fn check(case: Case) {
     let before_kib = status_kib("RssAnon");
-    let circuit = Arc::new(Random::<Fr>::new(Params { rows_log2: 16, slices: 2, plain: false }).unwrap());
-    let (shape, inputs) = (circuit.shape(), circuit.split(&circuit.generate(1)).unwrap().inputs);
-    let prover = Prover::<Bn254>::new(circuit, budget_mib << 20, runs);
-    assert_eq!(prover.runs_max(), runs);
-    prover.warm(0);
+    let params = Params { rows_log2: 16, slices: 8, plain: false };
+    let random = Random::<Fr>::new(params).unwrap();
+    let inputs = random.split(&random.generate(1)).unwrap().inputs;
+    let circuit: Arc<dyn Circuit<Fr>> = if case.own_templates { Arc::new(Unshared(random)) } else { Arc::new(random) };
+    let shape = circuit.shape();
+    let prover = Prover::<Bn254>::new(circuit, case.budget_mib << 20, case.threads);
+    assert_eq!(prover.runs_max(), case.runs_max);
+    prover.expect(&Vec::from_iter(0..case.expected));
     // No answer is checked here, so any points and challenges will do.
     let mut points = blake3::Hasher::new().finalize_xof();
-    let keys: Vec<_> = (0..runs).map(|_| SliceKey::read(&shape, &mut points).unwrap()).collect();
-    let told = [2, 3, 1, 14].map(|words| Bytes::from(vec![7; 32 * words]));
+    let challenges = [2, 3, 1, 14].map(|words| Bytes::from(vec![7; 32 * words]));
+    let pools =
+        Vec::from_iter((0..case.threads).map(|_| rayon::ThreadPoolBuilder::new().num_threads(1).build().unwrap()));
 
-    let mut live = Vec::new();
-    for (slice, key) in keys.iter().enumerate() {
-        live.push((prover.start(slice as u32, &inputs[slice]).unwrap(), key));
-        // Each piece is stopped midway through its own work, and left so while the next one runs.
-        for (piece, msms) in
-            [(Piece::H3, 1.0), (Piece::B, 0.2), (Piece::H3, 1.9), (Piece::H0, 1.2), (Piece::Opening, 9.0)]
-        {
-            for (run, key) in live.iter_mut().rev() {
-                let mut left = msms;
-                let mut pace = |cost| {
-                    left -= cost;
-                    if left > 0.0 { ControlFlow::Continue(()) } else { ControlFlow::Break(()) }
-                };
-                run.compute(piece, Some(key), &told, &mut pace).unwrap();
-            }
+    for slices in [case.expected, case.runs_max as u32] {
+        let start = |slice: u32| {
+            let run = prover.start(slice, &inputs[slice as usize]).unwrap();
+            (run, SliceKey::read(&shape, &mut points).unwrap())
+        };
+        let mut runs: Vec<_> = (0..slices).map(start).collect();
+        let runs_per_pool = runs.len().div_ceil(pools.len());
+        for task in [Task::C, Task::Product, Task::QuotientHigh, Task::QuotientLow, Task::Opening] {
+            std::thread::scope(|scope| {
+                for (pool, runs) in pools.iter().zip(runs.chunks_mut(runs_per_pool)) {
+                    let work =
+                        || runs.iter_mut().for_each(|(run, key)| drop(run.run(task, Some(key), &challenges).unwrap()));
+                    scope.spawn(|| pool.install(work));
+                }
+            });
         }
     }
     let peak_kib = status_kib("VmHWM") - status_kib("RssFile") - before_kib;
     println!("{peak_kib} KiB at the peak");
-    assert!(peak_kib <= budget_mib << 10);
+    // `Unshared` holds one more template, to copy from.
+    let excused_kib = if case.own_templates { shape.rows() * 16 / 1024 } else { 0 };
+    assert!(peak_kib - excused_kib <= case.budget_mib << 10);
+}
+
+/// A circuit that gives each slice a copy of the template.
+struct Unshared(Random<Fr>);
+
+impl Circuit<Fr> for Unshared {
+    fn shape(&self) -> Shape {
+        self.0.shape()
+    }
+
+    fn layout(&self, slice: SliceId) -> Layout<Fr> {
+        let Layout { template, links } = self.0.layout(slice);
+        Layout { template: Arc::new((*template).clone()), links }
+    }
+
+    fn footprint(&self) -> Footprint {
+        Footprint { own_templates: true, ..self.0.footprint() }
+    }
+
+    fn batch_bytes_max(&self) -> usize {
+        self.0.batch_bytes_max()
+    }
+
+    fn split(&self, batch: &Bytes) -> Result<Split<Fr>, BatchError> {
+        self.0.split(batch)
+    }
+
+    fn witness(&self, slice: SliceId, input: &[u8]) -> Result<Witness<Fr>, Refusal> {
+        self.0.witness(slice, input)
+    }
 }
 
 fn status_kib(field: &str) -> usize {

@@ -7,7 +7,7 @@ use std::sync::Arc;
 
 use anyhow::{Context, Result};
 use bytes::Bytes;
-use tutti_circuit::{Recipe, Shape};
+use tutti_circuit::{Footprint, Recipe, Shape};
 use tutti_keys::{INSECURE_WARNING, KeySet, KeyStore, Secrecy};
 use tutti_prover::{Bls12_381, Bn254, Prover};
 
@@ -99,8 +99,12 @@ impl Keys {
     }
 
     /// The least memory in which a worker holds `runs` slices at once, and the most that makes it any faster.
-    pub fn worker_mib(&self, runs: usize) -> RangeInclusive<usize> {
-        worker_mib(self.curve(), &self.shape(), runs)
+    pub fn worker_mib(&self, runs: usize, threads: usize) -> Result<RangeInclusive<usize>> {
+        let footprint = match self.curve() {
+            CurveName::Bn254 => self.circuits.bn254(self.recipe())?.footprint(),
+            CurveName::Bls12_381 => self.circuits.bls12_381(self.recipe())?.footprint(),
+        };
+        Ok(worker_mib(self.curve(), &self.shape(), footprint, runs, threads))
     }
 
     pub fn generate(&self, state: &Path, traffic: Traffic) -> Result<Bytes> {
@@ -125,10 +129,16 @@ impl fmt::Display for Keys {
 }
 
 /// [`Keys::worker_mib`], before there are keys.
-pub fn worker_mib(curve: CurveName, shape: &Shape, runs: usize) -> RangeInclusive<usize> {
+pub fn worker_mib(
+    curve: CurveName,
+    shape: &Shape,
+    footprint: Footprint,
+    runs: usize,
+    threads: usize,
+) -> RangeInclusive<usize> {
     let bytes = match curve {
-        CurveName::Bn254 => Prover::<Bn254>::memory_bytes_useful(shape, runs),
-        CurveName::Bls12_381 => Prover::<Bls12_381>::memory_bytes_useful(shape, runs),
+        CurveName::Bn254 => Prover::<Bn254>::memory_bytes_useful(shape, footprint, runs, threads),
+        CurveName::Bls12_381 => Prover::<Bls12_381>::memory_bytes_useful(shape, footprint, runs, threads),
     };
     let mib = |bytes: &usize| bytes.div_ceil(1 << 20) + tutti_worker::PROCESS_MIB;
     mib(bytes.start())..=mib(bytes.end())

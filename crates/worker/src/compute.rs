@@ -8,8 +8,8 @@ use std::time::{Duration, Instant};
 
 use tracing::{debug, error, warn};
 use tutti_keys::{Cache, NamedCurve};
-use tutti_prover::{Prover, SliceKey, SliceRun};
-use tutti_scheduler::{Chore, Finish, RunId, Task, Usage};
+use tutti_prover::{Prover, SliceKey, SliceRun, StartError};
+use tutti_scheduler::{Agenda, Chore, Finish, RunId, Task, Usage};
 use tutti_work::SliceId;
 
 use crate::desk::Desk;
@@ -55,15 +55,19 @@ impl<C: NamedCurve> Compute<C> {
         match self.cache.load(slice) {
             Ok(key) => {
                 self.keys.insert(slice, key);
-                if self.desk.update(|agenda, _| agenda.is_own(slice)) {
-                    self.prover.warm(slice);
-                }
+                self.expect_own_slices();
             }
             Err(error) => {
                 warn!(slice, "fetching a key again: {error}");
                 self.desk.update(|agenda, reports| agenda.key_lost(slice, reports));
             }
         }
+    }
+
+    fn expect_own_slices(&self) {
+        let own = |agenda: &Agenda| self.keys.keys().copied().filter(|&slice| agenda.is_own(slice)).collect();
+        let slices: Vec<_> = self.desk.update(|agenda, _| own(agenda));
+        self.prover.expect(&slices);
     }
 
     fn compute(&mut self, Task { run: id, piece, input, challenges }: &Task) -> Finish {
@@ -75,7 +79,12 @@ impl<C: NamedCurve> Compute<C> {
             // A circuit may be a rollup's own code. A panic in it must fail the batch, not each worker in turn.
             Entry::Vacant(place) => match catch_unwind(AssertUnwindSafe(|| self.prover.start(id.slice, input))) {
                 Ok(Ok(run)) => place.insert(run),
-                Ok(Err(refusal)) => return Finish::Refused(refusal.to_string()),
+                Ok(Err(StartError::Refused(refusal))) => return Finish::Refused(refusal.to_string()),
+                Ok(Err(error @ StartError::Layout(_))) => {
+                    error!(job = id.job.0, slice = id.slice, %error, "cannot start a slice");
+                    std::thread::sleep(FAILURE_PAUSE);
+                    return Finish::Failed;
+                }
                 Err(_) => return Finish::Refused("the circuit's code panicked on this input".into()),
             },
         };

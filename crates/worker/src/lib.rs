@@ -90,15 +90,21 @@ fn start<C: NamedCurve>(
     let circuit = compute_pool.install(|| keys.checked_circuit::<C>(catalog))?;
     let batch_bytes_max = circuit.batch_bytes_max();
     let shape = circuit.shape();
-    let needed_mib = Prover::<C>::memory_bytes_useful(&shape, 1).start().div_ceil(1 << 20) + PROCESS_MIB;
+    let threads = compute_pool.current_num_threads();
+    let footprint = circuit.footprint();
+    let needed_mib =
+        Prover::<C>::memory_bytes_useful(&shape, footprint, 1, threads).start().div_ceil(1 << 20) + PROCESS_MIB;
     anyhow::ensure!(options.memory >= needed_mib, "a slice of this circuit needs --memory {needed_mib} or more");
     let budget_bytes = (options.memory - PROCESS_MIB).saturating_mul(1 << 20);
     // Outside a pool this would start rayon's global one: a thread for each core, in each of a host's workers.
-    let prover = compute_pool.install(|| Prover::<C>::new(circuit, budget_bytes, options.slices_in_memory.get()));
-    // Nearly all slices are alike, and the first and last are the likeliest not to be.
-    compute_pool.install(|| prover.warm(shape.active / 2));
+    let prover = compute_pool.install(|| Prover::<C>::new(circuit, budget_bytes, threads));
+    if !footprint.own_templates {
+        // Nearly all slices are alike, and the first and last are the likeliest not to be.
+        compute_pool.install(|| prover.expect(&[shape.active / 2]));
+        compute_pool.install(|| prover.expect(&[]));
+    }
     let cache = Arc::new(Cache::open(&options.data_dir, options.shared_dir.as_deref(), keys.clone())?);
-    info!(threads = compute_pool.current_num_threads(), runs_max = prover.runs_max(), "ready to prove");
+    info!(threads, runs_max = prover.runs_max(), "ready to prove");
 
     let desk = Arc::new(Desk::new(Agenda::new(rand::random(), prover.runs_max(), cache.held())));
     let compute = compute::Compute::new(desk.clone(), prover, cache.clone(), options.misbehave);

@@ -1,6 +1,5 @@
 //! The worker's flags.
 
-use std::num::NonZeroUsize;
 use std::path::PathBuf;
 
 use crate::Fault;
@@ -39,9 +38,6 @@ pub struct Options {
     /// The memory budget. More of it caches more, and holds more slices at once
     #[arg(long, value_name = "MIB", default_value_t = 3200)]
     pub memory: usize,
-    /// How many slices to make room for: those that this worker serves, and one more to stand in for
-    #[arg(long, value_name = "N", default_value = "2")]
-    pub slices_in_memory: NonZeroUsize,
     /// Misbehave on purpose, to test a cluster: flip:PIECE or stale:PIECE, such as flip:H2, gives wrong replies, and
     /// refuse calls every input invalid
     #[arg(long, hide_short_help = true, value_name = "FAULT")]

@@ -8,6 +8,7 @@
 //! A batch waits until the next one is queued, and fetches that one's points while it runs.
 
 use std::mem::{replace, swap};
+use std::sync::{Mutex, PoisonError};
 
 use ark_ec::short_weierstrass::Projective;
 use ark_ff::AdditiveGroup;
@@ -28,7 +29,10 @@ const ADDITIONS_PER_COLLISION_MIN: usize = 6;
 
 const EMPTY: u8 = 0;
 
-/// The memory that a thread keeps from one task to the next.
+/// The workspaces that no task is using. There are as many as tasks ever ran at once, however many threads ran them.
+static IDLE: Mutex<Vec<Workspace>> = Mutex::new(Vec::new());
+
+/// The memory that is kept from one task to the next.
 #[derive(Default)]
 pub(crate) struct Workspace {
     /// Scratch, buckets and spares, together so as to share huge pages.
@@ -69,6 +73,15 @@ pub(crate) struct Buckets<'a, G: Group> {
 }
 
 impl Workspace {
+    /// Lends `work` an idle workspace, or a new one.
+    pub(crate) fn borrow<T>(work: impl FnOnce(&mut Workspace) -> T) -> T {
+        let idle = || IDLE.lock().unwrap_or_else(PoisonError::into_inner);
+        let mut workspace = idle().pop().unwrap_or_default();
+        let result = work(&mut workspace);
+        idle().push(workspace);
+        result
+    }
+
     /// `count` empty buckets for sums of `bases`.
     pub(crate) fn buckets<'a, G: Group>(
         &'a mut self,

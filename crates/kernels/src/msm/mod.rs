@@ -20,7 +20,7 @@ use buckets::Workspace;
 use digits::Digits;
 use plan::Plan;
 use rayon::prelude::*;
-use task::{Task, WORKSPACE};
+use task::Task;
 
 use crate::buffer::Line;
 use crate::interface::Kernels;
@@ -75,16 +75,17 @@ impl<G: Group> Msm<G> {
         self.tasks_done as f32 / self.plan.tasks.len() as f32
     }
 
-    /// Has each thread of the pool take and touch the memory that it keeps for MSMs of `len` points.
+    /// Takes and touches the memory that one thread needs for MSMs of `len` points.
     pub fn warm(len: usize) {
         let buckets = Self::plan(len).task_buckets();
         let kernels = backend::kernels::<G>();
-        rayon::broadcast(|_| WORKSPACE.with_borrow_mut(|workspace| workspace.warm(buckets, kernels)));
+        Workspace::borrow(|workspace| workspace.warm(buckets, kernels));
     }
 
-    /// About how much that is, for one thread.
-    pub fn thread_bytes(len: usize) -> usize {
-        let (scratch, sums) = Workspace::lines(Self::plan(len).task_buckets(), backend::kernels::<G>());
+    /// About how much that is, for one thread of a pool of `threads`.
+    pub fn thread_bytes(len: usize, threads: usize) -> usize {
+        let plan = Plan::new(len, G::ScalarField::MODULUS_BIT_SIZE as usize, threads);
+        let (scratch, sums) = Workspace::lines(plan.task_buckets(), backend::kernels::<G>());
         (scratch + sums) * size_of::<Line>() * 9 / 8
     }
 

@@ -3,7 +3,6 @@
 //! Threads differ in speed, by half where two share a core, and a step lasts as long as its slowest. So a task's
 //! blocks are claimed a few at a time, and a thread that is done helps with another's, in buckets of its own.
 
-use std::cell::RefCell;
 use std::ops::Range;
 use std::sync::atomic::{AtomicUsize, Ordering};
 
@@ -26,10 +25,6 @@ const CLAIM_BLOCKS: usize = 2;
 /// A helper does half of what is left and then folds its buckets, which pays from this many points a bucket on.
 const POINTS_PER_BUCKET_MIN: usize = 4;
 
-thread_local! {
-    pub(super) static WORKSPACE: RefCell<Workspace> = RefCell::default();
-}
-
 pub(super) struct Task<'a, G: Group> {
     pub windows: Range<usize>,
     digits: &'a Digits<G::ScalarField>,
@@ -44,7 +39,7 @@ impl<'a, G: Group> Task<'a, G> {
     /// Does blocks until none is unclaimed, and gives each window's sum over those.
     pub(super) fn work(&self, bases: &[G::Point], kernels: &'static dyn Kernels<G>) -> Vec<Projective<G>> {
         let bits = self.digits.windows().bucket_bits();
-        WORKSPACE.with_borrow_mut(|workspace| {
+        Workspace::borrow(|workspace| {
             let mut buckets = workspace.buckets::<G>(self.windows.len() << bits, bases, kernels);
             for run in std::iter::from_fn(|| self.claim()).flat_map(|blocks| self.digits.runs(blocks, TURN_LEN)) {
                 for (set, window) in self.windows.clone().enumerate() {

@@ -15,8 +15,8 @@ use tutti_work::{Piece, Pieces, Round, SliceId, SliceReplies, Verdict};
 
 use super::blame;
 use super::reply::Reply;
+use crate::challenges::{self, AfterProduct, AfterValues, AfterWires, SLICE_WEIGHTS};
 use crate::identity::Values;
-use crate::told::{self, Carrying, Mixing, SLICE_WEIGHTS, Weighting};
 use crate::{CoordinatorKey, Curve};
 
 /// Each field is set by one round, and means nothing before it.
@@ -76,9 +76,10 @@ impl<C: Curve> Draft<C> {
 
     fn add_wires(&mut self, transcript: &mut Transcript<C>) -> Next {
         self.proof.wires = self.sums([Piece::A, Piece::B, Piece::C])?;
-        let mixing = Mixing { eta: transcript.after_points(&self.proof.wires), gamma: transcript.after_points(&[]) };
-        (self.challenges.eta, self.challenges.gamma) = (mixing.eta, mixing.gamma);
-        Ok(vec![mixing.encode(); self.replies.len()])
+        let after_wires =
+            AfterWires { eta: transcript.after_points(&self.proof.wires), gamma: transcript.after_points(&[]) };
+        (self.challenges.eta, self.challenges.gamma) = (after_wires.eta, after_wires.gamma);
+        Ok(vec![after_wires.encode(); self.replies.len()])
     }
 
     fn add_products(&mut self, transcript: &mut Transcript<C>) -> Next {
@@ -97,13 +98,13 @@ impl<C: Curve> Draft<C> {
         let lambda = transcript.after_points(&[self.proof.z, self.proof.w]);
         self.challenges.lambda = lambda;
         let carries = self.carries.iter().zip(self.carries.iter().cycle().skip(1)).take(self.replies.len());
-        Ok(carries.map(|(&w, &w_next)| Carrying { lambda, w, w_next }.encode()).collect())
+        Ok(carries.map(|(&w, &w_next)| AfterProduct { lambda, w, w_next }.encode()).collect())
     }
 
     fn add_quotients(&mut self, transcript: &mut Transcript<C>) -> Next {
         self.proof.h = self.sums([Piece::H0, Piece::H1, Piece::H2, Piece::H3, Piece::H4])?;
         self.challenges.alpha = transcript.after_points(&self.proof.h);
-        Ok(vec![told::encode([self.challenges.alpha]); self.replies.len()])
+        Ok(vec![challenges::encode([self.challenges.alpha]); self.replies.len()])
     }
 
     fn add_values(&mut self, transcript: &mut Transcript<C>) -> Next {
@@ -132,7 +133,7 @@ impl<C: Curve> Draft<C> {
         let sizes = [self.shape.rows_log2, self.shape.slices.ilog2()];
         let claim = Claim::new(sizes, &self.public_inputs, &self.challenges, &self.proof.evaluations);
         self.weights = claim.map_err(|_| Verdict::Suspect(Vec::new()))?.weights;
-        Ok(vec![Weighting::encode(&self.weights); self.replies.len()])
+        Ok(vec![AfterValues::encode(&self.weights); self.replies.len()])
     }
 
     /// An idle slice's wires, selectors and quotient are zero, `S` is `u^s·X + δ·μ^i`, and `Z` is 1.

@@ -6,7 +6,6 @@ use std::sync::Arc;
 use bytes::Bytes;
 use tutti_circuit::random::{Params, Random};
 use tutti_circuit::{Circuit, SliceId, Split};
-use tutti_kernels::Backend;
 use tutti_prover::{Combiner, CoordinatorKey, Curve, Prover, Secrets, SliceKey, SliceRun};
 use tutti_work::{Piece, Round, SliceReplies, Verdict};
 
@@ -53,11 +52,6 @@ impl<C: Curve> Cluster<C> {
         let circuit = Random::new(Params { rows_log2, slices, plain }).unwrap();
         let batch = circuit.generate(1);
         Cluster::new(Arc::new(circuit), &Secrets::from_seed(b"tests"), &batch, 7)
-    }
-
-    /// A prover whose budget is for one thread, however many this machine has.
-    pub fn prover_within(&self, memory_bytes_max: usize, runs: usize) -> Prover<C> {
-        Backend::current().run(1, || Prover::new(self.circuit.clone(), memory_bytes_max, runs))
     }
 
     pub fn start(&self, slice: SliceId) -> SliceRun<C> {

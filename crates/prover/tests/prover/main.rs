@@ -3,6 +3,7 @@
 mod cluster;
 mod faults;
 mod runs;
+mod tasks;
 mod vectors;
 
 /// Runs a generic test on both curves.

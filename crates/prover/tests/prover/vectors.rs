@@ -1,6 +1,5 @@
 //! Every valid vector, reply by reply and byte for byte, on every backend.
 
-use std::ops::ControlFlow;
 use std::sync::Arc;
 
 use ark_ff::PrimeField;
@@ -15,11 +14,7 @@ use tutti_work::{Piece, Round, Verdict};
 
 use crate::cluster::{Cluster, Record};
 
-crate::on_both_curves!(
-    keys_replies_and_proofs_match,
-    each_piece_matches_alone_with_one_msm,
-    pieces_match_when_interrupted_at_every_step_and_interleaved,
-);
+crate::on_both_curves!(keys_replies_and_proofs_match, each_piece_matches_alone,);
 
 #[derive(Clone, Deserialize)]
 struct Vector {
@@ -129,37 +124,14 @@ fn keys_replies_and_proofs_match<C: Curve>() {
     });
 }
 
-fn each_piece_matches_alone_with_one_msm<C: Curve>() {
+fn each_piece_matches_alone<C: Curve>() {
     for_each_vector::<C>(|_, cluster, record| {
-        for (slice, (replies, told)) in (0..).zip(record.replies.iter().zip(&record.told)) {
-            for piece in Piece::PROOF {
-                let (before, told) = (cluster.prover.msm_count(), &told[..piece.challenges_needed()]);
-                assert_eq!(cluster.compute(&mut cluster.start(slice), slice, piece, told), replies[piece as usize]);
-                let plain = cluster.circuit.layout(slice).template.is_plain();
-                let is_msm = piece != Piece::Values && !(plain && matches!(piece, Piece::H3 | Piece::H4));
-                assert_eq!(cluster.prover.msm_count() - before, u64::from(is_msm));
-            }
-            let audit = cluster.start(slice).compute(Piece::Audit, None, told, &mut |_| ControlFlow::Break(()));
-            assert_eq!(audit, Ok(Some(replies[Piece::Z as usize].slice(C::POINT_BYTES..))));
-        }
-    });
-}
-
-fn pieces_match_when_interrupted_at_every_step_and_interleaved<C: Curve>() {
-    for_each_vector::<C>(|_, cluster, record| {
-        for memory_bytes_max in [0, usize::MAX] {
-            cluster.prover = Prover::new(cluster.circuit.clone(), memory_bytes_max, 1);
-            let (mut run, key) = (cluster.start(0), Some(&cluster.slice_keys[0]));
-            let mut pending = Piece::PROOF.to_vec();
-            while !pending.is_empty() {
-                // The last two pieces take turns, a step each.
-                for piece in pending.clone().into_iter().rev().take(2) {
-                    if let Some(reply) =
-                        run.compute(piece, key, &record.told[0], &mut |_| ControlFlow::Break(())).unwrap()
-                    {
-                        assert_eq!(reply, record.replies[0][piece as usize], "{piece:?}");
-                        pending.retain(|&other| other != piece);
-                    }
+        for budget_bytes in [0, usize::MAX] {
+            cluster.prover = Prover::new(cluster.circuit.clone(), budget_bytes, 1);
+            for (slice, (replies, told)) in (0..).zip(record.replies.iter().zip(&record.told)) {
+                for piece in Piece::PROOF {
+                    let told = &told[..piece.challenges_needed()];
+                    assert_eq!(cluster.compute(&mut cluster.start(slice), slice, piece, told), replies[piece as usize]);
                 }
             }
         }

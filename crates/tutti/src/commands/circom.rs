@@ -7,7 +7,7 @@ use anyhow::{Result, ensure};
 use ark_ff::PrimeField;
 use bytes::Bytes;
 use tutti_circom::{Circom, Files, Limits, LoadError, Params};
-use tutti_circuit::{Circuit, Recipe, Shape};
+use tutti_circuit::{Circuit, Footprint, Recipe, Shape};
 
 use crate::{Circuits, CurveName, files, keys, receipt};
 
@@ -86,7 +86,7 @@ fn info<F: PrimeField>(curve: CurveName, files: &Files, steps: u32) -> Result<()
     for rows_log2 in smallest..=smallest.max(*ROWS_LOG2_SHOWN.end()) {
         let active = steps.div_ceil(circuit.fit(rows_log2));
         let shape = Shape { rows_log2, slices: active.next_power_of_two(), active, ..circuit.shape() };
-        let (least, most) = keys::worker_mib(curve, &shape, 2).into_inner();
+        let (least, most) = keys::worker_mib(curve, &shape, Footprint::typical(&shape), 2, 1).into_inner();
         let (each, slices, least, most) = (steps.div_ceil(active), shape.slices, least + step_mib, most + step_mib);
         println!("{rows_log2:>11}  {each:>13}  {active:>12}  {slices:>8}  {least} to {most}");
     }

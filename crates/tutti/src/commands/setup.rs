@@ -57,7 +57,7 @@ impl Options {
         println!("\n  keys           {store}  (public; every node reads them)");
         println!("  verifying key  {store}/verifying-key.hex  (give it to verifiers)");
         println!("  credentials    {}  (secret; docs/operations.md says which node gets what)", credentials.display());
-        let (least, most) = keys.worker_mib(2).into_inner();
+        let (least, most) = keys.worker_mib(2, 1)?.into_inner();
         println!("\nA worker with one slice that also stands in needs --memory {least}, and is fastest with {most}.");
         Ok(())
     }

@@ -105,7 +105,6 @@ impl<'a> Plan<'a> {
             format!("--keys={}", self.dir.join(KEYS).display()),
             format!("--threads={threads}"),
             format!("--memory={memory_mib}"),
-            format!("--slices-in-memory={runs}"),
         ];
         let crowded = [format!("--shared-dir={}", self.dir.join("shared").display()), "--nice=19".into()];
         let crowded = if self.workers >= CROWD_MIN { &crowded[..] } else { &[] };
@@ -115,8 +114,8 @@ impl<'a> Plan<'a> {
     /// An even share of the workers' memory, but no less than one slice needs and no more than `runs` can use.
     fn memory_mib(&self, runs: usize, threads: u32) -> Result<usize> {
         let machine_mib = (procfs::Meminfo::current()?.mem_total >> 20) as usize;
-        let (least, most) = (*self.keys.worker_mib(1).start(), *self.keys.worker_mib(runs).end());
-        let most = most + threads.saturating_sub(1) as usize * (tutti_prover::THREAD_BYTES_MAX >> 20);
+        let least = *self.keys.worker_mib(1, threads as usize)?.start();
+        let most = *self.keys.worker_mib(runs, threads as usize)?.end();
         let workers = self.workers as usize;
         ensure!(
             least * workers <= machine_mib,

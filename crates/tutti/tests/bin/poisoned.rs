@@ -72,6 +72,10 @@ impl<F: PrimeField> Circuit<F> for Poisoned<F> {
         self.0.layout(slice)
     }
 
+    fn footprint(&self) -> tutti_circuit::Footprint {
+        self.0.footprint()
+    }
+
     fn batch_bytes_max(&self) -> usize {
         self.0.batch_bytes_max() + MARKER_BYTES
     }

@@ -1,0 +1,111 @@
+//! Times one machine's share of a batch, task by task, on a fresh batch each time. Every proof is verified.
+//!
+//!     cargo run --release -p tutti-prover --example share -- payments 18 --slices 7    # one of 512 machines
+//!     cargo run --release -p tutti-prover --example share -- payments 19 --slices 14   # one of 128
+//!     cargo run --release -p tutti-prover --example share -- payments 21 --memory 2042 # one large slice
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use clap::{Parser, ValueEnum};
+use tutti_circuit::Circuit;
+use tutti_circuit::random::{self, Random};
+use tutti_payments::{PaymentField, Payments, State, Traffic};
+use tutti_prover::bench::{Machine, Share};
+use tutti_prover::{Bls12_381, Bn254, Curve, Task};
+
+const ACCOUNTS: u32 = 10_000;
+
+#[derive(Clone, Copy, Debug, PartialEq, ValueEnum)]
+enum Kind {
+    Payments,
+    Random,
+    RandomPlain,
+}
+
+#[derive(Clone, Copy, Debug, Parser)]
+struct Case {
+    kind: Kind,
+    rows_log2: u32,
+    /// The machine's slices. For `random`, a power of two.
+    #[arg(long, default_value_t = 1)]
+    slices: u32,
+    /// Use BLS12-381 instead of BN254.
+    #[arg(long)]
+    bls: bool,
+    /// How many slices are worked on side by side.
+    #[arg(long, default_value_t = 1)]
+    pools: usize,
+    /// The threads that work on one slice.
+    #[arg(long, default_value_t = 1)]
+    threads: usize,
+    /// The prover's budget, in MiB.
+    #[arg(long, default_value_t = 3194)]
+    memory: usize,
+    /// Leave the warming to the first batch.
+    #[arg(long)]
+    cold: bool,
+    #[arg(long, default_value_t = 3)]
+    batches: u64,
+}
+
+fn main() {
+    let case = Case::parse();
+    println!("{case:?}, {} kernels", tutti_kernels::Backend::current());
+    if case.bls { measure::<Bls12_381>(case) } else { measure::<Bn254>(case) }
+}
+
+fn measure<C: Curve<Scalar: PaymentField>>(case: Case) {
+    let (circuit, batches) = circuit_and_batches::<C::Scalar>(case);
+    let machine = Machine { memory_bytes: case.memory << 20, pools: case.pools, threads_per_pool: case.threads };
+    let share = Share::<C>::new(circuit, machine);
+    assert!(share.fits(), "{} slices do not fit in {} MiB", case.slices, case.memory);
+    // Resets the peak of resident memory, on Linux.
+    let _ = std::fs::write("/proc/self/clear_refs", "5");
+    if !case.cold {
+        println!("warming: {:.3} s", share.warm().as_secs_f64());
+    }
+    let slice_ms = |time: Duration| time.as_secs_f64() * 1e3 / f64::from(case.slices);
+    let mut all: Vec<_> = (batches.iter())
+        .map(|batch| {
+            let times = share.prove(batch).unwrap();
+            let tasks = times.by_task.iter().map(|(task, &time)| format!("{} {:.1}", task.name(), slice_ms(time)));
+            println!("{:.3} s; ms a slice: {}", times.total().as_secs_f64(), Vec::from_iter(tasks).join(", "));
+            times
+        })
+        .collect();
+
+    all.sort_by_key(|times| times.total());
+    let median = &all[all.len() / 2];
+    let msm = median.by_task[&Task::H0];
+    let costs = median.by_task.iter().map(|(task, time)| format!("{} {:.2}", task.name(), time.div_duration_f64(msm)));
+    println!("in MSMs: {}", Vec::from_iter(costs).join(", "));
+    let status = std::fs::read_to_string("/proc/self/status").unwrap_or_default();
+    let peak_kib = status.lines().find_map(|line| line.strip_prefix("VmHWM:")?.split_whitespace().next()?.parse().ok());
+    println!(
+        "median {:.3} s, worst {:.3} s; {:.0} ms a slice; peak {} MiB",
+        median.total().as_secs_f64(),
+        all[all.len() - 1].total().as_secs_f64(),
+        slice_ms(median.total()),
+        peak_kib.unwrap_or(0) / 1024,
+    );
+}
+
+fn circuit_and_batches<F: PaymentField>(case: Case) -> (Arc<dyn Circuit<F>>, Vec<Bytes>) {
+    let Case { rows_log2, slices, .. } = case;
+    let seeds = 0..case.batches;
+    if case.kind == Kind::Payments {
+        let params = |slices, capacity| tutti_payments::Params::new(rows_log2, slices, capacity);
+        let capacity = slices * Payments::<F>::new(params(1, None)).unwrap().capacity();
+        let circuit = Payments::new(params(slices.next_power_of_two(), Some(capacity))).unwrap();
+        let mut state = State::for_tests(ACCOUNTS, circuit.chain_id());
+        let traffic = seeds.map(|seed| Traffic { seed, payments: None, flaw: None });
+        let batches = traffic.map(|traffic| tutti_payments::generate(&mut state, &circuit, traffic)).collect();
+        (Arc::new(circuit), batches)
+    } else {
+        let circuit = Random::new(random::Params { rows_log2, slices, plain: case.kind == Kind::RandomPlain }).unwrap();
+        let batches = seeds.map(|seed| circuit.generate(seed)).collect();
+        (Arc::new(circuit), batches)
+    }
+}

@@ -1,0 +1,91 @@
+//! A polynomial of degree below `T` in each of its three bases, and the NTTs between them.
+//!
+//! ```text
+//!            interpolate                   on_coset
+//! OnDomain ───────────────▶ Coefficients ─────────────▶ OnCoset
+//!          ◀───────────────              ◀─────────────
+//!             on_domain                   interpolate
+//! ```
+//!
+//! Each arrow is one NTT. A commitment takes values on the domain, since the key is in the Lagrange basis.
+
+use std::ops::{Deref, DerefMut};
+
+use tutti_kernels::{Column, Domain, Scalar};
+
+/// The coefficients, lowest first.
+pub struct Coefficients<F: Scalar>(pub Column<F>);
+
+/// The values at `ω^row`.
+pub struct OnDomain<F: Scalar>(pub Column<F>);
+
+/// The values at `u^j·ω^row`, for coset `j`.
+#[derive(Clone)]
+pub struct OnCoset<F: Scalar> {
+    pub coset: Coset,
+    pub values: Column<F>,
+}
+
+/// Coset `j`: the domain times `u^j`, for `j` from 1.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Coset(pub usize);
+
+impl Coset {
+    /// Cosets 1 to `count`.
+    pub fn first(count: usize) -> impl DoubleEndedIterator<Item = Coset> {
+        (1..=count).map(Coset)
+    }
+
+    /// `u^j`.
+    pub fn shift<F: Scalar>(self) -> F {
+        F::GENERATOR.pow([self.0 as u64])
+    }
+
+    /// `t_j = u^(jT)`: the one value that `X^T` has on this coset.
+    pub fn t<F: Scalar>(self, domain: &Domain<F>) -> F {
+        self.shift::<F>().pow([domain.size() as u64])
+    }
+}
+
+impl<F: Scalar> Coefficients<F> {
+    pub fn on_domain(&self, domain: &Domain<F>) -> OnDomain<F> {
+        OnDomain(domain.evaluate(self))
+    }
+
+    pub fn on_coset(&self, domain: &Domain<F>, coset: Coset) -> OnCoset<F> {
+        OnCoset { coset, values: domain.evaluate_coset(self, coset.shift()) }
+    }
+}
+
+impl<F: Scalar> OnDomain<F> {
+    pub fn interpolate(&self, domain: &Domain<F>) -> Coefficients<F> {
+        Coefficients(domain.interpolate(self))
+    }
+}
+
+impl<F: Scalar> OnCoset<F> {
+    /// If the values are those of a polynomial of higher degree, this gives its residue modulo `X^T − t_j`.
+    pub fn interpolate(&self, domain: &Domain<F>) -> Coefficients<F> {
+        Coefficients(domain.interpolate_coset(self, self.coset.shift()))
+    }
+}
+
+/// Formulas read and write every basis as a plain slice.
+macro_rules! deref_to_slice {
+    ($($Basis:ident.$column:tt),*) => {$(
+        impl<F: Scalar> Deref for $Basis<F> {
+            type Target = [F];
+
+            fn deref(&self) -> &[F] {
+                &self.$column
+            }
+        }
+
+        impl<F: Scalar> DerefMut for $Basis<F> {
+            fn deref_mut(&mut self) -> &mut [F] {
+                &mut self.$column
+            }
+        }
+    )*};
+}
+deref_to_slice!(Coefficients.0, OnDomain.0, OnCoset.values);

@@ -1,0 +1,91 @@
+//! Rounds 4 and 5, from values on the domain: neither takes an NTT.
+
+use tutti_kernels::{Formula, Scalar};
+use tutti_verifier::Challenges;
+use tutti_verifier::domain::{powers, root_of_unity, vanishing};
+
+use super::bases::OnDomain;
+use super::{Slice, weighted_sum};
+use crate::challenges::{AfterProduct, AfterWires, SliceChallenges};
+use crate::identity::{Place, Values, left_side};
+
+/// Round 4's 16 values. The last follows from the others by SPEC.md (3), so they need no quotient.
+pub fn values<F: Scalar>(slice: &Slice<F>, z: &OnDomain<F>, challenges: &SliceChallenges<F>) -> [F; 16] {
+    let SliceChallenges { after_wires: AfterWires { eta, gamma }, after_product, alpha, .. } = *challenges;
+    let AfterProduct { lambda, w, w_next } = after_product;
+    let shape = slice.fixed.shape;
+
+    // P(α) = Σ_row P(ω^row)·L_row(α).
+    let lagranges = slice.domain().lagrange_at(alpha, F::ONE);
+    let (selectors, sigmas) = slice.tables().evaluate(&lagranges);
+    let sigmas = slice.fixed.relabelling.evaluate(sigmas, &lagranges);
+    let rows = slice.formula();
+    let [a, b, c] = slice.wires(&rows);
+    let weight = rows.column(&lagranges);
+    let [wires @ .., z, z_next] = rows.sums([a, b, c, rows.column(z), rows.rotated(z, 1)].map(|p| p * weight));
+    let values = Values { selectors, sigmas, wires, z: w * z, z_next: w * z_next, h: F::ZERO };
+
+    // H(α) = (the left side of (3)) / (α^T − 1).
+    let public = slice.public_inputs().zip(lagranges.iter()).map(|(input, weight)| input * weight).sum();
+    let y = root_of_unity::<F>(shape.slices.ilog2()).pow([slice.fixed.id as u64]);
+    let challenges = Challenges { eta, gamma, lambda, alpha, ..Default::default() };
+    let left = left_side(shape.rows_log2, &challenges, &values, Place { y, w, w_next, public });
+    Values { h: left / vanishing(shape.rows_log2, alpha), ..values }.into()
+}
+
+/// `Σ α^(kT)·H_k`: all that the opening needs of the quotient's pieces.
+pub fn fold<F: Scalar>(slice: &Slice<F>, pieces: &[OnDomain<F>], alpha: F) -> OnDomain<F> {
+    let rows = slice.formula();
+    let weights = powers(alpha.pow([slice.fixed.shape.rows() as u64]));
+    OnDomain(weighted_sum(pieces.iter().map(|piece| rows.column(piece)).zip(weights)).collect())
+}
+
+/// `Πx = (F − F(α)) / (X − α) + (Z − Z(ωα)) / (X − ωα)`, given the quotient as [`fold`] leaves it.
+pub fn opening<F: Scalar>(
+    slice: &Slice<F>,
+    z: &OnDomain<F>,
+    folded: &OnDomain<F>,
+    challenges: &SliceChallenges<F>,
+) -> OnDomain<F> {
+    let f = linearised(slice, z, folded, challenges);
+    let lagranges = slice.domain().lagrange_at(challenges.alpha, F::ONE);
+    let rows = slice.formula();
+    // L_row(ωα) = L_(row − 1)(α).
+    let at_alpha = rows.column(&lagranges);
+    let at_next = rows.rotated(&lagranges, lagranges.len() - 1);
+    let [f, z] = [&f, z].map(|values| rows.column(values));
+    let [f_at_alpha, z_at_next] = rows.sums([f * at_alpha, z * at_next]);
+
+    // The Lagrange polynomials hold the inverses already: 1 / (ω^row − x) = L_row(x)·ω^-row·T / (1 − x^T).
+    let scale = -F::from(lagranges.len() as u64) / vanishing(slice.fixed.shape.rows_log2, challenges.alpha);
+    let scale = rows.geometric(scale, F::ONE / slice.domain().generator());
+    let w = challenges.after_product.w;
+    OnDomain((((f - f_at_alpha) * at_alpha + (z - z_at_next) * w * at_next) * scale).collect())
+}
+
+/// The slice's part of `F` in SPEC.md (5), but for a constant that the opening does not depend on.
+fn linearised<F: Scalar>(
+    slice: &Slice<F>,
+    z: &OnDomain<F>,
+    folded: &OnDomain<F>,
+    challenges: &SliceChallenges<F>,
+) -> OnDomain<F> {
+    let weights = &challenges.after_values;
+    let tables = slice.tables();
+    // The seven selectors are weighted once for each distinct gate, not for each row.
+    let gates = Formula::new(tables.selector_table[0].len());
+    let selectors = tables.selector_table.iter().map(|values| gates.column(values));
+    let by_gate = weighted_sum(selectors.zip(weights.selectors)).collect();
+
+    let rows = slice.formula();
+    let sigmas = (0..3).map(|column| tables.sigma(&rows, column)).zip(weights.sigmas);
+    let wires = slice.wires(&rows).into_iter().zip(weights.wires);
+    let z = (rows.column(z), weights.z * challenges.after_product.w);
+    let quotient = (rows.column(folded), -vanishing(slice.fixed.shape.rows_log2, challenges.alpha));
+    let others = weighted_sum(sigmas.chain(wires).chain([z, quotient]));
+    let mut f = (rows.lookup(&by_gate, &tables.gates) + others).collect();
+    for &(cell, change) in &slice.fixed.relabelling.links {
+        f[cell.row as usize] += change * weights.sigmas[cell.column as usize];
+    }
+    OnDomain(f)
+}

@@ -1,0 +1,97 @@
+//! The polynomials that the quotient reads on cosets.
+
+use tutti_circuit::Cell;
+use tutti_kernels::{Column, Domain, Formula, Scalar, batch_invert};
+
+use super::{HIGH_COSETS, LOW_COSETS};
+use crate::slice::rounds::Fixed;
+use crate::slice::rounds::bases::{Coset, OnCoset, OnDomain};
+
+/// Up to this many of a slice's links are each one more term on every row, and `S` stays the template's, which many
+/// slices share. With more, those terms would cost more than the NTTs that sharing saves.
+const LINKS_APART_MAX: usize = 24;
+
+/// One of a slice's polynomials.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Polynomial {
+    /// A, B or C.
+    Wire(usize),
+    /// The running product `z`.
+    Product,
+    Fixed(FixedPolynomial),
+}
+
+/// A polynomial that no batch changes.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum FixedPolynomial {
+    /// `Qa`, `Qb` or `Qc`.
+    Linear(usize),
+    Qm,
+    /// `Qa5` or `Qb5`.
+    Fifth(usize),
+    /// `Sa`, `Sb` or `Sc`, without the slice's offset `δ·μ^i`, and without its [links apart](Fixed::links_apart).
+    Sigma(usize),
+    /// `L_0`. Every other `L_row` is a rotation of it.
+    FirstRow,
+}
+
+impl FixedPolynomial {
+    /// Those that a slice's quotient reads.
+    pub fn all(plain_gates: bool) -> impl Iterator<Item = Self> {
+        use FixedPolynomial::*;
+        let fifths = if plain_gates { 0..0 } else { 0..2 };
+        (0..3).map(Linear).chain([Qm]).chain((0..3).map(Sigma)).chain(fifths.map(Fifth)).chain([FirstRow])
+    }
+
+    /// On how many cosets the quotient reads it.
+    pub fn cosets(self) -> usize {
+        match self {
+            Self::Linear(_) => 1,
+            Self::Qm | Self::Sigma(_) | Self::FirstRow => LOW_COSETS,
+            Self::Fifth(_) => HIGH_COSETS,
+        }
+    }
+
+    pub fn on_domain<F: Scalar>(self, fixed: &Fixed<F>) -> OnDomain<F> {
+        let tables = fixed.tables();
+        let selector = |index: usize| {
+            Column::from_fn(tables.rows(), |row| tables.selector_table[index][tables.gates[row] as usize])
+        };
+        OnDomain(match self {
+            Self::Linear(wire) => selector(wire),
+            Self::Qm => selector(3),
+            Self::Fifth(wire) => selector(4 + wire),
+            Self::FirstRow => Column::from_fn(tables.rows(), |row| F::from(row == 0)),
+            Self::Sigma(column) => {
+                let mut sigma = tables.sigma(&Formula::new(tables.rows()), column).collect();
+                let links = fixed.links_in_sigma().iter().filter(|(cell, _)| cell.column as usize == column);
+                links.for_each(|(cell, change)| sigma[cell.row as usize] += change);
+                sigma
+            }
+        })
+    }
+
+    /// Its values on a coset, if a closed form gives them for less than an NTT.
+    pub fn closed_form<F: Scalar>(self, domain: &Domain<F>, coset: Coset) -> Option<OnCoset<F>> {
+        (self == Self::FirstRow).then(|| {
+            // L_0(x) = (x^T − 1) / (T·(x − 1)).
+            let scale = F::from(domain.size() as u64) / (coset.t(domain) - F::ONE);
+            let rows = Formula::new(domain.size());
+            let mut values = (rows.geometric(scale * coset.shift::<F>(), domain.generator()) - scale).collect();
+            batch_invert(&mut values);
+            OnCoset { coset, values }
+        })
+    }
+}
+
+impl<F: Scalar> Fixed<F> {
+    /// The links that [`FixedPolynomial::Sigma`] holds: all of them if they are many, or else none.
+    pub fn links_in_sigma(&self) -> &[(Cell, F)] {
+        if self.relabelling.links.len() > LINKS_APART_MAX { &self.relabelling.links } else { &[] }
+    }
+
+    /// The other links. Each adds `change·L_row` to its column's `S`.
+    pub fn links_apart(&self) -> &[(Cell, F)] {
+        &self.relabelling.links[self.links_in_sigma().len()..]
+    }
+}

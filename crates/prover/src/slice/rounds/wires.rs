@@ -1,0 +1,89 @@
+//! Round 1: the commitments to the wires.
+//!
+//! Cells that hold one variable have one scalar, so their points are added first:
+//!
+//! ```text
+//! [a] = Σ_row a(row)·key[row] = Σ_variable value·(Σ_(its rows) key[row])
+//! ```
+//!
+//! That is one addition for such a cell, where the MSM would spend one in every window.
+
+use std::mem::replace;
+
+use ark_ec::short_weierstrass::Projective;
+use tutti_circuit::{UNUSED, Variable};
+use tutti_kernels::{Bases, Column, Group, Scalar};
+
+use super::Slice;
+use super::bases::OnDomain;
+
+/// The commitment to wire A, B or C: `column` 0, 1 or 2.
+pub fn commit<G: Group>(slice: &Slice<G::ScalarField>, column: usize, key: &Bases<G>) -> Projective<G> {
+    let Some(Sets { bounds, rows }) = &slice.fixed.prepared.sets[column] else {
+        return key.msm(&on_domain(slice, column));
+    };
+    let variables = &slice.tables().variables[column];
+    let sets = bounds.len() - 1;
+    // As many sets at a time as a column's memory has room for the points of.
+    let parts = (0..sets).step_by(key.sums_max()).map(|first| {
+        let count = key.sums_max().min(sets - first);
+        let bounds = &bounds[first..=first + count];
+        let value = |set: usize| slice.witness[variables[rows[bounds[set] as usize] as usize] as usize];
+        // Padded to a whole column, so that its memory comes from the pool.
+        let values = Column::from_fn(key.len(), |set| if set < count { value(set) } else { Default::default() });
+        key.sums(bounds, rows).msm(&values)
+    });
+    parts.sum()
+}
+
+/// One wire's values.
+pub fn on_domain<F: Scalar>(slice: &Slice<F>, column: usize) -> OnDomain<F> {
+    let variables = &slice.tables().variables[column];
+    OnDomain(Column::from_fn(variables.len(), |row| slice.witness[variables[row] as usize]))
+}
+
+/// Adding up one set takes a batch for each of its rows, so a variable with more rows gets several sets.
+const SET_ROWS_MAX: u8 = 16;
+
+/// A column with more sets than this share of its cells is not worth the summing.
+const SETS_SHARE_MAX: f64 = 0.85;
+
+/// The rows of one wire's column, in sets that each hold one variable.
+pub struct Sets {
+    /// Set `k` is `rows[bounds[k]..bounds[k + 1]]`.
+    bounds: Vec<u32>,
+    rows: Vec<u32>,
+}
+
+impl Sets {
+    /// The sets of a column whose variables are below `variables`, if they are few enough to help.
+    pub fn new(column: &[Variable], variables: u32) -> Option<Self> {
+        let cells = || (0..).zip(column).filter(|&(_, &variable)| variable != UNUSED);
+        let mut open = vec![(0, SET_ROWS_MAX); variables as usize];
+        let mut bounds = vec![0];
+        let mut set_of_cell = Vec::with_capacity(column.len());
+        for (_, &variable) in cells() {
+            let (set, len) = &mut open[variable as usize];
+            if *len == SET_ROWS_MAX {
+                *set = bounds.len() as u32;
+                *len = 0;
+                bounds.push(0);
+            }
+            *len += 1;
+            bounds[*set as usize] += 1;
+            set_of_cell.push(*set);
+        }
+        if (bounds.len() - 1) as f64 >= SETS_SHARE_MAX * set_of_cell.len() as f64 {
+            return None;
+        }
+        // A counting sort: each size becomes its set's start, and filling the set moves that to its end.
+        bounds.iter_mut().fold(0, |start, size| start + replace(size, start));
+        let mut rows = vec![0; set_of_cell.len()];
+        for ((row, _), set) in cells().zip(set_of_cell) {
+            rows[bounds[set as usize] as usize] = row;
+            bounds[set as usize] += 1;
+        }
+        bounds.shrink_to_fit();
+        Some(Sets { bounds, rows })
+    }
+}

@@ -1,0 +1,177 @@
+//! Tasks in any order, with any budget, on any thread: each reply is that of the plain run.
+
+use std::collections::BTreeMap;
+use std::sync::{Arc, LazyLock};
+
+use bytes::Bytes;
+use proptest::prelude::*;
+use tutti_circuit::random::{Params, Random};
+use tutti_kernels::Backend;
+use tutti_prover::bench::{Machine, Share};
+use tutti_prover::{Bn254, ComputeError, Prover, SliceRun, Task};
+
+use crate::cluster::Cluster;
+
+const SLICES: u32 = 4;
+
+/// A cluster, and for each of two batch ids and each slice, the challenges and each task's reply from a fresh run.
+struct Known {
+    cluster: Cluster<Bn254>,
+    by_batch: [Vec<Replies>; 2],
+}
+
+struct Replies {
+    challenges: Vec<Bytes>,
+    by_task: BTreeMap<Task, Bytes>,
+}
+
+/// With fifth powers, and with plain gates.
+static KNOWN: LazyLock<[Known; 2]> = LazyLock::new(|| {
+    [false, true].map(|plain| {
+        let mut cluster = Cluster::<Bn254>::random(6, SLICES, plain);
+        let by_batch = [1, 2].map(|batch_id| {
+            cluster.batch_id = batch_id;
+            let replies = |(slice, challenges): (u32, Vec<Bytes>)| {
+                let key = cluster.slice_keys.get(slice as usize);
+                let reply = |task| (task, cluster.start(slice).run(task, key, &challenges).unwrap());
+                Replies { by_task: Task::ALL.map(reply).into(), challenges }
+            };
+            (0..).zip(cluster.prove().told).map(replies).collect()
+        });
+        Known { cluster, by_batch }
+    })
+});
+
+impl Known {
+    /// A prover with so many 64ths of the way from the least useful budget to the most.
+    fn prover(&self, sixty_fourths: usize, threads: usize) -> Prover<Bn254> {
+        let circuit = &self.cluster.circuit;
+        let useful =
+            Prover::<Bn254>::memory_bytes_useful(&circuit.shape(), circuit.footprint(), SLICES as usize, threads);
+        Prover::new(circuit.clone(), useful.start() + (useful.end() - useful.start()) * sixty_fourths / 64, threads)
+    }
+
+    fn start(&self, prover: &Prover<Bn254>, slice: u32) -> SliceRun<Bn254> {
+        prover.start(slice, &self.cluster.split.inputs[slice as usize]).unwrap()
+    }
+
+    fn check(&self, run: &mut SliceRun<Bn254>, slice: u32, batch: usize, task: Task) {
+        let Replies { challenges, by_task } = &self.by_batch[batch][slice as usize];
+        let key = self.cluster.slice_keys.get(slice as usize).filter(|_| task.needs_key());
+        let reply = run.run(task, key, &challenges[..task.challenges_needed()]).unwrap();
+        assert_eq!(reply, by_task[&task], "slice {slice}, {task:?}");
+        assert_eq!(reply.len(), task.reply_bytes::<Bn254>());
+    }
+}
+
+#[derive(Clone, Debug)]
+enum Step {
+    Run { slice: u32, batch: usize, task: Task },
+    Drop(u32),
+    Expect(Vec<u32>),
+}
+
+fn step() -> impl Strategy<Value = Step> {
+    let batch = prop_oneof![4 => Just(0), 1 => Just(1)];
+    let run = (0..SLICES, batch, prop::sample::select(&Task::ALL));
+    prop_oneof![
+        12 => run.prop_map(|(slice, batch, task)| Step::Run { slice, batch, task }),
+        1 => (0..SLICES).prop_map(Step::Drop),
+        1 => prop::collection::vec(0..SLICES + 1, 0..5).prop_map(Step::Expect),
+    ]
+}
+
+proptest! {
+    #![proptest_config(ProptestConfig::with_cases(48))]
+
+    #[test]
+    fn any_order_of_tasks_and_challenges_gives_the_same_replies(
+        plain: bool,
+        sixty_fourths in 0..=64usize,
+        steps in prop::collection::vec(step(), 1..60),
+    ) {
+        let known = &KNOWN[usize::from(plain)];
+        let prover = known.prover(sixty_fourths, 1);
+        let mut runs = BTreeMap::new();
+        Backend::current().run(1, || {
+            for step in steps {
+                match step {
+                    Step::Run { slice, batch, task } => {
+                        known.check(runs.entry(slice).or_insert_with(|| known.start(&prover, slice)), slice, batch, task);
+                    }
+                    Step::Drop(slice) => drop(runs.remove(&slice)),
+                    Step::Expect(slices) => prover.expect(&slices),
+                }
+            }
+        });
+    }
+}
+
+#[test]
+fn threads_that_share_a_prover_give_the_same_replies() {
+    let known = &KNOWN[0];
+    for sixty_fourths in (0..=64).step_by(8) {
+        let prover = &known.prover(sixty_fourths, SLICES as usize);
+        let work = |slice| {
+            for batch in [0, 1, 0] {
+                let mut run = known.start(prover, slice);
+                Task::ALL.into_iter().for_each(|task| known.check(&mut run, slice, batch, task));
+                prover.expect(&[slice]);
+            }
+        };
+        std::thread::scope(|scope| {
+            for slice in 0..SLICES {
+                scope.spawn(move || Backend::current().run(1, || work(slice)));
+            }
+        });
+    }
+}
+
+#[test]
+fn each_task_comes_after_those_that_it_needs() {
+    assert!(Task::ALL.is_sorted());
+    for task in Task::ALL {
+        assert!(task.needs().is_sorted() && task.needs().iter().all(|needed| *needed < task));
+        for needed in task.needs() {
+            assert!(needed.challenges_needed() <= task.challenges_needed() && !needed.needs_key());
+            assert!(needed.needs().iter().all(|indirect| task.needs().contains(indirect)));
+        }
+    }
+}
+
+#[test]
+fn a_request_without_what_it_needs_is_an_error() {
+    let cluster = &KNOWN[0].cluster;
+    let run = |task| cluster.start(0).run(task, None, &[]);
+    assert_eq!(run(Task::A), Err(ComputeError::MissingKey { task: Task::A }));
+    assert_eq!(run(Task::H0), Err(ComputeError::MissingChallenges { task: Task::H0, needed: 2, given: 0 }));
+    assert!(cluster.prover.start(SLICES, &[]).is_err());
+}
+
+#[test]
+fn carries_that_do_not_follow_from_the_product_still_get_replies() {
+    let Known { cluster, by_batch } = &KNOWN[0];
+    let mut challenges = by_batch[0][1].challenges.clone();
+    challenges[1] = by_batch[0][2].challenges[1].clone();
+    let mut run = cluster.start(1);
+    for task in Task::ALL {
+        assert!(run.run(task, cluster.slice_keys.get(1), &challenges).is_ok());
+    }
+}
+
+#[test]
+fn runs_beyond_those_beside_the_caches_still_fit() {
+    let prover = KNOWN[0].prover(8, 1);
+    prover.expect(&[0, 1]);
+    assert!((2..prover.runs_max()).contains(&prover.runs_beside_caches()));
+}
+
+#[test]
+fn the_benchmark_proves_its_share() {
+    let circuit = Random::new(Params { rows_log2: 6, slices: 4, plain: false }).unwrap();
+    let batch = circuit.generate(1);
+    let share =
+        Share::<Bn254>::new(Arc::new(circuit), Machine { memory_bytes: 64 << 20, pools: 2, threads_per_pool: 1 });
+    share.warm();
+    assert!(share.prove(&batch).unwrap().by_task.into_keys().eq(Task::ALL));
+}
