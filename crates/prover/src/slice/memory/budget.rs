@@ -27,7 +27,7 @@ const GATE_BYTES: usize = 2 * 7 * 32;
 /// For each link: as the layout gives it, and as a change to `S`.
 const LINK_BYTES: usize = 64;
 /// What the allocator keeps of freed memory, for each row and each task that runs at once.
-const ALLOCATOR_ROW_BYTES: usize = 8;
+const ALLOCATOR_ROW_BYTES: usize = 4;
 
 /// No worker holds more runs than this, however small they are.
 const RUNS_MAX: usize = 1 << 12;
