@@ -10,6 +10,7 @@
 mod bench;
 mod builtin;
 mod circuits;
+mod closed_pipe;
 mod commands;
 mod connection;
 mod credentials;
@@ -39,9 +40,11 @@ pub fn main(circuits: impl Circuits + 'static) -> ExitCode {
     if tutti_coordinator::is_check_process() {
         tutti_coordinator::run_check_process(&circuits);
     }
-    run(Arc::new(circuits)).unwrap_or_else(|error| {
-        eprintln!("error: {error:#}");
-        ExitCode::FAILURE
+    closed_pipe::ends_quietly(|| {
+        run(Arc::new(circuits)).unwrap_or_else(|error| {
+            eprintln!("error: {error:#}");
+            ExitCode::FAILURE
+        })
     })
 }
 

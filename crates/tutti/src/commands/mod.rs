@@ -111,7 +111,9 @@ impl Cli {
                 eprintln!("{worker} is handing its slices over, and will then exit. Start it again to bring it back.");
             }
             Command::Completions { shell } => {
-                clap_complete::generate(shell, &mut Cli::command(), "tutti", &mut std::io::stdout());
+                let mut script = Vec::new();
+                clap_complete::generate(shell, &mut Cli::command(), "tutti", &mut script);
+                print!("{}", String::from_utf8(script)?);
             }
         }
         Ok(ExitCode::SUCCESS)

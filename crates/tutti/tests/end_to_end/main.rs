@@ -6,6 +6,7 @@ mod bad_input;
 mod bytes_sent;
 mod checks;
 mod circom;
+mod closed_pipe;
 mod commands;
 mod crowd;
 mod dashboard;

@@ -1,0 +1,36 @@
+//! Output that nobody reads any more.
+
+use std::process::{Command, Stdio};
+
+use rustix::process::Signal;
+
+use crate::support::*;
+
+fn closed_pipe() -> Stdio {
+    let (_reader, writer) = std::io::pipe().unwrap();
+    writer.into()
+}
+
+#[tokio::test]
+async fn commands_end_quietly_and_daemons_carry_on() {
+    let cluster = Cluster::start(&format!("{TINY} --workers 1")).await;
+    cluster.prove(1).await;
+    for args in ["status", "submit batch", "completions bash", "verify --key keys/verifying-key.hex receipt-1"] {
+        let output = cluster.tutti(args).stdout(closed_pipe()).output().unwrap();
+        let errors = String::from_utf8_lossy(&output.stderr);
+        assert!(
+            output.status.code() == Some(141) && !errors.contains("panicked"),
+            "{args}: {}\n{errors}",
+            output.status
+        );
+    }
+
+    let mut unheard = Vec::new();
+    for name in ["coordinator-0", "worker-0"] {
+        cluster.end(name, Signal::KILL).await;
+        let argv = cluster.argv(name);
+        let daemon = Command::new(&argv[0]).args(&argv[1..]).stdout(closed_pipe()).stderr(closed_pipe()).spawn();
+        unheard.push(Running(daemon.unwrap()));
+    }
+    cluster.prove(2).await;
+}
