@@ -23,7 +23,7 @@ impl Keys {
         let secrets = Secrets::from_seed(b"benchmark");
         let prover = Prover::new(circuit.clone(), MEMORY_BYTES_MAX, 1);
         prover.expect(&[0]);
-        let coordinator = Arc::new(CoordinatorKey::generate(&secrets, &*circuit));
+        let coordinator = Arc::new(CoordinatorKey::generate(&secrets, &*circuit).unwrap());
         Keys { coordinator, slice: SliceKey::generate(&secrets, &circuit.shape(), 0), prover }
     }
 

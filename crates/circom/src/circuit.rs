@@ -4,7 +4,9 @@ use ark_ff::PrimeField;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use tutti_circuit::batch::{HEADER_BYTES, Header, malformed};
-use tutti_circuit::{BatchError, Chain, Circuit, Layout, Recipe, Refusal, Shape, SliceId, Split, Witness};
+use tutti_circuit::{
+    BatchError, Chain, Circuit, Layout, NoWitness, Recipe, Refusal, Shape, SliceId, Split, Unavailable, Witness,
+};
 
 use crate::batch::{self, Outline, Part, SliceInput, numbers};
 use crate::lower::Wiring;
@@ -31,7 +33,7 @@ pub struct Params {
 impl Params {
     /// The recipe that [`Circom::from_recipe`] reads.
     pub fn recipe(&self, files: Files) -> Recipe {
-        let assets = [(R1CS.to_owned(), files.r1cs), (WASM.to_owned(), files.wasm)].into();
+        let assets = [(R1CS.to_owned(), files.r1cs), (WASM.to_owned(), files.wasm)].into_iter().collect();
         Recipe { assets, ..Recipe::new(KIND, self) }
     }
 }
@@ -67,8 +69,7 @@ impl<F: PrimeField> Circom<F> {
     /// Makes the circuit again from what [`Params::recipe`] gave.
     pub fn from_recipe(recipe: &Recipe) -> Result<Self, LoadError> {
         let params = Params::deserialize(&recipe.params).map_err(|error| LoadError::Recipe(error.to_string()))?;
-        let asset =
-            |name| recipe.assets.get(name).cloned().ok_or_else(|| LoadError::Recipe(format!("it has no {name}")));
+        let asset = |name| recipe.assets.read(name).map_err(|error| LoadError::Recipe(error.to_string()));
         Self::new(params, &Files { r1cs: asset(R1CS)?, wasm: asset(WASM)? })
     }
 
@@ -123,8 +124,8 @@ impl<F: PrimeField> Circuit<F> for Circom<F> {
         self.chain.shape()
     }
 
-    fn layout(&self, slice: SliceId) -> Layout<F> {
-        self.chain.layout(slice)
+    fn layout(&self, slice: SliceId) -> Result<Layout<F>, Unavailable> {
+        Ok(self.chain.layout(slice))
     }
 
     fn batch_bytes_max(&self) -> usize {
@@ -152,7 +153,7 @@ impl<F: PrimeField> Circuit<F> for Circom<F> {
         Ok(Split { public_inputs, inputs: (0..self.shape().active as usize).map(input).collect() })
     }
 
-    fn witness(&self, slice: SliceId, mut input: &[u8]) -> Result<Witness<F>, Refusal> {
+    fn witness(&self, slice: SliceId, mut input: &[u8]) -> Result<Witness<F>, NoWitness> {
         let SliceInput { outline, start, part, batch_end } = batch::take(&mut input)?;
         let (n, width) = (self.step.state_length(), self.step.private_inputs());
         let first = slice as usize * self.steps_per_slice();
@@ -172,7 +173,7 @@ impl<F: PrimeField> Circuit<F> for Circom<F> {
         }
         if state != numbers(part.end, n)? {
             let last = (first + steps).saturating_sub(1);
-            return Err(Refusal(format!("step {last}: its step_out is not the one that the batch claims")));
+            return Err(Refusal(format!("step {last}: its step_out is not the one that the batch claims")).into());
         }
         if let Some(padding) = slots.next() {
             let wires = self.step.wires(&public[0], &signals, &numbers(outline.filler, width)?);

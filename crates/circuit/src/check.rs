@@ -1,11 +1,11 @@
 //! The checker: finds and names the first constraint that a batch breaks, with no cryptography.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::HashMap;
 
 use ark_ff::PrimeField;
 use rayon::prelude::*;
 
-use crate::{Cell, Circuit, Refusal, SliceId, Split, Witness};
+use crate::{Cell, Circuit, Layout, Link, NoWitness, Refusal, SliceId, Split, Unavailable, Witness};
 
 /// Checks every constraint of a batch, with as many slices' witnesses in memory as the ambient pool has threads.
 pub fn check<F: PrimeField>(circuit: &dyn Circuit<F>, split: &Split<F>) -> Result<(), Broken> {
@@ -14,29 +14,20 @@ pub fn check<F: PrimeField>(circuit: &dyn Circuit<F>, split: &Split<F>) -> Resul
         return Err(Broken::Split);
     }
     let slices: Vec<SliceId> = (0..shape.active).collect();
-    let links_from = |&slice: &SliceId| circuit.layout(slice).links.into_iter().map(move |link| (slice, link));
-    let copies: BTreeMap<_, _> =
-        slices.iter().flat_map(links_from).map(|(slice, link)| ((slice, link.cell), link.successor)).collect();
-    let linked_cells: BTreeSet<_> = copies.iter().flat_map(|(&from, &to)| [from, to]).collect();
-
-    let linked_values = |&slice: &SliceId| {
-        let witness = check_slice(circuit, slice, &split.inputs[slice as usize], &split.public_inputs)?;
-        let template = circuit.layout(slice).template;
-        let first = Cell { column: 0, row: 0 };
-        let cells = linked_cells.range((slice, first)..(slice + 1, first));
-        Ok(cells.map(|&(_, cell)| ((slice, cell), witness.values[template.variable(cell) as usize])).collect())
+    let links_of = |&slice: &SliceId| {
+        let (layout, witness) = checked(circuit, slice, &split.inputs[slice as usize], &split.public_inputs)?;
+        Ok(valued_links(slice, &layout, &witness, shape.rows_log2))
     };
-    let mut values = BTreeMap::new();
+    let mut links = Vec::new();
     for at_once in slices.chunks(rayon::current_num_threads()) {
         // In order, so that the same fault is named on any number of threads.
-        for found in at_once.par_iter().map(linked_values).collect::<Vec<Result<Vec<_>, Broken>>>() {
-            values.extend(found?);
+        for found in at_once.par_iter().map(links_of).collect::<Vec<Result<Vec<_>, Broken>>>() {
+            links.extend(found?);
         }
     }
-    match copies.into_iter().find(|(from, to)| values[from] != values[to]) {
-        Some((from, to)) => Err(Broken::Copy { from, to }),
-        None => Ok(()),
-    }
+    let values: HashMap<_, _> = links.iter().map(|link| (link.in_place_of, &link.value)).collect();
+    let broken = links.iter().filter(|link| values.get(&link.to) != Some(&&link.value));
+    broken.min_by_key(|link| link.from).map_or(Ok(()), |link| Err(Broken::Copy { from: link.from, to: link.to }))
 }
 
 /// Builds one slice's witness, and returns it if its gates hold. `public_inputs` are the batch's.
@@ -46,9 +37,47 @@ pub fn check_slice<F: PrimeField>(
     input: &[u8],
     public_inputs: &[F],
 ) -> Result<Witness<F>, Broken> {
-    let witness = circuit.witness(slice, input).map_err(|refusal| Broken::Refused { slice, refusal })?;
-    circuit.layout(slice).template.check(slice, &witness, if slice == 0 { public_inputs } else { &[] })?;
-    Ok(witness)
+    checked(circuit, slice, input, public_inputs).map(|(_, witness)| witness)
+}
+
+fn checked<F: PrimeField>(
+    circuit: &dyn Circuit<F>,
+    slice: SliceId,
+    input: &[u8],
+    public_inputs: &[F],
+) -> Result<(Layout<F>, Witness<F>), Broken> {
+    let witness = circuit.witness(slice, input).map_err(|error| match error {
+        NoWitness::Refused(refusal) => Broken::Refused { slice, refusal },
+        NoWitness::Unavailable(error) => Broken::Unavailable(error),
+    })?;
+    let layout = circuit.layout(slice)?;
+    layout.template.check(slice, &witness, if slice == 0 { public_inputs } else { &[] })?;
+    Ok((layout, witness))
+}
+
+struct ValuedLink<F> {
+    from: (SliceId, Cell),
+    to: (SliceId, Cell),
+    /// The successor that `from` has in the template. The cells form a permutation, so some other link leads there.
+    in_place_of: (SliceId, Cell),
+    /// That of both `from` and `in_place_of`.
+    value: F,
+}
+
+fn valued_links<F: PrimeField>(
+    slice: SliceId,
+    Layout { template, links }: &Layout<F>,
+    witness: &Witness<F>,
+    rows_log2: u32,
+) -> Vec<ValuedLink<F>> {
+    let successors = template.successors(rows_log2);
+    let valued = |&Link { cell, successor }: &Link| ValuedLink {
+        from: (slice, cell),
+        to: successor,
+        in_place_of: (slice, Cell::from_index(successors[cell.index(rows_log2) as usize], rows_log2)),
+        value: witness.values[template.variable(cell) as usize],
+    };
+    links.iter().map(valued).collect()
 }
 
 /// A constraint that does not hold.
@@ -67,4 +96,7 @@ pub enum Broken {
     WitnessLength { slice: SliceId, expected: u32, actual: usize },
     #[error("the numbers of inputs and public inputs are not those of the shape; fix the circuit's `split`")]
     Split,
+    /// The check could not be made, so nothing is known about the batch.
+    #[error(transparent)]
+    Unavailable(#[from] Unavailable),
 }

@@ -1,7 +1,5 @@
 //! What the cluster asks of a circuit.
 
-use std::collections::BTreeMap;
-
 use ark_ff::PrimeField;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
@@ -17,7 +15,15 @@ pub trait Circuit<F: PrimeField>: Send + Sync {
     fn shape(&self) -> Shape;
 
     /// The gates and copies of an active slice. Alike slices should share one template.
-    fn layout(&self, slice: SliceId) -> Layout<F>;
+    ///
+    /// A circuit whose slices have [templates of their own](Footprint::own_templates) reads one from its assets at
+    /// every call, so a node should ask only for those that it needs.
+    fn layout(&self, slice: SliceId) -> Result<Layout<F>, Unavailable>;
+
+    /// About how long an active slice takes to prove, where 1 is a full slice with fifth powers. It reads nothing.
+    fn cost(&self, _slice: SliceId) -> f32 {
+        1.0
+    }
 
     /// Bounds on what one slice takes in memory, known without loading any layout. A worker plans its memory by them.
     fn footprint(&self) -> Footprint {
@@ -34,8 +40,8 @@ pub trait Circuit<F: PrimeField>: Send + Sync {
     /// Works out the values of an active slice from its input, which may be any bytes.
     ///
     /// If this crashes, loops or eats memory on an input, that batch fails. So if it cannot go on for a reason that has
-    /// nothing to do with the input, it must exit the process with [`MACHINE_TROUBLE_EXIT_CODE`].
-    fn witness(&self, slice: SliceId, input: &[u8]) -> Result<Witness<F>, Refusal>;
+    /// nothing to do with the input, it must return [`NoWitness::Unavailable`].
+    fn witness(&self, slice: SliceId, input: &[u8]) -> Result<Witness<F>, NoWitness>;
 }
 
 /// A batch, cut up for the workers.
@@ -86,25 +92,24 @@ impl From<BatchError> for Refusal {
     }
 }
 
-/// All that is needed to make a circuit again. It is stored with the keys.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Recipe {
-    /// Which circuit, such as `payments`.
-    pub kind: String,
-    /// That circuit's parameters.
-    pub params: serde_json::Value,
-    /// Its files, by name.
-    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
-    pub assets: BTreeMap<String, Bytes>,
+/// Why a machine cannot read a stored part of a circuit. It is no batch's fault, and another try may work.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+#[error("{0}")]
+pub struct Unavailable(pub String);
+
+/// Why [`Circuit::witness`] gave none.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum NoWitness {
+    /// The input is at fault.
+    #[error(transparent)]
+    Refused(Refusal),
+    /// The machine is at fault.
+    #[error(transparent)]
+    Unavailable(#[from] Unavailable),
 }
 
-impl Recipe {
-    /// A recipe with no files.
-    ///
-    /// # Panics
-    /// If `params` has no JSON form.
-    pub fn new(kind: &str, params: &impl Serialize) -> Self {
-        let params = serde_json::to_value(params).expect("a circuit's parameters are plain data");
-        Recipe { kind: kind.to_owned(), params, assets: BTreeMap::new() }
+impl<T: Into<Refusal>> From<T> for NoWitness {
+    fn from(refusal: T) -> Self {
+        NoWitness::Refused(refusal.into())
     }
 }

@@ -17,8 +17,8 @@ use serde::{Deserialize, Serialize};
 use crate::batch::{self, Header, WORD_BYTES};
 use crate::chain::chain_copies;
 use crate::{
-    BatchError, Circuit, Footprint, Gate, Layout, Refusal, Row, Shape, ShapeError, SliceId, Split, Template, UNUSED,
-    Variable, Witness, connect,
+    BatchError, Circuit, Footprint, Gate, Layout, NoWitness, Row, Shape, ShapeError, SliceId, Split, Template, UNUSED,
+    Unavailable, Variable, Witness, connect,
 };
 
 /// How many distinct gates the rows draw from.
@@ -130,13 +130,13 @@ impl<F: PrimeField> Circuit<F> for Random<F> {
         self.shape
     }
 
-    fn layout(&self, slice: SliceId) -> Layout<F> {
+    fn layout(&self, slice: SliceId) -> Result<Layout<F>, Unavailable> {
         let lay_out = || {
             let copies: Vec<_> = chain_copies(self.shape.active, PUBLIC, PORTS).collect();
             let template = Arc::new(self.template());
             connect(&vec![template; self.shape.active as usize], &copies)
         };
-        self.layouts.get_or_init(lay_out)[slice as usize].clone()
+        Ok(self.layouts.get_or_init(lay_out)[slice as usize].clone())
     }
 
     fn footprint(&self) -> Footprint {
@@ -151,7 +151,7 @@ impl<F: PrimeField> Circuit<F> for Random<F> {
         self.header.split(batch, self.shape)
     }
 
-    fn witness(&self, slice: SliceId, input: &[u8]) -> Result<Witness<F>, Refusal> {
+    fn witness(&self, slice: SliceId, input: &[u8]) -> Result<Witness<F>, NoWitness> {
         let (public_inputs, mut reader) = batch::open_input::<F>(self.shape, slice, input)?;
         let ports = reader.scalars(PORTS.len())?;
         reader.finish()?;
@@ -160,7 +160,7 @@ impl<F: PrimeField> Circuit<F> for Random<F> {
             values[variable as usize] = value;
         }
 
-        let template = self.layout(0).template;
+        let template = self.layout(0)?.template;
         let solved = solved_for_c(&template.gates[..GATES as usize]);
         for layer in self.layers() {
             let (known, unknown) = values.split_at_mut(layer.start as usize);

@@ -44,8 +44,8 @@ impl Circuit<Fr> for Sum {
         self.chain.shape()
     }
 
-    fn layout(&self, slice: SliceId) -> Layout<Fr> {
-        self.chain.layout(slice)
+    fn layout(&self, slice: SliceId) -> Result<Layout<Fr>, Unavailable> {
+        Ok(self.chain.layout(slice))
     }
 
     fn batch_bytes_max(&self) -> usize {
@@ -56,7 +56,7 @@ impl Circuit<Fr> for Sum {
         Self::header().split(batch, self.shape())
     }
 
-    fn witness(&self, slice: SliceId, input: &[u8]) -> Result<Witness<Fr>, Refusal> {
+    fn witness(&self, slice: SliceId, input: &[u8]) -> Result<Witness<Fr>, NoWitness> {
         let (public_inputs, mut reader) = batch::open_input(self.shape(), slice, input)?;
         let state = reader.scalars(2)?;
         let mut witness = self.chain.blank(&public_inputs);
@@ -74,7 +74,7 @@ const GOOD: [[u64; 5]; 3] = [[10, 7, 1, 2, 3], [16, 7, 4, 5, 6], [31, 7, 0, 0, 2
 fn a_chain_accepts_a_good_batch_and_shares_one_template() {
     let sum = Sum::new();
     assert_eq!(sum.check([10, 7, 286, 7], GOOD), Ok(()));
-    assert!(Arc::ptr_eq(&sum.layout(0).template, &sum.layout(2).template));
+    assert!(Arc::ptr_eq(&sum.layout(0).unwrap().template, &sum.layout(2).unwrap().template));
 }
 
 #[test]
@@ -100,7 +100,7 @@ fn a_broken_gate_is_named() {
     assert_eq!(broken.to_string(), "slice 2: the gate of row 15 (a byte) does not hold in step 2");
 
     let sum = Sum::new();
-    let template = sum.layout(1).template;
+    let template = sum.layout(1).unwrap().template;
     let mut witness = sum.witness(1, &[0; 160]).unwrap();
     witness.values[template.rows[22].wires[0] as usize] = Fr::from(2);
     let broken = template.check(1, &witness, &[]).unwrap_err();
@@ -202,7 +202,7 @@ fn random_holds<F: PrimeField>(params: Params) {
     let batch = circuit.generate(1);
     assert_eq!(batch.len(), circuit.batch_bytes_max());
     assert_eq!(check(&circuit, &circuit.split(&batch).unwrap()), Ok(()));
-    let template = circuit.layout(0).template;
+    let template = circuit.layout(0).unwrap().template;
     assert_eq!((template.rows.len(), template.is_plain()), (circuit.shape().rows(), params.plain));
 }
 
@@ -263,5 +263,5 @@ fn mutated_batches_never_panic_and_never_pass() {
 #[test]
 fn the_random_rows_are_pinned() {
     let circuit = Random::<Fr>::new(Params { rows_log2: 8, slices: 2, plain: false }).unwrap();
-    assert_eq!(circuit.layout(0).template.digest()[..4], [60, 253, 215, 140]);
+    assert_eq!(circuit.layout(0).unwrap().template.digest()[..4], [60, 253, 215, 140]);
 }

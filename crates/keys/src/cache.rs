@@ -15,9 +15,11 @@ use std::sync::Arc;
 use futures::TryStreamExt;
 use tempfile::NamedTempFile;
 use tokio::runtime::Handle;
+use tutti_circuit::Assets;
 use tutti_prover::{Secrets, SliceKey};
 use tutti_work::SliceId;
 
+use crate::assets::AssetCache;
 use crate::hash::Hashed;
 use crate::store::object_name;
 use crate::{Error, Hash, KeySet, NamedCurve, SliceKeys};
@@ -31,6 +33,7 @@ pub struct Cache {
     /// It has a folder for each slice, so that finding a key takes no long listing.
     shared_dir: Option<PathBuf>,
     keys: Arc<KeySet>,
+    assets: Arc<AssetCache>,
     runtime: Handle,
 }
 
@@ -40,7 +43,9 @@ impl Cache {
     pub fn open(data_dir: &Path, shared_dir: Option<&Path>, keys: Arc<KeySet>) -> Result<Self, Error> {
         let name = format!("keys-{:.16}", keys.manifest.digest());
         let (dir, shared_dir) = (data_dir.join(&name), shared_dir.map(|dir| dir.join(&name)));
-        let cache = Cache { dir, shared_dir, keys, runtime: Handle::current() };
+        let assets_dir = data_dir.join(format!("assets-{:.16}", keys.manifest.digest()));
+        let assets = AssetCache::open(assets_dir, keys.recipe.assets.clone());
+        let cache = Cache { dir, shared_dir, keys, assets, runtime: Handle::current() };
         let tidy = || -> io::Result<()> {
             fs::create_dir_all(&cache.dir)?;
             for entry in fs::read_dir(&cache.dir)? {
@@ -55,18 +60,28 @@ impl Cache {
         Ok(cache)
     }
 
-    /// The slices that have a file here, in order.
+    /// The key set, with a circuit that reads its slices' files from this disk when they are here.
+    pub fn key_set(&self) -> KeySet {
+        let mut keys = KeySet::clone(&self.keys);
+        keys.recipe.assets = Assets::new(keys.recipe.assets.hashes().clone(), self.assets.clone());
+        keys
+    }
+
+    /// The slices that have their files here, in order.
     pub fn held(&self) -> Vec<SliceId> {
         let mut slices: Vec<_> = self.files(&self.dir).map(|(slice, ..)| slice).collect();
         slices.sort_unstable();
         slices.dedup();
+        slices.retain(|&slice| self.assets.is_ready(slice));
         slices
     }
 
     /// Puts an active slice's key on disk: from a neighbour, from the store, or for test keys from the seed.
+    /// The slice's own asset comes with it, if it has one.
     pub fn fetch<C: NamedCurve>(&self, slice: SliceId) -> Result<(), Error> {
         (slice < self.keys.manifest.shape.active).then_some(()).ok_or_else(|| missing(slice))?;
         fs::create_dir_all(&self.dir).map_err(|error| self.error(error))?;
+        self.assets.fetch(slice).map_err(|error| self.error(error))?;
         let Some(shared) = self.shared(slice) else { return self.fetch_alone::<C>(slice).map(drop) };
         if self.files(&shared).any(|(.., path)| link_into(&self.dir, &path).is_ok()) {
             return Ok(());
@@ -114,6 +129,7 @@ impl Cache {
 
     /// Deletes a slice's key, if it can. The shared link goes when no neighbour holds the key.
     pub fn remove(&self, slice: SliceId) {
+        self.assets.remove(slice);
         self.remove_with_shared(slice, |link| link.metadata().is_ok_and(|file| file.nlink() == 1));
     }
 

@@ -20,6 +20,8 @@ pub enum Error {
     Format { found: u64, expected: u64 },
     #[error("cannot build the circuit: {0:#}")]
     Circuit(anyhow::Error),
+    #[error(transparent)]
+    Asset(#[from] tutti_circuit::Unavailable),
     #[error("this release builds another circuit than the keys were made for; use the release that made them")]
     CircuitChanged,
     #[error("cannot use the key cache {path}: {source}; check --data-dir and its free space")]

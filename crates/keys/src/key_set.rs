@@ -2,29 +2,30 @@
 
 use std::sync::Arc;
 
-use tutti_circuit::{Circuit, Recipe};
+use tutti_circuit::{Assets, Circuit, Recipe};
 use tutti_prover::CoordinatorKey;
 
 use crate::store::object_name;
 use crate::{Catalog, Error, KeyStore, Manifest, NamedCurve};
 
 /// A store's manifest, with the recipe that it names.
+#[derive(Clone)]
 pub struct KeySet {
     /// What the keys are for.
     pub manifest: Manifest,
     /// How to build their circuit.
     pub recipe: Recipe,
-    pub(crate) store: KeyStore,
+    /// Where they are.
+    pub store: KeyStore,
 }
 
 impl KeySet {
-    /// Reads the manifest and the circuit's files.
+    /// Reads the manifest. The circuit's files are read when the circuit asks for them.
     pub async fn open(store: KeyStore) -> Result<Self, Error> {
         let manifest = store.manifest().await?;
-        let mut recipe = Recipe::new(&manifest.circuit, &manifest.params);
-        for (name, &hash) in &manifest.assets {
-            recipe.assets.insert(name.clone(), store.object(hash).await?);
-        }
+        let hashes = manifest.assets.iter().map(|(name, hash)| (name.clone(), hash.0));
+        let assets = Assets::new(hashes.collect(), Arc::new(store.clone()));
+        let recipe = Recipe { assets, ..Recipe::new(&manifest.circuit, &manifest.params) };
         Ok(KeySet { manifest, recipe, store })
     }
 
@@ -35,9 +36,10 @@ impl KeySet {
     }
 
     /// The circuit, with its gates built and compared with the keys'. That takes a second or so at full size.
+    /// Stored gates are not built at all: each slice's are checked against their hash when they are read.
     pub fn checked_circuit<C: NamedCurve>(&self, catalog: &dyn Catalog) -> Result<Arc<dyn Circuit<C::Scalar>>, Error> {
         let circuit = self.circuit::<C>(catalog)?;
-        (circuit.layout(0).template.digest() == self.manifest.template.0)
+        (circuit.footprint().own_templates || circuit.layout(0)?.template.digest() == self.manifest.template.0)
             .then_some(circuit)
             .ok_or(Error::CircuitChanged)
     }

@@ -12,6 +12,7 @@
 //!
 //! This crate knows nothing of rounds, scheduling or links.
 
+mod assets;
 mod cache;
 mod catalog;
 mod error;

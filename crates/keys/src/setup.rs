@@ -70,9 +70,9 @@ async fn generate<C: NamedCurve>(
     });
 
     let (key, template) = compute(&secrets, move |secrets| {
-        (CoordinatorKey::generate(secrets, &*circuit), circuit.layout(0).template.digest())
+        Ok::<_, Error>((CoordinatorKey::generate(secrets, &*circuit)?, circuit.layout(0)?.template.digest()))
     })
-    .await;
+    .await?;
 
     let slice_keys = if secrecy == Secrecy::Real {
         let mut hashes = Vec::new();
@@ -91,8 +91,8 @@ async fn generate<C: NamedCurve>(
     };
 
     let mut assets = BTreeMap::new();
-    for (name, bytes) in &recipe.assets {
-        assets.insert(name.clone(), store.put_object(bytes.clone()).await?);
+    for name in recipe.assets.hashes().keys() {
+        assets.insert(name.clone(), store.put_object(recipe.assets.read(name)?).await?);
     }
     Ok(Manifest {
         curve,

@@ -33,6 +33,16 @@ impl KeyStore {
         Ok(KeyStore { objects, root, location: location.trim_end_matches('/').into() })
     }
 
+    /// What [`KeyStore::open`] was given.
+    pub fn location(&self) -> &str {
+        &self.location
+    }
+
+    /// The same store, with connections of its own.
+    pub(crate) fn reopen(&self) -> Result<Self, Error> {
+        if self.location.contains("://") { KeyStore::open(&self.location) } else { Ok(self.clone()) }
+    }
+
     /// The manifest, or [`Error::Missing`] if no setup has finished here.
     pub async fn manifest(&self) -> Result<Manifest, Error> {
         Manifest::from_json(&self.get(manifest::FILE).await?, &self.describe(manifest::FILE))

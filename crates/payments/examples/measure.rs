@@ -21,7 +21,7 @@ fn main() {
 fn measure<F: PaymentField>(accounts: u32, count: u32) {
     let params = Params::new(21, 512, Some(count));
     let circuit = time("make the circuit", || Payments::<F>::new(params).unwrap());
-    let template = time("lay out a slice", || circuit.layout(0).template);
+    let template = time("lay out a slice", || circuit.layout(0).unwrap().template);
     println!(
         "{} payments a slice, in {} rows and {} gates",
         circuit.per_slice(),

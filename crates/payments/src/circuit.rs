@@ -3,7 +3,9 @@
 use bytes::Bytes;
 use rayon::prelude::*;
 use serde::{Deserialize, Serialize};
-use tutti_circuit::{BatchError, Chain, Circuit, Layout, Refusal, Shape, ShapeError, SliceId, Split, Witness};
+use tutti_circuit::{
+    BatchError, Chain, Circuit, Layout, NoWitness, Refusal, Shape, ShapeError, SliceId, Split, Unavailable, Witness,
+};
 
 use crate::batch::{self, Entry, Input, Owner, Section, Slicing};
 use crate::gadgets::{self, Slot, SlotInputs};
@@ -120,8 +122,8 @@ impl<F: PaymentField> Circuit<F> for Payments<F> {
         self.chain.shape()
     }
 
-    fn layout(&self, slice: SliceId) -> Layout<F> {
-        self.chain.layout(slice)
+    fn layout(&self, slice: SliceId) -> Result<Layout<F>, Unavailable> {
+        Ok(self.chain.layout(slice))
     }
 
     fn batch_bytes_max(&self) -> usize {
@@ -132,7 +134,7 @@ impl<F: PaymentField> Circuit<F> for Payments<F> {
         self.slicing.split(batch)
     }
 
-    fn witness(&self, slice: SliceId, input: &[u8]) -> Result<Witness<F>, Refusal> {
+    fn witness(&self, slice: SliceId, input: &[u8]) -> Result<Witness<F>, NoWitness> {
         let slots = self.slicing.slots(slice);
         let input = Input::read(slots.clone(), input)?;
         let real = self.real_slots(slice, &input)?;
@@ -147,7 +149,7 @@ impl<F: PaymentField> Circuit<F> for Payments<F> {
         match self.chain.solve(&mut witness) {
             Err(broken) if self.checks_early => {
                 let payment = slots.start + broken.instance as u64;
-                Err(Refusal(format!("payment {payment} breaks the constraint `{}`", broken.label)))
+                Err(Refusal(format!("payment {payment} breaks the constraint `{}`", broken.label)).into())
             }
             _ => Ok(witness),
         }

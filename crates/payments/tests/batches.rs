@@ -79,7 +79,7 @@ fn the_key_fixes_the_capacity() {
     assert!(sizes::<Fr>(Params::new(16, 8, Some(0))).is_err());
 
     let circuit = Payments::<Fr>::new(Params::new(16, 8, Some(5))).unwrap();
-    assert!(Arc::ptr_eq(&circuit.layout(0).template, &circuit.layout(2).template));
+    assert!(Arc::ptr_eq(&circuit.layout(0).unwrap().template, &circuit.layout(2).unwrap().template));
     let batch = generate(&mut genesis(3), &circuit, Traffic { payments: Some(6), ..Traffic::default() });
     assert!(matches!(circuit.split(&batch), Err(BatchError::TooLarge(_))));
 }
@@ -153,7 +153,7 @@ fn another_circuits_batch_is_recognised() {
 fn the_gates_and_the_formats_are_pinned() {
     let (circuit, mut state) = (circuit::<Fr>(2), genesis::<Fr>(5));
     let batch = generate(&mut state, &circuit, Traffic::default());
-    let digests = [&circuit.layout(0).template.digest()[..], &batch, &state.to_bytes()];
+    let digests = [&circuit.layout(0).unwrap().template.digest()[..], &batch, &state.to_bytes()];
     assert_eq!(digests.map(|bytes| blake3::hash(bytes).to_hex()[..8].to_owned()), ["8297531c", "9d3ce753", "d4a4084f"]);
 }
 
@@ -222,11 +222,11 @@ fn a_state_survives_its_file_and_damage_is_noticed() {
 #[test]
 fn the_permutation_ties_each_variable_and_each_boundary_and_nothing_else() {
     let circuit = Payments::<Fr>::new(Params::new(16, 4, Some(6))).unwrap();
-    let (Shape { rows_log2, active, .. }, template) = (circuit.shape(), circuit.layout(0).template);
+    let (Shape { rows_log2, active, .. }, template) = (circuit.shape(), circuit.layout(0).unwrap().template);
     let mut successors = Vec::new();
     for slice in 0..active {
         let mut own: Vec<_> = template.successors(rows_log2).into_iter().map(|cell| Some((slice, cell))).collect();
-        for Link { cell, successor: (to, next) } in circuit.layout(slice).links {
+        for Link { cell, successor: (to, next) } in circuit.layout(slice).unwrap().links {
             own[cell.index(rows_log2) as usize] = Some((to, next.index(rows_log2)));
         }
         successors.push(own);

@@ -23,7 +23,7 @@ fn main() {
 fn measure<C: Curve>(slices: u32) {
     let circuit = Arc::new(Random::new(Params { rows_log2: 4, slices, plain: false }).unwrap());
     let secrets = Secrets::<C>::from_seed(b"benchmark");
-    let key = Arc::new(CoordinatorKey::generate(&secrets, &*circuit));
+    let key = Arc::new(CoordinatorKey::generate(&secrets, &*circuit).unwrap());
     let generate = |slice| SliceKey::generate(&secrets, &key.shape(), slice);
     let slice_keys: Vec<_> = (0..slices).into_par_iter().map(generate).collect();
     let prover = Prover::<C>::new(circuit.clone(), usize::MAX, 1);

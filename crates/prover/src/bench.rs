@@ -66,13 +66,13 @@ impl<C: Curve> Share<C> {
     /// Makes insecure keys on the ambient pool, which takes about one MSM for each slice.
     ///
     /// # Panics
-    /// If the machine's threads cannot be started.
+    /// If the machine's threads cannot be started, or a layout cannot be read.
     pub fn new(circuit: Arc<dyn Circuit<C::Scalar>>, machine: Machine) -> Self {
         let shape = circuit.shape();
         let secrets = Secrets::<C>::from_seed(b"benchmark");
         let pool = |_| ThreadPoolBuilder::new().num_threads(machine.threads_per_pool).build().expect("threads start");
         let share = Share {
-            coordinator_key: Arc::new(CoordinatorKey::generate(&secrets, &*circuit)),
+            coordinator_key: Arc::new(CoordinatorKey::generate(&secrets, &*circuit).expect("the layouts can be read")),
             keys: (0..shape.active).map(|slice| SliceKey::generate(&secrets, &shape, slice)).collect(),
             prover: Prover::new(circuit.clone(), machine.memory_bytes, machine.pools * machine.threads_per_pool),
             pools: (0..machine.pools.max(1)).map(pool).collect(),

@@ -24,7 +24,7 @@ mod tasks;
 pub use combine::Combiner;
 pub use keys::{CoordinatorKey, KeyError, Secrets, SliceKey};
 pub use prove::{ProveError, Proven, prove};
-pub use slice::{ComputeError, Prover, SliceRun, StartError};
+pub use slice::{ComputeError, Prover, SliceRun};
 pub use tasks::Task;
 pub use tutti_verifier::{Bls12_381, Bn254};
 

@@ -4,10 +4,10 @@ use std::ops::ControlFlow;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use tutti_circuit::{BatchError, Circuit, Refusal, SliceId};
+use tutti_circuit::{BatchError, Circuit, NoWitness, Refusal, SliceId, Unavailable};
 use tutti_work::{Round, SliceReplies, Verdict};
 
-use crate::{Combiner, ComputeError, CoordinatorKey, Curve, Prover, SliceKey, StartError};
+use crate::{Combiner, ComputeError, CoordinatorKey, Curve, Prover, SliceKey};
 
 /// A batch's public inputs, and the proof of them.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -27,7 +27,7 @@ pub enum ProveError {
     #[error("slice {slice} has no witness: {refusal}")]
     Refused { slice: SliceId, refusal: Refusal },
     #[error("slice {slice}'s layout cannot be loaded: {reason}")]
-    Layout { slice: SliceId, reason: String },
+    Layout { slice: SliceId, reason: Unavailable },
     #[error(transparent)]
     Compute(#[from] ComputeError),
     #[error("the slices disagree about a value that is copied between them; check the batch to find it")]
@@ -37,10 +37,10 @@ pub enum ProveError {
 }
 
 impl ProveError {
-    pub(crate) fn at(slice: SliceId, error: StartError) -> Self {
+    pub(crate) fn at(slice: SliceId, error: NoWitness) -> Self {
         match error {
-            StartError::Refused(refusal) => ProveError::Refused { slice, refusal },
-            StartError::Layout(reason) => ProveError::Layout { slice, reason },
+            NoWitness::Refused(refusal) => ProveError::Refused { slice, refusal },
+            NoWitness::Unavailable(reason) => ProveError::Layout { slice, reason },
         }
     }
 }

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use ark_bn254::Fr;
 use bytes::Bytes;
 use tutti_circuit::random::{Params, Random};
-use tutti_circuit::{BatchError, Circuit, Footprint, Layout, Refusal, Shape, SliceId, Split, Witness};
+use tutti_circuit::{BatchError, Circuit, Footprint, Layout, NoWitness, Shape, SliceId, Split, Unavailable, Witness};
 use tutti_kernels::Backend;
 use tutti_prover::{Bn254, Prover, SliceKey, Task};
 
@@ -98,9 +98,9 @@ impl Circuit<Fr> for Unshared {
         self.0.shape()
     }
 
-    fn layout(&self, slice: SliceId) -> Layout<Fr> {
-        let Layout { template, links } = self.0.layout(slice);
-        Layout { template: Arc::new((*template).clone()), links }
+    fn layout(&self, slice: SliceId) -> Result<Layout<Fr>, Unavailable> {
+        let Layout { template, links } = self.0.layout(slice)?;
+        Ok(Layout { template: Arc::new((*template).clone()), links })
     }
 
     fn footprint(&self) -> Footprint {
@@ -115,7 +115,7 @@ impl Circuit<Fr> for Unshared {
         self.0.split(batch)
     }
 
-    fn witness(&self, slice: SliceId, input: &[u8]) -> Result<Witness<Fr>, Refusal> {
+    fn witness(&self, slice: SliceId, input: &[u8]) -> Result<Witness<Fr>, NoWitness> {
         self.0.witness(slice, input)
     }
 }

@@ -7,8 +7,9 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use tracing::{debug, error, warn};
+use tutti_circuit::NoWitness;
 use tutti_keys::{Cache, NamedCurve};
-use tutti_prover::{Prover, SliceKey, SliceRun, StartError};
+use tutti_prover::{Prover, SliceKey, SliceRun};
 use tutti_scheduler::{Agenda, Chore, Finish, RunId, Task, Usage};
 use tutti_work::SliceId;
 
@@ -79,8 +80,8 @@ impl<C: NamedCurve> Compute<C> {
             // A circuit may be a rollup's own code. A panic in it must fail the batch, not each worker in turn.
             Entry::Vacant(place) => match catch_unwind(AssertUnwindSafe(|| self.prover.start(id.slice, input))) {
                 Ok(Ok(run)) => place.insert(run),
-                Ok(Err(StartError::Refused(refusal))) => return Finish::Refused(refusal.to_string()),
-                Ok(Err(error @ StartError::Layout(_))) => {
+                Ok(Err(NoWitness::Refused(refusal))) => return Finish::Refused(refusal.to_string()),
+                Ok(Err(NoWitness::Unavailable(error))) => {
                     error!(job = id.job.0, slice = id.slice, %error, "cannot start a slice");
                     std::thread::sleep(FAILURE_PAUSE);
                     return Finish::Failed;

@@ -87,7 +87,8 @@ fn start<C: NamedCurve>(
         pool.start_handler(move |_| _ = rustix::process::nice(nice)).build()
     };
     let (compute_pool, fetch_pool) = (pool("prove")?, pool("keys")?);
-    let circuit = compute_pool.install(|| keys.checked_circuit::<C>(catalog))?;
+    let cache = Arc::new(Cache::open(&options.data_dir, options.shared_dir.as_deref(), keys.clone())?);
+    let circuit = compute_pool.install(|| cache.key_set().checked_circuit::<C>(catalog))?;
     let batch_bytes_max = circuit.batch_bytes_max();
     let shape = circuit.shape();
     let threads = compute_pool.current_num_threads();
@@ -103,7 +104,6 @@ fn start<C: NamedCurve>(
         compute_pool.install(|| prover.expect(&[shape.active / 2]));
         compute_pool.install(|| prover.expect(&[]));
     }
-    let cache = Arc::new(Cache::open(&options.data_dir, options.shared_dir.as_deref(), keys.clone())?);
     info!(threads, runs_max = prover.runs_max(), "ready to prove");
 
     let desk = Arc::new(Desk::new(Agenda::new(rand::random(), prover.runs_max(), cache.held())));

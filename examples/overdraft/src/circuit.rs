@@ -12,8 +12,8 @@ use ark_ff::PrimeField;
 use bytes::Bytes;
 use tutti_circuit::batch::{Header, container_bytes_max, open_input};
 use tutti_circuit::{
-    BatchError, Builder, Circuit, Layout, Program, Refusal, Shape, ShapeError, SliceId, Split, Variable, Witness,
-    connect,
+    BatchError, Builder, Circuit, Layout, NoWitness, Program, Refusal, Shape, ShapeError, SliceId, Split, Unavailable,
+    Variable, Witness, connect,
 };
 
 pub const KIND: &str = "overdraft";
@@ -81,8 +81,8 @@ impl<F: PrimeField> Circuit<F> for Overdraft<F> {
         self.shape
     }
 
-    fn layout(&self, slice: SliceId) -> Layout<F> {
-        self.layouts[slice as usize].clone()
+    fn layout(&self, slice: SliceId) -> Result<Layout<F>, Unavailable> {
+        Ok(self.layouts[slice as usize].clone())
     }
 
     fn batch_bytes_max(&self) -> usize {
@@ -95,7 +95,7 @@ impl<F: PrimeField> Circuit<F> for Overdraft<F> {
     }
 
     /// Runs on a worker, for its own slice only.
-    fn witness(&self, slice: SliceId, input: &[u8]) -> Result<Witness<F>, Refusal> {
+    fn witness(&self, slice: SliceId, input: &[u8]) -> Result<Witness<F>, NoWitness> {
         let (mut values, mut reader) = open_input::<F>(self.shape, slice, input)?;
         values.resize(2, F::ZERO);
         for _ in 0..=self.entries_per_slice() {
@@ -103,7 +103,7 @@ impl<F: PrimeField> Circuit<F> for Overdraft<F> {
         }
         reader.finish()?;
         let inputs: Vec<_> = self.inputs.iter().copied().zip(values).collect();
-        self.program.witness(&inputs).map_err(|unsatisfied| Refusal(unsatisfied.label))
+        self.program.witness(&inputs).map_err(|unsatisfied| Refusal(unsatisfied.label).into())
     }
 }
 

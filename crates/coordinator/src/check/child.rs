@@ -4,17 +4,17 @@ use std::io::{Read, Write};
 use std::os::fd::AsFd;
 use std::os::unix::net::UnixStream;
 use std::panic::{AssertUnwindSafe, catch_unwind};
-use std::sync::mpsc;
+use std::sync::{Arc, mpsc};
 
 use anyhow::{Context, Result, ensure};
 use rustix::process::Signal;
 use tutti_circuit::batch::from_word;
-use tutti_circuit::{MACHINE_TROUBLE_EXIT_CODE, Split, check, check_slice};
-use tutti_keys::{Catalog, CurveName, NamedCurve};
+use tutti_circuit::{Broken, MACHINE_TROUBLE_EXIT_CODE, Split, check, check_slice};
+use tutti_keys::{Catalog, CurveName, KeyStore, NamedCurve};
 use tutti_prover::{Bls12_381, Bn254};
 
 use super::message::{COMMAND, Reply, Request};
-use super::watchdog::Watchdog;
+use super::watchdog::{Excused, Watchdog};
 
 /// Lets the coordinator and its ledger member go first on a busy machine.
 const NICENESS: i32 = 5;
@@ -29,6 +29,11 @@ pub fn is_check_process() -> bool {
 /// Runs the check that the parent process sends, and exits.
 pub fn run_check_process(catalog: &dyn Catalog) -> ! {
     let Err(error) = serve(catalog) else { std::process::exit(0) };
+    give_up(error)
+}
+
+/// Exits in a way that says nothing about the batch.
+fn give_up(error: anyhow::Error) -> ! {
     eprintln!("error: {error:#}");
     std::process::exit(MACHINE_TROUBLE_EXIT_CODE)
 }
@@ -51,11 +56,13 @@ fn serve(catalog: &dyn Catalog) -> Result<()> {
 fn answer<C: NamedCurve>(request: Request, catalog: &dyn Catalog, coordinator: &mut UnixStream) -> Result<()> {
     let Request { circuit: source, slice, public_inputs, inputs, threads, limits } = request;
     rayon::ThreadPoolBuilder::new().num_threads(threads as usize).build_global()?;
-    let circuit = C::circuit(catalog, &source.recipe()?)?;
-    ensure!(circuit.layout(0).template.digest() == source.template, "the circuit is no longer that of the keys");
-    // A circuit may lay its slices out on first use, which is not to count against the batch.
-    let slices = slice.map_or(0..circuit.shape().active, |slice| slice..slice + 1);
-    slices.for_each(|slice| drop(circuit.layout(slice)));
+    let circuit = C::circuit(catalog, &source.recipe(Arc::new(Excused(KeyStore::open(&source.store)?)))?)?;
+    if !circuit.footprint().own_templates {
+        ensure!(circuit.layout(0)?.template.digest() == source.template, "the circuit is no longer that of the keys");
+        // A circuit may lay its slices out on first use, which is not to count against the batch.
+        let slices = slice.map_or(0..circuit.shape().active, |slice| slice..slice + 1);
+        slices.for_each(|slice| drop(circuit.layout(slice)));
+    }
     let public_inputs = public_inputs.iter().map(|word| from_word(word).context("a public input is not reduced"));
     let split = Split { public_inputs: public_inputs.collect::<Result<_>>()?, inputs };
 
@@ -68,6 +75,7 @@ fn answer<C: NamedCurve>(request: Request, catalog: &dyn Catalog, coordinator: &
             None => check(&*circuit, &split),
         }));
         let _ = finished.send(match checked {
+            Ok(Err(Broken::Unavailable(error))) => give_up(error.into()),
             Ok(result) => Reply::Checked(result.map_err(|broken| shortened(&broken.to_string()))),
             Err(panic) => Reply::Panicked(shortened(message_of(&*panic))),
         });

@@ -5,14 +5,14 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use tutti_circuit::Recipe;
+use tutti_circuit::{AssetHash, AssetSource, Assets, Recipe};
 use tutti_keys::{CurveName, KeySet};
 use tutti_work::SliceId;
 
 /// The first argument of a process that runs a check.
 pub(super) const COMMAND: &str = "check-batch";
 
-/// All that a check needs, so that the child reads no file and no key store.
+/// All that a check needs, but for the circuit's assets, which the child reads from the key store.
 #[derive(Serialize, Deserialize)]
 pub(super) struct Request {
     pub circuit: Arc<CircuitSource>,
@@ -41,18 +41,23 @@ pub(super) struct CircuitSource {
     kind: String,
     /// JSON.
     params: String,
-    assets: BTreeMap<String, Bytes>,
+    assets: BTreeMap<String, AssetHash>,
+    /// Where the assets are.
+    pub store: String,
 }
 
 impl CircuitSource {
     pub fn of(keys: &KeySet) -> CircuitSource {
         let Recipe { kind, params, assets } = keys.recipe.clone();
         let template = keys.manifest.template.0;
-        CircuitSource { curve: keys.manifest.curve, template, kind, params: params.to_string(), assets }
+        let store = keys.store.location().to_owned();
+        let assets = assets.hashes().clone();
+        CircuitSource { curve: keys.manifest.curve, template, kind, params: params.to_string(), assets, store }
     }
 
-    pub fn recipe(&self) -> serde_json::Result<Recipe> {
-        Ok(Recipe { kind: self.kind.clone(), params: self.params.parse()?, assets: self.assets.clone() })
+    pub fn recipe(&self, source: Arc<dyn AssetSource>) -> serde_json::Result<Recipe> {
+        let assets = Assets::new(self.assets.clone(), source);
+        Ok(Recipe { kind: self.kind.clone(), params: self.params.parse()?, assets })
     }
 }
 

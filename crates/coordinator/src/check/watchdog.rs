@@ -1,18 +1,37 @@
 //! Holds a check to its limits, from the main thread of the process that runs it.
 //!
 //! The time that counts is the processor time used, plus the time for which the circuit's code chose to sleep, as in a
-//! deadlock. So waiting for a core on a crowded host, or for a disk, or being paused, never counts against a batch.
+//! deadlock. So waiting for a core on a crowded host, a disk or the key store, or being paused, never
+//! counts against a batch.
 
+use std::sync::atomic::{AtomicUsize, Ordering};
 use std::sync::mpsc::Receiver;
 use std::time::Duration;
 
 use anyhow::{Context, Result};
+use bytes::Bytes;
 use procfs::process::Process;
+use tutti_circuit::{AssetHash, AssetSource, Unavailable};
+use tutti_keys::KeyStore;
 
 use super::message::{Limits, Reply};
 
 /// A core can fill some tens of MiB in this time, which is how far a check may pass its limit on memory.
 const LOOK_PERIOD: Duration = Duration::from_millis(20);
+
+static STORE_READS_UNDER_WAY: AtomicUsize = AtomicUsize::new(0);
+
+/// The key store, for which the circuit's code may sleep without that counting.
+pub(super) struct Excused(pub KeyStore);
+
+impl AssetSource for Excused {
+    fn read(&self, name: &str, hash: &AssetHash) -> Result<Bytes, Unavailable> {
+        STORE_READS_UNDER_WAY.fetch_add(1, Ordering::Relaxed);
+        let read = self.0.read(name, hash);
+        STORE_READS_UNDER_WAY.fetch_sub(1, Ordering::Relaxed);
+        read
+    }
+}
 
 pub(super) struct Watchdog {
     process: Process,
@@ -37,7 +56,7 @@ impl Watchdog {
                 return Ok(reply);
             }
             // One period, however long the wait really was: the whole process may have been paused.
-            if self.are_other_threads_asleep()? {
+            if STORE_READS_UNDER_WAY.load(Ordering::Relaxed) == 0 && self.are_other_threads_asleep()? {
                 asleep += LOOK_PERIOD;
             }
             if processor_time(&self.process)? + asleep > self.time_max {

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use ark_ec::short_weierstrass::Projective;
 use ark_ec::{CurveGroup, PrimeGroup};
 use ark_ff::{AdditiveGroup, Field};
-use tutti_circuit::{Circuit, Shape};
+use tutti_circuit::{Circuit, Shape, Unavailable};
 use tutti_kernels::Bases;
 use tutti_verifier::domain::{column_shifts, delta, powers, root_of_unity};
 use tutti_verifier::encoding::{self, Reader, WORD_BYTES};
@@ -47,9 +47,9 @@ pub struct KeyError(#[from] Rejected);
 impl<C: Curve> CoordinatorKey<C> {
     /// Makes the key. With the secrets at hand a commitment is one evaluation, so this takes no MSM, and one pass
     /// over the rows for each run of slices that share a template.
-    pub fn generate(secrets: &Secrets<C>, circuit: &dyn Circuit<C::Scalar>) -> Self {
+    pub fn generate(secrets: &Secrets<C>, circuit: &dyn Circuit<C::Scalar>) -> Result<Self, Unavailable> {
         let shape = circuit.shape();
-        let (logs, plain) = slice_logarithms(secrets, circuit);
+        let (logs, plain) = slice_logarithms(secrets, circuit)?;
         let (active, idle) = logs.split_at(shape.active as usize);
         let times_generator = |log| (Projective::<C::G1>::generator() * log).into_affine();
         let sum =
@@ -60,7 +60,7 @@ impl<C: Curve> CoordinatorKey<C> {
         };
         let points = Bases::<C::G1>::multiples_of_generator(active.as_flattened());
         let in_g2 = [*secrets.tau_x, secrets.tau_x.square(), *secrets.tau_y];
-        CoordinatorKey {
+        Ok(CoordinatorKey {
             verifying: VerifyingKey {
                 rows_log2: shape.rows_log2,
                 slices_log2: shape.slices.ilog2(),
@@ -73,7 +73,7 @@ impl<C: Curve> CoordinatorKey<C> {
             idle: sum(idle, SLICE_POINTS - 1),
             powers_y: in_y(C::Scalar::ONE),
             powers_xy: in_y(*secrets.tau_x),
-        }
+        })
     }
 
     /// The circuit's size.
@@ -128,7 +128,10 @@ impl<C: Curve> CoordinatorKey<C> {
 type Logarithms<F> = Zeroizing<Vec<[F; SLICE_POINTS]>>;
 
 /// The discrete logarithm of each of each slice's points, and whether all gates are plain.
-fn slice_logarithms<C: Curve>(secrets: &Secrets<C>, circuit: &dyn Circuit<C::Scalar>) -> (Logarithms<C::Scalar>, bool) {
+fn slice_logarithms<C: Curve>(
+    secrets: &Secrets<C>,
+    circuit: &dyn Circuit<C::Scalar>,
+) -> Result<(Logarithms<C::Scalar>, bool), Unavailable> {
     let shape = circuit.shape();
     let mut logs = Zeroizing::new(Vec::with_capacity(shape.slices as usize));
     let mut push = |slice, selectors: [C::Scalar; 7], sigmas: [C::Scalar; 3]| {
@@ -140,7 +143,7 @@ fn slice_logarithms<C: Curve>(secrets: &Secrets<C>, circuit: &dyn Circuit<C::Sca
     secrets.with_lagranges(&shape, C::Scalar::ONE, |lagranges| {
         let mut latest: Option<(Tables<_>, _)> = None;
         for slice in 0..shape.active {
-            let layout = circuit.layout(slice);
+            let layout = circuit.layout(slice)?;
             latest.take_if(|(tables, _)| !Arc::ptr_eq(&tables.template, &layout.template));
             let (tables, (selectors, sigmas)) = latest.get_or_insert_with(|| {
                 let tables = Tables::new(layout.template.clone(), shape.rows_log2);
@@ -150,7 +153,8 @@ fn slice_logarithms<C: Curve>(secrets: &Secrets<C>, circuit: &dyn Circuit<C::Sca
             plain &= tables.plain;
             push(slice, *selectors, Relabelling::new(&shape, slice, &layout, tables).evaluate(*sigmas, lagranges));
         }
-    });
+        Ok(())
+    })?;
     // In an idle slice each cell is its own successor, so `S` is `u^s·X + δ·μ^i`.
     for (slice, y) in (0..shape.slices).zip(powers(root_of_unity::<C::Scalar>(shape.slices.ilog2()))) {
         if slice >= shape.active {
@@ -158,5 +162,5 @@ fn slice_logarithms<C: Curve>(secrets: &Secrets<C>, circuit: &dyn Circuit<C::Sca
             push(slice, [C::Scalar::ZERO; 7], sigmas);
         }
     }
-    (logs, plain)
+    Ok((logs, plain))
 }

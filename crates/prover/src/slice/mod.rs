@@ -12,7 +12,7 @@ use std::sync::{Arc, Mutex, PoisonError};
 
 pub use run::{ComputeError, SliceRun};
 use tracing::{debug_span, warn};
-use tutti_circuit::{Circuit, Footprint, Refusal, Shape, SliceId};
+use tutti_circuit::{Circuit, Footprint, NoWitness, Refusal, Shape, SliceId, Unavailable};
 use tutti_kernels::{Domain, Msm};
 
 use self::memory::{MemoryPool, Sizes};
@@ -34,17 +34,6 @@ pub struct Prover<C: Curve> {
     memory: Arc<MemoryPool<C::Scalar>>,
     /// Held while a template that slices share is laid out, so that threads do not each lay it out.
     preparing: Option<Mutex<()>>,
-}
-
-/// Why a slice has no run.
-#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
-pub enum StartError {
-    /// The input has no witness. That is the batch's fault, and every machine says the same.
-    #[error(transparent)]
-    Refused(#[from] Refusal),
-    /// This machine could not load the slice's layout. That is never the batch's fault.
-    #[error("the slice's layout cannot be loaded: {0}")]
-    Layout(String),
 }
 
 impl<C: Curve> Prover<C> {
@@ -103,7 +92,7 @@ impl<C: Curve> Prover<C> {
     }
 
     /// Runs [`Task::Witness`]: builds a slice's witness from its input, and checks every gate.
-    pub fn start(&self, slice: SliceId, input: &[u8]) -> Result<SliceRun<C>, StartError> {
+    pub fn start(&self, slice: SliceId, input: &[u8]) -> Result<SliceRun<C>, NoWitness> {
         let _span = debug_span!("task", slice, task = Task::Witness.name()).entered();
         if slice >= self.shape.active {
             return Err(Refusal(format!("the circuit has no slice {slice} to prove")).into());
@@ -115,11 +104,11 @@ impl<C: Curve> Prover<C> {
     }
 
     /// What is fixed about a slice that is expected or has a lease. The memory pool keeps it for as long.
-    fn fixed(&self, slice: SliceId) -> Result<Arc<Fixed<C::Scalar>>, StartError> {
+    fn fixed(&self, slice: SliceId) -> Result<Arc<Fixed<C::Scalar>>, Unavailable> {
         if let Some(fixed) = self.memory.fixed(slice) {
             return Ok(fixed);
         }
-        let layout = self.circuit.layout(slice);
+        let layout = self.circuit.layout(slice)?;
         let _preparing = self.preparing.as_ref().map(|lock| lock.lock().unwrap_or_else(PoisonError::into_inner));
         let prepare = || Arc::new(Prepared::new(layout.template.clone(), self.shape.rows_log2));
         let prepared = self.memory.prepared(&layout.template).unwrap_or_else(prepare);

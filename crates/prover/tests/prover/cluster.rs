@@ -31,7 +31,8 @@ impl<C: Curve> Cluster<C> {
     /// The keys go through their bytes, as a real cluster's do.
     pub fn new(circuit: Arc<dyn Circuit<C::Scalar>>, secrets: &Secrets<C>, batch: &Bytes, batch_id: u64) -> Self {
         let shape = circuit.shape();
-        let key = CoordinatorKey::from_bytes(&CoordinatorKey::generate(secrets, &*circuit).to_bytes()).unwrap();
+        let key =
+            CoordinatorKey::from_bytes(&CoordinatorKey::generate(secrets, &*circuit).unwrap().to_bytes()).unwrap();
         let slice_key = |slice| {
             let mut bytes = Vec::new();
             SliceKey::generate(secrets, &shape, slice).write(&mut bytes).unwrap();

@@ -5,7 +5,8 @@ use std::sync::Arc;
 use ark_ff::PrimeField;
 use bytes::Bytes;
 use tutti_circuit::{
-    BatchError, Circuit, Gate, Layout, Refusal, Row, Shape, SliceId, Split, Template, UNUSED, Witness, connect,
+    BatchError, Circuit, Gate, Layout, NoWitness, Row, Shape, SliceId, Split, Template, UNUSED, Unavailable, Witness,
+    connect,
 };
 use tutti_kernels::Backend;
 use tutti_prover::{Bn254, Curve, Prover, Secrets};
@@ -52,14 +53,14 @@ impl<F: PrimeField> Circuit<F> for Squares {
         Shape { rows_log2: 3, slices: 8, active: self.active, public_inputs: 0 }
     }
 
-    fn layout(&self, slice: SliceId) -> Layout<F> {
+    fn layout(&self, slice: SliceId) -> Result<Layout<F>, Unavailable> {
         let rows = vec![Row { gate: 0, wires: [1, 1, 2] }, Row { gate: 1, wires: [2, UNUSED, UNUSED] }];
         let gates = vec![Gate::ZERO.qm(1).qc(-1), Gate::ZERO];
         let empty = Template { gates: Vec::new(), rows: Vec::new(), variables: 3, labels: Vec::new() };
         let square = Template { gates, rows, variables: 3, labels: vec![(0, "the square".into())] };
         let (square, empty) = (Arc::new(square), Arc::new(empty));
         let templates = [vec![square; 3], vec![empty; 5]].concat();
-        connect(&templates, &[[(0, 2), (1, 1)], [(1, 2), (2, 1)]]).swap_remove(slice as usize)
+        Ok(connect(&templates, &[[(0, 2), (1, 1)], [(1, 2), (2, 1)]]).swap_remove(slice as usize))
     }
 
     fn batch_bytes_max(&self) -> usize {
@@ -71,7 +72,7 @@ impl<F: PrimeField> Circuit<F> for Squares {
         Ok(Split { public_inputs: Vec::new(), inputs: (0..self.active as usize).map(input).collect() })
     }
 
-    fn witness(&self, _: SliceId, input: &[u8]) -> Result<Witness<F>, Refusal> {
+    fn witness(&self, _: SliceId, input: &[u8]) -> Result<Witness<F>, NoWitness> {
         let number = input.first().map_or(0, |&byte| u32::from(byte));
         let square = input.get(1).map_or(number * number, |&byte| byte.into());
         Ok(Witness { values: [0, number, square].map(F::from).to_vec() })

@@ -6,7 +6,8 @@ use ark_ff::PrimeField;
 use bytes::Bytes;
 use serde::Deserialize;
 use tutti_circuit::{
-    BatchError, Cell, Circuit, Gate, Layout, Link, Refusal, Row, Shape, SliceId, Split, Template, Witness,
+    BatchError, Cell, Circuit, Gate, Layout, Link, NoWitness, Row, Shape, SliceId, Split, Template, Unavailable,
+    Witness,
 };
 use tutti_kernels::Backend;
 use tutti_prover::{Curve, Prover, Secrets, prove};
@@ -53,7 +54,7 @@ impl<F: PrimeField> Circuit<F> for Vector {
         Shape { rows_log2: rows.ilog2(), slices, active: slices, public_inputs: self.public_inputs.len() as u32 }
     }
 
-    fn layout(&self, slice: SliceId) -> Layout<F> {
+    fn layout(&self, slice: SliceId) -> Result<Layout<F>, Unavailable> {
         let (rows, selectors) = (self.trace.rows, self.trace.selectors[slice as usize].each_ref().map(|q| scalars(q)));
         let template = Template {
             gates: (0..rows as usize).map(|row| Gate::from(selectors.each_ref().map(|q| q[row]))).collect(),
@@ -65,7 +66,7 @@ impl<F: PrimeField> Circuit<F> for Vector {
             cell: Cell::from_index(index, rows.ilog2()),
             successor: (slice, Cell { column, row }),
         });
-        Layout { template: Arc::new(template), links: links.collect() }
+        Ok(Layout { template: Arc::new(template), links: links.collect() })
     }
 
     fn batch_bytes_max(&self) -> usize {
@@ -77,7 +78,7 @@ impl<F: PrimeField> Circuit<F> for Vector {
         Ok(Split { public_inputs, inputs: vec![Bytes::new(); self.trace.slices as usize] })
     }
 
-    fn witness(&self, slice: SliceId, _: &[u8]) -> Result<Witness<F>, Refusal> {
+    fn witness(&self, slice: SliceId, _: &[u8]) -> Result<Witness<F>, NoWitness> {
         let cells = self.trace.wires[slice as usize].iter().flat_map(|wire| scalars::<F>(wire));
         Ok(Witness { values: [F::ZERO].into_iter().chain(cells).collect() })
     }

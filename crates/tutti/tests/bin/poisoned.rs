@@ -14,7 +14,7 @@ use ark_ff::PrimeField;
 use bytes::Bytes;
 use rustix::process::{Signal, getpid, kill_process};
 use tutti::{Builtin, Catalog, Circuits, CurveName, Request, Traffic};
-use tutti_circuit::{BatchError, Circuit, Layout, Recipe, Refusal, Shape, SliceId, Split, Witness};
+use tutti_circuit::{BatchError, Circuit, Layout, NoWitness, Recipe, Shape, SliceId, Split, Unavailable, Witness};
 
 const MAGIC: &[u8] = b"POISON";
 const MARKER_BYTES: usize = MAGIC.len() + 2;
@@ -68,8 +68,12 @@ impl<F: PrimeField> Circuit<F> for Poisoned<F> {
         self.0.shape()
     }
 
-    fn layout(&self, slice: SliceId) -> Layout<F> {
+    fn layout(&self, slice: SliceId) -> Result<Layout<F>, Unavailable> {
         self.0.layout(slice)
+    }
+
+    fn cost(&self, slice: SliceId) -> f32 {
+        self.0.cost(slice)
     }
 
     fn footprint(&self) -> tutti_circuit::Footprint {
@@ -89,7 +93,7 @@ impl<F: PrimeField> Circuit<F> for Poisoned<F> {
         Ok(split)
     }
 
-    fn witness(&self, slice: SliceId, input: &[u8]) -> Result<Witness<F>, Refusal> {
+    fn witness(&self, slice: SliceId, input: &[u8]) -> Result<Witness<F>, NoWitness> {
         let (input, marker) = take_marker(input);
         if let Some((letter, _)) = marker {
             suffer(letter);
