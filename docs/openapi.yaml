@@ -20,7 +20,14 @@ paths:
         202 means that the batch is on disk and will get an outcome. Any other status means that this request saved
         nothing. If a coordinator cannot learn which is the case, it closes the connection without an answer: send the
         batch again, to any coordinator, with the same `Idempotency-Key`.
+
+        Where the circuit carries a state, a batch fails in its turn unless it starts where the last proof ended. Ids
+        are given in the order that uploads end, so wait for a batch's id before you send the one that follows it.
       parameters:
+        - name: rewind
+          in: query
+          description: Prove the batch wherever it starts, as after a reorg. A repeated key keeps its first request's choice.
+          schema: { type: boolean, default: false }
         - name: Idempotency-Key
           in: header
           description: A name for this batch. A key seen before gets its first id again, even while new batches are refused.
@@ -68,6 +75,28 @@ paths:
         "400": { $ref: "#/components/responses/Problem" }
         "401": { $ref: "#/components/responses/Problem" }
         "404": { $ref: "#/components/responses/Problem", description: The id was never given out. }
+        "503": { $ref: "#/components/responses/Retry" }
+  /v1/batches/{id}/cancel:
+    post:
+      operationId: cancelBatch
+      summary: Make a batch fail in its turn, and stop the work on it
+      description: It is safe to repeat. After 503 or no answer the batch may or may not be cancelled, so ask again.
+      parameters:
+        - $ref: "#/components/parameters/Id"
+      responses:
+        "200":
+          description: The batch has no proof and never will have. The cancel is on disk, or the batch has failed already.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [batch_id]
+                properties:
+                  batch_id: { $ref: "#/components/schemas/Id" }
+        "400": { $ref: "#/components/responses/Problem" }
+        "401": { $ref: "#/components/responses/Problem" }
+        "404": { $ref: "#/components/responses/Problem", description: The id was never given out. }
+        "409": { $ref: "#/components/responses/Problem", description: The batch's proof is published. }
         "503": { $ref: "#/components/responses/Retry" }
   /v1/batches/{id}/timeline:
     get:
@@ -268,7 +297,11 @@ components:
           properties:
             batch_id: { $ref: "#/components/schemas/Id" }
             state: { const: failed }
-            reason: { type: string, description: "Names the slice, and the payment or constraint." }
+            reason:
+              type: string
+              description: |
+                The slice and the payment or constraint that is at fault, or the batch of the last proof, which this one
+                does not follow, or that it was cancelled.
             stats: { $ref: "#/components/schemas/Stats" }
     Stats:
       type: object

@@ -29,9 +29,13 @@ class Api:
     def get(self, at, path, **note):
         return self.exchange(at, "GET", path, **note)
 
-    def post(self, at, batch, key=None, **options):
+    def post(self, at, batch, key=None, rewind=False, **options):
         headers = {"Content-Type": "application/octet-stream"} | ({"Idempotency-Key": key} if key else {})
-        return self.exchange(at, "POST", "/v1/batches", batch.body, headers, batch=batch.name, key=key, **options)
+        path = "/v1/batches?rewind=true" if rewind else "/v1/batches"
+        return self.exchange(at, "POST", path, batch.body, headers, batch=batch.name, key=key, **options)
+
+    def cancel(self, at, batch_id, **options):
+        return self.exchange(at, "POST", f"/v1/batches/{batch_id}/cancel", **options)
 
     def ask_any(self, path):
         """The first good answer from any coordinator, or None."""

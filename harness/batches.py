@@ -17,6 +17,14 @@ class Batch:
     name: str
     body: bytes
 
+    @property
+    def start(self):
+        return self.body[CHECKPOINT_AT : CHECKPOINT_AT + CHECKPOINT_BYTES]
+
+    @property
+    def end(self):
+        return self.body[-CHECKPOINT_BYTES:]
+
 
 def generated(tutti, folder, keys, seed):
     """Fresh batches for ever, each following on from the last. `folder` keeps the generator's state."""
@@ -44,9 +52,7 @@ class Supply:
     def fill(self, bodies):
         try:
             for n, body in enumerate(bodies):
-                ends = body[CHECKPOINT_AT : CHECKPOINT_AT + CHECKPOINT_BYTES] + body[-CHECKPOINT_BYTES:]
-                inputs = ["0x" + ends[at : at + 32].hex() for at in range(0, 128, 32)]
-                self.ready.put(self.describe(body, "valid", place=n, public_inputs=inputs))
+                self.ready.put(self.describe(body, "valid", place=n, public_inputs=public_inputs(body)))
         finally:
             while True:
                 self.ready.put(None)
@@ -57,13 +63,13 @@ class Supply:
         self.last = batch or self.last
         return batch
 
-    def invalid(self, random):
-        """Well formed, with one bit of one payment changed."""
-        body = bytearray(self.last.body)
+    def invalid(self, random, original=None):
+        """Well formed, with one bit of one payment changed. By default it is a copy of the last valid batch."""
+        body = bytearray((original or self.last).body)
         payment, at = random.choice(list(enumerate(payment_offsets(body))))
         flaw = random.choice(list(LOWEST_BYTE_OF))
         body[at + LOWEST_BYTE_OF[flaw]] ^= 1
-        return self.describe(body, "invalid", payment=payment, flaw=flaw)
+        return self.describe(body, "invalid", payment=payment, flaw=flaw, public_inputs=public_inputs(body))
 
     def refusable(self, random):
         """A batch that must not be saved, and the length to claim for it."""
@@ -85,6 +91,11 @@ class Supply:
         batch = Batch(f"{kind}-{next(self.serial)}", bytes(body))
         self.record.write("batch", name=batch.name, kind=kind, bytes=len(body), **facts)
         return batch
+
+
+def public_inputs(body):
+    batch = Batch("", bytes(body))
+    return ["0x" + (batch.start + batch.end)[at : at + 32].hex() for at in range(0, 128, 32)]
 
 
 def payment_offsets(body):

@@ -66,6 +66,14 @@ def report(history):
     print("Batches sent:", tally(sent))
     print("Uploads:", tally(Counter(str(post["status"] or "unanswered") for post in history.posts)))
     print("Outcomes:", tally(Counter(outcome["state"] for outcome in history.outcomes.values())))
+    reasons = [outcome["reason"] for outcome in history.outcomes.values() if outcome["state"] == "failed"]
+    kind = lambda reason: "cancelled" if "cancelled" in reason else "invalid" if "slice" in reason else "off the chain"
+    print("Failures:", tally(Counter(map(kind, reasons))))
+    rewinding = {ack["body"]["batch_id"] for ack in history.acks if "rewind" in ack["query"]}
+    proofs = [batch_id for batch_id, outcome in history.outcomes.items() if outcome["state"] == "published"]
+    print("Proofs:", tally(Counter("rewound" if batch_id in rewinding else "followed on" for batch_id in proofs)))
+    cancels = (call for calls in history.cancels.values() for call in calls)
+    print("Cancels:", tally(Counter(str(call["status"] or "unanswered") for call in cancels)))
     print("Epochs of leadership:", history.epoch.ever())
     if faults := events["fault"]:
         survived = sum(event["recovered"] for event in events["mended"])

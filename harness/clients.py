@@ -1,4 +1,8 @@
-"""The load: senders, readers and pests, on every coordinator. They judge nothing, and know nothing of faults."""
+"""The load: senders, readers and pests, on every coordinator. They judge nothing, and know nothing of faults.
+
+Senders overlap, so they cannot always keep the chain. Each does what an honest client would: it asks to rewind only if
+its batch does not start where the batch with the highest id that it knows of ends, or if it has failed once already.
+"""
 
 import itertools
 import threading
@@ -11,6 +15,10 @@ RECOVERY_S_MAX = 120
 # How senders behave, and how often. "lost" never hears its first answer; "twin" sends to two coordinators at once.
 HABITS = {"keyed": 6, "keyless": 3, "lost": 2, "lost-keyless": 1, "twin": 2}
 INVALID_SHARE = 0.07
+# For a load that sends the same batch again and again, and wants it proven each time.
+REWIND = True
+# The meddler acts once in about this many batches.
+MEDDLING_GAP = 4
 
 
 class Clients:
@@ -21,12 +29,15 @@ class Clients:
         self.senders, self.helpers, self.keyed = [], [], []
         self.sent = self.last_acknowledged = self.last_finished = 0
         self.exhausted = False
+        self.proven = set()
+        self.tail = None  # Where the batch with the id `last_acknowledged` ends.
 
     def start(self, every_s):
         """Starts the readers and the pest. A batch is sent every `every_s` while `sending` is set."""
         self.every_s = every_s
         readers = [self.spawn(self.read, at) for at in range(len(self.api.urls))]
         self.helpers = [*readers, self.spawn(self.follow), self.spawn(self.pester), self.spawn(self.pace)]
+        self.helpers.append(self.spawn(self.meddle))
 
     def spawn(self, work, *arguments):
         def guarded():
@@ -51,34 +62,78 @@ class Clients:
         while not self.stopped.wait(self.every_s * random.uniform(0.8, 1.2)):
             if self.sending.is_set() and self.busy() < SENDERS_MAX:
                 if self.supply.last and random.random() < INVALID_SHARE:
-                    self.send(self.supply.invalid(random), "keyed")
+                    self.send(self.supply.invalid(random), "keyed", rewind=True)
                 else:
                     self.send_next(random.choices(list(HABITS), list(HABITS.values()))[0])
+
+    def meddle(self):
+        """Cancels batches, and sends ones that break the chain."""
+        random = Random(f"{self.seed}/meddler")
+        while not self.stopped.wait(self.every_s * MEDDLING_GAP * random.uniform(0.2, 1.8)):
+            if not self.sending.is_set() or not self.keyed or self.busy() >= SENDERS_MAX:
+                continue
+            at = random.randrange(len(self.api.urls))
+            match random.randrange(6):
+                case 0 | 1:  # The next batch, at any moment from its save to after its proof.
+                    newest, began = self.last_acknowledged, time.monotonic()
+                    while self.last_acknowledged == newest and time.monotonic() < began + 2 * self.every_s:
+                        time.sleep(0.005)
+                    time.sleep(self.every_s * random.random() ** 3)
+                    self.api.cancel(at, self.last_acknowledged)
+                case 2:  # One that waits behind others, is long done, or does not exist yet.
+                    self.api.cancel(at, max(1, self.last_acknowledged + random.randint(-4, 2)))
+                case 3:  # A replay.
+                    self.send(random.choice(self.keyed[-3:])[0], "keyed", rewind=False, persists=False)
+                case 4:  # A skip.
+                    if self.supply.valid():
+                        self.send_next(rewind=False)
+                case 5:
+                    self.senders.append(self.spawn(self.send_spoilt_family, random.random()))
+
+    def send_spoilt_family(self, seed):
+        """A spoilt batch, its child, and then its correction and the child again, with no wait for an outcome."""
+        parent, child = self.supply.valid(), self.supply.valid()
+        if child:
+            family = [self.supply.invalid(Random(seed), parent), child, parent, child]
+            rewinds = [parent.start != self.tail, False, False, False]
+            ids = [self.submit(batch, self.new_key(), 0, rewind)[0] for batch, rewind in zip(family, rewinds)]
+            return [batch_id and self.await_outcome(batch_id, 0) for batch_id in ids]
 
     def busy(self):
         return sum(sender.is_alive() for sender in self.senders)
 
-    def send_next(self, habit="keyed"):
+    def send_next(self, habit="keyed", rewind=None):
         batch = self.supply.valid()
         self.exhausted = batch is None
         if batch:
             self.sent += 1
-            return self.send(batch, habit)
+            return self.send(batch, habit, rewind)
 
-    def send(self, batch, habit):
-        self.senders.append(sender := self.spawn(self.settle, batch, habit))
+    def send(self, batch, habit, rewind=None, persists=True):
+        self.senders.append(sender := self.spawn(self.settle, batch, habit, rewind, persists))
         return sender
 
-    def settle(self, batch, habit):
-        """Takes one batch to its outcome. The wait counts every refusal and retry."""
+    def settle(self, batch, habit, rewind, persists):
+        """Takes one batch to its outcome, and a valid one to its proof if it `persists`.
+
+        The wait counts every refusal and retry, and every time that the batch was cancelled or broke the chain.
+        """
         random, began, phase = self.random(), self.record.now(), self.record.phase
         key, at = None if habit.endswith("keyless") else self.new_key(), random.randrange(len(self.api.urls))
+        if rewind is None:
+            rewind = self.tail not in (None, batch.start)
         if habit.startswith("lost"):
-            self.api.post(at + 1, batch, key, hang_up="unanswered")
+            self.api.post(at + 1, batch, key, rewind, hang_up="unanswered")
         if habit == "twin":
-            self.senders.append(self.spawn(self.api.post, at + 1, batch, key))
-        batch_id, refusals = self.submit(batch, key, at)
+            self.senders.append(self.spawn(self.api.post, at + 1, batch, key, rewind))
+        batch_id, refusals = self.submit(batch, key, at, rewind)
         finished = batch_id and self.await_outcome(batch_id, at)
+        if not persists:
+            return
+        while finished == "failed" and batch.name.startswith("valid"):
+            batch_id, more_refusals = self.submit(batch, self.new_key(), at, rewind=True)
+            refusals += more_refusals
+            finished = batch_id and self.await_outcome(batch_id, at)
         self.record.write(
             "wait",
             began=began,
@@ -89,11 +144,13 @@ class Clients:
             refusals=refusals,
         )
 
-    def submit(self, batch, key, at):
+    def submit(self, batch, key, at, rewind):
         refusals = 0
         while not self.stopped.is_set():
-            answer = self.api.post(at, batch, key)
+            answer = self.api.post(at, batch, key, rewind)
             if answer.status == 202:
+                if answer.body["batch_id"] > self.last_acknowledged:
+                    self.tail = batch.end
                 self.last_acknowledged = max(self.last_acknowledged, answer.body["batch_id"])
                 self.keyed = self.keyed[-15:] + [(batch, key)] * bool(key)
                 return answer.body["batch_id"], refusals
@@ -104,6 +161,7 @@ class Clients:
         return None, refusals
 
     def await_outcome(self, batch_id, at):
+        """Returns "published" or "failed", or None if the clients are stopped first."""
         while not self.stopped.is_set():
             answer = self.api.get(at, f"/v1/batches/{batch_id}?wait=2")
             if answer.status != 200:
@@ -111,7 +169,12 @@ class Clients:
                 self.stopped.wait(0.1 if answer.status != 404 else 1)
             elif answer.body["state"] in ("published", "failed"):
                 self.last_finished = max(self.last_finished, batch_id)
-                return True
+                if answer.body["state"] == "published":
+                    self.proven.add(batch_id)
+                return answer.body["state"]
+
+    def proofs_after(self, batch_id):
+        return sum(proven > batch_id for proven in self.proven.copy())
 
     def read(self, at):
         """Reads near the newest ids, where a stale answer would show."""
@@ -168,6 +231,7 @@ class Clients:
                     ]
                     self.api.get(at, "/v1/" + random.choice(routes), token=token)
                     self.api.exchange(at, "POST", "/v1/workers/worker-0/drain", token=token)
+                    self.api.cancel(at, max(1, self.last_acknowledged), token=token)
                 case _:
                     bad, length = self.supply.refusable(random)
                     self.api.post(at, bad, random.choice([None, self.new_key()]), length=length)
@@ -181,11 +245,9 @@ class Clients:
         return self.record.demand("P1", "every saved batch has its outcome", idle, within_s)
 
     def demand_progress(self, promise, what, within_s=RECOVERY_S_MAX):
-        """A batch that is not yet acknowledged must reach its outcome."""
+        """A batch that is not yet acknowledged must be proven."""
         newest = self.last_acknowledged
-        return self.record.demand(
-            promise, f"a new batch is proven {what}", lambda: self.last_finished > newest, within_s
-        )
+        return self.record.demand(promise, f"a new batch is proven {what}", lambda: self.proofs_after(newest), within_s)
 
     def finish(self, within_s=RECOVERY_S_MAX):
         """Demands progress of the healed cluster, then reads all of its history from each coordinator."""

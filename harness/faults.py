@@ -13,7 +13,7 @@ from functools import partial
 
 import network
 import strangers
-from clients import RECOVERY_S_MAX
+from clients import RECOVERY_S_MAX, REWIND
 from cluster import kill, names, start
 
 PIECES = ["A", "B", "C", "Z", "H0", "H1", "H2", "H3", "H4", "Values", "Opening"]
@@ -134,10 +134,10 @@ def depose(successor_writes, dealer):
     at, batch = dealer.cluster.coordinators.index(leader), clients.supply.valid()
     uploads = []
     for _ in range(2):
-        uploads.append(clients.spawn(clients.api.post, at, batch, clients.new_key()))
+        uploads.append(clients.spawn(clients.api.post, at, batch, clients.new_key(), REWIND))
         time.sleep(dealer.random.uniform(0, 0.004))
     leader.signal(signal.SIGSTOP)
-    uploads.append(clients.spawn(clients.api.post, at, batch, clients.new_key()))
+    uploads.append(clients.spawn(clients.api.post, at, batch, clients.new_key(), REWIND))
 
     def replaced():
         answer = clients.api.get(at + 1, "/v1/status")
@@ -145,7 +145,7 @@ def depose(successor_writes, dealer):
 
     dealer.record.demand("P8", f"another coordinator leads during {dealer.name}", replaced, RECOVERY_S_MAX)
     if successor_writes:
-        clients.api.post(at + 1, clients.supply.valid(), clients.new_key())
+        clients.api.post(at + 1, clients.supply.valid(), clients.new_key(), REWIND)
     leader.signal(signal.SIGCONT)
     for upload in uploads:
         upload.join()
@@ -227,10 +227,9 @@ def lie_together(dealer):
         for liar in liars:
             liar.start(f"--misbehave={misbehaviour}")
         caught = lambda: clients.status().get("workers", {}).get("quarantined")
-        unnoticed = clients.last_acknowledged + 2 * len(liars)
-        dealer.record.demand(
-            "P2", "a liar is quarantined", lambda: caught() or clients.last_finished > unnoticed, RECOVERY_S_MAX
-        )
+        newest = clients.last_acknowledged
+        unnoticed = lambda: clients.proofs_after(newest) > 2 * len(liars)
+        dealer.record.demand("P2", "a liar is quarantined", lambda: caught() or unnoticed(), RECOVERY_S_MAX)
         dealer.record.write("liars", nodes=[liar.name for liar in liars], misbehave=misbehaviour, caught=bool(caught()))
         kill(liars)
         start(liars)
@@ -356,7 +355,7 @@ def overload(dealer):
 
     def hammer(at):
         while time.monotonic() < until:
-            clients.api.post(at, batch, clients.new_key() if at % 2 else None)
+            clients.api.post(at, batch, clients.new_key() if at % 2 else None, REWIND)
             time.sleep(0.05)
 
     for thread in [clients.spawn(hammer, at) for at in range(32)]:

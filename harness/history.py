@@ -20,6 +20,10 @@ class History:
             call["id"] = int(last) if last.isdigit() else None
             call["route"], call["query"] = "/v1/batches/ID" if call["id"] else url.path, dict(parse_qsl(url.query))
         self.posts = [call for call in self.http if call["route"] == "/v1/batches"]
+        self.cancels = defaultdict(list)
+        for call in self.http:
+            if call["route"].endswith("/cancel") and not call["stranger"]:
+                self.cancels[int(call["route"].split("/")[3])].append(call)
         self.acks = [post for post in self.posts if post["status"] == 202]
         self.statuses = self.answers("/v1/status")
         self.lists = self.answers("/v1/outcomes") + self.events["stream"]
@@ -42,6 +46,9 @@ class History:
             yield call, call["body"]["batch_id"], 0
         for call in self.answers("/v1/batches/ID"):
             yield call, call["id"], {"accepted": 0, "proving": call["id"] - 1}.get(call["body"]["state"], call["id"])
+        for batch_id, calls in self.cancels.items():
+            for call in (call for call in calls if call["status"] in (200, 409)):
+                yield call, batch_id, batch_id if call["status"] == 409 else 0
         for call in self.lists:
             yield call, 0, max((outcome["batch_id"] for outcome in call["body"]), default=0)
         for call in self.statuses:

@@ -8,6 +8,8 @@ import re
 import statistics
 from collections import Counter, defaultdict
 
+import chaining
+
 SLICE_BYTES_MAX = 4096
 SLICE_MSMS = 10
 REFUSALS_MAX = 5
@@ -84,28 +86,13 @@ def an_id_names_one_submission(history):
 
 @check
 def outcomes_belong_to_their_batches(history):
-    for ack in history.acks:
-        batch = history.batches[ack["batch"]]
-        for event in history.versions.get(ack["body"]["batch_id"], []):
-            outcome = event["outcome"]
-            if outcome["state"] == "published" and outcome["public_inputs"] != batch.get("public_inputs"):
-                yield (
-                    "P2",
-                    event,
-                    f"id {outcome['batch_id']} is {batch['name']} (line {ack['line']}), and was published with other inputs",
-                )
-            elif outcome["state"] == "failed" and batch["kind"] != "invalid":
-                yield "failures", event, f"{batch['name']} failed: {outcome['reason']}"
-            elif outcome["state"] == "failed":
-                payment, piece = batch["payment"], batch["payment"] // history.circuit["per_slice"]
-                if not all(
-                    re.search(rf"\b{name}\b", outcome["reason"]) for name in (f"payment {payment}", f"slice {piece}")
-                ):
-                    yield (
-                        "failures",
-                        event,
-                        f"payment {payment} in slice {piece} has a bad {batch['flaw']}, not: {outcome['reason']}",
-                    )
+    """A batch is proven exactly if it is valid, was not cancelled, and follows the last proof or asked to rewind."""
+    uploads = chaining.uploads(history, (post for post in history.posts if not post.get("reuses_key")))
+    last_proofs = chaining.last_proofs(history)
+    for submission, batch_id in {(ack["key"] or ack["line"], ack["body"]["batch_id"]) for ack in history.acks}:
+        for event in history.versions.get(batch_id, []):
+            if objection := chaining.objection(history, uploads[submission], event["outcome"], last_proofs[batch_id]):
+                yield objection[0], event, objection[1]
 
 
 @check
@@ -115,29 +102,41 @@ def every_id_has_a_sender(history):
         {ack["body"]["batch_id"] for ack in history.acks},
         {ack["key"] for ack in history.acks} - {None},
     )
-    unanswered = {
-        (post["batch"], post["key"] or post["line"])
-        for post in history.posts
+    unanswered = chaining.uploads(history, (
+        post for post in history.posts
         if post["sent"] and post["status"] is None and not post["stranger"] and post["key"] not in keys
+    ))  # fmt: skip
+    last_proofs = chaining.last_proofs(history)
+    senders = {
+        batch_id: [
+            submission
+            for submission, upload in unanswered.items()
+            if upload.began < history.versions[batch_id][0]["at"]
+            and not chaining.objection(history, upload, history.outcomes[batch_id], last_proofs[batch_id])
+        ]
+        for batch_id in sorted(history.outcomes.keys() - acknowledged)
     }
-    chances = Counter(
-        tuple(batch["public_inputs"]) if batch["kind"] == "valid" else batch["kind"]
-        for batch in (history.batches[name] for name, _ in unanswered)
-    )
-    for batch_id in sorted(history.outcomes.keys() - acknowledged):
-        outcome = history.outcomes[batch_id]
-        content = tuple(outcome["public_inputs"]) if outcome["state"] == "published" else "invalid"
-        chances[content] -= 1
-        if chances[content] < 0:
-            yield (
-                "refusals",
-                history.versions[batch_id][0],
-                f"id {batch_id} is {outcome['state']}, and no unanswered upload explains it",
-            )
+    for batch_id in chaining.unmatched(senders):
+        state = history.outcomes[batch_id]["state"]
+        yield "refusals", history.versions[batch_id][0], f"id {batch_id} is {state}, and no unanswered upload explains it"
 
 
 @check
-def batches_chain(history):
+def cancels_tell_the_truth(history):
+    for batch_id, calls in history.cancels.items():
+        states = {event["outcome"]["state"] for event in history.versions.get(batch_id, [])}
+        for call in calls:
+            known, line = history.saved.before(call["began"])
+            if call["status"] == 200 and "published" in states:
+                yield "cancel", call, f"the cancel of id {batch_id} got 200, and it was published"
+            if call["status"] == 409 and "failed" in states:
+                yield "cancel", call, f"the cancel of id {batch_id} got 409, and it failed"
+            if call["status"] == 404 and batch_id <= known:
+                yield "stale", call, f"id {batch_id} is unknown, after line {line} had shown id {known}"
+
+
+@check
+def the_supply_chains(history):
     valid = sorted(
         (batch for batch in history.batches.values() if batch["kind"] == "valid"), key=lambda batch: batch["place"]
     )
@@ -251,6 +250,8 @@ def allowed_statuses(history, call):
             return {422, 503}
         usual = REFUSED_WITH.get(history.batches[call["batch"]]["kind"], {202})
         return {408, 429, 503} | (set() if call.get("too_few_workers") else usual)
+    if call["route"].endswith("/cancel"):
+        return {200, 404, 409, 503}
     if call["route"].endswith("/drain"):
         return {202, 404, 503}
     if call["id"] or call["route"].endswith("/timeline"):

@@ -128,6 +128,8 @@ def run_trials(dealer, options):
         trials.metered(dealer, "freeze", waits[-1])
     if options.trials:
         trials.metered(dealer, "stall", waits[-1])
+        dealer.record.enter("chain")
+        trials.chain(dealer)
         dealer.record.enter("overload")
         trials.overload(dealer, options.backlog_max)
         dealer.record.enter("outage")

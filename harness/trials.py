@@ -1,10 +1,10 @@
-"""Experiments on an otherwise quiet cluster, for the promises that a storm would blur: P4 to P7."""
+"""Experiments on an otherwise quiet cluster, for the promises that a storm would blur: P4 to P7, the chain and cancels."""
 
 import signal
 import time
 
 import meter
-from clients import RECOVERY_S_MAX
+from clients import RECOVERY_S_MAX, REWIND
 from cluster import kill, start
 
 STALL_S = 6
@@ -40,12 +40,37 @@ def metered(dealer, fault, calm_s=0):
     return wait_s
 
 
+def chain(dealer):
+    """Each way to break the chain, once, and a cancel that is in time and one that is too late."""
+    clients, record, workers = dealer.clients, dealer.record, dealer.cluster.workers
+    submit = lambda batch, rewind=False: clients.submit(batch, clients.new_key(), 0, rewind)[0]
+
+    def steps():
+        first, second, third = (clients.supply.valid() for _ in range(3))
+        clients.await_outcome(proven := submit(first, REWIND), 0)
+        clients.await_outcome(submit(first), 0)
+        clients.await_outcome(submit(third), 0)
+        for worker in workers:
+            worker.signal(signal.SIGSTOP)
+        parent, child = submit(second), submit(third)
+        clients.api.cancel(1, parent)
+        for worker in workers:
+            worker.signal(signal.SIGCONT)
+        clients.await_outcome(child, 0)
+        clients.api.cancel(2, proven)
+        clients.await_outcome(submit(first, REWIND), 0)
+        clients.send_spoilt_family(dealer.random.random())
+
+    trial = clients.spawn(steps)
+    record.demand("chain", "each batch of the trial has its outcome", lambda: not trial.is_alive(), RECOVERY_S_MAX)
+
+
 def overload(dealer, backlog_max):
     """A burst that gives up when refused, then one patient client that does as Retry-After says."""
     clients = dealer.clients
     burst, patient = [clients.supply.valid() for _ in range(backlog_max + 4)], clients.supply.valid()
     senders = [
-        clients.spawn(clients.api.post, at, batch, clients.new_key() if at % 2 else None)
+        clients.spawn(clients.api.post, at, batch, clients.new_key() if at % 2 else None, REWIND)
         for at, batch in enumerate(burst * 2)
     ]
     for sender in senders:

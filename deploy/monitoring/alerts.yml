@@ -42,7 +42,7 @@ groups:
         expr: sum by (job) (increase(tutti_outcomes_total{state="failed"}[15m])) > 0
         labels: { severity: ticket }
         annotations:
-          summary: A batch was invalid. `tutti outcomes` gives the reason; mend whatever packed it.
+          summary: A batch was invalid, broke the chain or was cancelled. `tutti outcomes` gives the reason.
 
       - alert: TuttiWorkersMissing
         expr: max by (job) (tutti_workers{state="alive"}) < max by (job) (tutti_workers{state="expected"})

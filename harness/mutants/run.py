@@ -17,6 +17,7 @@ ROOT = HERE.parent.parent
 SCRATCH = ROOT / "target/mutants"
 LEADERS = ["--faults", "leader-depose*", "--batches", "0", "0", "80"]
 LIARS = ["--faults", "workers-all-stale", "--batches", "0", "0", "20"]
+CALM = ["--faults", "none", "--trials=1"]
 DISKS = ["--faults", "ledger-outvote-old", "--batches", "0", "0", "0"]
 
 # The patches, the faults, and the promises of which one must be seen broken. None: another defence hides the loss.
@@ -26,6 +27,8 @@ MUTANTS = {
     "verification": (["combiner-check", "receipt-check"], LIARS, {"P2"}),
     "combiner-check-alone": (["combiner-check"], LIARS, {"P2", "P8"}),
     "receipt-check-alone": (["receipt-check"], LIARS, None),
+    "chain": (["chain"], CALM, {"chain"}),
+    "cancel": (["cancel"], CALM, {"cancel"}),
     "guard": (["guard"], DISKS, {"P1"}),
 }
 

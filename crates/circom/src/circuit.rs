@@ -128,6 +128,10 @@ impl<F: PrimeField> Circuit<F> for Circom<F> {
         Ok(self.chain.layout(slice))
     }
 
+    fn state_length(&self) -> usize {
+        self.step.state_length()
+    }
+
     fn batch_bytes_max(&self) -> usize {
         let states = (1 + self.shape().active as usize) * self.step.state_length();
         let numbers = (1 + self.capacity()) * self.step.private_inputs() + states;

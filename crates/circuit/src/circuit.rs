@@ -30,6 +30,14 @@ pub trait Circuit<F: PrimeField>: Send + Sync {
         Footprint::typical(&self.shape())
     }
 
+    /// How many values the state has that passes from one batch to the next; 0 if there is none.
+    ///
+    /// The public inputs begin with the state that a batch starts from, and then the one that it ends at. A cluster
+    /// fails a batch that does not start where the last proof ended.
+    fn state_length(&self) -> usize {
+        0
+    }
+
     /// No batch for this circuit is longer.
     fn batch_bytes_max(&self) -> usize;
 

@@ -44,9 +44,9 @@ pub enum State {
         /// The proof, as 0x and hex.
         proof: String,
     },
-    /// Not provable, by its own fault.
+    /// Invalid, cancelled, or not starting where the last proof ended.
     Failed {
-        /// Names the slice, and the payment or constraint.
+        /// Says which. It names the slice and the payment or constraint, or the batch of the last proof.
         reason: String,
     },
 }

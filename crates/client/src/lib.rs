@@ -90,9 +90,24 @@ impl Client {
 
     /// Sends a batch until it is saved. Sending it again under the same `idempotency_key` gives the same id.
     pub async fn submit(&self, batch: Bytes, idempotency_key: &str) -> Result<Submitted, Error> {
-        let answer = self.race(&Request::post("v1/batches", batch).with_key(idempotency_key)).await?;
+        self.submit_to("v1/batches", batch, idempotency_key).await
+    }
+
+    /// [`Client::submit`] for a batch that need not start where the last proof ended, as after a reorg.
+    pub async fn submit_rewinding(&self, batch: Bytes, idempotency_key: &str) -> Result<Submitted, Error> {
+        self.submit_to("v1/batches?rewind=true", batch, idempotency_key).await
+    }
+
+    async fn submit_to(&self, path: &str, batch: Bytes, idempotency_key: &str) -> Result<Submitted, Error> {
+        let answer = self.race(&Request::post(path, batch).with_key(idempotency_key)).await?;
         let Submitted { batch_id, .. } = serde_json::from_slice(&answer.body)?;
         Ok(Submitted { batch_id, refusals: answer.refusals, attempts: answer.attempts })
+    }
+
+    /// Makes a batch fail in its turn. Once this returns `Ok`, the batch has no proof and never will have.
+    /// A batch that is published is [`Error::Rejected`] with 409.
+    pub async fn cancel(&self, batch_id: u64) -> Result<(), Error> {
+        self.race(&Request::post(&format!("v1/batches/{batch_id}/cancel"), Bytes::new())).await.map(drop)
     }
 
     /// Waits until a batch is published or failed, for as long as the cluster keeps answering.

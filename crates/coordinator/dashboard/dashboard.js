@@ -346,6 +346,6 @@ $("search").oninput = showWorkers;
 addEventListener("pointermove", showTip);
 addEventListener("resize", () => seen.status && showTimeline());
 const roundEntries = ROUNDS.map((name, round) => [`r${round}`, name]);
-legend($("round-legend"), [["rest", "outside the rounds"], ...roundEntries, ["helped", "had stand-ins"], ["failed", "failed"]]);
+legend($("round-legend"), [["rest", "outside the rounds"], ...roundEntries, ["helped", "had stand-ins"], ["failed", "failed or cancelled"]]);
 legend($("slice-legend"), [...roundEntries, ["r5", "done"], ["ringed", "had a stand-in"]]);
 poll();

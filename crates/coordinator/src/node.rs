@@ -87,16 +87,15 @@ impl Node {
             let is_cut_off = self.reach.cut_off_test(self.config.workers_needed);
             let term = self.ledger.campaign_against(&self.name, &address, is_cut_off).await;
             self.contact.await_objections().await;
-            let progress = match self.ledger.progress().await {
-                Ok(progress) => progress,
+            let leader = match Leader::begin(self.clone(), term).await {
+                Ok(leader) => leader,
                 Err(error) => {
                     warn!("cannot begin to lead: {error}");
                     continue;
                 }
             };
-            info!(epoch = term.epoch(), backlog = term.backlog().len(), "leading");
+            info!(epoch = leader.term.epoch(), backlog = leader.term.backlog().len(), "leading");
             self.metrics.terms.inc();
-            let leader = Leader::begin(self.clone(), term, progress.last_published);
             self.leadership.send_replace(Some(leader.clone()));
             leader.keep_time().await;
             self.leadership.send_replace(None);

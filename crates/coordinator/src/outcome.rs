@@ -51,6 +51,11 @@ pub(crate) fn encode(id: BatchId, outcome: &Outcome, public_inputs: &[[u8; 32]],
     json.to_string().into()
 }
 
+/// Whether an outcome that [`encode`] made is a proof.
+pub(crate) fn is_proof(json: &[u8]) -> bool {
+    serde_json::from_slice::<serde_json::Value>(json).is_ok_and(|outcome| outcome["state"] == "published")
+}
+
 /// The outcome of an id whose batch a restored ledger does not have.
 pub fn lost_in_restore(id: BatchId) -> Bytes {
     let reason = "the ledger was restored from a backup that does not hold this batch; \
@@ -71,7 +76,9 @@ mod tests {
         let outcomes = [Outcome::Failure("\0€".repeat(1 << 20)), Outcome::Proof(vec![0; 2048].into())];
         for (id, outcome) in (1..).zip(outcomes) {
             let (body, digest) = (Bytes::new(), tutti_ledger::digest(&[]));
-            term.accept(NewBatch { job: id, idempotency_key: None, digest, body, accepted_at_ms: 0 }).await.unwrap();
+            term.accept(NewBatch { job: id, idempotency_key: None, digest, body, accepted_at_ms: 0, link: None })
+                .await
+                .unwrap();
             let json = encode(id, &outcome, &[[0; 32]; PUBLIC_INPUTS_MAX as usize], &Stats::default());
             assert_eq!(term.publish(id, json).await, Ok(()));
         }

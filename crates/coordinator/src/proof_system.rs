@@ -5,7 +5,7 @@ use std::sync::{Arc, Mutex};
 use bytes::Bytes;
 use tutti_circuit::{BatchError, Circuit, Split};
 use tutti_keys::{Catalog, CurveName, KeySet, NamedCurve};
-use tutti_ledger::BatchId;
+use tutti_ledger::{BatchId, Link};
 use tutti_prover::{Bls12_381, Bn254, Combiner, CoordinatorKey};
 use tutti_work::{Pieces, Round, SliceReplies, Verdict};
 
@@ -31,6 +31,9 @@ pub(crate) trait Statement: Send + Sync {
 
     fn public_inputs(&self) -> Vec<[u8; 32]>;
 
+    /// The states that the batch goes between, if its circuit carries one.
+    fn link(&self, rewinds: bool) -> Option<Link>;
+
     /// Ends a round. A proof comes back only once the verifier has accepted it.
     fn combine(&self, id: BatchId, round: Round, replies: &[SliceReplies]) -> Verdict;
 }
@@ -55,9 +58,14 @@ struct System<C: NamedCurve> {
 impl<C: NamedCurve> System<C> {
     async fn open(keys: &KeySet, catalog: &dyn Catalog) -> anyhow::Result<Self> {
         let threads = std::thread::available_parallelism()?.get().min(COMBINING_THREADS_MAX);
+        // Checked, so that a program with another circuit does not start, to find out only at its first check.
+        let circuit = keys.checked_circuit::<C>(catalog)?;
+        anyhow::ensure!(
+            2 * circuit.state_length() <= circuit.shape().public_inputs as usize,
+            "the circuit's public inputs have no room for two states; correct its `state_length`"
+        );
         Ok(System {
-            // Checked, so that a program with another circuit does not start, to find out only at its first check.
-            circuit: keys.checked_circuit::<C>(catalog)?,
+            circuit,
             key: keys.coordinator_key().await?.into(),
             combining: rayon::ThreadPoolBuilder::new().num_threads(threads).build()?,
         })
@@ -93,6 +101,13 @@ impl<C: NamedCurve> Statement for Batch<C> {
 
     fn public_inputs(&self) -> Vec<[u8; 32]> {
         self.split.public_inputs.iter().copied().map(tutti_verifier::encoding::word).collect()
+    }
+
+    fn link(&self, rewinds: bool) -> Option<Link> {
+        let length = self.system.circuit.state_length();
+        let public_inputs = self.public_inputs();
+        let digest = |state: usize| tutti_ledger::digest(public_inputs[state * length..][..length].as_flattened());
+        (length > 0).then(|| Link { start: digest(0), end: digest(1), rewinds })
     }
 
     fn combine(&self, id: BatchId, round: Round, replies: &[SliceReplies]) -> Verdict {

@@ -30,6 +30,9 @@ pub enum Error {
         last_id = .0.last_id
     )]
     WentBack(Halt),
+    /// The batch is cancelled, so only [`crate::Term::publish_failure`] can end it. Nothing was written.
+    #[error("the batch is cancelled, so its outcome must be a failure")]
+    Cancelled,
     /// The caller broke a rule of the interface. Nothing was written.
     #[error("the ledger refused: {0}")]
     Refused(String),

@@ -123,6 +123,12 @@ impl Ledger {
         Ok(self.record::<Record>(&schema::batch(id)).await?.map(|record| record.batch))
     }
 
+    /// The batches with these ids, in order, but for those that a restore lost.
+    pub async fn batches(&self, ids: Range<BatchId>) -> Result<Vec<(BatchId, Batch)>, Error> {
+        let entries = self.read_all(schema::batch(ids.start)..schema::batch(ids.end)).await?;
+        entries.iter().map(|(key, value)| Ok((schema::id_in(key)?, decode::<Record>(key, value)?.batch))).collect()
+    }
+
     /// The body, checked against its digest; `None` if there is no such batch, or its outcome is published.
     pub async fn body(&self, id: BatchId) -> Result<Option<Bytes>, Error> {
         let Some(record) = self.record::<Record>(&schema::batch(id)).await? else { return Ok(None) };

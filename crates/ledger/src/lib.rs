@@ -4,6 +4,7 @@
 //!
 //! - Ids run 1, 2, 3… with no gaps, and a batch has its id only once its whole body is saved.
 //! - Each id gets one outcome, in id order. The body is deleted in the same transaction.
+//! - Once a batch is cancelled, its outcome can only be a failure.
 //! - Every write is a compare-and-set on the leader's epoch. Clocks only decide *when* a standby takes over.
 //! - If the fate of a write cannot be learned, the term ends, and the next term reads the truth.
 //! - A ledger that is behind what any coordinator has seen of it is halted, until it is restored.
@@ -29,8 +30,8 @@ pub use backup::{BackupError, Restored};
 pub use error::Error;
 pub use etcd::Address;
 pub use ledger::{Ledger, Options};
-pub use schema::{Batch, Halt, Leader, Progress};
-pub use term::{Accepted, NewBatch, Term};
+pub use schema::{Batch, Halt, Leader, Link, Progress};
+pub use term::{Accepted, Cancellation, NewBatch, Term};
 
 /// A batch's place in the order, from 1.
 pub type BatchId = u64;

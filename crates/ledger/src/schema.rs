@@ -8,7 +8,7 @@
 //! progress                     Progress   checked and moved by every accept and publish
 //! progress/halt                Halt       there while the ledger is known to have gone back
 //! progress/restore             LastRestore
-//! batch/ID                     Record
+//! batch/ID                     Record     written once, and once more if the batch is cancelled
 //! body/EPOCH/SEQUENCE/CHUNK    bytes      from the upload until the outcome is published
 //! outcome/ID                   bytes
 //! request/HASH                 (id, digest), by the hash of an idempotency key
@@ -18,7 +18,7 @@ use std::ops::Range;
 
 use bytes::Bytes;
 use serde::de::DeserializeOwned;
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Deserializer, Serialize};
 
 use crate::store::Key;
 use crate::{BatchId, Digest, Error};
@@ -91,7 +91,7 @@ pub struct LastRestore {
 }
 
 /// What is known of a batch besides its body.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Batch {
     /// The caller's own name for it.
     pub job: u64,
@@ -101,13 +101,64 @@ pub struct Batch {
     pub bytes: u64,
     /// The caller's clock when it came.
     pub accepted_at_ms: u64,
+    /// Its place in a chain of states, if its circuit carries one.
+    pub link: Option<Link>,
+    /// Whether its outcome must be a failure.
+    pub is_cancelled: bool,
+}
+
+/// The states that a batch goes between. The ledger only keeps them, so that a leader needs no body to compare them.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Link {
+    /// The digest of the state that it starts from.
+    pub start: Digest,
+    /// The digest of the state that it ends at.
+    pub end: Digest,
+    /// Whether its client asked that it may start anywhere.
+    pub rewinds: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(from = "StoredRecord", into = "StoredRecord")]
 pub struct Record {
     pub batch: Batch,
     pub upload: Upload,
     pub chunks: u32,
+}
+
+/// A record's fields in the order that they were added, so that a record which an earlier version wrote can be read.
+#[derive(Serialize, Deserialize)]
+struct StoredRecord {
+    job: u64,
+    digest: Digest,
+    bytes: u64,
+    accepted_at_ms: u64,
+    upload: Upload,
+    chunks: u32,
+    #[serde(deserialize_with = "default_if_absent")]
+    link: Option<Link>,
+    #[serde(deserialize_with = "default_if_absent")]
+    is_cancelled: bool,
+}
+
+/// The checksum has passed, so a field that cannot be read lies past the record's end.
+#[expect(clippy::unnecessary_wraps, reason = "serde asks for this signature")]
+fn default_if_absent<'de, D: Deserializer<'de>, T: Deserialize<'de> + Default>(field: D) -> Result<T, D::Error> {
+    Ok(T::deserialize(field).unwrap_or_default())
+}
+
+impl From<StoredRecord> for Record {
+    fn from(stored: StoredRecord) -> Self {
+        let StoredRecord { job, digest, bytes, accepted_at_ms, upload, chunks, link, is_cancelled } = stored;
+        Record { batch: Batch { job, digest, bytes, accepted_at_ms, link, is_cancelled }, upload, chunks }
+    }
+}
+
+impl From<Record> for StoredRecord {
+    fn from(Record { batch, upload, chunks }: Record) -> Self {
+        let Batch { job, digest, bytes, accepted_at_ms, link, is_cancelled } = batch;
+        StoredRecord { job, digest, bytes, accepted_at_ms, upload, chunks, link, is_cancelled }
+    }
 }
 
 /// One attempt to save a body. Its name is never used again, so a late chunk can spoil no other.
@@ -182,4 +233,17 @@ pub fn unseal(key: &str, sealed: &Bytes) -> Result<Bytes, Error> {
     (seal(&bytes) == sealed)
         .then_some(bytes)
         .ok_or_else(|| Error::Damaged(format!("{key} does not match its checksum")))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_record_from_before_links_and_cancels_is_read() {
+        let upload = Upload { epoch: 5, sequence: 6 };
+        let old = encode(&((1u64, [2u8; 32], 3u64, 4u64), upload, 7u32));
+        let batch = Batch { job: 1, digest: [2; 32], bytes: 3, accepted_at_ms: 4, link: None, is_cancelled: false };
+        assert_eq!(decode("batch", &old), Ok(Record { batch, upload, chunks: 7 }));
+    }
 }

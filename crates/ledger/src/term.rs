@@ -1,6 +1,6 @@
 //! One term of leadership: the only writer of batches and outcomes.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::Duration;
 
@@ -13,7 +13,7 @@ use crate::high_water::{Fingerprint, Mark};
 use crate::schema::{self, LastRestore, PROGRESS, Record, SEAT, Seat, Upload, decode, encode};
 use crate::store::{Key, StoreError, Transaction};
 use crate::uploads::Uploads;
-use crate::{Batch, BatchId, Digest, Error, Ledger, Progress};
+use crate::{Batch, BatchId, Digest, Error, Ledger, Link, Progress};
 
 /// An outcome is one value, and a page of them is one answer.
 const OUTCOME_BYTES_MAX: usize = 256 << 10;
@@ -35,6 +35,8 @@ pub struct NewBatch {
     pub body: Bytes,
     /// See [`Batch::accepted_at_ms`].
     pub accepted_at_ms: u64,
+    /// See [`Batch::link`].
+    pub link: Option<Link>,
 }
 
 /// What became of a batch.
@@ -46,6 +48,17 @@ pub enum Accepted {
     Repeat(BatchId),
     /// Another body was saved with this idempotency key.
     Conflict,
+}
+
+/// What became of a request to cancel a batch.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Cancellation {
+    /// The batch waits for its turn, and its outcome will be a failure.
+    Recorded,
+    /// The batch has its outcome already, and keeps it.
+    HasOutcome,
+    /// The id was never given out.
+    NoSuchBatch,
 }
 
 /// The right to write, until it is [lost](Term::lost). Dropping the last clone ends it, as a crash would.
@@ -64,10 +77,13 @@ impl Term {
         let backlog = ledger.backlog(progress).await?;
         let inherited = backlog.iter().map(|(&id, record)| (id, record.batch)).collect();
         let uploads = Uploads::new(epoch, backlog.values().map(|record| (record.upload, record.batch.bytes)));
+        let cancelled = backlog.iter().filter(|(_, record)| record.batch.is_cancelled).map(|(&id, _)| id);
+        let cancelled = Mutex::new(cancelled.collect());
         let over = CancellationToken::new();
         let head = Head { saved, progress, backlog }.into();
         let restore = ledger.high_water.mark().restore; // The campaign has just compared the ledger with the mark.
-        let writer = Writer { ledger, epoch, seat, restore, head, uploads: uploads.into(), over: over.clone() };
+        let writer =
+            Writer { ledger, epoch, seat, restore, head, uploads: uploads.into(), cancelled, over: over.clone() };
         let writer = Arc::new(writer);
         let term = Self { writer, inherited, _end_on_drop: Arc::new(over.drop_guard()) };
         term.spawn(|writer| async move { Err::<(), _>(writer.end(writer.ledger.beat(&writer.seat).await)) });
@@ -109,10 +125,31 @@ impl Term {
     /// Publishes the outcome of the oldest batch that has none, and deletes its body. A call that is dropped runs on.
     ///
     /// After [`Error::Full`] or [`Error::Unavailable`], call again. Repeating a call that succeeded is harmless.
+    /// A batch that is cancelled gets [`Error::Cancelled`].
     pub async fn publish(&self, id: BatchId, outcome: Bytes) -> Result<(), Error> {
-        self.spawn(|writer| async move { writer.publish(id, outcome).await })
+        self.spawn(|writer| async move { writer.publish(id, outcome, false).await })
             .await
             .unwrap_or_else(|stop| Err(self.stopped(&stop)))
+    }
+
+    /// [`Term::publish`] for an outcome that is a failure, which a cancelled batch may have too.
+    pub async fn publish_failure(&self, id: BatchId, outcome: Bytes) -> Result<(), Error> {
+        self.spawn(|writer| async move { writer.publish(id, outcome, true).await })
+            .await
+            .unwrap_or_else(|stop| Err(self.stopped(&stop)))
+    }
+
+    /// Durably bars every outcome but a failure, in this term and all later ones. It does not read the batch's body.
+    /// A call that is dropped runs on, and repeating one is harmless.
+    pub async fn cancel(&self, id: BatchId) -> Result<Cancellation, Error> {
+        self.spawn(|writer| async move { writer.cancel(id).await })
+            .await
+            .unwrap_or_else(|stop| Err(self.stopped(&stop)))
+    }
+
+    /// Whether this batch is cancelled and still waits for its outcome.
+    pub fn is_cancelled(&self, id: BatchId) -> bool {
+        self.writer.cancelled().contains(&id)
     }
 
     fn stopped(&self, stop: &JoinError) -> Error {
@@ -145,6 +182,8 @@ struct Writer {
     /// Held across each write that moves it, so that only one is ever in doubt.
     head: tokio::sync::Mutex<Head>,
     uploads: Mutex<Uploads>,
+    /// The cancelled batches of the backlog. It changes only while `head` is held, but can be read without waiting.
+    cancelled: Mutex<BTreeSet<BatchId>>,
     over: CancellationToken,
 }
 
@@ -181,6 +220,8 @@ impl Writer {
             digest: new.digest,
             bytes: new.body.len() as u64,
             accepted_at_ms: new.accepted_at_ms,
+            link: new.link,
+            is_cancelled: false,
         };
         let record = Record { batch, upload, chunks };
 
@@ -207,7 +248,23 @@ impl Writer {
         Ok(found.map(|(id, digest)| if digest == new.digest { Accepted::Repeat(id) } else { Accepted::Conflict }))
     }
 
-    async fn publish(&self, id: BatchId, outcome: Bytes) -> Result<(), Error> {
+    async fn cancel(&self, id: BatchId) -> Result<Cancellation, Error> {
+        // Holding the head puts this before or after the batch's publication, never beside it.
+        let mut head = self.head.lock().await;
+        let Some(&record) = head.backlog.get(&id) else {
+            let was_given_out = (1..=head.progress.last_accepted).contains(&id);
+            return Ok(if was_given_out { Cancellation::HasOutcome } else { Cancellation::NoSuchBatch });
+        };
+        if !self.cancelled().contains(&id) {
+            let record = Record { batch: Batch { is_cancelled: true, ..record.batch }, ..record };
+            let unmoved = head.progress;
+            self.advance(&mut head, unmoved, (schema::batch(id), encode(&record)), self.fenced()).await?;
+            self.cancelled().insert(id);
+        }
+        Ok(Cancellation::Recorded)
+    }
+
+    async fn publish(&self, id: BatchId, outcome: Bytes, is_failure: bool) -> Result<(), Error> {
         if outcome.len() > OUTCOME_BYTES_MAX {
             return Err(Error::Refused(format!("an outcome has at most {OUTCOME_BYTES_MAX} bytes")));
         }
@@ -219,12 +276,16 @@ impl Writer {
         let Some((_, &Record { upload, .. })) = waiting.next().filter(|&(&oldest, _)| oldest == id) else {
             return Err(Error::Refused(format!("batch {id} is not the oldest without an outcome")));
         };
+        if !is_failure && self.cancelled().contains(&id) {
+            return Err(Error::Cancelled);
+        }
         // Ids between this batch and the next were lost in a restore, which wrote their outcomes.
         let last_published = waiting.next().map_or(head.progress.last_accepted, |(next, _)| next - 1);
         let progress = Progress { last_published, ..head.progress };
         let writes = self.fenced().delete(upload.until(upload.next()));
         self.advance(&mut head, progress, (schema::outcome(id), schema::seal(&outcome)), writes).await?;
         head.backlog.remove(&id);
+        self.cancelled().remove(&id);
         self.uploads().release(upload);
         self.raise_mark(Progress { last_accepted: 0, last_published }, None).await;
         Ok(())
@@ -283,6 +344,10 @@ impl Writer {
         tracing::warn!(epoch = self.epoch, %why, "the term is over");
         self.over.cancel();
         Error::Deposed
+    }
+
+    fn cancelled(&self) -> MutexGuard<'_, BTreeSet<BatchId>> {
+        self.cancelled.lock().expect("no holder of the lock panics")
     }
 
     fn uploads(&self) -> MutexGuard<'_, Uploads> {

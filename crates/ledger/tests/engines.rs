@@ -12,7 +12,7 @@ use common::batch;
 use futures::future::join_all;
 use tokio::time::timeout;
 use tutti_ledger::store::{EmbeddedStore, EtcdStore, MemoryStore, Store, Transaction, only};
-use tutti_ledger::{Accepted, BackupError, Error, Ledger, Options, Progress, Restored, credentials};
+use tutti_ledger::{Accepted, BackupError, Cancellation, Error, Ledger, Options, Progress, Restored, credentials};
 
 /// An empty store, and whatever must outlive it.
 type Engine = (Arc<dyn Store>, Box<dyn Any>);
@@ -63,6 +63,7 @@ suite!(memory, embedded, etcd; [
     batches_get_ids_and_outcomes_in_order,
     a_repeated_request_gets_its_first_id,
     a_deposed_leader_writes_nothing,
+    a_cancelled_batch_can_only_fail_in_any_term,
     a_standby_waits_for_the_living_only,
     the_backlog_is_bounded_in_bytes,
     a_ledger_serves_one_key,
@@ -212,4 +213,24 @@ async fn a_restore_reuses_no_id_and_leaves_no_gap(store: Arc<dyn Store>) {
     }
     let outcomes = ledger.outcomes_after(0, usize::MAX).await.unwrap();
     assert_eq!((outcomes.len(), &outcomes[299]), (301, &(300, "lost 300".into())));
+}
+
+async fn a_cancelled_batch_can_only_fail_in_any_term(store: Arc<dyn Store>) {
+    let options = Options { takeover_after: None, ..Options::default() };
+    let first = Ledger::new(store.clone(), options).campaign("a", "a").await;
+    for job in 1..=3 {
+        first.accept(batch(job, 10, None)).await.unwrap();
+    }
+    assert_eq!(first.cancel(2).await, Ok(Cancellation::Recorded));
+    assert_eq!(first.cancel(2).await, Ok(Cancellation::Recorded));
+    assert_eq!(first.cancel(4).await, Ok(Cancellation::NoSuchBatch));
+    first.publish(1, "proof".into()).await.unwrap();
+    assert_eq!(first.cancel(1).await, Ok(Cancellation::HasOutcome));
+    assert_eq!(first.publish(2, "proof".into()).await, Err(Error::Cancelled));
+
+    let second = Ledger::new(store, options).campaign("b", "b").await;
+    assert_eq!(first.cancel(3).await, Err(Error::Deposed));
+    assert_eq!(second.publish(2, "proof".into()).await, Err(Error::Cancelled));
+    second.publish_failure(2, "failure".into()).await.unwrap();
+    second.publish(3, "proof".into()).await.unwrap();
 }

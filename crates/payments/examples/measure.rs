@@ -7,7 +7,7 @@
 use std::time::Instant;
 
 use tutti_circuit::Circuit;
-use tutti_payments::{CHAIN_ID_DEFAULT, Packing, Params, PaymentField, Payments, State};
+use tutti_payments::{CHAIN_ID_DEFAULT, Packing, Params, PaymentField, Payments, State, Target, rewind_file};
 
 fn main() {
     let number = |at, default| std::env::args().nth(at).map_or(default, |text| text.parse().expect("a number"));
@@ -36,8 +36,15 @@ fn measure<F: PaymentField>(accounts: u32, count: u32) {
     for seed in 0..3 {
         println!();
         let payments = time("make up and sign", || state.make_up_payments(seed, count, None));
+        let before = state.snapshot();
         let batch = time("check and pack", || state.pack(&payments, Packing::default()).unwrap());
-        time("save the state", || state.save(&path, &state.snapshot()).unwrap());
+        time("save the state", || state.save(&path, &before).unwrap());
+        let record = std::fs::read_dir(path.with_added_extension("undo")).unwrap().next().unwrap().unwrap();
+        println!("the state has {} bytes", path.metadata().unwrap().len());
+        println!("an undo record has {} bytes", record.metadata().unwrap().len());
+        let end = rewind_file(&path, Target::Back(0)).unwrap();
+        time("undo the batch", || rewind_file(&path, Target::Back(1)).unwrap());
+        time("redo it", || rewind_file(&path, Target::Checkpoint(end)).unwrap());
         state = time("load the state", || State::load(&path).unwrap());
 
         let split = time("split", || circuit.split(&batch).unwrap());

@@ -126,6 +126,11 @@ impl<F: PaymentField> Circuit<F> for Payments<F> {
         Ok(self.chain.layout(slice))
     }
 
+    /// The root and the payments hash.
+    fn state_length(&self) -> usize {
+        2
+    }
+
     fn batch_bytes_max(&self) -> usize {
         batch::bytes_max(self.capacity())
     }

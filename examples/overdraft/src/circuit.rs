@@ -85,6 +85,11 @@ impl<F: PrimeField> Circuit<F> for Overdraft<F> {
         Ok(self.layouts[slice as usize].clone())
     }
 
+    /// The balance. With this, the cluster fails a batch that does not open with the last proof's closing balance.
+    fn state_length(&self) -> usize {
+        1
+    }
+
     fn batch_bytes_max(&self) -> usize {
         container_bytes_max(self.shape, 8 * (1 + self.entries_per_slice()))
     }

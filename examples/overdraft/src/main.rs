@@ -49,12 +49,16 @@ impl Circuits for Ours {
     }
 
     /// Only `generate` and `bench` need this. A real program would pack its real entries.
-    fn generate(&self, curve: CurveName, recipe: &Recipe, _state: &Path, traffic: Traffic) -> Result<Bytes> {
+    fn generate(&self, curve: CurveName, recipe: &Recipe, state: &Path, traffic: Traffic) -> Result<Bytes> {
         let mut rng = StdRng::seed_from_u64(traffic.only_seed()?);
-        let (opening, entries) = (1 << 40, std::iter::repeat_with(|| rng.random_range(-1000..1000)));
-        Ok(match curve {
+        let opening = if state.exists() { std::fs::read_to_string(state)?.parse()? } else { 1 << 40 };
+        let mut closing: i64 = opening;
+        let entries = std::iter::repeat_with(|| rng.random_range(-1000..1000)).inspect(|entry| closing += entry);
+        let batch = match curve {
             CurveName::Bn254 => open::<ark_bn254::Fr>(recipe)?.pack(opening, entries),
             CurveName::Bls12_381 => open::<ark_bls12_381::Fr>(recipe)?.pack(opening, entries),
-        })
+        };
+        std::fs::write(state, closing.to_string())?;
+        Ok(batch)
     }
 }

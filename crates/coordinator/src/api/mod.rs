@@ -1,5 +1,6 @@
 //! The HTTP API, as docs/openapi.yaml describes it.
 
+mod cancel;
 mod cluster;
 mod connection;
 mod dashboard;
@@ -32,6 +33,7 @@ fn routes(node: Arc<Node>) -> Router {
         .route("/v1/status", get(cluster::status))
         .route("/v1/cluster", get(cluster::snapshot))
         .route("/v1/batches/{id}/timeline", get(cluster::timeline))
+        .route("/v1/batches/{id}/cancel", post(cancel::cancel))
         .route("/v1/workers/{name}/drain", post(cluster::drain))
         .route_layer(middleware::from_fn_with_state(node.clone(), forward::to_leader));
     Router::new()

@@ -7,9 +7,10 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use axum::Json;
-use axum::extract::{Request, State};
+use axum::extract::{Query, Request, State};
 use axum::http::{self, HeaderMap, StatusCode};
 use axum::response::{IntoResponse, Response};
+use serde::Deserialize;
 use serde_json::json;
 use tokio::time::{sleep, timeout};
 use tutti_ledger::{Accepted, BatchId, Digest};
@@ -28,6 +29,12 @@ const KEY_BYTES_MAX: usize = 255;
 const DOUBT_TIME_MAX: Duration = Duration::from_secs(15);
 const FORWARD_TIME_MAX: Duration = Duration::from_secs(60);
 
+#[derive(Deserialize)]
+struct Options {
+    #[serde(default)]
+    rewind: bool,
+}
+
 pub(super) async fn submit(State(node): State<Arc<Node>>, request: Request) -> Response {
     let is_forwarded = request.extensions().get::<Forwarded>().is_some();
     let response = receive(&node, request, is_forwarded).await.into_response();
@@ -40,6 +47,7 @@ pub(super) async fn submit(State(node): State<Arc<Node>>, request: Request) -> R
 async fn receive(node: &Node, request: Request, is_forwarded: bool) -> Result<Response, Problem> {
     let (began, (head, body)) = (Instant::now(), request.into_parts());
     let key = idempotency_key(&head.headers)?;
+    let Query(Options { rewind }) = Query::try_from_uri(&head.uri)?;
     node.uploads.declared_bytes(&body)?;
     // A repeat gets its id whatever state the cluster is in, and needs neither the leader nor room in memory.
     if let Some(key) = &key
@@ -49,7 +57,7 @@ async fn receive(node: &Node, request: Request, is_forwarded: bool) -> Result<Re
     }
     let (body, digest, room) = node.uploads.read(body).await?;
     let idempotency_key = key.unwrap_or_else(|| format!("tutti-{:032x}", rand::random::<u128>()));
-    let upload = Upload { idempotency_key, body, digest, began, room: room.into() };
+    let upload = Upload { idempotency_key, body, digest, rewind, began, room: room.into() };
     if is_forwarded { save_forwarded(node, &upload, &head.headers).await } else { deliver(node, &upload).await }
 }
 
@@ -62,8 +70,8 @@ async fn deliver(node: &Node, upload: &Upload) -> Result<Response, Problem> {
         let (epoch, answer) = match forward::route(node).await {
             Ok(Some(Route::Here(leader))) => (leader.term.epoch(), save(node, &leader, upload).await),
             Ok(Some(Route::There(seat))) => {
-                let request = http::Request::post("/v1/batches").header(IDEMPOTENCY_KEY, &upload.idempotency_key);
-                let request = request.header(EPOCH, seat.epoch);
+                let request = http::Request::post(format!("/v1/batches?rewind={}", upload.rewind));
+                let request = request.header(IDEMPOTENCY_KEY, &upload.idempotency_key).header(EPOCH, seat.epoch);
                 let answer = timeout(FORWARD_TIME_MAX, forward::ask(node, &seat, request, upload.body.clone())).await;
                 (seat.epoch, answer.unwrap_or(Err(Unanswered::InDoubt)))
             }

@@ -10,6 +10,7 @@ use tutti_scheduler::{Action, Event, JobId, Note, Outcome};
 use tutti_verifier::verify_bytes;
 use tutti_work::{SliceId, Verdict};
 
+use super::chain::CANCELLED;
 use super::{Leader, State, unix_ms};
 use crate::check::Subject;
 use crate::node::RETRY_PAUSE;
@@ -35,7 +36,7 @@ impl Leader {
         }
     }
 
-    /// Machine trouble never fails a batch, so this tries for as long as the term lasts.
+    /// Machine trouble never fails a batch, so this tries until the term ends or the batch has been rejected.
     async fn load(self: Arc<Self>, job: JobId, id: BatchId) {
         let read = async || -> anyhow::Result<_> {
             let body = self.node.ledger.body(id).await?.context("another leader has published it")?;
@@ -44,6 +45,7 @@ impl Leader {
         let statement = loop {
             match read().await {
                 Ok(statement) => break statement,
+                Err(_) if !self.lock().jobs.contains_key(&job) => return,
                 Err(error) => error!(batch = id, "cannot read a saved batch: {error}"),
             }
             tokio::time::sleep(LOAD_RETRY_PAUSE).await;
@@ -101,6 +103,8 @@ impl Leader {
         proving: tutti_scheduler::Stats,
     ) {
         let ended = state.jobs.remove(&job).expect("a batch is published once");
+        // A batch may have come to an outcome of its own just before it could be judged.
+        let mut outcome = state.chain.rejection(id).map_or(outcome, |reason| Outcome::Failure(reason.to_owned()));
         let (bytes, bytes_per_slice_max) = state.followers.settle_bytes(job);
         let total_ms = unix_ms().saturating_sub(ended.accepted_at_ms);
         let leader = self.node.name.clone();
@@ -113,7 +117,6 @@ impl Leader {
             }
             Outcome::Failure(_) => Vec::new(),
         };
-        let json = outcome::encode(id, &outcome, &public_inputs, &stats);
         state.timelines.close(job, self.began.elapsed());
 
         let leader = self.clone();
@@ -125,19 +128,42 @@ impl Leader {
                 error!(batch = id, %error, "a receipt does not verify, so it is withheld and the batch begins again");
                 return leader.term.resign().await;
             }
-            while let Err(error) = leader.term.publish(id, json.clone()).await {
-                warn!(batch = id, "cannot publish yet: {error}");
-                tokio::time::sleep(RETRY_PAUSE).await;
+            while let Err(error) = leader.publish(id, &outcome, &public_inputs, &stats).await {
+                if error == tutti_ledger::Error::Cancelled {
+                    outcome = Outcome::Failure(CANCELLED.to_owned());
+                } else {
+                    warn!(batch = id, "cannot publish yet: {error}");
+                    tokio::time::sleep(RETRY_PAUSE).await;
+                }
             }
             match &outcome {
                 Outcome::Proof(_) => info!(batch = id, ms = total_ms, "published"),
                 Outcome::Failure(reason) => warn!(batch = id, reason, "failed"),
             }
             leader.node.metrics.concluded(&outcome, &stats);
-            let id = leader.last_published_after(id).await;
-            leader.node.note_published(id);
-            leader.handle(Event::Published { id });
+            let last_published = leader.last_published_after(id).await;
+            leader.node.note_published(last_published);
+
+            // The next batch is judged first, since the scheduler may have its proof ready.
+            let mut state = leader.lock();
+            state.chain.published(id, matches!(outcome, Outcome::Proof(_)));
+            leader.reject(&mut state);
+            leader.apply(&mut state, Event::Published { id: last_published });
         });
+    }
+
+    async fn publish(
+        &self,
+        id: BatchId,
+        outcome: &Outcome,
+        public_inputs: &[[u8; 32]],
+        stats: &Stats,
+    ) -> Result<(), tutti_ledger::Error> {
+        let json = outcome::encode(id, outcome, public_inputs, stats);
+        match outcome {
+            Outcome::Proof(_) => self.term.publish(id, json).await,
+            Outcome::Failure(_) => self.term.publish_failure(id, json).await,
+        }
     }
 
     /// A restore may have left later ids with outcomes of their own, which the ledger has now stepped over.

@@ -4,7 +4,9 @@
 //! wait under the lock: each either queues a message or spawns a task, which ends in another event.
 
 mod actions;
+mod chain;
 mod followers;
+mod rejections;
 
 use std::collections::HashMap;
 use std::sync::{Arc, Mutex, MutexGuard};
@@ -14,10 +16,11 @@ use bytes::Bytes;
 use tokio::sync::{Notify, OwnedSemaphorePermit, watch};
 use tracing::info;
 use tutti_circuit::BatchError;
-use tutti_ledger::{Accepted, BatchId, Digest, NewBatch, Term};
+use tutti_ledger::{Accepted, BatchId, Digest, Link, NewBatch, Progress, Term};
 use tutti_scheduler::{Event, JobId, LinkId, Refused, Scheduler, Summary};
 use tutti_wire::Hello;
 
+use self::chain::Chain;
 pub(crate) use self::followers::Follower;
 use self::followers::Followers;
 use crate::node::Node;
@@ -36,6 +39,7 @@ pub(crate) struct Leader {
 
 struct State {
     scheduler: Scheduler,
+    chain: Chain<JobId>,
     followers: Followers,
     jobs: HashMap<JobId, Job>,
     timelines: Timelines,
@@ -59,6 +63,8 @@ pub(crate) struct Upload {
     pub idempotency_key: String,
     pub body: Bytes,
     pub digest: Digest,
+    /// Whether it may start anywhere, and not only where the last proof ended.
+    pub rewind: bool,
     pub began: Instant,
     /// Its share of the memory for uploads. A save goes on when its client hangs up, so the share must go with it.
     pub room: Arc<OwnedSemaphorePermit>,
@@ -82,10 +88,13 @@ pub(crate) enum NotSaved {
 
 impl Leader {
     /// Takes over the batches that earlier terms left.
-    pub fn begin(node: Arc<Node>, term: Term, last_published: BatchId) -> Arc<Leader> {
+    pub async fn begin(node: Arc<Node>, term: Term) -> Result<Arc<Leader>, tutti_ledger::Error> {
+        let Progress { last_accepted, last_published } = node.ledger.progress().await?;
+        let tip = rejections::read_tip(&node.ledger, last_published).await?;
         node.note_published(last_published);
         let state = State {
             scheduler: Scheduler::new(node.config.clone(), last_published, Duration::ZERO),
+            chain: Chain::new(tip, last_accepted),
             followers: Followers::default(),
             jobs: HashMap::new(),
             timelines: Timelines::new(node.config.slices),
@@ -95,9 +104,10 @@ impl Leader {
         for &(id, batch) in leader.term.backlog() {
             let (job, mut state) = (JobId(batch.job), leader.lock());
             state.jobs.insert(job, Job { accepted_at_ms: batch.accepted_at_ms, ..Job::default() });
-            leader.saved(&mut state, job, id);
+            leader.saved(&mut state, job, id, batch.link);
         }
-        leader
+        leader.reject(&mut leader.lock());
+        Ok(leader)
     }
 
     /// Gives the scheduler its ticks until the term is over. After that it hears and does nothing.
@@ -125,13 +135,14 @@ impl Leader {
     }
 
     async fn offer_and_save(self: &Arc<Self>, upload: Upload) -> Result<Accepted, NotSaved> {
-        let Upload { idempotency_key, body, digest, began, room: _room } = upload;
+        let Upload { idempotency_key, body, digest, rewind, began, room: _room } = upload;
         let (job, accepted_at_ms) = (JobId(rand::random()), unix_ms().saturating_sub(ms_since(began)));
         let mut intake = Intake { upload_ms: Some(ms_since(began)), ..Intake::default() };
 
         let splitting = Instant::now();
         let statement = self.split(body.clone()).await.map_err(NotSaved::Invalid)?;
         intake.split_ms = Some(ms_since(splitting));
+        let link = statement.link(rewind);
         {
             let mut state = self.lock();
             state.scheduler.admission().map_err(NotSaved::Refused)?;
@@ -144,7 +155,7 @@ impl Leader {
         }
 
         let (saving, bytes) = (Instant::now(), body.len());
-        let batch = NewBatch { job: job.0, idempotency_key: Some(idempotency_key), digest, body, accepted_at_ms };
+        let batch = NewBatch { job: job.0, idempotency_key: Some(idempotency_key), digest, body, accepted_at_ms, link };
         let accepted = self.term.accept(batch).await;
 
         let mut state = self.lock();
@@ -153,7 +164,8 @@ impl Leader {
                 info!(batch = id, job = job.0, bytes, "saved");
                 self.node.metrics.accepted.inc();
                 state.jobs.entry(job).and_modify(|job| job.intake.save_ms = Some(ms_since(saving)));
-                self.saved(&mut state, job, id);
+                self.saved(&mut state, job, id, link);
+                self.reject(&mut state);
             }
             // The next term may find it saved, so let the workers keep what they have done.
             Err(tutti_ledger::Error::Deposed) => {}
@@ -203,7 +215,8 @@ impl Leader {
         self.lock().timelines.get(id).cloned()
     }
 
-    fn saved(self: &Arc<Self>, state: &mut State, job: JobId, id: BatchId) {
+    fn saved(self: &Arc<Self>, state: &mut State, job: JobId, id: BatchId, link: Option<Link>) {
+        state.chain.saved(id, job, link);
         state.timelines.name(job, id, self.began.elapsed());
         self.apply(state, Event::Saved { job, id });
     }

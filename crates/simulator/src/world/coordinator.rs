@@ -125,8 +125,14 @@ impl World<'_> {
         }
         self.handle(index, Event::Offered { job, inputs: statement.inputs() });
         let (body, idempotency_key) = (statement.body(), Some(batch.to_string()));
-        let new =
-            NewBatch { job: job.0, idempotency_key, digest: tutti_ledger::digest(&body), body, accepted_at_ms: 0 };
+        let new = NewBatch {
+            job: job.0,
+            idempotency_key,
+            digest: tutti_ledger::digest(&body),
+            body,
+            accepted_at_ms: 0,
+            link: None,
+        };
         self.spawn(index, async move { News::Accepted(job, term.accept(new).await) });
     }
 

@@ -51,6 +51,10 @@ pub struct Options {
     /// Send these files, warm-ups first, in place of generated batches
     #[arg(long, value_name = "FILE", num_args = 1..)]
     files: Vec<PathBuf>,
+    /// Let the first batch, and each of --files, start anywhere. That breaks the chain of any other client's batches,
+    /// so it is the default only with test keys
+    #[arg(long)]
+    rewind: bool,
     /// A folder for the raw results: batches.jsonl, summary.json, receipts/ and timelines/
     #[arg(long, value_name = "DIR")]
     out: Option<PathBuf>,
@@ -100,7 +104,12 @@ impl Options {
     }
 
     async fn measure(&self, client: &Client, keys: &Keys, dir: &Path, cluster: Option<&mut Cluster>) -> Result<()> {
-        let trials = self.prepare(keys, dir).await?;
+        let mut trials = self.prepare(keys, dir).await?;
+        if self.rewind || keys.warning().is_some() {
+            // Made-up batches follow on from each other, but the first need not follow the cluster's last proof.
+            let rewinding = if self.files.is_empty() { 1 } else { trials.len() };
+            trials.iter_mut().take(rewinding).for_each(|trial| trial.rewinds = true);
+        }
         ensure!(trials.len() > self.warmups, "--files must hold more than the {} warm-ups", self.warmups);
         let (warmups, trials) = trials.split_at(self.warmups);
         let mut report = Report::new(keys, client, self.out.as_deref())?;

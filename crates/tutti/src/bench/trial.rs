@@ -17,6 +17,8 @@ use crate::receipt::Receipt;
 pub struct Trial {
     body: Bytes,
     public_inputs: Vec<String>,
+    /// Whether it may start anywhere, and not only where the cluster's last proof ended.
+    pub rewinds: bool,
 }
 
 /// What became of a trial. Times count from when its upload was due, so refusals and retries are in them.
@@ -52,7 +54,7 @@ impl Record {
 
 impl Trial {
     pub fn new(keys: &Keys, body: Bytes) -> Result<Self> {
-        Ok(Trial { public_inputs: keys.public_inputs(&body)?, body })
+        Ok(Trial { public_inputs: keys.public_inputs(&body)?, body, rewinds: false })
     }
 
     pub async fn run(&self, client: &Client, keys: &Keys) -> Result<Record> {
@@ -60,7 +62,12 @@ impl Trial {
     }
 
     pub async fn submit(&self, client: &Client, due: Instant) -> Result<Saved<'_>> {
-        let submitted = client.submit(self.body.clone(), &format!("{:032x}", rand::random::<u128>())).await?;
+        let key = format!("{:032x}", rand::random::<u128>());
+        let submitted = if self.rewinds {
+            client.submit_rewinding(self.body.clone(), &key).await?
+        } else {
+            client.submit(self.body.clone(), &key).await?
+        };
         Ok(Saved { trial: self, due, after: due.elapsed(), submitted })
     }
 }

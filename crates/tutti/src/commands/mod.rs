@@ -22,7 +22,7 @@ use clap::CommandFactory;
 use tokio::runtime::Builder;
 use tutti_wire::host::interruption;
 
-use crate::connection::{BRIEFLY, Connection};
+use crate::connection::{BRIEFLY, Connection, PATIENTLY};
 use crate::{Circuits, bench, logs};
 
 /// A cluster that proves a rollup's batches, and keeps its pace while machines fail.
@@ -56,6 +56,13 @@ pub enum Command {
     Circom(circom::Command),
     /// Send a batch, retrying on any coordinator until it is saved
     Submit(submit::Options),
+    /// Make a batch fail in its turn, unless it is published already, and stop the work on it
+    Cancel {
+        /// The batch
+        id: u64,
+        #[command(flatten)]
+        connection: Connection,
+    },
     /// Print receipts and failures in order, one JSON object a line
     Outcomes(outcomes::Options),
     /// Say how a cluster is, what is wrong and what to do
@@ -97,6 +104,10 @@ impl Cli {
             Command::Payments(command) => command.run(&circuits).await?,
             Command::Circom(command) => command.run(&circuits).await?,
             Command::Submit(options) => options.run().await?,
+            Command::Cancel { id, connection } => {
+                connection.client(PATIENTLY)?.cancel(id).await?;
+                eprintln!("Batch {id} will never be proven. Any batch that starts where it ends will fail too.");
+            }
             Command::Outcomes(options) => options.run().await?,
             Command::Status(options) => return options.run().await,
             Command::Verify(options) => return options.run(),

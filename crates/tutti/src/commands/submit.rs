@@ -15,6 +15,9 @@ pub struct Options {
     /// Wait for the outcome, and print it: a receipt, unless the batch failed
     #[arg(long)]
     wait: bool,
+    /// Prove it even if it does not start where the last proof ended, as after a reorg
+    #[arg(long)]
+    rewind: bool,
     /// A name for this batch. Submitting it again under that name gives the same id [default: a random one]
     #[arg(long, value_name = "KEY")]
     idempotency_key: Option<String>,
@@ -27,7 +30,12 @@ impl Options {
         let (client, batch) = (self.connection.client(PATIENTLY)?, files::read(&self.file)?);
         let key = self.idempotency_key.unwrap_or_else(|| format!("{:032x}", rand::random::<u128>()));
         client.prefer_leader().await;
-        let batch_id = match client.submit(batch.into(), &key).await {
+        let submitted = if self.rewind {
+            client.submit_rewinding(batch.into(), &key).await
+        } else {
+            client.submit(batch.into(), &key).await
+        };
+        let batch_id = match submitted {
             Err(error @ Error::GaveUp { .. }) => {
                 bail!("{error}. The batch may be saved; to be sure, submit it again with --idempotency-key {key}")
             }

@@ -45,7 +45,11 @@ async fn prove_steps(curve: &str, prime: &str) {
     let cluster = Cluster::start_in(cluster.stop(Signal::TERM).await, "").await;
     inputs["steps"][3]["step_out"] = json!([0, 4]);
     pack(&cluster, &inputs);
-    fails_saying(&mut cluster.tutti("submit batch --wait"), "step 3: its step_out is not the one");
+    fails_saying(&mut cluster.tutti("submit batch --wait"), "the last proof, that of batch 1, ended");
+    fails_saying(&mut cluster.tutti("submit batch --wait --rewind"), "step 3: its step_out is not the one");
+
+    pack(&cluster, &json!({"step_in": [claimed[2], claimed[3]], "steps": [{"value": 5}]}));
+    succeeds(&mut cluster.tutti("submit batch --wait"));
 }
 
 /// Writes the file `batch`, and returns its public inputs.

@@ -4,6 +4,8 @@
 
 mod bad_input;
 mod bytes_sent;
+mod cancel;
+mod chain;
 mod checks;
 mod circom;
 mod closed_pipe;

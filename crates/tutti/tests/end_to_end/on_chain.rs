@@ -22,7 +22,7 @@ async fn batches_settle_only_in_order_and_from_the_last_root() {
     let cluster = Cluster::start("--circuit payments --slices 2 --rows-log2 15").await;
     cluster.prove(1).await;
     // The first batch again under a new id: a valid proof, from a root that will be stale.
-    cluster.client.submit(std::fs::read(cluster.dir().join("batch")).unwrap().into(), "again").await.unwrap();
+    succeeds(&mut cluster.tutti("submit batch --rewind"));
     cluster.proof(2).await;
     cluster.prove(3).await;
     let [first, stale, next] = [1, 2, 3].map(|id| receipt(&cluster, id));

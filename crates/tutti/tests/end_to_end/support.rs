@@ -311,6 +311,25 @@ impl Cluster {
         batch
     }
 
+    /// Waits for a batch to fail, and returns the reason.
+    pub async fn failure(&self, id: u64) -> String {
+        let batch = tokio::time::timeout(PATIENCE, self.client.outcome(id)).await.expect("an outcome").unwrap();
+        let State::Failed { reason } = batch.state else { panic!("batch {id} was proven") };
+        reason
+    }
+
+    pub fn signal_workers(&self, how: Signal) {
+        self.names("worker").iter().for_each(|worker| signal(self.pid(worker), how));
+    }
+
+    /// Pauses the workers and submits these batches, before the cluster can notice and refuse them.
+    pub async fn hold(&self, batches: impl IntoIterator<Item = Bytes>) {
+        self.signal_workers(Signal::STOP);
+        for batch in batches {
+            self.client.submit(batch, &format!("held-{:x}", rand::random::<u64>())).await.unwrap();
+        }
+    }
+
     /// The frozen verifier, on a receipt in the cluster's folder.
     pub fn frozen_verifier(&self, receipt: &str) -> Command {
         let mut command = Command::new(python());

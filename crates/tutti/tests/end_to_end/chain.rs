@@ -1,0 +1,139 @@
+//! Published proofs chain: each starts where the one before it ended, unless its client asked to rewind.
+
+use bytes::Bytes;
+use rustix::process::Signal;
+use tutti_client::State;
+
+use crate::support::*;
+
+const PAYMENTS: &str = "--circuit payments --slices 2 --rows-log2 15 --workers 2";
+
+async fn submit(cluster: &Cluster, batch: &Bytes) -> u64 {
+    cluster.client.submit(batch.clone(), &format!("{:x}", rand::random::<u64>())).await.unwrap().batch_id
+}
+
+/// The batch must fail for not following the proof of batch `last_proof`.
+async fn breaks_the_chain(cluster: &Cluster, id: u64, last_proof: u64) {
+    let reason = cluster.failure(id).await;
+    assert!(reason.contains(&format!("the last proof, that of batch {last_proof}, ended")), "batch {id}: {reason}");
+}
+
+#[tokio::test]
+async fn replays_and_skips_fail_without_workers_and_a_rewind_is_proven() {
+    let cluster = Cluster::start(PAYMENTS).await;
+    let [first, second, third] = [1, 2, 3].map(|seed| cluster.generate(seed));
+    cluster.proof(submit(&cluster, &first).await).await;
+    cluster.hold([first.clone(), third.clone()]).await;
+    breaks_the_chain(&cluster, 2, 1).await;
+    breaks_the_chain(&cluster, 3, 1).await;
+    cluster.signal_workers(Signal::CONT);
+    cluster.ready().await;
+    cluster.proof(submit(&cluster, &second).await).await;
+
+    std::fs::write(cluster.dir().join("first"), &first).unwrap();
+    fails_saying(&mut cluster.tutti("submit first --wait"), "that of batch 4");
+    succeeds(&mut cluster.tutti("submit first --wait --rewind"));
+    breaks_the_chain(&cluster, submit(&cluster, &third).await, 6).await;
+    cluster.proof(submit(&cluster, &second).await).await;
+}
+
+#[tokio::test]
+async fn a_correction_does_not_wait_for_the_children_of_a_spoilt_batch() {
+    let cluster = Cluster::start(&format!("{PAYMENTS} --coordinator-flag=--backlog-max=20")).await;
+    cluster.prove(0).await;
+    let mut batches: Vec<_> = (1..=16).map(|seed| cluster.generate(seed)).collect();
+    batches.push(batches[0].clone());
+    let mut spoilt = batches[0].to_vec();
+    spoilt[127] ^= 1; // The first payment's amount.
+    batches[0] = spoilt.into();
+    cluster.hold(batches).await;
+    cluster.signal_workers(Signal::CONT);
+
+    assert!(cluster.failure(2).await.contains("payment 0"));
+    let mut msms = 0;
+    for child in 3..=17 {
+        breaks_the_chain(&cluster, child, 1).await;
+        msms += cluster.client.batch(child).await.unwrap().stats["msms"].as_u64().unwrap();
+    }
+    // Only the first child or two can have been begun, in the spoilt batch's pauses.
+    assert!(msms <= 2 * cluster.proof(18).await.stats["msms"].as_u64().unwrap(), "the children took {msms} MSMs");
+}
+
+#[tokio::test]
+async fn the_chain_holds_across_leaders_even_before_the_first_proof() {
+    let mut cluster = Cluster::start(&format!("{PAYMENTS} --coordinators 3")).await;
+    let [first, second, third] = [1, 2, 3].map(|seed| cluster.generate(seed));
+    let change_leader = async |cluster: &mut Cluster| {
+        let leader = cluster.client.status().await.unwrap().leader.unwrap();
+        cluster.end(&leader, Signal::KILL).await;
+        cluster.restart(&leader, &[]);
+        cluster.signal_workers(Signal::CONT);
+        cluster.ready().await;
+    };
+    cluster.hold([first.clone(), second.clone()]).await;
+    cluster.client.cancel(1).await.unwrap();
+    assert!(cluster.failure(2).await.contains("where batch 1 would have ended"));
+    change_leader(&mut cluster).await;
+    assert!(cluster.failure(submit(&cluster, &third).await).await.contains("where batch 2 would have ended"));
+
+    // The rewind is forwarded by a standby, and is still waiting when its leader dies.
+    cluster.proof(submit(&cluster, &first).await).await;
+    std::fs::write(cluster.dir().join("third"), &third).unwrap();
+    let leader = cluster.client.status().await.unwrap().leader.unwrap();
+    let standby = cluster.names("coordinator").into_iter().find(|name| *name != leader).unwrap();
+    cluster.answers(&standby);
+    cluster.hold([second.clone(), first.clone()]).await;
+    let url = format!("http://{}", cluster.flag(&standby, "--api"));
+    cluster.client.cancel(5).await.unwrap();
+    succeeds(&mut cluster.tutti(&format!("submit third --rewind --url {url} --token-file credentials/token")));
+    change_leader(&mut cluster).await;
+    breaks_the_chain(&cluster, 6, 4).await;
+    cluster.proof(7).await;
+    change_leader(&mut cluster).await;
+    breaks_the_chain(&cluster, submit(&cluster, &second).await, 7).await;
+}
+
+#[tokio::test]
+async fn uploads_that_overlap_are_judged_in_the_order_of_their_ids() {
+    let cluster = Cluster::start(&format!("{PAYMENTS} --coordinators 3 --coordinator-flag=--backlog-max=20")).await;
+    cluster.prove(0).await;
+    let mut unproven: Vec<_> = (1..=6).map(|seed| cluster.generate(seed)).collect();
+    while !unproven.is_empty() {
+        let ids = futures::future::join_all(unproven.iter().map(|batch| submit(&cluster, batch))).await;
+        let mut places: Vec<_> = (0..ids.len()).collect();
+        places.sort_by_key(|&place| ids[place]);
+        let mut proven = 0;
+        for place in places {
+            let outcome = cluster.client.outcome(ids[place]).await.unwrap();
+            assert_eq!(matches!(outcome.state, State::Published { .. }), place == proven, "{ids:?}: {outcome:?}");
+            proven += usize::from(place == proven);
+        }
+        unproven.drain(..proven);
+    }
+}
+
+#[tokio::test]
+async fn the_chain_and_a_cancel_hold_across_a_restore() {
+    let mut cluster = Cluster::start(PAYMENTS).await;
+    let [first, second, third] = [1, 2, 3].map(|seed| cluster.generate(seed));
+    cluster.proof(submit(&cluster, &first).await).await;
+    cluster.hold([second.clone(), third.clone(), second.clone()]).await;
+    cluster.client.cancel(3).await.unwrap();
+    cluster.end("coordinator-0", Signal::KILL).await;
+
+    let data_dir = cluster.node("coordinator-0")["data_dir"].as_str().unwrap().to_owned();
+    succeeds(&mut cluster.tutti(&format!("ledger backup --out backup --data-dir {data_dir}")));
+    cluster.wipe("coordinator-0");
+    succeeds(&mut cluster.tutti(&format!("ledger restore --from backup --last-id 100 --data-dir {data_dir}")));
+    cluster.restart("coordinator-0", &[]);
+    cluster.signal_workers(Signal::CONT);
+    cluster.proof(2).await;
+    assert!(cluster.failure(3).await.contains("cancelled"));
+    breaks_the_chain(&cluster, 4, 2).await;
+
+    // The last proof now lies behind the ids that the restore lost.
+    cluster.end("coordinator-0", Signal::KILL).await;
+    cluster.restart("coordinator-0", &[]);
+    breaks_the_chain(&cluster, submit(&cluster, &first).await, 2).await;
+    cluster.proof(submit(&cluster, &third).await).await;
+}
