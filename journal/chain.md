@@ -1,0 +1,56 @@
+# The chain, and cancelling
+
+**The problem.** The cluster proved each batch by itself. A replay, a skip, and every child of a failed batch got a valid
+proof that no contract would accept. And nothing could take a batch out of the queue.
+
+One spoilt batch, its 15 children and then its correction, on 2 slices of 2^16 rows. Old and new ran alternately:
+
+| | The correction's wait | One batch alone |
+|---|---|---|
+| Proving every batch | 10.0, 9.3, 12.8 s | 0.7, 0.6, 1.0 s |
+| Keeping the chain | 1.1, 0.9, 1.4 s | 0.8, 0.9, 0.8 s |
+
+## When a batch is judged
+
+| Option | |
+|---|---|
+| At upload, against the last batch in the queue, with a refusal | Wrong. That batch may yet fail, and then what looked like a replay is its correction. The answer would depend on timing. |
+| At publication | Right, but the children are still proven first. |
+| **Once every earlier batch has its outcome or is sure to fail** | Chosen. The verdict is a function of the ledger. A failure does not move the chain, so a whole run of children is rejected in one step. |
+
+We meant to reject a skip sooner, when it starts at no state that any batch before it could reach. But its reason must name
+the last proof, which is not known yet, and outcomes go out in order anyway. So that would be a second rule for almost nothing.
+
+The price is that a batch is still offered to the workers before it is judged. On an idle cluster they work on a replay for
+as long as its save takes. Behind a batch that is being proven, they may work on it in that batch's pauses, like any other.
+
+Uploads that overlap can be reported to the leader out of order, so a batch is not judged while an earlier id is unreported.
+A property test compares the rule with judging one batch at a time, for every order of reports.
+
+**Before the first proof** there is no end to start from, and the cluster does not know the genesis. Taking any start would
+prove the child of a spoilt first batch, and then fail the correction. Taking the first batch's start for the genesis would
+let one wrong file hold up the right ones. So any start will do, except the end of the batch that has just failed.
+
+## What is stored
+
+Each batch's record has digests of its first and last state, and whether it rewinds. So a new leader judges its backlog
+without reading a body. The end of the last proof is not stored: a new leader looks back through the records for it. A stored
+copy would have to agree with the outcomes in a backup, which is taken while the ledger runs. The new fields trail the old ones,
+so an older ledger opens as it is, and its last proof binds nothing.
+
+After a restore the chain goes on from the last proof in the backup. A lost id may have had a proof, and we could have let
+the next batch start anywhere. But then a replay would pass just when a client is resending what it is unsure of. It must ask.
+
+## Cancelling
+
+200 must mean that no proof will ever be published, though one may be on its way to the ledger at that moment. Telling the
+scheduler is not enough for that. So a cancel is a flag in the batch's record, written under the same lock and fence as an
+outcome, and the ledger takes only a failure for a batch that has it. Whichever write comes first wins. A test homes its cancels
+in on the moment of publication.
+
+Writing the failure at once, ahead of its turn, would have needed no flag. But the ledger learns whether an uncertain write
+landed by reading that very entry, so each outcome must have just one writer.
+
+A batch that has failed gets 200 too. Otherwise a client that lost the first answer would be told 409 for its own cancel.
+
+**Not covered.** A cancel moves no id, so the [high-water mark](rollback.md) does not notice if two old disks lose only that.
