@@ -32,7 +32,23 @@ The child's main thread measures both, and its memory, every 20 ms. The kernel's
 does not suit wasmtime, which reserves gigabytes that it never touches. `RLIMIT_DATA` ends in the same failed allocation as
 a machine that is short of memory. Neither sees a deadlock.
 
+## A batch that kills its workers
+A circuit that aborted on one input killed 352 processes in 45 s, survived a restart and blocked every batch behind it.
+Counting deaths and failing the batch at some number was the simple option, but a rack that restarts twice would then fail
+a valid batch. So deaths only order the check. Until some worker has delivered a piece of a slice, at most two are given
+it, and when neither is left, by death, silence or [a hang](hangs.md), the leader checks the slice. Counting only those
+already dead would not do: while the first loops, the help for stragglers would hand the input to every holder of the key.
+
+If the check is slow or cannot run, a valid batch must not wait for it. So one more worker is risked after 10 s, another
+after 20 s more, and so on. Nothing of this is saved: a new leader spends two more workers, and then checks.
+
+`split` still runs inside the coordinator, since it is on every batch's critical path and its result is as large as the
+batch. A panic in it is caught. An abort or a loop in it is not, but that happens before the batch is saved, so it lasts only
+as long as the client keeps sending it. The trait asks `split` to check only a batch's form.
+
 ## Limits
+- A batch that poisons every slice kills two workers for each slice, which may be all of them, before it fails.
+- A witness that passes the check but kills every worker, say for want of memory there, counts as machine trouble. It waits.
 - A coordinator that has proven nothing since it started has no control. There, a limit that is set below what a valid
   slice needs fails that batch, if a worker also casts suspicion on it. The reason names the setting.
 - Somebody on the coordinator who sends SIGABRT or SIGSEGV to two checks in a row, and spares the control, fails the batch.

@@ -42,7 +42,8 @@ pub trait Circuit<F: PrimeField>: Send + Sync {
     fn batch_bytes_max(&self) -> usize;
 
     /// Cuts a batch into one input for each active slice. The coordinator runs this while the client waits, so it
-    /// should only check the batch's form, and leave the rest to [`Circuit::witness`].
+    /// should only check the batch's form, and leave the rest to [`Circuit::witness`]. It runs in the coordinator's own
+    /// process, with no limits: a panic is caught, but an abort or an endless loop is not.
     fn split(&self, batch: &Bytes) -> Result<Split<F>, BatchError>;
 
     /// Works out the values of an active slice from its input, which may be any bytes.

@@ -117,7 +117,9 @@ pub enum Note {
     Disputed { job: JobId, slice: SliceId },
     /// A worker stopped answering.
     Silent { worker: Arc<str> },
-    /// It answers again.
+    /// A worker answers, but has owed a piece for longer than the hard limit.
+    Hung { worker: Arc<str> },
+    /// It answers, or delivers, again.
     Woke { worker: Arc<str> },
     /// A worker was proven wrong, and gets no work for a while or until it restarts.
     Quarantined { worker: Arc<str>, reason: String, seconds: u64 },
@@ -133,7 +135,11 @@ impl Note {
             | Note::SliceDone { job, .. }
             | Note::StandIn { job, .. }
             | Note::Disputed { job, .. } => Some(*job),
-            Note::Silent { .. } | Note::Woke { .. } | Note::Quarantined { .. } | Note::Moved { .. } => None,
+            Note::Silent { .. }
+            | Note::Hung { .. }
+            | Note::Woke { .. }
+            | Note::Quarantined { .. }
+            | Note::Moved { .. } => None,
         }
     }
 }

@@ -24,6 +24,10 @@ pub struct Refused {
 pub enum Shortage {
     #[error("{alive} workers are alive and {needed} are needed: start more workers")]
     Workers { alive: u32, needed: u32 },
+    #[error(
+        "{alive} workers are alive and {needed} are needed: the leader is new, and the others are still connecting"
+    )]
+    Connecting { alive: u32, needed: u32 },
     #[error("no live worker holds the keys of {slices} slices yet: they are being fetched")]
     Keys { slices: u32 },
     #[error("the backlog is full, with {batches} batches waiting for their proofs")]
@@ -97,7 +101,7 @@ pub enum WorkerState {
     Idle,
     /// Computing.
     Busy,
-    /// Connected, but not answering.
+    /// Connected, but not answering, or delivering nothing.
     Silent,
     /// Finishing what it has before it stops.
     Draining,

@@ -72,6 +72,8 @@ impl<C: NamedCurve> Compute<C> {
     }
 
     fn compute(&mut self, Task { run: id, piece, input, challenges }: &Task) -> Finish {
+        let _watched = self.desk.watchdog.watch();
+        self.saboteur.iter().for_each(|saboteur| saboteur.hang(&self.desk));
         if let Some(reason) = self.saboteur.as_ref().and_then(Saboteur::refusal) {
             return Finish::Refused(reason);
         }

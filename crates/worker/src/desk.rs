@@ -9,10 +9,13 @@ use tracing::info;
 use tutti_scheduler::{Agenda, Order, Report};
 use tutti_wire::Up;
 
+use crate::watchdog::Watchdog;
+
 /// The queue to one coordinator. It is bounded by the agenda, which makes only so many reports for each order.
 pub(crate) type Outbox = mpsc::UnboundedSender<Up<Report>>;
 
 pub(crate) struct Desk {
+    pub watchdog: Watchdog,
     state: Mutex<State>,
     changed: Condvar,
     dismissed: Notify,
@@ -39,7 +42,13 @@ pub(crate) struct Contact {
 impl Desk {
     pub fn new(agenda: Agenda) -> Self {
         let state = State { agenda, contacts: BTreeMap::new(), leader: None };
-        Desk { state: state.into(), changed: Condvar::new(), dismissed: Notify::new(), opened: Instant::now() }
+        Desk {
+            watchdog: Watchdog::default(),
+            state: state.into(),
+            changed: Condvar::new(),
+            dismissed: Notify::new(),
+            opened: Instant::now(),
+        }
     }
 
     /// The agenda's clock.

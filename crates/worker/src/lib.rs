@@ -14,6 +14,7 @@ mod fault;
 mod fetch;
 mod options;
 mod uplink;
+mod watchdog;
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -60,7 +61,13 @@ pub async fn run(options: Options, catalog: Arc<dyn Catalog>) -> anyhow::Result<
         let uplink = uplink::Uplink { address, connector: connector.clone(), hello: hello.clone(), frame_bytes_max };
         tokio::spawn(uplink.maintain(desk.clone()));
     }
-    stop_when_asked(&desk).await
+    let seconds = options.hang_limit;
+    tokio::select! {
+        stopped = stop_when_asked(&desk) => stopped,
+        () = desk.watchdog.until_hung(seconds) => {
+            anyhow::bail!("a piece has hung for {seconds} s; start the worker again, or raise --hang-limit if it was only slow")
+        }
+    }
 }
 
 async fn open_keys(location: &str) -> Result<KeySet, tutti_keys::Error> {

@@ -38,8 +38,11 @@ pub struct Options {
     /// The memory budget. More of it caches more, and holds more slices at once
     #[arg(long, value_name = "MIB", default_value_t = 3200)]
     pub memory: usize,
-    /// Misbehave on purpose, to test a cluster: flip:PIECE or stale:PIECE, such as flip:H2, gives wrong replies, and
-    /// refuse calls every input invalid
+    /// Exit if one piece, with its witness, takes longer than this, so that a supervisor starts the worker afresh
+    #[arg(long, value_name = "SECONDS", default_value_t = 600, value_parser = clap::value_parser!(u32).range(1..))]
+    pub hang_limit: u32,
+    /// Misbehave on purpose, to test a cluster: flip:PIECE or stale:PIECE, such as flip:H2, gives wrong replies;
+    /// refuse calls every input invalid; hang stops computing; nearly-there does too, and goes on reporting progress
     #[arg(long, hide_short_help = true, value_name = "FAULT")]
     pub misbehave: Option<Fault>,
 }

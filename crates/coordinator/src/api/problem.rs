@@ -51,7 +51,9 @@ impl From<Refused> for Problem {
     fn from(refused: Refused) -> Self {
         let status = match refused.why {
             Shortage::Backlog { .. } => StatusCode::TOO_MANY_REQUESTS,
-            Shortage::Workers { .. } | Shortage::Keys { .. } => StatusCode::SERVICE_UNAVAILABLE,
+            Shortage::Workers { .. } | Shortage::Connecting { .. } | Shortage::Keys { .. } => {
+                StatusCode::SERVICE_UNAVAILABLE
+            }
         };
         Problem { status, detail: format!("batch not saved: {refused}"), retry_after: Some(refused.retry_after) }
     }

@@ -187,6 +187,7 @@ impl Leader {
             }
             Note::Disputed { slice, .. } => warn!(batch, slice, "a reply is wrong"),
             Note::Silent { worker } => warn!(%worker, "a worker is silent"),
+            Note::Hung { worker } => warn!(%worker, "a worker answers but delivers nothing, and seems hung"),
             Note::Woke { worker } => info!(%worker, "a worker answers again"),
             Note::Quarantined { worker, reason, seconds } => error!(%worker, reason, seconds, "quarantined a worker"),
             Note::Moved { slice, from, to } => info!(slice, %from, %to, "moved a slice"),

@@ -2,6 +2,7 @@
 
 mod allowance;
 mod balance;
+mod hangs;
 mod liveness;
 mod pace;
 mod placement;
@@ -92,7 +93,7 @@ impl Cluster {
     }
 
     pub fn alive(&self) -> u32 {
-        self.workers.iter().filter(|worker| worker.is_alive()).count() as u32
+        self.workers.iter().filter(|worker| worker.is_present()).count() as u32
     }
 
     /// Connects a worker that has no link.
@@ -120,6 +121,9 @@ impl Cluster {
             // A restart is what an operator would try, so it ends a quarantine. The strikes stay.
             (worker.quarantined_until, worker.draining) = (None, false);
             worker.fresh_starts += 1;
+            worker.hung = false;
+            worker.owing = Duration::ZERO;
+            worker.marks = 0;
         }
         (worker.greeted, worker.dismissed) = (true, false);
         worker.draining |= hello.draining;

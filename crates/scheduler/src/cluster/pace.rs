@@ -4,7 +4,7 @@
 
 use std::time::Duration;
 
-use tutti_work::Round;
+use tutti_work::{Piece, Round};
 
 use crate::Progress;
 
@@ -67,6 +67,11 @@ impl Pace {
     /// What one MSM's worth of this round's work takes a typical worker.
     pub fn beat(&self, round: Round) -> Duration {
         self.by_round[round as usize].value().or(self.overall.value()).map_or(BEAT_UNKNOWN, Duration::from_secs_f32)
+    }
+
+    /// The same, for the work that goes into this piece.
+    pub fn beat_for(&self, piece: Piece) -> Duration {
+        self.by_piece[piece as usize].value().map_or(self.beat(piece.round()), Duration::from_secs_f32)
     }
 
     pub fn msm_seconds(&self) -> Option<f32> {

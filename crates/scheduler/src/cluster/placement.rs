@@ -106,7 +106,7 @@ impl Cluster {
 
     /// How many live workers have this key on disk.
     pub fn live_copies(&self, slice: SliceId) -> usize {
-        self.holders(slice).filter(|&id| self[id].is_alive() && self[id].holds(slice)).count()
+        self.holders(slice).filter(|&id| self[id].is_present() && self[id].holds(slice)).count()
     }
 
     /// Records that a key is on a worker's disk, or is not.

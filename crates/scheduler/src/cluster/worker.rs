@@ -41,6 +41,11 @@ pub(crate) struct Worker {
     /// What it must say back to count as alive again.
     pub echo: Option<u8>,
     pub slowness: Slowness,
+    /// How long it has owed a piece since it last delivered one, and how often it has reported progress since.
+    pub owing: Duration,
+    pub marks: u32,
+    /// It has owed a piece for longer than the hard limit.
+    pub hung: bool,
 
     pub quarantined_until: Option<Duration>,
     pub strikes: u32,
@@ -75,6 +80,7 @@ pub(crate) struct Run {
     /// What it claimed to have kept and to have begun, and has not been asked for yet.
     pub kept: Pieces,
     pub begun: Pieces,
+    pub delivered: Pieces,
     pub readiness: Readiness,
 }
 
@@ -111,6 +117,11 @@ impl Worker {
     }
 
     pub fn is_alive(&self) -> bool {
+        self.is_present() && !self.hung
+    }
+
+    /// Whether it counts towards admitting batches. A hung worker does, since only a batch can show that it is not.
+    pub fn is_present(&self) -> bool {
         self.greeted && !self.lapsed && !self.dismissed && self.quarantined_until.is_none()
     }
 
@@ -138,6 +149,11 @@ impl Worker {
 
     pub fn run_mut(&mut self, id: RunId) -> Option<&mut Run> {
         self.runs.iter_mut().find(|run| run.id == id)
+    }
+
+    /// The first piece that a batch of this rank or better is waiting for.
+    pub fn next_piece(&self, rank: u64) -> Option<Piece> {
+        self.runs.iter().filter(|run| run.rank <= rank).find_map(|run| run.urgent.iter().next())
     }
 
     /// The work that it may do before its next report, if a batch of this rank or better is waiting for it.

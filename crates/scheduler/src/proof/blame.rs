@@ -200,7 +200,7 @@ impl Proof {
         }
     }
 
-    fn has_passed(&self, slice: Option<SliceId>) -> bool {
+    pub(super) fn has_passed(&self, slice: Option<SliceId>) -> bool {
         self.inquiry.checks.get(&slice) == Some(&Check::Passed)
     }
 
@@ -215,7 +215,7 @@ impl Proof {
         }
     }
 
-    fn order_check(&mut self, slice: Option<SliceId>, cluster: &mut Cluster) {
+    pub(super) fn order_check(&mut self, slice: Option<SliceId>, cluster: &mut Cluster) {
         self.inquiry.checks.entry(slice).or_insert_with(|| {
             cluster.actions.push(Action::Check { job: self.job, slice });
             Check::Ordered

@@ -5,6 +5,7 @@
 
 mod blame;
 mod orders;
+mod poison;
 mod slot;
 mod stragglers;
 
@@ -97,6 +98,11 @@ impl Proof {
             && self.outcome.is_none()
             && !self.is_being_checked()
             && self.slots.iter().all(|slot| !slot.is_in_doubt())
+    }
+
+    /// Whether at least half of the slices owe nothing in this phase.
+    pub fn are_most_done(&self) -> bool {
+        2 * self.open <= self.slots.len()
     }
 
     /// Whether this is the tag that the slice's piece has now.

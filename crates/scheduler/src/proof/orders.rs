@@ -39,6 +39,7 @@ impl Proof {
     pub fn lose(&mut self, worker: WorkerId, slice: SliceId, cluster: &mut Cluster) {
         let slot = &mut self.slots[slice as usize];
         slot.remove_runner(worker, cluster);
+        slot.tries.lost += 1;
         (slot.has_lost_worker, self.may_have_gap) = (true, true);
     }
 
@@ -57,11 +58,44 @@ impl Proof {
         }
     }
 
+    /// Has each hung worker that is asked for nothing race for a piece of round 1, to show that it works again.
+    pub fn try_hung_workers(&mut self, cluster: &mut Cluster) {
+        if self.round != Round::Wires || self.phase != Phase::Collecting {
+            return;
+        }
+        for id in cluster.ids() {
+            let worker = &cluster[id];
+            if !worker.hung || !worker.is_present() || worker.next_piece(u64::MAX).is_some() {
+                continue;
+            }
+            let trial = worker.keys.keys().filter(|&&slice| worker.holds(slice)).find_map(|&slice| {
+                let slot = &self.slots[slice as usize];
+                // An input that another worker has survived, unless no other can take it.
+                let is_only_hope = || !cluster.holders(slice).any(|holder| cluster[holder].is_alive());
+                let is_safe = !slot.have.is_empty() || (is_only_hope() && !self.is_held_back(slice));
+                let piece = self.owed(slice, cluster).iter().last()?;
+                (is_safe && !slot.runners.contains(&id)).then_some((slice, piece))
+            });
+            if let Some((slice, piece)) = trial {
+                self.ask(id, slice, piece.into(), Pieces::NONE, cluster);
+            }
+        }
+    }
+
+    /// A hung worker's last piece of round 1 is never cancelled, since it could not show otherwise that it works.
+    fn is_on_trial(&self, id: WorkerId, slice: SliceId, cluster: &Cluster) -> bool {
+        cluster[id].hung
+            && Round::Wires.pieces().iter().any(|piece| self.asked_of(id, slice, cluster).0 == piece.into())
+    }
+
     /// Starts a phase: one worker for each slice, and nothing left over from the phase before.
     pub(super) fn send_orders(&mut self, cluster: &mut Cluster) {
         let mut leftovers = Vec::new();
         for slot in &self.slots {
             for &worker in &slot.runners {
+                if self.is_on_trial(worker, slot.id.slice, cluster) {
+                    continue;
+                }
                 let run = cluster[worker].run_mut(slot.id).expect("a runner has a run");
                 if !(std::mem::take(&mut run.urgent) | std::mem::take(&mut run.filler)).is_empty() {
                     leftovers.push((worker, slot.id.slice));
@@ -96,6 +130,7 @@ impl Proof {
         }
         let Some(worker) = chosen else {
             self.may_have_gap = true;
+            self.suspect_poison(slice, cluster);
             return self.seek_second_opinion(cluster);
         };
         let cause = match slot {
@@ -117,7 +152,7 @@ impl Proof {
         for index in 0..self.slots[slice as usize].runners.len() {
             let worker = self.slots[slice as usize].runners[index];
             let run = *cluster[worker].run(id).expect("a runner has a run");
-            if (run.urgent | run.filler | run.begun).contains(piece) {
+            if (run.urgent | run.filler | run.begun).contains(piece) && !self.is_on_trial(worker, slice, cluster) {
                 self.ask(worker, slice, run.urgent - piece, run.filler - piece, cluster);
             }
         }
@@ -126,6 +161,7 @@ impl Proof {
     /// Replaces what a worker is asked for.
     pub(super) fn ask(&mut self, id: WorkerId, slice: SliceId, urgent: Pieces, filler: Pieces, cluster: &mut Cluster) {
         let run_id = self.slots[slice as usize].id;
+        let urgent = urgent - self.slots[slice as usize].have;
         let is_new = cluster[id].run(run_id).is_none();
         if is_new {
             self.add_run(id, slice, cluster);
@@ -166,6 +202,9 @@ impl Proof {
     pub(super) fn is_able(&self, id: WorkerId, slice: SliceId, cluster: &Cluster) -> bool {
         let (slot, worker) = (&self.slots[slice as usize], &cluster[id]);
         if !worker.is_responsive() || slot.was_refused_by(id) {
+            return false;
+        }
+        if self.is_held_back(slice) && !slot.runners.contains(&id) {
             return false;
         }
         if self.phase == Phase::Auditing {
@@ -277,6 +316,7 @@ impl Proof {
             filler: none,
             kept: none,
             begun: none,
+            delivered: none,
             readiness,
         })
     }

@@ -3,6 +3,7 @@
 use bytes::Bytes;
 use tutti_work::{Piece, Pieces, Round, SliceReplies};
 
+use super::poison::Tries;
 use crate::cluster::{Author, Cluster, WorkerId};
 use crate::{Cause, RunId, SliceView, Tag};
 
@@ -25,6 +26,7 @@ pub(super) struct Slot {
     /// The workers that say its input is invalid.
     pub refusals: Vec<Author>,
     pub disputes: u32,
+    pub tries: Tries,
     /// All the work reported for it, in nominal MSMs.
     pub work: f32,
     /// One more than there are challenges.
@@ -48,6 +50,7 @@ impl Slot {
             doubted: Vec::new(),
             refusals: Vec::new(),
             disputes: 0,
+            tries: Tries::default(),
             work: 0.0,
             tags,
         }

@@ -50,6 +50,7 @@ pub struct Scheduler {
     has_ended_batch: bool,
     placed_at: Duration,
     tick_at: Duration,
+    ticked_at: Duration,
     proven_at: Duration,
     /// What the last few proofs took, from their starts or from the end of the one before.
     proof_times: [Duration; 4],
@@ -68,6 +69,7 @@ impl Scheduler {
             has_ended_batch: false,
             placed_at: Duration::ZERO,
             tick_at: now,
+            ticked_at: now,
             proven_at: now,
             proof_times: Default::default(),
         }
@@ -121,6 +123,12 @@ impl Scheduler {
         }
         for id in self.cluster.call_roll(self.proofs.first().map(|proof| proof.rank), beat) {
             self.hang_up(id);
+        }
+        // If the leader itself was held up, that time is not held against anyone.
+        let elapsed = (now - std::mem::replace(&mut self.ticked_at, now)).min(2 * self.tick_gap());
+        if let Some(first) = self.proofs.first_mut() {
+            self.cluster.find_hung(elapsed, first.rank, first.round, first.are_most_done());
+            first.try_hung_workers(&mut self.cluster);
         }
         self.settle();
         self.place();

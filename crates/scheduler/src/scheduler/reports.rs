@@ -6,6 +6,9 @@ use super::Scheduler;
 use crate::cluster::WorkerId;
 use crate::{Hello, Order, Progress, Report, RunId, Tag};
 
+/// Reports of progress beyond this are ignored until a piece comes, so that one worker cannot set the cluster's pace.
+const MARKS_BETWEEN_PIECES_MAX: u32 = 40;
+
 impl Scheduler {
     pub(super) fn take_report(&mut self, id: WorkerId, report: Report) {
         let beat = self.beat();
@@ -17,13 +20,16 @@ impl Scheduler {
             _ if !self.cluster[id].greeted => {}
             _ if report.is_oversized() => self.convict(id, "its report was longer than any can be".into()),
             Report::Here | Report::Echo(_) => {}
+            Report::Mark(_) if self.cluster[id].marks >= MARKS_BETWEEN_PIECES_MAX => {}
             Report::Mark(progress) => {
+                self.cluster[id].marks += 1;
                 if let Some(run) = self.take_progress(id, &progress) {
                     self.with_proof(run.job, |proof, cluster| proof.take_mark(id, run.slice, &progress, cluster));
                 }
             }
             Report::Piece { progress, bytes, usage } => {
                 let Some(run) = self.take_progress(id, &progress) else { return };
+                self.cluster.note_delivery(id, run, progress.piece);
                 self.with_proof(run.job, |proof, cluster| {
                     if let Some(usage) = usage {
                         cluster[id].usage = usage;

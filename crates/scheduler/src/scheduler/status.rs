@@ -10,14 +10,19 @@ use crate::{Refused, Shortage, Snapshot, Summary, WorkerState, WorkerView};
 const RETRY_UNKNOWN: Duration = Duration::from_secs(3);
 
 /// The most workers that one problem names.
-const NAMES_MAX: usize = 5;
+const NAMES_MAX: usize = 10;
+
+/// For this long after a term's start, or after its latest new worker, those not met yet are taken to be on their way.
+const CONNECTING_TIME: Duration = Duration::from_secs(10);
 
 impl Scheduler {
     /// Whether a new batch may be offered now.
     pub fn admission(&self) -> Result<(), Refused> {
         let config = &self.cluster.config;
         let (alive, needed, batches) = (self.cluster.alive(), config.workers_needed, self.jobs.len() as u32);
-        let (why, wait) = if alive < needed {
+        let (why, wait) = if alive < needed && alive + self.workers_on_their_way() >= needed {
+            (Shortage::Connecting { alive, needed }, self.wait_for_workers(needed - alive))
+        } else if alive < needed {
             (Shortage::Workers { alive, needed }, self.wait_for_workers(needed - alive))
         } else if let slices @ 1.. = self.slices_with_copies(0) {
             (Shortage::Keys { slices }, if self.is_settled { RETRY_UNKNOWN } else { Duration::ZERO })
@@ -65,6 +70,15 @@ impl Scheduler {
         }
     }
 
+    fn workers_on_their_way(&self) -> u32 {
+        let cluster = &self.cluster;
+        if cluster.now.saturating_sub(cluster.last_newcomer_at) > CONNECTING_TIME {
+            return 0;
+        }
+        let met = cluster.workers.iter().filter(|worker| worker.boot.is_some()).count();
+        cluster.config.workers_expected.saturating_sub(met as u32)
+    }
+
     fn slices_with_copies(&self, copies: usize) -> u32 {
         (0..self.cluster.config.slices).filter(|&slice| self.cluster.live_copies(slice) == copies).count() as u32
     }
@@ -106,6 +120,9 @@ impl Scheduler {
             name("not connected; restart or replace", &|worker| worker.link.is_none());
         }
         name("connected but not answering; check the machine and its network", &|worker| worker.lapsed);
+        name("answering but delivering nothing, as if hung; if this lasts, restart the worker", &|worker| {
+            worker.hung && worker.is_present()
+        });
         name("in quarantine for a wrong reply; check the machine's memory and restart the worker", &|worker| {
             worker.quarantined_until.is_some()
         });
@@ -114,7 +131,8 @@ impl Scheduler {
         });
         let config = &self.cluster.config;
         if summary.alive > 0
-            && u64::from(summary.alive) * u64::from(config.slices_per_worker_max) < config.slices.into()
+            && u64::from(summary.alive + self.workers_on_their_way()) * u64::from(config.slices_per_worker_max)
+                < config.slices.into()
         {
             let (alive, each, slices) = (summary.alive, config.slices_per_worker_max, config.slices);
             problems.push(format!(
@@ -129,7 +147,7 @@ fn view(worker: &Worker) -> WorkerView {
     let state = match worker {
         _ if !worker.greeted => WorkerState::Gone,
         _ if worker.quarantined_until.is_some() => WorkerState::Quarantined,
-        _ if worker.silent => WorkerState::Silent,
+        _ if worker.silent || worker.hung => WorkerState::Silent,
         _ if worker.draining => WorkerState::Draining,
         _ if worker.runs.iter().any(|run| !(run.urgent | run.filler).is_empty()) => WorkerState::Busy,
         _ => WorkerState::Idle,

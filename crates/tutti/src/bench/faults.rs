@@ -16,6 +16,7 @@ const PAUSE: Duration = Duration::from_secs(2);
 /// A slowed worker runs for about this long, and is then stopped for `SLOWDOWN - 1` times as long as it did run.
 const SLOW_TURN: Duration = Duration::from_millis(3);
 const SLOWDOWN: u32 = 5;
+const HUNG_PERCENT: usize = 30;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, clap::ValueEnum)]
 #[serde(rename_all = "kebab-case")]
@@ -30,6 +31,8 @@ pub enum Fault {
     Kill,
     /// Slow a busy worker to a fifth. It stays slow for as long as this fault is repeated
     Slow,
+    /// Hang the compute threads of three workers in ten, which go on answering. They stay hung while this is repeated
+    Hang,
     /// Kill the leader
     KillLeader,
     /// Pause the leader until the proof is out
@@ -67,7 +70,7 @@ pub async fn inject(
 ) -> Option<Strike> {
     let start = Instant::now();
     let node = match last {
-        _ if fault == Fault::Calm => return None,
+        _ if fault == Fault::Calm || fault == Fault::Hang => return None,
         Some(last) if last.fault == Fault::Slow && fault == Fault::Slow => last.node,
         _ => done.run_until_cancelled(victim(cluster, fault, delay)).await?,
     };
@@ -76,7 +79,7 @@ pub async fn inject(
         Fault::Kill | Fault::KillLeader => cluster.signal(node, Signal::KILL),
         Fault::Pause => pause(cluster, node, sleep(PAUSE)).await,
         Fault::Freeze | Fault::PauseLeader => pause(cluster, node, done.cancelled()).await,
-        Fault::Slow | Fault::Calm => slow(cluster, node, done).await,
+        Fault::Slow | Fault::Calm | Fault::Hang => slow(cluster, node, done).await,
     }
     Some(Strike { fault, victim: cluster.description.processes[node].name.clone(), at_ms, node })
 }
@@ -84,7 +87,34 @@ pub async fn inject(
 /// Brings the victim back, and waits until the cluster is whole.
 pub async fn repair(cluster: &mut Cluster, strike: &Strike) -> Result<()> {
     if matches!(strike.fault, Fault::Kill | Fault::KillLeader) {
-        cluster.restart(strike.node).await?;
+        cluster.restart(strike.node, &[]).await?;
+    }
+    cluster.ready(drop).await
+}
+
+/// The workers that [`Fault::Hang`] has struck. Unlike the other faults, it is set up between batches.
+#[derive(Default)]
+pub struct Hung(Vec<usize>);
+
+impl Hung {
+    /// Hangs some workers or mends them, as the next batch's fault requires. Returns that batch's strike, if it is this.
+    pub async fn prepare(&mut self, cluster: &mut Cluster, fault: Fault) -> Result<Option<Strike>> {
+        if fault != Fault::Hang && !self.0.is_empty() {
+            restart_all(cluster, &std::mem::take(&mut self.0), &[]).await?;
+        } else if fault == Fault::Hang && self.0.is_empty() {
+            self.0 = cluster.nodes(Role::Worker).map(|(index, _)| index).collect();
+            self.0.shuffle(&mut rand::rng());
+            self.0.truncate((self.0.len() * HUNG_PERCENT).div_ceil(100).min(self.0.len() - 1));
+            restart_all(cluster, &self.0, &["--misbehave=hang"]).await?;
+        }
+        let names: Vec<_> = self.0.iter().map(|&node| cluster.description.processes[node].name.as_str()).collect();
+        Ok(self.0.first().map(|&node| Strike { fault, victim: names.join(" "), at_ms: 0.0, node }))
+    }
+}
+
+async fn restart_all(cluster: &mut Cluster, nodes: &[usize], flags: &[&str]) -> Result<()> {
+    for &node in nodes {
+        cluster.restart(node, flags).await?;
     }
     cluster.ready(drop).await
 }

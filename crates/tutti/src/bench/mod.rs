@@ -164,9 +164,12 @@ impl Options {
         report: &mut Report<'_>,
     ) -> Result<()> {
         let mut last = None;
+        let mut hung = faults::Hung::default();
         for (trial, &fault) in trials.iter().zip(self.fault.iter().cycle()) {
+            let hang = hung.prepare(cluster, fault).await?;
             cluster.client.prefer_leader().await;
-            let record = run_with_fault(cluster, trial, fault, calm.mul_f64(rand::random()), last.as_ref()).await?;
+            let mut record = run_with_fault(cluster, trial, fault, calm.mul_f64(rand::random()), last.as_ref()).await?;
+            record.strike = record.strike.or(hang);
             last = record.strike.clone();
             calm = if last.is_none() { record.wait() } else { calm.min(record.wait()) };
             let missed = fault != Fault::Calm && last.is_none();

@@ -120,7 +120,7 @@ impl Cluster {
             Cluster { dir, keys, description, client, processes: Vec::new(), ledger, _ports: ports, _lock: lock };
         let spinner = progress::spinner("Starting the nodes, and waiting until the workers hold their keys");
         for node in &mut cluster.description.processes {
-            cluster.processes.push(Process::start(node)?);
+            cluster.processes.push(Process::start(node, &[])?);
         }
         if let Some(ledger) = cluster.ledger.as_ref().filter(|_| !launch.ledger_made) {
             tutti_guard::init(ledger).await?;
@@ -176,10 +176,10 @@ impl Cluster {
         self.processes[node].signal(signal);
     }
 
-    /// Kills a node if it still runs, and starts it again.
-    pub async fn restart(&mut self, node: usize) -> Result<()> {
+    /// Kills a node if it still runs, and starts it again with `more_flags` after its own.
+    pub async fn restart(&mut self, node: usize, more_flags: &[&str]) -> Result<()> {
         self.processes[node].kill().await;
-        self.processes[node] = Process::start(&mut self.description.processes[node])?;
+        self.processes[node] = Process::start(&mut self.description.processes[node], more_flags)?;
         Ok(())
     }
 

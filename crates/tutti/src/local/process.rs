@@ -17,10 +17,14 @@ pub struct Process(Child);
 
 impl Process {
     /// Runs the node's argv. Call this on the main thread: Linux ties a child's life to the thread that started it.
-    pub fn start(node: &mut Node) -> Result<Self> {
+    pub fn start(node: &mut Node, more_flags: &[&str]) -> Result<Self> {
         let log = File::options().create(true).append(true).open(&node.log)?;
         let mut command = Command::new(&node.argv[0]);
-        command.args(&node.argv[1..]).env(LAUNCHER_VARIABLE, std::process::id().to_string()).process_group(0);
+        command
+            .args(&node.argv[1..])
+            .args(more_flags)
+            .env(LAUNCHER_VARIABLE, std::process::id().to_string())
+            .process_group(0);
         command.stdin(Stdio::null()).stdout(log.try_clone()?).stderr(log);
         let child = command.spawn().with_context(|| format!("cannot start {}; try fewer workers", node.name))?;
         node.pid = child.id().expect("it has not been waited for");

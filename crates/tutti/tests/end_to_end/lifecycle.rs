@@ -120,3 +120,14 @@ async fn a_restored_ledger_keeps_its_proofs_and_uses_no_id_twice() {
     assert!(matches!(restored.client.batch(2).await.unwrap().state, State::Failed { .. }));
     assert_eq!(restored.prove(3).await.batch_id, 3);
 }
+
+#[tokio::test]
+async fn a_restarted_leader_does_not_ask_for_more_workers_while_its_own_redial() {
+    let mut cluster = Cluster::start(TINY).await;
+    cluster.names("worker").iter().for_each(|name| signal(cluster.pid(name), Signal::STOP));
+    cluster.end("coordinator-0", Signal::KILL).await;
+    cluster.restart("coordinator-0", &[]);
+    let problems = cluster.client.status().await.unwrap().problems.join("\n");
+    assert!(problems.contains("still connecting") && !problems.contains("start more"), "{problems}");
+    eventually("it gives up on them", async || cluster.has_problem("start more workers").await).await;
+}

@@ -88,7 +88,11 @@ impl Drop for Running {
 #[derive(Clone, Copy, Debug)]
 #[repr(u8)]
 pub enum Poison {
+    Abort = b'a',
+    Panic = b'p',
     Loop = b'l',
+    Deadlock = b'd',
+    EatMemory = b'm',
     /// Two seconds of processor time, and then a sound witness.
     Slow = b's',
 }

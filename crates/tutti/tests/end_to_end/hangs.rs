@@ -1,0 +1,65 @@
+//! Workers that stay connected and answer probes, but never finish a piece. `tutti bench --fault hang` times these.
+
+use rustix::process::Signal;
+use serde_json::Value;
+
+use crate::support::*;
+
+/// Restarts `count` workers that have slices with `--misbehave`, and proves batches until the status names them all.
+async fn batches_are_proven_and_the_workers_named(flags: &str, count: usize, how: &str) {
+    let mut cluster = Cluster::start(flags).await;
+    let hung = workers_with_slices(&cluster).await[..count].to_vec();
+    for name in &hung {
+        cluster.end(name, Signal::KILL).await;
+        cluster.restart(name, &[format!("--misbehave={how}")]);
+    }
+    let has_them_back = async || {
+        let busy = workers_with_slices(&cluster).await;
+        cluster.client.status().await.unwrap().ready && hung.iter().all(|name| busy.contains(name))
+    };
+    eventually("they have their slices back", has_them_back).await;
+
+    let mut batches = 0;
+    eventually("five batches are proven, and the status names every hung worker", async || {
+        batches += 1;
+        cluster.prove(batches).await;
+        let problems = cluster.client.status().await.unwrap().problems;
+        let about_hangs = problems.iter().filter(|problem| problem.contains("hung"));
+        let words: Vec<_> = about_hangs.flat_map(|problem| problem.split([',', ':', ' '])).collect();
+        batches >= 5 && hung.iter().all(|name| words.contains(&name.as_str()))
+    })
+    .await;
+}
+
+async fn workers_with_slices(cluster: &Cluster) -> Vec<String> {
+    let request = reqwest::Client::new().get(format!("{}/v1/cluster", cluster.url())).bearer_auth(cluster.token());
+    let view: Value = serde_json::from_slice(&request.send().await.unwrap().bytes().await.unwrap()).unwrap();
+    let busy = view["workers"].as_array().unwrap().iter().filter(|worker| worker["slices"][0].is_number());
+    busy.map(|worker| worker["name"].as_str().unwrap().to_owned()).collect()
+}
+
+#[tokio::test]
+async fn six_hung_workers_of_twenty_stop_nothing_and_are_named() {
+    let flags = "--circuit random --slices 16 --rows-log2 12 --workers 20";
+    batches_are_proven_and_the_workers_named(flags, 6, "hang").await;
+}
+
+#[tokio::test]
+async fn workers_that_are_always_nearly_there_stop_nothing_and_are_named() {
+    let flags = "--circuit random --slices 8 --rows-log2 12 --workers 10";
+    batches_are_proven_and_the_workers_named(flags, 2, "nearly-there").await;
+}
+
+#[tokio::test]
+async fn a_worker_that_was_only_very_slow_is_no_longer_named_once_it_delivers() {
+    let cluster = Cluster::start_poisoned(TINY).await;
+    cluster.prove(1).await;
+    cluster.proof(cluster.submit_poisoned(2, Poison::Slow, 2).await).await;
+    let mut seed = 2;
+    eventually("nobody is called hung", async || {
+        seed += 1;
+        cluster.prove(seed).await;
+        !cluster.has_problem("hung").await
+    })
+    .await;
+}
