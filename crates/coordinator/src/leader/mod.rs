@@ -17,7 +17,7 @@ use tokio::sync::{Notify, OwnedSemaphorePermit, watch};
 use tracing::info;
 use tutti_circuit::BatchError;
 use tutti_ledger::{Accepted, BatchId, Digest, Link, NewBatch, Progress, Term};
-use tutti_scheduler::{Event, JobId, LinkId, Refused, Scheduler, Summary};
+use tutti_scheduler::{Event, JobId, LinkId, Refused, Scheduler, Shortage, Summary};
 use tutti_wire::Hello;
 
 use self::chain::Chain;
@@ -27,6 +27,10 @@ use crate::node::Node;
 use crate::outcome::Intake;
 use crate::proof_system::Statement;
 use crate::timeline::Timelines;
+
+/// How long an upload waits for a new leader's workers before it is refused. They dial about twice a second.
+const CONNECTING_WAIT_MAX: Duration = Duration::from_secs(3);
+const CONNECTING_LOOK_PERIOD: Duration = Duration::from_millis(20);
 
 pub(crate) struct Leader {
     pub term: Term,
@@ -143,6 +147,7 @@ impl Leader {
         let statement = self.split(body.clone()).await.map_err(NotSaved::Invalid)?;
         intake.split_ms = Some(ms_since(splitting));
         let link = statement.link(rewind);
+        self.wait_for_connecting_workers().await;
         {
             let mut state = self.lock();
             state.scheduler.admission().map_err(NotSaved::Refused)?;
@@ -176,6 +181,16 @@ impl Leader {
             }
         }
         accepted.map_err(NotSaved::Ledger)
+    }
+
+    /// A coordinator may come to lead just after its own start, when its workers are about to dial it again.
+    async fn wait_for_connecting_workers(&self) {
+        let is_connecting =
+            || matches!(self.lock().scheduler.admission(), Err(Refused { why: Shortage::Connecting { .. }, .. }));
+        let deadline = Instant::now() + CONNECTING_WAIT_MAX;
+        while is_connecting() && Instant::now() < deadline {
+            tokio::time::sleep(CONNECTING_LOOK_PERIOD).await;
+        }
     }
 
     /// Takes on a worker that has said that it follows this term.

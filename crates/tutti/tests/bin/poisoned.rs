@@ -80,6 +80,10 @@ impl<F: PrimeField> Circuit<F> for Poisoned<F> {
         self.0.footprint()
     }
 
+    fn state_length(&self) -> usize {
+        self.0.state_length()
+    }
+
     fn batch_bytes_max(&self) -> usize {
         self.0.batch_bytes_max() + MARKER_BYTES
     }

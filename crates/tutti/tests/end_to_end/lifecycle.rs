@@ -124,10 +124,26 @@ async fn a_restored_ledger_keeps_its_proofs_and_uses_no_id_twice() {
 #[tokio::test]
 async fn a_restarted_leader_does_not_ask_for_more_workers_while_its_own_redial() {
     let mut cluster = Cluster::start(TINY).await;
-    cluster.names("worker").iter().for_each(|name| signal(cluster.pid(name), Signal::STOP));
+    cluster.signal_workers(Signal::STOP);
     cluster.end("coordinator-0", Signal::KILL).await;
     cluster.restart("coordinator-0", &[]);
     let problems = cluster.client.status().await.unwrap().problems.join("\n");
     assert!(problems.contains("still connecting") && !problems.contains("start more"), "{problems}");
     eventually("it gives up on them", async || cluster.has_problem("start more workers").await).await;
+}
+
+#[tokio::test]
+async fn a_restarted_leader_holds_a_batch_for_a_moment_while_its_workers_redial() {
+    let mut cluster = Cluster::start(TINY).await;
+    let batch = cluster.generate(1);
+    cluster.signal_workers(Signal::STOP);
+    cluster.end("coordinator-0", Signal::KILL).await;
+    cluster.restart("coordinator-0", &[]);
+    assert!(!cluster.client.status().await.unwrap().admitting);
+    let wake_workers = async {
+        tokio::time::sleep(std::time::Duration::from_millis(200)).await;
+        cluster.signal_workers(Signal::CONT);
+    };
+    let (submitted, ()) = tokio::join!(cluster.client.submit(batch, "early"), wake_workers);
+    assert_eq!(submitted.unwrap().refusals, 0);
 }
