@@ -333,5 +333,12 @@ components:
         last_published: { type: integer }
         deadline_ms: { type: integer, description: The wait that operators want batches to stay under. }
         problems: { type: array, items: { type: string }, description: "What is wrong, and what to do about it." }
+        keys:
+          type: object
+          description: Who could forge proofs. Anyone, whoever ran the setup, or all of a ceremony's contributors together.
+          required: [kind]
+          properties:
+            kind: { enum: [test, single_party, ceremony] }
+            contributions: { type: integer, description: Only for a ceremony. }
         insecure_keys: { type: boolean, description: Whether anyone can forge proofs for these keys. }
         circuit: { type: object }

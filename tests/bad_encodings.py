@@ -14,6 +14,8 @@ import sys
 from pathlib import Path
 from types import SimpleNamespace
 
+import remembered_products  # noqa: F401
+
 sys.path.insert(0, str(Path(__file__).resolve().parents[1] / "docs/protocol"))
 
 from model import CURVE, R, encode, group, hexed  # noqa: E402
@@ -32,17 +34,6 @@ rng = random.Random(1)
 NUMBERS = {name: rng.randrange(R) for name in [*COMMITMENTS, *EVALUATIONS, *FIXED, "PiX", "tau_x", "tau_y"]}
 NUMBERS |= {f"input {k}": rng.randrange(R) for k in range(5)}
 NUMBERS |= {"log T": 2, "log M": 2, "inputs in the key": 2, "inputs sent": 2, "id": 7}
-
-
-def remembered_product(point, scalar, multiply=group.multiply, products={}):
-    key = repr(point), scalar
-    if key not in products:
-        products[key] = multiply(point, scalar)
-    return products[key]
-
-
-# Most points recur in every statement, and checking their subgroup anew would take a minute.
-group.multiply = remembered_product
 
 
 def multiple(log, in_g2=False):

@@ -25,7 +25,7 @@ await page.getByLabel("Token").fill(token);
 await page.getByRole("button", { name: "Open" }).click();
 
 await shows("#leader", "coordinator-0");
-await shows("#insecure", "Insecure");
+await shows("#keys", "Insecure");
 await shows("#axis span", "deadline 60 s");
 await shows("#proving", "Batch 3");
 assert.deepEqual([await count("#batches button"), await count("#slices i"), await count("#workers i")], [2, 4, 6]);

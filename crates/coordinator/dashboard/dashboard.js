@@ -73,12 +73,18 @@ function showTrouble(error) {
   pill($("health"), error.status ? error.message : "This coordinator does not answer", "bad");
 }
 
+function showKeys({ kind, contributions }) {
+  if (kind === "test") pill($("keys"), "Insecure test keys: anyone can forge proofs", "warn");
+  else if (kind === "single_party") pill($("keys"), "Single-party keys: their maker could forge proofs", "");
+  else pill($("keys"), `Ceremony keys: ${count(contributions, "contribution")}`, "good");
+}
+
 function showStatus() {
-  const { leader, admitting, workers, backlog, problems, insecure_keys, circuit } = seen.status;
+  const { leader, admitting, workers, backlog, problems, keys, circuit } = seen.status;
   const used = circuit.shape.active < circuit.shape.slices ? `${circuit.shape.active} of ` : "";
   const size = `${used}${count(circuit.shape.slices, "slice")} of 2${superscript(circuit.shape.rows_log2)} rows`;
   $("circuit").textContent = `${circuit.kind} · ${circuit.curve} · ${size}`;
-  $("insecure").hidden = !insecure_keys;
+  showKeys(keys);
   pill($("leader"), `Leader: ${leader}`, "");
   pill($("health"), admitting ? "Admitting batches" : "Refusing batches", admitting ? "good" : "bad");
   $("problems").replaceChildren(...problems.map((problem) => element("li", "", problem)));

@@ -48,17 +48,24 @@ impl FromStr for CurveName {
 
 /// A curve that a [`Catalog`] has circuits for.
 pub trait NamedCurve: Curve {
+    /// What manifests and flags call it.
+    const CURVE_NAME: CurveName;
+
     /// The catalog's circuit for this recipe, on this curve.
     fn circuit(catalog: &dyn Catalog, recipe: &Recipe) -> anyhow::Result<Arc<dyn Circuit<Self::Scalar>>>;
 }
 
 impl NamedCurve for Bn254 {
+    const CURVE_NAME: CurveName = CurveName::Bn254;
+
     fn circuit(catalog: &dyn Catalog, recipe: &Recipe) -> anyhow::Result<Arc<dyn Circuit<Self::Scalar>>> {
         catalog.bn254(recipe)
     }
 }
 
 impl NamedCurve for Bls12_381 {
+    const CURVE_NAME: CurveName = CurveName::Bls12_381;
+
     fn circuit(catalog: &dyn Catalog, recipe: &Recipe) -> anyhow::Result<Arc<dyn Circuit<Self::Scalar>>> {
         catalog.bls12_381(recipe)
     }

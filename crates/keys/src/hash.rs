@@ -13,7 +13,8 @@ const READ_BYTES_MAX: usize = 256 << 10;
 pub struct Hash(#[serde(with = "hex")] pub [u8; 32]);
 
 impl Hash {
-    pub(crate) fn of(bytes: &[u8]) -> Self {
+    /// The hash of these bytes.
+    pub fn of(bytes: &[u8]) -> Self {
         Hash(blake3::hash(bytes).into())
     }
 }

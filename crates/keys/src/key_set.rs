@@ -39,7 +39,7 @@ impl KeySet {
     /// Stored gates are not built at all: each slice's are checked against their hash when they are read.
     pub fn checked_circuit<C: NamedCurve>(&self, catalog: &dyn Catalog) -> Result<Arc<dyn Circuit<C::Scalar>>, Error> {
         let circuit = self.circuit::<C>(catalog)?;
-        (circuit.footprint().own_templates || circuit.layout(0)?.template.digest() == self.manifest.template.0)
+        (circuit.footprint().own_templates || tutti_circuit::digest(&*circuit)? == self.manifest.circuit_digest.0)
             .then_some(circuit)
             .ok_or(Error::CircuitChanged)
     }

@@ -1,9 +1,10 @@
-//! A cluster's keys: made by [`setup()`], kept in a [`KeyStore`], opened as a [`KeySet`], held in a [`Cache`].
+//! A cluster's keys: made by [`setup()`] or a ceremony, kept in a [`KeyStore`], opened as a [`KeySet`], and held in a
+//! [`Cache`].
 //!
 //! ```text
 //! manifest.json        the circuit's recipe, the verifying key, and the hash of every object
 //! verifying-key.hex    a copy of the verifying key, for `tutti verify`
-//! objects/HASH         the coordinator's key, each slice's key, and the circuit's files
+//! objects/HASH         the coordinator's key, each slice's key, the circuit's files, and a ceremony's chain
 //! ```
 //!
 //! Everything is checked against its hash each time that it is read, from the store or from a cache. Slices' fixed
@@ -19,6 +20,7 @@ mod error;
 mod hash;
 mod key_set;
 mod manifest;
+mod publish;
 mod setup;
 mod store;
 
@@ -27,6 +29,7 @@ pub use catalog::{Catalog, CurveName, NamedCurve};
 pub use error::Error;
 pub use hash::Hash;
 pub use key_set::KeySet;
-pub use manifest::{INSECURE_WARNING, Manifest, SliceKeys};
+pub use manifest::{CeremonyOrigin, INSECURE_WARNING, KeyKind, Manifest, SliceKeys};
+pub use publish::NewKeys;
 pub use setup::{Secrecy, is_test_key, setup};
-pub use store::KeyStore;
+pub use store::{KeyStore, install_tls, open_object_store};

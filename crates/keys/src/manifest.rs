@@ -1,6 +1,7 @@
 //! The one small file that names all the others.
 
 use std::collections::BTreeMap;
+use std::fmt;
 
 use serde::{Deserialize, Serialize};
 use tutti_circuit::Shape;
@@ -8,7 +9,8 @@ use tutti_circuit::Shape;
 use crate::{CurveName, Error, Hash};
 
 pub(crate) const FILE: &str = "manifest.json";
-const FORMAT: u64 = 1;
+pub(crate) const VERIFYING_KEY_FILE: &str = "verifying-key.hex";
+const FORMAT: u64 = 2;
 
 /// What to say wherever test keys are shown.
 pub const INSECURE_WARNING: &str = "INSECURE test keys: their secrets are public, so anyone can forge a proof";
@@ -26,8 +28,8 @@ pub struct Manifest {
     pub assets: BTreeMap<String, Hash>,
     /// The circuit's size.
     pub shape: Shape,
-    /// The digest of slice 0's template, by which a worker knows that it has built the same circuit.
-    pub template: Hash,
+    /// The digest of every slice's gates, copies and links, by which a node knows that it has built the same circuit.
+    pub circuit_digest: Hash,
     /// The verifying key of SPEC.md.
     #[serde(with = "hex")]
     pub verifying_key: Vec<u8>,
@@ -35,6 +37,50 @@ pub struct Manifest {
     pub coordinator_key: Hash,
     /// Where workers get theirs.
     pub slice_keys: SliceKeys,
+    /// What an audit needs, if a ceremony made the keys.
+    pub ceremony: Option<CeremonyOrigin>,
+}
+
+/// What ties keys to the ceremony that made them, by docs/protocol/CEREMONY.md.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct CeremonyOrigin {
+    /// How many records the chain has.
+    pub contributions: u32,
+    /// The chain, as an object.
+    pub chain: Hash,
+    /// The two points that open the verifying key.
+    #[serde(with = "hex")]
+    pub certificate: Vec<u8>,
+}
+
+/// Who could forge proofs for a set of keys. It prints as a sentence that says so.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(tag = "kind", rename_all = "snake_case")]
+pub enum KeyKind {
+    /// Anyone.
+    Test,
+    /// Whoever ran `tutti setup`.
+    SingleParty,
+    /// Only all of a ceremony's contributors together.
+    Ceremony {
+        /// How many there were.
+        contributions: u32,
+    },
+}
+
+impl fmt::Display for KeyKind {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self {
+            KeyKind::Test => f.write_str(INSECURE_WARNING),
+            KeyKind::SingleParty => f.write_str("Single-party keys: whoever ran `tutti setup` could forge a proof"),
+            KeyKind::Ceremony { contributions } => write!(
+                f,
+                "Ceremony keys, from {contributions} contribution{}: nobody can forge a proof if one was honest and \
+                 `tutti audit` passes",
+                if *contributions == 1 { "" } else { "s" }
+            ),
+        }
+    }
 }
 
 /// Where the slices' keys come from.
@@ -58,7 +104,16 @@ struct File {
 impl Manifest {
     /// Whether these are test keys. If so, show [`INSECURE_WARNING`] beside them.
     pub fn is_insecure(&self) -> bool {
-        matches!(self.slice_keys, SliceKeys::InsecureTestSeed(_))
+        self.kind() == KeyKind::Test
+    }
+
+    /// Which of the three kinds these keys say that they are. Only an audit can bear out a ceremony's.
+    pub fn kind(&self) -> KeyKind {
+        match (&self.slice_keys, &self.ceremony) {
+            (SliceKeys::InsecureTestSeed(_), _) => KeyKind::Test,
+            (SliceKeys::Stored(_), None) => KeyKind::SingleParty,
+            (SliceKeys::Stored(_), Some(origin)) => KeyKind::Ceremony { contributions: origin.contributions },
+        }
     }
 
     /// The name of this set of keys, which nodes compare when they meet.

@@ -1,13 +1,12 @@
-//! Making keys, one slice at a time.
+//! Making keys from secrets that one party draws, one slice at a time.
 
-use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use tutti_circuit::Recipe;
 use tutti_prover::{Bls12_381, Bn254, CoordinatorKey, Secrets, SliceKey};
 use tutti_verifier::VerifyingKey;
 
-use crate::{Catalog, CurveName, Error, Hash, KeyStore, Manifest, NamedCurve, SliceKeys, manifest};
+use crate::{Catalog, CurveName, Error, KeyStore, Manifest, NamedCurve, NewKeys, SliceKeys};
 
 const TEST_SEED: &str = "tutti/v1/insecure test keys";
 
@@ -32,18 +31,11 @@ pub async fn setup(
     secrecy: Secrecy,
     mut progress: impl FnMut(u32, u32),
 ) -> Result<Manifest, Error> {
-    match store.manifest().await {
-        Err(Error::Missing(_)) => {}
-        Err(error @ Error::Unreachable(_)) => return Err(error),
-        _ => return Err(Error::Occupied(store.describe(""))),
+    store.ensure_vacant().await?;
+    match curve {
+        CurveName::Bn254 => generate::<Bn254>(store, recipe, catalog, secrecy, &mut progress).await,
+        CurveName::Bls12_381 => generate::<Bls12_381>(store, recipe, catalog, secrecy, &mut progress).await,
     }
-    let manifest = match curve {
-        CurveName::Bn254 => generate::<Bn254>(store, curve, recipe, catalog, secrecy, &mut progress).await,
-        CurveName::Bls12_381 => generate::<Bls12_381>(store, curve, recipe, catalog, secrecy, &mut progress).await,
-    }?;
-    store.put("verifying-key.hex", format!("0x{}\n", hex::encode(&manifest.verifying_key)).into()).await?;
-    store.put(manifest::FILE, manifest.to_json().into()).await?;
-    Ok(manifest)
 }
 
 /// Whether a verifying key, on either curve, was made from the public seed of [`Secrecy::TestSeed`].
@@ -56,7 +48,6 @@ pub fn is_test_key(verifying_key: &[u8]) -> bool {
 
 async fn generate<C: NamedCurve>(
     store: &KeyStore,
-    curve: CurveName,
     recipe: &Recipe,
     catalog: &dyn Catalog,
     secrecy: Secrecy,
@@ -69,8 +60,8 @@ async fn generate<C: NamedCurve>(
         Secrecy::TestSeed => Secrets::from_seed(TEST_SEED.as_bytes()),
     });
 
-    let (key, template) = compute(&secrets, move |secrets| {
-        Ok::<_, Error>((CoordinatorKey::generate(secrets, &*circuit)?, circuit.layout(0)?.template.digest()))
+    let (key, circuit_digest) = compute(&secrets, move |secrets| {
+        Ok::<_, Error>((CoordinatorKey::generate(secrets, &*circuit)?, tutti_circuit::digest(&*circuit)?))
     })
     .await?;
 
@@ -90,21 +81,7 @@ async fn generate<C: NamedCurve>(
         SliceKeys::InsecureTestSeed(TEST_SEED.into())
     };
 
-    let mut assets = BTreeMap::new();
-    for name in recipe.assets.hashes().keys() {
-        assets.insert(name.clone(), store.put_object(recipe.assets.read(name)?).await?);
-    }
-    Ok(Manifest {
-        curve,
-        circuit: recipe.kind.clone(),
-        params: recipe.params.clone(),
-        assets,
-        shape,
-        template: Hash(template),
-        verifying_key: key.verifying_key(),
-        coordinator_key: store.put_object(key.to_bytes().into()).await?,
-        slice_keys,
-    })
+    store.publish(NewKeys { recipe, circuit_digest, coordinator_key: &key, slice_keys, ceremony: None }).await
 }
 
 /// Runs `work` off the threads that do I/O.

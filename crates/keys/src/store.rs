@@ -27,9 +27,7 @@ pub struct KeyStore {
 impl KeyStore {
     /// The store in a folder, or at an `http://`, `https://` or `s3://` URL. S3 is configured by the `AWS_` variables.
     pub fn open(location: &str) -> Result<Self, Error> {
-        let opened = if location.contains("://") { open_url(location) } else { open_folder(location) };
-        let (objects, root) =
-            opened.map_err(|reason| Error::Location { location: location.into(), reason: reason.to_string() })?;
+        let (objects, root) = open_object_store(location)?;
         Ok(KeyStore { objects, root, location: location.trim_end_matches('/').into() })
     }
 
@@ -48,14 +46,22 @@ impl KeyStore {
         Manifest::from_json(&self.get(manifest::FILE).await?, &self.describe(manifest::FILE))
     }
 
+    /// The copy of the verifying key that verifiers are given. No hash covers it.
+    pub async fn verifying_key(&self) -> Result<Vec<u8>, Error> {
+        let text = self.get(manifest::VERIFYING_KEY_FILE).await?;
+        let key = text.trim_ascii().strip_prefix(b"0x").and_then(|digits| hex::decode(digits).ok());
+        key.ok_or_else(|| Error::damaged(self.describe(manifest::VERIFYING_KEY_FILE), "it is not 0x and hex"))
+    }
+
     /// A whole object, checked.
-    pub(crate) async fn object(&self, hash: Hash) -> Result<Bytes, Error> {
+    pub async fn object(&self, hash: Hash) -> Result<Bytes, Error> {
         let name = object_name(hash);
         let bytes = self.get(&name).await?;
         (Hash::of(&bytes) == hash).then_some(bytes).ok_or_else(|| Error::wrong_hash(self.describe(&name)))
     }
 
-    pub(crate) async fn put_object(&self, bytes: Bytes) -> Result<Hash, Error> {
+    /// Writes an object, and returns its name.
+    pub async fn put_object(&self, bytes: Bytes) -> Result<Hash, Error> {
         let hash = Hash::of(&bytes);
         self.put(&object_name(hash), bytes).await.map(|()| hash)
     }
@@ -99,6 +105,18 @@ pub(crate) fn object_name(hash: Hash) -> String {
     format!("objects/{hash}")
 }
 
+/// The store behind a folder or a URL, and the path that the location names in it.
+pub fn open_object_store(location: &str) -> Result<(Arc<dyn ObjectStore>, Path), Error> {
+    let opened = if location.contains("://") { open_url(location) } else { open_folder(location) };
+    opened.map_err(|reason| Error::Location { location: location.into(), reason: reason.to_string() })
+}
+
+/// Lets HTTP clients use TLS. They ask for the process's default provider, and ring is the only one linked.
+pub fn install_tls() {
+    #[allow(deprecated, reason = "ring has no post-quantum key exchange, which public keys do not need")]
+    let _already_installed = rustls::crypto::ring::default_provider().install_default();
+}
+
 fn open_folder(folder: &str) -> anyhow::Result<(Arc<dyn ObjectStore>, Path)> {
     let folder = std::fs::canonicalize(folder).or_else(|_| std::path::absolute(folder))?;
     // A real setup cannot be repeated, so what it writes must survive a power cut.
@@ -106,9 +124,7 @@ fn open_folder(folder: &str) -> anyhow::Result<(Arc<dyn ObjectStore>, Path)> {
 }
 
 fn open_url(url: &str) -> anyhow::Result<(Arc<dyn ObjectStore>, Path)> {
-    // The HTTP client asks for the process's default provider, and ring is the only one linked.
-    #[allow(deprecated, reason = "ring has no post-quantum key exchange, which public keys do not need")]
-    let _already_installed = rustls::crypto::ring::default_provider().install_default();
+    install_tls();
     // Plain HTTP is as safe as the manifest is: objects are checked by hash, and nodes compare manifests over TLS.
     let options = [("allow_http", "true"), ("timeout", REQUEST_TIME_MAX)].map(|(k, v)| (k.to_owned(), v.to_owned()));
     let aws = std::env::vars().filter(|(name, _)| name.starts_with("AWS_")).map(|(k, v)| (k.to_lowercase(), v));

@@ -22,7 +22,9 @@ mod slice;
 mod tasks;
 
 pub use combine::Combiner;
-pub use keys::{CoordinatorKey, KeyError, Secrets, SliceKey};
+pub use keys::{
+    CoordinatorKey, FixedColumns, KeyError, PublicPowers, Secrets, SliceCommitments, SliceKey, fixed_values,
+};
 pub use prove::{ProveError, Proven, prove};
 pub use slice::{ComputeError, Prover, SliceRun};
 pub use tasks::Task;

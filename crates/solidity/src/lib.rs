@@ -6,6 +6,7 @@
 //!
 //! This crate knows nothing of provers, clusters or chains.
 
+use sha3::{Digest, Keccak256};
 use tutti_verifier::{Bls12_381, Bn254, Curve, Rejected, VerifyingKey};
 
 const HEADER: &str = "\
@@ -29,4 +30,25 @@ pub fn verifier(key: &[u8]) -> Result<String, Rejected> {
     let words: String = key.chunks(32).map(|word| format!("\n    hex\"{}\"", hex::encode(word))).collect();
     let key = format!("// The verifying key, as `GET /v1/key` gives it.\nbytes constant KEY ={words};\n");
     Ok([HEADER, &key, VERIFIER, curve].join("\n"))
+}
+
+/// The key in a verifier's source, if the rest is just what [`verifier`] writes, after any lines of comment.
+pub fn key_of(source: &str) -> Option<Vec<u8>> {
+    let (comments, source) = source.split_at(source.find(HEADER)?);
+    // Solidity ends a comment at several characters that are no line feed.
+    let is_comment = |line: &str| line.starts_with("//") && line.bytes().all(|byte| matches!(byte, b' '..=b'~'));
+    let (_, literals) = source.split_once("bytes constant KEY =")?;
+    let digits: String = literals.split(';').next()?.split('"').skip(1).step_by(2).collect();
+    let key = hex::decode(digits).ok()?;
+    (comments.split_terminator('\n').all(is_comment) && verifier(&key).ok()? == source).then_some(key)
+}
+
+/// What the contract's `keyDigest()` returns.
+pub fn key_digest(key: &[u8]) -> [u8; 32] {
+    Keccak256::new().chain_update("tutti/v1/key").chain_update(key).finalize().into()
+}
+
+/// The call data of `keyDigest()`.
+pub fn key_digest_call() -> [u8; 4] {
+    *Keccak256::digest("keyDigest()").first_chunk().expect("a hash has 32 bytes")
 }

@@ -8,7 +8,7 @@ use std::sync::Arc;
 use anyhow::{Context, Result};
 use bytes::Bytes;
 use tutti_circuit::{Footprint, Recipe, Shape};
-use tutti_keys::{INSECURE_WARNING, KeySet, KeyStore, Secrecy};
+use tutti_keys::{INSECURE_WARNING, KeyKind, KeySet, KeyStore, Secrecy};
 use tutti_prover::{Bls12_381, Bn254, Prover};
 
 use crate::{Circuits, CurveName, Request, Traffic, local, progress, receipt};
@@ -91,6 +91,10 @@ impl Keys {
 
     pub fn verifying_key(&self) -> &[u8] {
         &self.set.manifest.verifying_key
+    }
+
+    pub fn kind(&self) -> KeyKind {
+        self.set.manifest.kind()
     }
 
     /// What must be shown beside these keys, if they are test keys.

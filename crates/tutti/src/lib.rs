@@ -20,8 +20,10 @@ mod local;
 mod logs;
 mod progress;
 mod receipt;
+mod secrecy;
 mod settings;
 mod traffic;
+mod work_folder;
 
 use std::process::ExitCode;
 use std::sync::Arc;

@@ -33,7 +33,7 @@ pub fn points<C: Curve>(points: impl IntoIterator<Item = Point<C>>) -> Vec<u8> {
 }
 
 /// Encodes a point of G2.
-pub(crate) fn g2_point<C: Curve>(point: Affine<C::G2>) -> Vec<u8> {
+pub fn g2_point<C: Curve>(point: Affine<C::G2>) -> Vec<u8> {
     let parts = <[_; 2]>::from(point.xy().unwrap_or_default()).into_iter().flat_map(|coordinate| {
         let mut parts: Vec<_> = coordinate.to_base_prime_field_elements().collect();
         if C::IMAGINARY_FIRST {
@@ -134,7 +134,7 @@ impl<'a> Reader<'a> {
     }
 
     /// A point of G2 other than infinity.
-    pub(crate) fn g2_point<C: Curve>(&mut self) -> Result<Affine<C::G2>, Rejected> {
+    pub fn g2_point<C: Curve>(&mut self) -> Result<Affine<C::G2>, Rejected> {
         let [x, y] = self.several(|reader| {
             let mut parts: [_; 2] = reader.several(Self::coordinate::<C, _>)?;
             if C::IMAGINARY_FIRST {

@@ -51,6 +51,7 @@ pub(super) async fn status(
         "last_accepted": progress.last_accepted,
         "last_published": progress.last_published,
         "problems": summary.problems,
+        "keys": manifest.kind(),
         "insecure_keys": manifest.is_insecure(),
         "circuit": {
             "kind": manifest.circuit,

@@ -58,10 +58,8 @@ fn answer<C: NamedCurve>(request: Request, catalog: &dyn Catalog, coordinator: &
     rayon::ThreadPoolBuilder::new().num_threads(threads as usize).build_global()?;
     let circuit = C::circuit(catalog, &source.recipe(Arc::new(Excused(KeyStore::open(&source.store)?)))?)?;
     if !circuit.footprint().own_templates {
-        ensure!(circuit.layout(0)?.template.digest() == source.template, "the circuit is no longer that of the keys");
-        // A circuit may lay its slices out on first use, which is not to count against the batch.
-        let slices = slice.map_or(0..circuit.shape().active, |slice| slice..slice + 1);
-        slices.for_each(|slice| drop(circuit.layout(slice)));
+        // A circuit may lay its slices out on first use. The digest does that now, before the batch's time counts.
+        ensure!(tutti_circuit::digest(&*circuit)? == source.digest, "the circuit is no longer that of the keys");
     }
     let public_inputs = public_inputs.iter().map(|word| from_word(word).context("a public input is not reduced"));
     let split = Split { public_inputs: public_inputs.collect::<Result<_>>()?, inputs };

@@ -36,8 +36,8 @@ pub(super) struct Limits {
 #[derive(Serialize, Deserialize)]
 pub(super) struct CircuitSource {
     pub curve: CurveName,
-    /// The digest of slice 0's template, as the keys have it.
-    pub template: [u8; 32],
+    /// The circuit's digest, as the keys have it.
+    pub digest: [u8; 32],
     kind: String,
     /// JSON.
     params: String,
@@ -49,10 +49,10 @@ pub(super) struct CircuitSource {
 impl CircuitSource {
     pub fn of(keys: &KeySet) -> CircuitSource {
         let Recipe { kind, params, assets } = keys.recipe.clone();
-        let template = keys.manifest.template.0;
+        let digest = keys.manifest.circuit_digest.0;
         let store = keys.store.location().to_owned();
         let assets = assets.hashes().clone();
-        CircuitSource { curve: keys.manifest.curve, template, kind, params: params.to_string(), assets, store }
+        CircuitSource { curve: keys.manifest.curve, digest, kind, params: params.to_string(), assets, store }
     }
 
     pub fn recipe(&self, source: Arc<dyn AssetSource>) -> serde_json::Result<Recipe> {

@@ -5,16 +5,17 @@ use std::sync::Arc;
 
 use ark_ec::short_weierstrass::Projective;
 use ark_ec::{CurveGroup, PrimeGroup};
-use ark_ff::{AdditiveGroup, Field};
+use ark_ff::Field;
 use tutti_circuit::{Circuit, Shape, Unavailable};
-use tutti_kernels::Bases;
+use tutti_kernels::{Bases, Domain, Scalar};
 use tutti_verifier::domain::{column_shifts, delta, powers, root_of_unity};
 use tutti_verifier::encoding::{self, Reader, WORD_BYTES};
 use tutti_verifier::{Point, Rejected, VerifyingKey};
 use tutti_work::{Piece, Pieces};
 use zeroize::Zeroizing;
 
-use super::Secrets;
+use super::public::SELECTORS;
+use super::{PublicPowers, Secrets, SliceCommitments};
 use crate::Curve;
 use crate::fixed::{Relabelling, Tables};
 
@@ -76,6 +77,32 @@ impl<C: Curve> CoordinatorKey<C> {
         })
     }
 
+    /// Makes the same key with no secret, from each active slice's commitments.
+    pub fn from_commitments(shape: &Shape, active: &[SliceCommitments<C>], powers: &PublicPowers<C>) -> Self {
+        let mut sums: [Projective<C::G1>; 10] = array::from_fn(|k| active.iter().map(|slice| slice.fixed[k]).sum());
+        for (sum, of_idle) in sums[SELECTORS..].iter_mut().zip(powers.idle_sigmas(shape)) {
+            *sum += of_idle;
+        }
+        let points = |(slice, commitments): (usize, &SliceCommitments<C>)| {
+            array::from_fn(|k| commitments.fixed.get(k).copied().unwrap_or_else(|| powers.weights.point(slice)))
+        };
+        let copy = |bases: &Bases<C::G1>| Bases::from_points(&Vec::from_iter((0..bases.len()).map(|k| bases.point(k))));
+        CoordinatorKey {
+            verifying: VerifyingKey {
+                rows_log2: shape.rows_log2,
+                slices_log2: shape.slices.ilog2(),
+                public_inputs: shape.public_inputs,
+                fixed: sums.map(CurveGroup::into_affine),
+                powers: powers.g2,
+            },
+            plain: active.iter().all(|slice| slice.plain),
+            slices: active.iter().enumerate().map(points).collect(),
+            idle: powers.idle_weight(shape).into_affine(),
+            powers_y: copy(&powers.in_y),
+            powers_xy: copy(&powers.in_xy),
+        }
+    }
+
     /// The circuit's size.
     pub fn shape(&self) -> Shape {
         let VerifyingKey { rows_log2, slices_log2, public_inputs, .. } = self.verifying;
@@ -126,6 +153,7 @@ impl<C: Curve> CoordinatorKey<C> {
 }
 
 type Logarithms<F> = Zeroizing<Vec<[F; SLICE_POINTS]>>;
+type Values<F> = Zeroizing<Vec<[F; 10]>>;
 
 /// The discrete logarithm of each of each slice's points, and whether all gates are plain.
 fn slice_logarithms<C: Curve>(
@@ -133,34 +161,46 @@ fn slice_logarithms<C: Curve>(
     circuit: &dyn Circuit<C::Scalar>,
 ) -> Result<(Logarithms<C::Scalar>, bool), Unavailable> {
     let shape = circuit.shape();
-    let mut logs = Zeroizing::new(Vec::with_capacity(shape.slices as usize));
-    let mut push = |slice, selectors: [C::Scalar; 7], sigmas: [C::Scalar; 3]| {
-        let (weight, at_tau) = (secrets.slice_weight(&shape, slice), [selectors.as_slice(), &sigmas].concat());
-        let at_tau = Zeroizing::new(at_tau);
-        logs.push(array::from_fn(|k| at_tau.get(k).map_or(weight, |&value| value * weight)));
+    let at_tau = |lagranges: &[_]| values_at(circuit, *secrets.tau_x, lagranges);
+    let (values, plain) = secrets.with_lagranges(&shape, C::Scalar::ONE, at_tau)?;
+    let logs = (0..shape.slices).zip(values.iter()).map(|(slice, values)| {
+        let weight = secrets.slice_weight(&shape, slice);
+        array::from_fn(|k| values.get(k).map_or(weight, |&value| value * weight))
+    });
+    Ok((Zeroizing::new(logs.collect()), plain))
+}
+
+/// The ten fixed columns of each slice, idle or not, at an `x` outside the domain. It takes one pass over the rows for
+/// each run of slices that share a template.
+pub fn fixed_values<F: Scalar>(circuit: &dyn Circuit<F>, x: F) -> Result<Vec<[F; 10]>, Unavailable> {
+    let lagranges = Domain::new(circuit.shape().rows_log2).lagrange_at(x, F::ONE);
+    Ok(values_at(circuit, x, &lagranges)?.0.to_vec())
+}
+
+/// [`fixed_values`] for an `x` that may be secret, and whether all gates are plain.
+fn values_at<F: Scalar>(circuit: &dyn Circuit<F>, x: F, lagranges: &[F]) -> Result<(Values<F>, bool), Unavailable> {
+    let shape = circuit.shape();
+    let mut values = Zeroizing::new(Vec::with_capacity(shape.slices as usize));
+    let mut push = |selectors: [F; SELECTORS], sigmas: [F; 3]| {
+        values.push(array::from_fn(|k| if k < SELECTORS { selectors[k] } else { sigmas[k - SELECTORS] }));
     };
     let mut plain = true;
-    secrets.with_lagranges(&shape, C::Scalar::ONE, |lagranges| {
-        let mut latest: Option<(Tables<_>, _)> = None;
-        for slice in 0..shape.active {
-            let layout = circuit.layout(slice)?;
-            latest.take_if(|(tables, _)| !Arc::ptr_eq(&tables.template, &layout.template));
-            let (tables, (selectors, sigmas)) = latest.get_or_insert_with(|| {
-                let tables = Tables::new(layout.template.clone(), shape.rows_log2);
-                let values = tables.evaluate(lagranges);
-                (tables, values)
-            });
-            plain &= tables.plain;
-            push(slice, *selectors, Relabelling::new(&shape, slice, &layout, tables).evaluate(*sigmas, lagranges));
-        }
-        Ok(())
-    })?;
-    // In an idle slice each cell is its own successor, so `S` is `u^s·X + δ·μ^i`.
-    for (slice, y) in (0..shape.slices).zip(powers(root_of_unity::<C::Scalar>(shape.slices.ilog2()))) {
-        if slice >= shape.active {
-            let sigmas = column_shifts::<C::Scalar>().map(|shift| shift * *secrets.tau_x + delta::<C::Scalar>() * y);
-            push(slice, [C::Scalar::ZERO; 7], sigmas);
-        }
+    let mut latest: Option<(Tables<_>, _)> = None;
+    for slice in 0..shape.active {
+        let layout = circuit.layout(slice)?;
+        latest.take_if(|(tables, _)| !Arc::ptr_eq(&tables.template, &layout.template));
+        let (tables, (selectors, sigmas)) = latest.get_or_insert_with(|| {
+            let tables = Tables::new(layout.template.clone(), shape.rows_log2);
+            let values = tables.evaluate(lagranges);
+            (tables, values)
+        });
+        plain &= tables.plain;
+        push(*selectors, Relabelling::new(&shape, slice, &layout, tables).evaluate(*sigmas, lagranges));
     }
-    Ok((logs, plain))
+    // In an idle slice each cell is its own successor, so `S` is `u^s·X + δ·μ^i`.
+    let ys = powers(root_of_unity::<F>(shape.slices.ilog2())).take(shape.slices as usize);
+    for y in ys.skip(shape.active as usize) {
+        push([F::ZERO; SELECTORS], column_shifts::<F>().map(|shift| shift * x + delta::<F>() * y));
+    }
+    Ok((values, plain))
 }

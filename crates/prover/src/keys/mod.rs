@@ -1,13 +1,15 @@
 //! SPEC.md's "Setup": the secrets, and the keys that are made from them.
 
 mod coordinator;
+mod public;
 
 use std::io::{self, Read, Write};
 
 use ark_ec::AffineRepr;
 use ark_ec::short_weierstrass::Affine;
 use ark_ff::PrimeField;
-pub use coordinator::{CoordinatorKey, KeyError};
+pub use coordinator::{CoordinatorKey, KeyError, fixed_values};
+pub use public::{FixedColumns, PublicPowers, SliceCommitments};
 use rand::TryRngCore;
 use tutti_circuit::{Shape, SliceId};
 use tutti_kernels::{Bases, Column, Domain};
@@ -83,6 +85,11 @@ impl<C: Curve> SliceKey<C> {
     pub fn generate(secrets: &Secrets<C>, shape: &Shape, slice: SliceId) -> Self {
         let weight = secrets.slice_weight(shape, slice);
         SliceKey { bases: secrets.with_lagranges(shape, weight, Bases::multiples_of_generator) }
+    }
+
+    /// The key that a ceremony's table gives.
+    pub fn from_points(bases: Bases<C::G1>) -> Self {
+        SliceKey { bases }
     }
 
     /// Writes what [`SliceKey::generate`] would make, and never holds more than a little of it.

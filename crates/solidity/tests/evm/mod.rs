@@ -90,6 +90,12 @@ impl Chain {
         }
     }
 
+    /// What a call returns.
+    #[allow(dead_code, reason = "not every test that shares this file uses it")]
+    pub fn read(&mut self, contract: Address, data: &[u8]) -> Vec<u8> {
+        self.transact(TxKind::Call(contract), data).into_output().unwrap_or_default().to_vec()
+    }
+
     fn transact(&mut self, kind: TxKind, data: &[u8]) -> ExecutionResult {
         let mut config = CfgEnv::new_with_spec(self.fork);
         config.disable_nonce_check = true;

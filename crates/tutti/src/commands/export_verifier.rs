@@ -1,13 +1,15 @@
 //! `tutti export-verifier`: a key's verifier, in Solidity.
 
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use anyhow::{Result, ensure};
-use tutti_keys::{INSECURE_WARNING, is_test_key};
+use tutti_keys::{KeyKind, KeyStore, is_test_key};
 
 use crate::receipt::read_key;
 use crate::{Circuits, files, keys};
+
+const UNKNOWN_KIND: &str = "Keys of unknown origin: not test keys, but only `tutti audit` can tie them to a ceremony";
 
 #[derive(clap::Args)]
 pub struct Options {
@@ -26,21 +28,31 @@ pub struct Options {
 
 impl Options {
     pub async fn run(self, circuits: &Arc<dyn Circuits>) -> Result<()> {
-        let key = match &self.key {
-            Some(file) => read_key(file)?,
-            None => self.keys.open(circuits).await?.verifying_key().to_vec(),
+        let (key, kind) = match &self.key {
+            Some(file) => {
+                let key = read_key(file)?;
+                let beside = kind_beside(file, &key).await;
+                (key, beside)
+            }
+            None => self.keys.open(circuits).await.map(|keys| (keys.verifying_key().to_vec(), Some(keys.kind())))?,
         };
-        let mut source = tutti_solidity::verifier(&key)?;
-        if is_test_key(&key) {
-            ensure!(
-                self.force,
-                "{INSECURE_WARNING}. Make real keys with `tutti setup`, or give --force for a test chain"
-            );
-            eprintln!("{INSECURE_WARNING}");
-            source.insert_str(0, &format!("// {INSECURE_WARNING}\n"));
-        }
+        let kind = if is_test_key(&key) { Some(KeyKind::Test) } else { kind };
+        let kind_text = kind.map_or(UNKNOWN_KIND.to_owned(), |kind| kind.to_string());
+        ensure!(
+            kind != Some(KeyKind::Test) || self.force,
+            "{kind_text}. Make real keys with `tutti setup`, or give --force for a test chain"
+        );
+        let source = format!("// {kind_text}.\n{}", tutti_solidity::verifier(&key)?);
+        eprintln!("{kind_text}.");
         files::write(&self.out, source.as_bytes())?;
         eprintln!("Wrote {}. Compile it with `solc --via-ir --optimize`.", self.out.display());
         Ok(())
     }
+}
+
+/// The kind of key that the manifest in the same folder says this is, if there is one and it has this key.
+async fn kind_beside(file: &Path, key: &[u8]) -> Option<KeyKind> {
+    let folder = std::path::absolute(file).ok()?.parent()?.to_owned();
+    let manifest = KeyStore::open(folder.to_str()?).ok()?.manifest().await.ok()?;
+    (manifest.verifying_key == key).then(|| manifest.kind())
 }

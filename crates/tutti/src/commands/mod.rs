@@ -1,5 +1,7 @@
 //! The commands, one to a file.
 
+mod audit;
+mod ceremony;
 mod circom;
 mod demo;
 mod export_verifier;
@@ -75,6 +77,10 @@ pub enum Command {
     Bench(Box<bench::Options>),
     /// Make a circuit's keys and a cluster's credentials
     Setup(setup::Options),
+    /// Hold a setup ceremony, for keys that no single party can forge for
+    Ceremony(ceremony::Options),
+    /// Check that a verifying key is a circuit's, under a ceremony's secrets
+    Audit(audit::Options),
     /// Run a coordinator: it takes batches, leads the rounds and publishes proofs
     Coordinator(tutti_coordinator::Options),
     /// Run a worker: it proves slices
@@ -114,6 +120,8 @@ impl Cli {
             Command::ExportVerifier(options) => options.run(&circuits).await?,
             Command::Bench(options) => unless_interrupted(options.run(&self.logs, &circuits)).await?,
             Command::Setup(options) => options.run(&circuits).await?,
+            Command::Ceremony(options) => blocking(move || options.run()).await?,
+            Command::Audit(options) => options.run(&circuits).await?,
             Command::Coordinator(options) => tutti_coordinator::run(options, circuits).await?,
             Command::Worker(options) => tutti_worker::run(options, circuits).await?,
             Command::Ledger(options) => options.run().await?,
@@ -147,4 +155,9 @@ async fn unless_interrupted(work: impl Future<Output = Result<()>>) -> Result<()
         () = interruption()? => bail!("interrupted"),
         result = work => result,
     }
+}
+
+/// Runs `work` on a thread that may block. A panic goes on here, since a closed pipe ends a command by one.
+async fn blocking<T: Send + 'static>(work: impl FnOnce() -> T + Send + 'static) -> T {
+    tokio::task::spawn_blocking(work).await.unwrap_or_else(|error| std::panic::resume_unwind(error.into_panic()))
 }

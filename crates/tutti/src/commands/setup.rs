@@ -4,13 +4,14 @@ use std::io::{IsTerminal, stdin};
 use std::path::PathBuf;
 use std::sync::Arc;
 
-use anyhow::{Context, Result, ensure};
-use procfs::Current;
-use rustix::process::{DumpableBehavior, set_dumpable_behavior};
+use anyhow::{Result, ensure};
+use tutti_ceremony::{Ceremony, Curve, Store};
 use tutti_keys::Secrecy;
+use tutti_prover::{Bls12_381, Bn254};
 
+use super::ceremony::{Machines, PART_IS_DONE, curve_at};
 use crate::keys::Keys;
-use crate::{Circuits, CurveName, Request, credentials, local};
+use crate::{Circuits, CurveName, Request, credentials, local, secrecy};
 
 #[derive(clap::Args)]
 pub struct Options {
@@ -26,6 +27,11 @@ pub struct Options {
     /// Derive the keys from a public seed: quick and small, but anyone can forge proofs
     #[arg(long)]
     insecure_test_keys: bool,
+    /// Make the keys from this ceremony's table, with no secret here. If it is killed, run it again to carry on
+    #[arg(long, value_name = "CEREMONY", conflicts_with = "insecure_test_keys")]
+    ceremony: Option<String>,
+    #[command(flatten, next_help_heading = "With --ceremony")]
+    machines: Machines,
     #[command(flatten)]
     circuit: Request,
 }
@@ -37,23 +43,37 @@ Which curve? It cannot be changed without new keys.
 
 impl Options {
     pub async fn run(mut self, circuits: &Arc<dyn Circuits>) -> Result<()> {
-        if self.circuit.curve.is_none() {
-            self.circuit.curve = Some(ask_for_curve()?);
-        }
-        let store = self.keys.unwrap_or_else(|| self.dir.join(local::KEYS).display().to_string());
-        let credentials = self.credentials.unwrap_or_else(|| self.dir.join(local::CREDENTIALS));
-        credentials::ensure(&credentials)?;
-        let secrecy = if self.insecure_test_keys { Secrecy::TestSeed } else { Secrecy::Real };
-        if secrecy == Secrecy::Real {
-            keep_memory_private()?;
-        }
-        let keys = Keys::make(&store, &self.circuit, secrecy, circuits).await?;
+        let store = self.keys.take().unwrap_or_else(|| self.dir.join(local::KEYS).display().to_string());
+        let credentials = self.credentials.take().unwrap_or_else(|| self.dir.join(local::CREDENTIALS));
+        let keys = if let Some(ceremony) = self.ceremony.take() {
+            let is_part = self.machines.part.is_some();
+            if !is_part {
+                credentials::ensure(&credentials)?;
+            }
+            let from_table = FromTable { store: store.clone(), circuits: circuits.clone(), options: self };
+            super::blocking(move || from_table.run(&ceremony)).await?;
+            if is_part {
+                println!("{PART_IS_DONE}");
+                return Ok(());
+            }
+            Keys::open(&store, circuits).await?
+        } else {
+            ensure!(
+                self.machines.part.is_none(),
+                "--part needs --ceremony, since a single party's secrets stay in one process"
+            );
+            if self.circuit.curve.is_none() {
+                self.circuit.curve = Some(ask_for_curve()?);
+            }
+            credentials::ensure(&credentials)?;
+            let secrecy = if self.insecure_test_keys { Secrecy::TestSeed } else { Secrecy::Real };
+            if secrecy == Secrecy::Real && !secrecy::protect_memory()?.is_kept_from_swap {
+                eprintln!("warning: {}.", secrecy::SWAP_ADVICE);
+            }
+            Keys::make(&store, &self.circuit, secrecy, circuits).await?
+        };
 
-        println!("Made keys for {keys}.");
-        match keys.warning() {
-            Some(warning) => println!("{warning}."),
-            None => println!("Their secrets were never written, and are gone. Whoever ran this machine is trusted."),
-        }
+        println!("Made keys for {keys}.\n{}.", keys.kind());
         println!("\n  keys           {store}  (public; every node reads them)");
         println!("  verifying key  {store}/verifying-key.hex  (give it to verifiers)");
         println!("  credentials    {}  (secret; docs/operations.md says which node gets what)", credentials.display());
@@ -63,14 +83,31 @@ impl Options {
     }
 }
 
-/// A crash or a SIGQUIT would write the secrets to a core dump. This also shuts out the user's other processes.
-fn keep_memory_private() -> Result<()> {
-    if procfs::Meminfo::current().is_ok_and(|memory| memory.swap_total > 0) {
-        eprintln!(
-            "This machine has swap, which could keep a copy of the secrets. To rule that out, `swapoff -a` first."
-        );
+/// A setup from a ceremony's table.
+struct FromTable {
+    store: String,
+    circuits: Arc<dyn Circuits>,
+    options: Options,
+}
+
+impl FromTable {
+    /// Blocks.
+    fn run(mut self, ceremony: &str) -> Result<()> {
+        let ceremony = Store::open(ceremony)?;
+        let curve = curve_at(&ceremony)?;
+        ensure!(*self.options.circuit.curve.get_or_insert(curve) == curve, "the ceremony is on {curve}; drop --curve");
+        match curve {
+            CurveName::Bn254 => self.on::<Bn254>(ceremony),
+            CurveName::Bls12_381 => self.on::<Bls12_381>(ceremony),
+        }
     }
-    set_dumpable_behavior(DumpableBehavior::NotDumpable).context("cannot turn off core dumps")
+
+    fn on<C: Curve>(&self, ceremony: Store) -> Result<()> {
+        let ceremony = Ceremony::<C>::open(ceremony)?;
+        let recipe = self.circuits.recipe(&self.options.circuit)?;
+        self.options.machines.run(|runner| ceremony.make_keys(&self.store, &recipe, &*self.circuits, runner))?;
+        Ok(())
+    }
 }
 
 fn ask_for_curve() -> Result<CurveName> {

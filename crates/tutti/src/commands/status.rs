@@ -3,8 +3,9 @@
 use std::process::ExitCode;
 
 use anyhow::{Context, Result};
+use serde::Deserialize;
 use tutti_client::Status;
-use tutti_keys::INSECURE_WARNING;
+use tutti_keys::KeyKind;
 
 use crate::connection::{BRIEFLY, Connection};
 
@@ -51,7 +52,7 @@ fn print(status: &Status) {
         println!("Nothing is wrong.");
     }
     status.problems.iter().for_each(|problem| println!("! {problem}"));
-    if status.insecure_keys {
-        println!("{INSECURE_WARNING}.");
+    if let Some(Ok(kind)) = status.more.get("keys").map(KeyKind::deserialize) {
+        println!("{kind}.");
     }
 }

@@ -3,6 +3,7 @@
 use std::fs::File;
 use std::net::TcpListener;
 use std::os::unix::process::ExitStatusExt;
+use std::path::Path;
 use std::process::{Command, Stdio};
 
 use rustix::process::Signal;
@@ -16,8 +17,39 @@ fn real_keys() -> Folder {
     dir
 }
 
-fn free_port() -> String {
+pub fn free_port() -> String {
     TcpListener::bind("127.0.0.1:0").unwrap().local_addr().unwrap().port().to_string()
+}
+
+/// An S3 server with an empty bucket, `bucket`.
+pub struct S3 {
+    endpoint: String,
+    _server: Running,
+}
+
+impl S3 {
+    pub async fn start() -> S3 {
+        let port = free_port();
+        let mut server = Command::new(python());
+        server.args(["-m", "moto.server", "--host", "127.0.0.1", "--port", &port]);
+        let mut server = Running(server.stdout(Stdio::null()).stderr(Stdio::null()).spawn().unwrap());
+        let endpoint = format!("http://127.0.0.1:{port}");
+        eventually("the bucket is made", async || {
+            assert!(server.0.try_wait().unwrap().is_none(), "the S3 server ended; run `cargo xtask test`");
+            let make = format!("import urllib.request as r; r.urlopen(r.Request('{endpoint}/bucket', method='PUT'))");
+            Command::new(python()).args(["-c", &make]).output().unwrap().status.success()
+        })
+        .await;
+        S3 { endpoint, _server: server }
+    }
+
+    /// [`tutti`], set up for this server.
+    pub fn tutti(&self, dir: &Path, args: &str) -> Command {
+        let mut command = tutti(dir, args);
+        command.env("AWS_ENDPOINT", &self.endpoint);
+        command.envs([("AWS_ACCESS_KEY_ID", "id"), ("AWS_SECRET_ACCESS_KEY", "secret")]);
+        command
+    }
 }
 
 #[test]
@@ -93,22 +125,8 @@ async fn real_keys_serve_from_a_folder_and_over_http() {
 
 #[tokio::test]
 async fn setup_writes_to_s3_and_the_nodes_read_from_it() {
-    let (dir, port) = (Folder::new(), free_port());
-    let mut server = Command::new(python());
-    server.args(["-m", "moto.server", "--host", "127.0.0.1", "--port", &port]);
-    let mut server = Running(server.stdout(Stdio::null()).stderr(Stdio::null()).spawn().unwrap());
-    let endpoint = format!("http://127.0.0.1:{port}");
-    eventually("the bucket is made", async || {
-        assert!(server.0.try_wait().unwrap().is_none(), "the S3 server ended; run `cargo xtask test`");
-        let make = format!("import urllib.request as r; r.urlopen(r.Request('{endpoint}/bucket', method='PUT'))");
-        Command::new(python()).args(["-c", &make]).output().unwrap().status.success()
-    })
-    .await;
-    let with_s3 = |args: &str| {
-        let mut command = tutti(dir.path(), &format!("{args} --keys s3://bucket/rollup"));
-        command.envs([("AWS_ENDPOINT", &*endpoint), ("AWS_ACCESS_KEY_ID", "id"), ("AWS_SECRET_ACCESS_KEY", "secret")]);
-        command
-    };
+    let (dir, s3) = (Folder::new(), S3::start().await);
+    let with_s3 = |args: &str| s3.tutti(dir.path(), &format!("{args} --keys s3://bucket/rollup"));
     succeeds(&mut with_s3(&format!("setup --curve bn254 {TINY}")));
     assert!(!dir.path().join("keys").exists());
     fails_saying(&mut with_s3(&format!("setup --curve bn254 {TINY}")), "already");

@@ -5,6 +5,7 @@
 mod bad_input;
 mod bytes_sent;
 mod cancel;
+mod ceremony;
 mod chain;
 mod checks;
 mod circom;

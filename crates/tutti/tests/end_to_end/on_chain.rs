@@ -4,8 +4,8 @@
 mod evm;
 
 use alloy_sol_types::{SolError, SolValue, sol};
-pub use evm::Chain;
-use evm::{InvalidProof, Receipt, compile, unhex};
+pub use evm::{Chain, compile, unhex};
+use evm::{InvalidProof, Receipt};
 use revm::primitives::Address;
 pub use revm::primitives::hardfork::SpecId;
 

@@ -34,6 +34,7 @@ pub fn tutti(dir: &Path, args: &str) -> Command {
 fn program(path: &str, dir: &Path, args: &str) -> Command {
     let mut command = Command::new(path);
     command.args(args.split_whitespace()).current_dir(dir).stdin(Stdio::null());
+    command.env("XDG_CACHE_HOME", dir.join("cache"));
     command
 }
 

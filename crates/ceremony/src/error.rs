@@ -1,0 +1,106 @@
+//! What can go wrong in a ceremony, and what to do about it.
+
+use tutti_kernels::BadPoint;
+use tutti_verifier::Rejected;
+
+use crate::{Hash, Header};
+
+/// Why a step could not be done.
+#[derive(Debug, thiserror::Error)]
+#[allow(missing_docs, reason = "the messages say it all")]
+pub enum Error {
+    #[error("{place} is damaged or false: {reason}")]
+    Invalid { place: String, reason: Invalid },
+    #[error("the audit failed: {0}")]
+    Audit(Invalid),
+    #[error("{0} is missing; check the location, and that the upload or copy has finished")]
+    Missing(String),
+    #[error("cannot use {place}: {source}; run the same command again to carry on")]
+    Store { place: String, source: Box<dyn std::error::Error + Send + Sync> },
+    #[error("{0} already holds a ceremony; choose another place")]
+    Occupied(String),
+    #[error("another contribution to {0} came first; contribute again, on top of it")]
+    Overtaken(String),
+    #[error("nobody has contributed to {0} yet, so its secrets are known; run `tutti ceremony contribute`")]
+    Blank(String),
+    #[error(
+        "a circuit of {slices} slices of 2^{rows_log2} rows is larger than the ceremony, which serves {header}; \
+         choose a shape that fits"
+    )]
+    TooLarge { slices: u32, rows_log2: u32, header: Header },
+    #[error("the ceremony has as many contributions as it can hold")]
+    Full,
+    #[error(transparent)]
+    Keys(#[from] tutti_keys::Error),
+    #[error(transparent)]
+    Circuit(#[from] tutti_circuit::Unavailable),
+}
+
+/// The check of CEREMONY.md that some bytes fail.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+#[allow(missing_docs, reason = "the messages say it all")]
+pub enum Invalid {
+    #[error("it has {actual} bytes, not {expected}")]
+    Length { expected: usize, actual: u64 },
+    #[error(transparent)]
+    Encoding(#[from] Rejected),
+    #[error(transparent)]
+    Point(#[from] BadPoint),
+    #[error("it is on another curve, or on none that is known")]
+    Curve,
+    #[error("a slice has fewer than 4 rows")]
+    TooFewRows,
+
+    #[error("a secret is zero")]
+    SecretIsZero,
+    #[error("a secret is one")]
+    SecretIsOne,
+    #[error("a contributor does not know its secrets")]
+    UnknownSecrets,
+    #[error("a secret or a nonce is used twice")]
+    UsedTwice,
+    #[error("the chain was rewritten, or another contribution came first")]
+    Rewritten,
+    #[error("the chain did not grow by one record")]
+    NotOneRecord,
+
+    #[error("nobody has contributed")]
+    NoContribution,
+    #[error("the table is not the chain's")]
+    WrongTable,
+    #[error("it changed after it was checked")]
+    Changed,
+    #[error("the G2 points are not the chain's")]
+    WrongG2,
+    #[error("the second G2 point is no square")]
+    NoSquare,
+    #[error("the table does not begin with the generator")]
+    NoGenerator,
+    #[error("a strip does not step by tau_x")]
+    StepInX,
+    #[error("the strips do not step by tau_y")]
+    StepInY,
+    #[error("the slices' weights are wrong")]
+    WrongWeights,
+    #[error("slice {0}'s key comes out wrong; run `tutti ceremony check`, and if that passes, this command again")]
+    WrongSliceKey(u32),
+
+    #[error("the trusted contribution {0} is not in the chain")]
+    Untrusted(Hash),
+    #[error("the key has another shape than the circuit: its rows, slices or count of public inputs differ")]
+    WrongShape,
+    #[error("the key is not this circuit's")]
+    WrongCircuit,
+}
+
+impl Invalid {
+    /// This, as the reason why `place` is no good.
+    pub(crate) fn at(self, place: impl ToString) -> Error {
+        Error::Invalid { place: place.to_string(), reason: self }
+    }
+
+    /// This, unless the check holds.
+    pub(crate) fn unless(self, holds: bool) -> Result<(), Invalid> {
+        if holds { Ok(()) } else { Err(self) }
+    }
+}

@@ -1,0 +1,59 @@
+//! The setup ceremony of docs/protocol/CEREMONY.md, which makes keys that no single party can forge for.
+//!
+//! | The page's step | Here |
+//! |---|---|
+//! | 1. Contribute | [`Ceremony::contribute`] |
+//! | 2. Check a table | [`Ceremony::check`], and [`Ceremony::accept`] for an upload |
+//! | 3. Finalise a shape, and 4. derive a circuit's key | [`Ceremony::make_keys`] |
+//! | 5. Audit | [`audit()`] |
+//!
+//! A ceremony is a [`Store`] with these files. An upload is the same, with one more record.
+//!
+//! ```text
+//! curve                     bn254 or bls12-381
+//! chain/00000               the header
+//! chain/00001, …            one record for each contribution; end to end, these files are the page's chain
+//! tables/N-DIGEST/hashes    the keccak256 of each strip of contribution N's table
+//! tables/N-DIGEST/g2        its three points of G2
+//! tables/N-DIGEST/00000, …  its strips, compressed
+//! ```
+//!
+//! Invariants:
+//! - A [`Chain`] exists only once each of its records is checked.
+//! - Creating a record's file is the one write that changes a ceremony. It comes after the table's files, and it fails
+//!   if the file exists, so of two contributions that follow the same record just one gets in.
+//! - Every byte that is read from a store may be hostile. It gives an [`Error`], never a panic.
+//!
+//! All functions block, and must not be called from an async task. This crate knows nothing of clusters or terminals.
+
+mod algebra;
+mod audit;
+mod ceremony;
+mod chain;
+mod check;
+mod contribute;
+mod derive;
+mod error;
+mod finalise;
+mod header;
+mod jobs;
+mod store;
+mod table;
+
+use ark_ec::short_weierstrass::SWCurveConfig;
+pub use audit::{HashedCircuit, audit};
+pub use ceremony::{Ceremony, curve_of};
+pub use chain::{Chain, Contribution, Secrets};
+pub use error::{Error, Invalid};
+pub use header::{Hash, Header, Name};
+pub use jobs::{Part, Progress, Runner};
+pub use store::Store;
+use tutti_kernels::Branchless;
+use tutti_keys::NamedCurve;
+use tutti_prover::{Bls12_381, Bn254};
+
+/// A curve that a ceremony can be held on.
+pub trait Curve: NamedCurve<G2: SWCurveConfig<BaseField: Branchless>> {}
+
+impl Curve for Bn254 {}
+impl Curve for Bls12_381 {}

@@ -1,0 +1,128 @@
+//! A ceremony's files under damage, races and interruptions.
+
+use std::sync::Mutex;
+
+use proptest::prelude::*;
+use tutti_ceremony::{Chain, Curve, Error, Invalid, Progress, Runner, Secrets};
+use tutti_prover::{Bls12_381, Bn254};
+
+use crate::support::*;
+
+/// A ceremony with one contribution, and an upload with a second.
+fn with_upload<C: Curve>(sizes: [u32; 3]) -> (Folder, Folder) {
+    let (ceremony, upload) = (started::<C>(sizes), Folder::new());
+    ceremony.contribute::<C>("Ada", Secrets::random(), None).unwrap();
+    ceremony.contribute::<C>("Ben", Secrets::random(), Some(&upload)).unwrap();
+    (ceremony, upload)
+}
+
+/// Does something when a step begins.
+struct At<F>(&'static str, F);
+
+impl<F: Fn(u64, u64) + Sync> Progress for At<F> {
+    fn begin(&self, title: &str, total: u64, done: u64) {
+        if title.starts_with(self.0) {
+            self.1(total, done);
+        }
+    }
+
+    fn advance(&self, _: u64) {}
+}
+
+fn check_damage<C: Curve>(place: prop::sample::Index, bit: u8) {
+    let (ceremony, upload) = with_upload::<C>([3, 2, 4]);
+    let before = ceremony.files();
+    for (name, good) in upload.files() {
+        let mut flipped = good.clone();
+        flipped[place.index(good.len())] ^= 1 << bit;
+        let short = good[..place.index(good.len())].to_vec();
+        for bad in [Some(flipped), Some(short), Some([&good[..], &[bit]].concat()), None] {
+            match &bad {
+                Some(bytes) => upload.write(&name, bytes),
+                None => std::fs::remove_file(upload.path().join(&name)).unwrap(),
+            }
+            assert!(upload.check::<C>().is_err() && ceremony.accept::<C>(&upload).is_err(), "{name:?}: {bad:?}");
+            assert_eq!(ceremony.files(), before);
+        }
+        upload.write(&name, &good);
+    }
+    ceremony.accept::<C>(&upload).unwrap();
+    assert_eq!(ceremony.files(), upload.files());
+}
+
+proptest! {
+    #![proptest_config(ProptestConfig::with_cases(6))]
+
+    #[test]
+    fn any_damage_to_any_file_of_an_upload_is_refused(place: prop::sample::Index, bit in 0..8u8) {
+        check_damage::<Bn254>(place, bit);
+        check_damage::<Bls12_381>(place, bit);
+    }
+}
+
+proptest! {
+    #[test]
+    fn no_bytes_after_a_header_make_a_record(bytes in prop::collection::vec(prop_oneof![Just(0), any::<u8>()], 1..700)) {
+        let header = tutti_ceremony::Header::new("A".parse().unwrap(), 4, 1, 5).unwrap();
+        prop_assert!(Chain::<Bn254>::from_bytes(&[Chain::<Bn254>::new(header).as_bytes(), &bytes].concat()).is_err());
+    }
+}
+
+#[test]
+fn an_upload_that_changes_after_its_check_is_refused() {
+    let (ceremony, upload) = with_upload::<Bn254>([3, 2, 4]);
+    let before = ceremony.files();
+    let (name, mut bytes) = upload.files().into_iter().find(|(name, _)| name.starts_with("tables")).unwrap();
+    bytes[64] ^= 0x80;
+    let runner = Runner { progress: &At("Saving", |_, _| upload.write(&name, &bytes)), ..RUNNER };
+    let result = ceremony.open::<Bn254>().unwrap().accept(&upload.open().unwrap(), &Folder::new().store(), &runner);
+    assert!(matches!(result, Err(Error::Invalid { reason: Invalid::Changed, .. })), "{result:?}");
+    assert_eq!(ceremony.files(), before);
+}
+
+#[test]
+fn of_two_contributions_to_the_same_record_only_the_first_gets_in() {
+    for step in ["Contributing", "Checking", "Saving"] {
+        let (ceremony, upload) = with_upload::<Bn254>([3, 2, 4]);
+        let runner = Runner { progress: &At(step, |_, _| ceremony.accept::<Bn254>(&upload).unwrap()), ..RUNNER };
+        let slow = ceremony.open::<Bn254>().unwrap();
+        let result = slow.contribute("Cleo".parse().unwrap(), Secrets::random, None, &Folder::new().store(), &runner);
+        assert!(matches!(result, Err(Error::Overtaken(_))), "{step}: {:?}", result.err());
+        assert_eq!(ceremony.files(), upload.files());
+    }
+}
+
+#[test]
+fn a_killed_contributor_draws_new_secrets_only_if_it_had_not_finished_with_them() {
+    for (step, draws) in [("Contributing", 2), ("Checking", 1), ("Saving", 1)] {
+        let (ceremony, _) = with_upload::<Bn254>([3, 2, 4]);
+        let (before, work, drawn) = (ceremony.files(), Folder::new(), Mutex::new(0));
+        let attempt = |runner: &Runner| {
+            let draw = || {
+                *drawn.lock().unwrap() += 1;
+                Secrets::random()
+            };
+            ceremony.open::<Bn254>()?.contribute("Cleo".parse().unwrap(), draw, None, &work.store(), runner)
+        };
+        let killed = Runner { progress: &At(step, |_, _| std::panic::resume_unwind(Box::new("killed"))), ..RUNNER };
+        assert!(std::panic::catch_unwind(std::panic::AssertUnwindSafe(|| attempt(&killed))).is_err());
+        assert_eq!(ceremony.files(), before);
+        attempt(&RUNNER).unwrap();
+        assert_eq!(*drawn.lock().unwrap(), draws, "{step}");
+        ceremony.check::<Bn254>().unwrap();
+    }
+}
+
+#[test]
+fn a_check_in_parts_leaves_the_last_run_only_what_they_missed() {
+    let (ceremony, upload) = with_upload::<Bn254>([16, 2, 18]);
+    let (organiser, next, work) = (ceremony.open::<Bn254>().unwrap(), upload.open().unwrap(), Folder::new());
+    let before = ceremony.files();
+    for part in ["1/4", "2/4", "4/4"] {
+        organiser.accept(&next, &work.store(), &Runner { part: Some(part.parse().unwrap()), ..RUNNER }).unwrap();
+    }
+    assert!(ceremony.files() == before);
+    let progress = At("Checking", |total, done| assert_eq!(total - done, 1 << 16));
+    organiser.accept(&next, &work.store(), &Runner { progress: &progress, ..RUNNER }).unwrap();
+    assert!(ceremony.files() == upload.files() && work.files().is_empty());
+}

@@ -1,0 +1,59 @@
+//! The first and last steps of any setup: making sure that a store is free, and writing its manifest.
+
+use std::collections::BTreeMap;
+
+use tutti_circuit::Recipe;
+use tutti_prover::CoordinatorKey;
+
+use crate::{CeremonyOrigin, Error, Hash, KeyStore, Manifest, NamedCurve, SliceKeys, manifest};
+
+/// Keys whose slices are in the store already.
+pub struct NewKeys<'a, C: NamedCurve> {
+    /// The circuit.
+    pub recipe: &'a Recipe,
+    /// Its [digest](tutti_circuit::digest).
+    pub circuit_digest: [u8; 32],
+    /// The coordinator's key, which holds the verifying key.
+    pub coordinator_key: &'a CoordinatorKey<C>,
+    /// The slices' keys.
+    pub slice_keys: SliceKeys,
+    /// The ceremony that made them, if any did.
+    pub ceremony: Option<CeremonyOrigin>,
+}
+
+impl KeyStore {
+    /// Fails if a setup has finished here.
+    pub async fn ensure_vacant(&self) -> Result<(), Error> {
+        match self.manifest().await {
+            Err(Error::Missing(_)) => Ok(()),
+            Err(error @ Error::Unreachable(_)) => Err(error),
+            _ => Err(Error::Occupied(self.describe(""))),
+        }
+    }
+
+    /// Writes all that is left, and the manifest last, so that a setup which is cut short leaves no keys.
+    pub async fn publish<C: NamedCurve>(&self, keys: NewKeys<'_, C>) -> Result<Manifest, Error> {
+        let NewKeys { recipe, circuit_digest, coordinator_key, slice_keys, ceremony } = keys;
+        let mut assets = BTreeMap::new();
+        for name in recipe.assets.hashes().keys() {
+            assets.insert(name.clone(), self.put_object(recipe.assets.read(name)?).await?);
+        }
+        let manifest = Manifest {
+            curve: C::CURVE_NAME,
+            circuit: recipe.kind.clone(),
+            params: recipe.params.clone(),
+            assets,
+            shape: coordinator_key.shape(),
+            circuit_digest: Hash(circuit_digest),
+            verifying_key: coordinator_key.verifying_key(),
+            coordinator_key: self.put_object(coordinator_key.to_bytes().into()).await?,
+            slice_keys,
+            ceremony,
+        };
+        // A setup can take hours, and another may have finished here since it began.
+        self.ensure_vacant().await?;
+        self.put(manifest::VERIFYING_KEY_FILE, format!("0x{}\n", hex::encode(&manifest.verifying_key)).into()).await?;
+        self.put(manifest::FILE, manifest.to_json().into()).await?;
+        Ok(manifest)
+    }
+}

@@ -1,0 +1,142 @@
+//! `tutti audit`: whether a verifying key is a circuit's, under a ceremony's secrets.
+
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::{Context, Result, bail, ensure};
+use serde_json::{Value, json};
+use tutti_ceremony::{Chain, Curve, Hash, HashedCircuit, audit};
+use tutti_circuit::Recipe;
+use tutti_keys::{KeySet, KeyStore};
+use tutti_prover::{Bls12_381, Bn254};
+
+use super::ceremony::show;
+use crate::receipt::{read_key, to_hex};
+use crate::{Circuits, CurveName, Request, files, keys, progress};
+
+const RPC_TIME_MAX: Duration = Duration::from_secs(30);
+const RPC_ANSWER_BYTES_MAX: usize = 1 << 16;
+
+#[derive(clap::Args)]
+pub struct Options {
+    #[command(flatten)]
+    keys: keys::Location,
+    /// A fingerprint that you got from a contributor whom you trust. Give as many as you like
+    #[arg(long, value_name = "FINGERPRINT", value_delimiter = ',')]
+    trust: Vec<Hash>,
+    /// The key that a verifier uses: as 0x and hex, or an exported .sol file [default: the store's verifying-key.hex]
+    #[arg(long, value_name = "FILE")]
+    key: Option<PathBuf>,
+    /// A deployed verifier, which must hold this key
+    #[arg(long, value_name = "ADDRESS", requires = "rpc")]
+    contract: Option<String>,
+    /// A JSON-RPC endpoint of that contract's chain
+    #[arg(long, value_name = "URL", requires = "contract")]
+    rpc: Option<String>,
+    #[command(flatten)]
+    circuit: Request,
+}
+
+impl Options {
+    pub async fn run(self, circuits: &Arc<dyn Circuits>) -> Result<()> {
+        let store = KeyStore::open(&self.keys.store())?;
+        let set = KeySet::open(store.clone()).await.context("give --dir, a cluster's folder, or --keys")?;
+        let Some(origin) = &set.manifest.ceremony else {
+            bail!("no ceremony made these keys, so there is nothing to audit them by. {}", set.manifest.kind());
+        };
+        let key = match &self.key {
+            Some(path) if path.extension().is_some_and(|extension| extension == "sol") => {
+                let key = tutti_solidity::key_of(&String::from_utf8_lossy(&files::read(path)?));
+                key.with_context(|| {
+                    format!("{} is not what `tutti export-verifier` writes for any key", path.display())
+                })?
+            }
+            Some(path) => read_key(path)?,
+            None => store.verifying_key().await?,
+        };
+        ensure!(key == set.manifest.verifying_key, "the audit failed: this key is not the one in the store's manifest");
+        if let Some((contract, rpc)) = self.contract.as_ref().zip(self.rpc.as_ref()) {
+            let digest =
+                key_digest(contract, rpc).await.with_context(|| format!("cannot ask {contract} for its key"))?;
+            let is_ours = digest.eq_ignore_ascii_case(&to_hex(&tutti_solidity::key_digest(&key)));
+            ensure!(is_ours, "the audit failed: the contract at {contract} holds another key, or is no verifier");
+        }
+
+        let chain = store.object(origin.chain).await?;
+        let subject = Subject { set: &set, chain: &chain, certificate: &origin.certificate, trusted: &self.trust };
+        let recipe = self.recipe(&set, circuits)?;
+        match set.manifest.curve {
+            CurveName::Bn254 => subject.audit::<Bn254>(&recipe, circuits),
+            CurveName::Bls12_381 => subject.audit::<Bls12_381>(&recipe, circuits),
+        }?;
+
+        println!("The audit has passed: the key {} is this circuit's.", to_hex(&tutti_solidity::key_digest(&key)));
+        if let Some(contract) = &self.contract {
+            println!("The contract at {contract} says that it holds this key. Its code was not examined.");
+        }
+        if self.circuit == Request::default() {
+            println!("That circuit is the one that the key store names. To audit for yours, give its flags.");
+        }
+        if self.trust.is_empty() {
+            println!(
+                "Anyone can write any name. Get a fingerprint from a contributor whom you trust, and give --trust."
+            );
+        } else {
+            println!("Nobody can forge a proof, if a contributor whom you trust drew random secrets and erased them.");
+        }
+        Ok(())
+    }
+
+    /// The circuit that the flags ask for. The curve and the slices' size are the key's unless they are given.
+    fn recipe(&self, set: &KeySet, circuits: &Arc<dyn Circuits>) -> Result<Recipe> {
+        if self.circuit == Request::default() {
+            return Ok(set.recipe.clone());
+        }
+        let curve = set.manifest.curve;
+        ensure!(self.circuit.curve.is_none_or(|asked| asked == curve), "the audit failed: the key is on {curve}");
+        let shape = set.manifest.shape;
+        let of_key = Request {
+            curve: Some(curve),
+            slices: Some(shape.slices),
+            rows_log2: Some(shape.rows_log2),
+            ..Request::default()
+        };
+        circuits.recipe(&self.circuit.clone().or(of_key))
+    }
+}
+
+struct Subject<'a> {
+    set: &'a KeySet,
+    chain: &'a [u8],
+    certificate: &'a [u8],
+    trusted: &'a [Hash],
+}
+
+impl Subject<'_> {
+    fn audit<C: Curve>(&self, recipe: &Recipe, circuits: &Arc<dyn Circuits>) -> Result<()> {
+        let chain = Chain::<C>::from_bytes(self.chain).context("the audit failed: the chain is not valid")?;
+        show(&chain);
+        println!("The circuit is `{}` with {}.", recipe.kind.escape_debug(), recipe.params);
+        let _spinner = progress::spinner("Building the circuit");
+        let circuit = C::circuit(&**circuits, recipe)?;
+        let key = &self.set.manifest.verifying_key;
+        Ok(audit(&chain, self.trusted, &HashedCircuit::new(&*circuit)?, key, self.certificate)?)
+    }
+}
+
+/// What the contract's `keyDigest()` returns, as 0x and hex.
+async fn key_digest(contract: &str, rpc: &str) -> Result<String> {
+    let call = json!({ "to": contract, "data": to_hex(&tutti_solidity::key_digest_call()) });
+    let request = json!({ "jsonrpc": "2.0", "id": 1, "method": "eth_call", "params": [call, "latest"] });
+    tutti_keys::install_tls();
+    let request = reqwest::Client::new().post(rpc).header("content-type", "application/json").body(request.to_string());
+    let mut answer = request.timeout(RPC_TIME_MAX).send().await?.error_for_status()?;
+    let mut body = Vec::new();
+    while let Some(chunk) = answer.chunk().await? {
+        body.extend(chunk);
+        ensure!(body.len() <= RPC_ANSWER_BYTES_MAX, "the answer is too long; check --rpc");
+    }
+    let answer: Value = serde_json::from_slice(&body).context("the answer is no JSON; check --rpc")?;
+    answer["result"].as_str().map(str::to_owned).with_context(|| format!("the call failed: {}", answer["error"]))
+}

@@ -1,0 +1,249 @@
+//! `tutti ceremony`: starting a setup ceremony, contributing to it, and checking it.
+
+use std::num::NonZeroUsize;
+
+use anyhow::{Context, Result, ensure};
+use tutti_ceremony::{Ceremony, Chain, Curve, Header, Name, Part, Runner, Secrets, Store, curve_of};
+use tutti_prover::{Bls12_381, Bn254};
+
+use crate::progress::Steps;
+use crate::work_folder::WorkFolder;
+use crate::{CurveName, secrecy};
+
+#[derive(clap::Args)]
+pub struct Options {
+    #[command(subcommand)]
+    command: Command,
+}
+
+#[derive(clap::Subcommand)]
+enum Command {
+    /// Start a ceremony. It cannot be widened later
+    New(New),
+    /// Mix secrets of your own into a ceremony, wipe them, and get a fingerprint to publish
+    Contribute(Contribute),
+    /// Check a contributor's upload, and add it to the ceremony if it passes
+    Accept(Accept),
+    /// Check the chain of contributions, and every point of the table
+    Check(Check),
+    /// Check the chain alone, and list the contributions with their fingerprints
+    Show(Place),
+}
+
+#[derive(clap::Args)]
+struct Place {
+    /// The ceremony: a folder, or an s3:// URL. To only read it, an http:// or https:// URL will do
+    #[arg(value_name = "CEREMONY")]
+    ceremony: String,
+}
+
+#[derive(clap::Args)]
+struct New {
+    #[command(flatten)]
+    place: Place,
+    /// bn254 is cheaper to prove and to verify on chain; bls12-381 is stronger
+    #[arg(long, value_name = "bn254|bls12-381")]
+    curve: CurveName,
+    /// The most slices that a circuit may have, a power of two
+    #[arg(long, value_name = "M")]
+    slices: u32,
+    /// A slice may have up to 2^K rows
+    #[arg(long, value_name = "K")]
+    rows_log2: u32,
+    /// A circuit may have up to 2^N rows in all [default: all M slices at their largest]
+    #[arg(long, value_name = "N")]
+    total_rows_log2: Option<u32>,
+    /// What the ceremony is for, in up to 32 bytes. Every fingerprint depends on it
+    #[arg(long, default_value = "Tutti")]
+    title: Name,
+}
+
+#[derive(clap::Args)]
+struct Contribute {
+    #[command(flatten)]
+    place: Place,
+    /// Your name, in up to 32 bytes. It becomes public
+    #[arg(long)]
+    name: Name,
+    /// Put the result here, for the organiser to accept, and leave the ceremony as it is
+    #[arg(long, value_name = "UPLOAD")]
+    out: Option<String>,
+    /// A private folder with room for the table, or for two if the ceremony is at a URL [default: in ~/.cache/tutti]
+    #[arg(long, value_name = "DIR")]
+    work: Option<String>,
+    /// Threads for computing [default: one for each core]
+    #[arg(long)]
+    threads: Option<NonZeroUsize>,
+    /// Go on even if the secrets cannot be kept out of swap
+    #[arg(long)]
+    allow_swap: bool,
+}
+
+#[derive(clap::Args)]
+struct Accept {
+    #[command(flatten)]
+    check: Check,
+    /// What `tutti ceremony contribute --out` wrote
+    #[arg(value_name = "UPLOAD")]
+    upload: String,
+}
+
+#[derive(clap::Args)]
+struct Check {
+    #[command(flatten)]
+    place: Place,
+    /// Where to note which files have passed, so that a killed check carries on. Whoever can write there is trusted
+    /// [default: in ~/.cache/tutti]
+    #[arg(long, value_name = "STORE")]
+    work: Option<String>,
+    #[command(flatten)]
+    machines: Machines,
+}
+
+/// The flags that share a heavy step out.
+#[derive(clap::Args)]
+pub struct Machines {
+    /// Do only the K-th of N ranges of the jobs. Run one part on each machine, and then the command with no part
+    #[arg(long, value_name = "K/N")]
+    pub part: Option<Part>,
+    /// Threads for computing [default: one for each core]
+    #[arg(long)]
+    threads: Option<NonZeroUsize>,
+}
+
+pub const PART_IS_DONE: &str = "This part is done. Once the others are, run the same command without --part.";
+
+impl Machines {
+    /// Runs `work`, and shows the progress of its steps.
+    pub fn run<T>(&self, work: impl FnOnce(&Runner) -> T) -> T {
+        let threads = self.threads.unwrap_or_else(|| std::thread::available_parallelism().unwrap_or(NonZeroUsize::MIN));
+        work(&Runner { threads, part: self.part, progress: &Steps::default() })
+    }
+}
+
+impl Options {
+    /// Blocks.
+    pub fn run(self) -> Result<()> {
+        let (Command::New(New { place, .. })
+        | Command::Contribute(Contribute { place, .. })
+        | Command::Accept(Accept { check: Check { place, .. }, .. })
+        | Command::Check(Check { place, .. })
+        | Command::Show(place)) = &self.command;
+        let store = Store::open(&place.ceremony)?;
+        let curve = if let Command::New(new) = &self.command { new.curve } else { curve_at(&store)? };
+        match curve {
+            CurveName::Bn254 => self.command.run::<Bn254>(store),
+            CurveName::Bls12_381 => self.command.run::<Bls12_381>(store),
+        }
+    }
+}
+
+pub fn curve_at(store: &Store) -> Result<CurveName> {
+    curve_of(store).with_context(|| format!("cannot open a ceremony at {store}"))
+}
+
+impl Command {
+    fn run<C: Curve>(self, store: Store) -> Result<()> {
+        match self {
+            Command::New(new) => new.run::<C>(store),
+            Command::Contribute(contribute) => contribute.run::<C>(store),
+            Command::Accept(Accept { check, upload }) => {
+                let ceremony = Ceremony::<C>::open(store)?;
+                let accept = || -> Result<()> {
+                    let upload = Ceremony::open(Store::open(&upload)?)?;
+                    let done = "The upload has passed, and is now the ceremony's last contribution.";
+                    check.run(upload.chain(), done, |work, runner| ceremony.accept(&upload, work, runner))
+                };
+                accept().context("the upload was not accepted")
+            }
+            Command::Check(check) => {
+                let ceremony = Ceremony::<C>::open(store)?;
+                let done = "The chain is valid, and the table is the last contribution's.";
+                check.run(ceremony.chain(), done, |work, runner| ceremony.check(work, runner))
+            }
+            Command::Show(_) => {
+                show(Ceremony::<C>::open(store)?.chain());
+                Ok(())
+            }
+        }
+    }
+}
+
+impl New {
+    fn run<C: Curve>(self, store: Store) -> Result<()> {
+        ensure!(self.slices.is_power_of_two(), "--slices must be a power of two");
+        let slices_log2 = self.slices.ilog2();
+        let total_rows_log2 = self.total_rows_log2.unwrap_or(self.rows_log2.saturating_add(slices_log2));
+        let header = Header::new(self.title, self.rows_log2, slices_log2, total_rows_log2);
+        let header = header.context("a ceremony has up to 2^20 slices, each of 2^2 to 2^28 rows")?;
+        show(Ceremony::<C>::create(store, header)?.chain());
+        println!("Next: tutti ceremony contribute {} --name NAME", self.place.ceremony);
+        Ok(())
+    }
+}
+
+impl Contribute {
+    fn run<C: Curve>(self, store: Store) -> Result<()> {
+        ensure!(
+            secrecy::protect_memory()?.is_kept_from_swap || self.allow_swap,
+            "{}, or give --allow-swap if the swap is encrypted with a key that is not kept",
+            secrecy::SWAP_ADVICE
+        );
+        let ceremony = Ceremony::<C>::open(store)?;
+        let upload = self.out.as_deref().map(Store::open).transpose()?;
+        let work = WorkFolder::open(self.work.as_deref(), &self.place.ceremony)?;
+        ensure!(
+            work.store.folder().is_some(),
+            "--work must be a folder on this machine, since it holds unchecked results"
+        );
+        eprintln!("Contributing to a table of {}, in {}.", table_size(ceremony.chain()), work.store);
+        let machines = Machines { part: None, threads: self.threads };
+        let next =
+            machines.run(|runner| ceremony.contribute(self.name, Secrets::random, upload, &work.store, runner))?;
+
+        let number = next.chain().contributions().len();
+        println!("Contribution {number} by {} has passed its check, and its secrets are wiped.", self.name);
+        if let Some(upload) = self.out {
+            println!("It counts once the organiser has run: tutti ceremony accept CEREMONY {upload}");
+        }
+        println!("Publish this where people know that it is you:\n\n  fingerprint {}", next.chain().state());
+        Ok(())
+    }
+}
+
+impl Check {
+    fn run<C: Curve>(
+        &self,
+        chain: &Chain<C>,
+        done: &str,
+        check: impl FnOnce(&Store, &Runner) -> Result<(), tutti_ceremony::Error>,
+    ) -> Result<()> {
+        ensure!(
+            self.machines.part.is_none() || self.work.is_some(),
+            "--part needs --work, a store that all parts share"
+        );
+        let work = WorkFolder::open(self.work.as_deref(), &self.place.ceremony)?;
+        self.machines.run(|runner| check(&work.store, runner))?;
+        if self.machines.part.is_some() {
+            println!("{PART_IS_DONE}");
+        } else {
+            show(chain);
+            println!("{done}");
+        }
+        Ok(())
+    }
+}
+
+/// Prints what a ceremony is for, and who has contributed.
+pub fn show<C: Curve>(chain: &Chain<C>) {
+    let header = chain.header();
+    println!("The ceremony \"{}\" on {} serves {header}.", header.title(), C::CURVE_NAME);
+    println!("Its table has {}.", table_size(chain));
+    for (number, contribution) in (1..).zip(chain.contributions()) {
+        println!("{number:5}  {}  {}", contribution.fingerprint, contribution.name);
+    }
+}
+
+fn table_size<C: Curve>(chain: &Chain<C>) -> String {
+    format!("{} points ({})", chain.header().points(), indicatif::HumanBytes(chain.table_bytes()))
+}

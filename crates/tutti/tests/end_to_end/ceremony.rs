@@ -1,0 +1,157 @@
+//! A setup ceremony from its start to a proof on the EVM, in folders and on S3, and with its processes killed.
+
+use std::io::{BufRead, BufReader, Read, Write};
+use std::net::TcpListener;
+use std::os::unix::process::ExitStatusExt;
+use std::path::Path;
+use std::process::{Command, Stdio};
+
+use rustix::process::Signal;
+use serde_json::{Value, json};
+
+use crate::keys::S3;
+use crate::on_chain::{Chain, SpecId, compile, receipt, unhex};
+use crate::support::*;
+
+/// Contributes, and returns the fingerprint.
+fn fingerprint(command: &mut Command) -> String {
+    succeeds(command).split_whitespace().last().unwrap().to_owned()
+}
+
+/// Runs `command` against a JSON-RPC server that answers one `eth_call` from `chain`, and says whether it succeeded.
+fn with_rpc(chain: &mut Chain, mut command: Command) -> bool {
+    let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+    let mut client = Running(command.arg(format!("--rpc=http://{}", listener.local_addr().unwrap())).spawn().unwrap());
+    let mut connection = BufReader::new(listener.accept().unwrap().0);
+    let head: Vec<_> = connection.by_ref().lines().map(Result::unwrap).take_while(|line| !line.is_empty()).collect();
+    let length = head.iter().find_map(|line| line.strip_prefix("content-length: ")).unwrap().parse().unwrap();
+    let request: Value = serde_json::from_reader(connection.by_ref().take(length)).unwrap();
+    assert_eq!(request["method"], "eth_call");
+    let [to, data] = ["to", "data"].map(|field| request["params"][0][field].as_str().unwrap());
+    let result = format!("0x{}", hex::encode(chain.read(to.parse().unwrap(), &unhex(data))));
+    let body = json!({ "jsonrpc": "2.0", "id": request["id"], "result": result }).to_string();
+    write!(connection.get_mut(), "HTTP/1.1 200 OK\r\ncontent-length: {}\r\n\r\n{body}", body.len()).unwrap();
+    client.0.wait().unwrap().success()
+}
+
+async fn from_the_start_to_the_evm(curve: &str, circuit: &str, other_circuit: &str) {
+    let dir = Folder::new();
+    let run = |args: &str| tutti(dir.path(), args);
+    let new = format!("ceremony new c --curve {curve} --slices 4 --rows-log2 15 --total-rows-log2 16");
+    succeeds(&mut run(&new));
+    fails_saying(&mut run(&new), "already");
+    fails_saying(&mut run(&format!("setup --ceremony c {circuit}")), "nobody has contributed");
+    let ada = fingerprint(&mut run("ceremony contribute c --name Ada"));
+    let ben = fingerprint(&mut run("ceremony contribute c --name Ben --out upload"));
+    let impostor = fingerprint(&mut run("ceremony contribute c --name Ben --out late"));
+    succeeds(&mut run("ceremony accept c upload"));
+    fails_saying(&mut run("ceremony accept c late"), "came first");
+    let listing = succeeds(&mut run("ceremony check c"));
+    assert!(listing.contains(&format!("{ada}  Ada")) && listing.contains(&format!("{ben}  Ben")), "{listing}");
+    assert_eq!(std::fs::read_dir(dir.path().join("cache/tutti")).unwrap().count(), 0);
+
+    fails_saying(&mut run("setup --ceremony c --circuit random --slices 4 --rows-log2 15"), "larger than the ceremony");
+    assert!(succeeds(&mut run(&format!("setup --ceremony c {circuit}"))).contains("from 2 contributions"));
+    // The table serves another circuit too, and an audit needs no table.
+    succeeds(&mut run(&format!("setup --ceremony c --dir other {other_circuit}")));
+    std::fs::remove_dir_all(dir.path().join("c")).unwrap();
+    succeeds(&mut run("audit"));
+    succeeds(&mut run(&format!("audit {circuit} --trust {ada} --trust {ben}")));
+    fails_saying(&mut run(&format!("audit {circuit} --trust {impostor}")), "not in the chain");
+    fails_saying(&mut run(&format!("audit {other_circuit}")), "not this circuit's");
+    fails_saying(&mut run("audit --key other/keys/verifying-key.hex"), "not the one");
+
+    let cluster = Cluster::start_in(dir, "--workers 2").await;
+    assert_eq!(cluster.client.status().await.unwrap().more["keys"], json!({ "kind": "ceremony", "contributions": 2 }));
+    assert!(succeeds(&mut cluster.tutti("status")).contains("Ceremony keys"));
+    cluster.prove(1).await;
+    succeeds(&mut cluster.frozen_verifier("receipt-1"));
+
+    succeeds(&mut cluster.tutti("export-verifier --key keys/verifying-key.hex --out V.sol"));
+    let source = std::fs::read_to_string(cluster.dir().join("V.sol")).unwrap();
+    assert!(source.starts_with("// Ceremony keys, from 2 contributions"));
+    succeeds(&mut cluster.tutti("audit --key V.sol"));
+    std::fs::write(cluster.dir().join("V.sol"), source.replace("!= 1) revert", "> 1) revert")).unwrap();
+    fails_saying(&mut cluster.tutti("audit --key V.sol"), "is not what");
+
+    let mut chain = Chain::new(SpecId::OSAKA);
+    let verifier = chain.deploy(&compile(&source, "TuttiVerifier"));
+    chain.call(verifier, &receipt(&cluster, 1).to_call()).unwrap();
+    assert!(with_rpc(&mut chain, cluster.tutti(&format!("audit --contract {verifier}"))));
+    assert!(!with_rpc(&mut chain, cluster.tutti(&format!("audit --dir other --contract {verifier}"))));
+}
+
+#[tokio::test]
+async fn a_ceremony_on_bn254_gives_keys_that_pass_their_audit_and_prove_payments() {
+    let payments = "--circuit payments --slices 2 --rows-log2 15";
+    from_the_start_to_the_evm("bn254", payments, &format!("{payments} --chain-id 8")).await;
+}
+
+#[tokio::test]
+async fn a_ceremony_on_bls12_381_gives_keys_that_pass_their_audit_and_prove() {
+    from_the_start_to_the_evm("bls12-381", TINY, &TINY.replace("random", "random-plain")).await;
+}
+
+#[test]
+fn keys_of_a_single_party_say_so_and_fail_the_audit() {
+    let dir = Folder::new();
+    assert!(succeeds(&mut tutti(dir.path(), &format!("setup --curve bn254 {TINY}"))).contains("Single-party"));
+    fails_saying(&mut tutti(dir.path(), "audit"), "no ceremony");
+    succeeds(&mut tutti(dir.path(), "export-verifier"));
+    assert!(std::fs::read_to_string(dir.path().join("TuttiVerifier.sol")).unwrap().starts_with("// Single-party"));
+}
+
+#[tokio::test]
+async fn a_ceremony_on_s3_is_checked_and_finalised_by_several_processes() {
+    let (dir, s3) = (Folder::new(), S3::start().await);
+    let run = |args: &str| s3.tutti(dir.path(), args);
+    let in_parts = |args: &str| {
+        let start = |part| Running(run(&format!("{args} --part {part}/2 --threads 1")).spawn().unwrap());
+        assert!([1, 2].map(start).iter_mut().all(|part| part.0.wait().unwrap().success()));
+        let last = run(args).output().unwrap();
+        let said = String::from_utf8_lossy(&last.stderr);
+        assert!(last.status.success() && said.contains("100% was done before"), "{said}");
+    };
+    succeeds(&mut run("ceremony new s3://bucket/c --curve bn254 --slices 4 --rows-log2 12"));
+    succeeds(&mut run("ceremony contribute s3://bucket/c --name Ada"));
+    let ben = fingerprint(&mut run("ceremony contribute s3://bucket/c --name Ben --out s3://bucket/upload"));
+    in_parts("ceremony accept s3://bucket/c s3://bucket/upload --work s3://bucket/work");
+    in_parts("setup --ceremony s3://bucket/c --keys s3://bucket/keys --circuit random --slices 4 --rows-log2 12");
+    succeeds(&mut run(&format!("audit --keys s3://bucket/keys --circuit random --trust {ben}")));
+}
+
+/// How many files lie under `dir`, in folders whose path holds `name`.
+fn files_in(dir: &Path, name: &str) -> usize {
+    let paths = std::fs::read_dir(dir).into_iter().flatten().flatten().map(|entry| entry.path());
+    let is_output = |path: &Path| path.to_str().is_some_and(|path| path.contains(name) && !path.contains('#'));
+    paths.map(|path| if path.is_dir() { files_in(&path, name) } else { is_output(&path).into() }).sum()
+}
+
+#[tokio::test]
+async fn a_crashed_contributor_dumps_nothing_and_each_killed_step_carries_on() {
+    let dir = Folder::new();
+    let run = |args: &str| tutti(dir.path(), args);
+    succeeds(&mut run("ceremony new c --curve bn254 --slices 8 --rows-log2 16"));
+
+    let script = r#"ulimit -c hard && exec "$0" ceremony contribute c --name Ada --threads 1 --work work"#;
+    let mut crashing = Command::new("bash");
+    crashing.args(["-c", script, env!("CARGO_BIN_EXE_tutti")]).current_dir(dir.path()).stderr(Stdio::null());
+    let mut crashing = Running(crashing.spawn().unwrap());
+    eventually("the secrets are in use", async || files_in(dir.path(), "/new/") > 0).await;
+    signal(crashing.0.id(), Signal::ABORT);
+    let status = crashing.0.wait().unwrap();
+    assert!(status.signal().is_some() && !status.core_dumped(), "{status}");
+    fails_saying(&mut run("ceremony check c"), "nobody has contributed");
+    succeeds(&mut run("ceremony contribute c --name Ada --threads 4 --work work"));
+
+    let setup = "setup --ceremony c --circuit random --slices 8 --rows-log2 14";
+    for (command, outputs) in [("ceremony check c", "/check-"), (setup, "/along/")] {
+        let killed = Running(run(&format!("{command} --threads 1")).stderr(Stdio::null()).spawn().unwrap());
+        eventually("a job is done", async || files_in(dir.path(), outputs) > 0).await;
+        drop(killed);
+        let resumed = run(&format!("{command} --threads 4")).output().unwrap();
+        let said = String::from_utf8_lossy(&resumed.stderr);
+        assert!(resumed.status.success() && said.contains("% was done before"), "{said}");
+    }
+    succeeds(&mut run("audit --circuit random"));
+}
