@@ -63,7 +63,9 @@ paths:
         - $ref: "#/components/parameters/Id"
         - name: wait
           in: query
-          description: Hold the request until the batch has its outcome, for at most this many seconds (600 at most).
+          description: >-
+            Hold the request until the batch has its outcome, for at most this many seconds (600 at most). The answer is
+            503 as soon as this coordinator has not heard from the ledger for 3 s.
           schema: { type: number, minimum: 0 }
       responses:
         "200":
@@ -151,7 +153,9 @@ paths:
     get:
       operationId: followOutcomes
       summary: The outcomes after an id, as server-sent events, for ever
-      description: Each event's `id` is its batch's, and its data an outcome. If the stream ends, resume it on any coordinator.
+      description: >-
+        Each event's `id` is its batch's, and its data an outcome. The stream ends if this coordinator has not heard from
+        the ledger for 3 s. Resume it on any coordinator.
       parameters:
         - $ref: "#/components/parameters/After"
         - name: Last-Event-ID
@@ -226,6 +230,15 @@ paths:
       security: []
       responses:
         "200": { description: It is. }
+  /readyz:
+    get:
+      operationId: getReadiness
+      summary: Whether this coordinator can use the ledger, for a load balancer
+      description: It turns to 503 within 3 s of losing the ledger. A shortage of workers does not change it.
+      security: []
+      responses:
+        "200": { description: It can. }
+        "503": { $ref: "#/components/responses/Retry" }
   /openapi.yaml:
     get:
       operationId: getDescription

@@ -8,6 +8,7 @@ from dataclasses import dataclass
 from urllib.parse import urlsplit
 
 TIMEOUT_S = 5
+HOLD_S_MAX = 70
 UPLOAD_BYTES_PER_S_MIN = 2_000_000
 
 
@@ -84,6 +85,21 @@ class Api:
             connection.close()
         self.record.write("stream", began=began, to=at % len(self.urls), after=first, body=seen)
         return after
+
+    def hold_open(self, at, path):
+        """Makes a request that may be held for long, and returns when the coordinator ends it."""
+        began, status, connection = self.record.now(), None, self.connect(at, HOLD_S_MAX)
+        try:
+            connection.request("GET", path, None, self.authorization())
+            response = connection.getresponse()
+            status = response.status
+            while self.record.now() < began + HOLD_S_MAX and response.readline():
+                pass
+        except (OSError, http.client.HTTPException):
+            pass
+        finally:
+            connection.close()
+        self.record.write("held", began=began, to=at, path=path, status=status)
 
     def authorization(self, token=None):
         return {} if token == "" else {"Authorization": f"Bearer {token or self.token}"}

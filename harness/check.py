@@ -91,6 +91,8 @@ def report(history):
             print(
                 f"One batch alone, {fault}: at most {written:.0f} bytes a slice, {cpu_s:.1f} s of live workers' CPU, waits {waits} s"
             )
+    if floods := events["flood"]:
+        print("Idle connections a second:", ", ".join(f"{flood['per_s']} on --{flood['port']}" for flood in floods))
     if events["usage"]:
         print("Peak MiB:", tally({" ".join(kind): peak[0] for kind, peak in promises.peak_usage(history).items()}))
         print(

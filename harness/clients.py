@@ -30,6 +30,7 @@ class Clients:
         self.sent = self.last_acknowledged = self.last_finished = 0
         self.exhausted = False
         self.proven = set()
+        self.meddling = threading.Lock()  # Held by a fault that needs its batch left uncancelled.
         self.tail = None  # Where the batch with the id `last_acknowledged` ends.
 
     def start(self, every_s):
@@ -70,25 +71,28 @@ class Clients:
         """Cancels batches, and sends ones that break the chain."""
         random = Random(f"{self.seed}/meddler")
         while not self.stopped.wait(self.every_s * MEDDLING_GAP * random.uniform(0.2, 1.8)):
-            if not self.sending.is_set() or not self.keyed or self.busy() >= SENDERS_MAX:
-                continue
-            at = random.randrange(len(self.api.urls))
-            match random.randrange(6):
-                case 0 | 1:  # The next batch, at any moment from its save to after its proof.
-                    newest, began = self.last_acknowledged, time.monotonic()
-                    while self.last_acknowledged == newest and time.monotonic() < began + 2 * self.every_s:
-                        time.sleep(0.005)
-                    time.sleep(self.every_s * random.random() ** 3)
-                    self.api.cancel(at, self.last_acknowledged)
-                case 2:  # One that waits behind others, is long done, or does not exist yet.
-                    self.api.cancel(at, max(1, self.last_acknowledged + random.randint(-4, 2)))
-                case 3:  # A replay.
-                    self.send(random.choice(self.keyed[-3:])[0], "keyed", rewind=False, persists=False)
-                case 4:  # A skip.
-                    if self.supply.valid():
-                        self.send_next(rewind=False)
-                case 5:
-                    self.senders.append(self.spawn(self.send_spoilt_family, random.random()))
+            with self.meddling:
+                if self.sending.is_set() and self.keyed and self.busy() < SENDERS_MAX:
+                    self.meddle_once(random)
+
+    def meddle_once(self, random):
+        at = random.randrange(len(self.api.urls))
+        match random.randrange(6):
+            case 0 | 1:  # The next batch, at any moment from its save to after its proof.
+                newest, began = self.last_acknowledged, time.monotonic()
+                while self.last_acknowledged == newest and time.monotonic() < began + 2 * self.every_s:
+                    time.sleep(0.005)
+                time.sleep(self.every_s * random.random() ** 3)
+                self.api.cancel(at, self.last_acknowledged)
+            case 2:  # One that waits behind others, is long done, or does not exist yet.
+                self.api.cancel(at, max(1, self.last_acknowledged + random.randint(-4, 2)))
+            case 3:  # A replay.
+                self.send(random.choice(self.keyed[-3:])[0], "keyed", rewind=False, persists=False)
+            case 4:  # A skip.
+                if self.supply.valid():
+                    self.send_next(rewind=False)
+            case 5:
+                self.senders.append(self.spawn(self.send_spoilt_family, random.random()))
 
     def send_spoilt_family(self, seed):
         """A spoilt batch, its child, and then its correction and the child again, with no wait for an outcome."""

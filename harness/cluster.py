@@ -41,10 +41,11 @@ class Cluster:
         start(self.nodes)
 
     def ledger_is_whole(self):
-        if not self.ledgers:
-            return True
+        return not self.ledgers or self.ledger("status").returncode == 0
+
+    def ledger(self, command):
         flags = [flag for flag in self.ledgers[0].argv if flag.startswith(("--members=", "--credentials="))]
-        return subprocess.run([self.tutti, "ledger", "status", *flags], capture_output=True).returncode == 0
+        return subprocess.run([self.tutti, "ledger", command, *flags], capture_output=True, text=True)
 
     def stop(self):
         for node in self.nodes:
@@ -109,6 +110,16 @@ class Node:
         self.signal(signal.SIGSTOP)
         subprocess.run(["cp", "-a", "--sparse=always", self.disk, self.old_disk], check=True)
         self.signal(signal.SIGCONT)
+
+    def flip_bit(self, text):
+        """Flips the last bit of `text` wherever a running member's database holds it. Says if only bad copies are left."""
+        flipped = text[:-1] + bytes([text[-1] ^ 1])
+        with open(self.disk / "etcd/member/snap/db", "r+b", buffering=0) as file:
+            database = file.read()
+            for found in re.finditer(re.escape(text), database):
+                file.seek(found.end() - 1)
+                file.write(flipped[-1:])
+        return text not in database and flipped in database
 
     def set_disk_aside(self):
         self.disk.rename(self.disk_aside)

@@ -9,6 +9,7 @@ import signal
 import subprocess
 import threading
 import time
+from contextlib import contextmanager
 from functools import partial
 
 import network
@@ -16,6 +17,7 @@ import strangers
 from clients import RECOVERY_S_MAX, REWIND
 from cluster import kill, names, start
 
+SILENCE_S_MAX = 6
 PIECES = ["A", "B", "C", "Z", "H0", "H1", "H2", "H3", "H4", "Values", "Opening"]
 
 
@@ -337,6 +339,62 @@ def roll_back(dealer):
     start(members)
 
 
+@contextmanager
+def held_batch(dealer):
+    """Saves one batch on a quiet cluster, and keeps the workers frozen so that it stays unproven. Gives it and its id."""
+    clients, workers = dealer.clients, dealer.cluster.workers
+    with dealer.workers_lock, clients.meddling:
+        dealer.demand_ready()
+        clients.quiesce()
+        batch, newest = clients.supply.valid(), clients.status().get("last_accepted", 0)
+        for worker in workers:
+            worker.signal(signal.SIGSTOP)
+        clients.send(batch, "keyed", rewind=True)
+        dealer.record.demand("P1", "a batch is acknowledged", lambda: clients.last_acknowledged > newest, RECOVERY_S_MAX)
+        yield batch, newest + 1
+        for worker in workers:
+            worker.signal(signal.SIGCONT)
+        clients.sending.set()
+
+
+def flip_bit(dealer):
+    """A bit flips in one member's copy of a waiting batch, and then the leader dies, so that the copy has to be read.
+
+    Each member has a turn, since clients cannot know which one the coordinators read.
+    """
+    cluster, demand = dealer.cluster, partial(dealer.record.demand, "copies", within_s=RECOVERY_S_MAX)
+    for place, member in enumerate(dealer.strike(cluster.ledgers)):
+        with held_batch(dealer) as (batch, batch_id):
+            demand(f"a bit flips on {member.name}", lambda: member.flip_bit(batch.body[:4096]))
+            finding = f"member {place} has a damaged copy of the body of batch {batch_id}"
+            demand(f"the ledger's status says: {finding}", lambda: finding in cluster.ledger("status").stdout)
+            leader = dealer.leader()
+            kill(leader)
+            start(leader)
+        demand(f"batch {batch_id} is proven from the good copies", lambda: dealer.clients.last_finished >= batch_id)
+        demand("no copy is damaged any more", cluster.ledger_is_whole)
+
+
+def cut_off_while_waiting(choose, dealer):
+    """A coordinator loses the ledger while one client holds its stream of outcomes open, and another a long wait."""
+    api, demand = dealer.clients.api, partial(dealer.record.demand, "silence")
+    with held_batch(dealer) as (_, batch_id):
+        [victim] = dealer.strike(choose(dealer))
+        at = dealer.cluster.coordinators.index(victim)
+        paths = [f"/v1/outcomes/stream?after={batch_id - 1}", f"/v1/batches/{batch_id}?wait=60"]
+        waiters = [dealer.clients.spawn(api.hold_open, at, path) for path in paths]
+        time.sleep(1)
+        demand("the stream and the wait are open", lambda: all(waiter.is_alive() for waiter in waiters), 0)
+        network.cut([victim], dealer.cluster.ledgers)
+        network.cut(dealer.cluster.ledgers, [victim])
+    has_let_go = lambda: not any(waiter.is_alive() for waiter in waiters) and api.get(at, "/readyz").status == 503
+    demand(f"{victim.name} ends the stream and the wait, and is not ready", has_let_go, SILENCE_S_MAX)
+    progress(dealer)
+    demand("another coordinator is ready", lambda: api.get(at + 1, "/readyz").status == 200, SILENCE_S_MAX)
+    dealer.record.write("healed", packets_lost=network.heal())
+    demand(f"{victim.name} is ready again", lambda: api.get(at, "/readyz").status == 200, RECOVERY_S_MAX)
+
+
 def interrupt_rejoin(disk, dealer):
     """While one member is catching up from a bad disk, it and others are killed, again and again."""
     [member] = dealer.strike(dealer.member())
@@ -378,6 +436,23 @@ def flood(dealer):
     stopped.set()
     for thread in floods + [dealer.clients.spawn(strangers.pry, node, dealer.record) for node in nodes]:
         thread.join()
+
+
+def idle_flood(dealer):
+    """8,000 idle connections a second on each of the leader's ports in turn, against callers that take 100 ms."""
+    [leader] = dealer.strike(dealer.leader())
+    callers = {
+        "api": partial(strangers.slow_client, token=dealer.cluster.token),
+        "listen": partial(strangers.slow_worker, credentials=leader.flag("credentials")),
+    }
+    for flag, gets_in in callers.items():
+        port = int(leader.flag(flag).rpartition(":")[2])
+        flooders = strangers.start_idle_flood(port)
+        time.sleep(2)
+        admitted = [gets_in(port) for _ in range(20)]
+        progress(dealer, "strangers")
+        per_s = sum(int(flooder.communicate()[0]) for flooder in flooders)
+        dealer.record.write("flood", node=leader.name, port=flag, per_s=per_s, admitted=admitted)
 
 
 def everyone(dealer):
@@ -426,6 +501,7 @@ OTHER_FAULTS = {
     **{f"ledger-outvote-{disk}": partial(outvote_the_witness, disk) for disk in ("empty", "old")},
     **{f"ledger-interrupted-{disk}": partial(interrupt_rejoin, disk) for disk in DISKS},
     "ledger-two-old-disks": roll_back,
+    "ledger-flipped-bit": flip_bit,
     "overload": overload,
     "workers-all-stale": lie_together,
     "workers-outage": lose_most_workers,
@@ -434,12 +510,15 @@ OTHER_FAULTS = {
     **{f"cut-member-{way}": partial(partition, Dealer.member, everyone, way) for way in WAYS},
     **{f"cut-rack-{way}": partial(partition, Dealer.rack, everyone, way) for way in WAYS},
     "cut-leader-from-ledger": partial(partition, Dealer.leader, Dealer.members, "both"),
+    "cut-waiting-leader": partial(cut_off_while_waiting, Dealer.leader),
+    "cut-waiting-coordinator": partial(cut_off_while_waiting, Dealer.coordinator),
     "cut-ledger-answers": partial(partition, Dealer.leader, Dealer.members, "in"),
     "cut-leader-from-workers": partial(partition, Dealer.leader, workers, "both"),
     "cut-leader-from-standbys": partial(partition, Dealer.leader, Dealer.coordinators, "both"),
     "cut-answers-to-clients": partial(partition, Dealer.coordinator, lambda _: [network.CLIENTS], "out"),
     "cut-minority": partial(partition, minority, everyone, "both"),
     "strangers": flood,
+    "strangers-idle": idle_flood,
 }
 
 

@@ -14,6 +14,7 @@ SLICE_BYTES_MAX = 4096
 SLICE_MSMS = 10
 REFUSALS_MAX = 5
 CONNECT_S_MAX = 15
+FLOOD_PER_S_MIN = 7500
 MEMORY_MIB_MAX = {"coordinator": 512, "ledger": 1024}
 DISK_MIB_MAX = {"coordinator": 16, "ledger": 1024}
 REFUSED_WITH = {"malformed": {400}, "foreign": {422}, "oversized": {413}, "miscounted": {400, 413}}
@@ -252,6 +253,8 @@ def allowed_statuses(history, call):
         return {408, 429, 503} | (set() if call.get("too_few_workers") else usual)
     if call["route"].endswith("/cancel"):
         return {200, 404, 409, 503}
+    if call["route"] == "/readyz":
+        return {200, 503}
     if call["route"].endswith("/drain"):
         return {202, 404, 503}
     if call["id"] or call["route"].endswith("/timeline"):
@@ -398,3 +401,13 @@ def strangers_get_nothing(history):
     for event in history.events["stranger"]:
         if event["got"] and (event["tls"] or not re.match(r"\x15\x03|HTTP/1\.[01] 4", event["got"])):
             yield "strangers", event, f"port {event['port']} of {event['node']} said {event['got']!r}"
+
+
+@check
+def floods_shut_nobody_out(history):
+    for event in history.events["flood"]:
+        if event["per_s"] < FLOOD_PER_S_MIN:
+            yield "harness", event, f"the flood reached only {event['per_s']} connections a second"
+        if refused := event["admitted"].count(False):
+            flood = f"{event['per_s']} idle connections a second on --{event['port']}"
+            yield "strangers", event, f"{flood} shut out {refused} of {len(event['admitted'])} slow callers"

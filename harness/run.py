@@ -39,7 +39,7 @@ SHORT = {
     "faults": [
         "worker-empty-disk", "worker-flip", "workers-all-stale", "worker-damaged-keys",
         "leader-depose", "cut-leader-in", "ledger-outvote-old", "ledger-two-old-disks",
-        "everything-empty-disk", "strangers",
+        "ledger-flipped-bit", "cut-waiting-leader", "everything-empty-disk", "strangers",
     ],
 }  # fmt: skip
 

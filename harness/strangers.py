@@ -1,10 +1,19 @@
 """Strangers with no credentials, on every port."""
 
+import select
 import socket
 import ssl
+import struct
+import subprocess
+import sys
+import time
 from collections import deque
 
 IDLE_CONNECTIONS_MAX = 600
+FLOODERS = 4
+FLOODER_PER_S = 2000
+FLOODER_HELD_MAX = 2500
+SLOW_CALLER_S = 0.1
 OPENINGS = [
     b"",
     b"\x16\x03\x01\x40\x00\x01",  # The start of a long TLS record.
@@ -49,3 +58,53 @@ def pry(node, record):
         except OSError:
             got = b""
         record.write("stranger", node=node.name, port=port, tls=tls, got=got.decode("latin-1"))
+
+
+def start_idle_flood(port):
+    """Runs `idle_flood` in several processes, since threads could not keep the pace. `communicate` ends each."""
+    command = [sys.executable, __file__, str(port)]
+    return [subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE) for _ in range(FLOODERS)]
+
+
+def idle_flood(port):
+    """Opens connections at a steady rate and says nothing, until stdin closes. Returns the rate that it reached."""
+    held, opened, began = deque(), 0, time.monotonic()
+    while not select.select([sys.stdin], [], [], 0.002)[0]:
+        for _ in range(min(500, int((time.monotonic() - began) * FLOODER_PER_S) - opened)):
+            held.append(connection := socket.socket(type=socket.SOCK_STREAM | socket.SOCK_NONBLOCK))
+            connection.setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, struct.pack("ii", 1, 0))  # Frees its port at once.
+            connection.connect_ex(("127.0.0.1", port))
+            opened += 1
+            if len(held) > FLOODER_HELD_MAX:
+                held.popleft().close()
+    return round(opened / (time.monotonic() - began))
+
+
+def slow_client(port, token):
+    """Whether a client that pauses in the middle of its headers is answered."""
+    try:
+        with socket.create_connection(("127.0.0.1", port), timeout=5) as connection:
+            connection.sendall(b"GET /v1/key HTTP/1.1\r\nHost: x\r\n")
+            time.sleep(SLOW_CALLER_S)
+            connection.sendall(f"Authorization: Bearer {token}\r\n\r\n".encode())
+            return connection.recv(12) == b"HTTP/1.1 200"
+    except OSError:
+        return False
+
+
+def slow_worker(port, credentials):
+    """Whether a worker that pauses before its TLS handshake gets through it."""
+    context = ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)
+    context.check_hostname, context.verify_mode = False, ssl.CERT_NONE
+    context.load_cert_chain(f"{credentials}/worker/cert.pem", f"{credentials}/worker/key.pem")
+    try:
+        with socket.create_connection(("127.0.0.1", port), timeout=5) as connection:
+            time.sleep(SLOW_CALLER_S)
+            context.wrap_socket(connection).close()
+            return True
+    except OSError:
+        return False
+
+
+if __name__ == "__main__":
+    print(idle_flood(int(sys.argv[1])))

@@ -35,6 +35,30 @@ new credentials for all. A worker cannot pose as a coordinator, and cannot reach
 A cap on connections would let a stranger fill it and shut everyone out. Instead, connections that have not yet
 authenticated sit in a lobby of fixed size, and a newcomer evicts the one that has waited longest.
 
+That lobby held 512. A stranger who opened 8,000 connections a second turned it over in 64 ms, and shut out a client that
+took 100 ms over its headers. We had tested strangers who hold connections, and none who keep making them.
+
+| Option | Trouble |
+|---|---|
+| Evict at random | With 512 places, a 100 ms client survives one time in five. |
+| Accept a connection only once it has sent something (`TCP_DEFER_ACCEPT`) | One byte defeats it. |
+| Never evict a young connection | The stranger then fills the kernel's queue instead, where nobody can be told apart. |
+| Evict from the source address that has the most | No help behind a load balancer, where all share one address. |
+| A larger lobby | It only buys time, and costs memory and open files. |
+
+We took the last two, since each covers the other's gap: 8,192 places, or a quarter of the open files. Headers are now
+capped at 16 KiB, or that many strangers could hold 2 GiB. The guards had a smaller lobby of their own, and now use this one.
+
+| 8,000 idle connections a second, in the harness | Slow clients let in | Slow workers let in | The leader's memory |
+|---|---|---|---|
+| 512 places | 0 of 20 | 0 of 20 | 60 MiB |
+| 5,000 places (a limit of 20,000 open files) | 20 of 20 | 20 of 20 | 261 to 274 MiB |
+
+A waiting connection costs about 23 KiB, 39 with its headers nearly full, and 64 in the middle of a TLS handshake. Making
+its session only after its first byte saved a third for silent ones and nothing in the worst case, so that was dropped.
+The harness's first flood passed on the old code: one Python process reached only 3,400 a second. It now fails a run
+whose flood is too slow.
+
 ## A leader that has lost its workers
 The fault harness cut a leader off from every worker but not from the ledger. It kept its seat, and two saved batches had
 no proof for the 120 s that the cut lasted. I had assumed that a leader is cut off from everything or from nothing.

@@ -10,6 +10,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures::{StreamExt, stream::FuturesUnordered};
 use reqwest::{Method, Response, StatusCode, header};
+use rustls::CertificateError;
 use tokio::time::{Instant, sleep_until};
 
 use crate::{Client, Error};
@@ -23,6 +24,9 @@ const ATTEMPT_STAGGERS_MAX: u32 = 40;
 /// The pause before a coordinator that gave no hint is asked again.
 const RETRY_PAUSE: Duration = Duration::from_millis(250);
 const RETRY_AFTER_MAX: Duration = Duration::from_secs(24 * 3600);
+/// A request that is still being retried is logged after this long, and again after each period.
+const FIRST_WARNING_AFTER: Duration = Duration::from_secs(5);
+const WARNING_PERIOD: Duration = Duration::from_secs(30);
 const ANSWER_BYTES_MAX: usize = 64 << 20;
 
 pub(crate) struct Request {
@@ -50,6 +54,8 @@ pub(crate) enum Setback {
         retry_after: Duration,
         detail: String,
     },
+    /// The coordinator's certificate is not one that this client can trust, and asking again will not change that.
+    Untrusted(String),
     Failed(String),
 }
 
@@ -85,6 +91,8 @@ impl Client {
         let mut next_turn = start;
         let mut again: Vec<(Instant, usize)> = Vec::new();
         let mut quiet_until = start;
+        let mut next_warning = start + FIRST_WARNING_AFTER + request.hold;
+        let mut untrusted = 0;
         let mut in_flight = FuturesUnordered::new();
         let (mut attempts, mut refusals, mut last) = (0, 0, "nothing".to_owned());
         loop {
@@ -98,6 +106,15 @@ impl Client {
                     let (pause, detail) = match result {
                         Ok(body) => return Ok(self.won(request, coordinator, Answer { body, attempts, refusals })),
                         Err(Setback::Rejected(error)) => return Err(error),
+                        Err(Setback::Untrusted(detail)) => {
+                            untrusted += 1;
+                            if untrusted == count {
+                                return Err(Error::Settings(detail));
+                            }
+                            tracing::warn!("{detail}");
+                            next_turn = Instant::now();
+                            continue;
+                        }
                         Err(Setback::Failed(detail)) => (RETRY_PAUSE, detail),
                         Err(Setback::Refused { everywhere, retry_after, detail }) => {
                             refusals += 1;
@@ -116,6 +133,10 @@ impl Client {
                 }
                 () = sleep_until(start + self.patience + request.hold) => {
                     return Err(Error::GaveUp { patience: self.patience, last });
+                }
+                () = sleep_until(next_warning) => {
+                    tracing::warn!("still trying after {} s: {last}", start.elapsed().as_secs());
+                    next_warning = Instant::now() + WARNING_PERIOD;
                 }
                 () = sleep_until(due.map_or(start, |(at, _)| at.max(quiet_until))), if due.is_some() => {
                     let (_, coordinator) = due.expect("the branch is enabled");
@@ -193,6 +214,29 @@ impl From<reqwest::Error> for Setback {
     fn from(error: reqwest::Error) -> Self {
         let cause = std::iter::successors(error.source(), |&cause| cause.source()).last();
         let text = cause.map_or_else(|| error.to_string(), |cause| format!("{error}: {cause}"));
-        if error.is_builder() { Setback::Rejected(Error::Settings(text)) } else { Setback::Failed(text) }
+        match certificate_error(&error) {
+            Some(CertificateError::NotValidForName | CertificateError::NotValidForNameContext { .. }) => {
+                Setback::Untrusted(format!(
+                    "{text}; use a name that it has, or add this one with the coordinator's --api-name"
+                ))
+            }
+            Some(_) => {
+                Setback::Untrusted(format!("{text}; trust this cluster's api-ca.pem with --ca, and check the clock"))
+            }
+            None if error.is_builder() => Setback::Rejected(Error::Settings(text)),
+            None => Setback::Failed(text),
+        }
+    }
+}
+
+/// What was wrong with the peer's certificate, if that is the cause of `error`.
+fn certificate_error<'a>(error: &'a (dyn std::error::Error + 'static)) -> Option<&'a CertificateError> {
+    if let Some(rustls::Error::InvalidCertificate(why)) = error.downcast_ref() {
+        return Some(why);
+    }
+    // An I/O error's `source` skips the error that it wraps.
+    match error.downcast_ref::<std::io::Error>() {
+        Some(wrapper) => certificate_error(wrapper.get_ref()?),
+        None => certificate_error(error.source()?),
     }
 }

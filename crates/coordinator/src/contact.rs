@@ -2,6 +2,7 @@
 //!
 //! Every coordinator reads the ledger's progress a few times a second, whether or not a client asks. So a standby's
 //! high-water mark is as fresh as the leader's, and a ledger that has gone back is halted as soon as it answers.
+//! When the reads stop succeeding, contact is broken: waiting clients are sent away, and `/readyz` says 503.
 
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::Duration;
@@ -45,6 +46,20 @@ impl Contact {
         sleep_until(since + self.objection_time).await;
     }
 
+    /// Whether the ledger has answered in the last few seconds, and had not gone back.
+    pub fn is_working(&self) -> bool {
+        self.span().is_some()
+    }
+
+    /// Returns once contact is broken. Call it just after the ledger has answered.
+    pub async fn broken(&self) -> Error {
+        sleep(SILENCE_MAX).await;
+        while let Some(span) = self.span() {
+            sleep_until(span.last + SILENCE_MAX).await;
+        }
+        Error::Unavailable(format!("this coordinator has not heard from it for {SILENCE_MAX:?}; ask another"))
+    }
+
     /// The present span, unless contact is broken.
     fn span(&self) -> Option<Span> {
         self.lock().filter(|span| span.last.elapsed() < SILENCE_MAX)
@@ -70,7 +85,7 @@ pub(crate) async fn establish(node: &Node, key: Digest, is_embedded: bool) -> Re
         match node.ledger.bind(key).await {
             Ok(()) => break,
             Err(Error::WentBack(_)) if !is_embedded => return Ok(()),
-            Err(error @ (Error::Unavailable(_) | Error::Full)) => warn!("{error}"),
+            Err(error @ (Error::Unavailable(_) | Error::Full)) => warn!("{}", explain(node, &error)),
             Err(error) => return Err(error),
         }
         sleep(RETRY_PAUSE).await;
@@ -85,17 +100,22 @@ pub(crate) async fn keep(node: Arc<Node>, key: Digest) {
     loop {
         let is_awaited = node.published.receiver_count() > 0 && node.leader().is_none();
         sleep(if is_awaited { OUTCOME_POLL_PERIOD } else { POLL_PERIOD }).await;
-        let polled = poll(&node, key, trouble.is_some()).await;
-        match &polled {
-            Ok(()) if trouble.is_some() => info!("the ledger works again"),
-            Err(error) if trouble.as_ref() != Some(error) => error!("{error}"),
-            _ => {}
-        }
-        trouble = polled.err();
-        if matches!(trouble, Some(Error::WentBack(_))) {
+        let error = poll(&node, key, trouble.is_some()).await.err();
+        if matches!(error, Some(Error::WentBack(_))) {
             node.published.send_replace(0); // The restore may take outcomes back.
         }
+        let explanation = error.map(|error| explain(&node, &error));
+        match &explanation {
+            _ if explanation == trouble => {}
+            Some(explanation) => error!("{explanation}"),
+            None => info!("the ledger works again"),
+        }
+        trouble = explanation;
     }
+}
+
+fn explain(node: &Node, error: &Error) -> String {
+    node.ledger_outage().filter(|_| matches!(error, Error::Unavailable(_))).unwrap_or_else(|| error.to_string())
 }
 
 async fn poll(node: &Node, key: Digest, had_trouble: bool) -> Result<(), Error> {

@@ -5,15 +5,13 @@ use std::time::Duration;
 
 use crate::node::Node;
 
-const PERIOD: Duration = Duration::from_secs(3);
+const PERIOD: Duration = Duration::from_secs(2);
 
-/// Keeps the node's list of the ledger's problems fresh, for the status and the metrics.
+/// Keeps the node's view of the ledger's members fresh, for the status, the errors and the metrics.
 pub(crate) async fn watch(node: Arc<Node>, ledger: tutti_guard::Cluster) {
     let _ = tutti_guard::watch(&ledger, PERIOD, |members| {
-        let down = members.iter().filter(|member| !member.works);
-        let problems: Vec<_> = down.map(|member| format!("stop no other ledger member: {member}")).collect();
-        node.metrics.ledger_members_down.set(problems.len() as i64);
-        node.ledger_problems.send_replace(problems);
+        node.metrics.ledger_members_down.set(members.iter().filter(|member| !member.works).count() as i64);
+        node.ledger_members.send_replace(members);
     })
     .await;
 }

@@ -17,7 +17,6 @@ mod contact;
 mod leader;
 mod ledger_watch;
 mod links;
-mod lobby;
 mod metrics;
 mod node;
 mod options;
@@ -66,6 +65,10 @@ pub async fn run(options: Options, catalog: Arc<dyn Catalog>) -> anyhow::Result<
     let checker = Checker::new(&options, &keys);
     let node =
         Arc::new(Node::new(&options, keys.manifest, proofs, checker, config, ledger, Connector::new(&identity)?));
+    if !options.ledger.is_empty() {
+        let ledger = tutti_guard::Cluster { members: options.ledger.clone(), credentials: options.credentials.clone() };
+        tokio::spawn(ledger_watch::watch(node.clone(), ledger));
+    }
     contact::establish(&node, key, options.ledger.is_empty()).await?;
     tokio::spawn(contact::keep(node.clone(), key));
     node.contact.await_objections().await;
@@ -80,10 +83,6 @@ pub async fn run(options: Options, catalog: Arc<dyn Catalog>) -> anyhow::Result<
     }
 
     let _links = links::start(node.clone(), node_listener, acceptor)?;
-    if !options.ledger.is_empty() {
-        let ledger = tutti_guard::Cluster { members: options.ledger.clone(), credentials: options.credentials.clone() };
-        tokio::spawn(ledger_watch::watch(node.clone(), ledger));
-    }
     let mut campaign = tokio::spawn(node.clone().campaign(options.advertised()));
     tokio::select! {
         () = api::serve(node.clone(), api_listener, token, api_tls) => {}

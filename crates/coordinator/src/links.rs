@@ -12,10 +12,9 @@ use tokio::sync::mpsc;
 use tokio_util::sync::{CancellationToken, DropGuard};
 use tracing::{debug, warn};
 use tutti_scheduler::{Event, LinkId};
-use tutti_wire::{Acceptor, Caller, Down, Error, Hello, Link, Up};
+use tutti_wire::{Acceptor, Caller, Down, Error, Hello, Link, Lobby, Up};
 
 use crate::leader::{Follower, Leader};
-use crate::lobby::Lobby;
 use crate::node::Node;
 
 /// A worker's queue holds this many orders for each slice that it may serve, and `ORDERS_EXTRA_MAX` more.

@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use tokio::sync::watch;
 use tracing::{info, warn};
+use tutti_guard::MemberStatus;
 use tutti_keys::Manifest;
 use tutti_ledger::{BatchId, Ledger};
 use tutti_scheduler::Config;
@@ -41,8 +42,8 @@ pub(crate) struct Node {
     pub leadership: watch::Sender<Option<Arc<Leader>>>,
     /// An id that is known to have its outcome. It wakes clients that wait, and may lag behind the ledger.
     pub published: watch::Sender<BatchId>,
-    /// The ledger's members that did not work a moment ago, in words.
-    pub ledger_problems: watch::Sender<Vec<String>>,
+    /// How the ledger's members were a moment ago. An embedded ledger has none.
+    pub ledger_members: watch::Sender<Vec<MemberStatus>>,
 }
 
 impl Node {
@@ -66,7 +67,7 @@ impl Node {
             scrapes: Scrapes::default(),
             leadership: watch::Sender::new(None),
             published: watch::Sender::new(0),
-            ledger_problems: watch::Sender::default(),
+            ledger_members: watch::Sender::default(),
             manifest,
             proofs,
             checker,
@@ -101,6 +102,12 @@ impl Node {
             self.leadership.send_replace(None);
             warn!(epoch = leader.term.epoch(), "no longer leading");
         }
+    }
+
+    /// Why the replicated ledger did not work a moment ago, if it did not.
+    pub fn ledger_outage(&self) -> Option<String> {
+        let members = self.ledger_members.borrow();
+        if members.is_empty() { None } else { tutti_guard::outage(&members) }
     }
 
     pub fn note_published(&self, id: BatchId) {

@@ -25,6 +25,8 @@ pub struct MemberStatus {
     pub works: bool,
     /// What it is doing, and what an operator should do, if anything.
     pub detail: String,
+    /// What its guard says; `None` if the guard does not answer.
+    state: Option<State>,
 }
 
 impl fmt::Display for MemberStatus {
@@ -83,6 +85,35 @@ pub async fn watch(cluster: &Cluster, period: Duration, mut hear: impl FnMut(Vec
     }
 }
 
+/// Why the ledger as a whole does not work, and what to do; `None` if it works.
+pub fn outage(members: &[MemberStatus]) -> Option<String> {
+    if members.iter().any(|member| member.works) {
+        return None;
+    }
+    let addresses = |is_wanted: fn(&Option<State>) -> bool| {
+        let wanted = members.iter().filter(|member| is_wanted(&member.state));
+        let addresses = wanted.map(|member| format!("{}:{}", member.address.host, member.address.client_port));
+        addresses.collect::<Vec<_>>().join(" and ")
+    };
+    let silent = addresses(Option::is_none);
+    let stopped = addresses(|state| matches!(state, Some(State::Stopped(_))));
+    let remedy = format!("Start `tutti ledger` at {silent}, or mend the network to it; one empty disk does no harm");
+    Some(if members.iter().all(|member| member.state.is_none()) {
+        "no member of the ledger answers this machine; check its network, and that `tutti ledger` runs on all three"
+            .into()
+    } else if silent.is_empty() {
+        let details: Vec<_> = members.iter().map(MemberStatus::to_string).collect();
+        format!("the ledger has no quorum, though all three guards run: {}", details.join("; "))
+    } else if stopped.is_empty() {
+        format!("the ledger has no quorum. {remedy}")
+    } else {
+        format!(
+            "the ledger has no quorum: {stopped} has restarted, and a restarted member distrusts its disk until it has \
+             heard from both the others. {remedy}"
+        )
+    })
+}
+
 fn connect(cluster: &Cluster) -> Result<Peers, Error> {
     Peers::new(cluster.addresses()?, &Identity::load(&cluster.credentials)?)
 }
@@ -109,11 +140,12 @@ async fn survey(peers: &Peers) -> Vec<MemberStatus> {
     let advice =
         reports.try_into().map_or("waits for the other two to work, or for all three guards", |all| advise(&all));
     let statuses = answers.into_iter().zip(peers.members.clone()).map(|((report, works), address)| {
+        let state = report.as_ref().ok().map(|report| report.state.clone());
         let detail = match report {
             Ok(report) => format!("{} {}", report.name, activity(&report.state, works, advice)),
             Err(why) => format!("has no guard that answers ({why}); run `tutti ledger` there, or on a replacement"),
         };
-        MemberStatus { address, works, detail }
+        MemberStatus { address, works, detail, state }
     });
     statuses.collect()
 }

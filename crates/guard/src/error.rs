@@ -15,6 +15,11 @@ pub enum Error {
         "cannot run {path}: {why}; install etcd with `sudo apt-get install etcd-server`, or give its path with --etcd"
     )]
     NoEtcd { path: PathBuf, why: String },
+    #[error(
+        "the version of {path} is {version}, and the guard can read the files only of etcd 3.4; install that, as Debian \
+         12's etcd-server or from etcd's own releases, and give its path with --etcd"
+    )]
+    OtherEtcd { path: PathBuf, version: String },
     #[error("--members needs three different addresses, and --member is a place in that list: 0, 1 or 2")]
     Members,
     #[error("cannot listen on {address}: {source}; stop what uses it, or change --members or --bind")]

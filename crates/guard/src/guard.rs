@@ -104,6 +104,7 @@ impl Guard {
 
     async fn session(&self, etcd: &mut Option<Child>) -> Result<Infallible, Error> {
         process::check_stopped(&self.options)?;
+        process::find_etcd(&self.options.etcd)?; // A guard that could not start its etcd must take no part in a round.
         let disk = disk::load(&self.options.etcd_dir()).await;
         self.report.send_modify(|report| report.state = State::Stopped(disk));
         let round = tokio::select! {

@@ -23,7 +23,7 @@ mod process;
 mod rejoin;
 mod upkeep;
 
-pub use admin::{MemberStatus, init, recover, status, watch};
+pub use admin::{MemberStatus, init, outage, recover, status, watch};
 pub use error::Error;
 pub use guard::{run, run_until};
 pub use options::{Cluster, Options};

@@ -1,6 +1,5 @@
 //! How guards are reached: over mutual TLS, one question and one answer to a connection, each ended by closing.
 
-use std::collections::VecDeque;
 use std::io;
 use std::sync::Arc;
 use std::time::Duration;
@@ -18,6 +17,7 @@ use tokio_rustls::{TlsAcceptor, TlsConnector};
 use tutti_ledger::Address;
 use tutti_ledger::credentials::{Identity, MEMBER_NAME};
 use tutti_ledger::etcd::{Client, barrier};
+use tutti_wire::Lobby;
 
 use crate::plan::{Order, Report};
 use crate::{Error, MEMBERS};
@@ -26,8 +26,6 @@ const PROTOCOL: &[u8] = b"tutti-guard/1";
 const MESSAGE_BYTES_MAX: u64 = 16 << 10;
 /// The time for one exchange with a guard, or one probe of etcd.
 const CALL_TIME_MAX: Duration = Duration::from_secs(3);
-/// Past this the oldest connection is dropped, so that idle strangers cannot keep a guard from being heard.
-const CONNECTIONS_MAX: usize = 256;
 
 /// The three guards and their etcd members, as seen from outside.
 pub struct Peers {
@@ -80,23 +78,17 @@ pub async fn serve(
     tls: TlsAcceptor,
     answer: impl Fn(Option<Order>) -> Report + Clone + Send + Sync + 'static,
 ) {
-    let mut connections = VecDeque::<tokio::task::JoinHandle<_>>::new();
+    let mut lobby = Lobby::new(listener, 0);
     loop {
-        let Ok((socket, _)) = listener.accept().await else {
-            sleep(Duration::from_millis(50)).await; // Out of descriptors, most likely.
-            continue;
-        };
+        let (socket, _, ticket) = lobby.next().await;
         let (tls, answer) = (tls.clone(), answer.clone());
-        connections.retain(|connection| !connection.is_finished());
-        connections.push_back(tokio::spawn(timeout(CALL_TIME_MAX, async move {
+        let exchange = async move {
             socket.set_nodelay(true)?;
             let mut stream = tls.accept(socket).await?;
             let report = answer(receive(&mut stream).await?);
             send(&mut stream, &report).await
-        })));
-        if let Some(oldest) = (connections.len() > CONNECTIONS_MAX).then(|| connections.pop_front()).flatten() {
-            oldest.abort();
-        }
+        };
+        tokio::spawn(async move { ticket.unless_evicted(timeout(CALL_TIME_MAX, exchange)).await });
     }
 }
 

@@ -32,14 +32,26 @@ const FIXED_FLAGS: [&str; 14] = [
     "--log-level=error",
 ];
 
-/// Checks that etcd can be run from `path`, and says how to install it if not.
+/// The releases whose log and snapshot files `disk` can read. Those files are private to etcd, and any other release may
+/// change them: the guard would then misjudge which disk is the newest.
+const KNOWN_RELEASES: &str = "3.4.";
+
+/// Checks that etcd can be run from `path` and is of a known release, and says how to install it if not.
 pub fn find_etcd(path: &Path) -> Result<(), Error> {
     let why = match tied_to_us(path).arg("--version").output() {
-        Ok(output) if output.status.success() => return Ok(()),
+        Ok(output) if output.status.success() => return check_version(path, &String::from_utf8_lossy(&output.stdout)),
         Ok(output) => String::from_utf8_lossy(&output.stderr).rsplit(": ").next().unwrap_or_default().trim().into(),
         Err(error) => format!("it is started through setpriv, from util-linux, which fails: {error}"),
     };
     Err(Error::NoEtcd { path: path.into(), why })
+}
+
+/// `text` is what `etcd --version` printed.
+fn check_version(path: &Path, text: &str) -> Result<(), Error> {
+    match text.lines().find_map(|line| line.strip_prefix("etcd Version: ")) {
+        Some(version) if version.starts_with(KNOWN_RELEASES) => Ok(()),
+        version => Err(Error::OtherEtcd { path: path.into(), version: version.unwrap_or("unknown").into() }),
+    }
 }
 
 /// A command that the kernel kills when this process dies, however it dies.
@@ -69,6 +81,7 @@ impl Birth {
 
 /// Starts etcd. It is killed when the handle is dropped, or when the calling thread ends.
 pub fn spawn(options: &Options, identity: &Identity, birth: &Birth) -> Result<Child, Error> {
+    find_etcd(&options.etcd)?; // The package may have been upgraded while the guard waited.
     let tls = options.data_dir.join("tls");
     identity.save(&tls)?;
     let mut command = Command::from(tied_to_us(&options.etcd));

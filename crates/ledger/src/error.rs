@@ -1,7 +1,7 @@
 //! The ledger's errors.
 
-use crate::Halt;
 use crate::store::StoreError;
+use crate::{BatchId, Halt};
 
 /// Why the ledger did not do what it was asked.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -13,14 +13,20 @@ pub enum Error {
     #[error("the ledger is full; wait for the backlog to drain, or free space on the ledger's disks")]
     Full,
     /// The store did not answer in time. Nothing was written, and the term, if any, goes on.
-    #[error("the ledger does not answer ({0}); check its disk, or that two of its three members are running")]
+    #[error("the ledger does not answer ({0}); check its disk, or ask `tutti ledger status` about its members")]
     Unavailable(String),
     /// The ledger belongs to another verifying key.
     #[error("this ledger holds batches for the key with digest {0}; use those keys, or start a new ledger")]
     OtherKey(String),
     /// Saved bytes are not what was written.
-    #[error("the ledger is damaged: {0}; restore it from a backup")]
+    #[error(
+        "the ledger is damaged: {0}. With three members, `tutti ledger status` finds the bad copy. Restore a backup only \
+         if no good copy is left, since that loses all that came after it"
+    )]
     Damaged(String),
+    /// No copy of this batch's body matches its digest.
+    #[error("every copy of the body of batch {0} is damaged; run `tutti cancel {0}`, and submit the batch again")]
+    BodyLost(BatchId),
     /// The store has lost writes that a coordinator saw. Nothing more is read or written until it is restored.
     #[error(
         "the ledger has gone back: {why}. It is halted, so that no id is used twice. To go on, run `tutti ledger backup \

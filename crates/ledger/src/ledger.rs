@@ -19,7 +19,9 @@ use crate::store::{EmbeddedStore, EtcdStore, Key, Store, StoreError, Transaction
 use crate::{Address, Batch, BatchId, Digest, Error, Leader, Progress, credentials};
 
 /// The most entries asked of the store at once.
-const PAGE_ENTRIES_MAX: usize = 256;
+pub(crate) const PAGE_ENTRIES_MAX: usize = 256;
+/// What a store needs beyond a body's own bytes, for the batch's record and outcome and for its own index.
+pub(crate) const FREE_BYTES_MIN: u64 = 256 << 10;
 const RETRY_PAUSE: Duration = Duration::from_millis(50);
 
 /// Sizes and times. None of them bears on safety.
@@ -110,6 +112,11 @@ impl Ledger {
         }
     }
 
+    /// Whether the store has too little space for any batch, as far as is known without asking it.
+    pub fn is_full(&self) -> bool {
+        self.store.free_bytes() < FREE_BYTES_MIN
+    }
+
     /// Who won the last campaign, unless it has resigned. It may have died since.
     pub async fn leader(&self) -> Result<Option<Leader>, Error> {
         match self.record(SEAT).await? {
@@ -136,7 +143,7 @@ impl Ledger {
         if self.stored_progress().await?.last_published >= id {
             return Ok(None);
         }
-        body.map(Some).ok_or_else(|| Error::Damaged(format!("the body of batch {id} does not match its digest")))
+        if body.is_some() { Ok(body) } else { self.body_from_replicas(id, record).await }
     }
 
     /// The outcome of this id, once it is published.
@@ -174,17 +181,19 @@ impl Ledger {
     }
 
     pub(crate) async fn record<T: DeserializeOwned>(&self, key: &str) -> Result<Option<T>, Error> {
-        self.get(key).await?.map(|bytes| decode(key, &bytes)).transpose()
+        self.read_all(only(key)).await?.pop().map(|(_, bytes)| decode(key, &bytes)).transpose()
     }
 
     pub(crate) async fn get(&self, key: &str) -> Result<Option<Bytes>, Error> {
         Ok(self.persist(|| self.store.read(only(key), 1)).await?.pop().map(|(_, value)| value))
     }
 
+    /// The entries in `keys`, which must not be chunks. A damaged value is taken from another replica if it can be.
     pub(crate) async fn read_all(&self, mut keys: Range<Key>) -> Result<Vec<(Key, Bytes)>, Error> {
         let mut entries = Vec::new();
         loop {
-            let page = self.persist(|| self.store.read(keys.clone(), PAGE_ENTRIES_MAX)).await?;
+            let mut page = self.persist(|| self.store.read(keys.clone(), PAGE_ENTRIES_MAX)).await?;
+            self.mend(&mut page).await?;
             let rest = page.get(PAGE_ENTRIES_MAX - 1).map(|(last, _)| only(last).end);
             entries.extend(page);
             match rest {

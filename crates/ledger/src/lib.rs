@@ -20,6 +20,7 @@ mod error;
 pub mod etcd;
 mod high_water;
 mod ledger;
+mod repair;
 mod rollback;
 mod schema;
 pub mod store;
@@ -30,6 +31,7 @@ pub use backup::{BackupError, Restored};
 pub use error::Error;
 pub use etcd::Address;
 pub use ledger::{Ledger, Options};
+pub use repair::{Damage, Item};
 pub use schema::{Batch, Halt, Leader, Link, Progress};
 pub use term::{Accepted, Cancellation, NewBatch, Term};
 

@@ -204,6 +204,17 @@ pub fn contents() -> [Range<Key>; 4] {
     ["batch", "body", "outcome", "request"].map(under)
 }
 
+/// Every key whose value ends in a checksum: all but the chunks.
+pub fn sealed() -> [Range<Key>; 2] {
+    let chunks = under("body");
+    ["a".into()..chunks.start, chunks.end.."z".into()]
+}
+
+/// Whether the value under this key never changes.
+pub fn is_written_once(key: &str) -> bool {
+    ["body", "outcome", "request"].iter().any(|folder| under(folder).contains(&key.to_owned()))
+}
+
 fn under(folder: &str) -> Range<Key> {
     format!("{folder}/")..format!("{folder}0") // '0' follows '/'.
 }

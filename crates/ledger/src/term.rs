@@ -10,6 +10,7 @@ use tokio::time::sleep;
 use tokio_util::sync::{CancellationToken, DropGuard};
 
 use crate::high_water::{Fingerprint, Mark};
+use crate::ledger::FREE_BYTES_MIN;
 use crate::schema::{self, LastRestore, PROGRESS, Record, SEAT, Seat, Upload, decode, encode};
 use crate::store::{Key, StoreError, Transaction};
 use crate::uploads::Uploads;
@@ -99,6 +100,14 @@ impl Term {
     /// The batches that waited for an outcome when the term began, in order. After a restore, ids may be skipped.
     pub fn backlog(&self) -> &[(BatchId, Batch)] {
         &self.inherited
+    }
+
+    /// Whether a batch as large as the last would fit, both in the backlog's limit and in the store.
+    pub fn has_room(&self) -> bool {
+        let ledger = &self.writer.ledger;
+        let free_bytes = ledger.store.free_bytes();
+        let uploads = self.writer.uploads();
+        uploads.has_room(ledger.options.backlog_bytes_max) && free_bytes >= uploads.last_bytes() + FREE_BYTES_MIN
     }
 
     /// Resolves once the term is known to be over.

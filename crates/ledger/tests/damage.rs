@@ -66,7 +66,7 @@ async fn a_damaged_value_is_noticed() {
             let mut damaged = value.to_vec();
             mutate(&mut damaged, &mut rng);
             store.apply(Transaction::default().put(&key, damaged.into()));
-            assert!(matches!(check(&ledger).await, Err(Error::Damaged(_))), "{key}");
+            assert!(matches!(check(&ledger).await, Err(Error::Damaged(_) | Error::BodyLost(2))), "{key}");
         }
         store.apply(Transaction::default().put(key, value));
     }

@@ -172,7 +172,9 @@ async fn the_backlog_is_bounded_in_bytes(store: Arc<dyn Store>) {
     assert_eq!(term.accept(batch(1, 30_000, None)).await, Ok(Accepted::New(1)));
     let term = ledger.campaign("a", "here").await;
     assert_eq!(term.accept(batch(2, 30_000, None)).await, Err(Error::Full));
+    assert!(!term.has_room());
     term.publish(1, "done".into()).await.unwrap();
+    assert!(term.has_room());
     assert_eq!(term.accept(batch(2, 30_000, None)).await, Ok(Accepted::New(2)));
 }
 

@@ -110,7 +110,10 @@ async fn publish(ledger: &Ledger, term: &Term, history: &Mutex<History>) {
         let Ok(progress) = ledger.progress().await else { continue };
         let (id, outcome) = (progress.last_published + 1, Bytes::from(term.epoch().to_string()));
         let body = ledger.body(id).await;
-        assert!(!matches!(body, Err(Error::Damaged(_))), "chunks were collected from under batch {id}");
+        assert!(
+            !matches!(body, Err(Error::Damaged(_) | Error::BodyLost(_))),
+            "chunks were collected from under batch {id}"
+        );
         if matches!(body, Ok(Some(_))) && term.publish(id, outcome.clone()).await.is_ok() {
             assert_eq!(history.lock().unwrap().published.insert(id, outcome), None);
         }

@@ -14,12 +14,14 @@ pub mod credentials;
 mod frame;
 pub mod host;
 mod link;
+mod lobby;
 mod message;
 mod socket;
 mod tls;
 
 pub use frame::{Receiver, Sender};
 pub use link::{Acceptor, Caller, Connector, Link, Stream, dial};
+pub use lobby::{Lobby, Ticket};
 pub use message::{Down, Hello, PROTOCOL_VERSION, Up};
 pub use socket::{ByteCount, listen};
 

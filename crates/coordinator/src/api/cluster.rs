@@ -30,7 +30,12 @@ pub(super) async fn status(
             .push(format!("batch {id} has waited {seconds} s: the dashboard shows which slices hold it up"));
     }
     summary.problems.extend(node.checker.problem());
-    summary.problems.extend(node.ledger_problems.borrow().iter().cloned());
+    for member in node.ledger_members.borrow().iter().filter(|member| !member.works) {
+        summary.problems.push(format!("stop no other ledger member: {member}"));
+    }
+    if !leader.term.has_room() {
+        summary.problems.insert(0, tutti_ledger::Error::Full.to_string());
+    }
     let asked = headers.get(forward::VIA).map_or(node.name.as_bytes(), |name| name.as_bytes());
     let manifest = &node.manifest;
     Ok(Json(json!({

@@ -11,21 +11,25 @@ use hyper::body::Incoming;
 use hyper_util::rt::{TokioIo, TokioTimer};
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::net::TcpListener;
+use tokio::sync::Semaphore;
 use tokio::time::{sleep, timeout};
 use tokio_rustls::{TlsAcceptor, rustls::ServerConfig};
 use tower::ServiceExt;
+use tutti_wire::{Lobby, Ticket};
 
 use super::Problem;
-use crate::lobby::{Lobby, Ticket};
 use crate::node::Node;
 
 /// How long a connection may sit without a whole request's head.
 const IDLE_TIME_MAX: Duration = Duration::from_secs(120);
 const BUFFER_BYTES_MAX: usize = 256 << 10;
+/// A request's line and headers. This is what each stranger in the lobby can make the coordinator hold.
+const HEAD_BYTES_MAX: usize = 16 << 10;
 /// How long the rest of a refused upload is read and thrown away, so that its sender gets to read the refusal.
 const LINGER_TIME_MAX: Duration = Duration::from_secs(10);
-/// The wait before each answer to a stranger. With the lobby's size it bounds how many they get in a second.
+/// The wait before each answer to a stranger. Only so many wait at once, which bounds how many they get in a second.
 const STRANGER_PAUSE: Duration = Duration::from_millis(50);
+static STRANGER_TURNS: Semaphore = Semaphore::const_new(512);
 
 /// Instead of a response: close the connection, as if this coordinator had died.
 ///
@@ -86,7 +90,8 @@ async fn speak_http(
         }
     });
     let mut http = hyper::server::conn::http1::Builder::new();
-    http.timer(TokioTimer::new()).header_read_timeout(IDLE_TIME_MAX).max_buf_size(BUFFER_BYTES_MAX);
+    http.timer(TokioTimer::new()).header_read_timeout(IDLE_TIME_MAX);
+    http.max_header_size(HEAD_BYTES_MAX).max_buf_size(BUFFER_BYTES_MAX);
     if http.serve_connection(TokioIo::new(&mut stream), service).await.is_ok() {
         let _ = timeout(LINGER_TIME_MAX, tokio::io::copy(&mut stream, &mut tokio::io::sink())).await;
     }
@@ -106,6 +111,7 @@ fn shows_token(request: &Request<Incoming>, token: blake3::Hash, ticket: &Ticket
 }
 
 async fn admit_stranger(path: &str) -> Result<(), Problem> {
+    let _turn = STRANGER_TURNS.acquire().await;
     sleep(STRANGER_PAUSE).await;
     let detail = "send the cluster's token as `Authorization: Bearer TOKEN`";
     if path.starts_with("/v1") { Err(Problem::new(StatusCode::UNAUTHORIZED, detail)) } else { Ok(()) }

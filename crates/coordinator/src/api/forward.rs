@@ -57,8 +57,9 @@ pub(super) fn misdirected() -> Problem {
 }
 
 pub(super) fn no_leader() -> Problem {
-    let detail = "no leader answers; check that a coordinator and two of the ledger's members can reach each other";
-    Problem::passing(StatusCode::SERVICE_UNAVAILABLE, detail)
+    Problem::silence(
+        "no leader answers; check that the coordinators can reach each other, and run `tutti ledger status`",
+    )
 }
 
 /// Middleware for requests that only the leader can answer, have no body, and are safe to repeat.

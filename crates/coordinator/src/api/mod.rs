@@ -7,6 +7,7 @@ mod dashboard;
 mod forward;
 mod outcomes;
 mod problem;
+mod readiness;
 mod reads;
 mod scrapes;
 mod submit;
@@ -46,9 +47,11 @@ fn routes(node: Arc<Node>) -> Router {
         .merge(dashboard::routes())
         .route("/metrics", get(scrapes::metrics))
         .route("/healthz", get("ok\n"))
+        .route("/readyz", get(readiness::readyz))
         .route("/openapi.yaml", get(([(header::CONTENT_TYPE, "application/yaml")], OPENAPI)))
         .fallback(Problem::new(StatusCode::NOT_FOUND, "there is no such route; /openapi.yaml lists them"))
         .method_not_allowed_fallback(Problem::new(StatusCode::METHOD_NOT_ALLOWED, "/openapi.yaml lists the methods"))
+        .layer(middleware::map_response_with_state(node.clone(), readiness::explain))
         .with_state(node)
 }
 

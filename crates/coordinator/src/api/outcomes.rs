@@ -49,7 +49,9 @@ pub(super) async fn batch(
         return Err(Problem::new(StatusCode::NOT_FOUND, detail));
     }
     if id > progress.last_published && !wait.is_zero() {
-        let _ = tokio::time::timeout(wait, published(&node, id)).await;
+        if let Ok(Err(silence)) = tokio::time::timeout(wait, published(&node, id)).await {
+            return Err(silence.into());
+        }
         progress = node.reads.in_turn(node.ledger.progress()).await?;
     }
     if id <= progress.last_published
@@ -84,7 +86,9 @@ pub(super) async fn stream(
     node.note_published(node.reads.in_turn(node.ledger.progress()).await?.last_published);
 
     let pages = stream::try_unfold((node, after), async |(node, after)| {
-        published(&node, after.saturating_add(1)).await;
+        if published(&node, after.saturating_add(1)).await.is_err() {
+            return Ok(None);
+        }
         let page = node.ledger.outcomes_after(after, PAGE_OUTCOMES_MAX).await?;
         let last = page.last().map_or(after, |&(id, _)| id);
         let event =
@@ -95,8 +99,13 @@ pub(super) async fn stream(
     Ok(Sse::new(pages.try_flatten()).keep_alive(KeepAlive::default()).into_response())
 }
 
-async fn published(node: &Node, id: BatchId) {
-    let _ = node.published.subscribe().wait_for(|&last| last >= id).await;
+/// Waits for an id's outcome, unless contact with the ledger breaks: the outcome could then come and go unnoticed.
+async fn published(node: &Node, id: BatchId) -> Result<(), tutti_ledger::Error> {
+    let mut published = node.published.subscribe();
+    tokio::select! {
+        _ = published.wait_for(|&last| last >= id) => Ok(()),
+        why = node.contact.broken() => Err(why),
+    }
 }
 
 fn raw_json(json: Bytes) -> Response {

@@ -18,22 +18,32 @@ pub(crate) struct Problem {
     status: StatusCode,
     detail: String,
     retry_after: Option<Duration>,
+    blames_ledger: bool,
 }
+
+/// Marks a response whose cause may be the ledger's state, which `readiness::explain` knows better.
+#[derive(Clone, Copy)]
+pub(super) struct BlamesLedger;
 
 impl Problem {
     pub fn new(status: StatusCode, detail: impl ToString) -> Self {
-        Problem { status, detail: detail.to_string(), retry_after: None }
+        Problem { status, detail: detail.to_string(), retry_after: None, blames_ledger: false }
     }
 
     /// Trouble that should pass in a moment.
     pub fn passing(status: StatusCode, detail: impl ToString) -> Self {
         Problem { retry_after: Some(RETRY_SOON), ..Problem::new(status, detail) }
     }
+
+    /// The ledger, or the leader that it should name, gave no answer.
+    pub fn silence(detail: impl ToString) -> Self {
+        Problem { blames_ledger: true, ..Problem::passing(StatusCode::SERVICE_UNAVAILABLE, detail) }
+    }
 }
 
 impl IntoResponse for Problem {
     fn into_response(self) -> Response {
-        let Problem { status, detail, retry_after } = self;
+        let Problem { status, detail, retry_after, blames_ledger } = self;
         let body = json!({
             "type": "about:blank",
             "title": status.canonical_reason(),
@@ -43,7 +53,8 @@ impl IntoResponse for Problem {
         let retry_after = retry_after.map(|wait| [(header::RETRY_AFTER, wait.as_secs())]);
         let challenge = (status == StatusCode::UNAUTHORIZED).then_some([(header::WWW_AUTHENTICATE, "Bearer")]);
         let content_type = [(header::CONTENT_TYPE, "application/problem+json")];
-        (status, content_type, retry_after, challenge, body.to_string()).into_response()
+        let blame = blames_ledger.then_some(axum::Extension(BlamesLedger));
+        (status, content_type, retry_after, challenge, blame, body.to_string()).into_response()
     }
 }
 
@@ -55,7 +66,10 @@ impl From<Refused> for Problem {
                 StatusCode::SERVICE_UNAVAILABLE
             }
         };
-        Problem { status, detail: format!("batch not saved: {refused}"), retry_after: Some(refused.retry_after) }
+        Problem {
+            retry_after: Some(refused.retry_after),
+            ..Problem::new(status, format!("batch not saved: {refused}"))
+        }
     }
 }
 
@@ -72,7 +86,10 @@ impl From<BatchError> for Problem {
 
 impl From<tutti_ledger::Error> for Problem {
     fn from(error: tutti_ledger::Error) -> Self {
-        Problem::passing(StatusCode::SERVICE_UNAVAILABLE, error)
+        match error {
+            tutti_ledger::Error::Unavailable(_) => Problem::silence(error),
+            _ => Problem::passing(StatusCode::SERVICE_UNAVAILABLE, error),
+        }
     }
 }
 

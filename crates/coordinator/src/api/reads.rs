@@ -2,7 +2,6 @@
 
 use std::time::Duration;
 
-use axum::http::StatusCode;
 use tokio::sync::Semaphore;
 use tokio::time::timeout;
 
@@ -25,7 +24,7 @@ impl Reads {
     ) -> Result<T, Problem> {
         let Ok(Ok(_turn)) = timeout(WAIT_FOR_TURN_MAX, self.0.acquire()).await else {
             let detail = "too many reads wait for the ledger; poll less often, or use ?wait= or the stream";
-            return Err(Problem::passing(StatusCode::SERVICE_UNAVAILABLE, detail));
+            return Err(Problem::silence(detail));
         };
         read.await.map_err(Into::into)
     }

@@ -217,11 +217,12 @@ impl Leader {
     }
 
     pub fn health(&self) -> Health {
+        let has_room = self.term.has_room();
         let state = self.lock();
         let age_ms = state.jobs.values().map(|job| unix_ms().saturating_sub(job.accepted_at_ms)).max();
         Health {
             summary: state.scheduler.summary(),
-            admitting: state.scheduler.admission().is_ok(),
+            admitting: has_room && state.scheduler.admission().is_ok(),
             oldest_batch_age: Duration::from_millis(age_ms.unwrap_or_default()),
         }
     }

@@ -146,6 +146,29 @@ async fn empty_disks_make_no_ledger_until_one_is_ordered_and_restored() {
 }
 
 #[tokio::test]
+async fn a_leader_knows_that_etcd_is_full() {
+    let mut rig = Rig::on_loopback();
+    rig.quota_mib = 16;
+    let rig = rig.found().await;
+    let ledger = rig.ledger();
+    let mut job = 0;
+    until("a leader has no room", async || {
+        // If a write is left in doubt the term ends, and the next cannot begin in a full store.
+        let Ok(term) = tokio::time::timeout(std::time::Duration::from_secs(5), ledger.campaign("a", "")).await else {
+            return ledger.is_full();
+        };
+        loop {
+            job += 1;
+            match term.accept(crate::load::sized_batch(job, 1 << 20)).await {
+                Ok(_) => {}
+                Err(error) => return error == tutti_ledger::Error::Full && !term.has_room(),
+            }
+        }
+    })
+    .await;
+}
+
+#[tokio::test]
 async fn the_no_space_alarm_lifts_itself() {
     let mut rig = Rig::on_loopback();
     rig.quota_mib = 16;

@@ -71,6 +71,11 @@ impl Store for EmbeddedStore {
         .await
     }
 
+    /// The disk's free space. Pages that are free inside the file are not counted.
+    fn free_bytes(&self) -> u64 {
+        rustix::fs::statvfs(&self.path).map_or(u64::MAX, |disk| disk.f_bavail.saturating_mul(disk.f_frsize))
+    }
+
     async fn commit(&self, transaction: Transaction) -> Result<bool, StoreError> {
         self.run(move |database| apply(database, &transaction)).await
     }

@@ -3,7 +3,7 @@
 use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
-use std::sync::atomic::{AtomicU64, AtomicUsize};
+use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize};
 use std::time::Duration;
 
 use async_trait::async_trait;
@@ -19,6 +19,8 @@ use crate::etcd::messages::{self, Compare, DeleteRange, Operation, Put, Status, 
 use crate::etcd::{Address, CallError, Client, barrier};
 
 const CALL_TIME_MAX: Duration = Duration::from_secs(10);
+/// How long a member whose own copy is wanted may take to show that it works.
+const BARRIER_TIME_MAX: Duration = Duration::from_secs(2);
 /// A transaction larger than this takes the bulk lane.
 const SMALL_BYTES_MAX: usize = 32 << 10;
 /// The most copies of one call. They are evenly spaced, so that one arrives soon after an election, whenever that ends.
@@ -35,6 +37,8 @@ pub struct EtcdStore {
     favourite: Arc<AtomicUsize>,
     /// The last term of etcd's in which we looked for its leader.
     raft_term: AtomicU64,
+    /// Whether etcd refused our last put for lack of space. A leader's beat keeps this fresh.
+    is_full: AtomicBool,
 }
 
 /// A connection to each member. Bodies have their own, so that small transactions do not queue behind them.
@@ -51,7 +55,13 @@ impl EtcdStore {
             let clients: Result<_, _> = members.iter().map(|member| Client::new(member, identity)).collect();
             clients.map(|clients| Lane { clients, patience: Duration::from_millis(patience_ms) })
         };
-        Ok(Self { small: lane(100)?, bulk: lane(1000)?, favourite: Arc::default(), raft_term: AtomicU64::default() })
+        Ok(Self {
+            small: lane(100)?,
+            bulk: lane(1000)?,
+            favourite: Arc::default(),
+            raft_term: AtomicU64::default(),
+            is_full: AtomicBool::default(),
+        })
     }
 
     async fn send(&self, lane: &Lane, txn: Txn) -> Result<TxnAnswer, StoreError> {
@@ -114,6 +124,28 @@ impl Store for EtcdStore {
         Ok(entries(self.send(&self.bulk, txn).await?).next().map(|(_, value)| value))
     }
 
+    fn replicas(&self) -> usize {
+        self.bulk.clients.len()
+    }
+
+    async fn read_replica(
+        &self,
+        replica: usize,
+        keys: Range<Key>,
+        limit: usize,
+    ) -> Result<Vec<(Key, Bytes)>, StoreError> {
+        let member = &self.bulk.clients[replica];
+        let unavailable = |error: CallError| StoreError::Unavailable(format!("member {replica}: {}", error.message()));
+        // Once the member has applied the barrier, its own copy is current.
+        member.call(barrier(), BARRIER_TIME_MAX).await.map_err(unavailable)?;
+        let txn = Txn { compare: Vec::new(), success: vec![range(keys, limit, true)] };
+        Ok(entries(member.call(txn, CALL_TIME_MAX).await.map_err(unavailable)?).collect())
+    }
+
+    fn free_bytes(&self) -> u64 {
+        if self.is_full.load(Relaxed) { 0 } else { u64::MAX }
+    }
+
     async fn commit(&self, transaction: Transaction) -> Result<bool, StoreError> {
         let mut txn = barrier(); // Without a write, etcd would answer the checks like a read.
         txn.compare.extend(transaction.checks.into_iter().map(|(key, value)| match value {
@@ -124,10 +156,17 @@ impl Store for EtcdStore {
             delete_range: Some(DeleteRange { key: keys.start, range_end: keys.end }),
             ..Operation::default()
         }));
+        let takes_space = !transaction.puts.is_empty();
         let puts = transaction.puts.into_iter().map(|(key, value)| Put { key, value });
         txn.success.extend(puts.map(|put| Operation { put: Some(put), ..Operation::default() }));
         let lane = if txn.encoded_len() > SMALL_BYTES_MAX { &self.bulk } else { &self.small };
-        Ok(self.send(lane, txn).await?.succeeded)
+        let answer = self.send(lane, txn).await.map(|answer| answer.succeeded);
+        match answer {
+            Err(StoreError::Full) => self.is_full.store(true, Relaxed),
+            Ok(true) if takes_space => self.is_full.store(false, Relaxed),
+            _ => {}
+        }
+        answer
     }
 }
 

@@ -27,6 +27,26 @@ pub trait Store: Send + Sync + 'static {
         Ok(self.read(only(key), 1).await?.pop().map(|(_, value)| value))
     }
 
+    /// How many copies of the map there are, each on a disk of its own.
+    fn replicas(&self) -> usize {
+        1
+    }
+
+    /// As [`Store::read`], but from one replica's copy.
+    async fn read_replica(
+        &self,
+        _replica: usize,
+        keys: Range<Key>,
+        limit: usize,
+    ) -> Result<Vec<(Key, Bytes)>, StoreError> {
+        self.read(keys, limit).await
+    }
+
+    /// An estimate of how much more can be stored, made without waiting. It is only ever shown, and refuses nothing.
+    fn free_bytes(&self) -> u64 {
+        u64::MAX
+    }
+
     /// Applies all the writes, durably, if all the checks hold, and says whether they held.
     ///
     /// An engine may send a transaction along several paths, and each copy may arrive at any later time. So a

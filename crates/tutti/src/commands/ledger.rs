@@ -2,7 +2,7 @@
 
 use std::path::PathBuf;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use tutti_coordinator::lost_in_restore;
 use tutti_guard::Cluster;
 use tutti_ledger::{Address, Ledger};
@@ -23,8 +23,16 @@ struct Member(Result<tutti_guard::Options, clap::Error>);
 enum Command {
     /// Create the ledger, once, after starting its three members. It does no harm to one that exists
     Init(Cluster),
-    /// Say how each member is. While all three work, any one may be stopped
-    Status(Cluster),
+    /// Say how each member is, and check its copy of the ledger. While all is well, any one member may be stopped
+    Status {
+        /// Do not check the copies, which reads the whole ledger three times
+        #[arg(long)]
+        quick: bool,
+        #[command(flatten)]
+        cluster: Cluster,
+    },
+    /// Write again, from a good copy, each body or outcome that is damaged on some member. The cluster may run
+    Repair(Cluster),
     /// Bring back a ledger that has only one good disk left. Its last writes may be lost
     Recover(Cluster),
     /// Write the whole ledger to a file. An embedded ledger's coordinator must be stopped; etcd need not be
@@ -77,9 +85,22 @@ impl Command {
                 tutti_guard::init(&cluster).await?;
                 status(&cluster).await?;
             }
-            Command::Status(cluster) => {
+            Command::Status { quick, cluster } => {
                 status(&cluster).await?;
-                Ledger::etcd(&cluster.members, &cluster.credentials)?.progress().await?; // An error if it is halted.
+                let ledger = Ledger::etcd(&cluster.members, &cluster.credentials)?;
+                if !quick {
+                    check_copies(&ledger).await?;
+                }
+                ledger.progress().await?; // An error if the ledger is halted.
+            }
+            Command::Repair(cluster) => {
+                let ledger = Ledger::etcd(&cluster.members, &cluster.credentials)?;
+                for damage in ledger.scrub().await? {
+                    if let Err(error) = ledger.repair(&damage.item).await {
+                        eprintln!("{error}");
+                    }
+                }
+                check_copies(&ledger).await?;
             }
             Command::Recover(cluster) => {
                 tutti_guard::recover(&cluster).await?;
@@ -105,7 +126,18 @@ impl Command {
 async fn status(cluster: &Cluster) -> Result<()> {
     let members = tutti_guard::status(cluster).await?;
     members.iter().for_each(|member| println!("{member}"));
+    if let Some(outage) = tutti_guard::outage(&members) {
+        bail!(outage);
+    }
     ensure!(members.iter().all(|member| member.works), "not every member works, so stop no other");
+    Ok(())
+}
+
+async fn check_copies(ledger: &Ledger) -> Result<()> {
+    let damages = ledger.scrub().await.context("cannot check the members' copies")?;
+    damages.iter().for_each(|damage| println!("{damage}"));
+    ensure!(damages.is_empty(), "restart no other member until that is mended, or it may copy the damage");
+    println!("No member has a damaged copy.");
     Ok(())
 }
 

@@ -186,3 +186,24 @@ async fn the_api_serves_tls_under_the_cluster_s_own_authority() {
     fails_saying(status(cluster.url()).arg("--ca").arg(other.path().join("credentials/api-ca.pem")), "certificate");
     fails_saying(&mut status(&cluster.url().replace("https", "http")), "no coordinator answered");
 }
+
+#[tokio::test]
+async fn submit_does_not_retry_a_certificate_for_another_name_in_silence() {
+    let mut cluster = Cluster::start(&format!("{TINY} --api-tls")).await;
+    cluster.generate(1);
+    let api = cluster.flag("coordinator-0", "--api");
+    cluster.end("coordinator-0", rustix::process::Signal::TERM).await;
+    cluster.restart("coordinator-0", &[format!("--api={}", api.replace("127.0.0.1", "0.0.0.0"))]);
+    cluster.ready().await;
+
+    let right = cluster.url();
+    let wrong = right.replace("127.0.0.1", "127.0.0.2");
+    let submit = |urls: &str| {
+        let flags = "--token-file credentials/token --ca credentials/api-ca.pem --timeout 30";
+        cluster.tutti(&format!("submit batch --url {urls} {flags}"))
+    };
+    let alone = submit(&wrong).output().unwrap();
+    let said = String::from_utf8_lossy(&alone.stderr);
+    assert!(!alone.status.success() && said.contains("--api-name") && !said.contains("may be saved"), "{said}");
+    assert!(succeeds(&mut submit(&format!("{wrong},{right}"))).contains("batch_id"));
+}

@@ -1,5 +1,6 @@
 //! Every port against callers with no credentials, and every route against damaged requests.
 
+use std::net::IpAddr;
 use std::os::unix::fs::PermissionsExt;
 use std::process::{Command, Stdio};
 use std::time::Duration;
@@ -9,10 +10,11 @@ use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use rustix::process::{Resource, Rlimit, Signal, getrlimit, setrlimit};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
-use tokio::net::TcpStream;
+use tokio::net::{TcpSocket, TcpStream};
 use tokio::task::JoinSet;
 use tokio::time::timeout;
 use tutti_ledger::Address;
+use tutti_wire::Lobby;
 
 use crate::support::*;
 
@@ -31,7 +33,7 @@ const ROUTES: [&str; 12] = [
     "POST /v1/workers/nobody/drain",
 ];
 
-/// More than a coordinator or a guard has seats for.
+/// On each of fifteen ports at once. Another test fills the lobbies, one at a time.
 const IDLERS: usize = 600;
 
 fn request(route: &str, token: &str, body: &[u8], rng: &mut impl Rng) -> Vec<u8> {
@@ -134,6 +136,65 @@ async fn a_stranger_on_any_port_gets_nothing_and_stalls_nothing() {
     cluster.ready().await;
     assert_eq!(cluster.prove(1).await.batch_id, 1);
     assert_unharmed(&cluster);
+}
+
+/// Opens connections from `source` that say nothing. Dropping one resets it, so that its port is free at once.
+async fn flood(address: &str, source: &str, count: usize) -> Vec<TcpStream> {
+    let mut idlers = Vec::new();
+    for _ in 0..count {
+        let socket = TcpSocket::new_v4().unwrap();
+        socket.set_zero_linger().unwrap();
+        socket.bind((source.parse::<IpAddr>().unwrap(), 0).into()).unwrap();
+        idlers.push(socket.connect(address.parse().unwrap()).await.unwrap());
+    }
+    idlers
+}
+
+async fn is_open(stream: &mut TcpStream) -> bool {
+    timeout(Duration::from_millis(200), stream.read(&mut [0])).await.is_err()
+}
+
+/// The floods are counted, not timed, so that a slow machine makes the test no easier.
+#[tokio::test]
+async fn a_flood_of_idle_connections_does_not_shut_out_a_slow_caller() {
+    /// A quarter of a second's worth, at 8,000 a second.
+    const BURST: usize = 2000;
+    let limit = getrlimit(Resource::Nofile);
+    setrlimit(Resource::Nofile, Rlimit { current: limit.maximum, ..limit }).unwrap();
+    let mut cluster = Cluster::start(&format!("{TINY} --coordinators 3")).await;
+    let api = cluster.flag("coordinator-0", "--api");
+    let guard = format!("127.0.0.1:{}", members(&cluster)[0].guard_port);
+    for address in [&api, &cluster.flag("coordinator-0", "--listen"), &guard] {
+        let mut caller = TcpStream::connect(address).await.unwrap();
+        let _idlers = flood(address, "127.0.0.1", BURST).await;
+        assert!(is_open(&mut caller).await, "{address}");
+    }
+
+    // From another address, no number is enough: the stranger only evicts its own.
+    let mut client = TcpStream::connect(&api).await.unwrap();
+    client.write_all(b"GET /v1/key HTTP/1.1\r\n").await.unwrap();
+    let mut idlers = flood(&api, "127.0.0.2", Lobby::capacity() + 100).await;
+    eventually("the stranger's first is evicted", async || !is_open(&mut idlers[0]).await).await;
+    client.write_all(format!("authorization: Bearer {}\r\n\r\n", cluster.token()).as_bytes()).await.unwrap();
+    let mut answer = [0; 12];
+    client.read_exact(&mut answer).await.unwrap();
+    assert_eq!(&answer, b"HTTP/1.1 200");
+    drop(idlers);
+
+    // With a lobby full from their own address, newcomers still get in.
+    let overflow = async |address| flood(address, "127.0.0.1", Lobby::capacity() + 100).await;
+    let idlers = overflow(&api).await;
+    cluster.answers("coordinator-0");
+    drop(idlers);
+    let idlers = overflow(&guard).await;
+    assert!(!succeeds(&mut cluster.ledger("status")).contains("no guard"));
+    drop(idlers);
+    let nodes = cluster.flag(&cluster.client.status().await.unwrap().leader.unwrap(), "--listen");
+    let _idlers = overflow(&nodes).await;
+    cluster.end("worker-0", Signal::KILL).await;
+    cluster.restart("worker-0", &[]);
+    eventually("the worker is back", async || cluster.log("worker-0").matches("following a leader").count() > 1).await;
+    cluster.ready().await;
 }
 
 #[tokio::test]

@@ -1,0 +1,189 @@
+//! Finding damaged copies, reading around them, and repairing them.
+//!
+//! Each replica of a store holds its own copy of every value, and neither engine checks what it reads back. A read that
+//! fails its checksum or digest is tried on the other replicas. The good value is then written again in the ordinary
+//! way, which replaces every copy.
+//!
+//! Only values that never change are written again. A compare-and-set cannot protect the others from a newer write,
+//! since it would fail on just the replica that needs it. Their cure is to restart that member, which copies afresh.
+
+use std::fmt;
+use std::ops::Range;
+
+use bytes::Bytes;
+use futures::future::join_all;
+
+use crate::ledger::PAGE_ENTRIES_MAX;
+use crate::schema::{self, Record, SEAT};
+use crate::store::{Key, Transaction, only};
+use crate::{BatchId, Error, Ledger};
+
+type Entries = Vec<(Key, Bytes)>;
+
+/// A damaged copy that [`Ledger::scrub`] has found.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Damage {
+    /// Whose copy it is: the member's place in the list.
+    pub replica: usize,
+    /// Of what.
+    pub item: Item,
+}
+
+/// What the ledger checks as one.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Item {
+    /// The body of a batch that waits.
+    Body(BatchId),
+    /// The value under any other key.
+    Value(Key),
+}
+
+impl fmt::Display for Damage {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "member {} has a damaged copy of ", self.replica)?;
+        match &self.item {
+            Item::Body(id) => write!(f, "the body of batch {id}; run `tutti ledger repair`"),
+            Item::Value(key) if schema::is_written_once(key) => write!(f, "{key}; run `tutti ledger repair`"),
+            Item::Value(key) => write!(f, "{key}; restart that member, and it copies the ledger afresh"),
+        }
+    }
+}
+
+impl Ledger {
+    /// Reads every replica's copy of everything, and lists the damaged ones. It changes nothing.
+    pub async fn scrub(&self) -> Result<Vec<Damage>, Error> {
+        let mut found = Vec::new();
+        for replica in 0..self.store.replicas() {
+            found.extend(self.scrub_replica(replica).await?.into_iter().map(|item| Damage { replica, item }));
+        }
+        Ok(found)
+    }
+
+    async fn scrub_replica(&self, replica: usize) -> Result<Vec<Item>, Error> {
+        let mut damaged = Vec::new();
+        for keys in schema::sealed() {
+            let note = |page: Entries| damaged.extend(unsound(&page).cloned().map(Item::Value));
+            self.scan_replica(replica, keys, PAGE_ENTRIES_MAX, note).await?;
+        }
+        // Damaged progress is on the list by now, and hides the backlog only if it is on the replica that answers.
+        let progress = match self.stored_progress().await {
+            Err(Error::Damaged(_)) => return Ok(damaged),
+            progress => progress?,
+        };
+        for (id, record) in self.backlog(progress).await? {
+            let is_whole = is_body(&self.chunks_on(replica, record).await?, record);
+            if !is_whole && self.stored_progress().await?.last_published < id {
+                damaged.push(Item::Body(id));
+            }
+        }
+        Ok(damaged)
+    }
+
+    /// Writes an item again from a good copy, if there is one and the item never changes. A scrub shows what is left.
+    pub async fn repair(&self, item: &Item) -> Result<(), Error> {
+        match item {
+            Item::Body(id) => match self.record::<Record>(&schema::batch(*id)).await? {
+                Some(record) => self.body_from_replicas(*id, record).await.map(drop),
+                None => Ok(()),
+            },
+            Item::Value(key) => self.value_from_replicas(key).await.map(drop),
+        }
+    }
+
+    /// Replaces each value that fails its checksum by another replica's, if one has it whole.
+    pub(crate) async fn mend(&self, entries: &mut Entries) -> Result<(), Error> {
+        for (key, value) in entries {
+            // Transactions compare the single keys, so a replica with a bad copy of one is going its own way. That
+            // must stay an error, until the member is restarted.
+            let is_content = schema::contents().iter().any(|keys| keys.contains(key));
+            if self.store.replicas() > 1 && is_content && schema::unseal(key, value).is_err() {
+                *value = self.value_from_replicas(key).await?.unwrap_or_default();
+            }
+        }
+        Ok(())
+    }
+
+    async fn value_from_replicas(&self, key: &str) -> Result<Option<Bytes>, Error> {
+        let fence = self.present_fence().await?;
+        let reads = (0..self.store.replicas()).map(|replica| self.store.read_replica(replica, only(key), 1));
+        let mut copies = join_all(reads).await.into_iter().flatten().flatten();
+        let Some((_, good)) = copies.find(|(key, value)| schema::unseal(key, value).is_ok()) else { return Ok(None) };
+        if schema::is_written_once(key) {
+            self.rewrite(&fence, key, &good).await;
+        }
+        Ok(Some(good))
+    }
+
+    /// The body from whichever replica has it whole; `None` if its outcome has been published meanwhile.
+    pub(crate) async fn body_from_replicas(&self, id: BatchId, record: Record) -> Result<Option<Bytes>, Error> {
+        let fence = self.present_fence().await?;
+        let copies = join_all((0..self.store.replicas()).map(|replica| self.chunks_on(replica, record))).await;
+        if self.stored_progress().await?.last_published >= id {
+            return Ok(None);
+        }
+        let Some(good) = copies.iter().flatten().find(|chunks| is_body(chunks, record)) else {
+            return Err(match copies.iter().position(Result::is_err) {
+                Some(silent) => Error::Unavailable(format!("only member {silent} may have batch {id} undamaged")),
+                None => Error::BodyLost(id),
+            });
+        };
+        for (index, chunk @ (key, value)) in good.iter().enumerate() {
+            // If the batch is published just now, this brings a chunk back, and the leader's next sweep deletes it.
+            if copies.iter().flatten().any(|chunks| chunks.get(index) != Some(chunk)) {
+                self.rewrite(&fence, key, value).await;
+            }
+        }
+        Ok(Some(good.iter().map(|(_, chunk)| &chunk[..]).collect::<Vec<_>>().concat().into()))
+    }
+
+    /// A transaction that fails once the seat has changed, so that a late repair cannot reach a restored ledger.
+    async fn present_fence(&self) -> Result<Transaction, Error> {
+        let seat = self.persist(|| self.store.read(only(SEAT), 1)).await?.pop();
+        Ok(Transaction::default().check(SEAT, seat.map(|(_, seat)| seat)))
+    }
+
+    /// A repair that fails does not fail the read that has found a good copy.
+    async fn rewrite(&self, fence: &Transaction, key: &str, good: &Bytes) {
+        if self.commit(&fence.clone().put(key, good.clone())).await == Ok(true) {
+            tracing::warn!(key, "repaired a member's damaged copy from another's; test the members' disks and memory");
+        } else {
+            tracing::warn!(key, "a member's copy is damaged, and another's was used; run `tutti ledger repair`");
+        }
+    }
+
+    async fn chunks_on(&self, replica: usize, record: Record) -> Result<Entries, Error> {
+        let mut chunks = Vec::new();
+        let keys = record.upload.until(record.upload.next());
+        self.scan_replica(replica, keys, self.options.chunks_in_flight, |page| chunks.extend(page)).await?;
+        Ok(chunks)
+    }
+
+    /// Passes one replica's entries to `take`, a page at a time.
+    async fn scan_replica(
+        &self,
+        replica: usize,
+        mut keys: Range<Key>,
+        page_entries: usize,
+        mut take: impl FnMut(Entries),
+    ) -> Result<(), Error> {
+        while !keys.is_empty() {
+            let page = self.persist(|| self.store.read_replica(replica, keys.clone(), page_entries)).await?;
+            keys.start = page.get(page_entries - 1).map_or(keys.end.clone(), |(last, _)| only(last).end);
+            take(page);
+        }
+        Ok(())
+    }
+}
+
+/// The keys whose values fail their checksums.
+fn unsound(entries: &Entries) -> impl Iterator<Item = &Key> {
+    entries.iter().filter(|(key, value)| schema::unseal(key, value).is_err()).map(|(key, _)| key)
+}
+
+fn is_body(chunks: &Entries, record: Record) -> bool {
+    let mut hasher = blake3::Hasher::new();
+    for (_, chunk) in chunks {
+        hasher.update(chunk);
+    }
+    hasher.finalize() == record.batch.digest
+}

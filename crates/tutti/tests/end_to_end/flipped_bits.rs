@@ -1,0 +1,98 @@
+//! A bit flips on the disk of one ledger member of three, while it runs.
+
+use std::os::unix::fs::FileExt;
+use std::time::Duration;
+
+use rustix::process::Signal;
+use tutti_client::State;
+
+use crate::support::*;
+
+/// Flips a bit in the middle of `bytes`, wherever a member's database holds them. etcd maps the file, so it sees that.
+async fn flip(cluster: &Cluster, member: usize, bytes: &[u8]) {
+    let path = cluster.data_dir(&format!("ledger-{member}")).join("etcd/member/snap/db");
+    let file = std::fs::File::options().write(true).open(&path).unwrap();
+    let middle = bytes.len() / 2;
+    let mut flipped = bytes.to_vec();
+    flipped[middle] ^= 1;
+    // etcd moves pages as it writes, so a whole copy may appear just after the search. Look again until none does.
+    eventually("the member holds only the flipped bytes", async || {
+        tokio::time::sleep(Duration::from_millis(200)).await;
+        let database = std::fs::read(&path).unwrap();
+        let starts_of = |bytes| (0..database.len()).filter(|&at| database[at..].starts_with(bytes)).collect::<Vec<_>>();
+        let whole = starts_of(bytes);
+        for start in &whole {
+            file.write_at(&[flipped[middle]], (start + middle) as u64).unwrap();
+        }
+        whole.is_empty() && !starts_of(&flipped).is_empty()
+    })
+    .await;
+}
+
+/// Saves a batch that no worker will prove until it is woken, and flips a bit in one member's copy.
+async fn save_and_flip(cluster: &Cluster, member: usize) -> u64 {
+    cluster.ready().await;
+    let batch = cluster.generate(member as u64);
+    signal_workers(cluster, Signal::STOP);
+    let id = cluster.client.submit(batch.clone(), &member.to_string()).await.unwrap().batch_id;
+    flip(cluster, member, &batch).await;
+    id
+}
+
+fn signal_workers(cluster: &Cluster, how: Signal) {
+    cluster.names("worker").iter().for_each(|worker| signal(cluster.pid(worker), how));
+}
+
+/// Coordinators read from etcd's leader, so one of the three rounds puts the bad copy in their way.
+#[tokio::test]
+async fn a_new_leader_proves_a_batch_from_the_good_copies() {
+    let mut cluster = Cluster::start(&format!("{TINY} --coordinators 3")).await;
+    for member in 0..3 {
+        let id = save_and_flip(&cluster, member).await;
+        let leader = cluster.client.status().await.unwrap().leader.unwrap();
+        cluster.end(&leader, Signal::KILL).await;
+        cluster.restart(&leader, &[]);
+        signal_workers(&cluster, Signal::CONT);
+        cluster.proof(id).await;
+    }
+    let logs: String = cluster.names("coordinator").iter().map(|name| cluster.log(name)).collect();
+    assert!(logs.contains("repaired a member") && !logs.contains("backup"), "{logs}");
+}
+
+#[tokio::test]
+async fn the_status_names_a_bad_copy_and_it_is_repaired() {
+    let cluster = Cluster::start(&format!("{TINY} --coordinators 3")).await;
+    let id = save_and_flip(&cluster, 1).await;
+    fails_saying(&mut cluster.ledger("status"), "member 1 has a damaged copy of the body of batch 1");
+    succeeds(&mut cluster.ledger("repair"));
+    succeeds(&mut cluster.ledger("status"));
+    signal_workers(&cluster, Signal::CONT);
+    let published = cluster.proof(id).await.state;
+    let State::Published { proof, .. } = &published else { unreachable!() };
+
+    // With two bad copies of an outcome, reading it is still right, whichever member is asked.
+    for good in 0..3 {
+        for member in (0..3).filter(|&member| member != good) {
+            flip(&cluster, member, proof.as_bytes()).await;
+        }
+        fails_saying(&mut cluster.ledger("status"), "has a damaged copy of outcome/");
+        assert_eq!(cluster.client.batch(id).await.unwrap().state, published);
+        succeeds(&mut cluster.ledger("repair"));
+        succeeds(&mut cluster.ledger("status"));
+    }
+}
+
+#[tokio::test]
+async fn with_no_good_copy_the_log_advises_a_cancel_and_that_frees_the_queue() {
+    let cluster = Cluster::start(&format!("{TINY} --coordinators 3")).await;
+    let id = save_and_flip(&cluster, 0).await;
+    let batch = std::fs::read(cluster.dir().join("batch")).unwrap();
+    flip(&cluster, 1, &batch).await;
+    flip(&cluster, 2, &batch).await;
+    cluster.end(&cluster.client.status().await.unwrap().leader.unwrap(), Signal::KILL).await;
+    signal_workers(&cluster, Signal::CONT);
+    let advises = async || cluster.names("coordinator").iter().any(|name| cluster.log(name).contains("tutti cancel 1"));
+    eventually("the log says what to do", advises).await;
+    succeeds(&mut cluster.tutti(&format!("cancel {id}")));
+    cluster.prove(7).await;
+}

@@ -1,0 +1,148 @@
+//! What a coordinator says when its ledger is out of reach, short of members or full.
+
+use std::os::unix::fs::PermissionsExt;
+use std::process::Command;
+use std::time::Duration;
+
+use rustix::process::Signal;
+use serde_json::Value;
+use tokio::net::{TcpListener, TcpStream};
+use tokio::sync::watch;
+use tokio::time::timeout;
+use tutti_ledger::Address;
+
+use crate::support::*;
+
+/// Far above the few seconds that it should take, and far below the wait that the client asks for.
+const NOTICE_TIME_MAX: Duration = Duration::from_secs(30);
+
+/// An address that leads to `member`'s port for coordinators. While `is_cut`, it passes nothing on and closes nothing.
+async fn relay(member: Address, is_cut: watch::Receiver<bool>) -> Address {
+    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let address = Address { client_port: listener.local_addr().unwrap().port(), ..member.clone() };
+    tokio::spawn(async move {
+        while let Ok((mut near, _)) = listener.accept().await {
+            let mut far = TcpStream::connect((member.host.as_str(), member.client_port)).await.unwrap();
+            let mut is_cut = is_cut.clone();
+            tokio::spawn(async move {
+                tokio::select! {
+                    biased;
+                    _ = is_cut.wait_for(|&is_cut| is_cut) => {}
+                    _ = tokio::io::copy_bidirectional(&mut near, &mut far) => return,
+                }
+                let _ = is_cut.wait_for(|&is_cut| !is_cut).await;
+            });
+        }
+    });
+    address
+}
+
+async fn status_code(cluster: &Cluster, coordinator: &str, path: &str) -> Option<u16> {
+    Some(cluster.request(coordinator, "GET", path).send().await.ok()?.status().as_u16())
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_coordinator_that_is_cut_off_ends_its_streams_and_waits_and_is_not_ready() {
+    const CUT_OFF: &str = "coordinator-2";
+    let mut cluster = Cluster::start(&format!("{TINY} --coordinators 3")).await;
+    let is_cut = watch::Sender::new(false);
+    let mut relays = Vec::new();
+    for member in cluster.flag(CUT_OFF, "--ledger").split(',') {
+        relays.push(relay(member.parse().unwrap(), is_cut.subscribe()).await.to_string());
+    }
+    cluster.end(CUT_OFF, Signal::TERM).await;
+    cluster.restart(CUT_OFF, &[format!("--ledger={}", relays.join(","))]);
+    cluster.answers(CUT_OFF);
+
+    let batch = cluster.generate(1);
+    cluster.names("worker").iter().for_each(|worker| signal(cluster.pid(worker), Signal::STOP));
+    cluster.client.submit(batch, "batch-1").await.unwrap();
+    let wait = tokio::spawn(cluster.request(CUT_OFF, "GET", "/v1/batches/1?wait=200").send());
+    let stream = cluster.request(CUT_OFF, "GET", "/v1/outcomes/stream").send().await.unwrap();
+    assert_eq!(stream.status(), 200);
+    let stream = tokio::spawn(stream.text());
+    tokio::time::sleep(Duration::from_secs(4)).await;
+    assert!(!wait.is_finished() && !stream.is_finished(), "a ledger with no news is not a silent one");
+
+    is_cut.send_replace(true);
+    cluster.names("worker").iter().for_each(|worker| signal(cluster.pid(worker), Signal::CONT));
+    let _ = timeout(NOTICE_TIME_MAX, stream).await.expect("the stream ends");
+    let answer = timeout(NOTICE_TIME_MAX, wait).await.expect("the wait ends").unwrap().unwrap();
+    assert_eq!(answer.status(), 503);
+    assert_eq!(status_code(&cluster, CUT_OFF, "/readyz").await, Some(503));
+    assert_eq!(status_code(&cluster, CUT_OFF, "/healthz").await, Some(200));
+    cluster.proof(1).await;
+    assert_eq!(status_code(&cluster, "coordinator-0", "/readyz").await, Some(200));
+
+    is_cut.send_replace(false);
+    eventually("it is ready again", async || status_code(&cluster, CUT_OFF, "/readyz").await == Some(200)).await;
+}
+
+#[tokio::test]
+async fn with_one_member_down_and_a_second_restarted_the_error_names_the_one_to_start() {
+    let mut cluster = Cluster::start(&format!("{TINY} --coordinators 3")).await;
+    let batch = cluster.generate(1);
+    cluster.end("ledger-0", Signal::KILL).await;
+    cluster.end("ledger-1", Signal::KILL).await;
+    cluster.restart("ledger-1", &[]);
+
+    let down: Address = cluster.flag("ledger-0", "--members").split(',').next().unwrap().parse().unwrap();
+    let advice = format!("Start `tutti ledger` at {}:{},", down.host, down.client_port);
+    let explains = async |method, path| {
+        let request = || cluster.request("coordinator-0", method, path).body(batch.clone()).send();
+        eventually("the error says what is wrong", async || {
+            let Ok(answer) = request().await else { return false };
+            let text = answer.text().await.unwrap();
+            assert!(!text.contains("two of"), "{text}");
+            text.contains("has restarted") && text.contains(&advice)
+        })
+        .await;
+    };
+    tokio::join!(explains("GET", "/v1/outcomes"), explains("GET", "/v1/status"), explains("POST", "/v1/batches"));
+    fails_saying(&mut cluster.ledger("status"), &advice);
+
+    cluster.wipe("ledger-0");
+    cluster.restart("ledger-0", &[]);
+    cluster.prove(1).await;
+}
+
+#[tokio::test]
+async fn with_the_ledgers_disk_full_the_status_does_not_say_that_batches_are_admitted() {
+    let unshare = || {
+        let mut command = Command::new("unshare");
+        command.args(["--map-root-user", "--mount"]);
+        command
+    };
+    if !unshare().arg("true").status().is_ok_and(|status| status.success()) {
+        return eprintln!("SKIPPED: this test needs a kernel that lets users make namespaces");
+    }
+    let cluster = Cluster::start(TINY).await;
+    cluster.end("coordinator-0", Signal::TERM).await;
+    let disk = cluster.data_dir("coordinator-0");
+    let mut on_small_disk = unshare();
+    on_small_disk.args(["sh", "-c", r#"mount -t tmpfs -o size=16m disk "$0" && exec "$@""#]).arg(&disk);
+    let coordinator = Running(on_small_disk.args(cluster.argv("coordinator-0")).spawn().unwrap());
+    cluster.prove(1).await;
+
+    let mut filler =
+        std::fs::File::create(format!("/proc/{}/root{}/filler", coordinator.0.id(), disk.display())).unwrap();
+    std::io::copy(&mut std::io::repeat(0), &mut filler).unwrap_err();
+    let status: Value = cluster.client.get("v1/status").await.unwrap();
+    assert_eq!(status["admitting"], false);
+    fails_saying(&mut cluster.tutti("status"), "the ledger is full");
+
+    filler.set_len(0).unwrap();
+    assert!(cluster.client.status().await.unwrap().admitting);
+    cluster.prove(2).await;
+}
+
+#[test]
+fn an_etcd_whose_files_the_guard_cannot_read_is_refused() {
+    let dir = Folder::new();
+    let etcd = dir.path().join("etcd");
+    std::fs::write(&etcd, "#!/bin/sh\necho 'etcd Version: 3.5.21'\n").unwrap();
+    std::fs::set_permissions(&etcd, std::fs::Permissions::from_mode(0o755)).unwrap();
+    let member = "ledger --member 0 --members a:1,b:1,c:1 --credentials . --data-dir . --etcd ./etcd";
+    fails_saying(&mut tutti(dir.path(), member), "3.5.21");
+    fails_saying(&mut tutti(dir.path(), "up --dir cluster --coordinators 3 --etcd ./etcd"), "only of etcd 3.4");
+}
