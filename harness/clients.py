@@ -156,7 +156,8 @@ class Clients:
                 if answer.body["batch_id"] > self.last_acknowledged:
                     self.tail = batch.end
                 self.last_acknowledged = max(self.last_acknowledged, answer.body["batch_id"])
-                self.keyed = self.keyed[-15:] + [(batch, key)] * bool(key)
+                if key:  # One entry for each body, so that the pest can be sure that two entries differ.
+                    self.keyed = [entry for entry in self.keyed[-15:] if entry[0].body != batch.body] + [(batch, key)]
                 return answer.body["batch_id"], refusals
             if answer.status not in (None, 408, 429, 503):
                 break

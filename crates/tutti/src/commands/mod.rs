@@ -112,7 +112,7 @@ impl Cli {
             Command::Submit(options) => options.run().await?,
             Command::Cancel { id, connection } => {
                 connection.client(PATIENTLY)?.cancel(id).await?;
-                eprintln!("Batch {id} will never be proven. Any batch that starts where it ends will fail too.");
+                eprintln!("Batch {id} will never be proven. It fails in its turn.");
             }
             Command::Outcomes(options) => options.run().await?,
             Command::Status(options) => return options.run().await,
