@@ -9,6 +9,7 @@ from dataclasses import dataclass
 from pathlib import Path
 
 COUNT_AT, CHECKPOINT_AT, CHECKPOINT_BYTES, PAYMENT_BYTES = 32, 36, 64, 116
+POISON_LETTERS = {"abort": ord("a"), "loop": ord("l")}
 LOWEST_BYTE_OF = {"amount": 15, "nonce": 19, "signature": 115}
 
 
@@ -70,6 +71,12 @@ class Supply:
         flaw = random.choice(list(LOWEST_BYTE_OF))
         body[at + LOWEST_BYTE_OF[flaw]] ^= 1
         return self.describe(body, "invalid", payment=payment, flaw=flaw, public_inputs=public_inputs(body))
+
+    def poisoned(self, how, random):
+        """The last valid batch, with the marker at which `tutti-poisoned` goes wrong in one of the first two slices."""
+        victim = random.randrange(2)
+        body = self.last.body + b"POISON" + bytes([POISON_LETTERS[how], victim])
+        return self.describe(body, "poisoned", flaw=how, slice=victim, public_inputs=public_inputs(self.last.body))
 
     def refusable(self, random):
         """A batch that must not be saved, and the length to claim for it."""

@@ -3,6 +3,8 @@
 import re
 from dataclasses import dataclass
 
+POISON_REASONS = {"abort": "crashed", "loop": "--check-time"}
+
 
 @dataclass
 class Upload:
@@ -37,7 +39,7 @@ def objection(history, upload, outcome, last_proof):
     """Why this upload cannot have had this outcome, as (promise, words), or None if it can."""
     batch, batch_id, reason = upload.batch, outcome["batch_id"], outcome.get("reason", "")
     name = f"id {batch_id} is {batch['name']} (line {upload.line})"
-    if batch["kind"] not in ("valid", "invalid"):
+    if batch["kind"] not in ("valid", "invalid", "poisoned"):
         return "refusals", f"{name}, which is {batch['kind']}"
     is_astray = not upload.rewinds and last_proof and batch["public_inputs"][:2] != last_proof["public_inputs"][2:]
     if outcome["state"] == "published":
@@ -57,6 +59,9 @@ def objection(history, upload, outcome, last_proof):
             return "chain", f"{name}, which is no child of id {batch_id - 1}: {reason}"
     elif batch["kind"] == "valid":
         return "failures", f"{name}, and failed: {reason}"
+    elif batch["kind"] == "poisoned":
+        if not names(reason, f"slice {batch['slice']}") or POISON_REASONS[batch["flaw"]] not in reason:
+            return "poison", f"{name}: slice {batch['slice']} makes the circuit {batch['flaw']}, not: {reason}"
     else:
         payment, piece = batch["payment"], batch["payment"] // history.circuit["per_slice"]
         if not names(reason, f"payment {payment}") or not names(reason, f"slice {piece}"):

@@ -81,6 +81,8 @@ def report(history):
         print(
             f"Liars seen in quarantine: {sum(event['caught'] for event in events['liars'])} of {len(events['liars'])} times"
         )
+    if events["poison"]:
+        print("Workers killed by each poisoned batch:", *(event["deaths"] for event in events["poison"]))
     for fault in ("calm", "kill", "freeze", "stall"):
         if trials := [trial for trial in events["trial"] if trial["fault"] == fault]:
             written = max(count for trial in trials for _, count in promises.slice_bytes(trial))

@@ -77,10 +77,12 @@ class Node:
         if self.running():
             return
         self.note_exit()
+        replaced = {flag.partition("=")[0] for flag in more_flags}
+        argv = [word for word in self.argv if word.partition("=")[0] not in replaced]
         with open(self.log, "a") as log:
             print(f"--- started at {self.record.now():.1f} s of the record", *more_flags, file=log, flush=True)
             self.child = subprocess.Popen(
-                [*self.argv, *more_flags], stdout=log, stderr=log, start_new_session=True, group=self.group
+                [*argv, *more_flags], stdout=log, stderr=log, start_new_session=True, group=self.group
             )
         self.pid, self.asked_to_exit = self.child.pid, False
         self.record.write("node", node=self.name, did="start", flags=more_flags)

@@ -5,6 +5,7 @@ touches the ledger, and it waits for three working members after each fault. So 
 except in `roll_back`, which keeps the good disks and puts them back.
 """
 
+import re
 import signal
 import subprocess
 import threading
@@ -238,6 +239,72 @@ def lie_together(dealer):
         dealer.demand_ready()
 
 
+def accuse_falsely(dealer):
+    """Every worker's credential comes back under an invented name, and calls every input invalid."""
+    workers, clients = dealer.cluster.workers, dealer.clients
+    invented = [f"invented-{dealer.random.getrandbits(32):x}" for _ in workers]
+    dealer.strike(workers, may_lie=True, misbehave="refuse", also_named=invented)
+    kill(workers)
+    for worker, name in zip(workers, invented):
+        worker.start("--misbehave=refuse", f"--name={name}")
+    caught = lambda: any(worker["state"] == "quarantined" for name, worker in dealer.view().items() if name in invented)
+    unnoticed = clients.last_acknowledged + len(workers)
+    dealer.record.demand(
+        "failures", "a false refusal is caught", lambda: caught() or clients.last_finished > unnoticed, RECOVERY_S_MAX
+    )
+    kill(workers)
+    start(workers)
+
+
+def hang(how, dealer):
+    """A rack's workers answer probes and never finish a piece. Those with no slice may never be asked for one."""
+    victims = dealer.strike(dealer.rack(), misbehave=how)
+    kill(victims)
+    for victim in victims:
+        victim.start(f"--misbehave={how}")
+    dealer.demand_ready()
+    for _ in range(3):
+        progress(dealer, "P7")
+
+    def are_named():
+        view, problems = dealer.view(), dealer.clients.status().get("problems", [])
+        named = re.split("[,: ]", " ".join(problem for problem in problems if "hung" in problem))
+        is_idle = lambda name: name in view and view[name]["state"] == "idle" and not view[name]["slices"]
+        return all(victim.name in named or is_idle(victim.name) for victim in victims)
+
+    dealer.record.demand("hangs", f"the status names the hung workers during {dealer.name}", are_named, RECOVERY_S_MAX)
+    kill(victims)
+    start(victims)
+
+
+def poison(how, dealer):
+    """A batch that makes whoever builds one slice's witness abort or loop. Dead workers are started again at once."""
+    clients, workers = dealer.clients, dealer.strike(dealer.cluster.workers)
+    batch, key, began = clients.supply.poisoned(how, dealer.random), clients.new_key(), dealer.record.now()
+    batch_id, deaths = None, 0
+
+    def has_outcome():
+        nonlocal batch_id, deaths
+        for worker in workers:
+            deaths += not worker.running()
+            worker.start()
+            worker.asked_to_exit = True
+        if batch_id is None:
+            answer = clients.api.post(dealer.random.randrange(3), batch, key, rewind=True)
+            batch_id = answer.body["batch_id"] if answer.status == 202 else None
+        time.sleep(0.2)
+        seen = batch_id and clients.api.ask_any(f"/v1/batches/{batch_id}")
+        return seen and seen["state"] in ("published", "failed")
+
+    for worker in workers:
+        worker.asked_to_exit = True
+    dealer.record.demand("poison", f"the batch has an outcome during {dealer.name}", has_outcome, RECOVERY_S_MAX)
+    deaths += sum(not worker.running() for worker in workers)
+    dealer.record.write("poison", began=began, batch_id=batch_id, deaths=deaths)
+    kill(workers)  # Some may still be in the loop.
+    start(workers)
+
+
 def drain(dealer):
     [worker] = dealer.strike(dealer.busy_workers())
     worker.asked_to_exit = True
@@ -468,6 +535,7 @@ def minority(dealer):
 
 
 DISKS, WAYS = ("kept", "empty", "old"), ("both", "out", "in")
+POISONS = {f"poison-{how}": partial(poison, how) for how in ("abort", "loop")}
 WORKER_FAULTS = {
     **{f"worker-{disk}-disk": partial(restart, Dealer.busy_workers, disk) for disk in DISKS},
     "worker-full-disk": partial(fill_disk, Dealer.busy_workers),
@@ -480,6 +548,10 @@ WORKER_FAULTS = {
     "worker-flip": partial(lie, "flip", 1),
     "worker-stale": partial(lie, "stale", 1),
     "workers-flip-alike": partial(lie, "flip", 3),
+    "workers-refuse-renamed": accuse_falsely,
+    "rack-hang": partial(hang, "hang"),
+    "rack-nearly-there": partial(hang, "nearly-there"),
+    **POISONS,
     "rack-kill": partial(restart, Dealer.rack, "empty"),
     "rack-pause": partial(pause, Dealer.rack),
 }

@@ -14,6 +14,7 @@ SLICE_BYTES_MAX = 4096
 SLICE_MSMS = 10
 REFUSALS_MAX = 5
 CONNECT_S_MAX = 15
+POISON_DEATHS_MAX = 4
 FLOOD_PER_S_MIN = 7500
 MEMORY_MIB_MAX = {"coordinator": 512, "ledger": 1024}
 DISK_MIB_MAX = {"coordinator": 16, "ledger": 1024}
@@ -370,6 +371,14 @@ def usage_is_bounded(history):
 
 
 @check
+def poison_kills_few_workers(history):
+    for event in history.events["poison"]:
+        leaders = 1 + history.epoch.before(event["at"])[0] - history.epoch.before(event["began"])[0]
+        if event["deaths"] > POISON_DEATHS_MAX * leaders:
+            yield "poison", event, f"id {event['batch_id']} killed {event['deaths']} workers under {leaders} leaders"
+
+
+@check
 def nodes_behave(history):
     for event in history.events["exit"]:
         yield "nodes", event, f"{event['node']} exited unasked, with {event['code']}: {event['log']}"
@@ -383,7 +392,7 @@ def only_wrong_workers_are_quarantined(history):
     starts = [event for event in history.events["node"] if event["did"] == "start" and not event["flags"]]
     suspicions = defaultdict(list)
     for fault in (fault for fault in history.events["fault"] if fault.get("may_lie")):
-        for name in fault["nodes"]:
+        for name in fault["nodes"] + fault.get("also_named", []):
             cures = (
                 event["at"]
                 for event in starts

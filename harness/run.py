@@ -58,7 +58,11 @@ def main():
         record.say("SKIPPING partitions and full disks: they need root, unshare, ip and nft")
     flags = [f"--{name.replace('_', '-')}={getattr(options, name)}" for name in ("slices", "rows_log2", "workers")]
     flags += ["--threads=1", "--coordinators=3", f"--coordinator-flag=--backlog-max={options.backlog_max}"]
-    cluster = Cluster(options.tutti.resolve(), out / "cluster", flags, record, isolated)
+    tutti = options.tutti.resolve()
+    if any(fnmatch(name, pattern) for name in faults.POISONS for pattern in options.faults):
+        tutti = tutti.with_name(f"{tutti.name}-poisoned")
+        flags.append("--coordinator-flag=--check-time=5")
+    cluster = Cluster(tutti, out / "cluster", flags, record, isolated)
     try:
         cluster.adopt()
         exercise(cluster, options)

@@ -9,7 +9,7 @@ choose their names, so one credential was enough for two workers. Under two inve
 |---|---|
 | A certificate for each worker, and still two refusals | two machines with the same bug, or two stolen keys, still fail a valid batch |
 | The leader builds the witness in its own process | a circuit that aborts or loops on the input takes each coordinator down in turn |
-| **The leader builds it in a child process** | chosen; a slice of 2^21 rows costs 0.44 s, and opening the circuit about 1 s |
+| **The leader builds it in a child process** | chosen; the witness of 2^21 rows of payments takes 0.44 s, after the circuit is opened |
 
 One refusal now orders the check, and meanwhile another worker tries the slice, so a false refusal delays nothing. The
 rule about two workers is gone, and with it the special case for a cluster of one.
@@ -20,7 +20,7 @@ A crash in the child is evidence against the batch, so every other cause of one 
 | Cause | Ruled out by |
 |---|---|
 | the program's file was replaced | starting `/proc/self/exe` |
-| the key store or the settings file is gone | sending the child the circuit's recipe with the inputs; it reads no file |
+| the key store or the settings file is gone | sending the child the circuit's recipe; it reads only a circuit's own files, and a failed read is retried |
 | no process, thread or memory to be had at the start | the child says when it is ready, and no death before that counts |
 | killed from outside, or by the kernel for memory | only the signals that a process brings on itself count |
 | the system refuses memory below the limit | reading the size from Rust's last message |
@@ -41,6 +41,8 @@ already dead would not do: while the first loops, the help for stragglers would 
 
 If the check is slow or cannot run, a valid batch must not wait for it. So one more worker is risked after 10 s, another
 after 20 s more, and so on. Nothing of this is saved: a new leader spends two more workers, and then checks.
+
+In the fault harness, with leaders killed, paused and cut off meanwhile, four aborting batches killed 2, 2, 4 and 2 workers.
 
 `split` still runs inside the coordinator, since it is on every batch's critical path and its result is as large as the
 batch. A panic in it is caught. An abort or a loop in it is not, but that happens before the batch is saved, so it lasts only

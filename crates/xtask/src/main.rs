@@ -41,7 +41,10 @@ fn test(sh: &Shell, args: &[String]) -> Result<()> {
         return Ok(());
     }
     cmd!(sh, "cargo test --release --locked --package tutti-kernels --config {KERNEL_ASSERTIONS}").run()?;
-    faults(sh, &["--short".to_owned()])
+    faults(sh, &["--short".to_owned()])?;
+    // Apart from the others, which run on the very program that users get.
+    let misbehaviour = "--short --trials 0 --faults workers-refuse-renamed rack-hang rack-nearly-there poison-*";
+    faults(sh, &misbehaviour.split(' ').map(String::from).collect::<Vec<_>>())
 }
 
 /// Emulation is slow, so the largest cases are left out.

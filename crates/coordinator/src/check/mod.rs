@@ -40,7 +40,7 @@ const RETRY_PAUSE_MIN: Duration = Duration::from_millis(250);
 const RETRY_PAUSE_MAX: Duration = Duration::from_secs(10);
 
 /// The default limits for one slice are a base, and more for larger slices. A slice of 2^21 rows gets 158 s and
-/// 4 GiB, where one of payments needs about half a second and a tenth of that memory.
+/// 4 GiB, where one of payments needs about half a second.
 const SECONDS_BASE: u64 = 30;
 const ROWS_PER_SECOND: u64 = 1 << 14;
 const MEMORY_MIB_BASE: u64 = 2048;
