@@ -33,14 +33,10 @@ async fn flip(cluster: &Cluster, member: usize, bytes: &[u8]) {
 async fn save_and_flip(cluster: &Cluster, member: usize) -> u64 {
     cluster.ready().await;
     let batch = cluster.generate(member as u64);
-    signal_workers(cluster, Signal::STOP);
+    cluster.signal_workers(Signal::STOP);
     let id = cluster.client.submit(batch.clone(), &member.to_string()).await.unwrap().batch_id;
     flip(cluster, member, &batch).await;
     id
-}
-
-fn signal_workers(cluster: &Cluster, how: Signal) {
-    cluster.names("worker").iter().for_each(|worker| signal(cluster.pid(worker), how));
 }
 
 /// Coordinators read from etcd's leader, so one of the three rounds puts the bad copy in their way.
@@ -52,7 +48,7 @@ async fn a_new_leader_proves_a_batch_from_the_good_copies() {
         let leader = cluster.client.status().await.unwrap().leader.unwrap();
         cluster.end(&leader, Signal::KILL).await;
         cluster.restart(&leader, &[]);
-        signal_workers(&cluster, Signal::CONT);
+        cluster.signal_workers(Signal::CONT);
         cluster.proof(id).await;
     }
     let logs: String = cluster.names("coordinator").iter().map(|name| cluster.log(name)).collect();
@@ -66,7 +62,7 @@ async fn the_status_names_a_bad_copy_and_it_is_repaired() {
     fails_saying(&mut cluster.ledger("status"), "member 1 has a damaged copy of the body of batch 1");
     succeeds(&mut cluster.ledger("repair"));
     succeeds(&mut cluster.ledger("status"));
-    signal_workers(&cluster, Signal::CONT);
+    cluster.signal_workers(Signal::CONT);
     let published = cluster.proof(id).await.state;
     let State::Published { proof, .. } = &published else { unreachable!() };
 
@@ -90,7 +86,7 @@ async fn with_no_good_copy_the_log_advises_a_cancel_and_that_frees_the_queue() {
     flip(&cluster, 1, &batch).await;
     flip(&cluster, 2, &batch).await;
     cluster.end(&cluster.client.status().await.unwrap().leader.unwrap(), Signal::KILL).await;
-    signal_workers(&cluster, Signal::CONT);
+    cluster.signal_workers(Signal::CONT);
     let advises = async || cluster.names("coordinator").iter().any(|name| cluster.log(name).contains("tutti cancel 1"));
     eventually("the log says what to do", advises).await;
     succeeds(&mut cluster.tutti(&format!("cancel {id}")));

@@ -55,7 +55,7 @@ async fn a_coordinator_that_is_cut_off_ends_its_streams_and_waits_and_is_not_rea
     cluster.answers(CUT_OFF);
 
     let batch = cluster.generate(1);
-    cluster.names("worker").iter().for_each(|worker| signal(cluster.pid(worker), Signal::STOP));
+    cluster.signal_workers(Signal::STOP);
     cluster.client.submit(batch, "batch-1").await.unwrap();
     let wait = tokio::spawn(cluster.request(CUT_OFF, "GET", "/v1/batches/1?wait=200").send());
     let stream = cluster.request(CUT_OFF, "GET", "/v1/outcomes/stream").send().await.unwrap();
@@ -65,7 +65,7 @@ async fn a_coordinator_that_is_cut_off_ends_its_streams_and_waits_and_is_not_rea
     assert!(!wait.is_finished() && !stream.is_finished(), "a ledger with no news is not a silent one");
 
     is_cut.send_replace(true);
-    cluster.names("worker").iter().for_each(|worker| signal(cluster.pid(worker), Signal::CONT));
+    cluster.signal_workers(Signal::CONT);
     let _ = timeout(NOTICE_TIME_MAX, stream).await.expect("the stream ends");
     let answer = timeout(NOTICE_TIME_MAX, wait).await.expect("the wait ends").unwrap().unwrap();
     assert_eq!(answer.status(), 503);

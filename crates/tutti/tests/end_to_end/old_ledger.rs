@@ -92,13 +92,13 @@ async fn a_coordinator_remembers_an_unproven_id_across_its_own_crash() {
     let mut cluster = cluster_with_old_copies().await;
     let batch = cluster.generate(2);
     cluster.ready().await;
-    cluster.names("worker").iter().for_each(|worker| signal(cluster.pid(worker), Signal::STOP));
+    cluster.signal_workers(Signal::STOP);
     assert_eq!(cluster.client.submit(batch, "batch-2").await.unwrap().batch_id, 2);
     let leader = cluster.client.status().await.unwrap().leader.unwrap();
     for coordinator in cluster.names("coordinator") {
         cluster.end(&coordinator, Signal::KILL).await;
     }
-    cluster.names("worker").iter().for_each(|worker| signal(cluster.pid(worker), Signal::CONT));
+    cluster.signal_workers(Signal::CONT);
     go_back(&mut cluster).await;
     cluster.restart(&leader, &[]);
     assert_refuses(&cluster, &leader).await;
