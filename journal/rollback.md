@@ -17,7 +17,8 @@ The data is gone, and nothing can mend that. But a silent second use of an id is
 
 The mark is taken *before* each read of the progress, since reads end in any order. The leader writes it to disk before it
 answers. It waits for that for at most 0.5 s, and a failure is only a warning: a full disk under a second witness must
-not stop a sound ledger.
+not stop a sound ledger. Saving a tiny batch on a busy host, in three alternating runs of 30, took a median of 15.5, 15.5 and
+9.5 ms before, and 25, 12 and 10 ms after. The worst went from 47, 32 and 27 ms to 63, 52 and 90.
 
 ## Coordinators that remember nothing
 A mark protects only its owner. In the usual layout a coordinator shares a machine with a member, so two old disks mean

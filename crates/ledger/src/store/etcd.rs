@@ -1,9 +1,9 @@
 //! The replicated engine: three etcd members.
 
 use std::ops::Range;
-use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
-use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize};
+use std::sync::atomic::{AtomicU64, AtomicUsize};
+use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use async_trait::async_trait;
@@ -11,7 +11,7 @@ use bytes::Bytes;
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use prost::Message;
-use tokio::time::timeout;
+use tokio::time::{Instant, timeout};
 
 use super::{Key, Store, StoreError, Transaction, only};
 use crate::credentials::{self, Identity};
@@ -21,6 +21,8 @@ use crate::etcd::{Address, CallError, Client, barrier};
 const CALL_TIME_MAX: Duration = Duration::from_secs(10);
 /// How long a member whose own copy is wanted may take to show that it works.
 const BARRIER_TIME_MAX: Duration = Duration::from_secs(2);
+/// How long etcd counts as full after a refusal. While it is, a leader's beat or a bid is refused several times a second.
+const FULL_TIME: Duration = Duration::from_secs(2);
 /// A transaction larger than this takes the bulk lane.
 const SMALL_BYTES_MAX: usize = 32 << 10;
 /// The most copies of one call. They are evenly spaced, so that one arrives soon after an election, whenever that ends.
@@ -37,8 +39,8 @@ pub struct EtcdStore {
     favourite: Arc<AtomicUsize>,
     /// The last term of etcd's in which we looked for its leader.
     raft_term: AtomicU64,
-    /// Whether etcd refused our last put for lack of space. A leader's beat keeps this fresh.
-    is_full: AtomicBool,
+    /// When etcd last refused a write for lack of space.
+    refused_at: Mutex<Option<Instant>>,
 }
 
 /// A connection to each member. Bodies have their own, so that small transactions do not queue behind them.
@@ -60,7 +62,7 @@ impl EtcdStore {
             bulk: lane(1000)?,
             favourite: Arc::default(),
             raft_term: AtomicU64::default(),
-            is_full: AtomicBool::default(),
+            refused_at: Mutex::default(),
         })
     }
 
@@ -143,7 +145,8 @@ impl Store for EtcdStore {
     }
 
     fn free_bytes(&self) -> u64 {
-        if self.is_full.load(Relaxed) { 0 } else { u64::MAX }
+        let refused_at = *self.refused_at.lock().expect("no holder of the lock panics");
+        if refused_at.is_some_and(|at| at.elapsed() < FULL_TIME) { 0 } else { u64::MAX }
     }
 
     async fn commit(&self, transaction: Transaction) -> Result<bool, StoreError> {
@@ -156,15 +159,12 @@ impl Store for EtcdStore {
             delete_range: Some(DeleteRange { key: keys.start, range_end: keys.end }),
             ..Operation::default()
         }));
-        let takes_space = !transaction.puts.is_empty();
         let puts = transaction.puts.into_iter().map(|(key, value)| Put { key, value });
         txn.success.extend(puts.map(|put| Operation { put: Some(put), ..Operation::default() }));
         let lane = if txn.encoded_len() > SMALL_BYTES_MAX { &self.bulk } else { &self.small };
         let answer = self.send(lane, txn).await.map(|answer| answer.succeeded);
-        match answer {
-            Err(StoreError::Full) => self.is_full.store(true, Relaxed),
-            Ok(true) if takes_space => self.is_full.store(false, Relaxed),
-            _ => {}
+        if answer == Err(StoreError::Full) {
+            *self.refused_at.lock().expect("no holder of the lock panics") = Some(Instant::now());
         }
         answer
     }
