@@ -34,7 +34,7 @@ pub use footprint::Footprint;
 pub use gate::{Gate, fifth_power};
 pub use layout::{Layout, Link, Port, connect};
 pub use program::{Program, Unsatisfied};
-pub use recipe::{AssetHash, AssetSource, Assets, Recipe, slice_asset};
+pub use recipe::{AssetHash, AssetSource, Assets, Recipe, is_slice_asset, slice_asset};
 pub use shape::{Shape, ShapeError};
 pub use template::{Cell, Row, Template, UNUSED, Variable};
 pub use tutti_work::SliceId;

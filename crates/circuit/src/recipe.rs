@@ -36,6 +36,11 @@ pub fn slice_asset(slice: SliceId) -> String {
     format!("slice-{slice}")
 }
 
+/// Whether this is the name of some slice's own asset.
+pub fn is_slice_asset(name: &str) -> bool {
+    name.strip_prefix("slice-").is_some_and(|slice| slice.parse::<SliceId>().is_ok())
+}
+
 /// The BLAKE3 hash of an asset.
 pub type AssetHash = [u8; 32];
 

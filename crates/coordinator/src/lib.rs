@@ -53,7 +53,7 @@ pub async fn run(options: Options, catalog: Arc<dyn Catalog>) -> anyhow::Result<
     let api_tls =
         options.api_tls.then(|| credentials::api_tls(&options.credentials, options.api_names())).transpose()?;
 
-    let keys = KeySet::open(KeyStore::open(&options.keys)?).await?;
+    let keys = KeySet::open(KeyStore::open(&options.keys)?.with_own_copy(&options.data_dir)?).await?;
     if keys.manifest.is_insecure() {
         warn!("{INSECURE_WARNING}");
     }

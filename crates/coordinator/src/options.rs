@@ -28,7 +28,7 @@ pub struct Options {
     /// How the other coordinators reach --listen [default: that address, or the host's name with its port]
     #[arg(long, value_name = "HOST:PORT")]
     pub advertise: Option<String>,
-    /// The key store: a folder, or an http://, https:// or s3:// URL
+    /// The key store: a folder, or an http://, https:// or s3:// URL. Put commas between mirrors
     #[arg(long, value_name = "STORE")]
     pub keys: String,
     /// The credentials that `tutti setup` made

@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use tempfile::NamedTempFile;
-use tutti_circuit::{AssetHash, AssetSource, Assets, Unavailable, slice_asset};
+use tutti_circuit::{AssetHash, AssetSource, Assets, Unavailable, is_slice_asset, slice_asset};
 use tutti_work::SliceId;
 
 use crate::{Hash, KeyStore};
@@ -23,7 +23,10 @@ impl AssetSource for KeyStore {
         let read = || -> anyhow::Result<Bytes> {
             let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
             let store = self.reopen()?;
-            let read = runtime.block_on(async { tokio::time::timeout(READ_TIME_MAX, store.object(Hash(*hash))).await });
+            let hash = Hash(*hash);
+            let object =
+                async { if is_slice_asset(name) { store.object(hash).await } else { store.shared_object(hash).await } };
+            let read = runtime.block_on(async { tokio::time::timeout(READ_TIME_MAX, object).await });
             runtime.shutdown_background();
             Ok(read??)
         };

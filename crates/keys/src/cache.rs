@@ -12,7 +12,6 @@ use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
-use futures::TryStreamExt;
 use tempfile::NamedTempFile;
 use tokio::runtime::Handle;
 use tutti_circuit::Assets;
@@ -21,11 +20,11 @@ use tutti_work::SliceId;
 
 use crate::assets::AssetCache;
 use crate::hash::Hashed;
-use crate::store::object_name;
+use crate::mirrors::Download;
 use crate::{Error, Hash, KeySet, NamedCurve, SliceKeys};
 
-/// More than a point takes on either curve.
-const POINT_BYTES_MAX: usize = 256;
+/// A key that is being written. It is deleted unless it is persisted.
+type NewFile = Hashed<BufWriter<NamedTempFile>>;
 
 /// One worker's copies of some slices' keys. All its methods block.
 pub struct Cache {
@@ -93,18 +92,20 @@ impl Cache {
     }
 
     fn fetch_alone<C: NamedCurve>(&self, slice: SliceId) -> Result<PathBuf, Error> {
-        let file = NamedTempFile::new_in(&self.dir).map_err(|error| self.error(error))?;
-        let mut file = Hashed::new(BufWriter::new(file));
-        match &self.keys.manifest.slice_keys {
+        let shape = &self.keys.manifest.shape;
+        let file = match &self.keys.manifest.slice_keys {
             SliceKeys::Stored(hashes) => {
-                let hash = hashes.get(slice as usize).ok_or_else(|| missing(slice))?;
-                self.runtime.block_on(self.download(*hash, &mut file))?;
+                let hash = *hashes.get(slice as usize).ok_or_else(|| missing(slice))?;
+                let take = |download| self.download(download, hash);
+                self.runtime.block_on(self.keys.store.read_object(hash, SliceKey::<C>::bytes(shape), take))?
             }
             SliceKeys::InsecureTestSeed(seed) => {
-                let (secrets, shape) = (Secrets::<C>::from_seed(seed.as_bytes()), &self.keys.manifest.shape);
+                let mut file = self.new_file()?;
+                let secrets = Secrets::<C>::from_seed(seed.as_bytes());
                 SliceKey::generate_into(&secrets, shape, slice, &mut file).map_err(|error| self.error(error))?;
+                file
             }
-        }
+        };
         let path = self.dir.join(format!("{slice}.{}", file.hash()));
         let file = file.inner.into_inner().map_err(|error| self.error(error.into_error()))?;
         file.persist(&path).map_err(|error| self.error(error.error))?;
@@ -145,13 +146,17 @@ impl Cache {
         self.shared_dir.as_ref().map(|dir| dir.join(slice.to_string()))
     }
 
-    async fn download(&self, hash: Hash, file: &mut Hashed<impl Write>) -> Result<(), Error> {
-        let (store, name) = (&self.keys.store, object_name(hash));
-        let mut chunks = store.stream(&name, POINT_BYTES_MAX * self.keys.manifest.shape.rows()).await?;
-        while let Some(chunk) = chunks.try_next().await? {
+    async fn download(&self, mut download: Download, hash: Hash) -> Result<NewFile, Error> {
+        let mut file = self.new_file()?;
+        while let Some(chunk) = download.next().await? {
             file.write_all(&chunk).map_err(|error| self.error(error))?;
         }
-        (file.hash() == hash).then_some(()).ok_or_else(|| Error::wrong_hash(store.describe(&name)))
+        (file.hash() == hash).then_some(file).ok_or_else(|| Error::wrong_hash(download.place))
+    }
+
+    fn new_file(&self) -> Result<NewFile, Error> {
+        let file = NamedTempFile::new_in(&self.dir).map_err(|error| self.error(error))?;
+        Ok(Hashed::new(BufWriter::new(file)))
     }
 
     fn files<'a>(&'a self, dir: &Path) -> impl Iterator<Item = (SliceId, Hash, PathBuf)> + use<'a> {

@@ -10,8 +10,10 @@ pub enum Error {
     Location { location: String, reason: String },
     #[error("{0} is missing; make the keys with `tutti setup`, or check --keys")]
     Missing(String),
-    #[error("the key store does not answer: {0}")]
-    Unreachable(object_store::Error),
+    #[error("the key store does not answer for {place}: {reason}")]
+    Unreachable { place: String, reason: String },
+    #[error("{0} names several mirrors; make the keys in one place, and then copy them to the others")]
+    Mirrored(String),
     #[error("{0} already holds keys; they may be in use, so choose another place for new ones")]
     Occupied(String),
     #[error("the key file {file} is damaged: {reason}; put back a good copy")]

@@ -47,7 +47,7 @@ impl KeySet {
     /// The points with which a coordinator combines replies.
     pub async fn coordinator_key<C: NamedCurve>(&self) -> Result<CoordinatorKey<C>, Error> {
         let hash = self.manifest.coordinator_key;
-        CoordinatorKey::from_bytes(&self.store.object(hash).await?)
+        CoordinatorKey::from_bytes(&self.store.shared_object(hash).await?)
             .map_err(|error| Error::damaged(self.store.describe(&object_name(hash)), error))
     }
 }

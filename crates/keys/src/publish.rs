@@ -24,9 +24,10 @@ pub struct NewKeys<'a, C: NamedCurve> {
 impl KeyStore {
     /// Fails if a setup has finished here.
     pub async fn ensure_vacant(&self) -> Result<(), Error> {
+        self.only_mirror()?;
         match self.manifest().await {
             Err(Error::Missing(_)) => Ok(()),
-            Err(error @ Error::Unreachable(_)) => Err(error),
+            Err(error @ Error::Unreachable { .. }) => Err(error),
             _ => Err(Error::Occupied(self.describe(""))),
         }
     }

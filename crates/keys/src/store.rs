@@ -1,34 +1,56 @@
-//! Where keys are kept: a folder, an HTTP server or an S3 bucket.
+//! Where keys are kept: a folder, an HTTP server or an S3 bucket, or several of them that hold the same files.
 
 use std::sync::Arc;
 
 use bytes::Bytes;
-use futures::{Stream, TryStreamExt};
 use object_store::local::LocalFileSystem;
 use object_store::path::Path;
 use object_store::{ObjectStore, ObjectStoreExt};
+use tracing::warn;
 use url::Url;
 
-use crate::{Error, Hash, Manifest, manifest};
+use crate::mirrors::{self, Download, Mirror};
+use crate::{Error, Hash, Manifest, Trouble, manifest};
 
 /// Anything larger is a slice's key, and is streamed.
 const FILE_BYTES_MAX: usize = 2 << 30;
+/// A manifest has 80 bytes for each slice, and twice that if each has a file of its own.
+const MANIFEST_BYTES_MAX: usize = 256 << 20;
 /// A key at 2^21 rows is 128 MiB, and hundreds of workers may be fetching theirs from one server.
 const REQUEST_TIME_MAX: &str = "1h";
+const MIRRORS_MAX: usize = 16;
 
 /// A place for one set of keys.
 #[derive(Clone)]
 pub struct KeyStore {
-    objects: Arc<dyn ObjectStore>,
-    root: Path,
     location: String,
+    /// At least one.
+    mirrors: Vec<Mirror>,
+    /// This node's own copy of the few files that it needs to start.
+    own_copy: Option<Mirror>,
 }
 
 impl KeyStore {
     /// The store in a folder, or at an `http://`, `https://` or `s3://` URL. S3 is configured by the `AWS_` variables.
+    /// Several locations with commas between them are mirrors.
     pub fn open(location: &str) -> Result<Self, Error> {
-        let (objects, root) = open_object_store(location)?;
-        Ok(KeyStore { objects, root, location: location.trim_end_matches('/').into() })
+        // A folder that exists may have commas in its own path.
+        let holds_every_comma = |folder: &std::path::Path| !location[folder.as_os_str().len()..].contains(',');
+        let is_one_folder =
+            std::path::Path::new(location).ancestors().any(|folder| holds_every_comma(folder) && folder.is_dir());
+        let locations = if is_one_folder { vec![location] } else { location.split(',').collect() };
+        if locations.len() > MIRRORS_MAX {
+            return Err(Error::Location { location: location.into(), reason: format!("over {MIRRORS_MAX} mirrors") });
+        }
+        let mirrors = locations.into_iter().map(Mirror::open).collect::<Result<_, _>>()?;
+        Ok(KeyStore { location: location.into(), mirrors, own_copy: None })
+    }
+
+    /// Keeps a copy of the manifest and of each [shared object](KeyStore::shared_object) under a node's `data_dir`, so
+    /// that the node can start again while the store is down.
+    pub fn with_own_copy(self, data_dir: &std::path::Path) -> Result<Self, Error> {
+        let folder = data_dir.join(format!("store-{:.16}", Hash::of(self.location.as_bytes())));
+        Ok(KeyStore { own_copy: Some(Mirror::open(&folder.to_string_lossy())?), ..self })
     }
 
     /// What [`KeyStore::open`] was given.
@@ -36,28 +58,74 @@ impl KeyStore {
         &self.location
     }
 
-    /// The same store, with connections of its own.
-    pub(crate) fn reopen(&self) -> Result<Self, Error> {
-        if self.location.contains("://") { KeyStore::open(&self.location) } else { Ok(self.clone()) }
+    /// Each mirror that has lately had trouble.
+    pub fn troubles(&self) -> Vec<(String, Trouble)> {
+        self.mirrors.iter().filter_map(|mirror| Some((mirror.location.clone(), mirror.trouble()?))).collect()
     }
 
-    /// The manifest, or [`Error::Missing`] if no setup has finished here.
+    /// The same store, with connections of its own.
+    pub(crate) fn reopen(&self) -> Result<Self, Error> {
+        Ok(KeyStore { mirrors: self.mirrors.iter().map(Mirror::reopen).collect::<Result<_, _>>()?, ..self.clone() })
+    }
+
+    /// The manifest, or [`Error::Missing`] if no setup has finished here. No hash names it, so the mirrors are asked in
+    /// their own order, and the node's own copy last.
     pub async fn manifest(&self) -> Result<Manifest, Error> {
-        Manifest::from_json(&self.get(manifest::FILE).await?, &self.describe(manifest::FILE))
+        let copy =
+            self.own_copy.as_ref().filter(|copy| std::fs::exists(copy.describe(manifest::FILE)).unwrap_or(false));
+        let take = async |mut download: Download| {
+            let json = download.whole().await?;
+            Ok((Manifest::from_json(&json, &download.place)?, json, download.place))
+        };
+        let mirrors = self.mirrors.iter().chain(copy);
+        let (manifest, json, place) = mirrors::read(mirrors, manifest::FILE, MANIFEST_BYTES_MAX, take).await?;
+        if copy.is_some_and(|copy| copy.describe(manifest::FILE) == place) {
+            warn!("the key store gave no manifest, so this node goes on with the one that it had");
+        } else {
+            self.keep(manifest::FILE, json).await;
+        }
+        Ok(manifest)
     }
 
     /// The copy of the verifying key that verifiers are given. No hash covers it.
     pub async fn verifying_key(&self) -> Result<Vec<u8>, Error> {
-        let text = self.get(manifest::VERIFYING_KEY_FILE).await?;
-        let key = text.trim_ascii().strip_prefix(b"0x").and_then(|digits| hex::decode(digits).ok());
-        key.ok_or_else(|| Error::damaged(self.describe(manifest::VERIFYING_KEY_FILE), "it is not 0x and hex"))
+        let take = async |mut download: Download| {
+            let text = download.whole().await?;
+            let key = text.trim_ascii().strip_prefix(b"0x").and_then(|digits| hex::decode(digits).ok());
+            key.ok_or_else(|| Error::damaged(download.place, "it is not 0x and hex"))
+        };
+        mirrors::read(&self.mirrors, manifest::VERIFYING_KEY_FILE, MANIFEST_BYTES_MAX, take).await
     }
 
     /// A whole object, checked.
     pub async fn object(&self, hash: Hash) -> Result<Bytes, Error> {
+        self.read_object(hash, FILE_BYTES_MAX, |download| checked(download, hash)).await
+    }
+
+    /// [`KeyStore::object`], for one that belongs to no slice. It comes from the node's own copy if it can.
+    pub(crate) async fn shared_object(&self, hash: Hash) -> Result<Bytes, Error> {
         let name = object_name(hash);
-        let bytes = self.get(&name).await?;
-        (Hash::of(&bytes) == hash).then_some(bytes).ok_or_else(|| Error::wrong_hash(self.describe(&name)))
+        if let Some(copy) = &self.own_copy
+            && let Ok(bytes) = mirrors::read([copy], &name, FILE_BYTES_MAX, |download| checked(download, hash)).await
+        {
+            return Ok(bytes);
+        }
+        let bytes = self.object(hash).await?;
+        self.keep(&name, bytes.clone()).await;
+        Ok(bytes)
+    }
+
+    /// Reads an object by `take`, which must check it. The hash picks the mirror to ask first, which spreads the load.
+    pub(crate) async fn read_object<T, Taking: Future<Output = Result<T, Error>>>(
+        &self,
+        hash: Hash,
+        bytes_max: usize,
+        take: impl Fn(Download) -> Taking,
+    ) -> Result<T, Error> {
+        let mut order = Vec::from_iter(&self.mirrors);
+        order.rotate_left(usize::from(hash.0[0]) % self.mirrors.len());
+        order.sort_by_cached_key(|mirror| mirror.trouble().is_some());
+        mirrors::read(order, &object_name(hash), bytes_max, take).await
     }
 
     /// Writes an object, and returns its name.
@@ -67,38 +135,37 @@ impl KeyStore {
     }
 
     pub(crate) async fn put(&self, name: &str, bytes: Bytes) -> Result<(), Error> {
-        self.objects.put(&self.path(name), bytes.into()).await.map(drop).map_err(Error::Unreachable)
+        put(self.only_mirror()?, name, bytes).await
     }
 
-    /// A file's bytes as they come, unchecked, and ended by an error once they pass `bytes_max`.
-    pub(crate) async fn stream(
-        &self,
-        name: &str,
-        bytes_max: usize,
-    ) -> Result<impl Stream<Item = Result<Bytes, Error>> + Unpin, Error> {
-        let file = self.objects.get(&self.path(name)).await.map_err(|error| match error {
-            object_store::Error::NotFound { .. } => Error::Missing(self.describe(name)),
-            error => Error::Unreachable(error),
-        })?;
-        let mut room = bytes_max;
-        Ok(file.into_stream().map_err(Error::Unreachable).and_then(move |chunk| {
-            let left = room.checked_sub(chunk.len()).inspect(|&left| room = left);
-            std::future::ready(left.map(|_| chunk).ok_or_else(|| Error::damaged(self.describe(name), "it is too long")))
-        }))
+    /// The one place that a setup writes to.
+    pub(crate) fn only_mirror(&self) -> Result<&Mirror, Error> {
+        match self.mirrors.as_slice() {
+            [mirror] => Ok(mirror),
+            _ => Err(Error::Mirrored(self.location.clone())),
+        }
     }
 
     pub(crate) fn describe(&self, name: &str) -> String {
-        format!("{}/{name}", self.location)
+        self.mirrors[0].describe(name)
     }
 
-    async fn get(&self, name: &str) -> Result<Bytes, Error> {
-        let chunks: Vec<Bytes> = self.stream(name, FILE_BYTES_MAX).await?.try_collect().await?;
-        Ok(chunks.concat().into())
+    /// The copy only helps later, so writing it may fail.
+    async fn keep(&self, name: &str, bytes: Bytes) {
+        if let Some(copy) = &self.own_copy {
+            let _ = put(copy, name, bytes).await;
+        }
     }
+}
 
-    fn path(&self, name: &str) -> Path {
-        self.root.parts().chain(Path::from(name).parts()).collect()
-    }
+async fn checked(mut download: Download, hash: Hash) -> Result<Bytes, Error> {
+    let bytes = download.whole().await?;
+    (Hash::of(&bytes) == hash).then_some(bytes).ok_or_else(|| Error::wrong_hash(download.place))
+}
+
+async fn put(mirror: &Mirror, name: &str, bytes: Bytes) -> Result<(), Error> {
+    let written = mirror.objects.put(&mirror.path(name), bytes.into()).await;
+    written.map(drop).map_err(|error| Error::Unreachable { place: mirror.describe(name), reason: error.to_string() })
 }
 
 pub(crate) fn object_name(hash: Hash) -> String {

@@ -42,7 +42,7 @@ const ORDER_EXTRA_BYTES_MAX: usize = 1 << 20;
 /// Runs a worker until it is dismissed. SIGTERM drains it first; SIGINT, or a second SIGTERM, stops it at once.
 pub async fn run(options: Options, catalog: Arc<dyn Catalog>) -> anyhow::Result<()> {
     let connector = Connector::new(&Identity::load(&options.credentials, Role::Worker)?)?;
-    let keys = Arc::new(open_keys(&options.keys).await?);
+    let keys = Arc::new(open_keys(&options).await?);
     if keys.manifest.is_insecure() {
         warn!("{INSECURE_WARNING}");
     }
@@ -70,11 +70,11 @@ pub async fn run(options: Options, catalog: Arc<dyn Catalog>) -> anyhow::Result<
     }
 }
 
-async fn open_keys(location: &str) -> Result<KeySet, tutti_keys::Error> {
-    let store = KeyStore::open(location)?;
+async fn open_keys(options: &Options) -> Result<KeySet, tutti_keys::Error> {
+    let store = KeyStore::open(&options.keys)?.with_own_copy(&options.data_dir)?;
     loop {
         match KeySet::open(store.clone()).await {
-            Err(error @ tutti_keys::Error::Unreachable(_)) => warn!("{error}"),
+            Err(error @ tutti_keys::Error::Unreachable { .. }) => warn!("{error}"),
             opened => return opened,
         }
         tokio::time::sleep(STORE_RETRY_PAUSE).await;

@@ -17,7 +17,7 @@ pub struct Options {
     /// Every coordinator's --listen address
     #[arg(long, required = true, value_delimiter = ',', value_name = "HOST:PORT")]
     pub coordinators: Vec<String>,
-    /// The key store: a folder, or an http://, https:// or s3:// URL
+    /// The key store: a folder, or an http://, https:// or s3:// URL. Put commas between mirrors
     #[arg(long, value_name = "STORE")]
     pub keys: String,
     /// The credentials that `tutti setup` made. Only worker/ is needed

@@ -3,7 +3,7 @@
 //! A *compressed* point is x, big-endian, with the top bit set if y is odd. A *plain* point is x and then y, big-endian,
 //! each padded in front with zeros. In both, infinity is all zeros.
 
-use ark_ff::{AdditiveGroup, BigInteger, Field, PrimeField};
+use ark_ff::{BigInteger, Field, PrimeField};
 use bytemuck::Zeroable;
 use rayon::prelude::*;
 
@@ -125,7 +125,7 @@ fn integers<G: Group>(points: &[G::Point]) -> Vec<G::Point> {
 }
 
 fn read_x<G: Group>(bytes: &[u8]) -> Result<Words<G>, Flaw> {
-    let mut x = G::BaseField::ZERO.into_bigint();
+    let mut x = <G::BaseField as PrimeField>::BigInt::default();
     for (word, bytes) in x.as_mut().iter_mut().zip(bytes.as_chunks().0.iter().rev()) {
         *word = u64::from_be_bytes(*bytes);
     }

@@ -11,7 +11,7 @@ use serde_json::Value;
 
 use crate::support::*;
 
-fn real_keys() -> Folder {
+pub fn real_keys() -> Folder {
     let dir = Folder::new();
     assert!(!succeeds(&mut tutti(dir.path(), &format!("setup --curve bn254 {TINY}"))).contains("INSECURE"));
     dir

@@ -21,6 +21,7 @@ mod kernels;
 mod keys;
 mod ledger_trouble;
 mod lifecycle;
+mod mirrors;
 mod monitoring;
 mod old_ledger;
 mod on_chain;

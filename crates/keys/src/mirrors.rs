@@ -1,0 +1,232 @@
+//! Reading one file from whichever copy of a key store serves it, by hedged requests.
+//!
+//! One mirror is asked first. If it fails, the next is asked at once. If it is slow, the next is asked as well, and the
+//! first whole and right answer wins. So a bad mirror costs a reader one [`TICK`], and a mirror that is merely busy is
+//! never given up on. A mirror that has had trouble is asked last for a while.
+
+use std::fmt;
+use std::sync::atomic::{AtomicUsize, Ordering};
+use std::sync::{Arc, Mutex};
+use std::time::Duration;
+
+use bytes::Bytes;
+use futures::stream::{BoxStream, FuturesUnordered};
+use futures::{StreamExt, TryStreamExt};
+use object_store::path::Path;
+use object_store::{ObjectStore, ObjectStoreExt};
+use tokio::time::{Instant, MissedTickBehavior, interval_at, timeout};
+use tracing::warn;
+
+use crate::{Error, open_object_store};
+
+/// How often the downloads of a file are judged.
+const TICK: Duration = Duration::from_secs(2);
+/// A download that brings less in a tick is slow. At that pace a key of 2^21 rows takes half a minute.
+const TICK_BYTES_MIN: usize = 8 << 20;
+/// A mirror that no other has beaten is called slow only after so many slow ticks, since the reader may be what is slow.
+const SLOW_TICKS_MAX: u32 = 3;
+/// A download that brings nothing for this long has failed.
+const SILENCE_MAX: Duration = Duration::from_secs(30);
+/// How long a mirror's trouble is remembered, unless it serves a file well before then.
+const TROUBLE_TIME: Duration = Duration::from_secs(60);
+
+/// What was last wrong with a mirror.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Trouble {
+    /// It sends a file, but slowly.
+    Slow,
+    /// It gives an error, or no bytes.
+    Down,
+    /// It lacks a file, or has a wrong one.
+    Corrupt,
+}
+
+impl fmt::Display for Trouble {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str(match self {
+            Trouble::Slow => "is slow",
+            Trouble::Down => "does not answer",
+            Trouble::Corrupt => "has missing or damaged files",
+        })
+    }
+}
+
+/// One copy of a key store.
+#[derive(Clone)]
+pub(crate) struct Mirror {
+    pub location: String,
+    pub objects: Arc<dyn ObjectStore>,
+    root: Path,
+    trouble: Arc<Mutex<Option<(Trouble, Instant)>>>,
+}
+
+impl Mirror {
+    pub fn open(location: &str) -> Result<Self, Error> {
+        let (objects, root) = open_object_store(location)?;
+        Ok(Mirror { location: location.trim_end_matches('/').into(), objects, root, trouble: Arc::default() })
+    }
+
+    /// The same mirror, with connections of its own.
+    pub fn reopen(&self) -> Result<Self, Error> {
+        if !self.location.contains("://") {
+            return Ok(self.clone());
+        }
+        Ok(Mirror { trouble: self.trouble.clone(), ..Mirror::open(&self.location)? })
+    }
+
+    pub fn path(&self, name: &str) -> Path {
+        self.root.parts().chain(Path::from(name).parts()).collect()
+    }
+
+    pub fn describe(&self, name: &str) -> String {
+        format!("{}/{name}", self.location)
+    }
+
+    pub fn trouble(&self) -> Option<Trouble> {
+        let noted = *self.trouble.lock().expect("no thread panics with the lock");
+        noted.filter(|(_, when)| when.elapsed() < TROUBLE_TIME).map(|(trouble, _)| trouble)
+    }
+
+    fn note(&self, trouble: Option<Trouble>) {
+        *self.trouble.lock().expect("no thread panics with the lock") =
+            trouble.map(|trouble| (trouble, Instant::now()));
+    }
+}
+
+/// A file on its way from one mirror.
+pub(crate) struct Download {
+    /// Where it comes from.
+    pub place: String,
+    chunks: BoxStream<'static, object_store::Result<Bytes>>,
+    received: Arc<AtomicUsize>,
+    bytes_max: usize,
+}
+
+impl Download {
+    fn start(mirror: &Mirror, name: &str, bytes_max: usize) -> Self {
+        let (objects, path) = (mirror.objects.clone(), mirror.path(name));
+        let file = futures::stream::once(async move { objects.get(&path).await.map(|file| file.into_stream()) });
+        Download {
+            place: mirror.describe(name),
+            chunks: file.try_flatten().boxed(),
+            received: Arc::default(),
+            bytes_max,
+        }
+    }
+
+    /// The next bytes, unchecked.
+    pub async fn next(&mut self) -> Result<Option<Bytes>, Error> {
+        let unreachable = |reason: String| Error::Unreachable { place: self.place.clone(), reason };
+        let chunk = match timeout(SILENCE_MAX, self.chunks.try_next()).await {
+            Ok(Ok(chunk)) => chunk,
+            Ok(Err(object_store::Error::NotFound { .. })) => return Err(Error::Missing(self.place.clone())),
+            Ok(Err(error)) => return Err(unreachable(error.to_string())),
+            Err(_) => return Err(unreachable(format!("nothing came for {SILENCE_MAX:?}"))),
+        };
+        let length = chunk.as_ref().map_or(0, Bytes::len);
+        if self.received.fetch_add(length, Ordering::Relaxed) + length > self.bytes_max {
+            return Err(Error::damaged(&self.place, "it is too long"));
+        }
+        Ok(chunk)
+    }
+
+    /// All the bytes, unchecked.
+    pub async fn whole(&mut self) -> Result<Bytes, Error> {
+        let mut chunks = Vec::new();
+        while let Some(chunk) = self.next().await? {
+            chunks.push(chunk);
+        }
+        Ok(chunks.concat().into())
+    }
+}
+
+/// How one mirror's download has gone.
+struct Attempt<'a> {
+    mirror: &'a Mirror,
+    received: Arc<AtomicUsize>,
+    received_by_last_tick: usize,
+    slow_ticks: u32,
+    has_failed: bool,
+}
+
+impl Attempt<'_> {
+    fn tick(&mut self) {
+        let received = self.received.load(Ordering::Relaxed);
+        let is_slow = received - self.received_by_last_tick < TICK_BYTES_MIN;
+        self.received_by_last_tick = received;
+        self.slow_ticks = if is_slow { self.slow_ticks + 1 } else { 0 };
+        if self.slow_ticks >= SLOW_TICKS_MAX {
+            self.blame();
+        }
+    }
+
+    fn blame(&self) {
+        let trouble = if self.received.load(Ordering::Relaxed) == 0 { Trouble::Down } else { Trouble::Slow };
+        if self.mirror.trouble() != Some(trouble) {
+            warn!("the key store {} {trouble}", self.mirror.location);
+        }
+        self.mirror.note(Some(trouble));
+    }
+}
+
+/// Asks these mirrors for a file, in this order. `take` reads one download and checks it.
+pub(crate) async fn read<'a, T, Taking: Future<Output = Result<T, Error>>>(
+    mirrors: impl IntoIterator<Item = &'a Mirror>,
+    name: &str,
+    bytes_max: usize,
+    take: impl Fn(Download) -> Taking,
+) -> Result<T, Error> {
+    let mut unasked = Vec::from_iter(mirrors);
+    unasked.reverse();
+    let mut attempts: Vec<Attempt> = Vec::new();
+    let mut under_way = FuturesUnordered::new();
+    let mut failure = None;
+    let mut ticks = interval_at(Instant::now() + TICK, TICK);
+    ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
+    loop {
+        if attempts.iter().all(|attempt| attempt.has_failed || attempt.slow_ticks > 0)
+            && let Some(mirror) = unasked.pop()
+        {
+            let download = Download::start(mirror, name, bytes_max);
+            let received = download.received.clone();
+            let (index, taking) = (attempts.len(), take(download));
+            attempts.push(Attempt { mirror, received, received_by_last_tick: 0, slow_ticks: 0, has_failed: false });
+            under_way.push(async move { (index, taking.await) });
+            ticks.reset();
+        }
+        let ended = tokio::select! {
+            biased;
+            ended = under_way.next() => ended,
+            _ = ticks.tick() => {
+                attempts.iter_mut().filter(|attempt| !attempt.has_failed).for_each(Attempt::tick);
+                continue;
+            }
+        };
+        match ended {
+            None => return Err(failure.expect("a store has a mirror, and each has failed")),
+            Some((winner, Ok(taken))) => {
+                attempts[..winner].iter().filter(|attempt| !attempt.has_failed).for_each(Attempt::blame);
+                if attempts[winner].slow_ticks < SLOW_TICKS_MAX {
+                    attempts[winner].mirror.note(None);
+                }
+                return Ok(taken);
+            }
+            Some((index, Err(error))) => {
+                let trouble = match error {
+                    Error::Unreachable { .. } => Trouble::Down,
+                    Error::Missing(_) | Error::Damaged { .. } => Trouble::Corrupt,
+                    _ => return Err(error),
+                };
+                attempts[index].has_failed = true;
+                attempts[index].mirror.note(Some(trouble));
+                if !unasked.is_empty() || !under_way.is_empty() {
+                    warn!("{error}");
+                }
+                // A mirror that is down may yet have the file, so its error is the one that makes a caller try again.
+                if failure.is_none() || trouble == Trouble::Down {
+                    failure = Some(error);
+                }
+            }
+        }
+    }
+}

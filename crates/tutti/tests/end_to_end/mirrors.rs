@@ -1,0 +1,120 @@
+//! Key stores that are slow, down or corrupt.
+
+use std::io::{BufRead, BufReader, Write};
+use std::net::{TcpListener, TcpStream};
+use std::path::{Path, PathBuf};
+use std::sync::{Arc, Mutex};
+use std::time::Duration;
+
+use rustix::process::Signal;
+
+use crate::keys::real_keys;
+use crate::support::*;
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+enum Behaviour {
+    Good,
+    /// Sends a byte a second.
+    Slow,
+    /// Takes the request, and never answers.
+    Hung,
+    /// Flips a bit of every file.
+    Corrupt,
+}
+
+/// A web server for a folder of keys.
+struct Server {
+    url: String,
+    behaviour: Arc<Mutex<Behaviour>>,
+}
+
+impl Server {
+    fn start(folder: &Path, behaviour: Behaviour) -> Server {
+        let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+        let url = format!("http://{}", listener.local_addr().unwrap());
+        let behaviour = Arc::new(Mutex::new(behaviour));
+        let (folder, shared) = (folder.to_owned(), behaviour.clone());
+        std::thread::spawn(move || {
+            for connection in listener.incoming().flatten() {
+                let (folder, behaviour) = (folder.clone(), shared.clone());
+                std::thread::spawn(move || serve(connection, folder, &behaviour));
+            }
+        });
+        Server { url, behaviour }
+    }
+
+    fn behave(&self, behaviour: Behaviour) {
+        *self.behaviour.lock().unwrap() = behaviour;
+    }
+}
+
+fn serve(mut connection: TcpStream, folder: PathBuf, behaviour: &Mutex<Behaviour>) -> std::io::Result<()> {
+    let is = |wanted| *behaviour.lock().unwrap() == wanted;
+    let head: Vec<_> =
+        BufReader::new(&connection).lines().map_while(Result::ok).take_while(|line| !line.is_empty()).collect();
+    let Some(path) = head.first().and_then(|line| line.split(' ').nth(1)) else { return Ok(()) };
+    let mut body = std::fs::read(folder.join(&path[1..]))?;
+    body[100] ^= u8::from(is(Behaviour::Corrupt));
+    while is(Behaviour::Hung) {
+        std::thread::sleep(Duration::from_millis(100));
+    }
+    write!(connection, "HTTP/1.1 200 OK\r\nconnection: close\r\ncontent-length: {}\r\n\r\n", body.len())?;
+    let mut rest = body.as_slice();
+    while is(Behaviour::Slow) && rest.len() > 1 {
+        connection.write_all(rest.split_off(..1).unwrap())?;
+        std::thread::sleep(Duration::from_secs(1));
+    }
+    connection.write_all(rest)
+}
+
+async fn restart_workers(cluster: &mut Cluster, keys: &str, wipe: bool) {
+    for worker in cluster.names("worker") {
+        cluster.end(&worker, Signal::KILL).await;
+        if wipe {
+            cluster.wipe(&worker);
+        }
+    }
+    for worker in cluster.names("worker") {
+        cluster.restart(&worker, &[format!("--keys={keys}")]);
+    }
+}
+
+#[tokio::test]
+async fn workers_with_empty_disks_get_their_keys_past_every_kind_of_bad_mirror() {
+    let mut cluster = Cluster::start_in(real_keys(), "--workers 2").await;
+    let folder = cluster.dir().join("keys");
+    let [corrupt, slow, hung, good] = [Behaviour::Corrupt, Behaviour::Slow, Behaviour::Hung, Behaviour::Good]
+        .map(|how| Server::start(&folder, how).url);
+    let refusing = "http://127.0.0.1:1";
+    restart_workers(&mut cluster, &format!("{corrupt},{slow},{hung},{refusing},{good}"), true).await;
+    cluster.ready().await;
+    cluster.prove(1).await;
+    let log = cluster.log("worker-0");
+    for words in
+        [format!("{corrupt}/manifest.json is damaged"), format!("{slow} is slow"), format!("{hung} does not answer")]
+    {
+        assert!(log.contains(&words), "{words}:\n{log}");
+    }
+}
+
+#[tokio::test]
+async fn nodes_that_have_their_keys_restart_and_prove_while_the_only_store_is_hung_or_corrupt() {
+    let mut cluster = Cluster::start_in(real_keys(), "--workers 1").await;
+    let server = Server::start(&cluster.dir().join("keys"), Behaviour::Good);
+    for (seed, behaviour) in (1..).zip([Behaviour::Good, Behaviour::Hung, Behaviour::Corrupt]) {
+        server.behave(behaviour);
+        cluster.end("coordinator-0", Signal::KILL).await;
+        cluster.restart("coordinator-0", &[format!("--keys={}", server.url)]);
+        restart_workers(&mut cluster, &server.url, false).await;
+        cluster.prove(seed).await;
+    }
+}
+
+#[test]
+fn a_setup_writes_to_one_place_whose_path_may_hold_a_comma() {
+    let dir = Folder::new();
+    let setup = |flags: &str| tutti(dir.path(), &format!("setup --curve bn254 {TINY} {flags}"));
+    fails_saying(&mut setup("--keys one,two"), "several mirrors");
+    succeeds(&mut setup("--dir one,two"));
+    assert!(dir.path().join("one,two/keys/manifest.json").exists());
+}
