@@ -7,6 +7,10 @@ use std::{env, fmt};
 use crate::element::FourWords;
 use crate::element::stored::Stored;
 #[cfg(target_arch = "x86_64")]
+use crate::fma::{Fma, vector::avx2::Avx2, vector::avx512::Avx512, vector::pair::Pair};
+#[cfg(target_arch = "aarch64")]
+use crate::fma::{Fma, vector::neon::Neon};
+#[cfg(target_arch = "x86_64")]
 use crate::ifma::Ifma;
 use crate::interface::Kernels;
 use crate::portable::Portable;
@@ -19,7 +23,13 @@ const VARIABLE: &str = "TUTTI_KERNELS";
 pub enum Backend {
     /// Arkworks' arithmetic, on any processor.
     Portable,
-    /// Eight lanes of AVX-512 IFMA.
+    /// Two lanes of doubles, on 64-bit Arm.
+    Neon,
+    /// Four lanes of doubles, with AVX2 and FMA.
+    Avx2,
+    /// Eight lanes of doubles, with AVX-512F.
+    Avx512,
+    /// Eight lanes of integers, with AVX-512 IFMA.
     Ifma,
 }
 
@@ -42,8 +52,8 @@ thread_local! {
 }
 
 impl Backend {
-    /// Every backend, slowest first.
-    pub const ALL: [Self; 2] = [Self::Portable, Self::Ifma];
+    /// Every backend, the most preferred last. NEON has never been timed, so it is used only when it is named.
+    pub const ALL: [Self; 5] = [Self::Neon, Self::Portable, Self::Avx2, Self::Avx512, Self::Ifma];
 
     /// The backend that kernels called from this thread use: that of [`Backend::run`] inside it, and otherwise
     /// [`Backend::configured`]. It is never one that the processor lacks.
@@ -62,7 +72,7 @@ impl Backend {
         CONFIGURED.clone()
     }
 
-    /// The backends that this processor can run, slowest first.
+    /// The backends that this processor can run, the most preferred last.
     pub fn available() -> &'static [Self] {
         static AVAILABLE: LazyLock<Vec<Backend>> = LazyLock::new(|| {
             let runs_here = |backend: &Backend| ark_bn254::g1::Config::kernels(*backend).is_some();
@@ -75,6 +85,9 @@ impl Backend {
     pub fn name(self) -> &'static str {
         match self {
             Self::Portable => "portable",
+            Self::Neon => "neon",
+            Self::Avx2 => "avx2",
+            Self::Avx512 => "avx512",
             Self::Ifma => "ifma",
         }
     }
@@ -149,9 +162,17 @@ macro_rules! supported_curve {
                 match backend {
                     Backend::Portable => Some(&Portable),
                     #[cfg(target_arch = "x86_64")]
+                    Backend::Avx2 => Some(Fma::<Pair<Avx2>>::detect()?),
+                    #[cfg(target_arch = "x86_64")]
+                    Backend::Avx512 => Some(Fma::<Avx512>::detect()?),
+                    #[cfg(target_arch = "x86_64")]
                     Backend::Ifma => Some(Ifma::detect()?),
                     #[cfg(not(target_arch = "x86_64"))]
-                    Backend::Ifma => None,
+                    Backend::Avx2 | Backend::Avx512 | Backend::Ifma => None,
+                    #[cfg(target_arch = "aarch64")]
+                    Backend::Neon => Some(Fma::<Neon>::detect()?),
+                    #[cfg(not(target_arch = "aarch64"))]
+                    Backend::Neon => None,
                 }
             }
         }

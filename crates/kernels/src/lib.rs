@@ -7,7 +7,7 @@
 //! |---|---|
 //! | `msm`, `domain`, `formula`, `scan`, `reduce`, `column`, `points`, `secret` | the algorithms and their threads |
 //! | `backend` | the choice of a backend |
-//! | `portable`, `ifma` | the backends |
+//! | `portable`, `fma`, `ifma` | the backends |
 //! | `interface` | the trait that a backend implements, and the jobs that it is handed |
 //! | `element`, `buffer` | scalars and points in memory |
 //!
@@ -22,6 +22,8 @@ mod buffer;
 mod column;
 mod domain;
 mod element;
+#[cfg(any(target_arch = "x86_64", target_arch = "aarch64"))]
+mod fma;
 mod formula;
 #[cfg(target_arch = "x86_64")]
 mod ifma;

@@ -21,6 +21,9 @@ pub trait Stored: SWCurveConfig<BaseField: Coordinate + PrimeField, ScalarField:
     /// The size of the curve's parameter z, if the curve has points outside the subgroup.
     const SUBGROUP_TEST: Option<u64>;
 
+    /// A coordinate is stored times two to this power.
+    const FORM_BITS: u32;
+
     /// One over the scale.
     const UNSCALE: Self::BaseField;
 
@@ -65,6 +68,7 @@ impl Stored for ark_bn254::g1::Config {
     type Point = [[u64; 4]; 2];
 
     const SUBGROUP_TEST: Option<u64> = None;
+    const FORM_BITS: u32 = 260;
     const UNSCALE: ark_bn254::Fq =
         MontFp!("12312136615409592312513603231707217237391675025980025810262583815737939742328");
 
@@ -79,6 +83,7 @@ impl Stored for ark_bls12_381::g1::Config {
     type Point = [[u64; 6]; 2];
 
     const SUBGROUP_TEST: Option<u64> = Some(0xd201_0000_0001_0000);
+    const FORM_BITS: u32 = 416;
     const UNSCALE: ark_bls12_381::Fq = MontFp!(
         "4002226336656582029087256104932590323395596554049799347740589821185271874195946455303686366462020333114954887637676"
     );

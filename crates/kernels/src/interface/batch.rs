@@ -79,7 +79,6 @@ pub struct Batch<'a, P> {
 
 /// What will be read after a batch. The backward pass makes little use of memory, so it prefetches this.
 #[derive(Clone, Copy, Default)]
-#[cfg_attr(not(target_arch = "x86_64"), expect(dead_code, reason = "only the vector backends fetch ahead"))]
 pub(crate) struct Ahead<'a> {
     /// Additions of bases.
     pub additions: &'a [Addition],

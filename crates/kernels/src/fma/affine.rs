@@ -1,0 +1,220 @@
+//! A batch of point additions, a vector at a time.
+//!
+//! With dx = x2 - x1, dy = y2 - y1 and slope s = dy / dx, a sum is x3 = s² - x1 - x2, y3 = s (x1 - x3) - y1.
+//! A forward pass multiplies the dx together, and a backward pass takes the inverse of that product apart.
+//!
+//! Coordinates stay in their stored form, which a slope does not see. Slopes are in lane form, so a slope times a
+//! coordinate is in stored form again. Only a slope's square has to be shifted into it.
+
+use std::marker::PhantomData;
+
+use bytemuck::{Pod, Zeroable};
+
+use super::field::{Bounds, Lanes};
+use super::limb::Limb;
+use super::modulus::{Modulus, power_of_two, resize};
+use super::vector::{Vector, in_lanes};
+use super::words;
+use crate::buffer::Line;
+use crate::element::coordinate::Coordinate;
+use crate::interface::batch::{Addition, Ahead, BATCH_LEN_MAX, Batch, LANES};
+
+type Point<const W: usize> = [[u64; W]; 2];
+
+/// Vectors take turns at this many chains of products, so that none waits for the one before.
+const CHAINS: usize = 2;
+
+/// A coordinate, as it is cut from its words.
+const COORDINATE: Bounds = Bounds { limb: 2001, value: 1001 };
+/// A difference of coordinates, or a product of those.
+const FACTOR: Bounds = Bounds { limb: 1001, value: 1001 };
+/// dy, where y2 may have been negated.
+const RISE: Bounds = Bounds { limb: 1001, value: 2001 };
+/// A product with dy.
+const SLOPE: Bounds = Bounds { limb: 1001, value: 1300 };
+
+/// What each pass leaves for the next, for one vector of additions.
+#[derive(Clone, Copy)]
+#[repr(C)]
+struct Slot<V, const N: usize> {
+    x1: [V; N],
+    y1: [V; N],
+    dx: [V; N],
+    /// First dy, then dy times the dx before it in its lane, and then the slope.
+    rise: [V; N],
+}
+
+// SAFETY: four arrays of vectors, with no padding.
+unsafe impl<V: Pod, const N: usize> Zeroable for Slot<V, N> {}
+// SAFETY: as above.
+unsafe impl<V: Pod, const N: usize> Pod for Slot<V, N> {}
+
+/// The additions on a curve over the field `F`, whose elements take `N` limbs and `W` words.
+pub(super) struct Adder<V, F, const N: usize, const W: usize>(PhantomData<(V, F)>);
+
+impl<V: Vector, F: Modulus<N> + Coordinate<Words = [u64; W]>, const N: usize, const W: usize> Adder<V, F, N, W> {
+    pub(super) const SCRATCH_LINES: usize = BATCH_LEN_MAX / V::LANES * size_of::<Slot<V, N>>() / size_of::<Line>();
+
+    /// Does a batch whose coordinates are stored times 2^FORM_BITS. False, with no sum written, if it may hold a
+    /// doubling, a cancellation, a point at infinity, or a coordinate above p.
+    pub(super) fn add<const FORM_BITS: u32>(batch: &mut Batch<Point<W>>) -> bool {
+        let additions = batch.groups.as_flattened();
+        let bytes = additions.len() / V::LANES * size_of::<Slot<V, N>>();
+        let slots = bytemuck::cast_slice_mut(&mut bytemuck::must_cast_slice_mut::<_, u8>(batch.scratch)[..bytes]);
+        let (of_bases, of_sums) = additions.split_at(batch.base_groups * LANES);
+        let (base_slots, sum_slots) = slots.split_at_mut(of_bases.len() / V::LANES);
+        if !Self::load(batch.sums, batch.bases, of_bases, base_slots)
+            || !Self::load(batch.sums, batch.sums, of_sums, sum_slots)
+        {
+            return false;
+        }
+        let Some(inverse) = Self::invert(Self::multiply(slots)) else {
+            return false;
+        };
+        Self::find_slopes(slots, inverse, batch.sums, batch.bases, batch.ahead);
+        Self::finish::<FORM_BITS>(slots, additions, batch.sums);
+        true
+    }
+
+    /// Loads the points and takes their differences. False if some y may be zero, or some coordinate is above p.
+    fn load(sums: &[Point<W>], sources: &[Point<W>], additions: &[Addition], slots: &mut [Slot<V, N>]) -> bool {
+        in_lanes!(V, {
+            for (additions, slot) in additions.chunks_exact(V::LANES).zip(slots) {
+                let [x1, y1] = Self::load_points(|lane| &sums[additions[lane].target()]);
+                let [x2, y2] = Self::load_points(|lane| &sources[additions[lane].source()]);
+                let [p_top, one] = [Limb::constant(F::P[N - 1]), Limb::constant(1)];
+                let x_room = (p_top - x1.0[N - 1]).lanes.or((p_top - x2.0[N - 1]).lanes);
+                let y_room = (p_top - y1.0[N - 1]).lanes.or((p_top - y2.0[N - 1]).lanes);
+                if x_room.or(y_room).or((y1.0[0] - one).lanes).or((y2.0[0] - one).lanes).any_negative() {
+                    return false;
+                }
+                // An addition's top bit says that it subtracts, and is where a double has its sign.
+                let signs: V = bytemuck::pod_read_unaligned(bytemuck::must_cast_slice(additions));
+                let signs = Limb::within(signs.and(V::splat(-0.0)).or(V::splat(1.0)), 1);
+                slot.x1 = x1.keep(COORDINATE);
+                slot.y1 = y1.keep(COORDINATE);
+                slot.dx = (x2 - x1).carry().keep(FACTOR);
+                slot.rise = y2.scale_add(signs, -y1).carry().keep(RISE);
+            }
+            true
+        })
+    }
+
+    /// The caller must check that the top limbs are no more than that of p, before it relies on their ranges.
+    #[inline(always)]
+    fn load_points<'a>(point: impl Fn(usize) -> &'a Point<W>) -> [Lanes<V, F, N>; 2] {
+        // SAFETY: each address is that of a coordinate of `W` words.
+        let [x, y] = unsafe {
+            [words::load::<V, W>(|lane| point(lane)[0].as_ptr()), words::load::<V, W>(|lane| point(lane)[1].as_ptr())]
+        };
+        [Lanes::from_words(x, 0), Lanes::from_words(y, 0)]
+    }
+
+    /// Multiplies each dy by the dx before it in its chain, and gives the product of all dx in each chain.
+    fn multiply(slots: &mut [Slot<V, N>]) -> [[V; N]; CHAINS] {
+        in_lanes!(V, {
+            let mut products = [Lanes::<V, F, N>::constant(F::JUMPS[0]).keep(FACTOR); CHAINS];
+            for (index, slot) in slots.iter_mut().enumerate() {
+                let product = &mut products[index % CHAINS];
+                let before = Lanes::<V, F, N>::recall(product, FACTOR).share();
+                *product = before.times(Lanes::recall(&slot.dx, FACTOR)).keep(FACTOR);
+                slot.rise = before.times(Lanes::recall(&slot.rise, RISE)).keep(SLOPE);
+            }
+            products
+        })
+    }
+
+    /// R² over each product, for one inversion. None if any is zero.
+    fn invert(mut chains: [[V; N]; CHAINS]) -> Option<[[V; N]; CHAINS]> {
+        let words = &mut [[0; W]; CHAINS * LANES][..CHAINS * V::LANES];
+        in_lanes!(V, {
+            for (words, products) in words.chunks_exact_mut(V::LANES).zip(&chains) {
+                let start = words.as_mut_ptr();
+                let products = Lanes::<V, F, N>::recall(products, FACTOR).to_words::<W>();
+                // SAFETY: there are words for every lane.
+                unsafe { words::store(|lane| start.add(lane).cast(), products) };
+            }
+        });
+        let mut before = [F::ONE; CHAINS * LANES + 1];
+        for (index, &words) in words.iter().enumerate() {
+            before[index + 1] = before[index] * F::from_words(words);
+        }
+        // Arkworks inverts words w to 2^(128 W) / w. These words turn that factor into R².
+        let correction = const { resize(power_of_two(F::WORDS, (2 * F::BITS as usize * N - 64 * W) as i32)) };
+        let mut inverse = before[words.len()].inverse_quickly()? * F::from_words(correction);
+        for (words, before) in words.iter_mut().zip(before).rev() {
+            let product = F::from_words(*words);
+            *words = (inverse * before).words();
+            inverse *= product;
+        }
+        in_lanes!(V, {
+            for (words, inverses) in words.chunks_exact(V::LANES).zip(&mut chains) {
+                // SAFETY: there are words for every lane.
+                let words = unsafe { words::load::<V, W>(|lane| words[lane].as_ptr()) };
+                *inverses = Lanes::<V, F, N>::from_words(words, 0).carry().keep(FACTOR);
+            }
+        });
+        Some(chains)
+    }
+
+    /// Takes the inverses apart into slopes. This pass makes little use of memory, so it fetches for the next batch.
+    fn find_slopes(
+        slots: &mut [Slot<V, N>],
+        mut inverses: [[V; N]; CHAINS],
+        sums: &[Point<W>],
+        bases: &[Point<W>],
+        ahead: Ahead,
+    ) {
+        in_lanes!(V, {
+            let mut later = ahead.additions.chunks_exact(V::LANES);
+            let mut words = ahead.words.iter().step_by(size_of::<Line>() / 4);
+            for (index, slot) in slots.iter_mut().enumerate().rev() {
+                for addition in later.next().into_iter().flatten() {
+                    Self::prefetch(bases, addition.source());
+                    Self::prefetch(sums, addition.target());
+                }
+                words.next().inspect(|&word| V::prefetch(word));
+                let inverse = &mut inverses[index % CHAINS];
+                let shared = Lanes::<V, F, N>::recall(inverse, FACTOR).share();
+                *inverse = shared.times(Lanes::recall(&slot.dx, FACTOR)).keep(FACTOR);
+                slot.rise = shared.times(Lanes::recall(&slot.rise, SLOPE)).keep(SLOPE);
+            }
+        });
+    }
+
+    #[inline(always)]
+    fn prefetch(points: &[Point<W>], index: usize) {
+        for line in 0..size_of::<Point<W>>().div_ceil(size_of::<Line>()) {
+            V::prefetch(points.as_ptr().wrapping_add(index).wrapping_byte_add(line * size_of::<Line>()));
+        }
+    }
+
+    /// Works out the sums from their slopes, and stores them with coordinates below p.
+    fn finish<const FORM_BITS: u32>(slots: &mut [Slot<V, N>], additions: &[Addition], sums: &mut [Point<W>]) {
+        in_lanes!(V, {
+            for slot in slots.iter_mut() {
+                let slope = Lanes::<V, F, N>::recall(&slot.rise, SLOPE);
+                // x1 - x3 = 3 x1 + dx - s².
+                let addend =
+                    Lanes::recall(&slot.x1, COORDINATE).scale_add(Limb::constant(3), Lanes::recall(&slot.dx, FACTOR));
+                slot.dx = slope.square().shifted_from(FORM_BITS - F::BITS * N as u32, addend).keep(FACTOR);
+            }
+            for slot in slots.iter_mut() {
+                let slope = Lanes::<V, F, N>::recall(&slot.rise, SLOPE);
+                slot.rise = (slope * Lanes::recall(&slot.dx, FACTOR)).keep(SLOPE);
+            }
+            for (slot, additions) in slots.iter().zip(additions.chunks_exact(V::LANES)) {
+                let x3 = Lanes::<V, F, N>::recall(&slot.x1, COORDINATE) - Lanes::recall(&slot.dx, FACTOR);
+                let y3 = Lanes::<V, F, N>::recall(&slot.rise, SLOPE) - Lanes::recall(&slot.y1, COORDINATE);
+                assert!(additions.iter().all(|addition| addition.target() < sums.len()));
+                let start = sums.as_mut_ptr();
+                // SAFETY: each target is a point of `sums`. Lanes with the same target have the same addition.
+                unsafe {
+                    let target = |lane: usize| start.add(additions[lane].target()).cast::<u64>();
+                    words::store(target, x3.to_words::<W>());
+                    words::store(|lane| target(lane).add(W), y3.to_words::<W>());
+                }
+            }
+        });
+    }
+}
