@@ -7,7 +7,7 @@ use std::{env, fmt};
 use crate::element::FourWords;
 use crate::element::stored::Stored;
 #[cfg(target_arch = "x86_64")]
-use crate::fma::{Fma, vector::avx2::Avx2, vector::avx512::Avx512, vector::pair::Pair};
+use crate::fma::{Fma, vector::avx2::Avx2, vector::avx512::Avx512};
 #[cfg(target_arch = "aarch64")]
 use crate::fma::{Fma, vector::neon::Neon};
 #[cfg(target_arch = "x86_64")]
@@ -162,7 +162,7 @@ macro_rules! supported_curve {
                 match backend {
                     Backend::Portable => Some(&Portable),
                     #[cfg(target_arch = "x86_64")]
-                    Backend::Avx2 => Some(Fma::<Pair<Avx2>>::detect()?),
+                    Backend::Avx2 => Some(Fma::<Avx2>::detect()?),
                     #[cfg(target_arch = "x86_64")]
                     Backend::Avx512 => Some(Fma::<Avx512>::detect()?),
                     #[cfg(target_arch = "x86_64")]
