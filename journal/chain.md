@@ -54,3 +54,15 @@ landed by reading that very entry, so each outcome must have just one writer.
 A batch that has failed gets 200 too. Otherwise a client that lost the first answer would be told 409 for its own cancel.
 
 **Not covered.** A cancel moves no id, so the [high-water mark](rollback.md) does not notice if two old disks lose only that.
+
+## Under faults
+
+The [harness](fault-harness.md) now cancels, replays, skips and rewinds, and works out from the record what each id's
+outcome must be. "A new batch is proven" used to accept any outcome; it now needs a proof, since a failure can come with no worker.
+
+On 2 slices and 4 workers, through 148 faults of 70 kinds, it found no violation. Of 601 proofs, 317 followed on and 284
+rewound; 121 batches failed for breaking the chain, and 23 were cancelled. Clients that overlap must rewind that often, because
+refusals reorder them. With the chain's check removed the short run finds 6 violations, and with cancels ignored, 1.
+
+The run before it, with the same seed, showed 3, which were the harness's own. A batch now goes out under several keys, so
+"this key with another batch" was sometimes the same batch, and 202 was the right answer.
