@@ -43,12 +43,16 @@ impl<C: Curve> Ceremony<C> {
             return Err(Error::Full);
         }
         let work = work.within(format_args!("contribute-{:.32}-{}", self.chain.state(), hex::encode(name.0)));
+        let is_upload = upload.is_some();
         let result = self.compute(name, draw, &work, runner).and_then(|chain| {
             let next = Ceremony { store: upload.unwrap_or_else(|| self.store.clone()), chain };
             let table = Table::open(work.within("new"), &next.chain)?;
             // A table that passes is fixed by its record, so no crafted input or fault has put a secret into it.
-            check(table, &next.chain, &work, runner, |checked| next.save(checked, runner))?;
-            Ok(next)
+            match check(table, &next.chain, &work, runner, |checked| next.save(checked, runner)) {
+                // The contribution is still good, and needs only another place.
+                Err(Error::Overtaken(place)) if is_upload => Err(Error::Occupied(place)),
+                saved => saved.map(|()| next),
+            }
         });
         if !matches!(result, Err(Error::Store { .. } | Error::Occupied(_))) {
             work.discard();

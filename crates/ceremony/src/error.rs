@@ -40,6 +40,8 @@ pub enum Error {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 #[allow(missing_docs, reason = "the messages say it all")]
 pub enum Invalid {
+    #[error("it is no ordinary file")]
+    NoFile,
     #[error("it has {actual} bytes, not {expected}")]
     Length { expected: usize, actual: u64 },
     #[error(transparent)]

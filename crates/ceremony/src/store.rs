@@ -49,6 +49,10 @@ impl Store {
 
     /// A whole file, which must have one of these lengths. A longer one is not read at all.
     pub(crate) fn read_any_of(&self, name: &str, lengths: &[usize]) -> Result<Bytes, Error> {
+        // Opening a named pipe would wait for ever.
+        if self.folder().is_some_and(|folder| folder.join(name).metadata().is_ok_and(|found| !found.is_file())) {
+            return Err(Invalid::NoFile.at(self.describe(name)));
+        }
         block_on(async {
             let file = self.objects.get(&self.path(name)).await.map_err(|error| self.error(name, error))?;
             let actual = file.meta.size;

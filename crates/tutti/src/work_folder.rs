@@ -18,9 +18,9 @@ pub struct WorkFolder {
 }
 
 impl WorkFolder {
-    /// The folder that `--work` named, or else a private one in the user's cache, for this ceremony alone. It is never
-    /// inside the ceremony, whose keeper could then fake a check's results.
-    pub fn open(asked: Option<&str>, ceremony: &str) -> Result<Self> {
+    /// The folder that `--work` named, or else a private one in the user's cache, for this command and ceremony.
+    /// It is never inside the ceremony, whose keeper could then fake a check's results.
+    pub fn open(asked: Option<&str>, command: &str, ceremony: &str) -> Result<Self> {
         if let Some(location) = asked {
             return Ok(WorkFolder { store: Store::open(location)?, own: None });
         }
@@ -30,7 +30,7 @@ impl WorkFolder {
         let place = std::fs::canonicalize(ceremony).unwrap_or_else(|_| ceremony.into());
         let place = Hash::of(place.as_os_str().as_encoded_bytes());
         for number in 0..COMMANDS_AT_ONCE_MAX {
-            let path = cache.join(format!("ceremony-{place:.16}-{number}"));
+            let path = cache.join(format!("{command}-{place:.16}-{number}"));
             let folder = DirBuilder::new().recursive(true).mode(0o700).create(&path).and_then(|()| File::open(&path));
             let folder = folder.with_context(|| format!("cannot make the folder {}; give --work", path.display()))?;
             if folder.try_lock().is_ok() {
@@ -38,6 +38,13 @@ impl WorkFolder {
             }
         }
         bail!("cannot lock a folder in {}; give --work", cache.display())
+    }
+
+    /// Deletes a folder of our own choice, with whatever killed runs left there for earlier records.
+    pub fn finish(self) {
+        if let Some((path, _lock)) = &self.own {
+            let _ = std::fs::remove_dir_all(path);
+        }
     }
 }
 

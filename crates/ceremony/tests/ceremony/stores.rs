@@ -81,6 +81,28 @@ fn an_upload_that_changes_after_its_check_is_refused() {
 }
 
 #[test]
+fn a_named_pipe_in_an_upload_is_not_waited_for() {
+    let (ceremony, upload) = with_upload::<Bn254>([3, 2, 4]);
+    let path = upload.path().join(upload.files().into_keys().find(|name| name.starts_with("tables")).unwrap());
+    std::fs::remove_file(&path).unwrap();
+    assert!(std::process::Command::new("mkfifo").arg(path).status().unwrap().success());
+    assert!(matches!(ceremony.accept::<Bn254>(&upload), Err(Error::Invalid { reason: Invalid::NoFile, .. })));
+}
+
+#[test]
+fn a_contribution_whose_place_is_taken_is_kept_for_another() {
+    let (ceremony, taken) = with_upload::<Bn254>([3, 2, 4]);
+    let (before, work, free) = (taken.files(), Folder::new(), Folder::new());
+    let attempt = |draw: fn() -> Secrets<Bn254>, upload: &Folder| {
+        ceremony.open()?.contribute("Cleo".parse().unwrap(), draw, Some(upload.store()), &work.store(), &RUNNER)
+    };
+    assert!(matches!(attempt(Secrets::random, &taken), Err(Error::Occupied(_))));
+    assert_eq!(taken.files(), before);
+    attempt(|| panic!("the secrets were drawn again"), &free).unwrap();
+    ceremony.accept::<Bn254>(&free).unwrap();
+}
+
+#[test]
 fn of_two_contributions_to_the_same_record_only_the_first_gets_in() {
     for step in ["Contributing", "Checking", "Saving"] {
         let (ceremony, upload) = with_upload::<Bn254>([3, 2, 4]);

@@ -191,7 +191,7 @@ impl Contribute {
         );
         let ceremony = Ceremony::<C>::open(store)?;
         let upload = self.out.as_deref().map(Store::open).transpose()?;
-        let work = WorkFolder::open(self.work.as_deref(), &self.place.ceremony)?;
+        let work = WorkFolder::open(self.work.as_deref(), "contribute", &self.place.ceremony)?;
         ensure!(
             work.store.folder().is_some(),
             "--work must be a folder on this machine, since it holds unchecked results"
@@ -200,6 +200,7 @@ impl Contribute {
         let machines = Machines { part: None, threads: self.threads };
         let next =
             machines.run(|runner| ceremony.contribute(self.name, Secrets::random, upload, &work.store, runner))?;
+        work.finish();
 
         let number = next.chain().contributions().len();
         println!("Contribution {number} by {} has passed its check, and its secrets are wiped.", self.name);
@@ -222,8 +223,9 @@ impl Check {
             self.machines.part.is_none() || self.work.is_some(),
             "--part needs --work, a store that all parts share"
         );
-        let work = WorkFolder::open(self.work.as_deref(), &self.place.ceremony)?;
+        let work = WorkFolder::open(self.work.as_deref(), "check", &self.place.ceremony)?;
         self.machines.run(|runner| check(&work.store, runner))?;
+        work.finish();
         if self.machines.part.is_some() {
             println!("{PART_IS_DONE}");
         } else {

@@ -5,7 +5,7 @@ use std::path::PathBuf;
 use std::sync::Arc;
 
 use anyhow::{Result, ensure};
-use tutti_ceremony::{Ceremony, Curve, Store};
+use tutti_ceremony::{Ceremony, Store};
 use tutti_keys::Secrecy;
 use tutti_prover::{Bls12_381, Bn254};
 
@@ -45,34 +45,27 @@ impl Options {
     pub async fn run(mut self, circuits: &Arc<dyn Circuits>) -> Result<()> {
         let store = self.keys.take().unwrap_or_else(|| self.dir.join(local::KEYS).display().to_string());
         let credentials = self.credentials.take().unwrap_or_else(|| self.dir.join(local::CREDENTIALS));
-        let keys = if let Some(ceremony) = self.ceremony.take() {
-            let is_part = self.machines.part.is_some();
-            if !is_part {
-                credentials::ensure(&credentials)?;
-            }
-            let from_table = FromTable { store: store.clone(), circuits: circuits.clone(), options: self };
-            super::blocking(move || from_table.run(&ceremony)).await?;
-            if is_part {
-                println!("{PART_IS_DONE}");
-                return Ok(());
-            }
-            Keys::open(&store, circuits).await?
-        } else {
-            ensure!(
-                self.machines.part.is_none(),
-                "--part needs --ceremony, since a single party's secrets stay in one process"
-            );
-            if self.circuit.curve.is_none() {
-                self.circuit.curve = Some(ask_for_curve()?);
-            }
+        let ceremony = self.ceremony.as_deref().map(Store::open).transpose()?;
+        let is_part = self.machines.part.is_some();
+        if ceremony.is_none() && self.circuit.curve.is_none() {
+            self.circuit.curve = Some(ask_for_curve()?);
+        }
+        if !is_part {
             credentials::ensure(&credentials)?;
-            let secrecy = if self.insecure_test_keys { Secrecy::TestSeed } else { Secrecy::Real };
-            if secrecy == Secrecy::Real && !secrecy::protect_memory()?.is_kept_from_swap {
-                eprintln!("warning: {}.", secrecy::SWAP_ADVICE);
+        }
+        match ceremony {
+            Some(ceremony) => {
+                let (store, circuits) = (store.clone(), circuits.clone());
+                super::blocking(move || self.make_from_table(ceremony, &store, &*circuits)).await?;
             }
-            Keys::make(&store, &self.circuit, secrecy, circuits).await?
-        };
+            None => self.make_alone(&store, circuits).await?,
+        }
+        if is_part {
+            println!("{PART_IS_DONE}");
+            return Ok(());
+        }
 
+        let keys = Keys::open(&store, circuits).await?;
         println!("Made keys for {keys}.\n{}.", keys.kind());
         println!("\n  keys           {store}  (public; every node reads them)");
         println!("  verifying key  {store}/verifying-key.hex  (give it to verifiers)");
@@ -81,31 +74,25 @@ impl Options {
         println!("\nA worker with one slice that also stands in needs --memory {least}, and is fastest with {most}.");
         Ok(())
     }
-}
 
-/// A setup from a ceremony's table.
-struct FromTable {
-    store: String,
-    circuits: Arc<dyn Circuits>,
-    options: Options,
-}
-
-impl FromTable {
-    /// Blocks.
-    fn run(mut self, ceremony: &str) -> Result<()> {
-        let ceremony = Store::open(ceremony)?;
-        let curve = curve_at(&ceremony)?;
-        ensure!(*self.options.circuit.curve.get_or_insert(curve) == curve, "the ceremony is on {curve}; drop --curve");
-        match curve {
-            CurveName::Bn254 => self.on::<Bn254>(ceremony),
-            CurveName::Bls12_381 => self.on::<Bls12_381>(ceremony),
+    async fn make_alone(&self, store: &str, circuits: &Arc<dyn Circuits>) -> Result<()> {
+        ensure!(self.machines.part.is_none(), "--part needs --ceremony, since one party's secrets stay in one process");
+        let secrecy = if self.insecure_test_keys { Secrecy::TestSeed } else { Secrecy::Real };
+        if secrecy == Secrecy::Real && !secrecy::protect_memory()?.is_kept_from_swap {
+            eprintln!("warning: {}.", secrecy::SWAP_ADVICE);
         }
+        Keys::make(store, &self.circuit, secrecy, circuits).await.map(drop)
     }
 
-    fn on<C: Curve>(&self, ceremony: Store) -> Result<()> {
-        let ceremony = Ceremony::<C>::open(ceremony)?;
-        let recipe = self.circuits.recipe(&self.options.circuit)?;
-        self.options.machines.run(|runner| ceremony.make_keys(&self.store, &recipe, &*self.circuits, runner))?;
+    /// Blocks.
+    fn make_from_table(mut self, ceremony: Store, store: &str, circuits: &dyn Circuits) -> Result<()> {
+        let curve = curve_at(&ceremony)?;
+        ensure!(*self.circuit.curve.get_or_insert(curve) == curve, "the ceremony is on {curve}; drop --curve");
+        let recipe = circuits.recipe(&self.circuit)?;
+        self.machines.run(|runner| match curve {
+            CurveName::Bn254 => Ceremony::<Bn254>::open(ceremony)?.make_keys(store, &recipe, circuits, runner),
+            CurveName::Bls12_381 => Ceremony::<Bls12_381>::open(ceremony)?.make_keys(store, &recipe, circuits, runner),
+        })?;
         Ok(())
     }
 }
