@@ -1,15 +1,18 @@
-//! What can be wrong with a circuit's files, with one step, and with the inputs of a batch.
+//! What can be wrong with a circuit's files, with a witness, and with the inputs of steps.
 
+use std::io;
 use std::path::PathBuf;
 
-use tutti_circuit::ShapeError;
+use tutti_circuit::{ShapeError, Unavailable};
 
-/// Why these files and parameters make no circuit.
+/// Why these files, or these keys, make no circuit.
 #[derive(Debug, thiserror::Error)]
 #[allow(missing_docs, reason = "the messages say it all")]
-pub enum LoadError {
-    #[error("cannot read {}: {error}; give the .r1cs that `circom --r1cs --wasm` wrote", .path.display())]
-    Read { path: PathBuf, error: std::io::Error },
+pub enum SetupError {
+    #[error("cannot read {}: {error}; give the .r1cs that `circom --r1cs` wrote, with --wasm for steps", .path.display())]
+    Read { path: PathBuf, error: io::Error },
+    #[error("cannot use a temporary file: {0}; set TMPDIR to a folder with room for the .r1cs")]
+    Scratch(#[from] io::Error),
     #[error("the .r1cs file is damaged: {0}; compile the circuit again")]
     R1cs(&'static str),
     #[error("the .wasm file is no witness calculator of circom 2.1 or later: {0}; compile the circuit again")]
@@ -24,25 +27,26 @@ pub enum LoadError {
     Mismatch,
     #[error(
         "this is no step circuit: it has {outputs} outputs, {public_inputs} public inputs and a step_in of {step_in}; \
-         give it one public input step_in[n] and one output step_out[n], with `component main {{public [step_in]}}`"
+         drop --steps to prove it as it is, or give it one public input step_in[n] and one output step_out[n], with \
+         `component main {{public [step_in]}}`"
     )]
     NotAStep { outputs: u32, public_inputs: u32, step_in: u32 },
     #[error(
         "this step's step_out is only its step_in, so a proof of many steps would say no more than a proof of one; \
-         put what each step shows into step_out"
+         put what each step shows into step_out, or drop --steps to prove just one"
     )]
     UnchangingStep,
-    #[error("a step takes {rows} rows, too many for 2^{rows_log2}; use --rows-log2 {rows_log2_min} or more")]
-    StepTooLarge { rows: usize, rows_log2: u32, rows_log2_min: u32 },
-    #[error("the recipe is not one of a circom circuit: {0}; make the keys again")]
-    Recipe(String),
+    #[error("a batch must have room for one step or more; raise --steps")]
+    NoSteps,
+    #[error("these keys hold a circom circuit in a form that this release cannot read; use the one that made them")]
+    Format,
     #[error("the witness calculator cannot start: {0}")]
     Start(StepError),
     #[error(transparent)]
     Shape(#[from] ShapeError),
 }
 
-/// Why a step has no witness. It is the same on every machine.
+/// Why a step has no witness.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 #[allow(missing_docs, reason = "the messages say it all")]
 pub enum StepError {
@@ -54,26 +58,46 @@ pub enum StepError {
     InputCount { expected: usize, actual: usize },
     #[error("{0}")]
     Failed(String),
-    #[error("it ran more than {0} wasm instructions; if it needs them, make keys with a higher --step-fuel")]
+    #[error("it ran more than {0} wasm instructions; if it needs them, raise --step-fuel")]
     OutOfFuel(u64),
-    #[error("it needs more than {0} MiB; if it should, make keys with a higher --step-memory")]
+    #[error("it needs more than {0} MiB; if it should, raise --step-memory")]
     OutOfMemory(u32),
-    #[error("constraint {0} of the R1CS does not hold")]
-    Constraint(usize),
+    #[error("its step_out is not the one that the inputs give")]
+    OtherStepOut,
 }
 
-/// Why these inputs make no batch.
+/// Why a witness, or the inputs of some steps, make no batch.
 #[derive(Debug, thiserror::Error)]
 #[allow(missing_docs, reason = "the messages say it all")]
 pub enum PackError {
+    #[error("cannot read {}: {error}", .path.display())]
+    Read { path: PathBuf, error: io::Error },
+    #[error("cannot use a file of wires: {0}; for steps, set TMPDIR to a folder with room for their witnesses")]
+    Wires(#[from] io::Error),
+    #[error(
+        "this is no .wtns file: {0}; make one with `snarkjs wtns calculate`. JSON inputs need keys made with --steps"
+    )]
+    Wtns(&'static str),
+    #[error("the witness is for another curve than the keys; compute it from the same compilation as the .r1cs")]
+    OtherField,
+    #[error("{fault}; compute the witness again, from the same compilation as the .r1cs")]
+    Witness { fault: String },
+    #[error("these keys are for one witness of the whole circuit; give a .wtns file, or make keys with --steps")]
+    NotSteps,
+    #[error("these keys are for steps; give their inputs as JSON, or make keys without --steps")]
+    Steps,
     #[error(r#"the inputs are not {{"step_in": [...], "steps": [{{"signal": value, ...}}, ...]}}: {0}"#)]
     Json(#[from] serde_json::Error),
-    #[error("a batch holds 1 to {capacity} steps, not {steps}; send several batches, or use more slices")]
-    StepCount { steps: usize, capacity: usize },
+    #[error("a batch holds 1 to {capacity} steps, not {steps}; send several batches, or make keys with more --steps")]
+    StepCount { steps: usize, capacity: u32 },
     #[error("{place} is {value}; give an integer below the field's order, as a string if it is above 2^63")]
     Number { place: String, value: String },
     #[error("step {step} has other signals than step 0; give each step the same ones")]
     OtherSignals { step: usize },
     #[error("step {step}: {error}")]
     Step { step: usize, error: StepError },
+    #[error(transparent)]
+    Setup(#[from] SetupError),
+    #[error(transparent)]
+    Unavailable(#[from] Unavailable),
 }

@@ -1,26 +1,42 @@
-//! Runs a compiled circom step circuit as a Tutti circuit. docs/circom.md is the guide.
+//! Splits a compiled circom circuit over slices, as it is. docs/circom.md is the guide.
 //!
-//! A step maps `step_in` to `step_out`. Its R1CS is lowered to rows once, each slice repeats those rows, and copy
-//! constraints chain the state from step to step and from slice to slice. The public inputs are the first
-//! state, the last state and the count of steps between them, which is from 1 to [`Circom::capacity`].
+//! ```text
+//! setup    X.r1cs ─sort─▶ runs of constraints ─lower─▶ rows ─cut─▶ slices, tied by copies    Lowered
+//! pack     X.wtns ─check every constraint, and pick out each slice's hints─▶ batch           Circom::pack_witness
+//! worker   a slice's hints ─solve its rows─▶ its witness                                     Circom, as a Circuit
+//! ```
 //!
-//! Only the `.r1cs` decides what can be proven. The `.wasm` is untrusted advice: it runs with limits, and its answer is
-//! checked. A refusal depends on the input alone, never on the machine or a clock.
+//! A *hint* is a value that a slice's rows do not determine, so that the batch must carry it. Setup stores all that
+//! the others need with the keys, as assets, so nobody lowers twice or holds the whole circuit:
 //!
-//! This crate knows nothing of curves, proving or networks: only a prime field.
+//! | Asset | Holds | Read by |
+//! |---|---|---|
+//! | `slice-N` | rows, gates, links, and the plan that solves them | that slice's workers; a coordinator that checks it |
+//! | `hints-N` | which wires that slice's hints come from | `pack` |
+//! | `constraints-N`, `names-N` | a run of the R1CS; signals' names | `pack`, to check a witness and explain its fault |
+//! | `step.wasm` | a step circuit's witness calculator | `pack` |
+//!
+//! A step circuit is the same with one small R1CS repeated: see [`Steps`].
+//!
+//! Only the `.r1cs` decides what can be proven. This crate knows nothing of curves, proving or networks.
 
-mod batch;
-mod calculator;
 mod circuit;
+mod encoding;
 mod error;
+mod files;
 mod lower;
 mod pack;
-mod r1cs;
-mod slot;
-mod step;
+mod run;
+mod setup;
+mod slice;
+mod steps;
 mod sum;
+#[cfg(test)]
+mod tiny;
 
-pub use calculator::Limits;
 pub use circuit::{Circom, KIND, Params};
-pub use error::{LoadError, PackError, StepError};
-pub use step::{Files, Signals, Step};
+pub use error::{PackError, SetupError, StepError};
+pub use files::Files;
+pub use setup::Lowered;
+pub use slice::HintCounts;
+pub use steps::{Limits, Steps};

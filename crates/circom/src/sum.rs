@@ -1,11 +1,14 @@
 //! Sparse sums of the terms that a gate can hold.
 
 use ark_ff::PrimeField;
+use serde::{Deserialize, Deserializer, Serialize, Serializer};
+
+use crate::encoding::Stored;
 
 /// A value of the R1CS, or one that lowering adds after those. Wire 0 is the constant 1.
 pub(crate) type Wire = u32;
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub(crate) enum Term {
     Linear(Wire),
     Fifth(Wire),
@@ -26,6 +29,15 @@ impl Term {
             Term::One => [None, None],
         };
         wires.into_iter().flatten()
+    }
+
+    fn renamed(self, mut name: impl FnMut(Wire) -> Wire) -> Self {
+        match self {
+            Term::Linear(x) => Term::Linear(name(x)),
+            Term::Fifth(x) => Term::Fifth(name(x)),
+            Term::Product(x, y) => Term::product(name(x), name(y)),
+            Term::One => Term::One,
+        }
     }
 
     fn evaluate<F: PrimeField>(self, wires: &[F]) -> F {
@@ -55,6 +67,19 @@ impl<F: PrimeField> FromIterator<(Term, F)> for Sum<F> {
         });
         terms.retain(|(_, coefficient)| !coefficient.is_zero());
         Sum(terms)
+    }
+}
+
+impl<F: PrimeField> Serialize for Sum<F> {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        serializer.collect_seq(self.0.iter().map(|&(term, coefficient)| (term, Stored(coefficient))))
+    }
+}
+
+impl<'de, F: PrimeField> Deserialize<'de> for Sum<F> {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        let terms = Vec::<(Term, Stored<F>)>::deserialize(deserializer)?;
+        Ok(Sum(terms.into_iter().map(|(term, Stored(coefficient))| (term, coefficient)).collect()))
     }
 }
 
@@ -111,6 +136,11 @@ impl<F: PrimeField> Sum<F> {
     /// Whether the sum is `k·x + c`, where `k` may be 0.
     pub fn is_affine(&self) -> bool {
         matches!(self.varying(), [] | [(Term::Linear(_), _)])
+    }
+
+    /// The same sum over other wires.
+    pub fn renamed(&self, mut name: impl FnMut(Wire) -> Wire) -> Self {
+        self.iter().map(|(term, coefficient)| (term.renamed(&mut name), coefficient)).collect()
     }
 
     /// `self + k·other`.

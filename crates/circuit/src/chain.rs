@@ -77,13 +77,6 @@ impl<F: PrimeField> Chain<F> {
         Ok(Chain { step, steps_per_slice, shape, layouts: OnceLock::new() })
     }
 
-    /// Makes the state's last value a counter: it starts at zero, and only its end is a public input, the last one.
-    #[must_use]
-    pub fn counting(mut self) -> Self {
-        self.shape.public_inputs = 2 * self.step.state_in.len() as u32 - 1;
-        self
-    }
-
     /// For [`Circuit::shape`](crate::Circuit::shape).
     pub fn shape(&self) -> Shape {
         self.shape
@@ -138,21 +131,13 @@ impl<F: PrimeField> Chain<F> {
 
     /// After [`UNUSED`] and the public inputs, each step has a block of variables.
     fn first_variable(&self, step: u32) -> Variable {
-        1 + 2 * self.step.state_in.len() as u32 + step * self.step.program.template().variables
-    }
-
-    fn is_counting(&self) -> bool {
-        self.shape.public_inputs % 2 == 1
+        1 + self.shape.public_inputs + step * self.step.program.template().variables
     }
 
     fn lay_out(&self) -> Vec<Layout<F>> {
         let template = Arc::new(self.template());
         let state_len = self.step.state_in.len();
-        let mut ends = template.rows[..2 * state_len].to_vec();
-        if self.is_counting() {
-            ends[state_len - 1..].rotate_right(1);
-        }
-        let (entering, leaving) = ends.split_at(state_len);
+        let (entering, leaving) = template.rows[..2 * state_len].split_at(state_len);
         let pairs = entering.iter().zip(leaving).map(|(entering, leaving)| (entering.wires, leaving.wires));
         let copies = pairs.flat_map(|([first, enters, _], [last, leaves, _])| {
             chain_copies(self.shape.active, [first, last], [enters, leaves])
@@ -163,7 +148,7 @@ impl<F: PrimeField> Chain<F> {
     fn template(&self) -> Template<F> {
         let Step { program, state_in, state_out } = &self.step;
         let step = program.template();
-        let public_rows = 2 * state_in.len();
+        let public_rows = self.shape.public_inputs as usize;
         let mut rows = Vec::with_capacity(public_rows + self.steps_per_slice as usize * step.rows.len());
         rows.resize(public_rows, Row { gate: step.gates.len() as u32, wires: [UNUSED; 3] });
         let mut labels = vec![(0, "public inputs".to_owned())];
@@ -181,12 +166,7 @@ impl<F: PrimeField> Chain<F> {
             labels.extend(step.labels.iter().map(|(row, label)| (first_row + row, format!("step {index}: {label}"))));
             rows.extend(step.rows.iter().map(|&row| Row { wires: row.wires.map(|v| places[v as usize]), ..row }));
         }
-        let mut ports = [entering, state].concat();
-        if self.is_counting() {
-            // The counter's start goes past the public inputs, where `Qa = 1` makes it zero.
-            ports[state_in.len() - 1..].rotate_left(1);
-        }
-        for ((row, public), port) in rows.iter_mut().zip(1..).zip(ports) {
+        for ((row, public), port) in rows.iter_mut().zip(1..).zip(entering.into_iter().chain(state)) {
             row.wires = [public, port, UNUSED];
         }
         let gates = step.gates.iter().copied().chain([Gate::ZERO.qa(1)]).collect();

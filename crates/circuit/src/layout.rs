@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, HashMap};
 use std::sync::Arc;
 
 use ark_ff::PrimeField;
+use serde::{Deserialize, Serialize};
 
 use crate::{Cell, SliceId, Template, Variable};
 
@@ -17,7 +18,7 @@ pub struct Layout<F> {
 }
 
 /// Overrides one cell's successor, to run its cycle through another slice.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Link {
     /// A cell of this slice.
     pub cell: Cell,

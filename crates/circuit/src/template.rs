@@ -4,6 +4,7 @@ use std::fmt;
 
 use ark_ff::{BigInteger, PrimeField};
 use rayon::prelude::*;
+use serde::{Deserialize, Serialize};
 
 use crate::{Broken, Gate, SliceId, Witness};
 
@@ -28,7 +29,7 @@ pub struct Template<F> {
 }
 
 /// One gate, on three variables.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Row {
     /// An index into [`Template::gates`].
     pub gate: u32,
@@ -37,7 +38,7 @@ pub struct Row {
 }
 
 /// A place in a slice.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct Cell {
     /// 0, 1 or 2, for wire A, B or C.
     pub column: u32,

@@ -39,7 +39,7 @@ use crate::check::Checker;
 pub use crate::check::{is_check_process, run_check_process};
 use crate::node::Node;
 pub use crate::options::Options;
-pub use crate::outcome::lost_in_restore;
+pub use crate::outcome::{PUBLIC_INPUTS_MAX, lost_in_restore};
 
 /// How long a coordinator that was asked to stop goes on with the uploads that it has begun.
 const FAREWELL_TIME_MAX: Duration = Duration::from_secs(5);

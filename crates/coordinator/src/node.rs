@@ -59,7 +59,7 @@ impl Node {
         Node {
             name: options.name(),
             deadline: Duration::from_secs(options.deadline.into()),
-            uploads: Uploads::new(proofs.batch_bytes_max()),
+            uploads: Uploads::new(proofs.batch_bytes_max(), options.batch_max.saturating_mul(1 << 20)),
             metrics: Metrics::new(manifest.is_insecure(), options.deadline),
             contact: Contact::new(!options.ledger.is_empty()),
             reach: Reach::default(),

@@ -44,6 +44,10 @@ pub struct Options {
     /// The three members, as `tutti ledger --members` has them. Without them, this must be the only coordinator
     #[arg(long, value_name = "HOST:PORT", value_delimiter = ',')]
     pub ledger: Vec<tutti_ledger::Address>,
+    /// The largest batch to take. A circom circuit's own bound is far above its usual batch, and uploads may hold four
+    /// of the largest in memory
+    #[arg(long, value_name = "MIB", default_value_t = 256)]
+    pub batch_max: usize,
     /// How many workers the cluster has when all is well
     #[arg(long, value_parser = clap::value_parser!(u32).range(1..=1 << 20))]
     pub workers: u32,

@@ -7,7 +7,7 @@ use tutti_ledger::BatchId;
 use tutti_scheduler::Outcome;
 
 /// With this many, a receipt still fits in one of the ledger's values.
-pub(crate) const PUBLIC_INPUTS_MAX: u32 = 3000;
+pub const PUBLIC_INPUTS_MAX: u32 = 3000;
 /// A circuit's reason may be of any length. An outcome too large for the ledger would hold up every later one for good.
 const REASON_BYTES_MAX: usize = 4096;
 

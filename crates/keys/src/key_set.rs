@@ -2,11 +2,11 @@
 
 use std::sync::Arc;
 
-use tutti_circuit::{Assets, Circuit, Recipe};
-use tutti_prover::CoordinatorKey;
+use tutti_circuit::{Assets, Circuit, Recipe, SliceId};
+use tutti_prover::{CoordinatorKey, Secrets, SliceKey};
 
 use crate::store::object_name;
-use crate::{Catalog, Error, KeyStore, Manifest, NamedCurve};
+use crate::{Catalog, Error, KeyStore, Manifest, NamedCurve, SliceKeys};
 
 /// A store's manifest, with the recipe that it names.
 #[derive(Clone)]
@@ -42,6 +42,21 @@ impl KeySet {
         (circuit.footprint().own_templates || tutti_circuit::digest(&*circuit)? == self.manifest.circuit_digest.0)
             .then_some(circuit)
             .ok_or(Error::CircuitChanged)
+    }
+
+    /// An active slice's key, straight from the store or the seed. Workers use a [`Cache`](crate::Cache) instead.
+    pub async fn slice_key<C: NamedCurve>(&self, slice: SliceId) -> Result<SliceKey<C>, Error> {
+        let shape = &self.manifest.shape;
+        match &self.manifest.slice_keys {
+            SliceKeys::InsecureTestSeed(seed) => {
+                Ok(SliceKey::generate(&Secrets::from_seed(seed.as_bytes()), shape, slice))
+            }
+            SliceKeys::Stored(hashes) => {
+                let hash = *hashes.get(slice as usize).ok_or_else(|| Error::Missing(format!("slice {slice}'s key")))?;
+                SliceKey::read(shape, &self.store.object(hash).await?[..])
+                    .map_err(|error| Error::damaged(self.store.describe(&object_name(hash)), error))
+            }
+        }
     }
 
     /// The points with which a coordinator combines replies.

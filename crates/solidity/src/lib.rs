@@ -52,3 +52,17 @@ pub fn key_digest(key: &[u8]) -> [u8; 32] {
 pub fn key_digest_call() -> [u8; 4] {
     *Keccak256::digest("keyDigest()").first_chunk().expect("a hash has 32 bytes")
 }
+
+/// The call data of `verify(batchId, publicInputs, proof)`.
+pub fn verify_call(batch_id: u64, public_inputs: &[[u8; 32]], proof: &[u8]) -> Vec<u8> {
+    let word = |number: u64| [&[0; 24][..], &number.to_be_bytes()].concat();
+    let count = public_inputs.len() as u64;
+    let mut call = Keccak256::digest("verify(uint64,uint256[],bytes)")[..4].to_vec();
+    // The id, and where each of the two lists starts. Each list is its length and then its words.
+    call.extend([batch_id, 3 * 32, (4 + count) * 32, count].into_iter().flat_map(word));
+    call.extend(public_inputs.as_flattened());
+    call.extend(word(proof.len() as u64));
+    call.extend(proof);
+    call.resize(call.len() + proof.len().next_multiple_of(32) - proof.len(), 0);
+    call
+}

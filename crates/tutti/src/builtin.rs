@@ -4,22 +4,21 @@ use std::path::Path;
 use std::sync::Arc;
 
 use anyhow::{Result, bail, ensure};
-use ark_ff::PrimeField;
 use bytes::Bytes;
 use serde::Deserialize;
-use tutti_circom::{self as circom, Circom, Files, Limits};
+use tutti_circom::Circom;
 use tutti_circuit::random::{self, Random};
 use tutti_circuit::{Circuit, Recipe};
 use tutti_payments::{self as payments, PaymentField, Payments, State};
 
-use crate::{Catalog, Circuits, CurveName, Request, Traffic};
+use crate::{Catalog, Circuits, CurveName, Request, Traffic, circom};
 
 /// Made-up traffic has this many accounts for each payment in a batch: a million for 40,000.
 const ACCOUNTS_PER_PAYMENT: u32 = 25;
 const ACCOUNTS_MIN: u32 = 1000;
 const SLICES_MAX: u32 = 1 << 20;
 
-/// `payments`, `random`, `random-plain`, and any circom step circuit.
+/// `payments`, `random`, `random-plain`, and any circom circuit.
 pub struct Builtin;
 
 enum Known<F: PaymentField> {
@@ -33,7 +32,7 @@ impl<F: PaymentField> Known<F> {
         Ok(match recipe.kind.as_str() {
             payments::KIND => Known::Payments(Payments::new(Deserialize::deserialize(&recipe.params)?)?.into()),
             "random" | "random-plain" => Known::Random(Random::new(Deserialize::deserialize(&recipe.params)?)?),
-            circom::KIND => Known::Circom(Circom::from_recipe(recipe)?.into()),
+            tutti_circom::KIND => Known::Circom(Circom::new(recipe)?.into()),
             other => bail!("this program has no circuit `{other}`; run the one that made the keys"),
         })
     }
@@ -50,7 +49,7 @@ impl<F: PaymentField> Known<F> {
         match self {
             Known::Payments(circuit) => next_payments(&circuit, state, traffic),
             Known::Random(circuit) => Ok(circuit.generate(traffic.only_seed()?)),
-            Known::Circom(_) => bail!("a circom circuit's steps cannot be made up; use `tutti circom pack`"),
+            Known::Circom(_) => bail!("a circom circuit's witness cannot be made up; use `tutti circom pack`"),
         }
     }
 }
@@ -70,9 +69,10 @@ impl Circuits for Builtin {
         let name = request.circuit.as_deref().unwrap_or(payments::KIND);
         let sized_by_payments = request.payments.or(request.payments_per_slice).is_some();
         ensure!(name == payments::KIND || !sized_by_payments, "--payments is only for the circuit `payments`");
-        let is_circom = name.contains(['.', '/']) || Path::new(name).exists();
-        let has_steps = request.steps.or(request.step_memory).is_some() || request.step_fuel.is_some();
-        ensure!(is_circom || !has_steps, "--steps, --step-fuel and --step-memory are only for circom circuits");
+        if let Some(files) = request.circom_files() {
+            return circom::recipe(&files, request);
+        }
+        ensure!(request.steps.is_none(), "--steps is only for circom circuits");
         let (rows_log2, slices) = (request.rows_log2(), request.slices());
         match name {
             payments::KIND if request.curve() == CurveName::Bn254 => payments_recipe::<ark_bn254::Fr>(request),
@@ -80,11 +80,16 @@ impl Circuits for Builtin {
             "random" | "random-plain" => {
                 Ok(Recipe::new(name, &random::Params { rows_log2, slices, plain: name != "random" }))
             }
-            path if is_circom && request.curve() == CurveName::Bn254 => circom_recipe::<ark_bn254::Fr>(path, request),
-            path if is_circom => circom_recipe::<ark_bls12_381::Fr>(path, request),
             other => {
                 bail!("there is no circuit `{other}`; choose payments, random, random-plain or a .r1cs file's path")
             }
+        }
+    }
+
+    fn is_for(&self, recipe: &Recipe, request: &Request) -> Result<bool> {
+        match request.circom_files() {
+            Some(files) => circom::is_for(recipe, &files, request),
+            None => Ok(self.recipe(request)? == *recipe),
         }
     }
 
@@ -109,21 +114,6 @@ fn payments_recipe<F: PaymentField>(request: &Request) -> Result<Recipe> {
     let slices = if fits_capacity { circuit.shape().active.next_power_of_two() } else { slices };
     let (capacity, per_slice) = (Some(circuit.capacity()), Some(circuit.per_slice()));
     Ok(Recipe::new(payments::KIND, &payments::Params { slices, capacity, per_slice, ..asked }))
-}
-
-fn circom_recipe<F: PrimeField>(path: &str, request: &Request) -> Result<Recipe> {
-    let (files, default) = (Files::read(path.as_ref())?, Limits::default());
-    let limits = Limits {
-        fuel_max: request.step_fuel.unwrap_or(default.fuel_max),
-        memory_mib_max: request.step_memory.unwrap_or(default.memory_mib_max),
-    };
-    let mut params =
-        circom::Params { rows_log2: request.rows_log2(), slices: request.slices(), steps: request.steps, limits };
-    if request.slices.is_none() && request.steps.is_some() {
-        let circuit = Circom::<F>::new(circom::Params { slices: SLICES_MAX, ..params }, &files)?;
-        params.slices = circuit.shape().active.next_power_of_two();
-    }
-    Ok(params.recipe(files))
 }
 
 fn next_payments<F: PaymentField>(circuit: &Payments<F>, state_file: &Path, traffic: Traffic) -> Result<Bytes> {

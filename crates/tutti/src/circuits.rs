@@ -4,15 +4,21 @@ use std::path::Path;
 
 use anyhow::{Result, bail};
 use bytes::Bytes;
+use tutti_circom::Files;
 use tutti_circuit::Recipe;
 use tutti_keys::{Catalog, CurveName};
 
-use crate::Traffic;
+use crate::{Traffic, circom};
 
 /// The circuits that a program knows. The daemons need only the [`Catalog`]; the rest serves the other commands.
 pub trait Circuits: Catalog {
     /// The circuit that `setup`, `up` and `bench` make keys for, given their flags.
     fn recipe(&self, request: &Request) -> Result<Recipe>;
+
+    /// Whether keys with this recipe serve for these flags.
+    fn is_for(&self, recipe: &Recipe, request: &Request) -> Result<bool> {
+        Ok(self.recipe(request)? == *recipe)
+    }
 
     /// The next batch, for `generate` and `bench`. A circuit whose batches follow on from each other keeps what it must
     /// in the file `state`, which does not exist at first.
@@ -26,16 +32,16 @@ pub trait Circuits: Catalog {
 #[derive(Clone, Debug, Default, PartialEq, Eq, clap::Args, serde::Serialize, serde::Deserialize)]
 #[command(next_help_heading = "The circuit")]
 pub struct Request {
-    /// payments, random, random-plain, or the .r1cs file of a circom step circuit [default: payments]
+    /// payments, random, random-plain, or the .r1cs file of a circom circuit [default: payments]
     #[arg(long)]
     pub circuit: Option<String>,
-    /// bn254 is cheaper to prove and to verify on chain; bls12-381 is stronger [default for test keys: bn254]
+    /// bn254 is cheaper to prove and to verify on chain; bls12-381 is stronger [default: a .r1cs file's; for test keys, bn254]
     #[arg(long, value_name = "bn254|bls12-381")]
     pub curve: Option<CurveName>,
-    /// How many slices the circuit is cut into, a power of two [default: 4, or as many as --payments or --steps needs]
+    /// How many slices the circuit is cut into, a power of two [default: 4, or as many as --payments or a .r1cs file needs]
     #[arg(long, value_name = "M")]
     pub slices: Option<u32>,
-    /// A slice has 2^K rows [default: 16]
+    /// A slice has 2^K rows [default: 16, or what suits a .r1cs file]
     #[arg(long, value_name = "K")]
     pub rows_log2: Option<u32>,
     /// The most payments in a batch [default: as many as fit]
@@ -47,21 +53,21 @@ pub struct Request {
     /// The chain that payments' signatures must name [default: 7]
     #[arg(long, value_name = "ID")]
     pub chain_id: Option<u64>,
-    /// The most steps of a circom circuit in a batch [default: as many as fit]
+    /// Repeat the circom circuit as a step from step_in to step_out, with room for this many in a batch
     #[arg(long, value_name = "CAPACITY")]
     pub steps: Option<u32>,
-    /// The most wasm instructions that one circom step may run [default: 100000000000]
-    #[arg(long, value_name = "COUNT")]
-    pub step_fuel: Option<u64>,
-    /// The most memory that one circom step's wasm may have [default: 512]
-    #[arg(long, value_name = "MIB")]
-    pub step_memory: Option<u32>,
 }
 
 impl Request {
-    /// `--curve`, or its default.
+    /// `--curve`, or the one that a circom circuit was compiled for, or the default.
     pub fn curve(&self) -> CurveName {
-        self.curve.unwrap_or(CurveName::Bn254)
+        self.curve.or_else(|| circom::curve(&self.circom_files()?)).unwrap_or(CurveName::Bn254)
+    }
+
+    /// The files that `--circuit` names, if it is a path.
+    pub(crate) fn circom_files(&self) -> Option<Files> {
+        let name = self.circuit.as_deref().filter(|name| !["payments", "random", "random-plain"].contains(name))?;
+        (name.contains(['.', '/']) || Path::new(name).exists()).then(|| Files::find(name.as_ref()))
     }
 
     /// `--slices`, or its default.
@@ -85,8 +91,6 @@ impl Request {
             payments_per_slice: self.payments_per_slice.or(earlier.payments_per_slice),
             chain_id: self.chain_id.or(earlier.chain_id),
             steps: self.steps.or(earlier.steps),
-            step_fuel: self.step_fuel.or(earlier.step_fuel),
-            step_memory: self.step_memory.or(earlier.step_memory),
         }
     }
 }

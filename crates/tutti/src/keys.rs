@@ -8,9 +8,10 @@ use std::sync::Arc;
 use anyhow::{Context, Result};
 use bytes::Bytes;
 use tutti_circuit::{Footprint, Recipe, Shape};
-use tutti_keys::{INSECURE_WARNING, KeyKind, KeySet, KeyStore, Secrecy};
+use tutti_keys::{INSECURE_WARNING, KeyKind, KeySet, KeyStore, NamedCurve, Secrecy};
 use tutti_prover::{Bls12_381, Bn254, Prover};
 
+use crate::receipt::Receipt;
 use crate::{Circuits, CurveName, Request, Traffic, local, progress, receipt};
 
 /// Where `generate` and `bench` keep the accounts that their payments follow on from, inside a cluster's folder.
@@ -59,7 +60,8 @@ impl Keys {
 
     /// Runs a setup into an empty store.
     pub async fn make(store: &str, request: &Request, secrecy: Secrecy, circuits: &Arc<dyn Circuits>) -> Result<Self> {
-        let recipe = circuits.recipe(request)?;
+        KeyStore::open(store)?.ensure_vacant().await?;
+        let recipe = recipe(request, circuits).await?;
         let bar = match secrecy {
             Secrecy::Real => progress::bar("Making keys", 1),
             Secrecy::TestSeed => progress::spinner("Making INSECURE test keys"),
@@ -74,7 +76,7 @@ impl Keys {
 
     /// Whether a setup with these flags would be for the same circuit.
     pub fn are_for(&self, request: &Request) -> Result<bool> {
-        Ok(request.curve() == self.curve() && self.circuits.recipe(request)? == self.set.recipe)
+        Ok(request.curve() == self.curve() && self.circuits.is_for(self.recipe(), request)?)
     }
 
     pub fn curve(&self) -> CurveName {
@@ -115,6 +117,27 @@ impl Keys {
         self.circuits.generate(self.curve(), self.recipe(), state, traffic)
     }
 
+    /// Proves a batch in this process, with every slice in memory at once, and verifies the proof.
+    pub async fn prove(&self, batch_id: u64, batch: &Bytes) -> Result<Receipt> {
+        let proof = match self.curve() {
+            CurveName::Bn254 => self.prove_on::<Bn254>(batch_id, batch).await?,
+            CurveName::Bls12_381 => self.prove_on::<Bls12_381>(batch_id, batch).await?,
+        };
+        let receipt = Receipt { batch_id, public_inputs: self.public_inputs(batch)?, proof: receipt::to_hex(&proof) };
+        receipt.verify(self.verifying_key())?;
+        Ok(receipt)
+    }
+
+    async fn prove_on<C: NamedCurve>(&self, batch_id: u64, batch: &Bytes) -> Result<Bytes> {
+        let circuit = self.set.checked_circuit::<C>(&*self.circuits)?;
+        let coordinator_key = self.set.coordinator_key::<C>().await?.into();
+        let mut slice_keys = Vec::new();
+        for slice in 0..self.shape().active {
+            slice_keys.push(self.set.slice_key(slice).await?);
+        }
+        Ok(tutti_prover::prove(circuit, coordinator_key, &slice_keys, batch_id, batch)?.proof)
+    }
+
     /// What a batch claims, as a receipt writes it.
     pub fn public_inputs(&self, batch: &Bytes) -> Result<Vec<String>> {
         match self.curve() {
@@ -146,4 +169,13 @@ pub fn worker_mib(
     };
     let mib = |bytes: &usize| bytes.div_ceil(1 << 20) + tutti_worker::PROCESS_MIB;
     mib(bytes.start())..=mib(bytes.end())
+}
+
+/// A circom circuit can take minutes to lower, so this leaves the runtime free to hear a signal.
+async fn recipe(request: &Request, circuits: &Arc<dyn Circuits>) -> Result<Recipe> {
+    let _spinner =
+        request.circom_files().map(|_| progress::spinner("Lowering the circuit, and cutting it into slices"));
+    let request = request.clone();
+    let circuits = circuits.clone();
+    tokio::task::spawn_blocking(move || circuits.recipe(&request)).await?
 }

@@ -9,6 +9,7 @@
 
 mod bench;
 mod builtin;
+mod circom;
 mod circuits;
 mod closed_pipe;
 mod commands;

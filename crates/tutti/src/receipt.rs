@@ -33,9 +33,17 @@ impl Receipt {
 
     /// Accepts the proof only if it is valid for exactly this key, batch id and public inputs.
     pub fn verify(&self, key: &[u8]) -> Result<()> {
+        Ok(tutti_verifier::verify_bytes(key, self.batch_id, &self.input_words()?, &from_hex(&self.proof)?)?)
+    }
+
+    /// The call that has an exported contract verify this receipt.
+    pub fn call_data(&self) -> Result<Vec<u8>> {
+        Ok(tutti_solidity::verify_call(self.batch_id, &self.input_words()?, &from_hex(&self.proof)?))
+    }
+
+    fn input_words(&self) -> Result<Vec<[u8; 32]>> {
         let word = |text: &String| from_hex(text)?.try_into().map_err(|_| anyhow!("a public input is not 32 bytes"));
-        let inputs = self.public_inputs.iter().map(word).collect::<Result<Vec<_>>>()?;
-        Ok(tutti_verifier::verify_bytes(key, self.batch_id, &inputs, &from_hex(&self.proof)?)?)
+        self.public_inputs.iter().map(word).collect()
     }
 }
 

@@ -3,21 +3,98 @@
 use std::collections::{BTreeMap, VecDeque};
 
 use ark_ff::PrimeField;
-use tutti_circuit::{Builder, Gate, Program, UNUSED, Variable};
+use serde::{Deserialize, Serialize};
+use tutti_circuit::{Gate, Row, UNUSED, Variable};
 
-use super::{System, Wiring};
+use super::System;
+use crate::encoding::{Numbering, gates};
 use crate::sum::{Sum, Term, Wire};
 
-pub(super) fn emit<F: PrimeField>(system: System<F>, public: &[Wire]) -> (Program<F>, Wiring<F>) {
-    let mut emitter = Emitter { builder: Builder::new(), variables: vec![UNUSED; system.is_public.len()] };
-    for &wire in public {
-        emitter.variable(wire);
+/// A lowered run.
+#[derive(Serialize, Deserialize)]
+#[serde(bound = "F: PrimeField")]
+pub(crate) struct Rows<F> {
+    #[serde(with = "gates")]
+    pub gates: Vec<Gate<F>>,
+    pub rows: Vec<Row>,
+    /// One for each variable. That of [`UNUSED`] means nothing.
+    pub origins: Vec<Origin>,
+    /// Linear sums of the R1CS's wires.
+    pub factors: Vec<Sum<F>>,
+    pub highest_wire: Wire,
+}
+
+/// What a variable's value is.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub(crate) enum Origin {
+    /// A wire of the R1CS that no other run has.
+    OwnWire(Wire),
+    /// A wire of the R1CS that another run has, or a public input.
+    SharedWire(Wire),
+    /// One of [`Rows::factors`].
+    Factor(u32),
+    /// Some of a long equation's terms: wire C of this row, where `qc` is −1.
+    PartialSum { row: u32 },
+}
+
+impl<F: PrimeField> Rows<F> {
+    /// The rows that make wires 1 to `count` public.
+    pub fn public_inputs(count: u32) -> Self {
+        Rows {
+            gates: vec![Gate::ZERO.qa(1)],
+            rows: (1..=count).map(|variable| Row { gate: 0, wires: [variable, UNUSED, UNUSED] }).collect(),
+            origins: (0..=count).map(Origin::SharedWire).collect(),
+            factors: Vec::new(),
+            highest_wire: count,
+        }
     }
-    for equation in system.equations.iter().filter(|equation| !equation.is_zero()) {
-        emitter.equation(equation);
+
+    /// A variable, in terms of those that are no partial sums.
+    pub fn expand(&self, variable: Variable) -> Sum<F> {
+        let mut terms = Vec::new();
+        let mut waiting = vec![(variable, F::ONE)];
+        while let Some((variable, weight)) = waiting.pop() {
+            let Origin::PartialSum { row } = self.origins[variable as usize] else {
+                terms.push((Term::Linear(variable), weight));
+                continue;
+            };
+            // A partial sum is only ever added as it is, so its weight is 1, and it is in no power or product.
+            let Row { gate, wires: [a, b, _] } = self.rows[row as usize];
+            let gate = self.gates[gate as usize];
+            waiting.extend([(a, gate.qa), (b, gate.qb)]);
+            terms.extend([(Term::Fifth(a), gate.qa5), (Term::Fifth(b), gate.qb5), (Term::product(a, b), gate.qm)]);
+        }
+        terms.into_iter().collect()
     }
-    let inputs = emitter.variables.into_iter().zip(0..).filter(|&(variable, _)| variable != UNUSED).collect();
-    (emitter.builder.finish(), Wiring { factors: system.factors, inputs })
+}
+
+/// `names` has the R1CS's wire for each of the run's.
+pub(super) fn emit<F: PrimeField>(system: System<F>, names: &[Wire]) -> Rows<F> {
+    let System { mut equations, is_public, factors } = system;
+    // Sorted as the runs were, so that few wires cross a cut through this run.
+    let highest = |wire: Wire| match (wire as usize).checked_sub(names.len()) {
+        Some(factor) => factors[factor].wires().max(),
+        None => Some(wire),
+    };
+    equations.retain(|equation| !equation.is_zero());
+    equations.sort_by_cached_key(|equation| equation.wires().map(highest).max());
+
+    let mut emitter = Emitter {
+        gates: Numbering::new(),
+        rows: Vec::new(),
+        origins: vec![Origin::OwnWire(0)],
+        variables: vec![UNUSED; is_public.len()],
+        is_public: &is_public,
+        names,
+    };
+    equations.iter().for_each(|equation| emitter.equation(equation));
+    Rows {
+        gates: emitter.gates.items,
+        rows: emitter.rows,
+        origins: emitter.origins,
+        factors: factors.iter().map(|factor| factor.renamed(|wire| names[wire as usize])).collect(),
+        highest_wire: names[names.len() - 1],
+    }
 }
 
 /// How many rows [`emit`] makes of an equation.
@@ -52,13 +129,17 @@ struct Operand<F> {
     fifth: F,
 }
 
-struct Emitter<F> {
-    builder: Builder<F>,
+struct Emitter<'a, F> {
+    gates: Numbering<Gate<F>>,
+    rows: Vec<Row>,
+    origins: Vec<Origin>,
     /// Each wire's variable, once it has one.
     variables: Vec<Variable>,
+    is_public: &'a [bool],
+    names: &'a [Wire],
 }
 
-impl<F: PrimeField> Emitter<F> {
+impl<F: PrimeField> Emitter<'_, F> {
     /// Each row but the last adds two operands into a new one.
     fn equation(&mut self, equation: &Sum<F>) {
         let (mut operands, mut qm) = self.operands(equation);
@@ -67,11 +148,23 @@ impl<F: PrimeField> Emitter<F> {
             let gate = Gate::ZERO.qa(a.linear).qa5(a.fifth).qb(b.linear).qb5(b.fifth).qm(std::mem::take(&mut qm));
             let c = operands.front().copied().unwrap_or_default();
             if operands.len() <= 1 && c.fifth.is_zero() {
-                return self.builder.constrain(gate.qc(c.linear).qk(equation.coefficient(Term::One)), [a.x, b.x, c.x]);
+                return self.push(gate.qc(c.linear).qk(equation.coefficient(Term::One)), [a.x, b.x, c.x]);
             }
-            let sum = self.builder.compute(gate, a.x, b.x);
-            operands.push_back(Operand { x: sum, linear: F::ONE, fifth: F::ZERO });
+            let sum = Operand { x: self.origins.len() as Variable, linear: F::ONE, fifth: F::ZERO };
+            self.origins.push(Origin::PartialSum { row: self.rows.len() as u32 });
+            self.push(gate.qc(-F::ONE), [a.x, b.x, sum.x]);
+            // Fifth powers go first, since the last row has room for only two. After them comes a running sum, so that
+            // a cut through the equation crosses just one of its variables.
+            if c.fifth.is_zero() {
+                operands.push_front(sum);
+            } else {
+                operands.push_back(sum);
+            }
         }
+    }
+
+    fn push(&mut self, gate: Gate<F>, wires: [Variable; 3]) {
+        self.rows.push(Row { gate: self.gates.number(gate), wires });
     }
 
     /// The product's two operands first, then those with a fifth power, then the others; and the product's weight.
@@ -95,7 +188,12 @@ impl<F: PrimeField> Emitter<F> {
 
     fn variable(&mut self, wire: Wire) -> Variable {
         if self.variables[wire as usize] == UNUSED {
-            self.variables[wire as usize] = self.builder.input();
+            self.variables[wire as usize] = self.origins.len() as Variable;
+            self.origins.push(match self.names.get(wire as usize) {
+                Some(&name) if self.is_public[wire as usize] => Origin::SharedWire(name),
+                Some(&name) => Origin::OwnWire(name),
+                None => Origin::Factor(wire - self.names.len() as u32),
+            });
         }
         self.variables[wire as usize]
     }

@@ -5,13 +5,10 @@ use std::collections::HashMap;
 use ark_ff::PrimeField;
 
 use super::System;
-use crate::r1cs::Constraint;
+use crate::run::Constraint;
 use crate::sum::{Sum, Term, Wire};
 
-pub(super) fn import<F: PrimeField>(constraints: &[Constraint<F>], wires: u32, public: &[Wire]) -> System<F> {
-    let mut is_public = vec![false; wires as usize];
-    public.iter().for_each(|&wire| is_public[wire as usize] = true);
-
+pub(super) fn import<F: PrimeField>(constraints: &[Constraint<F>], is_public: Vec<bool>) -> System<F> {
     let powers = Powers::new(constraints, &is_public);
     let fifths: Vec<_> = constraints.iter().map(|constraint| powers.fifth(constraint)).collect();
     let mut absorbed = vec![false; constraints.len()];

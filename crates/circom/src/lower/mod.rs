@@ -6,32 +6,41 @@
 //! it, or add a multiple of one equation to another. Heuristics only choose among such moves, so a poor one costs rows
 //! and never soundness. No wire changes its meaning, so an R1CS witness stays a witness.
 //!
-//! Keys depend on the rows, so nothing here may depend on the order of a hash map.
+//! A run's *public* wires are those that it shares with another run or with the proof's statement.
+//!
+//! An audit lowers again and compares, so nothing here may depend on the order of a hash map.
 
 mod eliminate;
 mod emit;
 mod import;
 mod shorten;
 #[cfg(test)]
-pub(crate) mod tests;
+mod tests;
 
 use ark_ff::PrimeField;
-use tutti_circuit::{Program, Variable};
 
-use crate::r1cs::Constraint;
+pub(crate) use self::emit::{Origin, Rows};
+use crate::run::Run;
 use crate::sum::{Sum, Wire};
 
-/// Lowers constraints over `wires` wires. The program's inputs come from the [`Wiring`], and it works out the rest.
-pub(crate) fn lower<F: PrimeField>(
-    constraints: &[Constraint<F>],
-    wires: u32,
-    public: &[Wire],
-) -> (Program<F>, Wiring<F>) {
-    let mut system = import::import(constraints, wires, public);
-    eliminate::eliminate(&mut system);
-    shorten::shorten(&mut system);
-    eliminate::eliminate(&mut system);
-    emit::emit(system, public)
+/// Lowers the runs of one circuit, on any number of threads.
+pub(crate) struct Lowering<F> {
+    shortener: shorten::Shortener<F>,
+}
+
+impl<F: PrimeField> Lowering<F> {
+    pub fn new() -> Self {
+        Lowering { shortener: shorten::Shortener::default() }
+    }
+
+    pub fn lower(&self, run: &Run<F>, is_shared: impl Fn(Wire) -> bool) -> Rows<F> {
+        let is_public = run.wires.iter().map(|&wire| is_shared(wire)).collect();
+        let mut system = import::import(&run.constraints().collect::<Vec<_>>(), is_public);
+        eliminate::eliminate(&mut system);
+        self.shortener.shorten(&mut system);
+        eliminate::eliminate(&mut system);
+        emit::emit(system, &run.wires)
+    }
 }
 
 /// The equations, between passes.
@@ -40,24 +49,6 @@ struct System<F> {
     equations: Vec<Sum<F>>,
     /// One flag for each wire, those of `factors` included.
     is_public: Vec<bool>,
+    /// The wires that lowering added, in terms of the run's.
     factors: Vec<Sum<F>>,
-}
-
-/// Which wire each of a program's inputs is. Variable `k + 1` is public wire `k`.
-pub(crate) struct Wiring<F> {
-    /// The wires that lowering added, in terms of the R1CS's.
-    factors: Vec<Sum<F>>,
-    inputs: Vec<(Variable, Wire)>,
-}
-
-impl<F: PrimeField> Wiring<F> {
-    /// Sets the program's inputs among its `values`, given the wires of the R1CS.
-    pub fn assign(&self, mut wires: Vec<F>, values: &mut [F]) {
-        for factor in &self.factors {
-            wires.push(factor.evaluate(&wires));
-        }
-        for &(variable, wire) in &self.inputs {
-            values[variable as usize] = wires[wire as usize];
-        }
-    }
 }

@@ -5,31 +5,84 @@
 //! exist. Nothing here knows Poseidon: it is Gaussian elimination to a basis of minimal span, kept if it is cheaper.
 
 use std::collections::{BTreeMap, HashMap};
+use std::sync::RwLock;
 
 use ark_ff::PrimeField;
+use rustc_hash::FxHashMap;
 
 use super::System;
 use super::emit::rows;
-use crate::sum::{Sum, Term};
+use crate::sum::{Sum, Term, Wire};
 
 /// The elimination is cubic. Poseidon of 16 inputs has about 1,200 equations in its partial rounds.
 const GROUP_EQUATIONS_MAX: usize = 1536;
+/// Bounds the memory of the groups that are remembered, to about 200 MB.
+const TERMS_REMEMBERED_MAX: usize = 1 << 21;
 
-pub(super) fn shorten<F: PrimeField>(system: &mut System<F>) {
-    let is_lane = lanes(system);
-    let is_lane = |term| matches!(term, Term::Linear(wire) if is_lane[wire as usize]);
-    for group in groups(&system.equations, is_lane) {
-        let old: Vec<_> = group.iter().map(|&index| system.equations[index].clone()).collect();
-        if old.len() > GROUP_EQUATIONS_MAX || !old.iter().flat_map(Sum::terms).any(|t| matches!(t, Term::Fifth(_))) {
-            continue;
-        }
-        let rows_before: usize = old.iter().map(rows).sum();
-        let mut new = minimal_span(without_lanes(old, is_lane));
-        if new.iter().map(rows).sum::<usize>() < rows_before {
-            new.resize(group.len(), Sum::default());
-            group.into_iter().zip(new).for_each(|(index, equation)| system.equations[index] = equation);
+/// Remembers its answers, since a circuit has few distinct hashes and many copies of each.
+#[derive(Default)]
+pub(super) struct Shortener<F> {
+    memory: RwLock<Memory<F>>,
+}
+
+#[derive(Default)]
+struct Memory<F> {
+    answers: FxHashMap<Group<F>, Option<Vec<Sum<F>>>>,
+    terms: usize,
+}
+
+/// Equations over wires that are numbered from zero, so that two copies of one hash are equal.
+#[derive(PartialEq, Eq, Hash)]
+struct Group<F> {
+    equations: Vec<Sum<F>>,
+    is_lane: Vec<bool>,
+}
+
+impl<F: PrimeField> Shortener<F> {
+    pub fn shorten(&self, system: &mut System<F>) {
+        let is_lane = lanes(system);
+        for indices in groups(&system.equations, |term| is_lane_term(&is_lane, term)) {
+            let old = || indices.iter().map(|&index| &system.equations[index]);
+            if indices.len() > GROUP_EQUATIONS_MAX || !old().flat_map(Sum::terms).any(|t| matches!(t, Term::Fifth(_))) {
+                continue;
+            }
+            let mut wires: Vec<_> = old().flat_map(Sum::wires).collect();
+            wires.sort_unstable();
+            wires.dedup();
+            let rank = |wire| wires.partition_point(|&other| other < wire) as Wire;
+            let group = Group {
+                equations: old().map(|equation| equation.renamed(rank)).collect(),
+                is_lane: wires.iter().map(|&wire| is_lane[wire as usize]).collect(),
+            };
+            let Some(mut new) = self.shorter(group) else { continue };
+            new.resize(indices.len(), Sum::default());
+            for (index, equation) in indices.into_iter().zip(new) {
+                system.equations[index] = equation.renamed(|rank| wires[rank as usize]);
+            }
         }
     }
+
+    /// Equations that say the same of all but the lanes, if they take fewer rows.
+    fn shorter(&self, group: Group<F>) -> Option<Vec<Sum<F>>> {
+        if let Some(answer) = self.memory.read().expect("no holder panics").answers.get(&group) {
+            return answer.clone();
+        }
+        let new = minimal_span(without_lanes(group.equations.clone(), |term| is_lane_term(&group.is_lane, term)));
+        let total_rows = |equations: &[Sum<F>]| equations.iter().map(rows).sum::<usize>();
+        let answer = (total_rows(&new) < total_rows(&group.equations)).then_some(new);
+
+        let mut memory = self.memory.write().expect("no holder panics");
+        memory.terms += group.equations.iter().map(Sum::len).sum::<usize>();
+        memory.answers.insert(group, answer.clone());
+        if memory.terms > TERMS_REMEMBERED_MAX {
+            *memory = Memory::default();
+        }
+        answer
+    }
+}
+
+fn is_lane_term(is_lane: &[bool], term: Term) -> bool {
+    matches!(term, Term::Linear(wire) if is_lane[wire as usize])
 }
 
 /// Flags the private wires that are only ever added, and only in equations with no product.

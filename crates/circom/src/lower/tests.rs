@@ -1,154 +1,80 @@
-//! Soundness by exhaustion. In a field of 7 elements every assignment can be tried, so the statements that the rows
-//! allow can be compared with those that the constraints allow. Coefficients cancel often there, too.
+//! The rows must allow exactly the statements that the constraints allow.
 
-use std::collections::BTreeSet;
-
-use ark_ff::{AdditiveGroup, Field, Fp64, MontBackend, MontConfig};
-use rand::{Rng, SeedableRng};
-use rand_chacha::ChaCha8Rng;
-use tutti_circuit::{Row, Template};
+use rayon::prelude::*;
 
 use super::*;
-use crate::sum::Term;
+use crate::tiny::{Statements, Tiny, TinyR1cs, statements};
 
-#[derive(MontConfig)]
-#[modulus = "7"]
-#[generator = "3"]
-pub(crate) struct SmallConfig;
-pub(crate) type Small = Fp64<MontBackend<SmallConfig, 1>>;
-
-#[test]
-fn rows_allow_exactly_the_statements_that_the_constraints_allow() {
-    let (mut fifths, mut shortened, mut telling) = (0, 0, 0);
-    for seed in 0..3000 {
-        let (constraints, wires, public) = Maker::new(seed).circuit();
-        let (program, wiring) = lower(&constraints, wires, &public);
-        let mut expected = BTreeSet::new();
-        let last_wire = |c: &Constraint<_>| [&c.a, &c.b, &c.c].into_iter().flat_map(Sum::wires).max().unwrap_or(0);
-        let checks: Vec<Check> =
-            constraints.iter().map(|c| (last_wire(c), Box::new(|w: &[_]| c.holds(w)) as _)).collect();
-        search(&mut vec![Small::ONE], wires, &checks, &mut |witness| {
-            let mut values = vec![Small::ZERO; program.template().variables as usize];
-            wiring.assign(witness.to_vec(), &mut values);
-            assert_eq!(program.solve(&mut values), Ok(()), "seed {seed}: a witness was lost");
-            expected.insert(public.map(|wire| witness[wire as usize]).to_vec());
-        });
-        assert_eq!(statements(program.template(), public.len()), expected, "seed {seed}");
-
-        fifths += usize::from(!program.template().is_plain());
-        telling += usize::from((1..7usize.pow(3)).contains(&expected.len()));
-        let mut system = import::import(&constraints, wires, &public);
-        eliminate::eliminate(&mut system);
-        let before = system.equations.clone();
-        shorten::shorten(&mut system);
-        shortened += usize::from(system.equations != before);
-    }
-    assert!(fifths > 500 && shortened > 100 && telling > 1500, "too easy: {fifths}, {shortened}, {telling}");
+fn imported(r1cs: &TinyR1cs) -> System<Tiny> {
+    import::import(&r1cs.constraints, (0..r1cs.wires).map(|wire| (1..=r1cs.public).contains(&wire)).collect())
 }
 
-#[test]
-fn the_count_of_rows_is_the_number_emitted() {
-    for seed in 0..1000 {
-        let (constraints, wires, public) = Maker::new(seed).circuit();
-        let mut system = import::import(&constraints, wires, &public);
-        eliminate::eliminate(&mut system);
-        let expected: usize = system.equations.iter().map(emit::rows).sum();
-        assert_eq!(emit::emit(system, &[]).0.template().rows.len(), expected, "seed {seed}");
-    }
+fn emitted(system: System<Tiny>, r1cs: &TinyR1cs) -> Rows<Tiny> {
+    emit::emit(system, &Vec::from_iter(0..r1cs.wires))
 }
 
-/// The values of the public variables for which the rows can be satisfied.
-pub(crate) fn statements(template: &Template<Small>, public: usize) -> BTreeSet<Vec<Small>> {
-    let check = |row: &Row| -> Check {
-        let row = *row;
-        (row.wires.into_iter().max().unwrap(), Box::new(move |values: &[_]| holds(template, &row, values)))
+fn allowed(rows: &Rows<Tiny>, r1cs: &TinyR1cs) -> Statements {
+    let variable = |wire: Wire| {
+        let found = rows.origins.iter().position(|origin| matches!(*origin, Origin::SharedWire(w) if w == wire));
+        found.unwrap_or(rows.origins.len() + wire as usize) as u32
     };
-    let checks: Vec<_> = template.rows.iter().map(check).collect();
-    let mut found = BTreeSet::new();
-    search(&mut vec![Small::ZERO], template.variables, &checks, &mut |values| {
-        found.insert(values[1..=public].to_vec());
-    });
-    found
+    let public: Vec<_> = (1..=r1cs.public).map(variable).collect();
+    statements(&Vec::from_iter(rows.rows.iter().map(|row| (rows.gates[row.gate as usize], row.wires))), &public)
 }
 
-fn holds(template: &Template<Small>, row: &Row, values: &[Small]) -> bool {
-    template.gates[row.gate as usize].evaluate(row.wires.map(|variable| values[variable as usize])) == Small::ZERO
+/// What a case reached, so that a test can tell that its circuits are not too easy.
+struct Reached {
+    fifth_power: bool,
+    shortening: bool,
+    /// Whether some statements hold and some do not.
+    telling: bool,
 }
 
-/// A condition, with the last value that it reads.
-type Check<'a> = (u32, Box<dyn Fn(&[Small]) -> bool + 'a>);
+/// Lowers a circuit by all the passes, or without the first `eliminate`, which leaves more for `shorten`.
+fn check(r1cs: &TinyR1cs, eliminates_first: bool, shortener: &shorten::Shortener<Tiny>) -> Reached {
+    let mut system = imported(r1cs);
+    if eliminates_first {
+        eliminate::eliminate(&mut system);
+    }
+    let before = system.equations.clone();
+    shortener.shorten(&mut system);
+    let shortening = system.equations != before;
+    eliminate::eliminate(&mut system);
+    let counted_rows: usize = system.equations.iter().map(emit::rows).sum();
+    let rows = emitted(system, r1cs);
+    assert_eq!(rows.rows.len(), counted_rows, "{r1cs:?}");
 
-/// Visits every way to extend `values` to `length` that passes all checks.
-fn search(values: &mut Vec<Small>, length: u32, checks: &[Check], visit: &mut dyn FnMut(&[Small])) {
-    if checks.iter().any(|(last, holds)| *last as usize == values.len() - 1 && !holds(values)) {
-        return;
-    }
-    if values.len() == length as usize {
-        return visit(values);
-    }
-    for value in 0..7 {
-        values.push(value.into());
-        search(values, length, checks, visit);
-        values.pop();
+    let expected = r1cs.statements();
+    assert_eq!(allowed(&rows, r1cs), expected, "{r1cs:?}");
+    let telling = (1..7usize.pow(r1cs.public)).contains(&expected.len());
+    Reached { fifth_power: !rows.gates.iter().all(|gate| gate.is_plain()), shortening, telling }
+}
+
+#[test]
+fn tangled_circuits_keep_their_statements() {
+    let shortener = shorten::Shortener::default();
+    let reached: Vec<_> = (0..3000).map(|seed| check(&TinyR1cs::tangled(seed), true, &shortener)).collect();
+    assert!(reached.iter().filter(|case| case.telling && case.fifth_power).count() > 500);
+}
+
+#[test]
+fn hashes_keep_their_statements_when_shortened() {
+    for eliminates_first in [true, false] {
+        let shortener = shorten::Shortener::default();
+        let case = |seed| check(&TinyR1cs::hash(seed), eliminates_first, &shortener);
+        let reached: Vec<_> = (0..1000).into_par_iter().map(case).collect();
+        let count = reached.iter().filter(|case| case.telling && case.shortening).count();
+        assert!(count > 500, "too easy: only {count} were shortened");
     }
 }
 
-/// Makes random circuits that are rich in what the passes look for, and in near misses.
-struct Maker {
-    rng: ChaCha8Rng,
-    wires: u32,
-    /// The wires that later constraints mostly draw from.
-    live: Vec<Wire>,
-    constraints: Vec<Constraint<Small>>,
-}
-
-impl Maker {
-    fn new(seed: u64) -> Self {
-        Maker { rng: ChaCha8Rng::seed_from_u64(seed), wires: 4, live: vec![1, 2, 3], constraints: Vec::new() }
-    }
-
-    /// The constraints, the count of wires, and the public ones.
-    fn circuit(mut self) -> (Vec<Constraint<Small>>, u32, [Wire; 3]) {
-        for _ in 0..self.rng.random_range(1..7) {
-            let (a, b) = (self.sum(), self.sum());
-            let result = match self.rng.random_range(0..10) {
-                0..3 => self.define(&a, &Sum::of(Term::One, Small::ONE)),
-                3..5 => self.define(&a, &b),
-                kind => {
-                    let square = Sum::wire(self.define(&a, &a));
-                    let fourth = Sum::wire(self.define(&square, &square));
-                    self.define(&fourth, if kind == 5 { &b } else { &a })
-                }
-            };
-            self.live.push(result);
+/// The same equations with other public wires have other lanes, so the shortener must not recall the same answer.
+#[test]
+fn a_remembered_group_is_used_only_where_it_fits() {
+    for seed in 0..300 {
+        let shortener = shorten::Shortener::default();
+        for public in [1, 2, 3, 3] {
+            check(&TinyR1cs { public, ..TinyR1cs::hash(seed) }, false, &shortener);
         }
-        for _ in 0..self.rng.random_range(1..4) {
-            let a = if self.rng.random_bool(0.3) { self.sum() } else { Sum::default() };
-            let constraint = Constraint { a, b: self.sum(), c: self.sum() };
-            self.constraints.push(constraint);
-        }
-        (self.constraints, self.wires, [1, 2, self.rng.random_range(3..self.wires)])
-    }
-
-    /// A new wire that is a multiple of `a·b`.
-    fn define(&mut self, a: &Sum<Small>, b: &Sum<Small>) -> Wire {
-        let [a, b, c] = [a, b, &Sum::wire(self.wires)].map(|sum| sum.times(self.rng.random_range(1..7).into()));
-        let (a, b) = if self.rng.random() { (a, b) } else { (b, a) };
-        self.constraints.push(Constraint { a, b, c });
-        self.wires += 1;
-        self.wires - 1
-    }
-
-    fn sum(&mut self) -> Sum<Small> {
-        let count = self.rng.random_range(1..6);
-        let term = |_| {
-            let term = match self.rng.random_range(0..20) {
-                0..3 => Term::One,
-                3 => Term::Linear(self.rng.random_range(1..self.wires)),
-                _ => Term::Linear(self.live[self.rng.random_range(0..self.live.len())]),
-            };
-            (term, self.rng.random_range(1..7).into())
-        };
-        (0..count).map(term).collect()
     }
 }

@@ -26,14 +26,18 @@ const UPLOAD_BYTES_PER_S_MIN: f64 = 50e3;
 
 pub(crate) struct Uploads {
     batch_bytes_max: usize,
+    /// Whether the bound is the operator's, which is then below the circuit's.
+    is_bound_set: bool,
     room: Arc<Semaphore>,
     units: u32,
 }
 
 impl Uploads {
-    pub fn new(batch_bytes_max: usize) -> Self {
+    pub fn new(circuit_bytes_max: usize, set_bytes_max: usize) -> Self {
+        let batch_bytes_max = circuit_bytes_max.min(set_bytes_max);
+        let is_bound_set = set_bytes_max < circuit_bytes_max;
         let units = units(batch_bytes_max.saturating_mul(LARGEST_AT_ONCE).max(ROOM_BYTES_MIN));
-        Uploads { batch_bytes_max, room: Semaphore::new(units as usize).into(), units }
+        Uploads { batch_bytes_max, is_bound_set, room: Semaphore::new(units as usize).into(), units }
     }
 
     /// Waits for the uploads under way to be answered, and lets no more begin.
@@ -78,7 +82,13 @@ impl Uploads {
 
     fn check_length(&self, bytes: u64) -> Result<usize, Problem> {
         let bytes_max = self.batch_bytes_max;
-        let too_large = || BatchError::TooLarge(format!("no batch for this circuit has over {bytes_max} bytes")).into();
+        let too_large = || {
+            if self.is_bound_set {
+                let advice = format!("the batch has over {bytes_max} bytes; raise the coordinators' --batch-max");
+                return Problem::new(StatusCode::PAYLOAD_TOO_LARGE, advice);
+            }
+            BatchError::TooLarge(format!("no batch for this circuit has over {bytes_max} bytes")).into()
+        };
         usize::try_from(bytes).ok().filter(|&bytes| bytes <= bytes_max).ok_or_else(too_large)
     }
 }

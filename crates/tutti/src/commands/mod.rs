@@ -9,6 +9,7 @@ mod generate;
 mod ledger;
 mod outcomes;
 mod payments;
+mod prove;
 mod setup;
 mod status;
 mod submit;
@@ -53,9 +54,11 @@ pub enum Command {
     /// Work with batches of payments
     #[command(subcommand)]
     Payments(payments::Command),
-    /// Size a circom step circuit, or pack its batches
+    /// Size a circom circuit, or pack its batches
     #[command(subcommand)]
     Circom(circom::Command),
+    /// Prove a circom circuit's witness on this machine, with keys that are kept for next time
+    Prove(prove::Options),
     /// Send a batch, retrying on any coordinator until it is saved
     Submit(submit::Options),
     /// Make a batch fail in its turn, unless it is published already, and stop the work on it
@@ -109,6 +112,7 @@ impl Cli {
             Command::Generate(options) => options.run(&circuits).await?,
             Command::Payments(command) => command.run(&circuits).await?,
             Command::Circom(command) => command.run(&circuits).await?,
+            Command::Prove(options) => options.run(&circuits).await?,
             Command::Submit(options) => options.run().await?,
             Command::Cancel { id, connection } => {
                 connection.client(PATIENTLY)?.cancel(id).await?;

@@ -11,7 +11,7 @@ use tutti_prover::{Bls12_381, Bn254};
 
 use super::ceremony::{Machines, PART_IS_DONE, curve_at};
 use crate::keys::Keys;
-use crate::{Circuits, CurveName, Request, credentials, local, secrecy};
+use crate::{Circuits, CurveName, Request, circom, credentials, local, secrecy};
 
 #[derive(clap::Args)]
 pub struct Options {
@@ -47,7 +47,7 @@ impl Options {
         let credentials = self.credentials.take().unwrap_or_else(|| self.dir.join(local::CREDENTIALS));
         let ceremony = self.ceremony.as_deref().map(Store::open).transpose()?;
         let is_part = self.machines.part.is_some();
-        if ceremony.is_none() && self.circuit.curve.is_none() {
+        if ceremony.is_none() && self.circuit.curve.is_none() && self.circuit.circom_files().is_none() {
             self.circuit.curve = Some(ask_for_curve()?);
         }
         if !is_part {
@@ -67,6 +67,7 @@ impl Options {
 
         let keys = Keys::open(&store, circuits).await?;
         println!("Made keys for {keys}.\n{}.", keys.kind());
+        circom::advice(keys.recipe()).iter().for_each(|advice| println!("{advice}"));
         println!("\n  keys           {store}  (public; every node reads them)");
         println!("  verifying key  {store}/verifying-key.hex  (give it to verifiers)");
         println!("  credentials    {}  (secret; docs/operations.md says which node gets what)", credentials.display());

@@ -7,7 +7,7 @@ use anyhow::Result;
 use tokio::signal::unix::{SignalKind, signal};
 
 use crate::local::{self, Cluster, Role};
-use crate::{Circuits, logs};
+use crate::{Circuits, circom, logs};
 
 #[derive(clap::Args)]
 pub struct Options {
@@ -44,10 +44,12 @@ impl Options {
         let (workers, coordinators) = (cluster.nodes(Role::Worker).count(), description.urls.len());
         eprintln!("\nReady: {workers} workers and {coordinators} coordinator(s) prove {}.", cluster.keys);
         description.warning.iter().for_each(|warning| eprintln!("{warning}."));
+        circom::advice(cluster.keys.recipe()).iter().for_each(|advice| eprintln!("{advice}"));
         eprintln!("\n  Dashboard   {}/#token={}", description.urls[0], description.token);
-        match cluster.keys.recipe().kind.as_str() {
-            tutti_circom::KIND => eprintln!("  A batch     tutti circom pack --dir {dir} INPUTS.json --out batch"),
-            _ => eprintln!("  A batch     tutti generate --dir {dir} --seed 1 --out batch"),
+        match tutti_circom::Params::of(cluster.keys.recipe()).map(|params| params.steps) {
+            Ok(None) => eprintln!("  A batch     tutti circom pack --dir {dir} WITNESS.wtns --out batch"),
+            Ok(Some(_)) => eprintln!("  A batch     tutti circom pack --dir {dir} INPUTS.json --out batch"),
+            Err(_) => eprintln!("  A batch     tutti generate --dir {dir} --seed 1 --out batch"),
         }
         eprintln!("  Its proof   tutti submit --dir {dir} batch --wait > receipt.json");
         eprintln!("  Check it    tutti verify --key {dir}/keys/verifying-key.hex receipt.json");

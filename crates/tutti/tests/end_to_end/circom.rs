@@ -3,32 +3,132 @@
 #[path = "../../../circom/tests/compiler/mod.rs"]
 mod compiler;
 
+use std::path::Path;
+
+use revm::primitives::U256;
 use rustix::process::Signal;
 use serde_json::{Value, json};
 
-use crate::on_chain::{Chain, SpecId, deploy_verifier, receipt};
+use crate::on_chain::{Chain, SpecId, compile, deploy_verifier, receipt, unhex};
 use crate::support::*;
+
+/// In a batch of MACI in 7 slices, where the lengths of the slices' inputs start.
+const LENGTHS_OFFSET: usize = 36;
+
+#[tokio::test]
+async fn a_published_circuit_is_split_over_workers_that_fail() {
+    let r1cs = compiler::published("maci-small");
+    let witness = |seed: u32| r1cs.with_extension(format!("{seed}.wtns")).display().to_string();
+    let flags = format!("--circuit {} --rows-log2 15 --workers 4", r1cs.display());
+    let mut cluster = Cluster::start(&flags).await;
+    assert!(std::fs::read_to_string(cluster.dir().join("up.log")).unwrap().contains("hide nothing"));
+    let pack = |cluster: &Cluster, seed| {
+        succeeds(&mut cluster.tutti(&format!("circom pack {} --out batch", witness(seed))));
+        std::fs::read(cluster.dir().join("batch")).unwrap()
+    };
+    let [first, second] = [1, 2].map(|seed| pack(&cluster, seed));
+    let submit = async |cluster: &Cluster, batch: &[u8], name| {
+        cluster.client.submit(batch.to_vec().into(), name).await.unwrap().batch_id
+    };
+
+    cluster.proof(submit(&cluster, &first, "calm").await).await;
+    let public: Vec<String> =
+        serde_json::from_slice(&std::fs::read(r1cs.with_extension("1.public.json")).unwrap()).unwrap();
+    assert_eq!(receipt(&cluster, 1).inputs(), Vec::from_iter(public.iter().map(|text| text.parse::<U256>().unwrap())));
+    succeeds(&mut cluster.frozen_verifier("receipt-1"));
+
+    // `pack` refuses a bad witness, so these two are made by hand. The coordinator confirms each fault itself.
+    let reason = cluster.failure(submit(&cluster, &with_last_slice_of(&first, &second), "swapped").await).await;
+    assert!(reason.contains("must be a copy of"), "{reason}");
+    let mut flipped = first.clone();
+    flipped[first.len() - last_slice_bytes(&first)] ^= 1;
+    let reason = cluster.failure(submit(&cluster, &flipped, "flipped").await).await;
+    assert!(reason.contains("slice 6"), "{reason}");
+
+    // One worker lies, one dies, and one finds its slices' files damaged.
+    cluster.end("worker-0", Signal::KILL).await;
+    cluster.restart("worker-0", &["--misbehave=flip:H2".into()]);
+    cluster.ready().await;
+    cluster.end("worker-1", Signal::KILL).await;
+    let damaged = files_under(&cluster.data_dir("worker-2"), "slice-");
+    assert!(!damaged.is_empty());
+    damaged.iter().for_each(|file| std::fs::write(file, "damaged").unwrap());
+    cluster.proof(submit(&cluster, &second, "faulty").await).await;
+}
+
+/// With the store out of reach, a worker that lacks a slice's file must not take that for the batch's fault.
+#[tokio::test]
+async fn stand_ins_hold_their_slices_and_a_missing_file_fails_no_batch() {
+    let dir = Folder::new();
+    let r1cs = compiler::compile("poseidon", "bls12381", "--O1", dir.path());
+    compiler::witness(&r1cs, r#"{"step_in": [1, 2], "value": 3}"#, "witness.wtns");
+    let cluster = Cluster::start_in(dir, "--circuit poseidon.r1cs --rows-log2 6 --workers 4").await;
+    succeeds(&mut cluster.tutti("circom pack witness.wtns --out batch"));
+    let [objects, hidden] = ["keys/objects", "hidden"].map(|name| cluster.dir().join(name));
+    std::fs::rename(&objects, &hidden).unwrap();
+    cluster.end("worker-0", Signal::KILL).await;
+    succeeds(&mut cluster.tutti("submit batch --wait"));
+
+    files_under(&cluster.dir().join("data"), "slice-").iter().for_each(|file| std::fs::write(file, "damaged").unwrap());
+    succeeds(&mut cluster.tutti("submit batch"));
+    let logs_say = |words| cluster.names("worker").iter().any(|worker| cluster.log(worker).contains(words));
+    eventually("a worker misses its file", async || logs_say("cannot read the circuit's file")).await;
+    std::fs::rename(&hidden, &objects).unwrap();
+    cluster.proof(2).await;
+}
+
+#[test]
+fn one_command_proves_and_keeps_the_keys() {
+    let dir = Folder::new();
+    let tutti = |args| tutti(dir.path(), args);
+    let r1cs = compiler::compile("factors", "bn128", "--O1", dir.path());
+    compiler::witness(&r1cs, r#"{"product": 35, "factors": [5, 7]}"#, "a.wtns");
+    compiler::witness(&r1cs, r#"{"product": 36, "factors": [6, 6]}"#, "b.wtns");
+    let read = |name: &str| std::fs::read_to_string(dir.path().join("factors.tutti").join(name)).unwrap();
+
+    let output = tutti("prove factors.r1cs a.wtns").output().unwrap();
+    assert!(String::from_utf8_lossy(&output.stderr).contains("hide nothing"), "{output:?}");
+    let receipt: Value = serde_json::from_slice(&output.stdout).unwrap();
+    assert_eq!(receipt["public_inputs"], json!([0, 35].map(|value| format!("0x{value:064x}"))));
+    let mut chain = Chain::new(SpecId::OSAKA);
+    let verifier = chain.deploy(&compile(&read("TuttiVerifier.sol"), "TuttiVerifier"));
+    chain.send(verifier, &unhex(&read("calldata.hex"))).unwrap();
+
+    // The contract that was deployed takes the next proof too.
+    succeeds(&mut tutti("prove factors.r1cs b.wtns --batch-id 2 --out receipt.json"));
+    succeeds(&mut tutti("verify --key factors.tutti/keys/verifying-key.hex receipt.json"));
+    let mut call = unhex(&read("calldata.hex"));
+    chain.send(verifier, &call).unwrap();
+    call[4 + 5 * 32 - 1] ^= 1;
+    assert!(chain.send(verifier, &call).is_err(), "another output was accepted");
+
+    let mut wrong = std::fs::read(dir.path().join("a.wtns")).unwrap();
+    wrong[76 + 2 * 32] += 1;
+    std::fs::write(dir.path().join("wrong.wtns"), wrong).unwrap();
+    fails_saying(&mut tutti("prove factors.r1cs wrong.wtns"), "(main.factors[0]) * (main.factors[1]) = main.product");
+    std::fs::rename(compiler::compile("poseidon", "bn128", "--O1", dir.path()), r1cs).unwrap();
+    fails_saying(&mut tutti("prove factors.r1cs a.wtns"), "keys for another circuit");
+}
 
 #[tokio::test]
 async fn a_step_circuit_is_proven_on_bn254() {
-    prove_steps("bn254", "bn128").await;
+    prove_steps("bn254", "bn128", 9).await;
 }
 
+/// Here a step spans slices.
 #[tokio::test]
 async fn a_step_circuit_is_proven_on_bls12_381() {
-    prove_steps("bls12-381", "bls12381").await;
+    prove_steps("bls12-381", "bls12381", 7).await;
 }
 
-async fn prove_steps(curve: &str, prime: &str) {
+async fn prove_steps(curve: &str, prime: &str, rows_log2: u32) {
     let dir = Folder::new();
     let r1cs = compiler::compile("poseidon", prime, "--O1", dir.path());
-    let info = succeeds(&mut tutti(dir.path(), "circom info poseidon.r1cs"));
-    assert!(info.contains(&format!("A step on {curve} takes 166 rows")), "{info}");
-    let flags = format!("--circuit poseidon.r1cs --curve {curve} --steps 9");
-    fails_saying(&mut tutti(dir.path(), &format!("up --dir . {flags} --rows-log2 7")), "use --rows-log2 8 or more");
-    let cluster = Cluster::start_in(dir, &format!("{flags} --rows-log2 9")).await;
+    let info = succeeds(&mut tutti(dir.path(), "circom info poseidon.r1cs --steps 9"));
+    assert!(info.contains(&format!("A step on {curve} takes 165 rows")), "{info}");
+    let flags = format!("--circuit poseidon.r1cs --steps 9 --rows-log2 {rows_log2} --workers 3");
+    let cluster = Cluster::start_in(dir, &flags).await;
 
-    // Of three slices of three steps, one is full, one part-filled and one only padding.
     let mut inputs = json!({"step_in": [7, 0], "steps": [{"value": 1}, {"value": 2}, {"value": 3}, {"value": 4}]});
     let claimed = pack(&cluster, &inputs);
     succeeds(&mut cluster.tutti("submit batch"));
@@ -40,13 +140,18 @@ async fn prove_steps(curve: &str, prime: &str) {
     let verifier = deploy_verifier(&mut chain, &cluster);
     chain.call(verifier, &receipt(&cluster, 1).to_call()).unwrap();
 
-    // The keys hold the circuit, so its files can go.
+    // The same flags resume, and others are refused. The keys hold the circuit, so its files can go.
+    let dir = Cluster::start_in(cluster.stop(Signal::TERM).await, &flags).await.stop(Signal::TERM).await;
+    fails_saying(&mut tutti(dir.path(), "up --dir . --steps 10"), "not what the flags ask for");
     std::fs::remove_file(r1cs).unwrap();
+    std::fs::remove_dir_all(dir.path().join("poseidon_js")).unwrap();
+    let cluster = Cluster::start_in(dir, "--coordinator-flag=--batch-max=0").await;
+    fails_saying(&mut cluster.tutti("submit batch"), "raise the coordinators' --batch-max");
     let cluster = Cluster::start_in(cluster.stop(Signal::TERM).await, "").await;
-    inputs["steps"][3]["step_out"] = json!([0, 4]);
-    pack(&cluster, &inputs);
     fails_saying(&mut cluster.tutti("submit batch --wait"), "the last proof, that of batch 1, ended");
-    fails_saying(&mut cluster.tutti("submit batch --wait --rewind"), "step 3: its step_out is not the one");
+    inputs["steps"][3]["step_out"] = json!([0, 4]);
+    std::fs::write(cluster.dir().join("inputs.json"), inputs.to_string()).unwrap();
+    fails_saying(&mut cluster.tutti("circom pack inputs.json --out batch"), "step 3: its step_out is not the one");
 
     pack(&cluster, &json!({"step_in": [claimed[2], claimed[3]], "steps": [{"value": 5}]}));
     succeeds(&mut cluster.tutti("submit batch --wait"));
@@ -57,4 +162,25 @@ fn pack(cluster: &Cluster, inputs: &Value) -> Value {
     std::fs::write(cluster.dir().join("inputs.json"), inputs.to_string()).unwrap();
     let packed = succeeds(&mut cluster.tutti("circom pack inputs.json --out batch"));
     serde_json::from_str::<Value>(&packed).unwrap()["public_inputs"].take()
+}
+
+fn last_slice_bytes(batch: &[u8]) -> usize {
+    u32::from_be_bytes(*batch[LENGTHS_OFFSET + 4 * 6..].first_chunk().unwrap()) as usize
+}
+
+fn with_last_slice_of(batch: &[u8], other: &[u8]) -> Vec<u8> {
+    let bytes = last_slice_bytes(other);
+    let mut mixed = [&batch[..batch.len() - last_slice_bytes(batch)], &other[other.len() - bytes..]].concat();
+    mixed[LENGTHS_OFFSET + 4 * 6..][..4].copy_from_slice(&(bytes as u32).to_be_bytes());
+    mixed
+}
+
+/// The files at any depth whose names start with `prefix`.
+fn files_under(dir: &Path, prefix: &str) -> Vec<std::path::PathBuf> {
+    let entries = std::fs::read_dir(dir).into_iter().flatten().flatten();
+    let matches = |entry: std::fs::DirEntry| match entry.file_name().to_string_lossy().starts_with(prefix) {
+        true => vec![entry.path()],
+        false => files_under(&entry.path(), prefix),
+    };
+    entries.flat_map(matches).collect()
 }

@@ -1,22 +1,19 @@
-//! circom's `.wasm` witness calculator, in a sandbox.
-//!
-//! Time is counted in fuel and memory in pages, so every machine stops a step at the same place. When the machine
-//! itself cannot give memory within the limit, the process aborts, as for any failed allocation: that must cost a
-//! worker, and never fail a batch.
+//! circom's `.wasm` witness calculator, in a sandbox with limits on its instructions and its memory.
+
+use std::ops::Range;
 
 use ark_ff::{BigInteger, PrimeField};
-use serde::{Deserialize, Serialize};
 use wasmtime::{Caller, Config, Engine, InstancePre, Linker, Memory, Module, ResourceLimiter, Store, Trap, TypedFunc};
 
-use crate::batch::element;
-use crate::{LoadError, StepError};
+use crate::encoding::element;
+use crate::{SetupError, StepError};
 
 const ELEMENT_BYTES: usize = 32;
 const MESSAGE_BYTES_MAX: usize = 512;
 const TABLE_ELEMENTS_MAX: usize = 1 << 20;
 
-/// What one step may use. They are stored with the keys, so that all workers agree.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+/// What one step may use.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Limits {
     /// About one for each wasm instruction.
     pub fuel_max: u64,
@@ -26,7 +23,7 @@ pub struct Limits {
 
 impl Default for Limits {
     fn default() -> Self {
-        Limits { fuel_max: 100_000_000_000, memory_mib_max: 512 }
+        Limits { fuel_max: 100_000_000_000, memory_mib_max: 4096 }
     }
 }
 
@@ -37,7 +34,7 @@ pub(crate) struct Calculator {
 }
 
 impl Calculator {
-    pub fn new(wasm: &[u8], limits: Limits) -> Result<Self, LoadError> {
+    pub fn new(wasm: &[u8], limits: Limits) -> Result<Self, SetupError> {
         let mut config = Config::new();
         config.consume_fuel(true).cranelift_nan_canonicalization(true).wasm_relaxed_simd(false);
         config.wasm_multi_memory(false).wasm_memory64(false);
@@ -45,32 +42,32 @@ impl Calculator {
             let engine = Engine::new(&config)?;
             linker(&engine)?.instantiate_pre(&Module::new(&engine, wasm)?)
         };
-        Ok(Calculator { module: compile().map_err(|error| LoadError::Wasm(format!("{error:#}")))?, limits })
+        Ok(Calculator { module: compile().map_err(|error| SetupError::Wasm(format!("{error:#}")))?, limits })
     }
 
     /// A fresh instance, which remembers nothing of earlier steps.
-    pub fn start(&self) -> Result<Run, StepError> {
+    pub fn start(&self) -> Result<Calculation, StepError> {
         let mut store = Store::new(self.module.module().engine(), Host { limits: self.limits, message: Vec::new() });
         store.limiter(|host| host);
         store.set_fuel(self.limits.fuel_max).expect("the engine counts fuel");
         let instance = self.module.instantiate(&mut store).map_err(|error| blame(error, self.limits))?;
         let exports = Exports::find(&instance, &mut store).map_err(|error| StepError::Failed(error.to_string()))?;
-        let mut run = Run { store, exports, buffer: 0 };
-        run.buffer = run.call(|e| &e.buffer, ())? as usize;
-        run.call(|e| &e.init, 1)?;
-        Ok(run)
+        let mut calculation = Calculation { store, exports, buffer: 0 };
+        calculation.buffer = calculation.call(|e| &e.buffer, ())? as usize;
+        calculation.call(|e| &e.init, 1)?;
+        Ok(calculation)
     }
 }
 
 /// One step's calculation. It runs when the last input is set.
-pub(crate) struct Run {
+pub(crate) struct Calculation {
     store: Store<Host>,
     exports: Exports,
     /// Where in the wasm's memory an element is passed in or out.
     buffer: usize,
 }
 
-impl Run {
+impl Calculation {
     pub fn is_over<F: PrimeField>(&mut self) -> Result<bool, StepError> {
         self.call(|e| &e.prime, ())?;
         Ok(*self.buffer()? == F::MODULUS.to_bytes_le())
@@ -90,10 +87,6 @@ impl Run {
         Ok(self.call(|e| &e.signal_length, hash(name))?.max(0) as u32)
     }
 
-    pub fn memory_bytes(&self) -> usize {
-        self.exports.memory.data_size(&self.store)
-    }
-
     pub fn set<F: PrimeField>(&mut self, name: &str, values: &[F]) -> Result<(), StepError> {
         let (high, low) = hash(name);
         for (index, value) in (0..).zip(values) {
@@ -103,7 +96,11 @@ impl Run {
         Ok(())
     }
 
-    pub fn wire<F: PrimeField>(&mut self, index: u32) -> Result<F, StepError> {
+    pub fn wires_in<F: PrimeField>(&mut self, range: Range<u32>) -> Result<Vec<F>, StepError> {
+        range.map(|index| self.wire(index)).collect()
+    }
+
+    fn wire<F: PrimeField>(&mut self, index: u32) -> Result<F, StepError> {
         self.call(|e| &e.wire, index)?;
         element(self.buffer()?).ok_or_else(|| StepError::Failed(format!("wire {index} is not reduced")))
     }
@@ -122,17 +119,12 @@ impl Run {
     }
 }
 
-/// Turns an error that is the step's fault into a [`StepError`]. Any other is the machine's fault, and ends the process.
 fn blame(error: wasmtime::Error, limits: Limits) -> StepError {
     match (error.downcast_ref::<StepError>(), error.downcast_ref::<Trap>()) {
         (Some(error), _) => error.clone(),
         (_, Some(Trap::OutOfFuel)) => StepError::OutOfFuel(limits.fuel_max),
         (_, Some(trap)) => StepError::Failed(trap.to_string()),
-        // Not a panic or an abort, which a coordinator would hold against the batch.
-        _ => {
-            eprintln!("this machine cannot run the witness calculator: {error:#}");
-            std::process::exit(tutti_circuit::MACHINE_TROUBLE_EXIT_CODE)
-        }
+        _ => StepError::Failed(format!("this machine cannot run the witness calculator: {error:#}")),
     }
 }
 

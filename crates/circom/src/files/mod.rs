@@ -1,0 +1,132 @@
+//! The files that circom and snarkjs write. None is ever held in memory whole, but for a step's wasm.
+
+pub(crate) mod r1cs;
+pub(crate) mod sym;
+pub(crate) mod wtns;
+
+use std::fs::File;
+use std::io;
+use std::os::unix::fs::FileExt;
+use std::path::{Path, PathBuf};
+
+use ark_ff::PrimeField;
+
+use self::r1cs::R1cs;
+use crate::SetupError;
+
+/// Where a compiled circuit is. Only the `.r1cs` must exist, and for steps the `.wasm`.
+#[derive(Clone, Debug)]
+pub struct Files {
+    /// The constraints.
+    pub r1cs: PathBuf,
+    /// The signals' names, for error messages.
+    pub sym: PathBuf,
+    /// The witness calculator.
+    pub wasm: PathBuf,
+}
+
+impl Files {
+    /// `NAME.r1cs`, `NAME.sym`, and `NAME.wasm` beside them or in `NAME_js/`, where circom puts it.
+    /// `path` is the `.r1cs`, with or without that ending, or a folder that holds only one.
+    pub fn find(path: &Path) -> Self {
+        let entries = path.read_dir().into_iter().flatten().flatten().map(|entry| entry.path());
+        let r1cs = match &entries.filter(|file| file.extension() == Some("r1cs".as_ref())).collect::<Vec<_>>()[..] {
+            [only] => only.clone(),
+            _ => path.with_extension("r1cs"),
+        };
+        let name = r1cs.file_stem().unwrap_or_default().to_string_lossy();
+        let beside = r1cs.with_extension("wasm");
+        let wasm = if beside.exists() { beside } else { r1cs.with_file_name(format!("{name}_js/{name}.wasm")) };
+        Files { sym: r1cs.with_extension("sym"), wasm, r1cs }
+    }
+
+    /// Whether the circuit was compiled for this field.
+    pub fn is_over<F: PrimeField>(&self) -> Result<bool, SetupError> {
+        match R1cs::open::<F>(&self.r1cs) {
+            Err(SetupError::OtherField) => Ok(false),
+            opened => opened.map(|_| true),
+        }
+    }
+
+    /// The hash of the `.r1cs`, and of the `.wasm` if it is to be repeated in steps, in hex.
+    pub fn digest(&self, has_steps: bool) -> Result<String, SetupError> {
+        let mut hasher = blake3::Hasher::new_derive_key("tutti/v1/circom");
+        for path in [Some(&self.r1cs), has_steps.then_some(&self.wasm)].into_iter().flatten() {
+            File::open(path).and_then(|file| hasher.update_reader(file)).map_err(unreadable(path))?;
+        }
+        Ok(hasher.finalize().to_string())
+    }
+}
+
+pub(crate) fn unreadable(path: &Path) -> impl Fn(io::Error) -> SetupError {
+    move |error| SetupError::Read { path: path.to_owned(), error }
+}
+
+/// Some bytes of a file.
+#[derive(Clone, Copy, Debug, Default)]
+pub(crate) struct Extent {
+    pub offset: u64,
+    pub bytes: u64,
+}
+
+impl Extent {
+    pub fn read(self, file: &File) -> io::Result<Vec<u8>> {
+        let mut bytes = vec![0; self.bytes as usize];
+        file.read_exact_at(&mut bytes, self.offset)?;
+        Ok(bytes)
+    }
+
+    pub fn end(self) -> u64 {
+        self.offset.saturating_add(self.bytes)
+    }
+}
+
+/// A file has far fewer sections than this.
+const SECTIONS_MAX: u32 = 16;
+/// A section that only describes the others is shorter than this.
+const HEADER_BYTES_MAX: u64 = 1024;
+
+/// The kind and place of each section, in the container that `.r1cs` and `.wtns` share. The last may reach past the
+/// file's end. `None` if the file does not start with `magic` and `version`, or ends before its last section begins.
+fn sections(file: &File, magic: &[u8; 4], version: u32) -> Option<Vec<(u32, Extent)>> {
+    let start = Extent { offset: 0, bytes: 12 };
+    let bytes = start.read(file).ok()?;
+    let mut reader = Reader(&bytes);
+    if reader.take(4)? != magic || reader.u32()? != version {
+        return None;
+    }
+    let count = reader.u32().filter(|&count| count <= SECTIONS_MAX)?;
+    let mut previous = start;
+    let mut next = |_| {
+        let heading = Extent { offset: previous.end(), bytes: 12 };
+        let bytes = heading.read(file).ok()?;
+        let mut reader = Reader(&bytes);
+        let kind = reader.u32()?;
+        previous = Extent { offset: heading.end(), bytes: reader.u64()? };
+        Some((kind, previous))
+    };
+    (0..count).map(&mut next).collect()
+}
+
+/// Reads little-endian numbers.
+struct Reader<'a>(&'a [u8]);
+
+impl<'a> Reader<'a> {
+    fn take(&mut self, length: usize) -> Option<&'a [u8]> {
+        self.0.split_off(..length)
+    }
+
+    fn u32(&mut self) -> Option<u32> {
+        Some(u32::from_le_bytes(self.take(4)?.try_into().ok()?))
+    }
+
+    fn u64(&mut self) -> Option<u64> {
+        Some(u64::from_le_bytes(self.take(8)?.try_into().ok()?))
+    }
+
+    /// A field's order, after its length.
+    fn prime(&mut self) -> Option<&'a [u8]> {
+        let length = self.u32()?;
+        self.take(length as usize)
+    }
+}

@@ -1,0 +1,177 @@
+//! circom's `.r1cs` file, read in runs of constraints that belong together.
+//!
+//! circom numbers wires component by component, but writes all the linear constraints last. Sorting by highest wire
+//! brings each component's constraints together again, so that runs share few wires.
+
+use std::fs::File;
+use std::io::{self, BufReader, Read, Seek, SeekFrom};
+use std::path::{Path, PathBuf};
+
+use ark_ff::{BigInteger, PrimeField};
+use rayon::prelude::*;
+
+use super::{Extent, HEADER_BYTES_MAX, Reader, sections, unreadable};
+use crate::SetupError;
+use crate::run::RunBuilder;
+use crate::sum::Wire;
+
+const HEADER: u32 = 1;
+const CONSTRAINTS: u32 = 2;
+const WIRE_LABELS: u32 = 3;
+/// Three counts of terms.
+const CONSTRAINT_BYTES_MIN: u64 = 12;
+/// Bounds a run's memory where constraints are long, as `--O2` makes them.
+const RUN_BYTES_MAX: u64 = 64 << 20;
+const CUT_SHORT: SetupError = SetupError::R1cs("it is cut short");
+
+/// The wires are 1, the outputs, the public inputs, the private inputs, and then all the others.
+pub(crate) struct R1cs {
+    pub wires: u32,
+    pub outputs: u32,
+    pub public_inputs: u32,
+    pub private_inputs: u32,
+    pub constraints: u32,
+    element_bytes: usize,
+    body: Extent,
+    file: File,
+    path: PathBuf,
+}
+
+/// Which constraints make each run, and where they are.
+pub(crate) struct Index {
+    /// Each run's constraints, in the file's order.
+    pub runs: Vec<Vec<u32>>,
+    /// Where each constraint starts, and last where they end.
+    offsets: Vec<u64>,
+}
+
+impl R1cs {
+    /// Reads the header. Every count is checked against the bytes that follow it, so memory is bounded by the file's
+    /// length.
+    pub fn open<F: PrimeField>(path: &Path) -> Result<Self, SetupError> {
+        let file = File::open(path).map_err(unreadable(path))?;
+        let length = file.metadata().map_err(unreadable(path))?.len();
+        let [header, body, labels] = three_sections(&file, length)?;
+        let header = Extent { bytes: header.bytes.min(HEADER_BYTES_MAX), ..header };
+        let header = header.read(&file).map_err(unreadable(path))?;
+        let mut header = Reader(&header);
+        let prime = header.prime().ok_or(CUT_SHORT)?;
+        if prime != F::MODULUS.to_bytes_le() {
+            return Err(SetupError::OtherField);
+        }
+        // The fifth and sixth are the halves of a count of labels.
+        let counts: Option<Vec<_>> = (0..7).map(|_| header.u32()).collect();
+        let Some(&[wires, outputs, public_inputs, private_inputs, _, _, constraints]) = counts.as_deref() else {
+            return Err(CUT_SHORT);
+        };
+        if labels.bytes != 8 * u64::from(wires) || outputs.saturating_add(public_inputs) >= wires {
+            return Err(SetupError::R1cs("its counts of wires disagree"));
+        }
+        if u64::from(constraints) * CONSTRAINT_BYTES_MIN > body.bytes {
+            return Err(CUT_SHORT);
+        }
+        let element_bytes = prime.len();
+        let path = path.to_owned();
+        Ok(R1cs { wires, outputs, public_inputs, private_inputs, constraints, element_bytes, body, file, path })
+    }
+
+    /// Sorts the constraints by their highest wire, and cuts them into at least one run.
+    pub fn index(&self, run_constraints_max: usize) -> Result<Index, SetupError> {
+        let mut offsets = Vec::with_capacity(self.constraints as usize + 1);
+        let mut order = Vec::with_capacity(self.constraints as usize);
+        let mut file = &self.file;
+        file.seek(SeekFrom::Start(self.body.offset)).map_err(unreadable(&self.path))?;
+        let mut body = BufReader::with_capacity(1 << 20, file.take(self.body.bytes));
+        let mut offset = self.body.offset;
+        let mut term = vec![0; 4 + self.element_bytes];
+        for index in 0..self.constraints {
+            offsets.push(offset);
+            let (highest, bytes) = skim(&mut body, &mut term).map_err(|error| match error.kind() {
+                io::ErrorKind::UnexpectedEof => CUT_SHORT,
+                _ => unreadable(&self.path)(error),
+            })?;
+            order.push((highest, index));
+            offset += bytes;
+        }
+        offsets.push(offset);
+        if offset != self.body.end() {
+            return Err(SetupError::R1cs("it has more constraints than it says"));
+        }
+
+        order.par_sort_unstable();
+        let mut runs = vec![Vec::new()];
+        let mut run_bytes = 0;
+        for (_, index) in order {
+            if runs[runs.len() - 1].len() == run_constraints_max || run_bytes >= RUN_BYTES_MAX {
+                runs.push(Vec::new());
+                run_bytes = 0;
+            }
+            runs.last_mut().expect("there is a first run").push(index);
+            run_bytes += offsets[index as usize + 1] - offsets[index as usize];
+        }
+        // In the sorted order, lowering would leave wires that no single row fixes, and batches would be far larger.
+        runs.par_iter_mut().for_each(|run| run.sort_unstable());
+        Ok(Index { runs, offsets })
+    }
+
+    /// Reads one run's constraints.
+    pub fn read(&self, index: &Index, run: usize) -> Result<RunBuilder, SetupError> {
+        let mut builder = RunBuilder::new();
+        for adjacent in index.runs[run].chunk_by(|a, b| a + 1 == *b) {
+            let offset = index.offsets[adjacent[0] as usize];
+            let end = index.offsets[adjacent[0] as usize + adjacent.len()];
+            let bytes = Extent { offset, bytes: end - offset }.read(&self.file).map_err(unreadable(&self.path))?;
+            let mut reader = Reader(&bytes);
+            for &constraint in adjacent {
+                for _ in 0..3 {
+                    self.read_sum(&mut reader, &mut builder).ok_or(SetupError::R1cs("a wire is out of range"))?;
+                }
+                builder.end_constraint(constraint);
+            }
+        }
+        Ok(builder)
+    }
+
+    fn read_sum(&self, reader: &mut Reader, builder: &mut RunBuilder) -> Option<()> {
+        for _ in 0..reader.u32()? {
+            let wire = reader.u32().filter(|&wire| wire < self.wires)?;
+            builder.term(wire, reader.take(self.element_bytes)?);
+        }
+        builder.end_sum();
+        Some(())
+    }
+}
+
+/// The header, the constraints and the wires' labels, which a file may hold in any order.
+fn three_sections(file: &File, length: u64) -> Result<[Extent; 3], SetupError> {
+    let all =
+        sections(file, b"r1cs", 1).ok_or(SetupError::R1cs("it is cut short, or not in version 1 of the format"))?;
+    // To skip any other section would be to prove less than the circuit's author wrote.
+    if all.iter().any(|&(kind, _)| !matches!(kind, HEADER | CONSTRAINTS | WIRE_LABELS)) {
+        return Err(SetupError::CustomGates);
+    }
+    let find = |wanted| all.iter().find(|&&(kind, _)| kind == wanted).map(|&(_, extent)| extent);
+    match ([HEADER, CONSTRAINTS, WIRE_LABELS].map(find), &all[..]) {
+        (_, [.., (_, last)]) if last.end() > length => Err(CUT_SHORT),
+        ([Some(header), Some(body), Some(labels)], [_, _, (_, last)]) if last.end() == length => {
+            Ok([header, body, labels])
+        }
+        _ => Err(SetupError::R1cs("it has not exactly three sections")),
+    }
+}
+
+/// Reads past one constraint, and returns its highest wire and its length. `term` has room for one term.
+fn skim(body: &mut impl Read, term: &mut [u8]) -> io::Result<(Wire, u64)> {
+    let mut highest = 0;
+    let mut bytes = CONSTRAINT_BYTES_MIN;
+    for _ in 0..3 {
+        let mut count = [0; 4];
+        body.read_exact(&mut count)?;
+        for _ in 0..u32::from_le_bytes(count) {
+            body.read_exact(term)?;
+            highest = highest.max(Reader(term).u32().expect("a term starts with its wire"));
+            bytes += term.len() as u64;
+        }
+    }
+    Ok((highest, bytes))
+}

@@ -1,0 +1,89 @@
+//! How to take one slice's hints from the circuit's wires. It needs none of the slice's rows.
+
+use ark_ff::PrimeField;
+use serde::{Deserialize, Serialize};
+use tutti_circuit::SliceId;
+
+use crate::encoding::Stored;
+use crate::slice::bits::BitWriter;
+use crate::sum::Sum;
+use crate::{HintCounts, PackError};
+
+/// The name of a slice's [`Hints`].
+pub(crate) fn asset(slice: SliceId) -> String {
+    format!("hints-{slice}")
+}
+
+#[derive(Serialize, Deserialize)]
+#[serde(bound = "F: PrimeField")]
+pub(crate) struct Hints<F> {
+    /// In the order of the slice's plan.
+    pub hints: Vec<Hint>,
+    pub values: Vec<Value<F>>,
+    pub constants: Vec<Stored<F>>,
+}
+
+/// `one` and `pole` index the constants, and the others the values.
+#[derive(Serialize, Deserialize)]
+pub(crate) enum Hint {
+    /// Whether the value equals `one`.
+    Bit {
+        value: u32,
+        one: u32,
+    },
+    Value(u32),
+    /// The value, but only if `factor` equals `pole`, so that the worker would divide by zero.
+    IfEqual {
+        factor: u32,
+        pole: u32,
+        value: u32,
+    },
+}
+
+#[derive(Serialize, Deserialize)]
+#[serde(bound = "F: PrimeField")]
+pub(crate) enum Value<F> {
+    /// A wire of the whole circuit.
+    Wire(u64),
+    /// A variable that lowering added, in terms of earlier values.
+    Sum(Sum<F>),
+}
+
+impl<F: PrimeField> Hints<F> {
+    /// The slice's input. `gather` gives the values of some wires.
+    pub fn pack(&self, gather: impl FnOnce(Vec<u64>) -> Result<Vec<F>, PackError>) -> Result<Vec<u8>, PackError> {
+        let wires =
+            self.values.iter().filter_map(|value| if let Value::Wire(wire) = value { Some(*wire) } else { None });
+        let mut wires = gather(wires.collect())?.into_iter();
+        let mut values = Vec::with_capacity(self.values.len());
+        for value in &self.values {
+            values.push(match value {
+                Value::Wire(_) => wires.next().expect("each wire was gathered"),
+                Value::Sum(sum) => sum.evaluate(&values),
+            });
+        }
+
+        let equals = |value: u32, constant: u32| values[value as usize] == self.constants[constant as usize].0;
+        let mut bits = BitWriter::default();
+        for hint in &self.hints {
+            match *hint {
+                Hint::Bit { value, one } => bits.bit(equals(value, one)),
+                Hint::IfEqual { factor, pole, .. } if !equals(factor, pole) => {}
+                Hint::Value(value) | Hint::IfEqual { value, .. } => bits.value(values[value as usize]),
+            }
+        }
+        Ok(bits.bytes)
+    }
+
+    pub fn counts(&self) -> HintCounts {
+        let mut counts = HintCounts::default();
+        for hint in &self.hints {
+            match hint {
+                Hint::Bit { .. } => counts.bits += 1,
+                Hint::Value(_) => counts.values += 1,
+                Hint::IfEqual { .. } => counts.divisions += 1,
+            }
+        }
+        counts
+    }
+}

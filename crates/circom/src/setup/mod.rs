@@ -1,0 +1,229 @@
+//! From a circuit's files to its recipe, on all cores. Only a few runs or slices are in memory at once; the others wait
+//! in a temporary file. The result does not depend on the number of cores.
+
+mod assemble;
+mod link;
+mod scratch;
+#[cfg(test)]
+mod tests;
+
+use std::marker::PhantomData;
+use std::sync::atomic::{AtomicU8, Ordering::Relaxed};
+
+use ark_ff::PrimeField;
+use rayon::prelude::*;
+use tutti_circuit::{Footprint, Recipe, Shape, SliceId, slice_asset};
+
+use self::assemble::{Assembled, Piece};
+use self::link::Crossing;
+use self::scratch::Scratch;
+use crate::circuit::FORMAT;
+use crate::encoding::encode;
+use crate::files::r1cs::R1cs;
+use crate::files::{Extent, sym, unreadable};
+use crate::lower::{Lowering, Rows};
+use crate::run::{self, Run, RunBuilder};
+use crate::slice::Slice;
+use crate::slice::plan::Plan;
+use crate::steps::{self, Step};
+use crate::sum::Wire;
+use crate::{Files, HintCounts, KIND, Limits, Params, SetupError, Steps, pack};
+
+/// Lowering cannot remove a wire that two runs share, so short runs cost rows. At this length that is about 1%.
+const RUN_CONSTRAINTS_MAX: usize = 1 << 16;
+
+/// A circuit as rows, not yet cut into slices.
+pub struct Lowered<F> {
+    scratch: Scratch,
+    source: String,
+    r1cs: R1cs,
+    steps: Option<Steps>,
+    /// The public inputs' rows, and for steps the constraints on their count.
+    head: Vec<LoweredRun>,
+    /// The `.r1cs`. For steps it is repeated.
+    body: Vec<LoweredRun>,
+    field: PhantomData<F>,
+}
+
+/// Where a run's [`Rows`] are in the temporary file, and how many they are.
+#[derive(Clone, Copy)]
+struct LoweredRun {
+    extent: Extent,
+    rows: u32,
+}
+
+impl<F: PrimeField> Lowered<F> {
+    /// Lowers a circuit. With `steps`, it is a step, and a batch has room for that many.
+    pub fn new(files: &Files, steps: Option<u32>) -> Result<Self, SetupError> {
+        let r1cs = R1cs::open::<F>(&files.r1cs)?;
+        let scratch = Scratch::new()?;
+        let steps = steps.map(|capacity| keep_step::<F>(files, &r1cs, capacity, &scratch)).transpose()?;
+        Self::lower(files, r1cs, steps, scratch, RUN_CONSTRAINTS_MAX)
+    }
+
+    fn lower(
+        files: &Files,
+        r1cs: R1cs,
+        steps: Option<Steps>,
+        scratch: Scratch,
+        run_constraints_max: usize,
+    ) -> Result<Self, SetupError> {
+        let lowering = Lowering::new();
+        let mut lowered =
+            Lowered { scratch, source: String::new(), r1cs, steps, head: vec![], body: vec![], field: PhantomData };
+
+        let keep_names = || sym::compress(&files.sym, |name, bytes| lowered.scratch.keep(name, bytes).map(drop));
+        let (body, (source, names)) = rayon::join(
+            || lowered.lower_body(run_constraints_max, &lowering),
+            || rayon::join(|| files.digest(steps.is_some()), keep_names),
+        );
+        names?;
+        lowered.source = source?;
+        lowered.body = body?;
+        lowered.head = lowered.lower_head(&lowering)?;
+        Ok(lowered)
+    }
+
+    fn lower_body(&self, run_constraints_max: usize, lowering: &Lowering<F>) -> Result<Vec<LoweredRun>, SetupError> {
+        let index = self.r1cs.index(run_constraints_max)?;
+        let wires = self.steps.map_or(self.r1cs.wires, |steps| steps.slot_wires());
+        let exposed = self.steps.map_or(1..self.public_inputs() + 1, |steps| steps.slot_states());
+        // How many runs use each wire, counted up to two. The world outside the body counts as one.
+        let users: Vec<_> = (0..wires).map(|wire| AtomicU8::new(exposed.contains(&wire).into())).collect();
+
+        let read = |number: usize| {
+            let mut builder = self.r1cs.read(&index, number)?;
+            if let Some(steps) = self.steps.filter(|_| number == index.runs.len() - 1) {
+                builder.extend(steps.slot_constraints::<F>());
+            }
+            let run = builder.finish::<F>()?;
+            for &wire in &run.wires {
+                let _already_two = users[wire as usize].try_update(Relaxed, Relaxed, |n| (n < 2).then_some(n + 1));
+            }
+            self.scratch.keep(run::asset(number), &encode(&run))
+        };
+        let runs = (0..index.runs.len()).into_par_iter().map(read).collect::<Result<Vec<_>, _>>()?;
+        drop(index);
+        if let Some(steps) = self.steps {
+            steps.check_that_state_changes(runs.iter().map(|&extent| self.scratch.load::<Run<F>>(extent)))?;
+        }
+
+        let is_shared = |wire: Wire| users[wire as usize].load(Relaxed) > 1;
+        let lower = |&extent: &Extent| self.put(&lowering.lower(&self.scratch.load(extent)?, is_shared));
+        runs.par_iter().with_max_len(1).map(lower).collect()
+    }
+
+    fn lower_head(&self, lowering: &Lowering<F>) -> Result<Vec<LoweredRun>, SetupError> {
+        let mut builder = RunBuilder::new();
+        self.steps.iter().for_each(|steps| builder.extend(steps.head_constraints::<F>()));
+        let constraints = lowering.lower(&builder.finish()?, |_| true);
+        Ok(vec![self.put(&Rows::public_inputs(self.public_inputs()))?, self.put(&constraints)?])
+    }
+
+    fn put(&self, rows: &Rows<F>) -> Result<LoweredRun, SetupError> {
+        Ok(LoweredRun { extent: self.scratch.put(&encode(rows))?, rows: rows.rows.len() as u32 })
+    }
+
+    /// How many constraints the `.r1cs` has.
+    pub fn constraints(&self) -> u32 {
+        self.r1cs.constraints
+    }
+
+    /// How many rows they take. For steps, that is one step, with the rows that let it be padding.
+    pub fn body_rows(&self) -> u64 {
+        self.body.iter().map(|run| u64::from(run.rows)).sum()
+    }
+
+    /// How many rows the whole circuit takes.
+    pub fn rows(&self) -> u64 {
+        let head: u64 = self.head.iter().map(|run| u64::from(run.rows)).sum();
+        head + self.body_rows() * self.steps.map_or(1, |steps| steps.capacity.into())
+    }
+
+    /// How many public inputs a proof has.
+    pub fn public_inputs(&self) -> u32 {
+        self.steps.map_or(self.r1cs.outputs + self.r1cs.public_inputs, |steps| steps.public_inputs())
+    }
+
+    /// The shape with slices of `2^rows_log2` rows. By default it has as few as it can.
+    pub fn shape(&self, rows_log2: u32, slices: Option<u32>) -> Result<Shape, SetupError> {
+        let needed = self.rows().div_ceil(1 << rows_log2.min(u32::BITS));
+        let active = needed.clamp(1, 1 << 31) as u32;
+        let slices = slices.unwrap_or(active.next_power_of_two());
+        Ok(Shape { rows_log2, slices, active, public_inputs: self.public_inputs() }.checked()?)
+    }
+
+    /// Fills the slices with the rows in order, ties them together, and plans how to solve each.
+    pub fn cut(self, rows_log2: u32, slices: Option<u32>) -> Result<Recipe, SetupError> {
+        let shape = self.shape(rows_log2, slices)?;
+        let pieces = self.pieces(shape);
+        // A slice is assembled twice, since its links depend on all the others, and they do not fit in memory together.
+        let ports = |(slice, pieces): (usize, &Vec<Piece>)| Ok(link::ports(slice, &self.assemble(pieces)?));
+        let ports = pieces.par_iter().enumerate().map(ports).collect::<Result<_, SetupError>>()?;
+        let finish = |(slice, (pieces, crossings)): (usize, (&Vec<Piece>, _))| {
+            self.finish_slice(slice as SliceId, self.assemble(pieces)?, crossings)
+        };
+        let finished = pieces.par_iter().zip(link::connect(ports)).enumerate().with_max_len(1).map(finish);
+        let finished = finished.collect::<Result<Vec<_>, _>>()?;
+
+        let most = |count: fn(&Finished) -> usize| finished.iter().map(count).max().unwrap_or(0);
+        let params = Params {
+            format: FORMAT,
+            shape,
+            rows: self.rows(),
+            wires: self.r1cs.wires,
+            runs: self.body.len(),
+            steps: self.steps,
+            hints: finished.iter().fold(HintCounts::default(), |sum, slice| sum.plus(slice.hints)),
+            footprint: Footprint {
+                own_templates: true,
+                variables: most(|slice| slice.variables) as u32,
+                gates: most(|slice| slice.gates) as u32,
+                links: most(|slice| slice.links) as u32,
+                other_bytes: most(|slice| slice.solving_bytes),
+            },
+            plain_slices: (0..shape.active).filter(|&slice| finished[slice as usize].is_plain).collect(),
+            source: self.source,
+        };
+        Ok(Recipe { assets: self.scratch.into_assets(), ..Recipe::new(KIND, &params) })
+    }
+
+    fn finish_slice(
+        &self,
+        slice: SliceId,
+        assembled: Assembled<F>,
+        crossings: Vec<Crossing>,
+    ) -> Result<Finished, SetupError> {
+        let public_inputs = if slice == 0 { self.public_inputs() } else { 0 };
+        let plan = Plan::new(&assembled.template, public_inputs, self.by_preference(&assembled, &crossings));
+        let hints = assembled.hints(&plan);
+        self.scratch.keep(pack::hints::asset(slice), &encode(&hints))?;
+
+        let is_plain = assembled.template.is_plain();
+        let variables = assembled.template.variables as usize;
+        let gates = assembled.template.gates.len();
+        let stored = Slice::new(assembled.template, crossings.iter().map(|crossing| crossing.link).collect(), plan);
+        let extent = self.scratch.keep(slice_asset(slice), &encode(&stored))?;
+        let solving_bytes = extent.bytes as usize + stored.memory_bytes();
+        Ok(Finished { variables, gates, links: crossings.len(), solving_bytes, hints: hints.counts(), is_plain })
+    }
+}
+
+/// What [`Params`] needs to know of a slice.
+struct Finished {
+    variables: usize,
+    gates: usize,
+    links: usize,
+    /// The memory that it takes to read the slice's asset and solve it, besides the witness.
+    solving_bytes: usize,
+    hints: HintCounts,
+    is_plain: bool,
+}
+
+/// Checks that the files are a step's, and keeps its wasm.
+fn keep_step<F: PrimeField>(files: &Files, r1cs: &R1cs, capacity: u32, scratch: &Scratch) -> Result<Steps, SetupError> {
+    let wasm = std::fs::read(&files.wasm).map_err(unreadable(&files.wasm))?;
+    let steps = Step::<F>::new(&wasm, Limits::default())?.repeated(r1cs, capacity)?;
+    scratch.keep(steps::WASM_ASSET.to_owned(), &wasm)?;
+    Ok(steps)
+}

@@ -1,0 +1,128 @@
+//! One slice as it is stored, and how a worker gets its whole witness from a few hints.
+
+pub(crate) mod bits;
+pub(crate) mod plan;
+
+use std::sync::Arc;
+
+use ark_ff::{PrimeField, serial_batch_inversion_and_mul};
+use serde::{Deserialize, Serialize};
+use tutti_circuit::{Cell, Gate, Layout, Link, Refusal, Row, Template, Variable, Witness};
+
+use self::bits::{BitReader, VALUE_BITS_MAX};
+use self::plan::{Action, Plan};
+use crate::encoding::gates;
+
+/// The asset `slice-N`. In slice 0, variable `k + 1` is public input `k`.
+#[derive(Serialize, Deserialize)]
+#[serde(bound = "F: PrimeField")]
+pub(crate) struct Slice<F> {
+    #[serde(with = "gates")]
+    gates: Vec<Gate<F>>,
+    rows: Vec<Row>,
+    variables: u32,
+    labels: Vec<(u32, String)>,
+    links: Vec<Link>,
+    plan: Plan<F>,
+}
+
+impl<F: PrimeField> Slice<F> {
+    pub fn new(Template { gates, rows, variables, labels }: Template<F>, links: Vec<Link>, plan: Plan<F>) -> Self {
+        Slice { gates, rows, variables, labels, links, plan }
+    }
+
+    pub fn into_layout(self) -> Layout<F> {
+        let Slice { gates, rows, variables, labels, links, .. } = self;
+        Layout { template: Arc::new(Template { gates, rows, variables, labels }), links }
+    }
+
+    /// About what the slice takes while it is solved.
+    pub fn memory_bytes(&self) -> usize {
+        let gates = size_of_val(&self.gates[..]) + self.gates.len() * 2 * size_of::<[F; 3]>();
+        gates + size_of_val(&self.rows[..]) + size_of_val(&self.links[..]) + size_of_val(&self.plan.actions[..])
+    }
+
+    /// Follows the plan. Wrong hints give values that break a gate or a copy, which is for the caller to find.
+    pub fn solve(&self, public_inputs: &[F], hints: &[u8]) -> Result<Witness<F>, Refusal> {
+        let mut values = vec![F::ZERO; self.variables as usize];
+        values[1..=public_inputs.len()].copy_from_slice(public_inputs);
+        let mut hints = BitReader::new(hints);
+        self.follow_plan(&mut values, &mut hints)
+            .and_then(|()| hints.finish())
+            .ok_or_else(|| Refusal("its hints are too few, too many or too large; pack the batch again".into()))?;
+        Ok(Witness { values })
+    }
+
+    fn follow_plan(&self, values: &mut [F], hints: &mut BitReader) -> Option<()> {
+        // A row is `k·x + rest = 0` in its unknown `x`, which is still zero in `values`. So `x = rest · (−1/k)`.
+        let mut scales: Vec<F> = self.gates.iter().flat_map(|gate| [gate.qa, gate.qb, gate.qc]).collect();
+        serial_batch_inversion_and_mul(&mut scales, &-F::ONE);
+        for &action in &self.plan.actions {
+            let (variable, value) = match action {
+                Action::Solve(Cell { column, row }) => {
+                    let row = self.rows[row as usize];
+                    let scale = scales[(3 * row.gate + column) as usize];
+                    (row.wires[column as usize], self.evaluate(row, values) * scale)
+                }
+                Action::Divide(cell) => self.divide(cell, values, hints)?,
+                Action::Bit { variable, roots } => {
+                    (variable, self.plan.roots[roots as usize][usize::from(hints.bit()?)].0)
+                }
+                Action::Value(variable) => (variable, hints.value()?),
+            };
+            values[variable as usize] = value;
+        }
+        Some(())
+    }
+
+    fn divide(&self, Cell { column, row }: Cell, values: &[F], hints: &mut BitReader) -> Option<(Variable, F)> {
+        let row = self.rows[row as usize];
+        let [constant, slope] = plan::divisor(&self.gates[row.gate as usize], column);
+        let divisor = constant + slope * values[row.wires[1 - column as usize] as usize];
+        let value = match self.evaluate(row, values) {
+            _ if divisor.is_zero() => hints.value()?,
+            rest if rest.is_zero() => rest,
+            rest => -rest / divisor,
+        };
+        Some((row.wires[column as usize], value))
+    }
+
+    fn evaluate(&self, Row { gate, wires }: Row, values: &[F]) -> F {
+        self.gates[gate as usize].evaluate(wires.map(|variable| values[variable as usize]))
+    }
+}
+
+/// How many hints a batch has, of each kind.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct HintCounts {
+    /// Values that a row confines to two. Each takes a bit.
+    pub bits: u64,
+    /// Other values. Each takes from a bit, if it is zero, to 33 bytes.
+    pub values: u64,
+    /// Values that are sent only if their divisor is zero, which makes them mostly 0 or 1.
+    pub divisions: u64,
+}
+
+impl HintCounts {
+    /// The least that the hints can take.
+    pub fn bytes_min(&self) -> u64 {
+        (self.bits + self.values) / 8
+    }
+
+    /// What they take if every value is of full size, and every divisor is zero with a small value beside it.
+    pub fn bytes_usual_max(&self) -> u64 {
+        (self.bits + self.values * VALUE_BITS_MAX + 2 * self.divisions) / 8
+    }
+
+    pub(crate) fn bytes_max(&self) -> u64 {
+        (self.bits + (self.values + self.divisions) * VALUE_BITS_MAX) / 8
+    }
+
+    pub(crate) fn plus(self, other: Self) -> Self {
+        HintCounts {
+            bits: self.bits + other.bits,
+            values: self.values + other.values,
+            divisions: self.divisions + other.divisions,
+        }
+    }
+}

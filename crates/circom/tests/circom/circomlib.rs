@@ -1,0 +1,76 @@
+//! Circuits made of circomlib's templates, on both curves: as they are, and as steps.
+
+use ark_ff::PrimeField;
+use serde::Deserialize;
+use serde_json::Value;
+use tutti_circom::{Circom, Files, Limits, Lowered};
+use tutti_circuit::{Circuit, check};
+
+use crate::{compiler, number, setup};
+
+type Bn254 = ark_bn254::Fr;
+type Bls12_381 = ark_bls12_381::Fr;
+
+// docs/circom.md has these counts.
+
+#[test]
+fn poseidon() {
+    assert_eq!(run::<Bn254>("poseidon", "bn128", "--O1", 11), 165);
+    assert_eq!(run::<Bn254>("poseidon", "bn128", "--O2", 6), 165);
+    assert_eq!(run::<Bls12_381>("poseidon", "bls12381", "--O1", 11), 165);
+}
+
+#[test]
+fn eddsa() {
+    assert_eq!(run::<Bn254>("eddsa", "bn128", "--O1", 16), 10_120);
+    assert_eq!(run::<Bls12_381>("eddsa", "bls12381", "--O1", 12), 10_120);
+}
+
+#[test]
+fn sha256() {
+    assert_eq!(run::<Bn254>("sha256", "bn128", "--O1", 18), 73_684);
+    assert_eq!(run::<Bls12_381>("sha256", "bls12381", "--O1", 15), 73_684);
+}
+
+#[test]
+fn sparse_merkle_tree() {
+    assert_eq!(run::<Bn254>("smt", "bn128", "--O1", 14), 6_093);
+    assert_eq!(run::<Bls12_381>("smt", "bls12381", "--O1", 10), 6_093);
+}
+
+#[derive(Deserialize)]
+struct Reference {
+    inputs: Value,
+    witnesses: Vec<Vec<String>>,
+}
+
+/// Checks a part-filled batch of steps, and then the first step alone as an ordinary circuit. In some cases a slice
+/// holds many steps, and in others a step spans many slices. Returns the rows of a step.
+fn run<F: PrimeField>(name: &str, prime: &str, optimisation: &str, rows_log2: u32) -> u64 {
+    let dir = tempfile::tempdir().unwrap();
+    let r1cs = compiler::compile(name, prime, optimisation, dir.path());
+    let files = Files::find(&r1cs);
+    let reference = compiler::node(&["tests/js/circom-reference.js", name, prime, files.wasm.to_str().unwrap()]);
+    let Reference { inputs, witnesses } = serde_json::from_slice(&reference).unwrap();
+    let witnesses: Vec<Vec<F>> = witnesses.iter().map(|wires| wires.iter().map(|w| number(w)).collect()).collect();
+    let count = witnesses.len();
+    assert!(count >= 3);
+
+    let lowered = Lowered::<F>::new(&files, Some(count as u32 + 2)).unwrap();
+    let rows = lowered.body_rows();
+    let steps = Circom::<F>::new(&lowered.cut(rows_log2, None).unwrap()).unwrap();
+    let n = steps.params().steps.unwrap().state_length as usize;
+    let split = steps.split(&steps.pack_steps(inputs.to_string().as_bytes(), Limits::default()).unwrap()).unwrap();
+    let expected = [&witnesses[0][1 + n..][..n], &witnesses[count - 1][1..][..n], &[F::from(count as u64)]];
+    assert_eq!(split.public_inputs, expected.concat());
+    check(&steps, &split).unwrap();
+
+    let ordinary = setup::<F>(&r1cs, None, rows_log2.min(rows.ilog2() - 2)).unwrap();
+    let mut first = inputs["steps"][0].clone();
+    first["step_in"] = inputs["step_in"].clone();
+    let batch = ordinary.pack_witness(&compiler::witness(&r1cs, &first.to_string(), "first.wtns")).unwrap();
+    let split = ordinary.split(&batch).unwrap();
+    assert_eq!(split.public_inputs, witnesses[0][1..=2 * n]);
+    check(&ordinary, &split).unwrap();
+    rows
+}

@@ -1,0 +1,76 @@
+//! From the command line's flags to a circom circuit's recipe.
+
+use anyhow::{Result, ensure};
+use ark_ff::PrimeField;
+use tutti_circom::{Files, KIND, Lowered, Params};
+use tutti_circuit::Recipe;
+use tutti_coordinator::PUBLIC_INPUTS_MAX;
+
+use crate::{CurveName, Request};
+
+/// What to say wherever someone who knows snarkjs will see it.
+pub const NO_PRIVACY_WARNING: &str =
+    "Unlike snarkjs's, these proofs hide nothing: take every private input to be public";
+
+/// With no flag for the shape, slices are as small as they can be if there are at most this many.
+const SLICES_DEFAULT_MAX: u32 = 8;
+/// But they are no larger than this, which one machine with 4 GiB can prove.
+const ROWS_LOG2_DEFAULT_MAX: u32 = 21;
+const ROWS_LOG2_MIN: u32 = 8;
+
+/// The curve that a circuit was compiled for, if its file can be read.
+pub fn curve(files: &Files) -> Option<CurveName> {
+    let is_bn254 = files.is_over::<ark_bn254::Fr>().ok()?;
+    Some(if is_bn254 { CurveName::Bn254 } else { CurveName::Bls12_381 })
+}
+
+/// Lowers the circuit and cuts it into slices.
+pub fn recipe(files: &Files, request: &Request) -> Result<Recipe> {
+    match request.curve() {
+        CurveName::Bn254 => cut::<ark_bn254::Fr>(files, request),
+        CurveName::Bls12_381 => cut::<ark_bls12_381::Fr>(files, request),
+    }
+}
+
+fn cut<F: PrimeField>(files: &Files, request: &Request) -> Result<Recipe> {
+    let lowered = Lowered::<F>::new(files, request.steps)?;
+    let public_inputs = lowered.public_inputs();
+    ensure!(
+        public_inputs <= PUBLIC_INPUTS_MAX,
+        "the circuit has {public_inputs} public signals, and a receipt holds {PUBLIC_INPUTS_MAX}; publish a hash of them"
+    );
+    let rows_log2 = match (request.rows_log2, request.slices) {
+        (Some(rows_log2), _) => rows_log2,
+        (None, Some(slices)) => smallest_rows_log2(&lowered, slices),
+        (None, None) => smallest_rows_log2(&lowered, SLICES_DEFAULT_MAX).min(ROWS_LOG2_DEFAULT_MAX),
+    };
+    Ok(lowered.cut(rows_log2, request.slices)?)
+}
+
+/// The smallest slices of which `slices` hold the circuit.
+pub fn smallest_rows_log2<F: PrimeField>(lowered: &Lowered<F>, slices: u32) -> u32 {
+    let rows = lowered.rows().div_ceil(slices.max(1).into()).max(lowered.public_inputs().into());
+    rows.next_power_of_two().ilog2().max(ROWS_LOG2_MIN)
+}
+
+/// Whether a recipe is of these files and agrees with the flags that are given. This lowers nothing.
+pub fn is_for(recipe: &Recipe, files: &Files, request: &Request) -> Result<bool> {
+    if recipe.kind != KIND {
+        return Ok(false);
+    }
+    let Params { shape, steps, source, .. } = Params::of(recipe)?;
+    Ok(request.rows_log2.is_none_or(|rows_log2| rows_log2 == shape.rows_log2)
+        && request.slices.is_none_or(|slices| slices == shape.slices)
+        && request.steps == steps.map(|steps| steps.capacity)
+        && files.digest(steps.is_some())? == source)
+}
+
+/// What the maker of a circom circuit's keys should know.
+pub fn advice(recipe: &Recipe) -> Option<String> {
+    let Params { rows, hints, .. } = Params::of(recipe).ok()?;
+    let [least, most] = [hints.bytes_min(), hints.bytes_usual_max()].map(|bytes| bytes.div_ceil(1000));
+    Some(format!(
+        "The circuit takes {rows} rows. A batch will be {least} to {most} KB, by how large its values are.\n\
+         {NO_PRIVACY_WARNING}."
+    ))
+}

@@ -1,0 +1,95 @@
+//! `tutti prove`: from a circom circuit and its witness to a proof, in this one process.
+
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+
+use anyhow::{Context, Result, ensure};
+use tutti_circom::{Files, Limits};
+use tutti_keys::{KeyKind, Secrecy};
+
+use super::circom::pack;
+use crate::circom::NO_PRIVACY_WARNING;
+use crate::keys::Keys;
+use crate::receipt::to_hex;
+use crate::{Circuits, Request, files, local, progress, secrecy};
+
+const VERIFIER_FILE: &str = "TuttiVerifier.sol";
+const CALL_DATA_FILE: &str = "calldata.hex";
+
+#[derive(clap::Args)]
+#[command(after_help = NO_PRIVACY_WARNING)]
+pub struct Options {
+    /// The circuit
+    #[arg(value_name = "CIRCUIT.r1cs")]
+    r1cs: PathBuf,
+    /// What snarkjs or circom's calculator wrote; or, with --steps, the steps' inputs in JSON
+    #[arg(value_name = "WITNESS.wtns")]
+    witness: PathBuf,
+    /// Where the keys are kept for next time. `tutti up` can run on this folder [default: CIRCUIT.tutti]
+    #[arg(long)]
+    dir: Option<PathBuf>,
+    /// Write the receipt here, instead of printing it
+    #[arg(long, value_name = "FILE")]
+    out: Option<PathBuf>,
+    /// The number that the proof is bound to, beside its public inputs
+    #[arg(long, value_name = "ID", default_value_t = 1)]
+    batch_id: u64,
+    /// Repeat the circuit as a step from step_in to step_out, with room for this many
+    #[arg(long, value_name = "CAPACITY")]
+    steps: Option<u32>,
+    /// A slice has 2^K rows [default: what suits the circuit]
+    #[arg(long, value_name = "K")]
+    rows_log2: Option<u32>,
+}
+
+impl Options {
+    pub async fn run(self, circuits: &Arc<dyn Circuits>) -> Result<()> {
+        // A mistyped name should not be found only after the keys are made.
+        std::fs::File::open(&self.witness).with_context(|| format!("cannot read {}", self.witness.display()))?;
+        let r1cs = Files::find(&self.r1cs).r1cs;
+        let dir = self.dir.clone().unwrap_or_else(|| r1cs.with_extension("tutti"));
+        let keys = self.keys(&r1cs, &dir, circuits).await?;
+
+        let spinner = progress::spinner("Proving");
+        let receipt = keys.prove(self.batch_id, &pack(&keys, &self.witness, Limits::default())?).await?;
+        drop(spinner);
+        let json = serde_json::to_string(&receipt)?;
+        match &self.out {
+            Some(out) => files::write(out, json.as_bytes())?,
+            None => println!("{json}"),
+        }
+
+        eprintln!("Proved and verified: {keys}.\n{}.\n{NO_PRIVACY_WARNING}.", keys.kind());
+        let shown = dir.display();
+        eprintln!("\n  Check it    tutti verify --key {shown}/keys/verifying-key.hex RECEIPT");
+        // As with `export-verifier`, a contract that anyone could fool is never written unasked.
+        if keys.kind() != KeyKind::Test {
+            let source = format!("// {}.\n{}", keys.kind(), tutti_solidity::verifier(keys.verifying_key())?);
+            files::write(&dir.join(VERIFIER_FILE), source.as_bytes())?;
+            files::write(&dir.join(CALL_DATA_FILE), to_hex(&receipt.call_data()?).as_bytes())?;
+            eprintln!("  On chain    deploy {shown}/{VERIFIER_FILE}, and call it with {shown}/{CALL_DATA_FILE}");
+        }
+        Ok(())
+    }
+
+    /// The keys in `dir`, which are made first if there are none.
+    async fn keys(&self, r1cs: &Path, dir: &Path, circuits: &Arc<dyn Circuits>) -> Result<Keys> {
+        let circuit = Some(r1cs.to_str().context("the circuit's name is not UTF-8")?.to_owned());
+        let request = Request { circuit, steps: self.steps, rows_log2: self.rows_log2, ..Request::default() };
+        let store = dir.join(local::KEYS);
+        let location = store.to_str().context("the folder's name is not UTF-8")?;
+        if !store.join("manifest.json").exists() {
+            if !secrecy::protect_memory()?.is_kept_from_swap {
+                eprintln!("warning: {}.", secrecy::SWAP_ADVICE);
+            }
+            return Keys::make(location, &request, Secrecy::Real, circuits).await;
+        }
+        let keys = Keys::open(location, circuits).await?;
+        ensure!(
+            keys.are_for(&request)?,
+            "{location} holds keys for another circuit or other flags. Give another --dir, or delete that folder if \
+             no verifier depends on its keys"
+        );
+        Ok(keys)
+    }
+}
