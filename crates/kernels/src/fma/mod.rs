@@ -14,6 +14,7 @@ mod formula;
 mod limb;
 mod modulus;
 mod ntt;
+mod points;
 mod product;
 mod scalars;
 mod scan;
@@ -60,7 +61,7 @@ macro_rules! kernels {
             }
 
             fn map_points(&self, job: PointJob<$curve::g1::Config>) {
-                portable::points::run(job);
+                points::run::<V, _, $limbs, $words>(job);
             }
 
             fn recode(&self, scalars: &[$curve::Fr], bias: BigInt<4>, block: &mut Block) {

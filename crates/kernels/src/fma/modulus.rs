@@ -73,7 +73,7 @@ pub(super) const fn power_of_two(p: Words, mut exponent: i32) -> Words {
 }
 
 /// The limbs of x or of x - p, whichever is nearer zero.
-const fn nearest_zero<const N: usize>(x: Words, p: Words, bits: u32) -> [i64; N] {
+pub(super) const fn nearest_zero<const N: usize>(x: Words, p: Words, bits: u32) -> [i64; N] {
     balanced(if is_negative(combine(x, 2, p, -1)) { x } else { combine(x, 1, p, -1) }, bits)
 }
 

@@ -39,7 +39,8 @@ impl<G: Stored> PointJob<'_, G> {
 /// One element of the base field in each of up to eight lanes. No method may branch on a value or on `lanes`.
 ///
 /// Values are lazy: each is some integer from 0 to 8p that stands for its residue. A product of a and b must come out
-/// below `p + a·b / 80p`. A backend that always reduces meets that too.
+/// below `p + a·b / 80p`. A backend that always reduces meets that too. No value is a sum or a difference of more
+/// than five products or loads.
 pub(crate) trait Coordinates<G: Stored>: Copy {
     /// A value made ready for multiplying.
     type Factor: Copy;
