@@ -196,10 +196,10 @@ pub(crate) struct Shared<F, const N: usize> {
 }
 
 impl<F: Modulus<N>, const N: usize> Shared<F, N> {
-    /// k: the limbs of the other factor that meet `low`. Any more would loosen the product's bound.
-    const LOW_LIMBS: usize = (N - 1) / 2;
+    /// k: the limbs of the other factor that meet `low`.
+    const LOW_LIMBS: usize = N / 2;
 
-    /// As `whole * other`, with the same bound: 80 IFMA at five limbs.
+    /// As `whole * other`: 80 IFMA at five limbs. If N is even, the bound is higher by that of `low`, which is 3p.
     #[inline(always)]
     pub(crate) fn times(&self, other: &Lanes<F, N>) -> Lanes<F, N> {
         let mut columns = Columns::before_clearing(N - Self::LOW_LIMBS);
@@ -345,7 +345,7 @@ mod tests {
             let x = (Lanes::<F, N>::splat(&a.to_limbs()) + Lanes::p_times::<4>()).carry();
             let y = (Lanes::<F, N>::splat(&b.to_limbs()) + Lanes::p_times::<5>()).ripple();
             assert_eq!(F::from_limbs((x * y).canonical().lane(0)), a * b);
-            assert_eq!(F::from_limbs(x.share().times(&y).canonical().lane(7)), a * b);
+            assert_eq!(value(x.share().times(&y)), a * b);
             assert_eq!(value(Spread::new(a).times(&y)), a * b);
             assert_eq!(value(x + Lanes::p_times::<6>() - Lanes::splat(&b.to_limbs())), a - b);
         }

@@ -79,7 +79,7 @@ ifma! {
                 each!(lane in 0..8 => if lane * N / 8 == rung { ahead.fetch(sums, later, lane) });
                 square.add(&factor, read(&rungs[0].0[N - 1 - rung]));
             });
-            prefetch(ahead.words.as_ptr().wrapping_add(ahead.words.len().min(16 * turn)));
+            ahead.fetch_words(turn);
             pending.x.set(square.finish());
         }
     }
@@ -87,12 +87,17 @@ ifma! {
 
 impl<const W: usize> Ahead<'_, W> {
     #[inline(always)]
-    fn fetch(&self, sums: *const Point<W>, offsets: &Offsets, lane: usize) {
+    pub(super) fn fetch(&self, sums: *const Point<W>, offsets: &Offsets, lane: usize) {
         each!(half in 0..2 => {
             let points = if half == SOURCE { self.bases.as_ptr() } else { sums };
             let point = points.wrapping_byte_add(read(&offsets[lane][half]) as usize);
             each!(line in 0..size_of::<Point<W>>().div_ceil(64) => prefetch(point.wrapping_byte_add(64 * line)));
         });
+    }
+
+    #[inline(always)]
+    pub(super) fn fetch_words(&self, line: usize) {
+        prefetch(self.words.as_ptr().wrapping_add(self.words.len().min(16 * line)));
     }
 }
 

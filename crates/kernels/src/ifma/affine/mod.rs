@@ -7,6 +7,7 @@
 //! The processor multiplies on two pipes, shifts on two others, and looks only some forty instructions ahead for work.
 //! So both loops are pipelined by hand: between the rows of one group's products go the *chores* of its neighbours,
 //! their loads, carries and stores. The compiler keeps that order as long as memory is used through [`ordered`].
+//! That is for five limbs. BLS12-381's eight would not fit the registers, and take the plain loops of [`wide`].
 //!
 //! Bounds, in multiples of p: a stored coordinate is below 3.7, a difference below 9, and a product below N + 1.
 
@@ -15,6 +16,7 @@ mod forward;
 mod ladder;
 mod ordered;
 mod points;
+mod wide;
 
 use std::arch::x86_64::*;
 
@@ -75,11 +77,16 @@ where
         find_offsets::<W>(groups, offsets);
         find_offsets::<W>(ahead.additions.as_chunks().0, later);
         let operands = forward::Operands { sums, bases, groups, offsets, base_groups: *base_groups };
-        let Some(inverses) = forward::run(&operands, slots).and_then(|products| invert(products)) else {
+        let products = if const { N > 5 } { wide::forward(&operands, slots) } else { forward::run(&operands, slots) };
+        let Some(inverses) = products.and_then(|products| invert(products)) else {
             return false;
         };
         let ahead = backward::Ahead { offsets: later, bases, words: ahead.words };
-        backward::run(sums, offsets, slots, inverses, &ahead);
+        if const { N > 5 } {
+            wide::backward(sums, offsets, slots, inverses, &ahead);
+        } else {
+            backward::run(sums, offsets, slots, inverses, &ahead);
+        }
     }
     true
 }
