@@ -1,6 +1,7 @@
 //! The files that circom and snarkjs write. None is ever held in memory whole, but for a step's wasm.
 
 pub(crate) mod r1cs;
+mod sort;
 pub(crate) mod sym;
 pub(crate) mod wtns;
 

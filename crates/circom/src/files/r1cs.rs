@@ -1,15 +1,12 @@
 //! circom's `.r1cs` file, read in runs of constraints that belong together.
-//!
-//! circom numbers wires component by component, but writes all the linear constraints last. Sorting by highest wire
-//! brings each component's constraints together again, so that runs share few wires.
 
 use std::fs::File;
 use std::io::{self, BufReader, Read, Seek, SeekFrom};
 use std::path::{Path, PathBuf};
 
 use ark_ff::{BigInteger, PrimeField};
-use rayon::prelude::*;
 
+use super::sort::Sorter;
 use super::{Extent, HEADER_BYTES_MAX, Reader, sections, unreadable};
 use crate::SetupError;
 use crate::run::RunBuilder;
@@ -20,9 +17,8 @@ const CONSTRAINTS: u32 = 2;
 const WIRE_LABELS: u32 = 3;
 /// Three counts of terms.
 const CONSTRAINT_BYTES_MIN: u64 = 12;
-/// Bounds a run's memory where constraints are long, as `--O2` makes them.
-const RUN_BYTES_MAX: u64 = 64 << 20;
 const CUT_SHORT: SetupError = SetupError::R1cs("it is cut short");
+const WIRE_OUT_OF_RANGE: SetupError = SetupError::R1cs("a wire is out of range");
 
 /// The wires are 1, the outputs, the public inputs, the private inputs, and then all the others.
 pub(crate) struct R1cs {
@@ -75,42 +71,30 @@ impl R1cs {
         Ok(R1cs { wires, outputs, public_inputs, private_inputs, constraints, element_bytes, body, file, path })
     }
 
-    /// Sorts the constraints by their highest wire, and cuts them into at least one run.
+    /// Reads through the constraints, to find where each is and which belong together.
     pub fn index(&self, run_constraints_max: usize) -> Result<Index, SetupError> {
-        let mut offsets = Vec::with_capacity(self.constraints as usize + 1);
-        let mut order = Vec::with_capacity(self.constraints as usize);
         let mut file = &self.file;
         file.seek(SeekFrom::Start(self.body.offset)).map_err(unreadable(&self.path))?;
         let mut body = BufReader::with_capacity(1 << 20, file.take(self.body.bytes));
+        let mut offsets = Vec::with_capacity(self.constraints as usize + 1);
         let mut offset = self.body.offset;
+        let mut sorter = Sorter::new(self.wires, self.constraints);
         let mut term = vec![0; 4 + self.element_bytes];
-        for index in 0..self.constraints {
-            offsets.push(offset);
-            let (highest, bytes) = skim(&mut body, &mut term).map_err(|error| match error.kind() {
+        let mut wires = Vec::new();
+        for _ in 0..self.constraints {
+            skim(&mut body, &mut term, &mut wires).map_err(|error| match error.kind() {
                 io::ErrorKind::UnexpectedEof => CUT_SHORT,
                 _ => unreadable(&self.path)(error),
             })?;
-            order.push((highest, index));
-            offset += bytes;
+            sorter.add(&wires).ok_or(WIRE_OUT_OF_RANGE)?;
+            offsets.push(offset);
+            offset += CONSTRAINT_BYTES_MIN + (wires.len() * term.len()) as u64;
         }
         offsets.push(offset);
         if offset != self.body.end() {
             return Err(SetupError::R1cs("it has more constraints than it says"));
         }
-
-        order.par_sort_unstable();
-        let mut runs = vec![Vec::new()];
-        let mut run_bytes = 0;
-        for (_, index) in order {
-            if runs[runs.len() - 1].len() == run_constraints_max || run_bytes >= RUN_BYTES_MAX {
-                runs.push(Vec::new());
-                run_bytes = 0;
-            }
-            runs.last_mut().expect("there is a first run").push(index);
-            run_bytes += offsets[index as usize + 1] - offsets[index as usize];
-        }
-        // In the sorted order, lowering would leave wires that no single row fixes, and batches would be far larger.
-        runs.par_iter_mut().for_each(|run| run.sort_unstable());
+        let runs = sorter.into_runs(run_constraints_max, |index| offsets[index as usize + 1] - offsets[index as usize]);
         Ok(Index { runs, offsets })
     }
 
@@ -124,7 +108,7 @@ impl R1cs {
             let mut reader = Reader(&bytes);
             for &constraint in adjacent {
                 for _ in 0..3 {
-                    self.read_sum(&mut reader, &mut builder).ok_or(SetupError::R1cs("a wire is out of range"))?;
+                    self.read_sum(&mut reader, &mut builder).ok_or(WIRE_OUT_OF_RANGE)?;
                 }
                 builder.end_constraint(constraint);
             }
@@ -160,18 +144,16 @@ fn three_sections(file: &File, length: u64) -> Result<[Extent; 3], SetupError> {
     }
 }
 
-/// Reads past one constraint, and returns its highest wire and its length. `term` has room for one term.
-fn skim(body: &mut impl Read, term: &mut [u8]) -> io::Result<(Wire, u64)> {
-    let mut highest = 0;
-    let mut bytes = CONSTRAINT_BYTES_MIN;
+/// Reads past one constraint, and lists the wire of each of its terms. `term` has room for one term.
+fn skim(body: &mut impl Read, term: &mut [u8], wires: &mut Vec<Wire>) -> io::Result<()> {
+    wires.clear();
     for _ in 0..3 {
         let mut count = [0; 4];
         body.read_exact(&mut count)?;
         for _ in 0..u32::from_le_bytes(count) {
             body.read_exact(term)?;
-            highest = highest.max(Reader(term).u32().expect("a term starts with its wire"));
-            bytes += term.len() as u64;
+            wires.push(Reader(term).u32().expect("a term starts with its wire"));
         }
     }
-    Ok((highest, bytes))
+    Ok(())
 }

@@ -1,8 +1,10 @@
 //! Solves an equation for a private wire and puts the solution in the wire's place, wherever that saves rows.
 
+use std::cell::RefCell;
 use std::collections::BTreeSet;
 
 use ark_ff::PrimeField;
+use rustc_hash::FxHashMap;
 
 use super::System;
 use super::emit::rows;
@@ -11,10 +13,12 @@ use crate::sum::{Sum, Term, Wire};
 // A long solution, or one that goes into many equations, almost never saves a row, and takes long to try.
 const TERMS_MAX: usize = 8;
 const USERS_MAX: usize = 32;
+/// Each try rewrites the wire's users, so a longer one would take time quadratic in its length.
+const USER_TERMS_MAX: usize = 1024;
 
 pub(super) fn eliminate<F: PrimeField>(system: &mut System<F>) {
     let users = vec![Vec::new(); system.is_public.len()];
-    let mut eliminator = Eliminator { users, untried: BTreeSet::new(), system };
+    let mut eliminator = Eliminator { users, untried: BTreeSet::new(), inverses: RefCell::default(), system };
     (0..eliminator.system.equations.len()).for_each(|index| eliminator.note_change(index));
     // This ends, since equations change only when one is removed. Constants can travel far this way.
     while let Some(index) = eliminator.untried.pop_first() {
@@ -27,6 +31,8 @@ struct Eliminator<'a, F> {
     /// For each wire, in rising order, every equation that holds it, and perhaps some that no longer do.
     users: Vec<Vec<usize>>,
     untried: BTreeSet<usize>,
+    /// A run has few distinct coefficients, and inverting them again and again took a fifth of the lowering.
+    inverses: RefCell<FxHashMap<F, F>>,
 }
 
 /// New equations by their index, and how many more rows they take than the old.
@@ -62,7 +68,14 @@ impl<F: PrimeField> Eliminator<'_, F> {
         if !only_linear || self.system.is_public[wire as usize] || users.len() > USERS_MAX {
             return None;
         }
-        let solution = Sum::wire(wire).cancel(Term::Linear(wire), &equations[index].monic_in(Term::Linear(wire)));
+        if users.iter().any(|&user| equations[user].len() > USER_TERMS_MAX) {
+            return None;
+        }
+        let coefficient = equations[index].coefficient(Term::Linear(wire));
+        let invert = || coefficient.inverse().expect("the wire is in the equation");
+        let scale = -*self.inverses.borrow_mut().entry(coefficient).or_insert_with(invert);
+        let others = equations[index].iter().filter(|&(term, _)| term != Term::Linear(wire));
+        let solution: Sum<F> = others.map(|(term, coefficient)| (term, scale * coefficient)).collect();
         let (mut growth, mut rewritten) = (0, Vec::new());
         for &user in users.iter().filter(|&&user| user != index) {
             let equation = substitute(&equations[user], wire, &solution)?;
@@ -86,22 +99,22 @@ impl<F: PrimeField> Eliminator<'_, F> {
 /// `equation` with `solution` for `wire`, if gates can still hold it.
 fn substitute<F: PrimeField>(equation: &Sum<F>, wire: Wire, solution: &Sum<F>) -> Option<Sum<F>> {
     let value = |x: Wire| if x == wire { solution.clone() } else { Sum::wire(x) };
-    let (changed, kept): (Vec<_>, Vec<_>) = equation.iter().partition(|(term, _)| term.wires().any(|x| x == wire));
-    let mut terms = kept;
-    for (term, coefficient) in changed {
-        let replacement = match term {
-            Term::Linear(_) => solution.clone(),
-            Term::Product(x, y) if solution.is_affine() => value(x).times_affine(&value(y)),
+    let mut terms = Vec::with_capacity(equation.len() + solution.len());
+    for (term, coefficient) in equation.iter() {
+        let mut add = |sum: &Sum<F>| terms.extend(sum.iter().map(|(term, k)| (term, coefficient * k)));
+        match term {
+            _ if term.wires().all(|x| x != wire) => terms.push((term, coefficient)),
+            Term::Linear(_) => add(solution),
+            Term::Product(x, y) if solution.is_affine() => add(&value(x).times_affine(&value(y))),
             Term::Fifth(_) if solution.varying().is_empty() => {
-                Sum::of(Term::One, tutti_circuit::fifth_power(solution.coefficient(Term::One)))
+                add(&Sum::of(Term::One, tutti_circuit::fifth_power(solution.coefficient(Term::One))));
             }
             Term::Fifth(_) => {
                 let (x, k) = solution.as_multiple()?;
-                Sum::of(Term::Fifth(x), tutti_circuit::fifth_power(k))
+                add(&Sum::of(Term::Fifth(x), tutti_circuit::fifth_power(k)));
             }
             _ => return None,
-        };
-        terms.extend(replacement.times(coefficient).iter());
+        }
     }
     let equation: Sum<F> = terms.into_iter().collect();
     let products = equation.terms().filter(|term| matches!(term, Term::Product(..))).count();

@@ -102,10 +102,14 @@ pub(super) fn rows<F: PrimeField>(equation: &Sum<F>) -> usize {
     let product = product(equation);
     let apart = |x: Wire| product.is_none_or(|(a, b, _)| x != a && x != b);
     let (mut fifths, mut plain) = (0, 0);
+    // The linear terms come first. One shares its cell with the fifth power of its wire, if there is one.
     for term in equation.terms() {
         match term {
-            Term::Fifth(x) if apart(x) => fifths += 1,
-            Term::Linear(x) if apart(x) && equation.coefficient(Term::Fifth(x)).is_zero() => plain += 1,
+            Term::Linear(x) if apart(x) => plain += 1,
+            Term::Fifth(x) if apart(x) => {
+                fifths += 1;
+                plain -= usize::from(!equation.coefficient(Term::Linear(x)).is_zero());
+            }
             _ => {}
         }
     }

@@ -29,8 +29,8 @@ use crate::steps::{self, Step};
 use crate::sum::Wire;
 use crate::{Files, HintCounts, KIND, Limits, Params, SetupError, Steps, pack};
 
-/// Lowering cannot remove a wire that two runs share, so short runs cost rows. At this length that is about 1%.
-const RUN_CONSTRAINTS_MAX: usize = 1 << 16;
+/// Shorter runs share more wires, which costs rows. Longer ones take more memory, and keep fewer cores busy.
+const RUN_CONSTRAINTS_MAX: usize = 1 << 17;
 
 /// A circuit as rows, not yet cut into slices.
 pub struct Lowered<F> {

@@ -5,33 +5,34 @@ use tutti_circuit::{Circuit, check};
 
 use crate::{assert_slices_cannot_be_swapped, compiler, number, setup};
 
-// The bounds on rows are 2% above what lowering the whole circuit at once gives.
+/// A batch is at most this part of its witness. A change to the lowering can spoil that and nothing else.
+const SHRINKS_BY: u64 = 200;
 
 #[test]
 fn maci() {
-    split("maci-small", 15, 208_000, 200);
+    split("maci-small", 15, 202_939);
 }
 
 #[test]
 fn zk_email() {
-    split("email-small", 17, 830_000, 200);
+    split("email-small", 17, 817_596);
 }
 
 #[test]
 fn circomlib_rollup() {
-    split("rollup-small", 14, 95_000, 200);
+    split("rollup-small", 14, 91_846);
 }
 
-/// `shrinks_by` bounds the batch against the witness. A change to the lowering can spoil that and nothing else.
-fn split(name: &str, rows_log2: u32, rows_max: u64, shrinks_by: u64) {
+/// `rows_in_one_run` is what lowering the whole circuit at once gives. Runs may cost 2% more.
+fn split(name: &str, rows_log2: u32, rows_in_one_run: u64) {
     let r1cs = compiler::published(name);
     let circuit = setup::<Fr>(&r1cs, None, rows_log2).unwrap();
-    assert!(circuit.params().rows <= rows_max, "{} rows", circuit.params().rows);
+    assert!(circuit.params().rows <= rows_in_one_run * 102 / 100, "{} rows", circuit.params().rows);
 
     let [first, second] = [1, 2].map(|seed| {
         let witness = r1cs.with_extension(format!("{seed}.wtns"));
         let batch = circuit.pack_witness(&witness).unwrap();
-        assert!(batch.len() as u64 * shrinks_by <= witness.metadata().unwrap().len(), "{} bytes", batch.len());
+        assert!(batch.len() as u64 * SHRINKS_BY <= witness.metadata().unwrap().len(), "{} bytes", batch.len());
 
         let split = circuit.split(&batch).unwrap();
         let public = std::fs::read(r1cs.with_extension(format!("{seed}.public.json"))).unwrap();

@@ -6,9 +6,10 @@ use std::sync::LazyLock;
 use ark_bn254::Fr;
 use bytes::Bytes;
 use proptest::prelude::*;
+use serde_json::Value;
 use tempfile::{NamedTempFile, TempDir};
-use tutti_circom::{Circom, Files, Limits, Lowered, PackError, SetupError};
-use tutti_circuit::{BatchError, Broken, Circuit, check};
+use tutti_circom::{Circom, Files, KIND, Limits, Lowered, PackError, SetupError};
+use tutti_circuit::{BatchError, Broken, Circuit, Recipe, check};
 
 use crate::{assert_says, compiler, damaged, setup};
 
@@ -119,6 +120,23 @@ fn a_circuit_that_cannot_serve_is_told_why() {
 fn a_batch_fits_only_the_cut_that_it_was_packed_for() {
     let other = setup::<Fr>(&FACTORS.r1cs, None, 7).unwrap();
     assert!(matches!(other.split(&pack(&FACTORS.witnesses[0]).unwrap()), Err(BatchError::OtherCircuit(_))));
+}
+
+/// Keys outlive releases: these assets were written by the first release that stored any, and must not be made anew.
+#[test]
+fn assets_of_format_1_still_serve() {
+    let stored: Value = serde_json::from_str(include_str!("../factors-format-1.json")).unwrap();
+    let asset =
+        |(name, digits): (&String, &Value)| (name.clone(), hex::decode(digits.as_str().unwrap()).unwrap().into());
+    let assets = stored["assets"].as_object().unwrap().iter().map(asset).collect();
+    let circuit = Circom::<Fr>::new(&Recipe { assets, ..Recipe::new(KIND, &stored["params"]) }).unwrap();
+    assert_eq!(hex::encode(tutti_circuit::digest(&circuit).unwrap()), stored["circuit_digest"]);
+    for (witness, batch) in FACTORS.witnesses.iter().zip(stored["batches"].as_array().unwrap()) {
+        let packed = pack_for(&circuit, witness).unwrap();
+        assert_eq!(hex::encode(&packed), *batch);
+        check(&circuit, &circuit.split(&packed).unwrap()).unwrap();
+    }
+    assert_says(pack_for(&circuit, &with_wire_changed(2)), "main.product");
 }
 
 proptest! {
