@@ -2,40 +2,66 @@
 //!
 //! This crate knows nothing of Tutti's code: it only runs other programs.
 
+mod dist;
+mod needs;
 mod tools;
 
+use std::os::unix::process::CommandExt;
 use std::path::Path;
+use std::process::Command;
 
 use anyhow::{Result, bail};
 use xshell::{Shell, cmd};
 
+use crate::tools::Tool;
+
 const USAGE: &str = "\
-usage: cargo xtask test [ARGS]   install what the tests need, then run them all; ARGS go to `cargo test`
+usage: cargo xtask test [ARGS]   install what the tests need, then run them all; ARGS, such as -p CRATE, go to `cargo test`
        cargo xtask faults [ARGS] the fault harness's long run; ARGS go to harness/run.py
        cargo xtask emulated      the kernels' tests under qemu, on aarch64 and on an x86-64 with only AVX2
        cargo xtask tools         only install what the tests need
-       cargo xtask lint          rustfmt and clippy";
+       cargo xtask lint          rustfmt and clippy
+       cargo xtask deny [CHECKS] cargo-deny's checks: advisories, bans, licenses and sources [default: all]
+       cargo xtask dist          build the release archive and the Debian package, in target/dist";
 
 const KERNEL_ASSERTIONS: &str = "profile.release.package.tutti-kernels.debug-assertions=true";
 
 fn main() -> Result<()> {
+    shed_package_variables()?;
     let sh = Shell::new()?;
     sh.change_dir(Path::new(env!("CARGO_MANIFEST_DIR")).join("../..").canonicalize()?);
     let args: Vec<String> = std::env::args().skip(1).collect();
     match args.split_first().map(|(chore, rest)| (chore.as_str(), rest)) {
         Some(("test", rest)) => test(&sh, rest),
-        Some(("faults", rest)) => tools::install(&sh).and_then(|()| faults(&sh, rest)),
+        Some(("faults", rest)) => tools::install(&sh, &needs::EVERYTHING).and_then(|()| faults(&sh, rest)),
         Some(("emulated", [])) => emulated(&sh),
-        Some(("tools", [])) => tools::install(&sh),
+        Some(("tools", [])) => tools::install(&sh, &needs::EVERYTHING),
         Some(("lint", [])) => lint(&sh),
+        Some(("deny", checks)) => deny(&sh, checks),
+        Some(("dist", [])) => dist::build(&sh).map(drop),
         _ => bail!("{USAGE}"),
     }
+}
+
+/// `cargo run` describes this package in the environment. ring's build script watches those variables, so a cargo that
+/// inherited them would rebuild half the workspace after every plain `cargo build`. This starts again without them.
+fn shed_package_variables() -> Result<()> {
+    if std::env::var_os("CARGO_MANIFEST_DIR").is_none() {
+        return Ok(());
+    }
+    let mut again = Command::new(std::env::current_exe()?);
+    for (name, _) in std::env::vars_os() {
+        if ["CARGO_MANIFEST_", "CARGO_PKG_"].iter().any(|prefix| name.to_string_lossy().starts_with(prefix)) {
+            again.env_remove(name);
+        }
+    }
+    Err(again.args(std::env::args_os().skip(1)).exec().into())
 }
 
 /// The kernels' tests loop over all the backends that the processor has. They run twice: as they ship, and with the
 /// debug assertions that check each lazy reduction against its bounds.
 fn test(sh: &Shell, args: &[String]) -> Result<()> {
-    tools::install(sh)?;
+    tools::install(sh, &needs::of_tests(args))?;
     cmd!(sh, "cargo test --release --locked --no-fail-fast {args...}").run()?;
     if !args.is_empty() {
         return Ok(());
@@ -49,7 +75,7 @@ fn test(sh: &Shell, args: &[String]) -> Result<()> {
 
 /// Emulation is slow, so the largest cases are left out.
 fn emulated(sh: &Shell) -> Result<()> {
-    tools::install_emulator(sh)?;
+    tools::install(sh, &[Tool::Emulator])?;
     let arm = [
         "--target=aarch64-unknown-linux-gnu",
         "--config=target.aarch64-unknown-linux-gnu.linker='aarch64-linux-gnu-gcc'",
@@ -71,4 +97,10 @@ fn faults(sh: &Shell, args: &[String]) -> Result<()> {
 fn lint(sh: &Shell) -> Result<()> {
     cmd!(sh, "cargo fmt --all --check").run()?;
     Ok(cmd!(sh, "cargo clippy --release --locked --workspace --all-targets -- --deny warnings").run()?)
+}
+
+/// Of the checks, only `advisories` needs more than the crates themselves: it fetches the RustSec database.
+fn deny(sh: &Shell, checks: &[String]) -> Result<()> {
+    tools::install(sh, &[Tool::CargoDeny])?;
+    Ok(cmd!(sh, "cargo-deny --locked check {checks...}").run()?)
 }

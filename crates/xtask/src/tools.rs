@@ -1,4 +1,4 @@
-//! Installs what the tests run: Debian's packages, the frozen verifier's Python packages, and npm packages.
+//! Installs what the tests and chores run: Debian's packages, Python's, npm's and cargo-deny.
 //!
 //! Each step is skipped if it is already done.
 
@@ -7,77 +7,121 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, Result};
 use xshell::{Shell, cmd};
 
-/// A command that works if a tool is there, and the Debian package that brings it.
-const SYSTEM_TOOLS: [(&[&str], &str); 6] = [
-    (&["python3", "-c", "import venv, ensurepip"], "python3-venv"),
-    (&["node", "--version"], "nodejs"),
-    (&["npm", "--version"], "npm"),
-    (&["chromium", "--version"], "chromium"),
-    (&["nft", "--version"], "nftables"),
-    (&["ip", "-V"], "iproute2"),
-];
+/// Something that a test or a chore needs besides Rust.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Tool {
+    /// Python, with the frozen verifier's packages and an S3 server.
+    Python,
+    /// Node.js, with the packages of every npm lock file in the repository.
+    JavaScript,
+    Browser,
+    /// `ip` and `nft`, to make test hosts and cut them off.
+    Network,
+    Etcd,
+    Promtool,
+    /// qemu, and what Rust needs to build for aarch64.
+    Emulator,
+    CargoDeny,
+}
 
-/// The same for running the kernels' tests on other processors.
-const EMULATOR_TOOLS: [(&[&str], &str); 3] = [
-    (&["qemu-aarch64", "--version"], "qemu-user"),
-    (&["aarch64-linux-gnu-gcc", "--version"], "gcc-aarch64-linux-gnu"),
-    (&["test", "-e", "/usr/aarch64-linux-gnu/lib/libc.so"], "libc6-dev-arm64-cross"),
-];
+/// A command that works if a program is there, and the Debian package that brings it.
+type Probe = (&'static [&'static str], &'static str);
 
-const OUTSIDE_DEBIAN: &str = "could not install the tests' tools; outside Debian, install them by hand";
+impl Tool {
+    fn debian_packages(self) -> &'static [Probe] {
+        match self {
+            Self::Python => &[(&["python3", "-c", "import venv, ensurepip"], "python3-venv")],
+            Self::JavaScript => &[(&["node", "--version"], "nodejs"), (&["npm", "--version"], "npm")],
+            Self::Browser => &[(&["chromium", "--version"], "chromium")],
+            Self::Network => &[(&["nft", "--version"], "nftables"), (&["ip", "-V"], "iproute2")],
+            Self::Emulator => &[
+                (&["qemu-aarch64", "--version"], "qemu-user"),
+                (&["aarch64-linux-gnu-gcc", "--version"], "gcc-aarch64-linux-gnu"),
+                (&["test", "-e", "/usr/aarch64-linux-gnu/lib/libc.so"], "libc6-dev-arm64-cross"),
+            ],
+            Self::Etcd | Self::Promtool | Self::CargoDeny => &[],
+        }
+    }
 
-/// Programs whose packages would start a system service. We take the one program out, and install nothing.
-const UNPACKED_TOOLS: [(&str, &str); 2] = [("etcd", "etcd-server"), ("promtool", "prometheus")];
+    /// Installs the part that does not go in through `apt-get install`.
+    fn finish(self, sh: &Shell) -> Result<()> {
+        match self {
+            Self::Python => python_packages(sh, "import py_ecc, Crypto, moto.server", &PYTHON_PACKAGES),
+            Self::JavaScript => {
+                npm_projects(sh, &sh.current_dir())?.iter().try_for_each(|project| npm_packages(sh, project))
+            }
+            Self::Etcd => unpack(sh, "etcd", "etcd-server"),
+            Self::Promtool => unpack(sh, "promtool", "prometheus"),
+            Self::Emulator => Ok(cmd!(sh, "rustup target add aarch64-unknown-linux-gnu").run()?),
+            Self::CargoDeny => cargo_deny(sh),
+            Self::Browser | Self::Network => Ok(()),
+        }
+    }
+}
+
+const OUTSIDE_DEBIAN: &str = "could not install the tools; outside Debian, install them by hand";
 
 /// What docs/protocol/verify.py imports, then an S3 server and what it serves HTTP with.
 const PYTHON_PACKAGES: [&str; 5] = ["py_ecc==8.0.0", "pycryptodome", "moto[s3]==5.2.5", "flask", "flask-cors"];
 
-/// Installs what is missing, and puts it on the shell's `PATH`.
-pub fn install(sh: &Shell) -> Result<()> {
+const CARGO_DENY: &str = "cargo-deny@0.22.3";
+
+/// Installs what is missing of `tools`, and puts it on the shell's `PATH`.
+pub fn install(sh: &Shell, tools: &[Tool]) -> Result<()> {
     let own_dirs = [".venv/bin", "bin"].map(|dir| sh.current_dir().join(dir));
     let path = sh.var_os("PATH").unwrap_or_default();
     sh.set_var("PATH", std::env::join_paths(own_dirs.into_iter().chain(std::env::split_paths(&path)))?);
 
-    debian_packages(sh, &SYSTEM_TOOLS, &UNPACKED_TOOLS).context(OUTSIDE_DEBIAN)?;
-    python_packages(sh)?;
-    npm_projects(sh, &sh.current_dir())?.iter().try_for_each(|project| npm_packages(sh, project))
+    let wanted = tools.iter().flat_map(|tool| tool.debian_packages());
+    let missing: Vec<_> = wanted.filter(|(probe, _)| !works(sh, probe)).map(|(_, package)| package).collect();
+    if !missing.is_empty() {
+        update_package_lists(sh)?;
+        let as_root = as_root(sh)?;
+        let options = ["--quiet", "--yes", "--no-install-recommends"];
+        let install = cmd!(sh, "{as_root} DEBIAN_FRONTEND=noninteractive apt-get install {options...} {missing...}");
+        install.run().context(OUTSIDE_DEBIAN)?;
+    }
+    tools.iter().try_for_each(|tool| tool.finish(sh))
 }
 
-/// Installs qemu, and what Rust needs to build for aarch64.
-pub fn install_emulator(sh: &Shell) -> Result<()> {
-    debian_packages(sh, &EMULATOR_TOOLS, &[]).context(OUTSIDE_DEBIAN)?;
-    Ok(cmd!(sh, "rustup target add aarch64-unknown-linux-gnu").run()?)
+/// The program that runs a command as root.
+pub fn as_root(sh: &Shell) -> Result<&'static str> {
+    Ok(if cmd!(sh, "id -u").read()? == "0" { "env" } else { "sudo" })
 }
 
-fn debian_packages(sh: &Shell, installed: &[(&[&str], &str)], unpacked: &[(&str, &str)]) -> Result<()> {
-    let missing: Vec<_> = installed.iter().filter(|(probe, _)| !works(sh, probe)).map(|tool| tool.1).collect();
-    let packed: Vec<_> = unpacked.iter().filter(|(program, _)| !works(sh, &[program, "--version"])).collect();
-    if missing.is_empty() && packed.is_empty() {
+pub fn update_package_lists(sh: &Shell) -> Result<()> {
+    let as_root = as_root(sh)?;
+    cmd!(sh, "{as_root} apt-get update --quiet").run().context(OUTSIDE_DEBIAN)
+}
+
+/// Takes one program out of a package that would start a system service, and installs nothing.
+fn unpack(sh: &Shell, program: &str, package: &str) -> Result<()> {
+    if works(sh, &[program, "--version"]) {
         return Ok(());
     }
-    let as_root = if cmd!(sh, "id -u").read()? == "0" { "env" } else { "sudo" };
-    cmd!(sh, "{as_root} apt-get update --quiet").run()?;
-    if !missing.is_empty() {
-        let options = ["--quiet", "--yes", "--no-install-recommends"];
-        cmd!(sh, "{as_root} DEBIAN_FRONTEND=noninteractive apt-get install {options...} {missing...}").run()?;
-    }
-    packed.into_iter().try_for_each(|(program, package)| unpack(sh, program, package))
-}
-
-fn unpack(sh: &Shell, program: &str, package: &str) -> Result<()> {
-    let (bin, scratch) = (sh.create_dir("bin")?, sh.create_temp_dir()?);
+    update_package_lists(sh)?;
+    let bin = sh.create_dir("bin")?;
+    let scratch = sh.create_temp_dir()?;
     let _inside = sh.push_dir(scratch.path());
-    cmd!(sh, "apt-get download --quiet {package}").run()?;
+    cmd!(sh, "apt-get download --quiet {package}").run().context(OUTSIDE_DEBIAN)?;
     let archive = sh.read_dir(".")?;
     cmd!(sh, "dpkg-deb --extract {archive...} files").run()?;
     Ok(sh.copy_file(Path::new("files/usr/bin").join(program), bin)?)
 }
 
-fn python_packages(sh: &Shell) -> Result<()> {
+/// Installs `packages` into `.venv`, unless the Python statement `probe` works there.
+fn python_packages(sh: &Shell, probe: &str, packages: &[&str]) -> Result<()> {
     let python = sh.current_dir().join(".venv/bin/python3");
-    if !works(sh, &[&python.to_string_lossy(), "-c", "import py_ecc, Crypto, moto.server"]) {
+    if !works(sh, &[&python.to_string_lossy(), "-c", probe]) {
         cmd!(sh, "python3 -m venv .venv").run()?;
-        cmd!(sh, "{python} -m pip install --quiet {PYTHON_PACKAGES...}").run()?;
+        cmd!(sh, "{python} -m pip install --quiet {packages...}").run()?;
+    }
+    Ok(())
+}
+
+fn cargo_deny(sh: &Shell) -> Result<()> {
+    if !works(sh, &["cargo-deny", "--version"]) {
+        cmd!(sh, "cargo install --locked --no-track --root . {CARGO_DENY}").run()?;
     }
     Ok(())
 }
