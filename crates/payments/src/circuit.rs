@@ -79,6 +79,11 @@ impl<F: PaymentField> Payments<F> {
         Ok(Payments { chain, inputs, slicing, padding: padding(chain_id), checks_early: true })
     }
 
+    /// The rows that one payment takes.
+    pub fn payment_rows(chain_id: u64) -> usize {
+        gadgets::step::<F>(chain_id).0.program.template().rows.len()
+    }
+
     /// The most payments in a batch.
     pub fn capacity(&self) -> u32 {
         self.slicing.capacity

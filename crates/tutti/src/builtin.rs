@@ -11,7 +11,7 @@ use tutti_circuit::random::{self, Random};
 use tutti_circuit::{Circuit, Recipe};
 use tutti_payments::{self as payments, PaymentField, Payments, State};
 
-use crate::{Catalog, Circuits, CurveName, Request, Traffic, circom};
+use crate::{Catalog, Circuits, CurveName, Request, Size, Traffic, circom};
 
 /// Made-up traffic has this many accounts for each payment in a batch: a million for 40,000.
 const ACCOUNTS_PER_PAYMENT: u32 = 25;
@@ -69,17 +69,16 @@ impl Circuits for Builtin {
         let name = request.circuit.as_deref().unwrap_or(payments::KIND);
         let sized_by_payments = request.payments.or(request.payments_per_slice).is_some();
         ensure!(name == payments::KIND || !sized_by_payments, "--payments is only for the circuit `payments`");
+        let is_random = ["random", "random-plain"].contains(&name);
+        ensure!(is_random || request.rows.is_none(), "--rows is only for the circuits `random` and `random-plain`");
         if let Some(files) = request.circom_files() {
             return circom::recipe(&files, request);
         }
         ensure!(request.steps.is_none(), "--steps is only for circom circuits");
-        let (rows_log2, slices) = (request.rows_log2(), request.slices());
         match name {
             payments::KIND if request.curve() == CurveName::Bn254 => payments_recipe::<ark_bn254::Fr>(request),
             payments::KIND => payments_recipe::<ark_bls12_381::Fr>(request),
-            "random" | "random-plain" => {
-                Ok(Recipe::new(name, &random::Params { rows_log2, slices, plain: name != "random" }))
-            }
+            _ if is_random => random_recipe(name, request),
             other => {
                 bail!("there is no circuit `{other}`; choose payments, random, random-plain or a .r1cs file's path")
             }
@@ -101,14 +100,32 @@ impl Circuits for Builtin {
     }
 }
 
+fn random_recipe(name: &str, request: &Request) -> Result<Recipe> {
+    let params = random::Params { rows_log2: request.rows_log2(), slices: request.slices(), plain: name != "random" };
+    let slices_needed = Request { slices: None, rows_log2: Some(params.rows_log2), ..request.clone() }.slices();
+    ensure!(
+        request.rows.is_none() || params.slices == slices_needed,
+        "--rows needs {slices_needed} slices of 2^{} rows, and not {}",
+        params.rows_log2,
+        params.slices
+    );
+    Ok(Recipe::new(name, &params))
+}
+
 /// Spells every default out, so that the keys stay good if a later version has other defaults.
 fn payments_recipe<F: PaymentField>(request: &Request) -> Result<Recipe> {
     let fits_capacity = request.slices.is_none() && request.payments.is_some();
     let slices = if fits_capacity { SLICES_MAX } else { request.slices() };
+    let chain_id = request.chain_id.unwrap_or(payments::CHAIN_ID_DEFAULT);
+    let best_rows_log2 = request.payments.and_then(|capacity| {
+        let together = request.payments_per_slice.unwrap_or(1).clamp(1, capacity.max(1));
+        let item_rows = u64::from(together) * Payments::<F>::payment_rows(chain_id) as u64;
+        request.best_rows_log2(Size { items: capacity.div_ceil(together).into(), item_rows, own_templates: false })
+    });
     let asked = payments::Params {
         per_slice: request.payments_per_slice,
-        chain_id: request.chain_id.unwrap_or(payments::CHAIN_ID_DEFAULT),
-        ..payments::Params::new(request.rows_log2(), slices, request.payments)
+        chain_id,
+        ..payments::Params::new(best_rows_log2.unwrap_or(request.rows_log2()), slices, request.payments)
     };
     let circuit = Payments::<F>::new(asked)?;
     let slices = if fits_capacity { circuit.shape().active.next_power_of_two() } else { slices };

@@ -6,13 +6,13 @@ use tutti_circom::{Files, KIND, Lowered, Params};
 use tutti_circuit::Recipe;
 use tutti_coordinator::PUBLIC_INPUTS_MAX;
 
-use crate::{CurveName, Request};
+use crate::{CurveName, Request, Size};
 
 /// What to say wherever someone who knows snarkjs will see it.
 pub const NO_PRIVACY_WARNING: &str =
     "Unlike snarkjs's, these proofs hide nothing: take every private input to be public";
 
-/// With no flag for the shape, slices are as small as they can be if there are at most this many.
+/// With no flag for the shape or the fleet, slices are as small as they can be if there are at most this many.
 const SLICES_DEFAULT_MAX: u32 = 8;
 /// But they are no larger than this, which one machine with 4 GiB can prove.
 const ROWS_LOG2_DEFAULT_MAX: u32 = 21;
@@ -42,7 +42,11 @@ fn cut<F: PrimeField>(files: &Files, request: &Request) -> Result<Recipe> {
     let rows_log2 = match (request.rows_log2, request.slices) {
         (Some(rows_log2), _) => rows_log2,
         (None, Some(slices)) => smallest_rows_log2(&lowered, slices),
-        (None, None) => smallest_rows_log2(&lowered, SLICES_DEFAULT_MAX).min(ROWS_LOG2_DEFAULT_MAX),
+        (None, None) => match request.best_rows_log2(Size { own_templates: true, ..Size::rows(lowered.rows()) }) {
+            // The public inputs must all be in the first slice.
+            Some(best) => best.max(public_inputs.next_power_of_two().ilog2()),
+            None => smallest_rows_log2(&lowered, SLICES_DEFAULT_MAX).min(ROWS_LOG2_DEFAULT_MAX),
+        },
     };
     Ok(lowered.cut(rows_log2, request.slices)?)
 }

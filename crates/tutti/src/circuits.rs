@@ -8,7 +8,10 @@ use tutti_circom::Files;
 use tutti_circuit::Recipe;
 use tutti_keys::{Catalog, CurveName};
 
-use crate::{Traffic, circom};
+use crate::{Fleet, Size, Traffic, circom, shape};
+
+const SLICES_DEFAULT: u32 = 4;
+const ROWS_LOG2_DEFAULT: u32 = 16;
 
 /// The circuits that a program knows. The daemons need only the [`Catalog`]; the rest serves the other commands.
 pub trait Circuits: Catalog {
@@ -38,12 +41,15 @@ pub struct Request {
     /// bn254 is cheaper to prove and to verify on chain; bls12-381 is stronger [default: a .r1cs file's; for test keys, bn254]
     #[arg(long, value_name = "bn254|bls12-381")]
     pub curve: Option<CurveName>,
-    /// How many slices the circuit is cut into, a power of two [default: 4, or as many as --payments or a .r1cs file needs]
+    /// How many slices the circuit is cut into, a power of two [default: as many as the circuit's size needs, or 4]
     #[arg(long, value_name = "M")]
     pub slices: Option<u32>,
-    /// A slice has 2^K rows [default: 16, or what suits a .r1cs file]
+    /// A slice has 2^K rows [default: given --workers and the circuit's size, the best for them; otherwise 16]
     #[arg(long, value_name = "K")]
     pub rows_log2: Option<u32>,
+    /// The size of a random circuit in all, such as 2^30. It is rounded up to a power of two
+    #[arg(long, value_name = "COUNT", value_parser = count)]
+    pub rows: Option<u64>,
     /// The most payments in a batch [default: as many as fit]
     #[arg(long, value_name = "CAPACITY")]
     pub payments: Option<u32>,
@@ -56,6 +62,18 @@ pub struct Request {
     /// Repeat the circom circuit as a step from step_in to step_out, with room for this many in a batch
     #[arg(long, value_name = "CAPACITY")]
     pub steps: Option<u32>,
+    /// The machines that will prove it, if the command was given `--workers`.
+    #[arg(skip)]
+    #[serde(skip)]
+    pub fleet: Option<Fleet>,
+}
+
+fn count(text: &str) -> Result<u64, &'static str> {
+    let count = match text.strip_prefix("2^") {
+        Some(exponent) => exponent.parse().ok().and_then(|exponent| 1u64.checked_shl(exponent)),
+        None => text.parse().ok(),
+    };
+    count.filter(|count| (1..=1 << 48).contains(count)).ok_or("give a number, or a power of two such as 2^30")
 }
 
 impl Request {
@@ -70,14 +88,30 @@ impl Request {
         (name.contains(['.', '/']) || Path::new(name).exists()).then(|| Files::find(name.as_ref()))
     }
 
-    /// `--slices`, or its default.
+    /// `--slices`, or as many as `--rows` needs, or the default.
     pub fn slices(&self) -> u32 {
-        self.slices.unwrap_or(4)
+        let needed = |rows: u64| rows.div_ceil(1 << self.rows_log2().min(u32::BITS)).next_power_of_two();
+        let needed = self.rows.map(|rows| u32::try_from(needed(rows)).unwrap_or(u32::MAX));
+        self.slices.or(needed).unwrap_or(SLICES_DEFAULT)
     }
 
-    /// `--rows-log2`, or its default.
+    /// `--rows-log2`, or what suits `--rows`, or the default.
     pub fn rows_log2(&self) -> u32 {
-        self.rows_log2.unwrap_or(16)
+        let rows = self.rows.map(u64::next_power_of_two);
+        let needed = rows.zip(self.slices).map(|(rows, slices)| rows.div_ceil(slices.max(1).into()).ilog2());
+        let best = || self.best_rows_log2(Size::rows(rows?));
+        self.rows_log2.or(needed).or_else(best).unwrap_or(ROWS_LOG2_DEFAULT)
+    }
+
+    /// The best size of slice for a circuit of this size, if there is a fleet and no flag gives a shape.
+    pub fn best_rows_log2(&self, size: Size) -> Option<u32> {
+        let fleet = self.fleet.filter(|_| !self.has_shape())?;
+        Some(shape::pick(size, self.curve(), fleet))
+    }
+
+    /// Whether a flag gives the slices' size or number.
+    pub(crate) fn has_shape(&self) -> bool {
+        self.slices.or(self.rows_log2).is_some()
     }
 
     /// These flags, with each missing one taken from `earlier`.
@@ -87,10 +121,12 @@ impl Request {
             curve: self.curve.or(earlier.curve),
             slices: self.slices.or(earlier.slices),
             rows_log2: self.rows_log2.or(earlier.rows_log2),
+            rows: self.rows.or(earlier.rows),
             payments: self.payments.or(earlier.payments),
             payments_per_slice: self.payments_per_slice.or(earlier.payments_per_slice),
             chain_id: self.chain_id.or(earlier.chain_id),
             steps: self.steps.or(earlier.steps),
+            fleet: self.fleet.or(earlier.fleet),
         }
     }
 }

@@ -8,11 +8,13 @@ use std::sync::Arc;
 use anyhow::{Context, Result};
 use bytes::Bytes;
 use tutti_circuit::{Footprint, Recipe, Shape};
+use tutti_kernels::Backend;
 use tutti_keys::{INSECURE_WARNING, KeyKind, KeySet, KeyStore, NamedCurve, Secrecy};
 use tutti_prover::{Bls12_381, Bn254, Prover};
 
 use crate::receipt::Receipt;
-use crate::{Circuits, CurveName, Request, Traffic, local, progress, receipt};
+use crate::shape::{Forecast, Speed};
+use crate::{Circuits, CurveName, Fleet, Request, Traffic, local, progress, receipt};
 
 /// Where `generate` and `bench` keep the accounts that their payments follow on from, inside a cluster's folder.
 pub const GENERATOR_STATE: &str = "generator.state";
@@ -74,9 +76,15 @@ impl Keys {
         Keys::open(store, circuits).await
     }
 
-    /// Whether a setup with these flags would be for the same circuit.
+    /// Whether these keys are for the circuit that the flags ask for. If those give no shape, any will do, so that
+    /// keys go on serving a fleet that has changed.
     pub fn are_for(&self, request: &Request) -> Result<bool> {
-        Ok(request.curve() == self.curve() && self.circuits.is_for(self.recipe(), request)?)
+        let mut request = request.clone();
+        if !request.has_shape() {
+            request.slices = Some(self.shape().slices);
+            request.rows_log2 = Some(self.shape().rows_log2);
+        }
+        Ok(request.curve() == self.curve() && self.circuits.is_for(self.recipe(), &request)?)
     }
 
     pub fn curve(&self) -> CurveName {
@@ -106,11 +114,13 @@ impl Keys {
 
     /// The least memory in which a worker holds `runs` slices at once, and the most that makes it any faster.
     pub fn worker_mib(&self, runs: usize, threads: usize) -> Result<RangeInclusive<usize>> {
-        let footprint = match self.curve() {
-            CurveName::Bn254 => self.circuits.bn254(self.recipe())?.footprint(),
-            CurveName::Bls12_381 => self.circuits.bls12_381(self.recipe())?.footprint(),
-        };
-        Ok(worker_mib(self.curve(), &self.shape(), footprint, runs, threads))
+        let (shape, footprint) = dimensions(self.curve(), self.recipe(), &*self.circuits)?;
+        Ok(worker_mib(self.curve(), &shape, footprint, runs, threads))
+    }
+
+    /// What to expect of these keys on a fleet whose processors are of this machine's kind.
+    pub fn forecast(&self, fleet: Fleet) -> Result<Forecast> {
+        forecast(self.curve(), self.recipe(), &*self.circuits, fleet)
     }
 
     pub fn generate(&self, state: &Path, traffic: Traffic) -> Result<Bytes> {
@@ -149,9 +159,28 @@ impl Keys {
 
 impl fmt::Display for Keys {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let Shape { rows_log2, slices, active, .. } = self.shape();
-        write!(f, "`{}` on {}, in {slices} slices of 2^{rows_log2} rows", self.recipe().kind, self.curve())?;
-        if active < slices { write!(f, " ({active} in use)") } else { Ok(()) }
+        f.write_str(&describe(self.curve(), self.recipe(), self.shape()))
+    }
+}
+
+/// A circuit and its shape, in words.
+pub fn describe(curve: CurveName, recipe: &Recipe, shape: Shape) -> String {
+    let Shape { rows_log2, slices, active, .. } = shape;
+    let in_use = if active < slices { format!(" ({active} in use)") } else { String::new() };
+    format!("`{}` on {curve}, in {slices} slices of 2^{rows_log2} rows{in_use}", recipe.kind)
+}
+
+/// [`Keys::forecast`], before there are keys.
+pub fn forecast(curve: CurveName, recipe: &Recipe, circuits: &dyn Circuits, fleet: Fleet) -> Result<Forecast> {
+    let (shape, footprint) = dimensions(curve, recipe, circuits)?;
+    Ok(Forecast::new(curve, shape, footprint, fleet, Speed::typical(Backend::current(), curve)))
+}
+
+/// How a circuit is cut, and what one of its slices takes in memory.
+pub fn dimensions(curve: CurveName, recipe: &Recipe, circuits: &dyn Circuits) -> Result<(Shape, Footprint)> {
+    match curve {
+        CurveName::Bn254 => circuits.bn254(recipe).map(|circuit| (circuit.shape(), circuit.footprint())),
+        CurveName::Bls12_381 => circuits.bls12_381(recipe).map(|circuit| (circuit.shape(), circuit.footprint())),
     }
 }
 
@@ -172,7 +201,7 @@ pub fn worker_mib(
 }
 
 /// A circom circuit can take minutes to lower, so this leaves the runtime free to hear a signal.
-async fn recipe(request: &Request, circuits: &Arc<dyn Circuits>) -> Result<Recipe> {
+pub async fn recipe(request: &Request, circuits: &Arc<dyn Circuits>) -> Result<Recipe> {
     let _spinner =
         request.circom_files().map(|_| progress::spinner("Lowering the circuit, and cutting it into slices"));
     let request = request.clone();

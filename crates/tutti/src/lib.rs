@@ -23,6 +23,7 @@ mod progress;
 mod receipt;
 mod secrecy;
 mod settings;
+mod shape;
 mod traffic;
 mod work_folder;
 
@@ -35,6 +36,7 @@ pub use circuits::{Circuits, Request};
 use clap::{CommandFactory, FromArgMatches};
 use commands::Cli;
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
+pub use shape::{Fleet, Size};
 pub use traffic::Traffic;
 pub use tutti_keys::{Catalog, CurveName};
 

@@ -12,6 +12,7 @@ mod compute;
 mod desk;
 mod fault;
 mod fetch;
+mod memory;
 mod options;
 mod uplink;
 mod watchdog;
@@ -29,6 +30,7 @@ use tutti_wire::{Connector, Hello, host};
 
 use crate::desk::Desk;
 pub use crate::fault::Fault;
+pub use crate::memory::machine_mib;
 pub use crate::options::Options;
 
 /// How long a worker that was asked to stop waits for the leader to take its slices away.
@@ -102,8 +104,9 @@ fn start<C: NamedCurve>(
     let footprint = circuit.footprint();
     let needed_mib =
         Prover::<C>::memory_bytes_useful(&shape, footprint, 1, threads).start().div_ceil(1 << 20) + PROCESS_MIB;
-    anyhow::ensure!(options.memory >= needed_mib, "a slice of this circuit needs --memory {needed_mib} or more");
-    let budget_bytes = (options.memory - PROCESS_MIB).saturating_mul(1 << 20);
+    let memory_mib = options.memory.map_or_else(|| memory::default_mib(threads), Ok)?;
+    anyhow::ensure!(memory_mib >= needed_mib, "a slice of this circuit needs --memory {needed_mib} or more");
+    let budget_bytes = (memory_mib - PROCESS_MIB).saturating_mul(1 << 20);
     // Outside a pool this would start rayon's global one: a thread for each core, in each of a host's workers.
     let prover = compute_pool.install(|| Prover::<C>::new(circuit, budget_bytes, threads));
     if !footprint.own_templates {

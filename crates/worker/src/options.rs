@@ -35,9 +35,10 @@ pub struct Options {
     /// Lower those threads' priority by this much, so that on a crowded host whatever must answer in time goes first
     #[arg(long, value_name = "0..19", default_value_t = 0, value_parser = clap::value_parser!(i32).range(0..=19))]
     pub nice: i32,
-    /// The memory budget. More of it caches more, and holds more slices at once
-    #[arg(long, value_name = "MIB", default_value_t = 3200)]
-    pub memory: usize,
+    /// The memory budget. More of it caches more, and holds more slices at once [default: four fifths of the
+    /// machine's or its control group's, and a share of that if --threads takes only a share of the cores]
+    #[arg(long, value_name = "MIB")]
+    pub memory: Option<usize>,
     /// Exit if one piece, with its witness, takes longer than this, so that a supervisor starts the worker afresh
     #[arg(long, value_name = "SECONDS", default_value_t = 600, value_parser = clap::value_parser!(u32).range(1..))]
     pub hang_limit: u32,

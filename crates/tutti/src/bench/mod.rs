@@ -88,6 +88,7 @@ impl Options {
         let start = Instant::now();
         let mut cluster = Cluster::start(dir, &self.cluster, logs, circuits).await?;
         eprintln!("The cluster was ready in {:.1} s.", start.elapsed().as_secs_f64());
+        println!("{}\n", cluster.keys.forecast(cluster.fleet)?);
         let (client, keys) = (cluster.client.clone(), cluster.keys.clone());
         // A client would wait for a dead coordinator for minutes.
         let watched =

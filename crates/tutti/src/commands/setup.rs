@@ -10,8 +10,8 @@ use tutti_keys::Secrecy;
 use tutti_prover::{Bls12_381, Bn254};
 
 use super::ceremony::{Machines, PART_IS_DONE, curve_at};
-use crate::keys::Keys;
-use crate::{Circuits, CurveName, Request, circom, credentials, local, secrecy};
+use crate::keys::{self, Keys};
+use crate::{Circuits, CurveName, Fleet, Request, circom, credentials, local, secrecy};
 
 #[derive(clap::Args)]
 pub struct Options {
@@ -30,16 +30,46 @@ pub struct Options {
     /// Make the keys from this ceremony's table, with no secret here. If it is killed, run it again to carry on
     #[arg(long, value_name = "CEREMONY", conflicts_with = "insecure_test_keys")]
     ceremony: Option<String>,
+    /// Only say which shape the keys would have, and what to expect of it
+    #[arg(long, conflicts_with = "ceremony")]
+    dry_run: bool,
+    #[command(flatten, next_help_heading = "The fleet")]
+    fleet: FleetOptions,
     #[command(flatten, next_help_heading = "With --ceremony")]
     machines: Machines,
     #[command(flatten)]
     circuit: Request,
 }
 
+#[derive(clap::Args)]
+struct FleetOptions {
+    /// How many machines will prove. With the circuit's size, this picks the shape
+    #[arg(long, value_name = "N", value_parser = clap::value_parser!(u32).range(1..))]
+    workers: Option<u32>,
+    /// Each worker's threads: one for each core of its machine
+    #[arg(long, value_name = "T", default_value_t = 1, value_parser = clap::value_parser!(u32).range(1..))]
+    threads: u32,
+    /// Each worker's memory budget, which is four fifths of its machine's [default: 3200 for each thread]
+    #[arg(long, value_name = "MIB")]
+    worker_memory: Option<usize>,
+}
+
+/// A worker's budget on a machine with 4 GiB for each core.
+const THREAD_MIB_DEFAULT: usize = 3200;
+
+impl FleetOptions {
+    fn fleet(&self) -> Option<Fleet> {
+        let memory_mib = self.worker_memory.unwrap_or(THREAD_MIB_DEFAULT * self.threads as usize);
+        Some(Fleet::of_machines(self.workers?, self.threads, memory_mib))
+    }
+}
+
+const NO_FLEET: &str = "Given --workers, `tutti setup` picks the shape, and says what to expect of it.";
+
 const CURVES: &str = "\
 Which curve? It cannot be changed without new keys.
   bn254      about 100 bits of security; the faster to prove, and the cheaper to verify on Ethereum
-  bls12-381  about 120 bits; about twice the proving time";
+  bls12-381  about 117 bits; about twice the proving time. Choose this for real funds";
 
 impl Options {
     pub async fn run(mut self, circuits: &Arc<dyn Circuits>) -> Result<()> {
@@ -49,6 +79,11 @@ impl Options {
         let is_part = self.machines.part.is_some();
         if ceremony.is_none() && self.circuit.curve.is_none() && self.circuit.circom_files().is_none() {
             self.circuit.curve = Some(ask_for_curve()?);
+        }
+        self.circuit.fleet = self.fleet.fleet();
+        let fleet = self.circuit.fleet;
+        if self.dry_run {
+            return self.rehearse(circuits).await;
         }
         if !is_part {
             credentials::ensure(&credentials)?;
@@ -71,8 +106,27 @@ impl Options {
         println!("\n  keys           {store}  (public; every node reads them)");
         println!("  verifying key  {store}/verifying-key.hex  (give it to verifiers)");
         println!("  credentials    {}  (secret; docs/operations.md says which node gets what)", credentials.display());
-        let (least, most) = keys.worker_mib(2, 1)?.into_inner();
-        println!("\nA worker with one slice that also stands in needs --memory {least}, and is fastest with {most}.");
+        match fleet {
+            Some(fleet) => println!("\n{}", keys.forecast(fleet)?),
+            None => {
+                let (least, most) = keys.worker_mib(2, 1)?.into_inner();
+                println!("\nA worker needs {least} MiB to hold two slices, and is fastest at those with {most}.");
+                println!("{NO_FLEET}");
+            }
+        }
+        Ok(())
+    }
+
+    async fn rehearse(&self, circuits: &Arc<dyn Circuits>) -> Result<()> {
+        let curve = self.circuit.curve();
+        let recipe = keys::recipe(&self.circuit, circuits).await?;
+        let (shape, _) = keys::dimensions(curve, &recipe, &**circuits)?;
+        println!("The keys would be for {}.", keys::describe(curve, &recipe, shape));
+        println!("Its flags are --curve {curve} --slices {} --rows-log2 {}.\n", shape.slices, shape.rows_log2);
+        match self.circuit.fleet {
+            Some(fleet) => println!("{}", keys::forecast(curve, &recipe, &**circuits, fleet)?),
+            None => println!("{NO_FLEET}"),
+        }
         Ok(())
     }
 

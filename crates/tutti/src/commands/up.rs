@@ -26,7 +26,7 @@ impl Options {
             () = &mut interruption => return Ok(()),
             cluster = Cluster::start(&self.dir, &self.cluster, logs, circuits) => cluster?,
         };
-        self.greet(&cluster);
+        self.greet(&cluster)?;
         loop {
             tokio::select! {
                 () = &mut interruption => break,
@@ -39,12 +39,13 @@ impl Options {
         Ok(())
     }
 
-    fn greet(&self, cluster: &Cluster) {
+    fn greet(&self, cluster: &Cluster) -> Result<()> {
         let (dir, description) = (self.dir.display(), &cluster.description);
         let (workers, coordinators) = (cluster.nodes(Role::Worker).count(), description.urls.len());
         eprintln!("\nReady: {workers} workers and {coordinators} coordinator(s) prove {}.", cluster.keys);
         description.warning.iter().for_each(|warning| eprintln!("{warning}."));
         circom::advice(cluster.keys.recipe()).iter().for_each(|advice| eprintln!("{advice}"));
+        eprintln!("\n{}", cluster.keys.forecast(cluster.fleet)?);
         eprintln!("\n  Dashboard   {}/#token={}", description.urls[0], description.token);
         match tutti_circom::Params::of(cluster.keys.recipe()).map(|params| params.steps) {
             Ok(None) => eprintln!("  A batch     tutti circom pack --dir {dir} WITNESS.wtns --out batch"),
@@ -54,5 +55,6 @@ impl Options {
         eprintln!("  Its proof   tutti submit --dir {dir} batch --wait > receipt.json");
         eprintln!("  Check it    tutti verify --key {dir}/keys/verifying-key.hex receipt.json");
         eprintln!("\nThe nodes' logs are in {dir}/logs. Ctrl-C stops the cluster.");
+        Ok(())
     }
 }

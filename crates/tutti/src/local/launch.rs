@@ -62,10 +62,12 @@ impl Launch {
             _ => Port::any(),
         };
         let held = earlier.ports.as_flattened().iter().map(reserve).collect::<Result<Vec<_>>>()?;
+        let workers = options.workers.or(earlier.workers);
+        let fleet = workers.map(|workers| options.fleet(workers)).transpose()?;
         let launch = Launch {
-            circuit: options.circuit.clone().or(earlier.circuit),
+            circuit: Request { fleet, ..options.circuit.clone() }.or(earlier.circuit),
             has_circuit_flags: options.circuit != Request::default(),
-            workers: options.workers.or(earlier.workers),
+            workers,
             ledger_made: earlier.ledger_made,
             ports: held.chunks(PORTS_PER_COORDINATOR).map(|set| std::array::from_fn(|k| set[k].number)).collect(),
         };

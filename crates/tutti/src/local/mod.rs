@@ -10,6 +10,7 @@
 //! ```
 
 mod description;
+mod fleet;
 mod launch;
 mod nodes;
 mod ports;
@@ -29,7 +30,7 @@ use rustix::process::Signal;
 use tutti_client::Client;
 
 use crate::keys::Keys;
-use crate::{Circuits, Request, credentials, files, logs, progress};
+use crate::{Circuits, Fleet, Request, credentials, files, logs, progress};
 
 /// The key store, inside the cluster's folder.
 pub const KEYS: &str = "keys";
@@ -42,7 +43,7 @@ const READY_POLL_PERIOD: Duration = Duration::from_millis(50);
 pub struct Options {
     #[command(flatten)]
     pub circuit: Request,
-    /// How many workers to run [default: one for each slice]
+    /// How many workers to run. With the circuit's size, this picks the shape [default: one for each slice]
     #[arg(long, value_name = "N", value_parser = clap::value_parser!(u32).range(1..), help_heading = "The nodes")]
     pub workers: Option<u32>,
     /// Threads for each worker [default: an even share of the cores]
@@ -76,6 +77,7 @@ fn one_or_three(text: &str) -> Result<usize, &'static str> {
 pub struct Cluster {
     pub dir: PathBuf,
     pub keys: Keys,
+    pub fleet: Fleet,
     pub description: Description,
     pub client: Client,
     /// In the order of the description's.
@@ -107,17 +109,27 @@ impl Cluster {
         launch.save(&dir)?;
 
         let plan = nodes::Plan::new(&dir, options, &launch, &keys, logs)?;
+        let fleet = plan.fleet;
         let description = Description {
             urls: plan.urls(),
             token: tutti_wire::credentials::token(&credentials)?,
             ca: options.api_tls.then(|| credentials.join("api-ca.pem")),
             warning: keys.warning().map(String::from),
-            processes: plan.nodes()?,
+            processes: plan.nodes(),
         };
         let client = description.client()?;
         let ledger = (launch.ports.len() > 1).then(|| tutti_guard::Cluster { members: launch.members(), credentials });
-        let mut cluster =
-            Cluster { dir, keys, description, client, processes: Vec::new(), ledger, _ports: ports, _lock: lock };
+        let mut cluster = Cluster {
+            dir,
+            keys,
+            fleet,
+            description,
+            client,
+            processes: Vec::new(),
+            ledger,
+            _ports: ports,
+            _lock: lock,
+        };
         let spinner = progress::spinner("Starting the nodes, and waiting until the workers hold their keys");
         for node in &mut cluster.description.processes {
             cluster.processes.push(Process::start(node, &[])?);

@@ -3,19 +3,15 @@
 use std::path::Path;
 
 use anyhow::{Result, ensure};
-use procfs::Current;
 use rustix::process::{Resource, getrlimit};
 
 use super::launch::Launch;
 use super::{CREDENTIALS, KEYS, Node, Options, Role};
 use crate::keys::Keys;
-use crate::logs;
+use crate::{Fleet, logs};
 
 /// Files that a coordinator needs besides one socket for each worker.
 const FILES_SPARE: u64 = 128;
-
-/// By default all workers together get half of the machine's memory, up to this: 64 MiB each for a thousand.
-const WORKERS_MIB_MAX: usize = 64_000;
 
 /// From this many up, workers share their key files and run at a low priority. Fewer are treated as separate
 /// machines, so that a test can damage the disk of just one.
@@ -32,10 +28,9 @@ pub struct Plan<'a> {
     dir: &'a Path,
     options: &'a Options,
     launch: &'a Launch,
-    keys: &'a Keys,
     logs: &'a logs::Options,
     program: String,
-    workers: u32,
+    pub fleet: Fleet,
 }
 
 impl<'a> Plan<'a> {
@@ -43,7 +38,7 @@ impl<'a> Plan<'a> {
         dir: &'a Path,
         options: &'a Options,
         launch: &'a Launch,
-        keys: &'a Keys,
+        keys: &Keys,
         logs: &'a logs::Options,
     ) -> Result<Self> {
         let workers = launch.workers.unwrap_or(keys.shape().active);
@@ -54,7 +49,7 @@ impl<'a> Plan<'a> {
             "{workers} workers need {needed} open files and {files} are allowed; raise `ulimit -n`"
         );
         let program = std::env::current_exe()?.display().to_string();
-        Ok(Plan { dir, options, launch, keys, logs, program, workers })
+        Ok(Plan { dir, options, launch, logs, program, fleet: options.fleet_for(workers, keys)? })
     }
 
     pub fn urls(&self) -> Vec<String> {
@@ -63,12 +58,12 @@ impl<'a> Plan<'a> {
     }
 
     /// The nodes in the order to start them: each finds those that it dials already on their way up.
-    pub fn nodes(&self) -> Result<Vec<Node>> {
+    pub fn nodes(&self) -> Vec<Node> {
         let members = (0..self.launch.members().len()).map(|k| self.member(k));
         let coordinators = (0..self.launch.ports.len()).map(|k| self.coordinator(k));
-        let worker_flags = self.worker_flags()?;
-        let workers = (0..self.workers as usize).map(|k| self.node(Role::Worker, k, worker_flags.clone()));
-        Ok(members.chain(coordinators).chain(workers).collect())
+        let worker_flags = self.worker_flags();
+        let workers = (0..self.fleet.workers as usize).map(|k| self.node(Role::Worker, k, worker_flags.clone()));
+        members.chain(coordinators).chain(workers).collect()
     }
 
     fn members(&self) -> String {
@@ -87,19 +82,15 @@ impl<'a> Plan<'a> {
             format!("--api={}", self.addresses(Service::Api)[k]),
             format!("--listen={}", self.addresses(Service::Workers)[k]),
             format!("--keys={}", self.dir.join(KEYS).display()),
-            format!("--workers={}", self.workers),
+            format!("--workers={}", self.fleet.workers),
         ];
         flags.extend((self.launch.ports.len() > 1).then(|| format!("--ledger={}", self.members())));
         flags.extend(self.options.api_tls.then(|| "--api-tls".to_owned()));
         self.node(Role::Coordinator, k, overridden(flags, &self.options.coordinator_flag))
     }
 
-    fn worker_flags(&self) -> Result<Vec<String>> {
-        let cores = std::thread::available_parallelism()?.get() as u32;
-        // One more for standing in, if there is anyone to stand in for.
-        let runs = self.keys.shape().active.div_ceil(self.workers) as usize + usize::from(self.workers > 1);
-        let threads = self.options.threads.unwrap_or((cores / self.workers).max(1));
-        let memory_mib = self.options.worker_memory.map_or_else(|| self.memory_mib(runs, threads), Ok)?;
+    fn worker_flags(&self) -> Vec<String> {
+        let Fleet { threads, memory_mib, .. } = self.fleet;
         let flags = [
             format!("--coordinators={}", self.addresses(Service::Workers).join(",")),
             format!("--keys={}", self.dir.join(KEYS).display()),
@@ -107,21 +98,8 @@ impl<'a> Plan<'a> {
             format!("--memory={memory_mib}"),
         ];
         let crowded = [format!("--shared-dir={}", self.dir.join("shared").display()), "--nice=19".into()];
-        let crowded = if self.workers >= CROWD_MIN { &crowded[..] } else { &[] };
-        Ok(overridden([&flags[..], crowded].concat(), &self.options.worker_flag))
-    }
-
-    /// An even share of the workers' memory, but no less than one slice needs and no more than `runs` can use.
-    fn memory_mib(&self, runs: usize, threads: u32) -> Result<usize> {
-        let machine_mib = (procfs::Meminfo::current()?.mem_total >> 20) as usize;
-        let least = *self.keys.worker_mib(1, threads as usize)?.start();
-        let most = *self.keys.worker_mib(runs, threads as usize)?.end();
-        let workers = self.workers as usize;
-        ensure!(
-            least * workers <= machine_mib,
-            "{workers} workers of {least} MiB do not fit in {machine_mib} MiB; use fewer, or smaller slices"
-        );
-        Ok(((machine_mib / 2).min(WORKERS_MIB_MAX) / workers).clamp(least, most))
+        let crowded = if self.fleet.workers >= CROWD_MIN { &crowded[..] } else { &[] };
+        overridden([&flags[..], crowded].concat(), &self.options.worker_flag)
     }
 
     fn node(&self, role: Role, k: usize, flags: Vec<String>) -> Node {

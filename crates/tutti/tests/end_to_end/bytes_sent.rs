@@ -1,4 +1,4 @@
-//! P4, measured at the socket: what a worker sends for a proof does not grow with its slice.
+//! P4, measured at the socket: what a worker sends for a proof does not grow with its slice, or with the circuit.
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
@@ -6,40 +6,72 @@ use std::time::Duration;
 
 use futures::TryStreamExt;
 use rustix::process::Signal;
+use serde_json::Value;
 use tokio::net::{TcpListener, TcpStream};
 use tokio_util::io::{ReaderStream, StreamReader};
 
 use crate::support::*;
 
 const BUDGET_BYTES: usize = 4096;
+/// For all of a machine's slices, in the shape that is picked for its fleet.
+const MACHINE_BUDGET_BYTES: usize = 32 << 10;
 /// A slice's replies on BN254, from SPEC.md.
 const REPLY_BYTES: usize = 1184;
+/// With plain gates, two of the quotient's commitments are not sent.
+const PLAIN_REPLY_BYTES: usize = REPLY_BYTES - 2 * 64;
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn a_worker_keeps_to_its_byte_budget_at_slice_sizes_512_times_apart() {
     for rows_log2 in [7, 16] {
         let mut cluster = Cluster::start(&format!("--circuit random --slices 2 --rows-log2 {rows_log2}")).await;
-        let mut meters = Vec::new();
-        for worker in cluster.names("worker") {
-            let (address, sent) = meter(cluster.flag(&worker, "--coordinators")).await;
-            cluster.end(&worker, Signal::KILL).await;
-            cluster.restart(&worker, &[format!("--coordinators={address}")]);
-            meters.push(sent);
-        }
-        let connected = async || meters.iter().all(|sent| sent.load(Ordering::Relaxed) > 0);
-        eventually("both workers have dialled", connected).await;
-        cluster.ready().await;
-
+        let meters = meter_workers(&mut cluster).await;
         for seed in 0..=2 {
-            cluster.prove(seed).await;
-            tokio::time::sleep(Duration::from_millis(300)).await; // Whatever follows a proof counts too.
-            let sent: Vec<_> = meters.iter().map(|sent| sent.swap(0, Ordering::Relaxed)).collect();
+            let sent = bytes_for_a_proof(&cluster, &meters, seed).await;
             println!("2^{rows_log2} rows, batch {seed}: {sent:?} bytes");
             // The first count includes the connection, which has a budget of its own.
             let budget = if seed == 0 { 2 * BUDGET_BYTES } else { BUDGET_BYTES };
             assert!(sent.iter().all(|&bytes| bytes <= budget) && sent.iter().sum::<usize>() >= 2 * REPLY_BYTES);
         }
     }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_machine_keeps_to_its_byte_budget_with_circuits_256_times_apart_in_the_shapes_picked() {
+    for rows_log2 in [15, 23] {
+        let mut cluster = Cluster::start(&format!("--circuit random-plain --rows 2^{rows_log2} --workers 4")).await;
+        let manifest: Value =
+            serde_json::from_slice(&std::fs::read(cluster.dir().join("keys/manifest.json")).unwrap()).unwrap();
+        assert_eq!(manifest["shape"]["active"], 32, "a larger circuit gets larger slices, and not more of them");
+
+        let meters = meter_workers(&mut cluster).await;
+        // The connection has a budget of its own, but this count includes it.
+        let sent = bytes_for_a_proof(&cluster, &meters, 1).await;
+        println!("2^{rows_log2} rows in all: {sent:?} bytes");
+        assert!(sent.iter().all(|&bytes| bytes <= MACHINE_BUDGET_BYTES), "{sent:?}");
+        assert!(sent.iter().sum::<usize>() >= 32 * PLAIN_REPLY_BYTES, "{sent:?}");
+    }
+}
+
+/// Starts each worker again behind a meter of its own, and waits until the cluster is whole.
+async fn meter_workers(cluster: &mut Cluster) -> Vec<Arc<AtomicUsize>> {
+    let mut meters = Vec::new();
+    for worker in cluster.names("worker") {
+        let (address, sent) = meter(cluster.flag(&worker, "--coordinators")).await;
+        cluster.end(&worker, Signal::KILL).await;
+        cluster.restart(&worker, &[format!("--coordinators={address}")]);
+        meters.push(sent);
+    }
+    let connected = async || meters.iter().all(|sent| sent.load(Ordering::Relaxed) > 0);
+    eventually("every worker has dialled", connected).await;
+    cluster.ready().await;
+    meters
+}
+
+/// Proves a batch, and says what each worker has sent since the last count.
+async fn bytes_for_a_proof(cluster: &Cluster, meters: &[Arc<AtomicUsize>], seed: u64) -> Vec<usize> {
+    cluster.prove(seed).await;
+    tokio::time::sleep(Duration::from_millis(300)).await; // Whatever follows a proof counts too.
+    meters.iter().map(|sent| sent.swap(0, Ordering::Relaxed)).collect()
 }
 
 /// A relay to `coordinator` that counts every byte sent through it: framing, TLS and liveness too.

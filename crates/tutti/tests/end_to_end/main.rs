@@ -27,5 +27,6 @@ mod old_ledger;
 mod on_chain;
 mod poison;
 mod sequencer;
+mod shape;
 mod strangers;
 mod support;

@@ -1,0 +1,37 @@
+//! How a local cluster's workers share this machine.
+
+use anyhow::{Result, ensure};
+
+use super::Options;
+use crate::Fleet;
+use crate::keys::Keys;
+
+/// By default all workers together get half of the machine's memory, up to this: 64 MiB each for a thousand.
+const WORKERS_MIB_MAX: usize = 64_000;
+
+impl Options {
+    /// That many workers, each with an even share of the cores and of the memory unless a flag says otherwise.
+    pub(super) fn fleet(&self, workers: u32) -> Result<Fleet> {
+        let cores = std::thread::available_parallelism()?.get() as u32;
+        let threads = self.threads.unwrap_or((cores / workers).max(1));
+        let share_mib = (tutti_worker::machine_mib()? / 2).min(WORKERS_MIB_MAX) / workers as usize;
+        let memory_mib = self.worker_memory.unwrap_or(share_mib);
+        Ok(Fleet { workers, threads, cores: cores.min(workers.saturating_mul(threads)), memory_mib })
+    }
+
+    /// The same, but with no less memory than one of these keys' slices needs, and no more than a worker can use.
+    pub(super) fn fleet_for(&self, workers: u32, keys: &Keys) -> Result<Fleet> {
+        let fleet = self.fleet(workers)?;
+        if self.worker_memory.is_some() {
+            return Ok(fleet);
+        }
+        let machine_mib = tutti_worker::machine_mib()?;
+        let least = *keys.worker_mib(1, fleet.threads as usize)?.start();
+        ensure!(
+            least * workers as usize <= machine_mib,
+            "{workers} workers of {least} MiB do not fit in {machine_mib} MiB; use fewer, or smaller slices"
+        );
+        let most = *keys.forecast(fleet)?.memory_mib().end();
+        Ok(Fleet { memory_mib: fleet.memory_mib.clamp(least, most), ..fleet })
+    }
+}
