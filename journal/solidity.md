@@ -48,3 +48,11 @@ A caller cannot forget to look at a revert. And a precompile that fails may mean
 
 A call to a precompile that the chain lacks succeeds and returns nothing. The verifier checks the length of the MSM's and
 the pairing's answers, and a test runs the BLS12-381 verifier on Cancun.
+
+## Range checks that no test could see
+Removing the check on the public inputs, or on w', passed every test. A proof with a bad encoding has another transcript, so
+the pairing rejected it anyway. `tests/bad_encodings.py` now makes statements from known secrets, with openings that are valid
+for the bad bytes, and all three verifiers run them. The test also compiles the contract without its checks, and requires it
+to accept them. By hand, four mutants of the contract and four of the Rust decoder each failed it.
+
+The unreduced scalar that matters is r itself. With any larger `a`, the contract's `R - a` wraps, and the pairing fails again.

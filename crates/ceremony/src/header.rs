@@ -80,7 +80,9 @@ impl Header {
 impl fmt::Display for Header {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         let Header { rows_log2, slices_log2, area_log2, .. } = *self;
-        write!(f, "up to {} slices of up to 2^{rows_log2} rows", 1u32 << slices_log2)?;
+        let slices =
+            if slices_log2 == 0 { "one slice".into() } else { format!("up to {} slices", 1u32 << slices_log2) };
+        write!(f, "{slices} of up to 2^{rows_log2} rows")?;
         if area_log2 < rows_log2 + slices_log2 { write!(f, ", and 2^{area_log2} rows in all") } else { Ok(()) }
     }
 }

@@ -70,6 +70,13 @@ impl Options {
             CurveName::Bn254 => subject.audit::<Bn254>(&recipe, circuits),
             CurveName::Bls12_381 => subject.audit::<Bls12_381>(&recipe, circuits),
         }?;
+        // Two capacities can round up to the same gates, and a cluster on these keys would follow the store's.
+        ensure!(
+            recipe.kind == set.recipe.kind && recipe.params == set.recipe.params,
+            "the audit failed: the key has this circuit's gates, but was made for `{}` with {}; check the flags",
+            set.recipe.kind.escape_debug(),
+            set.recipe.params
+        );
 
         println!("The audit has passed: the key {} is this circuit's.", to_hex(&tutti_solidity::key_digest(&key)));
         if let Some(contract) = &self.contract {

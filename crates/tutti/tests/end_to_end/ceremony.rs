@@ -93,6 +93,17 @@ async fn a_ceremony_on_bls12_381_gives_keys_that_pass_their_audit_and_prove() {
 }
 
 #[test]
+fn an_audit_tells_apart_two_capacities_with_the_same_gates() {
+    let dir = Folder::new();
+    let run = |args: &str| tutti(dir.path(), args);
+    succeeds(&mut run("ceremony new c --curve bn254 --slices 2 --rows-log2 16"));
+    succeeds(&mut run("ceremony contribute c --name Ada"));
+    succeeds(&mut run("setup --ceremony c --slices 2 --rows-log2 16 --payments-per-slice 2 --payments 4"));
+    succeeds(&mut run("audit --payments-per-slice 2 --payments 4"));
+    fails_saying(&mut run("audit --payments-per-slice 2 --payments 3"), "was made for");
+}
+
+#[test]
 fn keys_of_a_single_party_say_so_and_fail_the_audit() {
     let dir = Folder::new();
     assert!(succeeds(&mut tutti(dir.path(), &format!("setup --curve bn254 {TINY}"))).contains("Single-party"));
