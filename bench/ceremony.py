@@ -55,7 +55,7 @@ def main(folder, curve, slices, rows_log2, contributions, threads, *circuit):
     for number in range(int(contributions)):
         run(points, "ceremony", "contribute", ceremony, "--name", f"Contributor {number + 1}", *work)
     run(points, "ceremony", "check", ceremony, *work)
-    run(points, "setup", "--ceremony", ceremony, "--dir", folder, "--threads", threads, *shape, *circuit)
+    run(points, "setup", "--ceremony", ceremony, "--dir", folder, "--setup-threads", threads, *shape, *circuit)
     run(points, "audit", "--dir", folder, *shape, *circuit)
     print(f"the ceremony has {size(ceremony):,} bytes, and the keys {size(folder / 'keys'):,}")
 

@@ -108,7 +108,7 @@ pub struct Machines {
     pub part: Option<Part>,
     /// Threads for computing [default: one for each core]
     #[arg(long)]
-    threads: Option<NonZeroUsize>,
+    pub threads: Option<NonZeroUsize>,
 }
 
 pub const PART_IS_DONE: &str = "This part is done. Once the others are, run the same command without --part.";

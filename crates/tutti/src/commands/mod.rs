@@ -165,3 +165,21 @@ async fn unless_interrupted(work: impl Future<Output = Result<()>>) -> Result<()
 async fn blocking<T: Send + 'static>(work: impl FnOnce() -> T + Send + 'static) -> T {
     tokio::task::spawn_blocking(work).await.unwrap_or_else(|error| std::panic::resume_unwind(error.into_panic()))
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// clap checks this only in a debug build, and flattening two sets of flags can break it.
+    #[test]
+    fn no_command_has_two_flags_of_one_name() {
+        let mut commands = vec![Cli::command()];
+        while let Some(command) = commands.pop() {
+            let mut names = std::collections::BTreeSet::new();
+            for flag in command.get_arguments() {
+                assert!(names.insert(flag.get_id()), "`{}` has {} twice", command.get_name(), flag.get_id());
+            }
+            commands.extend(command.get_subcommands().cloned());
+        }
+    }
+}

@@ -1,11 +1,12 @@
 //! `tutti setup`: a circuit's keys, and a cluster's credentials.
 
 use std::io::{IsTerminal, stdin};
+use std::num::NonZeroUsize;
 use std::path::PathBuf;
 use std::sync::Arc;
 
 use anyhow::{Result, ensure};
-use tutti_ceremony::{Ceremony, Store};
+use tutti_ceremony::{Ceremony, Part, Store};
 use tutti_keys::Secrecy;
 use tutti_prover::{Bls12_381, Bn254};
 
@@ -36,9 +37,19 @@ pub struct Options {
     #[command(flatten, next_help_heading = "The fleet")]
     fleet: FleetOptions,
     #[command(flatten, next_help_heading = "With --ceremony")]
-    machines: Machines,
+    sharing: Sharing,
     #[command(flatten)]
     circuit: Request,
+}
+
+#[derive(clap::Args)]
+struct Sharing {
+    /// Do only the K-th of N ranges of the jobs. Run one part on each machine, and then the command with no part
+    #[arg(long, value_name = "K/N", requires = "ceremony")]
+    part: Option<Part>,
+    /// Threads for making the keys [default: one for each core]
+    #[arg(long, value_name = "T", requires = "ceremony")]
+    setup_threads: Option<NonZeroUsize>,
 }
 
 #[derive(clap::Args)]
@@ -76,7 +87,7 @@ impl Options {
         let store = self.keys.take().unwrap_or_else(|| self.dir.join(local::KEYS).display().to_string());
         let credentials = self.credentials.take().unwrap_or_else(|| self.dir.join(local::CREDENTIALS));
         let ceremony = self.ceremony.as_deref().map(Store::open).transpose()?;
-        let is_part = self.machines.part.is_some();
+        let is_part = self.sharing.part.is_some();
         if ceremony.is_none() && self.circuit.curve.is_none() && self.circuit.circom_files().is_none() {
             self.circuit.curve = Some(ask_for_curve()?);
         }
@@ -131,7 +142,6 @@ impl Options {
     }
 
     async fn make_alone(&self, store: &str, circuits: &Arc<dyn Circuits>) -> Result<()> {
-        ensure!(self.machines.part.is_none(), "--part needs --ceremony, since one party's secrets stay in one process");
         let secrecy = if self.insecure_test_keys { Secrecy::TestSeed } else { Secrecy::Real };
         if secrecy == Secrecy::Real && !secrecy::protect_memory()?.is_kept_from_swap {
             eprintln!("warning: {}.", secrecy::SWAP_ADVICE);
@@ -144,7 +154,8 @@ impl Options {
         let curve = curve_at(&ceremony)?;
         ensure!(*self.circuit.curve.get_or_insert(curve) == curve, "the ceremony is on {curve}; drop --curve");
         let recipe = circuits.recipe(&self.circuit)?;
-        self.machines.run(|runner| match curve {
+        let machines = Machines { part: self.sharing.part, threads: self.sharing.setup_threads };
+        machines.run(|runner| match curve {
             CurveName::Bn254 => Ceremony::<Bn254>::open(ceremony)?.make_keys(store, &recipe, circuits, runner),
             CurveName::Bls12_381 => Ceremony::<Bls12_381>::open(ceremony)?.make_keys(store, &recipe, circuits, runner),
         })?;

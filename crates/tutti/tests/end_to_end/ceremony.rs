@@ -117,7 +117,7 @@ async fn a_ceremony_on_s3_is_checked_and_finalised_by_several_processes() {
     let (dir, s3) = (Folder::new(), S3::start().await);
     let run = |args: &str| s3.tutti(dir.path(), args);
     let in_parts = |args: &str| {
-        let start = |part| Running(run(&format!("{args} --part {part}/2 --threads 1")).spawn().unwrap());
+        let start = |part| Running(run(&format!("{args} --part {part}/2")).spawn().unwrap());
         assert!([1, 2].map(start).iter_mut().all(|part| part.0.wait().unwrap().success()));
         let last = run(args).output().unwrap();
         let said = String::from_utf8_lossy(&last.stderr);
@@ -156,11 +156,13 @@ async fn a_crashed_contributor_dumps_nothing_and_each_killed_step_carries_on() {
     succeeds(&mut run("ceremony contribute c --name Ada --threads 4 --work work"));
 
     let setup = "setup --ceremony c --circuit random --slices 8 --rows-log2 14";
-    for (command, outputs) in [("ceremony check c", "/check-"), (setup, "/along/")] {
-        let killed = Running(run(&format!("{command} --threads 1")).stderr(Stdio::null()).spawn().unwrap());
+    for (command, threads, outputs) in
+        [("ceremony check c", "--threads", "/check-"), (setup, "--setup-threads", "/along/")]
+    {
+        let killed = Running(run(&format!("{command} {threads} 1")).stderr(Stdio::null()).spawn().unwrap());
         eventually("a job is done", async || files_in(dir.path(), outputs) > 0).await;
         drop(killed);
-        let resumed = run(&format!("{command} --threads 4")).output().unwrap();
+        let resumed = run(&format!("{command} {threads} 4")).output().unwrap();
         let said = String::from_utf8_lossy(&resumed.stderr);
         assert!(resumed.status.success() && said.contains("% was done before"), "{said}");
     }
