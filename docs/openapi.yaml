@@ -49,7 +49,7 @@ paths:
         "400": { $ref: "#/components/responses/Problem", description: The batch is malformed. }
         "401": { $ref: "#/components/responses/Problem" }
         "408": { $ref: "#/components/responses/Problem", description: The upload stalled. }
-        "413": { $ref: "#/components/responses/Problem", description: The batch is over the circuit's capacity. }
+        "413": { $ref: "#/components/responses/Problem", description: "The batch is over the circuit's capacity, or the coordinator's --batch-max." }
         "422":
           $ref: "#/components/responses/Problem"
           description: The batch is for another circuit, or its key was used for another batch.

@@ -43,6 +43,12 @@ passes' guards, one at a time. The test caught four, and the fifth once any wire
 We read the `.r1cs` ourselves, in 100 lines, to bound every allocation by the file's length and to refuse custom gates,
 whose constraints are not in the R1CS.
 
+**The test hardly reached the minimal span.** Its random circuits seldom had lanes between S-boxes. A second generator now
+builds small hashes, in which a lane is sometimes multiplied or made public, and the test requires that more than half of
+them are rewritten. We then broke the pass in seven ways: a public, a multiplied or a raised wire taken for a lane, an
+equation dropped in two places, the lanes not eliminated first, and a remembered answer used for other lanes. The tests
+caught all seven.
+
 ## Part-filled batches
 | Option | Why not |
 |---|---|
@@ -51,21 +57,18 @@ whose constraints are not in the R1CS.
 | multiply every constraint by a switch | raises the degree: about a row more for each product (estimated) |
 | **keep the step on, and switch only its ties to the state** | chosen: a few rows a step |
 
-A spare slot needs some valid step, and the batch always has one: its first. The wasm runs once for all of a slice's
+A spare slot needs some valid step, and the batch always has one: its first. The wasm runs once for all the
 spare slots. The switch is added as R1CS constraints before lowering, so it needs no proof of its own beyond three
 equations.
 
 **A mistake.** At first a proof said only "at most n steps", and we left the counting to circuits that care. But "at most"
 includes none, so a step that checks a preimage and passes its state on unchanged could be "proven" without the preimage.
-Now the count is the last public input and is at least one, for two more rows a step, and such a step is refused.
+Now the count is the last public input and is at least one, for one more row a step, and such a step is refused.
 
 ## The wasm
-A deadline on the clock would let two slow workers fail a good batch, so time is wasmtime's fuel. It costs about 20%
-(EdDSA: 39.5 and 39.9 ms a step with it, 31.0 and 34.2 without, alternately on a busy host). For the same reason, a host
-that cannot give memory aborts instead of telling the wasm, which would report it as the step's own failure. Each step
-gets a fresh instance, so no result depends on which steps ran before it.
+At first workers ran it, and [now only `pack` does](splitting.md#steps). Its time is bounded by wasmtime's fuel, so that a
+step is refused on every machine or on none. That costs about 20% (EdDSA: 39.5 and 39.9 ms a step with it, 31.0 and 34.2
+without, alternately on a busy host). Each step gets a fresh instance, so no result depends on which steps ran before it.
 
-**What is still slow.** circom's wasm takes 2 to 8 s for the steps of a 2^21 slice, and filling in the rows 0.3 to 0.5 s
-more. That is far above the tenth of a slice that we allow our own circuits. A slice's steps also run on one thread,
-since only the states at its ends are in the batch. The way on would be to compile the witness graph to native field
-arithmetic; it needs circom's source or a third file, so we have not.
+**What is still slow.** circom's wasm takes 2 to 8 s for the steps of 2^21 rows. The way on would be to compile the witness
+graph to native field arithmetic; it needs circom's source or a third file, so we have not.

@@ -43,7 +43,7 @@ time goes.
 | The coordinator's own work is at most 100 ms at 1,024 slices | Combining is 41 to 89 ms and scheduling about 40, but the whole process uses 0.7 to 2.2 s of CPU a proof | The rest is links and ticks over a long proof on a crowded host: [thousand-workers.md](thousand-workers.md). |
 | 64 MiB a worker, with 1,000 on a host | 37 to 55 MiB on average, and 64.5 for the largest | Share the fixed tables between processes. |
 | A slice's CPU in that crowd is at most 1.5 times | 1.2 times, but 1.5 to 1.7 in a new cluster's first batch | Its duplicate work has since fallen from 10–25% to 3%; the CPU was not measured again. |
-| Witnesses take at most a tenth of a slice | 3% for payments; an estimated 3 to 9 s a slice for circom's wasm | Compile the witness program to native code. |
+| Witnesses take at most a tenth of a slice | 3% for payments. Workers no longer run circom's wasm, but `pack` does, for steps | Compile the witness program to native code. |
 
 One slow case has no target. When *every* worker gives wrong replies at once, nobody is convicted until some proof verifies, and batches
 waited 80 s. No wrong proof came out.

@@ -18,9 +18,24 @@ circom numbers wires component by component, but writes the linear constraints l
 leaves far fewer links, but that shrank a batch by only 1 to 32%, and the prover hardly notices links: 1.5 million of them
 cost a slice 7%. So there is no partitioner.
 
-The sorted constraints are lowered in runs of 2^16, one to a core. Inside a run they keep the file's order. In sorted order
+The sorted constraints are lowered in runs, one to a core. Inside a run they keep the file's order. In sorted order
 the lowering removes other wires, leaves some that no single row fixes, and made the rollup's batch 26 times larger, with
 the same rows. Nothing else shows that, so the tests bound the batch's size.
+
+**Where a run ends.** Lowering cannot remove a wire that two runs share, nor follow a constant through it. The spike found
+that runs of 2^16 cost at most 1.5% more rows, so we took those (fdfa2bc). Then our own rollup, whose signature checks
+have long chains of constants, lost 3.2%. Now a run has 2^16 to 2^17 constraints, and ends where the fewest wires cross.
+That is a count over one array, and it finds the ends of large components.
+
+| Rows | In one run | Runs of 2^16 | **Ended where few wires cross** |
+|---|---|---|---|
+| MACI | 998,359 | +1.5% | +0.04% |
+| zk-email | 2,941,637 | +0.17% | +0.15% |
+| 128 signed tree updates | 2,939,010 | +3.2% | +0.004% |
+
+Two more changes were for time. Remembering inverses, with less copying beside it, took a third off the lowering (111 s of
+CPU to 75, for all six test circuits). And a sum of 8,000 products took 7.2 s, since each try to remove a wire rewrote the
+whole sum. Leaving sums of over 1,024 terms alone made that 0.09 s, with the same rows.
 
 The spike filled slices with whole equations, which needs a rule for a sum that is longer than a slice. We cut at any row
 instead, and let a partial sum cross like any other variable. For that, a long sum is now added up in a chain and not a
@@ -58,3 +73,52 @@ A missing link passes every test with an honest witness. So two tests are dishon
   slices of 4 to 16 rows. The test joins the stored cells by the permutation alone, tries every assignment, and requires
   exactly the R1CS's statements. The same is done for a chain of steps, with its count.
 - On MACI, zk-email and circomlib, each slice in turn is swapped for that of a second valid witness, and must break a copy.
+
+We checked the first test by breaking the setup in eight ways: no links for variables inside a run, none for a long
+cycle, none for one wire, a shared wire taken for private, a cut off by one row, a count that need not start at zero, one
+that may end there, and a switch that need not be a bit. It caught all eight.
+
+## Figures
+BN254, on a 32-core Xeon with IFMA that others kept at a load of 40 to 90, so the seconds of CPU say more than those on the
+clock. Setup and `pack` had 8 threads. `bench/circom/` has the scripts.
+
+| | Constraints | Setup without points: s; of CPU | `pack`: s; of CPU | Batch, against its `.wtns` |
+|---|---|---|---|---|
+| MACI | 1.46M | 4.4; 11 | 0.6; 0.6 | 63 KB, 1/737 |
+| zk-email | 1.57M | 5.9; 20 | 0.6 to 0.8; 1.7 | 110 KB, 1/448 |
+| 128 signed tree updates | 5.67M | 9.9; 43 | 1.3 to 1.5; 3.4 | 221 KB, 1/822 |
+| 69 tied copies of MACI, in `tmpfs` | 100.6M | 178; 758, in 2.3 GiB | 15; 44 | 4.7 MB, 1/683 |
+| 160 steps of SHA-256, with their states given | 5.06M | 12; 8 | 11; 15 | 284 KB |
+| the same without the states | | | 29; 17 | |
+
+Before the lowering was made faster, the 100 million took 203 s and 1,301 s of CPU. A worker starts in 0.01 s and 22 MiB
+with those keys, as with those of a small circuit, and a coordinator in 0.05 s. 23 tied copies of zk-email, 67.8M rows in 259
+slices, were proven and verified by 16 workers on that crowded host, in 111 s.
+
+One slice of 2^21 rows, on a real worker with one thread and `--memory 2048`, in seconds of CPU. The two ran side by side.
+
+| Batch | 1 | 2 | 3 | 4 | 5 | Peak |
+|---|---|---|---|---|---|---|
+| payments | 16.9 | 22.5 | 18.5 | 20.9 | 20.8 | 1,912 MiB |
+| two copies of MACI | 27.0 | 23.2 | 18.4 | 23.1 | 21.4 | 1,958 MiB |
+
+That is 1.00 to 1.11 times, but for the first batch. It probably includes the warming, which a slice with a template of its
+own can only begin once it is placed. zk-email's first slice peaked at 2,021 MiB.
+
+**A miss.** A worker that served both of zk-email's slices of 2^21 rows in turn peaked at 2,075 MiB, 1.3% over its budget.
+We guessed that the allocator kept the lists that decoding outgrows, and counted them twice. The peak was then 2,073, so
+that is not the cause, and we have not found it.
+
+**Beside snarkjs 0.7.6**, on four signed tree updates (177,000 constraints), with all cores, in turns. snarkjs's Plonk
+was too slow to time on a larger circuit. Its proofs are zero-knowledge, and ours are not.
+
+| | Setup | Three proofs, s | Their CPU, s | Memory |
+|---|---|---|---|---|
+| `tutti prove` | 2 s more | 1.9, 3.4, 2.0 | 7.9, 3.4, 7.0 | 0.2 GiB |
+| `snarkjs groth16 prove` | 22 s, after a ceremony | 6.8, 12.3, 4.5 | 34, 37, 31 | 2.9 GiB |
+| `snarkjs plonk prove` | 54 s, after a ceremony | 360, 347, 443 | 495, 462, 498 | 6.1 GiB |
+
+## Left out
+- A slice's cost is guessed only from whether it has a fifth power. Slices of bits are cheaper still.
+- A circuit whose wires are numbered without locality is cut correctly, but with many links and a large batch.
+- Asking for hints greedily is not optimal, and a run of bits is sent although its sum would give it: 0.02 bytes a row.

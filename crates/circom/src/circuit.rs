@@ -12,7 +12,7 @@ use tutti_circuit::{
 };
 
 use crate::encoding::load;
-use crate::slice::Slice;
+use crate::slice::{Slice, StoredLayout};
 use crate::{HintCounts, SetupError, Steps};
 
 /// The [`Recipe::kind`] of circom circuits.
@@ -78,10 +78,6 @@ impl<F: PrimeField> Circom<F> {
     pub fn params(&self) -> &Params {
         &self.params
     }
-
-    fn slice(&self, slice: SliceId) -> Result<Slice<F>, Unavailable> {
-        load(&self.assets, &slice_asset(slice))
-    }
 }
 
 impl<F: PrimeField> Circuit<F> for Circom<F> {
@@ -90,7 +86,7 @@ impl<F: PrimeField> Circuit<F> for Circom<F> {
     }
 
     fn layout(&self, slice: SliceId) -> Result<Layout<F>, Unavailable> {
-        self.slice(slice).map(Slice::into_layout)
+        load::<StoredLayout<F>>(&self.assets, &slice_asset(slice)).map(Layout::from)
     }
 
     fn footprint(&self) -> Footprint {
@@ -116,6 +112,6 @@ impl<F: PrimeField> Circuit<F> for Circom<F> {
 
     fn witness(&self, slice: SliceId, input: &[u8]) -> Result<Witness<F>, NoWitness> {
         let (public_inputs, hints) = open_input(self.shape(), slice, input)?;
-        Ok(self.slice(slice)?.solve(&public_inputs, hints.rest())?)
+        Ok(load::<Slice<F>>(&self.assets, &slice_asset(slice))?.solve(&public_inputs, hints.rest())?)
     }
 }

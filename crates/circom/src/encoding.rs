@@ -11,7 +11,8 @@ pub(crate) fn encode(item: &impl Serialize) -> Vec<u8> {
     postcard::to_stdvec(item).expect("these types have a postcard form")
 }
 
-/// Reads an asset. It has matched its hash, so it is as setup wrote it, and its indices need no checks.
+/// Reads an asset, or as much of its start as `T` takes. It has matched its hash, so it is as setup wrote it, and its
+/// indices need no checks.
 pub(crate) fn load<T: DeserializeOwned>(assets: &Assets, name: &str) -> Result<T, Unavailable> {
     postcard::from_bytes(&assets.read(name)?)
         .map_err(|error| Unavailable(format!("cannot decode the circuit's file `{name}`: {error}")))

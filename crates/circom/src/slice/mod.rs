@@ -17,34 +17,44 @@ use crate::encoding::gates;
 #[derive(Serialize, Deserialize)]
 #[serde(bound = "F: PrimeField")]
 pub(crate) struct Slice<F> {
+    layout: StoredLayout<F>,
+    plan: Plan<F>,
+}
+
+/// The start of a [`Slice`], which can be decoded without the rest.
+#[derive(Serialize, Deserialize)]
+#[serde(bound = "F: PrimeField")]
+pub(crate) struct StoredLayout<F> {
     #[serde(with = "gates")]
     gates: Vec<Gate<F>>,
     rows: Vec<Row>,
     variables: u32,
     labels: Vec<(u32, String)>,
     links: Vec<Link>,
-    plan: Plan<F>,
+}
+
+impl<F> From<StoredLayout<F>> for Layout<F> {
+    fn from(StoredLayout { gates, rows, variables, labels, links }: StoredLayout<F>) -> Self {
+        Layout { template: Arc::new(Template { gates, rows, variables, labels }), links }
+    }
 }
 
 impl<F: PrimeField> Slice<F> {
     pub fn new(Template { gates, rows, variables, labels }: Template<F>, links: Vec<Link>, plan: Plan<F>) -> Self {
-        Slice { gates, rows, variables, labels, links, plan }
+        Slice { layout: StoredLayout { gates, rows, variables, labels, links }, plan }
     }
 
-    pub fn into_layout(self) -> Layout<F> {
-        let Slice { gates, rows, variables, labels, links, .. } = self;
-        Layout { template: Arc::new(Template { gates, rows, variables, labels }), links }
-    }
-
-    /// About what the slice takes while it is solved.
+    /// About what the slice takes while it is decoded and solved.
     pub fn memory_bytes(&self) -> usize {
-        let gates = size_of_val(&self.gates[..]) + self.gates.len() * 2 * size_of::<[F; 3]>();
-        gates + size_of_val(&self.rows[..]) + size_of_val(&self.links[..]) + size_of_val(&self.plan.actions[..])
+        let StoredLayout { gates, rows, links, .. } = &self.layout;
+        let scales = 2 * gates.len() * size_of::<[F; 3]>();
+        let lists = size_of_val(&gates[..]) + size_of_val(&rows[..]) + size_of_val(&links[..]);
+        scales + lists + size_of_val(&self.plan.actions[..])
     }
 
     /// Follows the plan. Wrong hints give values that break a gate or a copy, which is for the caller to find.
     pub fn solve(&self, public_inputs: &[F], hints: &[u8]) -> Result<Witness<F>, Refusal> {
-        let mut values = vec![F::ZERO; self.variables as usize];
+        let mut values = vec![F::ZERO; self.layout.variables as usize];
         values[1..=public_inputs.len()].copy_from_slice(public_inputs);
         let mut hints = BitReader::new(hints);
         self.follow_plan(&mut values, &mut hints)
@@ -55,12 +65,12 @@ impl<F: PrimeField> Slice<F> {
 
     fn follow_plan(&self, values: &mut [F], hints: &mut BitReader) -> Option<()> {
         // A row is `k·x + rest = 0` in its unknown `x`, which is still zero in `values`. So `x = rest · (−1/k)`.
-        let mut scales: Vec<F> = self.gates.iter().flat_map(|gate| [gate.qa, gate.qb, gate.qc]).collect();
+        let mut scales: Vec<F> = self.layout.gates.iter().flat_map(|gate| [gate.qa, gate.qb, gate.qc]).collect();
         serial_batch_inversion_and_mul(&mut scales, &-F::ONE);
         for &action in &self.plan.actions {
             let (variable, value) = match action {
                 Action::Solve(Cell { column, row }) => {
-                    let row = self.rows[row as usize];
+                    let row = self.layout.rows[row as usize];
                     let scale = scales[(3 * row.gate + column) as usize];
                     (row.wires[column as usize], self.evaluate(row, values) * scale)
                 }
@@ -76,8 +86,8 @@ impl<F: PrimeField> Slice<F> {
     }
 
     fn divide(&self, Cell { column, row }: Cell, values: &[F], hints: &mut BitReader) -> Option<(Variable, F)> {
-        let row = self.rows[row as usize];
-        let [constant, slope] = plan::divisor(&self.gates[row.gate as usize], column);
+        let row = self.layout.rows[row as usize];
+        let [constant, slope] = plan::divisor(&self.layout.gates[row.gate as usize], column);
         let divisor = constant + slope * values[row.wires[1 - column as usize] as usize];
         let value = match self.evaluate(row, values) {
             _ if divisor.is_zero() => hints.value()?,
@@ -88,7 +98,7 @@ impl<F: PrimeField> Slice<F> {
     }
 
     fn evaluate(&self, Row { gate, wires }: Row, values: &[F]) -> F {
-        self.gates[gate as usize].evaluate(wires.map(|variable| values[variable as usize]))
+        self.layout.gates[gate as usize].evaluate(wires.map(|variable| values[variable as usize]))
     }
 }
 
