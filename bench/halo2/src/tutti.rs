@@ -24,7 +24,9 @@ impl Keys {
         let prover = Prover::new(circuit.clone(), MEMORY_BYTES_MAX, 1);
         prover.expect(&[0]);
         let coordinator = Arc::new(CoordinatorKey::generate(&secrets, &*circuit).unwrap());
-        Keys { coordinator, slice: SliceKey::generate(&secrets, &circuit.shape(), 0), prover }
+        let slice = SliceKey::generate(&secrets, &circuit.shape(), 0);
+        while prover.precompute(0, &slice) {}
+        Keys { coordinator, slice, prover }
     }
 
     /// The seconds from a slice's input to a verified proof.

@@ -1,12 +1,12 @@
 //! The MSM and key generation against arkworks, on both curves and every backend.
 
-use ark_ec::short_weierstrass::{Affine, Projective};
-use ark_ec::{CurveGroup, ScalarMul, VariableBaseMSM};
-use ark_ff::{AdditiveGroup, Field, PrimeField, UniformRand};
+use ark_ec::short_weierstrass::Projective;
+use ark_ec::{CurveGroup, ScalarMul};
+use ark_ff::{AdditiveGroup, Field, PrimeField};
 use ark_std::rand::Rng;
 use ark_std::rand::seq::SliceRandom;
 use ark_std::test_rng;
-use tutti_kernels::{Backend, Bases, Group, Msm};
+use tutti_kernels::{Backend, Bases, Group, ShiftedBases, Shifting};
 
 type Bn254 = ark_bn254::g1::Config;
 type Bls12_381 = ark_bls12_381::g1::Config;
@@ -51,13 +51,29 @@ fn on_every_backend(threads: &[usize], check: impl Fn(&str) + Sync) {
     }
 }
 
+/// Shifts the bases in parts, with each backend making one in turn.
+fn shifted<G: Group>(bases: &Bases<G>, copies_max: usize) -> ShiftedBases<G> {
+    let mut shifting = Shifting::new(bases.len(), copies_max);
+    for (backend, share) in Backend::available().iter().rev().zip(0..).map(|(backend, k)| (backend, 1 + 20 * k)).cycle()
+    {
+        match backend.run(4, || shifting.advance(bases, 1 + bases.len() / (3 * share))) {
+            Ok(shifted) => return shifted,
+            Err(unfinished) => shifting = unfinished,
+        }
+    }
+    unreachable!("there is a backend")
+}
+
 fn sums_are_right<G: Group>(len: usize, kinds_of_bases: usize, threads: &[usize]) {
     for (bases_kind, logarithms) in logarithms::<G::ScalarField>(len).into_iter().take(kinds_of_bases) {
         let bases = Bases::<G>::multiples_of_generator(&logarithms);
+        let shifted = [1, 4, 64].map(|copies_max| shifted(&bases, copies_max));
         for (kind, scalars) in skewed::<G::ScalarField>(len) {
             let expected = G::GENERATOR * scalars.iter().zip(&logarithms).map(|(a, b)| *a * b).sum::<G::ScalarField>();
             on_every_backend(threads, |how| {
-                assert_eq!(bases.msm(&scalars), expected, "{len} {kind} scalars, {bases_kind} bases, {how}");
+                let sums =
+                    [bases.msm(&scalars), shifted[0].msm(&scalars), shifted[1].msm(&scalars), shifted[2].msm(&scalars)];
+                assert_eq!(sums, [expected; 4], "{len} {kind} scalars, {bases_kind} bases, {how}");
             });
         }
     }
@@ -83,25 +99,6 @@ fn sums_are_right_with_wide_windows_and_with_more_threads_than_windows() {
     sums_are_right::<Bn254>(9000, 1, &[120]);
 }
 
-#[test]
-fn a_sum_can_be_put_aside_between_steps() {
-    let rng = &mut test_rng();
-    let points: Vec<Affine<Bn254>> = (0..200).map(|_| Affine::rand(rng)).collect();
-    let (bases, scalars) = (Bases::from_points(&points), skewed(200).swap_remove(0).1);
-    for backend in Backend::available() {
-        let mut msm = backend.run(5, || Msm::start(&scalars));
-        let mut progress = msm.progress();
-        let sum = loop {
-            let sum = backend.run(1, || (bases.msm(&scalars[..50]), msm.step(&bases)).1);
-            assert!(std::mem::replace(&mut progress, msm.progress()) < progress);
-            if let Some(sum) = sum {
-                break sum;
-            }
-        };
-        assert_eq!((sum, progress), (Projective::msm_unchecked(&points, &scalars), 1.0));
-    }
-}
-
 fn sets_add_up<G: Group>(len: usize) {
     let rng = &mut test_rng();
     for (kind, logarithms) in logarithms::<G::ScalarField>(len) {
@@ -113,6 +110,9 @@ fn sets_add_up<G: Group>(len: usize) {
         let sums: Vec<_> = sets.iter().map(|set| set.iter().map(|&k| logarithms[k as usize]).sum()).collect();
         let expected = bytes(&Bases::<G>::multiples_of_generator(&sums));
         on_every_backend(&[2], |how| assert!(bytes(&bases.sums(&bounds, &sets.concat())) == expected, "{kind}, {how}"));
+        let shifted_sums = shifted(&bases, 3).sums(&bounds, &sets.concat());
+        let expected = G::GENERATOR * sums.iter().map(|sum| sum.square()).sum::<G::ScalarField>();
+        on_every_backend(&[1], |how| assert_eq!(shifted_sums.msm(&sums), expected, "{kind}, {how}"));
     }
 }
 

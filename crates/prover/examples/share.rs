@@ -46,6 +46,9 @@ struct Case {
     /// Leave the warming to the first batch.
     #[arg(long)]
     cold: bool,
+    /// Leave out the work that a worker does only while it is idle.
+    #[arg(long)]
+    never_idle: bool,
     #[arg(long, default_value_t = 3)]
     batches: u64,
 }
@@ -65,6 +68,9 @@ fn measure<C: Curve<Scalar: PaymentField>>(case: Case) {
     let _ = std::fs::write("/proc/self/clear_refs", "5");
     if !case.cold {
         println!("warming: {:.3} s", share.warm().as_secs_f64());
+    }
+    if !case.cold && !case.never_idle {
+        println!("precomputing: {:.3} s", share.precompute().as_secs_f64());
     }
     let slice_ms = |time: Duration| time.as_secs_f64() * 1e3 / f64::from(case.slices);
     let mut all: Vec<_> = (batches.iter())

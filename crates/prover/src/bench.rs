@@ -95,6 +95,15 @@ impl<C: Curve> Share<C> {
         start.elapsed()
     }
 
+    /// Does what a worker does with its idle time after that, and says how long it took.
+    pub fn precompute(&self) -> Duration {
+        let start = Instant::now();
+        for (slice, key) in (0..).zip(&self.keys) {
+            self.pools[0].install(|| while self.prover.precompute(slice, key) {});
+        }
+        start.elapsed()
+    }
+
     /// Proves a batch, and says how long the worker took.
     pub fn prove(&self, batch: &Bytes) -> Result<Times, ProveError> {
         let split = self.circuit.split(batch)?;

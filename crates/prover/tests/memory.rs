@@ -27,13 +27,14 @@ const fn case(budget_mib: usize, expected: u32, threads: usize, own_templates: b
 }
 
 /// The least for one run and for two, then budgets whose caches must give way.
-const CASES: [Case; 7] = [
+const CASES: [Case; 8] = [
     case(40, 1, 1, false, 1),
     case(58, 2, 1, false, 2),
     case(58, 1, 1, false, 2),
     case(90, 1, 1, false, 3),
     case(160, 2, 1, false, 7),
     case(160, 2, 2, false, 6),
+    case(170, 1, 1, false, 8),
     case(160, 2, 1, true, 6),
 ];
 
@@ -72,6 +73,7 @@ fn check(case: Case) {
             (run, SliceKey::read(&shape, &mut points).unwrap())
         };
         let mut runs: Vec<_> = (0..slices).map(start).collect();
+        (0..).zip(&runs).for_each(|(slice, (_, key))| while prover.precompute(slice, key) {});
         let runs_per_pool = runs.len().div_ceil(pools.len());
         for task in [Task::C, Task::Product, Task::QuotientHigh, Task::QuotientLow, Task::Opening] {
             std::thread::scope(|scope| {

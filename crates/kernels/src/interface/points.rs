@@ -18,6 +18,8 @@ pub enum PointJob<'a, G: Stored> {
     Solve(&'a mut [G::Point]),
     /// Sets y to zero if the point, which is on the curve, is outside the subgroup.
     CheckSubgroup(&'a mut [G::Point]),
+    /// Doubles each point, which is in the subgroup or infinity, so many times.
+    Double(&'a mut [G::Point], usize),
     /// Multiplies each point by its scalar, with the same steps and memory accesses for every scalar. It sets y to zero
     /// if the formulas do not cover the case: for infinity, and for a negligible share of the scalars.
     Multiply(&'a mut [G::Point], &'a [Halves]),
@@ -31,6 +33,7 @@ impl<G: Stored> PointJob<'_, G> {
             PointJob::Scale(points, factor) => curve::scale::<G, C>(points, factor),
             PointJob::Solve(points) => curve::solve::<G, C>(points),
             PointJob::CheckSubgroup(points) => curve::check_subgroup::<G, C>(points),
+            PointJob::Double(points, times) => curve::double::<G, C>(points, times),
             PointJob::Multiply(points, scalars) => curve::multiply::<G, C>(points, scalars),
         }
     }

@@ -7,7 +7,7 @@ use ark_ec::short_weierstrass::{Affine, Projective};
 use rayon::prelude::*;
 
 use super::multiples::Multiplier;
-use super::{Msm, sums};
+use super::{msm, plain_plan, sums};
 use crate::buffer::Buffer;
 use crate::interface::digits::BLOCK_LEN;
 use crate::{Column, Group};
@@ -116,13 +116,11 @@ impl<G: Group> Bases<G> {
         G::load(&self.points[index])
     }
 
-    /// The sum of each point times its scalar, in one go. There may be fewer scalars than points.
+    /// The sum of each point times its scalar. Zeros and small values of either sign are cheap. It borrows a column.
+    ///
+    /// # Panics
+    /// If a scalar other than zero has no point.
     pub fn msm(&self, scalars: &[G::ScalarField]) -> Projective<G> {
-        let mut msm = Msm::start(scalars);
-        loop {
-            if let Some(sum) = msm.step(self) {
-                return sum;
-            }
-        }
+        msm(&self.points, self.len(), scalars, |len| plain_plan::<G>(len, rayon::current_num_threads()))
     }
 }

@@ -19,6 +19,13 @@ pub(crate) struct Digits<F: Scalar> {
     kernels: &'static dyn Kernels<F::Group>,
 }
 
+/// Where a window's points and its buckets start in their arrays.
+#[derive(Clone, Copy)]
+pub(crate) struct Offsets {
+    pub source: usize,
+    pub target: usize,
+}
+
 impl<F: Scalar> Digits<F> {
     /// Recodes the first `len` scalars. The memory is for all of them, since the pool has columns of that size.
     pub(crate) fn new(scalars: &[F], len: usize, windows: Windows, kernels: &'static dyn Kernels<F::Group>) -> Self {
@@ -45,13 +52,13 @@ impl<F: Scalar> Digits<F> {
         (blocks.start * BLOCK_LEN..end).step_by(run_len).map(move |start| start..end.min(start + run_len))
     }
 
-    /// Lists an addition for each scalar of a run whose digit d in `window` is not zero. Its source is the scalar's
-    /// index, and its target `first_target + |d| - 1`.
-    pub(crate) fn list(&self, run: Range<usize>, window: usize, first_target: usize, list: &mut Vec<Addition>) {
+    /// Lists an addition for each scalar of a run whose digit d in `window` is not zero. Its source is `first.source`
+    /// plus the scalar's index, and its target `first.target + |d| - 1`.
+    pub(crate) fn list(&self, run: Range<usize>, window: usize, first: Offsets, list: &mut Vec<Addition>) {
         let (block, span) = (&self.blocks()[run.start / BLOCK_LEN], self.windows.span(window));
         let row = |bit: usize| &block[bit / 32][run.start % BLOCK_LEN..][..run.len()];
         let window = Window { low: row(span.start), high: row(span.end - 1), shift: span.start % 32, bits: span.len() };
-        self.kernels.list_digits(&window, run.start, first_target, list);
+        self.kernels.list_digits(&window, first.source + run.start, first.target, list);
     }
 
     /// The rows that `window` reads in a block, or nothing past the last block.

@@ -9,7 +9,7 @@ use ark_ec::short_weierstrass::Projective;
 use ark_ff::{AdditiveGroup, PrimeField};
 use rayon::prelude::*;
 
-use super::digits::Digits;
+use super::digits::{Digits, Offsets};
 use super::plan::Windows;
 use crate::buffer::Buffer;
 use crate::interface::Kernels;
@@ -86,7 +86,7 @@ fn list_from_table<F: crate::Scalar>(
 ) {
     list.clear();
     if window < windows.count {
-        digits.list(run, window, window << windows.bucket_bits(), list);
+        digits.list(run, window, Offsets { source: 0, target: window << windows.bucket_bits() }, list);
     }
     for addition in list {
         *addition = Addition::new(addition.source() % BLOCK_LEN, addition.target(), addition.subtracts());

@@ -13,27 +13,43 @@ const WINDOW_BITS_MAX: usize = 17;
 /// Narrow windows are filled side by side, up to about this many buckets, so that few additions in a batch collide.
 const TASK_BUCKETS: usize = 1 << 15;
 
-/// A scalar's bits, cut into windows whose widths differ by at most one.
+/// A scalar's bits, cut into windows.
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct Windows {
     pub bits: usize,
+    /// The bits that are cut. The last window loses those past `bits`.
+    padded_bits: usize,
     pub count: usize,
 }
 
 impl Windows {
-    /// Every way to cut `bits` into windows no wider than `window_bits_max`.
+    /// Every way to cut `bits` into windows no wider than `window_bits_max`, whose widths differ by at most one.
     pub(crate) fn all(bits: usize, window_bits_max: usize) -> impl Iterator<Item = Self> {
-        (bits.div_ceil(window_bits_max)..=bits / WINDOW_BITS_MIN).map(move |count| Self { bits, count })
+        (bits.div_ceil(window_bits_max)..=bits / WINDOW_BITS_MIN).map(move |count| Self {
+            bits,
+            padded_bits: bits,
+            count,
+        })
+    }
+
+    /// The ways to cut `bits` into windows of one width, but for the last, that may suit `len` points.
+    pub(crate) fn even(bits: usize, len: usize) -> impl Iterator<Item = Self> {
+        let width_max = (len.max(1).ilog2() as usize).clamp(WINDOW_BITS_MIN + 3, WINDOW_BITS_MAX);
+        let windows =
+            move |width: usize| Self { bits, padded_bits: bits.next_multiple_of(width), count: bits.div_ceil(width) };
+        (WINDOW_BITS_MIN..=width_max)
+            .map(windows)
+            .filter(|windows| windows.span(windows.count - 1).len() >= WINDOW_BITS_MIN)
     }
 
     /// The bits of one window.
     pub(crate) fn span(self, window: usize) -> Range<usize> {
-        window * self.bits / self.count..(window + 1) * self.bits / self.count
+        window * self.padded_bits / self.count..self.bits.min((window + 1) * self.padded_bits / self.count)
     }
 
     /// Signed digits halve the buckets: the widest window has 2 to this power.
     pub(crate) fn bucket_bits(self) -> usize {
-        self.bits.div_ceil(self.count) - 1
+        self.padded_bits.div_ceil(self.count) - 1
     }
 
     /// The buckets of all windows together.
@@ -48,36 +64,41 @@ impl Windows {
     }
 }
 
-/// The windows of an MSM, and which of them each task fills side by side.
+/// The windows of an MSM, their sets of buckets, and which sets each task fills side by side.
 #[derive(Debug)]
 pub(crate) struct Plan {
     pub windows: Windows,
+    /// Window w adds copy `w / sets` of the points to set `w % sets`. Without copies, each window has its own set.
+    pub sets: usize,
     pub tasks: Vec<Range<usize>>,
 }
 
 impl Plan {
-    /// The plan with the fewest additions.
+    /// The plan without copies that has the fewest additions.
     pub(crate) fn new(len: usize, bits: usize, threads: usize) -> Self {
-        let cost = |windows: &Windows| {
-            // Where windows do not share out evenly, threads help each other, and each folds one more task's buckets.
-            let helpers = if windows.count.is_multiple_of(threads) { 0 } else { threads };
-            let helper_buckets = windows.buckets() / Self::task_count(*windows, threads);
-            // Folding takes two additions for a bucket, and its first point is only copied, at about half the cost.
-            windows.count * len + 3 * (windows.buckets() + helpers * helper_buckets) / 2
-        };
-        let windows = Windows::all(bits, WINDOW_BITS_MAX).min_by_key(cost).expect("a scalar has several windows");
-        let tasks = Self::task_count(windows, threads);
-        let first_window = |task: usize| task * windows.count / tasks;
-        Self { windows, tasks: (0..tasks).map(|task| first_window(task)..first_window(task + 1)).collect() }
+        let plans = Windows::all(bits, WINDOW_BITS_MAX).map(|windows| Self::shifted(windows, windows.count, threads));
+        plans.min_by_key(|plan| plan.additions(len, threads)).expect("a scalar has several windows")
+    }
+
+    /// The plan for these windows in so many sets.
+    pub(crate) fn shifted(windows: Windows, sets: usize, threads: usize) -> Self {
+        let side_by_side = (TASK_BUCKETS >> windows.bucket_bits()).max(1);
+        let tasks = sets.div_ceil(side_by_side).next_multiple_of(threads).min(sets);
+        let first_set = |task: usize| task * sets / tasks;
+        Self { windows, sets, tasks: (0..tasks).map(|task| first_set(task)..first_set(task + 1)).collect() }
+    }
+
+    /// About how many additions it takes, on all threads together.
+    pub(crate) fn additions(&self, len: usize, threads: usize) -> usize {
+        let buckets = self.windows.buckets() * self.sets / self.windows.count;
+        // Where sets do not share out evenly, threads help each other, and each folds one more task's buckets.
+        let helpers = if self.sets.is_multiple_of(threads) { 0 } else { threads };
+        // Folding takes two additions for a bucket, and its first point is only copied, at about half the cost.
+        self.windows.count * len + 3 * (buckets + helpers * (buckets / self.tasks.len())) / 2
     }
 
     /// The buckets that the largest task fills.
     pub(crate) fn task_buckets(&self) -> usize {
         self.tasks.iter().map(Range::len).max().unwrap_or(0) << self.windows.bucket_bits()
-    }
-
-    fn task_count(windows: Windows, threads: usize) -> usize {
-        let side_by_side = (TASK_BUCKETS >> windows.bucket_bits()).max(1);
-        windows.count.div_ceil(side_by_side).next_multiple_of(threads).min(windows.count)
     }
 }

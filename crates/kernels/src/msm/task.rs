@@ -1,6 +1,6 @@
-//! Some windows of an MSM, which one thread starts on and others may join.
+//! Some of an MSM's sets of buckets, which one thread starts on and others may join.
 //!
-//! Threads differ in speed, by half where two share a core, and a step lasts as long as its slowest. So a task's
+//! Threads differ in speed, by half where two share a core, and an MSM lasts as long as its slowest. So a task's
 //! blocks are claimed a few at a time, and a thread that is done helps with another's, in buckets of its own.
 
 use std::ops::Range;
@@ -9,7 +9,7 @@ use std::sync::atomic::{AtomicUsize, Ordering};
 use ark_ec::short_weierstrass::Projective;
 
 use super::buckets::{QUEUE_LEN_MAX, Workspace};
-use super::digits::Digits;
+use super::digits::{Digits, Offsets};
 use crate::Group;
 use crate::interface::Kernels;
 use crate::interface::batch::BATCH_LEN;
@@ -26,24 +26,32 @@ const CLAIM_BLOCKS: usize = 2;
 const POINTS_PER_BUCKET_MIN: usize = 4;
 
 pub(super) struct Task<'a, G: Group> {
-    pub windows: Range<usize>,
+    pub sets: Range<usize>,
+    /// How many sets the whole MSM has.
+    all_sets: usize,
     digits: &'a Digits<G::ScalarField>,
     next_block: AtomicUsize,
 }
 
 impl<'a, G: Group> Task<'a, G> {
-    pub(super) fn new(windows: Range<usize>, digits: &'a Digits<G::ScalarField>) -> Self {
-        Self { windows, digits, next_block: AtomicUsize::new(0) }
+    pub(super) fn new(sets: Range<usize>, all_sets: usize, digits: &'a Digits<G::ScalarField>) -> Self {
+        Self { sets, all_sets, digits, next_block: AtomicUsize::new(0) }
     }
 
-    /// Does blocks until none is unclaimed, and gives each window's sum over those.
-    pub(super) fn work(&self, bases: &[G::Point], kernels: &'static dyn Kernels<G>) -> Vec<Projective<G>> {
+    /// Does blocks until none is unclaimed, and gives each set's sum over those.
+    pub(super) fn work(
+        &self,
+        bases: &[G::Point],
+        copy_len: usize,
+        kernels: &'static dyn Kernels<G>,
+    ) -> Vec<Projective<G>> {
         let bits = self.digits.windows().bucket_bits();
+        let windows = self.windows(copy_len);
         Workspace::borrow(|workspace| {
-            let mut buckets = workspace.buckets::<G>(self.windows.len() << bits, bases, kernels);
+            let mut buckets = workspace.buckets::<G>(self.sets.len() << bits, bases, kernels);
             for run in std::iter::from_fn(|| self.claim()).flat_map(|blocks| self.digits.runs(blocks, TURN_LEN)) {
-                for (set, window) in self.windows.clone().enumerate() {
-                    self.digits.list(run.clone(), window, set << bits, buckets.queue());
+                for &(window, first) in &windows {
+                    self.digits.list(run.clone(), window, first, buckets.queue());
                     if buckets.queue().len() > BATCH_LEN - TURN_LEN / 2 {
                         buckets.advance(self.digits.rows(run.start / BLOCK_LEN + 1, window));
                     }
@@ -53,6 +61,17 @@ impl<'a, G: Group> Task<'a, G> {
         })
     }
 
+    /// The windows that add to this task's sets.
+    fn windows(&self, copy_len: usize) -> Vec<(usize, Offsets)> {
+        let windows = self.digits.windows();
+        let own = (0..windows.count).filter(|window| self.sets.contains(&(window % self.all_sets)));
+        let offsets = |window: usize| Offsets {
+            source: window / self.all_sets * copy_len,
+            target: (window % self.all_sets - self.sets.start) << windows.bucket_bits(),
+        };
+        own.map(|window| (window, offsets(window))).collect()
+    }
+
     /// The scalars that nobody has claimed.
     pub(super) fn left(&self) -> usize {
         self.digits.len().saturating_sub(self.next_block.load(Ordering::Relaxed) * BLOCK_LEN)
@@ -60,7 +79,8 @@ impl<'a, G: Group> Task<'a, G> {
 
     /// Whether another thread would make it end sooner.
     pub(super) fn wants_help(&self) -> bool {
-        self.left() >= POINTS_PER_BUCKET_MIN << self.digits.windows().bucket_bits()
+        let windows = self.digits.windows();
+        self.left() * (windows.count / self.all_sets) >= POINTS_PER_BUCKET_MIN << windows.bucket_bits()
     }
 
     fn claim(&self) -> Option<Range<usize>> {

@@ -4,6 +4,7 @@ mod coordinator;
 mod public;
 
 use std::io::{self, Read, Write};
+use std::sync::atomic::{AtomicU64, Ordering};
 
 use ark_ec::AffineRepr;
 use ark_ec::short_weierstrass::Affine;
@@ -78,18 +79,30 @@ impl<C: Curve> Secrets<C> {
 /// What a worker needs to commit for one slice: `[R_i(τy)·L_j(τx)]₁` for each row `j`.
 pub struct SliceKey<C: Curve> {
     pub(crate) bases: Bases<C::G1>,
+    pub(crate) id: KeyId,
+}
+
+/// Tells apart the keys in a process's memory, even two that were read from one file.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) struct KeyId(u64);
+
+impl<C: Curve> From<Bases<C::G1>> for SliceKey<C> {
+    fn from(bases: Bases<C::G1>) -> Self {
+        static NEXT_ID: AtomicU64 = AtomicU64::new(0);
+        SliceKey { bases, id: KeyId(NEXT_ID.fetch_add(1, Ordering::Relaxed)) }
+    }
 }
 
 impl<C: Curve> SliceKey<C> {
     /// Makes one slice's key, on all threads.
     pub fn generate(secrets: &Secrets<C>, shape: &Shape, slice: SliceId) -> Self {
         let weight = secrets.slice_weight(shape, slice);
-        SliceKey { bases: secrets.with_lagranges(shape, weight, Bases::multiples_of_generator) }
+        secrets.with_lagranges(shape, weight, Bases::multiples_of_generator).into()
     }
 
     /// The key that a ceremony's table gives.
     pub fn from_points(bases: Bases<C::G1>) -> Self {
-        SliceKey { bases }
+        bases.into()
     }
 
     /// Writes what [`SliceKey::generate`] would make, and never holds more than a little of it.
@@ -110,6 +123,6 @@ impl<C: Curve> SliceKey<C> {
 
     /// Reads what [`SliceKey::write`] wrote. Damage goes unnoticed here and gives wrong replies, so check its hash.
     pub fn read(shape: &Shape, reader: impl Read) -> io::Result<Self> {
-        Ok(SliceKey { bases: Bases::read(shape.rows(), reader)? })
+        Ok(Bases::read(shape.rows(), reader)?.into())
     }
 }

@@ -13,12 +13,12 @@ use std::sync::{Arc, Mutex, PoisonError};
 pub use run::{ComputeError, SliceRun};
 use tracing::{debug_span, warn};
 use tutti_circuit::{Circuit, Footprint, NoWitness, Refusal, Shape, SliceId, Unavailable};
-use tutti_kernels::{Domain, Msm};
+use tutti_kernels::{Domain, warm_msm};
 
 use self::memory::{MemoryPool, Sizes};
 use self::rounds::{Fixed, Prepared, Slice};
 use crate::fixed::Relabelling;
-use crate::{Curve, Task};
+use crate::{Curve, SliceKey, Task};
 
 /// Computes any slice of one circuit, within a memory budget. All of a worker's threads share one.
 ///
@@ -50,7 +50,8 @@ impl<C: Curve> Prover<C> {
         }
     }
 
-    /// The least budget in which `slices` slices fit on `threads` threads, and the most that makes them any faster.
+    /// The least budget in which `slices` slices fit on `threads` threads, and the one in which they keep every cache.
+    /// Beyond that, memory only helps [`Prover::precompute`].
     pub fn memory_bytes_useful(
         shape: &Shape,
         footprint: Footprint,
@@ -88,7 +89,17 @@ impl<C: Curve> Prover<C> {
         let loaded: Vec<_> = slices.iter().filter_map(load).collect();
         loaded.iter().for_each(|fixed| self.memory.fill_caches(fixed));
         self.memory.touch_pages();
-        Msm::<C::G1>::warm(self.shape.rows());
+        warm_msm::<C::G1>(self.shape.rows());
+    }
+
+    /// Does a part of the work that makes an expected slice's MSMs faster with this key, where memory is free. Returns
+    /// false once there is nothing to do.
+    ///
+    /// Call it when there is no task to run. A call takes less time than an MSM, and all of a key's calls about as
+    /// long as a slice. The result lasts while the slice is expected and `key` is the one that its tasks are given.
+    pub fn precompute(&self, slice: SliceId, key: &SliceKey<C>) -> bool {
+        let _span = debug_span!("precompute", slice).entered();
+        key.bases.len() == self.shape.rows() && self.memory.shift_key(slice, key.id, &key.bases)
     }
 
     /// Runs [`Task::Witness`]: builds a slice's witness from its input, and checks every gate.

@@ -68,6 +68,7 @@ impl Known {
 enum Step {
     Run { slice: u32, batch: usize, task: Task },
     Drop(u32),
+    Precompute { slice: u32, parts: usize },
     Expect(Vec<u32>),
 }
 
@@ -77,6 +78,7 @@ fn step() -> impl Strategy<Value = Step> {
     prop_oneof![
         12 => run.prop_map(|(slice, batch, task)| Step::Run { slice, batch, task }),
         1 => (0..SLICES).prop_map(Step::Drop),
+        3 => (0..SLICES, 8..40usize).prop_map(|(slice, parts)| Step::Precompute { slice, parts }),
         1 => prop::collection::vec(0..SLICES + 1, 0..5).prop_map(Step::Expect),
     ]
 }
@@ -87,19 +89,23 @@ proptest! {
     #[test]
     fn any_order_of_tasks_and_challenges_gives_the_same_replies(
         plain: bool,
-        sixty_fourths in 0..=64usize,
+        sixty_fourths in prop_oneof![0..=64usize, 64..400usize],
         steps in prop::collection::vec(step(), 1..60),
     ) {
         let known = &KNOWN[usize::from(plain)];
         let prover = known.prover(sixty_fourths, 1);
         let mut runs = BTreeMap::new();
         Backend::current().run(1, || {
+            prover.expect(&[0, 1]);
             for step in steps {
                 match step {
                     Step::Run { slice, batch, task } => {
                         known.check(runs.entry(slice).or_insert_with(|| known.start(&prover, slice)), slice, batch, task);
                     }
                     Step::Drop(slice) => drop(runs.remove(&slice)),
+                    Step::Precompute { slice, parts } => {
+                        (0..parts).for_each(|_| _ = prover.precompute(slice, &known.cluster.slice_keys[slice as usize]));
+                    }
                     Step::Expect(slices) => prover.expect(&slices),
                 }
             }
@@ -124,6 +130,21 @@ fn threads_that_share_a_prover_give_the_same_replies() {
                 scope.spawn(move || Backend::current().run(1, || work(slice)));
             }
         });
+    }
+}
+
+#[test]
+fn copies_of_a_key_serve_only_that_key() {
+    let known = &KNOWN[0];
+    let prover = known.prover(1000, 1);
+    let [_, key, other_key, _] = &known.cluster.slice_keys[..] else { panic!("there are four slices") };
+    assert!(!prover.precompute(1, key), "the slice is not expected");
+    prover.expect(&[1]);
+    for key in [other_key, key] {
+        let parts = (0..100).take_while(|_| prover.precompute(1, key)).count();
+        assert!((1..100).contains(&parts));
+        let mut run = known.start(&prover, 1);
+        Task::ALL.into_iter().for_each(|task| known.check(&mut run, 1, 0, task));
     }
 }
 
@@ -173,5 +194,6 @@ fn the_benchmark_proves_its_share() {
     let share =
         Share::<Bn254>::new(Arc::new(circuit), Machine { memory_bytes: 64 << 20, pools: 2, threads_per_pool: 1 });
     share.warm();
+    share.precompute();
     assert!(share.prove(&batch).unwrap().by_task.into_keys().eq(Task::ALL));
 }

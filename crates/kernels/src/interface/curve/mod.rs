@@ -3,12 +3,14 @@
 //! Everything here is inlined into the backend's entry point. A closure that was not would lose that function's
 //! instruction set, so these files use plain loops.
 
+mod double;
 mod jacobian;
 mod multiply;
 
 use ark_ec::scalar_mul::glv::GLVConfig;
 use ark_ff::{AdditiveGroup, BigInteger, Field, PrimeField};
 use bytemuck::Zeroable;
+pub(super) use double::double;
 use jacobian::{Affine, Jacobian};
 pub(super) use multiply::multiply;
 

@@ -3,7 +3,7 @@
 use std::ops::RangeInclusive;
 
 use tutti_circuit::{Footprint, Shape};
-use tutti_kernels::Msm;
+use tutti_kernels::msm_thread_bytes;
 
 use crate::slice::rounds::quotient::{FixedPolynomial, LOW_COSETS};
 use crate::{Curve, SliceKey};
@@ -19,6 +19,9 @@ pub const WORKING_COLUMNS: usize = 7;
 pub const COEFFICIENT_COLUMNS_MAX: usize = 8;
 /// A and B on the cosets that `QuotientHigh` and `QuotientLow` both read.
 pub const WIRE_COLUMNS: usize = 2 * LOW_COSETS;
+
+/// The most shifted copies of a key. Twice as many would save only 3% more of an MSM's additions.
+pub const COPIES_MAX: usize = 8;
 
 /// For each row of a template: 16 bytes of its own, 28 in the tables, and up to 22 in the wires' sets.
 const TEMPLATE_ROW_BYTES: usize = 66;
@@ -60,8 +63,8 @@ pub struct Demand {
 impl Sizes {
     pub fn new<C: Curve>(shape: &Shape, footprint: Footprint, threads: usize) -> Self {
         let threads = threads.max(1);
-        let alone = Msm::<C::G1>::thread_bytes(shape.rows(), 1);
-        let together = Msm::<C::G1>::thread_bytes(shape.rows(), threads);
+        let alone = msm_thread_bytes::<C::G1>(shape.rows(), 1);
+        let together = msm_thread_bytes::<C::G1>(shape.rows(), threads);
         Sizes {
             rows: shape.rows(),
             footprint,
@@ -78,7 +81,7 @@ impl Sizes {
         self.bytes_outside_pool(&demand) + self.columns_needed(&demand) * self.column_bytes()
     }
 
-    /// The budget in which they also keep everything that saves them time.
+    /// The budget in which they also keep everything that saves them NTTs.
     pub fn bytes_most(&self, slices: usize) -> usize {
         let demand = self.demand_of(slices);
         let fixed = demand.templates * FixedPolynomial::all(false).map(FixedPolynomial::cosets).sum::<usize>();
@@ -120,7 +123,7 @@ impl Sizes {
         Demand { runs: slices, folded_runs: 0, slices, templates }
     }
 
-    fn column_bytes(&self) -> usize {
+    pub fn column_bytes(&self) -> usize {
         self.rows * self.scalar_bytes
     }
 }

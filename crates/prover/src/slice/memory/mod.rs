@@ -7,6 +7,7 @@
 mod budget;
 mod cosets;
 mod plan;
+mod shifted;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
@@ -18,6 +19,7 @@ use tutti_kernels::{Column, Scalar};
 
 use self::budget::{Demand, last_that};
 use self::plan::{Entry, Owner, Plan};
+use self::shifted::Copies;
 use super::rounds::bases::{Coset, OnCoset};
 use super::rounds::quotient::FixedPolynomial;
 use super::rounds::{Fixed, Prepared};
@@ -54,6 +56,8 @@ struct State<F: Scalar> {
     cache: BTreeMap<Entry, Option<OnCosets<F>>>,
     /// A and B on their cosets, oldest first, or `None` while the run's task has them.
     wires: VecDeque<(LeaseId, Option<[OnCosets<F>; 2]>)>,
+    /// Of some of the expected slices' keys.
+    copies: BTreeMap<SliceId, Copies<F>>,
 }
 
 struct Run {
@@ -73,6 +77,7 @@ impl<F: Scalar> MemoryPool<F> {
             plan: Plan::default(),
             cache: BTreeMap::new(),
             wires: VecDeque::new(),
+            copies: BTreeMap::new(),
         };
         Arc::new(MemoryPool { budget_bytes, runs_max: sizes.runs_max(budget_bytes), state: Mutex::new(state) })
     }
@@ -90,7 +95,10 @@ impl<F: Scalar> MemoryPool<F> {
         let usual = plan(expected);
         let keeps_caches = |runs| {
             let plan = plan(runs);
-            plan.cached == usual.cached && plan.coefficients_max == usual.coefficients_max
+            let room = plan::bytes_for_copies(&state.sizes, self.budget_bytes, &state.sizes.demand_of(runs), &readers);
+            plan.cached == usual.cached
+                && plan.coefficients_max == usual.coefficients_max
+                && room >= state.copies_bytes()
         };
         last_that(expected..=self.runs_max, keeps_caches)
     }
@@ -182,7 +190,9 @@ impl<F: Scalar> MemoryPool<F> {
         let mut state = self.state();
         let result = change(&mut state);
         state.drop_unused_layouts(self.runs_max);
-        state.plan = Plan::new(&state.sizes, self.budget_bytes, &state.demand(), &readers(state.loaded()));
+        state.drop_excess_copies(self.budget_bytes);
+        let budget_bytes = self.budget_bytes - state.copies_bytes();
+        state.plan = Plan::new(&state.sizes, budget_bytes, &state.demand(), &readers(state.loaded()));
         state.drop_unplanned();
         result
     }

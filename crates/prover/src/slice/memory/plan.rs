@@ -5,13 +5,18 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use super::budget::{COEFFICIENT_COLUMNS_MAX, Demand, Sizes, WIRE_COLUMNS};
+use super::budget::{COEFFICIENT_COLUMNS_MAX, COPIES_MAX, Demand, Sizes, WIRE_COLUMNS};
 use crate::slice::rounds::quotient::FixedPolynomial;
 
 /// What keeping A and B from `QuotientHigh` to `QuotientLow` saves: two interpolations, and their six cosets.
 const WIRE_NTTS: f32 = 8.0;
 /// `L_0` on a coset takes a batch inversion, which costs about this share of an NTT.
 const FIRST_ROW_NTTS: f32 = 0.5;
+
+/// With fewer shifted copies than this, an MSM is no faster.
+const COPIES_MIN: usize = 3;
+/// About one run in this many has `QuotientHigh` done early, to fill a wait.
+const RUNS_PER_EARLY_HIGH: usize = 4;
 
 /// A fixed polynomial's cosets, as one entry of the cache.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -94,6 +99,32 @@ impl Plan {
     }
 }
 
+/// The memory that shifted copies of keys may take. They save less for each column than any other cache, but for the
+/// sets of wires beyond those that a usual batch fills.
+pub fn bytes_for_copies(
+    sizes: &Sizes,
+    budget_bytes: usize,
+    demand: &Demand,
+    readers: &BTreeMap<Entry, usize>,
+) -> usize {
+    let tasks = sizes.tasks_at_once(demand);
+    let fixed: usize = readers.keys().map(|entry| entry.polynomial.cosets()).sum();
+    let wire_sets = demand.runs.min(tasks + demand.runs / RUNS_PER_EARLY_HIGH);
+    let others = sizes.columns_needed(demand) + tasks * COEFFICIENT_COLUMNS_MAX + fixed + wire_sets * WIRE_COLUMNS;
+    sizes.columns_within(budget_bytes, demand).saturating_sub(others) * sizes.column_bytes()
+}
+
+/// The runs to leave room for before any copies are made, since one run too many would drop them: a fast machine
+/// takes about half as many slices again as it is expected to.
+pub fn runs_with_slack(expected: usize) -> usize {
+    expected + expected.div_ceil(2)
+}
+
+/// How many copies of a key to make, if `count_max` fit. Fewer than [`COPIES_MIN`] are not worth making.
+pub fn copies_within(count_max: usize) -> Option<usize> {
+    Some(count_max.min(COPIES_MAX)).filter(|&count| count >= COPIES_MIN)
+}
+
 #[cfg(test)]
 mod tests {
     use tutti_circuit::{Footprint, Shape};
@@ -118,7 +149,7 @@ mod tests {
         assert_eq!(spend::<Bn254>(3194, 18, 7), (43, [8, 28, 7]));
         assert_eq!(spend::<Bn254>(3194, 18, 28), (43, [8, 28, 16]));
         assert_eq!(spend::<Bn254>(3194, 19, 14), (21, [8, 28, 4]));
-        assert_eq!(spend::<Bls12_381>(3194, 19, 14), (19, [8, 28, 2]));
+        assert_eq!(spend::<Bls12_381>(3194, 19, 14), (18, [8, 28, 2]));
         assert_eq!(spend::<Bn254>(3194, 21, 1), (4, [8, 15, 1]));
         assert_eq!(spend::<Bn254>(3194, 21, 2), (4, [8, 12, 0]));
         assert_eq!(spend::<Bn254>(2042, 21, 1), (2, [8, 3, 0]));

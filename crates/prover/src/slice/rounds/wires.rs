@@ -9,31 +9,73 @@
 //! That is one addition for such a cell, where the MSM would spend one in every window.
 
 use std::mem::replace;
+use std::ops::Range;
+use std::sync::Arc;
 
 use ark_ec::short_weierstrass::Projective;
 use tutti_circuit::{UNUSED, Variable};
-use tutti_kernels::{Bases, Column, Group, Scalar};
+use tutti_kernels::{Bases, Column, Group, Scalar, ShiftedBases};
 
-use super::Slice;
 use super::bases::OnDomain;
+use super::{Prepared, Slice};
 
-/// The commitment to wire A, B or C: `column` 0, 1 or 2.
-pub fn commit<G: Group>(slice: &Slice<G::ScalarField>, column: usize, key: &Bases<G>) -> Projective<G> {
-    let Some(Sets { bounds, rows }) = &slice.fixed.prepared.sets[column] else {
-        return key.msm(&on_domain(slice, column));
-    };
-    let variables = &slice.tables().variables[column];
-    let sets = bounds.len() - 1;
-    // As many sets at a time as a column's memory has room for the points of.
-    let parts = (0..sets).step_by(key.sums_max()).map(|first| {
-        let count = key.sums_max().min(sets - first);
-        let bounds = &bounds[first..=first + count];
-        let value = |set: usize| slice.witness[variables[rows[bounds[set] as usize] as usize] as usize];
+/// A slice's key, in the form that is at hand.
+pub enum Key<'a, G: Group> {
+    Plain(&'a Bases<G>),
+    Shifted(Arc<ShiftedKey<G>>),
+}
+
+/// A slice's key with its shifted copies, and the same for the sums of each wire's sets.
+pub struct ShiftedKey<G: Group> {
+    rows: ShiftedBases<G>,
+    sets: [Option<ShiftedBases<G>>; 3],
+}
+
+impl<G: Group> Key<'_, G> {
+    /// The commitment to the polynomial with these values.
+    pub fn commit(&self, values: &OnDomain<G::ScalarField>) -> Projective<G> {
+        match self {
+            Key::Plain(bases) => bases.msm(values),
+            Key::Shifted(shifted) => shifted.rows.msm(values),
+        }
+    }
+
+    /// The commitment to wire A, B or C: `column` 0, 1 or 2.
+    pub fn commit_wire(&self, slice: &Slice<G::ScalarField>, column: usize) -> Projective<G> {
+        let Some(Sets { bounds, rows }) = &slice.fixed.prepared.sets[column] else {
+            return self.commit(&on_domain(slice, column));
+        };
+        let variables = &slice.tables().variables[column];
         // Padded to a whole column, so that its memory comes from the pool.
-        let values = Column::from_fn(key.len(), |set| if set < count { value(set) } else { Default::default() });
-        key.sums(bounds, rows).msm(&values)
-    });
-    parts.sum()
+        let values = |sets: Range<usize>| {
+            let starts = &bounds[sets];
+            let value = |&start: &u32| slice.witness[variables[rows[start as usize] as usize] as usize];
+            Column::from_fn(variables.len(), |set| starts.get(set).map(value).unwrap_or_default())
+        };
+        let sets = bounds.len() - 1;
+        match self {
+            Key::Shifted(shifted) => shifted.sets[column].as_ref().expect("the wire has sets").msm(&values(0..sets)),
+            Key::Plain(bases) => {
+                // As many sets at a time as a column's memory has room for the points of.
+                let parts = (0..sets).step_by(bases.sums_max()).map(|first| first..sets.min(first + bases.sums_max()));
+                parts.map(|part| bases.sums(&bounds[part.start..=part.end], rows).msm(&values(part))).sum()
+            }
+        }
+    }
+}
+
+impl<G: Group> ShiftedKey<G> {
+    pub fn new(prepared: &Prepared<G::ScalarField>, rows: ShiftedBases<G>) -> Self {
+        let sets = prepared.sets.each_ref().map(|sets| sets.as_ref().map(|sets| rows.sums(&sets.bounds, &sets.rows)));
+        ShiftedKey { rows, sets }
+    }
+}
+
+impl<F: Scalar> Prepared<F> {
+    /// The points in one copy of a [`ShiftedKey`].
+    pub fn shifted_points(&self) -> usize {
+        self.tables.rows() + self.sets.iter().flatten().map(|sets| sets.bounds.len() - 1).sum::<usize>()
+    }
 }
 
 /// One wire's values.

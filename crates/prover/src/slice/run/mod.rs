@@ -8,7 +8,6 @@ use ark_ec::CurveGroup;
 use ark_ec::short_weierstrass::Projective;
 use bytes::Bytes;
 use tracing::debug_span;
-use tutti_kernels::Bases;
 use tutti_verifier::{Rejected, encoding};
 
 use super::memory::Lease;
@@ -16,7 +15,8 @@ use super::rounds::bases::OnDomain;
 use super::rounds::product::{Product, product};
 use super::rounds::quotient::high::{High, high};
 use super::rounds::quotient::low::low;
-use super::rounds::{Slice, opening, wires};
+use super::rounds::wires::Key;
+use super::rounds::{Slice, opening};
 use crate::challenges::{self, AfterProduct, AfterWires, SliceChallenges};
 use crate::{Curve, SliceKey, Task};
 
@@ -71,16 +71,18 @@ impl<C: Curve> SliceRun<C> {
         let needed = task.challenges_needed();
         let missing = ComputeError::MissingChallenges { task, needed, given: challenges.len() };
         let challenges = &SliceChallenges::decode(shape.rows_log2, challenges.get(..needed).ok_or(missing)?)?;
-        let key = key.map(|key| &key.bases).filter(|bases| bases.len() == shape.rows());
+        let key = key.filter(|key| task.needs_key() && key.bases.len() == shape.rows());
+        let shifted = |key: &SliceKey<C>| self.lease.shifted_key(self.slice.fixed.id, key.id);
+        let key = key.map(|key| shifted(key).map_or(Key::Plain(&key.bases), Key::Shifted));
         let key = key.ok_or(ComputeError::MissingKey { task });
 
         Ok(match task {
             Task::Witness => Bytes::new(),
-            Task::A => point::<C>(wires::commit(&self.slice, 0, key?)),
-            Task::B => point::<C>(wires::commit(&self.slice, 1, key?)),
-            Task::C => point::<C>(wires::commit(&self.slice, 2, key?)),
+            Task::A => point::<C>(key?.commit_wire(&self.slice, 0)),
+            Task::B => point::<C>(key?.commit_wire(&self.slice, 1)),
+            Task::C => point::<C>(key?.commit_wire(&self.slice, 2)),
             Task::Product => challenges::encode([self.product(challenges).total]),
-            Task::Z => point::<C>(key?.msm(&self.product(challenges).z)),
+            Task::Z => point::<C>(key?.commit(&self.product(challenges).z)),
             Task::QuotientHigh => {
                 self.high_pieces();
                 Bytes::new()
@@ -95,7 +97,7 @@ impl<C: Curve> SliceRun<C> {
             Task::H1 => commit::<C>(key?, self.pieces(challenges).get(1)),
             Task::H2 => commit::<C>(key?, self.pieces(challenges).get(2)),
             Task::Values => challenges::encode(self.values(challenges)),
-            Task::Opening => point::<C>(key?.msm(&self.opening(challenges))),
+            Task::Opening => point::<C>(key?.commit(&self.opening(challenges))),
         })
     }
 
@@ -184,8 +186,8 @@ impl<C: Curve> SliceRun<C> {
 }
 
 /// The commitment to a piece of the quotient. One that plain gates lack is zero.
-fn commit<C: Curve>(key: &Bases<C::G1>, piece: Option<&OnDomain<C::Scalar>>) -> Bytes {
-    point::<C>(piece.map(|piece| key.msm(piece)).unwrap_or_default())
+fn commit<C: Curve>(key: Key<C::G1>, piece: Option<&OnDomain<C::Scalar>>) -> Bytes {
+    point::<C>(piece.map(|piece| key.commit(piece)).unwrap_or_default())
 }
 
 fn point<C: Curve>(point: Projective<C::G1>) -> Bytes {

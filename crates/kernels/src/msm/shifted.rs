@@ -1,0 +1,93 @@
+//! Points with copies of them times powers of two, made once so that each MSM with them takes fewer additions.
+//!
+//! Copy k is the points times `2^(k·s)`, where s is the bits of `sets` windows. Window `k·sets + j` then adds copy k
+//! into the buckets of window j, so only `sets` sets of buckets are folded. That also makes wider windows pay.
+
+use ark_ec::short_weierstrass::Projective;
+use ark_ff::PrimeField;
+use rayon::prelude::*;
+
+use super::plan::{Plan, Windows};
+use super::{Bases, msm, plain_plan, sums};
+use crate::buffer::Buffer;
+use crate::interface::points::{JOB_POINTS_MAX, PointJob};
+use crate::{Group, backend};
+
+/// The vector kernels reach a point by an offset of 32 bits.
+const BYTES_MAX: usize = 1 << 32;
+
+/// Points of G1 and their shifted copies. The sums are those of the [`Bases`] that they were made from.
+pub struct ShiftedBases<G: Group> {
+    /// The copies, end to end. The first is the points themselves.
+    points: Buffer<G::Point>,
+    len: usize,
+    windows: Windows,
+    sets: usize,
+}
+
+/// [`ShiftedBases`] in the making. That takes as long as about ten MSMs, so it is done a part at a time.
+pub struct Shifting<G: Group> {
+    shifted: ShiftedBases<G>,
+    points_done: usize,
+}
+
+impl<G: Group> Shifting<G> {
+    /// Starts on the best table of at most `copies_max` copies of `len` points. Its memory is taken as it is filled.
+    pub fn new(len: usize, copies_max: usize) -> Self {
+        let copies_max = copies_max.min(BYTES_MAX / (len.max(1) * Bases::<G>::POINT_BYTES)).max(1);
+        let plans = Windows::even(G::ScalarField::MODULUS_BIT_SIZE as usize, len)
+            .map(|windows| Plan::shifted(windows, windows.count.div_ceil(copies_max), 1));
+        let Plan { windows, sets, .. } = plans.min_by_key(|plan| plan.additions(len, 1)).expect("there are windows");
+        let points = Buffer::zeroed(len * windows.count.div_ceil(sets));
+        Shifting { shifted: ShiftedBases { points, len, windows, sets }, points_done: 0 }
+    }
+
+    /// Makes the copies of the next `count` points, which must be in the subgroup. Gives the table once it is whole.
+    ///
+    /// # Panics
+    /// If `bases` are not as many as [`Shifting::new`] was told.
+    pub fn advance(mut self, bases: &Bases<G>, count: usize) -> Result<ShiftedBases<G>, Self> {
+        let ShiftedBases { ref mut points, len, windows, sets } = self.shifted;
+        assert_eq!(bases.len(), len, "every part is of the same points");
+        let part = self.points_done..len.min(self.points_done.saturating_add(count));
+        let doublings = sets * windows.span(0).len();
+        let kernels = backend::kernels::<G>();
+        points[part.clone()].copy_from_slice(&bases.points[part.clone()]);
+        for start in (len..points.len()).step_by(len.max(1)) {
+            points.copy_within(start - len + part.start..start - len + part.end, start + part.start);
+            let jobs = points[start..][part.clone()].par_chunks_mut(JOB_POINTS_MAX);
+            jobs.for_each(|points| kernels.map_points(PointJob::Double(points, doublings)));
+        }
+        self.points_done = part.end;
+        if part.end == len { Ok(self.shifted) } else { Err(self) }
+    }
+}
+
+impl<G: Group> ShiftedBases<G> {
+    /// How many copies there are, the points themselves among them.
+    fn copies(&self) -> usize {
+        self.windows.count.div_ceil(self.sets)
+    }
+
+    /// As [`Bases::msm`].
+    pub fn msm(&self, scalars: &[G::ScalarField]) -> Projective<G> {
+        let threads = rayon::current_num_threads();
+        // Each thread folds buckets of its own, so with many threads or few scalars the copies are no help.
+        let plan = |len| {
+            let plans = [Plan::shifted(self.windows, self.sets, threads), plain_plan::<G>(len, threads)];
+            plans.into_iter().min_by_key(|plan| plan.additions(len, threads)).expect("there are two plans")
+        };
+        msm(&self.points, self.len, scalars, plan)
+    }
+
+    /// As [`Bases::sums`], for any number of sets, and with the sums' own shifted copies.
+    pub fn sums(&self, bounds: &[u32], members: &[u32]) -> Self {
+        assert!(bounds.is_sorted_by(|start, end| start < end), "no set is empty");
+        let len = bounds.len().saturating_sub(1);
+        let mut points = Buffer::zeroed(len * self.copies());
+        for (sums, copy) in points.chunks_mut(len.max(1)).zip(self.points.chunks(self.len.max(1))) {
+            sums::of_sets::<G>(copy, bounds, members, sums);
+        }
+        ShiftedBases { points, len, windows: self.windows, sets: self.sets }
+    }
+}
