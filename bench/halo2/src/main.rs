@@ -26,7 +26,8 @@ fn main() {
 
 fn compare(rows_log2: u32) {
     let circuit = Arc::new(Random::new(Params { rows_log2, slices: 1, plain: true }).unwrap());
-    let (ours, peer) = (tutti::Keys::new(circuit.clone()), peer::Keys::new(&circuit.layout(0).unwrap().template, rows_log2));
+    let (ours, peer) =
+        (tutti::Keys::new(circuit.clone()), peer::Keys::new(&circuit.layout(0).unwrap().template, rows_log2));
     let (mut of_peer, mut of_backends) = (Vec::new(), vec![Vec::new(); Backend::available().len()]);
     for seed in 0..REPEATS {
         let split = circuit.split(&circuit.generate(seed)).unwrap();

@@ -1,12 +1,11 @@
 //! Our side: a worker and a coordinator in one thread.
 
-use std::ops::ControlFlow;
 use std::sync::Arc;
 
 use ark_bn254::Fr;
 use tutti_circuit::{Circuit, Split};
-use tutti_prover::{Bn254, Combiner, CoordinatorKey, Prover, Secrets, SliceKey};
-use tutti_work::{Round, SliceReplies, Verdict};
+use tutti_protocol::Verdict;
+use tutti_prover::{Bn254, Combiner, CoordinatorKey, Prover, Round, Secrets, SliceKey, Task};
 
 /// About what halo2 takes at 2^20 rows.
 const MEMORY_BYTES_MAX: usize = 1900 << 20;
@@ -34,11 +33,10 @@ impl Keys {
         let ((), seconds) = crate::timed(|| {
             let mut run = self.prover.start(0, &split.inputs[0]).unwrap();
             let mut combiner = Combiner::new(self.coordinator.clone(), 1, split.public_inputs.clone());
-            let (mut replies, mut told) = ([SliceReplies::default()], Vec::new());
+            let (mut replies, mut told) = ([Task::no_replies()], Vec::new());
             for round in Round::ALL {
-                for piece in (round.pieces() & self.coordinator.pieces()).iter() {
-                    let reply = run.compute(piece, Some(&self.slice), &told, &mut |_| ControlFlow::Continue(()));
-                    replies[0][piece as usize] = reply.unwrap().unwrap();
+                for task in self.coordinator.replies_of(round) {
+                    replies[0][task as usize] = run.run(task, Some(&self.slice), &told).unwrap();
                 }
                 match combiner.combine(round, &replies) {
                     Verdict::Next(challenges) => told.extend(challenges),

@@ -37,4 +37,4 @@ pub use program::{Program, Unsatisfied};
 pub use recipe::{AssetHash, AssetSource, Assets, Recipe, is_slice_asset, slice_asset};
 pub use shape::{Shape, ShapeError};
 pub use template::{Cell, Row, Template, UNUSED, Variable};
-pub use tutti_work::SliceId;
+pub use tutti_protocol::SliceId;

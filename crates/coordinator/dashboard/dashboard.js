@@ -1,7 +1,7 @@
 // The dashboard. It only reads the public API, and puts what it reads into the page as text, never as markup.
 
 const ROUNDS = ["wires", "product", "quotient", "values", "opening"];
-const WORKER_STATES = ["quarantined", "gone", "silent", "draining", "busy", "idle"]; // The most pressing first.
+const WORKER_STATES = ["quarantined", "gone", "hung", "silent", "draining", "busy", "idle"]; // The most pressing first.
 const CAUSES = { lost: "was lost", silent: "fell silent", slow: "was slow", doubted: "was doubted" };
 const BATCHES_MAX = 60;
 const ROSTER_MAX = 7;
@@ -180,7 +180,7 @@ function showWorkers() {
 }
 
 function rosterRow({ name, host, state, slices, keys, keys_missing, slowness, usage }) {
-  const tone = { quarantined: "bad", gone: "bad", silent: "warn" }[state] ?? "";
+  const tone = { quarantined: "bad", gone: "bad", hung: "bad", silent: "warn" }[state] ?? "";
   return element("tr", "",
     element("td", "", name),
     element("td", "", host),
@@ -270,7 +270,7 @@ function roundSpans(notes) {
 /** What went wrong in a proof, and then who held its rounds up the longest. */
 function showEvents(notes, spans) {
   const told = {
-    stand_in: (note) => `Slice ${note.slice}'s worker ${CAUSES[note.cause]}, so ${note.worker} stood in for ${note.pieces.join(", ")}.`,
+    stand_in: (note) => `Slice ${note.slice}'s worker ${CAUSES[note.cause]}, so ${note.worker} stood in for ${note.tasks.join(", ")}.`,
     disputed: (note) => `A reply for slice ${note.slice} was wrong.`,
     quarantined: (note) => `${note.worker} was quarantined: ${note.reason}.`,
   };

@@ -58,7 +58,7 @@ pub async fn run(options: Options, catalog: Arc<dyn Catalog>) -> anyhow::Result<
         warn!("{INSECURE_WARNING}");
     }
     let proofs = proof_system::open(&keys, &*catalog).await?;
-    let config = options.scheduling(keys.manifest.shape.active, keys.manifest.shape.rows_log2, proofs.pieces())?;
+    let config = options.scheduling(&*proofs)?;
     let key = tutti_ledger::digest(&keys.manifest.verifying_key);
     let ledger = open_ledger(&options)?.with_mark_file(&options.mark_file(), key);
     let acceptor = Acceptor::new(&identity, keys.manifest.digest().0)?;

@@ -11,13 +11,14 @@ use tokio::runtime::{Builder, Handle};
 use tokio::sync::mpsc;
 use tokio_util::sync::{CancellationToken, DropGuard};
 use tracing::{debug, warn};
+use tutti_protocol::{Down, Hello, Up};
 use tutti_scheduler::{Event, LinkId};
-use tutti_wire::{Acceptor, Caller, Down, Error, Hello, Link, Lobby, Up};
+use tutti_wire::{Acceptor, Caller, Error, Link, Lobby};
 
 use crate::leader::{Follower, Leader};
 use crate::node::Node;
 
-/// A worker's queue holds this many orders for each slice that it may serve, and `ORDERS_EXTRA_MAX` more.
+/// A worker's queue holds this many orders for each slice, and `ORDERS_EXTRA_MAX` more.
 const ORDERS_PER_SLICE_MAX: usize = 64;
 const ORDERS_EXTRA_MAX: usize = 1024;
 const ORDERS_PER_WRITE_MAX: usize = 64;
@@ -53,7 +54,7 @@ async fn serve(node: Arc<Node>, listener: TcpListener, acceptor: Acceptor, other
 
 /// Serves one worker's link until it breaks.
 async fn attend(node: &Node, hello: &Hello, Link { mut sender, mut receiver, received }: Link) {
-    let orders_max = ORDERS_EXTRA_MAX + ORDERS_PER_SLICE_MAX * node.config.slices_per_worker_max as usize;
+    let orders_max = ORDERS_EXTRA_MAX + ORDERS_PER_SLICE_MAX * node.config.slices() as usize;
     let (outbox, mut queue) = mpsc::channel(orders_max);
     let follower = Follower { outbox, hang_up: CancellationToken::new(), received };
     let mut following: Option<Following> = None;

@@ -2,8 +2,8 @@
 
 use prometheus_client::metrics::{counter::Counter, family::Family, gauge::Gauge, histogram::Histogram};
 use prometheus_client::registry::{Metric, Registry};
+use tutti_prover::Round;
 use tutti_scheduler::{Note, Outcome, Summary};
-use tutti_work::Round;
 
 use crate::leader::Health;
 use crate::outcome::Stats;
@@ -32,6 +32,7 @@ pub(crate) struct Metrics {
     leading: Gauge,
     admitting: Gauge,
     workers: Labelled<Gauge>,
+    workers_for_cadence: Gauge,
     backlog: Gauge,
     oldest_batch_age: Gauge,
     slices_unserved: Gauge,
@@ -72,6 +73,11 @@ impl Metrics {
             leading: plain(r, "leading", "1 if this coordinator leads"),
             admitting: plain(r, "admitting", "1 if it would take a batch now"),
             workers: plain(r, "workers", "Workers alive, needed, expected and quarantined"),
+            workers_for_cadence: plain(
+                r,
+                "workers_for_cadence",
+                "Workers that the cadence takes, for an autoscaler; 0 until measured",
+            ),
             backlog: plain(r, "backlog", "Saved batches that have no outcome yet"),
             oldest_batch_age: plain(r, "oldest_batch_age_seconds", "How long the oldest of them has waited"),
             slices_unserved: plain(r, "slices_unserved", "Slices whose key no live worker holds"),
@@ -99,9 +105,9 @@ impl Metrics {
         self.msms_duplicate.inc_by(stats.proving.msms_duplicate.into());
         if is_proof {
             self.wait.observe(stats.total_ms as f64 / 1e3);
-            self.bytes_per_slice_max.set(stats.bytes_per_slice_max as i64);
-            for (round, ms) in Round::ALL.iter().zip(stats.proving.rounds_ms) {
-                self.rounds.get_or_create(&[("round", name(round))]).observe(ms / 1e3);
+            self.bytes_per_slice_max.set(stats.sent.bytes_per_slice_max as i64);
+            for (round, ms) in Round::NAMES.into_iter().zip(&stats.proving.rounds_ms) {
+                self.rounds.get_or_create(&[("round", round.into())]).observe(ms / 1e3);
             }
         }
     }
@@ -117,6 +123,7 @@ impl Metrics {
             self.workers.get_or_create(&[("state", state.into())]).set(count.into());
         }
         self.oldest_batch_age.set(oldest_batch_age.as_secs() as i64);
+        self.workers_for_cadence.set(summary.for_cadence.unwrap_or(0).into());
         self.admitting.set(admitting.into());
         self.backlog.set(summary.backlog.into());
         self.slices_unserved.set(summary.slices_unserved.into());

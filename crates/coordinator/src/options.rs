@@ -2,10 +2,13 @@
 
 use std::net::SocketAddr;
 use std::path::PathBuf;
+use std::sync::Arc;
+use std::time::Duration;
 
-use tutti_scheduler::Config;
+use tutti_scheduler::{Config, Policy, Tuning};
 use tutti_wire::host;
-use tutti_work::Pieces;
+
+use crate::proof_system::ProofSystem;
 
 /// A coordinator's settings.
 #[derive(Clone, Debug, clap::Args)]
@@ -48,21 +51,21 @@ pub struct Options {
     /// of the largest in memory
     #[arg(long, value_name = "MIB", default_value_t = 256)]
     pub batch_max: usize,
-    /// How many workers the cluster has when all is well
+    /// How many workers the cluster has when all is well. More may join, and down to a quarter can do the work
     #[arg(long, value_parser = clap::value_parser!(u32).range(1..=1 << 20))]
     pub workers: u32,
-    /// With fewer workers alive, new batches are refused [default: three quarters of --workers]
-    #[arg(long, value_name = "N", value_parser = clap::value_parser!(u32).range(1..))]
-    pub workers_needed: Option<u32>,
-    /// The most slices that one worker serves [default: twice an even share, and at least 4]
-    #[arg(long, value_name = "N", value_parser = clap::value_parser!(u32).range(1..))]
-    pub slices_per_worker: Option<u32>,
-    /// How many other workers hold each slice's key, at least [default: 3, or 6 from 2^19 rows a slice]
-    #[arg(long, value_name = "N")]
-    pub stand_ins: Option<u32>,
+    /// How often a batch is expected. With too few workers to keep that up, as measured, new batches are refused
+    #[arg(long, value_name = "SECONDS", default_value_t = 90, value_parser = clap::value_parser!(u32).range(1..))]
+    pub cadence: u32,
+    /// With fewer workers alive, new batches are refused however fast those are
+    #[arg(long, value_name = "N", default_value_t = 1, value_parser = clap::value_parser!(u32).range(1..))]
+    pub workers_needed: u32,
     /// With this many batches waiting for their proofs, new ones are refused
-    #[arg(long, value_name = "N", value_parser = clap::value_parser!(u32).range(1..))]
-    pub backlog_max: Option<u32>,
+    #[arg(long, value_name = "N", default_value_t = 16, value_parser = clap::value_parser!(u32).range(1..))]
+    pub backlog_max: u32,
+    /// How to balance, to compare the ways: fixed-shares, steal-when-idle, whole-slices or forecast
+    #[arg(long, hide = true, default_value = "forecast")]
+    pub balancing: Policy,
     /// The wait that batches should stay under. It is shown and alerted on; no batch is given up for it
     #[arg(long, value_name = "SECONDS", default_value_t = 60)]
     pub deadline: u32,
@@ -96,24 +99,16 @@ impl Options {
         own.into_iter().chain(self.api_name.iter().cloned()).collect()
     }
 
-    pub(crate) fn scheduling(&self, slices: u32, rows_log2: u32, pieces: Pieces) -> anyhow::Result<Config> {
-        let defaults = Config::new(slices, pieces, self.workers);
-        // Large slices have a machine each, and room for more keys. Small ones share a host and its disk.
-        let stand_ins = if rows_log2 >= 19 { 2 * defaults.stand_ins } else { defaults.stand_ins };
-        let config = Config {
-            workers_needed: self.workers_needed.unwrap_or(defaults.workers_needed),
-            slices_per_worker_max: self.slices_per_worker.unwrap_or(defaults.slices_per_worker_max),
-            stand_ins: self.stand_ins.unwrap_or(stand_ins),
-            backlog_max: self.backlog_max.unwrap_or(defaults.backlog_max),
-            ..defaults
-        };
-        anyhow::ensure!(config.workers_needed <= self.workers, "--workers-needed must be at most --workers");
-        let share = slices.div_ceil(config.workers_needed);
-        anyhow::ensure!(
-            share <= config.slices_per_worker_max,
-            "{} workers could not serve {slices} slices; raise --slices-per-worker to {share}, or --workers-needed",
-            config.workers_needed,
-        );
-        Ok(config)
+    pub(crate) fn scheduling(&self, proofs: &dyn ProofSystem) -> anyhow::Result<Config> {
+        anyhow::ensure!(self.workers_needed <= self.workers, "--workers-needed must be at most --workers");
+        Ok(Config {
+            tasks: Arc::new(proofs.tasks()),
+            slice_costs: proofs.slice_costs(),
+            workers_expected: self.workers,
+            workers_min: self.workers_needed,
+            cadence: Duration::from_secs(self.cadence.into()),
+            backlog_max: self.backlog_max,
+            tuning: Tuning { policy: self.balancing, ..Tuning::default() },
+        })
     }
 }

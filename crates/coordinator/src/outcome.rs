@@ -20,11 +20,20 @@ pub(crate) struct Stats {
     pub proving: tutti_scheduler::Stats,
     /// From the start of the upload to the outcome. After a change of leader it rests on two machines' clocks.
     pub total_ms: u64,
-    /// What all workers wrote to this leader since the proof before, TLS included.
+    #[serde(flatten)]
+    pub sent: BytesSent,
+    pub leader: String,
+}
+
+/// What workers wrote to this leader since the proof before, TLS included.
+#[derive(Clone, Copy, Debug, Default, Serialize)]
+pub(crate) struct BytesSent {
+    /// All of them together.
     pub bytes: u64,
+    /// The most that one worker wrote.
+    pub bytes_per_worker_max: u64,
     /// The most that one worker wrote, over the slices that it served.
     pub bytes_per_slice_max: u64,
-    pub leader: String,
 }
 
 /// The time before a batch had its id. It is unknown if another leader took the batch.

@@ -6,8 +6,8 @@ use bytes::Bytes;
 use tutti_circuit::{BatchError, Circuit, Split};
 use tutti_keys::{Catalog, CurveName, KeySet, NamedCurve};
 use tutti_ledger::{BatchId, Link};
-use tutti_prover::{Bls12_381, Bn254, Combiner, CoordinatorKey};
-use tutti_work::{Pieces, Round, SliceReplies, Verdict};
+use tutti_protocol::{SliceReplies, TaskTable, Verdict};
+use tutti_prover::{Bls12_381, Bn254, Combiner, CoordinatorKey, Round, Task};
 
 use crate::outcome::PUBLIC_INPUTS_MAX;
 
@@ -16,8 +16,11 @@ const COMBINING_THREADS_MAX: usize = 4;
 
 /// A circuit with its coordinator's key.
 pub(crate) trait ProofSystem: Send + Sync {
-    /// What each slice owes.
-    fn pieces(&self) -> Pieces;
+    /// The work on each slice.
+    fn tasks(&self) -> TaskTable;
+
+    /// How long each active slice takes, where 1 is an ordinary one.
+    fn slice_costs(&self) -> Arc<[f32]>;
 
     fn batch_bytes_max(&self) -> usize;
 
@@ -35,7 +38,7 @@ pub(crate) trait Statement: Send + Sync {
     fn link(&self, rewinds: bool) -> Option<Link>;
 
     /// Ends a round. A proof comes back only once the verifier has accepted it.
-    fn combine(&self, id: BatchId, round: Round, replies: &[SliceReplies]) -> Verdict;
+    fn combine(&self, id: BatchId, round: usize, replies: &[SliceReplies]) -> Verdict;
 }
 
 pub(crate) async fn open(keys: &KeySet, catalog: &dyn Catalog) -> anyhow::Result<Arc<dyn ProofSystem>> {
@@ -73,8 +76,12 @@ impl<C: NamedCurve> System<C> {
 }
 
 impl<C: NamedCurve> ProofSystem for System<C> {
-    fn pieces(&self) -> Pieces {
-        self.key.pieces()
+    fn tasks(&self) -> TaskTable {
+        Task::table::<C>(self.key.has_plain_gates())
+    }
+
+    fn slice_costs(&self) -> Arc<[f32]> {
+        (0..self.circuit.shape().active).map(|slice| self.circuit.cost(slice)).collect()
     }
 
     fn batch_bytes_max(&self) -> usize {
@@ -110,10 +117,10 @@ impl<C: NamedCurve> Statement for Batch<C> {
         (length > 0).then(|| Link { start: digest(0), end: digest(1), rewinds })
     }
 
-    fn combine(&self, id: BatchId, round: Round, replies: &[SliceReplies]) -> Verdict {
+    fn combine(&self, id: BatchId, round: usize, replies: &[SliceReplies]) -> Verdict {
         let mut combiner = self.combiner.lock().expect("a panic ends the term");
         let new = || Combiner::new(self.system.key.clone(), id, self.split.public_inputs.clone());
         let combiner = combiner.get_or_insert_with(new);
-        self.system.combining.install(|| combiner.combine(round, replies))
+        self.system.combining.install(|| combiner.combine(Round::ALL[round], replies))
     }
 }

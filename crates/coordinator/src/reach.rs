@@ -32,10 +32,12 @@ impl Reach {
     }
 
     /// A test to repeat on the leader: has it had too few workers for some time, while this coordinator has enough?
+    /// Too few is fewer than are `needed`, or than half of those that reach this coordinator.
     pub fn cut_off_test(&self, needed: u32) -> impl FnMut(&Leader) -> bool {
         let mut suspect: Option<(u64, Instant)> = None;
         move |leader| {
-            let is_short = self.led.load(Relaxed) < needed && needed <= self.linked.load(Relaxed);
+            let (led, linked) = (self.led.load(Relaxed), self.linked.load(Relaxed));
+            let is_short = led < needed.max(linked.div_ceil(2)) && needed <= linked;
             suspect.take_if(|(epoch, _)| !is_short || *epoch != leader.epoch);
             is_short && suspect.get_or_insert((leader.epoch, Instant::now())).1.elapsed() >= PATIENCE
         }

@@ -5,7 +5,8 @@ use std::time::Duration;
 
 use serde::Serialize;
 use tutti_ledger::BatchId;
-use tutti_scheduler::{JobId, Note};
+use tutti_protocol::JobId;
+use tutti_scheduler::Note;
 
 /// Finished timelines that are kept.
 const TIMELINES_MAX: usize = 64;

@@ -9,7 +9,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use tempfile::NamedTempFile;
 use tutti_circuit::{AssetHash, AssetSource, Assets, Unavailable, is_slice_asset, slice_asset};
-use tutti_work::SliceId;
+use tutti_protocol::SliceId;
 
 use crate::{Hash, KeyStore};
 

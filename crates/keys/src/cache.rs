@@ -15,8 +15,8 @@ use std::sync::Arc;
 use tempfile::NamedTempFile;
 use tokio::runtime::Handle;
 use tutti_circuit::Assets;
+use tutti_protocol::SliceId;
 use tutti_prover::{Secrets, SliceKey};
-use tutti_work::SliceId;
 
 use crate::assets::AssetCache;
 use crate::hash::Hashed;

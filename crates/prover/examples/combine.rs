@@ -3,7 +3,6 @@
 //!
 //!     cargo run --release -p tutti-prover --example combine -- 1024
 
-use std::ops::ControlFlow;
 use std::sync::Arc;
 use std::time::Instant;
 
@@ -11,8 +10,8 @@ use rayon::prelude::*;
 use tutti_circuit::Circuit;
 use tutti_circuit::random::{Params, Random};
 use tutti_kernels::Backend;
-use tutti_prover::{Bls12_381, Bn254, Combiner, CoordinatorKey, Curve, Prover, Secrets, SliceKey};
-use tutti_work::{Piece, Round, SliceReplies, Verdict};
+use tutti_protocol::{SliceReplies, Verdict};
+use tutti_prover::{Bls12_381, Bn254, Combiner, CoordinatorKey, Curve, Prover, Round, Secrets, SliceKey, Task};
 
 fn main() {
     let slices = std::env::args().nth(1).map_or(1024, |slices| slices.parse().expect("a number of slices"));
@@ -32,7 +31,7 @@ fn measure<C: Curve>(slices: u32) {
         let split = circuit.split(&circuit.generate(batch_id)).unwrap();
         let mut runs: Vec<_> =
             (0..).zip(&split.inputs).map(|(slice, input)| prover.start(slice, input).unwrap()).collect();
-        let (mut replies, mut told) = (vec![SliceReplies::default(); runs.len()], vec![Vec::new(); runs.len()]);
+        let (mut replies, mut told) = (vec![Task::no_replies(); runs.len()], vec![Vec::new(); runs.len()]);
         let mut combiner = Combiner::new(key.clone(), batch_id, split.public_inputs);
         let mut timed = |round, replies: &[SliceReplies]| {
             Backend::current().run(1, || {
@@ -42,12 +41,13 @@ fn measure<C: Curve>(slices: u32) {
         };
         let mut rounds_ms = Vec::new();
         for round in Round::ALL {
-            (&mut runs, &mut replies, &slice_keys, &told).into_par_iter().for_each(|(run, replies, key, told)| {
-                for piece in round.pieces().iter() {
-                    let reply = run.compute(piece, Some(key), told, &mut |_| ControlFlow::Continue(()));
-                    replies[piece as usize] = reply.unwrap().unwrap();
-                }
-            });
+            (&mut runs, &mut replies, &slice_keys, &told).into_par_iter().for_each(
+                |(run, replies, slice_key, told)| {
+                    for task in key.replies_of(round) {
+                        replies[task as usize] = run.run(task, Some(slice_key), told).unwrap();
+                    }
+                },
+            );
             let (verdict, ms) = timed(round, &replies);
             rounds_ms.push(ms);
             match verdict {
@@ -56,7 +56,7 @@ fn measure<C: Curve>(slices: u32) {
             }
         }
         let culprit = replies.last_mut().unwrap();
-        culprit[Piece::Opening as usize] = culprit[Piece::A as usize].clone();
+        culprit[Task::Opening as usize] = culprit[Task::A as usize].clone();
         let (verdict, blame_ms) = timed(Round::Opening, &replies);
         assert_eq!(verdict, Verdict::Suspect(vec![slices - 1]));
         let total_ms: f64 = rounds_ms.iter().sum();

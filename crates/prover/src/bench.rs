@@ -9,9 +9,9 @@ use std::time::{Duration, Instant};
 use bytes::Bytes;
 use rayon::{ThreadPool, ThreadPoolBuilder};
 use tutti_circuit::{Circuit, SliceId};
-use tutti_work::{Piece, Round, SliceReplies, Verdict};
+use tutti_protocol::{SliceReplies, Verdict};
 
-use crate::{Combiner, CoordinatorKey, Curve, ProveError, Prover, Secrets, SliceKey, SliceRun, Task};
+use crate::{Combiner, CoordinatorKey, Curve, ProveError, Prover, Round, Secrets, SliceKey, SliceRun, Task};
 
 /// One slice in this many has its high tasks run before round 3, as they would be to fill a wait.
 const SLICES_PER_EARLY_HIGH: u32 = 3;
@@ -114,7 +114,7 @@ impl<C: Curve> Share<C> {
             let start = Instant::now();
             self.run_round(round, &mut slices)?;
             times.by_round[round as usize] = start.elapsed();
-            match combiner.combine(round, &Vec::from_iter(slices.iter().map(Progress::pieces))) {
+            match combiner.combine(round, &Vec::from_iter(slices.iter().map(Progress::all_replies))) {
                 Verdict::Next(challenges) => {
                     slices.iter_mut().zip(challenges).for_each(|(slice, next)| slice.challenges.push(next));
                 }
@@ -142,7 +142,7 @@ impl<C: Curve> Share<C> {
     fn run_slice(&self, round: Round, progress: &mut Progress<C>) -> Result<(), ProveError> {
         let slice = progress.slice;
         let is_early = round == Round::Product && slice % SLICES_PER_EARLY_HIGH == SLICES_PER_EARLY_HIGH - 1;
-        let plain_gates = !self.coordinator_key.pieces().contains(Piece::H3);
+        let plain_gates = self.coordinator_key.has_plain_gates();
         for task in Task::of_circuit(plain_gates) {
             let is_due = task.round() == round || (is_early && task.challenges_needed() == 0);
             if !is_due || progress.replies.contains_key(&task) {
@@ -170,11 +170,7 @@ impl<C: Curve> Progress<C> {
     }
 
     /// The replies so far, as the combiner takes them.
-    fn pieces(&self) -> SliceReplies {
-        use Task::*;
-        let reply = |task| self.replies.get(&task).cloned().unwrap_or_default();
-        let mut pieces = [A, B, C, Z, H0, H1, H2, H3, H4, Values, Opening].map(reply);
-        pieces[Piece::Z as usize] = [reply(Z), reply(Product)].concat().into();
-        pieces
+    fn all_replies(&self) -> SliceReplies {
+        Task::ALL.iter().map(|task| self.replies.get(task).cloned().unwrap_or_default()).collect()
     }
 }

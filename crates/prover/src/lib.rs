@@ -27,7 +27,7 @@ pub use keys::{
 };
 pub use prove::{ProveError, Proven, prove};
 pub use slice::{ComputeError, Prover, SliceRun};
-pub use tasks::Task;
+pub use tasks::{Round, Task};
 pub use tutti_verifier::{Bls12_381, Bn254};
 
 /// A curve of the spec that the kernels can work on.

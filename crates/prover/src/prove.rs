@@ -1,13 +1,12 @@
 //! A whole proof in one process: the cluster's plain twin.
 
-use std::ops::ControlFlow;
 use std::sync::Arc;
 
 use bytes::Bytes;
 use tutti_circuit::{BatchError, Circuit, NoWitness, Refusal, SliceId, Unavailable};
-use tutti_work::{Round, SliceReplies, Verdict};
+use tutti_protocol::Verdict;
 
-use crate::{Combiner, ComputeError, CoordinatorKey, Curve, Prover, SliceKey};
+use crate::{Combiner, ComputeError, CoordinatorKey, Curve, Prover, Round, SliceKey, Task};
 
 /// A batch's public inputs, and the proof of them.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -60,21 +59,19 @@ pub fn prove<C: Curve>(
     let start = |(slice, input): (_, &Bytes)| prover.start(slice, input).map_err(|error| ProveError::at(slice, error));
     let mut runs = (0..).zip(&split.inputs).map(start).collect::<Result<Vec<_>, _>>()?;
 
-    let pieces = key.pieces();
-    let mut combiner = Combiner::new(key, batch_id, split.public_inputs.clone());
-    let mut replies = vec![SliceReplies::default(); runs.len()];
+    let mut combiner = Combiner::new(key.clone(), batch_id, split.public_inputs.clone());
+    let mut replies = vec![Task::no_replies(); runs.len()];
     let mut told = vec![Vec::new(); runs.len()];
     for round in Round::ALL {
         for (slice, run) in runs.iter_mut().enumerate() {
-            for piece in (round.pieces() & pieces).iter() {
-                let reply = run.compute(piece, slice_keys.get(slice), &told[slice], &mut |_| ControlFlow::Continue(()));
-                replies[slice][piece as usize] = reply?.expect("nothing interrupts the run");
+            for task in key.replies_of(round) {
+                replies[slice][task as usize] = run.run(task, slice_keys.get(slice), &told[slice])?;
             }
         }
         match combiner.combine(round, &replies) {
             Verdict::Next(challenges) => told.iter_mut().zip(challenges).for_each(|(told, next)| told.push(next)),
             Verdict::Proven(proof) => return Ok(Proven { public_inputs: split.public_inputs, proof }),
-            Verdict::Unclosed => return Err(ProveError::BrokenCopy),
+            Verdict::Inconsistent => return Err(ProveError::BrokenCopy),
             verdict => return Err(ProveError::Unverified(verdict)),
         }
     }

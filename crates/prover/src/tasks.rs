@@ -11,10 +11,36 @@
 //!
 //! An arrow means "on the same machine, before". No task needs another's MSM.
 
+use tutti_protocol::{SliceReplies, TaskId, TaskTable};
 use tutti_verifier::encoding::WORD_BYTES;
-use tutti_work::Round;
 
 use crate::Curve;
+
+/// The cost of a task with nothing to do. It is not zero, since times are divided by costs.
+const NEXT_TO_NOTHING_MSMS: f32 = 0.01;
+
+/// A round of SPEC.md.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub enum Round {
+    /// 1: commit to the wires.
+    Wires,
+    /// 2: commit to the running product.
+    Product,
+    /// 3: commit to the quotient.
+    Quotient,
+    /// 4: evaluate at alpha.
+    Values,
+    /// 5: open.
+    Opening,
+}
+
+impl Round {
+    /// The rounds, in order.
+    pub const ALL: [Round; 5] = [Round::Wires, Round::Product, Round::Quotient, Round::Values, Round::Opening];
+
+    /// Their names in timelines and metrics.
+    pub const NAMES: [&str; 5] = ["wires", "product", "quotient", "values", "opening"];
+}
 
 /// One part of a slice's work. The commitments are named as in SPEC.md.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -61,6 +87,34 @@ impl Task {
     /// The tasks of a circuit's slices, in order. With plain gates `H_3` and `H_4` are zero, and have no task.
     pub fn of_circuit(plain_gates: bool) -> impl Iterator<Item = Task> {
         Task::ALL.into_iter().filter(move |task| !(plain_gates && matches!(task, Task::H3 | Task::H4)))
+    }
+
+    /// The tasks as the scheduler sees them. Those that a circuit lacks keep their places, but nothing needs them.
+    pub fn table<G: Curve>(plain_gates: bool) -> TaskTable {
+        let describe = |task: Task| {
+            let is_present = Task::of_circuit(plain_gates).any(|present| present == task);
+            let has_nothing_to_do = plain_gates && task == Task::QuotientHigh;
+            tutti_protocol::Task {
+                name: task.name(),
+                round: task.round() as usize,
+                challenges: task.challenges_needed(),
+                needs: task.needs().iter().map(|needed| needed.id()).collect(),
+                needs_key: task.needs_key(),
+                cost: if has_nothing_to_do { NEXT_TO_NOTHING_MSMS } else { task.cost_msms() },
+                reply_bytes: if is_present { task.reply_bytes::<G>() } else { 0 },
+            }
+        };
+        TaskTable::new(Round::NAMES.to_vec(), Task::ALL.map(describe).to_vec())
+    }
+
+    /// A place for each task's reply, before any has come.
+    pub fn no_replies() -> SliceReplies {
+        vec![Default::default(); Task::ALL.len()]
+    }
+
+    /// The task's place in the [table](Task::table), and among a slice's replies.
+    pub fn id(self) -> TaskId {
+        TaskId(self as u8)
     }
 
     /// The task's name in logs and flags.

@@ -1,68 +1,62 @@
-//! The scheduler's settings.
+//! What the scheduler is told of the circuit and the cluster.
 
-use tutti_work::Pieces;
+use std::sync::Arc;
+use std::time::Duration;
 
-/// What the scheduler is told of the circuit and the cluster.
+use tutti_protocol::TaskTable;
+
+use crate::Tuning;
+
+/// The scheduler's settings.
 #[derive(Clone, Debug)]
 pub struct Config {
-    /// The slices that need a worker.
-    pub slices: u32,
-    /// The pieces that each of them owes.
-    pub pieces: Pieces,
-    /// How many workers the cluster has when all is well.
+    /// The work on each slice.
+    pub tasks: Arc<TaskTable>,
+    /// One entry for each slice that needs a worker: how long it takes, where 1 is an ordinary slice.
+    pub slice_costs: Arc<[f32]>,
+    /// How many workers the cluster has when all is well. More may join.
     pub workers_expected: u32,
-    /// With fewer alive, new batches are refused.
-    pub workers_needed: u32,
-    /// The most slices that one worker starts on.
-    pub slices_per_worker_max: u32,
-    /// How many workers hold a slice's key besides the one that starts on it, at least.
-    pub stand_ins: u32,
-    /// How many workers with no slice of their own hold each key, as far as `keys_per_spare_max` allows.
-    pub spares_per_slice: u32,
-    /// The most keys that such a worker is asked to hold.
-    pub keys_per_spare_max: u32,
+    /// With fewer alive, new batches are refused, however fast those are.
+    pub workers_min: u32,
+    /// How often a batch is expected. With too few workers to keep this up, new batches are refused.
+    pub cadence: Duration,
     /// With this many batches unpublished, new ones are refused.
     pub backlog_max: u32,
-    /// What is done about stragglers.
-    pub tactics: Tactics,
+    /// The numbers that affect only the time.
+    pub tuning: Tuning,
 }
 
 impl Config {
-    /// Good defaults for a cluster of `workers`.
-    pub fn new(slices: u32, pieces: Pieces, workers: u32) -> Config {
-        let workers_needed = (workers * 3).div_ceil(4).max(1);
+    /// Good defaults for `slices` alike slices on a cluster of `workers`.
+    pub fn new(tasks: TaskTable, slices: u32, workers: u32) -> Config {
         Config {
-            slices,
-            pieces,
+            tasks: Arc::new(tasks),
+            slice_costs: vec![1.0; slices as usize].into(),
             workers_expected: workers,
-            workers_needed,
-            slices_per_worker_max: (2 * slices.div_ceil(workers_needed)).max(4),
-            stand_ins: 3,
-            spares_per_slice: 3,
-            keys_per_spare_max: 24,
+            workers_min: 1,
+            cadence: Duration::from_secs(90),
             backlog_max: 16,
-            tactics: Tactics::default(),
+            tuning: Tuning::default(),
         }
     }
-}
 
-/// The measures against stragglers. journal/stragglers.md has what each is worth.
-#[derive(Clone, Copy, Debug, PartialEq)]
-pub struct Tactics {
-    /// How many workers may share one round of one slice.
-    pub sharers_max: usize,
-    /// The share of a proof's work that may be spent on helping workers that are only somewhat slow.
-    pub duplicate_share_max: f32,
-    /// Whether slices move off slow workers between batches.
-    pub move_slices: bool,
-    /// Whether pieces that need no challenge fill the waits at barriers.
-    pub fill_waits: bool,
-    /// How many batches are proven at once. The later ones run in the gaps of the first.
-    pub batches_at_once: usize,
-}
+    /// How many slices need a worker.
+    pub fn slices(&self) -> u32 {
+        self.slice_costs.len() as u32
+    }
 
-impl Default for Tactics {
-    fn default() -> Tactics {
-        Tactics { sharers_max: 5, duplicate_share_max: 0.025, move_slices: true, fill_waits: true, batches_at_once: 2 }
+    /// How many workers hold each slice's key.
+    pub fn key_copies(&self) -> usize {
+        if self.even_share() > 2 { self.tuning.key_copies } else { self.tuning.key_copies_of_large_slices }
+    }
+
+    /// The most keys that a worker is asked to hold for each of its cores, and so the most slices that it serves.
+    /// A quarter of the expected workers can hold every copy.
+    pub fn keys_per_core_max(&self) -> usize {
+        4 * self.key_copies() * self.even_share()
+    }
+
+    fn even_share(&self) -> usize {
+        self.slices().div_ceil(self.workers_expected) as usize
     }
 }

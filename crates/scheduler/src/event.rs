@@ -4,9 +4,9 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use tutti_work::{Piece, Round, SliceId, SliceReplies, Verdict};
+use tutti_protocol::{Hello, JobId, Order, Report, SliceId, SliceReplies, Verdict};
 
-use crate::{JobId, Order, Report};
+use crate::workers::Worker;
 
 /// One connection to a worker. The daemon numbers them, and never uses a number twice.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -16,8 +16,8 @@ pub struct LinkId(pub u64);
 #[derive(Clone, Debug)]
 #[allow(missing_docs, reason = "each variant explains its fields")]
 pub enum Event {
-    /// A worker is connected. It replaces any earlier link of that name, and is used once it has said hello.
-    Joined { link: LinkId, name: String, host: String },
+    /// A worker is connected. It replaces any earlier link of that name, and is used once its inventory has come.
+    Joined { link: LinkId, hello: Hello },
     /// A connection has ended.
     Left(LinkId),
     /// A worker said something.
@@ -37,7 +37,7 @@ pub enum Event {
     Loaded { job: JobId, inputs: Vec<Bytes> },
     /// Answers [`Action::Combine`].
     Combined { job: JobId, attempt: u32, verdict: Verdict },
-    /// Answers [`Action::Check`], with the reason if the batch is invalid. No report of a worker fails a batch.
+    /// Answers [`Action::Check`], with the reason if the batch is invalid. No worker's word fails a batch.
     Checked { job: JobId, slice: Option<SliceId>, result: Result<(), String> },
     /// Answers [`Action::Publish`], with the last id that has an outcome. After a restore that may be a later one.
     Published { id: u64 },
@@ -58,7 +58,7 @@ pub enum Action {
     /// Free what is in memory for this batch. It was withdrawn, or will be loaded again when its turn nears.
     Unload { job: JobId },
     /// Combine the replies up to `round`. After a wrong reply, earlier rounds come again.
-    Combine { job: JobId, id: u64, attempt: u32, round: Round, replies: Vec<SliceReplies> },
+    Combine { job: JobId, id: u64, attempt: u32, round: usize, replies: Vec<SliceReplies> },
     /// On the coordinator itself, build one slice's witness and check its gates; with `None`, every slice's, and the
     /// copies between them. The answer may take long, and does not come once the batch is published or withdrawn.
     Check { job: JobId, slice: Option<SliceId> },
@@ -66,6 +66,25 @@ pub enum Action {
     Publish { job: JobId, id: u64, outcome: Outcome, stats: Stats },
     /// Something for the log and for a proof's timeline.
     Note(Note),
+}
+
+/// The actions that the event in hand has led to so far.
+#[derive(Debug, Default)]
+pub(crate) struct Outbox(pub Vec<Action>);
+
+impl Outbox {
+    pub fn push(&mut self, action: Action) {
+        self.0.push(action);
+    }
+
+    /// An order for a worker that is not connected is dropped: its inventory will show what it needs to be told.
+    pub fn send(&mut self, worker: &Worker, order: Order) {
+        self.0.extend(worker.link.map(|link| Action::Send(link, order)));
+    }
+
+    pub fn note(&mut self, note: Note) {
+        self.0.push(Action::Note(note));
+    }
 }
 
 /// How a batch ended.
@@ -83,22 +102,25 @@ pub struct Stats {
     /// From the first order to the outcome.
     pub proving_ms: f64,
     /// Each round's time, its combining included.
-    pub rounds_ms: [f64; 5],
+    pub rounds_ms: Vec<f64>,
     /// The part of that which was spent combining.
     pub combining_ms: f64,
-    /// MSMs that workers finished and reported.
+    /// The tasks that read a key, which are MSMs, as workers finished and reported them.
     pub msms: u32,
     /// Of those, the ones that were not needed.
     pub msms_duplicate: u32,
-    /// All the work reported, in nominal MSMs.
+    /// The cost of all the tasks that were reported.
     pub work: f64,
     /// The part of `work` that was done twice or thrown away.
     pub work_duplicate: f64,
     /// How many times a further worker was brought to a slice.
     pub stand_ins: u32,
-    /// CPU time, summed over the workers that delivered a slice's last piece.
+    /// CPU time, summed over the workers that delivered a slice's last reply.
     pub cpu_ms: u64,
-    /// The highest peak memory among them.
+    /// The time that all the reported tasks took, in core-milliseconds, over the cores of the live workers. This is the
+    /// wait that perfect balance would give.
+    pub balanced_ms: f64,
+    /// The highest peak memory of any worker.
     pub memory_peak_mib: u32,
 }
 
@@ -108,23 +130,30 @@ pub struct Stats {
 #[allow(missing_docs, reason = "each variant explains its fields")]
 pub enum Note {
     /// A round's orders are going out.
-    RoundStarted { job: JobId, round: Round },
+    RoundStarted { job: JobId, round: &'static str },
     /// A slice's reply for the round is complete, and `worker` delivered the last of it.
-    SliceDone { job: JobId, slice: SliceId, round: Round, worker: Arc<str> },
-    /// `worker` was asked for pieces of a slice that another had started on.
-    StandIn { job: JobId, slice: SliceId, round: Round, worker: Arc<str>, pieces: Vec<Piece>, cause: Cause },
+    SliceDone { job: JobId, slice: SliceId, round: &'static str, worker: Arc<str> },
+    /// `worker` was asked for tasks of a slice that another had been given.
+    StandIn {
+        job: JobId,
+        slice: SliceId,
+        round: &'static str,
+        worker: Arc<str>,
+        tasks: Vec<&'static str>,
+        cause: Cause,
+    },
     /// One of the slice's replies is wrong, so another worker will redo them.
     Disputed { job: JobId, slice: SliceId },
     /// A worker stopped answering.
     Silent { worker: Arc<str> },
-    /// A worker answers, but has owed a piece for longer than the hard limit.
+    /// A worker answers, but its task has passed the hard limit.
     Hung { worker: Arc<str> },
-    /// It answers, or delivers, again.
+    /// A silent or hung worker is at work again.
     Woke { worker: Arc<str> },
     /// A worker was proven wrong, and gets no work for a while or until it restarts.
     Quarantined { worker: Arc<str>, reason: String, seconds: u64 },
-    /// The slice will start on another worker from now on.
-    Moved { slice: SliceId, from: Arc<str>, to: Arc<str> },
+    /// A worker's connection has ended.
+    Gone { worker: Arc<str> },
 }
 
 impl Note {
@@ -135,11 +164,7 @@ impl Note {
             | Note::SliceDone { job, .. }
             | Note::StandIn { job, .. }
             | Note::Disputed { job, .. } => Some(*job),
-            Note::Silent { .. }
-            | Note::Hung { .. }
-            | Note::Woke { .. }
-            | Note::Quarantined { .. }
-            | Note::Moved { .. } => None,
+            _ => None,
         }
     }
 }
@@ -150,9 +175,9 @@ impl Note {
 pub enum Cause {
     /// Its worker is gone.
     Lost,
-    /// Its worker does not answer.
+    /// Its worker does not answer, or has hung.
     Silent,
-    /// It is behind its peers.
+    /// Another worker would end it sooner.
     Slow,
     /// Its worker's word needs a second opinion.
     Doubted,

@@ -4,9 +4,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
-use tutti_work::{Round, SliceId};
+use tutti_protocol::{JobId, SliceId, Usage};
 
-use crate::{Cause, JobId, Usage};
+use crate::Cause;
 
 /// Why a new batch is not admitted, and when to try again.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -24,9 +24,7 @@ pub struct Refused {
 pub enum Shortage {
     #[error("{alive} workers are alive and {needed} are needed: start more workers")]
     Workers { alive: u32, needed: u32 },
-    #[error(
-        "{alive} workers are alive and {needed} are needed: the leader is new, and the others are still connecting"
-    )]
+    #[error("{alive} workers are alive and {needed} are needed: the leader is new, and others are still connecting")]
     Connecting { alive: u32, needed: u32 },
     #[error("no live worker holds the keys of {slices} slices yet: they are being fetched")]
     Keys { slices: u32 },
@@ -37,10 +35,12 @@ pub enum Shortage {
 /// The cluster in a few numbers.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Summary {
-    /// Workers that are connected, answering and not in quarantine.
+    /// Workers that are connected, answering, and neither hung nor in quarantine.
     pub alive: u32,
     /// With fewer alive, new batches are refused.
     pub needed: u32,
+    /// How many workers like these it takes to keep the cadence, once that has been measured.
+    pub for_cadence: Option<u32>,
     /// How many there are when all is well.
     pub expected: u32,
     /// Workers in quarantine.
@@ -55,7 +55,7 @@ pub struct Summary {
     pub slices_without_stand_in: u32,
     /// Saved batches that have no outcome yet.
     pub backlog: u32,
-    /// What one MSM takes a typical worker, once that is known.
+    /// What a task of cost 1, such as an MSM, takes a typical worker's core, once that is known.
     pub msm_ms: Option<f32>,
     /// What is wrong and what to do about it, in plain words.
     pub problems: Vec<String>,
@@ -79,6 +79,10 @@ pub struct WorkerView {
     pub name: Arc<str>,
     /// The machine that it runs on.
     pub host: Arc<str>,
+    /// The arithmetic that it proves with.
+    pub kernels: Arc<str>,
+    /// How many threads it proves with.
+    pub cores: u32,
     /// How it is doing.
     pub state: WorkerState,
     /// The slices that it starts on. A spare has none.
@@ -87,9 +91,9 @@ pub struct WorkerView {
     pub keys: u32,
     /// How many it has still to fetch.
     pub keys_missing: u32,
-    /// Its time for a piece, over a typical worker's.
+    /// Its core's time for a task, over a typical worker's.
     pub slowness: f32,
-    /// What its last proof cost it.
+    /// What it last reported of its CPU time and memory.
     pub usage: Usage,
 }
 
@@ -101,8 +105,10 @@ pub enum WorkerState {
     Idle,
     /// Computing.
     Busy,
-    /// Connected, but not answering, or delivering nothing.
+    /// Connected, but not answering.
     Silent,
+    /// Answering, but stuck in a task.
+    Hung,
     /// Finishing what it has before it stops.
     Draining,
     /// Proven wrong, and given no work for now.
@@ -119,7 +125,7 @@ pub struct BatchView {
     /// Its id, once it is saved.
     pub id: Option<u64>,
     /// The round under way.
-    pub round: Round,
+    pub round: Arc<str>,
     /// Since its first order.
     pub elapsed_ms: f64,
     /// Each slice, in order.
@@ -129,10 +135,10 @@ pub struct BatchView {
 /// One slice of a batch being proven.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct SliceView {
-    /// How many of the five rounds it has replied to.
+    /// How many rounds it has replied to.
     pub rounds_done: u8,
-    /// How many of its pieces are in.
-    pub pieces_done: u8,
+    /// How many of its replies are in.
+    pub replies: u8,
     /// Who is working on it, as indices into [`Snapshot::workers`].
     pub workers: Vec<u32>,
     /// Why it last needed a stand-in, if it did.

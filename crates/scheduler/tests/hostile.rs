@@ -1,5 +1,7 @@
 //! Neither core panics or stops on a damaged message. How they behave on sound ones is tested in the simulator.
 
+mod common;
+
 use std::collections::VecDeque;
 use std::time::Duration;
 
@@ -8,10 +10,8 @@ use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
-use tutti_scheduler::{
-    Action, Agenda, Chore, Config, Event, Finish, JobId, KeyChore, LinkId, Report, Scheduler, Usage,
-};
-use tutti_work::{Piece, Round, Verdict};
+use tutti_protocol::{JobId, Report, Usage, Verdict};
+use tutti_scheduler::{Action, Agenda, Config, Event, Finish, KeyChore, LinkId, Scheduler};
 
 const SLICES: u32 = 3;
 
@@ -25,23 +25,25 @@ fn damage<T: Serialize + DeserializeOwned>(message: T, rng: &mut ChaCha8Rng) -> 
     postcard::from_bytes(&bytes).ok()
 }
 
-/// Has a worker do one key chore and one other.
-fn work(agenda: &mut Agenda, now: Duration, reports: &mut Vec<Report>) {
+/// Has a worker do one key chore and one task.
+fn work(agenda: &mut Agenda<()>, reports: &mut Vec<Report>) {
     if let Some(KeyChore::Fetch(slice)) = agenda.next_key_chore() {
-        agenda.key_fetched(slice, reports);
+        agenda.on_key_fetched(slice, reports);
     }
-    if let Some(Chore::Compute(task)) = agenda.next_chore(now) {
-        assert!(task.challenges.len() >= task.piece.challenges_needed());
-        let _ = agenda.pace(now + Duration::from_millis(9), 1.5, reports);
-        agenda.finish(now + Duration::from_millis(10), Finish::Done(vec![7; 32].into()), Usage::default(), reports);
+    if let Some(mut work) = agenda.next_work() {
+        let task = common::table()[work.task].clone();
+        assert!(work.challenges.len() >= task.challenges);
+        work.state = Some(());
+        let finish = Finish::Done(vec![7; task.reply_bytes].into(), Duration::from_millis(10));
+        agenda.finish(work, finish, Usage::default, reports);
     }
 }
 
 /// Returns how many rounds were combined.
 fn play(seed: u64) -> u32 {
     let rng = &mut ChaCha8Rng::seed_from_u64(seed);
-    let mut scheduler = Scheduler::new(Config::new(SLICES, Piece::PROOF.into_iter().collect(), 4), 0, Duration::ZERO);
-    let mut agendas: Vec<_> = (0..4).map(|boot| Agenda::new(boot, 2, [])).collect();
+    let mut scheduler = Scheduler::new(Config::new(common::table(), SLICES, 4), 0, Duration::ZERO);
+    let mut agendas: Vec<_> = (0..4).map(|boot| common::agenda(boot, [])).collect();
     let mut events = VecDeque::new();
     for id in 1..4 {
         let (job, inputs) = (JobId(id), vec![Bytes::from_static(b"input"); SLICES as usize]);
@@ -61,7 +63,7 @@ fn play(seed: u64) -> u32 {
                 }
                 Action::Combine { job, attempt, round, .. } => {
                     let next = Verdict::Next(vec![Bytes::from_static(b"challenge"); SLICES as usize]);
-                    let verdict = if round == Round::Opening { Verdict::Proven(Bytes::new()) } else { next };
+                    let verdict = if round + 1 == common::ROUNDS { Verdict::Proven(Bytes::new()) } else { next };
                     events.push_back(Event::Combined { job, attempt, verdict });
                     rounds += 1;
                 }
@@ -73,10 +75,10 @@ fn play(seed: u64) -> u32 {
             // Damage loses orders, which only a new connection makes good.
             let link = LinkId(step / 50 * 4 + index);
             if step % 50 == 0 {
-                events.push_back(Event::Joined { link, name: index.to_string(), host: String::new() });
+                events.push_back(Event::Joined { link, hello: common::hello(index, "") });
                 agenda.greet(&mut reports);
             }
-            work(agenda, now, &mut reports);
+            work(agenda, &mut reports);
             events.extend(reports.into_iter().filter_map(|report| Some(Event::Report(link, damage(report, rng)?))));
         }
         scheduler.snapshot(now);

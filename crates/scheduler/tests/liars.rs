@@ -1,5 +1,7 @@
 //! Workers that say anything at all, with the right tags, while the combiner finds every kind of fault.
 
+mod common;
+
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
@@ -7,21 +9,21 @@ use bytes::Bytes;
 use rand::seq::{IndexedRandom, IteratorRandom};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
+use tutti_protocol::*;
 use tutti_scheduler::*;
-use tutti_work::{Piece, Pieces, Round, Verdict};
+
+use crate::common::{REPLY_BYTES, ROUNDS};
 
 const SEEDS: u64 = 500;
 const SLICES: u32 = 3;
 const WORKERS: u64 = 4;
-/// The largest piece.
-const VALUES_BYTES: usize = 512;
 
 struct Game {
     rng: ChaCha8Rng,
     now: Duration,
     scheduler: Scheduler,
     /// Each worker's link, and the sound worker whose reports it twists.
-    workers: Vec<(LinkId, Agenda)>,
+    workers: Vec<(LinkId, Agenda<()>)>,
     /// On their way to the scheduler, in no order.
     events: Vec<Event>,
     loaded: BTreeSet<JobId>,
@@ -36,12 +38,12 @@ fn inputs() -> Vec<Bytes> {
 
 impl Game {
     fn new(seed: u64) -> Game {
-        let config = Config::new(SLICES, Piece::PROOF.into_iter().collect(), WORKERS as u32);
+        let config = Config::new(common::table(), SLICES, WORKERS as u32);
         let mut game = Game {
             rng: ChaCha8Rng::seed_from_u64(seed),
             now: Duration::ZERO,
             scheduler: Scheduler::new(config, 0, Duration::ZERO),
-            workers: (0..WORKERS).map(|link| (LinkId(link), Agenda::new(0, 2, 0..SLICES))).collect(),
+            workers: (0..WORKERS).map(|link| (LinkId(link), common::agenda(0, 0..SLICES))).collect(),
             events: Vec::new(),
             loaded: BTreeSet::new(),
             ids: BTreeMap::new(),
@@ -79,8 +81,8 @@ impl Game {
 
     fn restart(&mut self, worker: usize) {
         let link = LinkId(self.workers[worker].0.0 + WORKERS);
-        self.workers[worker] = (link, Agenda::new(self.rng.random(), 2, 0..SLICES));
-        self.handle(Event::Joined { link, name: worker.to_string(), host: (worker / 2).to_string() });
+        self.workers[worker] = (link, common::agenda(self.rng.random(), 0..SLICES));
+        self.handle(Event::Joined { link, hello: common::hello(worker, worker / 2) });
         let mut reports = Vec::new();
         self.workers[worker].1.greet(&mut reports);
         reports.into_iter().for_each(|hello| self.handle(Event::Report(link, hello)));
@@ -110,18 +112,20 @@ impl Game {
     fn work(&mut self, worker: usize) {
         let (agenda, mut reports) = (&mut self.workers[worker].1, Vec::new());
         if let Some(KeyChore::Fetch(slice)) = agenda.next_key_chore() {
-            agenda.key_fetched(slice, &mut reports);
+            agenda.on_key_fetched(slice, &mut reports);
         }
-        if let Some(Chore::Compute(_)) = agenda.next_chore(self.now) {
-            let _ = agenda.pace(self.now, 1.5, &mut reports);
+        if let Some(mut work) = agenda.next_work() {
+            work.state = Some(());
+            let bytes = common::table()[work.task].reply_bytes;
+            let time = Duration::from_millis(1);
             let finish = match self.rng.random_range(0..200) {
-                0..3 => Finish::Refused(self.rng.random::<bool>().to_string()),
+                0..3 => Finish::Refused,
                 3 => Finish::Failed,
-                4 => Finish::Done(vec![7; VALUES_BYTES + 1].into()),
-                5..15 => Finish::Done(vec![8; 32].into()),
-                _ => Finish::Done(vec![7; 32].into()),
+                4 => Finish::Done(vec![7; REPLY_BYTES + 1].into(), time),
+                5..15 => Finish::Done(vec![8; bytes].into(), time),
+                _ => Finish::Done(vec![7; bytes].into(), time),
             };
-            agenda.finish(self.now, finish, Usage { cpu_ms: self.rng.random(), memory_peak_mib: 0 }, &mut reports);
+            agenda.finish(work, finish, || Usage { cpu_ms: self.rng.random(), memory_peak_mib: 0 }, &mut reports);
         }
         self.send(worker, reports);
     }
@@ -130,12 +134,13 @@ impl Game {
         for mut report in reports {
             let link = self.workers[worker].0;
             self.events.push(Event::Report(link, report.clone()));
-            if let Report::Piece { progress, .. } | Report::Mark(progress) = &mut report
+            if let Report::Done(done) = &mut report
                 && self.rng.random_bool(0.2)
             {
-                progress.piece = self.pieces().iter().choose(&mut self.rng).unwrap_or(Piece::Audit);
-                progress.work = *[0, 4, 64, u16::MAX].choose(&mut self.rng).unwrap();
-                progress.busy_us = *[0, 1, 1000, u32::MAX].choose(&mut self.rng).unwrap();
+                // A reply of the wrong size ends in quarantine at once, which would hide every other lie.
+                done.task = common::table().select(|_| true).iter().choose(&mut self.rng).unwrap();
+                done.reply = vec![7; common::table()[done.task].reply_bytes].into();
+                done.busy_us = *[0, 1, 1000, u32::MAX].choose(&mut self.rng).unwrap();
                 self.events.push(Event::Report(link, report));
             }
         }
@@ -146,37 +151,40 @@ impl Game {
             0 => Report::Draining,
             1..4 => Report::KeyLost(self.slice()),
             4..12 => Report::KeyHeld(self.slice()),
-            _ => Report::Hello(Hello {
+            _ => Report::Inventory(Inventory {
                 boot: self.rng.random_range(0..3),
-                runs_max: *[0, 1, u32::MAX].choose(&mut self.rng).unwrap(),
+                cores: self.extreme(),
+                runs_max: self.extreme(),
+                pace_us: Some(self.extreme()),
                 keys: (0..8).map(|_| self.slice()).collect(),
-                own: (0..2).map(|_| self.slice()).collect(),
+                home_slices: (0..2).map(|_| self.slice()).collect(),
                 runs: (0..3).map(|_| self.claim()).collect(),
-                draining: false,
+                is_draining: false,
             }),
         }
     }
 
-    fn claim(&mut self) -> Claim {
+    fn claim(&mut self) -> (RunId, TaskSet) {
         let job = self.loaded.iter().copied().choose(&mut self.rng).unwrap_or(JobId(0));
-        Claim { run: RunId { job, slice: self.slice() }, kept: self.pieces(), begun: self.pieces() }
+        (RunId { job, slice: self.slice() }, (0..32).map(TaskId).filter(|_| self.rng.random()).collect())
     }
 
     fn slice(&mut self) -> u32 {
         *[0, 1, 2, SLICES, u32::MAX].choose(&mut self.rng).unwrap()
     }
 
-    fn pieces(&mut self) -> Pieces {
-        Piece::PROOF.into_iter().chain([Piece::Audit]).filter(|_| self.rng.random()).collect()
+    fn extreme(&mut self) -> u32 {
+        *[0, 1, u32::MAX].choose(&mut self.rng).unwrap()
     }
 
-    fn verdict(&mut self, round: Round) -> Verdict {
+    fn verdict(&mut self, round: usize) -> Verdict {
         let slice = self.rng.random_range(0..SLICES);
-        match (self.rng.random_range(0..12), round) {
-            (0, _) => Verdict::Malformed(vec![(slice, round.pieces().iter().choose(&mut self.rng).unwrap())]),
-            (1..4, Round::Product) => Verdict::Unclosed,
-            (1, Round::Values | Round::Opening) => Verdict::Suspect(vec![slice]),
-            (_, Round::Opening) => Verdict::Proven(Bytes::new()),
+        let task = common::table().replies_of(round).iter().choose(&mut self.rng).unwrap();
+        match (self.rng.random_range(0..12), round + 1 == ROUNDS) {
+            (0, _) => Verdict::Malformed(vec![(slice, task)]),
+            (1, _) => Verdict::Suspect(vec![slice]),
+            (2..5, true) => Verdict::Inconsistent,
+            (_, true) => Verdict::Proven(Bytes::new()),
             (number, _) => Verdict::Next(vec![vec![number / 9].into(); SLICES as usize]),
         }
     }
@@ -202,7 +210,7 @@ impl Game {
                 Action::Unload { job } => assert!(self.loaded.remove(&job)),
                 Action::Combine { job, attempt, round, replies, .. } => {
                     assert!(self.loaded.contains(&job));
-                    assert!(replies.as_flattened().iter().all(|piece| piece.len() <= VALUES_BYTES));
+                    assert!(replies.iter().flatten().all(|reply| reply.len() <= REPLY_BYTES));
                     let verdict = self.verdict(round);
                     self.events.push(Event::Combined { job, attempt, verdict });
                 }

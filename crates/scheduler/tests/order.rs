@@ -1,10 +1,12 @@
 //! Outcomes go out in id order, even when the news of two saves arrives in the other order.
 
+mod common;
+
 use std::time::Duration;
 
 use bytes::Bytes;
-use tutti_scheduler::{Action, Config, Event, JobId, Scheduler};
-use tutti_work::Piece;
+use tutti_protocol::JobId;
+use tutti_scheduler::{Action, Config, Event, Scheduler};
 
 const FIRST: JobId = JobId(101);
 const SECOND: JobId = JobId(102);
@@ -12,7 +14,7 @@ const SECOND: JobId = JobId(102);
 /// A scheduler that was offered two batches. The ledger gave the second the id 2, and it already has its outcome.
 /// The first may have been given the id 1, but the news of that has not come.
 fn with_the_second_batch_finished() -> Scheduler {
-    let mut scheduler = Scheduler::new(Config::new(1, Piece::PROOF.into_iter().collect(), 1), 0, Duration::ZERO);
+    let mut scheduler = Scheduler::new(Config::new(common::table(), 1, 1), 0, Duration::ZERO);
     let offer = |job| Event::Offered { job, inputs: vec![Bytes::new()] };
     let events = [offer(FIRST), offer(SECOND), Event::Saved { job: SECOND, id: 2 }, reject(SECOND), Event::Tick];
     assert_eq!(published(&mut scheduler, events), [0; 0], "id 2 must wait for news of the earlier offer");

@@ -5,10 +5,10 @@ use std::time::Duration;
 use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
+use tutti_protocol::TaskId;
 use tutti_scheduler::Config;
-use tutti_work::{Piece, Pieces};
 
-use crate::{Batch, Fault, Flaw, Lie, Machines, Network, Scenario, Target, When};
+use crate::{Batch, Fault, Flaw, Kind, Lie, Machines, Network, Scenario, Target, When, model};
 
 impl Scenario {
     /// A small cluster in trouble. Changing how this draws changes what every seed means.
@@ -57,6 +57,37 @@ impl Scenario {
         }
         scenario
     }
+
+    /// A cluster in still more trouble: many slices of unlike cost for each worker, machines of several sizes, hangs,
+    /// cancellations, and batches that crash their workers.
+    pub fn mayhem(seed: u64) -> Scenario {
+        let rng = &mut ChaCha8Rng::seed_from_u64(seed.rotate_left(32));
+        let workers = pick(rng, &[1, 2, 3, 6, 12]);
+        let slices = workers * pick(rng, &[1, 3, 7]);
+        let mut scenario = Scenario::chaos_on(seed, slices, workers);
+        let mixed: &[Kind] = &[Kind::ORDINARY, Kind { threads: 4, slowness: 1.0 }, Kind { threads: 1, slowness: 3.0 }];
+        scenario.machines.kinds = pick(rng, &[&[Kind::ORDINARY], mixed, &[Kind { threads: 3, slowness: 1.0 }]]);
+        scenario.machines.runs_max *= pick(rng, &[1, 4]);
+        scenario.config.workers_min = pick(rng, &[1, scenario.config.workers_min]);
+        let spread = pick(rng, &[1.0_f32, 3.0]);
+        scenario.config.slice_costs = (0..slices).map(|_| spread.powf(rng.random_range(-1.0..=1.0))).collect();
+
+        let proof = scenario.machines.msm * 16 * slices / workers;
+        for batch in 0..scenario.batches.len() {
+            let when = When { batch, after: proof.mul_f64(rng.random_range(0.0..1.2)) };
+            let length = pick(rng, &[proof, proof * 10, Duration::from_secs(100)]);
+            match rng.random_range(0..6) {
+                0 => scenario.batches[batch].flaw = Some(Flaw::Poison(rng.random_range(0..slices))),
+                1 => scenario.faults.push((when, Fault::Cancel { batch })),
+                2 => {
+                    let victims = (0..pick(rng, &[1, workers.div_ceil(3)])).map(Target::Worker);
+                    scenario.faults.extend(victims.map(|target| (when, Fault::Hang { target, length })));
+                }
+                _ => {}
+            }
+        }
+        scenario
+    }
 }
 
 const WORKER_FAULT_KINDS: u32 = 7;
@@ -80,14 +111,13 @@ fn machines(rng: &mut ChaCha8Rng) -> Machines {
 }
 
 fn config(rng: &mut ChaCha8Rng, slices: u32, workers: u32) -> Config {
-    let all: Pieces = Piece::PROOF.into_iter().collect();
-    let pieces = pick(rng, &[all, all, all - Piece::H3 - Piece::H4]);
-    let mut config = Config::new(slices, pieces, workers);
-    config.stand_ins = pick(rng, &[0, 1, 3]);
-    config.spares_per_slice = pick(rng, &[0, 3]);
-    config.keys_per_spare_max = pick(rng, &[2, 24]);
+    let mut config = Config::new(model::tasks(pick(rng, &[false, false, true])), slices, workers);
+    config.workers_min = (workers * 3).div_ceil(4);
+    config.tuning.key_copies = pick(rng, &[1, 2, 4]);
+    config.tuning.key_copies_of_large_slices = config.tuning.key_copies + pick(rng, &[0, 3]);
+    config.tuning.absence_max = Duration::from_secs(pick(rng, &[2, 120]));
     config.backlog_max = pick(rng, &[1, 3, 16]);
-    config.tactics.batches_at_once = pick(rng, &[1, 2, 2]);
+    config.tuning.batches_at_once = pick(rng, &[1, 2, 2]);
     config
 }
 
@@ -104,7 +134,7 @@ fn fault(rng: &mut ChaCha8Rng, kind: u32, scenario: &Scenario, proof: Duration) 
     let config = &scenario.config;
     let targets = [
         Target::Worker(rng.random_range(0..config.workers_expected)),
-        Target::Serving(rng.random_range(0..config.slices)),
+        Target::Serving(rng.random_range(0..config.slices())),
     ];
     let target = pick(rng, &targets);
     let longest = if rng.random_bool(0.03) { 150 } else { 20 };
@@ -119,9 +149,9 @@ fn fault(rng: &mut ChaCha8Rng, kind: u32, scenario: &Scenario, proof: Duration) 
         5 => Fault::Rot { target },
         6 => Fault::Drain { target },
         7 => {
-            let piece = pick(rng, &Piece::PROOF);
-            let lies =
-                [Lie::Piece(piece), Lie::Commitments, Lie::Product, Lie::Garbage(piece), Lie::Refusal, Lie::Failure];
+            let replies: Vec<TaskId> = (model::tasks(false).replies() - model::PRODUCT).iter().collect();
+            let (task, product) = (pick(rng, &replies), Lie::Reply(model::PRODUCT));
+            let lies = [Lie::Reply(task), Lie::Commitments, product, Lie::Garbage(task), Lie::Refusal, Lie::Failure];
             // Only worker 0 may go on lying, and only where two others can outvote it.
             let lasts = config.workers_expected > 2 && rng.random_bool(0.3);
             let (target, times) = if lasts { (Target::Worker(0), u32::MAX) } else { (target, rng.random_range(1..3)) };

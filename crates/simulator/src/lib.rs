@@ -14,8 +14,9 @@ mod store;
 pub mod studies;
 mod world;
 
+pub use model::{slice_cost, tasks};
 pub use referee::{BatchRecord, Record, Violation};
-pub use scenario::{Batch, Defect, Fault, Flaw, Lie, Machines, Network, Scenario, Target, When};
+pub use scenario::{Batch, Defect, Fault, Flaw, Kind, Lie, Machines, Network, Scenario, Target, When};
 
 /// Plays a scenario to its end, or to the first broken promise.
 pub fn run(scenario: &Scenario) -> Result<Record, Violation> {

@@ -3,11 +3,10 @@
 use std::process::ExitCode;
 use std::time::Duration;
 
-use clap::Parser;
+use clap::{Args, Parser, ValueEnum};
 use rayon::prelude::*;
-use tutti_scheduler::Tactics;
-use tutti_simulator::studies::{Setup, Trial, Trouble, designs, quantile};
-use tutti_simulator::{Machines, Scenario, Violation, run};
+use tutti_simulator::studies::{Setup, Trial, Trouble, quantile};
+use tutti_simulator::{Machines, Scenario, Violation, run, slice_cost};
 
 /// Runs a simulated Tutti cluster.
 #[derive(Parser)]
@@ -20,54 +19,77 @@ enum Command {
         /// How many seeds.
         #[arg(long, default_value_t = 10_000)]
         seeds: u64,
-        /// A fixed number of workers, with seven slices for every eight.
-        #[arg(long)]
-        workers: Option<u32>,
+        #[command(flatten)]
+        draw: Draw,
     },
     /// Runs one seed of `chaos` again, and prints every step.
     Replay {
         seed: u64,
-        #[arg(long)]
-        workers: Option<u32>,
+        #[command(flatten)]
+        draw: Draw,
     },
-    /// Compares the designs against stragglers on one cluster.
+    /// Measures what each kind of trouble costs one cluster.
     Stragglers {
         #[arg(long, default_value_t = 16)]
         slices: u32,
         #[arg(long, default_value_t = 24)]
         workers: u32,
-        /// Separate machines and slices of 2^21 rows, instead of one host and 2^16.
-        #[arg(long)]
-        real: bool,
+        #[arg(long, value_enum, default_value_t = Size::Small)]
+        size: Size,
         /// The host's cores, if the workers share them.
         #[arg(long)]
         cores: Option<u32>,
-        /// Holders of each key besides the first.
-        #[arg(long)]
-        stand_ins: Option<u32>,
         #[arg(long, default_value_t = 200)]
         seeds: u64,
-        /// Only the design in use.
+        /// Only calm batches.
         #[arg(long)]
-        last: bool,
+        calm: bool,
+        /// Batches before the one that is measured.
+        #[arg(long, default_value_t = 2)]
+        warm_ups: usize,
+        #[arg(long, default_value = "forecast")]
+        balancing: tutti_scheduler::Policy,
     },
-    /// Compares how fast a backlog drains with one, two and three batches at once.
+    /// Compares how fast a backlog drains on 128 machines, with one batch and with two at once.
     Backlog,
     /// Measures the scheduler's own time for a proof, up to 10,000 workers.
     Scale,
 }
 
+/// Which scenario a seed stands for.
+#[derive(Args, Clone, Copy)]
+struct Draw {
+    /// A fixed number of workers, with seven slices for every eight.
+    #[arg(long)]
+    workers: Option<u32>,
+    /// Many slices for each worker, machines of several sizes, hangs, cancellations and batches that crash workers.
+    #[arg(long, conflicts_with = "workers")]
+    mayhem: bool,
+}
+
+#[derive(Clone, Copy, ValueEnum)]
+enum Size {
+    /// One host, and slices of 2^16 rows.
+    Small,
+    /// Separate machines, and slices of 2^18 rows.
+    Fine,
+    /// Separate machines, and slices of 2^21 rows.
+    Plain,
+}
+
 fn main() -> ExitCode {
     let result = match Command::parse() {
-        Command::Chaos { from, seeds, workers } => return chaos(from..from + seeds, workers),
-        Command::Replay { seed, workers } => {
-            let scenario = Scenario { is_traced: true, ..scenario(seed, workers) };
+        Command::Chaos { from, seeds, draw } => return chaos(from..from + seeds, draw),
+        Command::Replay { seed, draw } => {
+            let scenario = Scenario { is_traced: true, ..draw.scenario(seed) };
             println!("{scenario:?}");
             run(&scenario).map(drop)
         }
-        Command::Stragglers { slices, workers, real, cores, stand_ins, seeds, last } => {
-            let machines = Machines { cores, ..if real { Machines::REAL } else { Machines::SMALL } };
-            stragglers(Setup { stand_ins, ..Setup::new(slices, workers, machines) }, seeds, last)
+        Command::Stragglers { slices, workers, size, cores, seeds, calm, warm_ups, balancing } => {
+            let machines = [Machines::SMALL, Machines::FINE, Machines::REAL][size as usize];
+            let mut setup = Setup { warm_ups, ..Setup::new(slices, workers, Machines { cores, ..machines }) };
+            setup.tuning.policy = balancing;
+            stragglers(setup, seeds, calm)
         }
         Command::Backlog => backlog(),
         Command::Scale => scale(),
@@ -75,13 +97,18 @@ fn main() -> ExitCode {
     result.inspect_err(|violation| println!("{violation}")).map_or(ExitCode::FAILURE, |()| ExitCode::SUCCESS)
 }
 
-fn scenario(seed: u64, workers: Option<u32>) -> Scenario {
-    workers
-        .map_or_else(|| Scenario::chaos(seed), |workers| Scenario::chaos_on(seed, (workers * 7).div_ceil(8), workers))
+impl Draw {
+    fn scenario(self, seed: u64) -> Scenario {
+        match self.workers {
+            Some(workers) => Scenario::chaos_on(seed, (workers * 7).div_ceil(8), workers),
+            None if self.mayhem => Scenario::mayhem(seed),
+            None => Scenario::chaos(seed),
+        }
+    }
 }
 
-fn chaos(seeds: std::ops::Range<u64>, workers: Option<u32>) -> ExitCode {
-    let fails = |&seed: &u64| match std::panic::catch_unwind(|| run(&scenario(seed, workers))) {
+fn chaos(seeds: std::ops::Range<u64>, draw: Draw) -> ExitCode {
+    let fails = |&seed: &u64| match std::panic::catch_unwind(|| run(&draw.scenario(seed))) {
         Ok(result) => result.inspect_err(|violation| println!("seed {seed}: {violation}")).is_err(),
         Err(_) => {
             println!("seed {seed}: panicked");
@@ -93,41 +120,55 @@ fn chaos(seeds: std::ops::Range<u64>, workers: Option<u32>) -> ExitCode {
     if failures == 0 { ExitCode::SUCCESS } else { ExitCode::FAILURE }
 }
 
-fn stragglers(setup: Setup, seeds: u64, is_only_last: bool) -> Result<(), Violation> {
+fn stragglers(setup: Setup, seeds: u64, is_only_calm: bool) -> Result<(), Violation> {
     use Trouble::*;
-    let troubles = [ShortPause, LongPause, Kill, Crawl, CrawlBefore, Rack, Leader];
-    let wait = |trials: &[Trial], share| quantile(trials.iter().map(|trial| trial.batch.wait.as_secs_f64()), share);
-    println!("Waits in seconds, median / worst of {seeds} seeds.\n");
-    println!("| Design | Calm | Duplicate work, mean | Bytes | {} |", troubles.map(|it| format!("{it:?}")).join(" | "));
-    println!("|{}", "---|".repeat(4 + troubles.len()));
-    for (name, tactics) in designs().into_iter().filter(|(_, tactics)| !is_only_last || *tactics == setup.tactics) {
-        let setup = Setup { tactics, ..setup };
-        let calm = setup.trials(Calm, seeds)?;
-        let duplicate = calm.iter().map(|trial| trial.duplicate).sum::<f64>() / seeds as f64 * 100.0;
-        let bytes = calm.iter().map(|trial| trial.batch.bytes_per_slice_max).max().unwrap_or(0);
-        print!("| {name} | {:.2} / {:.2} | {duplicate:.1}% | {bytes} |", wait(&calm, 0.5), wait(&calm, 1.0));
-        for trouble in troubles {
-            let trials = setup.trials(trouble, seeds)?;
-            print!(" {:.2} / {:.2} |", wait(&trials, 0.5), wait(&trials, 1.0));
-        }
-        println!();
+    let spread = |trials: &[Trial], figure: fn(&Trial) -> f64| {
+        let [median, worst] = [0.5, 1.0].map(|share| quantile(trials.iter().map(figure), share));
+        format!("{median:.2} / {worst:.2}")
+    };
+    let calm = setup.trials(Calm, seeds)?;
+    let mean = |figure: &dyn Fn(&Trial) -> f64| calm.iter().map(figure).sum::<f64>() / seeds as f64;
+    let rounds = (0..5).map(|round| format!("{:.2}", mean(&|trial| trial.batch.stats.rounds_ms[round]) / 1e3));
+    println!(
+        "Calm, median / worst: {} s, {} times balanced.\n\
+         Means: rounds of {} s, {:.1}% duplicate work, {:.0} stand-ins, {:.0} bytes from the busiest worker.",
+        spread(&calm, |trial| trial.batch.wait.as_secs_f64()),
+        spread(&calm, |trial| trial.imbalance),
+        rounds.collect::<Vec<_>>().join(" + "),
+        mean(&|trial| trial.duplicate * 100.0),
+        mean(&|trial| trial.batch.stats.stand_ins.into()),
+        mean(&|trial| trial.batch.bytes_max as f64),
+    );
+    if !is_only_calm {
+        let troubles = [ShortPause, LongPause, Kill, Hang, Crawl, CrawlBefore, Rack, Leader].into_iter();
+        let cost = |trouble| Ok(format!("{trouble:?} {}", spread(&setup.trials(trouble, seeds)?, |it| it.slowdown)));
+        println!("Times calm: {}", troubles.map(cost).collect::<Result<Vec<_>, _>>()?.join(", "));
     }
     Ok(())
 }
 
 fn backlog() -> Result<(), Violation> {
-    const BATCHES: usize = 12;
-    println!("| Batches at once | Seconds a batch | Duplicate work | First batch, s |\n|---|---|---|---|");
-    for batches_at_once in 1..=3 {
-        let mut scenario = Scenario::calm(0, 440, 512, Machines::REAL, BATCHES);
-        scenario.config.tactics = Tactics { batches_at_once, ..Tactics::default() };
-        scenario.batches.iter_mut().for_each(|batch| (batch.waits_for_last, batch.delay) = (false, Duration::ZERO));
-        let batches = run(&scenario)?.batches;
-        let waits = || batches.iter().map(|batch| batch.wait.as_secs_f64());
-        let least = f64::from(tutti_scheduler::cost::from_cold(scenario.config.pieces)) * 440.0 * BATCHES as f64;
-        let duplicate = (batches.iter().map(|batch| batch.work).sum::<f64>() / least - 1.0) * 100.0;
-        let (each, first) = (quantile(waits(), 1.0) / BATCHES as f64, quantile(waits(), 0.0));
-        println!("| {batches_at_once} | {each:.1} | {duplicate:.1}% | {first:.1} |");
+    const BATCHES: usize = 8;
+    println!("| Slices | Batches at once | Seconds a batch | Duplicate work | First batch, s |\n|---|---|---|---|---|");
+    let shapes = [(110, Machines::REAL), (909, Machines::FINE)];
+    for ((slices, machines), batches_at_once) in shapes.into_iter().flat_map(|shape| [(shape, 1), (shape, 2)]) {
+        let drain = |seed| {
+            let mut scenario = Scenario::calm(seed, slices, 128, machines, 1 + BATCHES);
+            scenario.config.tuning.batches_at_once = batches_at_once;
+            // One batch shows the leader its workers' speeds, and then the rest come at once.
+            for batch in &mut scenario.batches[2..] {
+                batch.waits_for_last = false;
+                batch.delay = Duration::ZERO;
+            }
+            let batches = run(&scenario)?.batches.split_off(1);
+            let waits = || batches.iter().map(|batch| batch.wait.as_secs_f64());
+            let least = slice_cost(&scenario.config.tasks) * f64::from(slices) * BATCHES as f64;
+            let duplicate = (batches.iter().map(|batch| batch.work).sum::<f64>() / least - 1.0) * 100.0;
+            Ok([quantile(waits(), 1.0) / BATCHES as f64, duplicate, quantile(waits(), 0.0)])
+        };
+        let runs = (0..5).into_par_iter().map(drain).collect::<Result<Vec<_>, Violation>>()?;
+        let [each, duplicate, first] = [0, 1, 2].map(|figure| quantile(runs.iter().map(|run| run[figure]), 0.5));
+        println!("| {slices} | {batches_at_once} | {each:.1} | {duplicate:.1}% | {first:.1} |");
     }
     Ok(())
 }

@@ -1,18 +1,56 @@
-//! A stand-in for the proof system, with its dependencies, sizes and blind spots but none of its mathematics.
+//! A model of the proof system, with its dependencies, sizes and blind spots but none of its mathematics.
 //!
-//! A piece is a hash of all that the real one depends on. The combiner notices a wrong piece no sooner than the real
+//! A reply is a hash of all that the real one depends on. The combiner notices a wrong reply no sooner than the real
 //! one can: a wrong commitment goes into the challenges, and shows only when the proof is verified.
 
-use std::collections::BTreeMap;
+use std::sync::Arc;
 
-use bytes::{BufMut, Bytes};
-use tutti_scheduler::cost::{self, Stage};
-use tutti_work::{Piece, Pieces, Round, SliceId, SliceReplies, Verdict};
+use bytes::Bytes;
+use tutti_protocol::{SliceId, SliceReplies, Task, TaskId, TaskSet, TaskTable, Verdict};
 
 use crate::Flaw;
 
-/// The most work between two calls of `pace`, in MSMs.
-const STEP_MSMS: f32 = 0.1;
+/// The task whose reply is the slice's running product.
+pub const PRODUCT: TaskId = TaskId(4);
+/// The task whose reply the combiner can check at once.
+pub const VALUES: TaskId = TaskId(13);
+
+/// An input is a word, a byte for its [`Input`], and padding.
+const INPUT_HEAD_BYTES: usize = 9;
+
+/// The prover's tasks, with their sizes on BN254. With `plain` gates, two commitments are left out.
+pub fn tasks(plain: bool) -> TaskTable {
+    let (witness, product, high, low) = (TaskId::WITNESS, PRODUCT, TaskId(6), TaskId(9));
+    let step = |name, round, needs: &[TaskId], cost| {
+        let needs = needs.iter().copied().collect();
+        Task { name, round, challenges: round, needs, needs_key: false, cost, reply_bytes: 0 }
+    };
+    let msm = |name, round, needs| Task { needs_key: true, reply_bytes: 64, ..step(name, round, &[needs], 1.0) };
+    let high_msm = |name| Task { challenges: 0, reply_bytes: if plain { 0 } else { 64 }, ..msm(name, 2, high) };
+    let tasks = vec![
+        step("witness", 0, &[], 0.5),
+        msm("a", 0, witness),
+        msm("b", 0, witness),
+        msm("c", 0, witness),
+        Task { reply_bytes: 32, ..step("product", 1, &[witness], 0.3) },
+        msm("z", 1, product),
+        Task { challenges: 0, ..step("quotient_high", 2, &[witness], 2.0) },
+        high_msm("h3"),
+        high_msm("h4"),
+        step("quotient_low", 2, &[product, high], 2.5),
+        msm("h0", 2, low),
+        msm("h1", 2, low),
+        msm("h2", 2, low),
+        Task { reply_bytes: 512, ..step("values", 3, &[product], 0.2) },
+        Task { cost: 1.2, ..msm("opening", 4, low) },
+    ];
+    TaskTable::new(vec!["wires", "product", "quotient", "values", "opening"], tasks)
+}
+
+/// The cost of all the work on one slice.
+pub fn slice_cost(table: &TaskTable) -> f64 {
+    table.with_needs(table.replies()).iter().map(|task| f64::from(table[task].cost)).sum()
+}
 
 pub fn mix(words: impl IntoIterator<Item = u64>) -> u64 {
     words.into_iter().fold(0x243f_6a88_85a3_08d3, |state: u64, word| {
@@ -26,19 +64,35 @@ pub fn word(bytes: &[u8]) -> u64 {
     bytes.first_chunk().map_or(0, |&word| u64::from_le_bytes(word))
 }
 
-fn padded(word: u64, bytes: usize) -> Vec<u8> {
+/// A value as a reply of this length.
+pub fn padded(word: u64, bytes: usize) -> Vec<u8> {
     let mut padded = word.to_le_bytes().to_vec();
     padded.resize(bytes, 0);
     padded
 }
 
+/// What a slice's input does to the worker that builds its witness.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Input {
+    Valid,
+    Invalid,
+    Fatal,
+}
+
+impl Input {
+    pub fn of(bytes: &[u8]) -> Input {
+        [Input::Valid, Input::Invalid, Input::Fatal][usize::from(bytes[8])]
+    }
+}
+
 /// What is to be proven: the batch at this place in the scenario.
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Debug)]
 pub struct Statement {
     pub index: usize,
     pub flaw: Option<Flaw>,
     pub slices: u32,
-    pub pieces: Pieces,
+    pub input_bytes: usize,
+    pub table: Arc<TaskTable>,
 }
 
 impl Statement {
@@ -46,135 +100,80 @@ impl Statement {
         padded(self.index as u64, 300).into()
     }
 
+    /// Only an input's first few bytes matter, so all of them are windows on one buffer.
     pub fn inputs(&self) -> Vec<Bytes> {
-        (0..self.slices).map(|slice| self.input(slice)).collect()
+        let heads =
+            (0..self.slices).flat_map(|it| self.seed(it).to_le_bytes().into_iter().chain([self.input(it) as u8]));
+        let buffer: Bytes = heads.chain(std::iter::repeat_n(0, self.input_bytes)).collect();
+        (0..self.slices as usize)
+            .map(|slice| buffer.slice(INPUT_HEAD_BYTES * slice..).slice(..self.input_bytes))
+            .collect()
     }
 
     /// The coordinator's own check.
     pub fn check(&self, slice: Option<SliceId>) -> Result<(), String> {
-        let is_seen = |flaw: &Flaw| slice.is_none_or(|slice| *flaw == Flaw::Payment(slice));
-        self.flaw.filter(is_seen).map_or(Ok(()), |flaw| Err(format!("the batch is invalid: {flaw:?}")))
+        let is_seen = slice.is_none_or(|slice| self.input(slice) != Input::Valid);
+        self.flaw.filter(|_| is_seen).map_or(Ok(()), |flaw| Err(format!("the batch is invalid: {flaw:?}")))
     }
 
-    pub fn combine(&self, id: u64, round: Round, replies: &[SliceReplies], verifies: bool) -> Verdict {
-        let due = |last: Round| self.pieces.iter().filter(move |piece| piece.round() <= last);
-        let cells = (0..self.slices).flat_map(|slice| due(round).map(move |piece| (slice, piece)));
-        let reply = |slice: SliceId, piece: Piece| &replies[slice as usize][piece as usize];
-        let malformed: Vec<_> = cells.filter(|&(slice, piece)| reply(slice, piece).len() != size(piece)).collect();
+    pub fn combine(&self, id: u64, round: usize, replies: &[SliceReplies], verifies: bool) -> Verdict {
+        let due: TaskSet = (0..=round).map(|round| self.table.replies_of(round)).collect();
+        let reply = |slice: SliceId, task: TaskId| &replies[slice as usize][task.index()];
+        let cells = (0..self.slices).flat_map(|slice| due.iter().map(move |task| (slice, task)));
+        let malformed: Vec<_> = cells.filter(|&(slice, task)| reply(slice, task).last() != Some(&0)).collect();
         if !malformed.is_empty() {
             return Verdict::Malformed(malformed);
         }
         let mut challenges = Vec::new();
-        for round in Round::ALL.into_iter().take(round as usize + 1) {
-            challenges.push(self.challenge(id, &challenges, round, |slice, piece| word(reply(slice, piece))));
+        for round in 0..=round {
+            challenges.push(self.challenge(id, &challenges, round, |slice, task| word(reply(slice, task))));
         }
-        let value = |slice, piece| true_value(&self.input(slice), piece, &challenges);
-        let is_wrong = |slice, piece| word(reply(slice, piece)) != value(slice, piece);
-        let has_wrong_product = |slice| word(&reply(slice, Piece::Z)[64..]) != value(slice, Piece::Audit);
-        let suspects: Vec<_> = match round {
-            Round::Product if self.flaw == Some(Flaw::Copy) || (0..self.slices).any(has_wrong_product) => {
-                return Verdict::Unclosed;
-            }
-            Round::Values => (0..self.slices).filter(|&slice| is_wrong(slice, Piece::Values)).collect(),
-            Round::Opening if verifies => {
-                (0..self.slices).filter(|&slice| due(round).any(|piece| is_wrong(slice, piece))).collect()
-            }
-            _ => Vec::new(),
-        };
-        let last = Bytes::from(padded(challenges[round as usize], 32));
-        match round {
+        let is_last = round + 1 == self.table.rounds().len();
+        let checked = if is_last && verifies { due } else { self.table.replies_of(round) & VALUES };
+        let is_wrong = |slice, task| word(reply(slice, task)) != self.value(slice, task, &challenges);
+        let suspects: Vec<_> = (0..self.slices).filter(|&it| checked.iter().any(|task| is_wrong(it, task))).collect();
+        let last = Bytes::from(padded(challenges[round], 32));
+        match is_last {
             _ if !suspects.is_empty() => Verdict::Suspect(suspects),
-            Round::Opening => Verdict::Proven(last),
-            _ => Verdict::Next(vec![last; self.slices as usize]),
+            true if verifies && self.flaw == Some(Flaw::Copy) => Verdict::Inconsistent,
+            true => Verdict::Proven(last),
+            false => Verdict::Next(vec![last; self.slices as usize]),
         }
     }
 
     /// The one proof that verifies for this batch under this id.
     pub fn proof(&self, id: u64) -> Bytes {
         let mut challenges = Vec::new();
-        for round in Round::ALL {
-            let honest = |slice, piece| true_value(&self.input(slice), piece, &challenges);
-            challenges.push(self.challenge(id, &challenges, round, honest));
+        for round in 0..self.table.rounds().len() {
+            challenges.push(self.challenge(id, &challenges, round, |slice, task| self.value(slice, task, &challenges)));
         }
-        padded(challenges[Round::Opening as usize], 32).into()
+        padded(challenges[challenges.len() - 1], 32).into()
     }
 
-    fn input(&self, slice: SliceId) -> Bytes {
-        let mut input = padded(mix([self.index as u64, slice.into()]), 8);
-        input.put_u8(u8::from(self.flaw != Some(Flaw::Payment(slice))));
-        input.into()
+    fn seed(&self, slice: SliceId) -> u64 {
+        mix([self.index as u64, slice.into()])
     }
 
-    fn challenge(&self, id: u64, earlier: &[u64], round: Round, value: impl Fn(SliceId, Piece) -> u64) -> u64 {
-        let pieces = round.pieces() & self.pieces;
-        let cells = (0..self.slices).flat_map(|slice| pieces.iter().map(move |piece| (slice, piece)));
-        mix([id].into_iter().chain(earlier.last().copied()).chain(cells.map(|(slice, piece)| value(slice, piece))))
-    }
-}
-
-pub fn is_valid(input: &[u8]) -> bool {
-    input.last() == Some(&1)
-}
-
-pub fn true_value(input: &[u8], piece: Piece, challenges: &[u64]) -> u64 {
-    mix([word(input), piece as u64].into_iter().chain(challenges[..piece.challenges_needed()].iter().copied()))
-}
-
-/// A piece's bytes, at their size on BN254. `Z` ends with the product, which is all of `Audit`.
-pub fn encode(piece: Piece, value: u64, product: u64) -> Bytes {
-    match piece {
-        Piece::Z => [padded(value, 64), padded(product, 32)].concat().into(),
-        Piece::Audit => padded(product, 32).into(),
-        _ => padded(value, size(piece)).into(),
-    }
-}
-
-fn size(piece: Piece) -> usize {
-    match piece {
-        Piece::Z => 96,
-        Piece::Values => 512,
-        _ => 64,
-    }
-}
-
-/// The prover's state for one run: how much of each job is done, under a digest of what that job depends on.
-#[derive(Debug, Default)]
-pub struct Run(BTreeMap<u64, f32>);
-
-/// A step of the prover.
-#[derive(Clone, Copy, Debug)]
-pub struct Step {
-    /// Names the kind of work, whose true cost may not be the nominal one.
-    pub kind: u64,
-    pub msms: f32,
-    /// Whether the prover calls `pace` after it.
-    pub is_paced: bool,
-    pub is_last: bool,
-}
-
-impl Run {
-    /// Takes the next step towards `piece`.
-    pub fn step(&mut self, piece: Piece, challenges: &[u64]) -> Step {
-        let name = |kind: u64, needed: usize| mix(challenges[..needed].iter().copied().chain([kind]));
-        for &stage in Stage::of(piece) {
-            let (needed, step_max) = match stage {
-                Stage::Witness => (0, f32::INFINITY),
-                Stage::Gate => (0, STEP_MSMS),
-                Stage::Product => (1, STEP_MSMS),
-                Stage::Copies => (2, STEP_MSMS),
-            };
-            let done = self.0.entry(name(stage as u64, needed)).or_default();
-            let msms = (stage.cost() - *done).min(step_max);
-            if msms > 1e-3 {
-                *done += msms;
-                return Step { kind: stage as u64, msms, is_paced: stage != Stage::Witness, is_last: false };
-            }
+    fn input(&self, slice: SliceId) -> Input {
+        match self.flaw {
+            Some(Flaw::Payment(bad)) if bad == slice => Input::Invalid,
+            Some(Flaw::Poison(bad)) if bad == slice => Input::Fatal,
+            _ => Input::Valid,
         }
-        let kind = 4 + piece as u64;
-        let done = self.0.entry(name(kind, piece.challenges_needed())).or_default();
-        let msms = (cost::own(piece) - *done).clamp(1e-3, STEP_MSMS);
-        *done += msms;
-        let kind = if cost::is_msm(piece) { 4 } else { kind };
-        Step { kind, msms, is_paced: true, is_last: *done > cost::own(piece) - 1e-3 }
     }
+
+    fn value(&self, slice: SliceId, task: TaskId, challenges: &[u64]) -> u64 {
+        true_value(self.seed(slice), task, &challenges[..self.table[task].challenges])
+    }
+
+    fn challenge(&self, id: u64, earlier: &[u64], round: usize, value: impl Fn(SliceId, TaskId) -> u64) -> u64 {
+        let tasks = self.table.replies_of(round);
+        let cells = (0..self.slices).flat_map(|slice| tasks.iter().map(move |task| (slice, task)));
+        mix([id].into_iter().chain(earlier.last().copied()).chain(cells.map(|(slice, task)| value(slice, task))))
+    }
+}
+
+/// The right reply, given the first word of the slice's input and just the challenges that the task depends on.
+pub fn true_value(input: u64, task: TaskId, challenges: &[u64]) -> u64 {
+    mix([input, task.0.into()].into_iter().chain(challenges.iter().copied()))
 }

@@ -4,7 +4,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use bytes::Bytes;
-use tutti_scheduler::{JobId, Stats, Summary};
+use tutti_protocol::JobId;
+use tutti_scheduler::{Stats, Summary};
 
 use crate::model::Statement;
 
@@ -58,6 +59,12 @@ pub struct BatchRecord {
     pub msms: Vec<u32>,
     /// All the work done for it, in nominal MSMs.
     pub work: f64,
+    /// The time that the work took, summed over all cores.
+    pub busy: Duration,
+    /// How many workers it crashed.
+    pub deaths: u32,
+    /// The most bytes that a worker wrote for it.
+    pub bytes_max: usize,
     /// The most bytes that a worker wrote for it, for each slice that it served.
     pub bytes_per_slice_max: usize,
     /// What the scheduler made of it.
@@ -77,6 +84,8 @@ pub struct Referee {
     pub jobs: BTreeMap<JobId, usize>,
     /// The workers that have given a wrong answer.
     pub liars: BTreeSet<u32>,
+    /// The batches that a leader was told to cancel.
+    pub cancelled: BTreeSet<usize>,
     /// By id: the batch that it was acknowledged for, and its outcome.
     acknowledged: BTreeMap<u64, usize>,
     published: BTreeMap<u64, Bytes>,
@@ -105,12 +114,13 @@ impl Referee {
         }
         let next = self.published.len() as u64 + 1;
         self.require(id == next, "P3", || format!("id {id} was published before {next}"));
-        let statement = self.statements[batch];
+        let statement = self.statements[batch].clone();
         match (outcome.strip_prefix(b"failed: "), statement.flaw) {
             (None, flaw) => {
                 let verifies = flaw.is_none() && outcome == statement.proof(id);
                 self.require(verifies, "P2", || format!("the proof of id {id} does not verify"));
             }
+            (Some(_), _) if self.cancelled.contains(&batch) => {}
             (Some(reason), None) => {
                 self.require(false, "P8", || format!("valid id {id} failed: {}", String::from_utf8_lossy(reason)));
             }
@@ -147,8 +157,9 @@ impl Referee {
         let per_slice = bytes / runs.max(1);
         let is_within = per_slice <= SLICE_BYTES_MAX || !self.liars.is_empty();
         self.require(is_within, "P4", || format!("worker {worker} wrote {bytes} bytes for {runs} slices"));
-        let most = &mut self.batch_of(job).bytes_per_slice_max;
-        *most = per_slice.max(*most);
+        let record = self.batch_of(job);
+        record.bytes_per_slice_max = record.bytes_per_slice_max.max(per_slice);
+        record.bytes_max = record.bytes_max.max(bytes);
     }
 
     pub fn batch_of(&mut self, job: JobId) -> &mut BatchRecord {

@@ -2,8 +2,10 @@
 
 use std::time::Duration;
 
+use tutti_protocol::{SliceId, TaskId};
 use tutti_scheduler::Config;
-use tutti_work::{Piece, SliceId};
+
+use crate::model;
 
 /// One run of the simulator.
 #[derive(Clone, Debug)]
@@ -32,9 +34,10 @@ impl Scenario {
     /// `batches` valid batches, one after the other, on sound machines.
     pub fn calm(seed: u64, slices: u32, workers: u32, machines: Machines, batches: usize) -> Scenario {
         let batch = Batch { flaw: None, waits_for_last: true, delay: machines.msm * 10 };
+        let config = Config::new(model::tasks(false), slices, workers);
         Scenario {
             seed,
-            config: Config::new(slices, Piece::PROOF.into_iter().collect(), workers),
+            config: Config { workers_min: (workers * 3).div_ceil(4), ..config },
             coordinators: 1,
             machines,
             network: Network::default(),
@@ -67,8 +70,24 @@ pub struct Machines {
     pub cores: Option<u32>,
     /// How many hosts the workers are dealt over, if not one each.
     pub hosts: Option<u32>,
-    /// How many runs fit in a worker's memory.
+    /// How many runs fit in a worker's memory, for each of its threads.
     pub runs_max: usize,
+    /// The kinds of machine, which the workers take in turn.
+    pub kinds: &'static [Kind],
+}
+
+/// A kind of machine.
+#[derive(Clone, Copy, Debug)]
+pub struct Kind {
+    /// Its cores.
+    pub threads: u32,
+    /// Its time for an MSM, over [`Machines::msm`].
+    pub slowness: f64,
+}
+
+impl Kind {
+    /// One core, of the usual speed.
+    pub const ORDINARY: Kind = Kind { threads: 1, slowness: 1.0 };
 }
 
 impl Machines {
@@ -84,6 +103,16 @@ impl Machines {
         cores: None,
         hosts: None,
         runs_max: 2,
+        kinds: &[Kind::ORDINARY],
+    };
+
+    /// The same machines with slices of 2^18 rows. Their speeds change from one batch to the next, as measured.
+    pub const FINE: Machines = Machines {
+        msm: Duration::from_millis(88),
+        input_bytes: 8_500,
+        noisy_spell: Duration::from_secs(10),
+        runs_max: 30,
+        ..Machines::REAL
     };
 
     /// One host with a core for each worker, and slices of 2^16 rows.
@@ -134,6 +163,8 @@ pub enum Flaw {
     Payment(SliceId),
     /// Each slice is valid, but a copy between two is broken.
     Copy,
+    /// This slice's input crashes whoever builds its witness.
+    Poison(SliceId),
 }
 
 /// A moment, counted from a batch's first submission.
@@ -162,6 +193,8 @@ pub enum Fault {
     Kill { target: Target, down: Duration, loses_disk: bool, is_quiet: bool },
     /// A worker is frozen.
     Pause { target: Target, length: Duration },
+    /// A worker's compute threads stand still, while it answers probes and repeats its last news.
+    Hang { target: Target, length: Duration },
     /// A worker computes on, but its messages wait.
     Cut { target: Target, length: Duration },
     /// A worker's connection breaks, with what was on its way, and it dials again.
@@ -180,6 +213,8 @@ pub enum Fault {
     PauseLeader { length: Duration },
     /// The leader cannot reach the store, but its workers and clients can reach it.
     CutLeader { length: Duration },
+    /// An operator cancels the batch at this place in the scenario, if the leader has saved it.
+    Cancel { batch: usize },
     /// The store's disk is full.
     FillStore { length: Duration },
 }
@@ -187,14 +222,12 @@ pub enum Fault {
 /// A kind of wrong answer.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Lie {
-    /// This piece is well formed but wrong.
-    Piece(Piece),
+    /// This reply is well formed but wrong.
+    Reply(TaskId),
     /// Every commitment is wrong, as with a damaged key.
     Commitments,
-    /// Its running product is wrong, in its own pieces and in its audits.
-    Product,
-    /// This piece is not an encoding.
-    Garbage(Piece),
+    /// This reply is not an encoding.
+    Garbage(TaskId),
     /// It refuses valid inputs.
     Refusal,
     /// Its prover gives up.

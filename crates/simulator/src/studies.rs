@@ -1,4 +1,4 @@
-//! The experiments behind journal/stragglers.md and journal/beyond-one-coordinator.md.
+//! The experiments behind journal/balancing.md and journal/beyond-one-coordinator.md.
 
 use std::time::Duration;
 
@@ -6,12 +6,9 @@ use rand::seq::index;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use rayon::prelude::*;
-use tutti_scheduler::{Tactics, cost};
+use tutti_scheduler::Tuning;
 
-use crate::{BatchRecord, Fault, Machines, Scenario, Target, Violation, When, run};
-
-/// Batches that run before the one that is measured, so that the leader knows its workers.
-const WARM_UPS: usize = 2;
+use crate::{BatchRecord, Fault, Machines, Scenario, Target, Violation, When, run, slice_cost};
 
 /// What happens during the batch that is measured.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -24,6 +21,8 @@ pub enum Trouble {
     LongPause,
     /// A busy worker is killed.
     Kill,
+    /// A busy worker's compute thread hangs.
+    Hang,
     /// A busy worker drops to a fifth of its speed.
     Crawl,
     /// It did so a batch earlier.
@@ -43,10 +42,10 @@ pub struct Setup {
     pub workers: u32,
     /// What they run on.
     pub machines: Machines,
-    /// Holders of each key besides the first, if not the default.
-    pub stand_ins: Option<u32>,
-    /// The design under test.
-    pub tactics: Tactics,
+    /// The scheduler's tuning.
+    pub tuning: Tuning,
+    /// How many batches run before the one that is measured, so that the leader knows its workers.
+    pub warm_ups: usize,
 }
 
 /// One measured batch.
@@ -56,14 +55,16 @@ pub struct Trial {
     pub batch: BatchRecord,
     /// Its wait over that of the same batch with no trouble.
     pub slowdown: f64,
+    /// Its wait over the wait that perfect balance would give.
+    pub imbalance: f64,
     /// The work that it took beyond the least possible, as a share of that.
     pub duplicate: f64,
 }
 
 impl Setup {
-    /// The default tactics on this cluster.
+    /// The default tuning on this cluster.
     pub fn new(slices: u32, workers: u32, machines: Machines) -> Setup {
-        Setup { slices, workers, machines, stand_ins: None, tactics: Tactics::default() }
+        Setup { slices, workers, machines, tuning: Tuning::default(), warm_ups: 2 }
     }
 
     /// Runs seeds `0..seeds`, each with the trouble at a moment of its own.
@@ -73,22 +74,29 @@ impl Setup {
 
     /// Runs one seed, first calm and then with the trouble.
     pub fn trial(&self, trouble: Trouble, seed: u64, is_traced: bool) -> Result<Trial, Violation> {
-        let mut scenario = Scenario::calm(seed, self.slices, self.workers, self.machines, WARM_UPS + 1);
-        scenario.config.tactics = self.tactics;
-        scenario.config.stand_ins = self.stand_ins.unwrap_or(scenario.config.stand_ins);
+        let mut scenario = Scenario::calm(seed, self.slices, self.workers, self.machines, self.warm_ups + 1);
+        scenario.config.tuning = self.tuning;
         scenario.coordinators = if trouble == Trouble::Leader { 3 } else { 1 };
         scenario.batches.iter_mut().for_each(|batch| batch.delay = self.machines.msm * 80);
         scenario.is_traced = is_traced && trouble == Trouble::Calm;
-        let calm = run(&scenario)?.batches.remove(WARM_UPS);
+        let calm = run(&scenario)?.batches.remove(self.warm_ups);
         (scenario.faults, scenario.is_traced) = (self.faults(trouble, seed, calm.wait), is_traced);
-        let batch = if scenario.faults.is_empty() { calm.clone() } else { run(&scenario)?.batches.remove(WARM_UPS) };
-        let least = f64::from(cost::from_cold(scenario.config.pieces)) * f64::from(self.slices);
-        Ok(Trial { slowdown: batch.wait.div_duration_f64(calm.wait), duplicate: batch.work / least - 1.0, batch })
+        let batch =
+            if scenario.faults.is_empty() { calm.clone() } else { run(&scenario)?.batches.remove(self.warm_ups) };
+        let least = slice_cost(&scenario.config.tasks) * f64::from(self.slices);
+        let kinds = self.machines.kinds.iter().cycle().take(self.workers as usize);
+        let balanced = batch.busy / kinds.map(|kind| kind.threads).sum::<u32>();
+        Ok(Trial {
+            slowdown: batch.wait.div_duration_f64(calm.wait),
+            imbalance: batch.wait.div_duration_f64(balanced),
+            duplicate: batch.work / least - 1.0,
+            batch,
+        })
     }
 
     fn faults(&self, trouble: Trouble, seed: u64, calm: Duration) -> Vec<(When, Fault)> {
         let mut rng = ChaCha8Rng::seed_from_u64(seed);
-        let when = When { batch: WARM_UPS, after: calm.mul_f64(rng.random()) };
+        let when = When { batch: self.warm_ups, after: calm.mul_f64(rng.random()) };
         let (target, long) = (Target::Serving(rng.random_range(0..self.slices)), calm * 6);
         let kill = |target| Fault::Kill { target, down: long, loses_disk: false, is_quiet: false };
         let crawl = Fault::Slow { target, factor: 5.0, length: calm * 1000 };
@@ -97,8 +105,9 @@ impl Setup {
             Trouble::ShortPause => vec![(when, Fault::Pause { target, length: Duration::from_secs(2) })],
             Trouble::LongPause => vec![(when, Fault::Pause { target, length: long })],
             Trouble::Kill => vec![(when, kill(target))],
+            Trouble::Hang => vec![(when, Fault::Hang { target, length: long })],
             Trouble::Crawl => vec![(when, crawl)],
-            Trouble::CrawlBefore => vec![(When { batch: WARM_UPS - 1, after: Duration::from_millis(1) }, crawl)],
+            Trouble::CrawlBefore => vec![(When { batch: self.warm_ups - 1, after: Duration::from_millis(1) }, crawl)],
             Trouble::Rack => {
                 let victims = index::sample(&mut rng, self.workers as usize, self.workers.div_ceil(20) as usize);
                 victims.into_iter().map(|worker| (when, kill(Target::Worker(worker as u32)))).collect()
@@ -106,22 +115,6 @@ impl Setup {
             Trouble::Leader => vec![(when, Fault::KillLeader { down: long })],
         }
     }
-}
-
-/// The designs that are compared, each adding one measure to the one before.
-pub fn designs() -> [(&'static str, Tactics); 5] {
-    let all = Tactics::default();
-    let moving = Tactics { fill_waits: false, ..all };
-    let racing = Tactics { move_slices: false, ..moving };
-    let shared = Tactics { duplicate_share_max: 0.0, ..racing };
-    let single = Tactics { sharers_max: 1, ..shared };
-    [
-        ("one stand-in", single),
-        ("+ sharing", shared),
-        ("+ help the slow", racing),
-        ("+ move slices", moving),
-        ("+ fill waits", all),
-    ]
 }
 
 /// The value that this share of `values` does not exceed.

@@ -21,6 +21,12 @@ fn thousands_of_small_clusters() {
 }
 
 #[test]
+fn clusters_with_hangs_poison_cancellations_and_mixed_machines() {
+    let failures = failures((0..1500).collect(), Scenario::mayhem);
+    assert!(failures.is_empty(), "`tutti-simulator replay SEED --mayhem` shows each step of {failures:#?}");
+}
+
+#[test]
 fn some_large_clusters() {
     let failures = failures((0..12).collect(), |seed| Scenario::chaos_on(seed, 175, 200));
     assert!(failures.is_empty(), "`tutti-simulator replay SEED --workers 200` shows each step of {failures:#?}");

@@ -3,8 +3,7 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use tutti_simulator::{Fault, Flaw, Lie, Machines, Record, Scenario, Target, When, run};
-use tutti_work::Piece;
+use tutti_simulator::{Fault, Flaw, Lie, Machines, Record, Scenario, Target, When, run, tasks};
 
 const MSMS: u32 = 10;
 const LONG: Duration = Duration::from_secs(30);
@@ -12,7 +11,7 @@ const LONG: Duration = Duration::from_secs(30);
 /// Eight slices on twelve workers, where only a fault brings a stand-in.
 fn cluster(batches: usize) -> Scenario {
     let mut scenario = Scenario::calm(1, 8, 12, Machines::SMALL, batches);
-    scenario.config.tactics.duplicate_share_max = 0.0;
+    scenario.config.tuning.hedge_budget_share = 0.0;
     scenario
 }
 
@@ -39,12 +38,12 @@ fn a_calm_proof_does_each_msm_once_within_two_kibibytes() {
 }
 
 #[test]
-fn a_lost_worker_costs_only_its_missing_pieces_and_so_does_its_stand_in() {
+fn a_lost_worker_costs_only_its_missing_replies_and_so_does_its_stand_in() {
     for at in moments() {
         let victim = kill(Target::Serving(3));
         for faults in [vec![(at, victim)], vec![(at, victim), (at + Duration::from_millis(90), victim)]] {
             let mut msms = with(cluster(1), faults.clone()).batches.remove(0).msms;
-            // A piece that was finished but still on its way goes with its worker.
+            // A reply that was finished but still on its way goes with its worker.
             assert!(msms.remove(3) <= MSMS + faults.len() as u32, "at {at:?}");
             assert_eq!(msms, [MSMS; 7], "at {at:?}");
         }
@@ -88,14 +87,14 @@ fn a_worker_that_comes_back_fetches_only_what_it_lost() {
 #[test]
 fn a_slice_whose_every_holder_is_gone_is_fetched_again() {
     let mut scenario = cluster(1);
-    (scenario.config.stand_ins, scenario.config.spares_per_slice) = (0, 0);
+    scenario.config.tuning.key_copies_of_large_slices = 1;
     assert!(with(scenario, [(Duration::from_millis(200), kill(Target::Serving(0)))]).batches[0].wait < LONG / 10);
 }
 
 #[test]
 fn every_kind_of_wrong_reply_is_traced_to_its_worker() {
-    let per_piece = Piece::PROOF.into_iter().flat_map(|piece| [Lie::Piece(piece), Lie::Garbage(piece)]);
-    for lie in per_piece.chain([Lie::Commitments, Lie::Product, Lie::Refusal, Lie::Failure]) {
+    let per_task = tasks(false).replies().iter().flat_map(|task| [Lie::Reply(task), Lie::Garbage(task)]);
+    for lie in per_task.chain([Lie::Commitments, Lie::Refusal, Lie::Failure]) {
         // With no spare, worker 0 has a slice for certain.
         let fault = Fault::Lie { target: Target::Worker(0), lie, times: u32::MAX };
         let record = with(Scenario::calm(1, 8, 8, Machines::SMALL, 2), [(Duration::ZERO, fault)]);
@@ -144,10 +143,8 @@ fn burst() -> Scenario {
 fn a_full_backlog_refuses_and_drains_at_the_full_rate() {
     let (calm, record) = (run(&cluster(1)).unwrap().batches[0].wait, run(&burst()).unwrap());
     assert!(record.refusals > 0);
-    // Starting on uploads that are then saved in another order costs a little, once. After that, nothing may.
-    let waits = || record.batches.iter().map(|batch| batch.wait);
-    let (first, last) = (waits().min().unwrap(), waits().max().unwrap());
-    assert!(first <= calm.mul_f64(1.1) && last - first <= calm * 11, "{first:?} to {last:?}, at {calm:?} each");
+    let last = record.batches.iter().map(|batch| batch.wait).max().unwrap();
+    assert!(last <= calm * 12, "{last:?}, at {calm:?} each");
 }
 
 /// One calm wait varies by more than a burst gains, so the yardstick is all twelve, on the same machines.

@@ -1,13 +1,13 @@
 //! The links between nodes: who may connect, and how messages are framed.
 //!
-//! Every link is TLS 1.3 with a certificate at both ends. A worker [`dial`]s every coordinator and says [`Hello`]; a
+//! Every link is TLS 1.3 with a certificate at both ends. A worker [`dial`]s every coordinator and says hello; a
 //! coordinator [`Acceptor`] turns away strangers, other versions and other keys. After that a link carries
-//! [`Down`] and [`Up`] messages. Nothing here sends at a fixed rate, because every byte that a worker writes counts
+//! the messages of `tutti_protocol`. Nothing here sends at a fixed rate, because every byte that a worker writes counts
 //! against its budget: a dead link is found by the kernel's keep-alive.
 //!
 //! The ledger and its guards make their [`certificates`] the same way, under an authority of their own.
 //!
-//! This crate knows nothing of scheduling. Orders and reports are type parameters.
+//! This crate knows nothing of scheduling.
 
 pub mod certificates;
 pub mod credentials;
@@ -15,14 +15,12 @@ mod frame;
 pub mod host;
 mod link;
 mod lobby;
-mod message;
 mod socket;
 mod tls;
 
 pub use frame::{Receiver, Sender};
 pub use link::{Acceptor, Caller, Connector, Link, Stream, dial};
 pub use lobby::{Lobby, Ticket};
-pub use message::{Down, Hello, PROTOCOL_VERSION, Up};
 pub use socket::{ByteCount, listen};
 
 /// Why a link could not be made, or has ended.

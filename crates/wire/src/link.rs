@@ -8,10 +8,11 @@ use tokio::io::{ReadHalf, WriteHalf};
 use tokio::net::TcpStream;
 use tokio::time::timeout;
 use tokio_rustls::{TlsAcceptor, TlsConnector, TlsStream};
+use tutti_protocol::{Hello, PROTOCOL_VERSION};
 
 use crate::credentials::{Identity, Role};
 use crate::socket::Socket;
-use crate::{ByteCount, Error, Hello, PROTOCOL_VERSION, Receiver, Sender};
+use crate::{ByteCount, Error, Receiver, Sender};
 
 /// A lost SYN is retried here rather than by the kernel, whose waits double.
 const CONNECT_TIME_MAX: Duration = Duration::from_secs(3);
@@ -114,7 +115,7 @@ impl Acceptor {
             )));
         }
         let hello: Hello = link.receiver.receive().await?;
-        Ok(if [&hello.name, &hello.host].iter().any(|name| !is_name(name)) {
+        Ok(if [&hello.name, &hello.host, &hello.kernels].iter().any(|name| !is_name(name)) {
             Err(format!("a worker's --name and --host must have 1 to {NAME_BYTES_MAX} bytes, and be printable"))
         } else if hello.keys != self.keys {
             let [theirs, ours] = [hello.keys, self.keys].map(|digest| hex::encode(&digest[..8]));

@@ -3,8 +3,9 @@
 use rand::{Rng, SeedableRng};
 use tempfile::TempDir;
 use tokio::task::JoinHandle;
+use tutti_protocol::{Down, Hello, Inventory, PROTOCOL_VERSION, Report, Up};
 use tutti_wire::credentials::{self, Identity, Role};
-use tutti_wire::{Acceptor, Caller, Connector, Down, Error, Hello, PROTOCOL_VERSION, Receiver, Sender, Up, dial};
+use tutti_wire::{Acceptor, Caller, Connector, Error, Receiver, Sender, dial};
 
 const KEYS: [u8; 32] = [7; 32];
 
@@ -30,7 +31,7 @@ impl Cluster {
 }
 
 fn hello(keys: [u8; 32]) -> Hello {
-    Hello { keys, name: "w1".into(), host: "h1".into() }
+    Hello { keys, name: "w1".into(), host: "h1".into(), kernels: "portable".into() }
 }
 
 #[tokio::test]
@@ -42,12 +43,12 @@ async fn a_worker_joins_and_its_bytes_are_counted_beneath_tls() {
     assert_eq!(heard, hello(KEYS));
     assert!(link.received.take() < 1200, "a handshake must fit in the budget for a reconnection");
 
-    worker.sender.send(&Up::Report(9u8)).await.unwrap();
-    assert_eq!(link.receiver.receive::<Up<u8>>().await.unwrap(), Up::Report(9));
+    worker.sender.send(&Up::Follows(9)).await.unwrap();
+    assert_eq!(link.receiver.receive::<Up>().await.unwrap(), Up::Follows(9));
     assert_eq!(link.received.take(), 22 + 3);
 
-    link.sender.send(&Down::Order(vec![0u8; 64])).await.unwrap();
-    assert!(matches!(worker.receiver.receive::<Down<Vec<u8>>>().await, Err(Error::FrameTooLarge { .. })));
+    link.sender.send(&vec![0u8; 64]).await.unwrap();
+    assert!(matches!(worker.receiver.receive::<Down>().await, Err(Error::FrameTooLarge { .. })));
 }
 
 #[tokio::test]
@@ -116,8 +117,9 @@ async fn a_port_is_waited_for_while_its_last_owner_dies() {
 async fn mutated_frames_give_errors_and_never_panics() {
     let mut frames = Vec::new();
     let mut sender = Sender::new(&mut frames);
-    sender.queue(&Up::Report(hello(KEYS))).unwrap();
-    sender.send(&Up::<Hello>::Follows(u64::MAX)).await.unwrap();
+    let inventory = Inventory { keys: vec![1, 300], pace_us: Some(7), ..Inventory::default() };
+    sender.queue(&Up::Report(Report::Inventory(inventory))).unwrap();
+    sender.send(&Up::Follows(u64::MAX)).await.unwrap();
 
     let mut rng = rand_chacha::ChaCha8Rng::seed_from_u64(1);
     for _ in 0..50_000 {
@@ -127,6 +129,6 @@ async fn mutated_frames_give_errors_and_never_panics() {
             bytes[at] = if rng.random() { 0xff } else { rng.random() };
         }
         let mut receiver = Receiver::new(&bytes[..], 1 << 20);
-        while receiver.receive::<Up<Hello>>().await.is_ok() {}
+        while receiver.receive::<Up>().await.is_ok() {}
     }
 }

@@ -1,118 +1,97 @@
-//! The compute threads: they hold the prover's memory, and do the agenda's chores one at a time.
+//! The compute threads: each takes the agenda's next task, runs it, and gives it back.
 
-use std::collections::HashMap;
-use std::collections::hash_map::Entry;
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use tracing::{debug, error, warn};
+use bytes::Bytes;
+use tracing::{debug, debug_span, error, warn};
 use tutti_circuit::NoWitness;
-use tutti_keys::{Cache, NamedCurve};
-use tutti_prover::{Prover, SliceKey, SliceRun};
-use tutti_scheduler::{Agenda, Chore, Finish, RunId, Task, Usage};
-use tutti_work::SliceId;
+use tutti_keys::NamedCurve;
+use tutti_protocol::RunId;
+use tutti_prover::{Prover, SliceKey, SliceRun, Task};
+use tutti_scheduler::{Agenda, Finish, Work};
 
 use crate::desk::Desk;
-use crate::fault::{Fault, Saboteur};
+use crate::fault::Saboteur;
+use crate::loaded::LoadedKeys;
+use crate::pools::Pools;
 
 /// The pause after a failure, so that a leader that asks again at once causes no tight loop.
 const FAILURE_PAUSE: Duration = Duration::from_secs(1);
 
+/// What is in memory for one slice of one batch.
+pub(crate) struct RunState<C: NamedCurve> {
+    /// First, so that it is freed before the run gives up its place in the memory budget.
+    key: Option<Arc<SliceKey<C>>>,
+    run: SliceRun<C>,
+}
+
+/// What the compute threads and the key thread share.
 pub(crate) struct Compute<C: NamedCurve> {
-    desk: Arc<Desk>,
-    prover: Prover<C>,
-    cache: Arc<Cache>,
-    keys: HashMap<SliceId, SliceKey<C>>,
-    runs: HashMap<RunId, SliceRun<C>>,
-    saboteur: Option<Saboteur>,
+    pub desk: Arc<Desk<C>>,
+    pub prover: Prover<C>,
+    pub keys: Arc<LoadedKeys<C>>,
+    pub pools: Pools,
+    pub saboteur: Option<Saboteur>,
 }
 
 impl<C: NamedCurve> Compute<C> {
-    pub fn new(desk: Arc<Desk>, prover: Prover<C>, cache: Arc<Cache>, fault: Option<Fault>) -> Self {
-        Compute { desk, prover, cache, keys: HashMap::new(), runs: HashMap::new(), saboteur: fault.map(Saboteur::new) }
-    }
-
-    pub fn serve(mut self) -> ! {
+    /// One compute thread's loop. It is the only thread of its own rayon pool.
+    pub fn serve(&self) -> ! {
         loop {
-            match self.desk.wait_for(|agenda| agenda.next_chore(self.desk.now())) {
-                Chore::LoadKey(slice) => self.load_key(slice),
-                Chore::UnloadKey(slice) => drop(self.keys.remove(&slice)),
-                Chore::Free(run) => drop(self.runs.remove(&run)),
-                Chore::Compute(task) => {
-                    let (started, run, piece) = (Instant::now(), task.run, task.piece);
-                    debug!(job = run.job.0, slice = run.slice, ?piece, "computing");
-                    let finish = self.compute(&task);
-                    let (ms, done) = (started.elapsed().as_millis(), matches!(finish, Finish::Done(_)));
-                    debug!(job = run.job.0, slice = run.slice, ?piece, ms, done, "computed");
-                    let usage = usage();
-                    self.desk.update(|agenda, reports| agenda.finish(self.desk.now(), finish, usage, reports));
-                }
-            }
-        }
-    }
-
-    fn load_key(&mut self, slice: SliceId) {
-        match self.cache.load(slice) {
-            Ok(key) => {
-                self.keys.insert(slice, key);
-                self.expect_own_slices();
-            }
-            Err(error) => {
-                warn!(slice, "fetching a key again: {error}");
-                self.desk.update(|agenda, reports| agenda.key_lost(slice, reports));
-            }
-        }
-    }
-
-    fn expect_own_slices(&self) {
-        let own = |agenda: &Agenda| self.keys.keys().copied().filter(|&slice| agenda.is_own(slice)).collect();
-        let slices: Vec<_> = self.desk.update(|agenda, _| own(agenda));
-        self.prover.expect(&slices);
-    }
-
-    fn compute(&mut self, Task { run: id, piece, input, challenges }: &Task) -> Finish {
-        let _watched = self.desk.watchdog.watch();
-        self.saboteur.iter().for_each(|saboteur| saboteur.hang(&self.desk));
-        if let Some(reason) = self.saboteur.as_ref().and_then(Saboteur::refusal) {
-            return Finish::Refused(reason);
-        }
-        let run = match self.runs.entry(*id) {
-            Entry::Occupied(run) => run.into_mut(),
-            // A circuit may be a rollup's own code. A panic in it must fail the batch, not each worker in turn.
-            Entry::Vacant(place) => match catch_unwind(AssertUnwindSafe(|| self.prover.start(id.slice, input))) {
-                Ok(Ok(run)) => place.insert(run),
-                Ok(Err(NoWitness::Refused(refusal))) => return Finish::Refused(refusal.to_string()),
-                Ok(Err(NoWitness::Unavailable(error))) => {
-                    error!(job = id.job.0, slice = id.slice, %error, "cannot start a slice");
-                    std::thread::sleep(FAILURE_PAUSE);
-                    return Finish::Failed;
-                }
-                Err(_) => return Finish::Refused("the circuit's code panicked on this input".into()),
-            },
-        };
-        let mut pace = |msms| self.desk.update(|agenda, reports| agenda.pace(self.desk.now(), msms, reports));
-        match run.compute(*piece, self.keys.get(&id.slice), challenges, &mut pace) {
-            Ok(Some(bytes)) => Finish::Done(match &mut self.saboteur {
-                Some(saboteur) => saboteur.spoil(*piece, bytes),
-                None => bytes,
-            }),
-            Ok(None) => Finish::Interrupted,
-            Err(error) => {
-                error!(job = id.job.0, slice = id.slice, ?piece, %error, "cannot compute a piece");
+            let mut work = self.desk.wait_for(Agenda::next_work);
+            let (RunId { job, slice }, task, cores) = (work.run, Task::ALL[work.task.index()], work.cores);
+            let span = debug_span!("round", job = job.0, round = ?task.round()).entered();
+            debug!(slice, task = task.name(), cores, "computing");
+            let started = Instant::now();
+            let watched = self.desk.watchdog.watch();
+            let finish = match self.pools.run(cores as usize, || self.run(task, &mut work)) {
+                Ok(reply) => Finish::Done(reply, started.elapsed()),
+                Err(finish) => finish,
+            };
+            drop(watched);
+            debug!(slice, task = task.name(), ms = started.elapsed().as_millis(), "computed");
+            drop(span);
+            if finish == Finish::Failed {
                 std::thread::sleep(FAILURE_PAUSE);
-                Finish::Failed
             }
+            self.desk.finish(work, finish);
         }
     }
-}
 
-/// What this process has used so far. The peak is known only on Linux.
-fn usage() -> Usage {
-    let status = std::fs::read_to_string("/proc/self/status").unwrap_or_default();
-    let peak_kib = status.lines().find_map(|line| line.strip_prefix("VmHWM:")?.split_whitespace().next()?.parse().ok());
-    Usage {
-        cpu_ms: cpu_time::ProcessTime::now().as_duration().as_millis() as u64,
-        memory_peak_mib: peak_kib.map_or(0, |kib: u32| kib >> 10),
+    fn run(&self, task: Task, work: &mut Work<RunState<C>>) -> Result<Bytes, Finish> {
+        let RunId { job, slice } = work.run;
+        if let Some(saboteur) = &self.saboteur {
+            saboteur.before_task(work.run, &self.desk)?;
+        }
+        let state = match &mut work.state {
+            Some(state) => state,
+            empty => empty.insert(RunState { key: None, run: self.start(work.run, &work.input)? }),
+        };
+        if task.needs_key() && state.key.is_none() {
+            state.key = Some(self.keys.get(slice).ok_or(Finish::KeyLost)?);
+        }
+        let reply = state.run.run(task, state.key.as_deref(), &work.challenges).map_err(|error| {
+            error!(job = job.0, slice, task = task.name(), %error, "cannot run a task");
+            Finish::Failed
+        })?;
+        Ok(self.saboteur.iter().fold(reply, |reply, saboteur| saboteur.spoil(task, reply)))
+    }
+
+    fn start(&self, RunId { job, slice }: RunId, input: &[u8]) -> Result<SliceRun<C>, Finish> {
+        // A circuit may be a rollup's own code. A panic in it must fail the batch, not each worker in turn.
+        match catch_unwind(AssertUnwindSafe(|| self.prover.start(slice, input))) {
+            Ok(Ok(run)) => Ok(run),
+            Ok(Err(NoWitness::Unavailable(error))) => {
+                error!(job = job.0, slice, %error, "cannot start a slice");
+                Err(Finish::Failed)
+            }
+            Ok(Err(NoWitness::Refused(refusal))) => {
+                warn!(job = job.0, slice, "refused an input: {refusal}");
+                Err(Finish::Refused)
+            }
+            Err(_panic) => Err(Finish::Refused),
+        }
     }
 }

@@ -1,29 +1,35 @@
 //! Where the worker's threads meet: the agenda, and the leader to whom its reports go.
 
 use std::collections::BTreeMap;
-use std::sync::{Condvar, Mutex, MutexGuard};
-use std::time::{Duration, Instant};
+use std::sync::{Arc, Condvar, Mutex, MutexGuard};
 
 use tokio::sync::{Notify, mpsc};
 use tracing::info;
-use tutti_scheduler::{Agenda, Order, Report};
-use tutti_wire::Up;
+use tutti_keys::NamedCurve;
+use tutti_protocol::{Order, Report, Up};
+use tutti_scheduler::{Finish, Work};
 
+use crate::compute::RunState;
+use crate::loaded::LoadedKeys;
+use crate::usage::Meter;
 use crate::watchdog::Watchdog;
 
-/// The queue to one coordinator. It is bounded by the agenda, which makes only so many reports for each order.
-pub(crate) type Outbox = mpsc::UnboundedSender<Up<Report>>;
+type Agenda<C> = tutti_scheduler::Agenda<RunState<C>>;
 
-pub(crate) struct Desk {
+/// The queue to one coordinator. It is bounded by the agenda, which makes only so many reports for each order.
+pub(crate) type Outbox = mpsc::UnboundedSender<Up>;
+
+pub(crate) struct Desk<C: NamedCurve> {
     pub watchdog: Watchdog,
-    state: Mutex<State>,
+    state: Mutex<State<C>>,
     changed: Condvar,
     dismissed: Notify,
-    opened: Instant,
+    keys: Arc<LoadedKeys<C>>,
 }
 
-struct State {
-    agenda: Agenda,
+struct State<C: NamedCurve> {
+    agenda: Agenda<C>,
+    meter: Meter,
     /// Each open link, by address. An epoch is forgotten with its link, so that a cluster whose ledger was replaced
     /// can start again from epoch 1.
     contacts: BTreeMap<String, Contact>,
@@ -39,32 +45,36 @@ pub(crate) struct Contact {
     pub outbox: Outbox,
 }
 
-impl Desk {
-    pub fn new(agenda: Agenda) -> Self {
-        let state = State { agenda, contacts: BTreeMap::new(), leader: None };
+impl<C: NamedCurve> Desk<C> {
+    pub fn new(agenda: Agenda<C>, keys: Arc<LoadedKeys<C>>) -> Self {
+        let state = State { agenda, meter: Meter::default(), contacts: BTreeMap::new(), leader: None };
         Desk {
             watchdog: Watchdog::default(),
             state: state.into(),
             changed: Condvar::new(),
             dismissed: Notify::new(),
-            opened: Instant::now(),
+            keys,
         }
     }
 
-    /// The agenda's clock.
-    pub fn now(&self) -> Duration {
-        self.opened.elapsed()
-    }
-
     /// Changes the agenda, sends what it reports, and wakes the threads that wait for a chore.
-    pub fn update<T>(&self, change: impl FnOnce(&mut Agenda, &mut Vec<Report>) -> T) -> T {
+    pub fn update<T>(&self, change: impl FnOnce(&mut Agenda<C>, &mut Vec<Report>) -> T) -> T {
         let result = self.lock().update(change);
         self.changed.notify_all();
         result
     }
 
+    /// Gives a task back to the agenda.
+    pub fn finish(&self, work: Work<RunState<C>>, finish: Finish) {
+        let mut state = self.lock();
+        let mut meter = std::mem::take(&mut state.meter);
+        state.update(|agenda, reports| agenda.finish(work, finish, || meter.read(), reports));
+        state.meter = meter;
+        self.changed.notify_all();
+    }
+
     /// Blocks until the agenda has a chore for this thread.
-    pub fn wait_for<T>(&self, mut next_chore: impl FnMut(&mut Agenda) -> Option<T>) -> T {
+    pub fn wait_for<T>(&self, mut next_chore: impl FnMut(&mut Agenda<C>) -> Option<T>) -> T {
         let mut state = self.lock();
         loop {
             if let Some(chore) = next_chore(&mut state.agenda) {
@@ -104,6 +114,11 @@ impl Desk {
     pub fn hear_order(&self, from: &Outbox, order: Order) {
         let mut state = self.lock();
         if state.leader.as_ref().is_some_and(|leader| leader.outbox.same_channel(from)) {
+            match order {
+                Order::Queue(_) if state.agenda.is_idle() => state.meter.restart(),
+                Order::Reset => self.keys.distrust(),
+                _ => {}
+            }
             state.update(|agenda, reports| agenda.handle(order, reports));
             self.changed.notify_all();
         }
@@ -120,15 +135,15 @@ impl Desk {
         self.dismissed.notified().await;
     }
 
-    fn lock(&self) -> MutexGuard<'_, State> {
+    fn lock(&self) -> MutexGuard<'_, State<C>> {
         // A worker with a broken agenda must not linger, looking alive.
         self.state.lock().unwrap_or_else(|_| std::process::abort())
     }
 }
 
-impl State {
+impl<C: NamedCurve> State<C> {
     /// Reports are queued under the lock, so they leave in the order in which they were made.
-    fn update<T>(&mut self, change: impl FnOnce(&mut Agenda, &mut Vec<Report>) -> T) -> T {
+    fn update<T>(&mut self, change: impl FnOnce(&mut Agenda<C>, &mut Vec<Report>) -> T) -> T {
         let mut reports = Vec::new();
         let result = change(&mut self.agenda, &mut reports);
         if let Some(leader) = &self.leader {

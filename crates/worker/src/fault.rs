@@ -1,29 +1,32 @@
 //! Misbehaviour on demand, so that a real cluster can be shown to cope with it.
 
 use std::str::FromStr;
+use std::sync::Mutex;
 use std::time::Duration;
 
 use bytes::Bytes;
-use tutti_work::Piece;
+use tutti_keys::NamedCurve;
+use tutti_protocol::{Done, Report, RunId, Tag, TaskId};
+use tutti_prover::Task;
+use tutti_scheduler::Finish;
 
 use crate::desk::Desk;
 
-/// How often a worker that is always nearly there says so, and how many MSMs' worth of work it claims each time.
+/// How often a worker that is always nearly there says so.
 const FALSE_PROGRESS_PERIOD: Duration = Duration::from_millis(5);
-const FALSE_PROGRESS_MSMS: f32 = 2.0;
 
 /// A way to misbehave, every time.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Fault {
     /// Flip the lowest bit of the reply, as bad memory would.
-    Flip(Piece),
+    Flip(Task),
     /// Give the reply that was right the time before.
-    Stale(Piece),
+    Stale(Task),
     /// Say of every input that it is invalid.
     Refuse,
-    /// Stop computing at the first piece, for ever. The network's thread goes on answering.
+    /// Stop computing at the first task, for ever. The network's thread goes on answering.
     Hang,
-    /// The same, while reporting again and again that the piece is nearly done.
+    /// The same, while reporting again and again that the witness is built.
     NearlyThere,
 }
 
@@ -31,64 +34,59 @@ impl FromStr for Fault {
     type Err = String;
 
     fn from_str(text: &str) -> Result<Self, String> {
-        let piece = |name: &str| Piece::PROOF.into_iter().find(|piece| format!("{piece:?}").eq_ignore_ascii_case(name));
+        let task = |name: &str| Task::ALL.into_iter().find(|task| task.name().eq_ignore_ascii_case(name));
         let fault = match text.split_once(':') {
-            Some(("flip", name)) => piece(name).map(Fault::Flip),
-            Some(("stale", name)) => piece(name).map(Fault::Stale),
+            Some(("flip", name)) => task(name).map(Fault::Flip),
+            Some(("stale", name)) => task(name).map(Fault::Stale),
             None if text == "refuse" => Some(Fault::Refuse),
             None if text == "hang" => Some(Fault::Hang),
             None if text == "nearly-there" => Some(Fault::NearlyThere),
             _ => None,
         };
         fault.ok_or_else(|| {
-            format!("give refuse, hang, nearly-there, or flip:PIECE or stale:PIECE, with one of {:?}", Piece::PROOF)
+            format!(
+                "give refuse, hang, nearly-there, or flip:TASK or stale:TASK, with one of {:?}",
+                Task::ALL.map(Task::name)
+            )
         })
     }
 }
 
 pub(crate) struct Saboteur {
     fault: Fault,
-    last: Option<Bytes>,
+    last_reply: Mutex<Option<Bytes>>,
 }
 
 impl Saboteur {
     pub fn new(fault: Fault) -> Self {
         tracing::warn!(?fault, "this worker misbehaves on purpose");
-        Saboteur { fault, last: None }
+        Saboteur { fault, last_reply: Mutex::default() }
     }
 
-    /// What to say of an input instead of building its witness.
-    pub fn refusal(&self) -> Option<String> {
-        (self.fault == Fault::Refuse).then(|| "this worker refuses every input".to_owned())
-    }
-
-    /// Call this with a piece in hand. It does not return if the fault is to hang.
-    pub fn hang(&self, desk: &Desk) {
-        if !matches!(self.fault, Fault::Hang | Fault::NearlyThere) {
-            return;
-        }
-        let mut progress = Vec::new();
-        loop {
-            std::thread::sleep(FALSE_PROGRESS_PERIOD);
-            if self.fault == Fault::NearlyThere {
-                // A sound agenda reports progress only so many times, so its first report is sent over and over.
-                desk.update(|agenda, reports| {
-                    if progress.is_empty() {
-                        let _ = agenda.pace(desk.now(), FALSE_PROGRESS_MSMS, &mut progress);
-                    }
-                    reports.extend_from_slice(&progress);
-                });
-            }
+    /// Says how a task ends without being run. It does not return if the fault is to hang.
+    pub fn before_task<C: NamedCurve>(&self, run: RunId, desk: &Desk<C>) -> Result<(), Finish> {
+        match self.fault {
+            Fault::Flip(_) | Fault::Stale(_) => Ok(()),
+            Fault::Refuse => Err(Finish::Refused),
+            Fault::Hang => loop {
+                std::thread::park();
+            },
+            Fault::NearlyThere => loop {
+                let tag = Tag::first(run);
+                let progress = Done { tag, task: TaskId::WITNESS, busy_us: 1000, reply: Bytes::new(), usage: None };
+                desk.update(|_, reports| reports.push(Report::Done(progress)));
+                std::thread::sleep(FALSE_PROGRESS_PERIOD);
+            },
         }
     }
 
-    pub fn spoil(&mut self, piece: Piece, reply: Bytes) -> Bytes {
-        if self.fault == Fault::Flip(piece) {
+    pub fn spoil(&self, task: Task, reply: Bytes) -> Bytes {
+        if self.fault == Fault::Flip(task) {
             let mut reply = reply.to_vec();
             reply.last_mut().into_iter().for_each(|byte| *byte ^= 1);
             reply.into()
-        } else if self.fault == Fault::Stale(piece) {
-            self.last.replace(reply.clone()).unwrap_or(reply)
+        } else if self.fault == Fault::Stale(task) {
+            self.last_reply.lock().expect("no holder of the lock panics").replace(reply.clone()).unwrap_or(reply)
         } else {
             reply
         }

@@ -1,29 +1,46 @@
-//! The key threads: they keep on disk the keys that the leader named.
+//! The key thread: it keeps on disk the keys that the leader named, and gets the prover ready between batches.
 
 use std::time::{Duration, Instant};
 
-use tracing::{error, info};
-use tutti_keys::{Cache, NamedCurve};
+use tracing::{debug, error, info};
+use tutti_keys::NamedCurve;
+use tutti_protocol::SliceId;
 use tutti_scheduler::{Agenda, KeyChore};
 
-use crate::desk::Desk;
+use crate::compute::Compute;
 
 const RETRY_PAUSE: Duration = Duration::from_secs(2);
 
-pub(crate) fn serve<C: NamedCurve>(desk: &Desk, cache: &Cache) -> ! {
+pub(crate) fn serve<C: NamedCurve>(compute: &Compute<C>) -> ! {
     loop {
-        match desk.wait_for(Agenda::next_key_chore) {
-            KeyChore::Delete(slice) => cache.remove(slice),
-            KeyChore::Fetch(slice) => {
-                let started = Instant::now();
-                if let Err(error) = cache.fetch::<C>(slice) {
-                    error!(slice, "{error}");
-                    std::thread::sleep(RETRY_PAUSE);
-                    continue;
-                }
-                info!(slice, ms = started.elapsed().as_millis(), "fetched a key");
-                desk.update(|agenda, reports| agenda.key_fetched(slice, reports));
-            }
+        match compute.desk.wait_for(Agenda::next_key_chore) {
+            KeyChore::Delete(slice) => compute.keys.cache.remove(slice),
+            KeyChore::Fetch(slice) => fetch(compute, slice),
+            KeyChore::Prepare(slices) => prepare(compute, slices),
         }
     }
+}
+
+fn fetch<C: NamedCurve>(compute: &Compute<C>, slice: SliceId) {
+    let started = Instant::now();
+    if let Err(error) = compute.keys.cache.fetch::<C>(slice) {
+        error!(slice, "{error}");
+        return std::thread::sleep(RETRY_PAUSE);
+    }
+    info!(slice, ms = started.elapsed().as_millis(), "fetched a key");
+    compute.desk.update(|agenda, reports| agenda.on_key_fetched(slice, reports));
+}
+
+fn prepare<C: NamedCurve>(Compute { desk, prover, keys, .. }: &Compute<C>, mut slices: Vec<SliceId>) {
+    let started = Instant::now();
+    slices.truncate(prover.runs_max());
+    keys.pin(&slices);
+    prover.expect(&slices);
+    desk.update(|agenda, _| agenda.set_runs_roomy(prover.runs_beside_caches()));
+    for &slice in &slices {
+        if keys.get(slice).is_none() {
+            desk.update(|agenda, reports| agenda.on_key_lost(slice, reports));
+        }
+    }
+    debug!(slices = slices.len(), ms = started.elapsed().as_millis(), "prepared");
 }

@@ -1,7 +1,7 @@
 //! The worker daemon: a thin shell of sockets, threads and disk around the scheduler's [`Agenda`].
 //!
 //! Three parties meet at one `Desk`. The network task talks to every coordinator and obeys the leader.
-//! The compute threads make pieces. The key threads fill the disk. None of them waits for another's work, so a busy
+//! The compute threads run tasks. The key thread fills the disk. None of them waits for another's work, so a busy
 //! worker still answers, and work goes on while the leader changes.
 //!
 //! A worker saves nothing that matters: with an empty disk it fetches its keys again.
@@ -12,9 +12,12 @@ mod compute;
 mod desk;
 mod fault;
 mod fetch;
+mod loaded;
 mod memory;
 mod options;
+mod pools;
 mod uplink;
+mod usage;
 mod watchdog;
 
 use std::sync::Arc;
@@ -22,22 +25,30 @@ use std::time::Duration;
 
 use tokio::signal::unix::{SignalKind, signal};
 use tracing::{info, warn};
+use tutti_kernels::Backend;
 use tutti_keys::{Cache, Catalog, CurveName, INSECURE_WARNING, KeySet, KeyStore, NamedCurve};
-use tutti_prover::{Bls12_381, Bn254, Prover};
-use tutti_scheduler::Agenda;
+use tutti_protocol::Hello;
+use tutti_prover::{Bls12_381, Bn254, Prover, Task};
+use tutti_scheduler::{Agenda, Machine};
 use tutti_wire::credentials::{Identity, Role};
-use tutti_wire::{Connector, Hello, host};
+use tutti_wire::{Connector, host};
 
+use crate::compute::Compute;
 use crate::desk::Desk;
 pub use crate::fault::Fault;
+use crate::fault::Saboteur;
+use crate::loaded::LoadedKeys;
 pub use crate::memory::machine_mib;
 pub use crate::options::Options;
+use crate::pools::Pools;
 
 /// How long a worker that was asked to stop waits for the leader to take its slices away.
 const DRAIN_TIME_MAX: Duration = Duration::from_secs(80);
 const STORE_RETRY_PAUSE: Duration = Duration::from_secs(2);
 /// The part of the memory budget that is not the prover's: stacks, links and buffers.
 pub const PROCESS_MIB: usize = 6;
+/// Fetching keys and warming up take a tenth of a core that is proving. With less, other programs could starve them.
+const KEY_THREAD_NICENESS: i32 = 10;
 /// What an order may hold besides a slice's input.
 const ORDER_EXTRA_BYTES_MAX: usize = 1 << 20;
 
@@ -48,15 +59,24 @@ pub async fn run(options: Options, catalog: Arc<dyn Catalog>) -> anyhow::Result<
     if keys.manifest.is_insecure() {
         warn!("{INSECURE_WARNING}");
     }
-    let (desk, batch_bytes_max) = match keys.manifest.curve {
-        CurveName::Bn254 => start::<Bn254>(&options, &keys, &*catalog),
-        CurveName::Bls12_381 => start::<Bls12_381>(&options, &keys, &*catalog),
-    }?;
+    match keys.manifest.curve {
+        CurveName::Bn254 => serve::<Bn254>(options, connector, &keys, &*catalog).await,
+        CurveName::Bls12_381 => serve::<Bls12_381>(options, connector, &keys, &*catalog).await,
+    }
+}
 
+async fn serve<C: NamedCurve>(
+    options: Options,
+    connector: Connector,
+    keys: &Arc<KeySet>,
+    catalog: &dyn Catalog,
+) -> anyhow::Result<()> {
+    let (desk, batch_bytes_max) = start::<C>(&options, keys, catalog)?;
     let hello = Hello {
         keys: keys.manifest.digest().0,
         name: options.name.unwrap_or_else(host::name),
         host: options.host.unwrap_or_else(host::name),
+        kernels: Backend::current().name().into(),
     };
     let frame_bytes_max = batch_bytes_max.saturating_add(ORDER_EXTRA_BYTES_MAX);
     for address in options.coordinators {
@@ -67,7 +87,7 @@ pub async fn run(options: Options, catalog: Arc<dyn Catalog>) -> anyhow::Result<
     tokio::select! {
         stopped = stop_when_asked(&desk) => stopped,
         () = desk.watchdog.until_hung(seconds) => {
-            anyhow::bail!("a piece has hung for {seconds} s; start the worker again, or raise --hang-limit if it was only slow")
+            anyhow::bail!("a task has hung for {seconds} s; start the worker again, or raise --hang-limit if it was only slow")
         }
     }
 }
@@ -88,44 +108,47 @@ fn start<C: NamedCurve>(
     options: &Options,
     keys: &Arc<KeySet>,
     catalog: &dyn Catalog,
-) -> anyhow::Result<(Arc<Desk>, usize)> {
-    let pool = |name: &'static str| {
-        let (threads, nice) = (options.threads.unwrap_or_default(), options.nice);
-        let pool = rayon::ThreadPoolBuilder::new().num_threads(threads).thread_name(move |_| name.into());
-        // Linux sets priorities by thread, so this does not slow the network's thread.
-        pool.start_handler(move |_| _ = rustix::process::nice(nice)).build()
-    };
-    let (compute_pool, fetch_pool) = (pool("prove")?, pool("keys")?);
+) -> anyhow::Result<(Arc<Desk<C>>, usize)> {
+    // Everything runs in some pool of ours. Rayon's global one would have a thread for each core, in each of a host's
+    // workers.
+    let setup_pool = pools::new_pool("setup", options.threads.unwrap_or_default(), options.nice)?;
     let cache = Arc::new(Cache::open(&options.data_dir, options.shared_dir.as_deref(), keys.clone())?);
-    let circuit = compute_pool.install(|| cache.key_set().checked_circuit::<C>(catalog))?;
+    let circuit = setup_pool.install(|| cache.key_set().checked_circuit::<C>(catalog))?;
     let batch_bytes_max = circuit.batch_bytes_max();
     let shape = circuit.shape();
-    let threads = compute_pool.current_num_threads();
+    let threads = setup_pool.current_num_threads();
     let footprint = circuit.footprint();
     let needed_mib =
         Prover::<C>::memory_bytes_useful(&shape, footprint, 1, threads).start().div_ceil(1 << 20) + PROCESS_MIB;
     let memory_mib = options.memory.map_or_else(|| memory::default_mib(threads), Ok)?;
     anyhow::ensure!(memory_mib >= needed_mib, "a slice of this circuit needs --memory {needed_mib} or more");
     let budget_bytes = (memory_mib - PROCESS_MIB).saturating_mul(1 << 20);
-    // Outside a pool this would start rayon's global one: a thread for each core, in each of a host's workers.
-    let prover = compute_pool.install(|| Prover::<C>::new(circuit, budget_bytes, threads));
+    let prover = setup_pool.install(|| Prover::<C>::new(circuit, budget_bytes, threads));
     if !footprint.own_templates {
         // Nearly all slices are alike, and the first and last are the likeliest not to be.
-        compute_pool.install(|| prover.expect(&[shape.active / 2]));
-        compute_pool.install(|| prover.expect(&[]));
+        setup_pool.install(|| prover.expect(&[shape.active / 2]));
+        setup_pool.install(|| prover.expect(&[]));
     }
     info!(threads, runs_max = prover.runs_max(), "ready to prove");
 
-    let desk = Arc::new(Desk::new(Agenda::new(rand::random(), prover.runs_max(), cache.held())));
-    let compute = compute::Compute::new(desk.clone(), prover, cache.clone(), options.misbehave);
+    let (runs_max, runs_roomy) = (prover.runs_max(), prover.runs_beside_caches());
+    let machine = Machine { cores: threads as u32, runs_max, runs_roomy };
+    // The leader knows whether the gates are plain, and then asks for fewer of these tasks.
+    let agenda = Agenda::new(Arc::new(Task::table::<C>(false)), machine, rand::random(), cache.held());
+    let keys = Arc::new(LoadedKeys::new(cache));
+    let desk = Arc::new(Desk::new(agenda, keys.clone()));
+    let (pools, saboteur) = (Pools::default(), options.misbehave.map(Saboteur::new));
+    let compute = Arc::new(Compute { desk: desk.clone(), prover, keys, pools, saboteur });
     // A pool lives as long as a job that it runs, and a panic in the job stops the process.
-    compute_pool.spawn(move || compute.serve());
-    let fetch_desk = desk.clone();
-    fetch_pool.spawn(move || fetch::serve::<C>(&fetch_desk, &cache));
+    for _ in 0..threads {
+        let compute = compute.clone();
+        pools::new_pool("prove", 1, options.nice)?.spawn(move || compute.serve());
+    }
+    pools::new_pool("keys", threads, options.nice + KEY_THREAD_NICENESS)?.spawn(move || fetch::serve(&compute));
     Ok((desk, batch_bytes_max))
 }
 
-async fn stop_when_asked(desk: &Desk) -> anyhow::Result<()> {
+async fn stop_when_asked<C: NamedCurve>(desk: &Desk<C>) -> anyhow::Result<()> {
     let (mut interrupt, mut terminate) = (signal(SignalKind::interrupt())?, signal(SignalKind::terminate())?);
     let drain = async {
         terminate.recv().await;

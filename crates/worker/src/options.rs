@@ -29,7 +29,7 @@ pub struct Options {
     /// A folder through which this host's workers share their keys, on the same disk as --data-dir. It is safe to lose
     #[arg(long, value_name = "DIR")]
     pub shared_dir: Option<PathBuf>,
-    /// Threads for proving [default: one for each core]
+    /// Threads for proving. Each runs a slice of its own, while there are enough to go round [default: one for each core]
     #[arg(long)]
     pub threads: Option<usize>,
     /// Lower those threads' priority by this much, so that on a crowded host whatever must answer in time goes first
@@ -39,10 +39,10 @@ pub struct Options {
     /// machine's or its control group's, and a share of that if --threads takes only a share of the cores]
     #[arg(long, value_name = "MIB")]
     pub memory: Option<usize>,
-    /// Exit if one piece, with its witness, takes longer than this, so that a supervisor starts the worker afresh
+    /// Exit if one task takes longer than this, so that a supervisor starts the worker afresh
     #[arg(long, value_name = "SECONDS", default_value_t = 600, value_parser = clap::value_parser!(u32).range(1..))]
     pub hang_limit: u32,
-    /// Misbehave on purpose, to test a cluster: flip:PIECE or stale:PIECE, such as flip:H2, gives wrong replies;
+    /// Misbehave on purpose, to test a cluster: flip:TASK or stale:TASK, such as flip:H2, gives wrong replies;
     /// refuse calls every input invalid; hang stops computing; nearly-there does too, and goes on reporting progress
     #[arg(long, hide_short_help = true, value_name = "FAULT")]
     pub misbehave: Option<Fault>,

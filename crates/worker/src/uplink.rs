@@ -5,9 +5,10 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use tokio::sync::mpsc;
-use tracing::{error, info, warn};
-use tutti_scheduler::{Assignment, Order};
-use tutti_wire::{Connector, Down, Error, Hello, Link};
+use tracing::{debug, error, info, warn};
+use tutti_keys::NamedCurve;
+use tutti_protocol::{Assignment, Down, Hello, Order};
+use tutti_wire::{Connector, Error, Link};
 
 use crate::desk::{Contact, Desk};
 
@@ -24,7 +25,7 @@ pub(crate) struct Uplink {
 }
 
 impl Uplink {
-    pub async fn maintain(self, desk: Arc<Desk>) {
+    pub async fn maintain<C: NamedCurve>(self, desk: Arc<Desk<C>>) {
         let coordinator = &self.address;
         let mut last_complaint = String::new();
         loop {
@@ -55,7 +56,11 @@ impl Uplink {
         }
     }
 
-    async fn converse(&self, Link { mut sender, mut receiver, .. }: Link, desk: &Desk) -> Result<Infallible, Error> {
+    async fn converse<C: NamedCurve>(
+        &self,
+        Link { mut sender, mut receiver, .. }: Link,
+        desk: &Desk<C>,
+    ) -> Result<Infallible, Error> {
         let (outbox, mut queue) = mpsc::unbounded_channel();
         let listen = async {
             loop {
@@ -65,7 +70,7 @@ impl Uplink {
                     }
                     Down::Order(order) => {
                         if let Order::Assign(Assignment { run, input: Some(input), .. }) = &order {
-                            info!(job = run.job.0, slice = run.slice, bytes = input.len(), "got an input");
+                            debug!(job = run.job.0, slice = run.slice, bytes = input.len(), "got an input");
                         }
                         desk.hear_order(&outbox, order);
                     }

@@ -1,6 +1,6 @@
 //! Ends a worker whose computation hangs, so that its supervisor starts a sound one.
 //!
-//! The leader gives a hung worker's pieces to others long before this. But a thread cannot be stopped from outside, so
+//! The leader gives a hung worker's tasks to others long before this. But a thread cannot be stopped from outside, so
 //! without this a circuit that loops on one input would cost the cluster some workers until an operator came.
 
 use std::collections::BTreeMap;

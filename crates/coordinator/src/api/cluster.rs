@@ -48,6 +48,7 @@ pub(super) async fn status(
         "workers": {
             "alive": summary.alive,
             "needed": summary.needed,
+            "for_cadence": summary.for_cadence,
             "expected": summary.expected,
             "quarantined": summary.quarantined,
         },

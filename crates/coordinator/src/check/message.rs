@@ -7,7 +7,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use tutti_circuit::{AssetHash, AssetSource, Assets, Recipe};
 use tutti_keys::{CurveName, KeySet};
-use tutti_work::SliceId;
+use tutti_protocol::SliceId;
 
 /// The first argument of a process that runs a check.
 pub(super) const COMMAND: &str = "check-batch";

@@ -22,7 +22,7 @@ use bytes::Bytes;
 use tokio::sync::{Semaphore, watch};
 use tracing::{info, warn};
 use tutti_keys::KeySet;
-use tutti_work::SliceId;
+use tutti_protocol::SliceId;
 
 pub use self::child::{is_check_process, run_check_process};
 use self::message::{CircuitSource, Limits, Request};

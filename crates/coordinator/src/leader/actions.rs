@@ -6,9 +6,10 @@ use std::time::Duration;
 use anyhow::Context;
 use tracing::{debug, error, info, warn};
 use tutti_ledger::BatchId;
-use tutti_scheduler::{Action, Event, JobId, Note, Outcome};
+use tutti_protocol::JobId;
+use tutti_protocol::{SliceId, Verdict};
+use tutti_scheduler::{Action, Cause, Event, Note, Outcome};
 use tutti_verifier::verify_bytes;
-use tutti_work::{SliceId, Verdict};
 
 use super::chain::CANCELLED;
 use super::{Leader, State, unix_ms};
@@ -105,10 +106,10 @@ impl Leader {
         let ended = state.jobs.remove(&job).expect("a batch is published once");
         // A batch may have come to an outcome of its own just before it could be judged.
         let mut outcome = state.chain.rejection(id).map_or(outcome, |reason| Outcome::Failure(reason.to_owned()));
-        let (bytes, bytes_per_slice_max) = state.followers.settle_bytes(job);
+        let sent = state.followers.settle_bytes(job);
         let total_ms = unix_ms().saturating_sub(ended.accepted_at_ms);
         let leader = self.node.name.clone();
-        let stats = Stats { intake: ended.intake, proving, total_ms, bytes, bytes_per_slice_max, leader };
+        let stats = Stats { intake: ended.intake, proving, total_ms, sent, leader };
         let public_inputs = match outcome {
             Outcome::Proof(_) => {
                 let statement = ended.statement.expect("a batch is loaded until it is published");
@@ -181,16 +182,19 @@ impl Leader {
         let batch = note.job().and_then(|job| state.timelines.id(job));
         match &note {
             Note::RoundStarted { round, .. } => debug!(batch, ?round, "round started"),
-            Note::SliceDone { .. } => {}
-            Note::StandIn { slice, round, worker, pieces, cause, .. } => {
-                info!(batch, slice, ?round, %worker, ?pieces, ?cause, "asked a stand-in");
+            Note::SliceDone { .. } | Note::Gone { .. } => {}
+            // Hundreds of these in a batch are the usual thing.
+            Note::StandIn { slice, round, worker, tasks, cause: Cause::Slow, .. } => {
+                debug!(batch, slice, round, %worker, ?tasks, "moved tasks to an earlier worker");
+            }
+            Note::StandIn { slice, round, worker, tasks, cause, .. } => {
+                info!(batch, slice, round, %worker, ?tasks, ?cause, "asked a stand-in");
             }
             Note::Disputed { slice, .. } => warn!(batch, slice, "a reply is wrong"),
             Note::Silent { worker } => warn!(%worker, "a worker is silent"),
             Note::Hung { worker } => warn!(%worker, "a worker answers but delivers nothing, and seems hung"),
             Note::Woke { worker } => info!(%worker, "a worker answers again"),
             Note::Quarantined { worker, reason, seconds } => error!(%worker, reason, seconds, "quarantined a worker"),
-            Note::Moved { slice, from, to } => info!(slice, %from, %to, "moved a slice"),
         }
         self.node.metrics.noted(&note);
         state.timelines.add(note, self.began.elapsed());

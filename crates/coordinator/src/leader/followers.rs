@@ -4,13 +4,16 @@ use std::collections::{BTreeSet, HashMap};
 
 use tokio::sync::mpsc;
 use tokio_util::sync::CancellationToken;
-use tutti_scheduler::{JobId, LinkId, Order, RunId};
-use tutti_wire::{ByteCount, Down};
+use tutti_protocol::{Down, JobId, Order, RunId};
+use tutti_scheduler::LinkId;
+use tutti_wire::ByteCount;
+
+use crate::outcome::BytesSent;
 
 /// The leader's end of a link.
 #[derive(Clone)]
 pub(crate) struct Follower {
-    pub outbox: mpsc::Sender<Down<Order>>,
+    pub outbox: mpsc::Sender<Down>,
     pub hang_up: CancellationToken,
     pub received: ByteCount,
 }
@@ -44,15 +47,17 @@ impl Followers {
         self.links.remove(&link).map(|(follower, _)| follower)
     }
 
-    /// Charges `job` with all the bytes since the last call. Returns their total, and the most for one slice served.
-    pub fn settle_bytes(&mut self, job: JobId) -> (u64, u64) {
-        let (mut total, mut per_slice_max) = (0, 0);
+    /// Charges `job` with all the bytes since the last call.
+    pub fn settle_bytes(&mut self, job: JobId) -> BytesSent {
+        let mut sent = BytesSent::default();
         for (follower, served) in self.links.values_mut() {
             let bytes = follower.received.take();
             let slices = served.extract_if(.., |run| run.job == job).count().max(1);
-            (total, per_slice_max) = (total + bytes, per_slice_max.max(bytes / slices as u64));
+            sent.bytes += bytes;
+            sent.bytes_per_worker_max = sent.bytes_per_worker_max.max(bytes);
+            sent.bytes_per_slice_max = sent.bytes_per_slice_max.max(bytes / slices as u64);
         }
-        (total, per_slice_max)
+        sent
     }
 
     /// Forgets what was written while no proof ran, and what was served for batches that were withdrawn.

@@ -17,8 +17,9 @@ use tokio::sync::{Notify, OwnedSemaphorePermit, watch};
 use tracing::info;
 use tutti_circuit::BatchError;
 use tutti_ledger::{Accepted, BatchId, Digest, Link, NewBatch, Progress, Term};
-use tutti_scheduler::{Event, JobId, LinkId, Refused, Scheduler, Shortage, Summary};
-use tutti_wire::Hello;
+use tutti_protocol::Hello;
+use tutti_protocol::JobId;
+use tutti_scheduler::{Event, LinkId, Refused, Scheduler, Shortage, Summary};
 
 use self::chain::Chain;
 pub(crate) use self::followers::Follower;
@@ -101,7 +102,7 @@ impl Leader {
             chain: Chain::new(tip, last_accepted),
             followers: Followers::default(),
             jobs: HashMap::new(),
-            timelines: Timelines::new(node.config.slices),
+            timelines: Timelines::new(node.config.slices()),
             is_over: false,
         };
         let leader = Arc::new(Leader { term, node, began: Instant::now(), state: state.into(), alarm: Notify::new() });
@@ -197,7 +198,7 @@ impl Leader {
     pub fn join(self: &Arc<Self>, hello: &Hello, follower: Follower) -> LinkId {
         let mut state = self.lock();
         let link = state.followers.add(follower);
-        self.apply(&mut state, Event::Joined { link, name: hello.name.clone(), host: hello.host.clone() });
+        self.apply(&mut state, Event::Joined { link, hello: hello.clone() });
         link
     }
 

@@ -4,12 +4,12 @@ use std::ops::Range;
 
 use ark_ec::short_weierstrass::Projective;
 use ark_ec::{AdditiveGroup, CurveGroup, VariableBaseMSM};
+use tutti_protocol::SliceId;
 use tutti_verifier::Point;
 use tutti_verifier::domain::root_of_unity;
-use tutti_work::{Piece, SliceId};
 
 use super::draft::{Draft, value_of_f};
-use crate::Curve;
+use crate::{Curve, Task};
 
 /// The slices that fail (9). Those whose errors cancel may be missed, but then they do the proof no harm.
 pub(super) fn culprits<C: Curve>(draft: &Draft<C>) -> Vec<SliceId> {
@@ -35,21 +35,21 @@ fn bisect<C: Curve>(draft: &Draft<C>, slices: Range<usize>) -> Vec<SliceId> {
 /// Whether the sum of (9) over `slices` holds.
 fn holds<C: Curve>(draft: &Draft<C>, slices: Range<usize>) -> bool {
     let (replies, keys) = (&draft.replies[slices.clone()], &draft.key.slices[slices.clone()]);
-    let sum = |piece| replies.iter().map(|reply| reply.point(piece)).sum::<Projective<C::G1>>();
+    let sum = |task| replies.iter().map(|reply| reply.point(task)).sum::<Projective<C::G1>>();
     let msm = |points: Vec<Point<C>>, scalars: Vec<C::Scalar>| Projective::msm_unchecked(&points, &scalars);
     let constants = |values| msm(keys.iter().map(|[.., r_i]| *r_i).collect(), values);
-    let z = msm(replies.iter().map(|reply| reply.point(Piece::Z)).collect(), draft.carries[slices].to_vec());
+    let z = msm(replies.iter().map(|reply| reply.point(Task::Z)).collect(), draft.carries[slices].to_vec());
 
     let fixed = (0..10).map(|k| keys.iter().map(|points| points[k]).sum());
-    let wires = [Piece::A, Piece::B, Piece::C].map(sum);
-    let quotient = [Piece::H0, Piece::H1, Piece::H2, Piece::H3, Piece::H4].map(sum);
+    let wires = [Task::A, Task::B, Task::C].map(sum);
+    let quotient = [Task::H0, Task::H1, Task::H2, Task::H3, Task::H4].map(sum);
     let no_w = Projective::ZERO;
     let commitments: Vec<_> = fixed.chain(wires).chain([z, no_w]).chain(quotient).collect();
     let f = msm(Projective::normalize_batch(&commitments), draft.weights.iter().take(commitments.len()).collect());
 
     let f = f - constants(replies.iter().map(|reply| value_of_f(&draft.weights, &reply.values)).collect());
     let z = z - constants(replies.iter().map(|reply| reply.values.z_next).collect());
-    let (opening, alpha) = (sum(Piece::Opening), draft.challenges.alpha);
+    let (opening, alpha) = (sum(Task::Opening), draft.challenges.alpha);
     let next_row = alpha * root_of_unity::<C::Scalar>(draft.key.verifying.rows_log2);
     let constant = -(f + opening * alpha) * next_row - z * alpha;
     let by_power = [constant, f + z + opening * (alpha + next_row), -opening, Projective::ZERO];

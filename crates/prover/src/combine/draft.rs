@@ -9,15 +9,15 @@ use ark_ff::{Field, Zero};
 use bytes::Bytes;
 use tutti_circuit::Shape;
 use tutti_kernels::{Bases, Column, Domain, Scalar, dot, running_product};
+use tutti_protocol::{SliceId, SliceReplies, Verdict};
 use tutti_verifier::domain::{column_shifts, delta, powers};
 use tutti_verifier::{Challenges, Claim, Point, Proof, Transcript, Weights, verify};
-use tutti_work::{Piece, Pieces, Round, SliceId, SliceReplies, Verdict};
 
 use super::blame;
 use super::reply::Reply;
 use crate::challenges::{self, AfterProduct, AfterValues, AfterWires, SLICE_WEIGHTS};
 use crate::identity::Values;
-use crate::{CoordinatorKey, Curve};
+use crate::{CoordinatorKey, Curve, Round, Task};
 
 /// Each field is set by one round, and means nothing before it.
 pub(super) struct Draft<C: Curve> {
@@ -33,6 +33,8 @@ pub(super) struct Draft<C: Curve> {
     proof: Proof<C>,
     /// `w_i`, for all slices.
     pub carries: Vec<C::Scalar>,
+    /// `w_M`. It is 1 unless some `p_i` is wrong or the batch breaks a copy between slices.
+    last_carry: C::Scalar,
     /// The 16 values, for all slices.
     pub values: Vec<Values<C::Scalar>>,
     /// The coefficients of `Hy`.
@@ -46,9 +48,23 @@ type Next = Result<Vec<Bytes>, Verdict>;
 impl<C: Curve> Draft<C> {
     pub fn new(key: Arc<CoordinatorKey<C>>, batch_id: u64, public_inputs: Vec<C::Scalar>) -> Self {
         let shape = key.shape();
-        let (challenges, proof, carries, values, h_y, weights) = Default::default();
+        let (challenges, proof, carries, last_carry, values, h_y, weights) = Default::default();
         let (domain, replies) = (Domain::new(shape.slices.ilog2()), vec![Reply::new(); shape.active as usize]);
-        Draft { key, shape, batch_id, public_inputs, domain, replies, challenges, proof, carries, values, h_y, weights }
+        Draft {
+            key,
+            shape,
+            batch_id,
+            public_inputs,
+            domain,
+            replies,
+            challenges,
+            proof,
+            carries,
+            last_carry,
+            values,
+            h_y,
+            weights,
+        }
     }
 
     /// Adds `round`. All earlier rounds have been added, and `transcript` is as the last of them left it.
@@ -64,18 +80,17 @@ impl<C: Curve> Draft<C> {
     }
 
     fn decode(&mut self, round: Round, replies: &[SliceReplies]) -> Result<(), Verdict> {
-        let pieces = round.pieces() & self.key.pieces();
         let mut malformed = Vec::new();
         for (slice, reply) in self.replies.iter_mut().enumerate() {
-            let bytes = |piece: Piece| replies.get(slice).map_or(&[][..], |pieces| &pieces[piece as usize]);
-            let failed = pieces.iter().filter(|&piece| reply.decode(piece, bytes(piece)).is_err());
-            malformed.extend(failed.map(|piece| (slice as SliceId, piece)));
+            let bytes = |task: Task| replies.get(slice).and_then(|all| all.get(task as usize)).map_or(&[][..], |it| it);
+            let failed = self.key.replies_of(round).filter(|&task| reply.decode(task, bytes(task)).is_err());
+            malformed.extend(failed.map(|task| (slice as SliceId, task.id())));
         }
         if malformed.is_empty() { Ok(()) } else { Err(Verdict::Malformed(malformed)) }
     }
 
     fn add_wires(&mut self, transcript: &mut Transcript<C>) -> Next {
-        self.proof.wires = self.sums([Piece::A, Piece::B, Piece::C])?;
+        self.proof.wires = self.sums([Task::A, Task::B, Task::C])?;
         let after_wires =
             AfterWires { eta: transcript.after_points(&self.proof.wires), gamma: transcript.after_points(&[]) };
         (self.challenges.eta, self.challenges.gamma) = (after_wires.eta, after_wires.gamma);
@@ -85,24 +100,25 @@ impl<C: Curve> Draft<C> {
     fn add_products(&mut self, transcript: &mut Transcript<C>) -> Next {
         // A copy between two slices leaves a factor in each, so only the product over all of them cancels.
         self.carries = self.replies.iter().map(|reply| reply.product).collect();
-        if running_product(&mut self.carries) != C::Scalar::ONE {
-            return Err(Verdict::Unclosed);
-        }
+        // If it does not, the rounds go on all the same, with each slice held to its own `p_i`. The proof will fail,
+        // and (9) then names any slice whose `p_i` was false. That takes no second opinion.
+        self.last_carry = running_product(&mut self.carries);
         // In an idle slice Z is the constant 1.
-        let parts: Vec<_> = self.replies.iter().map(|reply| reply.point(Piece::Z)).collect();
+        let parts: Vec<_> = self.replies.iter().map(|reply| reply.point(Task::Z)).collect();
         let z = Bases::from_points(&parts).msm(&self.carries) + self.key.idle;
         self.carries.resize(self.domain.size(), C::Scalar::ONE);
-        [self.proof.z] = self.in_subgroup([z], Piece::Z.into())?;
+        [self.proof.z] = self.in_subgroup([z], &[Task::Z])?;
         self.proof.w = self.key.powers_y.msm(&self.domain.interpolate(&self.carries)).into_affine();
 
         let lambda = transcript.after_points(&[self.proof.z, self.proof.w]);
         self.challenges.lambda = lambda;
-        let carries = self.carries.iter().zip(self.carries.iter().cycle().skip(1)).take(self.replies.len());
+        let active = &self.carries[..self.replies.len()];
+        let carries = active.iter().zip(active[1..].iter().chain([&self.last_carry]));
         Ok(carries.map(|(&w, &w_next)| AfterProduct { lambda, w, w_next }.encode()).collect())
     }
 
     fn add_quotients(&mut self, transcript: &mut Transcript<C>) -> Next {
-        self.proof.h = self.sums([Piece::H0, Piece::H1, Piece::H2, Piece::H3, Piece::H4])?;
+        self.proof.h = self.sums([Task::H0, Task::H1, Task::H2, Task::H3, Task::H4])?;
         self.challenges.alpha = transcript.after_points(&self.proof.h);
         Ok(vec![challenges::encode([self.challenges.alpha]); self.replies.len()])
     }
@@ -113,7 +129,13 @@ impl<C: Curve> Draft<C> {
         let mut first_slice = Column::zeros(self.domain.size());
         first_slice[0] = C::Scalar::ONE;
 
-        let errors = self.residual(&columns, &self.carries, &first_slice, C::Scalar::ONE);
+        let mut errors = self.residual(&columns, &self.carries, &first_slice, C::Scalar::ONE);
+        if self.last_carry != C::Scalar::ONE {
+            // The last slice was given `w_M` for its next carry, and not the 1 that follows it in `W`.
+            let (last, mut carries) = (self.replies.len() - 1, self.carries.clone());
+            carries[(last + 1) % self.domain.size()] = self.last_carry;
+            errors[last] = self.residual(&columns, &carries, &first_slice, C::Scalar::ONE)[last];
+        }
         let suspects: Vec<_> = (0..self.shape.active).filter(|&slice| !errors[slice as usize].is_zero()).collect();
         if !suspects.is_empty() {
             return Err(Verdict::Suspect(suspects));
@@ -148,7 +170,7 @@ impl<C: Curve> Draft<C> {
     fn finish(&mut self) -> Result<Verdict, Verdict> {
         // In an idle slice only the `u^s·X` of each `S` has a quotient, which is a constant.
         let of_idle = self.key.idle.into_group() * dot(&self.weights.sigmas, &column_shifts());
-        let [open_x] = self.sums([Piece::Opening])?;
+        let [open_x] = self.sums([Task::Opening])?;
         let [open_y, open_w] = self.openings_in_y();
         self.proof.openings = [open_x + of_idle, open_y, open_w].map(CurveGroup::into_affine);
 
@@ -156,8 +178,10 @@ impl<C: Curve> Draft<C> {
         if verify(&self.key.verifying, self.batch_id, &self.public_inputs, &proof).is_ok() {
             return Ok(Verdict::Proven(proof.into()));
         }
-        self.all_in_subgroup(self.key.pieces())?;
-        Err(Verdict::Suspect(blame::culprits(self)))
+        self.all_in_subgroup(&Vec::from_iter(self.key.replies()))?;
+        let culprits = blame::culprits(self);
+        let is_batch_at_fault = culprits.is_empty() && self.last_carry != C::Scalar::ONE;
+        Err(if is_batch_at_fault { Verdict::Inconsistent } else { Verdict::Suspect(culprits) })
     }
 
     pub fn by_slice(&self, value: impl Fn(&Values<C::Scalar>) -> C::Scalar + Sync) -> Column<C::Scalar> {
@@ -165,14 +189,14 @@ impl<C: Curve> Draft<C> {
         Column::from_fn(values.len(), |slice| value(&values[slice]))
     }
 
-    /// Each piece's sum over the active slices.
-    fn sums<const N: usize>(&self, pieces: [Piece; N]) -> Result<[Point<C>; N], Verdict> {
-        let sums = pieces.map(|piece| self.replies.iter().map(|reply| reply.point(piece)).sum());
-        self.in_subgroup(sums, pieces.into_iter().collect())
+    /// Each task's sum over the active slices.
+    fn sums<const N: usize>(&self, tasks: [Task; N]) -> Result<[Point<C>; N], Verdict> {
+        let sums = tasks.map(|task| self.replies.iter().map(|reply| reply.point(task)).sum());
+        self.in_subgroup(sums, &tasks)
     }
 
     /// On BLS12-381 checking every reply would cost more than all else here, so that waits until a sum fails.
-    fn in_subgroup<const N: usize>(&self, sums: [Projective<C::G1>; N], of: Pieces) -> Result<[Point<C>; N], Verdict> {
+    fn in_subgroup<const N: usize>(&self, sums: [Projective<C::G1>; N], of: &[Task]) -> Result<[Point<C>; N], Verdict> {
         let sums = sums.map(CurveGroup::into_affine);
         if !sums.iter().all(Point::<C>::is_in_correct_subgroup_assuming_on_curve) {
             self.all_in_subgroup(of)?;
@@ -180,10 +204,13 @@ impl<C: Curve> Draft<C> {
         Ok(sums)
     }
 
-    fn all_in_subgroup(&self, pieces: Pieces) -> Result<(), Verdict> {
-        let all = (0..self.shape.active).flat_map(|slice| pieces.iter().map(move |piece| (slice, piece)));
-        let point = |(slice, piece): (SliceId, Piece)| self.replies[slice as usize].point(piece);
-        let outside: Vec<_> = all.filter(|&of| !point(of).is_in_correct_subgroup_assuming_on_curve()).collect();
+    fn all_in_subgroup(&self, tasks: &[Task]) -> Result<(), Verdict> {
+        let all = (0..self.shape.active).flat_map(|slice| tasks.iter().map(move |&task| (slice, task)));
+        let point = |(slice, task): (SliceId, Task)| self.replies[slice as usize].point(task);
+        let outside: Vec<_> = all
+            .filter(|&of| !point(of).is_in_correct_subgroup_assuming_on_curve())
+            .map(|(slice, task)| (slice, task.id()))
+            .collect();
         if outside.is_empty() { Ok(()) } else { Err(Verdict::Malformed(outside)) }
     }
 }

@@ -8,11 +8,11 @@ mod reply;
 use std::sync::Arc;
 
 use bytes::Bytes;
+use tutti_protocol::{Challenges, SliceReplies, Verdict};
 use tutti_verifier::Transcript;
-use tutti_work::{Challenges, Round, SliceReplies, Verdict};
 
 use self::draft::Draft;
-use crate::{CoordinatorKey, Curve};
+use crate::{CoordinatorKey, Curve, Round};
 
 /// Turns one batch's replies into challenges, round by round, and at last into its proof.
 ///
@@ -38,14 +38,16 @@ impl<C: Curve> Combiner<C> {
         Combiner { draft: Draft::new(key, batch_id, public_inputs), statement, finished: Vec::new() }
     }
 
-    /// Judges `round`, given each active slice's pieces of that round and of all before it. They may be any bytes.
+    /// Judges `round`, given each active slice's replies for that round and of all before it. They may be any bytes.
     ///
     /// A [`Verdict::Suspect`] that names nobody means that the fault is here: in the key, or in this machine.
     pub fn combine(&mut self, round: Round, replies: &[SliceReplies]) -> Verdict {
         for (index, round) in Round::ALL.into_iter().take_while(|&earlier| earlier <= round).enumerate() {
-            let pieces = round.pieces() & self.draft.key.pieces();
-            let of_round = replies.iter().flat_map(|slice| pieces.iter().map(|piece| slice[piece as usize].clone()));
-            let of_round: Vec<_> = of_round.collect();
+            let key = &self.draft.key;
+            let of_slice = |slice: &SliceReplies| -> Vec<Bytes> {
+                key.replies_of(round).map(|task| slice.get(task as usize).cloned().unwrap_or_default()).collect()
+            };
+            let of_round: Vec<_> = replies.iter().flat_map(of_slice).collect();
             if self.finished.get(index).is_some_and(|finished| finished.replies == of_round) {
                 continue;
             }

@@ -3,6 +3,7 @@
 use std::array;
 use std::sync::Arc;
 
+use crate::{Round, Task};
 use ark_ec::short_weierstrass::Projective;
 use ark_ec::{CurveGroup, PrimeGroup};
 use ark_ff::Field;
@@ -11,7 +12,6 @@ use tutti_kernels::{Bases, Domain, Scalar};
 use tutti_verifier::domain::{column_shifts, delta, powers, root_of_unity};
 use tutti_verifier::encoding::{self, Reader, WORD_BYTES};
 use tutti_verifier::{Point, Rejected, VerifyingKey};
-use tutti_work::{Piece, Pieces};
 use zeroize::Zeroizing;
 
 use super::public::SELECTORS;
@@ -114,10 +114,19 @@ impl<C: Curve> CoordinatorKey<C> {
         self.verifying.to_bytes()
     }
 
-    /// The pieces that each active slice owes for a proof. With plain gates `H3` and `H4` are zero, and not among them.
-    pub fn pieces(&self) -> Pieces {
-        let all = Pieces::from_iter(Piece::PROOF);
-        if self.plain { all - Piece::H3 - Piece::H4 } else { all }
+    /// Whether no gate has a fifth power, so that `H_3` and `H_4` are zero.
+    pub fn has_plain_gates(&self) -> bool {
+        self.plain
+    }
+
+    /// The tasks whose replies each active slice owes for a proof.
+    pub fn replies(&self) -> impl Iterator<Item = Task> + use<C> {
+        Task::of_circuit(self.plain).filter(|task| task.reply_bytes::<C>() > 0)
+    }
+
+    /// Those of them that one round waits for.
+    pub fn replies_of(&self, round: Round) -> impl Iterator<Item = Task> + use<C> {
+        self.replies().filter(move |task| task.round() == round)
     }
 
     /// Encodes the key: the verifying key, two counts, and then points, all in the spec's encodings.

@@ -1,13 +1,12 @@
 //! A cluster in one thread, whose replies a test can see and spoil.
 
-use std::ops::ControlFlow;
 use std::sync::Arc;
 
 use bytes::Bytes;
 use tutti_circuit::random::{Params, Random};
 use tutti_circuit::{Circuit, SliceId, Split};
-use tutti_prover::{Combiner, CoordinatorKey, Curve, Prover, Secrets, SliceKey, SliceRun};
-use tutti_work::{Piece, Round, SliceReplies, Verdict};
+use tutti_protocol::{SliceReplies, Verdict};
+use tutti_prover::{Combiner, CoordinatorKey, Curve, Prover, Round, Secrets, SliceKey, SliceRun, Task};
 
 pub struct Cluster<C: Curve> {
     pub circuit: Arc<dyn Circuit<C::Scalar>>,
@@ -63,9 +62,9 @@ impl<C: Curve> Cluster<C> {
         Combiner::new(self.key.clone(), self.batch_id, self.split.public_inputs.clone())
     }
 
-    pub fn compute(&self, run: &mut SliceRun<C>, slice: SliceId, piece: Piece, told: &[Bytes]) -> Bytes {
+    pub fn compute(&self, run: &mut SliceRun<C>, slice: SliceId, task: Task, told: &[Bytes]) -> Bytes {
         let key = Some(&self.slice_keys[slice as usize]);
-        run.compute(piece, key, told, &mut |_| ControlFlow::Continue(())).unwrap().unwrap()
+        run.run(task, key, told).unwrap()
     }
 
     pub fn prove(&self) -> Record {
@@ -73,15 +72,15 @@ impl<C: Curve> Cluster<C> {
     }
 
     /// Runs the rounds, with each reply passing through `spoil`.
-    pub fn prove_with(&self, mut spoil: impl FnMut(SliceId, Piece, Bytes) -> Bytes) -> Record {
+    pub fn prove_with(&self, mut spoil: impl FnMut(SliceId, Task, Bytes) -> Bytes) -> Record {
         let mut runs: Vec<_> = (0..self.circuit.shape().active).map(|slice| self.start(slice)).collect();
-        let (mut replies, mut told) = (vec![SliceReplies::default(); runs.len()], vec![Vec::new(); runs.len()]);
+        let (mut replies, mut told) = (vec![Task::no_replies(); runs.len()], vec![Vec::new(); runs.len()]);
         let mut combiner = self.combiner();
         for round in Round::ALL {
             for (slice, run) in (0..).zip(&mut runs) {
-                for piece in (round.pieces() & self.key.pieces()).iter() {
-                    let reply = self.compute(run, slice, piece, &told[slice as usize]);
-                    replies[slice as usize][piece as usize] = spoil(slice, piece, reply);
+                for task in self.key.replies_of(round) {
+                    let reply = self.compute(run, slice, task, &told[slice as usize]);
+                    replies[slice as usize][task as usize] = spoil(slice, task, reply);
                 }
             }
             match combiner.combine(round, &replies) {

@@ -1,6 +1,5 @@
 //! Wrong replies are traced to their slices, and no bytes from a peer or a disk cause a panic.
 
-use std::ops::ControlFlow;
 use std::sync::Arc;
 
 use ark_ec::{AffineRepr, CurveGroup};
@@ -8,15 +7,15 @@ use bytes::Bytes;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use tutti_circuit::random::{Params, Random};
-use tutti_prover::{Bls12_381, Bn254, CoordinatorKey, Curve, Secrets, SliceKey};
+use tutti_protocol::Verdict;
+use tutti_prover::{Bls12_381, Bn254, CoordinatorKey, Curve, Round, Secrets, SliceKey, Task};
 use tutti_verifier::Point;
 use tutti_verifier::encoding::{self, Reader};
-use tutti_work::{Piece, Round, Verdict};
 
 use crate::cluster::Cluster;
 
 crate::on_both_curves!(
-    a_wrong_point_in_any_piece_is_traced_to_its_slice,
+    a_wrong_point_in_any_reply_is_traced_to_its_slice,
     several_culprits_are_all_found,
     each_wrong_value_is_traced_to_its_slice,
     mutated_replies_never_give_a_proof_or_blame_another_slice,
@@ -49,22 +48,22 @@ fn mutated(original: &[u8], rng: &mut impl Rng) -> Bytes {
     if bytes == original { flipped(original, at) } else { bytes.into() }
 }
 
-fn a_wrong_point_in_any_piece_is_traced_to_its_slice<C: Curve>() {
+fn a_wrong_point_in_any_reply_is_traced_to_its_slice<C: Curve>() {
     let cluster = Cluster::<C>::random(3, 4, false);
-    for wrong in Piece::PROOF.into_iter().filter(|&piece| piece != Piece::Values) {
+    for wrong in cluster.key.replies().filter(|task| task.needs_key()) {
         let culprit = wrong as u32 % 4;
-        let spoil = |slice, piece, reply| if (slice, piece) == (culprit, wrong) { moved::<C>(reply, 1) } else { reply };
+        let spoil = |slice, task, reply| if (slice, task) == (culprit, wrong) { moved::<C>(reply, 1) } else { reply };
         assert_eq!(cluster.prove_with(spoil).verdict, Verdict::Suspect(vec![culprit]), "{wrong:?}");
     }
 }
 
 fn several_culprits_are_all_found<C: Curve>() {
     let cluster = Cluster::<C>::random(3, 8, true);
-    let wrong = [(0, Piece::Opening), (1, Piece::A), (4, Piece::H1), (7, Piece::Z)];
-    let spoil = |slice, piece, reply| if wrong.contains(&(slice, piece)) { moved::<C>(reply, 1) } else { reply };
+    let wrong = [(0, Task::Opening), (1, Task::A), (4, Task::H1), (7, Task::Z)];
+    let spoil = |slice, task, reply| if wrong.contains(&(slice, task)) { moved::<C>(reply, 1) } else { reply };
     assert_eq!(cluster.prove_with(spoil).verdict, Verdict::Suspect(vec![0, 1, 4, 7]));
 
-    let spoil = |slice, piece, reply| if piece == Piece::B { moved::<C>(reply, slice + 1) } else { reply };
+    let spoil = |slice, task, reply| if task == Task::B { moved::<C>(reply, slice + 1) } else { reply };
     assert_eq!(cluster.prove_with(spoil).verdict, Verdict::Suspect((0..8).collect()));
 }
 
@@ -74,7 +73,7 @@ fn each_wrong_value_is_traced_to_its_slice<C: Curve>() {
     for value in 0..16 {
         let mut replies = honest.replies.clone();
         for slice in [1, 3] {
-            let reply = &mut replies[slice][Piece::Values as usize];
+            let reply = &mut replies[slice][Task::Values as usize];
             *reply = flipped(reply, 32 * value + 31);
         }
         assert_eq!(combiner.combine(Round::Values, &replies), Verdict::Suspect(vec![1, 3]));
@@ -83,15 +82,24 @@ fn each_wrong_value_is_traced_to_its_slice<C: Curve>() {
 }
 
 #[test]
-fn a_wrong_product_and_a_broken_copy_both_leave_the_carries_open() {
-    let mut cluster = Cluster::<Bn254>::random(3, 4, false);
-    let spoil = |slice, piece, reply: Bytes| if (slice, piece) == (2, Piece::Z) { flipped(&reply, 95) } else { reply };
-    assert_eq!(cluster.prove_with(spoil).verdict, Verdict::Unclosed);
+fn a_wrong_product_is_traced_to_its_slice() {
+    for slices in [1, 4] {
+        let cluster = Cluster::<Bn254>::random(3, slices, false);
+        for culprit in 0..slices {
+            let spoil = |slice, task, reply: Bytes| {
+                if (slice, task) == (culprit, Task::Product) { flipped(&reply, 31) } else { reply }
+            };
+            assert_eq!(cluster.prove_with(spoil).verdict, Verdict::Suspect(vec![culprit]));
+        }
+    }
+}
 
+#[test]
+fn a_broken_copy_is_nobodys_fault_but_the_batchs() {
+    let mut cluster = Cluster::<Bn254>::random(3, 4, false);
     let circuit = Random::<ark_bn254::Fr>::new(Params { rows_log2: 3, slices: 4, plain: false }).unwrap();
     cluster.split = cluster.circuit.split(&circuit.generate_with_broken_copy(1, 2)).unwrap();
-    let record = cluster.prove();
-    assert_eq!((record.last_round, record.verdict), (Round::Product, Verdict::Unclosed));
+    assert_eq!(cluster.prove().verdict, Verdict::Inconsistent);
 }
 
 #[test]
@@ -106,9 +114,9 @@ fn an_answer_from_an_earlier_batch_is_traced() {
     let mut cluster = Cluster::<Bn254>::random(3, 4, false);
     let earlier = cluster.prove().replies;
     cluster.batch_id += 1;
-    for stale in [Piece::H0, Piece::Values, Piece::Opening] {
+    for stale in [Task::H0, Task::Values, Task::Opening] {
         let spoil =
-            |slice, piece, reply| if (slice, piece) == (1, stale) { earlier[1][stale as usize].clone() } else { reply };
+            |slice, task, reply| if (slice, task) == (1, stale) { earlier[1][stale as usize].clone() } else { reply };
         assert_eq!(cluster.prove_with(spoil).verdict, Verdict::Suspect(vec![1]), "{stale:?}");
     }
 }
@@ -126,26 +134,25 @@ fn a_point_outside_the_subgroup_is_malformed() {
     let cluster = Cluster::<Bls12_381>::random(3, 4, false);
     let of_order_3 = Point::<Bls12_381>::new_unchecked(0.into(), 2.into());
     let outside = encoding::points::<Bls12_381>([(of_order_3 + Point::<Bls12_381>::generator()).into_affine()]);
-    for wrong in [Piece::B, Piece::Z, Piece::H4, Piece::Opening] {
+    for wrong in [Task::B, Task::Z, Task::H4, Task::Opening] {
         let spoiled = |reply: Bytes| [outside.as_slice(), &reply[outside.len()..]].concat().into();
-        let spoil = |slice, piece, reply| if (slice, piece) == (1, wrong) { spoiled(reply) } else { reply };
-        assert_eq!(cluster.prove_with(spoil).verdict, Verdict::Malformed(vec![(1, wrong)]));
+        let spoil = |slice, task, reply| if (slice, task) == (1, wrong) { spoiled(reply) } else { reply };
+        assert_eq!(cluster.prove_with(spoil).verdict, Verdict::Malformed(vec![(1, wrong.id())]));
     }
 }
 
 fn mutated_replies_never_give_a_proof_or_blame_another_slice<C: Curve>() {
     let (cluster, mut rng) = (Cluster::<C>::random(2, 2, false), ChaCha8Rng::seed_from_u64(1));
     for _ in 0..150 {
-        let wrong = (rng.random_range(0..2), Piece::PROOF[rng.random_range(0..11)]);
-        let spoil =
-            |slice, piece, reply: Bytes| if (slice, piece) == wrong { mutated(&reply, &mut rng) } else { reply };
+        let wrong = (rng.random_range(0..2), cluster.key.replies().nth(rng.random_range(0..12)).unwrap());
+        let spoil = |slice, task, reply: Bytes| if (slice, task) == wrong { mutated(&reply, &mut rng) } else { reply };
         match cluster.prove_with(spoil).verdict {
-            Verdict::Malformed(pieces) => assert_eq!(pieces, [wrong]),
+            Verdict::Malformed(tasks) => assert_eq!(tasks, [(wrong.0, wrong.1.id())]),
             Verdict::Suspect(slices) => assert_eq!(slices, [wrong.0]),
-            verdict => assert_eq!((verdict, wrong.1), (Verdict::Unclosed, Piece::Z)),
+            verdict => panic!("{wrong:?} gave {verdict:?}"),
         }
     }
-    let missing = [Piece::A, Piece::B, Piece::C].map(|piece| (1, piece));
+    let missing = [Task::A, Task::B, Task::C].map(|task| (1, task.id()));
     let verdict = cluster.combiner().combine(Round::Opening, &cluster.prove().replies[..1]);
     assert_eq!(verdict, Verdict::Malformed(missing.to_vec()));
 }
@@ -158,11 +165,11 @@ fn mutated_challenges_give_an_error_or_a_reply() {
         let (mut told, round) = (honest.told[0].clone(), rng.random_range(0..4));
         told[round] = mutated(&told[round], &mut rng);
         told.truncate(rng.random_range(0..8));
-        let piece = Piece::PROOF[rng.random_range(0..11)];
-        let _ = run.compute(piece, cluster.slice_keys.first(), &told, &mut |_| ControlFlow::Continue(()));
+        let task = cluster.key.replies().nth(rng.random_range(0..12)).unwrap();
+        let _ = run.run(task, cluster.slice_keys.first(), &told);
     }
-    for piece in Piece::PROOF {
-        assert_eq!(cluster.compute(&mut run, 0, piece, &honest.told[0]), honest.replies[0][piece as usize]);
+    for task in cluster.key.replies() {
+        assert_eq!(cluster.compute(&mut run, 0, task, &honest.told[0]), honest.replies[0][task as usize]);
     }
 }
 

@@ -9,8 +9,8 @@ use tutti_circuit::{
     connect,
 };
 use tutti_kernels::Backend;
-use tutti_prover::{Bn254, Curve, Prover, Secrets};
-use tutti_work::Verdict;
+use tutti_protocol::Verdict;
+use tutti_prover::{Bn254, Curve, Prover, Secrets, Task};
 
 use crate::cluster::Cluster;
 
@@ -88,6 +88,16 @@ fn idle_slices_prove_as_empty_active_ones_do<C: Curve>() {
     let [with_idle, without] = clusters.map(|cluster| (cluster.key.verifying_key(), cluster.prove().verdict));
     assert!(matches!(with_idle.1, Verdict::Proven(_)));
     assert_eq!(with_idle, without);
+}
+
+#[test]
+fn the_last_slice_before_the_idle_ones_is_not_blamed_for_a_wrong_product() {
+    let cluster = squares::<Bn254>(3, &[2, 4, 16]);
+    for culprit in 0..3 {
+        let spoil =
+            |slice, task, reply| if (slice, task) == (culprit, Task::Product) { vec![1; 32].into() } else { reply };
+        assert_eq!(cluster.prove_with(spoil).verdict, Verdict::Suspect(vec![culprit]));
+    }
 }
 
 #[test]

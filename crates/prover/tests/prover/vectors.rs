@@ -10,12 +10,18 @@ use tutti_circuit::{
     Witness,
 };
 use tutti_kernels::Backend;
-use tutti_prover::{Curve, Prover, Secrets, prove};
-use tutti_work::{Piece, Round, Verdict};
+use tutti_protocol::Verdict;
+use tutti_prover::{Curve, Prover, Round, Secrets, Task, prove};
 
 use crate::cluster::{Cluster, Record};
 
-crate::on_both_curves!(keys_replies_and_proofs_match, each_piece_matches_alone,);
+/// The tasks that have replies, in the order in which the spec gives those.
+const IN_SPEC_ORDER: [Task; 12] = {
+    use Task::*;
+    [A, B, C, Z, Product, H0, H1, H2, H3, H4, Values, Opening]
+};
+
+crate::on_both_curves!(keys_replies_and_proofs_match, each_task_matches_alone,);
 
 #[derive(Clone, Deserialize)]
 struct Vector {
@@ -99,11 +105,12 @@ fn for_each_vector<C: Curve>(check: impl Fn(&Vector, &mut Cluster<C>, &Record) +
             let mut cluster = Cluster::<C>::new(Arc::new(vector.clone()), &secrets, &Bytes::new(), vector.batch_id);
             let mut record = cluster.prove();
             for (slice, replies) in record.replies.iter_mut().enumerate() {
-                for piece in [Piece::H3, Piece::H4].into_iter().filter(|&piece| !cluster.key.pieces().contains(piece)) {
-                    replies[piece as usize] = vec![0; C::POINT_BYTES].into();
+                for task in [Task::H3, Task::H4].into_iter().filter(|_| cluster.key.has_plain_gates()) {
+                    replies[task as usize] = vec![0; C::POINT_BYTES].into();
                 }
                 for round in Round::ALL {
-                    let reply: Vec<u8> = round.pieces().iter().flat_map(|p| replies[p as usize].clone()).collect();
+                    let tasks = IN_SPEC_ORDER.into_iter().filter(|task| task.round() == round);
+                    let reply: Vec<u8> = tasks.flat_map(|task| replies[task as usize].clone()).collect();
                     let expected = bytes(&vector.trace.replies[round as usize][slice]);
                     assert_eq!(reply, expected, "{}, {backend}: slice {slice}, {round:?}", vector.name);
                 }
@@ -116,7 +123,7 @@ fn for_each_vector<C: Curve>(check: impl Fn(&Vector, &mut Cluster<C>, &Record) +
 fn keys_replies_and_proofs_match<C: Curve>() {
     for_each_vector::<C>(|vector, cluster, record| {
         assert_eq!(cluster.key.verifying_key(), bytes(&vector.key));
-        assert_eq!(cluster.key.pieces().contains(Piece::H3), !vector.name.contains("plain"));
+        assert_eq!(cluster.key.has_plain_gates(), vector.name.contains("plain"));
         assert_eq!(record.verdict, Verdict::Proven(bytes(&vector.proof).into()));
         assert_eq!(cluster.combiner().combine(Round::Opening, &record.replies), record.verdict);
         let Cluster { circuit, key, slice_keys, batch_id, .. } = cluster;
@@ -125,14 +132,14 @@ fn keys_replies_and_proofs_match<C: Curve>() {
     });
 }
 
-fn each_piece_matches_alone<C: Curve>() {
+fn each_task_matches_alone<C: Curve>() {
     for_each_vector::<C>(|_, cluster, record| {
         for budget_bytes in [0, usize::MAX] {
             cluster.prover = Prover::new(cluster.circuit.clone(), budget_bytes, 1);
             for (slice, (replies, told)) in (0..).zip(record.replies.iter().zip(&record.told)) {
-                for piece in Piece::PROOF {
-                    let told = &told[..piece.challenges_needed()];
-                    assert_eq!(cluster.compute(&mut cluster.start(slice), slice, piece, told), replies[piece as usize]);
+                for task in IN_SPEC_ORDER {
+                    let told = &told[..task.challenges_needed()];
+                    assert_eq!(cluster.compute(&mut cluster.start(slice), slice, task, told), replies[task as usize]);
                 }
             }
         }

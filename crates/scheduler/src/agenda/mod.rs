@@ -1,307 +1,283 @@
-//! The worker's pure core: what to compute next, when to stop, and what to tell the leader.
+//! The worker's pure core: which task to run next, on how many cores, and what to tell the leader.
 //!
-//! The daemon keeps one [`Agenda`] behind a lock for as long as it runs, through any number of connections and
-//! leaders. Its network task calls [`greet`](Agenda::greet) and [`handle`](Agenda::handle). Its compute thread loops
-//! over [`next_chore`](Agenda::next_chore), and its key task over [`next_key_chore`](Agenda::next_key_chore). Each
-//! should be woken after a call by the others. Reports go to the leader in the order in which they were made, or
-//! nowhere if there is none.
+//! The daemon keeps one [`Agenda`] behind a lock for as long as it runs, through any number of connections and leaders.
+//! Its network task calls [`greet`](Agenda::greet) and [`handle`](Agenda::handle). Each compute thread loops over
+//! [`next_work`](Agenda::next_work) and [`finish`](Agenda::finish), and the key thread over
+//! [`next_key_chore`](Agenda::next_key_chore). Each should be woken after a call by the others. Reports go to the leader
+//! in the order in which they were made, or nowhere if there is none.
 
 mod keys;
 mod run;
 
-use std::ops::ControlFlow;
+use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use tutti_work::{Piece, SliceId};
+use tutti_protocol::{Assignment, Inventory, JobId, Order, Report, RunId, SliceId, Tag, TaskId, TaskTable, Usage};
 
+pub use self::keys::KeyChore;
 use self::keys::Keys;
 use self::run::Run;
-use crate::message::REASON_BYTES_MAX;
-use crate::{Assignment, Hello, Order, Report, RunId, Tag, Usage, cost};
 
-/// Something for the compute thread to do.
-#[derive(Clone, Debug, PartialEq)]
-pub enum Chore {
-    /// Read this key from disk, check it and warm the prover. If that fails, call [`Agenda::key_lost`].
-    LoadKey(SliceId),
-    /// Drop this key from memory.
-    UnloadKey(SliceId),
-    /// Drop the prover's state for this run.
-    Free(RunId),
-    /// Compute a piece, calling [`Agenda::pace`] between steps and [`Agenda::finish`] at the end.
-    Compute(Task),
+/// The pace that a worker tells a new leader is averaged over this much work, in the tasks' costs.
+const PACE_COST: f32 = 16.0;
+
+/// What a worker has to work with.
+#[derive(Clone, Copy, Debug)]
+pub struct Machine {
+    /// Threads for proving.
+    pub cores: u32,
+    /// How many runs fit in memory at once.
+    pub runs_max: usize,
+    /// How many fit without pushing out the prover's caches. Beyond that, only what the first batch wants is kept.
+    pub runs_roomy: usize,
 }
 
-/// A piece to compute. Its key is loaded, unless it is [`Piece::Audit`].
-#[derive(Clone, Debug, PartialEq)]
-pub struct Task {
-    /// The run. If the prover has no state for it, there is room to start it from `input`.
+/// A task for a compute thread. `S` is the prover's state for one run.
+#[derive(Debug)]
+pub struct Work<S> {
+    /// The run.
     pub run: RunId,
-    /// The piece.
-    pub piece: Piece,
+    /// The task. All that it needs has been run on `state`.
+    pub task: TaskId,
     /// The slice's input.
     pub input: Bytes,
-    /// The slice's challenges: at least those that the piece needs.
+    /// The slice's challenges: at least those that the task needs.
     pub challenges: Vec<Bytes>,
+    /// How many cores it may use.
+    pub cores: u32,
+    /// It is `None` for [`TaskId::WITNESS`], which should fill it in.
+    pub state: Option<S>,
+    tag: Tag,
+    /// Tells this from other work on a run of the same name, which was dropped and has been assigned again.
+    serial: u64,
 }
 
-/// How a [`Task`] ended.
+/// How [`Work`] ended.
 #[derive(Clone, Debug, PartialEq)]
 pub enum Finish {
-    /// With the piece's bytes.
-    Done(Bytes),
-    /// Early, because [`Agenda::pace`] said so.
-    Interrupted,
-    /// The input has no valid witness, for this reason.
-    Refused(String),
+    /// With the task's reply, after this long.
+    Done(Bytes, Duration),
+    /// The input has no valid witness.
+    Refused,
+    /// The slice's key could not be read, and is no longer on disk.
+    KeyLost,
     /// The machine failed and not the batch. The leader will give its work to others for a while.
     Failed,
 }
 
-/// Something for the key task to do.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum KeyChore {
-    /// Fetch or derive this key to disk, then call [`Agenda::key_fetched`]. If that fails, wait a little and ask again.
-    Fetch(SliceId),
-    /// Delete this key from disk.
-    Delete(SliceId),
-}
-
-/// What a worker has been asked for, and what it has kept.
+/// What a worker has been asked for, and what it has kept. `S` is the prover's state for one run.
 #[derive(Debug)]
-pub struct Agenda {
+pub struct Agenda<S> {
+    table: Arc<TaskTable>,
+    machine: Machine,
     boot: u32,
-    runs_max: usize,
-    /// In the order in which their urgent pieces were asked for.
-    runs: Vec<Run>,
-    /// The runs that the prover has state for.
-    started: Vec<RunId>,
-    /// Runs whose state the prover must drop before it does anything else.
-    stale: Vec<RunId>,
-    hand: Option<Hand>,
+    /// The batches, the most urgent first.
+    queue: Vec<JobId>,
+    /// In the order in which they were first assigned, which is the order in which they are served.
+    runs: Vec<Run<S>>,
     keys: Keys,
-    cpu_reported_ms: u64,
-    draining: bool,
-    dismissed: bool,
+    /// The work that is out with the compute threads: its serial, and its cores.
+    running: Vec<(u64, u32)>,
+    serial: u64,
+    /// Seconds of one core for a task of cost 1.
+    pace: Option<f32>,
+    is_draining: bool,
+    is_dismissed: bool,
 }
 
-/// The piece being computed.
-#[derive(Clone, Copy, Debug)]
-struct Hand {
-    run: RunId,
-    piece: Piece,
-    tag: Tag,
-    paced_at: Duration,
-    /// Work that the prover will not mention: the witness, when the run is new.
-    unpaced: f32,
-}
-
-impl Agenda {
-    /// An empty agenda. `boot` is random, and `runs_max` is how many runs the prover can hold at once.
-    pub fn new(boot: u32, runs_max: usize, keys_on_disk: impl IntoIterator<Item = SliceId>) -> Agenda {
+impl<S> Agenda<S> {
+    /// An empty agenda. `boot` is random.
+    pub fn new(table: Arc<TaskTable>, machine: Machine, boot: u32, keys: impl IntoIterator<Item = SliceId>) -> Self {
         Agenda {
+            table,
+            machine,
             boot,
-            runs_max: runs_max.max(1),
+            queue: Vec::new(),
             runs: Vec::new(),
-            started: Vec::new(),
-            stale: Vec::new(),
-            hand: None,
-            keys: Keys::new(keys_on_disk, runs_max.max(1)),
-            cpu_reported_ms: 0,
-            draining: false,
-            dismissed: false,
+            keys: Keys::new(keys),
+            running: Vec::new(),
+            serial: 0,
+            pace: None,
+            is_draining: false,
+            is_dismissed: false,
         }
     }
 
     /// Introduces the worker to a new leader, or to the same one on a new connection. Work goes on meanwhile.
     pub fn greet(&mut self, reports: &mut Vec<Report>) {
-        self.runs.iter_mut().for_each(Run::inherit);
-        reports.push(Report::Hello(Hello {
+        self.runs.iter_mut().for_each(Run::forget_leader);
+        reports.push(Report::Inventory(Inventory {
             boot: self.boot,
-            runs_max: u32::try_from(self.runs_max).unwrap_or(u32::MAX),
-            keys: self.keys.declare(),
-            own: self.keys.own(),
-            runs: self.runs.iter().map(Run::claim).collect(),
-            draining: self.draining,
+            cores: self.machine.cores,
+            runs_max: u32::try_from(self.machine.runs_max).unwrap_or(u32::MAX),
+            pace_us: self.pace.map(|seconds| (seconds * 1e6) as u32),
+            keys: self.keys.on_disk().collect(),
+            home_slices: self.keys.home_slices().to_vec(),
+            runs: self.runs.iter().map(|run| (run.id, run.done())).collect(),
+            is_draining: self.is_draining,
         }));
     }
 
     /// Takes an order from the leader that was last greeted.
     pub fn handle(&mut self, order: Order, reports: &mut Vec<Report>) {
         match order {
+            Order::Queue(queue) => {
+                self.runs.retain(|run| queue.contains(&run.id.job));
+                self.queue = queue;
+            }
             Order::Assign(assignment) => self.assign(assignment, reports),
-            Order::Shelve(job) => self.runs.iter_mut().filter(|run| run.id.job == job).for_each(Run::shelve),
-            Order::Forget(job) => {
-                self.drop_runs(|run| run.job == job);
-                self.keys.allow_one_fetch();
+            Order::Discard(id) => self.runs.retain(|run| run.id != id),
+            Order::Reset => self.runs.clear(),
+            Order::Keys { fetch, home_slices } => self.keys.on_orders(fetch, home_slices),
+            Order::DropKey(slice) => {
+                self.keys.delete(slice);
+                self.on_key_lost(slice, reports);
             }
-            Order::Discard(id) => self.drop_runs(|run| run == id),
-            Order::Reset => {
-                self.drop_runs(|_| true);
-                self.keys.distrust_memory();
+            Order::Probe(number) => {
+                let is_computing = !self.running.is_empty() || self.runnable().next().is_some();
+                reports.push(Report::Echo { number, is_computing });
             }
-            Order::Hold { own, pressing, keys, missing } => {
-                reports.extend(missing.into_iter().filter(|&slice| self.keys.is_news(slice)).map(Report::KeyHeld));
-                self.keys.hold(own, pressing, keys);
-            }
-            Order::Probe => reports.push(self.mark(0.05).unwrap_or(Report::Here)),
-            Order::Echo(number) => reports.push(Report::Echo(number)),
-            Order::Dismiss => self.dismissed = true,
+            Order::Dismiss => self.is_dismissed = true,
         }
     }
 
-    /// What the compute thread should do now, if anything. The chore counts as done, or as begun if it is a task.
-    pub fn next_chore(&mut self, now: Duration) -> Option<Chore> {
-        if let Some(run) = self.stale.pop() {
-            return Some(Chore::Free(run));
+    /// The task that a compute thread should run now, if any. It must be given back to [`Agenda::finish`].
+    pub fn next_work(&mut self) -> Option<Work<S>> {
+        let free_cores = self.machine.cores - self.running.iter().map(|&(_, cores)| cores).sum::<u32>();
+        let (index, task) =
+            self.runnable().min_by_key(|&(index, _)| self.priority(index)).filter(|_| free_cores > 0)?;
+        // With fewer runs than cores, each gets several threads. Halving keeps the kinds of thread pool few.
+        let share = (free_cores / self.runnable().count() as u32).max(1);
+        let cores = if share == self.machine.cores { share } else { 1 << share.ilog2() };
+        if !self.runs[index].is_in_memory() {
+            self.make_room(self.runs[index].id.job);
         }
-        let next = self.most_pressing().map(|(run, _)| run.id.slice);
-        if let Some(slice) = self.keys.unload(next, |slice| self.started.iter().any(|run| run.slice == slice)) {
-            return Some(Chore::UnloadKey(slice));
-        }
-        let Some((run, piece)) = self.most_pressing() else {
-            return self.keys.preload().map(Chore::LoadKey);
-        };
-        let (task, tag) = (run.task(piece), run.tag(piece));
-        let is_new = !self.started.contains(&task.run);
-        if is_new && self.started.len() >= self.runs_max {
-            return self.evict().map(Chore::Free);
-        }
-        if piece != Piece::Audit && self.keys.load(task.run.slice) {
-            return Some(Chore::LoadKey(task.run.slice));
-        }
-        if is_new {
-            self.started.push(task.run);
-        }
-        let unpaced = if is_new { cost::WITNESS } else { 0.0 };
-        self.hand = Some(Hand { run: task.run, piece, tag, paced_at: now, unpaced });
-        Some(Chore::Compute(task))
+        self.serial += 1;
+        self.running.push((self.serial, cores));
+        Some(self.runs[index].lend(task, cores, self.serial, &self.table))
     }
 
-    /// Notes a step of the task in hand, which cost `msms`, and says whether to go on with it.
-    pub fn pace(&mut self, now: Duration, msms: f32, reports: &mut Vec<Report>) -> ControlFlow<()> {
-        self.count(now, msms);
-        let wanted = self.most_pressing().map(|(run, piece)| (run.id, piece, run.tag(piece)));
-        let goes_on = self.hand.is_some_and(|hand| wanted == Some((hand.run, hand.piece, hand.tag)));
-        reports.extend(self.mark(if goes_on { cost::BETWEEN_MARKS } else { cost::BETWEEN_MARKS / 2.0 }));
-        if goes_on { ControlFlow::Continue(()) } else { ControlFlow::Break(()) }
-    }
-
-    /// Ends the task in hand. `usage` is the process's total so far.
-    pub fn finish(&mut self, now: Duration, finish: Finish, usage: Usage, reports: &mut Vec<Report>) {
-        self.count(now, 0.0);
-        let Some(hand) = self.hand.take() else { return };
-        let Some(run) = self.runs.iter_mut().find(|run| run.id == hand.run) else { return };
+    /// Takes back a task that has ended. `usage` is called if its report should carry the process's usage.
+    pub fn finish(&mut self, work: Work<S>, finish: Finish, usage: impl FnOnce() -> Usage, reports: &mut Vec<Report>) {
+        self.running.retain(|&(serial, _)| serial != work.serial);
+        if finish == Finish::KeyLost {
+            self.on_key_lost(work.run.slice, reports);
+        }
+        let Some(index) = self.runs.iter().position(|run| run.is_lent_as(work.serial)) else { return };
         match finish {
-            Finish::Done(bytes) if run.has_tag(hand.piece, hand.tag) => {
-                let usage = (hand.piece == Piece::Opening).then(|| {
-                    let reported_ms = std::mem::replace(&mut self.cpu_reported_ms, usage.cpu_ms);
-                    Usage { cpu_ms: usage.cpu_ms.saturating_sub(reported_ms), ..usage }
-                });
-                reports.extend(run.keep(hand.piece, bytes, usage));
+            Finish::Done(reply, time) => {
+                let busy = time * work.cores;
+                let cost = self.table[work.task].cost;
+                let pace = self.pace.unwrap_or(busy.as_secs_f32() / cost);
+                self.pace = Some((pace * PACE_COST + busy.as_secs_f32()) / (PACE_COST + cost));
+                reports.extend(self.runs[index].take_back(work, reply, busy, usage, &self.table));
             }
-            Finish::Done(_) | Finish::Interrupted => {}
-            Finish::Refused(mut reason) => {
-                reason.truncate(reason.floor_char_boundary(REASON_BYTES_MAX));
-                reports.push(run.refuse(reason));
-                self.free(hand.run);
-            }
+            Finish::KeyLost => self.runs[index].evict(),
+            Finish::Refused => reports.push(Report::Refused(Tag::first(self.runs.remove(index).id))),
             Finish::Failed => {
-                self.drop_runs(|run| run == hand.run);
+                self.runs.remove(index);
                 reports.push(Report::Failed);
             }
         }
     }
 
-    /// What the key task should do now, if anything.
+    /// What the key thread should do now, if anything.
     pub fn next_key_chore(&mut self) -> Option<KeyChore> {
-        self.keys.next_chore(self.runs.is_empty())
+        self.keys.next_chore(self.is_idle())
     }
 
     /// A key is now on disk.
-    pub fn key_fetched(&mut self, slice: SliceId, reports: &mut Vec<Report>) {
-        self.keys.fetched(slice);
+    pub fn on_key_fetched(&mut self, slice: SliceId, reports: &mut Vec<Report>) {
+        self.keys.on_fetched(slice);
         reports.push(Report::KeyHeld(slice));
     }
 
-    /// A key could not be loaded. It will be fetched again, and meanwhile its work goes to others.
-    pub fn key_lost(&mut self, slice: SliceId, reports: &mut Vec<Report>) {
-        self.keys.lost(slice);
+    /// A key is no longer on disk. The leader will give its slice to others.
+    pub fn on_key_lost(&mut self, slice: SliceId, reports: &mut Vec<Report>) {
+        self.keys.on_lost(slice);
+        self.runs.iter_mut().filter(|run| run.id.slice == slice).for_each(Run::stop);
         reports.push(Report::KeyLost(slice));
+    }
+
+    /// Changes [`Machine::runs_roomy`], which depends on what the prover has cached.
+    pub fn set_runs_roomy(&mut self, runs: usize) {
+        self.machine.runs_roomy = runs;
+    }
+
+    /// Whether no batch wants anything of this worker.
+    pub fn is_idle(&self) -> bool {
+        self.running.is_empty() && !self.runs.iter().any(Run::is_wanted)
     }
 
     /// Asks the leader to take this worker's slices away, so that it can stop at no cost.
     pub fn drain(&mut self, reports: &mut Vec<Report>) {
-        self.draining = true;
+        self.is_draining = true;
         reports.push(Report::Draining);
-    }
-
-    /// Whether this worker starts on the slice, rather than standing in for it.
-    pub fn is_own(&self, slice: SliceId) -> bool {
-        self.keys.is_own(slice)
     }
 
     /// Whether the worker is drained, at its own wish or an operator's, and should stop.
     pub fn is_dismissed(&self) -> bool {
-        self.dismissed
+        self.is_dismissed
     }
 
     fn assign(&mut self, assignment: Assignment, reports: &mut Vec<Report>) {
         let known = self.runs.iter().position(|run| run.id == assignment.run);
-        let mut run = match (known, &assignment.input) {
-            (Some(index), _) => self.runs.remove(index),
-            (None, Some(input)) => Run::new(assignment.run, input.clone()),
-            // The run was dropped when it failed, and the leader is about to hear of that.
+        let run = match (known, &assignment.input) {
+            (Some(index), _) => &mut self.runs[index],
+            (None, Some(input)) => self.runs.push_mut(Run::new(assignment.run, input.clone())),
+            // The run was dropped when it was refused or failed, and the leader is about to hear of that.
             (None, None) => return,
         };
-        let place = known.filter(|_| run.is_urgent()).unwrap_or(self.runs.len());
-        run.assign(assignment, reports);
-        self.runs.insert(place, run);
+        run.assign(assignment, &self.table, reports);
     }
 
-    /// The piece that matters most, among those that can be computed now.
-    fn most_pressing(&self) -> Option<(&Run, Piece)> {
-        let first_rank = self.runs.iter().filter(|run| run.is_needed()).map(|run| run.rank).min();
-        let has_room = |run: &Run| self.started.len() < self.runs_max || self.started.contains(&run.id);
-        self.runs
-            .iter()
-            .filter_map(|run| Some((run, run.next_piece()?)))
-            .filter(|(run, piece)| *piece == Piece::Audit || self.keys.is_on_disk(run.id.slice))
-            // Work that only fills a wait is not worth another run's state.
-            .filter(|(run, _)| has_room(run) || (run.is_urgent() && first_rank.is_none_or(|rank| run.rank <= rank)))
-            .min_by_key(|(run, _)| (run.rank, !run.is_urgent(), !self.started.contains(&run.id) && !has_room(run)))
+    /// Each run that has a task which could start now, by its index.
+    ///
+    /// A later batch waits until the earlier ones want nothing more of this worker. Its tasks could fill the waits
+    /// between their rounds, but a task cannot be interrupted, and would hold up the round that follows.
+    fn runnable(&self) -> impl Iterator<Item = (usize, TaskId)> {
+        let first = self.runs.iter().filter(|run| run.is_wanted()).map(|run| self.place(run)).min();
+        let is_ready = move |run: &Run<S>| Some(self.place(run)) == first && self.keys.is_on_disk(run.id.slice);
+        let ready = self.runs.iter().enumerate().filter(move |(_, run)| is_ready(run));
+        // Work that only fills a wait is not worth another run's memory.
+        let may_evict = |run: &Run<S>| run.is_due(&self.table) && self.running.len() < self.machine.runs_max;
+        let fitting = ready.filter(move |(_, run)| !self.must_evict_for(run) || may_evict(run));
+        fitting.filter_map(|(index, run)| Some((index, run.next_task(&self.table)?)))
     }
 
-    /// Gives up the started run that will be missed least. Its replies are kept.
-    fn evict(&mut self) -> Option<RunId> {
-        let started = self.runs.iter().filter(|run| self.started.contains(&run.id));
-        let id = started.max_by_key(|run| (!run.is_needed(), run.rank, !self.keys.is_own(run.id.slice)))?.id;
-        self.started.retain(|&run| run != id);
-        Some(id)
+    /// Lower goes first: what a round waits for, then the order of the runs. Where memory is short, the runs that are in
+    /// it go before those that would push them out.
+    fn priority(&self, index: usize) -> (bool, bool, usize) {
+        let run = &self.runs[index];
+        (!run.is_due(&self.table), self.must_evict_for(run), index)
     }
 
-    fn count(&mut self, now: Duration, msms: f32) {
-        let Some(hand) = &mut self.hand else { return };
-        if let Some(run) = self.runs.iter_mut().find(|run| run.id == hand.run) {
-            run.count(hand.piece, msms + std::mem::take(&mut hand.unpaced), now.saturating_sub(hand.paced_at));
+    /// Whether this run could start only by pushing another that its batch still wants out of memory.
+    fn must_evict_for(&self, newcomer: &Run<S>) -> bool {
+        let is_rival = |run: &&Run<S>| run.is_resting() && run.is_wanted() && run.id.job == newcomer.id.job;
+        !newcomer.is_in_memory()
+            && self.running.len() + self.runs.iter().filter(is_rival).count() >= self.machine.runs_max
+    }
+
+    /// Drops the state of the runs that will be missed least, so that one of this batch fits. Their replies are kept.
+    fn make_room(&mut self, job: JobId) {
+        loop {
+            let in_memory = self.running.len() + self.runs.iter().filter(|run| run.is_resting()).count();
+            let resting = self.runs.iter().enumerate().filter(|(_, run)| run.is_resting());
+            let Some((victim, run)) = resting.max_by_key(|(_, run)| (!run.is_wanted(), self.place(run))) else {
+                return;
+            };
+            let is_rival = run.is_wanted() && run.id.job == job;
+            if in_memory < if is_rival { self.machine.runs_max } else { self.machine.runs_roomy } {
+                return;
+            }
+            self.runs[victim].evict();
         }
-        hand.paced_at = now;
     }
 
-    /// A mark for the task in hand, if at least `msms` of its work has not been reported.
-    fn mark(&mut self, msms: f32) -> Option<Report> {
-        let hand = self.hand?;
-        self.runs.iter_mut().find(|run| run.id == hand.run)?.mark(hand.piece, hand.tag, msms)
-    }
-
-    fn drop_runs(&mut self, is_dropped: impl Fn(RunId) -> bool) {
-        self.runs.retain(|run| !is_dropped(run.id));
-        self.stale.extend(self.started.extract_if(.., |run| is_dropped(*run)));
-        self.hand.take_if(|hand| is_dropped(hand.run));
-    }
-
-    fn free(&mut self, id: RunId) {
-        self.stale.extend(self.started.extract_if(.., |run| *run == id));
+    /// The place of a run's batch in the queue.
+    fn place(&self, run: &Run<S>) -> usize {
+        self.queue.iter().position(|&job| job == run.id.job).unwrap_or(usize::MAX)
     }
 }

@@ -1,189 +1,193 @@
-//! A worker's share of one slice of one batch: what is asked of it, and the replies that it keeps.
+//! A worker's part in one slice of one batch: what is asked of it, what is in memory, and the replies that it keeps.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
 
 use bytes::Bytes;
-use tutti_work::{Piece, Pieces};
+use tutti_protocol::{Assignment, Done, Report, RunId, Tag, TaskId, TaskSet, TaskTable, Usage};
 
-use crate::{Assignment, Claim, Progress, Report, RunId, Tag, Task, Usage};
-
-/// The most marks that one run sends to one leader. A calm one sends about six.
-const MARKS_MAX: u32 = 40;
-
-/// Added to the ranks that an earlier leader gave, which mean nothing beside the new one's.
-const INHERITED_RANK: u64 = 1 << 63;
+use super::Work;
 
 #[derive(Debug)]
-pub(super) struct Run {
+pub(super) struct Run<S> {
     pub id: RunId,
-    pub rank: u64,
-    serial: Option<u32>,
+    memory: Memory<S>,
     input: Bytes,
     challenges: Vec<Bytes>,
     /// One more than there are challenges.
     tags: Vec<Tag>,
-    urgent: Pieces,
-    filler: Pieces,
-    /// What the last leader asked for. It goes on while the new one replays the earlier rounds.
-    inherited: Pieces,
-    replies: BTreeMap<Piece, Bytes>,
-    sent: Pieces,
-    refusal: Option<String>,
-    is_shelved: bool,
-    last_worked_on: Option<Piece>,
-    unreported_msms: f32,
-    unreported_time: Duration,
-    marks: u32,
+    /// The replies asked for. They stay asked for while there is no leader, so that work goes on.
+    wanted: TaskSet,
+    /// The tasks whose results are in `memory`.
+    computed: TaskSet,
+    /// Kept until the batch is published, for a new leader.
+    replies: BTreeMap<TaskId, Bytes>,
+    /// `None` until the present leader has sent orders for this run.
+    leader: Option<LeaderView>,
 }
 
-impl Run {
-    pub fn new(id: RunId, input: Bytes) -> Run {
+/// Where the prover's state for a run is.
+#[derive(Debug)]
+enum Memory<S> {
+    Empty,
+    Resting(S),
+    /// A compute thread has it, for the work with this serial.
+    Lent(u64),
+}
+
+/// What the present leader knows of a run.
+#[derive(Clone, Copy, Debug)]
+struct LeaderView {
+    generation: u32,
+    /// Its round. While it replays the rounds, it could not tell a later round's report from a stale one.
+    round: usize,
+    reported: TaskSet,
+}
+
+impl<S> Run<S> {
+    pub fn new(id: RunId, input: Bytes) -> Self {
         Run {
             id,
-            rank: 0,
-            serial: None,
+            memory: Memory::Empty,
             input,
             challenges: Vec::new(),
             tags: vec![Tag::first(id)],
-            urgent: Pieces::NONE,
-            filler: Pieces::NONE,
-            inherited: Pieces::NONE,
+            wanted: TaskSet::NONE,
+            computed: TaskSet::NONE,
             replies: BTreeMap::new(),
-            sent: Pieces::NONE,
-            refusal: None,
-            is_shelved: false,
-            last_worked_on: None,
-            unreported_msms: 0.0,
-            unreported_time: Duration::ZERO,
-            marks: 0,
+            leader: None,
         }
     }
 
     /// Takes new orders, and answers at once with what is already known.
-    pub fn assign(&mut self, assignment: Assignment, reports: &mut Vec<Report>) {
-        let round = assignment.challenges.len();
-        (self.rank, self.is_shelved) = (assignment.rank, false);
-        if self.serial.replace(assignment.serial) != Some(assignment.serial) {
-            self.sent = Pieces::NONE;
+    pub fn assign(&mut self, assignment: Assignment, table: &TaskTable, reports: &mut Vec<Report>) {
+        let Assignment { generation, input, challenges, tasks, .. } = assignment;
+        let round = challenges.len();
+        self.adopt_challenges(challenges, table);
+        self.wanted = tasks & table.replies();
+        // A leader that sends the input knows nothing of this run.
+        let same_leader = self.leader.filter(|leader| leader.generation == generation && input.is_none());
+        let reported = same_leader.map_or(TaskSet::NONE, |leader| leader.reported);
+        let to_send = (self.wanted & self.kept() & table.possible_with(round)) - reported;
+        for task in to_send.iter() {
+            let (tag, reply) = (self.tags[table[task].challenges], self.replies[&task].clone());
+            reports.push(Report::Done(Done { tag, task, busy_us: 0, reply, usage: None }));
         }
-        self.take_challenges(assignment.challenges);
-        let possible = |pieces: Pieces| pieces.iter().filter(|piece| piece.challenges_needed() <= round).collect();
-        (self.urgent, self.filler) = (possible(assignment.urgent), possible(assignment.filler));
-        self.inherited = self.inherited.iter().filter(|piece| piece.round() as usize > round).collect();
-        if let Some(reason) = self.refusal.clone() {
-            return reports.push(self.refuse(reason));
-        }
-        for piece in (((self.urgent | self.filler) & self.kept()) - self.sent).iter() {
-            let progress = Progress { tag: self.tag(piece), piece, work: 0, busy_us: 0 };
-            reports.push(Report::Piece { progress, bytes: self.replies[&piece].clone(), usage: None });
-            self.sent = self.sent | piece;
-        }
+        self.leader = Some(LeaderView { generation, round, reported: reported | to_send });
     }
 
-    /// Goes on with what was asked, but says nothing of it until the new leader asks too.
-    pub fn inherit(&mut self) {
-        self.inherited = self.inherited | std::mem::take(&mut self.urgent);
-        self.filler = Pieces::NONE;
-        self.rank |= INHERITED_RANK;
-        self.serial = None;
-        self.marks = 0;
+    pub fn forget_leader(&mut self) {
+        self.leader = None;
     }
 
-    pub fn claim(&self) -> Claim {
-        Claim { run: self.id, kept: self.kept(), begun: self.inherited - self.kept() }
-    }
-
-    /// The next piece to compute. One that is half done comes before its equals.
-    pub fn next_piece(&self) -> Option<Piece> {
-        let kept = self.kept();
-        let mut by_need = [self.urgent, self.inherited, self.filler].into_iter().map(|pieces| pieces - kept);
-        let pieces = by_need.find(|pieces| !pieces.is_empty())?;
-        self.last_worked_on.filter(|&piece| pieces.contains(piece)).or(pieces.iter().next())
+    /// The next task to run: towards the replies that a round waits for, or else towards later ones.
+    pub fn next_task(&self, table: &TaskTable) -> Option<TaskId> {
+        if matches!(self.memory, Memory::Lent(_)) {
+            return None;
+        }
+        let goals = if self.is_due(table) { self.due(table) } else { self.wanted - self.kept() };
+        let to_run = (table.with_needs(goals) - self.computed) | goals;
+        (to_run & table.possible_with(self.challenges.len())).first()
     }
 
     /// Whether a round is waiting for this run.
-    pub fn is_urgent(&self) -> bool {
-        !((self.urgent | self.inherited) - self.kept()).is_empty()
+    pub fn is_due(&self, table: &TaskTable) -> bool {
+        !self.due(table).is_empty()
     }
 
-    /// Whether the prover's state may still be of use.
-    pub fn is_needed(&self) -> bool {
-        !self.is_shelved && (self.is_urgent() || !self.replies.contains_key(&Piece::Opening))
+    /// Whether it has anything left to compute, now or in a later round.
+    pub fn is_wanted(&self) -> bool {
+        !(self.wanted - self.kept()).is_empty()
     }
 
-    pub fn task(&self, piece: Piece) -> Task {
-        Task { run: self.id, piece, input: self.input.clone(), challenges: self.challenges.clone() }
+    /// The tasks that it need not run again.
+    pub fn done(&self) -> TaskSet {
+        self.computed | self.kept()
     }
 
-    /// The tag of a piece that is asked for or kept.
-    pub fn tag(&self, piece: Piece) -> Tag {
-        self.tags[piece.challenges_needed()]
+    pub fn is_in_memory(&self) -> bool {
+        !matches!(self.memory, Memory::Empty)
     }
 
-    pub fn has_tag(&self, piece: Piece, tag: Tag) -> bool {
-        self.tags.get(piece.challenges_needed()) == Some(&tag)
+    pub fn is_resting(&self) -> bool {
+        matches!(self.memory, Memory::Resting(_))
     }
 
-    pub fn count(&mut self, piece: Piece, msms: f32, time: Duration) {
-        self.last_worked_on = Some(piece);
-        self.unreported_msms += msms;
-        self.unreported_time += time;
+    pub fn is_lent_as(&self, serial: u64) -> bool {
+        matches!(self.memory, Memory::Lent(lent) if lent == serial)
     }
 
-    pub fn mark(&mut self, piece: Piece, tag: Tag, msms_min: f32) -> Option<Report> {
-        if self.unreported_msms < msms_min || self.marks >= MARKS_MAX {
+    pub fn lend(&mut self, task: TaskId, cores: u32, serial: u64, table: &TaskTable) -> Work<S> {
+        let state = match std::mem::replace(&mut self.memory, Memory::Lent(serial)) {
+            Memory::Resting(state) => Some(state),
+            _ => None,
+        };
+        let (input, challenges) = (self.input.clone(), self.challenges.clone());
+        Work { run: self.id, task, input, challenges, cores, state, tag: self.tags[table[task].challenges], serial }
+    }
+
+    /// Keeps a task's result, and reports it if that is news to the leader.
+    pub fn take_back(
+        &mut self,
+        work: Work<S>,
+        reply: Bytes,
+        busy: Duration,
+        usage: impl FnOnce() -> Usage,
+        table: &TaskTable,
+    ) -> Option<Report> {
+        let Work { task, tag, state, .. } = work;
+        self.memory = state.map_or(Memory::Empty, Memory::Resting);
+        if self.tags.get(table[task].challenges) != Some(&tag) {
             return None;
         }
-        self.marks += 1;
-        Some(Report::Mark(self.take_progress(piece, tag)))
+        self.computed |= task;
+        if table.replies().contains(task) {
+            self.replies.insert(task, reply.clone());
+        }
+        let leader = self.leader.as_mut().filter(|leader| table[task].challenges <= leader.round)?;
+        if leader.reported.contains(task) {
+            return None;
+        }
+        leader.reported |= task;
+        let usage = (table[task].round + 1 == table.rounds().len()).then(usage);
+        let busy_us = u32::try_from(busy.as_micros()).unwrap_or(u32::MAX).max(1);
+        Some(Report::Done(Done { tag, task, busy_us, reply, usage }))
     }
 
-    /// Keeps a finished piece, and reports it unless only an earlier leader asked for it.
-    pub fn keep(&mut self, piece: Piece, bytes: Bytes, usage: Option<Usage>) -> Option<Report> {
-        self.replies.insert(piece, bytes.clone());
-        let progress = self.take_progress(piece, self.tag(piece));
-        (self.urgent | self.filler).contains(piece).then(|| {
-            self.sent = self.sent | piece;
-            Report::Piece { progress, bytes, usage }
-        })
+    /// Drops the prover's state. The replies stay.
+    pub fn evict(&mut self) {
+        self.memory = Memory::Empty;
+        self.computed = TaskSet::NONE;
     }
 
-    pub fn shelve(&mut self) {
-        (self.urgent, self.filler, self.inherited) = Default::default();
-        self.is_shelved = true;
+    /// Asks nothing more of this run, until new orders come.
+    pub fn stop(&mut self) {
+        self.wanted = TaskSet::NONE;
     }
 
-    pub fn refuse(&mut self, reason: String) -> Report {
-        self.shelve();
-        self.refusal = Some(reason.clone());
-        Report::Refused { tag: Tag::first(self.id), reason }
+    /// The replies that a round is waiting for. In a replay that is the last round for which it has challenges.
+    fn due(&self, table: &TaskTable) -> TaskSet {
+        (self.wanted - self.kept()) & table.select(|task| task.round <= self.challenges.len())
     }
 
-    fn kept(&self) -> Pieces {
+    fn kept(&self) -> TaskSet {
         self.replies.keys().copied().collect()
     }
 
     /// Fewer challenges than before mean a replay, and change nothing. Different ones void what depended on them.
-    fn take_challenges(&mut self, challenges: Vec<Bytes>) {
+    fn adopt_challenges(&mut self, challenges: Vec<Bytes>, table: &TaskTable) {
         let common = self.challenges.iter().zip(&challenges).take_while(|(old, new)| old == new).count();
         if common == challenges.len() {
             return;
         }
-        let survives = |piece: &Piece| piece.challenges_needed() <= common;
-        self.replies.retain(|piece, _| survives(piece));
-        self.sent = self.sent.iter().filter(survives).collect();
-        self.inherited = self.inherited.iter().filter(survives).collect();
+        let survivors = table.possible_with(common);
+        self.replies.retain(|&task, _| survivors.contains(task));
+        self.computed = self.computed & survivors;
+        self.leader.iter_mut().for_each(|leader| leader.reported = leader.reported & survivors);
         self.tags.truncate(common + 1);
         for (index, challenge) in challenges.iter().enumerate().skip(common) {
             self.tags.push(self.tags[index].then(challenge));
         }
         self.challenges = challenges;
-    }
-
-    fn take_progress(&mut self, piece: Piece, tag: Tag) -> Progress {
-        let work = (std::mem::take(&mut self.unreported_msms) * Progress::WORK_PER_MSM).round() as u16;
-        let busy_us = u32::try_from(std::mem::take(&mut self.unreported_time).as_micros()).unwrap_or(u32::MAX);
-        Progress { tag, piece, work, busy_us: busy_us.max(1) }
     }
 }

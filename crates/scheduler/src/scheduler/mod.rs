@@ -1,113 +1,116 @@
 //! The leader's pure core: events and the time go in, and actions come out.
+//!
+//! Each part of the state has a module of its own, and knows little of the others. This one passes events among them:
+//! `reports` takes what workers say, `orders` plans and tells workers what to do, and `status` answers questions.
 
-mod queue;
+mod admission;
+mod orders;
 mod reports;
 mod status;
 
 use std::time::Duration;
 
-use tutti_work::Round;
+use tutti_protocol::{Hello, JobId, Order, TaskSet};
 
-use self::queue::Job;
-use crate::cluster::{Cluster, WorkerId};
-use crate::proof::Proof;
-use crate::{Action, Config, Event, JobId, Order};
+use crate::assignments::Assignments;
+use crate::costs::Costs;
+use crate::event::Outbox;
+use crate::placement::Placement;
+use crate::queue::Queue;
+use crate::rounds::{Effect, ProvingBatch, milliseconds};
+use crate::workers::{Author, Health, WorkerId, Workers};
+use crate::{Action, Config, Event, LinkId, Note, Outcome, Stats};
 
-/// How often the slices are reviewed during a proof, and the bounds on the time between ticks.
-const SLICE_REVIEWS_PER_BEAT: u32 = 3200;
-const TICKS_PER_BEAT_MIN: u32 = 3;
-const TICKS_PER_BEAT_MAX: u32 = 8;
-const TICK_MIN: Duration = Duration::from_millis(2);
-const TICK_MIN_PER_WORKER: Duration = Duration::from_micros(20);
-const TICK_IDLE: Duration = Duration::from_millis(200);
-const TICK_MAX: Duration = Duration::from_millis(400);
+/// During a proof the leader looks at every worker several times in each task time. The bounds on the gap keep that a
+/// small part of its core, however many workers there are.
+const TICKS_PER_TASK_TIME: u32 = 4;
+const TICK_GAP_MIN: Duration = Duration::from_millis(2);
+const TICK_GAP_MIN_PER_WORKER: Duration = Duration::from_micros(20);
+const TICK_GAP_MAX: Duration = Duration::from_millis(200);
 
-/// The least time between changes to the placement, which grows with their cost, and the most.
-const PLACING_GAP_MIN: Duration = Duration::from_millis(200);
-const PLACING_GAP_PER_WORKER: Duration = Duration::from_millis(2);
+/// The placement takes ten times as long to look over, so it waits for this many of the least gaps between ticks.
+const PLACING_GAP_TICKS: u32 = 100;
+/// With no news it is still looked over this often, since absent workers stop being expected back.
 const PLACING_GAP_MAX: Duration = Duration::from_secs(20);
-
-/// How long no newcomer must have come before a new leader stops waiting for the rest of its workers: to start
-/// proving, when it has enough of them and when it has not, and to hand out keys.
-const QUIET_WITH_ENOUGH: Duration = Duration::from_millis(300);
-const QUIET_WITH_FEW: Duration = Duration::from_secs(2);
-const QUIET_FOR_KEYS: Duration = Duration::from_secs(3);
 
 /// Decides everything for one term of leadership.
 #[derive(Debug)]
 pub struct Scheduler {
-    cluster: Cluster,
-    /// Every batch from its offer to its publication.
-    jobs: Vec<Job>,
-    /// The batches being proven, the most pressing first.
-    proofs: Vec<Proof>,
-    last_published: u64,
-    /// Counts offers and starts, to put them in order.
-    sequence: u64,
-    /// Whether the workers have had their chance to say what they hold.
-    is_settled: bool,
-    /// Whether a batch has ended since the placement was last looked at.
-    has_ended_batch: bool,
+    config: Config,
+    now: Duration,
+    queue: Queue,
+    workers: Workers,
+    placement: Placement,
+    assignments: Assignments,
+    costs: Costs,
+    out: Outbox,
+
+    opening: Opening,
+    /// When a worker was last met for the first time.
+    last_newcomer_at: Duration,
+    /// The order of the batches, as the workers were last told it.
+    queue_told: Vec<JobId>,
+    /// Whether a batch has ended since the homes were last evened out.
+    are_homes_stale: bool,
+    /// When the inputs that have been sent should all have arrived. Until then no worker is taken to be late.
+    inputs_sent_by: Duration,
     placed_at: Duration,
     tick_at: Duration,
-    ticked_at: Duration,
-    proven_at: Duration,
-    /// What the last few proofs took, from their starts or from the end of the one before.
-    proof_times: [Duration; 4],
+    history: admission::History,
+}
+
+/// A new leader gives its workers time to come and say what they hold, before it decides anything for them.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+enum Opening {
+    Listening,
+    /// It starts batches, with the keys that workers already have.
+    Proving,
+    /// It hands out keys too.
+    Open,
 }
 
 impl Scheduler {
     /// A scheduler that knows no worker and no batch yet.
     pub fn new(config: Config, last_published: u64, now: Duration) -> Scheduler {
         Scheduler {
-            cluster: Cluster::new(config, now),
-            jobs: Vec::new(),
-            proofs: Vec::new(),
-            last_published,
-            sequence: 0,
-            is_settled: false,
-            has_ended_batch: false,
+            now,
+            queue: Queue::new(last_published),
+            workers: Workers::default(),
+            placement: Placement::new(config.slices()),
+            assignments: Assignments::default(),
+            costs: Costs::new(&config),
+            out: Outbox::default(),
+            opening: Opening::Listening,
+            last_newcomer_at: now,
+            queue_told: Vec::new(),
+            are_homes_stale: false,
+            inputs_sent_by: now,
             placed_at: Duration::ZERO,
             tick_at: now,
-            ticked_at: now,
-            proven_at: now,
-            proof_times: Default::default(),
+            history: admission::History::default(),
+            config,
         }
     }
 
     /// Takes one event, and appends what is to be done about it.
     pub fn handle(&mut self, now: Duration, event: Event, actions: &mut Vec<Action>) {
-        self.cluster.now = self.cluster.now.max(now);
-        match event {
-            Event::Joined { link, name, host } => {
-                if let Some(id) = self.cluster.named(&name) {
-                    self.hang_up(id);
-                }
-                self.cluster.join(link, &name, &host);
-            }
-            Event::Left(link) => self.cluster.on_link(link).into_iter().for_each(|id| self.leave(id)),
-            Event::Report(link, report) => {
-                if let Some(id) = self.cluster.on_link(link) {
-                    self.take_report(id, report);
-                }
-            }
-            Event::Drain(name) => self.cluster.named(&name).into_iter().for_each(|id| self.drain(id)),
-            Event::Offered { job, inputs } => self.offer(job, inputs),
-            Event::Saved { job, id } => self.save(job, id),
-            Event::Withdrawn { job } => self.withdraw(job),
-            Event::Rejected { job, reason } => self.reject(job, reason),
-            Event::Loaded { job, inputs } => self.take_inputs(job, inputs),
-            Event::Combined { job, attempt, verdict } => {
-                self.with_proof(job, |proof, cluster| proof.take_verdict(attempt, verdict, cluster));
-            }
-            Event::Checked { job, slice, result } => {
-                self.with_proof(job, |proof, cluster| proof.take_check(slice, result, cluster));
-            }
-            Event::Published { id } => self.published(id),
-            Event::Tick => self.tick(),
+        self.now = self.now.max(now);
+        let is_tick = matches!(event, Event::Tick);
+        // Rejections come in runs. The next batch waits for the tick, so that none of those in the run is started.
+        let is_rejection = matches!(event, Event::Rejected { .. });
+        self.dispatch(event);
+
+        let mut has_new_round = self.apply_effects();
+        self.queue.advance(self.opening > Opening::Listening && !is_rejection, &self.config, self.now, &mut self.out);
+        has_new_round |= self.apply_effects();
+        self.queue.publish(&mut self.out);
+        self.tell_queue();
+        if is_tick || has_new_round {
+            self.plan();
+            self.tick_at = self.now + self.tick_gap();
         }
-        self.conclude();
-        actions.append(&mut self.cluster.actions);
+        self.tell_assignments();
+        actions.append(&mut self.out.0);
     }
 
     /// When [`Event::Tick`] is next due. Any event may bring it forward.
@@ -115,152 +118,230 @@ impl Scheduler {
         self.tick_at
     }
 
-    fn tick(&mut self) {
-        let (now, beat) = (self.cluster.now, self.beat());
+    fn dispatch(&mut self, event: Event) {
+        let now = self.now;
+        match event {
+            Event::Joined { link, hello } => self.on_joined(link, &hello),
+            Event::Left(link) => self.workers.on_link(link).into_iter().for_each(|id| self.on_left(id)),
+            Event::Report(link, report) => {
+                if let Some(id) = self.workers.on_link(link) {
+                    self.on_report(id, report);
+                }
+            }
+            Event::Drain(name) => self.workers.named(&name).into_iter().for_each(|id| self.drain(id)),
+            Event::Offered { job, inputs } => self.queue.on_offered(job, inputs),
+            Event::Saved { job, id } => self.queue.on_saved(job, id, now),
+            Event::Withdrawn { job } => self.queue.on_withdrawn(job, &mut self.out),
+            Event::Rejected { job, reason } => {
+                let stats = self.queue.batch(job).map(|batch| self.final_stats(batch));
+                self.queue.on_rejected(job, reason, stats.unwrap_or_default());
+                self.tick_soon();
+            }
+            Event::Loaded { job, inputs } => self.queue.on_loaded(job, inputs),
+            Event::Combined { job, attempt, verdict } => {
+                self.with_batch(job, |batch| batch.on_verdict(attempt, verdict, now));
+            }
+            Event::Checked { job, slice, result } => self.with_batch(job, |batch| batch.on_checked(slice, result, now)),
+            Event::Published { id } => self.queue.on_published(id),
+            Event::Tick => self.on_tick(),
+        }
+    }
+
+    fn on_tick(&mut self) {
+        let (now, tuning) = (self.now, self.config.tuning);
         let delay = now.saturating_sub(self.tick_at);
         if delay > self.tick_gap() {
-            self.cluster.excuse(delay);
+            self.workers.excuse(delay, now);
         }
-        for id in self.cluster.call_roll(self.proofs.first().map(|proof| proof.rank), beat) {
-            self.hang_up(id);
+        self.workers.end_quarantines(now);
+        self.workers.update_typical_pace();
+        let is_proving = self.queue.proving().next().is_some();
+        if now >= self.inputs_sent_by {
+            let found = self.workers.inspect(now, is_proving, self.costs.whole_slice(), &tuning, &mut self.out);
+            self.suspect_overdue_witnesses();
+            found.hung.into_iter().for_each(|id| self.count_death(id));
+            found.hopeless.into_iter().for_each(|id| self.hang_up(id));
         }
-        // If the leader itself was held up, that time is not held against anyone.
-        let elapsed = (now - std::mem::replace(&mut self.ticked_at, now)).min(2 * self.tick_gap());
-        if let Some(first) = self.proofs.first_mut() {
-            self.cluster.find_hung(elapsed, first.rank, first.round, first.are_most_done());
-            first.try_hung_workers(&mut self.cluster);
-        }
-        self.settle();
-        self.place();
-        self.advance();
-        let has_new_silence = std::mem::take(&mut self.cluster.has_new_silence);
-        for proof in &mut self.proofs {
-            proof.cover_all(has_new_silence, &mut self.cluster);
-            proof.judge(&mut self.cluster);
-        }
-        if let Some(first) = self.proofs.first_mut() {
-            first.review(&mut self.cluster);
+
+        let has_opened_further = self.open_further();
+        let has_news = self.workers.has_changed || self.placement.has_changed;
+        let gap_min = if has_news { self.tick_gap_min() * PLACING_GAP_TICKS } else { PLACING_GAP_MAX };
+        if has_opened_further || self.are_homes_stale || now >= self.placed_at + gap_min {
+            self.place(self.are_homes_stale || !is_proving);
         }
         self.dismiss_drained();
-        self.tick_at = now + self.tick_gap();
+        self.history.on_tick(self.workers.alive() < self.workers_needed(), now);
     }
 
-    fn beat(&self) -> Duration {
-        self.cluster.pace.beat(self.proofs.first().map_or(Round::Wires, |proof| proof.round))
+    /// Moves on to the next stage of the opening if it is time to, and returns whether it did.
+    fn open_further(&mut self) -> bool {
+        let (tuning, alive) = (&self.config.tuning, self.workers.alive());
+        let quiet = self.now.saturating_sub(self.last_newcomer_at);
+        let reached = if alive >= self.config.workers_expected || (alive > 0 && quiet >= tuning.quiet_before_keys) {
+            Opening::Open
+        } else if self.opening == Opening::Listening && quiet >= tuning.quiet_before_proving && self.unserved() == 0 {
+            Opening::Proving
+        } else {
+            Opening::Listening
+        };
+        let is_further = reached > self.opening;
+        self.opening = self.opening.max(reached);
+        is_further
     }
 
-    fn tick_gap(&self) -> Duration {
-        if self.proofs.is_empty() {
-            return TICK_IDLE;
-        }
-        // A review looks at every slice, so a large circuit gets fewer.
-        let reviews =
-            (SLICE_REVIEWS_PER_BEAT / self.cluster.config.slices).clamp(TICKS_PER_BEAT_MIN, TICKS_PER_BEAT_MAX);
-        (self.beat() / reviews).min(TICK_MAX).max(self.tick_gap_min())
-    }
-
-    fn tick_gap_min(&self) -> Duration {
-        TICK_MIN.max(TICK_MIN_PER_WORKER * self.cluster.workers.len() as u32)
-    }
-
-    /// Brings the next tick forward. News that comes in a burst is then dealt with all together.
-    fn tick_soon(&mut self) {
-        self.tick_at = self.tick_at.min(self.cluster.now + self.tick_gap_min());
-    }
-
-    fn settle(&mut self) {
-        let cluster = &mut self.cluster;
-        if self.is_settled && cluster.placement.is_open {
+    /// Brings the placement up to date, and tells the workers.
+    fn place(&mut self, may_even_out: bool) {
+        if self.opening == Opening::Listening {
             return;
         }
-        let (alive, quiet) = (cluster.alive(), cluster.now.saturating_sub(cluster.last_newcomer_at));
-        let (has_all, has_enough) = (alive >= cluster.config.workers_expected, alive >= cluster.config.workers_needed);
-        let quiet_enough = if has_enough { QUIET_WITH_ENOUGH } else { QUIET_WITH_FEW };
-        let is_settled = self.is_settled || has_all || (alive > 0 && quiet >= quiet_enough);
-        let is_open = has_all || (is_settled && quiet >= QUIET_FOR_KEYS && (has_enough || !self.jobs.is_empty()));
-        if is_settled != self.is_settled || is_open {
-            (self.is_settled, cluster.placement.is_open) = (is_settled, is_open);
-            self.place_now(self.proofs.is_empty());
+        if self.opening == Opening::Open {
+            let distrusted = self.distrusted_holders();
+            self.placement.stock(&self.workers, &distrusted, &self.config, self.now, &mut self.out);
         }
+        self.placement.choose_homes(&self.workers, may_even_out, &self.config.tuning);
+        self.placement.tell_workers(&self.workers, &mut self.out);
+        self.placed_at = self.now;
+        self.are_homes_stale &= !may_even_out;
+        self.workers.has_changed = false;
+        self.placement.has_changed = false;
     }
 
-    fn place(&mut self) {
-        let gap = self.cluster.now.saturating_sub(self.placed_at);
-        let gap_min = PLACING_GAP_MIN + PLACING_GAP_PER_WORKER * self.cluster.workers.len() as u32;
-        let is_due = gap >= if self.cluster.placement.is_stale { gap_min } else { PLACING_GAP_MAX };
-        if self.is_settled && (is_due || self.has_ended_batch) {
-            self.place_now(self.has_ended_batch || self.proofs.is_empty());
-        }
-    }
-
-    fn place_now(&mut self, is_between_batches: bool) {
-        (self.placed_at, self.has_ended_batch) = (self.cluster.now, false);
-        self.cluster.place(is_between_batches);
-    }
-
-    fn with_proof(&mut self, job: JobId, act: impl FnOnce(&mut Proof, &mut Cluster)) {
-        if let Some(proof) = self.proofs.iter_mut().find(|proof| proof.job == job) {
-            act(proof, &mut self.cluster);
-        }
-    }
-
-    /// Acts on what the event has settled: convictions, and batches that are over.
-    fn conclude(&mut self) {
-        while let Some((author, reason)) = self.proofs.iter_mut().find_map(|proof| proof.convicts.pop()) {
-            if author == self.cluster.author(author.worker) {
-                self.convict(author.worker, reason);
+    /// Does what the batches have asked for. Returns whether the tasks to be done have changed.
+    fn apply_effects(&mut self) -> bool {
+        let mut has_new_round = false;
+        let take_next = |batch: &mut ProvingBatch| {
+            let effects = std::mem::take(&mut batch.effects);
+            (!effects.is_empty()).then_some((batch.job, effects))
+        };
+        while let Some((job, effects)) = { self.queue.proving_mut().find_map(take_next) } {
+            for effect in effects {
+                has_new_round |= matches!(effect, Effect::RoundOpened | Effect::Ended(_));
+                self.apply(job, effect);
             }
-            self.proofs.iter_mut().for_each(|proof| proof.distrust(author, &mut self.cluster));
         }
-        while let Some(index) = self.proofs.iter().position(|proof| proof.outcome.is_some()) {
-            self.finish(index);
+        has_new_round
+    }
+
+    fn apply(&mut self, job: JobId, effect: Effect) {
+        match effect {
+            Effect::Act(action) => self.out.push(action),
+            Effect::RoundOpened => self.assignments.update_job(job, |run| {
+                run.was_relieved = false;
+                !run.wanted.is_empty()
+            }),
+            Effect::Rewound { kept } => self.assignments.update_job(job, |run| {
+                run.done = run.done & kept;
+                false
+            }),
+            Effect::Discard(worker, slice) => {
+                let run = tutti_protocol::RunId { job, slice };
+                self.assignments.remove(worker, |other| other == run);
+                self.out.send(&self.workers[worker], Order::Discard(run));
+            }
+            Effect::Convict(author, reason) => self.convict(author, reason),
+            Effect::Ended(outcome) => self.finish(job, outcome),
         }
     }
 
-    fn convict(&mut self, id: WorkerId, reason: String) {
-        self.cluster.quarantine(id, reason);
-        self.take_runs_from(id);
+    fn finish(&mut self, job: JobId, outcome: Outcome) {
+        let Some(batch) = self.queue.batch(job) else { return };
+        if matches!(outcome, Outcome::Proof(_)) {
+            self.history.on_proof(batch.started_at, self.now);
+        }
+        let stats = self.final_stats(batch);
+        self.queue.finish(job, outcome, stats);
+        self.assignments.update_job(job, |run| std::mem::take(&mut run.wanted) != TaskSet::NONE);
+        self.workers.renew_probes();
+        self.workers.age_paces(self.costs.normalise(), &self.config.tuning);
+        self.are_homes_stale = true;
+    }
+
+    fn final_stats(&self, batch: &ProvingBatch) -> Stats {
+        let cores: u32 = self.workers.iter().filter(|worker| worker.is_alive()).map(|worker| worker.cores).sum();
+        Stats {
+            proving_ms: milliseconds(self.now.saturating_sub(batch.started_at)),
+            balanced_ms: batch.busy_ms / f64::from(cores.max(1)),
+            ..batch.stats.clone()
+        }
+    }
+
+    /// Quarantines a worker that was proven wrong, unless it has restarted since, and drops all that it said.
+    fn convict(&mut self, author: Author, reason: String) {
+        if author == self.workers.author(author.worker) {
+            self.workers.quarantine(author.worker, reason, self.now, &self.config.tuning, &mut self.out);
+            self.assignments.remove(author.worker, |_| true);
+        }
+        let now = self.now;
+        self.queue.proving_mut().for_each(|batch| batch.distrust(author, now));
+        self.tick_soon();
+    }
+
+    fn on_joined(&mut self, link: LinkId, hello: &Hello) {
+        let id = self.workers.named(&hello.name).unwrap_or_else(|| {
+            let id = self.workers.add(&hello.name, self.now, self.now.saturating_sub(self.config.tuning.absence_max));
+            self.placement.add_worker(id);
+            id
+        });
+        self.hang_up(id);
+        self.workers.connect(id, link, hello);
     }
 
     fn hang_up(&mut self, id: WorkerId) {
-        if let Some(link) = self.cluster[id].link {
-            self.leave(id);
-            self.cluster.actions.push(Action::Disconnect(link));
+        if let Some(link) = self.workers[id].link {
+            self.on_left(id);
+            self.out.push(Action::Disconnect(link));
         }
     }
 
-    fn leave(&mut self, id: WorkerId) {
-        self.take_runs_from(id);
-        self.cluster.leave(id);
-    }
-
-    fn take_runs_from(&mut self, id: WorkerId) {
-        self.cluster[id].claims.clear();
-        for run in std::mem::take(&mut self.cluster[id].runs) {
-            self.with_proof(run.id.job, |proof, cluster| proof.lose(id, run.id.slice, cluster));
+    fn on_left(&mut self, id: WorkerId) {
+        if self.workers[id].is_alive() {
+            self.count_death(id);
+            self.out.note(Note::Gone { worker: self.workers[id].name.clone() });
         }
+        self.assignments.remove(id, |_| true);
+        self.workers.disconnect(id, self.now);
         self.tick_soon();
     }
 
     fn drain(&mut self, id: WorkerId) {
-        self.cluster[id].draining = true;
-        self.cluster.placement.is_stale = true;
+        self.workers[id].is_draining = true;
+        self.workers.has_changed = true;
     }
 
-    /// Lets a draining worker go once no proof has use for it and none of its keys would go with it.
+    /// Lets a draining worker go once no proof has use for it, and none of its keys would go with it.
     fn dismiss_drained(&mut self) {
-        let cluster = &mut self.cluster;
-        for id in cluster.ids() {
-            let worker = &cluster[id];
-            if !worker.draining || !worker.greeted || worker.dismissed || !worker.runs.is_empty() {
+        for id in self.workers.ids() {
+            let worker = &self.workers[id];
+            let is_needed = || self.assignments.of(id).iter().any(|run| !run.wanted.is_empty());
+            if !worker.is_draining || worker.health == Health::Gone || is_needed() {
                 continue;
             }
-            let is_held_elsewhere =
-                |&slice| cluster.holders(slice).any(|id| cluster[id].is_staying() && cluster[id].holds(slice));
-            if worker.keys.keys().all(is_held_elsewhere) || !cluster.workers.iter().any(|other| other.is_staying()) {
-                cluster[id].dismissed = true;
-                cluster.send(id, Order::Dismiss);
+            let is_staying = |other: &WorkerId| self.workers[*other].is_staying();
+            let is_held_elsewhere = |slice: &u32| self.placement.holders()[*slice as usize].iter().any(is_staying);
+            if self.placement.held_by(id).iter().all(is_held_elsewhere) || !self.workers.ids().any(|id| is_staying(&id))
+            {
+                self.out.send(worker, Order::Dismiss);
+                self.workers[id].health = Health::Gone;
+                self.assignments.remove(id, |_| true);
             }
         }
+    }
+
+    fn with_batch(&mut self, job: JobId, act: impl FnOnce(&mut ProvingBatch)) {
+        self.queue.batch_mut(job).map(act);
+    }
+
+    fn tick_gap(&self) -> Duration {
+        let gap = if self.queue.len() == 0 { TICK_GAP_MAX } else { self.workers.task_time() / TICKS_PER_TASK_TIME };
+        gap.min(TICK_GAP_MAX).max(self.tick_gap_min())
+    }
+
+    fn tick_gap_min(&self) -> Duration {
+        TICK_GAP_MIN.max(TICK_GAP_MIN_PER_WORKER * self.workers.len() as u32)
+    }
+
+    /// Brings the next tick forward. News that comes in a burst is then dealt with all together.
+    fn tick_soon(&mut self) {
+        self.tick_at = self.tick_at.min(self.now + self.tick_gap_min());
     }
 }

@@ -1,165 +1,134 @@
-//! Whether a new batch is admitted, and what the cluster looks like from outside.
+//! What the cluster looks like from outside.
 
 use std::time::Duration;
 
-use super::Scheduler;
-use crate::cluster::Worker;
-use crate::{Refused, Shortage, Snapshot, Summary, WorkerState, WorkerView};
+use tutti_protocol::SliceId;
 
-/// The retry hint when the wait is for something that the leader cannot foresee, such as a machine's restart.
-const RETRY_UNKNOWN: Duration = Duration::from_secs(3);
+use super::{Opening, Scheduler};
+use crate::rounds::{ProvingBatch, SliceState, milliseconds};
+use crate::workers::{Health, Worker, WorkerId};
+use crate::{BatchView, SliceView, Snapshot, Summary, WorkerState, WorkerView};
 
 /// The most workers that one problem names.
 const NAMES_MAX: usize = 10;
-
-/// For this long after a term's start, or after its latest new worker, those not met yet are taken to be on their way.
-const CONNECTING_TIME: Duration = Duration::from_secs(10);
+/// A worker that is this many times slower than the typical one is named as a problem.
+const SLOWNESS_NAMED: f32 = 3.0;
 
 impl Scheduler {
-    /// Whether a new batch may be offered now.
-    pub fn admission(&self) -> Result<(), Refused> {
-        let config = &self.cluster.config;
-        let (alive, needed, batches) = (self.cluster.alive(), config.workers_needed, self.jobs.len() as u32);
-        let (why, wait) = if alive < needed && alive + self.workers_on_their_way() >= needed {
-            (Shortage::Connecting { alive, needed }, self.wait_for_workers(needed - alive))
-        } else if alive < needed {
-            (Shortage::Workers { alive, needed }, self.wait_for_workers(needed - alive))
-        } else if let slices @ 1.. = self.slices_with_copies(0) {
-            (Shortage::Keys { slices }, if self.is_settled { RETRY_UNKNOWN } else { Duration::ZERO })
-        } else if batches >= config.backlog_max {
-            (Shortage::Backlog { batches }, self.wait_for_outcome())
-        } else {
-            return Ok(());
-        };
-        Err(Refused { why, retry_after: Duration::from_secs(wait.as_secs_f64().ceil().max(1.0) as u64) })
-    }
-
     /// Whether a worker of this name is connected.
     pub fn knows_worker(&self, name: &str) -> bool {
-        self.cluster.named(name).is_some_and(|id| self.cluster[id].link.is_some())
+        self.workers.named(name).is_some_and(|id| self.workers[id].link.is_some())
     }
 
     /// The cluster in a few numbers.
     pub fn summary(&self) -> Summary {
-        let (cluster, config) = (&self.cluster, &self.cluster.config);
+        let alive = self.workers.ids().filter(|&id| self.workers[id].is_alive());
         let mut summary = Summary {
-            alive: cluster.alive(),
-            needed: config.workers_needed,
-            expected: config.workers_expected,
-            quarantined: cluster.workers.iter().filter(|worker| worker.quarantined_until.is_some()).count() as u32,
+            alive: self.workers.alive(),
+            needed: self.workers_needed(),
+            for_cadence: self.workers_for_cadence(),
+            expected: self.config.workers_expected,
+            quarantined: self.workers.iter().filter(|worker| worker.quarantined_until.is_some()).count() as u32,
             ready: false,
-            keys_missing: cluster.workers.iter().filter(|worker| worker.is_alive()).map(Worker::keys_missing).sum(),
-            slices_unserved: self.slices_with_copies(0),
+            keys_missing: alive.map(|id| self.placement.keys_missing(id)).sum(),
+            slices_unserved: self.unserved(),
             slices_without_stand_in: self.slices_with_copies(1),
-            backlog: self.jobs.iter().filter(|job| job.id.is_some()).count() as u32,
-            msm_ms: cluster.pace.msm_seconds().map(|seconds| seconds * 1e3),
+            backlog: self.queue.saved() as u32,
+            msm_ms: self.workers.typical_pace().map(|seconds| seconds * 1e3),
             problems: Vec::new(),
         };
-        let has_keys = cluster.placement.is_open && summary.keys_missing == 0 && summary.slices_unserved == 0;
-        summary.ready = summary.alive >= summary.expected && has_keys;
+        let has_keys = self.opening == Opening::Open && summary.keys_missing == 0 && summary.slices_unserved == 0;
+        summary.ready = summary.alive >= summary.expected && has_keys && !self.placement.has_changed;
         summary.problems = self.problems(&summary);
         summary
     }
 
     /// The cluster in full.
     pub fn snapshot(&self, now: Duration) -> Snapshot {
+        let workers = self.workers.ids().zip(self.placement.home_slices());
         Snapshot {
             summary: self.summary(),
-            workers: self.cluster.workers.iter().map(view).collect(),
-            batches: self.proofs.iter().map(|proof| proof.view(&self.cluster, now)).collect(),
+            workers: workers.map(|(id, slices)| self.worker_view(id, slices)).collect(),
+            batches: self.queue.proving().map(|batch| self.batch_view(batch, now)).collect(),
         }
-    }
-
-    fn workers_on_their_way(&self) -> u32 {
-        let cluster = &self.cluster;
-        if cluster.now.saturating_sub(cluster.last_newcomer_at) > CONNECTING_TIME {
-            return 0;
-        }
-        let met = cluster.workers.iter().filter(|worker| worker.boot.is_some()).count();
-        cluster.config.workers_expected.saturating_sub(met as u32)
-    }
-
-    fn slices_with_copies(&self, copies: usize) -> u32 {
-        (0..self.cluster.config.slices).filter(|&slice| self.cluster.live_copies(slice) == copies).count() as u32
-    }
-
-    /// If the shortage is all down to quarantines, its end is known.
-    fn wait_for_workers(&self, short: u32) -> Duration {
-        if !self.is_settled {
-            return Duration::ZERO;
-        }
-        let connected = self.cluster.workers.iter().filter(|worker| worker.greeted && !worker.lapsed);
-        let mut ends: Vec<_> = connected.filter_map(|worker| worker.quarantined_until).collect();
-        ends.sort_unstable();
-        let is_anyone_away = self.cluster.workers.iter().any(|worker| !worker.greeted || worker.lapsed);
-        let end = ends.get(short as usize - 1).filter(|_| !is_anyone_away);
-        end.map_or(RETRY_UNKNOWN, |end| end.saturating_sub(self.cluster.now))
-    }
-
-    /// The time until a place in the backlog is free, going by the last few proofs.
-    fn wait_for_outcome(&self) -> Duration {
-        let since = self.proofs.first().map_or(self.cluster.now, |proof| proof.started_at.max(self.proven_at));
-        // The quickest, since one stalled proof says little of the next, and asking too soon costs only a refusal.
-        let quickest = self.proof_times.into_iter().filter(|time| !time.is_zero()).min().unwrap_or_default();
-        (since + quickest).saturating_sub(self.cluster.now)
     }
 
     fn problems(&self, summary: &Summary) -> Vec<String> {
-        let mut problems: Vec<String> =
-            self.admission().err().map(|refused| format!("batches are refused: {}", refused.why)).into_iter().collect();
-        let mut name = |what: &str, is_meant: &dyn Fn(&Worker) -> bool| {
-            let names: Vec<&str> =
-                self.cluster.workers.iter().filter(|worker| is_meant(worker)).map(|worker| &*worker.name).collect();
-            let more =
-                if names.len() > NAMES_MAX { format!(" and {} more", names.len() - NAMES_MAX) } else { String::new() };
-            if !names.is_empty() {
-                problems.push(format!("{}{more}: {what}", names[..names.len().min(NAMES_MAX)].join(", ")));
-            }
+        let mut problems = Vec::new();
+        problems.extend(self.admission().err().map(|refused| format!("batches are refused: {}", refused.why)));
+        let mut name = |what: &str, is_meant: &dyn Fn(WorkerId, &Worker) -> bool| {
+            let meant = self.workers.ids().filter(|&id| is_meant(id, &self.workers[id]));
+            let names: Vec<&str> = meant.map(|id| &*self.workers[id].name).collect();
+            let (named, others) = names.split_at(names.len().min(NAMES_MAX));
+            let more = if others.is_empty() { String::new() } else { format!(" and {} more", others.len()) };
+            problems.extend((!names.is_empty()).then(|| format!("{}{more}: {what}", named.join(", "))));
         };
         if summary.alive < summary.expected {
-            name("not connected; restart or replace", &|worker| worker.link.is_none());
+            name("not connected; restart or replace", &|_, worker| worker.link.is_none());
         }
-        name("connected but not answering; check the machine and its network", &|worker| worker.lapsed);
-        name("answering but delivering nothing, as if hung; if this lasts, restart the worker", &|worker| {
-            worker.hung && worker.is_present()
+        name("connected but not answering; check the machine and its network", &|_, worker| {
+            worker.health == Health::Down
         });
-        name("in quarantine for a wrong reply; check the machine's memory and restart the worker", &|worker| {
+        name("hung in a task, though still answering; restart the worker", &|_, worker| worker.health == Health::Hung);
+        name("in quarantine for a wrong reply; check the machine's memory and restart the worker", &|_, worker| {
             worker.quarantined_until.is_some()
         });
-        name("less than a third of the usual speed; check what else runs there", &|worker| {
-            worker.is_alive() && worker.slowness.standing() > 3.0
+        name("less than a third of the usual speed; check what else runs there", &|id, worker| {
+            worker.is_alive() && self.slowness(id) > SLOWNESS_NAMED
         });
-        let config = &self.cluster.config;
-        if summary.alive > 0
-            && u64::from(summary.alive + self.workers_on_their_way()) * u64::from(config.slices_per_worker_max)
-                < config.slices.into()
-        {
-            let (alive, each, slices) = (summary.alive, config.slices_per_worker_max, config.slices);
-            problems.push(format!(
-                "{alive} workers of {each} slices each cannot prove {slices} slices; start more workers"
-            ));
+        if let Some(needed) = summary.for_cadence.filter(|&needed| needed > summary.expected) {
+            let seconds = self.config.cadence.as_secs();
+            problems.push(format!("a batch every {seconds} s takes {needed} workers like these; start more workers"));
         }
         problems
     }
-}
 
-fn view(worker: &Worker) -> WorkerView {
-    let state = match worker {
-        _ if !worker.greeted => WorkerState::Gone,
-        _ if worker.quarantined_until.is_some() => WorkerState::Quarantined,
-        _ if worker.silent || worker.hung => WorkerState::Silent,
-        _ if worker.draining => WorkerState::Draining,
-        _ if worker.runs.iter().any(|run| !(run.urgent | run.filler).is_empty()) => WorkerState::Busy,
-        _ => WorkerState::Idle,
-    };
-    WorkerView {
-        name: worker.name.clone(),
-        host: worker.host.clone(),
-        state,
-        slices: worker.own.clone(),
-        keys: worker.keys.len() as u32 - worker.keys_missing(),
-        keys_missing: worker.keys_missing(),
-        slowness: worker.slowness.standing(),
-        usage: worker.usage,
+    fn slowness(&self, id: WorkerId) -> f32 {
+        self.workers.pace(id).usual / self.workers.task_time().as_secs_f32()
+    }
+
+    fn worker_view(&self, id: WorkerId, slices: Vec<SliceId>) -> WorkerView {
+        let worker = &self.workers[id];
+        let state = match worker.health {
+            Health::Gone => WorkerState::Gone,
+            _ if worker.quarantined_until.is_some() => WorkerState::Quarantined,
+            Health::Suspected | Health::Down => WorkerState::Silent,
+            Health::Hung => WorkerState::Hung,
+            Health::Responsive if worker.is_draining => WorkerState::Draining,
+            Health::Responsive if self.next_task(id).is_some() => WorkerState::Busy,
+            Health::Responsive => WorkerState::Idle,
+        };
+        WorkerView {
+            name: worker.name.clone(),
+            host: worker.host.clone(),
+            kernels: worker.kernels.clone(),
+            cores: worker.cores,
+            state,
+            slices,
+            keys: self.placement.held_by(id).len() as u32,
+            keys_missing: self.placement.keys_missing(id),
+            slowness: self.slowness(id),
+            usage: worker.usage,
+        }
+    }
+
+    fn batch_view(&self, batch: &ProvingBatch, now: Duration) -> BatchView {
+        let (table, due) = (&self.config.tasks, batch.due());
+        let slice_view = |slice: &SliceState| SliceView {
+            rounds_done: slice.missing.iter().map(|task| table[task].round).fold(table.rounds().len(), usize::min)
+                as u8,
+            replies: (table.replies() - slice.missing).iter().count() as u8,
+            workers: Vec::new(),
+            stand_in: slice.stand_in,
+        };
+        let mut slices: Vec<_> = batch.slices.iter().map(slice_view).collect();
+        for id in self.workers.ids() {
+            let runs = self.assignments.of(id).iter();
+            for run in runs.filter(|run| run.id.job == batch.job && !(run.wanted & due).is_empty()) {
+                slices[run.id.slice as usize].workers.push(id.0);
+            }
+        }
+        let elapsed_ms = milliseconds(now.saturating_sub(batch.started_at));
+        BatchView { job: batch.job, id: batch.id, round: batch.round_name().into(), elapsed_ms, slices }
     }
 }

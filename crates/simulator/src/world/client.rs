@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use rand::Rng;
 use rand::seq::IndexedRandom;
-use tutti_scheduler::JobId;
+use tutti_protocol::JobId;
 
 use super::{Step, World};
 
@@ -98,7 +98,7 @@ impl World<'_> {
             self.after(self.scenario.batches[0].delay, Step::Submit(0, 0));
         }
         let deadline =
-            self.client.calm_at + STANDSTILL_MAX + self.scenario.machines.msm * 160 * self.scenario.config.slices;
+            self.client.calm_at + STANDSTILL_MAX + self.scenario.machines.msm * 160 * self.scenario.config.slices();
         let what = if is_over { "the cluster never became whole again" } else { "a batch is stuck with nothing wrong" };
         self.referee.require(self.now < deadline, "P1", || what.into());
         self.after(WATCH_GAP, Step::Watch);
@@ -136,15 +136,17 @@ impl World<'_> {
         if leading.jobs.is_empty() && leading.idle_since + NOTICE_MAX < now {
             let is_away = |(since, until): (Duration, Duration)| since + NOTICE_MAX < now && now < until;
             let present = self.workers.iter().filter(|worker| !is_away(worker.absence)).count();
-            let is_enough = present >= self.scenario.config.workers_needed as usize;
+            let is_enough = present >= self.scenario.config.workers_min as usize;
             self.referee.require(is_enough, "P6", || format!("a batch was admitted with {present} workers"));
         }
     }
 
     /// Whether every worker has its keys and has let go of every run.
     fn is_ready(&mut self) -> bool {
-        let is_clear =
-            self.workers.iter().all(|worker| worker.process.as_ref().is_some_and(|process| process.runs.is_empty()));
+        let is_clear = self
+            .workers
+            .iter()
+            .all(|worker| worker.process.as_ref().is_some_and(|process| process.runs_in_memory() == 0));
         let leader = self.leader().filter(|_| is_clear && self.client.calm_at <= self.now);
         leader.is_some_and(|index| {
             self.referee.record.summary = self.leading(index).scheduler.summary();

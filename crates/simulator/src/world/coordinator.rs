@@ -8,8 +8,8 @@ use bytes::Bytes;
 use rand::Rng;
 use tokio::task::JoinSet;
 use tutti_ledger::{Accepted, Error, Ledger, NewBatch, Options, Term};
-use tutti_scheduler::{Action, Event, JobId, Note, Order, Outcome, RunId, Scheduler};
-use tutti_work::{Piece, Round};
+use tutti_protocol::{JobId, Order, RunId};
+use tutti_scheduler::{Action, Event, Note, Outcome, Scheduler};
 
 use super::worker::WorkerStep;
 use super::{Step, World};
@@ -57,7 +57,9 @@ pub(super) struct Leading {
     /// Since when it has had no batch, and been awake.
     pub idle_since: Duration,
     /// The slices whose replies to a round it has called complete.
-    complete: BTreeSet<(RunId, Round)>,
+    complete: BTreeSet<(RunId, &'static str)>,
+    /// The batches that it knows to be saved.
+    saved: BTreeSet<JobId>,
 }
 
 impl World<'_> {
@@ -100,11 +102,17 @@ impl World<'_> {
                     self.handle(index, Event::Tick);
                 }
             }
-            News::Event(event) => self.handle(index, event),
+            News::Event(event) => {
+                if let Event::Rejected { job, .. } = event {
+                    self.leading(index).loaded.remove(&job);
+                }
+                self.handle(index, event);
+            }
             News::Accepted(job, accepted) => self.accepted(index, job, accepted),
             News::Body(job, body) => {
                 let inputs = self.referee.statements[model::word(&body) as usize].inputs();
-                self.leading(index).loaded.insert(job);
+                let leading = self.leading(index);
+                leading.loaded.extend(leading.jobs.get(&job));
                 self.handle(index, Event::Loaded { job, inputs });
             }
             News::Published(id) => self.handle(index, Event::Published { id }),
@@ -114,7 +122,7 @@ impl World<'_> {
 
     /// Starts on an admitted batch, and saves it meanwhile.
     pub(super) fn offer(&mut self, index: usize, batch: usize) {
-        let (job, statement) = (JobId(self.rng.random()), self.referee.statements[batch]);
+        let (job, statement) = (JobId(self.rng.random()), self.referee.statements[batch].clone());
         self.referee.jobs.insert(job, batch);
         let leading = self.leading(index);
         let (term, was_idle) = (leading.term.clone(), leading.jobs.is_empty());
@@ -136,7 +144,18 @@ impl World<'_> {
         self.spawn(index, async move { News::Accepted(job, term.accept(new).await) });
     }
 
+    /// The real coordinator saves a cancellation first. Here a new leader may go on to prove the batch.
+    pub(super) fn cancel(&mut self, index: usize, batch: usize) {
+        let saved = self.leading(index).saved.clone();
+        let Some(job) = saved.into_iter().find(|job| self.referee.jobs[job] == batch) else { return };
+        self.referee.cancelled.insert(batch);
+        self.answer_after(index, Duration::ZERO, Event::Rejected { job, reason: "cancelled".into() });
+    }
+
     pub(super) fn handle(&mut self, index: usize, event: Event) {
+        if let Event::Saved { job, .. } = event {
+            self.leading(index).saved.insert(job);
+        }
         let (now, mut actions, started) = (self.now, Vec::new(), std::time::Instant::now());
         self.leading(index).scheduler.handle(now, event, &mut actions);
         if self.client.has_begun {
@@ -148,7 +167,7 @@ impl World<'_> {
         let config = &self.scenario.config;
         let (term, leading) = (self.coordinators[index].term, self.leading(index));
         let is_bounded = leading.jobs.len() <= config.backlog_max as usize
-            && leading.loaded.len() <= 2 * config.tactics.batches_at_once + 2;
+            && leading.loaded.len() <= 2 * config.tuning.batches_at_once + 2;
         let due = leading.scheduler.next_tick();
         if leading.tick_at.is_none_or(|at| due < at) {
             leading.tick_at = Some(due);
@@ -178,9 +197,17 @@ impl World<'_> {
         self.referee.record.terms += 1;
         let scheduler = Scheduler::new(self.scenario.config.clone(), last_published, self.now);
         let jobs = term.backlog().iter().map(|(_, batch)| JobId(batch.job)).collect();
-        let (loaded, complete) = Default::default();
-        let leading =
-            Leading { term: term.clone(), scheduler, tick_at: None, jobs, loaded, idle_since: self.now, complete };
+        let (loaded, complete, saved) = Default::default();
+        let leading = Leading {
+            term: term.clone(),
+            scheduler,
+            tick_at: None,
+            jobs,
+            loaded,
+            idle_since: self.now,
+            complete,
+            saved,
+        };
         self.coordinators[index].leading = Some(leading);
         for &(id, batch) in term.backlog() {
             self.handle(index, Event::Saved { job: JobId(batch.job), id });
@@ -241,7 +268,8 @@ impl World<'_> {
             Action::Combine { job, id, attempt, round, replies } => {
                 let verifies = self.scenario.defect != Some(Defect::NoVerification);
                 let verdict = self.statement(index, job).combine(id, round, &replies, verifies);
-                let time = COMBINING_PER_SLICE * self.scenario.config.slices / Round::ALL.len() as u32;
+                let time = COMBINING_PER_SLICE * self.scenario.config.slices()
+                    / self.scenario.config.tasks.rounds().len() as u32;
                 self.answer_after(index, time, Event::Combined { job, attempt, verdict });
             }
             Action::Check { job, slice } => {
@@ -250,11 +278,13 @@ impl World<'_> {
                     self.referee.confirmed(job);
                 }
                 let time =
-                    self.scenario.machines.msm * if slice.is_some() { 8 } else { self.scenario.config.slices } / 8;
+                    self.scenario.machines.msm * if slice.is_some() { 8 } else { self.scenario.config.slices() } / 8;
                 self.answer_after(index, time, Event::Checked { job, slice, result });
             }
             Action::Publish { job, id, outcome, stats } => {
-                self.statement(index, job);
+                if matches!(outcome, Outcome::Proof(_)) {
+                    self.statement(index, job);
+                }
                 self.referee.batch_of(job).stats = stats;
                 self.publish(index, job, id, outcome);
             }
@@ -274,9 +304,9 @@ impl World<'_> {
     /// Unless somebody has lied, no worker is asked for a reply that the leader has.
     fn check_order(&mut self, index: usize, order: &Order) {
         let Order::Assign(assignment) = order else { return };
-        let (run, complete) = (assignment.run, &self.leading(index).complete);
-        let mut pieces = assignment.urgent.iter().filter(|&piece| piece != Piece::Audit);
-        let again = pieces.find(|piece| complete.contains(&(run, piece.round())));
+        let (run, table) = (assignment.run, &self.scenario.config.tasks);
+        let complete = &self.leading(index).complete;
+        let again = assignment.tasks.iter().find(|&task| complete.contains(&(run, table.rounds()[table[task].round])));
         let is_fine = again.is_none() || !self.referee.liars.is_empty();
         self.referee.require(is_fine, "P5", || format!("{again:?} of {run:?} is asked for again"));
     }
@@ -294,7 +324,7 @@ impl World<'_> {
     fn statement(&mut self, index: usize, job: JobId) -> model::Statement {
         let is_loaded = self.leading(index).loaded.contains(&job);
         self.referee.require(is_loaded, "P8", || format!("{job:?} is needed but not in memory"));
-        self.referee.statements[self.referee.jobs[&job]]
+        self.referee.statements[self.referee.jobs[&job]].clone()
     }
 
     fn answer_after(&mut self, index: usize, delay: Duration, event: Event) {

@@ -23,6 +23,11 @@ impl World<'_> {
                 let until = self.note_absence(index, length);
                 raise(&mut self.workers[index as usize].frozen_until, until);
             }
+            Fault::Hang { target, length } => {
+                let (index, until) = (self.find(target), self.last(length));
+                raise(&mut self.workers[index as usize].hung_until, until);
+            }
+            Fault::Cancel { batch } => self.leader().into_iter().for_each(|index| self.cancel(index, batch)),
             Fault::Cut { target, length } => {
                 let index = self.find(target);
                 let until = self.note_absence(index, length);
@@ -48,7 +53,7 @@ impl World<'_> {
             Fault::Drain { target } => {
                 let index = self.find(target);
                 if self.workers[index as usize].process.is_some() {
-                    self.with_agenda(index, |agenda, _, reports| agenda.drain(reports));
+                    self.with_agenda(index, |agenda, reports| agenda.drain(reports));
                 }
             }
             Fault::KillLeader { down } => {
@@ -91,7 +96,7 @@ impl World<'_> {
         self.now + length
     }
 
-    fn note_absence(&mut self, index: u32, length: Duration) -> Duration {
+    pub(super) fn note_absence(&mut self, index: u32, length: Duration) -> Duration {
         let end = self.last(length);
         let (since, until) = &mut self.workers[index as usize].absence;
         if *until <= self.now {

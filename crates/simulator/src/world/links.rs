@@ -4,7 +4,8 @@ use std::collections::{BTreeSet, VecDeque};
 use std::time::Duration;
 
 use rand::Rng;
-use tutti_scheduler::{Event, JobId, LinkId, Order, Report, RunId};
+use tutti_protocol::{Hello, JobId, Order, Report, RunId};
+use tutti_scheduler::{Event, LinkId};
 
 use super::worker::WorkerStep;
 use super::{Step, World};
@@ -18,7 +19,7 @@ pub(super) struct Link {
     pub coordinator: usize,
     pub term: u32,
     pub epoch: u64,
-    /// Whether the leader has had the worker's hello.
+    /// Whether the leader has had the worker's inventory.
     pub is_greeted: bool,
     /// `None` closes the connection.
     down: VecDeque<Option<Order>>,
@@ -58,11 +59,9 @@ impl World<'_> {
         });
         (self.workers[worker as usize].link, self.workers[worker as usize].epoch) = (Some(link), epoch);
         let host = self.scenario.machines.hosts.map_or(worker, |hosts| worker % hosts);
-        self.send_up(
-            link,
-            Event::Joined { link: LinkId(link as u64), name: worker.to_string(), host: host.to_string() },
-        );
-        self.with_agenda(worker, |agenda, _, reports| agenda.greet(reports));
+        let hello = Hello { keys: [0; 32], name: worker.to_string(), host: host.to_string(), kernels: String::new() };
+        self.send_up(link, Event::Joined { link: LinkId(link as u64), hello });
+        self.with_agenda(worker, |agenda, reports| agenda.greet(reports));
     }
 
     /// The worker closes its connection, and what was still on its way is lost.
@@ -76,7 +75,7 @@ impl World<'_> {
     pub(super) fn report(&mut self, worker: u32, report: Report) {
         let Some(link) = self.workers[worker as usize].link else { return };
         self.links[link].bytes += FRAME_BYTES + postcard::to_stdvec(&report).expect("reports are plain data").len();
-        let is_news = |report: &Report| matches!(report, Report::Piece { .. } | Report::Mark(_) | Report::Here);
+        let is_news = |report: &Report| matches!(report, Report::Done(_) | Report::Echo { .. });
         let may_wander = is_news(&report);
         let event = Event::Report(LinkId(link as u64), report);
         if may_wander && self.is_mischief() {
@@ -93,10 +92,10 @@ impl World<'_> {
         let mut bytes = 100;
         if let Some(Order::Assign(assignment)) = &order {
             self.links[link].runs.insert(assignment.run);
-            if !assignment.urgent.is_empty() {
+            if !(assignment.tasks & self.scenario.config.tasks.replies_of(assignment.challenges.len())).is_empty() {
                 self.serving[assignment.run.slice as usize] = self.links[link].worker;
             }
-            bytes += if assignment.input.is_some() { self.scenario.machines.input_bytes } else { 0 };
+            bytes += assignment.input.as_ref().map_or(0, |input| input.len());
         }
         // Connections share the card fairly, so only large orders queue behind each other.
         let sending = Duration::from_secs_f64(bytes as f64 / self.scenario.network.bytes_per_second);
@@ -134,7 +133,7 @@ impl World<'_> {
         } else if let Some(event) = self.links[link].up.pop_front()
             && self.coordinators[coordinator].term == term
         {
-            self.links[link].is_greeted |= matches!(event, Event::Report(_, Report::Hello(_)));
+            self.links[link].is_greeted |= matches!(event, Event::Report(_, Report::Inventory(_)));
             self.handle(coordinator, event);
         }
     }

@@ -4,12 +4,13 @@
 //! run as tasks on tokio's paused clock, which the queue keeps in step with its own, and come back as more steps.
 
 mod client;
+mod compute;
 mod coordinator;
 mod faults;
 mod links;
 mod worker;
 
-use std::collections::{BTreeMap, BinaryHeap};
+use std::collections::BinaryHeap;
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
@@ -88,8 +89,9 @@ pub struct World<'a> {
     post: mpsc::UnboundedSender<Step>,
     referee: Referee,
     workers: Vec<Worker>,
-    /// How many of them are computing.
+    /// How many tasks they are running, and how many they have begun.
     computing: u32,
+    tasks_begun: u64,
     /// By slice: who was last asked to work on it.
     serving: Vec<u32>,
     coordinators: Vec<Coordinator>,
@@ -100,8 +102,8 @@ pub struct World<'a> {
     /// The truth, read without faults or delay.
     ledger: Ledger,
     client: client::Client,
-    /// By kind of work: its true cost over its nominal one.
-    cost_errors: BTreeMap<u64, f64>,
+    /// By task: its true cost over its nominal one.
+    cost_errors: Vec<f64>,
 }
 
 impl<'a> World<'a> {
@@ -146,13 +148,14 @@ impl<'a> World<'a> {
             referee.statements.push(Statement {
                 index,
                 flaw: batch.flaw,
-                slices: config.slices,
-                pieces: config.pieces,
+                slices: config.slices(),
+                input_bytes: scenario.machines.input_bytes,
+                table: config.tasks.clone(),
             });
             referee
                 .record
                 .batches
-                .push(BatchRecord { msms: vec![0; config.slices as usize], ..BatchRecord::default() });
+                .push(BatchRecord { msms: vec![0; config.slices() as usize], ..BatchRecord::default() });
         }
         World {
             scenario,
@@ -161,18 +164,19 @@ impl<'a> World<'a> {
             calendar: Calendar::default(),
             post,
             referee,
-            workers: (0..config.workers_expected).map(|_| Worker::new(&scenario.machines, &mut rng)).collect(),
+            workers: (0..config.workers_expected)
+                .map(|index| Worker::new(index, &scenario.machines, &mut rng))
+                .collect(),
             computing: 0,
-            serving: vec![0; config.slices as usize],
+            tasks_begun: 0,
+            serving: vec![0; config.slices() as usize],
             coordinators: (0..scenario.coordinators).map(|_| Coordinator::default()).collect(),
             links: Vec::new(),
             sent_by: Duration::ZERO,
             ledger: Ledger::new(disk.memory.clone(), Options::default()),
             disk: SharedDisk(Arc::new(Mutex::new(disk))),
             client: client::Client::new(scenario.batches.len()),
-            cost_errors: (0..16)
-                .map(|kind| (kind, scenario.machines.cost_error.powf(rng.random_range(-1.0..=1.0))))
-                .collect(),
+            cost_errors: cost_errors(scenario, &mut rng),
             rng,
         }
     }
@@ -219,4 +223,18 @@ impl<'a> World<'a> {
             println!("{:11.4} {}", self.now.as_secs_f64(), what());
         }
     }
+}
+
+/// Draws how far each task's true cost is from its nominal one. The MSMs are all off by the same factor.
+fn cost_errors(scenario: &Scenario, rng: &mut ChaCha8Rng) -> Vec<f64> {
+    let errors: Vec<f64> = (0..16).map(|_| scenario.machines.cost_error.powf(rng.random_range(-1.0..=1.0))).collect();
+    let kind = |task: &tutti_protocol::Task| match task.name {
+        "witness" => 0,
+        "product" => 1,
+        "quotient_high" => 2,
+        "quotient_low" => 3,
+        "values" => 13,
+        _ => 4,
+    };
+    scenario.config.tasks.tasks().iter().map(|task| errors[kind(task)]).collect()
 }

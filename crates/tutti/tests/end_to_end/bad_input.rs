@@ -62,7 +62,7 @@ async fn an_invalid_payment_fails_its_batch_and_is_named() {
 
 #[tokio::test]
 async fn with_too_few_workers_status_says_so_and_submit_waits() {
-    let mut cluster = Cluster::start(TINY).await;
+    let mut cluster = Cluster::start(&format!("{TINY} --coordinator-flag=--workers-needed=3")).await;
     cluster.end("worker-0", Signal::KILL).await;
     cluster.end("worker-1", Signal::KILL).await;
     eventually("batches are refused", async || !cluster.client.status().await.unwrap().admitting).await;

@@ -1,7 +1,5 @@
 //! One slice of one batch under way: what each task needs, and what is kept from one task to the next.
 
-mod pieces;
-
 use std::mem;
 
 use ark_ec::CurveGroup;

@@ -1,0 +1,36 @@
+//! What a leader and its workers say to each other, and the tasks that they say it about.
+//!
+//! A batch is cut into slices, and the work on each slice into [`Task`]s. The prover describes them in a
+//! [`TaskTable`], which is all that the scheduler knows of the proof system. The leader sends [`Order`]s, workers send
+//! [`Report`]s, and at the end of each round the combiner gives its [`Verdict`] on the replies.
+//!
+//! A task's reply is a pure function of the key, the slice's input and the challenges so far. So any worker can run
+//! any task, and gets the same bytes.
+//!
+//! This crate knows nothing of curves, sockets or clocks: points and scalars are opaque bytes here.
+
+mod message;
+mod task;
+mod verdict;
+
+use serde::{Deserialize, Serialize};
+
+pub use crate::message::*;
+pub use crate::task::{Task, TaskId, TaskSet, TaskTable};
+pub use crate::verdict::{Challenges, SliceReplies, Verdict};
+
+/// A slice's index in its circuit.
+pub type SliceId = u32;
+
+/// A batch's name from the moment it is uploaded, before the ledger gives it an id. Random, and never used again.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct JobId(pub u64);
+
+/// One slice of one batch.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct RunId {
+    /// The batch.
+    pub job: JobId,
+    /// The slice.
+    pub slice: SliceId,
+}

@@ -1,0 +1,180 @@
+//! The messages on a link between a worker and a coordinator. `tests/bytes.rs` pins their encoding.
+//!
+//! An order states what is wanted and not what has changed, so one that comes twice does no harm. Reports count
+//! against a worker's byte budget, so they are terse, and a proof needs only a bounded number of them.
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+
+use crate::{JobId, RunId, SliceId, TaskId, TaskSet};
+
+/// Raised with every change to a message, to the tasks, or to the bytes of a slice's input or challenges.
+pub const PROTOCOL_VERSION: u32 = 2;
+
+/// A worker's first message to any coordinator. The version goes before it, in a frame that any release can read.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Hello {
+    /// The digest of the keys' manifest.
+    pub keys: [u8; 32],
+    /// The worker's name, unique in its cluster.
+    pub name: String,
+    /// What the worker shares its fate with: a machine or a rack.
+    pub host: String,
+    /// The arithmetic that it proves with, such as `avx2`.
+    pub kernels: String,
+}
+
+/// From a coordinator to a worker.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Down {
+    /// An order, which counts only while the worker follows this coordinator.
+    Order(Order),
+    /// This coordinator leads in this epoch, or no longer leads. A worker follows the highest epoch that it hears of.
+    Leads(Option<u64>),
+}
+
+/// From a worker to a coordinator.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Up {
+    /// A report to the leader that the worker follows.
+    Report(Report),
+    /// The reports from here on are for this epoch.
+    Follows(u64),
+    /// Whether the worker has no link to any leader, as is assumed of a new link. Sent only when that changes.
+    Orphaned(bool),
+}
+
+/// From the leader to a worker.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Order {
+    /// The batches that have no outcome yet, the most urgent first. Drop all that was kept for any other.
+    Queue(Vec<JobId>),
+    /// Replaces what the worker was asked to do for one run.
+    Assign(Assignment),
+    /// This run's replies are in doubt: drop them, and all that they were computed from.
+    Discard(RunId),
+    /// The worker was proven wrong: drop every run, and read the keys from disk again.
+    Reset,
+    /// Replaces what the worker was told about keys.
+    Keys {
+        /// The keys to have on disk besides those that it has, the most urgent first.
+        fetch: Vec<SliceId>,
+        /// The slices that it will be given when a batch starts, so that it can prepare for them.
+        home_slices: Vec<SliceId>,
+    },
+    /// Delete this key from disk, to make room for another.
+    DropKey(SliceId),
+    /// Answer with this number, now.
+    Probe(u8),
+    /// The worker is drained, and may stop.
+    Dismiss,
+}
+
+/// The tasks of one run that a worker is to deliver.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Assignment {
+    /// Which slice of which batch.
+    pub run: RunId,
+    /// Changes when the leader has dropped replies of this batch, so that those asked for are to be sent again.
+    pub generation: u32,
+    /// The slice's input, unless the worker has it.
+    pub input: Option<Bytes>,
+    /// The slice's challenges, one for each finished round.
+    pub challenges: Vec<Bytes>,
+    /// The replies wanted, in this round and in later ones.
+    pub tasks: TaskSet,
+}
+
+/// From a worker to the leader.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Report {
+    /// The first report to each leader, and on each connection.
+    Inventory(Inventory),
+    /// A task has ended.
+    Done(Done),
+    /// The answer to a probe.
+    Echo {
+        /// The probe's number.
+        number: u8,
+        /// Whether a task is running, or about to.
+        is_computing: bool,
+    },
+    /// The input of the run with this first tag has no valid witness. The coordinator will look for itself.
+    Refused(Tag),
+    /// The prover gave up on a task, through no fault of the batch.
+    Failed,
+    /// This key is now on disk.
+    KeyHeld(SliceId),
+    /// This key is no longer on disk: it was dropped, or turned out to be missing or damaged.
+    KeyLost(SliceId),
+    /// The worker was asked to stop, and would like to be dismissed.
+    Draining,
+}
+
+/// All that a leader needs to know of a worker that it meets.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Inventory {
+    /// Differs each time the worker's process starts.
+    pub boot: u32,
+    /// How many threads it proves with.
+    pub cores: u32,
+    /// How many runs fit in its memory at once.
+    pub runs_max: u32,
+    /// The microseconds that one core has lately taken for a task of cost 1, if it has run any.
+    pub pace_us: Option<u32>,
+    /// The keys on its disk.
+    pub keys: Vec<SliceId>,
+    /// The slices that the last leader gave it when a batch started.
+    pub home_slices: Vec<SliceId>,
+    /// The runs whose inputs it has, in the order in which it serves them, each with the tasks that it has done.
+    pub runs: Vec<(RunId, TaskSet)>,
+    /// Whether it is waiting to be dismissed.
+    pub is_draining: bool,
+}
+
+/// A finished task.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Done {
+    /// Names the run and the challenges.
+    pub tag: Tag,
+    /// The task.
+    pub task: TaskId,
+    /// Its time by the worker's clock, times the cores that it had. Zero for a reply that was kept from earlier.
+    pub busy_us: u32,
+    /// Its reply.
+    pub reply: Bytes,
+    /// Sent with a slice's last reply.
+    pub usage: Option<Usage>,
+}
+
+/// What a worker's process has used.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Usage {
+    /// CPU time since it last reported its usage, not counting the time between batches.
+    pub cpu_ms: u64,
+    /// Peak resident memory.
+    pub memory_peak_mib: u32,
+}
+
+/// A digest of all that a reply depends on: the batch (and so its input), the slice and the challenges so far.
+///
+/// It only has to tell a stale reply from a current one, so four bytes do. Soundness rests on the verifier.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Tag([u8; 4]);
+
+impl Tag {
+    /// The tag of the tasks that need no challenge.
+    pub fn first(run: RunId) -> Tag {
+        Tag::digest(&run.job.0.to_le_bytes(), &run.slice.to_le_bytes())
+    }
+
+    /// The tag of the tasks that need one more challenge.
+    pub fn then(self, challenge: &[u8]) -> Tag {
+        Tag::digest(&self.0, challenge)
+    }
+
+    fn digest(head: &[u8], tail: &[u8]) -> Tag {
+        let [a, b, c, d, ..] = *blake3::Hasher::new().update(head).update(tail).finalize().as_bytes();
+        Tag([a, b, c, d])
+    }
+}

@@ -1,0 +1,141 @@
+//! The one table of who runs what.
+//!
+//! The scheduler changes the table freely while it handles an event, and only then are the workers told of the runs
+//! that changed. So tasks that are given to a worker and taken away again in one event cost no message.
+
+use std::collections::BTreeSet;
+
+use tutti_protocol::{JobId, RunId, TaskSet};
+
+use crate::Cause;
+use crate::workers::WorkerId;
+
+/// One worker's part in one slice of one batch.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Run {
+    pub id: RunId,
+    /// The replies that it is asked for, in this round and in later ones. Nobody else is asked for these.
+    pub wanted: TaskSet,
+    /// The tasks whose results it has, going by its reports.
+    pub done: TaskSet,
+    /// Whether tasks were taken from it in this round while its task was overdue. None are moved back before the next.
+    pub was_relieved: bool,
+    /// Whether it has been sent the slice's input.
+    pub has_input: bool,
+    /// Why it was brought to the slice, if it stands in for another worker.
+    pub cause: Option<Cause>,
+    is_changed: bool,
+}
+
+#[derive(Debug, Default)]
+pub(crate) struct Assignments {
+    /// By worker. A worker serves its runs in this order.
+    runs: Vec<Vec<Run>>,
+    /// The workers that have a changed run.
+    changed: BTreeSet<WorkerId>,
+}
+
+impl Assignments {
+    pub fn of(&self, worker: WorkerId) -> &[Run] {
+        self.runs.get(worker.index()).map_or(&[], Vec::as_slice)
+    }
+
+    /// Records a run that a worker already has, from an earlier leader or an earlier connection.
+    pub fn adopt(&mut self, worker: WorkerId, id: RunId, done: TaskSet) {
+        let run = self.find_or_add(worker, id, None);
+        run.done = done;
+        run.has_input = true;
+    }
+
+    /// Asks a worker for more replies.
+    pub fn give(&mut self, worker: WorkerId, id: RunId, tasks: TaskSet, cause: Option<Cause>) {
+        let run = self.find_or_add(worker, id, cause);
+        run.wanted |= tasks;
+        run.is_changed = true;
+        self.changed.insert(worker);
+    }
+
+    /// No longer asks a worker for these replies, if it was asked.
+    pub fn take(&mut self, worker: WorkerId, id: RunId, tasks: TaskSet) {
+        if let Some(run) = self.find(worker, id).filter(|run| !(run.wanted & tasks).is_empty()) {
+            run.wanted -= tasks;
+            run.is_changed = true;
+            self.changed.insert(worker);
+        }
+    }
+
+    /// Records that a worker was too late with some of a run's tasks.
+    pub fn mark_relieved(&mut self, worker: WorkerId, id: RunId) {
+        self.find(worker, id).into_iter().for_each(|run| run.was_relieved = true);
+    }
+
+    /// Records that a worker has `delivered` a reply, which took the tasks in `done`. It needs no telling of that.
+    pub fn complete(&mut self, worker: WorkerId, id: RunId, delivered: TaskSet, done: TaskSet) {
+        if let Some(run) = self.find(worker, id) {
+            run.wanted -= delivered;
+            run.done |= done;
+        }
+    }
+
+    /// Changes each run of a batch, and has its worker told if `change` returns true.
+    pub fn update_job(&mut self, job: JobId, mut change: impl FnMut(&mut Run) -> bool) {
+        for (worker, runs) in (0..).map(WorkerId).zip(&mut self.runs) {
+            for run in runs.iter_mut().filter(|run| run.id.job == job) {
+                if change(run) {
+                    run.is_changed = true;
+                    self.changed.insert(worker);
+                }
+            }
+        }
+    }
+
+    /// Forgets some of a worker's runs, and returns them.
+    pub fn remove(&mut self, worker: WorkerId, is_removed: impl Fn(RunId) -> bool) -> Vec<Run> {
+        let runs = self.runs.get_mut(worker.index());
+        runs.map(|runs| runs.extract_if(.., |run| is_removed(run.id)).collect()).unwrap_or_default()
+    }
+
+    /// Forgets the runs of every batch but these.
+    pub fn keep_only(&mut self, jobs: &[JobId]) {
+        self.runs.iter_mut().for_each(|runs| runs.retain(|run| jobs.contains(&run.id.job)));
+    }
+
+    /// The runs that have changed since the last call, each worker's in order. They count as sent, inputs and all.
+    pub fn drain_changes(&mut self) -> Vec<(WorkerId, Run)> {
+        let mut changes = Vec::new();
+        for worker in std::mem::take(&mut self.changed) {
+            let runs = &mut self.runs[worker.index()];
+            runs.retain(|run| run.has_input || !run.wanted.is_empty());
+            for run in runs.iter_mut().filter(|run| run.is_changed) {
+                changes.push((worker, *run));
+                run.is_changed = false;
+                run.has_input = true;
+            }
+        }
+        changes
+    }
+
+    fn find(&mut self, worker: WorkerId, id: RunId) -> Option<&mut Run> {
+        self.runs.get_mut(worker.index())?.iter_mut().find(|run| run.id == id)
+    }
+
+    fn find_or_add(&mut self, worker: WorkerId, id: RunId, cause: Option<Cause>) -> &mut Run {
+        self.runs.resize_with(self.runs.len().max(worker.index() + 1), Vec::new);
+        let runs = &mut self.runs[worker.index()];
+        match runs.iter().position(|run| run.id == id) {
+            Some(index) => &mut runs[index],
+            None => {
+                let none = TaskSet::NONE;
+                runs.push_mut(Run {
+                    id,
+                    wanted: none,
+                    done: none,
+                    was_relieved: false,
+                    has_input: false,
+                    cause,
+                    is_changed: false,
+                })
+            }
+        }
+    }
+}

@@ -1,0 +1,216 @@
+//! Deciding which tasks should move to another worker: a function from a view of one batch to a plan.
+//!
+//! This is work stealing, with the leader as matchmaker. A round ends when its last worker does, so the leader forecasts
+//! when each will, and takes work from the latest and gives it to a holder of the slice's key that would end it sooner.
+//!
+//! One kind of move serves every case. It cuts a worker's list of tasks for one slice, and hands over all that follows
+//! the cut. A cut before a slice that nobody has begun is plain work stealing. A cut in the middle shares out a late
+//! slice. A cut before the task that is running is hedging: that task runs to its end anyway, and the first reply wins.
+
+#[cfg(test)]
+mod tests;
+mod timeline;
+
+use std::collections::{BTreeSet, BinaryHeap};
+
+use tutti_protocol::{SliceId, TaskSet};
+
+pub(crate) use self::timeline::{Availability, Share, Timeline};
+use crate::costs::Costs;
+use crate::workers::WorkerId;
+use crate::{Policy, Tuning};
+
+/// One batch and its workers, as balancing sees them.
+pub(crate) struct View<'a> {
+    pub costs: &'a Costs,
+    pub tuning: &'a Tuning,
+    /// The replies that the present round waits for.
+    pub due: TaskSet,
+    /// By slice: the replies that have not come, in this round and in later ones.
+    pub missing: Vec<TaskSet>,
+    /// By slice: the workers that hold its key.
+    pub holders: &'a [Vec<WorkerId>],
+    /// By slice: the worker that it should start on.
+    pub homes: &'a [Option<WorkerId>],
+    /// Workers that must not be given a certain slice.
+    pub barred: Vec<(SliceId, WorkerId)>,
+    /// Slices that must not be given to anybody for now.
+    pub withheld: BTreeSet<SliceId>,
+    /// How much more work may be repeated at the lower price, as a cost.
+    pub hedge_budget: f32,
+    /// By worker.
+    pub timelines: Vec<Timeline>,
+}
+
+/// Some of one slice's tasks go to another worker.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub(crate) struct Move {
+    pub slice: SliceId,
+    pub tasks: TaskSet,
+    /// Who was asked for them until now, if anybody.
+    pub from: Option<WorkerId>,
+    pub to: WorkerId,
+    /// The work that it makes the cluster do twice, if the move is a matter of choice.
+    pub repeated_cost: f32,
+}
+
+/// The moves that find a worker for every missing reply. They must be made in order.
+pub(crate) fn cover(view: View) -> Vec<Move> {
+    let mut planner = Planner { view, moves: Vec::new() };
+    planner.cover();
+    planner.moves
+}
+
+/// The same, followed by the moves that bring the end of the round nearer.
+pub(crate) fn balance(view: View) -> Vec<Move> {
+    let mut planner = Planner { view, moves: Vec::new() };
+    planner.cover();
+    planner.balance();
+    planner.moves
+}
+
+/// The view as it would be after the moves so far.
+struct Planner<'a> {
+    view: View<'a>,
+    moves: Vec<Move>,
+}
+
+impl Planner<'_> {
+    /// Gives out the tasks that nobody is asked for, and those of workers that do not answer.
+    fn cover(&mut self) {
+        let mut unasked = self.view.missing.clone();
+        let mut stranded = Vec::new();
+        for (worker, timeline) in self.timelines() {
+            for share in timeline.shares.iter().filter(|share| !share.wanted.is_empty()) {
+                unasked[share.slice as usize] -= share.wanted;
+                if timeline.availability == Availability::Unavailable {
+                    stranded.push((share.slice, share.wanted, Some(worker)));
+                }
+            }
+        }
+        let unasked = (0..).zip(unasked).filter(|(_, tasks)| !tasks.is_empty());
+        for (slice, tasks, from) in unasked.map(|(slice, tasks)| (slice, tasks, None)).chain(stranded) {
+            self.place(slice, tasks, from);
+        }
+    }
+
+    /// Asks for each reply from a worker that has kept it, and for the rest from the one with the least to redo.
+    fn place(&mut self, slice: SliceId, mut tasks: TaskSet, from: Option<WorkerId>) {
+        let candidates: Vec<WorkerId> = self.candidates(slice).collect();
+        for &to in &candidates {
+            let kept = tasks & self.timeline(to).done(slice);
+            if !kept.is_empty() {
+                self.make(Move { slice, tasks: kept, from, to, repeated_cost: 0.0 });
+                tasks -= kept;
+            }
+        }
+        let rank = |&worker: &WorkerId| {
+            let timeline = self.timeline(worker);
+            let cost = timeline.cost_of_taking(slice, tasks, &self.view);
+            let is_away = self.view.homes[slice as usize] != Some(worker);
+            let end = timeline.end_after_taking(slice, tasks, &self.view);
+            (timeline.doubts, timeline.availability, ordered(cost), is_away, ordered(end))
+        };
+        if let Some(to) = candidates.into_iter().min_by_key(rank).filter(|_| !tasks.is_empty()) {
+            self.make(Move { slice, tasks, from, to, repeated_cost: 0.0 });
+        }
+    }
+
+    /// Relieves the latest worker, again and again, until those that are left end no later than the typical one.
+    fn balance(&mut self) {
+        if self.view.tuning.policy == Policy::FixedShares {
+            return;
+        }
+        let is_working = |it: &Timeline| it.availability != Availability::Unavailable && !it.shares.is_empty();
+        let working = self.timelines().filter(|(_, timeline)| is_working(timeline));
+        let mut ends: Vec<_> = working.map(|(worker, timeline)| (ordered(timeline.end()), worker)).collect();
+        ends.sort_unstable();
+        // With fewer than three workers there are no peers, and any gain counts.
+        let typical_end = if ends.len() < 3 { 0.0 } else { self.timeline(ends[ends.len() / 2].1).end() };
+        let mut latest = BinaryHeap::from(ends);
+        while let Some((end, worker)) = latest.pop() {
+            let is_outdated = ordered(self.timeline(worker).end()) != end;
+            if !is_outdated && let Some(best) = self.best_move(worker, typical_end) {
+                self.view.hedge_budget -= best.repeated_cost;
+                self.make(best);
+                latest.extend([worker, best.to].map(|worker| (ordered(self.timeline(worker).end()), worker)));
+            }
+        }
+    }
+
+    /// The move that does most for a late worker, among those that gain enough to be worth making.
+    fn best_move(&self, from: WorkerId, typical_end: f32) -> Option<Move> {
+        let (view, giver) = (&self.view, self.timeline(from));
+        let end_max = giver.end() * (1.0 - view.tuning.gain_share_min);
+        if end_max <= typical_end {
+            return None;
+        }
+        let is_fit = |taker: &Timeline| {
+            taker.availability == Availability::Available
+                && taker.doubts <= giver.doubts
+                && taker.free_in() < end_max
+                && (view.tuning.policy != Policy::StealWhenIdle || taker.end() == 0.0)
+        };
+        let mut best: Option<(f32, Move)> = None;
+        for share in giver.shares.iter().filter(|share| !(share.wanted & view.due).is_empty()) {
+            let slice = share.slice;
+            for to in self.candidates(slice).filter(|&to| to != from && is_fit(self.timeline(to))) {
+                let taker = self.timeline(to);
+                // A slow worker that is warm looks quicker than a cold one each time it ends a task. If that took the
+                // slice back, the cold one would never get warm.
+                if taker.was_relieved_of(slice) {
+                    continue;
+                }
+                // Workers on one host may share its cores. Once the budget is spent, a move between two of them must
+                // save as much time as it wastes.
+                let is_rationed = view.hedge_budget <= 0.0 && taker.host == giver.host;
+                let price = if is_rationed { 1.0 } else { view.tuning.repeated_work_price };
+                let cuts = if view.tuning.policy == Policy::WholeSlices { 1 } else { usize::MAX };
+                for tasks in share.cuts(view.due).take(cuts) {
+                    let added_cost = taker.cost_of_taking(slice, tasks, view);
+                    let repeated_cost = (added_cost - giver.saving_of_giving(share, tasks, view)).max(0.0);
+                    let charge = price * repeated_cost * taker.seconds_per_cost;
+                    let taker_end = taker.end_after_taking(slice, tasks, view);
+                    // This is least for the move that evens the two out, and for the earliest taker.
+                    let score = taker_end.hypot(giver.end_after_giving(share, tasks, view)) + charge;
+                    if taker_end.max(typical_end) + charge < end_max && best.is_none_or(|(least, _)| score < least) {
+                        best = Some((score, Move { slice, tasks, from: Some(from), to, repeated_cost }));
+                    }
+                }
+            }
+        }
+        best.map(|(_, best)| best)
+    }
+
+    fn make(&mut self, next: Move) {
+        let (costs, due) = (self.view.costs, self.view.due);
+        let recruiting = self.view.tuning.recruiting_tasks;
+        if let Some(from) = next.from {
+            self.view.timelines[from.index()].give(next.slice, next.tasks, costs, due);
+        }
+        self.view.timelines[next.to.index()].take(next.slice, next.tasks, costs, due, recruiting);
+        self.moves.push(next);
+    }
+
+    /// The workers that could be given some of a slice.
+    fn candidates(&self, slice: SliceId) -> impl Iterator<Item = WorkerId> {
+        let holders = if self.view.withheld.contains(&slice) { &[][..] } else { &self.view.holders[slice as usize] };
+        holders.iter().copied().filter(move |&worker| {
+            self.timeline(worker).availability != Availability::Unavailable
+                && !self.view.barred.contains(&(slice, worker))
+        })
+    }
+
+    fn timeline(&self, worker: WorkerId) -> &Timeline {
+        &self.view.timelines[worker.index()]
+    }
+
+    fn timelines(&self) -> impl Iterator<Item = (WorkerId, &Timeline)> {
+        (0..).map(WorkerId).zip(&self.view.timelines)
+    }
+}
+
+/// A key that sorts as this number does. The bits of a float that is not negative have the float's own order.
+fn ordered(number: f32) -> u32 {
+    if number > 0.0 { number.to_bits() } else { 0 }
+}

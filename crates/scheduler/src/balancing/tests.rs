@@ -1,0 +1,156 @@
+//! Each case is a view and the plan that it should get. A task of cost 1 takes a second, unless a case says otherwise.
+
+use tutti_protocol::{Task, TaskId, TaskTable};
+
+use super::*;
+use crate::Config;
+
+const WITNESS: u8 = 0;
+/// The round's three replies, and the one of the next round. Each needs the witness.
+const DUE: [u8; 3] = [1, 2, 3];
+const ALL: [u8; 4] = [1, 2, 3, 4];
+
+fn set(tasks: &[u8]) -> TaskSet {
+    tasks.iter().copied().map(TaskId).collect()
+}
+
+fn table() -> TaskTable {
+    let needs = TaskSet::NONE;
+    let witness = Task { name: "witness", round: 0, challenges: 0, needs, needs_key: false, cost: 1.0, reply_bytes: 0 };
+    let due = Task { name: "due", needs: set(&[WITNESS]), reply_bytes: 1, ..witness };
+    let later = Task { name: "later", round: 1, challenges: 1, ..due };
+    TaskTable::new(vec!["this", "next"], vec![witness, due.clone(), due.clone(), due, later])
+}
+
+/// A worker on a host of its own, that has been given these slices and has begun none.
+fn worker(slices: &[SliceId]) -> Timeline {
+    let share = |&slice| Share { slice, wanted: set(&ALL), done: TaskSet::NONE, was_relieved: false };
+    Timeline {
+        availability: Availability::Available,
+        host: format!("{slices:?}").into(),
+        doubts: 0,
+        seconds_per_cost: 1.0,
+        busy_for: 0.0,
+        runs_max: 8,
+        shares: slices.iter().map(share).collect(),
+        due_cost: None,
+    }
+}
+
+/// A worker that has one slice, and has done some of it.
+fn midway(slice: SliceId, done: &[u8], wanted: &[u8]) -> Timeline {
+    let share = Share { slice, wanted: set(wanted), done: set(done), was_relieved: false };
+    Timeline { shares: vec![share], ..worker(&[slice]) }
+}
+
+/// The plan, as (slice, tasks, to). Every worker holds every key, and nothing is missing but what they are asked for.
+fn plan_with(mut timelines: Vec<Timeline>, change: impl FnOnce(&mut View)) -> Vec<(SliceId, TaskSet, u32)> {
+    const SLICES: usize = 8;
+    let config = Config::new(table(), SLICES as u32, timelines.len() as u32);
+    let costs = Costs::new(&config);
+    let mut missing = vec![TaskSet::NONE; SLICES];
+    for timeline in &mut timelines {
+        timeline.forecast(&costs, set(&DUE));
+        timeline.shares.iter().for_each(|share| missing[share.slice as usize] |= share.wanted);
+    }
+    let holders = vec![(0..timelines.len() as u32).map(WorkerId).collect(); SLICES];
+    let mut view = View {
+        costs: &costs,
+        tuning: &config.tuning,
+        due: set(&DUE),
+        missing,
+        holders: &holders,
+        homes: &[Some(WorkerId(1)); SLICES],
+        barred: Vec::new(),
+        withheld: BTreeSet::new(),
+        hedge_budget: 1.0,
+        timelines,
+    };
+    change(&mut view);
+    balance(view).into_iter().map(|next| (next.slice, next.tasks, next.to.0)).collect()
+}
+
+fn plan(timelines: Vec<Timeline>) -> Vec<(SliceId, TaskSet, u32)> {
+    plan_with(timelines, |_| {})
+}
+
+#[test]
+fn even_workers_are_left_alone() {
+    assert_eq!(plan(vec![worker(&[0, 1]), worker(&[2, 3]), worker(&[4, 5])]), []);
+}
+
+#[test]
+fn a_slice_that_nobody_has_begun_goes_whole_to_an_earlier_worker() {
+    assert_eq!(plan(vec![worker(&[0, 1, 2]), worker(&[3])]), [(0, set(&ALL), 1)]);
+}
+
+#[test]
+fn a_faster_worker_gets_its_due() {
+    let fast = Timeline { seconds_per_cost: 0.3, ..worker(&[2, 3]) };
+    assert_eq!(plan(vec![worker(&[0, 1]), fast]), [(0, set(&ALL), 1)]);
+}
+
+#[test]
+fn a_late_slice_is_shared_and_the_later_rounds_go_with_its_end() {
+    let slow = Timeline { seconds_per_cost: 2.5, ..midway(0, &[WITNESS], &ALL) };
+    assert_eq!(plan(vec![slow, worker(&[])]), [(0, set(&[2, 3, 4]), 1)]);
+}
+
+#[test]
+fn a_running_task_is_hedged_only_when_another_worker_would_end_it_sooner() {
+    let running = |busy_for| Timeline { busy_for, ..midway(0, &[WITNESS, 1, 2, 3], &[3, 4]) };
+    assert_eq!(plan(vec![running(2.0), worker(&[])]), []);
+    assert_eq!(plan(vec![running(4.0), worker(&[])]), [(0, set(&[3, 4]), 1)]);
+}
+
+#[test]
+fn nobody_is_helped_who_ends_no_later_than_most() {
+    assert_eq!(plan(vec![worker(&[0, 1]), worker(&[2, 3]), worker(&[4, 5]), worker(&[])]), []);
+}
+
+#[test]
+fn on_a_shared_host_with_the_budget_spent_a_move_must_pay_for_itself() {
+    let on_one_host = |timeline| Timeline { host: "one".into(), ..timeline };
+    let late = Timeline { busy_for: 3.0, ..midway(0, &[WITNESS, 1, 2, 3], &[3]) };
+    let timelines = || [late.clone(), worker(&[])].map(on_one_host).to_vec();
+    assert_eq!(plan(timelines()), [(0, set(&[3]), 1)]);
+    assert_eq!(plan_with(timelines(), |view| view.hedge_budget = 0.0), []);
+}
+
+#[test]
+fn a_silent_workers_slices_spread_over_the_others() {
+    let silent = Timeline { availability: Availability::Unavailable, ..worker(&[0, 1]) };
+    let moves = plan_with(vec![silent, worker(&[2]), worker(&[3])], |view| view.homes = &[None; 8]);
+    assert_eq!(moves, [(0, set(&ALL), 1), (1, set(&ALL), 2)]);
+}
+
+#[test]
+fn a_new_slice_goes_to_its_home() {
+    let busy = || Timeline { busy_for: 100.0, ..worker(&[]) };
+    assert_eq!(plan_with(vec![busy(), busy(), busy()], |view| view.missing[5] = set(&ALL)), [(5, set(&ALL), 1)]);
+}
+
+#[test]
+fn a_kept_reply_is_asked_of_the_worker_that_kept_it() {
+    let (kept, warm) = (midway(0, &[1, 2], &[]), midway(0, &[WITNESS], &[]));
+    let moves = plan_with(vec![kept, warm], |view| view.missing[0] = set(&ALL));
+    assert_eq!(moves, [(0, set(&[1, 2]), 0), (0, set(&[3, 4]), 1)]);
+}
+
+#[test]
+fn some_workers_are_given_nothing_however_idle() {
+    let late = || worker(&[0, 1, 2]);
+    let relieved = |slice| Share { slice, wanted: TaskSet::NONE, done: TaskSet::NONE, was_relieved: true };
+    let idlers = [
+        Timeline { availability: Availability::Draining, ..worker(&[]) },
+        Timeline { availability: Availability::Unavailable, ..worker(&[]) },
+        Timeline { doubts: 1, ..worker(&[]) },
+        Timeline { shares: (0..3).map(relieved).collect(), ..worker(&[]) },
+    ];
+    for idler in idlers {
+        assert_eq!(plan(vec![late(), idler.clone()]), [], "{idler:?}");
+    }
+    let barred = |view: &mut View| view.barred = (0..3).map(|slice| (slice, WorkerId(1))).collect();
+    assert_eq!(plan_with(vec![late(), worker(&[])], barred), []);
+    assert_eq!(plan_with(vec![late(), worker(&[])], |view| view.withheld = (0..3).collect()), []);
+}

@@ -1,0 +1,175 @@
+//! Which further keys each worker should fetch.
+//!
+//! Every slice should have its copies, on different hosts where that can be. Every worker should have its part of them,
+//! by its cores, or a newcomer could not be given work. Copies are scattered, so that a lost worker's slices spread over
+//! many others.
+
+use std::cmp::Reverse;
+use std::collections::BinaryHeap;
+use std::time::Duration;
+
+use tutti_protocol::{Order, SliceId};
+
+use super::Placement;
+use crate::Config;
+use crate::event::Outbox;
+use crate::workers::{Worker, WorkerId, Workers};
+
+/// How many of the emptiest workers are looked at to find one on a new host.
+const HOSTS_TRIED_MAX: usize = 8;
+/// A key with fewer copies than this on live workers is copied at once, even if its other holders are expected back.
+const LIVE_COPIES_MIN: usize = 2;
+
+impl Placement {
+    /// Decides on the keys to fetch. Each slice in `distrusted` needs a holder besides those named with it.
+    pub fn stock(
+        &mut self,
+        workers: &Workers,
+        distrusted: &[(SliceId, Vec<WorkerId>)],
+        config: &Config,
+        now: Duration,
+        out: &mut Outbox,
+    ) {
+        let mut stocker = Stocker::new(self, workers, config, now);
+        for copies in 1..=config.key_copies() {
+            for slice in 0..config.slices() {
+                if stocker.is_short(slice, copies) {
+                    stocker.add_copy(slice, copies == 1, out);
+                }
+            }
+        }
+        for (slice, holders) in distrusted {
+            if stocker.staying_keepers(*slice).all(|keeper| holders.contains(&keeper)) {
+                stocker.add_copy(*slice, true, out);
+            }
+        }
+        stocker.top_up();
+    }
+}
+
+struct Stocker<'a> {
+    placement: &'a mut Placement,
+    workers: &'a Workers,
+    config: &'a Config,
+    now: Duration,
+    /// By slice: the workers that hold its key or are to fetch it, and that are here or expected back.
+    keepers: Vec<Vec<WorkerId>>,
+    /// The staying workers, the one with the fewest keys for each core first.
+    emptiest: BinaryHeap<Reverse<(usize, u32, WorkerId)>>,
+}
+
+impl<'a> Stocker<'a> {
+    fn new(placement: &'a mut Placement, workers: &'a Workers, config: &'a Config, now: Duration) -> Stocker<'a> {
+        let keepers = vec![Vec::new(); config.slices() as usize];
+        let mut stocker = Stocker { placement, workers, config, now, keepers, emptiest: BinaryHeap::new() };
+        for id in workers.ids() {
+            if stocker.is_expected(&workers[id]) {
+                stocker.placement.disks[id.index()].keys().for_each(|slice| stocker.keepers[slice as usize].push(id));
+            }
+            if workers[id].is_staying() {
+                stocker.enqueue(id);
+            }
+        }
+        stocker
+    }
+
+    fn is_short(&self, slice: SliceId, copies: usize) -> bool {
+        if copies <= LIVE_COPIES_MIN {
+            self.staying_keepers(slice).count() < copies
+        } else {
+            self.keepers[slice as usize].len() < copies
+        }
+    }
+
+    /// Has one of the emptiest workers fetch the key. If a proof cannot do without it, it goes to the front of that
+    /// worker's list, and a full disk gives up another key for it.
+    fn add_copy(&mut self, slice: SliceId, is_vital: bool, out: &mut Outbox) {
+        let keepers = &self.keepers[slice as usize];
+        let mut seen = Vec::new();
+        let mut chosen = None;
+        while seen.len() < HOSTS_TRIED_MAX + keepers.len()
+            && let Some(Reverse((.., id))) = self.emptiest.pop()
+        {
+            seen.push(id);
+            if keepers.contains(&id) || (self.is_full(id) && !is_vital) {
+                continue;
+            }
+            if keepers.iter().all(|&keeper| self.workers[keeper].host != self.workers[id].host) {
+                chosen = Some(id);
+                break;
+            }
+            chosen = chosen.or(Some(id));
+        }
+        if let Some(id) = chosen.filter(|&id| !self.is_full(id) || self.make_room(id, out)) {
+            self.keepers[slice as usize].push(id);
+            let to_fetch = &mut self.placement.disks[id.index()].to_fetch;
+            to_fetch.insert(if is_vital { 0 } else { to_fetch.len() }, slice);
+        }
+        seen.into_iter().for_each(|id| self.enqueue(id));
+    }
+
+    /// Gives up the worker's key that has the most other copies, unless each is the last one.
+    fn make_room(&mut self, id: WorkerId, out: &mut Outbox) -> bool {
+        let spare_copies = |slice: SliceId| self.staying_keepers(slice).count() - 1;
+        let held = self.placement.held_by(id).iter().copied();
+        let Some(slice) = held.filter(|&slice| spare_copies(slice) > 0).max_by_key(|&slice| spare_copies(slice)) else {
+            return false;
+        };
+        self.placement.remove_key(id, slice);
+        self.keepers[slice as usize].retain(|&keeper| keeper != id);
+        out.send(&self.workers[id], Order::DropKey(slice));
+        true
+    }
+
+    /// Brings each worker up to its part of all the copies, with the keys that have the fewest.
+    fn top_up(&mut self) {
+        let expected = self.workers.iter().filter(|worker| self.is_expected(worker));
+        let cores: usize = expected.map(|worker| worker.cores as usize).sum();
+        let slices = self.keepers.len();
+        let rarity = |keepers: &[Vec<WorkerId>], slice: SliceId| {
+            let copies = keepers[slice as usize].len();
+            Reverse((copies, scatter(slice, copies), slice))
+        };
+        let mut rarest: BinaryHeap<_> = (0..slices as SliceId).map(|slice| rarity(&self.keepers, slice)).collect();
+        for id in self.workers.ids().filter(|&id| self.workers[id].is_staying()) {
+            let part = (self.config.key_copies() * slices * self.workers[id].cores as usize / cores).clamp(1, slices);
+            let mut seen = Vec::new();
+            while self.placement.disks[id.index()].len() < part
+                && !self.is_full(id)
+                && let Some(Reverse((.., slice))) = rarest.pop()
+            {
+                seen.push(slice);
+                if !self.keepers[slice as usize].contains(&id) {
+                    self.keepers[slice as usize].push(id);
+                    self.placement.disks[id.index()].to_fetch.push(slice);
+                }
+            }
+            rarest.extend(seen.into_iter().map(|slice| rarity(&self.keepers, slice)));
+        }
+    }
+
+    fn enqueue(&mut self, id: WorkerId) {
+        let keys = self.placement.disks[id.index()].len();
+        self.emptiest.push(Reverse((keys / self.workers[id].cores as usize, scatter(id.0, keys), id)));
+    }
+
+    fn staying_keepers(&self, slice: SliceId) -> impl Iterator<Item = WorkerId> {
+        self.keepers[slice as usize].iter().copied().filter(|&keeper| self.workers[keeper].is_staying())
+    }
+
+    fn is_full(&self, id: WorkerId) -> bool {
+        self.placement.disks[id.index()].len() >= self.config.keys_per_core_max() * self.workers[id].cores as usize
+    }
+
+    /// Whether a worker is here to stay, or was heard from so lately that it is expected back.
+    fn is_expected(&self, worker: &Worker) -> bool {
+        let is_recent = self.now < worker.contact.heard_at + self.config.tuning.absence_max;
+        worker.is_staying() || (worker.boot.is_some() && is_recent)
+    }
+}
+
+/// A hash for breaking ties, so that no two slices have all their holders in common.
+fn scatter(number: u32, round: usize) -> u32 {
+    let mixed = (number + 1).wrapping_mul(0x9e37_79b9) ^ (round as u32).wrapping_mul(0x85eb_ca6b);
+    (mixed ^ mixed >> 15).wrapping_mul(0xc2b2_ae35)
+}

@@ -1,0 +1,59 @@
+//! One slice of a batch that is being proven: the replies that are in, and who gave them.
+
+use bytes::Bytes;
+use tutti_protocol::{RunId, SliceReplies, Tag, Task, TaskId, TaskSet, TaskTable};
+
+use crate::Cause;
+use crate::workers::Author;
+
+#[derive(Debug)]
+pub(crate) struct SliceState {
+    pub input: Bytes,
+    /// The replies that have not come, in any round.
+    pub missing: TaskSet,
+    /// Why it last needed a stand-in.
+    pub stand_in: Option<Cause>,
+    /// Every task that anybody has reported for it.
+    pub(super) reported: TaskSet,
+    pub(super) replies: SliceReplies,
+    pub(super) authors: Vec<Author>,
+    /// One more than there are challenges.
+    tags: Vec<Tag>,
+}
+
+impl SliceState {
+    pub(super) fn new(id: RunId, input: Bytes, table: &TaskTable) -> SliceState {
+        let tasks = table.tasks().len();
+        SliceState {
+            input,
+            missing: table.replies(),
+            stand_in: None,
+            reported: TaskSet::NONE,
+            replies: vec![Bytes::new(); tasks],
+            authors: vec![Author::default(); tasks],
+            tags: vec![Tag::first(id)],
+        }
+    }
+
+    /// The tag that a report of this task must have, if its challenges are known.
+    pub fn tag(&self, task: &Task) -> Option<Tag> {
+        self.tags.get(task.challenges).copied()
+    }
+
+    /// Takes the challenge that ends a round, in place of any earlier one for that round or a later.
+    pub(super) fn set_challenge(&mut self, round: usize, challenge: &[u8]) {
+        self.tags.truncate(round + 1);
+        self.tags.push(self.tags[round].then(challenge));
+    }
+
+    pub(super) fn keep(&mut self, task: TaskId, reply: Bytes, author: Author) {
+        self.replies[task.index()] = reply;
+        self.authors[task.index()] = author;
+        self.missing -= task;
+    }
+
+    pub(super) fn drop_replies(&mut self, tasks: TaskSet) {
+        tasks.iter().for_each(|task| self.replies[task.index()] = Bytes::new());
+        self.missing |= tasks;
+    }
+}

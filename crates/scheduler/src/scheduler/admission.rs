@@ -1,0 +1,101 @@
+//! Whether a new batch is admitted, and if not, when its client should try again.
+
+use std::time::Duration;
+
+use super::Scheduler;
+use crate::{Refused, Shortage};
+
+/// Nobody can foresee when workers will return. The longer they have been missing, the longer they are likely to be, so
+/// the hint is this share of that time, up to a bound.
+const HINT_SHARE_OF_SHORTAGE: u32 = 8;
+const HINT_MAX: Duration = Duration::from_secs(30);
+
+/// For this long after a term's start, or after its latest new worker, those not met yet are taken to be on their way.
+const CONNECTING_TIME: Duration = Duration::from_secs(10);
+
+/// What the retry hints go by.
+#[derive(Debug, Default)]
+pub(super) struct History {
+    /// Since when there have been too few workers.
+    short_since: Option<Duration>,
+    proven_at: Duration,
+    /// What the last few proofs took, from their starts or from the end of the one before.
+    proof_times: [Duration; 4],
+}
+
+impl History {
+    pub fn on_tick(&mut self, is_short: bool, now: Duration) {
+        self.short_since = is_short.then(|| self.short_since.unwrap_or(now));
+    }
+
+    pub fn on_proof(&mut self, started_at: Duration, now: Duration) {
+        self.proof_times.rotate_right(1);
+        self.proof_times[0] = now.saturating_sub(started_at.max(self.proven_at));
+        self.proven_at = now;
+    }
+}
+
+impl Scheduler {
+    /// Whether a new batch may be offered now.
+    pub fn admission(&self) -> Result<(), Refused> {
+        let (alive, needed) = (self.workers.alive(), self.workers_needed());
+        let (slices, batches) = (self.unserved(), self.queue.len() as u32);
+        let is_new = self.workers.len() < self.config.workers_expected as usize
+            && self.now < self.last_newcomer_at + CONNECTING_TIME;
+        let (why, wait) = if is_new && (alive < needed || slices > 0) {
+            (Shortage::Connecting { alive, needed }, Duration::ZERO)
+        } else if alive < needed {
+            let short_for = self.now - self.history.short_since.unwrap_or(self.now);
+            (Shortage::Workers { alive, needed }, (short_for / HINT_SHARE_OF_SHORTAGE).min(HINT_MAX))
+        } else if slices > 0 {
+            (Shortage::Keys { slices }, self.workers.task_time())
+        } else if batches >= self.config.backlog_max {
+            (Shortage::Backlog { batches }, self.wait_for_outcome())
+        } else {
+            return Ok(());
+        };
+        Err(Refused { why, retry_after: Duration::from_secs(wait.as_secs_f64().ceil().max(1.0) as u64) })
+    }
+
+    /// With fewer workers alive, new batches are refused. A cluster with all its workers always admits, even if it is
+    /// too slow for its cadence: it could never measure itself again otherwise, and the backlog's limit protects it.
+    pub(super) fn workers_needed(&self) -> u32 {
+        let measured = self.workers_for_cadence().unwrap_or(0);
+        measured.min(self.config.workers_expected).max(self.config.workers_min)
+    }
+
+    /// How many workers like the live ones it takes to prove a batch within the cadence, once that is known.
+    pub(super) fn workers_for_cadence(&self) -> Option<u32> {
+        self.workers.typical_pace()?;
+        let slices = self.config.slices() as f32;
+        let seconds = self.config.cadence.as_secs_f32() / self.config.tuning.cadence_margin;
+        let slices_in_time = |id| {
+            let (cores, runs_max) = (self.workers[id].cores as f32, self.workers[id].runs_max as f32);
+            let by_speed = seconds * cores / self.workers.pace(id).usual / (self.costs.whole_batch() / slices);
+            // Slices that do not all fit in memory take about twice as long.
+            let by_memory = by_speed.min(runs_max).max(by_speed / 2.0);
+            by_memory.min(self.config.keys_per_core_max() as f32 * cores).floor().max(1.0)
+        };
+        let alive = self.workers.ids().filter(|&id| self.workers[id].is_alive());
+        let mean = alive.map(slices_in_time).sum::<f32>() / self.workers.alive() as f32;
+        mean.is_finite().then(|| (slices / mean).ceil() as u32)
+    }
+
+    /// How many slices have a key that no live worker holds.
+    pub(super) fn unserved(&self) -> u32 {
+        self.slices_with_copies(0)
+    }
+
+    pub(super) fn slices_with_copies(&self, copies: usize) -> u32 {
+        let slices = 0..self.config.slices();
+        slices.filter(|&slice| self.placement.live_copies(slice, &self.workers) == copies).count() as u32
+    }
+
+    /// The time until a place in the backlog is free, going by the last few proofs.
+    fn wait_for_outcome(&self) -> Duration {
+        let since = self.queue.proving().next().map_or(self.now, |batch| batch.started_at.max(self.history.proven_at));
+        // The quickest, since one stalled proof says little of the next, and asking too soon costs only a refusal.
+        let quickest = self.history.proof_times.into_iter().filter(|time| !time.is_zero()).min().unwrap_or_default();
+        (since + quickest).saturating_sub(self.now)
+    }
+}

@@ -1,0 +1,131 @@
+//! Every number that the scheduler is tuned by. None of them can make an answer wrong.
+//!
+//! `crates/simulator/tests/tuning.rs` has a test for each, under the same name, that fails without it.
+//!
+//! A *task time* is what a task of cost 1 takes a typical worker. It is learned from reports, so the same numbers serve
+//! slices that take milliseconds and slices that take minutes.
+
+use std::time::Duration;
+
+/// The scheduler's tuning.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub struct Tuning {
+    /// Tasks move only if they would end sooner by this share of the time left, since far forecasts are often wrong.
+    pub gain_share_min: f32,
+    /// They must also gain this many seconds for each second of work that the move makes the cluster repeat.
+    pub repeated_work_price: f32,
+    /// The share of a batch's work that workers on one host may repeat at that price. On a crowded host every worker
+    /// looks late by turns, and repeated work only adds to the crowd.
+    pub hedge_budget_share: f32,
+    /// What it costs to send a worker a slice's input and have it read the key, in task times.
+    pub recruiting_tasks: f32,
+    /// How fast the leader is taken to send inputs. A worker that is waiting for its input is not late.
+    pub input_bytes_per_second: f32,
+    /// A task that is a second overdue is expected to take this many seconds more.
+    pub overdue_growth: f32,
+    /// Which moves are made.
+    pub policy: Policy,
+
+    /// The work that a worker's recent pace is averaged over, in task times. It foretells the rest of a round.
+    pub recent_pace_tasks: f32,
+    /// The same for its usual pace, which foretells the next batch.
+    pub usual_pace_tasks: f32,
+    /// The share of its error that a task's cost loses with each report. Circuits and processors change the costs.
+    pub cost_learning_rate: f32,
+    /// The share by which an unused worker's pace returns to the typical one with each batch, so that it is tried again.
+    pub pace_forgiveness: f32,
+
+    /// How many workers hold each key, where a worker has several slices. More copies give a late slice more places to go.
+    pub key_copies: usize,
+    /// The same where a worker has only one or two, and so would otherwise hold too few keys to be of help.
+    pub key_copies_of_large_slices: usize,
+    /// A worker that left less long ago is expected back, so its keys are not all replaced.
+    pub absence_max: Duration,
+    /// A slice changes its home only if that looks this many times better, so that noise moves nothing.
+    pub home_gain_min: f32,
+
+    /// A worker is probed once its task has taken this many times as long as expected.
+    pub probe_overdue_factor: f32,
+    /// A quiet worker is probed this often. During a proof the gap grows, to keep within the byte budget.
+    pub probe_gap: Duration,
+    /// The least that the answer to a probe is waited for, in task times. A false alarm costs several of those.
+    pub patience_tasks_min: f32,
+    /// A worker that keeps a probe waiting for this long no longer counts as alive.
+    pub down_after: Duration,
+    /// The hard limit on one task, as a multiple of a whole slice's time. A worker that passes it has hung.
+    pub hung_after_slices: f32,
+    /// The first quarantine of a worker that was proven wrong. Each later one is twice as long.
+    pub quarantine: Duration,
+
+    /// A new leader starts proving when no new worker has come for this long, unless all have come sooner.
+    pub quiet_before_proving: Duration,
+    /// It hands out keys when none has come for this long, so that the first few to come are not sent for all of them.
+    pub quiet_before_keys: Duration,
+    /// How many batches are proven at once. A worker that has done its part in the first goes on to the next.
+    pub batches_at_once: usize,
+    /// A proof is taken to last this many times as long as perfect balance would give, when counting the workers needed.
+    pub cadence_margin: f32,
+}
+
+/// The ways of balancing that are compared in journal/balancing.md.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Policy {
+    /// Tasks move only off workers that are gone, silent or hung.
+    FixedShares,
+    /// A worker takes tasks from another only once it has none of its own for the round.
+    StealWhenIdle,
+    /// Tasks move as soon as forecasts differ, but a slice's tasks for one round stay together.
+    WholeSlices,
+    /// Tasks move as soon as forecasts differ.
+    Forecast,
+}
+
+impl std::str::FromStr for Policy {
+    type Err = &'static str;
+
+    fn from_str(name: &str) -> Result<Policy, Self::Err> {
+        match name {
+            "fixed-shares" => Ok(Policy::FixedShares),
+            "steal-when-idle" => Ok(Policy::StealWhenIdle),
+            "whole-slices" => Ok(Policy::WholeSlices),
+            "forecast" => Ok(Policy::Forecast),
+            _ => Err("give fixed-shares, steal-when-idle, whole-slices or forecast"),
+        }
+    }
+}
+
+impl Default for Tuning {
+    fn default() -> Tuning {
+        Tuning {
+            gain_share_min: 0.05,
+            repeated_work_price: 0.15,
+            hedge_budget_share: 0.025,
+            recruiting_tasks: 0.3,
+            input_bytes_per_second: 100e6,
+            overdue_growth: 3.0,
+            policy: Policy::Forecast,
+
+            recent_pace_tasks: 2.0,
+            usual_pace_tasks: 16.0,
+            cost_learning_rate: 0.03,
+            pace_forgiveness: 0.05,
+
+            key_copies: 4,
+            key_copies_of_large_slices: 8,
+            absence_max: Duration::from_secs(120),
+            home_gain_min: 1.15,
+
+            probe_overdue_factor: 1.4,
+            probe_gap: Duration::from_millis(1500),
+            patience_tasks_min: 0.3,
+            down_after: Duration::from_millis(1500),
+            hung_after_slices: 4.0,
+            quarantine: Duration::from_secs(30),
+
+            quiet_before_proving: Duration::from_millis(300),
+            quiet_before_keys: Duration::from_secs(3),
+            batches_at_once: 2,
+            cadence_margin: 1.25,
+        }
+    }
+}

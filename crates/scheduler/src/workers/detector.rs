@@ -1,0 +1,211 @@
+//! The failure detector: telling a stopped worker from a slow one, within the byte budget.
+//!
+//! Workers send no heartbeats, since those would grow with a proof's length. The leader knows when each worker's next
+//! report is due, and sends a probe if it is late. A worker's network thread answers at once, however busy its cores
+//! are, so a probe that waits means a worker that is paused, dead or cut off.
+
+use std::time::Duration;
+
+use tutti_protocol::{Order, Report};
+
+use super::{Health, Worker, WorkerId, Workers};
+use crate::event::Outbox;
+use crate::{Note, Tuning};
+
+/// The most probes that one worker gets during one proof. Their answers take a fifth of one slice's byte budget.
+const PROBES_MAX: u32 = 28;
+/// The gap between probes doubles after this many, so that they last for a quarter of an hour.
+const PROBES_PER_DOUBLING: u32 = 4;
+
+/// An answer is waited for this long, however short tasks are: a thread can wait as long for a core.
+const PATIENCE_MIN: Duration = Duration::from_millis(8);
+/// No task is taken to have hung sooner, however short tasks are.
+const HUNG_AFTER_MIN: Duration = Duration::from_secs(5);
+/// After this long without an answer the connection is closed, which frees what is queued on it.
+const HANG_UP_AFTER: Duration = Duration::from_secs(60);
+
+/// When a worker was last heard from, and what it has been asked since.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Contact {
+    pub heard_at: Duration,
+    /// The probe that it has not answered: its number, and when it was sent.
+    probe: Option<(u8, Duration)>,
+    /// Probes sent during the present proof.
+    probes: u32,
+}
+
+impl Contact {
+    pub fn new(now: Duration) -> Contact {
+        Contact { heard_at: now, probe: None, probes: 0 }
+    }
+}
+
+/// The workers that the rest of the scheduler must do something about.
+#[derive(Debug, Default)]
+pub(crate) struct Findings {
+    /// They have just passed the hard limit.
+    pub hung: Vec<WorkerId>,
+    /// They have been silent for so long that their connections should be closed.
+    pub hopeless: Vec<WorkerId>,
+}
+
+/// How long answers to probes take, estimated as TCP does for its retransmission timer (RFC 6298).
+#[derive(Debug, Default)]
+pub(super) struct RoundTrips {
+    mean: f32,
+    deviation: f32,
+    probes_sent: u8,
+}
+
+impl RoundTrips {
+    fn observe(&mut self, time: Duration) {
+        let error = time.as_secs_f32() - self.mean;
+        self.deviation += (error.abs() - self.deviation) / 4.0;
+        self.mean += error / 8.0;
+    }
+
+    fn timeout(&self) -> Duration {
+        Duration::from_secs_f32(self.mean + 4.0 * self.deviation)
+    }
+}
+
+impl Workers {
+    /// Notes that a worker has said something.
+    pub fn on_report(&mut self, id: WorkerId, report: &Report, now: Duration, tuning: &Tuning, out: &mut Outbox) {
+        let patience = self.patience(tuning);
+        let Worker { contact, running, health, .. } = &mut self.list[id.index()];
+        let silence = now.saturating_sub(std::mem::replace(&mut contact.heard_at, now));
+        if let (Some(running), Health::Suspected | Health::Down) = (running, health) {
+            // The task may have been paused too, so that time is not held against it.
+            running.since = now.min(running.since + silence);
+        }
+        let Some((number, sent_at)) = contact.probe else { return };
+        let is_answer = matches!(report, Report::Echo { number: echoed, .. } if *echoed == number);
+        let waited = now.saturating_sub(sent_at);
+        if is_answer {
+            contact.probe = None;
+            // A worker that was paused answers very late, and that says nothing of the network.
+            self.round_trips.observe(waited.min(patience * 2));
+        }
+        let worker = &mut self[id];
+        let is_back = match worker.health {
+            Health::Suspected => is_answer,
+            // What was queued behind a partition arrives when it heals, whatever has become of its sender since.
+            Health::Down => is_answer && (waited <= tuning.down_after || worker.contact.probes >= PROBES_MAX),
+            _ => false,
+        };
+        if is_back {
+            worker.health = Health::Responsive;
+            out.note(Note::Woke { worker: worker.name.clone() });
+            self.has_changed = true;
+        } else if is_answer && worker.health == Health::Down {
+            self.probe(id, now, true, out);
+        }
+    }
+
+    /// Probes the workers that are overdue, and judges those that have not answered or have passed the hard limit.
+    /// `slice_cost` is the cost of a whole slice.
+    pub fn inspect(
+        &mut self,
+        now: Duration,
+        is_proving: bool,
+        slice_cost: f32,
+        tuning: &Tuning,
+        out: &mut Outbox,
+    ) -> Findings {
+        let patience = self.patience(tuning);
+        let hard_limit = self.task_time().mul_f32(slice_cost * tuning.hung_after_slices).max(HUNG_AFTER_MIN);
+        let mut found = Findings::default();
+        for id in self.ids() {
+            let worker = &self[id];
+            if worker.health == Health::Gone {
+                continue;
+            }
+            let waited = worker.contact.probe.map(|(_, sent_at)| now.saturating_sub(sent_at));
+            // A worker is asked once more before it is called hung, since it may not be running that task at all.
+            let is_past_limit = |time| worker.running.is_some_and(|running| time > running.since + hard_limit);
+            let has_hung = is_past_limit(worker.contact.heard_at);
+            let is_in_question = is_past_limit(now) && !has_hung;
+            match waited {
+                Some(waited) if waited > HANG_UP_AFTER => found.hopeless.push(id),
+                Some(waited) if waited > tuning.down_after.max(patience * 2) => self.set_health(id, Health::Down, out),
+                Some(waited) if waited > patience && worker.health == Health::Responsive => {
+                    self.set_health(id, Health::Suspected, out);
+                }
+                Some(_) => {}
+                None => {
+                    found.hung.extend((has_hung && worker.health != Health::Hung).then_some(id));
+                    self.set_health(id, if has_hung { Health::Hung } else { Health::Responsive }, out);
+                    if is_in_question || self.needs_probe(id, now, is_proving, tuning) {
+                        self.probe(id, now, is_proving, out);
+                    }
+                }
+            }
+        }
+        found
+    }
+
+    /// A proof has ended, so each worker has a new budget of probes.
+    pub fn renew_probes(&mut self) {
+        self.list.iter_mut().for_each(|worker| worker.contact.probes = 0);
+    }
+
+    /// The leader itself was held up, so reports may be waiting unread. That time is not held against anyone.
+    pub fn excuse(&mut self, delay: Duration, now: Duration) {
+        for worker in self.list.iter_mut().filter(|worker| worker.health == Health::Responsive) {
+            let running = worker.running.iter_mut().map(|running| &mut running.since);
+            let probe = worker.contact.probe.iter_mut().map(|(_, sent_at)| sent_at);
+            running.chain(probe).for_each(|since| *since = now.min(*since + delay));
+        }
+    }
+
+    /// Whether a worker's task has taken longer than chance would explain.
+    pub fn is_overdue(&self, id: WorkerId, now: Duration, tuning: &Tuning) -> bool {
+        self[id].running.is_some_and(|running| {
+            let expected = Duration::from_secs_f32(running.cost * self.pace(id).recent / running.cores);
+            now > running.since + expected.mul_f32(tuning.probe_overdue_factor) + self.patience(tuning)
+        })
+    }
+
+    /// How long the answer to a probe is waited for.
+    fn patience(&self, tuning: &Tuning) -> Duration {
+        let least = self.task_time().mul_f32(tuning.patience_tasks_min).max(PATIENCE_MIN);
+        self.round_trips.timeout().max(least).min(tuning.down_after)
+    }
+
+    fn needs_probe(&self, id: WorkerId, now: Duration, is_proving: bool, tuning: &Tuning) -> bool {
+        let worker = &self[id];
+        let quiet = now.saturating_sub(worker.contact.heard_at);
+        if !is_proving {
+            return quiet > tuning.probe_gap;
+        }
+        // Each probe about one task waits twice as long as the one before.
+        let is_unexplained = worker.running.is_some_and(|running| quiet >= now.saturating_sub(running.since) / 2);
+        let is_overdue = is_unexplained && self.is_overdue(id, now, tuning);
+        let probes = worker.contact.probes;
+        probes < PROBES_MAX && (is_overdue || quiet > tuning.probe_gap * (1 << (probes / PROBES_PER_DOUBLING)))
+    }
+
+    fn probe(&mut self, id: WorkerId, now: Duration, is_counted: bool, out: &mut Outbox) {
+        let number = self.round_trips.probes_sent.wrapping_add(1);
+        self.round_trips.probes_sent = number;
+        self[id].contact.probe = Some((number, now));
+        self[id].contact.probes += u32::from(is_counted);
+        out.send(&self[id], Order::Probe(number));
+    }
+
+    fn set_health(&mut self, id: WorkerId, health: Health, out: &mut Outbox) {
+        let before = std::mem::replace(&mut self[id].health, health);
+        if before == health {
+            return;
+        }
+        self.has_changed = true;
+        let worker = self[id].name.clone();
+        match (before, health) {
+            (Health::Suspected, Health::Down) => {}
+            (_, Health::Suspected | Health::Down) => out.note(Note::Silent { worker }),
+            (_, Health::Hung) => out.note(Note::Hung { worker }),
+            _ => out.note(Note::Woke { worker }),
+        }
+    }
+}

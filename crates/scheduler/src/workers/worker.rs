@@ -1,0 +1,109 @@
+//! The leader's picture of one worker.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use tutti_protocol::{RunId, TaskId, Usage};
+
+use super::detector::Contact;
+use super::speed::Pace;
+use crate::LinkId;
+
+/// How a worker is doing, as far as the leader can tell.
+///
+/// ```text
+///         inventory               a probe waits              it waits on
+///  Gone ────────────▶ Responsive ──────────────▶ Suspected ─────────────▶ Down
+///                     ▲ │  ▲  ▲    its answer        │                     │
+///       a task ends   │ │  │  └──────────────────────┘                     │
+///                     │ ▼  └───────────────────────────────────────────────┘
+///                     Hung: a task is past the hard limit        a prompt answer to a new probe
+/// ```
+///
+/// Every state leads to `Gone` when the connection ends, or when the worker is dismissed.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Health {
+    Gone,
+    Responsive,
+    /// It still counts as alive, but its tasks go to others.
+    Suspected,
+    Down,
+    Hung,
+}
+
+/// The task that a worker should be running, going by its orders and its reports.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Running {
+    pub run: RunId,
+    pub task: TaskId,
+    pub cost: f32,
+    /// How many of the worker's cores it has.
+    pub cores: f32,
+    pub since: Duration,
+}
+
+#[derive(Debug)]
+pub(crate) struct Worker {
+    pub name: Arc<str>,
+    pub host: Arc<str>,
+    pub kernels: Arc<str>,
+    pub link: Option<LinkId>,
+    pub health: Health,
+    pub contact: Contact,
+    /// Whether it wants to stop, or an operator wants it to.
+    pub is_draining: bool,
+
+    /// The random number that its process chose at start.
+    pub boot: Option<u32>,
+    /// Counts its restarts and quarantines. Blame does not pass from one incarnation to the next.
+    pub incarnation: u32,
+    pub quarantined_until: Option<Duration>,
+    pub quarantines: u32,
+
+    pub cores: u32,
+    pub runs_max: u32,
+    pub pace: Option<Pace>,
+    /// Whether it has finished a task since the last batch ended.
+    pub has_worked: bool,
+    pub running: Option<Running>,
+    pub usage: Usage,
+}
+
+impl Worker {
+    pub fn new(name: Arc<str>, now: Duration) -> Worker {
+        Worker {
+            name,
+            host: Arc::default(),
+            kernels: Arc::default(),
+            link: None,
+            health: Health::Gone,
+            contact: Contact::new(now),
+            is_draining: false,
+            boot: None,
+            incarnation: 0,
+            quarantined_until: None,
+            quarantines: 0,
+            cores: 1,
+            runs_max: 1,
+            pace: None,
+            has_worked: false,
+            running: None,
+            usage: Usage::default(),
+        }
+    }
+
+    /// Whether it counts towards the workers that the cluster needs.
+    pub fn is_alive(&self) -> bool {
+        matches!(self.health, Health::Responsive | Health::Suspected) && self.quarantined_until.is_none()
+    }
+
+    /// Whether an order sent now would be acted on.
+    pub fn is_responsive(&self) -> bool {
+        self.is_alive() && self.health == Health::Responsive
+    }
+
+    /// Whether it can be counted on for later batches.
+    pub fn is_staying(&self) -> bool {
+        self.is_alive() && !self.is_draining
+    }
+}

@@ -1,0 +1,42 @@
+//! Thread pools for the tasks that get more than one core.
+//!
+//! A task has its pool to itself. In a shared pool, a thread that waits for part of one task may pick up the whole of
+//! another, and the first then waits for both.
+
+use std::sync::{Mutex, MutexGuard};
+
+use rayon::{ThreadPool, ThreadPoolBuildError, ThreadPoolBuilder};
+
+#[derive(Default)]
+pub(crate) struct Pools {
+    idle: Mutex<Vec<ThreadPool>>,
+}
+
+impl Pools {
+    /// Runs `task` on this many threads. The caller must be the only thread of its own pool, which serves for one.
+    pub fn run<T: Send>(&self, threads: usize, task: impl FnOnce() -> T + Send) -> T {
+        let Some(pool) = (threads > 1).then(|| self.take(threads)).flatten() else { return task() };
+        let result = pool.install(task);
+        self.idle().push(pool);
+        result
+    }
+
+    fn take(&self, threads: usize) -> Option<ThreadPool> {
+        let mut idle = self.idle();
+        match idle.iter().position(|pool| pool.current_num_threads() == threads) {
+            Some(index) => Some(idle.swap_remove(index)),
+            // Its threads inherit the priority of the caller.
+            None => new_pool("prove", threads, 0).ok(),
+        }
+    }
+
+    fn idle(&self) -> MutexGuard<'_, Vec<ThreadPool>> {
+        self.idle.lock().expect("no holder of the lock panics")
+    }
+}
+
+/// A pool whose threads are nicer than the caller by this much. Linux sets priorities by thread, so that does not slow the network's.
+pub(crate) fn new_pool(name: &'static str, threads: usize, nice: i32) -> Result<ThreadPool, ThreadPoolBuildError> {
+    let builder = ThreadPoolBuilder::new().num_threads(threads).thread_name(move |_| name.into());
+    builder.start_handler(move |_| _ = rustix::process::nice(nice)).build()
+}

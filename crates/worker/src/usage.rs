@@ -1,0 +1,28 @@
+//! What this process has used, for a proof's statistics.
+
+use std::time::Duration;
+
+use tutti_protocol::Usage;
+
+/// The process's CPU time when it was last reported, or when the present batch's work began.
+#[derive(Default)]
+pub(crate) struct Meter(Duration);
+
+impl Meter {
+    /// Leaves out what has been used until now, which was for fetching keys and warming up.
+    pub fn restart(&mut self) {
+        self.0 = cpu_time::ProcessTime::now().as_duration();
+    }
+
+    /// The peak of memory is known only on Linux.
+    pub fn read(&mut self) -> Usage {
+        let before = self.0;
+        self.restart();
+        let status = std::fs::read_to_string("/proc/self/status").unwrap_or_default();
+        let peak = status.lines().find_map(|line| line.strip_prefix("VmHWM:")?.split_whitespace().next()?.parse().ok());
+        Usage {
+            cpu_ms: self.0.saturating_sub(before).as_millis() as u64,
+            memory_peak_mib: peak.map_or(0, |kib: u32| kib >> 10),
+        }
+    }
+}
