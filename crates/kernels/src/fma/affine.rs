@@ -13,7 +13,7 @@ use bytemuck::{Pod, Zeroable};
 use super::field::{Bounds, Lanes};
 use super::limb::Limb;
 use super::modulus::{Modulus, power_of_two, resize};
-use super::vector::{Vector, in_lanes};
+use super::vector::{Vector, in_lanes, unroll};
 use super::words;
 use crate::buffer::Line;
 use crate::element::coordinate::Coordinate;
@@ -169,9 +169,9 @@ impl<V: Vector, F: Modulus<N> + Coordinate<Words = [u64; W]>, const N: usize, co
             let mut later = ahead.additions.chunks_exact(V::LANES);
             let mut words = ahead.words.iter().step_by(size_of::<Line>() / 4);
             for (index, slot) in slots.iter_mut().enumerate().rev() {
-                for addition in later.next().into_iter().flatten() {
-                    Self::prefetch(bases, addition.source());
-                    Self::prefetch(sums, addition.target());
+                if let Some(later) = later.next() {
+                    unroll!(lane in 0..V::LANES => Self::prefetch(bases, later[lane].source()));
+                    unroll!(lane in 0..V::LANES => Self::prefetch(sums, later[lane].target()));
                 }
                 words.next().inspect(|&word| V::prefetch(word));
                 let inverse = &mut inverses[index % CHAINS];

@@ -48,16 +48,16 @@ impl<V: Vector> Fma<V> {
 }
 
 macro_rules! kernels {
-    ($curve:ident, coordinate_limbs: $limbs:literal, coordinate_words: $words:literal) => {
+    ($curve:ident, coordinate_limbs: $limbs:literal, coordinate_words: $words:literal, add_in: $Lanes:ty) => {
         impl<V: Vector> Kernels<$curve::g1::Config> for Fma<V> {
             fn add_points(&self, batch: &mut Batch<[[u64; $words]; 2]>) {
-                if !Adder::<V, $curve::Fq, $limbs, $words>::add::<{ $curve::g1::Config::FORM_BITS }>(batch) {
+                if !Adder::<$Lanes, $curve::Fq, $limbs, $words>::add::<{ $curve::g1::Config::FORM_BITS }>(batch) {
                     portable::affine::add::<$curve::g1::Config>(batch);
                 }
             }
 
             fn scratch_lines(&self) -> usize {
-                Adder::<V, $curve::Fq, $limbs, $words>::SCRATCH_LINES
+                Adder::<$Lanes, $curve::Fq, $limbs, $words>::SCRATCH_LINES
             }
 
             fn map_points(&self, job: PointJob<$curve::g1::Config>) {
@@ -78,11 +78,11 @@ macro_rules! kernels {
             }
 
             fn machine<'a>(&self, program: Program<'a, $curve::Fr>) -> Box<dyn Machine<$curve::Fr> + 'a> {
-                Box::new(formula::Interpreter::<V, _>::new(program))
+                Box::new(formula::Interpreter::<V::Interleaved, _>::new(program))
             }
 
             fn invert(&self, values: &mut [$curve::Fr]) {
-                scan::invert::<V, _>(values);
+                scan::invert::<V::Interleaved, _>(values);
             }
 
             fn sweep(
@@ -92,10 +92,11 @@ macro_rules! kernels {
                 carries: &mut [$curve::Fr],
                 write: bool,
             ) {
-                scan::sweep::<V, _>(recurrence, values, carries, write);
+                scan::sweep::<V::Interleaved, _>(recurrence, values, carries, write);
             }
         }
     };
 }
-kernels!(ark_bn254, coordinate_limbs: 5, coordinate_words: 4);
-kernels!(ark_bls12_381, coordinate_limbs: 8, coordinate_words: 6);
+kernels!(ark_bn254, coordinate_limbs: 5, coordinate_words: 4, add_in: V::Interleaved);
+// Eight limbs give each column enough work without a twin.
+kernels!(ark_bls12_381, coordinate_limbs: 8, coordinate_words: 6, add_in: V);

@@ -4,6 +4,7 @@ use std::arch::x86_64::*;
 
 use bytemuck::{Pod, Zeroable, must_cast};
 
+use super::pair::Pair;
 use super::{Vector, intrinsics};
 
 #[derive(Clone, Copy, Pod, Zeroable)]
@@ -24,6 +25,8 @@ impl<T, Work: FnOnce() -> T> WithAvx2<T> for Work {
 }
 
 impl Vector for Avx2 {
+    type Interleaved = Pair<Self>;
+
     fn available() -> bool {
         is_x86_feature_detected!("avx2") && is_x86_feature_detected!("fma")
     }

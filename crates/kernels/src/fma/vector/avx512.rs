@@ -25,6 +25,8 @@ impl<T, Work: FnOnce() -> T> WithAvx512<T> for Work {
 }
 
 impl Vector for Avx512 {
+    type Interleaved = Self;
+
     fn available() -> bool {
         is_x86_feature_detected!("avx512f")
     }

@@ -10,11 +10,15 @@ pub(crate) mod avx2;
 pub(crate) mod avx512;
 #[cfg(target_arch = "aarch64")]
 pub(crate) mod neon;
+mod pair;
 
 use bytemuck::Pod;
 
 /// Some lanes of 64 bits, read as doubles or as bits. Arithmetic rounds to nearest, as Rust's always does.
 pub(crate) trait Vector: Pod + Send + Sync {
+    /// The vector for long chains of products: a [`Pair`](pair::Pair) of these, unless one keeps the processor busy.
+    type Interleaved: Vector;
+
     /// How many lanes there are. It divides 8.
     const LANES: usize = size_of::<Self>() / 8;
 

@@ -4,6 +4,7 @@ use std::arch::aarch64::*;
 
 use bytemuck::{Pod, Zeroable, must_cast};
 
+use super::pair::Pair;
 use super::{Vector, intrinsics};
 
 #[derive(Clone, Copy, Pod, Zeroable)]
@@ -11,6 +12,8 @@ use super::{Vector, intrinsics};
 pub(crate) struct Neon(float64x2_t);
 
 impl Vector for Neon {
+    type Interleaved = Pair<Self>;
+
     fn available() -> bool {
         std::arch::is_aarch64_feature_detected!("neon")
     }
