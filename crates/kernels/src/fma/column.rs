@@ -102,11 +102,12 @@ impl<V: Vector, const N: usize> Column<V, N> {
     #[inline(always)]
     pub(super) fn add_product(&mut self, a: Limb<V>, b: Limb<V>) {
         let reach = Self::high_size(a.size(), b.size());
-        if const { Self::MAY_FILL } && self.first.reach + reach > ROUNDER_REACH - REACH_SPARE {
+        // Taking turns fills both evenly, and halves the chain of FMAs that wait for each other.
+        if self.second.reach < self.first.reach {
             *self = Self { first: self.second, second: self.first, ..*self };
-            if self.first.reach + reach > ROUNDER_REACH - REACH_SPARE {
-                *self = Self { carry: self.high_sum(), low: self.low, low_size: self.low_size, ..Self::new() };
-            }
+        }
+        if const { Self::MAY_FILL } && self.first.reach + reach > ROUNDER_REACH - REACH_SPARE {
+            *self = Self { carry: self.high_sum(), low: self.low, low_size: self.low_size, ..Self::new() };
         }
         let minus_high = self.first.move_to(a.lanes.mul_add(b.lanes, self.first.lanes), reach);
         self.add_low(a.lanes.mul_add(b.lanes, minus_high), Self::BALANCED);
