@@ -63,8 +63,8 @@ pub async fn run(options: Options, catalog: Arc<dyn Catalog>) -> anyhow::Result<
     let ledger = open_ledger(&options)?.with_mark_file(&options.mark_file(), key);
     let acceptor = Acceptor::new(&identity, keys.manifest.digest().0)?;
     let checker = Checker::new(&options, &keys);
-    let node =
-        Arc::new(Node::new(&options, keys.manifest, proofs, checker, config, ledger, Connector::new(&identity)?));
+    let node = Arc::new(Node::new(&options, keys, proofs, checker, config, ledger, Connector::new(&identity)?));
+    tokio::spawn(node.key_store.clone().watch(node.manifest.digest()));
     if !options.ledger.is_empty() {
         let ledger = tutti_guard::Cluster { members: options.ledger.clone(), credentials: options.credentials.clone() };
         tokio::spawn(ledger_watch::watch(node.clone(), ledger));

@@ -6,7 +6,7 @@ use std::time::Duration;
 use tokio::sync::watch;
 use tracing::{info, warn};
 use tutti_guard::MemberStatus;
-use tutti_keys::Manifest;
+use tutti_keys::{KeySet, KeyStore, Manifest};
 use tutti_ledger::{BatchId, Ledger};
 use tutti_scheduler::Config;
 use tutti_wire::Connector;
@@ -27,6 +27,7 @@ pub(crate) struct Node {
     pub name: String,
     pub deadline: Duration,
     pub manifest: Manifest,
+    pub key_store: KeyStore,
     pub proofs: Arc<dyn ProofSystem>,
     pub checker: Checker,
     pub config: Config,
@@ -49,7 +50,7 @@ pub(crate) struct Node {
 impl Node {
     pub fn new(
         options: &Options,
-        manifest: Manifest,
+        KeySet { manifest, store: key_store, .. }: KeySet,
         proofs: Arc<dyn ProofSystem>,
         checker: Checker,
         config: Config,
@@ -69,6 +70,7 @@ impl Node {
             published: watch::Sender::new(0),
             ledger_members: watch::Sender::default(),
             manifest,
+            key_store,
             proofs,
             checker,
             config,

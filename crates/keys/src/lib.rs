@@ -31,7 +31,6 @@ pub use error::Error;
 pub use hash::Hash;
 pub use key_set::KeySet;
 pub use manifest::{CeremonyOrigin, INSECURE_WARNING, KeyKind, Manifest, SliceKeys};
-pub use mirrors::Trouble;
 pub use publish::NewKeys;
 pub use setup::{Secrecy, is_test_key, setup};
 pub use store::{KeyStore, install_tls, open_object_store};

@@ -32,7 +32,7 @@ const TROUBLE_TIME: Duration = Duration::from_secs(60);
 
 /// What was last wrong with a mirror.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Trouble {
+pub(crate) enum Trouble {
     /// It sends a file, but slowly.
     Slow,
     /// It gives an error, or no bytes.

@@ -1,6 +1,7 @@
 //! Where keys are kept: a folder, an HTTP server or an S3 bucket, or several of them that hold the same files.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use bytes::Bytes;
 use object_store::local::LocalFileSystem;
@@ -10,7 +11,7 @@ use tracing::warn;
 use url::Url;
 
 use crate::mirrors::{self, Download, Mirror};
-use crate::{Error, Hash, Manifest, Trouble, manifest};
+use crate::{Error, Hash, Manifest, manifest};
 
 /// Anything larger is a slice's key, and is streamed.
 const FILE_BYTES_MAX: usize = 2 << 30;
@@ -19,6 +20,7 @@ const MANIFEST_BYTES_MAX: usize = 256 << 20;
 /// A key at 2^21 rows is 128 MiB, and hundreds of workers may be fetching theirs from one server.
 const REQUEST_TIME_MAX: &str = "1h";
 const MIRRORS_MAX: usize = 16;
+const WATCH_PAUSE: Duration = Duration::from_secs(10);
 
 /// A place for one set of keys.
 #[derive(Clone)]
@@ -58,9 +60,28 @@ impl KeyStore {
         &self.location
     }
 
-    /// Each mirror that has lately had trouble.
-    pub fn troubles(&self) -> Vec<(String, Trouble)> {
-        self.mirrors.iter().filter_map(|mirror| Some((mirror.location.clone(), mirror.trouble()?))).collect()
+    /// A sentence for each mirror that has lately had trouble.
+    pub fn problems(&self) -> Vec<String> {
+        let advice =
+            if self.mirrors.len() == 1 { "workers that lack keys must wait for it" } else { "check that mirror" };
+        let problem =
+            |mirror: &Mirror| Some(format!("the key store {} {}; {advice}", mirror.location, mirror.trouble()?));
+        self.mirrors.iter().filter_map(problem).collect()
+    }
+
+    /// Asks each mirror for its manifest now and then, for ever, so that [`KeyStore::problems`] knows of one that is
+    /// down or has other keys. A worker with an empty disk cannot say that itself: it needs the manifest to connect.
+    pub async fn watch(self, manifest_digest: Hash) {
+        let take = async |mut download: Download| {
+            let manifest = Manifest::from_json(&download.whole().await?, &download.place)?;
+            let is_ours = manifest.digest() == manifest_digest;
+            is_ours.then_some(()).ok_or_else(|| Error::damaged(download.place, "it is for other keys"))
+        };
+        let watch = async |mirror| loop {
+            let _noted_in_the_mirror = mirrors::read([mirror], manifest::FILE, MANIFEST_BYTES_MAX, take).await;
+            tokio::time::sleep(WATCH_PAUSE).await;
+        };
+        futures::future::join_all(self.mirrors.iter().map(watch)).await;
     }
 
     /// The same store, with connections of its own.

@@ -30,6 +30,7 @@ pub(super) async fn status(
             .push(format!("batch {id} has waited {seconds} s: the dashboard shows which slices hold it up"));
     }
     summary.problems.extend(node.checker.problem());
+    summary.problems.extend(node.key_store.problems());
     for member in node.ledger_members.borrow().iter().filter(|member| !member.works) {
         summary.problems.push(format!("stop no other ledger member: {member}"));
     }

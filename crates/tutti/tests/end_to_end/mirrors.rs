@@ -79,6 +79,14 @@ async fn restart_workers(cluster: &mut Cluster, keys: &str, wipe: bool) {
     }
 }
 
+async fn problems(cluster: &Cluster) -> String {
+    cluster.client.status().await.unwrap().problems.join("\n")
+}
+
+async fn status_says(cluster: &Cluster, words: &str) {
+    eventually(&format!("status says `{words}`"), async || problems(cluster).await.contains(words)).await;
+}
+
 #[tokio::test]
 async fn workers_with_empty_disks_get_their_keys_past_every_kind_of_bad_mirror() {
     let mut cluster = Cluster::start_in(real_keys(), "--workers 2").await;
@@ -107,7 +115,14 @@ async fn nodes_that_have_their_keys_restart_and_prove_while_the_only_store_is_hu
         cluster.restart("coordinator-0", &[format!("--keys={}", server.url)]);
         restart_workers(&mut cluster, &server.url, false).await;
         cluster.prove(seed).await;
+        match behaviour {
+            Behaviour::Good => {}
+            Behaviour::Hung => status_says(&cluster, &format!("{} does not answer", server.url)).await,
+            _ => status_says(&cluster, &format!("{} has missing or damaged files", server.url)).await,
+        }
     }
+    server.behave(Behaviour::Good);
+    eventually("the store is no problem", async || !problems(&cluster).await.contains("key store")).await;
 }
 
 #[test]
