@@ -88,8 +88,8 @@ clock. Setup and `pack` had 8 threads. `bench/circom/` has the scripts.
 | zk-email | 1.57M | 5.9; 20 | 0.6 to 0.8; 1.7 | 110 KB, 1/448 |
 | 128 signed tree updates | 5.67M | 9.9; 43 | 1.3 to 1.5; 3.4 | 221 KB, 1/822 |
 | 69 tied copies of MACI, in `tmpfs` | 100.6M | 178; 758, in 2.3 GiB | 15; 44 | 4.7 MB, 1/683 |
-| 160 steps of SHA-256, with their states given | 5.06M | 12; 8 | 11; 15 | 284 KB |
-| the same without the states | | | 29; 17 | |
+| 160 steps of SHA-256, with their states given | 5.06M | 12; 8 | 2.7 to 3.0, and once 11; 15 | 284 KB |
+| the same without the states | | | 14, and once 29; 15 | |
 
 Before the lowering was made faster, the 100 million took 203 s and 1,301 s of CPU. A worker starts in 0.01 s and 22 MiB
 with those keys, as with those of a small circuit, and a coordinator in 0.05 s. 23 tied copies of zk-email, 67.8M rows in 259
