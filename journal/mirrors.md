@@ -14,5 +14,9 @@ Worse, a node that had all its keys on disk could not restart while the store wa
 None of the others was built. An object's hash picks the first mirror, which spreads the load with no coordination. The
 manifest has no hash to check, so it follows the operator's order.
 
+`status` learns of trouble in two ways. A worker reports what its own fetches met, which is the only way to know of a wrong
+object or a slow path. Coordinators also read each mirror's manifest every 10 s, since a worker with an empty disk cannot
+connect, and so cannot report, while the store is down.
+
 Each node keeps the manifest and the shared objects in its own folder. The manifest's copy is asked last, so new keys in the
 store win over it, unless the store then takes more than 2 s. The node is then turned away for having other keys.

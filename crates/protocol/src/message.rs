@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 use crate::{JobId, RunId, SliceId, TaskId, TaskSet};
 
 /// Raised with every change to a message, to the tasks, or to the bytes of a slice's input or challenges.
-pub const PROTOCOL_VERSION: u32 = 2;
+pub const PROTOCOL_VERSION: u32 = 3;
 
 /// A worker's first message to any coordinator. The version goes before it, in a frame that any release can read.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -109,6 +109,9 @@ pub enum Report {
     KeyLost(SliceId),
     /// The worker was asked to stop, and would like to be dismissed.
     Draining,
+    /// What is wrong around the worker, for an operator to read, in place of what it said before. It is sent when that
+    /// changes, and after an inventory unless it is empty.
+    Problems(Vec<String>),
 }
 
 /// All that a leader needs to know of a worker that it meets.

@@ -23,7 +23,7 @@ fn tasks() -> TaskSet {
 
 #[test]
 fn the_version_and_the_hello() {
-    assert_eq!(PROTOCOL_VERSION, 2);
+    assert_eq!(PROTOCOL_VERSION, 3);
     let hello = Hello { keys: [1; 32], name: "w".into(), host: "h".into(), kernels: "avx2".into() };
     check(&[(hello, &("01".repeat(32) + "017701680461767832"))]);
 }
@@ -68,6 +68,7 @@ fn from_a_worker() {
         (Up::Report(Report::KeyHeld(5)), "000505"),
         (Up::Report(Report::KeyLost(5)), "000605"),
         (Up::Report(Report::Draining), "0007"),
+        (Up::Report(Report::Problems(vec!["p".into()])), "0008010170"),
         (Up::Follows(4), "0104"),
         (Up::Orphaned(true), "0201"),
     ]);

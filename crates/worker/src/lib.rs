@@ -83,6 +83,7 @@ async fn serve<C: NamedCurve>(
         let uplink = uplink::Uplink { address, connector: connector.clone(), hello: hello.clone(), frame_bytes_max };
         tokio::spawn(uplink.maintain(desk.clone()));
     }
+    tokio::spawn(report_store_problems(keys.store.clone(), desk.clone()));
     let seconds = options.hang_limit;
     tokio::select! {
         stopped = stop_when_asked(&desk) => stopped,
@@ -98,6 +99,19 @@ async fn open_keys(options: &Options) -> Result<KeySet, tutti_keys::Error> {
         match KeySet::open(store.clone()).await {
             Err(error @ tutti_keys::Error::Unreachable { .. }) => warn!("{error}"),
             opened => return opened,
+        }
+        tokio::time::sleep(STORE_RETRY_PAUSE).await;
+    }
+}
+
+/// Passes on what the fetches have found wrong with the key store. Nothing is sent unless that changes.
+async fn report_store_problems<C: NamedCurve>(store: KeyStore, desk: Arc<Desk<C>>) {
+    let mut reported = Vec::new();
+    loop {
+        let problems = store.problems();
+        if problems != reported {
+            reported = problems.clone();
+            desk.update(|agenda, reports| agenda.set_problems(problems, reports));
         }
         tokio::time::sleep(STORE_RETRY_PAUSE).await;
     }

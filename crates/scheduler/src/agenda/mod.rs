@@ -82,6 +82,7 @@ pub struct Agenda<S> {
     serial: u64,
     /// Seconds of one core for a task of cost 1.
     pace: Option<f32>,
+    problems: Vec<String>,
     is_draining: bool,
     is_dismissed: bool,
 }
@@ -99,6 +100,7 @@ impl<S> Agenda<S> {
             running: Vec::new(),
             serial: 0,
             pace: None,
+            problems: Vec::new(),
             is_draining: false,
             is_dismissed: false,
         }
@@ -117,6 +119,9 @@ impl<S> Agenda<S> {
             runs: self.runs.iter().map(|run| (run.id, run.done())).collect(),
             is_draining: self.is_draining,
         }));
+        if !self.problems.is_empty() {
+            reports.push(Report::Problems(self.problems.clone()));
+        }
     }
 
     /// Takes an order from the leader that was last greeted.
@@ -208,6 +213,12 @@ impl<S> Agenda<S> {
     /// Whether no batch wants anything of this worker.
     pub fn is_idle(&self) -> bool {
         self.running.is_empty() && !self.runs.iter().any(Run::is_wanted)
+    }
+
+    /// Tells the leader what is wrong around this worker.
+    pub fn set_problems(&mut self, problems: Vec<String>, reports: &mut Vec<Report>) {
+        self.problems = problems.clone();
+        reports.push(Report::Problems(problems));
     }
 
     /// Asks the leader to take this worker's slices away, so that it can stop at no cost.

@@ -26,6 +26,7 @@ impl Scheduler {
                 self.on_idle(id);
             }
             Report::Draining => self.drain(id),
+            Report::Problems(problems) => self.workers[id].set_problems(&problems),
         }
         if self.workers[id].health != before {
             self.tick_soon();

@@ -1,5 +1,6 @@
 //! What the cluster looks like from outside.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use tutti_protocol::SliceId;
@@ -11,6 +12,8 @@ use crate::{BatchView, SliceView, Snapshot, Summary, WorkerState, WorkerView};
 
 /// The most workers that one problem names.
 const NAMES_MAX: usize = 10;
+/// The most different problems that are shown of those which workers report.
+const REPORTED_MAX: usize = 16;
 /// A worker that is this many times slower than the typical one is named as a problem.
 const SLOWNESS_NAMED: f32 = 3.0;
 
@@ -76,6 +79,11 @@ impl Scheduler {
         name("less than a third of the usual speed; check what else runs there", &|id, worker| {
             worker.is_alive() && self.slowness(id) > SLOWNESS_NAMED
         });
+        let connected = self.workers.iter().filter(|worker| worker.link.is_some());
+        for problem in BTreeSet::from_iter(connected.flat_map(|worker| &worker.problems)).into_iter().take(REPORTED_MAX)
+        {
+            name(problem, &|_, worker| worker.link.is_some() && worker.problems.contains(problem));
+        }
         if let Some(needed) = summary.for_cadence.filter(|&needed| needed > summary.expected) {
             let seconds = self.config.cadence.as_secs();
             problems.push(format!("a batch every {seconds} s takes {needed} workers like these; start more workers"));

@@ -121,6 +121,7 @@ impl Workers {
         worker.health = Health::Responsive;
         worker.contact = Contact::new(now);
         worker.running = None;
+        worker.problems.clear();
         worker.is_draining |= inventory.is_draining;
         worker.cores = inventory.cores.clamp(1, CORES_MAX);
         worker.runs_max = inventory.runs_max.max(1);

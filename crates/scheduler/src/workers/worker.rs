@@ -9,6 +9,9 @@ use super::detector::Contact;
 use super::speed::Pace;
 use crate::LinkId;
 
+const PROBLEMS_MAX: usize = 16;
+const PROBLEM_CHARS_MAX: usize = 300;
+
 /// How a worker is doing, as far as the leader can tell.
 ///
 /// ```text
@@ -52,6 +55,8 @@ pub(crate) struct Worker {
     pub contact: Contact,
     /// Whether it wants to stop, or an operator wants it to.
     pub is_draining: bool,
+    /// What it says is wrong around it. Nothing is decided by this.
+    pub problems: Vec<String>,
 
     /// The random number that its process chose at start.
     pub boot: Option<u32>,
@@ -79,6 +84,7 @@ impl Worker {
             health: Health::Gone,
             contact: Contact::new(now),
             is_draining: false,
+            problems: Vec::new(),
             boot: None,
             incarnation: 0,
             quarantined_until: None,
@@ -90,6 +96,12 @@ impl Worker {
             running: None,
             usage: Usage::default(),
         }
+    }
+
+    /// Keeps as much of what the worker says as is safe to show.
+    pub fn set_problems(&mut self, problems: &[String]) {
+        let shown = |problem: &String| problem.chars().filter(|c| !c.is_control()).take(PROBLEM_CHARS_MAX).collect();
+        self.problems = problems.iter().take(PROBLEMS_MAX).map(shown).collect();
     }
 
     /// Whether it counts towards the workers that the cluster needs.

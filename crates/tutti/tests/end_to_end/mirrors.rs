@@ -125,6 +125,38 @@ async fn nodes_that_have_their_keys_restart_and_prove_while_the_only_store_is_hu
     eventually("the store is no problem", async || !problems(&cluster).await.contains("key store")).await;
 }
 
+#[tokio::test]
+async fn a_bad_store_holds_up_only_the_worker_that_needs_it_and_status_names_both() {
+    let mut cluster = Cluster::start_in(real_keys(), "").await;
+    let server = Server::start(&cluster.dir().join("keys"), Behaviour::Good);
+    let cases = [
+        (Behaviour::Corrupt, "has missing or damaged files"),
+        (Behaviour::Slow, "is slow"),
+        (Behaviour::Hung, "does not answer"),
+    ];
+    for (seed, (behaviour, words)) in (1..).zip(cases) {
+        // The worker first gets its own copy of the manifest, and then loses its keys.
+        cluster.end("worker-0", Signal::KILL).await;
+        let starts = |cluster: &Cluster| cluster.log("worker-0").matches("ready to prove").count();
+        let starts_before = starts(&cluster);
+        cluster.restart("worker-0", &[format!("--keys={}", server.url)]);
+        eventually("the worker has started", async || starts(&cluster) > starts_before).await;
+        cluster.end("worker-0", Signal::KILL).await;
+        for entry in std::fs::read_dir(cluster.node("worker-0")["data_dir"].as_str().unwrap()).unwrap().flatten() {
+            if entry.file_name().to_string_lossy().starts_with("keys-") {
+                std::fs::remove_dir_all(entry.path()).unwrap();
+            }
+        }
+        server.behave(behaviour);
+        let alone = format!("--shared-dir={}/alone-{seed}", cluster.dir().display());
+        cluster.restart("worker-0", &[format!("--keys={}", server.url), alone]);
+        status_says(&cluster, &format!("worker-0: the key store {} {words}", server.url)).await;
+        cluster.prove(seed).await;
+        server.behave(Behaviour::Good);
+        cluster.ready().await;
+    }
+}
+
 #[test]
 fn a_setup_writes_to_one_place_whose_path_may_hold_a_comma() {
     let dir = Folder::new();
