@@ -1,4 +1,6 @@
-# The MSM without IFMA
+# The portable MSM
+
+Most processors without IFMA now run [lanes of doubles](lanes.md). This code serves the rest, and the rare additions.
 
 ## The problem
 One binary must run on any x86-64 processor and build on aarch64. Without IFMA the prover must still be no slower than

@@ -64,7 +64,7 @@ impl Backend {
         FORCED.get().unwrap_or_else(|| Self::configured().unwrap_or_else(|error| panic!("{error}")))
     }
 
-    /// The backend that `TUTTI_KERNELS` names, or the processor's fastest if that is unset or empty.
+    /// The backend that `TUTTI_KERNELS` names, or the processor's most preferred if that is unset or empty.
     pub fn configured() -> Result<Self, BackendError> {
         static CONFIGURED: LazyLock<Result<Backend, BackendError>> = LazyLock::new(|| {
             Backend::named(&env::var_os(VARIABLE).unwrap_or_default().to_string_lossy(), Backend::available())

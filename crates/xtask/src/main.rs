@@ -73,7 +73,7 @@ fn test(sh: &Shell, args: &[String]) -> Result<()> {
     faults(sh, &misbehaviour.split(' ').map(String::from).collect::<Vec<_>>())
 }
 
-/// Emulation is slow, so the largest cases are left out.
+/// Emulated FMA is slow, so the largest cases are left out, and it still takes a quarter of an hour.
 fn emulated(sh: &Shell) -> Result<()> {
     tools::install(sh, &[Tool::Emulator])?;
     let arm = [
