@@ -84,7 +84,10 @@ async fn problems(cluster: &Cluster) -> String {
 }
 
 async fn status_says(cluster: &Cluster, words: &str) {
-    eventually(&format!("status says `{words}`"), async || problems(cluster).await.contains(words)).await;
+    eventually(&format!("status says `{words}`"), async || {
+        problems(cluster).await.lines().any(|line| line.starts_with(words))
+    })
+    .await;
 }
 
 #[tokio::test]
@@ -117,8 +120,8 @@ async fn nodes_that_have_their_keys_restart_and_prove_while_the_only_store_is_hu
         cluster.prove(seed).await;
         match behaviour {
             Behaviour::Good => {}
-            Behaviour::Hung => status_says(&cluster, &format!("{} does not answer", server.url)).await,
-            _ => status_says(&cluster, &format!("{} has missing or damaged files", server.url)).await,
+            Behaviour::Hung => status_says(&cluster, &format!("the key store {} does not answer", server.url)).await,
+            _ => status_says(&cluster, &format!("the key store {} has missing or damaged files", server.url)).await,
         }
     }
     server.behave(Behaviour::Good);
