@@ -54,7 +54,7 @@ paths:
           $ref: "#/components/responses/Problem"
           description: The batch is for another circuit, or its key was used for another batch.
         "429": { $ref: "#/components/responses/Retry", description: "The backlog is full, or too many uploads are under way." }
-        "503": { $ref: "#/components/responses/Retry", description: "Too few workers, no leader, or no ledger." }
+        "503": { $ref: "#/components/responses/Retry", description: "Too few workers, a key that none of them holds, no leader, or no ledger." }
   /v1/batches/{id}:
     get:
       operationId: getBatch
@@ -108,7 +108,7 @@ paths:
         - $ref: "#/components/parameters/Id"
       responses:
         "200":
-          description: Rounds, slices, stand-ins and workers' troubles, timed from the batch's first order.
+          description: Rounds, slices, stand-ins and workers' troubles, timed from when this leader first heard of the batch.
           content:
             application/json:
               schema:
@@ -117,15 +117,8 @@ paths:
                 properties:
                   batch_id: { $ref: "#/components/schemas/Id" }
                   slices: { type: integer }
-                  ended_ms: { type: [number, "null"] }
-                  events:
-                    type: array
-                    items:
-                      type: object
-                      required: [at_ms, what]
-                      properties:
-                        at_ms: { type: number }
-                        what: { type: string, examples: [round_started, slice_done, stand_in] }
+                  ended_ms: { type: [number, "null"], description: Null until the batch has its outcome. }
+                  events: { type: array, items: { $ref: "#/components/schemas/Event" } }
         "400": { $ref: "#/components/responses/Problem" }
         "401": { $ref: "#/components/responses/Problem" }
         "404": { $ref: "#/components/responses/Problem" }
@@ -202,7 +195,7 @@ paths:
           description: The leader's view.
           content:
             application/json:
-              schema: { type: object, required: [summary, workers, batches] }
+              schema: { $ref: "#/components/schemas/Cluster" }
         "401": { $ref: "#/components/responses/Problem" }
         "503": { $ref: "#/components/responses/Retry" }
   /v1/workers/{name}/drain:
@@ -293,7 +286,7 @@ components:
         batch_id: { $ref: "#/components/schemas/Id" }
         state:
           enum: [accepted, proving]
-          description: The oldest batch without an outcome is `proving`. Later ones may already run in its gaps.
+          description: The oldest batch without an outcome is `proving`. Workers that have done their part in it may already be on the next.
     Outcome:
       oneOf:
         - type: object
@@ -321,8 +314,101 @@ components:
       description: What the batch cost, as its last leader saw it. More fields may come and go.
       properties:
         total_ms: { type: integer, description: From the start of the upload to the outcome. }
-        rounds_ms: { type: array, items: { type: number }, minItems: 5, maxItems: 5 }
-        bytes_per_slice_max: { type: integer, description: The most that a worker wrote for one slice. }
+        upload_ms: { type: [integer, "null"], description: "Like the next two, null if another leader took the upload." }
+        split_ms: { type: [integer, "null"], description: Cutting the batch into its slices' inputs. }
+        save_ms: { type: [integer, "null"], description: Writing it to the ledger. Round 1 is under way meanwhile. }
+        proving_ms: { type: number, description: From the first order to the outcome. }
+        rounds_ms: { type: array, items: { type: number }, description: "Each of the five rounds, its combining included." }
+        combining_ms: { type: number, description: The leader's own part of the rounds. }
+        balanced_ms: { type: number, description: "The tasks' time over the live workers' cores: the wait with perfect balance." }
+        cpu_ms: { type: integer, description: "The workers' CPU time, as they reported it." }
+        memory_peak_mib: { type: integer, description: The highest peak memory of any worker. }
+        work: { type: number, description: "The cost of all the tasks that were reported, in MSMs." }
+        work_duplicate: { type: number, description: The part of that which was done twice. }
+        msms: { type: integer, description: How many of those tasks were MSMs. }
+        msms_duplicate: { type: integer }
+        stand_ins: { type: integer, description: How often a further worker joined a slice. Hundreds are routine in a large cluster. }
+        bytes: { type: integer, description: "What all workers wrote to the leader since the proof before, TLS included." }
+        bytes_per_worker_max: { type: integer, description: The most that one worker wrote. }
+        bytes_per_slice_max: { type: integer, description: "The most that one worker wrote, over the slices that it served." }
+        leader: { type: string }
+    Round: { enum: [wires, product, quotient, values, opening] }
+    Cause:
+      enum: [slow, lost, silent, doubted]
+      description: |
+        Why a slice got a stand-in. `slow` is routine balancing: another worker would end it sooner. The others are faults.
+        Its worker is gone; or does not answer, or has hung; or refused the slice, or may have given a wrong reply.
+    Event:
+      type: object
+      description: One moment of a timeline. More kinds and fields may come.
+      required: [at_ms, what]
+      properties:
+        at_ms: { type: number }
+        what:
+          type: string
+          description: |
+            | Kind | Has | Means |
+            |---|---|---|
+            | `round_started` | `round` | The round's orders went out. After a wrong reply, rounds start again. |
+            | `slice_done` | `slice`, `round`, `worker` | The slice's last reply for the round came, from this worker. |
+            | `stand_in` | `slice`, `round`, `worker`, `tasks`, `cause` | This worker joined the slice. |
+            | `disputed` | `slice` | One of its replies is wrong, so others will redo it. |
+            | `silent`, `hung`, `woke`, `gone` | `worker` | It stopped answering, passed the hard limit, is back, or lost its link. |
+            | `quarantined` | `worker`, `reason`, `seconds` | It was proven wrong. |
+        job: { type: integer, description: The batch's name in workers' logs. It takes all of 64 bits. }
+        slice: { type: integer }
+        round: { $ref: "#/components/schemas/Round" }
+        worker: { type: string }
+        tasks: { type: array, items: { type: string }, examples: [[h1, h2, values, opening]] }
+        cause: { $ref: "#/components/schemas/Cause" }
+        reason: { type: string }
+        seconds: { type: integer }
+    Cluster:
+      type: object
+      required: [summary, workers, batches]
+      properties:
+        summary:
+          type: object
+          description: The counts of `/v1/status`, and these.
+          properties:
+            slices_unserved: { type: integer, description: Slices whose key no live worker holds. }
+            slices_without_stand_in: { type: integer, description: Slices whose key only one live worker holds. }
+            msm_ms: { type: [number, "null"], description: What one MSM takes a typical worker's core. }
+        workers:
+          type: array
+          description: Every worker that this leader has met.
+          items:
+            type: object
+            properties:
+              name: { type: string }
+              host: { type: string }
+              kernels: { type: string, examples: [ifma, avx2] }
+              cores: { type: integer }
+              state: { enum: [idle, busy, draining, silent, hung, quarantined, gone] }
+              slices: { type: array, items: { type: integer }, description: Those that it is given when a batch starts. }
+              keys: { type: integer, description: How many it holds. }
+              keys_missing: { type: integer, description: How many it has still to fetch. }
+              slowness: { type: number, description: "Its core's time for a task, over a typical worker's." }
+              usage: { type: object, properties: { cpu_ms: { type: integer }, memory_peak_mib: { type: integer } } }
+        batches:
+          type: array
+          description: The batches being proven, the most urgent first.
+          items:
+            type: object
+            properties:
+              job: { type: integer }
+              id: { type: [integer, "null"], description: Null until the batch is saved. }
+              round: { $ref: "#/components/schemas/Round" }
+              elapsed_ms: { type: number }
+              slices:
+                type: array
+                items:
+                  type: object
+                  properties:
+                    rounds_done: { type: integer }
+                    replies: { type: integer, description: How many are in. }
+                    workers: { type: array, items: { type: integer }, description: "Whom the round waits for, as places in `workers`." }
+                    stand_in: { oneOf: [{ $ref: "#/components/schemas/Cause" }, { type: "null" }] }
     Status:
       type: object
       required: [leader, admitting, workers, backlog]
@@ -336,9 +422,12 @@ components:
           type: object
           required: [alive, needed]
           properties:
-            alive: { type: integer }
+            alive: { type: integer, description: "Connected, answering, and neither hung nor in quarantine." }
             needed: { type: integer, description: "With fewer alive, new batches are refused." }
-            expected: { type: integer }
+            for_cadence:
+              type: [integer, "null"]
+              description: How many like these it takes to keep the cadence, for an autoscaler. Null until it is measured.
+            expected: { type: integer, description: How many there are when all is well. }
             quarantined: { type: integer }
         keys_missing: { type: integer, description: Keys that live workers have still to fetch. }
         backlog: { type: integer, description: Saved batches that have no outcome yet. }
@@ -354,4 +443,16 @@ components:
             kind: { enum: [test, single_party, ceremony] }
             contributions: { type: integer, description: Only for a ceremony. }
         insecure_keys: { type: boolean, description: Whether anyone can forge proofs for these keys. }
-        circuit: { type: object }
+        circuit:
+          type: object
+          properties:
+            kind: { type: string, examples: [payments] }
+            curve: { type: string, examples: [bn254] }
+            params: { description: The parameters of that kind of circuit. }
+            shape:
+              type: object
+              properties:
+                slices: { type: integer }
+                active: { type: integer, description: The slices that need a worker. }
+                rows_log2: { type: integer }
+                public_inputs: { type: integer }

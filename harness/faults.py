@@ -19,7 +19,7 @@ from clients import RECOVERY_S_MAX, REWIND
 from cluster import kill, names, start
 
 SILENCE_S_MAX = 6
-PIECES = ["A", "B", "C", "Z", "H0", "H1", "H2", "H3", "H4", "Values", "Opening"]
+TASKS = ["A", "B", "C", "Z", "H0", "H1", "H2", "H3", "H4", "Values", "Opening"]
 
 
 class Dealer:
@@ -198,7 +198,7 @@ def damage_keys(restarts, dealer):
 
 def lie(how, count, dealer):
     """Liars come back as spares, so honest workers are restarted until a liar is given a slice and is caught."""
-    misbehaviour = f"{how}:{dealer.random.choice(PIECES)}"
+    misbehaviour = f"{how}:{dealer.random.choice(TASKS)}"
     liars = dealer.strike(dealer.rack()[:count], may_lie=True, misbehave=misbehaviour)
     kill(liars)
     for liar in liars:
@@ -257,7 +257,7 @@ def accuse_falsely(dealer):
 
 
 def hang(how, dealer):
-    """A rack's workers answer probes and never finish a piece. Those with no slice may never be asked for one."""
+    """A rack's workers answer probes and never finish a task. Those with no slice may never be asked for one."""
     victims = dealer.strike(dealer.rack(), misbehave=how)
     kill(victims)
     for victim in victims:

@@ -1,5 +1,9 @@
 # Where one coordinator stops being enough
 
+> **History.** These figures are the first scheduler's, which gave each worker one slice. Tasks that move by forecast
+> replaced it. [docs/scheduling.md](../docs/scheduling.md) has the present design, and [balancing.md](balancing.md) the
+> reasons.
+
 All of this is simulated or worked out; nothing beyond 1,024 slices has run on real processes.
 
 `tutti-simulator scale` runs the real scheduler over slices of 2^21 rows, with 70 KB inputs, a leader that sends

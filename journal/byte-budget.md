@@ -1,5 +1,8 @@
 # Knowing who is late in 2 KiB
 
+> **History.** Marks were replaced by one report for each task. The probes remain.
+> [docs/scheduling.md](../docs/scheduling.md) has the present design, and [balancing.md](balancing.md) the reasons.
+
 A worker may write 4 KiB for each slice of a proof, and we aim for 2. That counts TLS and liveness, and holds whether
 the proof takes half a second or ten minutes. The replies alone are 1,184 bytes on BN254. Yet the leader has to notice
 a stalled worker within about one MSM.

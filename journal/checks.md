@@ -1,5 +1,8 @@
 # Who may fail a batch
 
+> **History.** The check in a child process remains. What orders one was rewritten with the scheduler, whose tasks replaced
+> pieces. [docs/scheduling.md](../docs/scheduling.md) has the present design, and [balancing.md](balancing.md) the reasons.
+
 A batch used to fail when two different workers refused a slice in the same words. Workers share one certificate and
 choose their names, so one credential was enough for two workers. Under two invented names it failed 3 valid batches of 3.
 `refusals_under_many_names_do_not_fail_a_valid_batch` showed the same with real workers, in 5 ms.

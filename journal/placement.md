@@ -1,5 +1,9 @@
 # Who holds which keys
 
+> **History.** Spares with many keys were replaced by copies that are scattered over all workers, and homes that follow
+> their speeds. [docs/scheduling.md](../docs/scheduling.md) has the present design, and [balancing.md](balancing.md) the
+> reasons.
+
 A slice's key is 128 MiB. Fetching or deriving it takes seconds, and loading it from disk about a tenth of one. So a
 stand-in is only of use if it has the key already, and a slice can move freely among those that do.
 

@@ -1,5 +1,9 @@
 # The simulator
 
+> **History.** The simulator remains, but the bugs and figures here are the first scheduler's. Tasks that move by forecast
+> replaced its pieces. [docs/scheduling.md](../docs/scheduling.md) has the present design, and [balancing.md](balancing.md)
+> the reasons.
+
 Real processes give a few hundred faults an hour, and none of them twice. The scheduler's bugs are in the corners where
 three things go wrong at once, so it needed millions of faults and a way to see one again.
 

@@ -1,5 +1,8 @@
 # Stragglers
 
+> **History.** Pieces, beats and the ration were replaced by tasks that move between workers, by forecast.
+> [docs/scheduling.md](../docs/scheduling.md) has the present design, and [balancing.md](balancing.md) the reasons.
+
 Five rounds each wait for the slowest of hundreds of machines, and with nothing wrong the slowest takes twice the
 median. So the wait is the tail's, and a design has to deal with the dead, the paused and the merely slow, with no
 timeout to tell them apart and next to no duplicate work.

@@ -1,5 +1,9 @@
 # Finding who gave a wrong reply
 
+> **History.** The audit of running products is gone: the final check traces a wrong one like any other reply. The verified
+> proof still decides. [docs/scheduling.md](../docs/scheduling.md) has the present design, and [balancing.md](balancing.md)
+> the reasons.
+
 The combiner can say which *slice* is wrong. That is not yet a *worker*: after a rescue a slice has several authors,
 and the batch itself may be invalid. Two mistakes are ruled out: quarantining a sound worker, and failing a sound batch.
 

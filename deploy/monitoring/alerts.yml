@@ -36,7 +36,7 @@ groups:
         for: 10m
         labels: { severity: ticket }
         annotations:
-          summary: The slowest 1% of batches are close to the deadline. Look for slow workers, or add spares.
+          summary: The slowest 1% of batches are close to the deadline. Look for slow workers, or start more.
 
       - alert: TuttiBatchFailed
         expr: sum by (job) (increase(tutti_outcomes_total{state="failed"}[15m])) > 0

@@ -2,7 +2,9 @@
 
 const ROUNDS = ["wires", "product", "quotient", "values", "opening"];
 const WORKER_STATES = ["quarantined", "gone", "hung", "silent", "draining", "busy", "idle"]; // The most pressing first.
-const CAUSES = { lost: "was lost", silent: "fell silent", slow: "was slow", doubted: "was doubted" };
+const CAUSES = { lost: "was lost", silent: "fell silent", slow: "was late", doubted: "was doubted" };
+/** A stand-in for a worker that is merely late is routine balancing. Only the other causes are shown as trouble. */
+const isFault = (cause) => Boolean(cause) && cause !== "slow";
 const BATCHES_MAX = 60;
 const ROSTER_MAX = 7;
 const EVENTS_MAX = 5;
@@ -136,7 +138,6 @@ function bar({ batch_id, state, reason, stats }, top, chosen) {
   } else {
     const outside = Math.max(0, stats.total_ms - stats.rounds_ms.reduce((sum, ms) => sum + ms, 0));
     button.append(part("rest", outside), ...stats.rounds_ms.map((ms, round) => part(`r${round}`, ms)));
-    if (stats.stand_ins) button.append(element("b", "helped"));
     const rounds = stats.rounds_ms.map((ms, round) => `${ROUNDS[round]} ${duration(ms)}`);
     button.ariaLabel = [`Batch ${batch_id}: ${duration(stats.total_ms)}`, ...rounds, count(stats.stand_ins, "stand-in")].join("\n");
   }
@@ -150,7 +151,7 @@ function showSlices() {
   const batch = seen.cluster.batches[0];
   const round = ROUNDS.indexOf(batch?.round);
   const owing = (slice) => slice.rounds_done <= round;
-  const kind = (slice) => `r${slice.rounds_done}${slice.stand_in ? " ringed" : ""}`;
+  const kind = (slice) => `r${slice.rounds_done}${isFault(slice.stand_in) ? " ringed" : ""}`;
   cells($("slices"), batch?.slices.map(kind) ?? Array(seen.status.circuit.shape.active).fill("idle"), 220, 64);
   const name = batch?.id ? `Batch ${batch.id}` : "A new batch";
   const awaited = batch?.slices.filter(owing).length;
@@ -185,7 +186,7 @@ function rosterRow({ name, host, state, slices, keys, keys_missing, slowness, us
     element("td", "", name),
     element("td", "", host),
     element("td", tone, state),
-    element("td", "", slices.join(", ") || "spare"),
+    element("td", "", slices.length || "spare"),
     element("td", keys_missing ? "warn" : "", keys_missing ? `${keys} of ${keys + keys_missing}` : keys),
     element("td", slowness > 1.5 ? "warn" : "", `${slowness.toFixed(2)}×`),
     element("td", "", usage.memory_peak_mib ? `${count(usage.memory_peak_mib)} MiB` : "–"),
@@ -193,8 +194,9 @@ function rosterRow({ name, host, state, slices, keys, keys_missing, slowness, us
 }
 
 function describeWorker(index) {
-  const { name, host, state, slices } = seen.cluster.workers[index];
-  return `${name} on ${host}: ${state}\n${slices.length ? `slices ${slices.join(", ")}` : "a spare"}`;
+  const { name, host, state, cores, kernels, slices } = seen.cluster.workers[index];
+  const home = slices.length ? `starts on slices ${slices.join(", ")}` : "a spare";
+  return `${name} on ${host}: ${state}\n${count(cores, "core")}, ${kernels}\n${home}`;
 }
 
 /** Fills `grid` with the largest squares that fit, and touches only those that changed. */
@@ -220,7 +222,7 @@ function showTimeline() {
   const { id, notes = [] } = seen.timeline || {};
   [canvas.width, canvas.height] = [canvas.clientWidth * devicePixelRatio, canvas.clientHeight * devicePixelRatio];
   const spans = roundSpans(notes);
-  const caption = spans.length ? `Batch ${id}, a line for each slice. Dark is waiting; amber, a stand-in.` : `The leader has no timeline of batch ${id}.`;
+  const caption = spans.length ? `Batch ${id}, a line for each slice. Dark is waiting; amber, recovery from a fault.` : `The leader has no timeline of batch ${id}.`;
   $("timeline-title").textContent = id ? caption : "No batch yet.";
   showEvents(notes, spans);
   if (!spans.length) return;
@@ -242,7 +244,7 @@ function showTimeline() {
   for (const { slice, round, from, to } of spans) {
     ink(`r${round}`), pen.fillRect(x(from), slice * row, Math.max(1, x(to) - x(from)), thickness);
   }
-  // A few stand-ins are drawn thick enough to be seen among a thousand lines, and many so thin as not to hide them.
+  // A few recoveries are drawn thick enough to be seen among a thousand lines, and many so thin as not to hide them.
   const standIns = spans.filter((span) => span.helped);
   const weight = standIns.length > 100 ? row / 2 : Math.min(4, Math.max(2, thickness / 3));
   ink("warn");
@@ -253,36 +255,47 @@ function showTimeline() {
   }
 }
 
-/** For each slice and round: when the round began, when a stand-in was first asked, and when the reply was whole. */
+/** For each slice and round: when the round began, when a fault first brought a stand-in, and when the reply was whole. */
 function roundSpans(notes) {
   const [started, helped, spans] = [{}, {}, []];
-  for (const { what, at_ms, round, slice, worker } of notes) {
+  for (const { what, at_ms, round, slice, worker, cause } of notes) {
     if (what === "round_started") started[round] = at_ms;
-    if (what === "stand_in") helped[[slice, round]] ??= at_ms;
+    if (what === "stand_in" && isFault(cause)) helped[slice] ??= at_ms;
     if (what === "slice_done") {
       const from = started[round] ?? at_ms;
-      spans.push({ slice, round: ROUNDS.indexOf(round), worker, from, to: at_ms, helped: helped[[slice, round]] });
+      // A stand-in that came between two of the slice's rounds is shown in the second.
+      spans.push({ slice, round: ROUNDS.indexOf(round), worker, from, to: at_ms, helped: helped[slice] && Math.max(from, helped[slice]) });
+      delete helped[slice];
     }
   }
   return spans;
 }
 
-/** What went wrong in a proof, and then who held its rounds up the longest. */
+/** What went wrong in a proof, how much was moved to balance it, and then who held its rounds up the longest. */
 function showEvents(notes, spans) {
   const told = {
     stand_in: (note) => `Slice ${note.slice}'s worker ${CAUSES[note.cause]}, so ${note.worker} stood in for ${note.tasks.join(", ")}.`,
     disputed: (note) => `A reply for slice ${note.slice} was wrong.`,
+    gone: (note) => `${note.worker} is gone.`,
+    silent: (note) => `${note.worker} stopped answering.`,
+    hung: (note) => `${note.worker} has hung in a task.`,
     quarantined: (note) => `${note.worker} was quarantined: ${note.reason}.`,
   };
-  const gravest = notes.filter((note) => note.what in told).sort((a, b) => (a.cause === "slow") - (b.cause === "slow"));
-  const troubles = gravest.map((note) => [note.at_ms, told[note.what](note), "warn"]);
+  const faults = notes.filter((note) => note.what in told && note.cause !== "slow");
+  faults.sort((a, b) => (a.what === "silent") - (b.what === "silent")); // A short silence is the least of them.
+  const troubles = faults.slice(0, EVENTS_MAX - 2).map((note) => [note.at_ms, told[note.what](note), "warn"]);
+  const routine = notes.filter((note) => note.cause === "slow");
+  if (routine.length) troubles.push([routine[0].at_ms, `To balance the load, early workers stood in for late ones ${count(routine.length, "time")}.`, ""]);
   const stragglers = ROUNDS.flatMap((name, round) => {
     const done = spans.filter((span) => span.round === round);
-    const [last, behind] = [done.at(-1), done.at(-1)?.to - median(done.map((span) => span.to))];
-    const text = `The ${name} round waited for slice ${last?.slice} (${last?.worker}), ${duration(behind)} behind the median.`;
+    const last = done.at(-1);
+    // A worker serves its slices one after another, so only its last reply says how late it was.
+    const endByWorker = new Map(done.map((span) => [span.worker, span.to]));
+    const behind = last?.to - median([...endByWorker.values()]);
+    const text = `The ${name} round waited for slice ${last?.slice} (${last?.worker}), ${duration(behind)} after the median worker.`;
     return last ? [[last.to, text, "", behind]] : [];
   }).sort((a, b) => b[3] - a[3]);
-  const events = [...troubles.slice(0, EVENTS_MAX - 2), ...stragglers].slice(0, EVENTS_MAX).sort((a, b) => a[0] - b[0]);
+  const events = [...troubles, ...stragglers].slice(0, EVENTS_MAX).sort((a, b) => a[0] - b[0]);
   $("events").replaceChildren(...events.map(([at, text, tone]) => element("li", tone, element("time", "", duration(at)), text)));
 }
 
@@ -352,6 +365,6 @@ $("search").oninput = showWorkers;
 addEventListener("pointermove", showTip);
 addEventListener("resize", () => seen.status && showTimeline());
 const roundEntries = ROUNDS.map((name, round) => [`r${round}`, name]);
-legend($("round-legend"), [["rest", "outside the rounds"], ...roundEntries, ["helped", "had stand-ins"], ["failed", "failed or cancelled"]]);
-legend($("slice-legend"), [...roundEntries, ["r5", "done"], ["ringed", "had a stand-in"]]);
+legend($("round-legend"), [["rest", "outside the rounds"], ...roundEntries, ["failed", "failed or cancelled"]]);
+legend($("slice-legend"), [...roundEntries, ["r5", "done"], ["ringed", "met a fault"]]);
 poll();

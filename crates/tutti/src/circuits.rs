@@ -53,7 +53,7 @@ pub struct Request {
     /// The most payments in a batch [default: as many as fit]
     #[arg(long, value_name = "CAPACITY")]
     pub payments: Option<u32>,
-    /// How many payments each slice takes; fuller slices leave more machines spare
+    /// How many payments each slice takes; fuller slices mean fewer to prove
     #[arg(long, value_name = "COUNT")]
     pub payments_per_slice: Option<u32>,
     /// The chain that payments' signatures must name [default: 7]

@@ -10,7 +10,7 @@ pub struct Options {
     /// This worker's name, unique in the cluster [default: the host's name]
     #[arg(long)]
     pub name: Option<String>,
-    /// What this worker fails together with, such as a machine or a rack. Its stand-ins are placed elsewhere
+    /// What this worker fails together with, such as a machine or a rack. Each key's copies go to several
     /// [default: the host's name]
     #[arg(long)]
     pub host: Option<String>,

@@ -1,4 +1,4 @@
-//! Workers that stay connected and answer probes, but never finish a piece. `tutti bench --fault hang` times these.
+//! Workers that stay connected and answer probes, but never finish a task. `tutti bench --fault hang` times these.
 
 use rustix::process::Signal;
 use serde_json::Value;
