@@ -5,7 +5,7 @@ use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
 
-use tutti_scheduler::{Config, Policy, Tuning};
+use tutti_scheduler::{Config, Tuning};
 use tutti_wire::host;
 
 use crate::proof_system::ProofSystem;
@@ -63,9 +63,6 @@ pub struct Options {
     /// With this many batches waiting for their proofs, new ones are refused
     #[arg(long, value_name = "N", default_value_t = 16, value_parser = clap::value_parser!(u32).range(1..))]
     pub backlog_max: u32,
-    /// How to balance, to compare the ways: fixed-shares, steal-when-idle, whole-slices or forecast
-    #[arg(long, hide = true, default_value = "forecast")]
-    pub balancing: Policy,
     /// The wait that batches should stay under. It is shown and alerted on; no batch is given up for it
     #[arg(long, value_name = "SECONDS", default_value_t = 60)]
     pub deadline: u32,
@@ -108,7 +105,7 @@ impl Options {
             workers_min: self.workers_needed,
             cadence: Duration::from_secs(self.cadence.into()),
             backlog_max: self.backlog_max,
-            tuning: Tuning { policy: self.balancing, ..Tuning::default() },
+            tuning: Tuning::default(),
         })
     }
 }

@@ -34,5 +34,5 @@ pub use agenda::{Agenda, Finish, KeyChore, Machine, Work};
 pub use config::Config;
 pub use event::{Action, Cause, Event, LinkId, Note, Outcome, Stats};
 pub use scheduler::Scheduler;
-pub use tuning::{Policy, Tuning};
+pub use tuning::Tuning;
 pub use view::{BatchView, Refused, Shortage, SliceView, Snapshot, Summary, WorkerState, WorkerView};

@@ -23,8 +23,6 @@ pub struct Tuning {
     pub input_bytes_per_second: f32,
     /// A task that is a second overdue is expected to take this many seconds more.
     pub overdue_growth: f32,
-    /// Which moves are made.
-    pub policy: Policy,
 
     /// The work that a worker's recent pace is averaged over, in task times. It foretells the rest of a round.
     pub recent_pace_tasks: f32,
@@ -67,33 +65,6 @@ pub struct Tuning {
     pub cadence_margin: f32,
 }
 
-/// The ways of balancing that are compared in journal/balancing.md.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Policy {
-    /// Tasks move only off workers that are gone, silent or hung.
-    FixedShares,
-    /// A worker takes tasks from another only once it has none of its own for the round.
-    StealWhenIdle,
-    /// Tasks move as soon as forecasts differ, but a slice's tasks for one round stay together.
-    WholeSlices,
-    /// Tasks move as soon as forecasts differ.
-    Forecast,
-}
-
-impl std::str::FromStr for Policy {
-    type Err = &'static str;
-
-    fn from_str(name: &str) -> Result<Policy, Self::Err> {
-        match name {
-            "fixed-shares" => Ok(Policy::FixedShares),
-            "steal-when-idle" => Ok(Policy::StealWhenIdle),
-            "whole-slices" => Ok(Policy::WholeSlices),
-            "forecast" => Ok(Policy::Forecast),
-            _ => Err("give fixed-shares, steal-when-idle, whole-slices or forecast"),
-        }
-    }
-}
-
 impl Default for Tuning {
     fn default() -> Tuning {
         Tuning {
@@ -103,7 +74,6 @@ impl Default for Tuning {
             recruiting_tasks: 0.3,
             input_bytes_per_second: 100e6,
             overdue_growth: 3.0,
-            policy: Policy::Forecast,
 
             recent_pace_tasks: 2.0,
             usual_pace_tasks: 16.0,

@@ -47,8 +47,6 @@ enum Command {
         /// Batches before the one that is measured.
         #[arg(long, default_value_t = 2)]
         warm_ups: usize,
-        #[arg(long, default_value = "forecast")]
-        balancing: tutti_scheduler::Policy,
     },
     /// Compares how fast a backlog drains on 128 machines, with one batch and with two at once.
     Backlog,
@@ -85,10 +83,9 @@ fn main() -> ExitCode {
             println!("{scenario:?}");
             run(&scenario).map(drop)
         }
-        Command::Stragglers { slices, workers, size, cores, seeds, calm, warm_ups, balancing } => {
+        Command::Stragglers { slices, workers, size, cores, seeds, calm, warm_ups } => {
             let machines = [Machines::SMALL, Machines::FINE, Machines::REAL][size as usize];
-            let mut setup = Setup { warm_ups, ..Setup::new(slices, workers, Machines { cores, ..machines }) };
-            setup.tuning.policy = balancing;
+            let setup = Setup { warm_ups, ..Setup::new(slices, workers, Machines { cores, ..machines }) };
             stragglers(setup, seeds, calm)
         }
         Command::Backlog => backlog(),

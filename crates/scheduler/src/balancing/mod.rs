@@ -1,7 +1,9 @@
 //! Deciding which tasks should move to another worker: a function from a view of one batch to a plan.
 //!
 //! This is work stealing, with the leader as matchmaker. A round ends when its last worker does, so the leader forecasts
-//! when each will, and takes work from the latest and gives it to a holder of the slice's key that would end it sooner.
+//! when each will. A worker that has done its part in the round takes work from the latest, if it holds the slice's key
+//! and would end that work sooner. Busy workers take nothing: real speeds change too often to move work on a forecast
+//! alone.
 //!
 //! One kind of move serves every case. It cuts a worker's list of tasks for one slice, and hands over all that follows
 //! the cut. A cut before a slice that nobody has begun is plain work stealing. A cut in the middle shares out a late
@@ -16,9 +18,9 @@ use std::collections::{BTreeSet, BinaryHeap};
 use tutti_protocol::{SliceId, TaskSet};
 
 pub(crate) use self::timeline::{Availability, Share, Timeline};
+use crate::Tuning;
 use crate::costs::Costs;
 use crate::workers::WorkerId;
-use crate::{Policy, Tuning};
 
 /// One batch and its workers, as balancing sees them.
 pub(crate) struct View<'a> {
@@ -118,9 +120,6 @@ impl Planner<'_> {
 
     /// Relieves the latest worker, again and again, until those that are left end no later than the typical one.
     fn balance(&mut self) {
-        if self.view.tuning.policy == Policy::FixedShares {
-            return;
-        }
         let is_working = |it: &Timeline| it.availability != Availability::Unavailable && !it.shares.is_empty();
         let working = self.timelines().filter(|(_, timeline)| is_working(timeline));
         let mut ends: Vec<_> = working.map(|(worker, timeline)| (ordered(timeline.end()), worker)).collect();
@@ -148,8 +147,8 @@ impl Planner<'_> {
         let is_fit = |taker: &Timeline| {
             taker.availability == Availability::Available
                 && taker.doubts <= giver.doubts
+                && taker.due_cost.is_none()
                 && taker.free_in() < end_max
-                && (view.tuning.policy != Policy::StealWhenIdle || taker.end() == 0.0)
         };
         let mut best: Option<(f32, Move)> = None;
         for share in giver.shares.iter().filter(|share| !(share.wanted & view.due).is_empty()) {
@@ -165,8 +164,7 @@ impl Planner<'_> {
                 // save as much time as it wastes.
                 let is_rationed = view.hedge_budget <= 0.0 && taker.host == giver.host;
                 let price = if is_rationed { 1.0 } else { view.tuning.repeated_work_price };
-                let cuts = if view.tuning.policy == Policy::WholeSlices { 1 } else { usize::MAX };
-                for tasks in share.cuts(view.due).take(cuts) {
+                for tasks in share.cuts(view.due) {
                     let added_cost = taker.cost_of_taking(slice, tasks, view);
                     let repeated_cost = (added_cost - giver.saving_of_giving(share, tasks, view)).max(0.0);
                     let charge = price * repeated_cost * taker.seconds_per_cost;

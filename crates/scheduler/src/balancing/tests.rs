@@ -80,14 +80,20 @@ fn even_workers_are_left_alone() {
 }
 
 #[test]
-fn a_slice_that_nobody_has_begun_goes_whole_to_an_earlier_worker() {
-    assert_eq!(plan(vec![worker(&[0, 1, 2]), worker(&[3])]), [(0, set(&ALL), 1)]);
+fn a_slice_that_nobody_has_begun_goes_whole_to_an_idle_worker() {
+    assert_eq!(plan(vec![worker(&[0, 1, 2]), worker(&[])]), [(0, set(&ALL), 1)]);
 }
 
 #[test]
-fn a_faster_worker_gets_its_due() {
-    let fast = Timeline { seconds_per_cost: 0.3, ..worker(&[2, 3]) };
-    assert_eq!(plan(vec![worker(&[0, 1]), fast]), [(0, set(&ALL), 1)]);
+fn a_busy_worker_takes_nothing_however_fast() {
+    let fast = Timeline { seconds_per_cost: 0.1, ..worker(&[3]) };
+    assert_eq!(plan(vec![worker(&[0, 1, 2]), fast]), []);
+}
+
+#[test]
+fn the_fastest_idle_worker_takes_first() {
+    let idle = |seconds_per_cost| Timeline { seconds_per_cost, ..worker(&[]) };
+    assert_eq!(plan(vec![worker(&[0, 1]), idle(1.0), idle(0.5)])[0], (0, set(&ALL), 2));
 }
 
 #[test]
