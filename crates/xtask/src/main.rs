@@ -3,6 +3,7 @@
 //! This crate knows nothing of Tutti's code: it only runs other programs.
 
 mod dist;
+mod image;
 mod needs;
 mod tools;
 
@@ -22,7 +23,10 @@ usage: cargo xtask test [ARGS]   install what the tests need, then run them all;
        cargo xtask tools         only install what the tests need
        cargo xtask lint          rustfmt and clippy
        cargo xtask deny [CHECKS] cargo-deny's checks: advisories, bans, licenses and sources [default: all]
-       cargo xtask dist          build the release archive and the Debian package, in target/dist";
+       cargo xtask dist          build the release archive and the Debian package, in target/dist
+       cargo xtask image         build the container image, in target/dist
+       cargo xtask deploy-test [chart|playbook]
+                                 run the Helm chart's pods, and the Ansible playbooks, on test hosts";
 
 const KERNEL_ASSERTIONS: &str = "profile.release.package.tutti-kernels.debug-assertions=true";
 
@@ -39,6 +43,10 @@ fn main() -> Result<()> {
         Some(("lint", [])) => lint(&sh),
         Some(("deny", checks)) => deny(&sh, checks),
         Some(("dist", [])) => dist::build(&sh).map(drop),
+        Some(("image", [])) => image::build(&sh).map(drop),
+        Some(("deploy-test", [])) => chart_test(&sh).and_then(|()| playbook_test(&sh)),
+        Some(("deploy-test", [part])) if part == "chart" => chart_test(&sh),
+        Some(("deploy-test", [part])) if part == "playbook" => playbook_test(&sh),
         _ => bail!("{USAGE}"),
     }
 }
@@ -92,6 +100,24 @@ fn emulated(sh: &Shell) -> Result<()> {
 fn faults(sh: &Shell, args: &[String]) -> Result<()> {
     cmd!(sh, "cargo build --release --locked").run()?;
     Ok(cmd!(sh, ".venv/bin/python3 harness/run.py {args...}").run()?)
+}
+
+fn chart_test(sh: &Shell) -> Result<()> {
+    tools::install(sh, &[Tool::Network, Tool::Helm])?;
+    deployment_test(sh, "tests/deploy/chart.py", &image::build(sh)?)
+}
+
+fn playbook_test(sh: &Shell) -> Result<()> {
+    tools::install(sh, &[Tool::Network, Tool::Ansible])?;
+    deployment_test(sh, "tests/deploy/playbook.py", &dist::build(sh)?)
+}
+
+/// It runs as root, to make its hosts.
+fn deployment_test(sh: &Shell, script: &str, release: &Path) -> Result<()> {
+    let as_root = tools::as_root(sh)?;
+    let path = sh.var("PATH")?;
+    let program = dist::program(sh)?;
+    Ok(cmd!(sh, "{as_root} PATH={path}:/usr/sbin:/sbin .venv/bin/python3 -B {script} {program} {release}").run()?)
 }
 
 fn lint(sh: &Shell) -> Result<()> {

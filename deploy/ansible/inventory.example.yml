@@ -1,0 +1,27 @@
+# Every machine must be able to resolve the coordinators' names as they are written here.
+all:
+  vars:
+    # On the machine that runs Ansible: what `cargo xtask dist` and `tutti setup` made.
+    tutti_package: /srv/tutti/tutti_0.1.0_amd64.deb
+    tutti_credentials: /srv/tutti/quillmark/credentials
+    tutti_keys: http://keys.internal:8000
+
+    # Any other flags, which can also differ by group or by host.
+    tutti_coordinator_settings: { deadline: 60 }
+    tutti_worker_settings: { memory: 3200 }
+
+  children:
+    # Exactly three. Each also runs a member of the ledger, whose place is its place in this list: never reorder them.
+    coordinators:
+      hosts:
+        coordinator-0:
+        coordinator-1:
+        coordinator-2:
+
+    # Workers of one rack are restarted together, and do not stand in for each other. By default each is its own rack.
+    workers:
+      hosts:
+        worker-a[01:32]: { tutti_rack: a }
+        worker-b[01:32]: { tutti_rack: b }
+        worker-c[01:32]: { tutti_rack: c }
+        worker-d[01:32]: { tutti_rack: d }

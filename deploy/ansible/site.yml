@@ -1,0 +1,104 @@
+# Installs Tutti, and starts whatever is not running. It restarts nothing: restart.yml does. See docs/ansible.md.
+
+- name: Install Tutti
+  hosts: coordinators:workers
+  become: true
+  gather_facts: false
+  vars:
+    credential_parts: >-
+      {{ (['coordinator', 'ledger', 'token', 'api-ca.pem'] if inventory_hostname in groups.coordinators else [])
+         + (['worker'] if inventory_hostname in groups.workers else []) }}
+  tasks:
+    - name: Check the inventory
+      run_once: true
+      ansible.builtin.assert:
+        that: groups.coordinators | length == 3
+        fail_msg: The group `coordinators` must have exactly three hosts.
+        quiet: true
+
+    - name: Copy the package
+      ansible.builtin.copy:
+        src: "{{ tutti_package }}"
+        dest: /var/cache/tutti.deb
+        mode: "644"
+
+    - name: Install the package
+      ansible.builtin.apt:
+        deb: /var/cache/tutti.deb
+
+    - name: Make the folder for credentials
+      ansible.builtin.file:
+        path: /etc/tutti/credentials
+        state: directory
+        mode: "755"
+
+    - name: Copy only the credentials that this machine needs
+      ansible.builtin.copy:
+        src: "{{ tutti_credentials }}/{{ item }}"
+        dest: /etc/tutti/credentials/
+        owner: tutti
+        mode: "600"
+        directory_mode: "700"
+      diff: false
+      loop: "{{ credential_parts }}"
+
+    - name: Write the settings
+      ansible.builtin.template:
+        src: tutti.toml.j2
+        dest: /etc/tutti/tutti.toml
+        mode: "644"
+        # The program refuses a file that names a flag it lacks.
+        validate: tutti --config %s --version
+
+- name: Start the ledger and the coordinators
+  hosts: coordinators
+  become: true
+  gather_facts: false
+  tasks:
+    - name: Mask Debian's etcd service, since only Tutti's guard may start etcd
+      ansible.builtin.file:
+        path: /etc/systemd/system/etcd.service
+        src: /dev/null
+        state: link
+
+    - name: Install etcd
+      ansible.builtin.apt:
+        name: etcd-server
+        install_recommends: false
+        update_cache: true
+
+    - name: Start the services
+      ansible.builtin.systemd_service:
+        name: "{{ item }}"
+        enabled: true
+        state: started
+      loop: [tutti-ledger, tutti-coordinator]
+
+    # Only when asked: three empty disks may also mean that a ledger was lost, and should be restored.
+    - name: Create the ledger
+      when: tutti_new_cluster | default(false) | bool
+      run_once: true
+      ansible.builtin.command: tutti ledger init --config /etc/tutti/tutti.toml
+      register: init
+      until: init is succeeded
+      retries: 10
+      delay: 2
+
+- name: Start the workers
+  hosts: workers
+  become: true
+  gather_facts: false
+  tasks:
+    - name: Start the service
+      ansible.builtin.systemd_service:
+        name: tutti-worker
+        enabled: true
+        state: started
+
+- name: Wait for the cluster
+  hosts: coordinators[0]
+  become: true
+  gather_facts: false
+  tasks:
+    - ansible.builtin.import_tasks: tasks/wait-for-ledger.yml
+    - ansible.builtin.import_tasks: tasks/wait-for-workers.yml

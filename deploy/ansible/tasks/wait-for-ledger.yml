@@ -1,0 +1,7 @@
+- name: Wait until all three ledger members work, and no copy is damaged
+  ansible.builtin.command: tutti ledger status --config /etc/tutti/tutti.toml
+  changed_when: false
+  register: ledger
+  until: ledger is succeeded
+  retries: "{{ (tutti_wait_seconds | default(600) | int) // 2 }}"
+  delay: 2

@@ -1,0 +1,109 @@
+{{- $coordinator := list . "coordinator" -}}
+{{- $values := .Values.coordinators -}}
+{{- $ownName := printf "$(POD_NAME).%s" (include "tutti.domain" $coordinator) -}}
+{{- $api := printf "%s-api" .Release.Name -}}
+{{- $apiNames := list $ownName $api (printf "%s.%s" $api .Release.Namespace) (printf "%s.%s.svc" $api .Release.Namespace) -}}
+apiVersion: apps/v1
+kind: StatefulSet
+metadata: {{- include "tutti.metadata" $coordinator | nindent 2 }}
+spec:
+  replicas: {{ $values.replicas }}
+  serviceName: {{ .Release.Name }}-coordinator
+  podManagementPolicy: Parallel
+  # Time for the workers to find a restarted coordinator before the next one goes.
+  minReadySeconds: 10
+  selector:
+    matchLabels: {{- include "tutti.selector" $coordinator | nindent 6 }}
+  volumeClaimTemplates: {{- include "tutti.disk" $values.disk | nindent 4 }}
+  template:
+    metadata:
+      labels: {{- include "tutti.selector" $coordinator | nindent 8 }}
+    spec:
+      {{- include "tutti.pod" (list . $values) | nindent 6 }}
+      {{- include "tutti.apart" $coordinator | nindent 6 }}
+      containers:
+        - {{- include "tutti.container" (list . $values) | nindent 10 }}
+          args:
+            - coordinator
+            - {{ include "tutti.keys" . }}
+            - --data-dir=/var/lib/tutti
+            - --ledger={{ include "tutti.members" . }}
+            - --advertise={{ $ownName }}:7701
+            - --api-tls
+            - --api-name={{ concat $apiNames $values.apiNames | join "," }}
+            - --workers={{ int .Values.workers.replicas }}
+            {{- range $values.extraArgs }}
+            - {{ . | quote }}
+            {{- end }}
+          env:
+            {{- include "tutti.env" . | nindent 12 }}
+            - { name: POD_NAME, valueFrom: { fieldRef: { fieldPath: metadata.name } } }
+            # For `kubectl exec … tutti status`.
+            - name: TUTTI_URL
+              value: {{ include "tutti.addresses" (list . "coordinator" $values.replicas "https://%s:7700") | quote }}
+            - { name: TUTTI_TOKEN_FILE, value: /etc/tutti/credentials/token }
+            - { name: TUTTI_CA, value: /etc/tutti/credentials/api-ca.pem }
+          {{- with .Values.keysSecret }}
+          envFrom: [{ secretRef: { name: {{ . | quote }} } }]
+          {{- end }}
+          ports:
+            - { name: api, containerPort: 7700 }
+            - { name: nodes, containerPort: 7701 }
+          # A coordinator starts to listen once it has reached the ledger.
+          startupProbe:
+            httpGet: { scheme: HTTPS, port: api, path: /healthz }
+            periodSeconds: 2
+            failureThreshold: 300
+          livenessProbe:
+            httpGet: { scheme: HTTPS, port: api, path: /healthz }
+            periodSeconds: 10
+            timeoutSeconds: 5
+            failureThreshold: 6
+          readinessProbe:
+            httpGet: { scheme: HTTPS, port: api, path: /readyz }
+            periodSeconds: 2
+            timeoutSeconds: 2
+            failureThreshold: 2
+          volumeMounts: {{- include "tutti.mounts" . | nindent 12 }}
+      volumes:
+        - name: credentials
+          projected:
+            defaultMode: 0440
+            sources:
+              {{- include "tutti.credentials" (list . "coordinator" "api-ca.key" "ca.pem" "cert.pem" "key.pem") | nindent 14 }}
+              {{- include "tutti.credentials" (list . "ledger" "ca.pem" "cert.pem" "key.pem") | nindent 14 }}
+              - secret:
+                  name: {{ .Values.credentialsPrefix }}-api
+                  items:
+                    - { key: token, path: token }
+                    - { key: api-ca.pem, path: api-ca.pem }
+---
+# Names each coordinator, for the workers and for the other coordinators.
+apiVersion: v1
+kind: Service
+metadata: {{- include "tutti.metadata" $coordinator | nindent 2 }}
+spec:
+  clusterIP: None
+  publishNotReadyAddresses: true
+  selector: {{- include "tutti.selector" $coordinator | nindent 4 }}
+  ports:
+    - { name: api, port: 7700 }
+    - { name: nodes, port: 7701 }
+---
+# For clients: any coordinator that can use the ledger.
+apiVersion: v1
+kind: Service
+metadata: {{- include "tutti.metadata" (list . "api") | nindent 2 }}
+spec:
+  type: {{ $values.serviceType }}
+  selector: {{- include "tutti.selector" $coordinator | nindent 4 }}
+  ports:
+    - { name: api, port: 7700 }
+---
+apiVersion: policy/v1
+kind: PodDisruptionBudget
+metadata: {{- include "tutti.metadata" $coordinator | nindent 2 }}
+spec:
+  maxUnavailable: 1
+  selector:
+    matchLabels: {{- include "tutti.selector" $coordinator | nindent 6 }}

@@ -1,0 +1,55 @@
+{{- $worker := list . "worker" -}}
+{{- $values := .Values.workers -}}
+# A StatefulSet, so that a worker comes back under its name and with its keys.
+apiVersion: apps/v1
+kind: StatefulSet
+metadata: {{- include "tutti.metadata" $worker | nindent 2 }}
+spec:
+  replicas: {{ int $values.replicas }}
+  serviceName: {{ .Release.Name }}-worker
+  podManagementPolicy: Parallel
+  minReadySeconds: {{ int $values.minReadySeconds }}
+  selector:
+    matchLabels: {{- include "tutti.selector" $worker | nindent 6 }}
+  volumeClaimTemplates: {{- include "tutti.disk" $values.disk | nindent 4 }}
+  persistentVolumeClaimRetentionPolicy: { whenDeleted: Delete, whenScaled: Delete }
+  template:
+    metadata:
+      labels: {{- include "tutti.selector" $worker | nindent 8 }}
+    spec:
+      {{- include "tutti.pod" (list . $values) | nindent 6 }}
+      # On SIGTERM a worker hands its slices over first, which can take 80 s.
+      terminationGracePeriodSeconds: 90
+      containers:
+        - {{- include "tutti.container" (list . $values) | nindent 10 }}
+          args:
+            - worker
+            - {{ include "tutti.keys" . }}
+            - --data-dir=/var/lib/tutti
+            - --coordinators={{ include "tutti.addresses" (list . "coordinator" .Values.coordinators.replicas "%s:7701") }}
+            - --host=$(NODE_NAME)
+            - --memory={{ int $values.memory }}
+            - --threads={{ int $values.threads }}
+            {{- range $values.extraArgs }}
+            - {{ . | quote }}
+            {{- end }}
+          env:
+            {{- include "tutti.env" . | nindent 12 }}
+            - { name: NODE_NAME, valueFrom: { fieldRef: { fieldPath: spec.nodeName } } }
+          {{- with .Values.keysSecret }}
+          envFrom: [{ secretRef: { name: {{ . | quote }} } }]
+          {{- end }}
+          volumeMounts: {{- include "tutti.mounts" . | nindent 12 }}
+      volumes:
+        - name: credentials
+          projected:
+            defaultMode: 0440
+            sources: {{- include "tutti.credentials" (list . "worker" "ca.pem" "cert.pem" "key.pem") | nindent 14 }}
+---
+apiVersion: policy/v1
+kind: PodDisruptionBudget
+metadata: {{- include "tutti.metadata" $worker | nindent 2 }}
+spec:
+  maxUnavailable: {{ $values.maxUnavailable }}
+  selector:
+    matchLabels: {{- include "tutti.selector" $worker | nindent 6 }}

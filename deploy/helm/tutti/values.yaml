@@ -1,0 +1,64 @@
+# The sizes suit slices of 2^21 rows. docs/kubernetes.md says how to install.
+
+image:
+  # Required: where you pushed the image that `cargo xtask image` built, with its tag or digest.
+  name: ""
+  pullSecrets: []
+
+# Required: the key store, as an http://, https:// or s3:// URL. Put commas between mirrors.
+keys: ""
+# A Secret whose entries become environment variables of coordinators and workers, such as AWS_ACCESS_KEY_ID.
+keysSecret: ""
+
+# The Secrets with the credentials are named PREFIX-api, PREFIX-coordinator, PREFIX-ledger and PREFIX-worker.
+credentialsPrefix: tutti
+
+workers:
+  # How many workers the cluster has when all is well.
+  replicas: 512
+  # A worker's budget in MiB. Keep the pod's limit about a quarter above it.
+  memory: 3200
+  threads: 1
+  resources:
+    requests: { cpu: 1, memory: 4Gi }
+    limits: { memory: 4Gi }
+  # The key cache. It is safe to lose.
+  disk: { size: 5Gi, storageClass: "" }
+  # How many may be evicted at once. Keep it below the number of spare workers.
+  maxUnavailable: 5%
+  # A worker listens on nothing, so it has no probe. A rollout gives each this long to load its keys.
+  minReadySeconds: 30
+  extraArgs: []
+  nodeSelector: {}
+  tolerations: []
+
+coordinators:
+  replicas: 3
+  # More names for the API's certificate, such as a load balancer's.
+  apiNames: []
+  serviceType: ClusterIP
+  resources:
+    requests: { cpu: 4, memory: 8Gi }
+  # For the high-water mark, by which a ledger that has gone back is noticed.
+  disk: { size: 1Gi, storageClass: "" }
+  extraArgs: []
+  nodeSelector: {}
+  tolerations: []
+
+# Always three members, each on a node of its own.
+ledger:
+  # Create the ledger on `helm install`, and never on an upgrade. If your tool renders the chart afresh each time, as
+  # Argo CD does, set this to false once the ledger exists.
+  init: true
+  resources:
+    requests: { cpu: 1, memory: 2Gi }
+  # It must sync quickly.
+  disk: { size: 20Gi, storageClass: "" }
+  extraArgs: []
+  nodeSelector: {}
+  tolerations: []
+
+networkPolicy:
+  enabled: true
+  # Who may reach the API and /metrics, as a NetworkPolicy's `from`. Empty means anyone.
+  apiFrom: []

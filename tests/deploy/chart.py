@@ -1,0 +1,111 @@
+"""Lints and validates the Helm chart, then runs its pods in the image and replaces each of them under load.
+
+usage: chart.py TUTTI IMAGE
+"""
+
+import sys
+import time
+
+import yaml
+
+import lab
+from lab import eventually, run, say, works
+from pods import Cluster, Image
+
+CHART = lab.REPOSITORY / "deploy/helm/tutti"
+REQUIRED = f"image.name=tutti,keys={lab.KEYS_URL}"
+VARIANTS = [
+    "networkPolicy.enabled=true",
+    "keysSecret=s3,ledger.disk.storageClass=fast,coordinators.apiNames={a.example}",
+    "networkPolicy.enabled=false,ledger.init=false,workers.extraArgs={--nice=1},workers.maxUnavailable=2",
+]
+KUBERNETES_RELEASES = ["1.28", "1.35"]
+SMALL = "workers.replicas=4,workers.memory=256,workers.minReadySeconds=3"
+API = "https://proofs-api.rollup.svc:7700"
+
+
+def main(tutti, image):
+    lab.isolate()
+    with lab.folder() as work:
+        validate(work)
+        network = lab.Network(work)
+        rollup = lab.Rollup(tutti, work)
+        resources = list(yaml.safe_load_all(render(SMALL)))
+        cluster = Cluster(resources, Image(image, work), secrets(rollup.credentials), network, work)
+
+        sets = install(cluster)
+        rollup.prove([API])
+        say("a batch is proven through the API's service")
+        check_policies(sets)
+        with rollup.load([f"https://{pod.name}.proofs-coordinator.rollup.svc:7700" for pod in sets["coordinator"]]):
+            for pods in sets.values():
+                roll(pods)
+        for pod in list(cluster.running):
+            pod.kill()
+
+
+def render(settings, *flags):
+    return run("helm", "template", "proofs", CHART, "--namespace=rollup", "--set", f"{REQUIRED},{settings}", *flags)
+
+
+def validate(work):
+    for settings in VARIANTS:
+        run("helm", "lint", "--strict", CHART, "--set", f"{REQUIRED},{settings}")
+        (work / "rendered.yaml").write_text(render(settings))
+        for release in KUBERNETES_RELEASES:
+            run("kubernetes-validate", "--strict", "--kubernetes-version", release, work / "rendered.yaml")
+    assert "kind: Job" not in render(SMALL, "--is-upgrade"), "an upgrade must never create a ledger"
+    say("the chart is valid")
+
+
+def secrets(credentials):
+    """The four Secrets that docs/kubernetes.md has you create."""
+    files = {role: (credentials / role).iterdir() for role in ["coordinator", "ledger", "worker"]}
+    files["api"] = [credentials / "token", credentials / "api-ca.pem"]
+    return {f"tutti-{role}": {file.name: file for file in own} for role, own in files.items()}
+
+
+def install(cluster):
+    """Starts every pod at once, and returns the StatefulSets' pods by component."""
+    sets = {}
+    for owner in cluster.of_kind("StatefulSet"):
+        sets[owner["metadata"]["labels"]["app.kubernetes.io/component"]] = cluster.pods_of(owner)
+    (job,) = cluster.pods_of(*cluster.of_kind("Job"))
+    for pod in sum(sets.values(), []):
+        pod.start()
+    eventually("the members wait", lambda: all("ledger init" in (pod.dir / "log").read_text() for pod in sets["ledger"]))
+    assert not any(pod.is_ready() for pod in sets["coordinator"] + sets["ledger"]), "ready with no ledger"
+
+    def job_succeeds():
+        job.start()
+        return job.finish(lab.WAIT_MAX_S)
+
+    eventually("the ledger is created", job_succeeds)
+    eventually("every pod is ready", lambda: all(pod.is_ready() for pod in cluster.running))
+    run(*sets["coordinator"][0].exec_argv("tutti", "status", "--wait-ready"))
+    return sets
+
+
+def check_policies(sets):
+    def reaches(source, target, port):
+        connect = f"import socket; socket.create_connection(('{target.address}', {port}), 2)"
+        return works("ip", "netns", "exec", source.name, sys.executable, "-c", connect)
+
+    assert reaches(sets["worker"][0], sets["coordinator"][0], 7701)
+    assert not reaches(sets["worker"][0], sets["ledger"][0], 7702)
+    assert not reaches(sets["ledger"][0], sets["coordinator"][0], 7701)
+
+
+def roll(pods):
+    """Replaces the pods as a StatefulSet's rolling update does."""
+    for pod in reversed(pods):
+        pod.stop()
+        pod.start()
+        time.sleep(1)
+        eventually(f"{pod.name} is ready", pod.is_ready)
+        time.sleep(pod.owner["spec"].get("minReadySeconds", 0))
+        say(f"{pod.name} is replaced, at {pod.address}")
+
+
+if __name__ == "__main__":
+    main(*sys.argv[1:])

@@ -1,0 +1,162 @@
+"""Runs the Ansible playbooks over SSH, on three coordinators and three racks of workers that boot systemd.
+
+usage: playbook.py TUTTI DEBIAN_PACKAGE
+"""
+
+import contextlib
+import json
+import os
+import re
+import subprocess
+import sys
+
+import lab
+from lab import eventually, run, say
+from machines import Machine, build_system
+
+COORDINATORS = ["coordinator-0", "coordinator-1", "coordinator-2"]
+RACKS = {"a": ["worker-a1", "worker-a2"], "b": ["worker-b1", "worker-b2"], "c": ["worker-c1"]}
+WORKERS = sum(RACKS.values(), [])
+SERVICES = [(host, service) for host in COORDINATORS for service in ["tutti-ledger", "tutti-coordinator"]]
+SERVICES += [(host, "tutti-worker") for host in WORKERS]
+URLS = [f"https://{host}:7700" for host in COORDINATORS]
+PLAYBOOK_MAX_S = 900
+
+
+def main(tutti, package):
+    build_system()
+    lab.isolate()
+    with lab.folder() as work, contextlib.ExitStack() as cleanup:
+        network = lab.Network(work)
+        run("ssh-keygen", "-q", "-t", "ed25519", "-N", "", "-f", work / "key")
+
+        def boot(name):
+            machine = Machine(name, network, work, work / "key")
+            machine.boot()
+            cleanup.callback(machine.remove)
+            return machine
+
+        machines = {name: boot(name) for name in COORDINATORS + WORKERS}
+        rollup = lab.Rollup(tutti, work)
+        ansible = Ansible(work, package, rollup.credentials)
+        eventually("the machines are up", lambda: all(machine.is_up() for machine in machines.values()))
+
+        installs(ansible, machines, rollup)
+        restarts_a_rack_at_a_time(ansible, machines, rollup)
+        keeps_a_rack_that_cannot_be_spared(ansible, machines)
+        stops_nothing_while_a_member_is_down(ansible, machines, rollup)
+        replaces_and_adds_machines(ansible, machines, rollup, boot("worker-c2"))
+
+
+def installs(ansible, machines, rollup):
+    ansible.succeeds("site.yml", "-e", "tutti_new_cluster=true")
+    rollup.prove(URLS)
+    assert machines["worker-a1"].run("ls /etc/tutti/credentials") == "worker"
+    assert machines["coordinator-0"].run("systemctl is-active etcd || true") == "inactive"
+    say("a batch is proven on the new cluster")
+
+    changes = re.findall(r"changed=(\d+)", ansible.succeeds("site.yml"))
+    assert changes == ["0"] * len(machines), f"a second run changed something: {changes}"
+    say("a second run changes nothing")
+
+
+def restarts_a_rack_at_a_time(ansible, machines, rollup):
+    before = outages(machines)
+    with rollup.load(URLS):
+        ansible.succeeds("restart.yml")
+    after = outages(machines)
+    assert all(after[service] != before[service] for service in SERVICES), "a service was not restarted"
+
+    turns = [[service] for service in SERVICES if service[0] in COORDINATORS]
+    turns += [[(host, "tutti-worker") for host in hosts] for hosts in RACKS.values()]
+    for turn, next_turn in zip(turns, turns[1:]):
+        back = max(after[service][1] for service in turn)
+        assert back < min(after[service][0] for service in next_turn), f"{next_turn} stopped before {turn} was back"
+    say("every service was restarted, each in its turn")
+
+
+def keeps_a_rack_that_cannot_be_spared(ansible, machines):
+    before = outages(machines)
+    assert "Rack one has 5 of the 5 workers" in ansible.run("restart.yml", "--limit=workers", "-e", "tutti_rack=one").stdout
+    assert outages(machines) == before, "a rack was restarted that the cluster cannot do without"
+
+
+def stops_nothing_while_a_member_is_down(ansible, machines, rollup):
+    lost = machines["coordinator-2"]
+    others = {name: machine for name, machine in machines.items() if machine is not lost}
+    before = outages(others)
+    with rollup.load(URLS):
+        lost.cut_power()
+        assert ansible.run("restart.yml", "-e", "tutti_wait_seconds=2").returncode != 0
+        assert outages(others) == before, "something was restarted while a ledger member was down"
+        lost.boot()
+        eventually("it is back by itself", lambda: lab.works(*lost.ssh, "tutti ledger status --config /etc/tutti/tutti.toml"))
+    rollup.prove(URLS[2:])
+    say("with a machine down nothing is restarted, and it comes back by itself")
+
+
+def replaces_and_adds_machines(ansible, machines, rollup, new_worker):
+    replaced = machines["coordinator-0"]
+    with rollup.load(URLS):
+        replaced.cut_power()
+        replaced.wipe()
+        replaced.boot()
+        eventually("the new machines are up", lambda: replaced.is_up() and new_worker.is_up())
+        ansible.write_inventory(RACKS | {"c": RACKS["c"] + [new_worker.name]})
+        ansible.succeeds("site.yml")
+        ansible.succeeds("restart.yml", "--limit=coordinators")
+    workers = json.loads(replaced.run("tutti status --json --config /etc/tutti/tutti.toml"))["workers"]
+    assert workers["alive"] == workers["expected"] == len(WORKERS) + 1, workers
+    say("a coordinator is replaced by an empty machine, and a worker is added")
+
+
+def outages(machines):
+    """When each service last began to stop, and when it last started. The machines share one monotonic clock."""
+
+    def outage(host, service):
+        times = ["ActiveExitTimestampMonotonic", "ActiveEnterTimestampMonotonic"]
+        return [int(machines[host].run(f"systemctl show --value --property {time} {service}")) for time in times]
+
+    return {(host, service): outage(host, service) for host, service in SERVICES if host in machines}
+
+
+class Ansible:
+    def __init__(self, work, package, credentials):
+        self.work = work
+        self.variables = {
+            "ansible_user": "root",
+            "ansible_ssh_private_key_file": str(work / "key"),
+            "ansible_ssh_common_args": "-F none -oStrictHostKeyChecking=no -oUserKnownHostsFile=/dev/null",
+            "tutti_package": package,
+            "tutti_credentials": str(credentials),
+            "tutti_keys": lab.KEYS_URL,
+            "tutti_coordinator_settings": {"workers-needed": 3},
+            "tutti_worker_settings": {"memory": 256, "threads": 1},
+            "tutti_wait_seconds": lab.WAIT_MAX_S,
+        }
+        self.write_inventory(RACKS)
+
+    def write_inventory(self, racks):
+        groups = {
+            "coordinators": {"hosts": {host: None for host in COORDINATORS}},
+            "workers": {"hosts": {host: {"tutti_rack": rack} for rack, hosts in racks.items() for host in hosts}},
+        }
+        (self.work / "inventory.json").write_text(json.dumps({"all": {"vars": self.variables, "children": groups}}))
+
+    def run(self, *args):
+        argv = ["ansible-playbook", "--inventory", self.work / "inventory.json", *args]
+        env = os.environ | {"ANSIBLE_HOME": str(self.work / "ansible"), "LC_ALL": "C.UTF-8"}
+        pipes = {"stdin": subprocess.DEVNULL, "stdout": subprocess.PIPE, "stderr": subprocess.STDOUT}
+        done = subprocess.run(argv, cwd=lab.REPOSITORY / "deploy/ansible", env=env, text=True, timeout=PLAYBOOK_MAX_S, **pipes)
+        with (self.work / "ansible.log").open("a") as log:
+            log.write(done.stdout)
+        return done
+
+    def succeeds(self, *args):
+        done = self.run(*args)
+        assert done.returncode == 0, done.stdout
+        return done.stdout
+
+
+if __name__ == "__main__":
+    main(*sys.argv[1:])
