@@ -3,8 +3,10 @@
 usage: chart.py TUTTI IMAGE
 """
 
+import ssl
 import sys
 import time
+import urllib.request
 
 import yaml
 
@@ -16,7 +18,7 @@ CHART = lab.REPOSITORY / "deploy/helm/tutti"
 REQUIRED = f"image.name=tutti,keys={lab.KEYS_URL}"
 VARIANTS = [
     "networkPolicy.enabled=true",
-    "keysSecret=s3,ledger.disk.storageClass=fast,coordinators.apiNames={a.example}",
+    "workers.autoscaling.enabled=true,keysSecret=s3,ledger.disk.storageClass=fast,coordinators.apiNames={a.example}",
     "networkPolicy.enabled=false,ledger.init=false,workers.extraArgs={--nice=1},workers.maxUnavailable=2",
 ]
 KUBERNETES_RELEASES = ["1.28", "1.35"]
@@ -40,6 +42,7 @@ def main(tutti, image):
         with rollup.load([f"https://{pod.name}.proofs-coordinator.rollup.svc:7700" for pod in sets["coordinator"]]):
             for pods in sets.values():
                 roll(pods)
+        check_metric(rollup.credentials / "api-ca.pem")
         for pod in list(cluster.running):
             pod.kill()
 
@@ -94,6 +97,15 @@ def check_policies(sets):
     assert reaches(sets["worker"][0], sets["coordinator"][0], 7701)
     assert not reaches(sets["worker"][0], sets["ledger"][0], 7702)
     assert not reaches(sets["ledger"][0], sets["coordinator"][0], 7701)
+
+
+def check_metric(authority):
+    """The autoscaler's metric must be one that coordinators serve."""
+    resources = yaml.safe_load_all(render("workers.autoscaling.enabled=true"))
+    (autoscaler,) = [resource for resource in resources if resource["kind"] == "HorizontalPodAutoscaler"]
+    name = autoscaler["spec"]["metrics"][0]["external"]["metric"]["name"]
+    with urllib.request.urlopen(f"{API}/metrics", context=ssl.create_default_context(cafile=authority)) as metrics:
+        assert f"\n{name} " in metrics.read().decode()
 
 
 def roll(pods):

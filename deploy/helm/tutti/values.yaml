@@ -14,7 +14,7 @@ keysSecret: ""
 credentialsPrefix: tutti
 
 workers:
-  # How many workers the cluster has when all is well.
+  # How many workers the cluster has when all is well. Autoscaling only adds to them.
   replicas: 512
   # A worker's budget in MiB. Keep the pod's limit about a quarter above it.
   memory: 3200
@@ -28,12 +28,20 @@ workers:
   maxUnavailable: 5%
   # A worker listens on nothing, so it has no probe. A rollout gives each this long to load its keys.
   minReadySeconds: 30
+  autoscaling:
+    # Needs the external metric tutti_workers_for_cadence: see docs/kubernetes.md.
+    enabled: false
+    maxReplicas: 1024
+    # The share of the workers that the cadence should take. The rest are spares.
+    targetPercent: 85
   extraArgs: []
   nodeSelector: {}
   tolerations: []
 
 coordinators:
   replicas: 3
+  # How often a batch is expected, in seconds.
+  cadence: 90
   # More names for the API's certificate, such as a load balancer's.
   apiNames: []
   serviceType: ClusterIP

@@ -32,6 +32,7 @@ spec:
             - --api-tls
             - --api-name={{ concat $apiNames $values.apiNames | join "," }}
             - --workers={{ int .Values.workers.replicas }}
+            - --cadence={{ int $values.cadence }}
             {{- range $values.extraArgs }}
             - {{ . | quote }}
             {{- end }}

@@ -5,7 +5,9 @@ apiVersion: apps/v1
 kind: StatefulSet
 metadata: {{- include "tutti.metadata" $worker | nindent 2 }}
 spec:
+  {{- if not $values.autoscaling.enabled }}
   replicas: {{ int $values.replicas }}
+  {{- end }}
   serviceName: {{ .Release.Name }}-worker
   podManagementPolicy: Parallel
   minReadySeconds: {{ int $values.minReadySeconds }}
@@ -53,3 +55,24 @@ spec:
   maxUnavailable: {{ $values.maxUnavailable }}
   selector:
     matchLabels: {{- include "tutti.selector" $worker | nindent 6 }}
+{{- if $values.autoscaling.enabled }}
+---
+apiVersion: autoscaling/v2
+kind: HorizontalPodAutoscaler
+metadata: {{- include "tutti.metadata" $worker | nindent 2 }}
+spec:
+  scaleTargetRef: { apiVersion: apps/v1, kind: StatefulSet, name: {{ .Release.Name }}-worker }
+  minReplicas: {{ int $values.replicas }}
+  maxReplicas: {{ int $values.autoscaling.maxReplicas }}
+  metrics:
+    # Replicas = the metric / averageValue.
+    - type: External
+      external:
+        metric: { name: tutti_workers_for_cadence }
+        target: { type: AverageValue, averageValue: {{ mul $values.autoscaling.targetPercent 10 }}m }
+  behavior:
+    # A worker that leaves makes others fetch its keys, so they leave late and few at a time.
+    scaleDown:
+      stabilizationWindowSeconds: 1800
+      policies: [{ type: Percent, value: 5, periodSeconds: 300 }]
+{{- end }}
