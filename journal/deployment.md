@@ -43,11 +43,13 @@ that resolved a name only once would pass any other test. It is our own reading 
 With one client sending batches of 4 slices of 2^12 rows, on a busy 32-core machine, no batch failed. The client retries by
 itself, so a refusal would show only as a longer wait.
 
-| Meanwhile | Batches | Median wait | Worst |
-|---|---|---|---|
-| The chart's 10 pods are replaced in turn | 94 | 0.3 s | 0.8 s |
-| `restart.yml` restarts 11 services | 45 | 0.2 s | 0.2 s |
-| A coordinator's machine is replaced, and a worker added | 78 | 0.1 s | 0.7 s |
+| Meanwhile | Batches in each run | Worst wait in each |
+|---|---|---|
+| The chart's 10 pods are replaced in turn | 94, 104, 102 | 0.8, 0.4, 0.4 s |
+| `restart.yml` restarts 11 services | 45, 56 | 0.2, 0.2 s |
+| A coordinator's machine is replaced, and a worker added | 78, 80 | 0.7, 0.9 s |
+
+The median wait was 0.1 to 0.3 s. Such small slices test the order of steps, and not how long real keys take to move.
 
 ## What we got wrong
 
