@@ -17,6 +17,7 @@ pub(crate) fn serve<C: NamedCurve>(compute: &Compute<C>) -> ! {
             KeyChore::Delete(slice) => compute.keys.cache.remove(slice),
             KeyChore::Fetch(slice) => fetch(compute, slice),
             KeyChore::Prepare(slices) => prepare(compute, slices),
+            KeyChore::Precompute(slice) => precompute(compute, slice),
         }
     }
 }
@@ -37,10 +38,22 @@ fn prepare<C: NamedCurve>(Compute { desk, prover, keys, .. }: &Compute<C>, mut s
     keys.pin(&slices);
     prover.expect(&slices);
     desk.update(|agenda, _| agenda.set_runs_roomy(prover.runs_beside_caches()));
-    for &slice in &slices {
-        if keys.get(slice).is_none() {
-            desk.update(|agenda, reports| agenda.on_key_lost(slice, reports));
-        }
-    }
+    let (loaded, lost): (Vec<_>, Vec<_>) = slices.iter().partition(|&&slice| keys.get(slice).is_some());
+    desk.update(|agenda, reports| {
+        lost.into_iter().for_each(|slice| agenda.on_key_lost(slice, reports));
+        agenda.on_prepared(loaded);
+    });
     debug!(slices = slices.len(), ms = started.elapsed().as_millis(), "prepared");
+}
+
+fn precompute<C: NamedCurve>(Compute { desk, prover, keys, .. }: &Compute<C>, slice: SliceId) {
+    let has_more = keys.get(slice).is_some_and(|key| prover.precompute(slice, &key));
+    let runs_roomy = prover.runs_beside_caches();
+    desk.update(|agenda, _| {
+        agenda.set_runs_roomy(runs_roomy);
+        if !has_more {
+            debug!(slice, "precomputed");
+            agenda.on_precomputed();
+        }
+    });
 }

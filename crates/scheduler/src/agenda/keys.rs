@@ -14,6 +14,9 @@ pub enum KeyChore {
     Delete(SliceId),
     /// Get ready for a batch that brings these slices: load their keys, and warm the prover.
     Prepare(Vec<SliceId>),
+    /// Do a short part of the optional work that makes this slice's tasks faster. Once there is none left, call
+    /// [`on_precomputed`](super::Agenda::on_precomputed).
+    Precompute(SliceId),
 }
 
 #[derive(Debug, Default)]
@@ -24,6 +27,10 @@ pub(super) struct Keys {
     home_slices: Vec<SliceId>,
     /// The home slices that were last prepared for.
     prepared: Vec<SliceId>,
+    /// The slices whose keys the worker has loaded and keeps in memory.
+    loaded: Vec<SliceId>,
+    /// How many of those need no more precomputing. A batch may push the results out of memory, so each starts it again.
+    precomputed: usize,
 }
 
 impl Keys {
@@ -57,9 +64,24 @@ impl Keys {
             return Some(KeyChore::Prepare(self.prepared.iter().copied().filter(|&it| self.is_on_disk(it)).collect()));
         }
         // The key goes to the back until it has come, so that one that cannot be had does not hold up the rest.
-        let slice = self.to_fetch.pop_front()?;
-        self.to_fetch.push_back(slice);
-        Some(KeyChore::Fetch(slice))
+        if let Some(slice) = self.to_fetch.pop_front() {
+            self.to_fetch.push_back(slice);
+            return Some(KeyChore::Fetch(slice));
+        }
+        if !is_idle {
+            self.precomputed = 0;
+            return None;
+        }
+        self.loaded.get(self.precomputed).copied().map(KeyChore::Precompute)
+    }
+
+    pub fn on_prepared(&mut self, loaded: Vec<SliceId>) {
+        self.loaded = loaded;
+        self.precomputed = 0;
+    }
+
+    pub fn on_precomputed(&mut self) {
+        self.precomputed += 1;
     }
 
     pub fn on_fetched(&mut self, slice: SliceId) {
@@ -74,5 +96,26 @@ impl Keys {
 
     pub fn on_lost(&mut self, slice: SliceId) {
         self.on_disk.remove(&slice);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn precomputing_comes_last_and_only_while_idle() {
+        let mut keys = Keys::new([1]);
+        keys.on_orders(vec![2], vec![1]);
+        assert_eq!(keys.next_chore(true), Some(KeyChore::Prepare(vec![1])));
+        keys.on_prepared(vec![1]);
+        assert_eq!(keys.next_chore(true), Some(KeyChore::Fetch(2)));
+        keys.on_fetched(2);
+        for _batch in 0..2 {
+            assert_eq!(keys.next_chore(false), None);
+            assert_eq!(keys.next_chore(true), Some(KeyChore::Precompute(1)));
+            keys.on_precomputed();
+            assert_eq!(keys.next_chore(true), None);
+        }
     }
 }

@@ -192,6 +192,16 @@ impl<S> Agenda<S> {
         self.keys.next_chore(self.is_idle())
     }
 
+    /// The keys of these slices are loaded, and stay so until the next [`KeyChore::Prepare`].
+    pub fn on_prepared(&mut self, loaded: Vec<SliceId>) {
+        self.keys.on_prepared(loaded);
+    }
+
+    /// The slice of the last [`KeyChore::Precompute`] needs no more of it.
+    pub fn on_precomputed(&mut self) {
+        self.keys.on_precomputed();
+    }
+
     /// A key is now on disk.
     pub fn on_key_fetched(&mut self, slice: SliceId, reports: &mut Vec<Report>) {
         self.keys.on_fetched(slice);

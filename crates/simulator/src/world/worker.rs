@@ -245,6 +245,7 @@ impl World<'_> {
             match chore {
                 KeyChore::Delete(slice) => _ = self.workers[index as usize].disk.remove(&slice),
                 KeyChore::Fetch(slice) => self.go_on_fetching(index, slice, self.scenario.machines.fetch_msms),
+                KeyChore::Precompute(_) => unreachable!("a simulated worker offers no keys to precompute"),
                 KeyChore::Prepare(slices) => {
                     for slice in slices {
                         if self.load_key(index, slice).is_none() {
