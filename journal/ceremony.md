@@ -19,14 +19,15 @@ long when its sibling hyperthread is busy. "Page" is the protocol's core-hours o
 | Along strips, (11), derive and certify | 54 to 57 | 52 | 177 to 215 | 352 | 110 | 119 |
 
 **Checking a table on BN254 with IFMA missed the aim in most runs**, at 1.4 to 2.1 times the page. Half of it is the square
-root, 30% the MSM and 7% keccak, so there is little left to take out.
+root, 30% the MSM and 7% keccak, so there is little left to take out. Later, with about one busy thread for each core,
+five runs on one thread took 1.6 to 1.7 µs, which is within the aim.
 
 The row for 4,096 slices is arithmetic: the time measured, plus one multiplication for each two more passes. No step has
 run at full size. From these figures a BLS12-381 ceremony for 2^30 rows of one shape takes 11 core-hours for each
 contribution with its check, 3.4 for the organiser's check, and about 50 for the keys.
 
 With one thread and slices of 2^21 rows on BLS12-381, contributing took at most 400 MiB, checking 344 and the keys 782.
-The audit's work for 40,000 payments took 0.1 to 0.2 s with slices of 2^18 rows and 0.4 to 0.6 s with 2^21, on one thread.
+The audit's work for 40,000 payments took 0.1 to 0.2 s with slices of 2^18 rows and 0.4 to 0.7 s with 2^21, on one thread.
 That was timed with a false certificate, since no ceremony of that size exists, and it fails only at the last pairing.
 
 ## Decisions
@@ -70,6 +71,7 @@ bytes would. Neither shows that the contract's code is ours.
   for their length instead. A point off the curve has no compressed form, so an x with no y stands in for it.
 - Keys from a table equal, byte for byte, those that a single party makes from the same secrets, with idle slices too.
 - One test contributes and then searches all of its own memory and files for any word of a secret, a nonce or a power.
+  It fails if the kernel's vector of powers is not wiped.
 
 ## What we got wrong
 An audit for `--payments 624` passed on keys for 625. Both round up to 57 slices of 11, so the gates are the same and the
