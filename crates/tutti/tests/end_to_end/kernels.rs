@@ -32,16 +32,22 @@ async fn first_outcome(curve: &str, backends: &[Backend]) -> State {
     // The slices are long enough for every kernel to fill its lanes.
     let flags = format!("--circuit random --curve {curve} --slices 4 --rows-log2 13 --workers 4");
     let mut cluster = Cluster::start(&flags).await;
-    for (worker, backend) in cluster.names("worker").iter().zip(backends.iter().cycle()) {
+    let workers = Vec::from_iter(cluster.names("worker").into_iter().zip(backends.iter().cycle()));
+    for (worker, backend) in &workers {
         cluster.end(worker, Signal::KILL).await;
         cluster.restart_with_variables(worker, &[], &[("TUTTI_KERNELS", backend.name())]);
     }
-    let each_has_a_slice = async || {
+    let each_serves = async || {
         let snapshot: Value = cluster.client.get("v1/cluster").await.unwrap();
-        snapshot["workers"].as_array().unwrap().iter().filter(|worker| worker["slices"][0].is_u64()).count() == 4
+        workers.iter().all(|(name, backend)| {
+            let mut shown = snapshot["workers"].as_array().unwrap().iter();
+            shown.any(|shown| {
+                shown["name"] == *name && shown["kernels"] == backend.name() && shown["slices"][0].is_u64()
+            })
+        })
     };
     cluster.ready().await;
-    eventually("each worker has a slice", each_has_a_slice).await;
+    eventually("each worker shows its backend and has a slice", each_serves).await;
     cluster.prove(1).await.state
 }
 
