@@ -46,8 +46,8 @@ itself, so a refusal would show only as a longer wait.
 | Meanwhile | Batches in each run | Worst wait in each |
 |---|---|---|
 | The chart's 10 pods are replaced in turn | 94, 104, 102 | 0.8, 0.4, 0.4 s |
-| `restart.yml` restarts 11 services | 45, 56 | 0.2, 0.2 s |
-| A coordinator's machine is replaced, and a worker added | 78, 80 | 0.7, 0.9 s |
+| `restart.yml` restarts 11 services | 45, 56, 56 | 0.2, 0.2, 0.2 s |
+| A coordinator's machine is replaced, and a worker added | 78, 80, 82 | 0.7, 0.9, 0.4 s |
 
 The median wait was 0.1 to 0.3 s. Such small slices test the order of steps, and not how long real keys take to move.
 

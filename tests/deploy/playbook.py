@@ -46,6 +46,7 @@ def main(tutti, package):
         keeps_a_rack_that_cannot_be_spared(ansible, machines)
         stops_nothing_while_a_member_is_down(ansible, machines, rollup)
         replaces_and_adds_machines(ansible, machines, rollup, boot("worker-c2"))
+        removes_the_package(machines["worker-c1"])
 
 
 def installs(ansible, machines, rollup):
@@ -108,6 +109,12 @@ def replaces_and_adds_machines(ansible, machines, rollup, new_worker):
     workers = json.loads(replaced.run("tutti status --json --config /etc/tutti/tutti.toml"))["workers"]
     assert workers["alive"] == workers["expected"] == len(WORKERS) + 1, workers
     say("a coordinator is replaced by an empty machine, and a worker is added")
+
+
+def removes_the_package(worker):
+    worker.run("dpkg --remove tutti")
+    assert worker.run("systemctl is-active tutti-worker || true") == "inactive"
+    say("removing the package stops its service")
 
 
 def outages(machines):
