@@ -127,7 +127,11 @@ impl Planner<'_> {
         // With fewer than three workers there are no peers, and any gain counts.
         let typical_end = if ends.len() < 3 { 0.0 } else { self.timeline(ends[ends.len() / 2].1).end() };
         let mut latest = BinaryHeap::from(ends);
-        while let Some((end, worker)) = latest.pop() {
+        // No plan needs to move each task more than once. The bound keeps rounding from passing one to and fro for ever.
+        let moves_max = self.moves.len() + self.view.missing.iter().flat_map(|tasks| tasks.iter()).count();
+        while self.moves.len() < moves_max
+            && let Some((end, worker)) = latest.pop()
+        {
             let is_outdated = ordered(self.timeline(worker).end()) != end;
             if !is_outdated && let Some(best) = self.best_move(worker, typical_end) {
                 self.view.hedge_budget -= best.repeated_cost;
