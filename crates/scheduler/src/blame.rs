@@ -12,7 +12,8 @@ use tutti_protocol::{SliceId, Tag, TaskId};
 
 use crate::workers::{Author, WorkerId};
 
-/// The most that is kept of replaced and conflicting replies, for each slice of the batch.
+/// The most that is kept of replaced and conflicting replies, for each slice of the batch, so that a worker that lies
+/// without end cannot fill the leader's memory.
 const TESTIMONIES_PER_SLICE_MAX: usize = 64;
 /// A slice is checked once this many workers have not come through its witness. One may be chance.
 const VICTIMS_MIN: usize = 2;

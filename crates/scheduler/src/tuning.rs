@@ -21,12 +21,14 @@ pub struct Tuning {
     pub recruiting_tasks: f32,
     /// How fast the leader is taken to send inputs. A worker that is waiting for its input is not late.
     pub input_bytes_per_second: f32,
+    /// How often the leader looks for late workers during a proof, in task times.
+    pub tick_gap_tasks: f32,
     /// A task that is a second overdue is expected to take this many seconds more.
     pub overdue_growth: f32,
 
     /// The work that a worker's recent pace is averaged over, in task times. It foretells the rest of a round.
     pub recent_pace_tasks: f32,
-    /// The same for its usual pace, which foretells the next batch.
+    /// The same for its usual pace, which foretells the next batch and decides how many workers are needed.
     pub usual_pace_tasks: f32,
     /// The share of its error that a task's cost loses with each report. Circuits and processors change the costs.
     pub cost_learning_rate: f32,
@@ -63,6 +65,12 @@ pub struct Tuning {
     pub batches_at_once: usize,
     /// A proof is taken to last this many times as long as perfect balance would give, when counting the workers needed.
     pub cadence_margin: f32,
+    /// Only a proof measures the workers. So a cluster that has refused batches as too slow for this many cadences admits
+    /// one, in case its workers have got faster.
+    pub remeasure_after_cadences: u32,
+    /// A client that is refused for want of workers is told to wait for this share of the time that they have been
+    /// missing. Nobody can foresee their return, but the longer they have been away, the longer they are likely to be.
+    pub hint_share_of_shortage: f32,
 }
 
 impl Default for Tuning {
@@ -73,6 +81,7 @@ impl Default for Tuning {
             hedge_budget_share: 0.025,
             recruiting_tasks: 0.3,
             input_bytes_per_second: 100e6,
+            tick_gap_tasks: 0.25,
             overdue_growth: 3.0,
 
             recent_pace_tasks: 2.0,
@@ -96,6 +105,8 @@ impl Default for Tuning {
             quiet_before_keys: Duration::from_secs(3),
             batches_at_once: 2,
             cadence_margin: 1.25,
+            remeasure_after_cadences: 10,
+            hint_share_of_shortage: 0.125,
         }
     }
 }

@@ -32,6 +32,8 @@ pub struct Record {
     pub keys_fetched_at_start: u32,
     /// Keys fetched in all.
     pub keys_fetched: u32,
+    /// How often a key was read from a worker's disk into its memory, after the cluster was ready.
+    pub keys_loaded: u32,
     /// The workers that were quarantined.
     pub quarantined: BTreeSet<u32>,
     /// How often a submission was refused.
@@ -61,6 +63,8 @@ pub struct BatchRecord {
     pub work: f64,
     /// The time that the work took, summed over all cores.
     pub busy: Duration,
+    /// The retry hint of each refusal that it met.
+    pub hints: Vec<Duration>,
     /// How many workers it crashed.
     pub deaths: u32,
     /// The most bytes that a worker wrote for it.

@@ -207,6 +207,8 @@ pub enum Fault {
     Rot { target: Target },
     /// A worker drains, stops and starts again.
     Drain { target: Target },
+    /// This many new workers start, beyond those that the leader expects.
+    Join { workers: u32 },
     /// The leader dies, and restarts after `down`.
     KillLeader { down: Duration },
     /// The leader is frozen, and wakes believing that it still leads.

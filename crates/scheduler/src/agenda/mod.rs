@@ -18,9 +18,7 @@ use tutti_protocol::{Assignment, Inventory, JobId, Order, Report, RunId, SliceId
 pub use self::keys::KeyChore;
 use self::keys::Keys;
 use self::run::Run;
-
-/// The pace that a worker tells a new leader is averaged over this much work, in the tasks' costs.
-const PACE_COST: f32 = 16.0;
+use crate::Tuning;
 
 /// What a worker has to work with.
 #[derive(Clone, Copy, Debug)]
@@ -80,7 +78,7 @@ pub struct Agenda<S> {
     /// The work that is out with the compute threads: its serial, and its cores.
     running: Vec<(u64, u32)>,
     serial: u64,
-    /// Seconds of one core for a task of cost 1.
+    /// Seconds of one core for a task of cost 1. A new leader takes this for the worker's usual pace.
     pace: Option<f32>,
     problems: Vec<String>,
     is_draining: bool,
@@ -175,7 +173,8 @@ impl<S> Agenda<S> {
                 let busy = time * work.cores;
                 let cost = self.table[work.task].cost;
                 let pace = self.pace.unwrap_or(busy.as_secs_f32() / cost);
-                self.pace = Some((pace * PACE_COST + busy.as_secs_f32()) / (PACE_COST + cost));
+                let past_cost = Tuning::default().usual_pace_tasks;
+                self.pace = Some((pace * past_cost + busy.as_secs_f32()) / (past_cost + cost));
                 reports.extend(self.runs[index].take_back(work, reply, busy, usage, &self.table));
             }
             Finish::KeyLost => self.runs[index].evict(),

@@ -100,6 +100,7 @@ impl Placement {
             self.remove_key(worker, slice);
         }
         self.disks[worker.index()] = Disk::default();
+        self.former_homes.iter_mut().for_each(|former| _ = former.take_if(|former| *former == worker));
     }
 
     /// A worker keeps what it has, and fetches again what it has lost.

@@ -15,9 +15,11 @@ use crate::Config;
 use crate::event::Outbox;
 use crate::workers::{Worker, WorkerId, Workers};
 
-/// How many of the emptiest workers are looked at to find one on a new host.
+/// How many of the emptiest workers are looked at to find one on a new host. Without a bound, a fleet on one host
+/// would be searched in full for every copy.
 const HOSTS_TRIED_MAX: usize = 8;
-/// A key with fewer copies than this on live workers is copied at once, even if its other holders are expected back.
+/// A slice needs a worker and a stand-in. A key with fewer copies than that on live workers is copied at once, even if
+/// its other holders are expected back.
 const LIVE_COPIES_MIN: usize = 2;
 
 impl Placement {

@@ -5,12 +5,11 @@ use std::time::Duration;
 use super::Scheduler;
 use crate::{Refused, Shortage};
 
-/// Nobody can foresee when workers will return. The longer they have been missing, the longer they are likely to be, so
-/// the hint is this share of that time, up to a bound.
-const HINT_SHARE_OF_SHORTAGE: u32 = 8;
+/// However long workers have been missing, a client learns of their return within this time.
 const HINT_MAX: Duration = Duration::from_secs(30);
 
 /// For this long after a term's start, or after its latest new worker, those not met yet are taken to be on their way.
+/// It bounds how long a leader says so, instead of asking for more workers.
 const CONNECTING_TIME: Duration = Duration::from_secs(10);
 
 /// What the retry hints go by.
@@ -44,9 +43,10 @@ impl Scheduler {
             && self.now < self.last_newcomer_at + CONNECTING_TIME;
         let (why, wait) = if is_new && (alive < needed || slices > 0) {
             (Shortage::Connecting { alive, needed }, Duration::ZERO)
-        } else if alive < needed {
+        } else if alive < needed && !self.is_time_to_remeasure() {
             let short_for = self.now - self.history.short_since.unwrap_or(self.now);
-            (Shortage::Workers { alive, needed }, (short_for / HINT_SHARE_OF_SHORTAGE).min(HINT_MAX))
+            let wait = short_for.mul_f32(self.config.tuning.hint_share_of_shortage).min(HINT_MAX);
+            (Shortage::Workers { alive, needed }, wait)
         } else if slices > 0 {
             (Shortage::Keys { slices }, self.workers.task_time())
         } else if batches >= self.config.backlog_max {
@@ -55,6 +55,13 @@ impl Scheduler {
             return Ok(());
         };
         Err(Refused { why, retry_after: Duration::from_secs(wait.as_secs_f64().ceil().max(1.0) as u64) })
+    }
+
+    /// Whether only an old measure of the workers' speed keeps the cluster idle.
+    fn is_time_to_remeasure(&self) -> bool {
+        let idle_since = self.history.short_since.unwrap_or(self.now).max(self.history.proven_at);
+        let is_old = self.now > idle_since + self.config.cadence * self.config.tuning.remeasure_after_cadences;
+        is_old && self.queue.len() == 0 && self.workers.alive() >= self.config.workers_min
     }
 
     /// With fewer workers alive, new batches are refused. A cluster with all its workers always admits, even if it is

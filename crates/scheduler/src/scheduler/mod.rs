@@ -21,11 +21,11 @@ use crate::rounds::{Effect, ProvingBatch, milliseconds};
 use crate::workers::{Author, Health, WorkerId, Workers};
 use crate::{Action, Config, Event, LinkId, Note, Outcome, Stats};
 
-/// During a proof the leader looks at every worker several times in each task time. The bounds on the gap keep that a
-/// small part of its core, however many workers there are.
-const TICKS_PER_TASK_TIME: u32 = 4;
+/// Each tick looks at every worker. These bounds on the gap keep that a small part of the leader's core, however many
+/// workers there are and however short their tasks.
 const TICK_GAP_MIN: Duration = Duration::from_millis(2);
 const TICK_GAP_MIN_PER_WORKER: Duration = Duration::from_micros(20);
+/// Probes, quarantines and the opening all time out on ticks, so none of them is later than this.
 const TICK_GAP_MAX: Duration = Duration::from_millis(200);
 
 /// The placement takes ten times as long to look over, so it waits for this many of the least gaps between ticks.
@@ -332,7 +332,8 @@ impl Scheduler {
     }
 
     fn tick_gap(&self) -> Duration {
-        let gap = if self.queue.len() == 0 { TICK_GAP_MAX } else { self.workers.task_time() / TICKS_PER_TASK_TIME };
+        let busy_gap = self.workers.task_time().mul_f64(self.config.tuning.tick_gap_tasks.into());
+        let gap = if self.queue.len() == 0 { TICK_GAP_MAX } else { busy_gap };
         gap.min(TICK_GAP_MAX).max(self.tick_gap_min())
     }
 

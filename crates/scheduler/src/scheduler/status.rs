@@ -14,7 +14,7 @@ use crate::{BatchView, SliceView, Snapshot, Summary, WorkerState, WorkerView};
 const NAMES_MAX: usize = 10;
 /// The most different problems that are shown of those which workers report.
 const REPORTED_MAX: usize = 16;
-/// A worker that is this many times slower than the typical one is named as a problem.
+/// A worker that is this many times slower than the typical one is named as a problem. Nothing is decided by it.
 const SLOWNESS_NAMED: f32 = 3.0;
 
 impl Scheduler {

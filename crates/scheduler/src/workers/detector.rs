@@ -19,7 +19,7 @@ const PROBES_PER_DOUBLING: u32 = 4;
 
 /// An answer is waited for this long, however short tasks are: a thread can wait as long for a core.
 const PATIENCE_MIN: Duration = Duration::from_millis(8);
-/// No task is taken to have hung sooner, however short tasks are.
+/// No task is taken to have hung sooner, however short tasks are: a sound machine can wait for seconds on its disk.
 const HUNG_AFTER_MIN: Duration = Duration::from_secs(5);
 /// After this long without an answer the connection is closed, which frees what is queued on it.
 const HANG_UP_AFTER: Duration = Duration::from_secs(60);

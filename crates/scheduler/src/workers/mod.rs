@@ -17,13 +17,15 @@ pub(crate) use self::worker::{Health, Running, Worker};
 use crate::event::Outbox;
 use crate::{LinkId, Note, Tuning};
 
-/// The seconds that a task of cost 1 is assumed to take until any worker has reported one.
+/// The seconds that a task of cost 1 is assumed to take until any worker has reported one. It errs on the long
+/// side, so that nobody is called late or hung on a guess.
 const PACE_UNKNOWN: f32 = 1.0;
-/// A worker's reports cannot put its pace outside this range, in seconds for a task of cost 1.
+/// A worker's reports cannot put its pace outside this range, in seconds for a task of cost 1, so that no forecast
+/// overflows or divides by zero.
 const PACE_RANGE: (f32, f32) = (1e-6, 1e4);
-/// A quarantine is at most 32 times as long as the first.
+/// A quarantine is at most 32 times as long as the first, so that a machine that was mended comes back by itself.
 const QUARANTINE_DOUBLINGS_MAX: u32 = 5;
-/// No worker is believed to have more.
+/// No worker is believed to have more, so that one inventory cannot claim the whole fleet's keys.
 const CORES_MAX: u32 = 1024;
 
 /// A worker's place in the list. A name keeps its place when it comes back.

@@ -64,6 +64,7 @@ impl World<'_> {
             Err(refused) => {
                 self.trace(|| format!("batch {batch} is refused: {refused}"));
                 self.referee.record.refusals += 1;
+                self.referee.record.batches[batch].hints.push(refused.retry_after);
                 self.referee.require(!refused.retry_after.is_zero(), "P6", || "a refusal has no retry hint".into());
                 self.resubmit(batch, refused.retry_after);
             }

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use super::worker::WorkerStep;
+use super::worker::{Worker, WorkerStep};
 use super::{Step, World};
 use crate::{Fault, Target};
 
@@ -54,6 +54,13 @@ impl World<'_> {
                 let index = self.find(target);
                 if self.workers[index as usize].process.is_some() {
                     self.with_agenda(index, |agenda, reports| agenda.drain(reports));
+                }
+            }
+            Fault::Join { workers } => {
+                for _ in 0..workers {
+                    let index = self.workers.len() as u32;
+                    self.workers.push(Worker::new(index, &self.scenario.machines, &mut self.rng));
+                    self.start_worker(index);
                 }
             }
             Fault::KillLeader { down } => {

@@ -213,6 +213,7 @@ impl World<'_> {
         }
         keys.push_back(slice);
         keys.drain(..keys.len().saturating_sub(keys_max));
+        self.referee.record.keys_loaded += u32::from(!was_loaded && self.client.has_begun);
         Some(!was_loaded)
     }
 

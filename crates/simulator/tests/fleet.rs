@@ -1,0 +1,111 @@
+//! Fleets that are uneven, that shrink and grow, or that are partly broken.
+
+mod common;
+
+use common::{hang, kill, seconds, slow, wait, with};
+use tutti_simulator::{Fault, Flaw, Kind, Machines, Record, Scenario, run, slice_cost};
+
+/// Machines that differ only as their kinds do.
+const STEADY: Machines = Machines { spread: 0.0, noisy_share: 0.0, cost_error: 1.0, ..Machines::FINE };
+
+/// The seconds that a batch would take if it were shared out perfectly over this many ordinary cores.
+fn ideal_wait(scenario: &Scenario, cores: f64) -> f64 {
+    let msms = slice_cost(&scenario.config.tasks) * f64::from(scenario.config.slices());
+    msms * scenario.machines.msm.as_secs_f64() / cores
+}
+
+fn waits(record: &Record) -> Vec<f64> {
+    (0..record.batches.len()).map(|batch| wait(record, batch)).collect()
+}
+
+#[test]
+fn fifty_hung_workers_of_512_do_not_stop_the_queue() {
+    for (slices, machines) in [(440, Machines::REAL), (3637, Machines::FINE)] {
+        let scenario =
+            with(Scenario::calm(0, slices, 512, machines, 5), 1, 3.0, (0..50).map(|worker| hang(worker, 150.0)));
+        let waits = waits(&run(&scenario).unwrap());
+        assert!(waits.iter().all(|&wait| wait < 60.0 && wait < 2.5 * waits[0]), "{waits:?}");
+    }
+}
+
+#[test]
+fn a_batch_that_crashes_its_workers_fails_after_a_few_deaths() {
+    for (slices, workers, machines) in [(16, 20, Machines::SMALL), (85, 12, Machines::FINE), (55, 64, Machines::REAL)] {
+        for seed in 0..10 {
+            let mut scenario = Scenario::calm(seed, slices, workers, machines, 3);
+            scenario.batches[1].flaw = Some(Flaw::Poison(seed as u32));
+            // The run itself checks that this batch fails, and that the next is proven.
+            let record = run(&scenario).unwrap();
+            let (deaths, waits) = (record.batches[1].deaths, waits(&record));
+            assert!((1..=4).contains(&deaths), "{deaths} deaths with seed {seed} on {machines:?}");
+            assert!(waits[1] < 2.0 * waits[0], "{waits:?} with seed {seed} on {machines:?}");
+        }
+    }
+}
+
+#[test]
+fn machines_of_different_sizes_and_speeds_each_get_their_due() {
+    const LARGE: Kind = Kind { threads: 4, slowness: 1.0 };
+    const FAST: Kind = Kind { threads: 1, slowness: 0.5 };
+    const SLOW: Kind = Kind { threads: 1, slowness: 2.0 };
+    let fleets: [&[Kind]; 4] =
+        [&[LARGE], &[LARGE, Kind::ORDINARY], &[FAST, SLOW], &[LARGE, FAST, SLOW, Kind::ORDINARY]];
+    for kinds in fleets {
+        let cores: f64 = kinds.iter().cycle().take(16).map(|kind| f64::from(kind.threads) / kind.slowness).sum();
+        let scenario = Scenario::calm(0, 8 * cores as u32, 16, Machines { kinds, ..STEADY }, 4);
+        let record = run(&scenario).unwrap();
+        let imbalance = wait(&record, 3) / ideal_wait(&scenario, cores);
+        assert!(imbalance < 1.2, "{imbalance} times the ideal wait on {kinds:?}");
+    }
+}
+
+#[test]
+fn one_placement_serves_a_quarter_of_the_fleet() {
+    let scenario = with(Scenario::calm(0, 224, 32, STEADY, 4), 1, 3.0, (8..32).map(|worker| kill(worker, 400.0)));
+    let record = run(&scenario).unwrap();
+    let imbalance = wait(&record, 3) / ideal_wait(&scenario, 8.0);
+    assert!(imbalance < 1.15, "{imbalance} times the ideal wait");
+}
+
+#[test]
+fn workers_that_join_later_are_given_work() {
+    let scenario = with(Scenario::calm(0, 224, 16, STEADY, 4), 1, 3.0, [Fault::Join { workers: 16 }]);
+    let record = run(&scenario).unwrap();
+    let imbalance = wait(&record, 3) / ideal_wait(&scenario, 32.0);
+    assert!(imbalance < 1.2, "{imbalance} times the ideal wait");
+    assert_eq!(record.terms, 1);
+}
+
+/// A batch takes 10 s on the whole cluster. Half the workers go for 140 s after the first, and the second comes then.
+fn halved(cadence: f64) -> Scenario {
+    let mut scenario = with(Scenario::calm(0, 112, 16, STEADY, 2), 0, 15.0, (0..8).map(|worker| kill(worker, 140.0)));
+    scenario.config.cadence = seconds(cadence);
+    scenario.batches[1].delay = seconds(20.0);
+    scenario
+}
+
+#[test]
+fn half_a_cluster_admits_if_it_keeps_the_cadence() {
+    let record = run(&halved(30.0)).unwrap();
+    assert_eq!(record.refusals, 0);
+    assert!(wait(&record, 1) < 30.0, "{:?}", waits(&record));
+}
+
+#[test]
+fn half_a_cluster_refuses_with_a_growing_hint_if_it_cannot() {
+    let record = run(&halved(15.0)).unwrap();
+    let hints = &record.batches[1].hints;
+    assert!(hints.is_sorted() && hints[0] <= seconds(3.0) && hints.last() >= Some(&seconds(12.0)), "{hints:?}");
+    assert!((125.0..160.0).contains(&wait(&record, 1)), "{:?}", waits(&record));
+}
+
+#[test]
+fn in_the_fine_shape_a_machine_sends_at_most_32_kib_a_proof() {
+    for seed in 0..3 {
+        let scenario =
+            with(Scenario::calm(seed, 455, 64, Machines::FINE, 4), 1, 5.0, (0..3).map(|worker| kill(worker, 20.0)));
+        let scenario = with(with(scenario, 2, 3.0, [hang(10, 20.0)]), 3, 1.0, [slow(20, 5.0, 20.0)]);
+        let bytes: Vec<_> = run(&scenario).unwrap().batches.iter().map(|batch| batch.bytes_max).collect();
+        assert!(bytes.iter().all(|&bytes| bytes <= 32 << 10), "{bytes:?} with seed {seed}");
+    }
+}
