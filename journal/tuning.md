@@ -49,14 +49,15 @@ on 12 machines. A *stand-in* is a further worker that is brought to a slice, and
 
 ## The numbers that earn least
 
-No field was deleted, since each earns something in some scenario. These came nearest.
+No field was deleted, since each earns something in some scenario. These came nearest. The trials of the tick, of the
+three numbers that save work and of the patience were made while busy workers could still take tasks.
 
 - **`tick_gap_tasks`.** One look in each task time waits as long as four, to within 3%, in 14 scenarios. We tried that.
   It made one burst of 200 slower than its batches one by one, and failed a second test too, so it was not kept. What
   clearly matters is that the gap shrinks with the tasks.
 - **Two paces.** With one average, over 16 tasks, the plain shape waits 4% longer and the others at most 2%. If the
   scheduler must lose a mechanism, this is the first.
-- **`batches_at_once`.** Where one batch keeps the fleet busy, a second gains at most 3%, and once lost 2%.
+- **`batches_at_once`.** Where one batch keeps the fleet busy, a second gains up to about 3%, and once lost 2%.
 - **`gain_share_min`, `recruiting_tasks` and the price of 0.15** save work, not time. Without any one of them a calm batch
   on idle spares was up to 3% quicker.
 - **`patience_tasks_min`** earns nothing when tasks are short, since a probe is judged only at the next tick anyway.
