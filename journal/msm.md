@@ -72,7 +72,7 @@ portable adder. So the scheduler knows nothing of them, and repeated bases are r
 
 ## Threads
 Threads take whole windows, and the plan prefers a number of windows that shares out evenly: 16 for eight threads, which
-is 5% more additions. A step ends at a barrier, where the caller may stop.
+is 5% more additions.
 
 **Wrong guess: that even shares end together.** With fixed shares (`85b71e8`) eight threads were only 5 times faster than
 one on an otherwise idle Zen 3 guest (portable, 2^19), where key generation, whose threads steal work, was 7 to 8 times.
@@ -84,11 +84,26 @@ eight threads, fixed shares had medians of 184 to 390 ms and joining 145 to 257,
 pairs, under heavier load, went either way. One thread takes 900 ms, so that is 6.2 times faster at the best median and
 7.1 in the best single run. At 2^16 four threads take 10 to 11 ms at the best medians, against 37.
 
-Each thread keeps its buckets between MSMs, and the digits borrow a column's memory, so a warm MSM touches no new page.
+Buckets are kept between MSMs, and the digits borrow a column's memory, so a warm MSM touches no new page.
+
+## Shifted copies of the bases
+With copies of the points times powers of two, several windows share one set of buckets. Fewer buckets are folded, and wider windows
+pay. Small slices leave the memory for it. The time is against no copies, as the median of 15 alternate runs, on two occasions.
+
+| 2^18 points, window bits × copies | 16 × 2 | 16 × 4 | 16 × 8 | 17 × 5 | 17 × 8 | 17 × 15 |
+|---|---|---|---|---|---|---|
+| additions, counted | 0.94 | 0.90 | 0.88 | 0.87 | 0.85 | 0.83 |
+| BN254 | 1.02, 0.99 | 0.99, 0.95 | 1.00, 0.98 | 0.94, 0.93 | 0.91, 0.90 | 0.87, 0.86 |
+| BLS12-381 | 0.99, 0.97 | 0.93, 0.93 | 0.90, 0.92 | 0.93, 0.94 | 0.93, 0.91 | 0.88, 0.91 |
+
+**Wrong guess: that time follows the additions,** and so that 16 bits would do, whose buckets are half the size. We suspect that
+copies must come from memory, where one key stays in the third-level cache. The plan takes 17 bits at this size, and 3 to 8 copies.
+
+The wires' summed points get copies too, so one copy is 2.6 keys. Seven slices of 2^18 have room for five; 14 of 2^19 have none.
+The copies are not in the key's file, which stays the same for every machine. Making them takes 1.5 s a key, so an idle worker does
+it in 16 parts, and a stand-in does without.
 
 ## Not built
-- **Shifted copies of the bases.** The sketch gained 4% at 2^21 for 1.5 GiB, and 20 to 25% at 2^16 for 64 MiB a key,
-  which is all that a worker has at that size.
 - **Digits in the Eisenstein integers.** The curve has six cheap automorphisms, not two, so a window could be 1.6 bits
   wider for the same buckets: 7 to 11% fewer additions. We estimate that splitting the scalars and rotating the buckets
   would leave about 4%, for a second digit system that is also worse on small values.

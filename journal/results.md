@@ -36,7 +36,7 @@ time goes.
 
 | Target | Measured | What we know, and would try next |
 |---|---|---|
-| 15 times halo2-axiom at 2^16 | 14.4 above; 16.9 on another Zen 5; 12.6 to 15.3 on a Xeon | MSMs are over half of the time. Shifted copies of the bases gave a prototype's MSM 20%, for 64 MiB a key. |
+| 15 times halo2-axiom at 2^16 | 14.4 above; 16.9 on another Zen 5; 12.6 to 15.3 on a Xeon | MSMs are over half of the time. Shifted copies of the bases make an MSM of that size about a tenth faster. |
 | 6 times on 8 threads | 4.5 above; 6.1 to 6.3 on a 32-core Xeon | The MSM alone gained 4.1 there, so its 8 virtual cores are probably 4 real ones. We could not tell from inside. |
 | A stalled worker adds at most 80%, or 120% with no spare, at 2^16 | At most 44% and 45% in the quietest run, but up to 202% in others. Medians are within their 40% in all. | The host was shared, and calm batches were as late: [stragglers.md](stragglers.md). It needs a quiet host with IFMA. |
 | The p99 under worker faults is at most twice the calm median | 2.2 times on one shared host; 1.7 on 36 machines, with few faults | A fault in round 5 rebuilds the quotient. |

@@ -1,55 +1,69 @@
 # A slice's memory
 
 ## The problem
-A column is one scalar a row: 64 MiB at 2^21 rows, 2 MiB at 2^16. The three budgets are then nearly the same problem:
+A column is one scalar a row: 64 MiB at 2^21 rows, 8 MiB at 2^18, 2 MiB at 2^16. One prover must serve all of these:
 
 | Budget | Columns | For |
 |---|---|---|
-| 2 GiB at 2^21 | 32 | one run, at full speed |
-| 3.2 GiB at 2^21 | 51 | two runs |
-| 64 MiB at 2^16 | 29, after the process's own | two runs |
+| 3,200 MiB at 2^18 | 399 | 7 slices, or 28 |
+| 3,200 MiB at 2^19 | 199 | 14 slices |
+| 3,200 MiB at 2^21 | 49 | two slices |
+| 2 GiB at 2^21 | 31 | one slice |
+| 64 MiB at 2^16 | 29, after the process's own | two slices |
 
-The fixed columns on their cosets would alone be 25.
+The fixed columns on their cosets are 28. [docs/quotient.md](../docs/quotient.md) has the table of what is held and what is cached.
 
 ## What is not stored
-Wires, selectors and permutation columns are looked up in each pass: from the witness, from a palette of gates, and from two small
-tables whose product is a label. That is 28 bytes a row where 13 columns would be 416. A resting run is then 7 columns (the witness,
-`z`, five pieces) and 2 for its key. An MSM's digits and summed points borrow columns from the same pool.
+Wires, selectors and permutation columns are looked up in each pass: from the witness, from a table of distinct gates, and from two
+small tables whose product is a label. That is 28 bytes a row where 13 columns would be 416. An MSM's digits and summed points borrow
+columns from the same pool as everything else.
 
-## What spare memory buys
-In the order that `budget.rs` spends it. The NTTs are counted; each is about 45 ms on Zen 5, or 0.5% of a slice.
+## The plan follows the load
+Up to a6db99d the budget was split once, by `--slices-in-memory`. Every run that might come took its room from the caches for good,
+and each had a column more for an MSM that was put aside. At 38 runs of 2^18 those columns no longer fitted, and the plan fell back
+to the one for a tight budget: no cached `S`, one half-done quotient at a time, and no page touched ahead. So a slice cost more on a
+loaded worker. We had suspected the processor's caches, or page faults.
 
-| Kept | Columns | NTTs saved |
+Now the plan is a function of the slices that are expected and the runs that are alive, and is made again when either changes.
+
+| Option | Why not |
+|---|---|
+| Count the columns that runs hold now, and cache in the rest | Runs grow from 1 column to 7 in every batch, so the caches would be dropped and filled in every batch. |
+| Evict the least recently used | A worker's slices take turns, which is the worst case for that when each has its own template. |
+| Refill caches in idle time | Needless: a task that misses works the polynomial out anyway, and can leave it there. |
+| Keep A and B on three cosets for every run between its two quotient tasks | 15 columns a slice with the key, so 14 slices of 2^19 would not fit. They are a cache, and losing them costs 8 NTTs, 4% of a slice. |
+
+CPU a slice, in ms, for payments at 2^18 on BN254. The three processes shared one core at the same time, which is how we got equal
+conditions on a crowded Xeon. The second round had a quieter host.
+
+| | First round | Second round |
 |---|---|---|
-| nothing: a column is interpolated again for each coset | 6 to work in | 115 in all |
-| coefficients, and A and B from one stage to the next | 5 | 42 |
-| `Qa`, `Qb`, `Qc` | 3 | 6 |
-| `Qm` | 3 | 4 |
-| `Sa`, `Sb`, `Sc` | 9 | 16, less the products that links then take |
-| `Qa5`, `Qb5` | 10 | 12 |
+| 7 slices (the mean of four batches) | 2,262 | 2,055 |
+| 28 slices | 2,282 | 2,051 |
+| 28 slices at a6db99d, with room for 38 | 2,513 | 2,187 |
 
-## Runs share one working set
-The first design (up to 8672687) gave each run room for its peak, so that any could be stopped anywhere. For two runs in 3.2 GiB that
-left 11 columns of cache. In 64 MiB it did not fit at all, so there a stage ignored requests to stop.
+So the load now costs 1.00 to 1.01 times, where it cost 1.06 to 1.11 here, and 1.26 on real machines. We did not find the rest of that
+1.26. For 14 slices of 2^19, one such round gave 4,093 ms against 4,350.
 
-But two quotients are almost never half done at once: a worker stands in when it is idle. Now there is room for one, and if a second
-is worked on, the first loses its NTTs, never an MSM. That freed 9 columns and removed the special case. In the same spirit, a run
-that is alone works in the memory of the one that is absent.
+## The first batch
+A new worker's first batch seemed to take half as much CPU again. It was the count: a worker reported all its CPU since it began.
+At a6db99d, with 7 slices of 2^18, that was 8.6 s before any batch: 4.7 s deriving 28 test keys, 3.5 s touching pages for the first
+time, and 0.4 s filling caches. A batch that comes early does wait for that work.
 
-Not built: dropping cached columns when a second run starts, so that a lone run could have them all. At 3.2 GiB it would save an
-estimated 4% of a slice, and need a refill at some quiet moment that the prover cannot see.
+A virtual machine that reports its free pages to its host pays for them again: a first touch of huge pages took 0.2 to 3.2 ms for each
+MiB, against 0.12 for a second. So columns are pooled, and `expect` touches them. Witnesses and keys are not pooled. By those rates
+that costs 0.3 to 1.3% of a slice for a witness, and at most 3% for a stand-in's key.
 
 ## Measured
-Peak resident memory of the whole process, payments on BN254.
+Peak resident memory of the whole process, payments on BN254. The benchmark's figures include its program and its batches.
 
 | | Budget | Peak |
 |---|---|---|
-| a real worker, one 2^21 slice | 2,048 MiB | 1,907 MiB |
-| the slice benchmark, one run stopped in round 3 and a second from cold | 3,200 MiB | 3,161 MiB |
-| a real worker, two 2^16 slices | 64 MiB | 61.5 MiB, and 17 MiB of program that all workers share |
+| the benchmark, one 2^21 slice | 2,042 MiB | 1,948 MiB |
+| the benchmark, two 2^21 slices | 3,194 MiB | 3,118 MiB |
+| the benchmark, 14 slices of 2^19 | 3,194 MiB | 3,186 MiB |
+| the benchmark, 28 slices of 2^18 | 3,194 MiB | 3,221 MiB |
+| a real worker, two 2^16 slices | 64 MiB | 63.3 MiB, and the program that all workers share |
 
-The sums were wrong at first. A test that stops every piece midway and reads the process's peak found 2 to 4 MiB too much at 2^16:
-an MSM's buckets do not shrink with the column, and an MSM that was put aside holds a column or two. Both are counted now.
-
-The budget assumes a witness of about one variable a row, and a small palette. A circuit with three fresh variables or a new gate
-on every row takes more than is counted. So does a second template.
+The last has almost no slack: `random`'s 1,025 gates once tipped it over. A task that is at work when the plan shrinks keeps what it
+holds until it ends. The count takes variables, gates and links from the circuit's `Footprint`, and raises them if a layout has more.

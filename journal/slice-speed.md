@@ -1,8 +1,8 @@
 # A slice's speed
 
-Every round waits for its slowest slice, so one core's time for 2^21 rows of payments sets the floor of the wait.
+One core's time for 2^21 rows of payments, in one slice or in several, sets the floor of the wait.
 
-    cargo run --release -p tutti-prover --example slice                      # the targets below
+    cargo run --release -p tutti-prover --example share -- payments 18 --slices 7   # a machine's share
     cargo run --release -p tutti-prover --example combine                    # the coordinator's own work
     cargo run --release --manifest-path bench/halo2/Cargo.toml -- 16 20      # against halo2-axiom
 
@@ -10,7 +10,28 @@ Every batch is fresh and every proof is verified. Two machines were used. **Zen 
 are from earlier commits, before the formulas were tuned. **Xeon** is an Emerald Rapids guest of 32 cores at dc8e201, shared with
 builds and fault tests. We had no quiet machine with both IFMA and several cores.
 
-## The targets
+## A machine's share in small slices
+On a crowded Xeon the same binary varied by half from one minute to the next. So old and new ran on one core at the same time, and
+we compared their CPU. It is in ms a slice, for 7 slices of 2^18 rows of payments, on IFMA.
+
+| | a6db99d | 66b844c | with shifted keys | Gain |
+|---|---|---|---|---|
+| BN254, a crowded host | 2,480, 2,453, 2,261 | 2,474, 2,473, 2,279 | 2,461, 2,377, 2,237 | 1.01 to 1.03 |
+| BN254, a quieter one | 1,877, 1,880, 1,887 | | 1,747, 1,754, 1,744 | 1.07 to 1.08 |
+| BLS12-381 | 3,959, 3,671, 3,634 | | 3,646, 3,391, 3,303 | 1.08 to 1.10 |
+
+**The aim was 1.2 times, and is missed.** At this size the old code already cached every fixed column but `L_0`, so all of the gain
+is from [shifted keys](msm.md#shifted-copies-of-the-bases). A slice is MSMs 64%, NTTs 17% and formulas 14%. Counting says that fused
+passes and fewer products could save 2% more, a witness in lanes 1.5%, and GLV digits 2%. None is built.
+
+Against halo2-axiom at 2^16, three runs gave 11.2, 18.2 and 12.0 times. The host was too noisy to show 15.
+
+Eight threads that share a prover, each with slices of its own, ran beside eight processes. Their tasks were 92, 100 and 97% as fast.
+Their whole share was 78, 94 and 86% as fast as the mean process's, since each round waits for the thread that the host slowed most.
+
+## One slice of 2^21 rows
+All that follows was measured up to a6db99d.
+
 | | Target | Zen 5 | Xeon |
 |---|---|---|---|
 | against halo2-axiom, 2^16 | 15 times | 16.9 (3.90 s, 0.231 s) | **missed**: 12.6, 15.3 and 13.6 in three runs |
