@@ -1,6 +1,6 @@
 # Where one coordinator stops being enough
 
-> **History.** These figures are the first scheduler's, which gave each worker one slice. Tasks that move by forecast
+> **History.** These figures are the first scheduler's, which gave each worker one slice. Work stealing over small slices
 > replaced it. [docs/scheduling.md](../docs/scheduling.md) has the present design, and [balancing.md](balancing.md) the
 > reasons.
 

@@ -1,6 +1,6 @@
 # The simulator
 
-> **History.** The simulator remains, but the bugs and figures here are the first scheduler's. Tasks that move by forecast
+> **History.** The simulator remains, but the bugs and figures here are the first scheduler's. Tasks and work stealing
 > replaced its pieces. [docs/scheduling.md](../docs/scheduling.md) has the present design, and [balancing.md](balancing.md)
 > the reasons.
 

@@ -1,7 +1,7 @@
 # A thousand workers on one host
 
-> **History.** These runs were made with the first scheduler, which gave each worker one slice and rationed its help. Tasks
-> that move by forecast replaced it. [docs/scheduling.md](../docs/scheduling.md) has the present design, and
+> **History.** These runs were made with the first scheduler, which gave each worker one slice and rationed its help. Work
+> stealing over small slices replaced it. [docs/scheduling.md](../docs/scheduling.md) has the present design, and
 > [balancing.md](balancing.md) the reasons.
 
 The aim: 1,000 workers with 512 or 1,024 slices of 2^16 rows, in 64 MiB a worker, at no more than 1.5 times the CPU that
