@@ -21,6 +21,7 @@ mod local;
 mod logs;
 mod progress;
 mod receipt;
+mod roster;
 mod secrecy;
 mod settings;
 mod shape;

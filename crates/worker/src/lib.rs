@@ -38,7 +38,7 @@ use crate::desk::Desk;
 pub use crate::fault::Fault;
 use crate::fault::Saboteur;
 use crate::loaded::LoadedKeys;
-pub use crate::memory::machine_mib;
+pub use crate::memory::{default_mib, machine_mib};
 pub use crate::options::Options;
 use crate::pools::Pools;
 

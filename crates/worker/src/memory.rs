@@ -16,7 +16,7 @@ pub fn machine_mib() -> Result<usize> {
 }
 
 /// The budget of a worker with `threads` threads. If it leaves some cores to others, it leaves them their memory too.
-pub(crate) fn default_mib(threads: usize) -> Result<usize> {
+pub fn default_mib(threads: usize) -> Result<usize> {
     let cores = std::thread::available_parallelism()?.get();
     Ok(machine_mib()? * BUDGET_PERCENT / 100 * threads.min(cores) / cores)
 }

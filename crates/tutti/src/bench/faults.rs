@@ -13,10 +13,11 @@ use super::usage;
 use crate::local::{Cluster, Role};
 
 const PAUSE: Duration = Duration::from_secs(2);
-/// A slowed worker runs for about this long, and is then stopped for `SLOWDOWN - 1` times as long as it did run.
+/// A slowed worker runs for about this long, and is then stopped for a multiple of the time that it did run.
 const SLOW_TURN: Duration = Duration::from_millis(3);
 const SLOWDOWN: u32 = 5;
 const HUNG_PERCENT: usize = 30;
+const KILLED_PERCENT: usize = 5;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, clap::ValueEnum)]
 #[serde(rename_all = "kebab-case")]
@@ -29,8 +30,12 @@ pub enum Fault {
     Freeze,
     /// Kill a busy worker
     Kill,
+    /// Kill 5% of the workers at once, at least one of them busy
+    KillMany,
     /// Slow a busy worker to a fifth. It stays slow for as long as this fault is repeated
     Slow,
+    /// Hold a third of the workers to half speed for the whole batch, and another third the next time
+    Uneven,
     /// Hang the compute threads of three workers in ten, which go on answering. They stay hung while this is repeated
     Hang,
     /// Kill the leader
@@ -56,8 +61,17 @@ pub struct Strike {
     pub victim: String,
     /// Since the upload began.
     pub at_ms: f64,
+    /// The share of the fleet's processor time that [`Fault::Uneven`] withheld. No balancing can win that back.
+    pub share_withheld: f64,
     #[serde(skip)]
-    node: usize,
+    nodes: Vec<usize>,
+}
+
+impl Strike {
+    fn new(cluster: &Cluster, fault: Fault, nodes: Vec<usize>, at_ms: f64) -> Strike {
+        let names: Vec<_> = nodes.iter().map(|&node| cluster.description.processes[node].name.as_str()).collect();
+        Strike { fault, victim: names.join(" "), at_ms, share_withheld: 0.0, nodes }
+    }
 }
 
 /// Injects `fault` after `delay`, unless the batch is `done` first. `last` is the strike of the batch before.
@@ -69,25 +83,39 @@ pub async fn inject(
     done: &CancellationToken,
 ) -> Option<Strike> {
     let start = Instant::now();
-    let node = match last {
-        _ if fault == Fault::Calm || fault == Fault::Hang => return None,
-        Some(last) if last.fault == Fault::Slow && fault == Fault::Slow => last.node,
-        _ => done.run_until_cancelled(victim(cluster, fault, delay)).await?,
+    let last_victims = last.filter(|last| last.fault == fault).map(|last| last.nodes.clone()).unwrap_or_default();
+    let workers = cluster.fleet.workers as usize;
+    let nodes = match fault {
+        Fault::Calm | Fault::Hang => return None,
+        Fault::Slow if !last_victims.is_empty() => last_victims,
+        Fault::Uneven => random_workers(cluster, workers.div_ceil(3), &last_victims),
+        _ => {
+            let mut nodes = vec![done.run_until_cancelled(victim(cluster, fault, delay)).await?];
+            if fault == Fault::KillMany {
+                nodes.extend(random_workers(cluster, (workers * KILLED_PERCENT).div_ceil(100) - 1, &nodes));
+            }
+            nodes
+        }
     };
-    let at_ms = start.elapsed().as_secs_f64() * 1e3;
+    let mut strike = Strike::new(cluster, fault, nodes, start.elapsed().as_secs_f64() * 1e3);
+    let nodes = &strike.nodes;
     match fault {
-        Fault::Kill | Fault::KillLeader => cluster.signal(node, Signal::KILL),
-        Fault::Pause => pause(cluster, node, sleep(PAUSE)).await,
-        Fault::Freeze | Fault::PauseLeader => pause(cluster, node, done.cancelled()).await,
-        Fault::Slow | Fault::Calm | Fault::Hang => slow(cluster, node, done).await,
+        Fault::Kill | Fault::KillMany | Fault::KillLeader => signal(cluster, nodes, Signal::KILL),
+        Fault::Pause => pause(cluster, nodes, sleep(PAUSE)).await,
+        Fault::Freeze | Fault::PauseLeader => pause(cluster, nodes, done.cancelled()).await,
+        Fault::Slow => _ = slow(cluster, nodes, SLOWDOWN, done).await,
+        Fault::Uneven => {
+            strike.share_withheld = slow(cluster, nodes, 2, done).await * nodes.len() as f64 / workers as f64
+        }
+        Fault::Calm | Fault::Hang => {}
     }
-    Some(Strike { fault, victim: cluster.description.processes[node].name.clone(), at_ms, node })
+    Some(strike)
 }
 
-/// Brings the victim back, and waits until the cluster is whole.
+/// Brings the victims back, and waits until the cluster is whole.
 pub async fn repair(cluster: &mut Cluster, strike: &Strike) -> Result<()> {
-    if matches!(strike.fault, Fault::Kill | Fault::KillLeader) {
-        cluster.restart(strike.node, &[]).await?;
+    if matches!(strike.fault, Fault::Kill | Fault::KillMany | Fault::KillLeader) {
+        return restart_all(cluster, &strike.nodes, &[]).await;
     }
     cluster.ready(drop).await
 }
@@ -102,13 +130,11 @@ impl Hung {
         if fault != Fault::Hang && !self.0.is_empty() {
             restart_all(cluster, &std::mem::take(&mut self.0), &[]).await?;
         } else if fault == Fault::Hang && self.0.is_empty() {
-            self.0 = cluster.nodes(Role::Worker).map(|(index, _)| index).collect();
-            self.0.shuffle(&mut rand::rng());
-            self.0.truncate((self.0.len() * HUNG_PERCENT).div_ceil(100).min(self.0.len() - 1));
+            let workers = cluster.fleet.workers as usize;
+            self.0 = random_workers(cluster, (workers * HUNG_PERCENT).div_ceil(100).min(workers - 1), &[]);
             restart_all(cluster, &self.0, &["--misbehave=hang"]).await?;
         }
-        let names: Vec<_> = self.0.iter().map(|&node| cluster.description.processes[node].name.as_str()).collect();
-        Ok(self.0.first().map(|&node| Strike { fault, victim: names.join(" "), at_ms: 0.0, node }))
+        Ok((!self.0.is_empty()).then(|| Strike::new(cluster, fault, self.0.clone(), 0.0)))
     }
 }
 
@@ -142,16 +168,36 @@ fn busy_worker(cluster: &Cluster) -> Option<usize> {
     Some(workers.into_iter().find(|(_, node)| usage::is_computing(node))?.0)
 }
 
-async fn pause(cluster: &Cluster, node: usize, until: impl Future) {
-    cluster.signal(node, Signal::STOP);
-    until.await;
-    cluster.signal(node, Signal::CONT);
+/// `count` workers. Those in `spared` are taken only if the others are too few.
+fn random_workers(cluster: &Cluster, count: usize, spared: &[usize]) -> Vec<usize> {
+    let mut workers: Vec<_> = cluster.nodes(Role::Worker).map(|(index, _)| index).collect();
+    workers.shuffle(&mut rand::rng());
+    workers.sort_by_key(|worker| spared.contains(worker));
+    workers.truncate(count);
+    workers
 }
 
-async fn slow(cluster: &Cluster, node: usize, done: &CancellationToken) {
+fn signal(cluster: &Cluster, nodes: &[usize], signal: Signal) {
+    nodes.iter().for_each(|&node| cluster.signal(node, signal));
+}
+
+async fn pause(cluster: &Cluster, nodes: &[usize], until: impl Future) {
+    signal(cluster, nodes, Signal::STOP);
+    until.await;
+    signal(cluster, nodes, Signal::CONT);
+}
+
+/// Stops and continues `nodes` by turns until the batch is `done`. Returns the share of the time that they stood still.
+async fn slow(cluster: &Cluster, nodes: &[usize], slowdown: u32, done: &CancellationToken) -> f64 {
+    let start = Instant::now();
+    let mut stopped = Duration::ZERO;
     while !done.is_cancelled() {
-        let turn = Instant::now();
         sleep(SLOW_TURN).await;
-        pause(cluster, node, sleep(turn.elapsed() * (SLOWDOWN - 1))).await;
+        // A timer always overshoots, so each stop is as long as the totals so far call for.
+        let due = (start.elapsed() - stopped) * (slowdown - 1);
+        let stop = Instant::now();
+        pause(cluster, nodes, sleep(due.saturating_sub(stopped))).await;
+        stopped += stop.elapsed();
     }
+    stopped.div_duration_f64(start.elapsed().max(SLOW_TURN))
 }

@@ -5,6 +5,7 @@
 
 pub mod faults;
 pub mod report;
+mod sizing;
 pub mod trial;
 mod usage;
 
@@ -25,6 +26,7 @@ use usage::Usage;
 use crate::connection::{Connection, PATIENTLY};
 use crate::keys::{GENERATOR_STATE, Keys};
 use crate::local::{self, Cluster, Role};
+use crate::roster::Roster;
 use crate::{Circuits, Traffic, files, logs, progress};
 
 #[derive(clap::Args)]
@@ -61,6 +63,13 @@ pub struct Options {
     /// With --url, the cluster's key store; only its manifest and verifying key are read
     #[arg(long, value_name = "STORE")]
     keys: Option<String>,
+    /// Start no cluster. Time this machine, and say how many like it the job needs on each curve: give --payments, or
+    /// --circuit random and --rows. --threads and --worker-memory stand for a smaller machine
+    #[arg(long, conflicts_with_all = ["fault", "every", "files", "workers", "slices", "rows_log2"])]
+    size: bool,
+    /// With --size, the wait to stay under while machines fail
+    #[arg(long, value_name = "SECONDS", value_parser = seconds, default_value = "60")]
+    deadline: Duration,
     #[command(flatten)]
     connection: Connection,
     #[command(flatten)]
@@ -73,6 +82,10 @@ fn seconds(text: &str) -> Result<Duration> {
 
 impl Options {
     pub async fn run(self, logs: &logs::Options, circuits: &Arc<dyn Circuits>) -> Result<()> {
+        if self.size {
+            let circuits = circuits.clone();
+            return crate::commands::blocking(move || sizing::run(&self.cluster, self.deadline, &*circuits)).await;
+        }
         let scratch = tempfile::Builder::new().prefix("tutti-bench-").tempdir()?;
         let dir = self.connection.dir.as_deref().unwrap_or(scratch.path());
         if !self.connection.url.is_empty() {
@@ -113,13 +126,17 @@ impl Options {
         }
         ensure!(trials.len() > self.warmups, "--files must hold more than the {} warm-ups", self.warmups);
         let (warmups, trials) = trials.split_at(self.warmups);
-        let mut report = Report::new(keys, client, self.out.as_deref())?;
+        let cores = match &cluster {
+            Some(cluster) => cluster.fleet.cores,
+            None => Roster::of(client).await?.cores(),
+        };
+        let mut report = Report::new(keys, client, cores, self.out.as_deref())?;
         let mut calm = Duration::ZERO;
         for trial in warmups {
             client.prefer_leader().await;
             let record = trial.run(client, keys).await?;
             calm = record.wait();
-            report::print(&record, "warm-up");
+            report::print(&record, cores, "warm-up");
         }
         if let Some(start) = self.start_at {
             let wait = start.checked_sub(SystemTime::UNIX_EPOCH.elapsed()?);

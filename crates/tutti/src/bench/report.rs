@@ -25,6 +25,8 @@ pub struct Report<'a> {
     keys: &'a Keys,
     client: Client,
     out: Option<(&'a Path, File)>,
+    /// The cores of all the workers.
+    cores: u32,
     records: Vec<Record>,
     /// What the timed batches cost by the kernel's count, if the cluster is local and no node was restarted.
     pub usage: Option<Usage>,
@@ -39,7 +41,7 @@ struct Waits {
 }
 
 impl<'a> Report<'a> {
-    pub fn new(keys: &'a Keys, client: &Client, out: Option<&'a Path>) -> Result<Self> {
+    pub fn new(keys: &'a Keys, client: &Client, cores: u32, out: Option<&'a Path>) -> Result<Self> {
         let open = |dir: &'a Path| -> Result<_> {
             ["receipts", "timelines"].iter().try_for_each(|name| files::create_dir(&dir.join(name)))?;
             files::write(&dir.join("verifying-key.hex"), (to_hex(keys.verifying_key()) + "\n").as_ref())?;
@@ -49,11 +51,11 @@ impl<'a> Report<'a> {
         keys.warning().iter().for_each(|warning| println!("{warning}."));
         print_heading();
         let client = client.clone().with_patience(crate::connection::BRIEFLY);
-        Ok(Report { keys, client, out: out.map(open).transpose()?, records: Vec::new(), usage: None })
+        Ok(Report { keys, client, out: out.map(open).transpose()?, cores, records: Vec::new(), usage: None })
     }
 
     pub async fn add(&mut self, record: Record, remark: &str) -> Result<()> {
-        print(&record, remark);
+        print(&record, self.cores, remark);
         if let Some((dir, lines)) = &mut self.out {
             let id = record.batch_id;
             writeln!(lines, "{}", serde_json::to_string(&record)?)?;
@@ -87,8 +89,13 @@ impl<'a> Report<'a> {
         let summary = json!({
             "circuit": self.keys.to_string(), "shape": self.keys.shape(), "warning": self.keys.warning(),
             "waits": all, "waits_by_fault": by_fault, "usage": self.usage,
+            "cores": self.cores, "wait_over_balanced": median(&mut self.imbalances()),
         });
         files::write(&dir.join("summary.json"), &serde_json::to_vec_pretty(&summary)?)
+    }
+
+    fn imbalances(&self) -> Vec<f64> {
+        self.records.iter().map(|record| imbalance(record, self.cores)).collect()
     }
 
     fn print_costs(&self) {
@@ -103,8 +110,25 @@ impl<'a> Report<'a> {
         println!("rounds        {} ms (medians)", rounds.join(" + "));
         println!("combining     {:.0} ms of that, in the leader (median)", typical("/combining_ms"));
         println!("CPU           {:.0} ms a slice (median)", typical("/cpu_ms") / slices);
+        let mut imbalances = self.imbalances();
+        println!(
+            "balance       the wait is {:.2} times the CPU time over {} cores (median), and at worst {:.2}",
+            median(&mut imbalances),
+            self.cores,
+            maximum(&imbalances),
+        );
+        // On a crowded host the workers do not get the cores that they count on, and only this figure allows for it.
+        let by_clock = self.records.iter().filter_map(|record| Some(record.wait_ms / stat(record, "/balanced_ms")?));
+        println!(
+            "              and {:.2} times the tasks' time by the clock (median)",
+            median(&mut Vec::from_iter(by_clock))
+        );
         println!("memory        {:.0} MiB a worker, at most", most("/memory_peak_mib"));
-        println!("bytes sent    {:.0} a slice, at most", most("/bytes_per_slice_max"));
+        println!(
+            "bytes sent    {:.0} a worker and {:.0} a slice, at most",
+            most("/bytes_per_worker_max"),
+            most("/bytes_per_slice_max")
+        );
         println!("duplicate     {:.1}% of all the work", 100.0 * total("/work_duplicate") / total("/work"));
         // The repairs between faults are no part of the cluster's pace.
         if self.records.iter().all(|record| record.strike.is_none()) {
@@ -143,11 +167,11 @@ impl Waits {
 }
 
 pub fn print_heading() {
-    println!("\nbatch   wait s  saved ms   wires product quotient  values opening   CPU s  bytes/slice");
+    println!("\nbatch   wait s  saved ms   wires product quotient  values opening   CPU s  ÷ balanced  bytes/worker");
 }
 
 /// One line under the heading. The rounds are in milliseconds.
-pub fn print(record: &Record, remark: &str) {
+pub fn print(record: &Record, cores: u32, remark: &str) {
     let figure = |name: &str| stat(record, name).unwrap_or(f64::NAN);
     let [r0, r1, r2, r3, r4] = std::array::from_fn(|round| figure(&format!("/rounds_ms/{round}")));
     let strike = record.strike.as_ref().map(|s| format!("{} {} at {:.0} ms", s.fault.name(), s.victim, s.at_ms));
@@ -156,14 +180,22 @@ pub fn print(record: &Record, remark: &str) {
     let remark = (!remark.is_empty()).then(|| remark.to_owned());
     let remarks: Vec<_> = [remark, strike, stand_ins, retries].into_iter().flatten().collect();
     println!(
-        "{:>5} {:>8.3} {:>9.0} {r0:>7.0} {r1:>7.0} {r2:>8.0} {r3:>7.0} {r4:>7.0} {:>7.1} {:>12.0}  {}",
+        "{:>5} {:>8.3} {:>9.0} {r0:>7.0} {r1:>7.0} {r2:>8.0} {r3:>7.0} {r4:>7.0} {:>7.1} {:>11.2} {:>13.0}  {}",
         record.batch_id,
         record.wait_ms / 1e3,
         record.saved_ms,
         figure("/cpu_ms") / 1e3,
-        figure("/bytes_per_slice_max"),
+        imbalance(record, cores),
+        figure("/bytes_per_worker_max"),
         remarks.join("; "),
     );
+}
+
+/// The wait over the balanced time, which is the workers' CPU time over their cores: the wait if none were ever idle.
+fn imbalance(record: &Record, cores: u32) -> f64 {
+    let share_withheld = record.strike.as_ref().map_or(0.0, |strike| strike.share_withheld);
+    let cores = f64::from(cores) * (1.0 - share_withheld);
+    stat(record, "/cpu_ms").map_or(f64::NAN, |cpu_ms| record.wait_ms / (cpu_ms / cores))
 }
 
 fn stat(record: &Record, pointer: &str) -> Option<f64> {

@@ -42,7 +42,7 @@ pub async fn run(logs: &logs::Options, circuits: &Arc<dyn Circuits>) -> Result<(
             record = run_with_fault(&cluster, &trial, fault, last_wait / 3, None) => record?,
             never = watch(&cluster.client, slices) => match never {},
         };
-        report::print(&record, "verified");
+        report::print(&record, cluster.fleet.cores, "verified");
         last_wait = record.wait();
     }
     cluster.stop().await;

@@ -1,5 +1,6 @@
 //! `tutti status`: how the cluster is, in words.
 
+use std::collections::BTreeMap;
 use std::process::ExitCode;
 
 use anyhow::{Context, Result};
@@ -8,6 +9,7 @@ use tutti_client::Status;
 use tutti_keys::KeyKind;
 
 use crate::connection::{BRIEFLY, Connection};
+use crate::roster::Roster;
 
 #[derive(clap::Args)]
 #[command(after_help = "Exits with 0 if the cluster admits batches, and with 1 if not.")]
@@ -23,6 +25,8 @@ pub struct Options {
 }
 
 const UNREACHABLE: &str = "cannot get the status";
+/// The most workers that are named on one line. The JSON has them all.
+const NAMES_SHOWN_MAX: usize = 12;
 
 impl Options {
     pub async fn run(self) -> Result<ExitCode> {
@@ -34,19 +38,28 @@ impl Options {
         }
         let down = client.unreachable().await;
         status.problems.extend(down.iter().map(|url| format!("the coordinator at {url} does not answer: restart it")));
+        // Only a leader knows the workers. If there is none, the status says so already.
+        let roster = if status.leader.is_some() { Roster::of(&client).await.ok() } else { None };
+        let kernels = roster.as_ref().map(Roster::by_kernels).unwrap_or_default();
         if self.json {
+            status.more.insert("kernels".into(), serde_json::to_value(&kernels)?);
             println!("{}", serde_json::to_string_pretty(&status)?);
         } else {
-            print(&status);
+            print(&status, &kernels);
         }
         Ok(if status.admitting { ExitCode::SUCCESS } else { ExitCode::FAILURE })
     }
 }
 
-fn print(status: &Status) {
+fn print(status: &Status, kernels: &BTreeMap<&str, Vec<&str>>) {
     println!("leader     {}", status.leader.as_deref().unwrap_or("none"));
     println!("admitting  {}", if status.admitting { "yes" } else { "NO" });
     println!("workers    {} alive, {} needed", status.workers.alive, status.workers.needed);
+    for (backend, names) in kernels {
+        let shown = names[..names.len().min(NAMES_SHOWN_MAX)].join(", ");
+        let more = if names.len() > NAMES_SHOWN_MAX { ", … (--json names all)" } else { "" };
+        println!("kernels    {backend} on {}: {shown}{more}", names.len());
+    }
     println!("backlog    {}\n", status.backlog);
     if status.problems.is_empty() {
         println!("Nothing is wrong.");

@@ -50,7 +50,7 @@ impl Speed {
 #[derive(Clone, Copy, Debug)]
 pub struct Forecast {
     curve: CurveName,
-    shape: Shape,
+    pub shape: Shape,
     footprint: Footprint,
     fleet: Fleet,
     speed: Speed,

@@ -91,6 +91,24 @@ fn the_benchmark_injects_faults_and_keeps_its_raw_results() {
     succeeds(&mut tutti(dir.path(), "verify --key out/verifying-key.hex out/receipts/6.json"));
 }
 
+#[test]
+fn the_benchmark_strikes_several_workers_at_once() {
+    let dir = Folder::new();
+    let faults = "--batches 3 --fault uneven,uneven,kill-many";
+    let bench = format!("bench --circuit random --rows 2^18 --workers 21 --threads 1 {faults} --out out");
+    assert!(succeeds(&mut tutti(dir.path(), &bench)).contains("All 3 proofs verified"));
+    let victims = |line: &str| -> Vec<String> {
+        let record: serde_json::Value = serde_json::from_str(line).unwrap();
+        record["strike"]["victim"].as_str().unwrap_or_default().split_whitespace().map(String::from).collect()
+    };
+    let victims =
+        Vec::from_iter(std::fs::read_to_string(dir.path().join("out/batches.jsonl")).unwrap().lines().map(victims));
+    assert_eq!([victims[0].len(), victims[1].len()], [7, 7]);
+    assert!(victims[0].iter().all(|victim| !victims[1].contains(victim)), "{victims:?}");
+    // A batch may be done before its fault is due.
+    assert!(matches!(victims[2].len(), 0 | 2), "{victims:?}");
+}
+
 #[tokio::test]
 async fn the_benchmark_drives_a_running_cluster_past_a_full_backlog() {
     let cluster = Cluster::start(&format!("{TINY} --coordinator-flag=--backlog-max=2")).await;

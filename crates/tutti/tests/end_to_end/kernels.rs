@@ -48,6 +48,11 @@ async fn first_outcome(curve: &str, backends: &[Backend]) -> State {
     };
     cluster.ready().await;
     eventually("each worker shows its backend and has a slice", each_serves).await;
+    let status = succeeds(&mut cluster.tutti("status --dir ."));
+    for (worker, backend) in &workers {
+        let names_both = |line: &str| line.contains(&format!(" {backend} on ")) && line.contains(worker.as_str());
+        assert!(status.lines().any(names_both), "{status}");
+    }
     cluster.prove(1).await.state
 }
 

@@ -30,3 +30,14 @@ async fn keys_that_were_picked_for_one_fleet_serve_a_quarter_of_it_and_twice_as_
         dir = cluster.stop(Signal::TERM).await;
     }
 }
+
+#[test]
+fn the_benchmark_sizes_this_machine_for_a_job() {
+    let dir = Folder::new();
+    // With a deadline that any processor keeps, memory alone decides.
+    let size = "bench --size --payments 40000 --curve bn254 --threads 1 --worker-memory 3200 --deadline 100000";
+    let said = succeeds(&mut tutti(dir.path(), size));
+    let machines: u32 = said.lines().last().unwrap().split_whitespace().nth(2).unwrap().parse().unwrap();
+    assert!((100..=128).contains(&machines), "{said}");
+    fails_saying(&mut tutti(dir.path(), "bench --size"), "give --payments");
+}
