@@ -5,7 +5,7 @@ The verifier never changes, so its curve is for good. It must be one that the EV
 
 | | BN254 | BLS12-381 |
 |---|---|---|
-| Security | at most about 100 bits (the CFRG's draft on pairing-friendly curves) | about 120 bits |
+| Security | at most about 100 bits (the CFRG's draft on pairing-friendly curves) | about 120 bits, and 117 once a setup has published 2^21 powers |
 | Proof | 1,152 bytes | 2,048 bytes |
 | Limbs of 52 bits in a coordinate | 5 | 8 |
 | A slice's key at 2^21 rows | 128 MiB | 192 MiB |

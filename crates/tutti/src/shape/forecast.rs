@@ -30,11 +30,11 @@ impl Speed {
     /// A core that runs these kernels. The figures are those of docs/operations.md.
     pub fn typical(backend: Backend, curve: CurveName) -> Speed {
         let [bn254, bls12_381] = match backend {
-            Backend::Ifma => [6.5, 11.5],
-            Backend::Avx512 => [14.0, 27.0],
-            Backend::Avx2 => [22.0, 42.0],
+            Backend::Ifma => [7.2, 11.2],
+            Backend::Avx512 => [13.1, 22.6],
+            Backend::Avx2 => [23.4, 42.6],
             // NEON has never been timed.
-            Backend::Portable | Backend::Neon => [55.0, 90.0],
+            Backend::Portable | Backend::Neon => [59.1, 99.1],
         };
         let microseconds = if curve == CurveName::Bn254 { bn254 } else { bls12_381 };
         Speed { row_seconds: microseconds / 1e6 }

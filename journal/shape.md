@@ -1,0 +1,84 @@
+# Choosing the shape
+
+## The problem
+With one slice of 2^21 rows for each of 512 machines, the real batch waited 1.85 times as long as perfect balance would.
+With seven of 2^18 it waited 1.35 times, under the same code. So the size of a slice matters, it is fixed for good by the
+keys, and the operator had to guess it. The default, 2^16, would have cut 40,000 payments into 20,000 slices.
+
+Smaller slices balance better and need less memory. Three things push the other way:
+
+- **Bytes.** A worker sends about 1,700 bytes for each slice on BN254, and 2,350 on BLS12-381. The busiest serves up to 1.5
+  times an even share, counting the slices that it serves in part. So 32 KiB allow a share of about 12.5 slices, or 8.5.
+- **Padding.** A payment must lie within one slice. Payments fill 70% of 2^15 or 2^16 rows, 88% of 2^17, and 96% of 2^18.
+- **The leader** spends 43 µs combining each slice, while every worker waits.
+
+## The options
+Only the last was built. The figures are worked out.
+
+| Rule | Where it goes wrong |
+|---|---|
+| Always 2^18 rows | 40,000 payments on 128 machines send 73 KB each, and the bytes grow with the circuit |
+| Seven slices for each core | a machine with 8 cores sends 143 KB |
+| The smallest slices within the byte budget | on 640 machines it takes 2^17, and pays 10% in padding to save 6% at the rounds' ends |
+| **The shortest forecast wait within the byte budget** | |
+
+The forecast is the balanced time, plus one slice's time on one machine, plus the combining. For one slice a machine that
+gives twice the balanced time, where we measured 1.85. For seven it gives 1.15, which is an aim for a large fleet: twelve
+workers on one host do better. The choice always assumes the same processor, so that machines which each make a part of
+one set of keys agree on it.
+
+| Job | Fleet | Slices | For each machine | Sent, at most |
+|---|---|---|---|---|
+| 40,000 payments | 512 | 3,637 of 2^18 | 7.1 | 18.3 KiB |
+| 5,000 payments | 64 | 455 of 2^18 | 7.1 | 18.3 KiB |
+| 40,000 payments | 144 | 1,819 of 2^19 | 12.6 | 31.5 KiB |
+| 40,000 payments | 128 | 889 of 2^20 | 6.9 | 18.3 KiB |
+| 40,000 payments | 64, of 8 cores | 440 of 2^21 | 6.9 | 18.3 KiB |
+
+On 128 machines 2^19 would be the better shape but for its 36.5 KiB. In 3,200 MiB, seven slices of 2^20 leave less room for
+caches than fourteen of 2^19 do. We have not timed the two against each other.
+
+**Memory hardly chooses.** A machine's share has the same rows however it is cut. So a share that does not fit, with a
+quarter more for the slices of lost machines, gets a warning and not another shape. Memory overrules the bytes only when
+a worker could not hold even two slices.
+
+**Keys serve other fleets.** Those for 512 machines fit in the memory of 128, and give each of 1,024 three slices or more.
+That does not hold for keys picked for 128: a quarter of those machines has too little memory for the circuit in any shape.
+And a fleet a quarter the size sends four times the bytes from each machine.
+
+## Measured
+**At the socket**, with four workers and `random-plain`, 2^15 and 2^23 rows both get 32 slices. The busiest worker sent 19,473
+and 15,595 bytes, its handshake included. The forecast is 20,400.
+
+**On a quiet Zen 3 guest** of 32 cores, with the `avx2` kernels and payments in slices of 2^16 rows, three runs. The scheduler then
+moved tasks as soon as forecasts differed.
+
+| | Forecast | Wait, s | Wait ÷ balanced |
+|---|---|---|---|
+| 12 workers, 96 slices, calm | 13.0 | 14.3 to 15.2 | 1.05 to 1.07 |
+| the same, another four at half speed in each of 15 batches | | 17.3 to 19.2 | 1.02 to 1.05 |
+| 8 workers of one thread, 64 slices | 13.0 | 12.8 to 14.9 | 1.02 to 1.07 |
+| one worker of 8 threads, the same slices | 11.7 | 12.8 to 14.2 | 1.01 to 1.02 |
+
+Run by run, the one large worker had 96%, 102% and 101% of the speed of the eight small ones. It sent 110 KB, since those 64
+slices were not the shape picked for it. The balanced time counts duplicate work, which was under 2%.
+
+**The time of a row**, in µs, from three runs of `tutti bench --size --payments 40000 --threads 1 --worker-memory 3200`. The
+Emerald Rapids host had a load of 26 to 35 on 32 cores.
+
+| | BN254 | BLS12-381 |
+|---|---|---|
+| `ifma`, Emerald Rapids | 7.0, 7.4, 7.2 | 19.1, 11.2, 10.9 |
+| `avx512`, Emerald Rapids | 20.4, 13.1, 12.4 | 33.6, 22.6, 21.0 |
+| `avx2`, Emerald Rapids | 23.1, 22.3, 17.8 | 46.4, 38.1, 30.2 |
+| `avx2`, Zen 3 | 23.0, 23.4, 23.8 | 40.9, 42.6, 43.1 |
+| `portable`, Zen 3 | 55.0, 59.1, 63.2 | 94.9, 99.1, 100.9 |
+
+## What we got wrong
+- We set out to count slices for each core. But the byte budget is for a machine, so one with many cores gets few large
+  slices, and must share its threads within them.
+- The forecast takes a row to cost the same at every size and load. With twelve workers on the Zen 3 it was 10 to 17%
+  short: a row took 26 to 27 µs there, and not the 22 that was assumed.
+- A worker is slowed by stopping and continuing it, which leaves its CPU time as it was. With a third of the workers at
+  half speed, no scheduler could then get below 1.2 times the balanced time. So `tutti bench` measures how long they stood
+  still, and takes that off the cores.
