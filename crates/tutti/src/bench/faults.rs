@@ -114,10 +114,12 @@ pub async fn inject(
 
 /// Brings the victims back, and waits until the cluster is whole.
 pub async fn repair(cluster: &mut Cluster, strike: &Strike) -> Result<()> {
-    if matches!(strike.fault, Fault::Kill | Fault::KillMany | Fault::KillLeader) {
-        return restart_all(cluster, &strike.nodes, &[]).await;
+    match strike.fault {
+        Fault::Kill | Fault::KillMany | Fault::KillLeader => restart_all(cluster, &strike.nodes, &[]).await,
+        // They stay hung until `Hung::prepare` mends them, and a cluster with hung workers is not whole.
+        Fault::Hang => Ok(()),
+        _ => cluster.ready(drop).await,
     }
-    cluster.ready(drop).await
 }
 
 /// The workers that [`Fault::Hang`] has struck. Unlike the other faults, it is set up between batches.
