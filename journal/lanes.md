@@ -23,8 +23,8 @@ example `share`) took turns on one core. Each cell has the median, and the range
 | | Portable, at `a6db99d` | New | Times faster, pair by pair | Target |
 |---|---|---|---|---|
 | **Zen 3**, which has no AVX-512; three pairs | | | | |
-| AVX2, BN254 | 15.2 (14.7 to 15.4) | 5.56 (5.45 to 6.55) | 2.33, 2.64, 2.83 | 2.5 |
-| AVX2, BLS12-381 | 25.2 (25.1 to 27.8) | 10.6 (10.6 to 11.2) | 2.36, 2.38, 2.48 | 2 |
+| AVX2, BN254 | 15.5 (14.0 to 17.0) | 5.16 (5.06 to 5.50) | 2.76, 2.81, 3.30 | 2.5 |
+| AVX2, BLS12-381 | 25.3 (24.7 to 26.8) | 8.38 (8.34 to 8.67) | 2.92, 2.96, 3.19 | 2 |
 | **Emerald Rapids**, forced; five pairs | | | | |
 | AVX2, BN254 | 11.2 (10.8 to 16.8) | 3.99 (3.92 to 4.15) | 2.78 (2.63 to 4.28) | 2.5 |
 | AVX2, BLS12-381 | 17.5 (17.4 to 17.7) | 6.26 (6.21 to 6.71) | 2.80 (2.61 to 2.82) | 2 |
@@ -32,9 +32,12 @@ example `share`) took turns on one core. Each cell has the median, and the range
 | the same, on a core that other work disturbed | 15.9 (11.1 to 19.0) | 4.86 (4.12 to 5.10) | 3.37 (2.28 to 4.14) | 3.5 |
 | AVX-512F, BLS12-381 | 17.7 (17.3 to 19.3) | 4.80 (4.59 to 5.21) | 3.76 (3.59 to 3.84) | |
 
-The Xeon was busy with other work. Its figures are of `00a4fb0`, so they include the prover's shifted copies of keys.
-Without those, BN254's medians were 2.59 on AVX2 and 3.51 on AVX-512F. Zen 3's figures are from before the copies, and before
-the last change under "What we tried". A share of seven slices took 29.4 to 30.0 s on the Xeon's AVX2; on Zen 3 it would be 39.
+The Xeon was busy with other work. All figures are of `00a4fb0`, so they include the prover's shifted copies of keys.
+Without those, BN254's medians on the Xeon were 2.59 on AVX2 and 3.51 on AVX-512F. On Zen 3, without them and before the
+accumulators took turns (below), the pairs gave 2.33 to 2.83 on BN254 and 2.36 to 2.48 on BLS12-381.
+
+A share of seven slices took 29.4 to 30.0 s on the Xeon's AVX2. On Zen 3, seven times one slice is 36 s on BN254, and 59 s
+on BLS12-381, which leaves no room in the minute.
 
 NEON passes the same tests under qemu. It has never been timed, so it is never picked unless it is named.
 
