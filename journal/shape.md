@@ -63,6 +63,17 @@ moved tasks as soon as forecasts differed.
 Run by run, the one large worker had 96%, 102% and 101% of the speed of the eight small ones. It sent 110 KB, since those 64
 slices were not the shape picked for it. The balanced time counts duplicate work, which was under 2%.
 
+**On a shared Emerald Rapids host** of 32 cores, with `ifma`, once workers stole work only when idle. Three runs of each.
+
+| | Load | |
+|---|---|---|
+| 12 workers, another four at half speed in each of 12 batches | 11 to 17 | wait ÷ balanced 1.02 to 1.07, and once 1.13 |
+| one worker of 8 threads beside eight of one, 64 slices | 25 | 103%, 117% and 103% of their speed |
+| 6 of 20 hung, 16 slices of 2^16 rows | 10 to 11 | the first batch 1.5, 1.6 and 1.2 times calm; the fifth 1.5, 1.6 and 1.0 |
+| 6 of 20 hung, 128 slices of 2^14 rows | 10 to 15 | the first batch 1.3, 5.6 and 4.9 times calm; the fifth 1.2, 1.4 and 1.2 |
+
+The two slow first batches each lost about 4.5 s. We did not find out why. One guess is a slice whose key only hung workers held.
+
 **The time of a row**, in µs, from three runs of `tutti bench --size --payments 40000 --threads 1 --worker-memory 3200`. The
 Emerald Rapids host had a load of 26 to 35 on 32 cores.
 
