@@ -16,7 +16,7 @@ import time
 
 REPOSITORY = pathlib.Path(__file__).resolve().parents[2]
 # The network exists only inside the test's own network namespace, and has no way out.
-OWN_ADDRESS = "10.77.0.1"
+OWN_ADDRESS = "172.29.0.1"
 KEYS_URL = "http://keys.internal:8000"
 WAIT_MAX_S = 120
 BATCHES_MAX = 1000
@@ -80,7 +80,7 @@ class Network:
     def add(self, host, names):
         """Makes the namespace `host`, and returns its address, which no host has had before."""
         number = next(self.numbers)
-        address = f"10.77.0.{number}"
+        address = f"172.29.0.{number}"
         run("ip", "netns", "add", host)
         run("ip", "link", "add", f"to{number}", "up", "master", "lab", "type", "veth", "peer", "eth0", "netns", host)
         run("ip", "-n", host, "address", "add", f"{address}/24", "dev", "eth0")
