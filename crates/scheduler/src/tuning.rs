@@ -39,7 +39,8 @@ pub struct Tuning {
     pub key_copies: usize,
     /// The same where a worker has only one or two, and so would otherwise hold too few keys to be of help.
     pub key_copies_of_large_slices: usize,
-    /// A worker that left less long ago is expected back, so its keys are not all replaced.
+    /// A worker that left less long ago is expected back, so its keys are not all replaced. One that has
+    /// got none of its keys for as long is not expected to get them.
     pub absence_max: Duration,
     /// A slice changes its home only if that looks this many times better, so that noise moves nothing.
     pub home_gain_min: f32,

@@ -205,6 +205,8 @@ pub enum Fault {
     Lie { target: Target, lie: Lie, times: u32 },
     /// The keys on a worker's disk are damaged, which it finds when it reads them.
     Rot { target: Target },
+    /// A worker's disk is full, so the keys that it fetches never arrive.
+    FillDisk { target: Target, length: Duration },
     /// A worker drains, stops and starts again.
     Drain { target: Target },
     /// This many new workers start, beyond those that the leader expects.

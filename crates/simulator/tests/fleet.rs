@@ -3,7 +3,7 @@
 mod common;
 
 use common::{hang, kill, seconds, slow, wait, with};
-use tutti_simulator::{Fault, Flaw, Kind, Machines, Record, Scenario, run, slice_cost};
+use tutti_simulator::{Fault, Flaw, Kind, Machines, Record, Scenario, Target, run, slice_cost};
 
 /// Machines that differ only as their kinds do.
 const STEADY: Machines = Machines { spread: 0.0, noisy_share: 0.0, cost_error: 1.0, ..Machines::FINE };
@@ -108,4 +108,14 @@ fn in_the_fine_shape_a_machine_sends_at_most_32_kib_a_proof() {
         let bytes: Vec<_> = run(&scenario).unwrap().batches.iter().map(|batch| batch.bytes_max).collect();
         assert!(bytes.iter().all(|&bytes| bytes <= 32 << 10), "{bytes:?} with seed {seed}");
     }
+}
+
+#[test]
+fn keys_that_cannot_be_fetched_by_some_workers_are_asked_of_others() {
+    let full = (0..10).map(|worker| Fault::FillDisk { target: Target::Worker(worker), length: seconds(2000.0) });
+    let broken = full.chain((10..15).map(|worker| kill(worker, 2000.0)));
+    let mut scenario = with(Scenario::calm(0, 64, 16, Machines::SMALL, 3), 1, 0.01, broken);
+    scenario.config.tuning.key_copies = 2;
+    let waits = waits(&run(&scenario).unwrap());
+    assert!(waits[1] < 2.0 * scenario.config.tuning.absence_max.as_secs_f64(), "{waits:?}");
 }

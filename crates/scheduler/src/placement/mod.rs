@@ -8,6 +8,7 @@ mod homes;
 mod stock;
 
 use std::collections::BTreeSet;
+use std::time::Duration;
 
 use tutti_protocol::{Inventory, Order, SliceId};
 
@@ -34,6 +35,8 @@ struct Disk {
     held: BTreeSet<SliceId>,
     /// Those that it should fetch, the most urgent first.
     to_fetch: Vec<SliceId>,
+    /// Since when it has had keys to fetch, and none has come.
+    waiting_since: Option<Duration>,
     /// What it was last told: the keys to fetch that have not come since, and its home slices.
     told: Option<(Vec<SliceId>, Vec<SliceId>)>,
 }
@@ -41,10 +44,6 @@ struct Disk {
 impl Disk {
     fn len(&self) -> usize {
         self.held.len() + self.to_fetch.len()
-    }
-
-    fn keys(&self) -> impl Iterator<Item = SliceId> {
-        self.held.iter().chain(&self.to_fetch).copied()
     }
 }
 
@@ -124,6 +123,7 @@ impl Placement {
         let Some(holders) = self.holders.get_mut(slice as usize) else { return };
         if disk.held.insert(slice) {
             holders.push(worker);
+            disk.waiting_since = None;
             disk.to_fetch.retain(|&other| other != slice);
             disk.told.iter_mut().for_each(|(to_fetch, _)| to_fetch.retain(|&other| other != slice));
             self.has_changed = true;

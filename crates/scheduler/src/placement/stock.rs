@@ -56,7 +56,7 @@ struct Stocker<'a> {
     now: Duration,
     /// By slice: the workers that hold its key or are to fetch it, and that are here or expected back.
     keepers: Vec<Vec<WorkerId>>,
-    /// The staying workers, the one with the fewest keys for each core first.
+    /// The workers that can fetch, the one with the fewest keys for each core first.
     emptiest: BinaryHeap<Reverse<(usize, u32, WorkerId)>>,
 }
 
@@ -65,10 +65,14 @@ impl<'a> Stocker<'a> {
         let keepers = vec![Vec::new(); config.slices() as usize];
         let mut stocker = Stocker { placement, workers, config, now, keepers, emptiest: BinaryHeap::new() };
         for id in workers.ids() {
+            let disk = &mut stocker.placement.disks[id.index()];
+            disk.waiting_since = (!disk.to_fetch.is_empty()).then(|| disk.waiting_since.unwrap_or(now));
             if stocker.is_expected(&workers[id]) {
-                stocker.placement.disks[id.index()].keys().for_each(|slice| stocker.keepers[slice as usize].push(id));
+                let disk = &stocker.placement.disks[id.index()];
+                let coming = if stocker.is_stuck(id) { &[][..] } else { &disk.to_fetch };
+                disk.held.iter().chain(coming).for_each(|&slice| stocker.keepers[slice as usize].push(id));
             }
-            if workers[id].is_staying() {
+            if workers[id].is_staying() && !stocker.is_stuck(id) {
                 stocker.enqueue(id);
             }
         }
@@ -137,6 +141,7 @@ impl<'a> Stocker<'a> {
             let part = (self.config.key_copies() * slices * self.workers[id].cores as usize / cores).clamp(1, slices);
             let mut seen = Vec::new();
             while self.placement.disks[id.index()].len() < part
+                && !self.is_stuck(id)
                 && !self.is_full(id)
                 && let Some(Reverse((.., slice))) = rarest.pop()
             {
@@ -157,6 +162,12 @@ impl<'a> Stocker<'a> {
 
     fn staying_keepers(&self, slice: SliceId) -> impl Iterator<Item = WorkerId> {
         self.keepers[slice as usize].iter().copied().filter(|&keeper| self.workers[keeper].is_staying())
+    }
+
+    /// Whether a worker has long failed to get any key, as it does with a full disk or no route to the key store.
+    fn is_stuck(&self, id: WorkerId) -> bool {
+        let waiting_since = self.placement.disks[id.index()].waiting_since;
+        waiting_since.is_some_and(|since| self.now >= since + self.config.tuning.absence_max)
     }
 
     fn is_full(&self, id: WorkerId) -> bool {

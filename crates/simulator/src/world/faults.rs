@@ -50,6 +50,10 @@ impl World<'_> {
                 let index = self.find(target);
                 self.workers[index as usize].disk.values_mut().for_each(|is_sound| *is_sound = false);
             }
+            Fault::FillDisk { target, length } => {
+                let (index, until) = (self.find(target), self.last(length));
+                raise(&mut self.workers[index as usize].disk_full_until, until);
+            }
             Fault::Drain { target } => {
                 let index = self.find(target);
                 if self.workers[index as usize].process.is_some() {

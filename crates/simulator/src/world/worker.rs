@@ -40,6 +40,7 @@ pub(super) struct Worker {
     pub epoch: u64,
     /// Its keys, and whether each is sound.
     pub disk: BTreeMap<SliceId, bool>,
+    pub disk_full_until: Duration,
     pub frozen_until: Duration,
     pub cut_until: Duration,
     /// Its compute threads stand still until then, while its network thread answers.
@@ -259,6 +260,8 @@ impl World<'_> {
     }
 
     fn go_on_fetching(&mut self, index: u32, slice: SliceId, left: f64) {
+        let is_full = self.now < self.workers[index as usize].disk_full_until;
+        let left = if is_full { self.scenario.machines.fetch_msms } else { left };
         self.process(index).is_fetching = left > 0.0;
         if left > 0.0 {
             let share = if self.process(index).tasks.is_empty() { 1.0 } else { FETCH_SHARE_WHEN_BUSY };
