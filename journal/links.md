@@ -72,3 +72,7 @@ no proof for the 120 s that the cut lasted. I had assumed that a leader is cut o
 
 With the last, a standby takes the seat once the leader has had too few workers for 2 s while the standby has enough. It
 costs a worker 25 bytes to each coordinator when it loses or finds a leader, and nothing otherwise.
+
+"Too few" was `--workers-needed`, whose default later fell from three quarters of the workers to one. A leader that was cut
+off from three workers of eight then kept its seat, though it may refuse batches for want of them. So the test now has three
+quarters as a bar of its own.

@@ -32,12 +32,15 @@ impl Reach {
     }
 
     /// A test to repeat on the leader: has it had too few workers for some time, while this coordinator has enough?
-    /// Too few is fewer than are `needed`, or than half of those that reach this coordinator.
-    pub fn cut_off_test(&self, needed: u32) -> impl FnMut(&Leader) -> bool {
+    /// Too few is fewer than are `needed`, than three quarters of those `expected`, or than half of those that reach
+    /// this coordinator. A bar counts only if this coordinator would clear it, or the seat could go round for ever.
+    pub fn cut_off_test(&self, needed: u32, expected: u32) -> impl FnMut(&Leader) -> bool {
+        let most = (expected * 3).div_ceil(4);
         let mut suspect: Option<(u64, Instant)> = None;
         move |leader| {
             let (led, linked) = (self.led.load(Relaxed), self.linked.load(Relaxed));
-            let is_short = led < needed.max(linked.div_ceil(2)) && needed <= linked;
+            let bars = [needed, most, linked.div_ceil(2)];
+            let is_short = needed <= linked && bars.iter().any(|&bar| led < bar && bar <= linked);
             suspect.take_if(|(epoch, _)| !is_short || *epoch != leader.epoch);
             is_short && suspect.get_or_insert((leader.epoch, Instant::now())).1.elapsed() >= PATIENCE
         }

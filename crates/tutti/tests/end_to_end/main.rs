@@ -28,5 +28,6 @@ mod on_chain;
 mod poison;
 mod sequencer;
 mod shape;
+mod shortage;
 mod strangers;
 mod support;

@@ -1,0 +1,38 @@
+//! A leader that is short of workers, with no `--workers-needed` to tell it so.
+
+use rustix::process::Signal;
+
+use crate::support::*;
+
+#[tokio::test]
+async fn a_leader_that_is_cut_off_from_a_large_minority_of_workers_is_replaced() {
+    let mut cluster = Cluster::start(&format!("{TINY} --workers 8 --coordinators 3")).await;
+    let leader = cluster.client.status().await.unwrap().leader.unwrap();
+    let standbys = cluster.names("coordinator").into_iter().filter(|name| *name != leader);
+    let addresses = Vec::from_iter(standbys.map(|name| cluster.flag(&name, "--listen"))).join(",");
+    for worker in ["worker-0", "worker-1", "worker-2"] {
+        cluster.end(worker, Signal::KILL).await;
+        cluster.restart(worker, &[format!("--coordinators={addresses}")]);
+    }
+    eventually("a standby leads all the workers", async || {
+        let status = cluster.client.status().await.unwrap();
+        status.leader.is_some_and(|name| name != leader) && status.workers.alive == 8
+    })
+    .await;
+    cluster.prove(1).await;
+}
+
+/// No core proves two such slices in a second, so the cadence takes every worker.
+#[tokio::test]
+async fn with_too_few_workers_for_the_cadence_batches_are_refused_until_they_return() {
+    let mut cluster =
+        Cluster::start("--circuit random --slices 2 --rows-log2 18 --workers 2 --coordinator-flag=--cadence=1").await;
+    cluster.prove(1).await;
+    cluster.end("worker-0", Signal::KILL).await;
+    eventually("batches are refused", async || !cluster.client.status().await.unwrap().admitting).await;
+    fails_saying(&mut cluster.tutti("status"), "1 alive, 2 needed");
+    cluster.generate(2);
+    fails_saying(&mut cluster.tutti("submit batch --timeout 1"), "workers");
+    cluster.restart("worker-0", &[]);
+    assert_eq!(cluster.prove(2).await.batch_id, 2);
+}
