@@ -143,7 +143,9 @@ fn burst() -> Scenario {
 fn a_full_backlog_refuses_and_drains_at_the_full_rate() {
     let (calm, record) = (run(&cluster(1)).unwrap().batches[0].wait, run(&burst()).unwrap());
     assert!(record.refusals > 0);
-    let last = record.batches.iter().map(|batch| batch.wait).max().unwrap();
+    let waits = || record.batches.iter().map(|batch| batch.wait);
+    let (first, last) = (waits().min().unwrap(), waits().max().unwrap());
+    assert!(first <= calm.mul_f64(1.1) && last - first <= calm * 11, "{first:?} to {last:?}, at {calm:?} each");
     assert!(last <= calm * 12, "{last:?}, at {calm:?} each");
 }
 

@@ -164,12 +164,38 @@ fn a_wasm_that_disagrees_with_the_constraints_proves_nothing() {
 }
 
 proptest! {
-    #![proptest_config(ProptestConfig::with_cases(30))]
+    #![proptest_config(ProptestConfig::with_cases(2000))]
+
+    /// The amounts are private and unbounded, so a damaged balance may well make another true statement.
+    #[test]
+    fn a_damaged_batch_is_refused_or_keeps_its_count(batch in damaged(&pack(&inputs(100, 5)).unwrap())) {
+        if let Ok(split) = PURSE.split(&batch) {
+            match check(&*PURSE, &split) {
+                Ok(()) => prop_assert_eq!(split.public_inputs[2], Fr::from(5)),
+                Err(broken) => prop_assert!(!matches!(broken, Broken::Unavailable(_))),
+            }
+        }
+    }
+
+    #[test]
+    fn a_slices_damaged_input_never_panics(
+        damaged_inputs in Vec::from_iter(split(&inputs(100, 5)).inputs.iter().map(|input| damaged(input))),
+    ) {
+        (0..).zip(damaged_inputs).for_each(|(slice, input)| drop(PURSE.witness(slice, &input)));
+    }
+}
+
+proptest! {
+    #![proptest_config(ProptestConfig::with_cases(1000))]
 
     #[test]
     fn damaged_inputs_never_panic(json in damaged(inputs(100, 5).to_string().as_bytes())) {
         drop(PURSE.pack_steps(&json, LIMITS));
     }
+}
+
+proptest! {
+    #![proptest_config(ProptestConfig::with_cases(60))]
 
     #[test]
     fn a_damaged_wasm_never_panics(wasm in damaged(&std::fs::read(&FILES.wasm).unwrap())) {
