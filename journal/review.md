@@ -12,7 +12,7 @@ circom lowering. No way in was found either. What was found costs time or memory
 | SPEC.md, SOUNDNESS.md, `verify.py`, `verifier`, `contracts/` | By hand: the order of the transcript, each weight against (5) to (8), each range and subgroup check. No forgery was tried beyond the vectors. |
 | `circuit`, and the gadgets and batches of `payments` | By hand against the statement, and by the two checks below, the first on both curves. |
 | `circom` | Each pass against its invariant, the slot, the parser and the sandbox. |
-| `coordinator` with its dashboard, `wire`, `worker`, `keys`, `ledger`, `client`, most of `guard` and `scheduler` | By hand, and by the tests below. |
+| `coordinator` with its dashboard, `net`, `worker`, `keys`, `ledger`, `client`, most of `guard` and `scheduler` | By hand, and by the tests below. |
 
 Not read: the kernels' arithmetic and their `unsafe`, the prover's rounds and blame, `model.py`, placement and the
 choice of stand-ins, the packer, and any library. Poseidon's constants were not derived again.

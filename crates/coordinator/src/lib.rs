@@ -32,8 +32,8 @@ use anyhow::Context;
 use tracing::{info, warn};
 use tutti_keys::{Catalog, INSECURE_WARNING, KeySet, KeyStore};
 use tutti_ledger::Ledger;
-use tutti_wire::credentials::{self, Identity, Role};
-use tutti_wire::{Acceptor, Connector};
+use tutti_net::credentials::{self, Identity, Role};
+use tutti_net::{Acceptor, Connector};
 
 use crate::check::Checker;
 pub use crate::check::{is_check_process, run_check_process};
@@ -73,9 +73,9 @@ pub async fn run(options: Options, catalog: Arc<dyn Catalog>) -> anyhow::Result<
     tokio::spawn(contact::keep(node.clone(), key));
     node.contact.await_objections().await;
 
-    let listen = |address| tutti_wire::listen(address).with_context(|| format!("cannot listen on {address}"));
+    let listen = |address| tutti_net::listen(address).with_context(|| format!("cannot listen on {address}"));
     let (api_listener, node_listener) = (listen(options.api)?, listen(options.listen)?);
-    let interruption = tutti_wire::host::interruption()?;
+    let interruption = tutti_net::host::interruption()?;
     info!(name = node.name, api = %options.api, listen = %options.listen, "serving");
 
     if !options.api_tls && !options.api.ip().is_loopback() {

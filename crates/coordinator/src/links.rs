@@ -11,9 +11,9 @@ use tokio::runtime::{Builder, Handle};
 use tokio::sync::mpsc;
 use tokio_util::sync::{CancellationToken, DropGuard};
 use tracing::{debug, warn};
+use tutti_net::{Acceptor, Caller, Error, Link, Lobby};
 use tutti_protocol::{Down, Hello, Up};
 use tutti_scheduler::{Event, LinkId};
-use tutti_wire::{Acceptor, Caller, Error, Link, Lobby};
 
 use crate::leader::{Follower, Leader};
 use crate::node::Node;

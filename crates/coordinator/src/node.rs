@@ -8,8 +8,8 @@ use tracing::{info, warn};
 use tutti_guard::MemberStatus;
 use tutti_keys::{KeySet, KeyStore, Manifest};
 use tutti_ledger::{BatchId, Ledger};
+use tutti_net::Connector;
 use tutti_scheduler::Config;
-use tutti_wire::Connector;
 
 use crate::Options;
 use crate::api::{Reads, Scrapes, Uploads};

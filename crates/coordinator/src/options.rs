@@ -5,8 +5,8 @@ use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
 
+use tutti_net::host;
 use tutti_scheduler::{Config, Tuning};
-use tutti_wire::host;
 
 use crate::proof_system::ProofSystem;
 

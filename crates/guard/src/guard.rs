@@ -28,7 +28,7 @@ const ORDER_LIFE: Duration = Duration::from_secs(30);
 
 /// Runs one member until SIGINT or SIGTERM.
 pub async fn run(options: Options) -> Result<(), Error> {
-    run_until(options, tutti_wire::host::interruption()?).await
+    run_until(options, tutti_net::host::interruption()?).await
 }
 
 /// Runs one member until `stop` resolves. Only a mistake in the options is an error: all else is tried again.
@@ -36,7 +36,7 @@ pub async fn run_until(options: Options, stop: impl Future<Output = ()>) -> Resu
     let guard = Arc::new(Guard::new(options)?);
     let tls = peers::acceptor(&guard.identity).map_err(|error| Error::Tls(error.to_string()))?;
     let address = SocketAddr::new(guard.options.listen_ip(), guard.options.address().guard_port);
-    let listener = tutti_wire::listen(address);
+    let listener = tutti_net::listen(address);
     let listener = listener.map_err(|source| Error::Listen { address: address.to_string(), source })?;
     let answering = guard.clone();
     tokio::select! {

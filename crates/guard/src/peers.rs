@@ -17,7 +17,7 @@ use tokio_rustls::{TlsAcceptor, TlsConnector};
 use tutti_ledger::Address;
 use tutti_ledger::credentials::{Identity, MEMBER_NAME};
 use tutti_ledger::etcd::{Client, barrier};
-use tutti_wire::Lobby;
+use tutti_net::Lobby;
 
 use crate::plan::{Order, Report};
 use crate::{Error, MEMBERS};
@@ -118,9 +118,9 @@ fn connector(identity: &Identity) -> TlsResult<TlsConnector> {
     Ok(Arc::new(config).into())
 }
 
-fn parse(identity: &Identity) -> TlsResult<tutti_wire::credentials::Identity> {
+fn parse(identity: &Identity) -> TlsResult<tutti_net::credentials::Identity> {
     let authority = CertificateDer::from_pem_slice(identity.authority.as_bytes())?;
     let certificate = CertificateDer::from_pem_slice(identity.certificate.as_bytes())?;
     let key = PrivateKeyDer::from_pem_slice(identity.key.as_bytes())?;
-    Ok(tutti_wire::credentials::Identity::new(authority, certificate, key)?)
+    Ok(tutti_net::credentials::Identity::new(authority, certificate, key)?)
 }

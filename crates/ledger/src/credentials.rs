@@ -12,7 +12,7 @@ use std::path::{Path, PathBuf};
 use std::{fs, io};
 
 use rcgen::{ExtendedKeyUsagePurpose, Issuer, KeyPair};
-use tutti_wire::certificates::{self, authority};
+use tutti_net::certificates::{self, authority};
 
 /// The name in every member's certificate, by which clients know it.
 pub const MEMBER_NAME: &str = "ledger.tutti";

@@ -14,15 +14,15 @@ use crate::workers::{Author, WorkerId};
 
 /// The most that is kept of replaced and conflicting replies, for each slice of the batch, so that a worker that lies
 /// without end cannot fill the leader's memory.
-const TESTIMONIES_PER_SLICE_MAX: usize = 64;
-/// A slice is checked once this many workers have not come through its witness. One may be chance.
+const UNUSED_REPLIES_PER_SLICE_MAX: usize = 64;
+/// A slice is checked once this many workers have died, or become overdue, building its witness. One may be chance.
 const VICTIMS_MIN: usize = 2;
 /// Meanwhile it is given to nobody, but for no longer than this: the check itself may be held up.
 const WITHHELD_MAX: Duration = Duration::from_secs(30);
 
 #[derive(Debug, Default)]
 pub(crate) struct Blame {
-    testimonies: Vec<Testimony>,
+    unused_replies: Vec<UnusedReply>,
     /// By worker: how many disputed slices it had a part in, and how many it refused.
     doubts: BTreeMap<WorkerId, u32>,
     /// By slice: how often it has been disputed.
@@ -50,7 +50,7 @@ pub(crate) enum Mishap {
 
 /// A reply that is not in the proof.
 #[derive(Debug)]
-pub(crate) struct Testimony {
+pub(crate) struct UnusedReply {
     pub author: Author,
     pub slice: SliceId,
     pub task: TaskId,
@@ -66,14 +66,14 @@ pub(crate) enum Check {
 }
 
 impl Blame {
-    pub fn record(&mut self, testimony: Testimony, slices: usize) {
-        if self.testimonies.len() < TESTIMONIES_PER_SLICE_MAX * slices {
-            self.testimonies.push(testimony);
+    pub fn record(&mut self, reply: UnusedReply, slices: usize) {
+        if self.unused_replies.len() < UNUSED_REPLIES_PER_SLICE_MAX * slices {
+            self.unused_replies.push(reply);
         }
     }
 
-    pub fn testimonies(&self) -> &[Testimony] {
-        &self.testimonies
+    pub fn unused_replies(&self) -> &[UnusedReply] {
+        &self.unused_replies
     }
 
     pub fn doubt(&mut self, worker: WorkerId) {
@@ -134,16 +134,16 @@ impl Blame {
         repeated.map(|(&slice, _)| slice).filter(|&slice| self.check(Some(slice)) != Some(&Check::Passed))
     }
 
-    /// Why the batch must fail, if it must. A slice's failed check counts once workers have come to grief on that slice
-    /// too. If they were merely late, it may only be slower than the check's limit.
+    /// Why the batch must fail, if it must. A slice's failed check counts only if a worker has also refused the slice,
+    /// or several have died on it. If they were merely late, the slice may be valid but slower than the check's limit.
     pub fn failure(&self) -> Option<&str> {
-        let is_seconded = |slice: SliceId| {
+        let is_corroborated = |slice: SliceId| {
             let victims = self.tries.get(&slice).map_or(&[][..], |tries| &tries.victims);
             self.refusals.iter().any(|&(refused, _)| refused == slice)
                 || victims.iter().filter(|&&(_, mishap)| mishap == Mishap::Died).count() >= VICTIMS_MIN
         };
         self.checks.iter().find_map(|(slice, check)| match check {
-            Check::Failed(reason) if slice.is_none_or(is_seconded) => Some(reason.as_str()),
+            Check::Failed(reason) if slice.is_none_or(is_corroborated) => Some(reason.as_str()),
             _ => None,
         })
     }

@@ -6,7 +6,8 @@ use tutti_protocol::{SliceId, TaskId, TaskSet, TaskTable};
 
 use crate::Config;
 
-/// The most that one report may claim to differ from its forecast, either way. A pause says little about a pace.
+/// The most that one report may claim to differ from its forecast, either way. A task that was paused says little about its
+/// worker's speed.
 pub(crate) const SURPRISE_MAX: f32 = 4.0;
 
 /// A task's time on a worker is its cost here, times that worker's pace.

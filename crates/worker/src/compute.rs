@@ -12,10 +12,10 @@ use tutti_protocol::RunId;
 use tutti_prover::{Prover, SliceKey, SliceRun, Task};
 use tutti_scheduler::{Agenda, Finish, Work};
 
-use crate::desk::Desk;
 use crate::fault::Saboteur;
 use crate::loaded::LoadedKeys;
 use crate::pools::Pools;
+use crate::shared::SharedAgenda;
 
 /// The pause after a failure, so that a leader that asks again at once causes no tight loop.
 const FAILURE_PAUSE: Duration = Duration::from_secs(1);
@@ -29,7 +29,7 @@ pub(crate) struct RunState<C: NamedCurve> {
 
 /// What the compute threads and the key thread share.
 pub(crate) struct Compute<C: NamedCurve> {
-    pub desk: Arc<Desk<C>>,
+    pub shared: Arc<SharedAgenda<C>>,
     pub prover: Prover<C>,
     pub keys: Arc<LoadedKeys<C>>,
     pub pools: Pools,
@@ -40,12 +40,12 @@ impl<C: NamedCurve> Compute<C> {
     /// One compute thread's loop. It is the only thread of its own rayon pool.
     pub fn serve(&self) -> ! {
         loop {
-            let mut work = self.desk.wait_for(Agenda::next_work);
+            let mut work = self.shared.wait_for(Agenda::next_work);
             let (RunId { job, slice }, task, cores) = (work.run, Task::ALL[work.task.index()], work.cores);
             let span = debug_span!("round", job = job.0, round = ?task.round()).entered();
             debug!(slice, task = task.name(), cores, "computing");
             let started = Instant::now();
-            let watched = self.desk.watchdog.watch();
+            let watched = self.shared.watchdog.watch();
             let finish = match self.pools.run(cores as usize, || self.run(task, &mut work)) {
                 Ok(reply) => Finish::Done(reply, started.elapsed()),
                 Err(finish) => finish,
@@ -56,14 +56,14 @@ impl<C: NamedCurve> Compute<C> {
             if finish == Finish::Failed {
                 std::thread::sleep(FAILURE_PAUSE);
             }
-            self.desk.finish(work, finish);
+            self.shared.finish(work, finish);
         }
     }
 
     fn run(&self, task: Task, work: &mut Work<RunState<C>>) -> Result<Bytes, Finish> {
         let RunId { job, slice } = work.run;
         if let Some(saboteur) = &self.saboteur {
-            saboteur.before_task(work.run, &self.desk)?;
+            saboteur.before_task(work.run, &self.shared)?;
         }
         let state = match &mut work.state {
             Some(state) => state,

@@ -10,7 +10,7 @@ use tutti_protocol::{Done, Report, RunId, Tag, TaskId};
 use tutti_prover::Task;
 use tutti_scheduler::Finish;
 
-use crate::desk::Desk;
+use crate::shared::SharedAgenda;
 
 /// How often a worker that is always nearly there says so.
 const FALSE_PROGRESS_PERIOD: Duration = Duration::from_millis(5);
@@ -64,7 +64,7 @@ impl Saboteur {
     }
 
     /// Says how a task ends without being run. It does not return if the fault is to hang.
-    pub fn before_task<C: NamedCurve>(&self, run: RunId, desk: &Desk<C>) -> Result<(), Finish> {
+    pub fn before_task<C: NamedCurve>(&self, run: RunId, shared: &SharedAgenda<C>) -> Result<(), Finish> {
         match self.fault {
             Fault::Flip(_) | Fault::Stale(_) => Ok(()),
             Fault::Refuse => Err(Finish::Refused),
@@ -74,7 +74,7 @@ impl Saboteur {
             Fault::NearlyThere => loop {
                 let tag = Tag::first(run);
                 let progress = Done { tag, task: TaskId::WITNESS, busy_us: 1000, reply: Bytes::new(), usage: None };
-                desk.update(|_, reports| reports.push(Report::Done(progress)));
+                shared.update(|_, reports| reports.push(Report::Done(progress)));
                 std::thread::sleep(FALSE_PROGRESS_PERIOD);
             },
         }

@@ -13,7 +13,7 @@ const RETRY_PAUSE: Duration = Duration::from_secs(2);
 
 pub(crate) fn serve<C: NamedCurve>(compute: &Compute<C>) -> ! {
     loop {
-        match compute.desk.wait_for(Agenda::next_key_chore) {
+        match compute.shared.wait_for(Agenda::next_key_chore) {
             KeyChore::Delete(slice) => compute.keys.cache.remove(slice),
             KeyChore::Fetch(slice) => fetch(compute, slice),
             KeyChore::Prepare(slices) => prepare(compute, slices),
@@ -29,28 +29,28 @@ fn fetch<C: NamedCurve>(compute: &Compute<C>, slice: SliceId) {
         return std::thread::sleep(RETRY_PAUSE);
     }
     info!(slice, ms = started.elapsed().as_millis(), "fetched a key");
-    compute.desk.update(|agenda, reports| agenda.on_key_fetched(slice, reports));
+    compute.shared.update(|agenda, reports| agenda.on_key_fetched(slice, reports));
 }
 
-fn prepare<C: NamedCurve>(Compute { desk, prover, keys, .. }: &Compute<C>, mut slices: Vec<SliceId>) {
+fn prepare<C: NamedCurve>(Compute { shared, prover, keys, .. }: &Compute<C>, mut slices: Vec<SliceId>) {
     let started = Instant::now();
     slices.truncate(prover.runs_max());
     keys.pin(&slices);
     prover.expect(&slices);
-    desk.update(|agenda, _| agenda.set_runs_roomy(prover.runs_beside_caches()));
+    shared.update(|agenda, _| agenda.set_runs_beside_caches(prover.runs_beside_caches()));
     let (loaded, lost): (Vec<_>, Vec<_>) = slices.iter().partition(|&&slice| keys.get(slice).is_some());
-    desk.update(|agenda, reports| {
+    shared.update(|agenda, reports| {
         lost.into_iter().for_each(|slice| agenda.on_key_lost(slice, reports));
         agenda.on_prepared(loaded);
     });
     debug!(slices = slices.len(), ms = started.elapsed().as_millis(), "prepared");
 }
 
-fn precompute<C: NamedCurve>(Compute { desk, prover, keys, .. }: &Compute<C>, slice: SliceId) {
+fn precompute<C: NamedCurve>(Compute { shared, prover, keys, .. }: &Compute<C>, slice: SliceId) {
     let has_more = keys.get(slice).is_some_and(|key| prover.precompute(slice, &key));
-    let runs_roomy = prover.runs_beside_caches();
-    desk.update(|agenda, _| {
-        agenda.set_runs_roomy(runs_roomy);
+    let runs_beside_caches = prover.runs_beside_caches();
+    shared.update(|agenda, _| {
+        agenda.set_runs_beside_caches(runs_beside_caches);
         if !has_more {
             debug!(slice, "precomputed");
             agenda.on_precomputed();

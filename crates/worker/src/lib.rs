@@ -1,6 +1,6 @@
 //! The worker daemon: a thin shell of sockets, threads and disk around the scheduler's [`Agenda`].
 //!
-//! Three parties meet at one `Desk`. The network task talks to every coordinator and obeys the leader.
+//! Three parties use one `SharedAgenda`. The network task talks to every coordinator and obeys the leader.
 //! The compute threads run tasks. The key thread fills the disk. None of them waits for another's work, so a busy
 //! worker still answers, and work goes on while the leader changes.
 //!
@@ -9,13 +9,13 @@
 //! This crate knows nothing of coordinators' insides, the ledger or batch ids.
 
 mod compute;
-mod desk;
 mod fault;
 mod fetch;
 mod loaded;
 mod memory;
 mod options;
 mod pools;
+mod shared;
 mod uplink;
 mod usage;
 mod watchdog;
@@ -27,20 +27,20 @@ use tokio::signal::unix::{SignalKind, signal};
 use tracing::{info, warn};
 use tutti_kernels::Backend;
 use tutti_keys::{Cache, Catalog, CurveName, INSECURE_WARNING, KeySet, KeyStore, NamedCurve};
+use tutti_net::credentials::{Identity, Role};
+use tutti_net::{Connector, host};
 use tutti_protocol::Hello;
 use tutti_prover::{Bls12_381, Bn254, Prover, Task};
 use tutti_scheduler::{Agenda, Machine};
-use tutti_wire::credentials::{Identity, Role};
-use tutti_wire::{Connector, host};
 
 use crate::compute::Compute;
-use crate::desk::Desk;
 pub use crate::fault::Fault;
 use crate::fault::Saboteur;
 use crate::loaded::LoadedKeys;
 pub use crate::memory::{default_mib, machine_mib};
 pub use crate::options::Options;
 use crate::pools::Pools;
+use crate::shared::SharedAgenda;
 
 /// How long a worker that was asked to stop waits for the leader to take its slices away.
 const DRAIN_TIME_MAX: Duration = Duration::from_secs(80);
@@ -71,7 +71,7 @@ async fn serve<C: NamedCurve>(
     keys: &Arc<KeySet>,
     catalog: &dyn Catalog,
 ) -> anyhow::Result<()> {
-    let (desk, batch_bytes_max) = start::<C>(&options, keys, catalog)?;
+    let (shared, batch_bytes_max) = start::<C>(&options, keys, catalog)?;
     let hello = Hello {
         keys: keys.manifest.digest().0,
         name: options.name.unwrap_or_else(host::name),
@@ -81,13 +81,13 @@ async fn serve<C: NamedCurve>(
     let frame_bytes_max = batch_bytes_max.saturating_add(ORDER_EXTRA_BYTES_MAX);
     for address in options.coordinators {
         let uplink = uplink::Uplink { address, connector: connector.clone(), hello: hello.clone(), frame_bytes_max };
-        tokio::spawn(uplink.maintain(desk.clone()));
+        tokio::spawn(uplink.maintain(shared.clone()));
     }
-    tokio::spawn(report_store_problems(keys.store.clone(), desk.clone()));
+    tokio::spawn(report_store_problems(keys.store.clone(), shared.clone()));
     let seconds = options.hang_limit;
     tokio::select! {
-        stopped = stop_when_asked(&desk) => stopped,
-        () = desk.watchdog.until_hung(seconds) => {
+        stopped = stop_when_asked(&shared) => stopped,
+        () = shared.watchdog.until_hung(seconds) => {
             anyhow::bail!("a task has hung for {seconds} s; start the worker again, or raise --hang-limit if it was only slow")
         }
     }
@@ -105,13 +105,13 @@ async fn open_keys(options: &Options) -> Result<KeySet, tutti_keys::Error> {
 }
 
 /// Passes on what the fetches have found wrong with the key store. Nothing is sent unless that changes.
-async fn report_store_problems<C: NamedCurve>(store: KeyStore, desk: Arc<Desk<C>>) {
+async fn report_store_problems<C: NamedCurve>(store: KeyStore, shared: Arc<SharedAgenda<C>>) {
     let mut reported = Vec::new();
     loop {
         let problems = store.problems();
         if problems != reported {
             reported = problems.clone();
-            desk.update(|agenda, reports| agenda.set_problems(problems, reports));
+            shared.update(|agenda, reports| agenda.set_problems(problems, reports));
         }
         tokio::time::sleep(STORE_RETRY_PAUSE).await;
     }
@@ -122,7 +122,7 @@ fn start<C: NamedCurve>(
     options: &Options,
     keys: &Arc<KeySet>,
     catalog: &dyn Catalog,
-) -> anyhow::Result<(Arc<Desk<C>>, usize)> {
+) -> anyhow::Result<(Arc<SharedAgenda<C>>, usize)> {
     // Everything runs in some pool of ours. Rayon's global one would have a thread for each core, in each of a host's
     // workers.
     let setup_pool = pools::new_pool("setup", options.threads.unwrap_or_default(), options.nice)?;
@@ -145,35 +145,35 @@ fn start<C: NamedCurve>(
     }
     info!(threads, runs_max = prover.runs_max(), "ready to prove");
 
-    let (runs_max, runs_roomy) = (prover.runs_max(), prover.runs_beside_caches());
-    let machine = Machine { cores: threads as u32, runs_max, runs_roomy };
+    let (runs_max, runs_beside_caches) = (prover.runs_max(), prover.runs_beside_caches());
+    let machine = Machine { cores: threads as u32, runs_max, runs_beside_caches };
     // The leader knows whether the gates are plain, and then asks for fewer of these tasks.
     let agenda = Agenda::new(Arc::new(Task::table::<C>(false)), machine, rand::random(), cache.held());
     let keys = Arc::new(LoadedKeys::new(cache));
-    let desk = Arc::new(Desk::new(agenda, keys.clone()));
+    let shared = Arc::new(SharedAgenda::new(agenda, keys.clone()));
     let (pools, saboteur) = (Pools::default(), options.misbehave.map(Saboteur::new));
-    let compute = Arc::new(Compute { desk: desk.clone(), prover, keys, pools, saboteur });
+    let compute = Arc::new(Compute { shared: shared.clone(), prover, keys, pools, saboteur });
     // A pool lives as long as a job that it runs, and a panic in the job stops the process.
     for _ in 0..threads {
         let compute = compute.clone();
         pools::new_pool("prove", 1, options.nice)?.spawn(move || compute.serve());
     }
     pools::new_pool("keys", threads, options.nice + KEY_THREAD_NICENESS)?.spawn(move || fetch::serve(&compute));
-    Ok((desk, batch_bytes_max))
+    Ok((shared, batch_bytes_max))
 }
 
-async fn stop_when_asked<C: NamedCurve>(desk: &Desk<C>) -> anyhow::Result<()> {
+async fn stop_when_asked<C: NamedCurve>(shared: &SharedAgenda<C>) -> anyhow::Result<()> {
     let (mut interrupt, mut terminate) = (signal(SignalKind::interrupt())?, signal(SignalKind::terminate())?);
     let drain = async {
         terminate.recv().await;
-        if desk.has_leader() {
+        if shared.has_leader() {
             info!("draining");
-            desk.update(Agenda::drain);
+            shared.update(Agenda::drain);
             let _ = tokio::time::timeout(DRAIN_TIME_MAX, terminate.recv()).await;
         }
     };
     tokio::select! {
-        () = desk.dismissed() => info!("dismissed"),
+        () = shared.dismissed() => info!("dismissed"),
         () = drain => {}
         _ = interrupt.recv() => {}
     }

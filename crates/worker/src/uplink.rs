@@ -7,10 +7,10 @@ use std::time::Duration;
 use tokio::sync::mpsc;
 use tracing::{debug, error, info, warn};
 use tutti_keys::NamedCurve;
+use tutti_net::{Connector, Error, Link};
 use tutti_protocol::{Assignment, Down, Hello, Order};
-use tutti_wire::{Connector, Error, Link};
 
-use crate::desk::{Contact, Desk};
+use crate::shared::{CoordinatorLink, SharedAgenda};
 
 /// A refused connection writes no bytes, so it can be tried often.
 const REDIAL_PAUSE: Duration = Duration::from_millis(400);
@@ -25,16 +25,16 @@ pub(crate) struct Uplink {
 }
 
 impl Uplink {
-    pub async fn maintain<C: NamedCurve>(self, desk: Arc<Desk<C>>) {
+    pub async fn maintain<C: NamedCurve>(self, shared: Arc<SharedAgenda<C>>) {
         let coordinator = &self.address;
         let mut last_complaint = String::new();
         loop {
             let mut pause = REDIAL_PAUSE;
-            match tutti_wire::dial(&self.connector, coordinator, &self.hello, self.frame_bytes_max).await {
+            match tutti_net::dial(&self.connector, coordinator, &self.hello, self.frame_bytes_max).await {
                 Ok(link) => {
                     info!(coordinator, "connected");
-                    let Err(error) = self.converse(link, &desk).await;
-                    desk.set_contact(coordinator, None);
+                    let Err(error) = self.converse(link, &shared).await;
+                    shared.set_link(coordinator, None);
                     warn!(coordinator, %error, "disconnected");
                     last_complaint.clear();
                 }
@@ -59,20 +59,20 @@ impl Uplink {
     async fn converse<C: NamedCurve>(
         &self,
         Link { mut sender, mut receiver, .. }: Link,
-        desk: &Desk<C>,
+        shared: &SharedAgenda<C>,
     ) -> Result<Infallible, Error> {
         let (outbox, mut queue) = mpsc::unbounded_channel();
         let listen = async {
             loop {
                 match receiver.receive().await? {
                     Down::Leads(epoch) => {
-                        desk.set_contact(&self.address, Some(Contact { epoch, outbox: outbox.clone() }));
+                        shared.set_link(&self.address, Some(CoordinatorLink { epoch, outbox: outbox.clone() }));
                     }
                     Down::Order(order) => {
                         if let Order::Assign(Assignment { run, input: Some(input), .. }) = &order {
                             debug!(job = run.job.0, slice = run.slice, bytes = input.len(), "got an input");
                         }
-                        desk.hear_order(&outbox, order);
+                        shared.on_order(&outbox, order);
                     }
                 }
             }

@@ -33,7 +33,7 @@ const DIVISIONS_SHARED_MAX: usize = 64;
 pub struct Builder<F> {
     template: Template<F>,
     operations: Vec<Operation<F>>,
-    palette: HashMap<Gate<F>, u32>,
+    gate_indices: HashMap<Gate<F>, u32>,
     label: String,
 }
 
@@ -47,7 +47,7 @@ impl<F: PrimeField> Builder<F> {
     /// A builder with no rows.
     pub fn new() -> Self {
         let template = Template { gates: Vec::new(), rows: Vec::new(), variables: UNUSED + 1, labels: Vec::new() };
-        Builder { template, operations: Vec::new(), palette: HashMap::new(), label: String::new() }
+        Builder { template, operations: Vec::new(), gate_indices: HashMap::new(), label: String::new() }
     }
 
     /// The rows, and the way to their values.
@@ -155,7 +155,7 @@ impl<F: PrimeField> Builder<F> {
         if labels.last().is_none_or(|(_, label)| *label != self.label) {
             labels.push((row, self.label.clone()));
         }
-        let gate = *self.palette.entry(gate).or_insert_with(|| {
+        let gate = *self.gate_indices.entry(gate).or_insert_with(|| {
             gates.push(gate);
             gates.len() as u32 - 1
         });

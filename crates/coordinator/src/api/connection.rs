@@ -15,7 +15,7 @@ use tokio::sync::Semaphore;
 use tokio::time::{sleep, timeout};
 use tokio_rustls::{TlsAcceptor, rustls::ServerConfig};
 use tower::ServiceExt;
-use tutti_wire::{Lobby, Ticket};
+use tutti_net::{Lobby, Ticket};
 
 use super::Problem;
 use crate::node::Node;

@@ -4,9 +4,9 @@ use std::collections::{BTreeSet, HashMap};
 
 use tokio::sync::mpsc;
 use tokio_util::sync::CancellationToken;
+use tutti_net::ByteCount;
 use tutti_protocol::{Down, JobId, Order, RunId};
 use tutti_scheduler::LinkId;
-use tutti_wire::ByteCount;
 
 use crate::outcome::BytesSent;
 

@@ -28,7 +28,7 @@ pub struct Machine {
     /// How many runs fit in memory at once.
     pub runs_max: usize,
     /// How many fit without pushing out the prover's caches. Beyond that, only what the first batch wants is kept.
-    pub runs_roomy: usize,
+    pub runs_beside_caches: usize,
 }
 
 /// A task for a compute thread. `S` is the prover's state for one run.
@@ -214,9 +214,9 @@ impl<S> Agenda<S> {
         reports.push(Report::KeyLost(slice));
     }
 
-    /// Changes [`Machine::runs_roomy`], which depends on what the prover has cached.
-    pub fn set_runs_roomy(&mut self, runs: usize) {
-        self.machine.runs_roomy = runs;
+    /// Changes [`Machine::runs_beside_caches`], which depends on what the prover has cached.
+    pub fn set_runs_beside_caches(&mut self, runs: usize) {
+        self.machine.runs_beside_caches = runs;
     }
 
     /// Whether no batch wants anything of this worker.
@@ -257,8 +257,9 @@ impl<S> Agenda<S> {
     /// A later batch waits until the earlier ones want nothing more of this worker. Its tasks could fill the waits
     /// between their rounds, but a task cannot be interrupted, and would hold up the round that follows.
     fn runnable(&self) -> impl Iterator<Item = (usize, TaskId)> {
-        let first = self.runs.iter().filter(|run| run.is_wanted()).map(|run| self.place(run)).min();
-        let is_ready = move |run: &Run<S>| Some(self.place(run)) == first && self.keys.is_on_disk(run.id.slice);
+        let first = self.runs.iter().filter(|run| run.is_wanted()).map(|run| self.queue_position(run)).min();
+        let is_ready =
+            move |run: &Run<S>| Some(self.queue_position(run)) == first && self.keys.is_on_disk(run.id.slice);
         let ready = self.runs.iter().enumerate().filter(move |(_, run)| is_ready(run));
         // Work that only fills a wait is not worth another run's memory.
         let may_evict = |run: &Run<S>| run.is_due(&self.table) && self.running.len() < self.machine.runs_max;
@@ -285,11 +286,12 @@ impl<S> Agenda<S> {
         loop {
             let in_memory = self.running.len() + self.runs.iter().filter(|run| run.is_resting()).count();
             let resting = self.runs.iter().enumerate().filter(|(_, run)| run.is_resting());
-            let Some((victim, run)) = resting.max_by_key(|(_, run)| (!run.is_wanted(), self.place(run))) else {
+            let Some((victim, run)) = resting.max_by_key(|(_, run)| (!run.is_wanted(), self.queue_position(run)))
+            else {
                 return;
             };
             let is_rival = run.is_wanted() && run.id.job == job;
-            if in_memory < if is_rival { self.machine.runs_max } else { self.machine.runs_roomy } {
+            if in_memory < if is_rival { self.machine.runs_max } else { self.machine.runs_beside_caches } {
                 return;
             }
             self.runs[victim].evict();
@@ -297,7 +299,7 @@ impl<S> Agenda<S> {
     }
 
     /// The place of a run's batch in the queue.
-    fn place(&self, run: &Run<S>) -> usize {
+    fn queue_position(&self, run: &Run<S>) -> usize {
         self.queue.iter().position(|&job| job == run.id.job).unwrap_or(usize::MAX)
     }
 }

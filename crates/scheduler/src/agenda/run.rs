@@ -30,6 +30,7 @@ pub(super) struct Run<S> {
 #[derive(Debug)]
 enum Memory<S> {
     Empty,
+    /// It is here, between two tasks.
     Resting(S),
     /// A compute thread has it, for the work with this serial.
     Lent(u64),

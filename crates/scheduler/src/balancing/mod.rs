@@ -9,15 +9,15 @@
 //! the cut. A cut before a slice that nobody has begun is plain work stealing. A cut in the middle shares out a late
 //! slice. A cut before the task that is running is hedging: that task runs to its end anyway, and the first reply wins.
 
+mod forecast;
 #[cfg(test)]
 mod tests;
-mod timeline;
 
 use std::collections::{BTreeSet, BinaryHeap};
 
 use tutti_protocol::{SliceId, TaskSet};
 
-pub(crate) use self::timeline::{Availability, Share, Timeline};
+pub(crate) use self::forecast::{Availability, Forecast, Share};
 use crate::Tuning;
 use crate::costs::Costs;
 use crate::workers::WorkerId;
@@ -41,7 +41,7 @@ pub(crate) struct View<'a> {
     /// How much more work may be repeated at the lower price, as a cost.
     pub hedge_budget: f32,
     /// By worker.
-    pub timelines: Vec<Timeline>,
+    pub forecasts: Vec<Forecast>,
 }
 
 /// Some of one slice's tasks go to another worker.
@@ -82,36 +82,36 @@ impl Planner<'_> {
     fn cover(&mut self) {
         let mut unasked = self.view.missing.clone();
         let mut stranded = Vec::new();
-        for (worker, timeline) in self.timelines() {
-            for share in timeline.shares.iter().filter(|share| !share.wanted.is_empty()) {
+        for (worker, forecast) in self.forecasts() {
+            for share in forecast.shares.iter().filter(|share| !share.wanted.is_empty()) {
                 unasked[share.slice as usize] -= share.wanted;
-                if timeline.availability == Availability::Unavailable {
+                if forecast.availability == Availability::Unavailable {
                     stranded.push((share.slice, share.wanted, Some(worker)));
                 }
             }
         }
         let unasked = (0..).zip(unasked).filter(|(_, tasks)| !tasks.is_empty());
         for (slice, tasks, from) in unasked.map(|(slice, tasks)| (slice, tasks, None)).chain(stranded) {
-            self.place(slice, tasks, from);
+            self.assign(slice, tasks, from);
         }
     }
 
     /// Asks for each reply from a worker that has kept it, and for the rest from the one with the least to redo.
-    fn place(&mut self, slice: SliceId, mut tasks: TaskSet, from: Option<WorkerId>) {
+    fn assign(&mut self, slice: SliceId, mut tasks: TaskSet, from: Option<WorkerId>) {
         let candidates: Vec<WorkerId> = self.candidates(slice).collect();
         for &to in &candidates {
-            let kept = tasks & self.timeline(to).done(slice);
+            let kept = tasks & self.forecast(to).done(slice);
             if !kept.is_empty() {
                 self.make(Move { slice, tasks: kept, from, to, repeated_cost: 0.0 });
                 tasks -= kept;
             }
         }
         let rank = |&worker: &WorkerId| {
-            let timeline = self.timeline(worker);
-            let cost = timeline.cost_of_taking(slice, tasks, &self.view);
+            let forecast = self.forecast(worker);
+            let cost = forecast.cost_of_taking(slice, tasks, &self.view);
             let is_away = self.view.homes[slice as usize] != Some(worker);
-            let end = timeline.end_after_taking(slice, tasks, &self.view);
-            (timeline.doubts, timeline.availability, ordered(cost), is_away, ordered(end))
+            let end = forecast.end_after_taking(slice, tasks, &self.view);
+            (forecast.doubts, forecast.availability, ordered(cost), is_away, ordered(end))
         };
         if let Some(to) = candidates.into_iter().min_by_key(rank).filter(|_| !tasks.is_empty()) {
             self.make(Move { slice, tasks, from, to, repeated_cost: 0.0 });
@@ -120,35 +120,35 @@ impl Planner<'_> {
 
     /// Relieves the latest worker, again and again, until those that are left end no later than the typical one.
     fn balance(&mut self) {
-        let is_working = |it: &Timeline| it.availability != Availability::Unavailable && !it.shares.is_empty();
-        let working = self.timelines().filter(|(_, timeline)| is_working(timeline));
-        let mut ends: Vec<_> = working.map(|(worker, timeline)| (ordered(timeline.end()), worker)).collect();
+        let is_working = |it: &Forecast| it.availability != Availability::Unavailable && !it.shares.is_empty();
+        let working = self.forecasts().filter(|(_, forecast)| is_working(forecast));
+        let mut ends: Vec<_> = working.map(|(worker, forecast)| (ordered(forecast.end()), worker)).collect();
         ends.sort_unstable();
         // With fewer than three workers there are no peers, and any gain counts.
-        let typical_end = if ends.len() < 3 { 0.0 } else { self.timeline(ends[ends.len() / 2].1).end() };
+        let typical_end = if ends.len() < 3 { 0.0 } else { self.forecast(ends[ends.len() / 2].1).end() };
         let mut latest = BinaryHeap::from(ends);
         // No plan needs to move each task more than once. The bound keeps rounding from passing one to and fro for ever.
         let moves_max = self.moves.len() + self.view.missing.iter().flat_map(|tasks| tasks.iter()).count();
         while self.moves.len() < moves_max
             && let Some((end, worker)) = latest.pop()
         {
-            let is_outdated = ordered(self.timeline(worker).end()) != end;
+            let is_outdated = ordered(self.forecast(worker).end()) != end;
             if !is_outdated && let Some(best) = self.best_move(worker, typical_end) {
                 self.view.hedge_budget -= best.repeated_cost;
                 self.make(best);
-                latest.extend([worker, best.to].map(|worker| (ordered(self.timeline(worker).end()), worker)));
+                latest.extend([worker, best.to].map(|worker| (ordered(self.forecast(worker).end()), worker)));
             }
         }
     }
 
     /// The move that does most for a late worker, among those that gain enough to be worth making.
     fn best_move(&self, from: WorkerId, typical_end: f32) -> Option<Move> {
-        let (view, giver) = (&self.view, self.timeline(from));
+        let (view, giver) = (&self.view, self.forecast(from));
         let end_max = giver.end() * (1.0 - view.tuning.gain_share_min);
         if end_max <= typical_end {
             return None;
         }
-        let is_fit = |taker: &Timeline| {
+        let is_fit = |taker: &Forecast| {
             taker.availability == Availability::Available
                 && taker.doubts <= giver.doubts
                 && taker.due_cost.is_none()
@@ -157,23 +157,23 @@ impl Planner<'_> {
         let mut best: Option<(f32, Move)> = None;
         for share in giver.shares.iter().filter(|share| !(share.wanted & view.due).is_empty()) {
             let slice = share.slice;
-            for to in self.candidates(slice).filter(|&to| to != from && is_fit(self.timeline(to))) {
-                let taker = self.timeline(to);
-                // A slow worker that is warm looks quicker than a cold one each time it ends a task. If that took the
-                // slice back, the cold one would never get warm.
+            for to in self.candidates(slice).filter(|&to| to != from && is_fit(self.forecast(to))) {
+                let taker = self.forecast(to);
+                // A slow worker that has the slice in memory looks quicker than a stand-in that must build it first.
+                // If it took the slice back each time it ended a task, the stand-in would never finish building.
                 if taker.was_relieved_of(slice) {
                     continue;
                 }
                 // Workers on one host may share its cores. Once the budget is spent, a move between two of them must
                 // save as much time as it wastes.
-                let is_rationed = view.hedge_budget <= 0.0 && taker.host == giver.host;
-                let price = if is_rationed { 1.0 } else { view.tuning.repeated_work_price };
+                let is_over_budget = view.hedge_budget <= 0.0 && taker.host == giver.host;
+                let price = if is_over_budget { 1.0 } else { view.tuning.repeated_work_price };
                 for tasks in share.cuts(view.due) {
                     let added_cost = taker.cost_of_taking(slice, tasks, view);
                     let repeated_cost = (added_cost - giver.saving_of_giving(share, tasks, view)).max(0.0);
                     let charge = price * repeated_cost * taker.seconds_per_cost;
                     let taker_end = taker.end_after_taking(slice, tasks, view);
-                    // This is least for the move that evens the two out, and for the earliest taker.
+                    // The root of the squared ends is least for the move that evens the two out, and for the earliest taker.
                     let score = taker_end.hypot(giver.end_after_giving(share, tasks, view)) + charge;
                     if taker_end.max(typical_end) + charge < end_max && best.is_none_or(|(least, _)| score < least) {
                         best = Some((score, Move { slice, tasks, from: Some(from), to, repeated_cost }));
@@ -188,9 +188,9 @@ impl Planner<'_> {
         let (costs, due) = (self.view.costs, self.view.due);
         let recruiting = self.view.tuning.recruiting_tasks;
         if let Some(from) = next.from {
-            self.view.timelines[from.index()].give(next.slice, next.tasks, costs, due);
+            self.view.forecasts[from.index()].give(next.slice, next.tasks, costs, due);
         }
-        self.view.timelines[next.to.index()].take(next.slice, next.tasks, costs, due, recruiting);
+        self.view.forecasts[next.to.index()].take(next.slice, next.tasks, costs, due, recruiting);
         self.moves.push(next);
     }
 
@@ -198,17 +198,17 @@ impl Planner<'_> {
     fn candidates(&self, slice: SliceId) -> impl Iterator<Item = WorkerId> {
         let holders = if self.view.withheld.contains(&slice) { &[][..] } else { &self.view.holders[slice as usize] };
         holders.iter().copied().filter(move |&worker| {
-            self.timeline(worker).availability != Availability::Unavailable
+            self.forecast(worker).availability != Availability::Unavailable
                 && !self.view.barred.contains(&(slice, worker))
         })
     }
 
-    fn timeline(&self, worker: WorkerId) -> &Timeline {
-        &self.view.timelines[worker.index()]
+    fn forecast(&self, worker: WorkerId) -> &Forecast {
+        &self.view.forecasts[worker.index()]
     }
 
-    fn timelines(&self) -> impl Iterator<Item = (WorkerId, &Timeline)> {
-        (0..).map(WorkerId).zip(&self.view.timelines)
+    fn forecasts(&self) -> impl Iterator<Item = (WorkerId, &Forecast)> {
+        (0..).map(WorkerId).zip(&self.view.forecasts)
     }
 }
 

@@ -23,9 +23,9 @@ fn table() -> TaskTable {
 }
 
 /// A worker on a host of its own, that has been given these slices and has begun none.
-fn worker(slices: &[SliceId]) -> Timeline {
+fn worker(slices: &[SliceId]) -> Forecast {
     let share = |&slice| Share { slice, wanted: set(&ALL), done: TaskSet::NONE, was_relieved: false };
-    Timeline {
+    Forecast {
         availability: Availability::Available,
         host: format!("{slices:?}").into(),
         doubts: 0,
@@ -38,22 +38,22 @@ fn worker(slices: &[SliceId]) -> Timeline {
 }
 
 /// A worker that has one slice, and has done some of it.
-fn midway(slice: SliceId, done: &[u8], wanted: &[u8]) -> Timeline {
+fn midway(slice: SliceId, done: &[u8], wanted: &[u8]) -> Forecast {
     let share = Share { slice, wanted: set(wanted), done: set(done), was_relieved: false };
-    Timeline { shares: vec![share], ..worker(&[slice]) }
+    Forecast { shares: vec![share], ..worker(&[slice]) }
 }
 
 /// The plan, as (slice, tasks, to). Every worker holds every key, and nothing is missing but what they are asked for.
-fn plan_with(mut timelines: Vec<Timeline>, change: impl FnOnce(&mut View)) -> Vec<(SliceId, TaskSet, u32)> {
+fn plan_with(mut forecasts: Vec<Forecast>, change: impl FnOnce(&mut View)) -> Vec<(SliceId, TaskSet, u32)> {
     const SLICES: usize = 8;
-    let config = Config::new(table(), SLICES as u32, timelines.len() as u32);
+    let config = Config::new(table(), SLICES as u32, forecasts.len() as u32);
     let costs = Costs::new(&config);
     let mut missing = vec![TaskSet::NONE; SLICES];
-    for timeline in &mut timelines {
-        timeline.forecast(&costs, set(&DUE));
-        timeline.shares.iter().for_each(|share| missing[share.slice as usize] |= share.wanted);
+    for forecast in &mut forecasts {
+        forecast.update_due_cost(&costs, set(&DUE));
+        forecast.shares.iter().for_each(|share| missing[share.slice as usize] |= share.wanted);
     }
-    let holders = vec![(0..timelines.len() as u32).map(WorkerId).collect(); SLICES];
+    let holders = vec![(0..forecasts.len() as u32).map(WorkerId).collect(); SLICES];
     let mut view = View {
         costs: &costs,
         tuning: &config.tuning,
@@ -64,14 +64,14 @@ fn plan_with(mut timelines: Vec<Timeline>, change: impl FnOnce(&mut View)) -> Ve
         barred: Vec::new(),
         withheld: BTreeSet::new(),
         hedge_budget: 1.0,
-        timelines,
+        forecasts,
     };
     change(&mut view);
     balance(view).into_iter().map(|next| (next.slice, next.tasks, next.to.0)).collect()
 }
 
-fn plan(timelines: Vec<Timeline>) -> Vec<(SliceId, TaskSet, u32)> {
-    plan_with(timelines, |_| {})
+fn plan(forecasts: Vec<Forecast>) -> Vec<(SliceId, TaskSet, u32)> {
+    plan_with(forecasts, |_| {})
 }
 
 #[test]
@@ -86,25 +86,25 @@ fn a_slice_that_nobody_has_begun_goes_whole_to_an_idle_worker() {
 
 #[test]
 fn a_busy_worker_takes_nothing_however_fast() {
-    let fast = Timeline { seconds_per_cost: 0.1, ..worker(&[3]) };
+    let fast = Forecast { seconds_per_cost: 0.1, ..worker(&[3]) };
     assert_eq!(plan(vec![worker(&[0, 1, 2]), fast]), []);
 }
 
 #[test]
 fn the_fastest_idle_worker_takes_first() {
-    let idle = |seconds_per_cost| Timeline { seconds_per_cost, ..worker(&[]) };
+    let idle = |seconds_per_cost| Forecast { seconds_per_cost, ..worker(&[]) };
     assert_eq!(plan(vec![worker(&[0, 1]), idle(1.0), idle(0.5)])[0], (0, set(&ALL), 2));
 }
 
 #[test]
 fn a_late_slice_is_shared_and_the_later_rounds_go_with_its_end() {
-    let slow = Timeline { seconds_per_cost: 2.5, ..midway(0, &[WITNESS], &ALL) };
+    let slow = Forecast { seconds_per_cost: 2.5, ..midway(0, &[WITNESS], &ALL) };
     assert_eq!(plan(vec![slow, worker(&[])]), [(0, set(&[2, 3, 4]), 1)]);
 }
 
 #[test]
 fn a_running_task_is_hedged_only_when_another_worker_would_end_it_sooner() {
-    let running = |busy_for| Timeline { busy_for, ..midway(0, &[WITNESS, 1, 2, 3], &[3, 4]) };
+    let running = |busy_for| Forecast { busy_for, ..midway(0, &[WITNESS, 1, 2, 3], &[3, 4]) };
     assert_eq!(plan(vec![running(2.0), worker(&[])]), []);
     assert_eq!(plan(vec![running(4.0), worker(&[])]), [(0, set(&[3, 4]), 1)]);
 }
@@ -116,23 +116,23 @@ fn nobody_is_helped_who_ends_no_later_than_most() {
 
 #[test]
 fn on_a_shared_host_with_the_budget_spent_a_move_must_pay_for_itself() {
-    let on_one_host = |timeline| Timeline { host: "one".into(), ..timeline };
-    let late = Timeline { busy_for: 3.0, ..midway(0, &[WITNESS, 1, 2, 3], &[3]) };
-    let timelines = || [late.clone(), worker(&[])].map(on_one_host).to_vec();
-    assert_eq!(plan(timelines()), [(0, set(&[3]), 1)]);
-    assert_eq!(plan_with(timelines(), |view| view.hedge_budget = 0.0), []);
+    let on_one_host = |forecast| Forecast { host: "one".into(), ..forecast };
+    let late = Forecast { busy_for: 3.0, ..midway(0, &[WITNESS, 1, 2, 3], &[3]) };
+    let forecasts = || [late.clone(), worker(&[])].map(on_one_host).to_vec();
+    assert_eq!(plan(forecasts()), [(0, set(&[3]), 1)]);
+    assert_eq!(plan_with(forecasts(), |view| view.hedge_budget = 0.0), []);
 }
 
 #[test]
 fn a_silent_workers_slices_spread_over_the_others() {
-    let silent = Timeline { availability: Availability::Unavailable, ..worker(&[0, 1]) };
+    let silent = Forecast { availability: Availability::Unavailable, ..worker(&[0, 1]) };
     let moves = plan_with(vec![silent, worker(&[2]), worker(&[3])], |view| view.homes = &[None; 8]);
     assert_eq!(moves, [(0, set(&ALL), 1), (1, set(&ALL), 2)]);
 }
 
 #[test]
 fn a_new_slice_goes_to_its_home() {
-    let busy = || Timeline { busy_for: 100.0, ..worker(&[]) };
+    let busy = || Forecast { busy_for: 100.0, ..worker(&[]) };
     assert_eq!(plan_with(vec![busy(), busy(), busy()], |view| view.missing[5] = set(&ALL)), [(5, set(&ALL), 1)]);
 }
 
@@ -148,10 +148,10 @@ fn some_workers_are_given_nothing_however_idle() {
     let late = || worker(&[0, 1, 2]);
     let relieved = |slice| Share { slice, wanted: TaskSet::NONE, done: TaskSet::NONE, was_relieved: true };
     let idlers = [
-        Timeline { availability: Availability::Draining, ..worker(&[]) },
-        Timeline { availability: Availability::Unavailable, ..worker(&[]) },
-        Timeline { doubts: 1, ..worker(&[]) },
-        Timeline { shares: (0..3).map(relieved).collect(), ..worker(&[]) },
+        Forecast { availability: Availability::Draining, ..worker(&[]) },
+        Forecast { availability: Availability::Unavailable, ..worker(&[]) },
+        Forecast { doubts: 1, ..worker(&[]) },
+        Forecast { shares: (0..3).map(relieved).collect(), ..worker(&[]) },
     ];
     for idler in idlers {
         assert_eq!(plan(vec![late(), idler.clone()]), [], "{idler:?}");

@@ -19,8 +19,8 @@ impl Placement {
             *former = former.or(home.take_if(|home| !workers[*home].is_staying()));
         }
         let mut loads = Loads { slices: self.home_slices(), placement: self, workers };
-        loads.house_the_homeless();
-        loads.send_back();
+        loads.assign_missing_homes();
+        loads.restore_former_homes();
         if may_even_out {
             loads.even_out(tuning.home_gain_min);
         }
@@ -35,7 +35,7 @@ struct Loads<'a> {
 }
 
 impl Loads<'_> {
-    fn house_the_homeless(&mut self) {
+    fn assign_missing_homes(&mut self) {
         for slice in 0..self.placement.homes.len() as SliceId {
             if self.placement.homes[slice as usize].is_none()
                 && let Some(home) = self.least_loaded(self.staying_holders(slice))
@@ -46,7 +46,7 @@ impl Loads<'_> {
     }
 
     /// A worker that is back takes its slices back, so that a restart leaves the cluster as it was.
-    fn send_back(&mut self) {
+    fn restore_former_homes(&mut self) {
         for slice in 0..self.placement.homes.len() as SliceId {
             let former = self.placement.former_homes[slice as usize];
             if let Some(former) = former.filter(|&former| self.staying_holders(slice).any(|holder| holder == former)) {

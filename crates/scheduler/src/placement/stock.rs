@@ -127,7 +127,7 @@ impl<'a> Stocker<'a> {
         true
     }
 
-    /// Brings each worker up to its part of all the copies, with the keys that have the fewest.
+    /// Gives each worker more keys, the rarest first, until it holds its part of all the copies.
     fn top_up(&mut self) {
         let expected = self.workers.iter().filter(|worker| self.is_expected(worker));
         let cores: usize = expected.map(|worker| worker.cores as usize).sum();

@@ -7,7 +7,7 @@ use bytes::Bytes;
 use tutti_protocol::{Done, SliceId, TaskId, TaskSet};
 
 use super::{Effect, Phase, ProvingBatch};
-use crate::blame::{Check, Mishap, Testimony};
+use crate::blame::{Check, Mishap, UnusedReply};
 use crate::workers::Author;
 use crate::{Action, Note, Outcome};
 
@@ -107,7 +107,7 @@ impl ProvingBatch {
 
     /// The proof has verified, so whoever said otherwise was wrong.
     pub(super) fn convict_liars(&mut self) {
-        for said in self.blame.testimonies() {
+        for said in self.blame.unused_replies() {
             let (state, task) = (&self.slices[said.slice as usize], &self.table[said.task]);
             if said.tag == state.tag(task) && said.reply != state.replies[said.task.index()] {
                 let reason = format!("its reply {} for slice {} was wrong", task.name, said.slice);
@@ -149,6 +149,6 @@ impl ProvingBatch {
 
     fn record(&mut self, author: Author, slice: SliceId, task: TaskId, reply: Bytes) {
         let tag = self.slices[slice as usize].tag(&self.table[task]);
-        self.blame.record(Testimony { author, slice, task, tag, reply }, self.slices.len());
+        self.blame.record(UnusedReply { author, slice, task, tag, reply }, self.slices.len());
     }
 }

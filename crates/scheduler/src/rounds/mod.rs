@@ -33,13 +33,13 @@ pub(crate) struct ProvingBatch {
     pub job: JobId,
     pub id: Option<u64>,
     pub round: usize,
-    /// Counts the times that replies were dropped.
+    /// Counts the times that replies were dropped. Workers send theirs again when it changes.
     pub generation: u32,
     pub slices: Vec<SliceState>,
     pub blame: Blame,
     pub started_at: Duration,
     /// Whether its tasks have been handed out once. A worker that joins a slice after that is a stand-in.
-    pub is_dealt: bool,
+    pub is_handed_out: bool,
     /// The work that balancing has chosen to repeat, as a cost.
     pub repeated_cost: f32,
     pub stats: Stats,
@@ -92,7 +92,7 @@ impl ProvingBatch {
             slices: (0..).zip(inputs).map(new_slice).collect(),
             blame: Blame::default(),
             started_at: now,
-            is_dealt: false,
+            is_handed_out: false,
             repeated_cost: 0.0,
             stats: Stats { rounds_ms: vec![0.0; table.rounds().len()], ..Stats::default() },
             busy_ms: 0.0,

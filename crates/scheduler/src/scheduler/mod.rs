@@ -25,7 +25,7 @@ use crate::{Action, Config, Event, LinkId, Note, Outcome, Stats};
 /// workers there are and however short their tasks.
 const TICK_GAP_MIN: Duration = Duration::from_millis(2);
 const TICK_GAP_MIN_PER_WORKER: Duration = Duration::from_micros(20);
-/// Probes, quarantines and the opening all time out on ticks, so none of them is later than this.
+/// Probes, quarantines and the startup all time out on ticks, so none of them is later than this.
 const TICK_GAP_MAX: Duration = Duration::from_millis(200);
 
 /// The placement takes ten times as long to look over, so it waits for this many of the least gaps between ticks.
@@ -45,7 +45,7 @@ pub struct Scheduler {
     costs: Costs,
     out: Outbox,
 
-    opening: Opening,
+    startup: Startup,
     /// When a worker was last met for the first time.
     last_newcomer_at: Duration,
     /// The order of the batches, as the workers were last told it.
@@ -61,12 +61,12 @@ pub struct Scheduler {
 
 /// A new leader gives its workers time to come and say what they hold, before it decides anything for them.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-enum Opening {
+enum Startup {
     Listening,
     /// It starts batches, with the keys that workers already have.
     Proving,
     /// It hands out keys too.
-    Open,
+    Complete,
 }
 
 impl Scheduler {
@@ -80,7 +80,7 @@ impl Scheduler {
             assignments: Assignments::default(),
             costs: Costs::new(&config),
             out: Outbox::default(),
-            opening: Opening::Listening,
+            startup: Startup::Listening,
             last_newcomer_at: now,
             queue_told: Vec::new(),
             are_homes_stale: false,
@@ -101,7 +101,7 @@ impl Scheduler {
         self.dispatch(event);
 
         let mut has_new_round = self.apply_effects();
-        self.queue.advance(self.opening > Opening::Listening && !is_rejection, &self.config, self.now, &mut self.out);
+        self.queue.advance(self.startup > Startup::Listening && !is_rejection, &self.config, self.now, &mut self.out);
         has_new_round |= self.apply_effects();
         self.queue.publish(&mut self.out);
         self.tell_queue();
@@ -151,7 +151,7 @@ impl Scheduler {
         let (now, tuning) = (self.now, self.config.tuning);
         let delay = now.saturating_sub(self.tick_at);
         if delay > self.tick_gap() {
-            self.workers.excuse(delay, now);
+            self.workers.discount_leader_delay(delay, now);
         }
         self.workers.end_quarantines(now);
         self.workers.update_typical_pace();
@@ -160,41 +160,41 @@ impl Scheduler {
             let found = self.workers.inspect(now, is_proving, self.costs.whole_slice(), &tuning, &mut self.out);
             self.suspect_overdue_witnesses();
             found.hung.into_iter().for_each(|id| self.count_death(id));
-            found.hopeless.into_iter().for_each(|id| self.hang_up(id));
+            found.to_disconnect.into_iter().for_each(|id| self.hang_up(id));
         }
 
-        let has_opened_further = self.open_further();
+        let has_startup_advanced = self.advance_startup();
         let has_news = self.workers.has_changed || self.placement.has_changed;
         let gap_min = if has_news { self.tick_gap_min() * PLACING_GAP_TICKS } else { PLACING_GAP_MAX };
-        if has_opened_further || self.are_homes_stale || now >= self.placed_at + gap_min {
-            self.place(self.are_homes_stale || !is_proving);
+        if has_startup_advanced || self.are_homes_stale || now >= self.placed_at + gap_min {
+            self.update_placement(self.are_homes_stale || !is_proving);
         }
         self.dismiss_drained();
         self.history.on_tick(self.workers.alive() < self.workers_needed(), now);
     }
 
-    /// Moves on to the next stage of the opening if it is time to, and returns whether it did.
-    fn open_further(&mut self) -> bool {
+    /// Moves on to the next stage of the startup if it is time to, and returns whether it did.
+    fn advance_startup(&mut self) -> bool {
         let (tuning, alive) = (&self.config.tuning, self.workers.alive());
         let quiet = self.now.saturating_sub(self.last_newcomer_at);
         let reached = if alive >= self.config.workers_expected || (alive > 0 && quiet >= tuning.quiet_before_keys) {
-            Opening::Open
-        } else if self.opening == Opening::Listening && quiet >= tuning.quiet_before_proving && self.unserved() == 0 {
-            Opening::Proving
+            Startup::Complete
+        } else if self.startup == Startup::Listening && quiet >= tuning.quiet_before_proving && self.unserved() == 0 {
+            Startup::Proving
         } else {
-            Opening::Listening
+            Startup::Listening
         };
-        let is_further = reached > self.opening;
-        self.opening = self.opening.max(reached);
+        let is_further = reached > self.startup;
+        self.startup = self.startup.max(reached);
         is_further
     }
 
     /// Brings the placement up to date, and tells the workers.
-    fn place(&mut self, may_even_out: bool) {
-        if self.opening == Opening::Listening {
+    fn update_placement(&mut self, may_even_out: bool) {
+        if self.startup == Startup::Listening {
             return;
         }
-        if self.opening == Opening::Open {
+        if self.startup == Startup::Complete {
             let distrusted = self.distrusted_holders();
             self.placement.stock(&self.workers, &distrusted, &self.config, self.now, &mut self.out);
         }

@@ -6,7 +6,7 @@ use tutti_protocol::{Assignment, Order, RunId, SliceId, TaskId, TaskSet};
 
 use super::Scheduler;
 use crate::assignments::Run;
-use crate::balancing::{self, Availability, Move, Share, Timeline, View};
+use crate::balancing::{self, Availability, Forecast, Move, Share, View};
 use crate::rounds::ProvingBatch;
 use crate::workers::{Health, Running, WorkerId};
 use crate::{Cause, Note};
@@ -15,8 +15,8 @@ impl Scheduler {
     /// Finds a worker for every missing reply of each batch, and balances their rounds.
     pub(super) fn plan(&mut self) {
         let is_stale = self.are_homes_stale || self.workers.has_changed || self.placement.has_changed;
-        if is_stale && self.queue.proving().any(|batch| !batch.is_dealt) {
-            self.place(true);
+        if is_stale && self.queue.proving().any(|batch| !batch.is_handed_out) {
+            self.update_placement(true);
         }
         let jobs: Vec<_> = self.queue.proving().map(|batch| batch.job).collect();
         for job in jobs {
@@ -24,7 +24,8 @@ impl Scheduler {
             let view = self.view(batch);
             // While inputs are still on their way, one more would only queue behind them.
             let moves = if self.now >= self.inputs_sent_by { balancing::balance(view) } else { balancing::cover(view) };
-            let causes: Vec<_> = moves.iter().map(|next| batch.is_dealt.then(|| self.cause(batch, next))).collect();
+            let causes: Vec<_> =
+                moves.iter().map(|next| batch.is_handed_out.then(|| self.cause(batch, next))).collect();
             let repeated_cost: f32 = moves.iter().map(|next| next.repeated_cost).sum();
             for (Move { slice, tasks, from, to, .. }, cause) in moves.into_iter().zip(causes) {
                 let run = RunId { job, slice };
@@ -39,8 +40,8 @@ impl Scheduler {
                 self.assignments.give(to, run, tasks, cause);
             }
             self.with_batch(job, |batch| {
-                batch.repeated_cost += if batch.is_dealt { repeated_cost } else { 0.0 };
-                batch.is_dealt = true;
+                batch.repeated_cost += if batch.is_handed_out { repeated_cost } else { 0.0 };
+                batch.is_handed_out = true;
             });
         }
     }
@@ -134,14 +135,14 @@ impl Scheduler {
             barred: refusers.collect(),
             withheld: batch.blame.withheld_slices(self.now).chain(untried.map(|run| run.slice)).collect(),
             hedge_budget: self.config.tuning.hedge_budget_share * self.costs.whole_batch() - batch.repeated_cost,
-            timelines: self.workers.ids().map(|id| self.timeline(id, batch)).collect(),
+            forecasts: self.workers.ids().map(|id| self.forecast(id, batch)).collect(),
         }
     }
 
-    fn timeline(&self, id: WorkerId, batch: &ProvingBatch) -> Timeline {
+    fn forecast(&self, id: WorkerId, batch: &ProvingBatch) -> Forecast {
         let (worker, tuning) = (&self.workers[id], &self.config.tuning);
         let (pace, cores) = (self.workers.pace(id), worker.cores as f32);
-        let mut timeline = Timeline {
+        let mut forecast = Forecast {
             availability: match worker.is_responsive() {
                 true if worker.is_draining => Availability::Draining,
                 true => Availability::Available,
@@ -158,30 +159,30 @@ impl Scheduler {
         if let Some(running) = worker.running {
             let elapsed = self.now.saturating_sub(running.since).as_secs_f32();
             let overdue = elapsed - running.cost * pace.recent / running.cores;
-            timeline.busy_for =
+            forecast.busy_for =
                 if overdue > 0.0 { overdue * tuning.overdue_growth } else { -overdue * running.cores / cores };
-            timeline.seconds_per_cost = pace.while_running(running.cost, elapsed * running.cores, tuning) / cores;
+            forecast.seconds_per_cost = pace.while_running(running.cost, elapsed * running.cores, tuning) / cores;
         }
         // A worker starts on a batch once it has done all its part in the earlier ones.
         for earlier in self.queue.proving().take_while(|earlier| earlier.job != batch.job) {
             for run in self.assignments.of(id).iter().filter(|run| run.id.job == earlier.job && !run.wanted.is_empty())
             {
-                timeline.busy_for +=
-                    self.costs.remaining(run.id.slice, run.wanted, run.done) * timeline.seconds_per_cost;
+                forecast.busy_for +=
+                    self.costs.remaining(run.id.slice, run.wanted, run.done) * forecast.seconds_per_cost;
             }
         }
         for run in self.assignments.of(id).iter().filter(|run| run.id.job == batch.job) {
             let running = worker.running.filter(|running| running.run == run.id);
             let done = run.done | running.map(|running| running.task).into_iter().collect::<TaskSet>();
-            timeline.shares.push(Share {
+            forecast.shares.push(Share {
                 slice: run.id.slice,
                 wanted: run.wanted,
                 done,
                 was_relieved: run.was_relieved,
             });
         }
-        timeline.forecast(&self.costs, batch.due());
-        timeline
+        forecast.update_due_cost(&self.costs, batch.due());
+        forecast
     }
 
     fn cause(&self, batch: &ProvingBatch, next: &Move) -> Cause {

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use tutti_protocol::SliceId;
 
-use super::{Opening, Scheduler};
+use super::{Scheduler, Startup};
 use crate::rounds::{ProvingBatch, SliceState, milliseconds};
 use crate::workers::{Health, Worker, WorkerId};
 use crate::{BatchView, SliceView, Snapshot, Summary, WorkerState, WorkerView};
@@ -40,7 +40,7 @@ impl Scheduler {
             msm_ms: self.workers.typical_pace().map(|seconds| seconds * 1e3),
             problems: Vec::new(),
         };
-        let has_keys = self.opening == Opening::Open && summary.keys_missing == 0 && summary.slices_unserved == 0;
+        let has_keys = self.startup == Startup::Complete && summary.keys_missing == 0 && summary.slices_unserved == 0;
         summary.ready = summary.alive >= summary.expected && has_keys && !self.placement.has_changed;
         summary.problems = self.problems(&summary);
         summary

@@ -46,7 +46,7 @@ pub(crate) struct Findings {
     /// They have just passed the hard limit.
     pub hung: Vec<WorkerId>,
     /// They have been silent for so long that their connections should be closed.
-    pub hopeless: Vec<WorkerId>,
+    pub to_disconnect: Vec<WorkerId>,
 }
 
 /// How long answers to probes take, estimated as TCP does for its retransmission timer (RFC 6298).
@@ -127,7 +127,7 @@ impl Workers {
             let has_hung = is_past_limit(worker.contact.heard_at);
             let is_in_question = is_past_limit(now) && !has_hung;
             match waited {
-                Some(waited) if waited > HANG_UP_AFTER => found.hopeless.push(id),
+                Some(waited) if waited > HANG_UP_AFTER => found.to_disconnect.push(id),
                 Some(waited) if waited > tuning.down_after.max(patience * 2) => self.set_health(id, Health::Down, out),
                 Some(waited) if waited > patience && worker.health == Health::Responsive => {
                     self.set_health(id, Health::Suspected, out);
@@ -151,7 +151,7 @@ impl Workers {
     }
 
     /// The leader itself was held up, so reports may be waiting unread. That time is not held against anyone.
-    pub fn excuse(&mut self, delay: Duration, now: Duration) {
+    pub fn discount_leader_delay(&mut self, delay: Duration, now: Duration) {
         for worker in self.list.iter_mut().filter(|worker| worker.health == Health::Responsive) {
             let running = worker.running.iter_mut().map(|running| &mut running.since);
             let probe = worker.contact.probe.iter_mut().map(|(_, sent_at)| sent_at);

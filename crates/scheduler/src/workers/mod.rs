@@ -198,7 +198,7 @@ impl Workers {
         }
     }
 
-    /// Between batches: multiplies every pace by `scale`, and lets the news of unused workers fade.
+    /// Between batches: multiplies every pace by `scale`, and moves those of unused workers towards the typical one.
     pub fn age_paces(&mut self, scale: f32, tuning: &Tuning) {
         let Some(typical) = self.typical_pace else { return };
         for worker in &mut self.list {

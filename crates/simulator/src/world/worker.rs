@@ -97,7 +97,7 @@ impl World<'_> {
             return;
         }
         let runs_max = self.scenario.machines.runs_max * worker.threads as usize;
-        let machine = Machine { cores: worker.threads, runs_max, runs_roomy: runs_max };
+        let machine = Machine { cores: worker.threads, runs_max, runs_beside_caches: runs_max };
         let table = self.scenario.config.tasks.clone();
         worker.process = Some(Process {
             agenda: Agenda::new(table, machine, self.rng.random(), worker.disk.keys().copied()),

@@ -23,7 +23,7 @@ use std::sync::Arc;
 use anyhow::{Result, bail};
 use clap::CommandFactory;
 use tokio::runtime::Builder;
-use tutti_wire::host::interruption;
+use tutti_net::host::interruption;
 
 use crate::connection::{BRIEFLY, Connection, PATIENTLY};
 use crate::{Circuits, bench, logs};

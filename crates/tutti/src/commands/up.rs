@@ -20,7 +20,7 @@ pub struct Options {
 
 impl Options {
     pub async fn run(self, logs: &logs::Options, circuits: &Arc<dyn Circuits>) -> Result<()> {
-        let mut interruption = std::pin::pin!(tutti_wire::host::interruption()?);
+        let mut interruption = std::pin::pin!(tutti_net::host::interruption()?);
         let mut child_ended = signal(SignalKind::child())?;
         let mut cluster = tokio::select! {
             () = &mut interruption => return Ok(()),

@@ -1,8 +1,8 @@
 //! What a coordinator does with a batch that a standby has passed on.
 
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
-use tutti_wire::Connector;
-use tutti_wire::credentials::{Identity, Role};
+use tutti_net::Connector;
+use tutti_net::credentials::{Identity, Role};
 
 use crate::support::*;
 

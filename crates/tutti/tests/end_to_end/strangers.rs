@@ -14,7 +14,7 @@ use tokio::net::{TcpSocket, TcpStream};
 use tokio::task::JoinSet;
 use tokio::time::timeout;
 use tutti_ledger::Address;
-use tutti_wire::Lobby;
+use tutti_net::Lobby;
 
 use crate::support::*;
 

@@ -3,9 +3,9 @@
 use rand::{Rng, SeedableRng};
 use tempfile::TempDir;
 use tokio::task::JoinHandle;
+use tutti_net::credentials::{self, Identity, Role};
+use tutti_net::{Acceptor, Caller, Connector, Error, Receiver, Sender, dial};
 use tutti_protocol::{Down, Hello, Inventory, PROTOCOL_VERSION, Report, Up};
-use tutti_wire::credentials::{self, Identity, Role};
-use tutti_wire::{Acceptor, Caller, Connector, Error, Receiver, Sender, dial};
 
 const KEYS: [u8; 32] = [7; 32];
 
@@ -24,7 +24,7 @@ impl Cluster {
 
     fn accept_one(&self, role: Role) -> (String, JoinHandle<Result<Caller, Error>>) {
         let acceptor = Acceptor::new(&Identity::load(self.0.path(), role).unwrap(), KEYS).unwrap();
-        let listener = tutti_wire::listen(([127, 0, 0, 1], 0).into()).unwrap();
+        let listener = tutti_net::listen(([127, 0, 0, 1], 0).into()).unwrap();
         let address = listener.local_addr().unwrap().to_string();
         (address, tokio::spawn(async move { acceptor.accept(listener.accept().await?.0).await }))
     }
@@ -110,7 +110,7 @@ async fn a_port_is_waited_for_while_its_last_owner_dies() {
         std::thread::sleep(std::time::Duration::from_millis(100));
         drop(dying);
     });
-    tutti_wire::listen(address).unwrap();
+    tutti_net::listen(address).unwrap();
 }
 
 #[tokio::test]

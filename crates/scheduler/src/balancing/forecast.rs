@@ -22,14 +22,14 @@ pub(crate) enum Availability {
 pub(crate) struct Share {
     pub slice: SliceId,
     pub wanted: TaskSet,
-    /// This includes the task that is running, whose time is in [`Timeline::busy_for`].
+    /// This includes the task that is running, whose time is in [`Forecast::busy_for`].
     pub done: TaskSet,
     /// Whether tasks were taken from it in this round.
     pub was_relieved: bool,
 }
 
 #[derive(Clone, Debug)]
-pub(crate) struct Timeline {
+pub(crate) struct Forecast {
     pub availability: Availability,
     pub host: Arc<str>,
     /// How often its replies to this batch have been in doubt.
@@ -58,9 +58,9 @@ impl Share {
     }
 }
 
-impl Timeline {
-    /// Works out [`Timeline::due_cost`] from the shares.
-    pub fn forecast(&mut self, costs: &Costs, due: TaskSet) {
+impl Forecast {
+    /// Works out [`Forecast::due_cost`] from the shares.
+    pub fn update_due_cost(&mut self, costs: &Costs, due: TaskSet) {
         let owing = self.shares.iter().filter(|share| !(share.wanted & due).is_empty());
         self.due_cost = owing.map(|share| share.cost(share.wanted & due, costs)).reduce(|sum, cost| sum + cost);
     }
@@ -118,7 +118,7 @@ impl Timeline {
 
     pub fn give(&mut self, slice: SliceId, tasks: TaskSet, costs: &Costs, due: TaskSet) {
         self.shares.iter_mut().filter(|share| share.slice == slice).for_each(|share| share.wanted -= tasks);
-        self.forecast(costs, due);
+        self.update_due_cost(costs, due);
     }
 
     pub fn take(&mut self, slice: SliceId, tasks: TaskSet, costs: &Costs, due: TaskSet, recruiting: f32) {
@@ -129,7 +129,7 @@ impl Timeline {
                 self.busy_for += recruiting * self.seconds_per_cost;
             }
         }
-        self.forecast(costs, due);
+        self.update_due_cost(costs, due);
     }
 
     /// The cost of `more` tasks, on top of those that are `wanted` already.

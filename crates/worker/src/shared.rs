@@ -1,4 +1,4 @@
-//! Where the worker's threads meet: the agenda, and the leader to whom its reports go.
+//! The agenda behind a lock, for all the worker's threads, with the link to the leader that its reports go to.
 
 use std::collections::BTreeMap;
 use std::sync::{Arc, Condvar, Mutex, MutexGuard};
@@ -19,7 +19,7 @@ type Agenda<C> = tutti_scheduler::Agenda<RunState<C>>;
 /// The queue to one coordinator. It is bounded by the agenda, which makes only so many reports for each order.
 pub(crate) type Outbox = mpsc::UnboundedSender<Up>;
 
-pub(crate) struct Desk<C: NamedCurve> {
+pub(crate) struct SharedAgenda<C: NamedCurve> {
     pub watchdog: Watchdog,
     state: Mutex<State<C>>,
     changed: Condvar,
@@ -32,23 +32,23 @@ struct State<C: NamedCurve> {
     meter: Meter,
     /// Each open link, by address. An epoch is forgotten with its link, so that a cluster whose ledger was replaced
     /// can start again from epoch 1.
-    contacts: BTreeMap<String, Contact>,
+    links: BTreeMap<String, CoordinatorLink>,
     /// The one that leads in the highest epoch.
-    leader: Option<Contact>,
+    leader: Option<CoordinatorLink>,
 }
 
 /// An open link to a coordinator.
 #[derive(Clone)]
-pub(crate) struct Contact {
+pub(crate) struct CoordinatorLink {
     /// The epoch in which it says that it leads.
     pub epoch: Option<u64>,
     pub outbox: Outbox,
 }
 
-impl<C: NamedCurve> Desk<C> {
+impl<C: NamedCurve> SharedAgenda<C> {
     pub fn new(agenda: Agenda<C>, keys: Arc<LoadedKeys<C>>) -> Self {
-        let state = State { agenda, meter: Meter::default(), contacts: BTreeMap::new(), leader: None };
-        Desk {
+        let state = State { agenda, meter: Meter::default(), links: BTreeMap::new(), leader: None };
+        SharedAgenda {
             watchdog: Watchdog::default(),
             state: state.into(),
             changed: Condvar::new(),
@@ -57,7 +57,7 @@ impl<C: NamedCurve> Desk<C> {
         }
     }
 
-    /// Changes the agenda, sends what it reports, and wakes the threads that wait for a chore.
+    /// Changes the agenda, sends what it reports, and wakes the threads that wait for work.
     pub fn update<T>(&self, change: impl FnOnce(&mut Agenda<C>, &mut Vec<Report>) -> T) -> T {
         let result = self.lock().update(change);
         self.changed.notify_all();
@@ -85,22 +85,22 @@ impl<C: NamedCurve> Desk<C> {
     }
 
     /// Notes what has become of the link to `address`, and follows the best leader that is left.
-    pub fn set_contact(&self, address: &str, contact: Option<Contact>) {
+    pub fn set_link(&self, address: &str, link: Option<CoordinatorLink>) {
         let mut state = self.lock();
-        let is_new = state.contacts.remove(address).is_none();
-        state.contacts.extend(contact.map(|contact| (address.to_owned(), contact)));
-        let leaders = state.contacts.values().filter(|contact| contact.epoch.is_some());
-        let best = leaders.max_by_key(|contact| contact.epoch).cloned();
+        let is_new = state.links.remove(address).is_none();
+        state.links.extend(link.map(|link| (address.to_owned(), link)));
+        let leaders = state.links.values().filter(|link| link.epoch.is_some());
+        let best = leaders.max_by_key(|link| link.epoch).cloned();
         let before = std::mem::replace(&mut state.leader, best.clone());
 
         // Standbys learn from this that a leader has lost its workers, though it still holds the ledger.
-        for (other, contact) in &state.contacts {
+        for (other, link) in &state.links {
             let was_orphaned = before.is_none() || (is_new && other == address);
             if was_orphaned != best.is_none() {
-                let _ = contact.outbox.send(Up::Orphaned(best.is_none()));
+                let _ = link.outbox.send(Up::Orphaned(best.is_none()));
             }
         }
-        if let Some(Contact { epoch: Some(epoch), outbox }) = best
+        if let Some(CoordinatorLink { epoch: Some(epoch), outbox }) = best
             && before.is_none_or(|before| before.epoch != Some(epoch) || !before.outbox.same_channel(&outbox))
         {
             info!(epoch, "following a leader");
@@ -111,7 +111,7 @@ impl<C: NamedCurve> Desk<C> {
     }
 
     /// Takes an order, if it came on the leader's link.
-    pub fn hear_order(&self, from: &Outbox, order: Order) {
+    pub fn on_order(&self, from: &Outbox, order: Order) {
         let mut state = self.lock();
         if state.leader.as_ref().is_some_and(|leader| leader.outbox.same_channel(from)) {
             match order {
@@ -147,7 +147,7 @@ impl<C: NamedCurve> State<C> {
         let mut reports = Vec::new();
         let result = change(&mut self.agenda, &mut reports);
         if let Some(leader) = &self.leader {
-            // Reports on a dead link are lost. The hello on the next link makes up for them.
+            // Reports on a dead link are lost. The inventory on the next link makes up for them.
             reports.into_iter().for_each(|report| drop(leader.outbox.send(Up::Report(report))));
         }
         result
