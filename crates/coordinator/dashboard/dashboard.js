@@ -285,7 +285,7 @@ function showEvents(notes, spans) {
   faults.sort((a, b) => (a.what === "silent") - (b.what === "silent")); // A short silence is the least of them.
   const troubles = faults.slice(0, EVENTS_MAX - 2).map((note) => [note.at_ms, told[note.what](note), "warn"]);
   const routine = notes.filter((note) => note.cause === "slow");
-  if (routine.length) troubles.push([routine[0].at_ms, `To balance the load, early workers stood in for late ones ${count(routine.length, "time")}.`, ""]);
+  if (routine.length) troubles.push([routine[0].at_ms, `To balance the load, idle workers stood in for late ones ${count(routine.length, "time")}.`, ""]);
   const stragglers = ROUNDS.flatMap((name, round) => {
     const done = spans.filter((span) => span.round === round);
     const last = done.at(-1);
