@@ -2,6 +2,7 @@
 """Runs a local cluster through seeded faults under load, records what its clients see, and checks the record."""
 
 import argparse
+import math
 import os
 import resource
 import shutil
@@ -58,6 +59,8 @@ def main():
         record.say("SKIPPING partitions and full disks: they need root, unshare, ip and nft")
     flags = [f"--{name.replace('_', '-')}={getattr(options, name)}" for name in ("slices", "rows_log2", "workers")]
     flags += ["--threads=1", "--coordinators=3", f"--coordinator-flag=--backlog-max={options.backlog_max}"]
+    # So small a job keeps its cadence on one worker. Without a floor, only the loss of all would bring refusals.
+    flags.append(f"--coordinator-flag=--workers-needed={math.ceil(options.workers * 3 / 4)}")
     tutti = options.tutti.resolve()
     if any(fnmatch(name, pattern) for name in faults.POISONS for pattern in options.faults):
         tutti = tutti.with_name(f"{tutti.name}-poisoned")
