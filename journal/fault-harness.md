@@ -108,6 +108,38 @@ The documents were read afresh for these. Other tests were matched to them by na
 | only the simulator | P4 across a change of leader; stand-ins on other hosts |
 | **nothing here** | the 60 s at 2^30 gates while machines fail, which [a benchmark](real-batch.md) measures; memory bounds under many 26 MB uploads; power loss with the embedded ledger; the units under a real systemd; the warning about swap; the cap of 600 s on `wait` |
 
+## The check after the scheduler was rewritten: `8ffe238` and `1a0225d`
+Someone who wrote neither the system nor the harness made the long run twice, each with a new seed, on one shared 32-core host.
+They also read both records with a script of their own. In both, every acknowledged batch has one outcome, no outcome
+changes, proofs chain, and the frozen verifier accepts every proof. **The second run failed one check**, and so ended early.
+
+| | `8ffe238`, seed 740213 | `1a0225d`, seed 385907 |
+|---|---|---|
+| Workers needed, of 24; median load | 1; 25 | 18; 15 |
+| Ids; proofs verified | 1,101; 800 | 730; 521 |
+| Faults, kinds, epochs of leadership | 145, 75, 31 | 79, 44, 17 |
+| Violations | none | **one, of "hangs"** |
+| Calm: median / p99 / worst wait in seconds (batches) | 0.57 / 1.10 / 1.10 (40) | 0.91 / 1.95 / 1.95 (40) |
+| Rolling restart | 0.64 / 1.29 / 1.29 (36) | 2.29 / 4.72 / 4.72 (49) |
+| Worker faults | 1.16 / 13.4 / 13.8 (154) | 1.11 / 15.8 / 18.5 (147) |
+| All faults | 2.66 / 22.0 / 30.1 (475) | 3.85 / 58.4 / 58.7 (220) |
+| Most bytes for a slice; a coordinator's peak MiB | 1,713; 346 | 1,739; 284 |
+
+- **The violation, open at `1a0225d`.** Six workers hung while repeating an old report. The status named them within 6 s. Then
+  the leader changed, and neither of the next two named them in 110 s, though batches were still proven. By the code, a report
+  for a batch that has ended restarts the hard limit's clock if it names the task that the leader guesses to be running, and
+  it does so each time that it is repeated (`scheduler/reports.rs`).
+- **The p99 under worker faults is 24 and 17 times the calm median**, against an aim of 2. The longest waits are behind a batch
+  that makes the circuit loop, a fault that earlier runs did not have.
+- **A leader that was cut off from three workers of eight kept its seat.** This was found by reading, and fixed in `4ba6897`.
+- **The simulator passed 29,999 of 30,000 new seeds.** `replay 7409046 --mayhem` fails P4, by the referee's mistake: orders for
+  a cancelled batch come late, and the replies for its ten slices are charged to the next batch. That is not mended.
+- Three tests had become looser, and were tightened again: the harness's floor on workers, the first wait of the simulator's
+  burst, and the numbers of damaged circom batches and inputs. The simulator's `SEEDS_THAT_FAILED` were found with the old
+  scheduler, and nothing shows that they still reach the same trouble.
+- Not checked by these runs: refusals for the cadence's sake; more slices than workers, or workers of several cores; the
+  embedded ledger, backups and power loss; circom and BLS12-381; 26 MB batches; and the 60 s at 2^30 gates.
+
 ## Violations
 None lost a batch, or gave a wrong or stale answer.
 
