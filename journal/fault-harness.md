@@ -126,7 +126,8 @@ changes, proofs chain, and the frozen verifier accepts every proof. **The second
 | Most bytes for a slice; a coordinator's peak MiB | 1,713; 346 | 1,739; 284 |
 
 - **The violation, open at `1a0225d`.** Six workers hung while repeating an old report. The status named them within 6 s. Then
-  the leader changed, and neither of the next two named them in 110 s, though batches were still proven. By the code, a report
+  the leader changed, and neither of the next two named them in 110 s. **For the last 56 s of those no batch ended**: one was held
+  until the harness killed the six, which breaks P7 too. By the code, a report
   for a batch that has ended restarts the hard limit's clock if it names the task that the leader guesses to be running, and
   it does so each time that it is repeated (`scheduler/reports.rs`).
 - **The p99 under worker faults is 24 and 17 times the calm median**, against an aim of 2. The longest waits are behind a batch
