@@ -42,6 +42,19 @@ def wait_against_machines():
     save(axes, "wait.svg", xlabel="machines, each with one slice of 2^16 rows", ylabel="wait, s", ylim=0)
 
 
+def real_batch_against_machines():
+    axes = plt.subplots(figsize=(6, 3.4))[1]
+    for kind, style, label in (("faulty", "rx", "with a fault"), ("calm", "k.", "calm")):
+        found = [(int(run.name.split("-")[0]), run) for run in RESULTS.glob(f"fleets/[0-9]*-{kind}")]
+        points = [(machines, json.loads(line)["wait_ms"] / 1e3) for machines, run in found for line in (run / "batches.jsonl").open()]
+        axes.plot(*zip(*points), style, label=label)
+    axes.axhline(60, color="grey", linestyle=":", label="the minute")
+    axes.set_xticks(sorted({machines for machines, _ in points}))
+    axes.tick_params("x", labelrotation=90)
+    axes.legend(frameon=False, loc="center right")
+    save(axes, "fleets.svg", title="40,000 payments", xlabel="machines of one core", ylabel="wait, s", ylim=(0, 70))
+
+
 def bytes_against_rows():
     axes = plt.subplots(figsize=(6, 3.2))[1]
     found = runs("one-host/bytes-*")
@@ -77,5 +90,6 @@ def timeline():
 
 if __name__ == "__main__":
     wait_against_machines()
+    real_batch_against_machines()
     bytes_against_rows()
     timeline()

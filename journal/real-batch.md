@@ -1,5 +1,8 @@
 # The real batch
 
+> **History.** These runs had one large slice on each machine, under an earlier scheduler. [fleets.md](fleets.md) has the
+> present figures. The commands are those of commit a6db99d.
+
 40,000 fresh signed payments over a million accounts, a few of them very busy: one circuit of 2^30 rows, 26 MB a batch.
 512 workers of one Zen 5 core and 4 GiB, three coordinators of 8 cores with etcd, and a client, each a virtual machine.
 Their speeds differ by two times and more, and their network is a mesh of tunnels. The keys are test keys. A wait runs from the start

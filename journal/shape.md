@@ -36,7 +36,8 @@ one set of keys agree on it.
 | 40,000 payments | 64, of 8 cores | 440 of 2^21 | 6.9 | 18.3 KiB |
 
 On 128 machines 2^19 would be the better shape but for its 36.5 KiB. In 3,200 MiB, seven slices of 2^20 leave less room for
-caches than fourteen of 2^19 do. We have not timed the two against each other.
+caches than fourteen of 2^19 do. On real machines 2^19 took 57 s and 2^20 took 65 s, and the busiest machine sent up to 33 KiB
+and 16 KiB: [fleets.md](fleets.md).
 
 **Memory hardly chooses.** A machine's share has the same rows however it is cut. So a share that does not fit, with a
 quarter more for the slices of lost machines, gets a warning and not another shape. Memory overrules the bytes only when
