@@ -67,7 +67,9 @@ impl Scheduler {
         };
         let Some(run) = self.find_run(id, task, done.tag) else {
             // The task was for a batch that has ended since, or for challenges that have changed.
-            if self.workers[id].running.is_some_and(|running| running.task == done.task) {
+            let worker = &mut self.workers[id];
+            let is_repeat = worker.last_outdated.replace((done.tag, done.task)) == Some((done.tag, done.task));
+            if !is_repeat && worker.running.is_some_and(|running| running.task == done.task) {
                 self.on_idle(id);
             }
             return;

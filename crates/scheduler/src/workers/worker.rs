@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use tutti_protocol::{RunId, TaskId, Usage};
+use tutti_protocol::{RunId, Tag, TaskId, Usage};
 
 use super::detector::Contact;
 use super::speed::Pace;
@@ -71,6 +71,8 @@ pub(crate) struct Worker {
     /// Whether it has finished a task since the last batch ended.
     pub has_worked: bool,
     pub running: Option<Running>,
+    /// Its last report of a task that is no longer wanted. A hung worker may repeat one, which is no sign of life.
+    pub last_outdated: Option<(Tag, TaskId)>,
     pub usage: Usage,
 }
 
@@ -94,6 +96,7 @@ impl Worker {
             pace: None,
             has_worked: false,
             running: None,
+            last_outdated: None,
             usage: Usage::default(),
         }
     }
