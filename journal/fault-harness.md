@@ -125,11 +125,14 @@ changes, proofs chain, and the frozen verifier accepts every proof. **The second
 | All faults | 2.66 / 22.0 / 30.1 (475) | 3.85 / 58.4 / 58.7 (220) |
 | Most bytes for a slice; a coordinator's peak MiB | 1,713; 346 | 1,739; 284 |
 
-- **The violation, open at `1a0225d`.** Six workers hung while repeating an old report. The status named them within 6 s. Then
+- **The violation, at `1a0225d`.** Six workers hung while repeating an old report. The status named them within 6 s. Then
   the leader changed, and neither of the next two named them in 110 s. **For the last 56 s of those no batch ended**: one was held
   until the harness killed the six, which breaks P7 too. By the code, a report
   for a batch that has ended restarts the hard limit's clock if it names the task that the leader guesses to be running, and
-  it does so each time that it is repeated (`scheduler/reports.rs`).
+  it does so each time that it is repeated (`scheduler/reports.rs`). Since `d50aba7` a repeat is ignored. Somebody else then
+  ran six such workers through the leader's death, once on each version. Before, at most one was named in 120 s, and a batch
+  waited 78 s. After, all six were named after each of three deaths, and no batch waited more than 12 s. The short run passed
+  too, on a new seed. The long run has not been repeated.
 - **The p99 under worker faults is 24 and 17 times the calm median**, against an aim of 2. The longest waits are behind a batch
   that makes the circuit loop, a fault that earlier runs did not have.
 - **A leader that was cut off from three workers of eight kept its seat.** This was found by reading, and fixed in `4ba6897`.
