@@ -5,24 +5,27 @@ use serde_json::Value;
 
 use crate::support::*;
 
-/// Restarts `count` workers that have slices with `--misbehave`, and proves batches until the status names them all.
-async fn batches_are_proven_and_the_workers_named(flags: &str, count: usize, how: &str) {
-    let mut cluster = Cluster::start(flags).await;
-    let hung = workers_with_slices(&cluster).await[..count].to_vec();
+/// Restarts `count` workers that have slices with `--misbehave`, and returns their names.
+async fn hang_workers(cluster: &mut Cluster, count: usize, how: &str) -> Vec<String> {
+    let hung = workers_with_slices(cluster).await[..count].to_vec();
     for name in &hung {
         cluster.end(name, Signal::KILL).await;
         cluster.restart(name, &[format!("--misbehave={how}")]);
     }
     let has_them_back = async || {
-        let busy = workers_with_slices(&cluster).await;
+        let busy = workers_with_slices(cluster).await;
         cluster.client.status().await.unwrap().ready && hung.iter().all(|name| busy.contains(name))
     };
     eventually("they have their slices back", has_them_back).await;
+    hung
+}
 
+/// Proves batches, from seeds above this one, until the status names every hung worker.
+async fn batches_are_proven_and_the_workers_named(cluster: &Cluster, hung: &[String], seed: u64) {
     let mut batches = 0;
     eventually("five batches are proven, and the status names every hung worker", async || {
         batches += 1;
-        cluster.prove(batches).await;
+        cluster.prove(seed + batches).await;
         let problems = cluster.client.status().await.unwrap().problems;
         let about_hangs = problems.iter().filter(|problem| problem.contains("hung"));
         let words: Vec<_> = about_hangs.flat_map(|problem| problem.split([',', ':', ' '])).collect();
@@ -40,14 +43,26 @@ async fn workers_with_slices(cluster: &Cluster) -> Vec<String> {
 
 #[tokio::test]
 async fn six_hung_workers_of_twenty_stop_nothing_and_are_named() {
-    let flags = "--circuit random --slices 16 --rows-log2 12 --workers 20";
-    batches_are_proven_and_the_workers_named(flags, 6, "hang").await;
+    let mut cluster = Cluster::start("--circuit random --slices 16 --rows-log2 12 --workers 20").await;
+    let hung = hang_workers(&mut cluster, 6, "hang").await;
+    batches_are_proven_and_the_workers_named(&cluster, &hung, 0).await;
 }
 
 #[tokio::test]
 async fn workers_that_are_always_nearly_there_stop_nothing_and_are_named() {
-    let flags = "--circuit random --slices 8 --rows-log2 12 --workers 10";
-    batches_are_proven_and_the_workers_named(flags, 2, "nearly-there").await;
+    let mut cluster = Cluster::start("--circuit random --slices 8 --rows-log2 12 --workers 10").await;
+    let hung = hang_workers(&mut cluster, 2, "nearly-there").await;
+    batches_are_proven_and_the_workers_named(&cluster, &hung, 0).await;
+}
+
+#[tokio::test]
+async fn a_new_leader_names_workers_that_repeat_a_report_of_an_ended_batch() {
+    let mut cluster = Cluster::start("--circuit random --slices 8 --rows-log2 12 --workers 8 --coordinators 3").await;
+    let hung = hang_workers(&mut cluster, 2, "nearly-there").await;
+    batches_are_proven_and_the_workers_named(&cluster, &hung, 0).await;
+    let leader = cluster.client.status().await.unwrap().leader.unwrap();
+    cluster.end(&leader, Signal::KILL).await;
+    batches_are_proven_and_the_workers_named(&cluster, &hung, 1_000_000).await;
 }
 
 #[tokio::test]
