@@ -38,10 +38,12 @@ each run is a new or restarted cluster's first. A batch came every 26 s on 512 m
 | the leader killed, with its ledger member | 16.4 | 49.9 | 59.5 | 16.0 | 47.2 |
 | 5% frozen in round 5 | 16.9 | 50.6 | **61.3** | 14.7 | 46.8 |
 
-Three slips of ours limit these runs:
+Four slips of ours limit these runs:
 - The four calm batches on 512 had three stray workers of four cores as well, which is 2% more capacity. The bytes in the
   table are from the faulty run, which had none. One later calm batch on exactly 512 took 16.3 s.
 - The client of the 144 started late, and met only the last five faults.
+- On 512 we did not keep the logs of the hosts that the first seven faults were aimed at, so only the last three are
+  confirmed to have struck. The same script's logs from 64, 128 and 144 machines show all ten.
 - A run on 256 never started: its script wiped only two of the ledger's three disks in time, and the ledger rightly refused to start.
 
 ## On 64 machines
