@@ -12,11 +12,21 @@ use super::Placement;
 use crate::Tuning;
 use crate::workers::{WorkerId, Workers};
 
+/// Where a slice started before a worker's absence moved it.
+#[derive(Clone, Copy, Debug)]
+pub(super) struct FormerHome {
+    pub home: WorkerId,
+    /// The worker that went away: the home itself, or one whose slices pushed this one along a chain.
+    pub absent: WorkerId,
+}
+
 impl Placement {
     /// Finds a home for each slice that has none. With `may_even_out`, also moves slices off overloaded workers.
     pub fn choose_homes(&mut self, workers: &Workers, may_even_out: bool, tuning: &Tuning) {
         for (home, former) in self.homes.iter_mut().zip(&mut self.former_homes) {
-            *former = former.or(home.take_if(|home| !workers[*home].is_staying()));
+            if let Some(home) = home.take_if(|home| !workers[*home].is_staying()) {
+                former.get_or_insert(FormerHome { home, absent: home });
+            }
         }
         let mut loads = Loads { slices: self.home_slices(), placement: self, workers };
         loads.assign_missing_homes();
@@ -45,13 +55,15 @@ impl Loads<'_> {
         }
     }
 
-    /// A worker that is back takes its slices back, so that a restart leaves the cluster as it was.
+    /// When a worker is back, every move that its absence caused is undone. So a restart leaves the cluster as it was.
     fn restore_former_homes(&mut self) {
         for slice in 0..self.placement.homes.len() as SliceId {
-            let former = self.placement.former_homes[slice as usize];
-            if let Some(former) = former.filter(|&former| self.staying_holders(slice).any(|holder| holder == former)) {
+            if let Some(FormerHome { home, absent }) = self.placement.former_homes[slice as usize]
+                && self.workers[absent].is_staying()
+                && self.staying_holders(slice).any(|holder| holder == home)
+            {
                 self.placement.former_homes[slice as usize] = None;
-                self.set_home(slice, former);
+                self.set_home(slice, home);
             }
         }
     }
@@ -84,7 +96,11 @@ impl Loads<'_> {
             }
             let last = self.least_loaded(reached.iter().copied());
             if let Some(mut taker) = last.filter(|&taker| self.time(taker, 1) < time_max) {
+                let cause = self.slices[start.index()].iter().find_map(|&it| self.placement.former_homes[it as usize]);
                 while let Some(&(slice, giver)) = takes.get(&taker) {
+                    if let Some(FormerHome { absent, .. }) = cause {
+                        self.placement.former_homes[slice as usize].get_or_insert(FormerHome { home: giver, absent });
+                    }
                     self.set_home(slice, taker);
                     taker = giver;
                 }

@@ -6,12 +6,15 @@
 
 mod homes;
 mod stock;
+#[cfg(test)]
+mod tests;
 
 use std::collections::BTreeSet;
 use std::time::Duration;
 
 use tutti_protocol::{Inventory, Order, SliceId};
 
+use self::homes::FormerHome;
 use crate::event::Outbox;
 use crate::workers::{Health, WorkerId, Workers};
 
@@ -23,8 +26,8 @@ pub(crate) struct Placement {
     holders: Vec<Vec<WorkerId>>,
     /// By slice: the holder that is given it when a batch starts.
     homes: Vec<Option<WorkerId>>,
-    /// By slice: the home that it had until that worker went away, and goes back to if the worker returns.
-    former_homes: Vec<Option<WorkerId>>,
+    /// By slice: the home that it had until some worker went away, and goes back to if that worker returns.
+    former_homes: Vec<Option<FormerHome>>,
     /// Whether a disk has changed since this was last cleared.
     pub has_changed: bool,
 }
@@ -99,7 +102,9 @@ impl Placement {
             self.remove_key(worker, slice);
         }
         self.disks[worker.index()] = Disk::default();
-        self.former_homes.iter_mut().for_each(|former| _ = former.take_if(|former| *former == worker));
+        for former in &mut self.former_homes {
+            former.take_if(|former| former.home == worker || former.absent == worker);
+        }
     }
 
     /// A worker keeps what it has, and fetches again what it has lost.
