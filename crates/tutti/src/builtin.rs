@@ -6,7 +6,7 @@ use std::sync::Arc;
 use anyhow::{Result, bail, ensure};
 use bytes::Bytes;
 use serde::Deserialize;
-use tutti_circom::Circom;
+use tutti_circom::{Circom, Files};
 use tutti_circuit::random::{self, Random};
 use tutti_circuit::{Circuit, Recipe};
 use tutti_payments::{self as payments, PaymentField, Payments, State};
@@ -71,8 +71,8 @@ impl Circuits for Builtin {
         ensure!(name == payments::KIND || !sized_by_payments, "--payments is only for the circuit `payments`");
         let is_random = ["random", "random-plain"].contains(&name);
         ensure!(is_random || request.rows.is_none(), "--rows is only for the circuits `random` and `random-plain`");
-        if let Some(files) = request.circom_files() {
-            return circom::recipe(&files, request);
+        if let Some(path) = request.circom_path() {
+            return circom::recipe(&Files::find(path), request);
         }
         ensure!(request.steps.is_none(), "--steps is only for circom circuits");
         match name {
@@ -86,8 +86,8 @@ impl Circuits for Builtin {
     }
 
     fn is_for(&self, recipe: &Recipe, request: &Request) -> Result<bool> {
-        match request.circom_files() {
-            Some(files) => circom::is_for(recipe, &files, request),
+        match request.circom_path() {
+            Some(path) => circom::is_for(recipe, &Files::find(path), request),
             None => Ok(self.recipe(request)? == *recipe),
         }
     }

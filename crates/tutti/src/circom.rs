@@ -18,12 +18,6 @@ const SLICES_DEFAULT_MAX: u32 = 8;
 const ROWS_LOG2_DEFAULT_MAX: u32 = 21;
 const ROWS_LOG2_MIN: u32 = 8;
 
-/// The curve that a circuit was compiled for, if its file can be read.
-pub fn curve(files: &Files) -> Option<CurveName> {
-    let is_bn254 = files.is_over::<ark_bn254::Fr>().ok()?;
-    Some(if is_bn254 { CurveName::Bn254 } else { CurveName::Bls12_381 })
-}
-
 /// Lowers the circuit and cuts it into slices.
 pub fn recipe(files: &Files, request: &Request) -> Result<Recipe> {
     match request.curve() {

@@ -4,11 +4,10 @@ use std::path::Path;
 
 use anyhow::{Result, bail};
 use bytes::Bytes;
-use tutti_circom::Files;
 use tutti_circuit::Recipe;
 use tutti_keys::{Catalog, CurveName};
 
-use crate::{Fleet, Size, Traffic, circom, shape};
+use crate::{Fleet, Size, Traffic, shape};
 
 const SLICES_DEFAULT: u32 = 4;
 const ROWS_LOG2_DEFAULT: u32 = 16;
@@ -79,13 +78,13 @@ fn count(text: &str) -> Result<u64, &'static str> {
 impl Request {
     /// `--curve`, or the one that a circom circuit was compiled for, or the default.
     pub fn curve(&self) -> CurveName {
-        self.curve.or_else(|| circom::curve(&self.circom_files()?)).unwrap_or(CurveName::Bn254)
+        self.curve.or_else(|| curve_compiled_for(self.circom_path()?)).unwrap_or(CurveName::Bn254)
     }
 
-    /// The files that `--circuit` names, if it is a path.
-    pub(crate) fn circom_files(&self) -> Option<Files> {
+    /// `--circuit`, if it is a path and not a built-in circuit's name.
+    pub(crate) fn circom_path(&self) -> Option<&Path> {
         let name = self.circuit.as_deref().filter(|name| !["payments", "random", "random-plain"].contains(name))?;
-        (name.contains(['.', '/']) || Path::new(name).exists()).then(|| Files::find(name.as_ref()))
+        (name.contains(['.', '/']) || Path::new(name).exists()).then(|| Path::new(name))
     }
 
     /// `--slices`, or as many as `--rows` needs, or the default.
@@ -129,4 +128,10 @@ impl Request {
             fleet: self.fleet.or(earlier.fleet),
         }
     }
+}
+
+/// The curve that a circom circuit was compiled for, if its file can be read.
+pub fn curve_compiled_for(circuit: &Path) -> Option<CurveName> {
+    let is_bn254 = tutti_circom::Files::find(circuit).is_over::<ark_bn254::Fr>().ok()?;
+    Some(if is_bn254 { CurveName::Bn254 } else { CurveName::Bls12_381 })
 }

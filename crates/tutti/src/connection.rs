@@ -6,6 +6,7 @@ use std::time::Duration;
 use anyhow::{Context, Result, bail};
 use tutti_client::{Client, Url};
 
+use crate::files;
 use crate::local::Description;
 
 #[derive(Clone, Debug, clap::Args)]
@@ -43,7 +44,8 @@ impl Connection {
         let client = if self.url.is_empty() {
             Description::read(&self.dir.clone().unwrap_or_else(|| ".".into()))?.client()?
         } else {
-            client(self.url.clone(), &self.token()?, self.ca.as_ref())?
+            let ca_pem = self.ca.as_deref().map(files::read).transpose()?;
+            Client::new(self.url.clone(), &self.token()?, ca_pem.as_deref())?
         };
         Ok(client.with_patience(self.timeout.map_or(patience, |seconds| Duration::from_secs(seconds.into()))))
     }
@@ -51,13 +53,8 @@ impl Connection {
     fn token(&self) -> Result<String> {
         match (&self.token, &self.token_file) {
             (Some(token), _) => Ok(token.clone()),
-            (None, Some(file)) => Ok(String::from_utf8(crate::files::read(file)?).context("the token is not text")?),
+            (None, Some(file)) => Ok(String::from_utf8(files::read(file)?).context("the token is not text")?),
             (None, None) => bail!("--url needs the API's token: give --token-file, or set TUTTI_TOKEN"),
         }
     }
-}
-
-pub fn client(urls: Vec<Url>, token: &str, ca: Option<&PathBuf>) -> Result<Client> {
-    let ca_pem = ca.map(|file| crate::files::read(file)).transpose()?;
-    Ok(Client::new(urls, token, ca_pem.as_deref())?)
 }

@@ -4,6 +4,9 @@ use std::path::Path;
 
 use anyhow::Result;
 
+/// The credentials, inside a cluster's folder.
+pub const CREDENTIALS: &str = "credentials";
+
 /// Makes a cluster's credentials in `dir`, unless they are there.
 pub fn ensure(dir: &Path) -> Result<()> {
     if !dir.join("token").exists() {

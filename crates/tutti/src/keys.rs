@@ -10,12 +10,14 @@ use bytes::Bytes;
 use tutti_circuit::{Footprint, Recipe, Shape};
 use tutti_kernels::Backend;
 use tutti_keys::{INSECURE_WARNING, KeyKind, KeySet, KeyStore, NamedCurve, Secrecy};
-use tutti_prover::{Bls12_381, Bn254, Prover};
+use tutti_prover::{Bls12_381, Bn254};
 
 use crate::receipt::Receipt;
-use crate::shape::{Forecast, Speed};
-use crate::{Circuits, CurveName, Fleet, Request, Traffic, local, progress, receipt};
+use crate::shape::{Forecast, Speed, worker_mib};
+use crate::{Circuits, CurveName, Fleet, Request, Traffic, progress, receipt};
 
+/// The key store, inside a cluster's folder.
+pub const KEYS: &str = "keys";
 /// Where `generate` and `bench` keep the accounts that their payments follow on from, inside a cluster's folder.
 pub const GENERATOR_STATE: &str = "generator.state";
 
@@ -33,7 +35,7 @@ pub struct Location {
 
 impl Location {
     pub fn store(&self) -> String {
-        self.keys.clone().unwrap_or_else(|| self.dir.join(local::KEYS).display().to_string())
+        self.keys.clone().unwrap_or_else(|| self.dir.join(KEYS).display().to_string())
     }
 
     pub async fn open(&self, circuits: &Arc<dyn Circuits>) -> Result<Keys> {
@@ -184,26 +186,9 @@ pub fn dimensions(curve: CurveName, recipe: &Recipe, circuits: &dyn Circuits) ->
     }
 }
 
-/// [`Keys::worker_mib`], before there are keys.
-pub fn worker_mib(
-    curve: CurveName,
-    shape: &Shape,
-    footprint: Footprint,
-    runs: usize,
-    threads: usize,
-) -> RangeInclusive<usize> {
-    let bytes = match curve {
-        CurveName::Bn254 => Prover::<Bn254>::memory_bytes_useful(shape, footprint, runs, threads),
-        CurveName::Bls12_381 => Prover::<Bls12_381>::memory_bytes_useful(shape, footprint, runs, threads),
-    };
-    let mib = |bytes: &usize| bytes.div_ceil(1 << 20) + tutti_worker::PROCESS_MIB;
-    mib(bytes.start())..=mib(bytes.end())
-}
-
 /// A circom circuit can take minutes to lower, so this leaves the runtime free to hear a signal.
 pub async fn recipe(request: &Request, circuits: &Arc<dyn Circuits>) -> Result<Recipe> {
-    let _spinner =
-        request.circom_files().map(|_| progress::spinner("Lowering the circuit, and cutting it into slices"));
+    let _spinner = request.circom_path().map(|_| progress::spinner("Lowering the circuit, and cutting it into slices"));
     let request = request.clone();
     let circuits = circuits.clone();
     tokio::task::spawn_blocking(move || circuits.recipe(&request)).await?

@@ -8,6 +8,7 @@
 //! any client does.
 
 mod bench;
+mod blocking;
 mod builtin;
 mod circom;
 mod circuits;

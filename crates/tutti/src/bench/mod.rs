@@ -23,6 +23,7 @@ use trial::{Record, Trial};
 use tutti_client::Client;
 use usage::Usage;
 
+use crate::blocking::blocking;
 use crate::connection::{Connection, PATIENTLY};
 use crate::keys::{GENERATOR_STATE, Keys};
 use crate::local::{self, Cluster, Role};
@@ -84,7 +85,7 @@ impl Options {
     pub async fn run(self, logs: &logs::Options, circuits: &Arc<dyn Circuits>) -> Result<()> {
         if self.size {
             let circuits = circuits.clone();
-            return crate::commands::blocking(move || sizing::run(&self.cluster, self.deadline, &*circuits)).await;
+            return blocking(move || sizing::run(&self.cluster, self.deadline, &*circuits)).await;
         }
         let scratch = tempfile::Builder::new().prefix("tutti-bench-").tempdir()?;
         let dir = self.connection.dir.as_deref().unwrap_or(scratch.path());

@@ -29,7 +29,7 @@ const WORKERS_MAX: u32 = 1 << 14;
 pub fn run(options: &local::Options, deadline: Duration, circuits: &dyn Circuits) -> Result<()> {
     let job = &options.circuit;
     ensure!(
-        job.circom_files().is_none() && (job.payments.is_some() || job.rows.is_some()),
+        job.circom_path().is_none() && (job.payments.is_some() || job.rows.is_some()),
         "--size needs the job's size: give --payments, or --circuit random and --rows. For a circom circuit, take \
          the rows from `tutti circom info`"
     );

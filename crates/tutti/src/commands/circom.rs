@@ -9,8 +9,9 @@ use bytes::Bytes;
 use tutti_circom::{Circom, Files, Limits, Lowered};
 use tutti_circuit::{Footprint, Recipe};
 
+use crate::circuits::curve_compiled_for;
 use crate::keys::{self, Keys};
-use crate::{Circuits, CurveName, circom, files};
+use crate::{Circuits, CurveName, circom, files, shape};
 
 /// `info` shows a line for each size of slice, from this many slices down to one.
 const SLICES_SHOWN_MAX: u32 = 256;
@@ -50,7 +51,7 @@ impl Command {
         match self {
             Command::Info { circuit, steps } => {
                 let files = Files::find(&circuit);
-                match circom::curve(&files).unwrap_or(CurveName::Bn254) {
+                match curve_compiled_for(&circuit).unwrap_or(CurveName::Bn254) {
                     curve @ CurveName::Bn254 => info::<ark_bn254::Fr>(curve, &files, steps),
                     curve @ CurveName::Bls12_381 => info::<ark_bls12_381::Fr>(curve, &files, steps),
                 }
@@ -104,7 +105,7 @@ fn info<F: PrimeField>(curve: CurveName, files: &Files, steps: Option<u32>) -> R
     for rows_log2 in smallest..=circom::smallest_rows_log2(&lowered, 1).min(ROWS_LOG2_SHOWN_MAX) {
         let shape = lowered.shape(rows_log2, None)?;
         let footprint = Footprint { own_templates: true, ..Footprint::typical(&shape) };
-        let (least, most) = keys::worker_mib(curve, &shape, footprint, 2, 1).into_inner();
+        let (least, most) = shape::worker_mib(curve, &shape, footprint, 2, 1).into_inner();
         println!("{rows_log2:>11}  {:>8}  {:>6}  about {least} to {most}", shape.slices, shape.active);
     }
     println!("\nThe memory is for a worker's own slice and one that it stands in for; more in that range is faster.");

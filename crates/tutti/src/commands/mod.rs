@@ -25,6 +25,7 @@ use clap::CommandFactory;
 use tokio::runtime::Builder;
 use tutti_net::host::interruption;
 
+use crate::blocking::blocking;
 use crate::connection::{BRIEFLY, Connection, PATIENTLY};
 use crate::{Circuits, bench, logs};
 
@@ -159,11 +160,6 @@ async fn unless_interrupted(work: impl Future<Output = Result<()>>) -> Result<()
         () = interruption()? => bail!("interrupted"),
         result = work => result,
     }
-}
-
-/// Runs `work` on a thread that may block. A panic goes on here, since a closed pipe ends a command by one.
-pub async fn blocking<T: Send + 'static>(work: impl FnOnce() -> T + Send + 'static) -> T {
-    tokio::task::spawn_blocking(work).await.unwrap_or_else(|error| std::panic::resume_unwind(error.into_panic()))
 }
 
 #[cfg(test)]

@@ -9,9 +9,9 @@ use tutti_keys::{KeyKind, Secrecy};
 
 use super::circom::pack;
 use crate::circom::NO_PRIVACY_WARNING;
-use crate::keys::Keys;
+use crate::keys::{KEYS, Keys};
 use crate::receipt::to_hex;
-use crate::{Circuits, Request, files, local, progress, secrecy};
+use crate::{Circuits, Request, files, progress, secrecy};
 
 const VERIFIER_FILE: &str = "TuttiVerifier.sol";
 const CALL_DATA_FILE: &str = "calldata.hex";
@@ -76,7 +76,7 @@ impl Options {
     async fn keys(&self, r1cs: &Path, dir: &Path, circuits: &Arc<dyn Circuits>) -> Result<Keys> {
         let circuit = Some(r1cs.to_str().context("the circuit's name is not UTF-8")?.to_owned());
         let request = Request { circuit, steps: self.steps, rows_log2: self.rows_log2, ..Request::default() };
-        let store = dir.join(local::KEYS);
+        let store = dir.join(KEYS);
         let location = store.to_str().context("the folder's name is not UTF-8")?;
         if !store.join("manifest.json").exists() {
             if !secrecy::protect_memory()?.is_kept_from_swap {

@@ -11,8 +11,9 @@ use tutti_keys::Secrecy;
 use tutti_prover::{Bls12_381, Bn254};
 
 use super::ceremony::{Machines, PART_IS_DONE, curve_at};
+use crate::blocking::blocking;
 use crate::keys::{self, Keys};
-use crate::{Circuits, CurveName, Fleet, Request, circom, credentials, local, secrecy};
+use crate::{Circuits, CurveName, Fleet, Request, circom, credentials, secrecy};
 
 #[derive(clap::Args)]
 pub struct Options {
@@ -84,11 +85,11 @@ Which curve? It cannot be changed without new keys.
 
 impl Options {
     pub async fn run(mut self, circuits: &Arc<dyn Circuits>) -> Result<()> {
-        let store = self.keys.take().unwrap_or_else(|| self.dir.join(local::KEYS).display().to_string());
-        let credentials = self.credentials.take().unwrap_or_else(|| self.dir.join(local::CREDENTIALS));
+        let store = self.keys.take().unwrap_or_else(|| self.dir.join(keys::KEYS).display().to_string());
+        let credentials = self.credentials.take().unwrap_or_else(|| self.dir.join(credentials::CREDENTIALS));
         let ceremony = self.ceremony.as_deref().map(Store::open).transpose()?;
         let is_part = self.sharing.part.is_some();
-        if ceremony.is_none() && self.circuit.curve.is_none() && self.circuit.circom_files().is_none() {
+        if ceremony.is_none() && self.circuit.curve.is_none() && self.circuit.circom_path().is_none() {
             self.circuit.curve = Some(ask_for_curve()?);
         }
         self.circuit.fleet = self.fleet.fleet();
@@ -102,7 +103,7 @@ impl Options {
         match ceremony {
             Some(ceremony) => {
                 let (store, circuits) = (store.clone(), circuits.clone());
-                super::blocking(move || self.make_from_table(ceremony, &store, &*circuits)).await?;
+                blocking(move || self.make_from_table(ceremony, &store, &*circuits)).await?;
             }
             None => self.make_alone(&store, circuits).await?,
         }

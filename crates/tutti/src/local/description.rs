@@ -6,7 +6,7 @@ use anyhow::{Context, Result, ensure};
 use serde::{Deserialize, Serialize};
 use tutti_client::Client;
 
-use crate::{connection, files};
+use crate::files;
 
 pub const FILE: &str = "cluster.json";
 
@@ -56,6 +56,7 @@ impl Description {
 
     pub fn client(&self) -> Result<Client> {
         let urls = self.urls.iter().map(|url| url.parse()).collect::<Result<_, _>>().context("a URL is malformed")?;
-        connection::client(urls, &self.token, self.ca.as_ref())
+        let ca_pem = self.ca.as_deref().map(files::read).transpose()?;
+        Ok(Client::new(urls, &self.token, ca_pem.as_deref())?)
     }
 }

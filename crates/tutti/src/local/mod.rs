@@ -13,6 +13,7 @@ mod description;
 mod fleet;
 mod launch;
 mod nodes;
+mod options;
 mod ports;
 mod process;
 
@@ -24,54 +25,17 @@ use std::time::Duration;
 use anyhow::{Context, Result, bail};
 pub use description::{Description, Node, Role};
 use launch::Launch;
+pub use options::Options;
 use process::Process;
 pub use process::end_with_launcher;
 use rustix::process::Signal;
 use tutti_client::Client;
 
-use crate::keys::Keys;
-use crate::{Circuits, Fleet, Request, credentials, files, logs, progress};
+use crate::credentials::{self, CREDENTIALS};
+use crate::keys::{KEYS, Keys};
+use crate::{Circuits, Fleet, files, logs, progress};
 
-/// The key store, inside the cluster's folder.
-pub const KEYS: &str = "keys";
-/// The credentials, inside the cluster's folder.
-pub const CREDENTIALS: &str = "credentials";
 const READY_POLL_PERIOD: Duration = Duration::from_millis(50);
-
-#[derive(Clone, Debug, Default, clap::Args)]
-#[group(id = "local")]
-pub struct Options {
-    #[command(flatten)]
-    pub circuit: Request,
-    /// How many workers to run. With the circuit's size, this picks the shape [default: one for each slice]
-    #[arg(long, value_name = "N", value_parser = clap::value_parser!(u32).range(1..), help_heading = "The nodes")]
-    pub workers: Option<u32>,
-    /// Threads for each worker [default: an even share of the cores]
-    #[arg(long, value_name = "T", value_parser = clap::value_parser!(u32).range(1..), help_heading = "The nodes")]
-    pub threads: Option<u32>,
-    /// Each worker's memory budget [default: what it can use, within a share of the machine's]
-    #[arg(long, value_name = "MIB", help_heading = "The nodes")]
-    pub worker_memory: Option<usize>,
-    /// One, with an embedded ledger, or three, with etcd [default: 1]
-    #[arg(long, value_name = "1|3", value_parser = one_or_three, help_heading = "The nodes")]
-    pub coordinators: Option<usize>,
-    /// The etcd program, for three coordinators [default: the one on the PATH]
-    #[arg(long, value_name = "PATH", help_heading = "The nodes")]
-    pub etcd: Option<PathBuf>,
-    /// Serve the API over TLS
-    #[arg(long, help_heading = "The nodes")]
-    pub api_tls: bool,
-    /// One more flag for each coordinator, such as --coordinator-flag=--backlog-max=4; may be repeated
-    #[arg(long, value_name = "FLAG", allow_hyphen_values = true, help_heading = "The nodes")]
-    pub coordinator_flag: Vec<String>,
-    /// One more flag for each worker; may be repeated
-    #[arg(long, value_name = "FLAG", allow_hyphen_values = true, help_heading = "The nodes")]
-    pub worker_flag: Vec<String>,
-}
-
-fn one_or_three(text: &str) -> Result<usize, &'static str> {
-    text.parse().ok().filter(|count| matches!(count, 1 | 3)).ok_or("choose 1 or 3")
-}
 
 /// A running cluster. Dropping it kills every node with SIGKILL, which they must survive anyway.
 pub struct Cluster {

@@ -6,8 +6,9 @@ use anyhow::{Result, ensure};
 use rustix::process::{Resource, getrlimit};
 
 use super::launch::Launch;
-use super::{CREDENTIALS, KEYS, Node, Options, Role};
-use crate::keys::Keys;
+use super::{Node, Options, Role};
+use crate::credentials::CREDENTIALS;
+use crate::keys::{KEYS, Keys};
 use crate::{Fleet, logs};
 
 /// Files that a coordinator needs besides one socket for each worker.

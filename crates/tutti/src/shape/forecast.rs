@@ -6,11 +6,13 @@ use std::time::Duration;
 
 use tutti_circuit::{Footprint, Shape};
 use tutti_kernels::Backend;
+use tutti_prover::{Bls12_381, Bn254, Prover};
 
-use super::{Fleet, MACHINE_BYTES_MAX};
+use super::Fleet;
 use crate::CurveName;
-use crate::keys::worker_mib;
 
+/// The most that a machine should send for one proof.
+pub const MACHINE_BYTES_MAX: u64 = 32 << 10;
 /// The busiest worker serves up to this many times an even share of the slices, counting those that it serves in part.
 const BUSIEST_SHARES: f64 = 1.5;
 /// Memory should hold this many times an even share, so that a worker has room for the slices of those that fail.
@@ -148,4 +150,20 @@ impl fmt::Display for Forecast {
         write!(f, "  fleet    the same keys serve from {fewest} to {busy} such workers")?;
         self.warnings().iter().try_for_each(|warning| write!(f, "\nwarning: {warning}."))
     }
+}
+
+/// The least memory in which a worker holds `runs` slices at once, and the most that makes it any faster.
+pub fn worker_mib(
+    curve: CurveName,
+    shape: &Shape,
+    footprint: Footprint,
+    runs: usize,
+    threads: usize,
+) -> RangeInclusive<usize> {
+    let bytes = match curve {
+        CurveName::Bn254 => Prover::<Bn254>::memory_bytes_useful(shape, footprint, runs, threads),
+        CurveName::Bls12_381 => Prover::<Bls12_381>::memory_bytes_useful(shape, footprint, runs, threads),
+    };
+    let mib = |bytes: &usize| bytes.div_ceil(1 << 20) + tutti_worker::PROCESS_MIB;
+    mib(bytes.start())..=mib(bytes.end())
 }

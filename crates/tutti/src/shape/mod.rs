@@ -4,32 +4,19 @@
 //! wait among the sizes that keep the busiest machine within [`MACHINE_BYTES_MAX`]. That bounds a machine's share of
 //! the slices, whatever the circuit's size: a larger circuit gets larger slices, and not more of them.
 
+mod fleet;
 mod forecast;
 
 use std::ops::RangeInclusive;
 
-pub use forecast::{Forecast, Speed};
+pub use fleet::Fleet;
+pub use forecast::{Forecast, MACHINE_BYTES_MAX, Speed, worker_mib};
 use tutti_circuit::{Footprint, Shape};
 
 use crate::CurveName;
 
-/// The most that a machine should send for one proof.
-pub const MACHINE_BYTES_MAX: u64 = 32 << 10;
 /// In slices smaller than these, the messages and the MSMs' buckets cost more than the rows.
 const ROWS_LOG2: RangeInclusive<u32> = 10..=26;
-
-/// The machines that keys are made for. They are taken to be alike.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct Fleet {
-    /// How many workers there are.
-    pub workers: u32,
-    /// The threads of each.
-    pub threads: u32,
-    /// The cores of all of them together. Workers that share a host may have less than one each.
-    pub cores: u32,
-    /// Each worker's memory budget.
-    pub memory_mib: usize,
-}
 
 /// A circuit, as far as the choice of its shape goes.
 #[derive(Clone, Copy, Debug)]
@@ -55,13 +42,6 @@ pub fn pick(size: Size, curve: CurveName, fleet: Fleet) -> u32 {
     };
     let best = ROWS_LOG2.filter_map(|rows_log2| size.shape(rows_log2)).min_by_key(badness);
     best.map_or(*ROWS_LOG2.end(), |shape| shape.rows_log2)
-}
-
-impl Fleet {
-    /// Machines that each run one worker, with a thread for each core.
-    pub fn of_machines(workers: u32, cores_each: u32, memory_mib: usize) -> Fleet {
-        Fleet { workers, threads: cores_each, cores: workers.saturating_mul(cores_each), memory_mib }
-    }
 }
 
 impl Size {
