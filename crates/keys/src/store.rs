@@ -212,6 +212,10 @@ fn open_folder(folder: &str) -> anyhow::Result<(Arc<dyn ObjectStore>, Path)> {
 }
 
 fn open_url(url: &str) -> anyhow::Result<(Arc<dyn ObjectStore>, Path)> {
+    anyhow::ensure!(
+        cfg!(feature = "s3") || !url.starts_with("s3://"),
+        "this program was built without the feature `s3`"
+    );
     install_tls();
     // Plain HTTP is as safe as the manifest is: objects are checked by hash, and nodes compare manifests over TLS.
     let options = [("allow_http", "true"), ("timeout", REQUEST_TIME_MAX)].map(|(k, v)| (k.to_owned(), v.to_owned()));

@@ -14,9 +14,9 @@ const HEADER: &str = "\
 // Written by `tutti export-verifier`. Not audited. Compile with --via-ir --optimize, for Cancun or later.
 pragma solidity ^0.8.25;
 ";
-const BN254: &str = include_str!("../../../contracts/verifier/Bn254.sol");
-const BLS12_381: &str = include_str!("../../../contracts/verifier/Bls12_381.sol");
-const VERIFIER: &str = include_str!("../../../contracts/verifier/Verifier.sol");
+const BN254: &str = include_str!("../verifier/Bn254.sol");
+const BLS12_381: &str = include_str!("../verifier/Bls12_381.sol");
+const VERIFIER: &str = include_str!("../verifier/Verifier.sol");
 
 /// The source of `contract TuttiVerifier` for one key, as one file with no imports.
 ///

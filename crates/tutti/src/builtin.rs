@@ -6,17 +6,21 @@ use std::sync::Arc;
 use anyhow::{Result, bail, ensure};
 use bytes::Bytes;
 use serde::Deserialize;
+#[cfg(feature = "circom")]
 use tutti_circom::{Circom, Files};
 use tutti_circuit::random::{self, Random};
 use tutti_circuit::{Circuit, Recipe};
 use tutti_payments::{self as payments, PaymentField, Payments, State};
 
-use crate::{Catalog, Circuits, CurveName, Request, Size, Traffic, circom};
+#[cfg(feature = "circom")]
+use crate::circom;
+use crate::{Catalog, Circuits, CurveName, Request, Size, Traffic};
 
 /// Made-up traffic has this many accounts for each payment in a batch: a million for 40,000.
 const ACCOUNTS_PER_PAYMENT: u32 = 25;
 const ACCOUNTS_MIN: u32 = 1000;
 const SLICES_MAX: u32 = 1 << 20;
+const WITHOUT_CIRCOM: &str = "this program was built without the feature `circom`; build it with that feature";
 
 /// `payments`, `random`, `random-plain`, and any circom circuit.
 pub struct Builtin;
@@ -24,6 +28,7 @@ pub struct Builtin;
 enum Known<F: PaymentField> {
     Payments(Box<Payments<F>>),
     Random(Random<F>),
+    #[cfg(feature = "circom")]
     Circom(Box<Circom<F>>),
 }
 
@@ -32,7 +37,10 @@ impl<F: PaymentField> Known<F> {
         Ok(match recipe.kind.as_str() {
             payments::KIND => Known::Payments(Payments::new(Deserialize::deserialize(&recipe.params)?)?.into()),
             "random" | "random-plain" => Known::Random(Random::new(Deserialize::deserialize(&recipe.params)?)?),
+            #[cfg(feature = "circom")]
             tutti_circom::KIND => Known::Circom(Circom::new(recipe)?.into()),
+            #[cfg(not(feature = "circom"))]
+            "circom" => bail!(WITHOUT_CIRCOM),
             other => bail!("this program has no circuit `{other}`; run the one that made the keys"),
         })
     }
@@ -41,6 +49,7 @@ impl<F: PaymentField> Known<F> {
         match self {
             Known::Payments(circuit) => Arc::new(*circuit),
             Known::Random(circuit) => Arc::new(circuit),
+            #[cfg(feature = "circom")]
             Known::Circom(circuit) => Arc::new(*circuit),
         }
     }
@@ -49,6 +58,7 @@ impl<F: PaymentField> Known<F> {
         match self {
             Known::Payments(circuit) => next_payments(&circuit, state, traffic),
             Known::Random(circuit) => Ok(circuit.generate(traffic.only_seed()?)),
+            #[cfg(feature = "circom")]
             Known::Circom(_) => bail!("a circom circuit's witness cannot be made up; use `tutti circom pack`"),
         }
     }
@@ -71,9 +81,11 @@ impl Circuits for Builtin {
         ensure!(name == payments::KIND || !sized_by_payments, "--payments is only for the circuit `payments`");
         let is_random = ["random", "random-plain"].contains(&name);
         ensure!(is_random || request.rows.is_none(), "--rows is only for the circuits `random` and `random-plain`");
+        #[cfg(feature = "circom")]
         if let Some(path) = request.circom_path() {
             return circom::recipe(&Files::find(path), request);
         }
+        ensure!(request.circom_path().is_none(), "{WITHOUT_CIRCOM}");
         ensure!(request.steps.is_none(), "--steps is only for circom circuits");
         match name {
             payments::KIND if request.curve() == CurveName::Bn254 => payments_recipe::<ark_bn254::Fr>(request),
@@ -85,6 +97,7 @@ impl Circuits for Builtin {
         }
     }
 
+    #[cfg(feature = "circom")]
     fn is_for(&self, recipe: &Recipe, request: &Request) -> Result<bool> {
         match request.circom_path() {
             Some(path) => circom::is_for(recipe, &Files::find(path), request),

@@ -78,7 +78,10 @@ fn count(text: &str) -> Result<u64, &'static str> {
 impl Request {
     /// `--curve`, or the one that a circom circuit was compiled for, or the default.
     pub fn curve(&self) -> CurveName {
-        self.curve.or_else(|| curve_compiled_for(self.circom_path()?)).unwrap_or(CurveName::Bn254)
+        let curve = self.curve;
+        #[cfg(feature = "circom")]
+        let curve = curve.or_else(|| curve_compiled_for(self.circom_path()?));
+        curve.unwrap_or(CurveName::Bn254)
     }
 
     /// `--circuit`, if it is a path and not a built-in circuit's name.
@@ -131,6 +134,7 @@ impl Request {
 }
 
 /// The curve that a circom circuit was compiled for, if its file can be read.
+#[cfg(feature = "circom")]
 pub fn curve_compiled_for(circuit: &Path) -> Option<CurveName> {
     let is_bn254 = tutti_circom::Files::find(circuit).is_over::<ark_bn254::Fr>().ok()?;
     Some(if is_bn254 { CurveName::Bn254 } else { CurveName::Bls12_381 })

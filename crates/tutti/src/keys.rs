@@ -9,10 +9,8 @@ use anyhow::{Context, Result};
 use bytes::Bytes;
 use tutti_circuit::{Footprint, Recipe, Shape};
 use tutti_kernels::Backend;
-use tutti_keys::{INSECURE_WARNING, KeyKind, KeySet, KeyStore, NamedCurve, Secrecy};
-use tutti_prover::{Bls12_381, Bn254};
+use tutti_keys::{INSECURE_WARNING, KeyKind, KeySet, KeyStore, Secrecy};
 
-use crate::receipt::Receipt;
 use crate::shape::{Forecast, Speed, worker_mib};
 use crate::{Circuits, CurveName, Fleet, Request, Traffic, progress, receipt};
 
@@ -130,17 +128,20 @@ impl Keys {
     }
 
     /// Proves a batch in this process, with every slice in memory at once, and verifies the proof.
-    pub async fn prove(&self, batch_id: u64, batch: &Bytes) -> Result<Receipt> {
+    #[cfg(feature = "circom")]
+    pub async fn prove(&self, batch_id: u64, batch: &Bytes) -> Result<receipt::Receipt> {
         let proof = match self.curve() {
-            CurveName::Bn254 => self.prove_on::<Bn254>(batch_id, batch).await?,
-            CurveName::Bls12_381 => self.prove_on::<Bls12_381>(batch_id, batch).await?,
+            CurveName::Bn254 => self.prove_on::<tutti_prover::Bn254>(batch_id, batch).await?,
+            CurveName::Bls12_381 => self.prove_on::<tutti_prover::Bls12_381>(batch_id, batch).await?,
         };
-        let receipt = Receipt { batch_id, public_inputs: self.public_inputs(batch)?, proof: receipt::to_hex(&proof) };
+        let receipt =
+            receipt::Receipt { batch_id, public_inputs: self.public_inputs(batch)?, proof: receipt::to_hex(&proof) };
         receipt.verify(self.verifying_key())?;
         Ok(receipt)
     }
 
-    async fn prove_on<C: NamedCurve>(&self, batch_id: u64, batch: &Bytes) -> Result<Bytes> {
+    #[cfg(feature = "circom")]
+    async fn prove_on<C: tutti_keys::NamedCurve>(&self, batch_id: u64, batch: &Bytes) -> Result<Bytes> {
         let circuit = self.set.checked_circuit::<C>(&*self.circuits)?;
         let coordinator_key = self.set.coordinator_key::<C>().await?.into();
         let mut slice_keys = Vec::new();

@@ -10,6 +10,7 @@
 mod bench;
 mod blocking;
 mod builtin;
+#[cfg(feature = "circom")]
 mod circom;
 mod circuits;
 mod closed_pipe;

@@ -37,6 +37,7 @@ impl Receipt {
     }
 
     /// The call that has an exported contract verify this receipt.
+    #[cfg(feature = "circom")]
     pub fn call_data(&self) -> Result<Vec<u8>> {
         Ok(tutti_solidity::verify_call(self.batch_id, &self.input_words()?, &from_hex(&self.proof)?))
     }

@@ -21,7 +21,7 @@ usage: cargo xtask test [ARGS]   install what the tests need, then run them all;
        cargo xtask faults [ARGS] the fault harness's long run; ARGS go to harness/run.py
        cargo xtask emulated      the kernels' tests under qemu, on aarch64 and on an x86-64 with only AVX2
        cargo xtask tools         only install what the tests need
-       cargo xtask lint          rustfmt and clippy
+       cargo xtask lint          rustfmt, and clippy with and without the optional features
        cargo xtask deny [CHECKS] cargo-deny's checks: advisories, bans, licenses and sources [default: all]
        cargo xtask dist          build the release archive and the Debian package, in target/dist
        cargo xtask image         build the container image, in target/dist
@@ -122,7 +122,8 @@ fn deployment_test(sh: &Shell, script: &str, release: &Path) -> Result<()> {
 
 fn lint(sh: &Shell) -> Result<()> {
     cmd!(sh, "cargo fmt --all --check").run()?;
-    Ok(cmd!(sh, "cargo clippy --release --locked --workspace --all-targets -- --deny warnings").run()?)
+    cmd!(sh, "cargo clippy --release --locked --workspace --all-targets -- --deny warnings").run()?;
+    Ok(cmd!(sh, "cargo clippy --release --locked --package tutti --no-default-features -- --deny warnings").run()?)
 }
 
 /// Of the checks, only `advisories` needs more than the crates themselves: it fetches the RustSec database.

@@ -26,7 +26,7 @@ pub(crate) use self::scrapes::Scrapes;
 pub(crate) use self::uploads::Uploads;
 use crate::node::Node;
 
-const OPENAPI: &str = include_str!("../../../../docs/openapi.yaml");
+const OPENAPI: &str = include_str!("../../openapi.yaml");
 
 /// Every route. The token has been checked before a request gets here.
 fn routes(node: Arc<Node>) -> Router {

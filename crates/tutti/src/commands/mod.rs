@@ -2,6 +2,7 @@
 
 mod audit;
 mod ceremony;
+#[cfg(feature = "circom")]
 mod circom;
 mod demo;
 mod export_verifier;
@@ -9,6 +10,7 @@ mod generate;
 mod ledger;
 mod outcomes;
 mod payments;
+#[cfg(feature = "circom")]
 mod prove;
 mod setup;
 mod status;
@@ -56,9 +58,11 @@ pub enum Command {
     #[command(subcommand)]
     Payments(payments::Command),
     /// Size a circom circuit, or pack its batches
+    #[cfg(feature = "circom")]
     #[command(subcommand)]
     Circom(circom::Command),
     /// Prove a circom circuit's witness on this machine, with keys that are kept for next time
+    #[cfg(feature = "circom")]
     Prove(prove::Options),
     /// Send a batch, retrying on any coordinator until it is saved
     Submit(submit::Options),
@@ -112,7 +116,9 @@ impl Cli {
             Command::Up(options) => options.run(&self.logs, &circuits).await?,
             Command::Generate(options) => options.run(&circuits).await?,
             Command::Payments(command) => command.run(&circuits).await?,
+            #[cfg(feature = "circom")]
             Command::Circom(command) => command.run(&circuits).await?,
+            #[cfg(feature = "circom")]
             Command::Prove(options) => options.run(&circuits).await?,
             Command::Submit(options) => options.run().await?,
             Command::Cancel { id, connection } => {

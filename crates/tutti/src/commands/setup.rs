@@ -13,7 +13,7 @@ use tutti_prover::{Bls12_381, Bn254};
 use super::ceremony::{Machines, PART_IS_DONE, curve_at};
 use crate::blocking::blocking;
 use crate::keys::{self, Keys};
-use crate::{Circuits, CurveName, Fleet, Request, circom, credentials, secrecy};
+use crate::{Circuits, CurveName, Fleet, Request, credentials, secrecy};
 
 #[derive(clap::Args)]
 pub struct Options {
@@ -114,7 +114,8 @@ impl Options {
 
         let keys = Keys::open(&store, circuits).await?;
         println!("Made keys for {keys}.\n{}.", keys.kind());
-        circom::advice(keys.recipe()).iter().for_each(|advice| println!("{advice}"));
+        #[cfg(feature = "circom")]
+        crate::circom::advice(keys.recipe()).iter().for_each(|advice| println!("{advice}"));
         println!("\n  keys           {store}  (public; every node reads them)");
         println!("  verifying key  {store}/verifying-key.hex  (give it to verifiers)");
         println!("  credentials    {}  (secret; docs/operations.md says which node gets what)", credentials.display());

@@ -5,9 +5,10 @@ use std::sync::Arc;
 
 use anyhow::Result;
 use tokio::signal::unix::{SignalKind, signal};
+use tutti_circuit::Recipe;
 
 use crate::local::{self, Cluster, Role};
-use crate::{Circuits, circom, logs};
+use crate::{Circuits, logs};
 
 #[derive(clap::Args)]
 pub struct Options {
@@ -44,17 +45,29 @@ impl Options {
         let (workers, coordinators) = (cluster.nodes(Role::Worker).count(), description.urls.len());
         eprintln!("\nReady: {workers} workers and {coordinators} coordinator(s) prove {}.", cluster.keys);
         description.warning.iter().for_each(|warning| eprintln!("{warning}."));
-        circom::advice(cluster.keys.recipe()).iter().for_each(|advice| eprintln!("{advice}"));
+        #[cfg(feature = "circom")]
+        crate::circom::advice(cluster.keys.recipe()).iter().for_each(|advice| eprintln!("{advice}"));
         eprintln!("\n{}", cluster.keys.forecast(cluster.fleet)?);
         eprintln!("\n  Dashboard   {}/#token={}", description.urls[0], description.token);
-        match tutti_circom::Params::of(cluster.keys.recipe()).map(|params| params.steps) {
-            Ok(None) => eprintln!("  A batch     tutti circom pack --dir {dir} WITNESS.wtns --out batch"),
-            Ok(Some(_)) => eprintln!("  A batch     tutti circom pack --dir {dir} INPUTS.json --out batch"),
-            Err(_) => eprintln!("  A batch     tutti generate --dir {dir} --seed 1 --out batch"),
+        match packed_from(cluster.keys.recipe()) {
+            Some(input) => eprintln!("  A batch     tutti circom pack --dir {dir} {input} --out batch"),
+            None => eprintln!("  A batch     tutti generate --dir {dir} --seed 1 --out batch"),
         }
         eprintln!("  Its proof   tutti submit --dir {dir} batch --wait > receipt.json");
         eprintln!("  Check it    tutti verify --key {dir}/keys/verifying-key.hex receipt.json");
         eprintln!("\nThe nodes' logs are in {dir}/logs. Ctrl-C stops the cluster.");
         Ok(())
     }
+}
+
+/// The file that a batch is packed from, if the circuit is circom's.
+#[cfg(feature = "circom")]
+fn packed_from(recipe: &Recipe) -> Option<&'static str> {
+    let steps = tutti_circom::Params::of(recipe).ok()?.steps;
+    Some(if steps.is_some() { "INPUTS.json" } else { "WITNESS.wtns" })
+}
+
+#[cfg(not(feature = "circom"))]
+fn packed_from(_: &Recipe) -> Option<&'static str> {
+    None
 }
