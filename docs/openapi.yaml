@@ -48,6 +48,7 @@ paths:
                   batch_id: { $ref: "#/components/schemas/Id" }
         "400": { $ref: "#/components/responses/Problem", description: The batch is malformed. }
         "401": { $ref: "#/components/responses/Problem" }
+        "403": { $ref: "#/components/responses/Problem", description: The token's role does not allow this. }
         "408": { $ref: "#/components/responses/Problem", description: The upload stalled. }
         "413": { $ref: "#/components/responses/Problem", description: "The batch is over the circuit's capacity, or the coordinator's --batch-max." }
         "422":
@@ -97,6 +98,7 @@ paths:
                   batch_id: { $ref: "#/components/schemas/Id" }
         "400": { $ref: "#/components/responses/Problem" }
         "401": { $ref: "#/components/responses/Problem" }
+        "403": { $ref: "#/components/responses/Problem", description: The token's role does not allow this. }
         "404": { $ref: "#/components/responses/Problem", description: The id was never given out. }
         "409": { $ref: "#/components/responses/Problem", description: The batch's proof is published. }
         "503": { $ref: "#/components/responses/Retry" }
@@ -207,6 +209,7 @@ paths:
       responses:
         "202": { description: The worker is draining. }
         "401": { $ref: "#/components/responses/Problem" }
+        "403": { $ref: "#/components/responses/Problem", description: The token's role does not allow this. }
         "404": { $ref: "#/components/responses/Problem" }
         "503": { $ref: "#/components/responses/Retry" }
   /metrics:
@@ -248,7 +251,12 @@ paths:
         "200": { description: A page. }
 components:
   securitySchemes:
-    token: { type: http, scheme: bearer }
+    token:
+      type: http
+      scheme: bearer
+      description: >-
+        Each token has a role. `read` may use every GET. `submit` may also submit and cancel batches. `admin` may do
+        everything. A request beyond its token's role gets 403. When a token is removed, its open connections are closed.
   parameters:
     Id: { name: id, in: path, required: true, schema: { $ref: "#/components/schemas/Id" } }
     After: { name: after, in: query, schema: { type: integer, minimum: 0, default: 0 } }

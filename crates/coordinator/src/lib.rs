@@ -49,7 +49,7 @@ const FAREWELL_TIME_MAX: Duration = Duration::from_secs(5);
 /// It starts this same program to check suspect batches, so `main` must first ask [`is_check_process`].
 pub async fn run(options: Options, catalog: Arc<dyn Catalog>) -> anyhow::Result<()> {
     let identity = Identity::load(&options.credentials, Role::Coordinator)?;
-    let token = credentials::token(&options.credentials)?;
+    let tokens = api::watch_tokens(options.credentials.clone())?;
     let api_tls =
         options.api_tls.then(|| credentials::api_tls(&options.credentials, options.api_names())).transpose()?;
 
@@ -85,7 +85,7 @@ pub async fn run(options: Options, catalog: Arc<dyn Catalog>) -> anyhow::Result<
     let _links = links::start(node.clone(), node_listener, acceptor)?;
     let mut campaign = tokio::spawn(node.clone().campaign(options.advertised()));
     tokio::select! {
-        () = api::serve(node.clone(), api_listener, token, api_tls) => {}
+        () = api::serve(node.clone(), api_listener, tokens, api_tls) => {}
         ended = &mut campaign => ended?,
         () = interruption => {}
     }

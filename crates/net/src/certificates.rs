@@ -24,10 +24,15 @@ pub fn node(names: Vec<String>, purposes: Vec<ExtendedKeyUsagePurpose>) -> Resul
     Ok(params)
 }
 
-/// Writes and syncs a file that only its owner can read, and makes its folder if need be.
+/// Writes a file that only its owner can read, and makes its folder if need be. Whoever reads the file meanwhile, or
+/// after a crash, finds the old text or the new.
 pub fn write_private(path: &Path, text: &str) -> io::Result<()> {
-    fs::create_dir_all(path.parent().expect("the file is in a folder"))?;
-    let mut file = fs::OpenOptions::new().write(true).create(true).truncate(true).mode(0o600).open(path)?;
+    let folder = path.parent().expect("the file is in a folder");
+    fs::create_dir_all(folder)?;
+    let partial = path.with_added_extension("partial");
+    let mut file = fs::OpenOptions::new().write(true).create(true).truncate(true).mode(0o600).open(&partial)?;
     file.write_all(text.as_bytes())?;
-    file.sync_all()
+    file.sync_all()?;
+    fs::rename(partial, path)?;
+    fs::File::open(folder)?.sync_all()
 }

@@ -1,23 +1,24 @@
 //! HTTP connections: TLS, the token, and keeping strangers from costing anything.
 
-use std::sync::Arc;
+use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use axum::Router;
 use axum::body::Body;
-use axum::http::{Request, StatusCode, header};
+use axum::http::{Request, StatusCode};
 use axum::response::{IntoResponse, Response};
 use hyper::body::Incoming;
 use hyper_util::rt::{TokioIo, TokioTimer};
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::net::TcpListener;
-use tokio::sync::Semaphore;
+use tokio::sync::{Semaphore, watch};
 use tokio::time::{sleep, timeout};
 use tokio_rustls::{TlsAcceptor, rustls::ServerConfig};
 use tower::ServiceExt;
-use tutti_net::{Lobby, Ticket};
+use tutti_net::Lobby;
+use tutti_net::credentials::{TokenRole, Tokens};
 
-use super::Problem;
+use super::access;
 use crate::node::Node;
 
 /// How long a connection may sit without a whole request's head.
@@ -44,45 +45,66 @@ impl IntoResponse for HangUp {
 }
 
 /// Serves clients.
-pub(crate) async fn serve(node: Arc<Node>, listener: TcpListener, token: String, tls: Option<Arc<ServerConfig>>) {
-    let (routes, token, tls) = (super::routes(node), blake3::hash(token.as_bytes()), tls.map(TlsAcceptor::from));
+pub(crate) async fn serve(
+    node: Arc<Node>,
+    listener: TcpListener,
+    tokens: watch::Receiver<Tokens>,
+    tls: Option<Arc<ServerConfig>>,
+) {
+    let routes = super::routes(node);
+    let tls = tls.map(TlsAcceptor::from);
     let mut lobby = Lobby::new(listener, 0);
     loop {
         let (stream, _, ticket) = lobby.next().await;
-        let (routes, tls) = (routes.clone(), tls.clone());
+        let (routes, tls, tokens) = (routes.clone(), tls.clone(), tokens.clone());
         tokio::spawn(async move {
             let _ = stream.set_nodelay(true);
-            let is_known = |request: &_| shows_token(request, token, &ticket);
+            let last_grant = Mutex::new(None);
+            let last_grant = || last_grant.lock().expect("no holder of the lock panics");
+            let role_of = |request: &_| {
+                let grant = access::grant(request, &tokens.borrow());
+                *last_grant() = grant;
+                grant.inspect(|_| ticket.leave()).map(|grant| grant.role)
+            };
             let session = async {
                 match tls {
-                    None => speak_http(stream, routes, is_known).await,
+                    None => speak_http(stream, routes, role_of).await,
                     Some(tls) => {
                         if let Ok(Ok(stream)) = timeout(IDLE_TIME_MAX, tls.accept(stream)).await {
-                            speak_http(stream, routes, is_known).await;
+                            speak_http(stream, routes, role_of).await;
                         }
                     }
                 }
             };
-            ticket.unless_evicted(session).await;
+            // A stream or a long wait must not outlive the token that opened it.
+            let mut changes = tokens.clone();
+            let removed = changes.wait_for(|tokens| last_grant().is_some_and(|grant| !tokens.contains(grant)));
+            tokio::select! {
+                _ = ticket.unless_evicted(session) => {}
+                _ = removed => {}
+            }
         });
     }
 }
 
-/// Serves another coordinator, whose certificate stands for the token.
+/// Serves another coordinator, which has checked its client's token already.
 pub(crate) async fn converse(stream: impl AsyncRead + AsyncWrite + Unpin, routes: Router) {
-    speak_http(stream, routes, |_| true).await;
+    speak_http(stream, routes, |_| Some(TokenRole::Admin)).await;
 }
 
 async fn speak_http(
     mut stream: impl AsyncRead + AsyncWrite + Unpin,
     routes: Router,
-    is_known: impl Fn(&Request<Incoming>) -> bool,
+    role_of: impl Fn(&Request<Incoming>) -> Option<TokenRole>,
 ) {
     let service = hyper::service::service_fn(|request| {
-        let (is_known, routes) = (is_known(&request), routes.clone());
+        let role = role_of(&request);
+        let routes = routes.clone();
         async move {
-            let admitted = if is_known { Ok(()) } else { admit_stranger(request.uri().path()).await };
-            let Ok(response) = match admitted {
+            if role.is_none() {
+                delay_stranger().await;
+            }
+            let Ok(response) = match access::authorize(role, request.method(), request.uri().path()) {
                 Ok(()) => routes.oneshot(request.map(Body::new)).await,
                 Err(problem) => Ok(problem.into_response()),
             };
@@ -97,22 +119,7 @@ async fn speak_http(
     }
 }
 
-/// Whether a request has the right token, which also takes its connection out of the lobby.
-fn shows_token(request: &Request<Incoming>, token: blake3::Hash, ticket: &Ticket) -> bool {
-    let shown = request.headers().get(header::AUTHORIZATION).and_then(|value| value.to_str().ok()?.split_once(' '));
-    // Hashes compare in constant time.
-    let is_right = shown.is_some_and(|(scheme, shown)| {
-        scheme.eq_ignore_ascii_case("bearer") && blake3::hash(shown.as_bytes()) == token
-    });
-    if is_right {
-        ticket.leave();
-    }
-    is_right
-}
-
-async fn admit_stranger(path: &str) -> Result<(), Problem> {
+async fn delay_stranger() {
     let _turn = STRANGER_TURNS.acquire().await;
     sleep(STRANGER_PAUSE).await;
-    let detail = "send the cluster's token as `Authorization: Bearer TOKEN`";
-    if path.starts_with("/v1") { Err(Problem::new(StatusCode::UNAUTHORIZED, detail)) } else { Ok(()) }
 }

@@ -1,5 +1,6 @@
 //! The HTTP API, as docs/openapi.yaml describes it.
 
+mod access;
 mod cancel;
 mod cluster;
 mod connection;
@@ -19,6 +20,7 @@ use axum::http::{StatusCode, header};
 use axum::routing::{get, post};
 use axum::{Extension, Router, middleware};
 
+pub(crate) use self::access::watch_tokens;
 pub(crate) use self::connection::{converse, serve};
 use self::problem::Problem;
 pub(crate) use self::reads::Reads;
@@ -28,7 +30,7 @@ use crate::node::Node;
 
 const OPENAPI: &str = include_str!("../../openapi.yaml");
 
-/// Every route. The token has been checked before a request gets here.
+/// Every route. The token's role has been checked before a request gets here.
 fn routes(node: Arc<Node>) -> Router {
     let of_the_leader = Router::new()
         .route("/v1/status", get(cluster::status))

@@ -4,6 +4,7 @@ mod audit;
 mod ceremony;
 #[cfg(feature = "circom")]
 mod circom;
+mod credentials;
 mod demo;
 mod export_verifier;
 mod generate;
@@ -85,6 +86,8 @@ pub enum Command {
     Bench(Box<bench::Options>),
     /// Make a circuit's keys and a cluster's credentials
     Setup(setup::Options),
+    /// Add and remove tokens, in the credentials that `tutti setup` made
+    Credentials(credentials::Options),
     /// Hold a setup ceremony, for keys that no single party can forge for
     Ceremony(ceremony::Options),
     /// Check that a verifying key is a circuit's, under a ceremony's secrets
@@ -131,6 +134,7 @@ impl Cli {
             Command::ExportVerifier(options) => options.run(&circuits).await?,
             Command::Bench(options) => unless_interrupted(options.run(&self.logs, &circuits)).await?,
             Command::Setup(options) => options.run(&circuits).await?,
+            Command::Credentials(options) => options.run()?,
             Command::Ceremony(options) => blocking(move || options.run()).await?,
             Command::Audit(options) => options.run(&circuits).await?,
             Command::Coordinator(options) => tutti_coordinator::run(options, circuits).await?,

@@ -31,3 +31,4 @@ mod shape;
 mod shortage;
 mod strangers;
 mod support;
+mod tokens;

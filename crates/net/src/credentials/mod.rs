@@ -3,12 +3,15 @@
 //! ```text
 //! worker/        ca.pem cert.pem key.pem               for each worker
 //! coordinator/   ca.pem cert.pem key.pem api-ca.key    for each coordinator
-//! token                                                for coordinators and clients
+//!                tokens
+//! token                                                for the operator
 //! api-ca.pem                                           for clients, when the API serves TLS
 //! ```
 //!
 //! Certificates name a role, so that they can be made before the hosts are known. The key of the nodes' authority is
 //! never written. The API has an authority of its own, with which a coordinator certifies its host's names at start.
+
+mod tokens;
 
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
@@ -19,10 +22,12 @@ use rustls::ServerConfig;
 use rustls::pki_types::pem::PemObject;
 use rustls::pki_types::{PrivateKeyDer, ServerName};
 
+pub use self::tokens::{Grant, TokenRole, Tokens, admin_token};
 use crate::certificates::{self, authority};
 pub use crate::tls::Identity;
 use crate::tls::provider;
 
+const NAME_BYTES_MAX: usize = 128;
 const API_AUTHORITY: &str = "Tutti API";
 
 /// Why credentials could not be made or read.
@@ -37,6 +42,8 @@ pub enum Error {
     Certificate(#[from] rcgen::Error),
     #[error("cannot set up TLS: {0}")]
     Tls(#[from] rustls::Error),
+    #[error("{0}")]
+    Refused(String),
 }
 
 /// Makes a cluster's credentials in `dir`. The token is written last, so a folder with a token is complete.
@@ -52,15 +59,18 @@ pub fn create(dir: &Path) -> Result<(), Error> {
     let (api_ca, api_issuer) = new_authority(API_AUTHORITY)?;
     write(&dir.join("api-ca.pem"), &api_ca)?;
     write(&dir.join("coordinator/api-ca.key"), &api_issuer.key().serialize_pem())?;
-    write(&dir.join("token"), &hex::encode(rand::random::<[u8; 32]>()))
+    tokens::create(dir)
 }
 
-/// The bearer token that clients show.
-pub fn token(dir: &Path) -> Result<String, Error> {
-    read(&dir.join("token"), |text| match text.trim() {
-        token if token.len() < 16 => Err("a token needs at least 16 characters"),
-        token => Ok(token.to_owned()),
-    })
+/// Names become file names, and go into logs.
+fn check_name(name: &str) -> Result<(), Error> {
+    let is_plain = name.chars().all(|c| c.is_ascii_alphanumeric() || "._-".contains(c));
+    if is_plain && (1..=NAME_BYTES_MAX).contains(&name.len()) {
+        return Ok(());
+    }
+    Err(Error::Refused(format!(
+        "{name:?} cannot be a name: use 1 to {NAME_BYTES_MAX} letters, digits, dots, dashes or underscores"
+    )))
 }
 
 /// TLS for the API, with a new certificate for these host names and addresses.

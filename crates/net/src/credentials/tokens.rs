@@ -1,0 +1,148 @@
+//! The bearer tokens that the API accepts, and the role of each.
+//!
+//! They are listed in `coordinator/tokens`, one on a line: a name, a role, and the token's BLAKE3 hash. The list holds
+//! no token itself, so reading it lets nobody in.
+
+use std::fmt;
+use std::path::Path;
+use std::str::FromStr;
+
+use super::{Error, read, write};
+
+const LIST: &str = "coordinator/tokens";
+/// The name under which the token in the file `token` is first listed.
+const FIRST_NAME: &str = "admin";
+const TOKEN_CHARACTERS_MIN: usize = 16;
+
+/// What a token's holder may do. Each role includes those before it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum TokenRole {
+    /// See the status, the dashboard and the outcomes.
+    Read,
+    /// Submit and cancel batches too.
+    Submit,
+    /// Change the cluster too, such as by draining a worker.
+    Admin,
+}
+
+/// One accepted token.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Grant {
+    /// What its holder may do.
+    pub role: TokenRole,
+    hash: blake3::Hash,
+}
+
+/// Every token that the API accepts, by name.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Tokens(Vec<(String, Grant)>);
+
+impl Tokens {
+    /// Reads the list from the credentials in `dir`. Credentials that were made before tokens had roles have no list,
+    /// and then the file `token` holds the only one.
+    pub fn load(dir: &Path) -> Result<Self, Error> {
+        if matches!(dir.join(LIST).try_exists(), Ok(false)) {
+            return Ok(Tokens(vec![(FIRST_NAME.into(), Grant::new(&admin_token(dir)?, TokenRole::Admin))]));
+        }
+        read(&dir.join(LIST), |text| text.lines().filter(|line| !line.trim().is_empty()).map(parse_line).collect())
+            .map(Tokens)
+    }
+
+    /// Writes the list in place of the one in `dir`.
+    pub fn save(&self, dir: &Path) -> Result<(), Error> {
+        let lines = self.0.iter().map(|(name, Grant { role, hash })| format!("{name} {role} {hash}\n"));
+        write(&dir.join(LIST), &lines.collect::<String>())
+    }
+
+    /// Makes a token, lists it, and returns it. It cannot be recovered from the list.
+    pub fn add(&mut self, name: &str, role: TokenRole) -> Result<String, Error> {
+        super::check_name(name)?;
+        if self.0.iter().any(|(taken, _)| taken == name) {
+            return Err(Error::Refused(format!("a token is named {name} already; choose another name")));
+        }
+        let token = hex::encode(rand::random::<[u8; 32]>());
+        self.0.push((name.into(), Grant::new(&token, role)));
+        Ok(token)
+    }
+
+    /// Takes a token off the list, unless it is the last with the role `admin`.
+    pub fn remove(&mut self, name: &str) -> Result<(), Error> {
+        if self.0.iter().all(|(listed, _)| listed != name) {
+            return Err(Error::Refused(format!("no token is named {name}; `tutti credentials show` lists them")));
+        }
+        if self.roles().all(|(listed, role)| listed == name || role != TokenRole::Admin) {
+            return Err(Error::Refused(format!("{name} is the last admin token; add its successor first")));
+        }
+        self.0.retain(|(listed, _)| listed != name);
+        Ok(())
+    }
+
+    /// Each token's name and role.
+    pub fn roles(&self) -> impl Iterator<Item = (&str, TokenRole)> {
+        self.0.iter().map(|(name, grant)| (name.as_str(), grant.role))
+    }
+
+    /// What the holder of `token` is granted, if it is listed.
+    pub fn find(&self, token: &str) -> Option<Grant> {
+        let hash = blake3::hash(token.as_bytes()); // Hashes compare in constant time.
+        self.0.iter().map(|&(_, grant)| grant).find(|grant| grant.hash == hash)
+    }
+
+    /// Whether a token that was found earlier is still listed, with the same role.
+    pub fn contains(&self, grant: Grant) -> bool {
+        self.0.iter().any(|&(_, listed)| listed == grant)
+    }
+}
+
+/// Lists one admin token, and then writes it to the file `token`.
+pub(super) fn create(dir: &Path) -> Result<(), Error> {
+    let mut tokens = Tokens::default();
+    let token = tokens.add(FIRST_NAME, TokenRole::Admin)?;
+    tokens.save(dir)?;
+    write(&dir.join("token"), &token)
+}
+
+/// The operator's own token, from the file `token`.
+pub fn admin_token(dir: &Path) -> Result<String, Error> {
+    read(&dir.join("token"), |text| match text.trim() {
+        token if token.len() < TOKEN_CHARACTERS_MIN => {
+            Err(format!("a token has at least {TOKEN_CHARACTERS_MIN} characters"))
+        }
+        token => Ok(token.to_owned()),
+    })
+}
+
+fn parse_line(line: &str) -> Result<(String, Grant), String> {
+    let [name, role, hash] = line.split_whitespace().collect::<Vec<_>>()[..] else {
+        return Err("each line must have a name, a role and a hash".into());
+    };
+    let hash = hash.parse().map_err(|_| format!("the hash of {name} is not 64 hex digits"))?;
+    Ok((name.into(), Grant { role: role.parse()?, hash }))
+}
+
+impl Grant {
+    fn new(token: &str, role: TokenRole) -> Self {
+        Grant { role, hash: blake3::hash(token.as_bytes()) }
+    }
+}
+
+impl fmt::Display for TokenRole {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.pad(match self {
+            TokenRole::Read => "read",
+            TokenRole::Submit => "submit",
+            TokenRole::Admin => "admin",
+        })
+    }
+}
+
+impl FromStr for TokenRole {
+    type Err = String;
+
+    fn from_str(text: &str) -> Result<Self, String> {
+        let mut roles = [TokenRole::Read, TokenRole::Submit, TokenRole::Admin].into_iter();
+        roles
+            .find(|role| role.to_string() == text)
+            .ok_or_else(|| format!("{text} is no role: choose read, submit or admin"))
+    }
+}

@@ -1,0 +1,73 @@
+//! Tokens: what each role may do, and adding and removing them while the cluster runs.
+
+use reqwest::header::{AUTHORIZATION, HeaderMap};
+
+use crate::support::*;
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_token_can_do_what_its_role_allows_on_every_coordinator_until_it_is_removed() {
+    let cluster = Cluster::start(&format!("{TINY} --coordinators 3")).await;
+    let reader = add_token(&cluster, "dashboard", "read").await;
+    let submitter = add_token(&cluster, "sequencer", "submit").await;
+    cluster.prove(1).await;
+
+    // Each request that passes is refused by its route, so that it changes nothing.
+    let requests = [
+        ("GET", "/v1/batches/9", [404, 404, 404]),
+        ("POST", "/v1/batches", [403, 400, 400]),
+        ("POST", "/v1/batches/1/cancel", [403, 409, 409]),
+        ("POST", "/v1/workers/nobody/drain", [403, 403, 404]),
+        ("POST", "/v1/a-route-to-come", [403, 403, 404]),
+        ("DELETE", "/v1/batches/1", [403, 403, 405]),
+    ];
+    for coordinator in cluster.names("coordinator") {
+        for (method, path, statuses) in requests {
+            for (token, status) in [&reader, &submitter, cluster.token()].into_iter().zip(statuses) {
+                let answer = ask_until_answered(&cluster, &coordinator, method, path, token).await;
+                assert_eq!(answer.status(), status, "{method} {path} on {coordinator}");
+            }
+        }
+    }
+
+    let mut stream = ask_until_answered(&cluster, "coordinator-1", "GET", "/v1/outcomes/stream", &reader).await;
+    assert!(stream.chunk().await.unwrap().is_some());
+    succeeds(&mut cluster.tutti("credentials remove-token dashboard"));
+    let end = async { while stream.chunk().await.is_ok_and(|chunk| chunk.is_some()) {} };
+    tokio::time::timeout(PATIENCE / 2, end).await.expect("the stream ends with its token");
+    until_every_coordinator_says(&cluster, &reader, 401).await;
+    until_every_coordinator_says(&cluster, &submitter, 200).await;
+    fails_saying(&mut cluster.tutti("credentials remove-token admin"), "the last admin token");
+}
+
+/// Makes a token, and waits until every coordinator accepts it.
+pub async fn add_token(cluster: &Cluster, name: &str, role: &str) -> String {
+    let token = succeeds(&mut cluster.tutti(&format!("credentials add-token {name} --role {role}"))).trim().to_owned();
+    until_every_coordinator_says(cluster, &token, 200).await;
+    token
+}
+
+pub async fn until_every_coordinator_says(cluster: &Cluster, token: &str, status: u16) {
+    for coordinator in cluster.names("coordinator") {
+        let says = async || ask_until_answered(cluster, &coordinator, "GET", "/v1/key", token).await.status() == status;
+        eventually(&format!("{coordinator} says {status} to the token"), says).await;
+    }
+}
+
+/// The first answer other than 503, which a busy machine can cause at any time.
+async fn ask_until_answered(
+    cluster: &Cluster,
+    coordinator: &str,
+    method: &str,
+    path: &str,
+    token: &str,
+) -> reqwest::Response {
+    let bearer = HeaderMap::from_iter([(AUTHORIZATION, format!("Bearer {token}").parse().unwrap())]);
+    let mut answer = None;
+    eventually(&format!("{coordinator} answers"), async || {
+        let sent = cluster.request(coordinator, method, path).headers(bearer.clone()).send().await;
+        answer = sent.ok().filter(|answer| answer.status() != 503);
+        answer.is_some()
+    })
+    .await;
+    answer.unwrap()
+}
