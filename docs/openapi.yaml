@@ -41,11 +41,7 @@ paths:
           description: Saved. Ids run 1, 2, 3… with no gaps.
           content:
             application/json:
-              schema:
-                type: object
-                required: [batch_id]
-                properties:
-                  batch_id: { $ref: "#/components/schemas/Id" }
+              schema: { $ref: "#/components/schemas/Acknowledgement" }
         "400": { $ref: "#/components/responses/Problem", description: The batch is malformed. }
         "401": { $ref: "#/components/responses/Problem" }
         "403": { $ref: "#/components/responses/Problem", description: The token's role does not allow this. }
@@ -73,8 +69,7 @@ paths:
           description: The batch.
           content:
             application/json:
-              schema:
-                oneOf: [{ $ref: "#/components/schemas/Pending" }, { $ref: "#/components/schemas/Outcome" }]
+              schema: { $ref: "#/components/schemas/Batch" }
         "400": { $ref: "#/components/responses/Problem" }
         "401": { $ref: "#/components/responses/Problem" }
         "404": { $ref: "#/components/responses/Problem", description: The id was never given out. }
@@ -91,11 +86,7 @@ paths:
           description: The batch has no proof and never will have. The cancel is on disk, or the batch has failed already.
           content:
             application/json:
-              schema:
-                type: object
-                required: [batch_id]
-                properties:
-                  batch_id: { $ref: "#/components/schemas/Id" }
+              schema: { $ref: "#/components/schemas/Acknowledgement" }
         "400": { $ref: "#/components/responses/Problem" }
         "401": { $ref: "#/components/responses/Problem" }
         "403": { $ref: "#/components/responses/Problem", description: The token's role does not allow this. }
@@ -113,14 +104,7 @@ paths:
           description: Rounds, slices, stand-ins and workers' troubles, timed from when this leader first heard of the batch.
           content:
             application/json:
-              schema:
-                type: object
-                required: [batch_id, slices, events]
-                properties:
-                  batch_id: { $ref: "#/components/schemas/Id" }
-                  slices: { type: integer }
-                  ended_ms: { type: [number, "null"], description: Null until the batch has its outcome. }
-                  events: { type: array, items: { $ref: "#/components/schemas/Event" } }
+              schema: { $ref: "#/components/schemas/Timeline" }
         "400": { $ref: "#/components/responses/Problem" }
         "401": { $ref: "#/components/responses/Problem" }
         "404": { $ref: "#/components/responses/Problem" }
@@ -137,10 +121,10 @@ paths:
           schema: { type: integer, minimum: 0 }
       responses:
         "200":
-          description: The outcomes.
+          description: The outcomes, which are batches that are published or failed.
           content:
             application/json:
-              schema: { type: array, items: { $ref: "#/components/schemas/Outcome" } }
+              schema: { type: array, items: { $ref: "#/components/schemas/Batch" } }
         "400": { $ref: "#/components/responses/Problem" }
         "401": { $ref: "#/components/responses/Problem" }
         "503": { $ref: "#/components/responses/Retry" }
@@ -174,7 +158,7 @@ paths:
           description: The key. Test keys come with a `Tutti-Warning` header.
           content:
             text/plain:
-              schema: { $ref: "#/components/schemas/Hex" }
+              schema: { type: string, pattern: "^0x([0-9a-f]{2})*$" }
         "401": { $ref: "#/components/responses/Problem" }
   /v1/status:
     get:
@@ -197,7 +181,7 @@ paths:
           description: The leader's view.
           content:
             application/json:
-              schema: { $ref: "#/components/schemas/Cluster" }
+              schema: { $ref: "#/components/schemas/Snapshot" }
         "401": { $ref: "#/components/responses/Problem" }
         "503": { $ref: "#/components/responses/Retry" }
   /v1/workers/{name}/drain:
@@ -207,7 +191,11 @@ paths:
       parameters:
         - { name: name, in: path, required: true, schema: { type: string } }
       responses:
-        "202": { description: The worker is draining. }
+        "202":
+          description: The worker is draining.
+          content:
+            application/json:
+              schema: { $ref: "#/components/schemas/Draining" }
         "401": { $ref: "#/components/responses/Problem" }
         "403": { $ref: "#/components/responses/Problem", description: The token's role does not allow this. }
         "404": { $ref: "#/components/responses/Problem" }
@@ -258,7 +246,7 @@ components:
         Each token has a role. `read` may use every GET. `submit` may also submit and cancel batches. `admin` may do
         everything. A request beyond its token's role gets 403. When a token is removed, its open connections are closed.
   parameters:
-    Id: { name: id, in: path, required: true, schema: { $ref: "#/components/schemas/Id" } }
+    Id: { name: id, in: path, required: true, schema: { type: integer, minimum: 1 } }
     After: { name: after, in: query, schema: { type: integer, minimum: 0, default: 0 } }
   responses:
     Problem:
@@ -276,191 +264,738 @@ components:
       content:
         application/problem+json:
           schema: { $ref: "#/components/schemas/Problem" }
+  # The rest is generated from the types in crates/api: UPDATE_OPENAPI=1 cargo test -p tutti-api
   schemas:
-    Id: { type: integer, minimum: 1 }
-    Hex: { type: string, pattern: "^0x([0-9a-f]{2})*$" }
-    Problem:
-      type: object
-      required: [title, status, detail]
+    Acknowledgement:
+      description: The answer to a submit or a cancel, once it is on disk.
       properties:
-        type: { type: string }
-        title: { type: string }
-        status: { type: integer }
-        detail: { type: string }
-    Pending:
+        batch_id:
+          description: The batch's place in the order. Ids run 1, 2, 3… with no gaps.
+          type: integer
+      required:
+      - batch_id
       type: object
-      required: [batch_id, state]
-      properties:
-        batch_id: { $ref: "#/components/schemas/Id" }
-        state:
-          enum: [accepted, proving]
-          description: The oldest batch without an outcome is `proving`. Workers that have done their part in it may already be on the next.
-    Outcome:
+    Batch:
+      description: A batch as the cluster reports it. Once it is published, its JSON is a receipt, as docs/protocol/SPEC.md defines one.
       oneOf:
-        - type: object
-          description: A receipt, as docs/protocol/SPEC.md defines it.
-          required: [batch_id, state, public_inputs, proof]
-          properties:
-            batch_id: { $ref: "#/components/schemas/Id" }
-            state: { const: published }
-            public_inputs: { type: array, items: { $ref: "#/components/schemas/Hex" } }
-            proof: { $ref: "#/components/schemas/Hex" }
-            stats: { $ref: "#/components/schemas/Stats" }
-        - type: object
-          required: [batch_id, state, reason]
-          properties:
-            batch_id: { $ref: "#/components/schemas/Id" }
-            state: { const: failed }
-            reason:
+      - description: Saved, and waiting its turn.
+        properties:
+          state:
+            const: accepted
+            type: string
+        required:
+        - state
+        type: object
+      - description: The oldest batch without an outcome. Workers that have done their part in it may already be on the next.
+        properties:
+          state:
+            const: proving
+            type: string
+        required:
+        - state
+        type: object
+      - description: Proven. This is an outcome, and never changes.
+        properties:
+          proof:
+            description: The proof, as 0x and lower-case hex.
+            type: string
+          public_inputs:
+            description: The statement's words, each as 0x and lower-case hex.
+            items:
               type: string
-              description: |
-                The slice and the payment or constraint that is at fault, or the batch of the last proof, which this one
-                does not follow, or that it was cancelled.
-            stats: { $ref: "#/components/schemas/Stats" }
-    Stats:
-      type: object
-      description: What the batch cost, as its last leader saw it. More fields may come and go.
+            type: array
+          state:
+            const: published
+            type: string
+        required:
+        - state
+        - public_inputs
+        - proof
+        type: object
+      - description: Invalid, cancelled, or not starting where the last proof ended. This is an outcome, and never changes.
+        properties:
+          reason:
+            description: Says which. It names the slice and the payment or constraint, or the batch of the last proof.
+            type: string
+          state:
+            const: failed
+            type: string
+        required:
+        - state
+        - reason
+        type: object
       properties:
-        total_ms: { type: integer, description: From the start of the upload to the outcome. }
-        upload_ms: { type: [integer, "null"], description: "Like the next two, null if another leader took the upload." }
-        split_ms: { type: [integer, "null"], description: Cutting the batch into its slices' inputs. }
-        save_ms: { type: [integer, "null"], description: Writing it to the ledger. Round 1 is under way meanwhile. }
-        proving_ms: { type: number, description: From the first order to the outcome. }
-        rounds_ms: { type: array, items: { type: number }, description: "Each of the five rounds, its combining included." }
-        combining_ms: { type: number, description: The leader's own part of the rounds. }
-        balanced_ms: { type: number, description: "The tasks' time over the live workers' cores: the wait with perfect balance." }
-        cpu_ms: { type: integer, description: "The workers' CPU time, as they reported it." }
-        memory_peak_mib: { type: integer, description: The highest peak memory of any worker. }
-        work: { type: number, description: "The cost of all the tasks that were reported, in MSMs." }
-        work_duplicate: { type: number, description: The part of that which was done twice. }
-        msms: { type: integer, description: How many of those tasks were MSMs. }
-        msms_duplicate: { type: integer }
-        stand_ins: { type: integer, description: How often a further worker joined a slice. Hundreds are routine in a large cluster. }
-        bytes: { type: integer, description: "What all workers wrote to the leader since the proof before, TLS included." }
-        bytes_per_worker_max: { type: integer, description: The most that one worker wrote. }
-        bytes_per_slice_max: { type: integer, description: "The most that one worker wrote, over the slices that it served." }
-        leader: { type: string }
-    Round: { enum: [wires, product, quotient, values, opening] }
-    Cause:
-      enum: [slow, lost, silent, doubted]
-      description: |
-        Why a slice got a stand-in. `slow` is routine balancing: another worker would end it sooner. The others are faults.
-        Its worker is gone; or does not answer, or has hung; or refused the slice, or may have given a wrong reply.
-    Event:
+        batch_id:
+          description: The batch's place in the order.
+          type: integer
+        stats:
+          anyOf:
+          - $ref: '#/components/schemas/Stats'
+          - type: 'null'
+          description: What its outcome cost.
+      required:
+      - batch_id
       type: object
-      description: One moment of a timeline. More kinds and fields may come.
-      required: [at_ms, what]
+    BatchView:
+      description: A batch being proven.
       properties:
-        at_ms: { type: number }
-        what:
+        elapsed_ms:
+          description: Since its first order.
+          type: number
+        id:
+          description: Its id, once it is saved.
+          type:
+          - integer
+          - 'null'
+        job:
+          description: Its name since the upload.
+          type: integer
+        round:
+          description: The round under way.
           type: string
-          description: |
-            | Kind | Has | Means |
-            |---|---|---|
-            | `round_started` | `round` | The round's orders went out. After a wrong reply, rounds start again. |
-            | `slice_done` | `slice`, `round`, `worker` | The slice's last reply for the round came, from this worker. |
-            | `stand_in` | `slice`, `round`, `worker`, `tasks`, `cause` | This worker joined the slice. |
-            | `disputed` | `slice` | One of its replies is wrong, so others will redo it. |
-            | `silent`, `hung`, `woke`, `gone` | `worker` | It stopped answering, passed the hard limit, is back, or lost its link. |
-            | `quarantined` | `worker`, `reason`, `seconds` | It was proven wrong. |
-        job: { type: integer, description: The batch's name in workers' logs. It takes all of 64 bits. }
-        slice: { type: integer }
-        round: { $ref: "#/components/schemas/Round" }
-        worker: { type: string }
-        tasks: { type: array, items: { type: string }, examples: [[h1, h2, values, opening]] }
-        cause: { $ref: "#/components/schemas/Cause" }
-        reason: { type: string }
-        seconds: { type: integer }
-    Cluster:
-      type: object
-      required: [summary, workers, batches]
-      properties:
-        summary:
-          type: object
-          description: The counts of `/v1/status`, and these.
-          properties:
-            slices_unserved: { type: integer, description: Slices whose key no live worker holds. }
-            slices_without_stand_in: { type: integer, description: Slices whose key only one live worker holds. }
-            msm_ms: { type: [number, "null"], description: What one MSM takes a typical worker's core. }
-        workers:
+        slices:
+          description: Each slice, in order.
+          items:
+            $ref: '#/components/schemas/SliceView'
           type: array
+      required:
+      - job
+      - round
+      - elapsed_ms
+      - slices
+      type: object
+    Cause:
+      description: Why a slice needed a stand-in.
+      oneOf:
+      - const: lost
+        description: Its worker is gone.
+        type: string
+      - const: silent
+        description: Its worker does not answer, or has hung.
+        type: string
+      - const: slow
+        description: Another worker would end it sooner. This is routine balancing, and the other causes are faults.
+        type: string
+      - const: doubted
+        description: Its worker's word needs a second opinion.
+        type: string
+    Circuit:
+      description: A circuit.
+      properties:
+        curve:
+          description: '`bn254` or `bls12-381`.'
+          type: string
+        kind:
+          description: Which circuit it is, such as `payments`.
+          type: string
+        params:
+          description: The parameters of that kind of circuit.
+        shape:
+          $ref: '#/components/schemas/Shape'
+          description: Its size.
+      required:
+      - kind
+      - curve
+      - params
+      - shape
+      type: object
+    Draining:
+      description: The answer to a request to drain a worker.
+      properties:
+        draining:
+          description: The worker's name.
+          type: string
+      required:
+      - draining
+      type: object
+    KeyKind:
+      description: Who could forge proofs for a set of keys. It prints as a sentence that says so.
+      oneOf:
+      - description: Anyone.
+        properties:
+          kind:
+            const: test
+            type: string
+        required:
+        - kind
+        type: object
+      - description: Whoever ran `tutti setup`.
+        properties:
+          kind:
+            const: single_party
+            type: string
+        required:
+        - kind
+        type: object
+      - description: Only all of a ceremony's contributors together.
+        properties:
+          contributions:
+            description: How many there were.
+            type: integer
+          kind:
+            const: ceremony
+            type: string
+        required:
+        - kind
+        - contributions
+        type: object
+    Moment:
+      description: One entry of a timeline.
+      oneOf:
+      - description: A round's orders are going out. After a wrong reply, rounds start again.
+        properties:
+          job:
+            type: integer
+          round:
+            type: string
+          what:
+            const: round_started
+            type: string
+        required:
+        - what
+        - job
+        - round
+        type: object
+      - description: A slice's reply for the round is complete, and `worker` delivered the last of it.
+        properties:
+          job:
+            type: integer
+          round:
+            type: string
+          slice:
+            type: integer
+          what:
+            const: slice_done
+            type: string
+          worker:
+            type: string
+        required:
+        - what
+        - job
+        - slice
+        - round
+        - worker
+        type: object
+      - description: '`worker` was asked for tasks of a slice that another had been given.'
+        properties:
+          cause:
+            $ref: '#/components/schemas/Cause'
+          job:
+            type: integer
+          round:
+            type: string
+          slice:
+            type: integer
+          tasks:
+            items:
+              type: string
+            type: array
+          what:
+            const: stand_in
+            type: string
+          worker:
+            type: string
+        required:
+        - what
+        - job
+        - slice
+        - round
+        - worker
+        - tasks
+        - cause
+        type: object
+      - description: One of the slice's replies is wrong, so another worker will redo them.
+        properties:
+          job:
+            type: integer
+          slice:
+            type: integer
+          what:
+            const: disputed
+            type: string
+        required:
+        - what
+        - job
+        - slice
+        type: object
+      - description: A worker stopped answering.
+        properties:
+          what:
+            const: silent
+            type: string
+          worker:
+            type: string
+        required:
+        - what
+        - worker
+        type: object
+      - description: A worker answers, but its task has passed the hard limit.
+        properties:
+          what:
+            const: hung
+            type: string
+          worker:
+            type: string
+        required:
+        - what
+        - worker
+        type: object
+      - description: A silent or hung worker is at work again.
+        properties:
+          what:
+            const: woke
+            type: string
+          worker:
+            type: string
+        required:
+        - what
+        - worker
+        type: object
+      - description: A worker was proven wrong, and gets no work for a while or until it restarts.
+        properties:
+          reason:
+            type: string
+          seconds:
+            type: integer
+          what:
+            const: quarantined
+            type: string
+          worker:
+            type: string
+        required:
+        - what
+        - worker
+        - reason
+        - seconds
+        type: object
+      - description: A worker's connection has ended.
+        properties:
+          what:
+            const: gone
+            type: string
+          worker:
+            type: string
+        required:
+        - what
+        - worker
+        type: object
+      properties:
+        at_ms:
+          description: When it happened.
+          type: number
+      required:
+      - at_ms
+      type: object
+    Problem:
+      description: 'The body of every error: a problem document, as RFC 9457 defines one.'
+      properties:
+        detail:
+          description: What is wrong, and what to do.
+          type: string
+        status:
+          description: The HTTP status.
+          type: integer
+        title:
+          description: The name of the HTTP status.
+          type: string
+        type:
+          description: Always `about:blank`, which means that the HTTP status says what kind of problem it is.
+          type: string
+      required:
+      - title
+      - status
+      - detail
+      type: object
+    Shape:
+      description: A circuit's size.
+      properties:
+        active:
+          description: How many of them need a worker. The others are empty.
+          type: integer
+        public_inputs:
+          description: How many words a receipt's statement has.
+          type: integer
+        rows_log2:
+          description: A slice has 2 to this power of rows.
+          type: integer
+        slices:
+          description: 'How many slices it has: a power of two.'
+          type: integer
+      required:
+      - rows_log2
+      - slices
+      - active
+      - public_inputs
+      type: object
+    SliceView:
+      description: One slice of a batch being proven.
+      properties:
+        replies:
+          description: How many of its replies are in.
+          type: integer
+        rounds_done:
+          description: How many rounds it has replied to.
+          type: integer
+        stand_in:
+          anyOf:
+          - $ref: '#/components/schemas/Cause'
+          - type: 'null'
+          description: Why it last needed a stand-in, if it did.
+        workers:
+          description: Who is working on it, as indices into the snapshot's `workers`.
+          items:
+            type: integer
+          type: array
+      required:
+      - rounds_done
+      - replies
+      - workers
+      type: object
+    Snapshot:
+      description: 'The cluster in full: the answer to `GET /v1/cluster`. It is made for the dashboard, and its fields may change.'
+      properties:
+        batches:
+          description: The batches being proven, the most pressing first.
+          items:
+            $ref: '#/components/schemas/BatchView'
+          type: array
+        summary:
+          $ref: '#/components/schemas/Summary'
+          description: The totals.
+        workers:
           description: Every worker that this leader has met.
           items:
-            type: object
-            properties:
-              name: { type: string }
-              host: { type: string }
-              kernels: { type: string, examples: [ifma, avx2] }
-              cores: { type: integer }
-              state: { enum: [idle, busy, draining, silent, hung, quarantined, gone] }
-              slices: { type: array, items: { type: integer }, description: Those that it is given when a batch starts. }
-              keys: { type: integer, description: How many it holds. }
-              keys_missing: { type: integer, description: How many it has still to fetch. }
-              slowness: { type: number, description: "Its core's time for a task, over a typical worker's." }
-              usage: { type: object, properties: { cpu_ms: { type: integer }, memory_peak_mib: { type: integer } } }
-        batches:
+            $ref: '#/components/schemas/WorkerView'
           type: array
-          description: The batches being proven, the most urgent first.
-          items:
-            type: object
-            properties:
-              job: { type: integer }
-              id: { type: [integer, "null"], description: Null until the batch is saved. }
-              round: { $ref: "#/components/schemas/Round" }
-              elapsed_ms: { type: number }
-              slices:
-                type: array
-                items:
-                  type: object
-                  properties:
-                    rounds_done: { type: integer }
-                    replies: { type: integer, description: How many are in. }
-                    workers: { type: array, items: { type: integer }, description: "Whom the round waits for, as places in `workers`." }
-                    stand_in: { oneOf: [{ $ref: "#/components/schemas/Cause" }, { type: "null" }] }
-    Status:
+      required:
+      - summary
+      - workers
+      - batches
       type: object
-      required: [leader, admitting, workers, backlog]
+    Stats:
+      description: What a batch cost, as its last leader saw it. Fields may come and go between releases.
       properties:
-        name: { type: string, description: The coordinator that was asked. }
-        leader: { type: string }
-        epoch: { type: integer, description: Rises with each change of leader. }
-        admitting: { type: boolean, description: Whether a batch would be taken now. }
-        ready: { type: boolean, description: Whether every expected worker is alive and holds all its keys. }
-        workers:
-          type: object
-          required: [alive, needed]
-          properties:
-            alive: { type: integer, description: "Connected, answering, and neither hung nor in quarantine." }
-            needed: { type: integer, description: "With fewer alive, new batches are refused." }
-            for_cadence:
-              type: [integer, "null"]
-              description: How many like these it takes to keep the cadence, for an autoscaler. Null until it is measured.
-            expected: { type: integer, description: How many there are when all is well. }
-            quarantined: { type: integer }
-        keys_missing: { type: integer, description: Keys that live workers have still to fetch. }
-        backlog: { type: integer, description: Saved batches that have no outcome yet. }
-        last_accepted: { type: integer }
-        last_published: { type: integer }
-        deadline_ms: { type: integer, description: The wait that operators want batches to stay under. }
-        problems: { type: array, items: { type: string }, description: "What is wrong, and what to do about it." }
-        keys:
-          type: object
-          description: Who could forge proofs. Anyone, whoever ran the setup, or all of a ceremony's contributors together.
-          required: [kind]
-          properties:
-            kind: { enum: [test, single_party, ceremony] }
-            contributions: { type: integer, description: Only for a ceremony. }
-        insecure_keys: { type: boolean, description: Whether anyone can forge proofs for these keys. }
+        balanced_ms:
+          description: The time that all the reported tasks took, in core-milliseconds, over the cores of the live workers. This is the wait that perfect balance would give.
+          type: number
+        bytes:
+          description: What all workers wrote to the leader since the proof before, TLS included.
+          type: integer
+        bytes_per_slice_max:
+          description: The most that one worker wrote, over the slices that it served.
+          type: integer
+        bytes_per_worker_max:
+          description: The most that one worker wrote.
+          type: integer
+        combining_ms:
+          description: The part of that which was spent combining.
+          type: number
+        cpu_ms:
+          description: CPU time, summed over the workers that delivered a slice's last reply.
+          type: integer
+        leader:
+          description: The coordinator that gave the batch its outcome.
+          type: string
+        memory_peak_mib:
+          description: The highest peak memory of any worker.
+          type: integer
+        msms:
+          description: The tasks that read a key, which are MSMs, as workers finished and reported them.
+          type: integer
+        msms_duplicate:
+          description: Of those, the ones that were not needed.
+          type: integer
+        proving_ms:
+          description: From the first order to the outcome.
+          type: number
+        rounds_ms:
+          description: Each round's time, its combining included.
+          items:
+            type: number
+          type: array
+        save_ms:
+          description: Writing it to the ledger. Round 1 is under way meanwhile.
+          type:
+          - integer
+          - 'null'
+        split_ms:
+          description: Cutting the batch into its slices' inputs.
+          type:
+          - integer
+          - 'null'
+        stand_ins:
+          description: How many times a further worker was brought to a slice. Hundreds are routine in a large cluster.
+          type: integer
+        total_ms:
+          description: From the start of the upload to the outcome. After a change of leader it rests on two machines' clocks.
+          type: integer
+        upload_ms:
+          description: Reading the upload. Like `split_ms` and `save_ms`, it is null if another leader took the batch.
+          type:
+          - integer
+          - 'null'
+        work:
+          description: The cost of all the tasks that were reported, in MSMs.
+          type: number
+        work_duplicate:
+          description: The part of `work` that was done twice or thrown away.
+          type: number
+      type: object
+    Status:
+      description: The cluster's health, as its leader sees it.
+      properties:
+        admitting:
+          description: Whether a new batch would be taken now.
+          type: boolean
+        backlog:
+          description: Batches that are saved and have no outcome yet.
+          type: integer
         circuit:
-          type: object
-          properties:
-            kind: { type: string, examples: [payments] }
-            curve: { type: string, examples: [bn254] }
-            params: { description: The parameters of that kind of circuit. }
-            shape:
-              type: object
-              properties:
-                slices: { type: integer }
-                active: { type: integer, description: The slices that need a worker. }
-                rows_log2: { type: integer }
-                public_inputs: { type: integer }
+          $ref: '#/components/schemas/Circuit'
+          description: What the cluster proves.
+        deadline_ms:
+          description: The wait that operators want batches to stay under.
+          type: integer
+        epoch:
+          description: Rises with each change of leader.
+          type: integer
+        insecure_keys:
+          description: Whether the keys come from the public test seed, so that anyone can forge proofs.
+          type: boolean
+        keys:
+          $ref: '#/components/schemas/KeyKind'
+          description: Who could forge proofs.
+        keys_missing:
+          description: Keys that live workers have still to fetch.
+          type: integer
+        last_accepted:
+          description: The last id given out.
+          type: integer
+        last_published:
+          description: The last id that has an outcome.
+          type: integer
+        leader:
+          description: The coordinator that leads.
+          type: string
+        name:
+          description: The coordinator that was asked.
+          type: string
+        problems:
+          description: What is wrong, and what to do about it.
+          items:
+            type: string
+          type: array
+        ready:
+          description: Whether every expected worker is alive and holds all its keys.
+          type: boolean
+        workers:
+          $ref: '#/components/schemas/Workers'
+          description: The workers.
+      required:
+      - name
+      - leader
+      - epoch
+      - admitting
+      - ready
+      - workers
+      - keys_missing
+      - backlog
+      - last_accepted
+      - last_published
+      - deadline_ms
+      - problems
+      - keys
+      - insecure_keys
+      - circuit
+      type: object
+    Summary:
+      description: The cluster in a few numbers.
+      properties:
+        alive:
+          description: Workers that are connected, answering, and neither hung nor in quarantine.
+          type: integer
+        backlog:
+          description: Saved batches that have no outcome yet.
+          type: integer
+        expected:
+          description: How many there are when all is well.
+          type: integer
+        for_cadence:
+          description: How many workers like these it takes to keep the cadence, once that has been measured.
+          type:
+          - integer
+          - 'null'
+        keys_missing:
+          description: Keys that live workers have still to fetch.
+          type: integer
+        msm_ms:
+          description: What a task of cost 1, such as an MSM, takes a typical worker's core, once that is known.
+          type:
+          - number
+          - 'null'
+        needed:
+          description: With fewer alive, new batches are refused.
+          type: integer
+        problems:
+          description: What is wrong and what to do about it, in plain words.
+          items:
+            type: string
+          type: array
+        quarantined:
+          description: Workers in quarantine.
+          type: integer
+        ready:
+          description: Whether every expected worker is alive and holds all of its keys.
+          type: boolean
+        slices_unserved:
+          description: Slices whose key no live worker holds.
+          type: integer
+        slices_without_stand_in:
+          description: Slices whose key only one live worker holds.
+          type: integer
+      required:
+      - alive
+      - needed
+      - expected
+      - quarantined
+      - ready
+      - keys_missing
+      - slices_unserved
+      - slices_without_stand_in
+      - backlog
+      - problems
+      type: object
+    Timeline:
+      description: What happened during one proof, timed from when its leader first heard of the batch.
+      properties:
+        batch_id:
+          description: The batch's place in the order.
+          type: integer
+        ended_ms:
+          description: Null until the batch has its outcome.
+          type:
+          - number
+          - 'null'
+        events:
+          description: What happened, in order.
+          items:
+            $ref: '#/components/schemas/Moment'
+          type: array
+        slices:
+          description: How many slices it has.
+          type: integer
+      required:
+      - batch_id
+      - slices
+      - events
+      type: object
+    Usage:
+      description: What a worker's process has used.
+      properties:
+        cpu_ms:
+          description: CPU time between its last two reports, not counting the time between batches.
+          type: integer
+        memory_peak_mib:
+          description: Peak resident memory.
+          type: integer
+      required:
+      - cpu_ms
+      - memory_peak_mib
+      type: object
+    WorkerState:
+      description: How a worker is doing.
+      oneOf:
+      - const: idle
+        description: Alive, with nothing to compute.
+        type: string
+      - const: busy
+        description: Computing.
+        type: string
+      - const: silent
+        description: Connected, but not answering.
+        type: string
+      - const: hung
+        description: Answering, but stuck in a task.
+        type: string
+      - const: draining
+        description: Finishing what it has before it stops.
+        type: string
+      - const: quarantined
+        description: Proven wrong, and given no work for now.
+        type: string
+      - const: gone
+        description: Not connected.
+        type: string
+    WorkerView:
+      description: One worker.
+      properties:
+        cores:
+          description: How many threads it proves with.
+          type: integer
+        host:
+          description: The machine that it runs on.
+          type: string
+        kernels:
+          description: The arithmetic that it proves with.
+          type: string
+        keys:
+          description: How many keys it holds.
+          type: integer
+        keys_missing:
+          description: How many it has still to fetch.
+          type: integer
+        name:
+          description: Its name.
+          type: string
+        slices:
+          description: The slices that it starts on. A spare has none.
+          items:
+            type: integer
+          type: array
+        slowness:
+          description: Its core's time for a task, over a typical worker's.
+          type: number
+        state:
+          $ref: '#/components/schemas/WorkerState'
+          description: How it is doing.
+        usage:
+          $ref: '#/components/schemas/Usage'
+          description: What it last reported of its CPU time and memory.
+      required:
+      - name
+      - host
+      - kernels
+      - cores
+      - state
+      - slices
+      - keys
+      - keys_missing
+      - slowness
+      - usage
+      type: object
+    Workers:
+      description: A count of workers.
+      properties:
+        alive:
+          description: How many are connected, answering, and neither hung nor in quarantine.
+          type: integer
+        expected:
+          description: How many there are when all is well.
+          type: integer
+        for_cadence:
+          description: How many like these it takes to keep the cadence, for an autoscaler. Null until it is measured.
+          type:
+          - integer
+          - 'null'
+        needed:
+          description: With fewer alive, new batches are refused.
+          type: integer
+        quarantined:
+          description: How many are in quarantine for a wrong reply.
+          type: integer
+      required:
+      - alive
+      - needed
+      - expected
+      - quarantined
+      type: object

@@ -6,20 +6,21 @@
 //!
 //! This crate knows nothing of circuits or proofs: a batch is bytes, and checking a receipt is the verifier's job.
 
-mod answers;
 mod race;
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;
 
-pub use answers::{Batch, State, Status, Submitted, Workers};
 use bytes::Bytes;
 use futures::{StreamExt, stream::FuturesUnordered};
 use percent_encoding::{NON_ALPHANUMERIC, utf8_percent_encode};
 use race::Request;
 pub use reqwest::Url;
 use serde::de::DeserializeOwned;
+pub use tutti_api as api;
+use tutti_api::{Acknowledgement, Snapshot, Timeline};
+pub use tutti_api::{Batch, State, Status};
 
 const CONNECT_TIME_MAX: Duration = Duration::from_secs(5);
 const LIVENESS_TIME_MAX: Duration = Duration::from_secs(2);
@@ -55,6 +56,17 @@ pub enum Error {
     /// The answer is not what this route returns.
     #[error("the answer is not a Tutti coordinator's, so check the URL: {0}")]
     Malformed(#[from] serde_json::Error),
+}
+
+/// A saved batch's id, and what it took to get it.
+#[derive(Clone, Copy, Debug)]
+pub struct Submitted {
+    /// The batch's place in the order.
+    pub batch_id: u64,
+    /// How often a coordinator said 429 or 503.
+    pub refusals: u32,
+    /// How often the batch was sent.
+    pub attempts: u32,
 }
 
 /// A cluster's API. Clones share their connections.
@@ -100,7 +112,7 @@ impl Client {
 
     async fn submit_to(&self, path: &str, batch: Bytes, idempotency_key: &str) -> Result<Submitted, Error> {
         let answer = self.race(&Request::post(path, batch).with_key(idempotency_key)).await?;
-        let Submitted { batch_id, .. } = serde_json::from_slice(&answer.body)?;
+        let Acknowledgement { batch_id } = serde_json::from_slice(&answer.body)?;
         Ok(Submitted { batch_id, refusals: answer.refusals, attempts: answer.attempts })
     }
 
@@ -152,6 +164,16 @@ impl Client {
         self.get("v1/status").await
     }
 
+    /// Every worker, and every slice of the batches being proven.
+    pub async fn snapshot(&self) -> Result<Snapshot, Error> {
+        self.get("v1/cluster").await
+    }
+
+    /// What happened during a proof. Only the present leader's last few have a timeline, and others get 404.
+    pub async fn timeline(&self, batch_id: u64) -> Result<Timeline, Error> {
+        self.get(&format!("v1/batches/{batch_id}/timeline")).await
+    }
+
     /// Asks that a worker be given no more work, so that it can be stopped at no cost.
     pub async fn drain(&self, worker: &str) -> Result<(), Error> {
         // A name may hold any character, such as the slash in rack1/host2.
@@ -159,7 +181,7 @@ impl Client {
         self.race(&Request::post(&format!("v1/workers/{worker}/drain"), Bytes::new())).await.map(drop)
     }
 
-    /// Any route that returns JSON, such as `v1/cluster`.
+    /// Any route that returns JSON, such as `v1/status`, as any type.
     pub async fn get<T: DeserializeOwned>(&self, path: &str) -> Result<T, Error> {
         Ok(serde_json::from_slice(&self.race(&Request::get(path)).await?.body)?)
     }
@@ -181,7 +203,7 @@ impl Client {
         let search = async {
             while let Some((coordinator, answer)) = answers.next().await {
                 let status = answer.ok().and_then(|body| serde_json::from_slice::<Status>(&body).ok());
-                if status.is_some_and(|status| status.leader.is_some() && status.leader == status.name) {
+                if status.is_some_and(|status| status.leader == status.name) {
                     return self.preferred.store(coordinator, Ordering::Relaxed);
                 }
             }

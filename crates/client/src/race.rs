@@ -12,6 +12,7 @@ use futures::{StreamExt, stream::FuturesUnordered};
 use reqwest::{Method, Response, StatusCode, header};
 use rustls::CertificateError;
 use tokio::time::{Instant, sleep_until};
+use tutti_api::Problem;
 
 use crate::{Client, Error};
 
@@ -203,10 +204,9 @@ fn retry_after(response: &Response) -> Option<Duration> {
 
 /// The explanation in a problem document (RFC 9457), or the start of whatever came instead.
 fn detail(body: &[u8]) -> String {
-    let problem: serde_json::Value = serde_json::from_slice(body).unwrap_or_default();
-    match problem["detail"].as_str().or(problem["title"].as_str()) {
-        Some(detail) => detail.to_owned(),
-        None => String::from_utf8_lossy(body).chars().take(200).collect(),
+    match serde_json::from_slice::<Problem>(body) {
+        Ok(problem) => problem.detail,
+        Err(_) => String::from_utf8_lossy(body).chars().take(200).collect(),
     }
 }
 

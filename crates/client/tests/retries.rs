@@ -68,7 +68,8 @@ async fn paused_and_failing_coordinators_are_passed_over() {
 
 #[tokio::test]
 async fn a_rejection_is_final_and_explained() {
-    let (url, seen) = scripted(&[(422, r#"{"title": "Unprocessable", "detail": "another circuit"}"#)]).await;
+    let (url, seen) =
+        scripted(&[(422, r#"{"title": "Unprocessable", "status": 422, "detail": "another circuit"}"#)]).await;
     let error = client(&[&url]).submit("batch".into(), "key").await.unwrap_err();
     assert!(matches!(error, Error::Rejected { status: 422, detail } if detail == "another circuit"));
     assert_eq!(seen.lock().unwrap().len(), 1);

@@ -2,11 +2,11 @@
 
 use prometheus_client::metrics::{counter::Counter, family::Family, gauge::Gauge, histogram::Histogram};
 use prometheus_client::registry::{Metric, Registry};
+use tutti_api::{Note, Stats, Summary};
 use tutti_prover::Round;
-use tutti_scheduler::{Note, Outcome, Summary};
+use tutti_scheduler::Outcome;
 
 use crate::leader::Health;
-use crate::outcome::Stats;
 
 type Labelled<M> = Family<[(&'static str, String); 1], M>;
 

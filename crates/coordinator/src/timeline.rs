@@ -3,10 +3,9 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use serde::Serialize;
+use tutti_api::{Moment, Note, Timeline};
 use tutti_ledger::BatchId;
 use tutti_protocol::JobId;
-use tutti_scheduler::Note;
 
 /// Finished timelines that are kept.
 const TIMELINES_MAX: usize = 64;
@@ -15,30 +14,19 @@ const NOTES_PER_SLICE_MAX: usize = 16;
 const NOTES_EXTRA_MAX: usize = 1024;
 
 /// One batch's notes, timed from when this leader first heard of it.
-#[derive(Clone, Serialize)]
-pub(crate) struct Timeline {
+struct Recording {
+    job: JobId,
     batch_id: Option<BatchId>,
-    slices: u32,
+    began: Duration,
     /// Present once the batch has its outcome.
     ended_ms: Option<f64>,
     events: Vec<Moment>,
-    #[serde(skip)]
-    job: JobId,
-    #[serde(skip)]
-    began: Duration,
-}
-
-#[derive(Clone, Serialize)]
-struct Moment {
-    at_ms: f64,
-    #[serde(flatten)]
-    note: Note,
 }
 
 pub(crate) struct Timelines {
     slices: u32,
-    open: Vec<Timeline>,
-    closed: VecDeque<Timeline>,
+    open: Vec<Recording>,
+    closed: VecDeque<Recording>,
 }
 
 impl Timelines {
@@ -46,8 +34,9 @@ impl Timelines {
         Timelines { slices, open: Vec::new(), closed: VecDeque::new() }
     }
 
-    pub fn get(&self, id: BatchId) -> Option<&Timeline> {
-        self.open.iter().chain(&self.closed).find(|timeline| timeline.batch_id == Some(id))
+    pub fn get(&self, id: BatchId) -> Option<Timeline> {
+        let found = self.open.iter().chain(&self.closed).find(|timeline| timeline.batch_id == Some(id))?;
+        Some(Timeline { batch_id: id, slices: self.slices, ended_ms: found.ended_ms, events: found.events.clone() })
     }
 
     pub fn id(&self, job: JobId) -> Option<BatchId> {
@@ -74,7 +63,7 @@ impl Timelines {
     pub fn close(&mut self, job: JobId, now: Duration) {
         for timeline in self.open.extract_if(.., |timeline| timeline.job == job) {
             self.closed.truncate(TIMELINES_MAX - 1);
-            self.closed.push_front(Timeline { ended_ms: Some(timeline.age_ms(now)), ..timeline });
+            self.closed.push_front(Recording { ended_ms: Some(timeline.age_ms(now)), ..timeline });
         }
     }
 
@@ -82,17 +71,16 @@ impl Timelines {
         self.open.retain(|timeline| timeline.job != job);
     }
 
-    fn open(&mut self, job: JobId, began: Duration) -> &mut Timeline {
+    fn open(&mut self, job: JobId, began: Duration) -> &mut Recording {
         let index = self.open.iter().position(|timeline| timeline.job == job).unwrap_or_else(|| {
-            let slices = self.slices;
-            self.open.push(Timeline { batch_id: None, slices, ended_ms: None, events: Vec::new(), job, began });
+            self.open.push(Recording { job, batch_id: None, began, ended_ms: None, events: Vec::new() });
             self.open.len() - 1
         });
         &mut self.open[index]
     }
 }
 
-impl Timeline {
+impl Recording {
     fn age_ms(&self, now: Duration) -> f64 {
         now.saturating_sub(self.began).as_micros() as f64 / 1e3
     }

@@ -1,9 +1,9 @@
 //! The one small file that names all the others.
 
 use std::collections::BTreeMap;
-use std::fmt;
 
 use serde::{Deserialize, Serialize};
+use tutti_api::KeyKind;
 use tutti_circuit::Shape;
 
 use crate::{CurveName, Error, Hash};
@@ -11,9 +11,6 @@ use crate::{CurveName, Error, Hash};
 pub(crate) const FILE: &str = "manifest.json";
 pub(crate) const VERIFYING_KEY_FILE: &str = "verifying-key.hex";
 const FORMAT: u64 = 2;
-
-/// What to say wherever test keys are shown.
-pub const INSECURE_WARNING: &str = "INSECURE test keys: their secrets are public, so anyone can forge a proof";
 
 /// What a set of keys is for, and where its parts are.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -53,36 +50,6 @@ pub struct CeremonyOrigin {
     pub certificate: Vec<u8>,
 }
 
-/// Who could forge proofs for a set of keys. It prints as a sentence that says so.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(tag = "kind", rename_all = "snake_case")]
-pub enum KeyKind {
-    /// Anyone.
-    Test,
-    /// Whoever ran `tutti setup`.
-    SingleParty,
-    /// Only all of a ceremony's contributors together.
-    Ceremony {
-        /// How many there were.
-        contributions: u32,
-    },
-}
-
-impl fmt::Display for KeyKind {
-    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        match self {
-            KeyKind::Test => f.write_str(INSECURE_WARNING),
-            KeyKind::SingleParty => f.write_str("Single-party keys: whoever ran `tutti setup` could forge a proof"),
-            KeyKind::Ceremony { contributions } => write!(
-                f,
-                "Ceremony keys, from {contributions} contribution{}: nobody can forge a proof if one was honest and \
-                 `tutti audit` passes",
-                if *contributions == 1 { "" } else { "s" }
-            ),
-        }
-    }
-}
-
 /// Where the slices' keys come from.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
@@ -102,7 +69,7 @@ struct File {
 }
 
 impl Manifest {
-    /// Whether these are test keys. If so, show [`INSECURE_WARNING`] beside them.
+    /// Whether these are test keys. If so, show [`INSECURE_WARNING`](crate::INSECURE_WARNING) beside them.
     pub fn is_insecure(&self) -> bool {
         self.kind() == KeyKind::Test
     }

@@ -1,12 +1,10 @@
 //! What goes into the [`Scheduler`](crate::Scheduler), and what comes out.
 
-use std::sync::Arc;
-
 use bytes::Bytes;
-use serde::{Deserialize, Serialize};
 use tutti_protocol::{Hello, JobId, Order, Report, SliceId, SliceReplies, Verdict};
 
 use crate::workers::Worker;
+use crate::{Note, Stats};
 
 /// One connection to a worker. The daemon numbers them, and never uses a number twice.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -94,91 +92,4 @@ pub enum Outcome {
     Proof(Bytes),
     /// The batch is invalid or was rejected, for this reason.
     Failure(String),
-}
-
-/// What a batch cost under the leader that finished it.
-#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
-pub struct Stats {
-    /// From the first order to the outcome.
-    pub proving_ms: f64,
-    /// Each round's time, its combining included.
-    pub rounds_ms: Vec<f64>,
-    /// The part of that which was spent combining.
-    pub combining_ms: f64,
-    /// The tasks that read a key, which are MSMs, as workers finished and reported them.
-    pub msms: u32,
-    /// Of those, the ones that were not needed.
-    pub msms_duplicate: u32,
-    /// The cost of all the tasks that were reported.
-    pub work: f64,
-    /// The part of `work` that was done twice or thrown away.
-    pub work_duplicate: f64,
-    /// How many times a further worker was brought to a slice.
-    pub stand_ins: u32,
-    /// CPU time, summed over the workers that delivered a slice's last reply.
-    pub cpu_ms: u64,
-    /// The time that all the reported tasks took, in core-milliseconds, over the cores of the live workers. This is the
-    /// wait that perfect balance would give.
-    pub balanced_ms: f64,
-    /// The highest peak memory of any worker.
-    pub memory_peak_mib: u32,
-}
-
-/// A moment worth recording.
-#[derive(Clone, Debug, PartialEq, Serialize)]
-#[serde(tag = "what", rename_all = "snake_case")]
-#[allow(missing_docs, reason = "each variant explains its fields")]
-pub enum Note {
-    /// A round's orders are going out.
-    RoundStarted { job: JobId, round: &'static str },
-    /// A slice's reply for the round is complete, and `worker` delivered the last of it.
-    SliceDone { job: JobId, slice: SliceId, round: &'static str, worker: Arc<str> },
-    /// `worker` was asked for tasks of a slice that another had been given.
-    StandIn {
-        job: JobId,
-        slice: SliceId,
-        round: &'static str,
-        worker: Arc<str>,
-        tasks: Vec<&'static str>,
-        cause: Cause,
-    },
-    /// One of the slice's replies is wrong, so another worker will redo them.
-    Disputed { job: JobId, slice: SliceId },
-    /// A worker stopped answering.
-    Silent { worker: Arc<str> },
-    /// A worker answers, but its task has passed the hard limit.
-    Hung { worker: Arc<str> },
-    /// A silent or hung worker is at work again.
-    Woke { worker: Arc<str> },
-    /// A worker was proven wrong, and gets no work for a while or until it restarts.
-    Quarantined { worker: Arc<str>, reason: String, seconds: u64 },
-    /// A worker's connection has ended.
-    Gone { worker: Arc<str> },
-}
-
-impl Note {
-    /// The batch on whose timeline this belongs. The other notes concern every batch under way.
-    pub fn job(&self) -> Option<JobId> {
-        match self {
-            Note::RoundStarted { job, .. }
-            | Note::SliceDone { job, .. }
-            | Note::StandIn { job, .. }
-            | Note::Disputed { job, .. } => Some(*job),
-            _ => None,
-        }
-    }
-}
-
-/// Why a slice needed a stand-in.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(rename_all = "snake_case")]
-pub enum Cause {
-    /// Its worker is gone.
-    Lost,
-    /// Its worker does not answer, or has hung.
-    Silent,
-    /// Another worker would end it sooner.
-    Slow,
-    /// Its worker's word needs a second opinion.
-    Doubted,
 }

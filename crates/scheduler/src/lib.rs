@@ -24,15 +24,17 @@ mod costs;
 mod event;
 mod placement;
 mod queue;
+mod refusal;
 mod rounds;
 mod scheduler;
 mod tuning;
-mod view;
 mod workers;
 
 pub use agenda::{Agenda, Finish, KeyChore, Machine, Work};
 pub use config::Config;
-pub use event::{Action, Cause, Event, LinkId, Note, Outcome, Stats};
+pub use event::{Action, Event, LinkId, Outcome};
+pub use refusal::{Refused, Shortage};
 pub use scheduler::Scheduler;
 pub use tuning::Tuning;
-pub use view::{BatchView, Refused, Shortage, SliceView, Snapshot, Summary, WorkerState, WorkerView};
+// What the scheduler shows of itself goes out over the API as it is.
+pub use tutti_api::{Cause, Note, ProvingStats as Stats, Snapshot, Summary, WorkerState};

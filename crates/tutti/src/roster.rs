@@ -3,30 +3,21 @@
 use std::collections::BTreeMap;
 
 use anyhow::Result;
-use serde::Deserialize;
+use tutti_api::{WorkerState, WorkerView};
 use tutti_client::Client;
 
 /// The part of `/v1/cluster` that lists the workers.
-#[derive(Deserialize)]
 pub struct Roster {
-    workers: Vec<Worker>,
-}
-
-#[derive(Deserialize)]
-struct Worker {
-    name: String,
-    kernels: String,
-    cores: u32,
-    state: String,
+    workers: Vec<WorkerView>,
 }
 
 impl Roster {
     pub async fn of(client: &Client) -> Result<Roster> {
-        let mut roster: Roster = client.get("v1/cluster").await?;
-        roster.workers.retain(|worker| worker.state != "gone");
+        let mut workers = client.snapshot().await?.workers;
+        workers.retain(|worker| worker.state != WorkerState::Gone);
         // Shorter names first, so that worker-2 comes before worker-10.
-        roster.workers.sort_by_key(|worker| (worker.name.len(), worker.name.clone()));
-        Ok(roster)
+        workers.sort_by_key(|worker| (worker.name.len(), worker.name.clone()));
+        Ok(Roster { workers })
     }
 
     /// The threads of all the workers.
@@ -38,7 +29,7 @@ impl Roster {
     pub fn by_kernels(&self) -> BTreeMap<&str, Vec<&str>> {
         let mut groups = BTreeMap::<_, Vec<_>>::new();
         for worker in &self.workers {
-            groups.entry(worker.kernels.as_str()).or_default().push(worker.name.as_str());
+            groups.entry(&*worker.kernels).or_default().push(&*worker.name);
         }
         groups
     }

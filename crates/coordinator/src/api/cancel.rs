@@ -6,7 +6,7 @@ use axum::extract::rejection::PathRejection;
 use axum::extract::{Path, State};
 use axum::http::StatusCode;
 use axum::{Extension, Json};
-use serde_json::{Value, json};
+use tutti_api::Acknowledgement;
 use tutti_ledger::{BatchId, Cancellation, Error};
 
 use super::Problem;
@@ -18,7 +18,7 @@ pub(super) async fn cancel(
     State(node): State<Arc<Node>>,
     Extension(leader): Extension<Arc<Leader>>,
     id: Result<Path<BatchId>, PathRejection>,
-) -> Result<Json<Value>, Problem> {
+) -> Result<Json<Acknowledgement>, Problem> {
     let Path(id) = id?;
     let is_proven = match leader.cancel(id).await {
         Ok(Cancellation::Recorded) => false,
@@ -37,5 +37,5 @@ pub(super) async fn cancel(
         let detail = format!("batch {id} is published; to leave its proof behind, submit the next batch with rewind");
         return Err(Problem::new(StatusCode::CONFLICT, detail));
     }
-    Ok(Json(json!({"batch_id": id})))
+    Ok(Json(Acknowledgement { batch_id: id }))
 }

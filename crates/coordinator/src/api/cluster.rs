@@ -7,20 +7,20 @@ use axum::extract::{Path, State};
 use axum::http::{HeaderMap, StatusCode};
 use axum::response::IntoResponse;
 use axum::{Extension, Json};
-use serde_json::{Value, json};
+use tutti_api::{Circuit, Draining, Shape, Snapshot, Status, Timeline, Workers};
+use tutti_keys::Manifest;
 use tutti_ledger::BatchId;
-use tutti_scheduler::{Event, Snapshot};
+use tutti_scheduler::Event;
 
 use super::{Problem, forward};
 use crate::leader::{Health, Leader};
 use crate::node::Node;
-use crate::timeline::Timeline;
 
 pub(super) async fn status(
     State(node): State<Arc<Node>>,
     Extension(leader): Extension<Arc<Leader>>,
     headers: HeaderMap,
-) -> Result<Json<Value>, Problem> {
+) -> Result<Json<Status>, Problem> {
     let progress = node.ledger.progress().await?;
     let Health { mut summary, admitting, oldest_batch_age } = leader.health();
     if oldest_batch_age > node.deadline {
@@ -39,34 +39,39 @@ pub(super) async fn status(
     }
     let asked = headers.get(forward::VIA).map_or(node.name.as_bytes(), |name| name.as_bytes());
     let manifest = &node.manifest;
-    Ok(Json(json!({
-        "name": String::from_utf8_lossy(asked),
-        "leader": node.name,
-        "epoch": leader.term.epoch(),
-        "admitting": admitting,
-        "deadline_ms": node.deadline.as_millis() as u64,
-        "ready": summary.ready,
-        "workers": {
-            "alive": summary.alive,
-            "needed": summary.needed,
-            "for_cadence": summary.for_cadence,
-            "expected": summary.expected,
-            "quarantined": summary.quarantined,
+    Ok(Json(Status {
+        name: String::from_utf8_lossy(asked).into_owned(),
+        leader: node.name.clone(),
+        epoch: leader.term.epoch(),
+        admitting,
+        deadline_ms: node.deadline.as_millis() as u64,
+        ready: summary.ready,
+        workers: Workers {
+            alive: summary.alive,
+            needed: summary.needed,
+            for_cadence: summary.for_cadence,
+            expected: summary.expected,
+            quarantined: summary.quarantined,
         },
-        "keys_missing": summary.keys_missing,
-        "backlog": progress.last_accepted - progress.last_published,
-        "last_accepted": progress.last_accepted,
-        "last_published": progress.last_published,
-        "problems": summary.problems,
-        "keys": manifest.kind(),
-        "insecure_keys": manifest.is_insecure(),
-        "circuit": {
-            "kind": manifest.circuit,
-            "curve": manifest.curve,
-            "params": manifest.params,
-            "shape": manifest.shape,
-        },
-    })))
+        keys_missing: summary.keys_missing,
+        backlog: progress.last_accepted - progress.last_published,
+        last_accepted: progress.last_accepted,
+        last_published: progress.last_published,
+        problems: summary.problems,
+        keys: manifest.kind(),
+        insecure_keys: manifest.is_insecure(),
+        circuit: circuit(manifest),
+    }))
+}
+
+fn circuit(manifest: &Manifest) -> Circuit {
+    let tutti_circuit::Shape { rows_log2, slices, active, public_inputs } = manifest.shape;
+    Circuit {
+        kind: manifest.circuit.clone(),
+        curve: manifest.curve.to_string(),
+        params: manifest.params.clone(),
+        shape: Shape { rows_log2, slices, active, public_inputs },
+    }
 }
 
 pub(super) async fn snapshot(Extension(leader): Extension<Arc<Leader>>) -> Json<Snapshot> {
@@ -90,7 +95,7 @@ pub(super) async fn drain(
         return Err(Problem::new(StatusCode::NOT_FOUND, format!("no worker is named {name}; /v1/cluster lists them")));
     }
     leader.handle(Event::Drain(name.clone()));
-    Ok((StatusCode::ACCEPTED, Json(json!({"draining": name}))))
+    Ok((StatusCode::ACCEPTED, Json(Draining { draining: name })))
 }
 
 pub(super) async fn key(State(node): State<Arc<Node>>) -> impl IntoResponse {

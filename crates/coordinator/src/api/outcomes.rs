@@ -12,7 +12,7 @@ use axum::response::{IntoResponse, Response};
 use bytes::Bytes;
 use futures::{TryStreamExt, stream};
 use serde::Deserialize;
-use serde_json::json;
+use tutti_api::{self as api, Batch};
 use tutti_ledger::BatchId;
 
 use super::Problem;
@@ -59,8 +59,8 @@ pub(super) async fn batch(
     {
         return Ok(raw_json(outcome));
     }
-    let state = if id == progress.last_published + 1 { "proving" } else { "accepted" };
-    Ok(Json(json!({"batch_id": id, "state": state})).into_response())
+    let state = if id == progress.last_published + 1 { api::State::Proving } else { api::State::Accepted };
+    Ok(Json(Batch { batch_id: id, state, stats: None }).into_response())
 }
 
 pub(super) async fn list(

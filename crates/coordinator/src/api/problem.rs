@@ -5,7 +5,6 @@ use std::time::Duration;
 use axum::extract::rejection::{PathRejection, QueryRejection};
 use axum::http::{StatusCode, header};
 use axum::response::{IntoResponse, Response};
-use serde_json::json;
 use tutti_circuit::BatchError;
 use tutti_scheduler::{Refused, Shortage};
 
@@ -44,17 +43,17 @@ impl Problem {
 impl IntoResponse for Problem {
     fn into_response(self) -> Response {
         let Problem { status, detail, retry_after, blames_ledger } = self;
-        let body = json!({
-            "type": "about:blank",
-            "title": status.canonical_reason(),
-            "status": status.as_u16(),
-            "detail": detail,
-        });
+        let body = tutti_api::Problem {
+            kind: "about:blank".into(),
+            title: status.canonical_reason().unwrap_or_default().into(),
+            status: status.as_u16(),
+            detail,
+        };
         let retry_after = retry_after.map(|wait| [(header::RETRY_AFTER, wait.as_secs())]);
         let challenge = (status == StatusCode::UNAUTHORIZED).then_some([(header::WWW_AUTHENTICATE, "Bearer")]);
         let content_type = [(header::CONTENT_TYPE, "application/problem+json")];
         let blame = blames_ledger.then_some(axum::Extension(BlamesLedger));
-        (status, content_type, retry_after, challenge, blame, body.to_string()).into_response()
+        (status, content_type, retry_after, challenge, blame, axum::Json(body)).into_response()
     }
 }
 

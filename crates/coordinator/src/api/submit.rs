@@ -11,8 +11,8 @@ use axum::extract::{Query, Request, State};
 use axum::http::{self, HeaderMap, StatusCode};
 use axum::response::{IntoResponse, Response};
 use serde::Deserialize;
-use serde_json::json;
 use tokio::time::{sleep, timeout};
+use tutti_api::Acknowledgement;
 use tutti_ledger::{Accepted, BatchId, Digest};
 
 use super::Problem;
@@ -140,7 +140,7 @@ fn repeat(id: BatchId, saved: Digest, sent: Digest) -> Result<Response, Problem>
 
 fn acknowledge(id: BatchId) -> Response {
     let location = [(http::header::LOCATION, format!("/v1/batches/{id}"))];
-    (StatusCode::ACCEPTED, location, Json(json!({"batch_id": id}))).into_response()
+    (StatusCode::ACCEPTED, location, Json(Acknowledgement { batch_id: id })).into_response()
 }
 
 fn conflict() -> Problem {

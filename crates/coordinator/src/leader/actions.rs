@@ -5,17 +5,18 @@ use std::time::Duration;
 
 use anyhow::Context;
 use tracing::{debug, error, info, warn};
+use tutti_api::{Cause, Note, ProvingStats, Stats};
 use tutti_ledger::BatchId;
 use tutti_protocol::JobId;
 use tutti_protocol::{SliceId, Verdict};
-use tutti_scheduler::{Action, Cause, Event, Note, Outcome};
+use tutti_scheduler::{Action, Event, Outcome};
 use tutti_verifier::verify_bytes;
 
 use super::chain::CANCELLED;
 use super::{Leader, State, unix_ms};
 use crate::check::Subject;
 use crate::node::RETRY_PAUSE;
-use crate::outcome::{self, Stats};
+use crate::outcome;
 use crate::proof_system::Statement;
 
 /// Longer than other pauses, since a body is large and an unreadable one usually needs an operator.
@@ -95,14 +96,7 @@ impl Leader {
         });
     }
 
-    fn conclude(
-        self: &Arc<Self>,
-        state: &mut State,
-        job: JobId,
-        id: BatchId,
-        outcome: Outcome,
-        proving: tutti_scheduler::Stats,
-    ) {
+    fn conclude(self: &Arc<Self>, state: &mut State, job: JobId, id: BatchId, outcome: Outcome, proving: ProvingStats) {
         let ended = state.jobs.remove(&job).expect("a batch is published once");
         // A batch may have come to an outcome of its own just before it could be judged.
         let mut outcome = state.chain.rejection(id).map_or(outcome, |reason| Outcome::Failure(reason.to_owned()));
@@ -185,10 +179,10 @@ impl Leader {
             Note::SliceDone { .. } | Note::Gone { .. } => {}
             // Hundreds of these in a batch are the usual thing.
             Note::StandIn { slice, round, worker, tasks, cause: Cause::Slow, .. } => {
-                debug!(batch, slice, round, %worker, ?tasks, "moved tasks to an earlier worker");
+                debug!(batch, slice, %round, %worker, ?tasks, "moved tasks to an earlier worker");
             }
             Note::StandIn { slice, round, worker, tasks, cause, .. } => {
-                info!(batch, slice, round, %worker, ?tasks, ?cause, "asked a stand-in");
+                info!(batch, slice, %round, %worker, ?tasks, ?cause, "asked a stand-in");
             }
             Note::Disputed { slice, .. } => warn!(batch, slice, "a reply is wrong"),
             Note::Silent { worker } => warn!(%worker, "a worker is silent"),

@@ -4,11 +4,10 @@ use std::collections::{BTreeSet, HashMap};
 
 use tokio::sync::mpsc;
 use tokio_util::sync::CancellationToken;
+use tutti_api::BytesSent;
 use tutti_net::ByteCount;
 use tutti_protocol::{Down, JobId, Order, RunId};
 use tutti_scheduler::LinkId;
-
-use crate::outcome::BytesSent;
 
 /// The leader's end of a link.
 #[derive(Clone)]

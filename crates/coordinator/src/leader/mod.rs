@@ -15,17 +15,17 @@ use std::time::{Duration, Instant, SystemTime};
 use bytes::Bytes;
 use tokio::sync::{Notify, OwnedSemaphorePermit, watch};
 use tracing::info;
+use tutti_api::{Intake, Summary, Timeline};
 use tutti_circuit::BatchError;
 use tutti_ledger::{Accepted, BatchId, Digest, Link, NewBatch, Progress, Term};
 use tutti_protocol::Hello;
 use tutti_protocol::JobId;
-use tutti_scheduler::{Event, LinkId, Refused, Scheduler, Shortage, Summary};
+use tutti_scheduler::{Event, LinkId, Refused, Scheduler, Shortage};
 
 use self::chain::Chain;
 pub(crate) use self::followers::Follower;
 use self::followers::Followers;
 use crate::node::Node;
-use crate::outcome::Intake;
 use crate::proof_system::Statement;
 use crate::timeline::Timelines;
 
@@ -228,8 +228,8 @@ impl Leader {
         }
     }
 
-    pub fn timeline(&self, id: BatchId) -> Option<crate::timeline::Timeline> {
-        self.lock().timelines.get(id).cloned()
+    pub fn timeline(&self, id: BatchId) -> Option<Timeline> {
+        self.lock().timelines.get(id)
     }
 
     fn saved(self: &Arc<Self>, state: &mut State, job: JobId, id: BatchId, link: Option<Link>) {

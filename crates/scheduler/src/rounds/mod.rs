@@ -142,7 +142,7 @@ impl ProvingBatch {
         state.keep(done.task, done.reply, author);
         if due.contains(done.task) && (state.missing & due).is_empty() {
             self.slices_open -= 1;
-            self.note(Note::SliceDone { job: self.job, slice, round: self.round_name(), worker: name.clone() });
+            self.note(Note::SliceDone { job: self.job, slice, round: self.round_name().into(), worker: name.clone() });
             self.close_round(now);
         }
     }
@@ -193,7 +193,7 @@ impl ProvingBatch {
         self.round_started_at = now;
         let due = self.due();
         self.slices_open = self.slices.iter().filter(|slice| !(slice.missing & due).is_empty()).count();
-        self.note(Note::RoundStarted { job: self.job, round: self.round_name() });
+        self.note(Note::RoundStarted { job: self.job, round: self.round_name().into() });
         self.effects.push(Effect::RoundOpened);
         self.close_round(now);
     }

@@ -199,8 +199,8 @@ impl Scheduler {
         let Some(batch) = self.queue.batch_mut(job) else { return };
         batch.slices[slice as usize].stand_in = Some(cause);
         batch.stats.stand_ins += 1;
-        let tasks = run.wanted.iter().map(|task| self.config.tasks[task].name).collect();
+        let tasks = run.wanted.iter().map(|task| self.config.tasks[task].name.into()).collect();
         let worker = self.workers[id].name.clone();
-        self.out.note(Note::StandIn { job, slice, round: batch.round_name(), worker, tasks, cause });
+        self.out.note(Note::StandIn { job, slice, round: batch.round_name().into(), worker, tasks, cause });
     }
 }

@@ -3,12 +3,12 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
+use tutti_api::{BatchView, SliceView, Snapshot, Summary, Usage, WorkerState, WorkerView};
 use tutti_protocol::SliceId;
 
 use super::{Scheduler, Startup};
 use crate::rounds::{ProvingBatch, SliceState, milliseconds};
 use crate::workers::{Health, Worker, WorkerId};
-use crate::{BatchView, SliceView, Snapshot, Summary, WorkerState, WorkerView};
 
 /// The most workers that one problem names.
 const NAMES_MAX: usize = 10;
@@ -116,7 +116,7 @@ impl Scheduler {
             keys: self.placement.held_by(id).len() as u32,
             keys_missing: self.placement.keys_missing(id),
             slowness: self.slowness(id),
-            usage: worker.usage,
+            usage: Usage { cpu_ms: worker.usage.cpu_ms, memory_peak_mib: worker.usage.memory_peak_mib },
         }
     }
 

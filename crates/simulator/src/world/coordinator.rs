@@ -1,5 +1,6 @@
 //! A coordinator's daemon, around the real [`Scheduler`] and the real [`Ledger`].
 
+use std::borrow::Cow;
 use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
@@ -57,7 +58,7 @@ pub(super) struct Leading {
     /// Since when it has had no batch, and been awake.
     pub idle_since: Duration,
     /// The slices whose replies to a round it has called complete.
-    complete: BTreeSet<(RunId, &'static str)>,
+    complete: BTreeSet<(RunId, Cow<'static, str>)>,
     /// The batches that it knows to be saved.
     saved: BTreeSet<JobId>,
 }
@@ -306,7 +307,8 @@ impl World<'_> {
         let Order::Assign(assignment) = order else { return };
         let (run, table) = (assignment.run, &self.scenario.config.tasks);
         let complete = &self.leading(index).complete;
-        let again = assignment.tasks.iter().find(|&task| complete.contains(&(run, table.rounds()[table[task].round])));
+        let again =
+            assignment.tasks.iter().find(|&task| complete.contains(&(run, table.rounds()[table[task].round].into())));
         let is_fine = again.is_none() || !self.referee.liars.is_empty();
         self.referee.require(is_fine, "P5", || format!("{again:?} of {run:?} is asked for again"));
     }

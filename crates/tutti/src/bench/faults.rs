@@ -159,7 +159,7 @@ async fn victim(cluster: &Cluster, fault: Fault, delay: Duration) -> usize {
 }
 
 async fn leader(cluster: &Cluster) -> Option<usize> {
-    let leader = cluster.client.status().await.ok()?.leader?;
+    let leader = cluster.client.status().await.ok()?.leader;
     Some(cluster.nodes(Role::Coordinator).find(|(_, node)| node.name == leader)?.0)
 }
 

@@ -7,7 +7,7 @@ use std::path::Path;
 
 use anyhow::Result;
 use serde::Serialize;
-use serde_json::{Value, json};
+use serde_json::json;
 use tutti_client::Client;
 
 use super::faults::Fault;
@@ -61,7 +61,7 @@ impl<'a> Report<'a> {
             writeln!(lines, "{}", serde_json::to_string(&record)?)?;
             files::write(&dir.join(format!("receipts/{id}.json")), &serde_json::to_vec(&record.receipt)?)?;
             // A timeline lives in its leader's memory, and may have gone with it.
-            if let Ok(timeline) = self.client.get::<Value>(&format!("v1/batches/{id}/timeline")).await {
+            if let Ok(timeline) = self.client.timeline(id).await {
                 files::write(&dir.join(format!("timelines/{id}.json")), &serde_json::to_vec(&timeline)?)?;
             }
         }

@@ -95,7 +95,7 @@ impl Saved<'_> {
             attempts,
             refusals,
             strike: None,
-            stats: outcome.stats,
+            stats: serde_json::to_value(outcome.stats)?,
             receipt,
         })
     }

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::Result;
-use serde::Deserialize;
+use tutti_api::{BatchView, Cause, SliceView, Snapshot};
 use tutti_client::Client;
 
 use crate::bench::faults::Fault;
@@ -18,6 +18,7 @@ use crate::{Circuits, Request, Traffic, logs, progress};
 const FAULTS: [Fault; 4] = [Fault::Calm, Fault::Calm, Fault::Calm, Fault::Kill];
 const SLICES_MAX: u32 = 16;
 const ROUNDS: [&str; 5] = ["wires", "product", "quotient", "values", "opening"];
+
 const WATCH_POLL_PERIOD: Duration = Duration::from_millis(40);
 
 pub async fn run(logs: &logs::Options, circuits: &Arc<dyn Circuits>) -> Result<()> {
@@ -52,35 +53,18 @@ pub async fn run(logs: &logs::Options, circuits: &Arc<dyn Circuits>) -> Result<(
     Ok(())
 }
 
-/// The part of `/v1/cluster` that the demo shows.
-#[derive(Deserialize)]
-struct Snapshot {
-    batches: Vec<Proving>,
-}
-
-#[derive(Deserialize)]
-struct Proving {
-    slices: Vec<Slice>,
-}
-
-#[derive(Deserialize)]
-struct Slice {
-    rounds_done: usize,
-    stand_in: Option<String>,
-}
-
 /// Shows a column for each slice, which rises with every round. Without a terminal, it names each round instead.
 async fn watch(client: &Client, slices: u32) -> std::convert::Infallible {
     let bar = stderr().is_terminal().then(|| progress::bar("Proving", 5 * u64::from(slices)));
     let mut named = None;
     loop {
-        if let Ok(Snapshot { batches }) = client.get("v1/cluster").await
-            && let Some(Proving { slices }) = batches.first()
+        if let Ok(Snapshot { batches, .. }) = client.snapshot().await
+            && let Some(BatchView { slices, .. }) = batches.first()
         {
-            let round = slices.iter().map(|slice| slice.rounds_done).min().unwrap_or_default().min(4);
+            let round = slices.iter().map(|slice| usize::from(slice.rounds_done)).min().unwrap_or_default().min(4);
             let title = format!("round {} of 5: {}", round + 1, ROUNDS[round]);
             if let Some(bar) = &bar {
-                bar.set_position(slices.iter().map(|slice| slice.rounds_done as u64).sum());
+                bar.set_position(slices.iter().map(|slice| u64::from(slice.rounds_done)).sum());
                 bar.set_message(format!(
                     "{} {title}",
                     slices.iter().map(|slice| column(slice, round)).collect::<String>()
@@ -93,7 +77,8 @@ async fn watch(client: &Client, slices: u32) -> std::convert::Infallible {
     }
 }
 
-fn column(slice: &Slice, round: usize) -> char {
-    let lost = slice.stand_in.as_deref() == Some("lost") && slice.rounds_done <= round;
-    if lost { '!' } else { ['▁', '▂', '▄', '▅', '▇', '█'][slice.rounds_done.min(5)] }
+fn column(slice: &SliceView, round: usize) -> char {
+    let rounds_done = usize::from(slice.rounds_done);
+    let lost = slice.stand_in == Some(Cause::Lost) && rounds_done <= round;
+    if lost { '!' } else { ['▁', '▂', '▄', '▅', '▇', '█'][rounds_done.min(5)] }
 }

@@ -4,9 +4,7 @@ use std::collections::BTreeMap;
 use std::process::ExitCode;
 
 use anyhow::{Context, Result};
-use serde::Deserialize;
 use tutti_client::Status;
-use tutti_keys::KeyKind;
 
 use crate::connection::{BRIEFLY, Connection};
 use crate::roster::Roster;
@@ -38,12 +36,12 @@ impl Options {
         }
         let down = client.unreachable().await;
         status.problems.extend(down.iter().map(|url| format!("the coordinator at {url} does not answer: restart it")));
-        // Only a leader knows the workers. If there is none, the status says so already.
-        let roster = if status.leader.is_some() { Roster::of(&client).await.ok() } else { None };
+        let roster = Roster::of(&client).await.ok();
         let kernels = roster.as_ref().map(Roster::by_kernels).unwrap_or_default();
         if self.json {
-            status.more.insert("kernels".into(), serde_json::to_value(&kernels)?);
-            println!("{}", serde_json::to_string_pretty(&status)?);
+            let mut json = serde_json::to_value(&status)?;
+            json["kernels"] = serde_json::to_value(&kernels)?;
+            println!("{json:#}");
         } else {
             print(&status, &kernels);
         }
@@ -52,7 +50,7 @@ impl Options {
 }
 
 fn print(status: &Status, kernels: &BTreeMap<&str, Vec<&str>>) {
-    println!("leader     {}", status.leader.as_deref().unwrap_or("none"));
+    println!("leader     {}", status.leader);
     println!("admitting  {}", if status.admitting { "yes" } else { "NO" });
     println!("workers    {} alive, {} needed", status.workers.alive, status.workers.needed);
     for (backend, names) in kernels {
@@ -65,7 +63,5 @@ fn print(status: &Status, kernels: &BTreeMap<&str, Vec<&str>>) {
         println!("Nothing is wrong.");
     }
     status.problems.iter().for_each(|problem| println!("! {problem}"));
-    if let Some(Ok(kind)) = status.more.get("keys").map(KeyKind::deserialize) {
-        println!("{kind}.");
-    }
+    println!("{}.", status.keys);
 }

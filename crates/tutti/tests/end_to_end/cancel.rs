@@ -12,7 +12,7 @@ async fn a_cancel_outlives_the_leader_and_takes_its_turn() {
     cluster.prove(1).await;
     cluster.hold([2, 3, 4].map(|seed| cluster.generate(seed))).await;
 
-    let leader = cluster.client.status().await.unwrap().leader.unwrap();
+    let leader = cluster.client.status().await.unwrap().leader;
     let standby = cluster.names("coordinator").into_iter().find(|name| *name != leader).unwrap();
     let url = format!("http://{}", cluster.flag(&standby, "--api"));
     succeeds(&mut cluster.tutti(&format!("cancel 3 --url {url} --token-file credentials/token")));

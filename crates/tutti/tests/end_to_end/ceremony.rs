@@ -8,6 +8,7 @@ use std::process::{Command, Stdio};
 
 use rustix::process::Signal;
 use serde_json::{Value, json};
+use tutti_api::KeyKind;
 
 use crate::keys::S3;
 use crate::on_chain::{Chain, SpecId, compile, receipt, unhex};
@@ -62,7 +63,7 @@ async fn from_the_start_to_the_evm(curve: &str, circuit: &str, other_circuit: &s
     fails_saying(&mut run("audit --key other/keys/verifying-key.hex"), "not the one");
 
     let cluster = Cluster::start_in(dir, "--workers 2").await;
-    assert_eq!(cluster.client.status().await.unwrap().more["keys"], json!({ "kind": "ceremony", "contributions": 2 }));
+    assert_eq!(cluster.client.status().await.unwrap().keys, KeyKind::Ceremony { contributions: 2 });
     assert!(succeeds(&mut cluster.tutti("status")).contains("Ceremony keys"));
     cluster.prove(1).await;
     succeeds(&mut cluster.frozen_verifier("receipt-1"));

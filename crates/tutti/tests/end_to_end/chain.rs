@@ -53,10 +53,10 @@ async fn a_correction_does_not_wait_for_the_children_of_a_spoilt_batch() {
     let mut msms = 0;
     for child in 3..=17 {
         breaks_the_chain(&cluster, child, 1).await;
-        msms += cluster.client.batch(child).await.unwrap().stats["msms"].as_u64().unwrap();
+        msms += cluster.client.batch(child).await.unwrap().stats.unwrap().proving.msms;
     }
     // Only the first child or two can have been begun, in the spoilt batch's pauses.
-    assert!(msms <= 2 * cluster.proof(18).await.stats["msms"].as_u64().unwrap(), "the children took {msms} MSMs");
+    assert!(msms <= 2 * cluster.proof(18).await.stats.unwrap().proving.msms, "the children took {msms} MSMs");
 }
 
 #[tokio::test]
@@ -64,7 +64,7 @@ async fn the_chain_holds_across_leaders_even_before_the_first_proof() {
     let mut cluster = Cluster::start(&format!("{PAYMENTS} --coordinators 3")).await;
     let [first, second, third] = [1, 2, 3].map(|seed| cluster.generate(seed));
     let change_leader = async |cluster: &mut Cluster| {
-        let leader = cluster.client.status().await.unwrap().leader.unwrap();
+        let leader = cluster.client.status().await.unwrap().leader;
         cluster.end(&leader, Signal::KILL).await;
         cluster.restart(&leader, &[]);
         cluster.signal_workers(Signal::CONT);
@@ -79,7 +79,7 @@ async fn the_chain_holds_across_leaders_even_before_the_first_proof() {
     // The rewind is forwarded by a standby, and is still waiting when its leader dies.
     cluster.proof(submit(&cluster, &first).await).await;
     std::fs::write(cluster.dir().join("third"), &third).unwrap();
-    let leader = cluster.client.status().await.unwrap().leader.unwrap();
+    let leader = cluster.client.status().await.unwrap().leader;
     let standby = cluster.names("coordinator").into_iter().find(|name| *name != leader).unwrap();
     cluster.answers(&standby);
     cluster.hold([second.clone(), first.clone()]).await;

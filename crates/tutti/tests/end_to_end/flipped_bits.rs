@@ -45,7 +45,7 @@ async fn a_new_leader_proves_a_batch_from_the_good_copies() {
     let mut cluster = Cluster::start(&format!("{TINY} --coordinators 3")).await;
     for member in 0..3 {
         let id = save_and_flip(&cluster, member).await;
-        let leader = cluster.client.status().await.unwrap().leader.unwrap();
+        let leader = cluster.client.status().await.unwrap().leader;
         cluster.end(&leader, Signal::KILL).await;
         cluster.restart(&leader, &[]);
         cluster.signal_workers(Signal::CONT);
@@ -85,7 +85,7 @@ async fn with_no_good_copy_the_log_advises_a_cancel_and_that_frees_the_queue() {
     let batch = std::fs::read(cluster.dir().join("batch")).unwrap();
     flip(&cluster, 1, &batch).await;
     flip(&cluster, 2, &batch).await;
-    cluster.end(&cluster.client.status().await.unwrap().leader.unwrap(), Signal::KILL).await;
+    cluster.end(&cluster.client.status().await.unwrap().leader, Signal::KILL).await;
     cluster.signal_workers(Signal::CONT);
     let advises = async || cluster.names("coordinator").iter().any(|name| cluster.log(name).contains("tutti cancel 1"));
     eventually("the log says what to do", advises).await;

@@ -23,7 +23,7 @@ async fn forward(cluster: &Cluster, epoch: u64, batch: &[u8]) -> String {
 #[tokio::test]
 async fn a_batch_that_was_held_up_until_a_later_term_is_not_saved() {
     let cluster = Cluster::start(TINY).await;
-    let (batch, epoch) = (cluster.generate(1), cluster.client.status().await.unwrap().more["epoch"].as_u64().unwrap());
+    let (batch, epoch) = (cluster.generate(1), cluster.client.status().await.unwrap().epoch);
     assert_eq!(forward(&cluster, epoch - 1, &batch).await, "421");
     assert_eq!(cluster.client.status().await.unwrap().last_accepted, 0);
     assert_eq!(forward(&cluster, epoch, &batch).await, "202");

@@ -60,7 +60,7 @@ async fn a_new_leader_names_workers_that_repeat_a_report_of_an_ended_batch() {
     let mut cluster = Cluster::start("--circuit random --slices 8 --rows-log2 12 --workers 8 --coordinators 3").await;
     let hung = hang_workers(&mut cluster, 2, "nearly-there").await;
     batches_are_proven_and_the_workers_named(&cluster, &hung, 0).await;
-    let leader = cluster.client.status().await.unwrap().leader.unwrap();
+    let leader = cluster.client.status().await.unwrap().leader;
     cluster.end(&leader, Signal::KILL).await;
     batches_are_proven_and_the_workers_named(&cluster, &hung, 1_000_000).await;
 }

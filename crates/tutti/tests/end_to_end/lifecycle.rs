@@ -61,7 +61,7 @@ async fn every_node_restarts_in_turn_with_no_batch_failed_or_refused() {
 
     let mut leaders = Vec::new();
     for name in [cluster.names("worker"), cluster.names("coordinator")].concat() {
-        leaders.extend(cluster.client.status().await.unwrap().leader.filter(|leader| *leader == name));
+        leaders.extend(Some(cluster.client.status().await.unwrap().leader).filter(|leader| *leader == name));
         cluster.end(&name, Signal::TERM).await;
         cluster.restart(&name, &[]);
         match name.starts_with("coordinator") {

@@ -64,7 +64,7 @@ async fn assert_refuses(cluster: &Cluster, coordinator: &str) {
 async fn standbys_stop_a_forgetful_leader_from_giving_out_a_published_id_again() {
     let mut cluster = cluster_with_old_copies().await;
     cluster.prove(2).await;
-    let leader = cluster.client.status().await.unwrap().leader.unwrap();
+    let leader = cluster.client.status().await.unwrap().leader;
     // The leader's machine goes back too. Standbys have had a moment to see batch 2, though nobody asked them for it.
     tokio::time::sleep(std::time::Duration::from_secs(1)).await;
     cluster.end(&leader, Signal::KILL).await;
@@ -94,7 +94,7 @@ async fn a_coordinator_remembers_an_unproven_id_across_its_own_crash() {
     cluster.ready().await;
     cluster.signal_workers(Signal::STOP);
     assert_eq!(cluster.client.submit(batch, "batch-2").await.unwrap().batch_id, 2);
-    let leader = cluster.client.status().await.unwrap().leader.unwrap();
+    let leader = cluster.client.status().await.unwrap().leader;
     for coordinator in cluster.names("coordinator") {
         cluster.end(&coordinator, Signal::KILL).await;
     }

@@ -7,7 +7,7 @@ use crate::support::*;
 #[tokio::test]
 async fn a_leader_that_is_cut_off_from_a_large_minority_of_workers_is_replaced() {
     let mut cluster = Cluster::start(&format!("{TINY} --workers 8 --coordinators 3")).await;
-    let leader = cluster.client.status().await.unwrap().leader.unwrap();
+    let leader = cluster.client.status().await.unwrap().leader;
     let standbys = cluster.names("coordinator").into_iter().filter(|name| *name != leader);
     let addresses = Vec::from_iter(standbys.map(|name| cluster.flag(&name, "--listen"))).join(",");
     for worker in ["worker-0", "worker-1", "worker-2"] {
@@ -16,7 +16,7 @@ async fn a_leader_that_is_cut_off_from_a_large_minority_of_workers_is_replaced()
     }
     eventually("a standby leads all the workers", async || {
         let status = cluster.client.status().await.unwrap();
-        status.leader.is_some_and(|name| name != leader) && status.workers.alive == 8
+        status.leader != leader && status.workers.alive == 8
     })
     .await;
     cluster.prove(1).await;

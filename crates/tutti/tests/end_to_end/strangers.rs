@@ -189,7 +189,7 @@ async fn a_flood_of_idle_connections_does_not_shut_out_a_slow_caller() {
     let idlers = overflow(&guard).await;
     assert!(!succeeds(&mut cluster.ledger("status")).contains("no guard"));
     drop(idlers);
-    let nodes = cluster.flag(&cluster.client.status().await.unwrap().leader.unwrap(), "--listen");
+    let nodes = cluster.flag(&cluster.client.status().await.unwrap().leader, "--listen");
     let _idlers = overflow(&nodes).await;
     cluster.end("worker-0", Signal::KILL).await;
     cluster.restart("worker-0", &[]);

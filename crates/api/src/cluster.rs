@@ -1,39 +1,15 @@
-//! What the scheduler shows of itself, for the status, the metrics and the dashboard.
+//! Every worker, and every slice of the batches being proven.
 
 use std::sync::Arc;
-use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
-use tutti_protocol::{JobId, SliceId, Usage};
+use tutti_protocol::{JobId, SliceId};
 
 use crate::Cause;
 
-/// Why a new batch is not admitted, and when to try again.
-#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
-#[error("{why}; resubmit in {} s", retry_after.as_secs())]
-pub struct Refused {
-    /// What is wrong.
-    pub why: Shortage,
-    /// Whole seconds, and at least one.
-    pub retry_after: Duration,
-}
-
-/// What the cluster is short of.
-#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
-#[allow(missing_docs, reason = "the messages explain them")]
-pub enum Shortage {
-    #[error("{alive} workers are alive and {needed} are needed: start more workers")]
-    Workers { alive: u32, needed: u32 },
-    #[error("{alive} workers are alive and {needed} are needed: the leader is new, and others are still connecting")]
-    Connecting { alive: u32, needed: u32 },
-    #[error("no live worker holds the keys of {slices} slices yet: they are being fetched")]
-    Keys { slices: u32 },
-    #[error("the backlog is full, with {batches} batches waiting for their proofs")]
-    Backlog { batches: u32 },
-}
-
 /// The cluster in a few numbers.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[cfg_attr(test, derive(schemars::JsonSchema))]
 pub struct Summary {
     /// Workers that are connected, answering, and neither hung nor in quarantine.
     pub alive: u32,
@@ -61,8 +37,9 @@ pub struct Summary {
     pub problems: Vec<String>,
 }
 
-/// The cluster in full.
+/// The cluster in full: the answer to `GET /v1/cluster`. It is made for the dashboard, and its fields may change.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[cfg_attr(test, derive(schemars::JsonSchema))]
 pub struct Snapshot {
     /// The totals.
     pub summary: Summary,
@@ -74,6 +51,7 @@ pub struct Snapshot {
 
 /// One worker.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[cfg_attr(test, derive(schemars::JsonSchema))]
 pub struct WorkerView {
     /// Its name.
     pub name: Arc<str>,
@@ -97,8 +75,19 @@ pub struct WorkerView {
     pub usage: Usage,
 }
 
+/// What a worker's process has used.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[cfg_attr(test, derive(schemars::JsonSchema))]
+pub struct Usage {
+    /// CPU time between its last two reports, not counting the time between batches.
+    pub cpu_ms: u64,
+    /// Peak resident memory.
+    pub memory_peak_mib: u32,
+}
+
 /// How a worker is doing.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[cfg_attr(test, derive(schemars::JsonSchema))]
 #[serde(rename_all = "snake_case")]
 pub enum WorkerState {
     /// Alive, with nothing to compute.
@@ -119,8 +108,10 @@ pub enum WorkerState {
 
 /// A batch being proven.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[cfg_attr(test, derive(schemars::JsonSchema))]
 pub struct BatchView {
     /// Its name since the upload.
+    #[cfg_attr(test, schemars(with = "u64"))]
     pub job: JobId,
     /// Its id, once it is saved.
     pub id: Option<u64>,
@@ -134,13 +125,22 @@ pub struct BatchView {
 
 /// One slice of a batch being proven.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[cfg_attr(test, derive(schemars::JsonSchema))]
 pub struct SliceView {
     /// How many rounds it has replied to.
     pub rounds_done: u8,
     /// How many of its replies are in.
     pub replies: u8,
-    /// Who is working on it, as indices into [`Snapshot::workers`].
+    /// Who is working on it, as indices into the snapshot's `workers`.
     pub workers: Vec<u32>,
     /// Why it last needed a stand-in, if it did.
     pub stand_in: Option<Cause>,
+}
+
+/// The answer to a request to drain a worker.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[cfg_attr(test, derive(schemars::JsonSchema))]
+pub struct Draining {
+    /// The worker's name.
+    pub draining: String,
 }

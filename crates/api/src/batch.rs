@@ -1,0 +1,78 @@
+//! A batch, from its id to its outcome.
+
+use serde::{Deserialize, Deserializer, Serialize};
+
+use crate::Stats;
+
+/// The answer to a submit or a cancel, once it is on disk.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[cfg_attr(test, derive(schemars::JsonSchema))]
+pub struct Acknowledgement {
+    /// The batch's place in the order. Ids run 1, 2, 3… with no gaps.
+    pub batch_id: u64,
+}
+
+/// A batch as the cluster reports it. Once it is published, its JSON is a receipt, as docs/protocol/SPEC.md defines one.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[cfg_attr(test, derive(schemars::JsonSchema))]
+pub struct Batch {
+    /// The batch's place in the order.
+    pub batch_id: u64,
+    /// How far it has got.
+    #[serde(flatten)]
+    pub state: State,
+    /// What its outcome cost.
+    #[serde(default, deserialize_with = "if_readable", skip_serializing_if = "Option::is_none")]
+    pub stats: Option<Stats>,
+}
+
+/// How far a batch has got.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[cfg_attr(test, derive(schemars::JsonSchema))]
+#[serde(tag = "state", rename_all = "snake_case")]
+pub enum State {
+    /// Saved, and waiting its turn.
+    Accepted,
+    /// The oldest batch without an outcome. Workers that have done their part in it may already be on the next.
+    Proving,
+    /// Proven. This is an outcome, and never changes.
+    Published {
+        /// The statement's words, each as 0x and lower-case hex.
+        public_inputs: Vec<String>,
+        /// The proof, as 0x and lower-case hex.
+        proof: String,
+    },
+    /// Invalid, cancelled, or not starting where the last proof ended. This is an outcome, and never changes.
+    Failed {
+        /// Says which. It names the slice and the payment or constraint, or the batch of the last proof.
+        reason: String,
+    },
+}
+
+impl State {
+    /// Whether this is an outcome, which never changes.
+    pub fn is_final(&self) -> bool {
+        matches!(self, State::Published { .. } | State::Failed { .. })
+    }
+}
+
+/// An outcome stays in the ledger as its release wrote it. Statistics that another release cannot read must not keep a
+/// client from the proof beside them.
+fn if_readable<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Option<Stats>, D::Error> {
+    Ok(Stats::deserialize(serde_json::Value::deserialize(deserializer)?).ok())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn an_outcome_of_another_release_can_be_read() {
+        let read = |stats: &str| {
+            let json = format!(r#"{{"batch_id": 1, "state": "failed", "reason": "no", "new": 1, "stats": {stats}}}"#);
+            serde_json::from_str::<Batch>(&json).unwrap().stats.map(|stats| stats.total_ms)
+        };
+        assert_eq!(read(r#"{"total_ms": 7, "newer": true}"#), Some(7));
+        assert_eq!(read(r#"{"total_ms": 7, "work": null}"#), None);
+    }
+}

@@ -1,0 +1,18 @@
+//! Errors.
+
+use serde::{Deserialize, Serialize};
+
+/// The body of every error: a problem document, as RFC 9457 defines one.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[cfg_attr(test, derive(schemars::JsonSchema))]
+pub struct Problem {
+    /// Always `about:blank`, which means that the HTTP status says what kind of problem it is.
+    #[serde(rename = "type", default)]
+    pub kind: String,
+    /// The name of the HTTP status.
+    pub title: String,
+    /// The HTTP status.
+    pub status: u16,
+    /// What is wrong, and what to do.
+    pub detail: String,
+}

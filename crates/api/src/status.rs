@@ -1,0 +1,57 @@
+//! The cluster's health.
+
+use serde::{Deserialize, Serialize};
+
+use crate::{Circuit, KeyKind};
+
+/// The cluster's health, as its leader sees it.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[cfg_attr(test, derive(schemars::JsonSchema))]
+pub struct Status {
+    /// The coordinator that was asked.
+    pub name: String,
+    /// The coordinator that leads.
+    pub leader: String,
+    /// Rises with each change of leader.
+    pub epoch: u64,
+    /// Whether a new batch would be taken now.
+    pub admitting: bool,
+    /// Whether every expected worker is alive and holds all its keys.
+    pub ready: bool,
+    /// The workers.
+    pub workers: Workers,
+    /// Keys that live workers have still to fetch.
+    pub keys_missing: u32,
+    /// Batches that are saved and have no outcome yet.
+    pub backlog: u64,
+    /// The last id given out.
+    pub last_accepted: u64,
+    /// The last id that has an outcome.
+    pub last_published: u64,
+    /// The wait that operators want batches to stay under.
+    pub deadline_ms: u64,
+    /// What is wrong, and what to do about it.
+    pub problems: Vec<String>,
+    /// Who could forge proofs.
+    pub keys: KeyKind,
+    /// Whether the keys come from the public test seed, so that anyone can forge proofs.
+    pub insecure_keys: bool,
+    /// What the cluster proves.
+    pub circuit: Circuit,
+}
+
+/// A count of workers.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[cfg_attr(test, derive(schemars::JsonSchema))]
+pub struct Workers {
+    /// How many are connected, answering, and neither hung nor in quarantine.
+    pub alive: u32,
+    /// With fewer alive, new batches are refused.
+    pub needed: u32,
+    /// How many like these it takes to keep the cadence, for an autoscaler. Null until it is measured.
+    pub for_cadence: Option<u32>,
+    /// How many there are when all is well.
+    pub expected: u32,
+    /// How many are in quarantine for a wrong reply.
+    pub quarantined: u32,
+}
