@@ -25,6 +25,29 @@
 //! - Every byte that is read from a store may be hostile. It gives an [`Error`], never a panic.
 //!
 //! All functions block, and must not be called from an async task. This crate knows nothing of clusters or terminals.
+//!
+//! # Example
+//!
+//! Start a small ceremony, contribute to it, and check it.
+//!
+//! ```
+//! use std::num::NonZeroUsize;
+//! use tutti_ceremony::{Ceremony, Header, Runner, Secrets, Store};
+//! use tutti_prover::Bn254;
+//!
+//! # let scratch = [tempfile::tempdir()?, tempfile::tempdir()?];
+//! # let [folder, work_folder] = scratch.each_ref().map(|dir| dir.path().to_str().unwrap());
+//! // For at most 2^2 slices of 2^6 rows, and 2^8 rows in all.
+//! let header = Header::new("An example".parse()?, 6, 2, 8)?;
+//! let ceremony = Ceremony::<Bn254>::create(Store::open(folder)?, header)?;
+//!
+//! let work = Store::open(work_folder)?;
+//! let runner = Runner { threads: NonZeroUsize::MIN, part: None, progress: &() };
+//! let ceremony = ceremony.contribute("Ada".parse()?, Secrets::random, None, &work, &runner)?;
+//! ceremony.check(&work, &runner)?;
+//! assert_eq!(ceremony.chain().contributions().len(), 1);
+//! # Ok::<(), Box<dyn std::error::Error>>(())
+//! ```
 
 mod algebra;
 mod audit;

@@ -19,6 +19,26 @@
 //! A step circuit is the same with one small R1CS repeated: see [`Steps`].
 //!
 //! Only the `.r1cs` decides what can be proven. This crate knows nothing of curves, proving or networks.
+//!
+//! # Example
+//!
+//! A circuit that multiplies two private numbers, and a witness for 6 and 7.
+//!
+//! ```
+//! use std::path::Path;
+//! use ark_bn254::Fr;
+//! use tutti_circom::{Circom, Files, Lowered};
+//! use tutti_circuit::{Circuit, check};
+//!
+//! let lowered = Lowered::<Fr>::new(&Files::find(Path::new("tests/multiply/multiply.r1cs")), None)?;
+//! let recipe = lowered.cut(8, None)?; // Into slices of 2^8 rows.
+//!
+//! let circuit = Circom::<Fr>::new(&recipe)?;
+//! let split = circuit.split(&circuit.pack_witness(Path::new("tests/multiply/multiply.wtns"))?)?;
+//! assert_eq!(split.public_inputs, [Fr::from(42)]);
+//! check(&circuit, &split)?;
+//! # Ok::<(), Box<dyn std::error::Error>>(())
+//! ```
 
 mod circuit;
 mod encoding;

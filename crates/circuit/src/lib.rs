@@ -9,6 +9,24 @@
 //! [`batch`] has a ready-made batch format, and [`check()`] names the constraint that a batch breaks.
 //!
 //! This crate knows nothing of curves, commitments or networks: only a prime field of at most 256 bits.
+//!
+//! # Example
+//!
+//! Cut a batch into one input for each slice, and check it. [`Builder`] has an example of writing gates.
+//!
+//! ```
+//! use tutti_circuit::random::{Params, Random};
+//! use tutti_circuit::{Circuit, check};
+//!
+//! let circuit = Random::<ark_bn254::Fr>::new(Params { rows_log2: 6, slices: 4, plain: false })?;
+//! let split = circuit.split(&circuit.generate(1))?;
+//! assert_eq!(split.inputs.len(), 4);
+//! check(&circuit, &split)?;
+//!
+//! let broken = circuit.split(&circuit.generate_with_broken_copy(1, 2))?;
+//! assert!(check(&circuit, &broken).is_err());
+//! # Ok::<(), Box<dyn std::error::Error>>(())
+//! ```
 
 pub mod batch;
 mod builder;

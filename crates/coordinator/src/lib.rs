@@ -10,6 +10,33 @@
 //!   confirm its term before it describes the cluster.
 //!
 //! This crate knows nothing of workers' insides, or of any one circuit.
+//!
+//! # Example
+//!
+//! A program that is only a coordinator. `tutti::main` does this for `tutti coordinator`.
+//!
+//! ```
+//! use std::sync::Arc;
+//! use clap::Parser;
+//!
+//! #[derive(Parser)]
+//! struct Cli {
+//!     #[command(flatten)]
+//!     options: tutti_coordinator::Options,
+//! }
+//!
+//! async fn serve(cli: Cli, circuits: Arc<dyn tutti_keys::Catalog>) -> anyhow::Result<()> {
+//!     // The coordinator starts this same program again to check a batch.
+//!     if tutti_coordinator::is_check_process() {
+//!         tutti_coordinator::run_check_process(&*circuits);
+//!     }
+//!     tutti_coordinator::run(cli.options, circuits).await
+//! }
+//!
+//! let line = "coordinator --workers 64 --keys keys --credentials credentials --data-dir data";
+//! let cli = Cli::try_parse_from(line.split(' '))?;
+//! # Ok::<(), Box<dyn std::error::Error>>(())
+//! ```
 
 mod api;
 mod check;

@@ -11,6 +11,28 @@
 //! files are read but never edited. A cluster is made only by [`init`], never inferred from empty disks.
 //!
 //! The guard knows nothing of what the ledger stores.
+//!
+//! # Example
+//!
+//! A program that is only a member. `tutti ledger` does this.
+//!
+//! ```
+//! use clap::Parser;
+//!
+//! #[derive(Parser)]
+//! struct Cli {
+//!     #[command(flatten)]
+//!     options: tutti_guard::Options,
+//! }
+//!
+//! async fn serve(cli: Cli) -> Result<(), tutti_guard::Error> {
+//!     tutti_guard::run(cli.options).await
+//! }
+//!
+//! let line = "ledger --members a:7702,b:7702,c:7702 --member 0 --credentials credentials --data-dir data";
+//! let cli = Cli::try_parse_from(line.split(' '))?;
+//! # Ok::<(), Box<dyn std::error::Error>>(())
+//! ```
 
 mod admin;
 mod disk;

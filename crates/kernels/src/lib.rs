@@ -15,6 +15,25 @@
 //! - All backends give the same bytes, on any number of threads. The threads are those of the ambient rayon pool.
 //! - Scalars at rest are plain arkworks elements. Lanes and lazy reduction never leave a kernel.
 //! - The API is safe. This is the only crate of the project that holds `unsafe`.
+//!
+//! # Example
+//!
+//! Commit to a polynomial by its coefficients, and move between those and its values.
+//!
+//! ```
+//! use ark_bn254::{Fr, G1Projective, g1};
+//! use ark_ec::PrimeGroup;
+//! use tutti_kernels::{Bases, Domain, evaluate_at};
+//!
+//! let coefficients = [3, 1, 4, 1, 5, 9, 2, 6].map(Fr::from);
+//! let domain = Domain::<Fr>::new(3);
+//! let values = domain.evaluate(&coefficients);
+//! assert_eq!(domain.interpolate(&values)[..], coefficients);
+//!
+//! // With the powers of 2 as bases, the MSM gives the polynomial's value at 2, times the generator.
+//! let bases = Bases::<g1::Config>::multiples_of_generator(&[1, 2, 4, 8, 16, 32, 64, 128].map(Fr::from));
+//! assert_eq!(bases.msm(&coefficients), G1Projective::generator() * evaluate_at(&coefficients, Fr::from(2)));
+//! ```
 #![allow(unsafe_code)]
 
 mod backend;

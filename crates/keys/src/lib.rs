@@ -12,6 +12,42 @@
 //! derives from a public seed. Secrets are never written.
 //!
 //! This crate knows nothing of rounds, scheduling or links.
+//!
+//! # Example
+//!
+//! Make keys in a folder, and read them as a node would.
+//!
+//! ```
+//! use std::sync::Arc;
+//! use tutti_circuit::random::{Params, Random};
+//! use tutti_circuit::{Circuit, Recipe};
+//! use tutti_keys::{Catalog, CurveName, KeySet, KeyStore, Secrecy, setup};
+//!
+//! /// The circuits that this program can build from a recipe.
+//! struct OnlyRandom;
+//!
+//! impl Catalog for OnlyRandom {
+//!     fn bn254(&self, recipe: &Recipe) -> anyhow::Result<Arc<dyn Circuit<ark_bn254::Fr>>> {
+//!         Ok(Arc::new(Random::new(serde_json::from_value(recipe.params.clone())?)?))
+//!     }
+//!
+//!     fn bls12_381(&self, _: &Recipe) -> anyhow::Result<Arc<dyn Circuit<ark_bls12_381::Fr>>> {
+//!         anyhow::bail!("this program has no circuit on BLS12-381")
+//!     }
+//! }
+//!
+//! # #[tokio::main] async fn main() -> anyhow::Result<()> {
+//! # let scratch = tempfile::tempdir()?;
+//! # let folder = scratch.path().to_str().unwrap();
+//! let recipe = Recipe::new("random", &Params { rows_log2: 6, slices: 4, plain: false });
+//! let show_progress = |done, slices| println!("{done} of {slices}");
+//! setup(&KeyStore::open(folder)?, CurveName::Bn254, &recipe, &OnlyRandom, Secrecy::Real, show_progress).await?;
+//!
+//! let keys = KeySet::open(KeyStore::open(folder)?).await?;
+//! assert_eq!(keys.manifest.shape.slices, 4);
+//! keys.slice_key::<tutti_prover::Bn254>(3).await?;
+//! # Ok(()) }
+//! ```
 
 mod assets;
 mod cache;

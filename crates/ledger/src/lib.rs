@@ -11,6 +11,31 @@
 //!
 //! The logic runs over any [`store::Store`]. It uses no randomness, and only a restore reads the wall clock, so a
 //! simulator can replay it. It knows nothing of proofs: bodies and outcomes are opaque bytes.
+//!
+//! # Example
+//!
+//! Become the leader, save a batch, and publish its outcome.
+//!
+//! ```
+//! use std::sync::Arc;
+//! use bytes::Bytes;
+//! use tutti_ledger::store::MemoryStore;
+//! use tutti_ledger::{Accepted, Ledger, NewBatch, Options, digest};
+//!
+//! # #[tokio::main] async fn main() -> Result<(), tutti_ledger::Error> {
+//! let ledger = Ledger::new(Arc::new(MemoryStore::default()), Options::default());
+//! let term = ledger.campaign("alpha", "alpha:7701").await;
+//!
+//! let body = Bytes::from("a batch");
+//! let idempotency_key = Some("first".into());
+//! let batch = NewBatch { job: 1, idempotency_key, digest: digest(&body), body, accepted_at_ms: 0, link: None };
+//! assert_eq!(term.accept(batch.clone()).await?, Accepted::New(1));
+//! assert_eq!(term.accept(batch).await?, Accepted::Repeat(1));
+//!
+//! term.publish(1, "its proof".into()).await?;
+//! assert_eq!(ledger.outcomes_after(0, 10).await?, [(1, "its proof".into())]);
+//! # Ok(()) }
+//! ```
 
 mod backup;
 mod campaign;

@@ -8,6 +8,27 @@
 //! The ledger and its guards make their [`certificates`] the same way, under an authority of their own.
 //!
 //! This crate knows nothing of scheduling.
+//!
+//! # Example
+//!
+//! A link is a [`Sender`] and a [`Receiver`] of framed messages. Here they are joined by a pipe, in place of TLS.
+//!
+//! ```
+//! use tutti_net::{Error, Receiver, Sender};
+//!
+//! # #[tokio::main] async fn main() -> Result<(), Error> {
+//! let (near, far) = tokio::io::duplex(1024);
+//! let mut sender = Sender::new(near);
+//! let frame_bytes_max = 64;
+//! let mut receiver = Receiver::new(far, frame_bytes_max);
+//!
+//! sender.send(&"hello").await?;
+//! assert_eq!(receiver.receive::<String>().await?, "hello");
+//!
+//! sender.send(&vec![0u8; 100]).await?;
+//! assert!(matches!(receiver.receive::<Vec<u8>>().await, Err(Error::FrameTooLarge { .. })));
+//! # Ok(()) }
+//! ```
 
 pub mod certificates;
 pub mod credentials;

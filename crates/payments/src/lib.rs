@@ -9,6 +9,25 @@
 //! - A batch suits any slicing that has room for it.
 //!
 //! This crate knows nothing of proving.
+//!
+//! # Example
+//!
+//! Pack a batch of made-up payments, and check that it satisfies the circuit.
+//!
+//! ```
+//! use tutti_circuit::{Circuit, check};
+//! use tutti_payments::{Params, Payments, State, Traffic, generate};
+//!
+//! // Two slices of 2^16 rows.
+//! let circuit = Payments::<ark_bn254::Fr>::new(Params::new(16, 2, None))?;
+//! let mut state = State::for_tests(100, circuit.chain_id());
+//! let before = state.checkpoint();
+//!
+//! let batch = generate(&mut state, &circuit, Traffic { seed: 1, ..Traffic::default() });
+//! assert_ne!(state.checkpoint(), before);
+//! check(&circuit, &circuit.split(&batch)?)?;
+//! # Ok::<(), Box<dyn std::error::Error>>(())
+//! ```
 
 mod batch;
 mod circuit;

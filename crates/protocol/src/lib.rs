@@ -8,6 +8,18 @@
 //! any task, and gets the same bytes.
 //!
 //! This crate knows nothing of curves, sockets or clocks: points and scalars are opaque bytes here.
+//!
+//! # Example
+//!
+//! A reply carries a [`Tag`] of all that it depends on, so that the leader can tell a stale one.
+//!
+//! ```
+//! use tutti_protocol::{JobId, RunId, Tag};
+//!
+//! let first_round = Tag::first(RunId { job: JobId(1), slice: 0 });
+//! assert_ne!(first_round, Tag::first(RunId { job: JobId(2), slice: 0 }));
+//! assert_ne!(first_round.then(b"a challenge"), first_round.then(b"another challenge"));
+//! ```
 
 mod message;
 mod task;

@@ -10,6 +10,30 @@
 //! - Replies and challenges may be any bytes. A proof leaves the combiner only after the verifier has accepted it.
 //!
 //! This crate knows nothing of networks or who computes what, and only [`bench`] reads a clock.
+//!
+//! # Example
+//!
+//! Make keys, prove a batch in this process, and verify the proof.
+//!
+//! ```
+//! use std::sync::Arc;
+//! use tutti_circuit::Circuit;
+//! use tutti_circuit::random::{Params, Random};
+//! use tutti_prover::{Bn254, CoordinatorKey, Secrets, SliceKey, prove};
+//!
+//! let circuit = Arc::new(Random::new(Params { rows_log2: 6, slices: 2, plain: false })?);
+//! let secrets = Secrets::<Bn254>::random();
+//! let key = Arc::new(CoordinatorKey::generate(&secrets, &*circuit)?);
+//! let slice_keys = [0, 1].map(|slice| SliceKey::generate(&secrets, &circuit.shape(), slice));
+//!
+//! let batch_id = 1;
+//! let proven = prove(circuit.clone(), key.clone(), &slice_keys, batch_id, &circuit.generate(7))?;
+//! assert_eq!(proven.proof.len(), 1152);
+//!
+//! let verifying_key = tutti_verifier::VerifyingKey::<Bn254>::from_bytes(&key.verifying_key())?;
+//! tutti_verifier::verify(&verifying_key, batch_id, &proven.public_inputs, &proven.proof)?;
+//! # Ok::<(), Box<dyn std::error::Error>>(())
+//! ```
 
 pub mod bench;
 mod challenges;

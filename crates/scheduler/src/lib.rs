@@ -14,6 +14,26 @@
 //! - Nothing here is saved: a new leader learns the placement and the kept replies from the workers.
 //!
 //! This crate knows nothing of sockets, clocks, disks or curves. It knows the proof system only as a table of tasks.
+//!
+//! # Example
+//!
+//! A scheduler with no workers keeps a saved batch waiting, and asks only for it to be read from the ledger.
+//!
+//! ```
+//! use std::time::Duration;
+//! use tutti_protocol::{JobId, Task, TaskSet, TaskTable};
+//! use tutti_scheduler::{Action, Config, Event, Scheduler};
+//!
+//! let needs = TaskSet::NONE;
+//! let task = Task { name: "commit", round: 0, challenges: 0, needs, needs_key: true, cost: 1.0, reply_bytes: 64 };
+//! let config = Config::new(TaskTable::new(vec!["only"], vec![task]), 8, 2); // 8 slices, on 2 workers.
+//! let mut scheduler = Scheduler::new(config, 0, Duration::ZERO);
+//!
+//! let mut actions = Vec::new();
+//! scheduler.handle(Duration::ZERO, Event::Saved { job: JobId(7), id: 1 }, &mut actions);
+//! scheduler.handle(scheduler.next_tick(), Event::Tick, &mut actions);
+//! assert!(matches!(actions[..], [Action::Load { id: 1, .. }]));
+//! ```
 
 mod agenda;
 mod assignments;

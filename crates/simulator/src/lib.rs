@@ -5,6 +5,24 @@
 //! as it goes, then heals everything and demands that every batch gets its outcome.
 //!
 //! The same scenario always takes the same steps. It knows nothing of curves, sockets or etcd.
+//!
+//! # Example
+//!
+//! Eight workers prove two batches, and one of them dies during the second.
+//!
+//! ```
+//! use std::time::Duration;
+//! use tutti_simulator::{Fault, Machines, Scenario, Target, When, run};
+//!
+//! let mut scenario = Scenario::calm(1, 32, 8, Machines::FINE, 2);
+//! let down = Duration::from_secs(60);
+//! let kill = Fault::Kill { target: Target::Worker(3), down, loses_disk: true, is_quiet: false };
+//! scenario.faults.push((When { batch: 1, after: Duration::from_secs(1) }, kill));
+//!
+//! let record = run(&scenario)?; // An error would name the promise that was broken.
+//! assert!(record.batches[1].wait < down);
+//! # Ok::<(), Box<dyn std::error::Error>>(())
+//! ```
 
 mod chaos;
 mod model;

@@ -5,6 +5,23 @@
 //! user compares one constant.
 //!
 //! This crate knows nothing of provers, clusters or chains.
+//!
+//! # Example
+//!
+//! `key` is what `GET /v1/key` gives, decoded from hex.
+//!
+//! ```
+//! # let vectors: serde_json::Value = serde_json::from_slice(&std::fs::read("../../docs/protocol/vectors/bn254.json")?)?;
+//! # let vector = &vectors["valid"][0];
+//! # let bytes = |text: &serde_json::Value| hex::decode(&text.as_str().unwrap()[2..]).unwrap();
+//! # let key = bytes(&vector["key"]);
+//! let source = tutti_solidity::verifier(&key)?;
+//! assert!(source.contains("contract TuttiVerifier"));
+//!
+//! // Whoever is handed the source can check that it is this key's verifier and nothing else.
+//! assert_eq!(tutti_solidity::key_of(&source), Some(key));
+//! # Ok::<(), Box<dyn std::error::Error>>(())
+//! ```
 
 use sha3::{Digest, Keccak256};
 use tutti_verifier::{Bls12_381, Bn254, Curve, Rejected, VerifyingKey};

@@ -6,6 +6,23 @@
 //!
 //! This crate knows nothing of how a proof is made or scheduled. Beyond starting the daemons, it sees a cluster only as
 //! any client does.
+//!
+//! # Example
+//!
+//! The whole of the `tutti` program. `examples/overdraft` in the repository passes a circuit of its own instead.
+//!
+//! ```
+//! use tutti::{Builtin, Circuits, Request};
+//!
+//! fn program() -> std::process::ExitCode {
+//!     tutti::main(Builtin)
+//! }
+//!
+//! // `Circuits` turns the command line's flags into a recipe, from which every node builds the circuit.
+//! let flags = Request { circuit: Some("random".into()), slices: Some(4), ..Request::default() };
+//! assert_eq!(Builtin.recipe(&flags)?.kind, "random");
+//! # Ok::<(), Box<dyn std::error::Error>>(())
+//! ```
 
 mod bench;
 mod blocking;

@@ -4,6 +4,27 @@
 //! never a panic, and the work done is bounded by their length.
 //!
 //! This crate knows nothing of provers, slices' replies or clusters, and needs only `alloc`.
+//!
+//! # Example
+//!
+//! `key` is what `GET /v1/key` gives, and the rest is from a receipt, all decoded from hex.
+//!
+//! ```
+//! # let vectors: serde_json::Value = serde_json::from_slice(&std::fs::read("../../docs/protocol/vectors/bn254.json")?)?;
+//! # let vector = &vectors["valid"][0];
+//! # let bytes = |text: &serde_json::Value| hex::decode(&text.as_str().unwrap()[2..]).unwrap();
+//! # let key = bytes(&vector["key"]);
+//! # let proof = bytes(&vector["proof"]);
+//! # let batch_id = vector["batch_id"].as_u64().unwrap();
+//! # let inputs = vector["public_inputs"].as_array().unwrap().iter();
+//! # let public_inputs: Vec<[u8; 32]> = inputs.map(|input| bytes(input).try_into().unwrap()).collect();
+//! use tutti_verifier::verify_bytes;
+//!
+//! verify_bytes(&key, batch_id, &public_inputs, &proof)?;
+//! // The proof is for that batch and no other.
+//! assert!(verify_bytes(&key, batch_id + 1, &public_inputs, &proof).is_err());
+//! # Ok::<(), Box<dyn std::error::Error>>(())
+//! ```
 
 #![no_std]
 

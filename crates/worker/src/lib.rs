@@ -7,6 +7,29 @@
 //! A worker saves nothing that matters: with an empty disk it fetches its keys again.
 //!
 //! This crate knows nothing of coordinators' insides, the ledger or batch ids.
+//!
+//! # Example
+//!
+//! A program that is only a worker. `tutti::main` does this for `tutti worker`.
+//!
+//! ```
+//! use std::sync::Arc;
+//! use clap::Parser;
+//!
+//! #[derive(Parser)]
+//! struct Cli {
+//!     #[command(flatten)]
+//!     options: tutti_worker::Options,
+//! }
+//!
+//! async fn serve(cli: Cli, circuits: Arc<dyn tutti_keys::Catalog>) -> anyhow::Result<()> {
+//!     tutti_worker::run(cli.options, circuits).await
+//! }
+//!
+//! let line = "worker --coordinators alpha:7701 --keys keys --credentials credentials --data-dir data";
+//! let cli = Cli::try_parse_from(line.split(' '))?;
+//! # Ok::<(), Box<dyn std::error::Error>>(())
+//! ```
 
 mod compute;
 mod fault;
