@@ -947,6 +947,9 @@ components:
         name:
           description: Its name.
           type: string
+        release:
+          description: The release of Tutti that it runs.
+          type: string
         slices:
           description: The slices that it starts on. A spare has none.
           items:

@@ -2,7 +2,7 @@
 all:
   vars:
     # On the machine that runs Ansible: what `cargo xtask dist` and `tutti setup` made.
-    tutti_package: /srv/tutti/tutti_0.1.0_amd64.deb
+    tutti_package: /srv/tutti/tutti_0.2.0_amd64.deb
     tutti_credentials: /srv/tutti/quillmark/credentials
     tutti_keys: http://keys.internal:8000
 

@@ -59,6 +59,9 @@ pub struct WorkerView {
     pub host: Arc<str>,
     /// The arithmetic that it proves with.
     pub kernels: Arc<str>,
+    /// The release of Tutti that it runs.
+    #[serde(default)]
+    pub release: Arc<str>,
     /// How many threads it proves with.
     pub cores: u32,
     /// How it is doing.

@@ -53,7 +53,7 @@ async fn serve(node: Arc<Node>, listener: TcpListener, acceptor: Acceptor, other
 }
 
 /// Serves one worker's link until it breaks.
-async fn attend(node: &Node, hello: &Hello, Link { mut sender, mut receiver, received }: Link) {
+async fn attend(node: &Node, hello: &Hello, Link { mut sender, mut receiver, received, .. }: Link) {
     let orders_max = ORDERS_EXTRA_MAX + ORDERS_PER_SLICE_MAX * node.config.slices() as usize;
     let (outbox, mut queue) = mpsc::channel(orders_max);
     let follower = Follower { outbox, hang_up: CancellationToken::new(), received };

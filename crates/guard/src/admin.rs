@@ -25,6 +25,8 @@ pub struct MemberStatus {
     pub works: bool,
     /// What it is doing, and what an operator should do, if anything.
     pub detail: String,
+    /// The release of Tutti that its guard runs; `None` if the guard does not answer.
+    pub release: Option<String>,
     /// What its guard says; `None` if the guard does not answer.
     state: Option<State>,
 }
@@ -141,11 +143,12 @@ async fn survey(peers: &Peers) -> Vec<MemberStatus> {
         reports.try_into().map_or("waits for the other two to work, or for all three guards", |all| advise(&all));
     let statuses = answers.into_iter().zip(peers.members.clone()).map(|((report, works), address)| {
         let state = report.as_ref().ok().map(|report| report.state.clone());
+        let release = report.as_ref().ok().map(|report| report.release.clone());
         let detail = match report {
             Ok(report) => format!("{} {}", report.name, activity(&report.state, works, advice)),
             Err(why) => format!("has no guard that answers ({why}); run `tutti ledger` there, or on a replacement"),
         };
-        MemberStatus { address, works, detail, state }
+        MemberStatus { address, works, detail, release, state }
     });
     statuses.collect()
 }

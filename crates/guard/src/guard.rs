@@ -9,6 +9,7 @@ use tokio::process::Child;
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep};
 use tutti_ledger::credentials::Identity;
+use tutti_protocol::RELEASE;
 
 use crate::disk::{self, Disk};
 use crate::peers::{self, Peers};
@@ -67,7 +68,17 @@ impl Guard {
         let identity = Identity::for_member(&options.cluster.credentials, host)?;
         let peers = Peers::new(members.clone(), &identity)?;
         let (name, state) = (options.name.clone(), State::Looking);
-        let report = Report { name, members, place: me, session: 0, order: None, failures: 0, state, pledge: None };
+        let report = Report {
+            name,
+            members,
+            place: me,
+            session: 0,
+            order: None,
+            failures: 0,
+            state,
+            pledge: None,
+            release: RELEASE.into(),
+        };
         Ok(Self { options, me, identity, peers, report: watch::Sender::new(report), order: watch::Sender::new(None) })
     }
 

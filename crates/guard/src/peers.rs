@@ -18,11 +18,11 @@ use tutti_ledger::Address;
 use tutti_ledger::credentials::{Identity, MEMBER_NAME};
 use tutti_ledger::etcd::{Client, barrier};
 use tutti_net::Lobby;
+use tutti_protocol::{PROTOCOL_VERSION, PROTOCOL_VERSION_MIN};
 
 use crate::plan::{Order, Report};
 use crate::{Error, MEMBERS};
 
-const PROTOCOL: &[u8] = b"tutti-guard/1";
 const MESSAGE_BYTES_MAX: u64 = 16 << 10;
 /// The time for one exchange with a guard, or one probe of etcd.
 const CALL_TIME_MAX: Duration = Duration::from_secs(3);
@@ -106,15 +106,20 @@ async fn receive<T: DeserializeOwned>(stream: &mut (impl AsyncRead + Unpin)) -> 
 
 type TlsResult<T> = Result<T, Box<dyn std::error::Error>>;
 
+/// The protocol's versions, the newest first. The TLS handshake picks the first that both ends have, or fails.
+fn protocols() -> Vec<Vec<u8>> {
+    (PROTOCOL_VERSION_MIN..=PROTOCOL_VERSION).rev().map(|version| format!("tutti-guard/{version}").into()).collect()
+}
+
 pub fn acceptor(identity: &Identity) -> TlsResult<TlsAcceptor> {
     let mut config = parse(identity)?.server_config()?;
-    config.alpn_protocols = vec![PROTOCOL.into()];
+    config.alpn_protocols = protocols();
     Ok(Arc::new(config).into())
 }
 
 fn connector(identity: &Identity) -> TlsResult<TlsConnector> {
     let mut config = parse(identity)?.client_config()?;
-    config.alpn_protocols = vec![PROTOCOL.into()];
+    config.alpn_protocols = protocols();
     Ok(Arc::new(config).into())
 }
 

@@ -27,6 +27,7 @@ pub struct Report {
     pub failures: u32,
     pub state: State,
     pub pledge: Option<Round>,
+    pub release: String,
 }
 
 /// An operator's command.
@@ -186,7 +187,17 @@ mod tests {
                 _ => Disk::Blank,
             };
             let (name, state) = (String::new(), State::Stopped(disk));
-            Report { name, members: addresses(), place, session: 0, order, failures: 0, state, pledge: None }
+            Report {
+                name,
+                members: addresses(),
+                place,
+                session: 0,
+                order,
+                failures: 0,
+                state,
+                pledge: None,
+                release: String::new(),
+            }
         })
     }
 

@@ -1,7 +1,7 @@
 //! The links between nodes: who may connect, and how messages are framed.
 //!
 //! Every link is TLS 1.3 with a certificate at both ends. A worker [`dial`]s every coordinator and says hello; a
-//! coordinator [`Acceptor`] turns away strangers, other versions and other keys. After that a link carries
+//! coordinator [`Acceptor`] turns away strangers, distant releases and other keys. After that a link carries
 //! the messages of `tutti_protocol`. Nothing here sends at a fixed rate, because every byte that a worker writes counts
 //! against its budget: a dead link is found by the kernel's keep-alive.
 //!

@@ -8,7 +8,7 @@ use tokio::io::{ReadHalf, WriteHalf};
 use tokio::net::TcpStream;
 use tokio::time::timeout;
 use tokio_rustls::{TlsAcceptor, TlsConnector, TlsStream};
-use tutti_protocol::{Hello, PROTOCOL_VERSION};
+use tutti_protocol::{Hello, PROTOCOL_VERSION, common_version};
 
 use crate::credentials::{Identity, Role};
 use crate::socket::Socket;
@@ -33,13 +33,16 @@ pub struct Link {
     pub receiver: Receiver<ReadHalf<Stream>>,
     /// What the peer has written to its socket.
     pub received: ByteCount,
+    /// The newest protocol version that both ends know. No message from a later one may be sent.
+    pub version: u32,
 }
 
 impl Link {
     fn new(stream: Stream, frame_bytes_max: usize) -> Self {
         let received = stream.get_ref().0.received.clone();
         let (reader, writer) = tokio::io::split(stream);
-        Link { sender: Sender::new(writer), receiver: Receiver::new(reader, frame_bytes_max), received }
+        let receiver = Receiver::new(reader, frame_bytes_max);
+        Link { sender: Sender::new(writer), receiver, received, version: PROTOCOL_VERSION }
     }
 }
 
@@ -48,8 +51,10 @@ pub async fn dial(connector: &Connector, address: &str, hello: &Hello, frame_byt
     let mut link = Link::new(connector.connect(address).await?, frame_bytes_max);
     link.sender.queue(&PROTOCOL_VERSION)?;
     link.sender.send(hello).await?;
-    let answer: Result<(), String> = in_time(HANDSHAKE_TIME_MAX, link.receiver.receive()).await?;
-    answer.map(|()| link).map_err(Error::Refused)
+    let answer: Result<u32, String> = in_time(HANDSHAKE_TIME_MAX, link.receiver.receive()).await?;
+    let offered = answer.map_err(Error::Refused)?;
+    link.version = common_version(offered).ok_or_else(|| Error::Refused(too_far_apart(PROTOCOL_VERSION, offered)))?;
+    Ok(link)
 }
 
 /// Opens streams to coordinators.
@@ -73,7 +78,7 @@ impl Connector {
 
 /// Who has connected to a coordinator.
 pub enum Caller {
-    /// A worker of this version, with these keys.
+    /// A worker with these keys, and of a release that this one works with.
     Worker(Hello, Link),
     /// Another coordinator, which forwards its clients' HTTP requests.
     Coordinator(Box<Stream>),
@@ -102,20 +107,16 @@ impl Acceptor {
         }
         let mut link = Link::new(stream, UP_FRAME_BYTES_MAX);
         let verdict = in_time(HANDSHAKE_TIME_MAX, self.hear_hello(&mut link)).await?;
-        link.sender.send(&verdict.as_ref().map(|_| ())).await?;
+        link.sender.send(&verdict.as_ref().map(|_| link.version)).await?;
         verdict.map(|hello| Caller::Worker(hello, link)).map_err(Error::Refused)
     }
 
     async fn hear_hello(&self, link: &mut Link) -> Result<Result<Hello, String>, Error> {
-        let version: u32 = link.receiver.receive().await?;
-        if version != PROTOCOL_VERSION {
-            return Ok(Err(format!(
-                "the worker speaks protocol version {version} and the coordinator {PROTOCOL_VERSION}; \
-                 install the same release of tutti on both"
-            )));
-        }
+        let offered: u32 = link.receiver.receive().await?;
+        let Some(version) = common_version(offered) else { return Ok(Err(too_far_apart(offered, PROTOCOL_VERSION))) };
+        link.version = version;
         let hello: Hello = link.receiver.receive().await?;
-        Ok(if [&hello.name, &hello.host, &hello.kernels].iter().any(|name| !is_name(name)) {
+        Ok(if [&hello.name, &hello.host, &hello.kernels, &hello.release].iter().any(|name| !is_name(name)) {
             Err(format!("a worker's --name and --host must have 1 to {NAME_BYTES_MAX} bytes, and be printable"))
         } else if hello.keys != self.keys {
             let [theirs, ours] = [hello.keys, self.keys].map(|digest| hex::encode(&digest[..8]));
@@ -127,6 +128,13 @@ impl Acceptor {
             Ok(hello)
         })
     }
+}
+
+fn too_far_apart(worker: u32, coordinator: u32) -> String {
+    format!(
+        "the worker speaks protocol version {worker} and the coordinator {coordinator}, which are too far apart; \
+         install the same release of tutti on both, or neighbouring ones (see docs/upgrading.md)"
+    )
 }
 
 /// Names go into logs and onto operators' terminals.

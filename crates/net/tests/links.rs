@@ -5,7 +5,7 @@ use tempfile::TempDir;
 use tokio::task::JoinHandle;
 use tutti_net::credentials::{self, Identity, Role};
 use tutti_net::{Acceptor, Caller, Connector, Error, Receiver, Sender, dial};
-use tutti_protocol::{Down, Hello, Inventory, PROTOCOL_VERSION, Report, Up};
+use tutti_protocol::{Down, Hello, Inventory, PROTOCOL_VERSION, PROTOCOL_VERSION_MIN, Report, Up};
 
 const KEYS: [u8; 32] = [7; 32];
 
@@ -31,7 +31,7 @@ impl Cluster {
 }
 
 fn hello(keys: [u8; 32]) -> Hello {
-    Hello { keys, name: "w1".into(), host: "h1".into(), kernels: "portable".into() }
+    Hello { keys, name: "w1".into(), host: "h1".into(), kernels: "portable".into(), release: "1.2.3".into() }
 }
 
 #[tokio::test]
@@ -92,14 +92,26 @@ async fn a_name_cannot_forge_a_line_of_the_log() {
     assert!(matches!(dial(&cluster.connector(Role::Worker), &address, &forger, 1024).await, Err(Error::Refused(_))));
 }
 
-#[tokio::test]
-async fn a_worker_of_another_version_is_told_what_to_do() {
+/// What a coordinator answers to a worker whose newest version is `version`, and whose hello has one more field.
+async fn answer_to(version: u32) -> Result<u32, String> {
     let cluster = Cluster::new();
     let (address, _caller) = cluster.accept_one(Role::Coordinator);
     let (reader, writer) = tokio::io::split(cluster.connector(Role::Worker).connect(&address).await.unwrap());
-    Sender::new(writer).send(&(PROTOCOL_VERSION + 1)).await.unwrap();
-    let answer: Result<(), String> = Receiver::new(reader, 1024).receive().await.unwrap();
-    assert!(answer.unwrap_err().contains("install the same release"));
+    let mut sender = Sender::new(writer);
+    sender.queue(&version).unwrap();
+    sender.send(&(hello(KEYS), "a later field")).await.unwrap();
+    Receiver::new(reader, 1024).receive().await.unwrap()
+}
+
+#[tokio::test]
+async fn a_worker_gets_the_newest_version_that_both_know() {
+    assert_eq!(answer_to(PROTOCOL_VERSION_MIN).await, Ok(PROTOCOL_VERSION_MIN));
+    assert_eq!(answer_to(PROTOCOL_VERSION + 1).await, Ok(PROTOCOL_VERSION));
+}
+
+#[tokio::test]
+async fn a_worker_that_is_too_old_is_told_what_to_do() {
+    assert!(answer_to(PROTOCOL_VERSION_MIN - 1).await.unwrap_err().contains("install the same release"));
 }
 
 #[tokio::test]

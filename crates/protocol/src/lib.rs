@@ -24,12 +24,14 @@
 mod message;
 mod task;
 mod verdict;
+mod version;
 
 use serde::{Deserialize, Serialize};
 
 pub use crate::message::*;
 pub use crate::task::{Task, TaskId, TaskSet, TaskTable};
 pub use crate::verdict::{Challenges, SliceReplies, Verdict};
+pub use crate::version::{PROTOCOL_VERSION, PROTOCOL_VERSION_MIN, RELEASE, common_version};
 
 /// A slice's index in its circuit.
 pub type SliceId = u32;

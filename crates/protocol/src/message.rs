@@ -8,10 +8,9 @@ use serde::{Deserialize, Serialize};
 
 use crate::{JobId, RunId, SliceId, TaskId, TaskSet};
 
-/// Raised with every change to a message, to the tasks, or to the bytes of a slice's input or challenges.
-pub const PROTOCOL_VERSION: u32 = 3;
-
-/// A worker's first message to any coordinator. The version goes before it, in a frame that any release can read.
+/// A worker's first message to any coordinator. The worker's newest protocol version goes before it, in its own frame.
+///
+/// It is sent before a version is agreed, so fields are only ever added at its end, where older releases ignore them.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Hello {
     /// The digest of the keys' manifest.
@@ -22,6 +21,8 @@ pub struct Hello {
     pub host: String,
     /// The arithmetic that it proves with, such as `avx2`.
     pub kernels: String,
+    /// Its [`crate::RELEASE`].
+    pub release: String,
 }
 
 /// From a coordinator to a worker.

@@ -23,9 +23,10 @@ fn tasks() -> TaskSet {
 
 #[test]
 fn the_version_and_the_hello() {
-    assert_eq!(PROTOCOL_VERSION, 3);
-    let hello = Hello { keys: [1; 32], name: "w".into(), host: "h".into(), kernels: "avx2".into() };
-    check(&[(hello, &("01".repeat(32) + "017701680461767832"))]);
+    assert_eq!(PROTOCOL_VERSION, 4);
+    let hello =
+        Hello { keys: [1; 32], name: "w".into(), host: "h".into(), kernels: "avx2".into(), release: "1".into() };
+    check(&[(hello, &("01".repeat(32) + "0177016804617678320131"))]);
 }
 
 #[test]

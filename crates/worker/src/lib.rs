@@ -100,6 +100,7 @@ async fn serve<C: NamedCurve>(
         name: options.name.unwrap_or_else(host::name),
         host: options.host.unwrap_or_else(host::name),
         kernels: Backend::current().name().into(),
+        release: tutti_protocol::RELEASE.into(),
     };
     let frame_bytes_max = batch_bytes_max.saturating_add(ORDER_EXTRA_BYTES_MAX);
     for address in options.coordinators {

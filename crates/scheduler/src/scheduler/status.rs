@@ -110,6 +110,7 @@ impl Scheduler {
             name: worker.name.clone(),
             host: worker.host.clone(),
             kernels: worker.kernels.clone(),
+            release: worker.release.clone(),
             cores: worker.cores,
             state,
             slices,

@@ -109,6 +109,7 @@ impl Workers {
         self[id].link = Some(link);
         self[id].host = hello.host.as_str().into();
         self[id].kernels = hello.kernels.as_str().into();
+        self[id].release = hello.release.as_str().into();
         self.by_link.insert(link, id);
     }
 

@@ -38,5 +38,11 @@ pub fn agenda(boot: u32, keys: impl IntoIterator<Item = SliceId>) -> Agenda<()> 
 }
 
 pub fn hello(name: impl ToString, host: impl ToString) -> Hello {
-    Hello { keys: [0; 32], name: name.to_string(), host: host.to_string(), kernels: "portable".into() }
+    Hello {
+        keys: [0; 32],
+        name: name.to_string(),
+        host: host.to_string(),
+        kernels: "portable".into(),
+        release: "1".into(),
+    }
 }
