@@ -88,7 +88,7 @@ impl Node {
     pub async fn campaign(self: Arc<Self>, address: String) {
         loop {
             let is_cut_off = self.reach.cut_off_test(self.config.workers_min, self.config.workers_expected);
-            let term = self.ledger.campaign_against(&self.name, &address, is_cut_off).await;
+            let term = self.ledger.campaign_against(&self.name, &address, self.reach.linked(), is_cut_off).await;
             self.contact.await_objections().await;
             let leader = match Leader::begin(self.clone(), term).await {
                 Ok(leader) => leader,

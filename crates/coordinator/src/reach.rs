@@ -3,6 +3,7 @@
 //! Its beat in the ledger goes on, so no standby would take over. But workers dial every coordinator, and say when
 //! they have no leader. Paused or dead workers say nothing, so a mere shortage of workers unseats nobody.
 
+use std::sync::Arc;
 use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
@@ -14,7 +15,7 @@ const PATIENCE: Duration = Duration::from_secs(2);
 /// The workers that are linked to this coordinator.
 #[derive(Default)]
 pub(crate) struct Reach {
-    linked: AtomicU32,
+    linked: Arc<AtomicU32>,
     /// Those of them that follow a leader.
     led: AtomicU32,
 }
@@ -31,14 +32,23 @@ impl Reach {
         Counted { reach: self, is_led: false }
     }
 
+    /// The count of linked workers, as it changes.
+    pub fn linked(&self) -> Arc<AtomicU32> {
+        self.linked.clone()
+    }
+
     /// A test to repeat on the leader: has it had too few workers for some time, while this coordinator has enough?
     /// Too few is fewer than are `needed`, than three quarters of those `expected`, or than half of those that reach
-    /// this coordinator. A bar counts only if this coordinator would clear it, or the seat could go round for ever.
-    pub fn cut_off_test(&self, needed: u32, expected: u32) -> impl FnMut(&Leader) -> bool {
+    /// this coordinator. A bar counts only if this coordinator would clear it.
+    ///
+    /// The test is also given the leader's own count of linked workers, since some of those may be out of this
+    /// coordinator's sight. So the seat moves only to a coordinator with more workers, and cannot go round for ever.
+    pub fn cut_off_test(&self, needed: u32, expected: u32) -> impl FnMut(&Leader, u32) -> bool {
         let most = (expected * 3).div_ceil(4);
         let mut suspect: Option<(u64, Instant)> = None;
-        move |leader| {
-            let (led, linked) = (self.led.load(Relaxed), self.linked.load(Relaxed));
+        move |leader, linked_to_leader| {
+            let led = self.led.load(Relaxed).max(linked_to_leader);
+            let linked = self.linked.load(Relaxed);
             let bars = [needed, most, linked.div_ceil(2)];
             let is_short = needed <= linked && bars.iter().any(|&bar| led < bar && bar <= linked);
             suspect.take_if(|(epoch, _)| !is_short || *epoch != leader.epoch);

@@ -3,13 +3,14 @@
 //! A wrong guess costs only a change of leader, since the old one's writes all check the seat.
 
 use std::collections::BTreeMap;
-use std::sync::atomic::Ordering::Relaxed;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
 use std::time::Duration;
 
 use bytes::Bytes;
 use tokio::time::{Instant, sleep};
 
-use crate::schema::{BEAT, SEAT, Seat, decode, encode};
+use crate::schema::{BEAT, Beat, SEAT, Seat, decode, encode};
 use crate::store::{StoreError, Transaction, only};
 use crate::{Error, Leader, Ledger, Term};
 
@@ -34,19 +35,23 @@ impl Ledger {
     ///
     /// A leader that has resigned is not waited for, and neither is an earlier process of the same `name`.
     pub async fn campaign(&self, name: &str, address: &str) -> Term {
-        self.campaign_against(name, address, |_| false).await
+        self.campaign_against(name, address, Arc::default(), |_, _| false).await
     }
 
     /// As [`Ledger::campaign`], but takes the seat from a live leader too, once `should_replace` says so.
+    ///
+    /// `workers` counts the workers that are linked to this coordinator. A leader writes its count with each beat, and
+    /// `should_replace` is given the latest.
     pub async fn campaign_against(
         &self,
         name: &str,
         address: &str,
-        mut should_replace: impl FnMut(&Leader) -> bool,
+        workers: Arc<AtomicU32>,
+        mut should_replace: impl FnMut(&Leader, u32) -> bool,
     ) -> Term {
         let mut watch = Watch { seat: None, beat: None, since: Instant::now(), looked: Instant::now(), looks: 0 };
         loop {
-            match self.look(name, address, &mut watch, &mut should_replace).await {
+            match self.look(name, address, &workers, &mut watch, &mut should_replace).await {
                 Ok(Some(term)) => return term,
                 Ok(None) => {}
                 Err(error) => {
@@ -63,8 +68,9 @@ impl Ledger {
         &self,
         name: &str,
         address: &str,
+        workers: &Arc<AtomicU32>,
         watch: &mut Watch,
-        should_replace: &mut impl FnMut(&Leader) -> bool,
+        should_replace: &mut impl FnMut(&Leader, u32) -> bool,
     ) -> Result<Option<Term>, Error> {
         let mut entries: BTreeMap<_, _> = self.read_all(SEAT.into()..only(BEAT).end).await?.into_iter().collect();
         let (seat, beat) = (entries.remove(SEAT), entries.remove(BEAT));
@@ -73,7 +79,10 @@ impl Ledger {
         }
         (watch.looked, watch.looks) = (Instant::now(), watch.looks.saturating_add(1));
         let seat = watch.seat.as_ref().map_or(Ok(Seat::Vacant { epoch: 0 }), |bytes| decode(SEAT, bytes))?;
-        if !self.is_free(&seat, name, watch) && !matches!(&seat, Seat::Held(leader) if should_replace(leader)) {
+        let beat = watch.beat.as_ref().and_then(|bytes| decode::<Beat>(BEAT, bytes).ok());
+        let its_workers = beat.map_or(0, |beat| beat.workers);
+        let mut is_unfit = || matches!(&seat, Seat::Held(leader) if should_replace(leader, its_workers));
+        if !self.is_free(&seat, name, watch) && !is_unfit() {
             return Ok(None);
         }
         self.progress().await?; // Nobody may lead a ledger that is halted, or waits to be restored.
@@ -85,7 +94,7 @@ impl Ledger {
         if !self.commit(&bid.put(SEAT, mine.clone())).await? {
             return Ok(None);
         }
-        Term::begin(self.clone(), epoch, mine).await.map(Some)
+        Term::begin(self.clone(), epoch, mine, workers.clone()).await.map(Some)
     }
 
     fn is_free(&self, seat: &Seat, name: &str, watch: &Watch) -> bool {
@@ -97,7 +106,7 @@ impl Ledger {
     }
 
     /// Beats for the holder of `seat`, until it is deposed or the store stays silent for a whole deadline.
-    pub(crate) async fn beat(&self, seat: &Bytes) -> Error {
+    pub(crate) async fn beat(&self, seat: &Bytes, workers: &AtomicU32) -> Error {
         if self.options.takeover_after.is_none() {
             return std::future::pending().await;
         }
@@ -105,7 +114,8 @@ impl Ledger {
         let mut count = 0_u64;
         loop {
             count += 1;
-            let answer = match self.commit(&fenced.clone().put(BEAT, encode(&count))).await {
+            let beat = Beat { count, workers: workers.load(Relaxed) };
+            let answer = match self.commit(&fenced.clone().put(BEAT, encode(&beat))).await {
                 Err(StoreError::Full) => self.commit(&fenced).await, // Nobody can take the seat of a full store.
                 answer => answer,
             };

@@ -4,7 +4,7 @@
 //! ```text
 //! binding                      Binding    the format and the verifying key
 //! seat                         Seat       who leads: every write checks it
-//! seat/beat                    u64        a counter that shows standbys that the leader lives
+//! seat/beat                    Beat       shows standbys that the leader lives
 //! progress                     Progress   checked and moved by every accept and publish
 //! progress/halt                Halt       there while the ledger is known to have gone back
 //! progress/restore             LastRestore
@@ -223,6 +223,15 @@ fn under(folder: &str) -> Range<Key> {
 pub fn id_in(key: &str) -> Result<BatchId, Error> {
     let id = key.rsplit('/').next().and_then(|digits| BatchId::from_str_radix(digits, 16).ok());
     id.ok_or_else(|| Error::Damaged(format!("the key {key} holds no id")))
+}
+
+/// What a leader writes several times a second.
+#[derive(Serialize, Deserialize)]
+pub struct Beat {
+    /// Rises with each beat of a term.
+    pub count: u64,
+    /// How many workers are linked to the leader.
+    pub workers: u32,
 }
 
 pub fn encode(record: &impl Serialize) -> Bytes {

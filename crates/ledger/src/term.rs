@@ -1,6 +1,7 @@
 //! One term of leadership: the only writer of batches and outcomes.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::atomic::AtomicU32;
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::Duration;
 
@@ -72,7 +73,7 @@ pub struct Term {
 
 impl Term {
     /// Starts the term of whoever has just written `seat`. No earlier term can write now, so what it reads stays true.
-    pub(crate) async fn begin(ledger: Ledger, epoch: u64, seat: Bytes) -> Result<Self, Error> {
+    pub(crate) async fn begin(ledger: Ledger, epoch: u64, seat: Bytes, workers: Arc<AtomicU32>) -> Result<Self, Error> {
         let saved = ledger.get(PROGRESS).await?;
         let progress: Progress = saved.as_ref().map_or(Ok(Progress::default()), |bytes| decode(PROGRESS, bytes))?;
         let backlog = ledger.backlog(progress).await?;
@@ -87,7 +88,7 @@ impl Term {
             Writer { ledger, epoch, seat, restore, head, uploads: uploads.into(), cancelled, over: over.clone() };
         let writer = Arc::new(writer);
         let term = Self { writer, inherited, _end_on_drop: Arc::new(over.drop_guard()) };
-        term.spawn(|writer| async move { Err::<(), _>(writer.end(writer.ledger.beat(&writer.seat).await)) });
+        term.spawn(|writer| async move { Err::<(), _>(writer.end(writer.ledger.beat(&writer.seat, &workers).await)) });
         term.spawn(|writer| async move { writer.keep_sweeping().await });
         Ok(term)
     }

@@ -1,5 +1,7 @@
 //! A leader that is short of workers, with no `--workers-needed` to tell it so.
 
+use std::time::Duration;
+
 use rustix::process::Signal;
 
 use crate::support::*;
@@ -17,6 +19,28 @@ async fn a_leader_that_is_cut_off_from_a_large_minority_of_workers_is_replaced()
     eventually("a standby leads all the workers", async || {
         let status = cluster.client.status().await.unwrap();
         status.leader != leader && status.workers.alive == 8
+    })
+    .await;
+    cluster.prove(1).await;
+}
+
+/// Each coordinator reaches six workers of eight, so each standby sees only four that have a leader.
+#[tokio::test]
+async fn coordinators_that_are_cut_off_from_different_workers_do_not_take_turns() {
+    let mut cluster = Cluster::start(&format!("{TINY} --workers 8 --coordinators 3")).await;
+    let addresses = Vec::from_iter(cluster.names("coordinator").iter().map(|name| cluster.flag(name, "--listen")));
+    for (number, worker) in cluster.names("worker").iter().enumerate().take(6) {
+        let mut reached = addresses.clone();
+        reached.remove(number / 2);
+        cluster.end(worker, Signal::KILL).await;
+        cluster.restart(worker, &[format!("--coordinators={}", reached.join(","))]);
+    }
+    let epoch = async || cluster.client.status().await.ok().map(|status| status.epoch);
+    // A standby waits 2 s before it takes the seat. A busy host may cost an election too, so one quiet spell will do.
+    eventually("one coordinator leads for 8 s", async || {
+        let before = epoch().await;
+        tokio::time::sleep(Duration::from_secs(8)).await;
+        before.is_some() && epoch().await == before
     })
     .await;
     cluster.prove(1).await;
