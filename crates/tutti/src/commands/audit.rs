@@ -63,6 +63,14 @@ impl Options {
             ensure!(is_ours, "the audit failed: the contract at {contract} holds another key, or is no verifier");
         }
 
+        // Such gates can only be compared with their source. The hash of it that the store names proves nothing.
+        let has_store_gates = self.circuit == Request::default() && !set.recipe.assets.hashes().is_empty();
+        ensure!(
+            !has_store_gates || self.trust.is_empty(),
+            "this circuit's gates come from the key store, so no contributor can vouch for them; \
+             give --circuit, with a file that you compiled yourself"
+        );
+
         let chain = store.object(origin.chain).await?;
         let subject = Subject { set: &set, chain: &chain, certificate: &origin.certificate, trusted: &self.trust };
         let recipe = self.recipe(&set, circuits)?;
@@ -82,7 +90,12 @@ impl Options {
         if let Some(contract) = &self.contract {
             println!("The contract at {contract} says that it holds this key. Its code was not examined.");
         }
-        if self.circuit == Request::default() {
+        if has_store_gates {
+            println!(
+                "That circuit's gates are the key store's own word. They were not compared with the source that it \
+                 names, and may allow false statements. To compare them, give --circuit."
+            );
+        } else if self.circuit == Request::default() {
             println!("That circuit is the one that the key store names. To audit for yours, give its flags.");
         }
         if self.trust.is_empty() {

@@ -110,6 +110,32 @@ fn one_command_proves_and_keeps_the_keys() {
     fails_saying(&mut tutti("prove factors.r1cs a.wtns"), "keys for another circuit");
 }
 
+/// Keys for one circuit's gates, in a store that names another circuit as their source.
+#[test]
+fn an_audit_does_not_take_the_stores_word_for_a_circuits_source() {
+    let dir = Folder::new();
+    let run = |args: &str| tutti(dir.path(), args);
+    succeeds(&mut run("ceremony new c --curve bn254 --slices 4 --rows-log2 8"));
+    let ada = succeeds(&mut run("ceremony contribute c --name Ada")).split_whitespace().last().unwrap().to_owned();
+    let [honest, other] = ["factors", "poseidon"].map(|name| {
+        let r1cs = compiler::compile(name, "bn128", "--O1", dir.path());
+        succeeds(&mut run(&format!("setup --ceremony c --dir {name} --circuit {name}.r1cs --slices 2")));
+        tutti_circom::Files::find(&r1cs).digest(false).unwrap()
+    });
+    let path = dir.path().join("poseidon/keys/manifest.json");
+    let mut manifest: Value = serde_json::from_slice(&std::fs::read(&path).unwrap()).unwrap();
+    assert_eq!(manifest["params"]["source"], other);
+    manifest["params"]["source"] = json!(honest);
+    manifest["digest"] = json!(serde_json::from_value::<tutti_keys::Manifest>(manifest.clone()).unwrap().digest());
+    std::fs::write(path, manifest.to_string()).unwrap();
+
+    let audit = |flags: &str| run(&format!("audit --trust {ada} {flags}"));
+    succeeds(&mut audit("--dir factors --circuit factors.r1cs"));
+    fails_saying(&mut audit("--dir poseidon --circuit factors.r1cs"), "audit failed");
+    fails_saying(&mut audit("--dir poseidon"), "give --circuit");
+    assert!(succeeds(&mut run("audit --dir poseidon")).contains("not compared with the source"));
+}
+
 #[tokio::test]
 async fn a_step_circuit_is_proven_on_bn254() {
     prove_steps("bn254", "bn128", 9).await;
