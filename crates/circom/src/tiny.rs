@@ -71,6 +71,35 @@ impl TinyR1cs {
         maker.finish(count)
     }
 
+    /// What no compiler writes: a few wires, in constraints that define a wire twice or by itself, or have empty sums.
+    pub fn lawless(seed: u64, wires: u32, public: u32) -> Self {
+        let mut rng = ChaCha8Rng::seed_from_u64(seed);
+        let mut constraints = Vec::new();
+        for _ in 0..rng.random_range(1..wires) {
+            let mut sum = || -> Sum<Tiny> {
+                let count = [0, 1, 1, 1, 1, 2, 2, 3, 5][rng.random_range(0..9)];
+                let term = |_| {
+                    let wire = rng.random_range(0..wires);
+                    (if wire == 0 { Term::One } else { Term::Linear(wire) }, rng.random_range(1..7).into())
+                };
+                (0..count).map(term).collect()
+            };
+            let [a, b, c] = [sum(), sum(), sum()];
+            let [square, fourth] = [(); 2].map(|()| Sum::wire(rng.random_range(public + 1..wires)));
+            if rng.random_bool(0.3) {
+                constraints.push(Constraint { a: a.clone(), b: a.times(3.into()), c: square.clone() });
+                constraints.push(Constraint { a: square.clone(), b: square, c: fourth.clone() });
+                constraints.push(Constraint { a: fourth, b: a, c });
+            } else {
+                constraints.push(Constraint { a, b, c });
+            }
+        }
+        // A wire that is in no constraint would be left out of the search.
+        let mention = |wire| Constraint { a: Sum::wire(wire), b: Sum::default(), c: Sum::default() };
+        constraints.extend((1..=public).map(mention));
+        TinyR1cs { constraints, wires, public }
+    }
+
     /// Every assignment of the wires that satisfies the constraints.
     pub fn witnesses(&self) -> Vec<Vec<Tiny>> {
         let check = |Constraint { a, b, c }: &Constraint<Tiny>| -> Check {

@@ -33,6 +33,8 @@ impl Files {
         let entries = path.read_dir().into_iter().flatten().flatten().map(|entry| entry.path());
         let r1cs = match &entries.filter(|file| file.extension() == Some("r1cs".as_ref())).collect::<Vec<_>>()[..] {
             [only] => only.clone(),
+            // `rollup.v2` must not be taken for `rollup.r1cs`.
+            _ if path.with_added_extension("r1cs").exists() => path.with_added_extension("r1cs"),
             _ => path.with_extension("r1cs"),
         };
         let name = r1cs.file_stem().unwrap_or_default().to_string_lossy();

@@ -17,16 +17,20 @@ use crate::tiny::{Statements, Tiny, TinyR1cs, statements};
 const WITNESSES_PACKED_MAX: usize = 8;
 
 proptest! {
-    #![proptest_config(ProptestConfig::with_cases(1000))]
+    #![proptest_config(ProptestConfig::with_cases(1500))]
 
     #[test]
     fn slices_allow_exactly_the_statements_that_the_constraints_allow(
         seed: u64,
-        is_hash: bool,
+        kind in 0..3,
         run_constraints_max in 1..30usize,
         rows_log2 in 2..5u32,
     ) {
-        let r1cs = if is_hash { TinyR1cs::hash(seed) } else { TinyR1cs::tangled(seed) };
+        let r1cs = match kind {
+            0 => TinyR1cs::hash(seed),
+            1 => TinyR1cs::tangled(seed),
+            _ => TinyR1cs::lawless(seed, 7, 3),
+        };
         let circuit = cut(&r1cs, None, run_constraints_max, rows_log2);
         prop_assert_eq!(allowed(&circuit), r1cs.statements());
 
@@ -63,6 +67,30 @@ fn slots_allow_exactly_the_chains_of_one_step_or_more_with_their_count() {
             }
         }
     }
+}
+
+/// The states have two values here, so that a slot which mixes up their places or the count's would show.
+#[test]
+fn slots_of_any_step_allow_exactly_its_chains() {
+    let check = |seed: u64| {
+        let step = TinyR1cs::lawless(seed, 6, 4);
+        let moves = step.statements();
+        // With more moves the search takes too long.
+        if !(1..=49).contains(&moves.len()) {
+            return false;
+        }
+        let mut expected = Statements::new();
+        for first in &moves {
+            expected.insert([&first[2..], &first[..2], &[1.into()]].concat());
+            for second in moves.iter().filter(|second| second[2..] == first[..2]) {
+                expected.insert([&first[2..], &second[..2], &[2.into()]].concat());
+            }
+        }
+        let steps = Steps { capacity: 2, state_length: 2, step_wires: step.wires };
+        assert_eq!(allowed(&cut(&step, Some(steps), 1 + seed as usize % 9, 3)), expected, "{step:?}");
+        true
+    };
+    assert!((0..100).into_par_iter().filter(|&seed| check(seed)).count() > 10);
 }
 
 fn cut(r1cs: &TinyR1cs, steps: Option<Steps>, run_constraints_max: usize, rows_log2: u32) -> Circom<Tiny> {

@@ -79,9 +79,10 @@ impl<'a> BitReader<'a> {
         F::from_bigint(magnitude).map(|value| if is_negative { -value } else { value })
     }
 
-    /// Checks that no byte is left.
-    pub fn finish(&self) -> Option<()> {
-        (self.bits_read.div_ceil(8) == self.bytes.len()).then_some(())
+    /// Checks that only the last byte's padding is left, and that it is zeros.
+    pub fn finish(mut self) -> Option<()> {
+        let is_last_byte = self.bits_read.div_ceil(8) == self.bytes.len();
+        (is_last_byte && std::iter::from_fn(|| self.bit()).all(|bit| !bit)).then_some(())
     }
 }
 

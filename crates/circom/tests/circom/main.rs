@@ -33,6 +33,11 @@ fn assert_slices_cannot_be_swapped<F: PrimeField>(circuit: &Circom<F>, batch: &S
     }
 }
 
+/// Whether a cluster would fail the batch for this, and not wait for ever or blame a machine.
+fn is_the_batchs_fault(broken: &Broken) -> bool {
+    matches!(broken, Broken::Refused { .. } | Broken::Gate { .. } | Broken::Copy { .. } | Broken::PublicInput { .. })
+}
+
 #[track_caller]
 fn assert_says<T>(result: Result<T, impl ToString>, words: &str) {
     let message = result.err().expect("it was accepted").to_string();

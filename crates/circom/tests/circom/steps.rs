@@ -7,12 +7,13 @@ use ark_bn254::Fr;
 use ark_ff::{BigInteger, PrimeField};
 use bytes::Bytes;
 use proptest::prelude::*;
+use rayon::prelude::*;
 use serde_json::{Value, json};
 use tempfile::TempDir;
 use tutti_circom::{Circom, Files, Limits, Lowered, PackError, SetupError};
 use tutti_circuit::{Broken, Circuit, Split, check};
 
-use crate::{assert_says, assert_slices_cannot_be_swapped, compiler, damaged, setup};
+use crate::{assert_says, assert_slices_cannot_be_swapped, compiler, damaged, is_the_batchs_fault, setup};
 
 const CAPACITY: u32 = 9;
 const LIMITS: Limits = Limits { fuel_max: 10_000_000, memory_mib_max: 16 };
@@ -163,16 +164,42 @@ fn a_wasm_that_disagrees_with_the_constraints_proves_nothing() {
     assert_says(circuit.pack_steps(inputs(100, 1).to_string().as_bytes(), LIMITS), "step 0: constraint ");
 }
 
+/// In a hash chain no bit is free: other inputs would give another hash. So no damage can leave a true statement.
+#[test]
+fn a_full_batch_of_a_hash_chain_holds_with_no_bit_flipped_and_no_end_cut_off() {
+    let dir = TempDir::new().unwrap();
+    let circuit = setup::<Fr>(&compiler::compile("poseidon", "bn128", "--O1", dir.path()), Some(2), 7).unwrap();
+    assert!(circuit.shape().active > 2);
+    let inputs = json!({"step_in": [1, 2], "steps": [{"value": 3}, {"value": "-4"}]});
+    let batch = circuit.pack_steps(inputs.to_string().as_bytes(), LIMITS).unwrap();
+    check(&circuit, &circuit.split(&batch).unwrap()).unwrap();
+
+    let is_refused = |batch: Bytes| match circuit.split(&batch) {
+        Ok(split) => check(&circuit, &split).is_err_and(|broken| is_the_batchs_fault(&broken)),
+        Err(_) => true,
+    };
+    let flipped = |bit: usize| {
+        let mut batch = batch.to_vec();
+        batch[bit / 8] ^= 1 << (bit % 8);
+        Bytes::from(batch)
+    };
+    assert_eq!((0..8 * batch.len()).into_par_iter().find_first(|&bit| !is_refused(flipped(bit))), None);
+    assert_eq!((0..batch.len()).find(|&length| !is_refused(batch.slice(..length))), None);
+}
+
 proptest! {
     #![proptest_config(ProptestConfig::with_cases(2000))]
 
-    /// The amounts are private and unbounded, so a damaged balance may well make another true statement.
+    /// The amounts are private and unbounded, so any first balance leads to any last one that has 32 bits.
     #[test]
-    fn a_damaged_batch_is_refused_or_keeps_its_count(batch in damaged(&pack(&inputs(100, 5)).unwrap())) {
+    fn a_damaged_batch_is_refused_or_true(batch in damaged(&pack(&inputs(100, 5)).unwrap())) {
         if let Ok(split) = PURSE.split(&batch) {
             match check(&*PURSE, &split) {
-                Ok(()) => prop_assert_eq!(split.public_inputs[2], Fr::from(5)),
-                Err(broken) => prop_assert!(!matches!(broken, Broken::Unavailable(_))),
+                Ok(()) => {
+                    prop_assert!(split.public_inputs[1].into_bigint().num_bits() <= 32);
+                    prop_assert_eq!(split.public_inputs[2], Fr::from(5));
+                }
+                Err(broken) => prop_assert!(is_the_batchs_fault(&broken), "{broken:?}"),
             }
         }
     }

@@ -9,9 +9,9 @@ use proptest::prelude::*;
 use serde_json::Value;
 use tempfile::{NamedTempFile, TempDir};
 use tutti_circom::{Circom, Files, KIND, Limits, Lowered, PackError, SetupError};
-use tutti_circuit::{BatchError, Broken, Circuit, Recipe, check};
+use tutti_circuit::{BatchError, Circuit, Recipe, check};
 
-use crate::{assert_says, compiler, damaged, setup};
+use crate::{assert_says, compiler, damaged, is_the_batchs_fault, setup};
 
 /// Where wire 0 is in a `.wtns` file.
 const WIRES_OFFSET: usize = 76;
@@ -117,6 +117,15 @@ fn a_circuit_that_cannot_serve_is_told_why() {
 }
 
 #[test]
+fn a_name_with_a_dot_finds_its_own_files() {
+    let dir = TempDir::new().unwrap();
+    let [old, new] = ["rollup.r1cs", "rollup.v2.r1cs"].map(|name| dir.path().join(name));
+    [&old, &new].iter().for_each(|path| std::fs::write(path, "").unwrap());
+    assert_eq!(Files::find(&dir.path().join("rollup.v2")).r1cs, new);
+    assert_eq!(Files::find(&dir.path().join("rollup")).r1cs, old);
+}
+
+#[test]
 fn a_batch_fits_only_the_cut_that_it_was_packed_for() {
     let other = setup::<Fr>(&FACTORS.r1cs, None, 7).unwrap();
     assert!(matches!(other.split(&pack(&FACTORS.witnesses[0]).unwrap()), Err(BatchError::OtherCircuit(_))));
@@ -140,16 +149,20 @@ fn assets_of_format_1_still_serve() {
 }
 
 proptest! {
+    #![proptest_config(ProptestConfig::with_cases(2000))]
+
     #[test]
     fn a_damaged_batch_proves_nothing_false(batch in damaged(&pack(&FACTORS.witnesses[0]).unwrap())) {
         if let Ok(split) = FACTORS.circuit.split(&batch) {
             match check(&FACTORS.circuit, &split) {
                 Ok(()) => prop_assert_eq!(split.public_inputs, [0, 35].map(Fr::from)),
-                Err(broken) => prop_assert!(!matches!(broken, Broken::Unavailable(_))),
+                Err(broken) => prop_assert!(is_the_batchs_fault(&broken), "{broken:?}"),
             }
         }
     }
+}
 
+proptest! {
     #[test]
     fn a_damaged_witness_is_refused_or_holds(witness in damaged(&FACTORS.witnesses[1])) {
         if let Ok(batch) = pack(&witness) {
