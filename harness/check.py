@@ -104,7 +104,7 @@ def report(history):
 
 
 def report_waits(history):
-    phases = defaultdict(list)
+    phases, jams = defaultdict(list), list(poison_jams(history))
     for wait in history.events["wait"]:
         if history.batches[wait["batch"]]["kind"] == "valid" and wait["phase"] not in (
             "trials",
@@ -113,6 +113,9 @@ def report_waits(history):
             "healed",
         ):
             phases[wait["phase"]].append(wait)
+            if wait["phase"] == "worker faults" and jams:
+                is_jammed = any(wait["began"] < end and begin < wait["at"] for begin, end in jams)
+                phases["  queued behind poison" if is_jammed else "  the others"].append(wait)
     for pace in history.events["pace"]:
         print(
             f"\nWaits in seconds, from the first try to holding the proof, with a batch every {pace['every_s']:.1f} s"
@@ -126,6 +129,13 @@ def report_waits(history):
             *(f"{figure:8.2f}" for figure in figures),
         )
     print()
+
+
+def poison_jams(history):
+    """For each poisoned batch, the time from its upload until the queue behind it was next seen empty."""
+    for poison in history.events["poison"]:
+        later = (call for call in history.statuses if call["began"] > poison["at"])
+        yield poison["began"], next((call["at"] for call in later if not call["body"]["backlog"]), math.inf)
 
 
 def tally(counts):
