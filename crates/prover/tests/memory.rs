@@ -3,15 +3,17 @@
 
 use std::sync::Arc;
 
-use ark_bn254::Fr;
 use bytes::Bytes;
 use tutti_circuit::random::{Params, Random};
 use tutti_circuit::{BatchError, Circuit, Footprint, Layout, NoWitness, Shape, SliceId, Split, Unavailable, Witness};
-use tutti_kernels::Backend;
-use tutti_prover::{Bn254, Prover, SliceKey, Task};
+use tutti_kernels::{Backend, Scalar, msm_thread_bytes};
+use tutti_prover::{Bls12_381, Bn254, Curve, Prover, SliceKey, Task};
 
 /// Tells this program to check one case, in a process of its own.
 const CASE: &str = "TUTTI_MEMORY_CASE";
+
+/// The most that one more thread may take for its MSMs, on either curve and at any size.
+const THREAD_BYTES_MAX: usize = 10 << 20;
 
 #[derive(Clone, Copy, Debug)]
 struct Case {
@@ -20,14 +22,18 @@ struct Case {
     threads: usize,
     own_templates: bool,
     runs_max: usize,
+    /// How many of the threads work on each task together.
+    threads_per_task: usize,
+    check: fn(Case),
 }
 
 const fn case(budget_mib: usize, expected: u32, threads: usize, own_templates: bool, runs_max: usize) -> Case {
-    Case { budget_mib, expected, threads, own_templates, runs_max }
+    Case { budget_mib, expected, threads, own_templates, runs_max, threads_per_task: 1, check: check::<Bn254> }
 }
 
-/// The least for one run and for two, then budgets whose caches must give way.
-const CASES: [Case; 8] = [
+/// The least for one run and for two, then budgets whose caches must give way. Last come the least budgets for many
+/// threads, side by side and together, and for the curve with the larger points.
+const CASES: [Case; 12] = [
     case(40, 1, 1, false, 1),
     case(58, 2, 1, false, 2),
     case(58, 1, 1, false, 2),
@@ -36,36 +42,59 @@ const CASES: [Case; 8] = [
     case(160, 2, 2, false, 6),
     case(170, 1, 1, false, 8),
     case(160, 2, 1, true, 6),
+    case(146, 4, 4, false, 4),
+    Case { threads_per_task: 8, ..case(61, 1, 8, false, 1) },
+    Case { check: check::<Bls12_381>, ..case(44, 1, 1, false, 1) },
+    Case { check: check::<Bls12_381>, threads_per_task: 4, ..case(110, 2, 8, false, 2) },
 ];
 
 #[test]
 fn more_runs_than_expected_keep_to_the_budget() {
     if let Ok(index) = std::env::var(CASE) {
-        return Backend::current().run(1, || check(CASES[index.parse::<usize>().unwrap()]));
+        let case = CASES[index.parse::<usize>().unwrap()];
+        return Backend::current().run(1, || (case.check)(case));
     }
     for (index, case) in CASES.iter().enumerate() {
         let mut program = std::process::Command::new(std::env::current_exe().unwrap());
-        let output = program.env(CASE, index.to_string()).output().unwrap();
+        let output = program.arg("more_runs_than_expected").env(CASE, index.to_string()).output().unwrap();
         assert!(output.status.success(), "{case:?}: {}", String::from_utf8_lossy(&output.stdout));
     }
 }
 
+/// The budget allows for whatever a thread says that it takes, so only this notices if that grows.
+#[test]
+fn no_thread_takes_more_than_its_bound() {
+    fn check<C: Curve>() {
+        for rows_log2 in 2..=28 {
+            for threads in [1, 2, 3, 8, 64] {
+                let bytes = msm_thread_bytes::<C::G1>(1 << rows_log2, threads);
+                assert!(bytes <= THREAD_BYTES_MAX, "{bytes} bytes for 2^{rows_log2} rows on {threads} threads");
+            }
+        }
+    }
+    for backend in Backend::available() {
+        backend.run(1, check::<Bn254>);
+        backend.run(1, check::<Bls12_381>);
+    }
+}
+
 /// Runs a batch of the expected slices, and then one of as many slices as fit, task by task.
-fn check(case: Case) {
+fn check<C: Curve>(case: Case) {
     let before_kib = status_kib("RssAnon");
     let params = Params { rows_log2: 16, slices: 8, plain: false };
-    let random = Random::<Fr>::new(params).unwrap();
+    let random = Random::<C::Scalar>::new(params).unwrap();
     let inputs = random.split(&random.generate(1)).unwrap().inputs;
-    let circuit: Arc<dyn Circuit<Fr>> = if case.own_templates { Arc::new(Unshared(random)) } else { Arc::new(random) };
+    let circuit: Arc<dyn Circuit<C::Scalar>> =
+        if case.own_templates { Arc::new(Unshared(random)) } else { Arc::new(random) };
     let shape = circuit.shape();
-    let prover = Prover::<Bn254>::new(circuit, case.budget_mib << 20, case.threads);
+    let prover = Prover::<C>::new(circuit, case.budget_mib << 20, case.threads);
     assert_eq!(prover.runs_max(), case.runs_max);
     prover.expect(&Vec::from_iter(0..case.expected));
     // No answer is checked here, so any points and challenges will do.
     let mut points = blake3::Hasher::new().finalize_xof();
     let challenges = [2, 3, 1, 14].map(|words| Bytes::from(vec![7; 32 * words]));
-    let pools =
-        Vec::from_iter((0..case.threads).map(|_| rayon::ThreadPoolBuilder::new().num_threads(1).build().unwrap()));
+    let pool = |_| Backend::current().pool(case.threads_per_task);
+    let pools = Vec::from_iter((0..case.threads / case.threads_per_task).map(pool));
 
     for slices in [case.expected, case.runs_max as u32] {
         let start = |slice: u32| {
@@ -93,14 +122,14 @@ fn check(case: Case) {
 }
 
 /// A circuit that gives each slice a copy of the template.
-struct Unshared(Random<Fr>);
+struct Unshared<F>(Random<F>);
 
-impl Circuit<Fr> for Unshared {
+impl<F: Scalar> Circuit<F> for Unshared<F> {
     fn shape(&self) -> Shape {
         self.0.shape()
     }
 
-    fn layout(&self, slice: SliceId) -> Result<Layout<Fr>, Unavailable> {
+    fn layout(&self, slice: SliceId) -> Result<Layout<F>, Unavailable> {
         let Layout { template, links } = self.0.layout(slice)?;
         Ok(Layout { template: Arc::new((*template).clone()), links })
     }
@@ -113,11 +142,11 @@ impl Circuit<Fr> for Unshared {
         self.0.batch_bytes_max()
     }
 
-    fn split(&self, batch: &Bytes) -> Result<Split<Fr>, BatchError> {
+    fn split(&self, batch: &Bytes) -> Result<Split<F>, BatchError> {
         self.0.split(batch)
     }
 
-    fn witness(&self, slice: SliceId, input: &[u8]) -> Result<Witness<Fr>, NoWitness> {
+    fn witness(&self, slice: SliceId, input: &[u8]) -> Result<Witness<F>, NoWitness> {
         self.0.witness(slice, input)
     }
 }
