@@ -44,7 +44,7 @@ pub struct Options {
     /// ledger's [default: high-water-mark in --data-dir]
     #[arg(long, value_name = "FILE")]
     pub mark_file: Option<PathBuf>,
-    /// The three members, as `tutti ledger --members` has them. Without them, this must be the only coordinator
+    /// The ledger's members, as `tutti ledger --members` has them. Without them, this must be the only coordinator
     #[arg(long, value_name = "HOST:PORT", value_delimiter = ',')]
     pub ledger: Vec<tutti_ledger::Address>,
     /// The largest batch to take. A circom circuit's own bound is far above its usual batch, and uploads may hold four

@@ -11,7 +11,7 @@ use tutti_ledger::credentials::Identity;
 use crate::disk::Disk;
 use crate::peers::Peers;
 use crate::plan::{Order, Report, Round, State};
-use crate::{Cluster, Error, MEMBERS};
+use crate::{Cluster, Error, quorum};
 
 const POLL_PERIOD: Duration = Duration::from_millis(100);
 const WAIT_TIME_MAX: Duration = Duration::from_secs(120);
@@ -21,7 +21,7 @@ const WAIT_TIME_MAX: Duration = Duration::from_secs(120);
 pub struct MemberStatus {
     /// Where it is.
     pub address: Address,
-    /// Whether it votes and can commit. While all three do, any one may be stopped.
+    /// Whether it votes and can commit.
     pub works: bool,
     /// What it is doing, and what an operator should do, if anything.
     pub detail: String,
@@ -37,12 +37,12 @@ impl fmt::Display for MemberStatus {
     }
 }
 
-/// Makes the ledger, if all three disks are empty, and waits until all three members work.
+/// Makes the ledger, if all the disks are empty, and waits until all the members work.
 pub async fn init(cluster: &Cluster) -> Result<(), Error> {
     let peers = connect(cluster)?;
     let is_blank = |report: &Report| report.state == State::Stopped(Disk::Blank);
     wait(&peers, async {
-        while !join_all((0..MEMBERS).map(|place| peers.works(place))).await.iter().all(|&works| works) {
+        while !join_all(peers.places().map(|place| peers.works(place))).await.iter().all(|&works| works) {
             if peers.reports().await.is_some_and(|reports| reports.iter().all(is_blank)) {
                 give(&peers, Order::Create).await;
             }
@@ -52,12 +52,12 @@ pub async fn init(cluster: &Cluster) -> Result<(), Error> {
     .await
 }
 
-/// Brings back a ledger that has just one usable disk left, and waits until all three members work.
+/// Brings back a ledger that has fewer usable disks left than a quorum, and waits until all the members work.
 ///
-/// The guards will not do this by themselves, since that disk may lack writes that the other two acknowledged.
+/// The guards will not do this by themselves, since those disks may lack writes that the others acknowledged.
 pub async fn recover(cluster: &Cluster) -> Result<(), Error> {
     let peers = connect(cluster)?;
-    let works = || join_all((0..MEMBERS).map(|place| peers.works(place)));
+    let works = || join_all(peers.places().map(|place| peers.works(place)));
     if works().await.contains(&true) {
         return Err(Error::Works);
     }
@@ -87,6 +87,11 @@ pub async fn watch(cluster: &Cluster, period: Duration, mut hear: impl FnMut(Vec
     }
 }
 
+/// How many more of the members may stop before the ledger does.
+pub fn spare_members(members: &[MemberStatus]) -> usize {
+    members.iter().filter(|member| member.works).count().saturating_sub(quorum(members.len()))
+}
+
 /// Why the ledger as a whole does not work, and what to do; `None` if it works.
 pub fn outage(members: &[MemberStatus]) -> Option<String> {
     if members.iter().any(|member| member.works) {
@@ -101,17 +106,17 @@ pub fn outage(members: &[MemberStatus]) -> Option<String> {
     let stopped = addresses(|state| matches!(state, Some(State::Stopped(_))));
     let remedy = format!("Start `tutti ledger` at {silent}, or mend the network to it; one empty disk does no harm");
     Some(if members.iter().all(|member| member.state.is_none()) {
-        "no member of the ledger answers this machine; check its network, and that `tutti ledger` runs on all three"
+        "no member of the ledger answers this machine; check its network, and that `tutti ledger` runs on them all"
             .into()
     } else if silent.is_empty() {
         let details: Vec<_> = members.iter().map(MemberStatus::to_string).collect();
-        format!("the ledger has no quorum, though all three guards run: {}", details.join("; "))
+        format!("the ledger has no quorum, though all its guards run: {}", details.join("; "))
     } else if stopped.is_empty() {
         format!("the ledger has no quorum. {remedy}")
     } else {
         format!(
             "the ledger has no quorum: {stopped} has restarted, and a restarted member distrusts its disk until it has \
-             heard from both the others. {remedy}"
+             heard from all the others. {remedy}"
         )
     })
 }
@@ -120,9 +125,9 @@ fn connect(cluster: &Cluster) -> Result<Peers, Error> {
     Peers::new(cluster.addresses()?, &Identity::load(&cluster.credentials)?)
 }
 
-/// An order takes effect only once all three have it, so one that goes astray does no harm.
+/// An order takes effect only once all have it, so one that goes astray does no harm.
 async fn give(peers: &Peers, order: Order) {
-    join_all((0..MEMBERS).map(|place| peers.ask(place, Some(order)))).await;
+    join_all(peers.places().map(|place| peers.ask(place, Some(order)))).await;
 }
 
 async fn wait(peers: &Peers, work: impl Future<Output = ()>) -> Result<(), Error> {
@@ -137,15 +142,20 @@ pub(crate) async fn describe(peers: &Peers) -> String {
 }
 
 async fn survey(peers: &Peers) -> Vec<MemberStatus> {
-    let answers = join_all((0..MEMBERS).map(|place| join(peers.ask(place, None), peers.works(place)))).await;
+    let answers = join_all(peers.places().map(|place| join(peers.ask(place, None), peers.works(place)))).await;
     let reports: Vec<_> = answers.iter().filter_map(|(report, _)| report.as_ref().ok().cloned()).collect();
-    let advice =
-        reports.try_into().map_or("waits for the other two to work, or for all three guards", |all| advise(&all));
+    let advice = if reports.len() == peers.members.len() {
+        advise(&reports)
+    } else {
+        "waits for the other members to work, or for every guard to answer"
+    };
     let statuses = answers.into_iter().zip(peers.members.clone()).map(|((report, works), address)| {
         let state = report.as_ref().ok().map(|report| report.state.clone());
         let release = report.as_ref().ok().map(|report| report.release.clone());
         let detail = match report {
-            Ok(report) => format!("{} {}", report.name, activity(&report.state, works, advice)),
+            Ok(report) => {
+                format!("{}, release {}, {}", report.name, report.release, activity(&report.state, works, advice))
+            }
             Err(why) => format!("has no guard that answers ({why}); run `tutti ledger` there, or on a replacement"),
         };
         MemberStatus { address, works, detail, release, state }
@@ -165,11 +175,13 @@ fn activity(state: &State, works: bool, advice: &str) -> String {
     }
 }
 
-fn advise(reports: &[Report; MEMBERS]) -> &'static str {
+fn advise(reports: &[Report]) -> &'static str {
     if reports.iter().all(|report| report.state == State::Stopped(Disk::Blank)) {
         "waits for `tutti ledger init`"
     } else if reports.iter().all(|report| matches!(report.state, State::Stopped(_))) && Round::plan(reports).is_none() {
-        "waits, since two disks are bad; put one back, or run `tutti ledger recover`, which may lose the last writes"
+        "waits, since most of the disks are bad; put one back, or run `tutti ledger recover`, which may lose the last writes"
+    } else if reports.iter().any(|report| report.state == State::Learning) {
+        "waits for another member to catch up"
     } else {
         "is about to start"
     }

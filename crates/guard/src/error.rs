@@ -20,7 +20,7 @@ pub enum Error {
          12's etcd-server or from etcd's own releases, and give its path with --etcd"
     )]
     OtherEtcd { path: PathBuf, version: String },
-    #[error("--members needs three different addresses, and --member is a place in that list: 0, 1 or 2")]
+    #[error("--members needs three or five different addresses, and --member is a place in that list, from 0")]
     Members,
     #[error("cannot listen on {address}: {source}; stop what uses it, or change --members or --bind")]
     Listen { address: String, source: io::Error },

@@ -15,7 +15,8 @@ use crate::disk::{self, Disk};
 use crate::peers::{self, Peers};
 use crate::plan::{Order, Report, Round, Start, State};
 use crate::process::{self, Birth};
-use crate::{Error, MEMBERS, Options, admin, rejoin, upkeep};
+use crate::rejoin::Clearance;
+use crate::{Error, Options, admin, quorum, rejoin, upkeep};
 
 const POLL_PERIOD: Duration = Duration::from_millis(100);
 const PROBE_PERIOD: Duration = Duration::from_millis(400);
@@ -58,6 +59,12 @@ struct Guard {
     peers: Peers,
     report: watch::Sender<Report>,
     order: watch::Sender<Option<(Order, Instant)>>,
+}
+
+/// Which of the crate's two rules lets a member start.
+enum WayIn {
+    Rejoin(Clearance),
+    Round(Round),
 }
 
 impl Guard {
@@ -118,15 +125,15 @@ impl Guard {
         process::find_etcd(&self.options.etcd)?; // A guard that could not start its etcd must take no part in a round.
         let disk = disk::load(&self.options.etcd_dir()).await;
         self.report.send_modify(|report| report.state = State::Stopped(disk));
-        let round = tokio::select! {
-            () = self.wait_for_others() => None,
-            round = self.wait_for_round() => Some(round?),
+        let way_in = tokio::select! {
+            clearance = self.wait_for_others() => WayIn::Rejoin(clearance),
+            round = self.wait_for_round() => WayIn::Round(round?),
         };
         self.report.send_modify(|report| report.failures = report.failures.saturating_add(1));
         let serve = async {
-            match round {
-                None => self.rejoin(etcd).await,
-                Some(round) => self.take_part(&round, etcd).await,
+            match way_in {
+                WayIn::Rejoin(clearance) => self.rejoin(&clearance, etcd).await,
+                WayIn::Round(round) => self.take_part(&round, etcd).await,
             }
         };
         tokio::select! {
@@ -135,8 +142,17 @@ impl Guard {
         }
     }
 
-    async fn wait_for_others(&self) {
-        while !rejoin::others_work(&self.peers, self.me).await {
+    async fn wait_for_others(&self) -> Clearance {
+        let mut last_complaint = String::new();
+        loop {
+            match rejoin::clear(&self.peers, self.me).await {
+                Ok(clearance) => return clearance,
+                Err(why) if why.to_string() == last_complaint => {}
+                Err(why) => {
+                    tracing::info!(%why, "cannot join the other members yet");
+                    last_complaint = why.to_string();
+                }
+            }
             sleep(POLL_PERIOD).await;
         }
     }
@@ -149,7 +165,7 @@ impl Guard {
                 let pledge = self.report.borrow().pledge.clone();
                 match pledge {
                     None => self.report.send_modify(|report| report.pledge = Round::plan(&reports)),
-                    Some(round) if round.sessions != reports.each_ref().map(|report| report.session) => {
+                    Some(round) if round.sessions != Report::sessions(&reports) => {
                         return Err(Error::StartOver("a guard has left the round"));
                     }
                     Some(round) if round.starts[self.me] == Start::No => {}
@@ -168,17 +184,17 @@ impl Guard {
         }
     }
 
-    /// Rule 1 of the crate's two: joins the working pair as a new member.
-    async fn rejoin(&self, etcd: &mut Option<Child>) -> Result<Infallible, Error> {
-        tracing::info!("the other two work; joining them as a new member");
+    /// Rule 1 of the crate's two: joins the working members as a new member.
+    async fn rejoin(&self, clearance: &Clearance, etcd: &mut Option<Child>) -> Result<Infallible, Error> {
+        tracing::info!("the others work; joining them as a new member");
         self.report.send_modify(|report| report.state = State::Learning);
-        let id = rejoin::enrol(&self.peers, self.me).await?;
+        let id = rejoin::enrol(&self.peers, self.me, clearance).await?;
         let dir = self.options.etcd_dir();
         process::wipe(&dir).await?;
         let etcd = etcd.insert(process::spawn(&self.options, &self.identity, &Birth::join_all(&self.options))?);
         tokio::select! {
             status = etcd.wait() => return Err(Error::Exited(status?)),
-            () = rejoin::promote(&self.peers, self.me, id, &dir) => {}
+            () = rejoin::promote(&self.peers, clearance, id, &dir) => {}
         }
         tracing::info!("caught up, and voting");
         self.report.send_modify(|report| report.state = State::Voting);
@@ -187,7 +203,7 @@ impl Guard {
 
     /// Rule 2: starts as the round says. A new cluster is founded this way too.
     async fn take_part(&self, round: &Round, etcd: &mut Option<Child>) -> Result<Infallible, Error> {
-        tracing::info!(plan = ?round.starts, "all three guards agree; starting");
+        tracing::info!(plan = ?round.starts, "all the guards agree; starting");
         self.report.send_modify(|report| report.state = State::Voting);
         let birth = match &round.starts[self.me] {
             Start::Founder => Birth::Found(round.sessions[0]),
@@ -220,7 +236,7 @@ impl Guard {
         }
     }
 
-    /// Returns when our etcd should stop for a round. Never while a guard is silent, since a round needs all three.
+    /// Returns when our etcd should stop for a round. Never while a guard is silent, since a round needs them all.
     async fn watch(&self) -> Error {
         let mut worked = Instant::now();
         loop {
@@ -233,7 +249,7 @@ impl Guard {
                     false // This is no new order, so the session goes on.
                 });
             } else if let Some(reports) = self.peers.reports().await {
-                if reports.iter().filter(|report| report.will_vote()).count() <= MEMBERS / 2 {
+                if reports.iter().filter(|report| report.will_vote()).count() < quorum(reports.len()) {
                     return Error::StartOver("too few members run to make a quorum");
                 }
                 if worked.elapsed() > STALL_MAX * self.backoff() {

@@ -1,13 +1,13 @@
-//! Runs one of the ledger's three etcd members, so that an old or empty disk catches up before it votes.
+//! Runs one of the ledger's three or five etcd members, so that an old or empty disk catches up before it votes.
 //!
 //! Raft assumes that a disk remembers. One that does not can help a lagging member win an election, and an
 //! acknowledged write is lost. A disk cannot tell that it is old, so the guard distrusts its own at every start:
 //!
-//! 1. If the other two work, it leaves the cluster, and joins again as a new member with nothing (`rejoin`).
-//! 2. If they do not, it waits until all three have stopped. They agree on the best two logs, and only those start
-//!    (`plan`). The third then follows rule 1.
+//! 1. If a quorum of the others works, it leaves the cluster, and joins again as a new member with nothing (`rejoin`).
+//! 2. If not, it waits until all the members have stopped. They agree on the best log, and start just a quorum that
+//!    includes it (`plan`). The rest then follow rule 1.
 //!
-//! With at most one bad disk at a time, no acknowledged write is lost. There are never fewer than two voters. etcd's
+//! With at most one bad disk of three at a time, or two of five, no acknowledged write is lost. etcd's
 //! files are read but never edited. A cluster is made only by [`init`], never inferred from empty disks.
 //!
 //! The guard knows nothing of what the ledger stores.
@@ -43,13 +43,16 @@ mod peers;
 mod plan;
 mod process;
 mod rejoin;
+mod turn;
 mod upkeep;
 
-pub use admin::{MemberStatus, init, outage, recover, status, watch};
+pub use admin::{MemberStatus, init, outage, recover, spare_members, status, watch};
 pub use error::Error;
 pub use guard::{run, run_until};
 pub use options::{Cluster, Options};
 pub use process::find_etcd;
 
-/// How many members a ledger has.
-const MEMBERS: usize = 3;
+/// How many of a ledger's members must store a write.
+fn quorum(members: usize) -> usize {
+    members / 2 + 1
+}

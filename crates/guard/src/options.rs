@@ -1,16 +1,17 @@
 //! The flags of `tutti ledger`.
 
+use std::collections::BTreeSet;
 use std::net::{IpAddr, Ipv4Addr};
 use std::path::PathBuf;
 
 use tutti_ledger::Address;
 
-use crate::{Error, MEMBERS};
+use crate::Error;
 
 /// Where a ledger's members are, and how to be trusted by them.
 #[derive(Clone, Debug, clap::Args)]
 pub struct Cluster {
-    /// The three members, in the same order everywhere. Each is HOST:PORT, which takes the next two ports too, or
+    /// The three or five members, in the same order everywhere. Each is HOST:PORT, which takes the next two ports too, or
     /// HOST:PORT/PEER_PORT/GUARD_PORT
     #[arg(long, value_delimiter = ',', required = true, value_name = "A,B,C")]
     pub members: Vec<Address>,
@@ -20,10 +21,10 @@ pub struct Cluster {
 }
 
 impl Cluster {
-    pub(crate) fn addresses(&self) -> Result<[Address; MEMBERS], Error> {
-        let members: [Address; MEMBERS] = self.members.clone().try_into().map_err(|_| Error::Members)?;
-        let [a, b, c] = members.each_ref().map(Address::peer_url);
-        (a != b && b != c && c != a).then_some(members).ok_or(Error::Members)
+    pub(crate) fn addresses(&self) -> Result<Vec<Address>, Error> {
+        let different: BTreeSet<_> = self.members.iter().map(Address::peer_url).collect();
+        let is_valid = matches!(self.members.len(), 3 | 5) && different.len() == self.members.len();
+        is_valid.then(|| self.members.clone()).ok_or(Error::Members)
     }
 }
 
@@ -34,7 +35,7 @@ pub struct Options {
     /// This member's name in logs and status
     #[arg(long, default_value = "ledger")]
     pub name: String,
-    /// This member's place in --members: 0, 1 or 2
+    /// This member's place in --members, from 0
     #[arg(long, value_name = "K")]
     pub member: usize,
     #[command(flatten)]

@@ -1,6 +1,7 @@
 //! How guards are reached: over mutual TLS, one question and one answer to a connection, each ended by closing.
 
 use std::io;
+use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -16,28 +17,38 @@ use tokio::time::{sleep, timeout};
 use tokio_rustls::{TlsAcceptor, TlsConnector};
 use tutti_ledger::Address;
 use tutti_ledger::credentials::{Identity, MEMBER_NAME};
+use tutti_ledger::etcd::messages::Member;
 use tutti_ledger::etcd::{Client, barrier};
 use tutti_net::Lobby;
 use tutti_protocol::{PROTOCOL_VERSION, PROTOCOL_VERSION_MIN};
 
+use crate::Error;
 use crate::plan::{Order, Report};
-use crate::{Error, MEMBERS};
 
 const MESSAGE_BYTES_MAX: u64 = 16 << 10;
 /// The time for one exchange with a guard, or one probe of etcd.
 const CALL_TIME_MAX: Duration = Duration::from_secs(3);
 
-/// The three guards and their etcd members, as seen from outside.
+/// The guards and their etcd members, as seen from outside.
 pub struct Peers {
-    pub members: [Address; MEMBERS],
+    pub members: Vec<Address>,
     pub etcd: Vec<Client>,
     tls: TlsConnector,
 }
 
 impl Peers {
-    pub fn new(members: [Address; MEMBERS], identity: &Identity) -> Result<Self, Error> {
+    pub fn new(members: Vec<Address>, identity: &Identity) -> Result<Self, Error> {
         let etcd = members.iter().map(|member| Client::new(member, identity)).collect::<Result<_, _>>()?;
         Ok(Self { members, etcd, tls: connector(identity).map_err(|error| Error::Tls(error.to_string()))? })
+    }
+
+    pub fn places(&self) -> Range<usize> {
+        0..self.members.len()
+    }
+
+    /// The place of one of etcd's members, unless its address is not in our list.
+    pub fn place_of(&self, member: &Member) -> Option<usize> {
+        self.members.iter().position(|address| member.peer_urls.contains(&address.peer_url()))
     }
 
     /// Whether the etcd at `place` is a voter that can commit now.
@@ -50,10 +61,10 @@ impl Peers {
         }
     }
 
-    /// Every guard's report, if all three answer.
-    pub async fn reports(&self) -> Option<[Report; MEMBERS]> {
-        let answers = join_all((0..MEMBERS).map(|place| self.ask(place, None))).await;
-        answers.into_iter().collect::<io::Result<Vec<_>>>().ok()?.try_into().ok()
+    /// Every guard's report, if all answer.
+    pub async fn reports(&self) -> Option<Vec<Report>> {
+        let answers = join_all(self.places().map(|place| self.ask(place, None))).await;
+        answers.into_iter().collect::<io::Result<_>>().ok()
     }
 
     /// One guard's report, after giving it an order or none.

@@ -1,8 +1,9 @@
 //! Who starts when no quorum is left. Pure: every guard works out the same plan from the same reports.
 //!
-//! An acknowledged write is on two disks, so on one good disk, so in the best log. If only that member and one other
-//! run, neither can lead without the write. The third must stay down, or it and a forgetful partner could elect each
-//! other. So a round takes two steps: each guard pledges itself to it, and one starts only on seeing all three pledges.
+//! An acknowledged write is on a quorum of disks, so on one good disk, so in the best log. If just a quorum runs, with
+//! that member in it, none can lead without its vote, and so without the write. The rest must stay down, or they and a
+//! forgetful member could elect one of their own. So a round takes two steps: each guard pledges itself to it, and one
+//! starts only on seeing every pledge.
 //! A guard leaves a round only by stopping etcd and beginning a new session, so two rounds never overlap.
 
 use std::cmp::Reverse;
@@ -10,15 +11,15 @@ use std::cmp::Reverse;
 use serde::{Deserialize, Serialize};
 use tutti_ledger::Address;
 
-use crate::MEMBERS;
 use crate::disk::roster::Members;
 use crate::disk::{Disk, Log};
+use crate::quorum;
 
 /// What a guard says of itself.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Report {
     pub name: String,
-    pub members: [Address; MEMBERS],
+    pub members: Vec<Address>,
     pub place: usize,
     /// Random, and new whenever etcd has stopped. The order, the failures and a stopped disk are fixed within it.
     pub session: u64,
@@ -48,14 +49,14 @@ pub enum State {
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Round {
-    pub sessions: [u64; MEMBERS],
-    pub starts: [Start; MEMBERS],
+    pub sessions: Vec<u64>,
+    pub starts: Vec<Start>,
 }
 
 /// One member's part in a round.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Start {
-    /// Stay down until the other two work.
+    /// Stay down until the chosen ones work.
     No,
     /// Found a new cluster.
     Founder,
@@ -67,6 +68,10 @@ pub enum Start {
 }
 
 impl Report {
+    pub fn sessions(reports: &[Report]) -> Vec<u64> {
+        reports.iter().map(|report| report.session).collect()
+    }
+
     fn log(&self) -> Option<&Log> {
         match &self.state {
             State::Stopped(Disk::Holds(log)) => Some(log),
@@ -76,13 +81,14 @@ impl Report {
 
     /// Whether its etcd votes, or will as soon as its guard has seen the pledges.
     pub fn will_vote(&self) -> bool {
-        let is_chosen = self.pledge.as_ref().is_some_and(|round| round.starts[self.place] != Start::No);
+        let is_chosen = self.pledge.as_ref().is_some_and(|round| round.starts.get(self.place) != Some(&Start::No));
         self.state == State::Voting || is_chosen
     }
 
     /// Whether `members` has a voter at this guard's address.
     fn has_voters_place(&self, members: &Members) -> bool {
-        members.values().any(|member| member.votes && member.peer_url == self.members[self.place].peer_url())
+        let url = self.members.get(self.place).map(Address::peer_url).unwrap_or_default();
+        members.values().any(|member| member.votes && member.peer_url == url)
     }
 
     /// Whether its disk is that of a voter in `members`.
@@ -97,26 +103,27 @@ impl Report {
 }
 
 impl Round {
-    /// The round for three stopped members; `None` if one still runs, or an operator must decide.
-    pub fn plan(reports: &[Report; MEMBERS]) -> Option<Self> {
+    /// The round for members that have all stopped; `None` if one still runs, or an operator must decide.
+    pub fn plan(reports: &[Report]) -> Option<Self> {
         let is_ordered = |order| reports.iter().all(|report| report.order == Some(order));
         let starts = if !reports.iter().all(|report| matches!(report.state, State::Stopped(_))) {
             return None;
         } else if is_ordered(Order::Create) && reports.iter().all(|report| report.state == State::Stopped(Disk::Blank))
         {
-            [const { Start::Founder }; MEMBERS]
+            vec![Start::Founder; reports.len()]
         } else if is_ordered(Order::Recover) {
             let voters = reports.iter().filter(|report| report.log().is_some_and(|log| report.votes_in(&log.members)));
-            with_blank_partner(reports, best(voters)?)?
+            start_quorum(reports, best(voters)?, &[])?
         } else {
             resume(reports)?
         };
-        Some(Self { sessions: reports.each_ref().map(|report| report.session), starts })
+        Some(Self { sessions: Report::sessions(reports), starts })
     }
 }
 
-/// Starts the best voter's disk, with another voter's.
-fn resume(reports: &[Report; MEMBERS]) -> Option<[Start; MEMBERS]> {
+/// Starts the best voter's disk, with enough other voters' to make a quorum.
+fn resume(reports: &[Report]) -> Option<Vec<Start>> {
+    let quorum = quorum(reports.len());
     let view = best(reports.iter())?.log()?;
     // A change at the end of the log may have taken effect, so whoever votes on either side of it may hold a write.
     let voters =
@@ -127,33 +134,34 @@ fn resume(reports: &[Report; MEMBERS]) -> Option<[Start; MEMBERS]> {
         (is_sure, Reverse(report.failures), report.log().map(|log| log.end))
     };
     let first = voters.clone().max_by_key(|report| (report.log().map(|log| log.end), fitness(report)))?;
-    if let Some(partner) = voters.filter(|report| report.place != first.place).max_by_key(|report| fitness(report)) {
-        return Some(pair(first, partner, Start::FromDisk));
-    }
-    // One of two voters lost its disk while the third was a learner. If that one's disk is in order, only one is bad.
+    let mut partners: Vec<_> = voters.filter(|report| report.place != first.place).collect();
+    partners.sort_by_key(|report| Reverse((fitness(report), report.place)));
+    partners.truncate(quorum - 1);
+    // Voters may have lost their disks while one member was a learner. If its disk is in order, it is not one more bad one.
     let is_member = |report: &&Report| report.log().is_some_and(|log| view.members_at_end.contains_key(&log.member_id));
-    let is_one_fault = first.log()?.end == view.end && reports.iter().filter(is_member).count() == 2;
-    is_one_fault.then(|| with_blank_partner(reports, first))?
+    let has_few_bad_disks = first.log()?.end == view.end && reports.iter().filter(is_member).count() >= quorum;
+    (partners.len() == quorum - 1 || has_few_bad_disks).then(|| start_quorum(reports, first, &partners))?
 }
 
-/// Starts `first`, with an empty disk in the place of another voter: the one with the least to lose.
-fn with_blank_partner(reports: &[Report; MEMBERS], first: &Report) -> Option<[Start; MEMBERS]> {
+/// Starts `first` and `partners` from their disks. If they are no quorum, empty disks take the places of other voters:
+/// those with the least to lose.
+fn start_quorum(reports: &[Report], first: &Report, partners: &[&Report]) -> Option<Vec<Start>> {
     let log = first.log()?;
-    let places = reports.iter().filter(|report| report.place != first.place && report.has_voters_place(&log.members));
-    let partner =
-        places.min_by_key(|report| (!report.has_voters_place(&log.members_at_end), report.log().map(|log| log.end)))?;
-    Some(pair(first, partner, Start::Blank(log.members.values().map(|member| member.peer_url.clone()).collect())))
+    let mut starts = vec![Start::No; reports.len()];
+    for report in partners.iter().chain([&first]) {
+        starts[report.place] = Start::FromDisk;
+    }
+    let is_free = |report: &&Report| starts[report.place] == Start::No && report.has_voters_place(&log.members);
+    let mut free: Vec<_> = reports.iter().filter(is_free).collect();
+    free.sort_by_key(|report| (!report.has_voters_place(&log.members_at_end), report.log().map(|log| log.end)));
+    for report in free.get(..quorum(reports.len()) - 1 - partners.len())? {
+        starts[report.place] = Start::Blank(log.members.values().map(|member| member.peer_url.clone()).collect());
+    }
+    Some(starts)
 }
 
 fn best<'a>(reports: impl Iterator<Item = &'a Report>) -> Option<&'a Report> {
     reports.max_by_key(|report| report.log().map(|log| log.end))
-}
-
-fn pair(first: &Report, partner: &Report, start: Start) -> [Start; MEMBERS] {
-    let mut starts = [const { Start::No }; MEMBERS];
-    starts[first.place] = Start::FromDisk;
-    starts[partner.place] = start;
-    starts
 }
 
 #[cfg(test)]
@@ -164,18 +172,18 @@ mod tests {
     use super::*;
     use crate::disk::roster::Member;
 
-    fn addresses() -> [Address; MEMBERS] {
-        ["a:1", "b:1", "c:1"].map(|address| address.parse().unwrap())
+    fn addresses(count: usize) -> Vec<Address> {
+        ('a'..).take(count).map(|host| format!("{host}:1").parse().unwrap()).collect()
     }
 
     /// One letter a place: V for a voter, L for a learner, and - for none. A member's id is its place.
     fn members(roles: &str) -> Members {
-        let places = (0..).zip(roles.chars().zip(addresses())).filter(|(_, (role, _))| *role != '-');
+        let places = (0..).zip(roles.chars().zip(addresses(roles.len()))).filter(|(_, (role, _))| *role != '-');
         places.map(|(id, (role, address))| (id, Member { peer_url: address.peer_url(), votes: role == 'V' })).collect()
     }
 
     /// Each disk is "" if blank, or "LAST_INDEX MEMBERS MEMBERS_AT_END".
-    fn reports(disks: [&str; MEMBERS], order: Option<Order>) -> [Report; MEMBERS] {
+    fn reports<const N: usize>(disks: [&str; N], order: Option<Order>) -> [Report; N] {
         std::array::from_fn(|place| {
             let disk = match disks[place].split(' ').collect::<Vec<_>>()[..] {
                 [index, committed, at_end] => Disk::Holds(Log {
@@ -189,7 +197,7 @@ mod tests {
             let (name, state) = (String::new(), State::Stopped(disk));
             Report {
                 name,
-                members: addresses(),
+                members: addresses(N),
                 place,
                 session: 0,
                 order,
@@ -202,7 +210,7 @@ mod tests {
     }
 
     #[track_caller]
-    fn check(disks: [&str; MEMBERS], order: Option<Order>, expected: &str) {
+    fn check<const N: usize>(disks: [&str; N], order: Option<Order>, expected: &str) {
         let letter = |start| match start {
             Start::No => '-',
             Start::Founder => 'F',
@@ -210,7 +218,10 @@ mod tests {
             Start::Blank(_) => 'B',
         };
         let round = Round::plan(&reports(disks, order));
-        assert_eq!(round.map_or("none".into(), |round| String::from_iter(round.starts.map(letter))), expected);
+        assert_eq!(
+            round.map_or("none".into(), |round| String::from_iter(round.starts.into_iter().map(letter))),
+            expected
+        );
     }
 
     #[test]
@@ -229,6 +240,19 @@ mod tests {
         check(["9 VVL VVL", "", ""], None, "none");
         check(["9 VVL VVL", "", ""], Some(Order::Recover), "DB-");
         check(["", "", ""], Some(Order::Recover), "none");
+    }
+
+    #[test]
+    fn of_five_just_three_start_and_two_bad_disks_need_no_operator() {
+        let [old, new, newest] = ["3 VVVVV VVVVV", "8 VVVVV VVVVV", "9 VVVVV VVVVV"];
+        check([old, newest, new, old, new], None, "-DD-D");
+        check(["", old, newest, "", old], None, "-DD-D");
+        let learning = "9 VVVVL VVVVL";
+        check([learning, "", "", learning, learning], None, "DB-D-");
+        check([learning, "", "", learning, ""], None, "none");
+        check([newest, "", "", "", old], None, "none");
+        check([newest, "", "", "", old], Some(Order::Recover), "DBB--");
+        check([""; 5], Some(Order::Create), "FFFFF");
     }
 
     #[test]

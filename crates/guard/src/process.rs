@@ -66,14 +66,14 @@ fn tied_to_us(program: &Path) -> std::process::Command {
 
 /// What etcd is told of its cluster. It heeds this only when its disk is empty.
 pub enum Birth {
-    /// Found a cluster of all three, with a number that sets it apart from any before.
+    /// Found a cluster of all the members, with a number that sets it apart from any before.
     Found(u64),
     /// Join the cluster whose members have these peer URLs.
     Join(Vec<String>),
 }
 
 impl Birth {
-    /// Join a cluster of all three.
+    /// Join a cluster of all the members.
     pub fn join_all(options: &Options) -> Self {
         Self::Join(options.cluster.members.iter().map(Address::peer_url).collect())
     }

@@ -1,45 +1,70 @@
 //! Rule 1: leave the cluster, and come back as a learner with a new id, which owes no vote and no write to anyone.
 //!
-//! Each step is in etcd's own log, so a guard that dies midway just begins again.
+//! Only one member is out at a time. So of three members two or three vote, of five members four or five, and the
+//! quorum never changes. Each step is in etcd's own log, so a guard that dies midway just begins again.
 
 use std::path::Path;
 use std::time::Duration;
 
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
 use tokio::time::sleep;
+use tutti_ledger::etcd::barrier;
 use tutti_ledger::etcd::messages::{Member, MemberAdd, MemberList, MemberListAnswer, MemberPromote, MemberRemove};
 
 use crate::disk::{self, Disk};
 use crate::peers::Peers;
-use crate::{Error, MEMBERS};
+use crate::turn::Turn;
+use crate::{Error, quorum};
 
 const CALL_TIME_MAX: Duration = Duration::from_secs(3);
 const POLL_PERIOD: Duration = Duration::from_millis(200);
 
-/// The two places that are not `me`.
-fn others(me: usize) -> [usize; 2] {
-    [(me + 1) % MEMBERS, (me + 2) % MEMBERS]
+/// A guard's leave to swap its member for a new one.
+pub struct Clearance {
+    /// A quorum of the other members. They work, and have stored the whole log, so our disk is no longer needed.
+    working: Vec<usize>,
+    /// Whatever etcd has in our place.
+    ours: Vec<Member>,
 }
 
-/// Whether both other members are voters that can commit. If so, they have applied all that came before the call.
-pub async fn others_work(peers: &Peers, me: usize) -> bool {
-    let [a, b] = others(me);
-    futures::future::join(peers.works(a), peers.works(b)).await == (true, true)
-}
+/// Checks that the cluster can do without the member at `me`, whose etcd must be stopped, and that no other is out.
+pub async fn clear(peers: &Peers, me: usize) -> Result<Clearance, Error> {
+    let working = working_quorum(peers, me).await.ok_or(Error::StartOver("too few of the other members work"))?;
+    let etcd = &peers.etcd[working[0]];
+    // With three members, both the others have just worked, so neither can be leaving.
+    let has_rivals = working.len() < peers.members.len() - 1;
+    let turn = if has_rivals { Some(Turn::read(peers, etcd).await?) } else { None };
 
-/// Swaps whatever member is in our place for a new learner, and returns its id. The other two must be known to work.
-///
-/// Both of them have then stored the whole log, so our disk is no longer needed.
-pub async fn enrol(peers: &Peers, me: usize) -> Result<u64, Error> {
-    let etcd = &peers.etcd[others(me)[0]];
-    let theirs = others(me).map(|place| peers.members[place].peer_url());
-    // Ours is whichever is not theirs, so that a replacement machine may have a new address.
+    etcd.call(barrier(), CALL_TIME_MAX).await?; // The list is that member's own, so it must be up to date.
     let members = etcd.call(MemberList {}, CALL_TIME_MAX).await?.members;
-    let (theirs, ours): (Vec<Member>, _) =
-        members.into_iter().partition(|member| member.peer_urls.iter().any(|url| theirs.contains(url)));
-    if theirs.iter().filter(|member| !member.is_learner).count() != 2 {
-        return Err(Error::StartOver("etcd knows the other two by other addresses; check --members"));
+    // Ours is whichever is not theirs, so that a replacement machine may have a new address.
+    let is_theirs = |member: &Member| peers.place_of(member).is_some_and(|place| place != me);
+    let (theirs, ours): (Vec<_>, Vec<_>) = members.into_iter().partition(is_theirs);
+    if theirs.iter().filter(|member| !member.is_learner).count() < peers.members.len() - 1 {
+        return Err(Error::StartOver("another member has yet to catch up, or etcd knows it by another address"));
     }
-    for member in ours {
+    if let Some(turn) = turn
+        && let Some(voter) = ours.iter().find(|member| !member.is_learner)
+    {
+        turn.take(etcd, &theirs, voter.id).await?;
+    }
+    Ok(Clearance { working, ours })
+}
+
+/// The first quorum of the others to show that they can commit. They have applied all that came before the call.
+async fn working_quorum(peers: &Peers, me: usize) -> Option<Vec<usize>> {
+    let quorum = quorum(peers.members.len());
+    let others = peers.places().filter(|&place| place != me);
+    let probes: FuturesUnordered<_> = others.map(async |place| peers.works(place).await.then_some(place)).collect();
+    let working: Vec<_> = probes.filter_map(std::future::ready).take(quorum).collect().await;
+    (working.len() == quorum).then_some(working)
+}
+
+/// Swaps whatever member is in our place for a new learner, and returns its id.
+pub async fn enrol(peers: &Peers, me: usize, clearance: &Clearance) -> Result<u64, Error> {
+    let etcd = &peers.etcd[clearance.working[0]];
+    for member in &clearance.ours {
         etcd.call(MemberRemove { id: member.id }, CALL_TIME_MAX).await?;
     }
     let add =
@@ -51,18 +76,19 @@ pub async fn enrol(peers: &Peers, me: usize) -> Result<u64, Error> {
         added = add().await;
     }
     let id = added?.member.id;
-    // A new etcd may ask either of them for the list of members.
-    others_work(peers, me).await.then_some(id).ok_or(Error::StartOver("the other two no longer work"))
+    // A new etcd may ask any member for the list of members. If one that lags gives it our old id, a quorum has
+    // applied that id's removal by now, and takes no vote from it.
+    working_quorum(peers, me).await.map(|_| id).ok_or(Error::StartOver("the other members no longer work"))
 }
 
 /// Waits until the learner `id`, whose files are in `dir`, has caught up, and makes it a voter.
-pub async fn promote(peers: &Peers, me: usize, id: u64, dir: &Path) {
+pub async fn promote(peers: &Peers, clearance: &Clearance, id: u64, dir: &Path) {
     // Once its disk holds its own enrolment, it holds every write from before. etcd 3.4.23 cannot be left to judge:
     // it would promote a learner that has not even started.
     while !matches!(disk::load(dir).await, Disk::Holds(log) if log.member_id == id && log.members.contains_key(&id)) {
         sleep(POLL_PERIOD).await;
     }
-    for place in others(me).into_iter().cycle() {
+    for &place in clearance.working.iter().cycle() {
         let etcd = &peers.etcd[place];
         // If an earlier answer was lost, only the list shows that it worked.
         let votes = |list: MemberListAnswer| list.members.iter().any(|member| member.id == id && !member.is_learner);

@@ -20,7 +20,7 @@ pub enum Error {
     OtherKey(String),
     /// Saved bytes are not what was written.
     #[error(
-        "the ledger is damaged: {0}. With three members, `tutti ledger status` finds the bad copy. Restore a backup only \
+        "the ledger is damaged: {0}. If it is replicated, `tutti ledger status` finds the bad copy. Restore a backup only \
          if no good copy is left, since that loses all that came after it"
     )]
     Damaged(String),

@@ -31,8 +31,11 @@ pub(super) async fn status(
     }
     summary.problems.extend(node.checker.problem());
     summary.problems.extend(node.key_store.problems());
-    for member in node.ledger_members.borrow().iter().filter(|member| !member.works) {
-        summary.problems.push(format!("stop no other ledger member: {member}"));
+    let members = node.ledger_members.borrow().clone();
+    let has_slack = tutti_guard::spare_members(&members) > 0;
+    let advice = if has_slack { "the ledger can spare only one more member" } else { "stop no other ledger member" };
+    for member in members.iter().filter(|member| !member.works) {
+        summary.problems.push(format!("{advice}: {member}"));
     }
     if !leader.term.has_room() {
         summary.problems.insert(0, tutti_ledger::Error::Full.to_string());

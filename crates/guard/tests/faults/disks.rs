@@ -25,7 +25,7 @@ async fn write_to_two(rig: &mut Rig) -> [Vec<u8>; 3] {
     commands
 }
 
-async fn save(rig: &Rig, job: u64) {
+pub async fn save(rig: &Rig, job: u64) {
     let ledger = rig.ledger();
     until("a batch is saved", async || {
         matches!(ledger.campaign("a", "").await.accept(batch(job)).await, Ok(Accepted::New(_) | Accepted::Repeat(_)))
@@ -33,7 +33,7 @@ async fn save(rig: &Rig, job: u64) {
     .await;
 }
 
-async fn assert_saved(rig: &Rig, job: u64) {
+pub async fn assert_saved(rig: &Rig, job: u64) {
     rig.healed().await;
     assert_eq!(rig.ledger().body(job).await, Ok(Some(batch(job).body)));
 }

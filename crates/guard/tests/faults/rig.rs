@@ -1,4 +1,4 @@
-//! Three guards as separate processes, and the means to hurt them.
+//! Guards as separate processes, and the means to hurt them.
 
 use std::fs::{self, File};
 use std::net::Ipv4Addr;
@@ -38,7 +38,7 @@ pub struct Rig {
     pub quota_mib: u64,
     /// Whether member K runs in the network namespace "hostK".
     has_namespaces: bool,
-    guards: [Option<Child>; 3],
+    guards: Vec<Option<Child>>,
 }
 
 impl Rig {
@@ -47,19 +47,29 @@ impl Rig {
         Self::on_loopback().found().await
     }
 
-    /// Nothing runs yet. A random loopback address keeps the ports apart from those of other tests.
-    pub fn on_loopback() -> Self {
-        let host = Ipv4Addr::new(127, rand::random_range(1..255), rand::random(), rand::random_range(1..255));
-        Self::new([2400, 2410, 2420].map(|port| format!("{host}:{port}")), false)
+    /// A new ledger of five members on loopback.
+    pub async fn five_running() -> Self {
+        Self::with_ports([2400, 2410, 2420, 2430, 2440]).found().await
     }
 
-    pub fn new(members: [String; 3], has_namespaces: bool) -> Self {
+    /// Nothing runs yet.
+    pub fn on_loopback() -> Self {
+        Self::with_ports([2400, 2410, 2420])
+    }
+
+    /// A random loopback address keeps the ports apart from those of other tests.
+    fn with_ports<const N: usize>(ports: [u16; N]) -> Self {
+        let host = Ipv4Addr::new(127, rand::random_range(1..255), rand::random(), rand::random_range(1..255));
+        Self::new(ports.map(|port| format!("{host}:{port}")), false)
+    }
+
+    pub fn new<const N: usize>(members: [String; N], has_namespaces: bool) -> Self {
         tutti_guard::find_etcd("etcd".as_ref()).unwrap_or_else(|error| panic!("{error}"));
         let dir = tempfile::tempdir().unwrap();
         credentials::create(dir.path()).unwrap();
         let members = members.iter().map(|member| member.parse().unwrap()).collect();
         let cluster = Cluster { members, credentials: dir.path().into() };
-        Self { cluster, dir, quota_mib: 8192, has_namespaces, guards: [None, None, None] }
+        Self { cluster, dir, quota_mib: 8192, has_namespaces, guards: (0..N).map(|_| None).collect() }
     }
 
     pub async fn found(mut self) -> Self {
@@ -104,7 +114,7 @@ impl Rig {
     }
 
     pub fn start_all(&mut self) {
-        (0..3).for_each(|member| self.start(member));
+        (0..self.guards.len()).for_each(|member| self.start(member));
     }
 
     /// Kills the guard alone, and waits for its etcd to die of that.
@@ -127,7 +137,7 @@ impl Rig {
     }
 
     pub fn kill_all(&mut self) {
-        (0..3).for_each(|member| self.kill(member));
+        (0..self.guards.len()).for_each(|member| self.kill(member));
     }
 
     pub fn guard_pid(&self, member: usize) -> Option<u32> {
@@ -157,16 +167,16 @@ impl Rig {
         tutti_guard::status(&self.cluster).await.unwrap().iter().map(|member| member.works).collect()
     }
 
-    /// Waits until all three vote.
+    /// Waits until all the members vote.
     pub async fn healed(&self) {
-        until("all three work", async || self.working().await == [true; 3]).await;
+        until("all the members work", async || !self.working().await.contains(&false)).await;
     }
 
     /// Checks, for a few elections' time, that no member serves.
     pub async fn stays_shut(&self) {
         let end = Instant::now() + Duration::from_secs(4);
         while Instant::now() < end {
-            assert_eq!(self.working().await, [false; 3]);
+            assert_eq!(self.working().await, vec![false; self.guards.len()]);
             sleep(Duration::from_millis(200)).await;
         }
     }
@@ -183,7 +193,7 @@ impl Rig {
 impl Drop for Rig {
     fn drop(&mut self) {
         self.kill_all();
-        for member in (0..3).filter(|_| std::thread::panicking()) {
+        for member in (0..self.guards.len()).filter(|_| std::thread::panicking()) {
             let log = fs::read_to_string(self.log(member)).unwrap_or_default();
             let lines: Vec<_> = log.lines().map(|line| line.chars().take(260).collect::<String>()).collect();
             eprintln!("--- member {member}\n{}", lines[lines.len().saturating_sub(40)..].join("\n"));

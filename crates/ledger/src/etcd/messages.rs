@@ -76,8 +76,16 @@ pub struct Compare {
 }
 
 impl Compare {
-    pub const VERSION: i32 = 0;
-    pub const VALUE: i32 = 3;
+    const VERSION: i32 = 0;
+    const VALUE: i32 = 3;
+
+    /// Holds if `key` has this value, or with `None`, if it is absent.
+    pub fn equal(key: String, value: Option<Bytes>) -> Self {
+        match value {
+            Some(_) => Compare { target: Self::VALUE, key, version: None, value },
+            None => Compare { target: Self::VERSION, key, version: Some(0), value },
+        }
+    }
 }
 
 /// Exactly one field is set.

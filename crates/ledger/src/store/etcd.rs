@@ -1,4 +1,4 @@
-//! The replicated engine: three etcd members.
+//! The replicated engine: three or five etcd members.
 
 use std::ops::Range;
 use std::sync::atomic::Ordering::Relaxed;
@@ -151,10 +151,7 @@ impl Store for EtcdStore {
 
     async fn commit(&self, transaction: Transaction) -> Result<bool, StoreError> {
         let mut txn = barrier(); // Without a write, etcd would answer the checks like a read.
-        txn.compare.extend(transaction.checks.into_iter().map(|(key, value)| match value {
-            Some(_) => Compare { target: Compare::VALUE, key, version: None, value },
-            None => Compare { target: Compare::VERSION, key, version: Some(0), value },
-        }));
+        txn.compare.extend(transaction.checks.into_iter().map(|(key, value)| Compare::equal(key, value)));
         txn.success.extend(transaction.deletes.into_iter().map(|keys| Operation {
             delete_range: Some(DeleteRange { key: keys.start, range_end: keys.end }),
             ..Operation::default()

@@ -21,11 +21,11 @@ struct Member(Result<tutti_guard::Options, clap::Error>);
 
 #[derive(clap::Subcommand)]
 enum Command {
-    /// Create the ledger, once, after starting its three members. It does no harm to one that exists
+    /// Create the ledger, once, after starting all its members. It does no harm to one that exists
     Init(Cluster),
     /// Say how each member is, and check its copy of the ledger. While all is well, any one member may be stopped
     Status {
-        /// Do not check the copies, which reads the whole ledger three times
+        /// Do not check the copies, which reads the whole ledger from each member
         #[arg(long)]
         quick: bool,
         #[command(flatten)]
@@ -33,7 +33,7 @@ enum Command {
     },
     /// Write again, from a good copy, each body or outcome that is damaged on some member. The cluster may run
     Repair(Cluster),
-    /// Bring back a ledger that has only one good disk left. Its last writes may be lost
+    /// Bring back a ledger that has lost most of its disks. Its last writes may be lost
     Recover(Cluster),
     /// Write the whole ledger to a file. An embedded ledger's coordinator must be stopped; etcd need not be
     Backup {
@@ -58,7 +58,7 @@ enum Command {
 
 #[derive(clap::Args)]
 struct Location {
-    /// The replicated ledger's three members
+    /// The replicated ledger's members
     #[arg(long, value_delimiter = ',', value_name = "A,B,C")]
     members: Vec<Address>,
     /// The credentials, to go with --members
@@ -129,7 +129,8 @@ async fn status(cluster: &Cluster) -> Result<()> {
     if let Some(outage) = tutti_guard::outage(&members) {
         bail!(outage);
     }
-    ensure!(members.iter().all(|member| member.works), "not every member works, so stop no other");
+    ensure!(tutti_guard::spare_members(&members) > 0, "not every member works, so stop no other");
+    ensure!(members.iter().all(|member| member.works), "not every member works, though the ledger can spare one more");
     Ok(())
 }
 

@@ -18,10 +18,10 @@ pub struct Options {
     /// Each worker's memory budget [default: what it can use, within a share of the machine's]
     #[arg(long, value_name = "MIB", help_heading = "The nodes")]
     pub worker_memory: Option<usize>,
-    /// One, with an embedded ledger, or three, with etcd [default: 1]
-    #[arg(long, value_name = "1|3", value_parser = one_or_three, help_heading = "The nodes")]
+    /// One, with an embedded ledger, or three or five, each with an etcd member [default: 1]
+    #[arg(long, value_name = "1|3|5", value_parser = one_three_or_five, help_heading = "The nodes")]
     pub coordinators: Option<usize>,
-    /// The etcd program, for three coordinators [default: the one on the PATH]
+    /// The etcd program, for several coordinators [default: the one on the PATH]
     #[arg(long, value_name = "PATH", help_heading = "The nodes")]
     pub etcd: Option<PathBuf>,
     /// Serve the API over TLS
@@ -35,6 +35,6 @@ pub struct Options {
     pub worker_flag: Vec<String>,
 }
 
-fn one_or_three(text: &str) -> Result<usize, &'static str> {
-    text.parse().ok().filter(|count| matches!(count, 1 | 3)).ok_or("choose 1 or 3")
+fn one_three_or_five(text: &str) -> Result<usize, &'static str> {
+    text.parse().ok().filter(|count| matches!(count, 1 | 3 | 5)).ok_or("choose 1, 3 or 5")
 }

@@ -1,0 +1,168 @@
+//! A ledger of five members.
+
+use std::time::Duration;
+
+use rand::seq::SliceRandom;
+use rand::{Rng, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+use tokio::time::sleep;
+use tutti_ledger::credentials::Identity;
+use tutti_ledger::etcd::Client;
+use tutti_ledger::etcd::messages::MemberList;
+
+use crate::disks::{assert_saved, save};
+use crate::load::Load;
+use crate::rig::{Rig, signal, until};
+
+#[tokio::test]
+async fn with_one_machine_dead_each_of_the_others_restarts_under_load() {
+    let mut rig = Rig::five_running().await;
+    let mut load = Load::start(&rig);
+    rig.kill(0);
+    for member in 1..5 {
+        rig.kill(member);
+        load.advances().await;
+        if member % 2 == 0 {
+            rig.wipe(member);
+        }
+        rig.start(member);
+        until("four work", async || rig.working().await == [false, true, true, true, true]).await;
+    }
+    rig.wipe(0);
+    rig.start(0);
+    load.check(&rig).await;
+}
+
+#[tokio::test]
+async fn a_second_member_does_not_leave_while_the_first_is_out() {
+    let mut rig = Rig::five_running().await;
+    let mut load = Load::start(&rig);
+    rig.kill(4);
+    rig.wipe(4);
+    // A file where its folder should be lets the guard enrol, and then keeps its etcd from starting.
+    std::fs::write(rig.data_dir(4), "").unwrap();
+    rig.start(4);
+    let has_logged = |rig: &Rig, member, words| std::fs::read_to_string(rig.log(member)).unwrap().contains(words);
+    until("it has enrolled", async || has_logged(&rig, 4, "check the disk")).await;
+    rig.kill(4);
+    rig.kill(3);
+    rig.start(3);
+    until("it waits", async || has_logged(&rig, 3, "another member has yet to catch up")).await;
+    load.advances().await;
+    assert_eq!(voters(&rig, 0).await, 4);
+    std::fs::remove_file(rig.data_dir(4)).unwrap();
+    rig.start(4);
+    load.check(&rig).await;
+}
+
+#[tokio::test]
+async fn two_that_restart_together_take_turns() {
+    let mut rig = Rig::five_running().await;
+    let mut load = Load::start(&rig);
+    for _ in 0..3 {
+        [3, 4].into_iter().for_each(|member| rig.kill(member));
+        load.advances().await;
+        // Both find the cluster working at the same moment: when a third member wakes.
+        signal("STOP", rig.etcd_pid(2));
+        [3, 4].into_iter().for_each(|member| rig.start(member));
+        rig.says(4, "has a log").await;
+        signal("CONT", rig.etcd_pid(2));
+        let count = async {
+            loop {
+                assert!(voters(&rig, 0).await >= 4, "two members are out at once");
+            }
+        };
+        tokio::select! {
+            () = rig.healed() => {}
+            () = count => {}
+        }
+    }
+    load.check(&rig).await;
+}
+
+async fn voters(rig: &Rig, member: usize) -> usize {
+    let etcd = Client::new(&rig.cluster.members[member], &Identity::load(rig.dir.path()).unwrap()).unwrap();
+    loop {
+        // A member that knows no leader refuses the call.
+        if let Ok(list) = etcd.call(MemberList {}, Duration::from_secs(3)).await {
+            return list.members.iter().filter(|member| !member.is_learner).count();
+        }
+        sleep(Duration::from_millis(20)).await;
+    }
+}
+
+#[tokio::test]
+async fn two_bad_disks_and_two_lagging_ones_wait_for_the_write() {
+    let mut rig = Rig::five_running().await;
+    rig.kill(3);
+    rig.kill(4);
+    signal("STOP", rig.etcd_pid(1));
+    rig.keep_copy(1);
+    signal("CONT", rig.etcd_pid(1));
+    save(&rig, 1).await;
+    rig.kill_all();
+    rig.put_back_copy(1);
+    rig.wipe(2);
+    (1..5).for_each(|member| rig.start(member));
+    rig.stays_shut().await;
+    rig.start(0);
+    assert_saved(&rig, 1).await;
+}
+
+#[tokio::test]
+async fn three_lost_disks_take_a_command() {
+    let mut rig = Rig::five_running().await;
+    save(&rig, 1).await;
+    rig.healed().await;
+    rig.kill_all();
+    (0..3).for_each(|member| rig.wipe(member));
+    rig.start_all();
+    rig.says(0, "tutti ledger recover").await;
+    tutti_guard::recover(&rig.cluster).await.unwrap();
+    assert_saved(&rig, 1).await;
+}
+
+#[tokio::test]
+async fn five_guards_that_die_midway_lose_nothing() {
+    storm(1, 3).await;
+}
+
+#[tokio::test]
+#[ignore = "takes many minutes"]
+async fn soak_of_five() {
+    let seed = std::env::var("SEED").map_or_else(|_| rand::random(), |seed| seed.parse().unwrap());
+    println!("SEED={seed}");
+    storm(seed, 30).await;
+}
+
+/// In each round some members die, at most two with their disks, and then guards die again while they are coming back.
+async fn storm(seed: u64, rounds: usize) {
+    let mut rng = ChaCha8Rng::seed_from_u64(seed);
+    let mut rig = Rig::five_running().await;
+    let mut load = Load::start(&rig);
+    rig.kill_all();
+    let mut members = [0, 1, 2, 3, 4];
+    members.iter().for_each(|&member| rig.keep_copy(member));
+    for _ in 0..rounds {
+        rig.start_all();
+        rig.healed().await;
+        load.advances().await;
+        members.shuffle(&mut rng);
+        members[..rng.random_range(2..=5)].iter().for_each(|&member| rig.kill(member));
+        for &member in &members[..2] {
+            [Rig::keep_copy, Rig::wipe, Rig::put_back_copy][rng.random_range(0..3)](&rig, member);
+        }
+        for _ in 0..rng.random_range(0..4) {
+            rig.start_all();
+            sleep(Duration::from_millis(rng.random_range(0..1500))).await;
+            let member = rng.random_range(0..5);
+            match rng.random_range(0..5) {
+                0 => signal("KILL", rig.etcd_pid(member)),
+                1 => crate::pause([rig.guard_pid(member), rig.etcd_pid(member)][rng.random_range(0..2)]).await,
+                _ => rig.kill(member),
+            }
+        }
+    }
+    rig.start_all();
+    load.check(&rig).await;
+}
