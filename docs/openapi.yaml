@@ -73,6 +73,7 @@ paths:
         "400": { $ref: "#/components/responses/Problem" }
         "401": { $ref: "#/components/responses/Problem" }
         "404": { $ref: "#/components/responses/Problem", description: The id was never given out. }
+        "410": { $ref: "#/components/responses/Problem", description: "The batch's outcome has been pruned, by --keep-outcomes." }
         "503": { $ref: "#/components/responses/Retry" }
   /v1/batches/{id}/cancel:
     post:
@@ -92,6 +93,7 @@ paths:
         "403": { $ref: "#/components/responses/Problem", description: The token's role does not allow this. }
         "404": { $ref: "#/components/responses/Problem", description: The id was never given out. }
         "409": { $ref: "#/components/responses/Problem", description: The batch's proof is published. }
+        "410": { $ref: "#/components/responses/Problem", description: "The batch's outcome has been pruned, by --keep-outcomes." }
         "503": { $ref: "#/components/responses/Retry" }
   /v1/batches/{id}/timeline:
     get:
@@ -127,6 +129,7 @@ paths:
               schema: { type: array, items: { $ref: "#/components/schemas/Batch" } }
         "400": { $ref: "#/components/responses/Problem" }
         "401": { $ref: "#/components/responses/Problem" }
+        "410": { $ref: "#/components/responses/Problem", description: "The first outcome that was asked for has been pruned, by --keep-outcomes." }
         "503": { $ref: "#/components/responses/Retry" }
   /v1/outcomes/stream:
     get:
@@ -148,6 +151,7 @@ paths:
             text/event-stream: {}
         "400": { $ref: "#/components/responses/Problem" }
         "401": { $ref: "#/components/responses/Problem" }
+        "410": { $ref: "#/components/responses/Problem", description: "The first outcome that was asked for has been pruned, by --keep-outcomes." }
         "503": { $ref: "#/components/responses/Retry" }
   /v1/key:
     get:
@@ -770,6 +774,9 @@ components:
           type: integer
         last_accepted:
           description: The last id given out.
+          type: integer
+        last_pruned:
+          description: The last id whose outcome has been deleted, by `--keep-outcomes`; 0 if none has.
           type: integer
         last_published:
           description: The last id that has an outcome.

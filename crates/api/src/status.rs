@@ -28,6 +28,9 @@ pub struct Status {
     pub last_accepted: u64,
     /// The last id that has an outcome.
     pub last_published: u64,
+    /// The last id whose outcome has been deleted, by `--keep-outcomes`; 0 if none has.
+    #[serde(default)]
+    pub last_pruned: u64,
     /// The wait that operators want batches to stay under.
     pub deadline_ms: u64,
     /// What is wrong, and what to do about it.

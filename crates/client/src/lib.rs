@@ -29,7 +29,7 @@ const POLL_TIME_MAX: Duration = Duration::from_secs(20);
 /// The least time between two polls that bring nothing new.
 const POLL_PAUSE: Duration = Duration::from_millis(100);
 /// How many outcomes are read at once, going backwards.
-const PAGE_OUTCOMES: u64 = 100;
+const PAGE_OUTCOMES_MAX: u64 = 100;
 
 /// Why a request got no useful answer.
 #[derive(Debug, thiserror::Error)]
@@ -145,11 +145,13 @@ impl Client {
         self.get(&format!("v1/outcomes?after={batch_id}")).await
     }
 
-    /// The latest batch that has a proof.
+    /// The latest batch that has a proof, unless its outcome has been pruned.
     pub async fn last_proof(&self) -> Result<Option<Batch>, Error> {
-        let mut last = self.status().await?.last_published;
-        while last > 0 {
-            let after = last.saturating_sub(PAGE_OUTCOMES);
+        let Status { last_published: mut last, last_pruned, .. } = self.status().await?;
+        let mut page_outcomes = 1; // Few at first, since the oldest may be pruned meanwhile.
+        while last > last_pruned {
+            let after = last.saturating_sub(page_outcomes).max(last_pruned);
+            page_outcomes = PAGE_OUTCOMES_MAX.min(2 * page_outcomes);
             let page: Vec<Batch> = self.get(&format!("v1/outcomes?after={after}&limit={}", last - after)).await?;
             if let Some(proof) = page.into_iter().rfind(|batch| matches!(batch.state, State::Published { .. })) {
                 return Ok(Some(proof));

@@ -33,7 +33,7 @@ async function refresh() {
   const known = seen.outcomes.at(-1)?.batch_id ?? 0;
   const fresh = seen.status.last_published > known;
   if (fresh) {
-    const after = Math.max(known, seen.status.last_published - BATCHES_MAX);
+    const after = Math.max(known, seen.status.last_pruned, seen.status.last_published - BATCHES_MAX);
     seen.outcomes = [...seen.outcomes, ...(await get(`outcomes?after=${after}`))].slice(-BATCHES_MAX);
   }
   const first = document.querySelector("main").hidden;

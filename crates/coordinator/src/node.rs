@@ -26,6 +26,7 @@ pub(crate) const RETRY_PAUSE: Duration = Duration::from_millis(250);
 pub(crate) struct Node {
     pub name: String,
     pub deadline: Duration,
+    pub keep_outcomes: Option<u64>,
     pub manifest: Manifest,
     pub key_store: KeyStore,
     pub proofs: Arc<dyn ProofSystem>,
@@ -60,6 +61,7 @@ impl Node {
         Node {
             name: options.name(),
             deadline: Duration::from_secs(options.deadline.into()),
+            keep_outcomes: options.keep_outcomes,
             uploads: Uploads::new(proofs.batch_bytes_max(), options.batch_max.saturating_mul(1 << 20)),
             metrics: Metrics::new(manifest.is_insecure(), options.deadline),
             contact: Contact::new(!options.ledger.is_empty()),
@@ -100,7 +102,10 @@ impl Node {
             info!(epoch = leader.term.epoch(), backlog = leader.term.backlog().len(), "leading");
             self.metrics.terms.inc();
             self.leadership.send_replace(Some(leader.clone()));
-            leader.keep_time().await;
+            tokio::select! {
+                () = leader.keep_time() => {}
+                () = leader.keep_pruning() => {}
+            }
             self.leadership.send_replace(None);
             warn!(epoch = leader.term.epoch(), "no longer leading");
         }

@@ -47,6 +47,10 @@ pub struct Options {
     /// The ledger's members, as `tutti ledger --members` has them. Without them, this must be the only coordinator
     #[arg(long, value_name = "HOST:PORT", value_delimiter = ',')]
     pub ledger: Vec<tutti_ledger::Address>,
+    /// Delete all but this many of the latest outcomes from the ledger. Give every coordinator the same number
+    /// [default: keep them all]
+    #[arg(long, value_name = "N", value_parser = clap::value_parser!(u64).range(1..))]
+    pub keep_outcomes: Option<u64>,
     /// The largest batch to take. A circom circuit's own bound is far above its usual batch, and uploads may hold four
     /// of the largest in memory
     #[arg(long, value_name = "MIB", default_value_t = 256)]

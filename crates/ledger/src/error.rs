@@ -1,7 +1,7 @@
 //! The ledger's errors.
 
 use crate::store::StoreError;
-use crate::{BatchId, Halt};
+use crate::{BatchId, FORMAT_READ_MAX, Halt};
 
 /// Why the ledger did not do what it was asked.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -18,6 +18,18 @@ pub enum Error {
     /// The ledger belongs to another verifying key.
     #[error("this ledger holds batches for the key with digest {0}; use those keys, or start a new ledger")]
     OtherKey(String),
+    /// A later release has written to the ledger, or has made the backup.
+    #[error(
+        "the ledger has format {found}, and this release of tutti reads formats up to {FORMAT_READ_MAX}; install a later \
+         release. An upgrade can be taken back by only one release (see docs/upgrading.md)"
+    )]
+    NewerFormat {
+        /// The ledger's format.
+        found: u32,
+    },
+    /// The outcomes up to this id have been deleted, as the operator asked.
+    #[error("the outcomes up to batch {0} have been pruned, by --keep-outcomes; ask only for those after it")]
+    Pruned(BatchId),
     /// Saved bytes are not what was written.
     #[error(
         "the ledger is damaged: {0}. If it is replicated, `tutti ledger status` finds the bad copy. Restore a backup only \

@@ -97,17 +97,18 @@ impl Ledger {
         if self.get(BINDING).await?.is_none() {
             self.progress().await?; // An empty store is not new if its ids are remembered.
             let progress = self.get(PROGRESS).await?; // A restore with no backup leaves one.
-            let bind = Transaction::default().check(BINDING, None).put(BINDING, encode(&Binding::V1 { key }));
+            let bind = Transaction::default().check(BINDING, None).put(BINDING, encode(&Binding::V2 { key }));
             let kept = progress.clone().unwrap_or_else(|| encode(&Progress::default()));
             self.commit(&bind.check(PROGRESS, progress).put(PROGRESS, kept)).await?;
         }
         match self.record(BINDING).await? {
-            Some(Binding::V1 { key: bound }) if bound == key => {
+            Some(Binding::V1 { key: bound } | Binding::V2 { key: bound }) if bound == key => {
                 self.checked_progress(CompareBatch::Always).await?;
+                self.raise_format(key).await?;
                 self.is_bound.store(true, Relaxed);
                 Ok(())
             }
-            Some(Binding::V1 { key: bound }) => Err(Error::OtherKey(hex::encode(bound))),
+            Some(Binding::V1 { key: bound } | Binding::V2 { key: bound }) => Err(Error::OtherKey(hex::encode(bound))),
             Some(Binding::Restoring) | None => Err(Error::Refused("a restore has not finished; run it again".into())),
         }
     }
@@ -125,12 +126,12 @@ impl Ledger {
         }
     }
 
-    /// The batch with this id; `None` if the id was never given out, or if a restore lost the batch.
+    /// The batch with this id; `None` if the id was never given out, or if the batch is pruned or a restore lost it.
     pub async fn batch(&self, id: BatchId) -> Result<Option<Batch>, Error> {
         Ok(self.record::<Record>(&schema::batch(id)).await?.map(|record| record.batch))
     }
 
-    /// The batches with these ids, in order, but for those that a restore lost.
+    /// The batches with these ids, in order, but for those that are pruned or that a restore lost.
     pub async fn batches(&self, ids: Range<BatchId>) -> Result<Vec<(BatchId, Batch)>, Error> {
         let entries = self.read_all(schema::batch(ids.start)..schema::batch(ids.end)).await?;
         entries.iter().map(|(key, value)| Ok((schema::id_in(key)?, decode::<Record>(key, value)?.batch))).collect()
@@ -146,13 +147,14 @@ impl Ledger {
         if body.is_some() { Ok(body) } else { self.body_from_replicas(id, record).await }
     }
 
-    /// The outcome of this id, once it is published.
+    /// The outcome of this id, once it is published. Once it is pruned, that is an error.
     pub async fn outcome(&self, id: BatchId) -> Result<Option<Bytes>, Error> {
         let Some(before) = id.checked_sub(1) else { return Ok(None) };
         Ok(self.outcomes_after(before, 1).await?.pop().map(|(_, outcome)| outcome))
     }
 
     /// The published outcomes after `id`, in order and with no gaps: all of them, or the first `limit`.
+    /// It is an error if the first is pruned.
     pub async fn outcomes_after(&self, id: BatchId, limit: usize) -> Result<Vec<(BatchId, Bytes)>, Error> {
         let last = self.progress().await?.last_published.min(id.saturating_add(limit as u64));
         if last <= id {
@@ -160,7 +162,10 @@ impl Ledger {
         }
         let entries = self.read_all(schema::outcome(id + 1)..only(&schema::outcome(last)).end).await?;
         if entries.len() as u64 != last - id {
-            return Err(Error::Damaged(format!("an outcome between {id} and {last} is missing")));
+            return Err(match self.last_pruned().await? {
+                pruned if pruned > id => Error::Pruned(pruned),
+                _ => Error::Damaged(format!("an outcome between {id} and {last} is missing")),
+            });
         }
         (id + 1..=last).zip(entries).map(|(id, (key, sealed))| Ok((id, schema::unseal(&key, &sealed)?))).collect()
     }

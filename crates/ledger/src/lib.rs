@@ -4,6 +4,7 @@
 //!
 //! - Ids run 1, 2, 3… with no gaps, and a batch has its id only once its whole body is saved.
 //! - Each id gets one outcome, in id order. The body is deleted in the same transaction.
+//! - The oldest outcomes can be pruned. Their ids and idempotency keys stay taken.
 //! - Once a batch is cancelled, its outcome can only be a failure.
 //! - Every write is a compare-and-set on the leader's epoch. Clocks only decide *when* a standby takes over.
 //! - If the fate of a write cannot be learned, the term ends, and the next term reads the truth.
@@ -43,8 +44,10 @@ mod chunks;
 pub mod credentials;
 mod error;
 pub mod etcd;
+mod format;
 mod high_water;
 mod ledger;
+mod pruning;
 mod repair;
 mod rollback;
 mod schema;
@@ -55,6 +58,7 @@ mod uploads;
 pub use backup::{BackupError, Restored};
 pub use error::Error;
 pub use etcd::Address;
+pub use format::{FORMAT_READ_MAX, FORMAT_WRITTEN};
 pub use ledger::{Ledger, Options};
 pub use repair::{Damage, Item};
 pub use schema::{Batch, Halt, Leader, Link, Progress};

@@ -14,9 +14,9 @@ use bytes::Bytes;
 use serde::de::DeserializeOwned;
 
 use crate::high_water::{Fingerprint, Mark};
-use crate::schema::{BINDING, Binding, HALT, LastRestore, PROGRESS, RESTORE, SEAT, Seat, decode, encode};
+use crate::schema::{BINDING, Binding, FORMAT, HALT, LastRestore, PROGRESS, RESTORE, SEAT, Seat, decode, encode};
 use crate::store::{Key, Transaction, only};
-use crate::{BatchId, Error, Halt, Ledger, Progress};
+use crate::{BatchId, Error, Halt, Ledger, Progress, format};
 
 /// When to check that the last id in the mark still names the same batch, which costs one more read.
 #[derive(Clone, Copy, PartialEq)]
@@ -25,7 +25,7 @@ pub(crate) enum CompareBatch {
     IfNewIds,
 }
 
-/// The keys `progress`, `progress/halt` and `progress/restore`, as one read found them.
+/// The key `progress` and those under it, as one read found them.
 struct Standing(BTreeMap<Key, Bytes>);
 
 impl Ledger {
@@ -39,6 +39,7 @@ impl Ledger {
         // The mark is taken before the read, so a ledger that has not gone back cannot be behind it.
         let mark = self.high_water.mark();
         let standing = Standing(self.read_all(PROGRESS.into()..only(RESTORE).end).await?.into_iter().collect());
+        format::check(standing.record(FORMAT)?)?;
         let stored: Option<Progress> = standing.record(PROGRESS)?;
         let restore: LastRestore = standing.record(RESTORE)?.unwrap_or_default();
         let progress = stored.unwrap_or_default();
@@ -58,13 +59,19 @@ impl Ledger {
         // A ledger may have gone back and then grown again, under coordinators that remembered nothing.
         let marked_id = mark.progress.last_accepted;
         let compares = restore == mark.restore && (has_new_ids || compare == CompareBatch::Always);
-        if compares && self.fingerprint(marked_id).await? != mark.last_batch {
+        if compares && self.contradicts(&mark).await? {
             return Err(self.halt(&standing, format!("id {marked_id} has gone to a second batch"), last_id).await);
         }
         let is_same_batch = restore == mark.restore && !has_new_ids;
         let last_batch = if is_same_batch { mark.last_batch } else { self.fingerprint(progress.last_accepted).await? };
         self.high_water.raise(mark.restore, Mark { restore, progress, last_batch }).await;
         Ok(progress)
+    }
+
+    /// Whether the mark's last id names another batch now. Of a batch that is pruned, that cannot be told.
+    async fn contradicts(&self, mark: &Mark) -> Result<bool, Error> {
+        let id = mark.progress.last_accepted;
+        Ok(self.fingerprint(id).await? != mark.last_batch && self.last_pruned().await? < id)
     }
 
     async fn fingerprint(&self, id: BatchId) -> Result<Option<Fingerprint>, Error> {

@@ -2,11 +2,13 @@
 //! Records are postcard. Every value ends in a checksum, except a chunk, which its body's digest covers.
 //!
 //! ```text
-//! binding                      Binding    the format and the verifying key
+//! binding                      Binding    the verifying key
 //! seat                         Seat       who leads: every write checks it
 //! seat/beat                    Beat       shows standbys that the leader lives
 //! progress                     Progress   checked and moved by every accept and publish
+//! progress/format              u32        the newest format that anything here may have
 //! progress/halt                Halt       there while the ledger is known to have gone back
+//! progress/pruned              u64        the last id whose batch/ and outcome/ are deleted
 //! progress/restore             LastRestore
 //! batch/ID                     Record     written once, and once more if the batch is cancelled
 //! body/EPOCH/SEQUENCE/CHUNK    bytes      from the upload until the outcome is published
@@ -27,15 +29,24 @@ pub const BINDING: &str = "binding";
 pub const SEAT: &str = "seat";
 pub const BEAT: &str = "seat/beat";
 pub const PROGRESS: &str = "progress";
+pub const FORMAT: &str = "progress/format";
 pub const HALT: &str = "progress/halt";
+pub const PRUNED: &str = "progress/pruned";
 pub const RESTORE: &str = "progress/restore";
 const CHECKSUM_BYTES: usize = 8;
 
-/// What a ledger is for. A new format is a new variant.
+/// What a ledger is for.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Binding {
     Restoring,
-    V1 { key: Digest },
+    /// Written by release 0.1.
+    V1 {
+        key: Digest,
+    },
+    /// The same, in a form that release 0.1 refuses, since it does not look at `progress/format`.
+    V2 {
+        key: Digest,
+    },
 }
 
 /// The coordinator that may write.

@@ -157,6 +157,12 @@ impl Term {
             .unwrap_or_else(|stop| Err(self.stopped(&stop)))
     }
 
+    /// Deletes the outcomes up to `last`, but never the latest. After an error, some may have gone: call again.
+    pub async fn prune(&self, last: BatchId) -> Result<(), Error> {
+        let last_published = self.writer.head.lock().await.progress.last_published;
+        self.writer.ledger.prune(&self.writer.fenced(), last.min(last_published.saturating_sub(1))).await
+    }
+
     /// Whether this batch is cancelled and still waits for its outcome.
     pub fn is_cancelled(&self, id: BatchId) -> bool {
         self.writer.cancelled().contains(&id)

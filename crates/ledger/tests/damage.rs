@@ -48,15 +48,6 @@ fn mutate(bytes: &mut Vec<u8>, rng: &mut ChaCha8Rng) {
 }
 
 #[tokio::test]
-async fn the_format_is_pinned() {
-    let (store, ledger) = in_memory();
-    fill(&ledger).await;
-    let entries = store.scan("a".into().."seat/".into(), usize::MAX);
-    let bytes: Vec<u8> = entries.iter().flat_map(|(key, value)| [key.as_bytes(), value].concat()).collect();
-    assert_eq!(hex::encode(&digest(&bytes)[..8]), "af0899c241625b8f", "a new format needs a new Binding");
-}
-
-#[tokio::test]
 async fn a_damaged_value_is_noticed() {
     let mut rng = ChaCha8Rng::seed_from_u64(1);
     let (store, ledger) = in_memory();

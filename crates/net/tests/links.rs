@@ -92,14 +92,14 @@ async fn a_name_cannot_forge_a_line_of_the_log() {
     assert!(matches!(dial(&cluster.connector(Role::Worker), &address, &forger, 1024).await, Err(Error::Refused(_))));
 }
 
-/// What a coordinator answers to a worker whose newest version is `version`, and whose hello has one more field.
+/// What a coordinator answers to a worker whose newest version is `version`.
 async fn answer_to(version: u32) -> Result<u32, String> {
     let cluster = Cluster::new();
     let (address, _caller) = cluster.accept_one(Role::Coordinator);
     let (reader, writer) = tokio::io::split(cluster.connector(Role::Worker).connect(&address).await.unwrap());
     let mut sender = Sender::new(writer);
     sender.queue(&version).unwrap();
-    sender.send(&(hello(KEYS), "a later field")).await.unwrap();
+    sender.send(&hello(KEYS)).await.unwrap();
     Receiver::new(reader, 1024).receive().await.unwrap()
 }
 

@@ -10,7 +10,7 @@ use crate::{JobId, RunId, SliceId, TaskId, TaskSet};
 
 /// A worker's first message to any coordinator. The worker's newest protocol version goes before it, in its own frame.
 ///
-/// It is sent before a version is agreed, so fields are only ever added at its end, where older releases ignore them.
+/// It is sent before a version is agreed, so it never changes. What a worker has to say besides goes in an [`Up`].
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Hello {
     /// The digest of the keys' manifest.

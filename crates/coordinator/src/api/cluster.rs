@@ -21,6 +21,7 @@ pub(super) async fn status(
     Extension(leader): Extension<Arc<Leader>>,
     headers: HeaderMap,
 ) -> Result<Json<Status>, Problem> {
+    let last_pruned = node.ledger.last_pruned().await?;
     let progress = node.ledger.progress().await?;
     let Health { mut summary, admitting, oldest_batch_age } = leader.health();
     if oldest_batch_age > node.deadline {
@@ -60,6 +61,7 @@ pub(super) async fn status(
         backlog: progress.last_accepted - progress.last_published,
         last_accepted: progress.last_accepted,
         last_published: progress.last_published,
+        last_pruned,
         problems: summary.problems,
         keys: manifest.kind(),
         insecure_keys: manifest.is_insecure(),

@@ -84,6 +84,7 @@ pub(super) async fn stream(
     let resumed = headers.get("last-event-id").and_then(|id| id.to_str().ok()?.parse().ok());
     let after: BatchId = resumed.unwrap_or(query?.after);
     node.note_published(node.reads.in_turn(node.ledger.progress()).await?.last_published);
+    node.reads.in_turn(node.ledger.outcomes_after(after, 1)).await?; // An error if the first is pruned.
 
     let pages = stream::try_unfold((node, after), async |(node, after)| {
         if published(&node, after.saturating_add(1)).await.is_err() {

@@ -86,6 +86,7 @@ impl From<BatchError> for Problem {
 impl From<tutti_ledger::Error> for Problem {
     fn from(error: tutti_ledger::Error) -> Self {
         match error {
+            tutti_ledger::Error::Pruned(_) => Problem::new(StatusCode::GONE, error),
             tutti_ledger::Error::Unavailable(_) => Problem::silence(error),
             _ => Problem::passing(StatusCode::SERVICE_UNAVAILABLE, error),
         }

@@ -82,6 +82,14 @@ impl<Job: Copy> Chain<Job> {
 }
 
 impl Tip {
+    /// The batch that it comes from.
+    pub fn id(self) -> Option<BatchId> {
+        match self {
+            Tip::Free => None,
+            Tip::Proof { id, .. } | Tip::Failure { id, .. } => Some(id),
+        }
+    }
+
     /// The tip once batch `id` has its outcome.
     pub fn after(self, id: BatchId, link: Option<Link>, is_proof: bool) -> Tip {
         match (self, link) {

@@ -6,6 +6,7 @@
 mod actions;
 mod chain;
 mod followers;
+mod pruning;
 mod rejections;
 
 use std::collections::HashMap;

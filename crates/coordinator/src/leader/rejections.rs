@@ -45,7 +45,8 @@ pub(super) async fn read_tip(ledger: &Ledger, last_published: BatchId) -> Result
     let mut after_last_failure = None;
     let mut end = last_published + 1;
     let mut count = SEARCH_IDS_MIN;
-    while end > 1 {
+    let last_pruned = ledger.last_pruned().await?;
+    while end > last_pruned + 1 {
         let start = end.saturating_sub(count);
         for (id, batch) in ledger.batches(start..end).await?.into_iter().rev() {
             // The circuit carries no state, or this batch and all before it were saved by a version without links.

@@ -12,9 +12,9 @@ use bytes::Bytes;
 use file::{Item, Reader, Writer};
 use restore::Restore;
 
-use crate::schema::{self, BINDING, Binding, SEAT, Seat, decode, seal};
+use crate::schema::{self, BINDING, Binding, FORMAT, PRUNED, SEAT, Seat, decode, encode, seal};
 use crate::store::only;
-use crate::{BatchId, Digest, Error, Ledger, Progress};
+use crate::{BatchId, Digest, Error, Ledger, Progress, format};
 
 /// More lost ids than this is taken for a typing error: it is 30 years of a batch every 90 s.
 const LOST_MAX: u64 = 10_000_000;
@@ -55,7 +55,9 @@ impl Ledger {
     ///
     /// It blocks its thread on the file, so it is for a command, not a daemon.
     pub async fn backup(&self, path: &Path) -> Result<BatchId, BackupError> {
-        let Some(binding @ Binding::V1 { .. }) = self.record(BINDING).await? else { return Err(BackupError::Unused) };
+        let Some(binding @ (Binding::V1 { .. } | Binding::V2 { .. })) = self.record(BINDING).await? else {
+            return Err(BackupError::Unused);
+        };
         let epoch = self.record::<Seat>(SEAT).await?.map_or(0, |seat| seat.epoch());
         let progress @ Progress { last_accepted, .. } = self.stored_progress().await?;
         let partial = path.with_added_extension("partial");
@@ -67,8 +69,20 @@ impl Ledger {
                 file.item(&Item::Body { id, body })?;
             }
         }
+        let mut entries = Vec::new();
         for name in [schema::batch, schema::outcome] {
-            for (key, value) in self.read_all(name(0)..only(&name(last_accepted)).end).await? {
+            entries.extend(self.read_all(name(0)..only(&name(last_accepted)).end).await?);
+        }
+        // These two are read after the entries, since both may rise meanwhile.
+        let last_pruned = self.last_pruned().await?.min(last_accepted);
+        let format = self.record::<u32>(FORMAT).await?;
+        format::check(format)?;
+        if let Some(format) = format {
+            file.item(&Item::Entry { key: FORMAT.into(), value: encode(&format) })?;
+        }
+        file.item(&Item::Entry { key: PRUNED.into(), value: encode(&last_pruned) })?;
+        for (key, value) in entries {
+            if schema::id_in(&key)? > last_pruned {
                 schema::unseal(&key, &value)?;
                 file.item(&Item::Entry { key, value })?;
             }

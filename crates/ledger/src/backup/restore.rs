@@ -8,10 +8,11 @@ use bytes::Bytes;
 use super::BackupError;
 use super::file::Item;
 use crate::schema::{
-    self, BINDING, Binding, HALT, LastRestore, PROGRESS, RESTORE, Record, SEAT, Seat, Upload, decode, encode,
+    self, BINDING, Binding, FORMAT, HALT, LastRestore, PROGRESS, PRUNED, RESTORE, Record, SEAT, Seat, Upload, decode,
+    encode,
 };
 use crate::store::{Key, Transaction, only};
-use crate::{BatchId, Error, Halt, Ledger, Progress};
+use crate::{BatchId, Error, Halt, Ledger, Progress, format};
 
 /// etcd takes 128 operations and 1.5 MiB in a transaction.
 const PUTS_MAX: usize = 64;
@@ -37,6 +38,7 @@ impl<'a> Restore<'a> {
         saved: BatchId,
         last_id: BatchId,
     ) -> Result<Self, BackupError> {
+        format::check(ledger.record(FORMAT).await?)?;
         let restoring = encode(&Binding::Restoring);
         let binding = ledger.get(BINDING).await?;
         let seat = ledger.get(SEAT).await?;
@@ -56,6 +58,7 @@ impl<'a> Restore<'a> {
         let mine = encode(&Seat::Vacant { epoch });
         let mut claim = Transaction::default().check(BINDING, binding).check(SEAT, seat);
         claim.deletes.extend(schema::contents());
+        claim.deletes.extend([FORMAT, PRUNED].map(only));
         ledger.commit(&claim.put(BINDING, restoring.clone()).put(SEAT, mine.clone())).await.map_err(Error::from)?;
         let fenced = Transaction::default().check(SEAT, Some(mine)).check(BINDING, Some(restoring));
         Ok(Self { ledger, fenced, epoch, puts: Vec::new(), chunks: BTreeMap::new(), waiting: BTreeSet::new() })
@@ -69,6 +72,11 @@ impl<'a> Restore<'a> {
                 self.chunks.insert(id, self.ledger.put_chunks(&self.fenced, upload(id), &body).await?);
                 Ok(())
             }
+            Item::Entry { key, value } if key == FORMAT => {
+                format::check(Some(decode(&key, &value)?))?;
+                self.put(key, value).await
+            }
+            Item::Entry { key, value } if key == PRUNED => self.put(key, value).await,
             Item::Entry { key, value } if key.starts_with("batch/") => {
                 let (id, record) = (schema::id_in(&key)?, decode::<Record>(&key, &value)?);
                 self.waiting.insert(id);

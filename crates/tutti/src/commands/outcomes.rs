@@ -11,7 +11,7 @@ const IDLE_POLL_PERIOD: std::time::Duration = std::time::Duration::from_millis(2
 
 #[derive(clap::Args)]
 pub struct Options {
-    /// Start after this batch: the last one that you have dealt with
+    /// Start after this batch: the last one that you have dealt with. It is an error if the next has been pruned
     #[arg(long, value_name = "ID", default_value_t = 0)]
     after: u64,
     /// Keep printing new outcomes, through any failover

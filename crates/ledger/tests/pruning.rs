@@ -1,0 +1,91 @@
+//! Old outcomes go, and all that rests on them stays true.
+
+mod common;
+
+use std::ops::RangeInclusive;
+use std::sync::Arc;
+
+use common::batch;
+use tutti_ledger::store::MemoryStore;
+use tutti_ledger::{Accepted, Cancellation, Error, Ledger, Options, Term};
+
+const KEY: [u8; 32] = [1; 32];
+
+fn open(store: &Arc<MemoryStore>) -> Ledger {
+    Ledger::new(store.clone(), Options { takeover_after: None, ..Options::default() })
+}
+
+async fn new_ledger() -> (Arc<MemoryStore>, Ledger, Term) {
+    let store = Arc::default();
+    let ledger = open(&store);
+    ledger.bind(KEY).await.unwrap();
+    let term = ledger.campaign("a", "").await;
+    (store, ledger, term)
+}
+
+async fn publish(term: &Term, ids: RangeInclusive<u64>) {
+    for id in ids {
+        assert_eq!(term.accept(batch(id, 10, Some(&id.to_string()))).await, Ok(Accepted::New(id)));
+        term.publish(id, id.to_string().into()).await.unwrap();
+    }
+}
+
+#[tokio::test]
+async fn a_pruned_outcome_is_never_taken_for_a_gap_and_its_id_stays_taken() {
+    let (store, ledger, term) = new_ledger().await;
+    publish(&term, 1..=2500).await;
+    term.prune(2498).await.unwrap();
+    assert_eq!(
+        store.scan("batch/".into().."progress".into(), usize::MAX).len(),
+        2 + 1 + 2,
+        "batches, binding, outcomes"
+    );
+    assert_eq!(ledger.outcomes_after(2497, 9).await, Err(Error::Pruned(2498)));
+    assert_eq!(ledger.outcome(1).await, Err(Error::Pruned(2498)));
+    assert_eq!(ledger.outcomes_after(2498, 9).await.unwrap(), [(2499, "2499".into()), (2500, "2500".into())]);
+    assert_eq!(term.accept(batch(7, 10, Some("7"))).await, Ok(Accepted::Repeat(7)));
+    assert_eq!(term.accept(batch(8, 10, Some("7"))).await, Ok(Accepted::Conflict));
+    assert_eq!(term.cancel(7).await, Ok(Cancellation::HasOutcome));
+    assert_eq!(ledger.scrub().await, Ok(Vec::new()));
+}
+
+#[tokio::test]
+async fn neither_the_backlog_nor_the_latest_outcome_goes_and_a_deposed_leader_prunes_nothing() {
+    let (store, ledger, deposed) = new_ledger().await;
+    publish(&deposed, 1..=3).await;
+    deposed.accept(batch(4, 10, None)).await.unwrap();
+    let term = open(&store).campaign("b", "").await;
+    assert_eq!(deposed.prune(2).await, Err(Error::Deposed));
+    assert_eq!(ledger.last_pruned().await, Ok(0));
+    term.prune(u64::MAX).await.unwrap();
+    assert_eq!(ledger.last_pruned().await, Ok(2));
+    assert_eq!(ledger.body(4).await, Ok(Some(batch(4, 10, None).body)));
+}
+
+#[tokio::test]
+async fn a_coordinator_whose_mark_names_a_pruned_batch_does_not_halt_the_ledger() {
+    let (store, _, term) = new_ledger().await;
+    publish(&term, 1..=2).await;
+    let absent = open(&store);
+    absent.bind(KEY).await.unwrap();
+    publish(&term, 3..=5).await;
+    term.prune(4).await.unwrap();
+    assert_eq!(absent.bind(KEY).await, Ok(()));
+}
+
+#[tokio::test]
+async fn a_backup_of_a_pruned_ledger_restores() {
+    let (_, ledger, term) = new_ledger().await;
+    publish(&term, 1..=5).await;
+    term.prune(3).await.unwrap();
+    let dir = tempfile::tempdir().unwrap();
+    let file = dir.path().join("backup");
+    ledger.backup(&file).await.unwrap();
+
+    let restored = open(&Arc::default());
+    restored.restore(Some(&file), 5, |_| "lost".into()).await.unwrap();
+    restored.bind(KEY).await.unwrap();
+    assert_eq!(restored.outcome(3).await, Err(Error::Pruned(3)));
+    assert_eq!(restored.outcome(4).await, Ok(Some("4".into())));
+    assert_eq!(restored.campaign("a", "").await.accept(batch(1, 10, Some("1"))).await, Ok(Accepted::Repeat(1)));
+}

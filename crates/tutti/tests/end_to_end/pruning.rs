@@ -1,0 +1,65 @@
+//! `--keep-outcomes`.
+
+use rustix::process::Signal;
+
+use crate::load::Load;
+use crate::support::*;
+
+async fn is_pruned_up_to(cluster: &Cluster, id: u64) {
+    let what = format!("batch {id} is pruned");
+    eventually(&what, async || cluster.client.status().await.unwrap().last_pruned >= id).await;
+}
+
+#[tokio::test]
+async fn old_outcomes_go_under_load_while_leaders_die() {
+    let mut cluster = Cluster::start(&format!("{TINY} --coordinators 3 --coordinator-flag=--keep-outcomes=3")).await;
+    let load = Load::start(&cluster);
+    for _ in 0..2 {
+        load.goes_on().await;
+        let leader = cluster.client.status().await.unwrap().leader;
+        cluster.end(&leader, Signal::KILL).await;
+        // It comes back with a high-water mark that names a batch which is pruned by then.
+        is_pruned_up_to(&cluster, cluster.client.status().await.unwrap().last_accepted).await;
+        cluster.restart(&leader, &[]);
+        cluster.answers(&leader);
+    }
+    let last = load.finish(&cluster).await.len() as u64;
+
+    let status_of =
+        async |method, path: &str| cluster.request("coordinator-0", method, path).send().await.unwrap().status();
+    for path in ["/v1/batches/1", "/v1/outcomes", "/v1/outcomes?after=1", "/v1/outcomes/stream?after=1"] {
+        assert_eq!(status_of("GET", path).await, 410, "{path}");
+    }
+    assert_eq!(status_of("POST", "/v1/batches/1/cancel").await, 410);
+    assert_eq!(status_of("GET", &format!("/v1/batches/{}", last + 2)).await, 404);
+    fails_saying(&mut cluster.tutti("outcomes"), "have been pruned");
+    // One more batch may have been on its way when the load stopped.
+    assert_eq!(cluster.client.outcomes_after(last - 2).await.unwrap()[0].batch_id, last - 1);
+    assert_eq!(cluster.client.submit(cluster.generate(1), "load-1").await.unwrap().batch_id, 1);
+    succeeds(&mut cluster.ledger("status"));
+}
+
+#[tokio::test]
+async fn the_last_proof_is_kept_behind_any_number_of_failures() {
+    let flags = "--circuit payments --slices 2 --rows-log2 15 --workers 2 --coordinator-flag=--keep-outcomes=1";
+    let mut cluster = Cluster::start(flags).await;
+    let [first, second, third] = [1, 2, 3].map(|seed| cluster.generate(seed));
+    let submit = async |cluster: &Cluster, batch: &bytes::Bytes| {
+        cluster.client.submit(batch.clone(), &format!("{:x}", rand::random::<u64>())).await.unwrap().batch_id
+    };
+    for batch in [&first, &second] {
+        cluster.proof(submit(&cluster, batch).await).await;
+    }
+    for _ in 0..3 {
+        cluster.failure(submit(&cluster, &first).await).await;
+    }
+    cluster.end("coordinator-0", Signal::KILL).await;
+    cluster.restart("coordinator-0", &[]);
+    assert!(cluster.failure(submit(&cluster, &first).await).await.contains("that of batch 2"));
+    is_pruned_up_to(&cluster, 1).await;
+    assert_eq!(cluster.client.status().await.unwrap().last_pruned, 1);
+    assert_eq!(cluster.client.last_proof().await.unwrap().unwrap().batch_id, 2);
+
+    cluster.proof(submit(&cluster, &third).await).await;
+    is_pruned_up_to(&cluster, 6).await;
+}
