@@ -11,7 +11,7 @@ all:
     tutti_worker_settings: { memory: 3200 }
 
   children:
-    # Exactly three. Each also runs a member of the ledger, whose place is its place in this list: never reorder them.
+    # Three or five. Each also runs a member of the ledger, whose place is its place in this list: never reorder them.
     coordinators:
       hosts:
         coordinator-0:

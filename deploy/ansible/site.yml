@@ -12,8 +12,8 @@
     - name: Check the inventory
       run_once: true
       ansible.builtin.assert:
-        that: groups.coordinators | length == 3
-        fail_msg: The group `coordinators` must have exactly three hosts.
+        that: groups.coordinators | length in [3, 5]
+        fail_msg: The group `coordinators` must have three or five hosts.
         quiet: true
 
     - name: Copy the package

@@ -76,7 +76,7 @@ groups:
         for: 5m
         labels: { severity: ticket }
         annotations:
-          summary: A ledger member is down, so losing another stops the cluster. Run `tutti ledger status`.
+          summary: A ledger member is down, and a ledger of three cannot spare another. Run `tutti ledger status`.
 
       - alert: TuttiLeaderUnsteady
         expr: sum by (job) (increase(tutti_terms_total[30m])) > 5

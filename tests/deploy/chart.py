@@ -19,7 +19,7 @@ REQUIRED = f"image.name=tutti,keys={lab.KEYS_URL}"
 VARIANTS = [
     "networkPolicy.enabled=true",
     "workers.autoscaling.enabled=true,keysSecret=s3,ledger.disk.storageClass=fast,coordinators.apiNames={a.example}",
-    "networkPolicy.enabled=false,ledger.init=false,workers.extraArgs={--nice=1},workers.maxUnavailable=2",
+    "networkPolicy.enabled=false,ledger.init=false,ledger.members=5,workers.extraArgs={--nice=1},workers.maxUnavailable=2",
 ]
 KUBERNETES_RELEASES = ["1.28", "1.35"]
 SMALL = "workers.replicas=4,workers.memory=256,workers.minReadySeconds=3"

@@ -18,7 +18,9 @@ pub enum Error {
     Occupied(String),
     #[error("the key file {file} is damaged: {reason}; put back a good copy")]
     Damaged { file: String, reason: String },
-    #[error("the keys have format {found}, and this release reads {expected}; use the release that made them, or see docs/upgrading.md")]
+    #[error(
+        "the keys have format {found}, and this release reads {expected}; use the release that made them, or see docs/upgrading.md"
+    )]
     Format { found: u64, expected: u64 },
     #[error("cannot build the circuit: {0:#}")]
     Circuit(anyhow::Error),

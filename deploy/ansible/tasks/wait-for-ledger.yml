@@ -1,4 +1,4 @@
-- name: Wait until all three ledger members work, and no copy is damaged
+- name: Wait until all the ledger's members work, and no copy is damaged
   ansible.builtin.command: tutti ledger status --config /etc/tutti/tutti.toml
   changed_when: false
   register: ledger

@@ -53,8 +53,10 @@ coordinators:
   nodeSelector: {}
   tolerations: []
 
-# Always three members, each on a node of its own.
 ledger:
+  # 3 or 5, each on a node of its own. Five go on working if one is dead and another restarts. Never change it on a
+  # ledger that exists: see docs/ledger.md.
+  members: 3
   # Create the ledger on `helm install`, and never on an upgrade. If your tool renders the chart afresh each time, as
   # Argo CD does, set this to false once the ledger exists.
   init: true

@@ -31,7 +31,7 @@ labels:
 {{- end }}
 
 {{- define "tutti.members" -}}
-{{ include "tutti.addresses" (list . "ledger" 3 "%s:7702") }}
+{{ include "tutti.addresses" (list . "ledger" (int .Values.ledger.members) "%s:7702") }}
 {{- end }}
 
 {{/* What all pods share. The list's second item is the component's values. */}}

@@ -6,7 +6,7 @@ apiVersion: batch/v1
 kind: Job
 metadata: {{- include "tutti.metadata" $init | nindent 2 }}
 spec:
-  # It fails until all three members run.
+  # It fails until all the members run.
   backoffLimit: 20
   template:
     metadata:

@@ -1,11 +1,12 @@
 {{- $ledger := list . "ledger" -}}
+{{- if not (has (int .Values.ledger.members) (list 3 5)) }}{{ fail "ledger.members must be 3 or 5" }}{{ end -}}
 apiVersion: apps/v1
 kind: StatefulSet
 metadata: {{- include "tutti.metadata" $ledger | nindent 2 }}
 spec:
-  replicas: 3
+  replicas: {{ .Values.ledger.members }}
   serviceName: {{ .Release.Name }}-ledger
-  # No member is ready until all three run.
+  # No member is ready until all of them run.
   podManagementPolicy: Parallel
   selector:
     matchLabels: {{- include "tutti.selector" $ledger | nindent 6 }}
@@ -34,7 +35,7 @@ spec:
             - { name: client, containerPort: 7702 }
             - { name: peer, containerPort: 7703 }
             - { name: guard, containerPort: 7704 }
-          # Ready means that all three work, and so that any one may be stopped. There is no liveness probe: the guard
+          # Ready means that all of them work, and so that any one may be stopped. There is no liveness probe: the guard
           # restarts etcd itself, and killing a member that waits for the others would only prolong the outage.
           readinessProbe:
             exec: { command: [tutti, ledger, status, --quick] }
@@ -65,7 +66,7 @@ kind: PodDisruptionBudget
 metadata: {{- include "tutti.metadata" $ledger | nindent 2 }}
 spec:
   maxUnavailable: 1
-  # While one member is down the other two are not ready either, and must not be evicted.
+  # While one member is down the others are not ready either, and must not be evicted.
   unhealthyPodEvictionPolicy: IfHealthyBudget
   selector:
     matchLabels: {{- include "tutti.selector" $ledger | nindent 6 }}

@@ -1,0 +1,34 @@
+# Five members
+
+## The problem
+[The guard](guard.md) never trusts its own disk, so a member that restarts needs both the others. With one machine dead, the
+restart of a second stops the ledger until the first is replaced. A fleet that runs for years will meet that.
+
+## Options
+| | |
+|---|---|
+| Three members, and trust a disk after a clean stop | Unsafe. A copy of a cleanly stopped disk is just as clean, and old. It also does nothing for the time that the member is down. |
+| Three members, and let the survivor vouch for the other's disk | The ledger still stops while the second is down, and one bad disk then takes a new argument. |
+| Five, where any number may leave and rejoin at once | With two out, three vote and a write is on two disks. An old disk may also remember such a small cluster, in which it and one lagging member are a quorum. I found no simple rule for whom to start after that. |
+| **Five, of which one is out at a time** | Four or five vote, so the quorum is three in every log that there has ever been. |
+
+The last keeps the argument that three members already had: a write is on a quorum of disks; after a total stop just a
+quorum starts, with the best log in it; so nobody leads without that log's vote. It holds with two bad disks of five.
+
+## One at a time
+With three members that is free, since a guard leaves only when both the others work. With five, two guards can each see
+three others working. etcd allows only one learner, but a member must be removed before its address can be added again, so
+that limit comes too late. Asking the other guards fails too: a silent one may be paused just before it leaves.
+
+So a guard writes the id that it will remove into etcd, by compare-and-set (`turn.rs`). I first meant it as a lock, and each
+way of releasing that had a race with a late message. A turn needs no release: it is over once its id is gone, or works again.
+
+## Evidence
+Real guards and etcd members, under writes from two rival coordinators, in `crates/guard/tests/faults/five.rs`. With one
+machine dead each of the others is restarted, two with empty disks. A write that is left on one disk of five survives. The
+soak kills two to five guards in each round, spoils up to two disks, and kills or pauses more while they come back.
+
+## The price
+- A machine that dies while it rejoins keeps its turn. The ledger works, but other members cannot rejoin until it is replaced.
+- With three down, all five guards must answer before any member starts.
+- Three members cannot become five without a backup, a restore and a stop.
