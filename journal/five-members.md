@@ -28,6 +28,9 @@ Real guards and etcd members, under writes from two rival coordinators, in `crat
 machine dead each of the others is restarted, two with empty disks. A write that is left on one disk of five survives. The
 soak kills two to five guards in each round, spoils up to two disks, and kills or pauses more while they come back.
 
+The soak's first run, with seed 7, hung. It had killed a guard's child while that was only `etcd --version`, and the guard took
+that for a missing etcd, and exited. Three members had the same flaw. The guard now asks again.
+
 ## The price
 - A machine that dies while it rejoins keeps its turn. The ledger works, but other members cannot rejoin until it is replaced.
 - With three down, all five guards must answer before any member starts.

@@ -3,7 +3,7 @@
 use std::io;
 use std::net::{SocketAddr, TcpListener};
 use std::path::Path;
-use std::process::Stdio;
+use std::process::{Output, Stdio};
 
 use tokio::process::{Child, Command};
 use tutti_ledger::Address;
@@ -35,10 +35,15 @@ const FIXED_FLAGS: [&str; 14] = [
 /// The releases whose log and snapshot files `disk` can read. Those files are private to etcd, and any other release may
 /// change them: the guard would then misjudge which disk is the newest.
 const KNOWN_RELEASES: &str = "3.4.";
+const VERSION_TRIES_MAX: usize = 5;
 
 /// Checks that etcd can be run from `path` and is of a known release, and says how to install it if not.
 pub fn find_etcd(path: &Path) -> Result<(), Error> {
-    let why = match tied_to_us(path).arg("--version").output() {
+    let ask = || tied_to_us(path).arg("--version").output();
+    // A process that was killed, as when memory is short, has shown nothing about the program.
+    let was_killed = |answer: &io::Result<Output>| answer.as_ref().is_ok_and(|output| output.status.code().is_none());
+    let answer = (1..VERSION_TRIES_MAX).map(|_| ask()).find(|answer| !was_killed(answer)).unwrap_or_else(ask);
+    let why = match answer {
         Ok(output) if output.status.success() => return check_version(path, &String::from_utf8_lossy(&output.stdout)),
         Ok(output) => String::from_utf8_lossy(&output.stderr).rsplit(": ").next().unwrap_or_default().trim().into(),
         Err(error) => format!("it is started through setpriv, from util-linux, which fails: {error}"),
