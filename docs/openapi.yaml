@@ -204,6 +204,26 @@ paths:
         "403": { $ref: "#/components/responses/Problem", description: The token's role does not allow this. }
         "404": { $ref: "#/components/responses/Problem" }
         "503": { $ref: "#/components/responses/Retry" }
+  /v1/workers/{name}/revoke:
+    post:
+      operationId: revokeWorker
+      summary: Cut a worker off, and refuse its name for good
+      description: >-
+        The name need not be in use. It is safe to repeat, and cannot be undone. After 503 or no answer the worker may or
+        may not be revoked, so ask again.
+      parameters:
+        - { name: name, in: path, required: true, schema: { type: string } }
+      responses:
+        "200":
+          description: The revocation is on disk, and the leader has cut the worker off. The standbys do so within a second.
+          content:
+            application/json:
+              schema: { $ref: "#/components/schemas/Revoked" }
+        "400": { $ref: "#/components/responses/Problem" }
+        "401": { $ref: "#/components/responses/Problem" }
+        "403": { $ref: "#/components/responses/Problem", description: The token's role does not allow this. }
+        "409": { $ref: "#/components/responses/Problem", description: "4,096 names are revoked already." }
+        "503": { $ref: "#/components/responses/Retry" }
   /metrics:
     get:
       operationId: getMetrics
@@ -402,6 +422,35 @@ components:
       - curve
       - params
       - shape
+      type: object
+    Credentials:
+      description: The cluster's certificates, as the leader sees them.
+      properties:
+        expires_at:
+          description: When the first of the trusted authorities expires, with all its certificates, in seconds since 1970.
+          type: integer
+        revoked:
+          description: The names of the workers that are revoked.
+          items:
+            type: string
+          type: array
+        rotating:
+          description: Whether both an old and a new authority are trusted.
+          type: boolean
+        workers_on_old_authority:
+          description: The workers that connected with a certificate of the old authority. Finishing the rotation would shut them out.
+          items:
+            type: string
+          type: array
+        workers_sharing_a_certificate:
+          description: How many workers show the certificate that all shared before each had its own. It lets its holder take any name.
+          type: integer
+      required:
+      - expires_at
+      - rotating
+      - workers_on_old_authority
+      - workers_sharing_a_certificate
+      - revoked
       type: object
     Draining:
       description: The answer to a request to drain a worker.
@@ -610,6 +659,19 @@ components:
       - status
       - detail
       type: object
+    Revoked:
+      description: A worker's name is revoked, for good.
+      properties:
+        revoked:
+          description: The name.
+          type: string
+        was_connected:
+          description: Whether a worker of that name was connected to the leader. If one should have been, check the spelling.
+          type: boolean
+      required:
+      - revoked
+      - was_connected
+      type: object
     Shape:
       description: A circuit's size.
       properties:
@@ -757,6 +819,11 @@ components:
         circuit:
           $ref: '#/components/schemas/Circuit'
           description: What the cluster proves.
+        credentials:
+          anyOf:
+          - $ref: '#/components/schemas/Credentials'
+          - type: 'null'
+          description: When the certificates expire, and whose are old or revoked.
         deadline_ms:
           description: The wait that operators want batches to stay under.
           type: integer

@@ -47,6 +47,13 @@ class Cluster:
         flags = [flag for flag in self.ledgers[0].argv if flag.startswith(("--members=", "--credentials="))]
         return subprocess.run([self.tutti, "ledger", command, *flags], capture_output=True, text=True)
 
+    def certify(self, worker):
+        """Makes a certificate for a worker of this name, and returns the file that holds it and its key."""
+        credentials = self.folder / "credentials"
+        add = [self.tutti, "credentials", "add-worker", worker, f"--credentials={credentials}"]
+        subprocess.run(add, capture_output=True, check=True)
+        return credentials / f"workers/{worker}.pem"
+
     def stop(self):
         for node in self.nodes:
             node.asked_to_exit = True

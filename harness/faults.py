@@ -510,7 +510,7 @@ def idle_flood(dealer):
     [leader] = dealer.strike(dealer.leader())
     callers = {
         "api": partial(strangers.slow_client, token=dealer.cluster.token),
-        "listen": partial(strangers.slow_worker, credentials=leader.flag("credentials")),
+        "listen": partial(strangers.slow_worker, certificate=dealer.cluster.certify("slow")),
     }
     for flag, gets_in in callers.items():
         port = int(leader.flag(flag).rpartition(":")[2])

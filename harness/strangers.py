@@ -92,11 +92,11 @@ def slow_client(port, token):
         return False
 
 
-def slow_worker(port, credentials):
+def slow_worker(port, certificate):
     """Whether a worker that pauses before its TLS handshake gets through it."""
     context = ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)
     context.check_hostname, context.verify_mode = False, ssl.CERT_NONE
-    context.load_cert_chain(f"{credentials}/worker/cert.pem", f"{credentials}/worker/key.pem")
+    context.load_cert_chain(certificate)
     try:
         with socket.create_connection(("127.0.0.1", port), timeout=5) as connection:
             time.sleep(SLOW_CALLER_S)

@@ -27,9 +27,9 @@ every worker restarted. Nothing is lost: a worker that obeys a deposed leader on
 publishing and replies are the same whoever asks.
 
 ## Credentials
-Certificates name a role, not a host, so they can be made before the machines exist, and one folder serves all workers.
-The authority's key is never written. The price is that one worker cannot be revoked alone; a stolen worker key means
-new credentials for all. A worker cannot pose as a coordinator, and cannot reach etcd, which has its own authority.
+At first certificates named only a role, and one folder served all workers, so that none could be revoked alone.
+[Each worker now has its own](credentials.md).
+A worker cannot pose as a coordinator, and cannot reach etcd, which has its own authority.
 
 ## Strangers
 A cap on connections would let a stranger fill it and shut everyone out. Instead, connections that have not yet

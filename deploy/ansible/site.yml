@@ -16,6 +16,24 @@
         fail_msg: The group `coordinators` must have three or five hosts.
         quiet: true
 
+    - name: Find each worker's name
+      ansible.builtin.set_fact:
+        worker_name: "{{ tutti_worker_name | default(inventory_hostname) }}"
+
+    # Credentials from 0.1 have no key to sign with, and their workers share a certificate.
+    - name: Make a certificate for each worker that has none
+      when: workers | length > 0 and (tutti_credentials ~ '/authority/nodes.key') is exists
+      run_once: true
+      delegate_to: localhost
+      become: false
+      vars:
+        workers: "{{ ansible_play_hosts | intersect(groups.workers) }}"
+        command: ["{{ tutti_program | default('tutti') }}", credentials, add-worker, --credentials, "{{ tutti_credentials }}"]
+      ansible.builtin.command:
+        argv: "{{ command + workers | map('extract', hostvars, 'worker_name') | list }}"
+      register: issued
+      changed_when: not issued.stdout.startswith('Made 0 ')
+
     - name: Copy the package
       ansible.builtin.copy:
         src: "{{ tutti_package }}"
@@ -41,6 +59,17 @@
         directory_mode: "700"
       diff: false
       loop: "{{ credential_parts }}"
+
+    - name: Give each worker its own certificate
+      when: inventory_hostname in groups.workers and certificate is exists
+      vars:
+        certificate: "{{ tutti_credentials }}/workers/{{ worker_name }}.pem"
+      ansible.builtin.copy:
+        src: "{{ certificate }}"
+        dest: /etc/tutti/credentials/worker/own.pem
+        owner: tutti
+        mode: "600"
+      diff: false
 
     - name: Write the settings
       ansible.builtin.template:

@@ -51,3 +51,11 @@ tests:
     promql_expr_test:
       - { expr: 'count(ALERTS{alertname="TuttiBatchFailed"})', eval_time: 25m, exp_samples: [{ labels: "{}", value: 1 }] }
       - { expr: 'count(ALERTS{alertname="TuttiBatchFailed"})', eval_time: 55m, exp_samples: [] }
+
+  - name: certificates are noticed 90 days before they expire
+    interval: 1m
+    input_series:
+      - { series: 'tutti_authority_expiry_timestamp_seconds{job="tutti", authority="ledger"}', values: "7776600x30" }
+    promql_expr_test:
+      - { expr: 'count(ALERTS{alertname="TuttiCertificatesExpiring"})', eval_time: 5m, exp_samples: [] }
+      - { expr: 'count(ALERTS{alertname="TuttiCertificatesExpiring"})', eval_time: 15m, exp_samples: [{ labels: "{}", value: 1 }] }

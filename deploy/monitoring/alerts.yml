@@ -83,3 +83,9 @@ groups:
         labels: { severity: ticket }
         annotations:
           summary: The leader keeps changing. Check the coordinators' load and network, and the ledger's disks.
+
+      - alert: TuttiCertificatesExpiring
+        expr: min by (job) (tutti_authority_expiry_timestamp_seconds) - time() < 90 * 86400
+        labels: { severity: ticket }
+        annotations:
+          summary: The certificates expire in {{ $value | humanizeDuration }}. Rotate the authorities, or finish doing so.

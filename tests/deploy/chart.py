@@ -3,6 +3,7 @@
 usage: chart.py TUTTI IMAGE
 """
 
+import pathlib
 import ssl
 import sys
 import time
@@ -32,6 +33,7 @@ def main(tutti, image):
         validate(work)
         network = lab.Network(work)
         rollup = lab.Rollup(tutti, work)
+        run(tutti, "credentials", "add-worker", *(f"proofs-worker-{k}" for k in range(8)), "--credentials", rollup.credentials)
         resources = list(yaml.safe_load_all(render(SMALL)))
         cluster = Cluster(resources, Image(image, work), secrets(rollup.credentials), network, work)
 
@@ -39,6 +41,7 @@ def main(tutti, image):
         rollup.prove([API])
         say("a batch is proven through the API's service")
         check_policies(sets)
+        check_own_certificate(sets["worker"][1], rollup.credentials)
         with rollup.load([f"https://{pod.name}.proofs-coordinator.rollup.svc:7700" for pod in sets["coordinator"]]):
             for pods in sets.values():
                 roll(pods)
@@ -64,6 +67,7 @@ def validate(work):
 def secrets(credentials):
     """The four Secrets that docs/kubernetes.md has you create."""
     files = {role: (credentials / role).iterdir() for role in ["coordinator", "ledger", "worker"]}
+    files["worker"] = [*files["worker"], *(credentials / "workers").iterdir()]
     files["api"] = [credentials / "token", credentials / "api-ca.pem"]
     return {f"tutti-{role}": {file.name: file for file in own} for role, own in files.items()}
 
@@ -97,6 +101,13 @@ def check_policies(sets):
     assert reaches(sets["worker"][0], sets["coordinator"][0], 7701)
     assert not reaches(sets["worker"][0], sets["ledger"][0], 7702)
     assert not reaches(sets["ledger"][0], sets["coordinator"][0], 7701)
+
+
+def check_own_certificate(worker, credentials):
+    folder = pathlib.Path(f"/proc/{worker.pid()}/root/etc/tutti/credentials")
+    seen = {str(file.relative_to(folder)): file.read_text() for file in folder.rglob("*") if file.is_file()}
+    own = (credentials / f"workers/{worker.name}.pem").read_text()
+    assert seen == {"worker/ca.pem": (credentials / "worker/ca.pem").read_text(), "worker/own.pem": own}, list(seen)
 
 
 def check_metric(authority):

@@ -38,7 +38,7 @@ def main(tutti, package):
 
         machines = {name: boot(name) for name in COORDINATORS + WORKERS}
         rollup = lab.Rollup(tutti, work)
-        ansible = Ansible(work, package, rollup.credentials)
+        ansible = Ansible(work, package, rollup)
         eventually("the machines are up", lambda: all(machine.is_up() for machine in machines.values()))
 
         installs(ansible, machines, rollup)
@@ -46,13 +46,15 @@ def main(tutti, package):
         keeps_a_rack_that_cannot_be_spared(ansible, machines)
         stops_nothing_while_a_member_is_down(ansible, machines, rollup)
         replaces_and_adds_machines(ansible, machines, rollup, boot("worker-c2"))
+        rotates_and_revokes(ansible, machines, rollup)
         removes_the_package(machines["worker-c1"])
 
 
 def installs(ansible, machines, rollup):
     ansible.succeeds("site.yml", "-e", "tutti_new_cluster=true")
     rollup.prove(URLS)
-    assert machines["worker-a1"].run("ls /etc/tutti/credentials") == "worker"
+    assert machines["worker-a1"].run("cd /etc/tutti/credentials && ls */*").split() == ["worker/ca.pem", "worker/own.pem"]
+    assert machines["coordinator-0"].run("ls /etc/tutti/credentials").split() == ["api-ca.pem", "coordinator", "ledger", "token"]
     assert machines["coordinator-0"].run("systemctl is-active etcd || true") == "inactive"
     say("a batch is proven on the new cluster")
 
@@ -111,6 +113,27 @@ def replaces_and_adds_machines(ansible, machines, rollup, new_worker):
     say("a coordinator is replaced by an empty machine, and a worker is added")
 
 
+def rotates_and_revokes(ansible, machines, rollup):
+    def tutti(command):
+        return machines["coordinator-0"].run(f"tutti {command} --config /etc/tutti/tutti.toml")
+
+    before = json.loads(tutti("status --json"))["credentials"]
+    with rollup.load(URLS):
+        for step in ["begin", "switch", "finish"]:
+            run(rollup.tutti, "credentials", "rotate", step, "--credentials", rollup.credentials)
+            ansible.succeeds("site.yml")
+            ansible.succeeds("restart.yml", "--limit=coordinators")
+        tutti("revoke worker-c1")
+        machines["worker-c1"].run("systemctl stop tutti-worker")
+        inventory = json.loads((ansible.work / "inventory.json").read_text())
+        inventory["all"]["children"]["workers"]["hosts"]["worker-c1"]["tutti_worker_name"] = "worker-c1-again"
+        (ansible.work / "inventory.json").write_text(json.dumps(inventory))
+        ansible.succeeds("site.yml")
+    after = json.loads(tutti("status --json"))["credentials"]
+    assert after["expires_at"] > before["expires_at"] and not after["rotating"] and after["revoked"] == ["worker-c1"], after
+    say("the authorities are rotated, and a revoked worker's machine is back under a new name")
+
+
 def removes_the_package(worker):
     worker.run("dpkg --remove tutti")
     assert worker.run("systemctl is-active tutti-worker || true") == "inactive"
@@ -128,14 +151,15 @@ def outages(machines):
 
 
 class Ansible:
-    def __init__(self, work, package, credentials):
+    def __init__(self, work, package, rollup):
         self.work = work
         self.variables = {
             "ansible_user": "root",
             "ansible_ssh_private_key_file": str(work / "key"),
             "ansible_ssh_common_args": "-F none -oStrictHostKeyChecking=no -oUserKnownHostsFile=/dev/null",
             "tutti_package": package,
-            "tutti_credentials": str(credentials),
+            "tutti_program": str(rollup.tutti),
+            "tutti_credentials": str(rollup.credentials),
             "tutti_keys": lab.KEYS_URL,
             "tutti_coordinator_settings": {"workers-needed": 3},
             "tutti_worker_settings": {"memory": 256, "threads": 1},

@@ -115,12 +115,18 @@ class Pod:
         root = cluster.image.root
         mounts = [(cluster.network.hosts_file, "/etc/hosts", "ro"), ("/dev", "/dev", "rw")]
         for mount in self.container["volumeMounts"]:
-            mounts.append((self.volume(mount["name"]), mount["mountPath"], "ro" if mount.get("readOnly") else "rw"))
-        (root / "etc/hosts").touch()
-        for target in ["/proc", *(target for _, target, _ in mounts[1:])]:
-            (root / target[1:]).mkdir(parents=True, exist_ok=True)
+            source = self.volume(mount["name"]) / mount.get("subPath", self.expand(mount.get("subPathExpr", "")))
+            mounts.append((source, mount["mountPath"], "ro" if mount.get("readOnly") else "rw"))
+        (root / "proc").mkdir(exist_ok=True)
+        for source, target, _ in mounts:
+            point = root / target[1:]
+            point.parent.mkdir(parents=True, exist_ok=True)
+            if pathlib.Path(source).is_dir():
+                point.mkdir(exist_ok=True)
+            else:
+                point.touch()
 
-        args = [re.sub(r"\$\((\w+)\)", lambda name: self.env[name[1]], arg) for arg in self.container["args"]]
+        args = [self.expand(arg) for arg in self.container["args"]]
         steps = [
             ["hostname", self.name],
             ["mount", "--bind", "-o", "ro", root, root],
@@ -132,6 +138,9 @@ class Pod:
         namespaces = ["ip", "netns", "exec", self.name, "unshare", "--mount", "--uts", "--pid", "--fork"]
         with (self.dir / "log").open("a") as log:
             self.process = subprocess.Popen([*namespaces, "sh", "-c", script], stdout=log, stderr=log, env=self.env_outside())
+
+    def expand(self, text):
+        return re.sub(r"\$\((\w+)\)", lambda name: self.env[name[1]], text)
 
     def env_outside(self):
         """The pod's environment, with a PATH that also finds the programs that set it up."""
@@ -154,8 +163,9 @@ class Pod:
         else:
             (projected,) = [volume["projected"] for volume in self.spec["volumes"] if volume["name"] == name]
             for secret in (source["secret"] for source in projected["sources"]):
-                for item in secret["items"]:
-                    file = self.cluster.secrets[secret["name"]][item["key"]]
+                files = self.cluster.secrets[secret["name"]]
+                for item in secret.get("items", [{"key": key, "path": key} for key in files]):
+                    file = files[item["key"]]
                     run("install", "-D", f"--mode={projected['defaultMode']:o}", file, path / item["path"])
         run("chgrp", "-R", self.spec["securityContext"]["fsGroup"], path)
         return path

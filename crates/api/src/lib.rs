@@ -19,6 +19,7 @@
 
 mod batch;
 mod cluster;
+mod credentials;
 mod keys;
 #[cfg(test)]
 mod openapi;
@@ -29,6 +30,7 @@ mod timeline;
 
 pub use batch::*;
 pub use cluster::*;
+pub use credentials::*;
 pub use keys::*;
 pub use problem::*;
 pub use stats::*;

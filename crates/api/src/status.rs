@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Circuit, KeyKind};
+use crate::{Circuit, Credentials, KeyKind};
 
 /// The cluster's health, as its leader sees it.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -39,6 +39,8 @@ pub struct Status {
     pub keys: KeyKind,
     /// Whether the keys come from the public test seed, so that anyone can forge proofs.
     pub insecure_keys: bool,
+    /// When the certificates expire, and whose are old or revoked.
+    pub credentials: Option<Credentials>,
     /// What the cluster proves.
     pub circuit: Circuit,
 }

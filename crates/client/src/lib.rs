@@ -183,6 +183,13 @@ impl Client {
         self.race(&Request::post(&format!("v1/workers/{worker}/drain"), Bytes::new())).await.map(drop)
     }
 
+    /// Cuts a worker off, and has every coordinator refuse its name for good.
+    pub async fn revoke(&self, worker: &str) -> Result<tutti_api::Revoked, Error> {
+        let worker = utf8_percent_encode(worker, NON_ALPHANUMERIC);
+        let request = Request::post(&format!("v1/workers/{worker}/revoke"), Bytes::new());
+        Ok(serde_json::from_slice(&self.race(&request).await?.body)?)
+    }
+
     /// Any route that returns JSON, such as `v1/status`, as any type.
     pub async fn get<T: DeserializeOwned>(&self, path: &str) -> Result<T, Error> {
         Ok(serde_json::from_slice(&self.race(&Request::get(path)).await?.body)?)

@@ -41,6 +41,7 @@
 mod api;
 mod check;
 mod contact;
+mod credentials;
 mod leader;
 mod ledger_watch;
 mod links;
@@ -59,7 +60,6 @@ use anyhow::Context;
 use tracing::{info, warn};
 use tutti_keys::{Catalog, INSECURE_WARNING, KeySet, KeyStore};
 use tutti_ledger::Ledger;
-use tutti_net::credentials::{self, Identity, Role};
 use tutti_net::{Acceptor, Connector};
 
 use crate::check::Checker;
@@ -75,10 +75,12 @@ const FAREWELL_TIME_MAX: Duration = Duration::from_secs(5);
 ///
 /// It starts this same program to check suspect batches, so `main` must first ask [`is_check_process`].
 pub async fn run(options: Options, catalog: Arc<dyn Catalog>) -> anyhow::Result<()> {
-    let identity = Identity::load(&options.credentials, Role::Coordinator)?;
+    let identity = tutti_net::credentials::coordinator(&options.credentials)?;
     let tokens = api::watch_tokens(options.credentials.clone())?;
-    let api_tls =
-        options.api_tls.then(|| credentials::api_tls(&options.credentials, options.api_names())).transpose()?;
+    let api_tls = options
+        .api_tls
+        .then(|| tutti_net::credentials::api_tls(&options.credentials, options.api_names()))
+        .transpose()?;
 
     let keys = KeySet::open(KeyStore::open(&options.keys)?.with_own_copy(&options.data_dir)?).await?;
     if keys.manifest.is_insecure() {
@@ -88,9 +90,9 @@ pub async fn run(options: Options, catalog: Arc<dyn Catalog>) -> anyhow::Result<
     let config = options.scheduling(&*proofs)?;
     let key = tutti_ledger::digest(&keys.manifest.verifying_key);
     let ledger = open_ledger(&options)?.with_mark_file(&options.mark_file(), key);
-    let acceptor = Acceptor::new(&identity, keys.manifest.digest().0)?;
     let checker = Checker::new(&options, &keys);
-    let node = Arc::new(Node::new(&options, keys, proofs, checker, config, ledger, Connector::new(&identity)?));
+    let node = Arc::new(Node::new(&options, keys, proofs, checker, config, ledger, Connector::new(&identity)?)?);
+    let acceptor = Acceptor::new(&identity, node.manifest.digest().0)?.refusing(node.credentials.revoked());
     tokio::spawn(node.key_store.clone().watch(node.manifest.digest()));
     if !options.ledger.is_empty() {
         let ledger = tutti_guard::Cluster { members: options.ledger.clone(), credentials: options.credentials.clone() };
@@ -98,6 +100,7 @@ pub async fn run(options: Options, catalog: Arc<dyn Catalog>) -> anyhow::Result<
     }
     contact::establish(&node, key, options.ledger.is_empty()).await?;
     tokio::spawn(contact::keep(node.clone(), key));
+    tokio::spawn(node.clone().follow_revocations());
     node.contact.await_objections().await;
 
     let listen = |address| tutti_net::listen(address).with_context(|| format!("cannot listen on {address}"));

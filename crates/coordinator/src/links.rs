@@ -42,7 +42,7 @@ async fn serve(node: Arc<Node>, listener: TcpListener, acceptor: Acceptor, other
         let others = others.clone();
         tokio::spawn(async move {
             match handshake.await.ok().flatten() {
-                Some(Ok(Caller::Worker(hello, link))) => attend(&node, &hello, link).await,
+                Some(Ok(Caller::Worker(hello, link))) => attend(&node, &hello, *link).await,
                 Some(Ok(Caller::Coordinator(stream))) => _ = others.spawn(crate::api::converse(stream, forwarded)),
                 Some(Err(Error::Refused(reason))) => warn!(%peer, "refused a worker: {reason}"),
                 Some(Err(error)) => debug!(%peer, %error, "turned away a stranger"),
@@ -53,7 +53,8 @@ async fn serve(node: Arc<Node>, listener: TcpListener, acceptor: Acceptor, other
 }
 
 /// Serves one worker's link until it breaks.
-async fn attend(node: &Node, hello: &Hello, Link { mut sender, mut receiver, received, .. }: Link) {
+async fn attend(node: &Node, hello: &Hello, Link { mut sender, mut receiver, received, peer, .. }: Link) {
+    let _noted = node.credentials.note_link(&hello.name, peer);
     let orders_max = ORDERS_EXTRA_MAX + ORDERS_PER_SLICE_MAX * node.config.slices() as usize;
     let (outbox, mut queue) = mpsc::channel(orders_max);
     let follower = Follower { outbox, hang_up: CancellationToken::new(), received };
@@ -90,11 +91,15 @@ async fn attend(node: &Node, hello: &Hello, Link { mut sender, mut receiver, rec
             }
         }
     };
+    let revocation = async { _ = node.credentials.revoked().wait_for(|revoked| revoked.contains(&hello.name)).await };
     let Err(error): Result<Infallible, Error> = tokio::select! {
+        // Once a worker is revoked, nothing more is read from it or written to it.
+        biased;
+        () = revocation => Err(Error::Refused("it is revoked".into())),
+        () = follower.hang_up.cancelled() => Err(Error::Refused("the leader hung up".into())),
         ended = announce => ended,
         ended = speak => ended,
         ended = listen => ended,
-        () = follower.hang_up.cancelled() => Err(Error::Refused("the leader hung up".into())),
     };
     if following.is_some() {
         warn!(worker = hello.name, %error, "a worker is gone");

@@ -20,6 +20,7 @@ pub(crate) struct Metrics {
     pub terms: Counter,
     pub accepted: Counter,
     pub ledger_members_down: Gauge,
+    authority_expiry: Labelled<Gauge>,
     refused: Labelled<Counter>,
     outcomes: Labelled<Counter>,
     wait: Histogram,
@@ -57,6 +58,11 @@ impl Metrics {
             terms: plain(r, "terms", "Times that this coordinator has become the leader"),
             accepted: plain(r, "batches_accepted", "Batches saved"),
             ledger_members_down: plain(r, "ledger_members_down", "Members of the ledger that do not work"),
+            authority_expiry: plain(
+                r,
+                "authority_expiry_timestamp_seconds",
+                "When the oldest trusted certificate of each authority expires, with all that it has signed",
+            ),
             refused: add(r, "batches_refused", "Uploads not saved, by HTTP status", zeros("status", &["429", "503"])),
             outcomes: add(r, "outcomes", "Batches published or failed", zeros("state", &["published", "failed"])),
             wait: add(r, "batch_wait_seconds", "From the start of an upload to its proof", seconds()),
@@ -84,6 +90,10 @@ impl Metrics {
             slices_without_stand_in: plain(r, "slices_without_stand_in", "Slices whose key only one live worker holds"),
             registry,
         }
+    }
+
+    pub fn authority_expires(&self, authority: &str, unix_time: i64) {
+        self.authority_expiry.get_or_create(&[("authority", authority.into())]).set(unix_time);
     }
 
     pub fn refused(&self, status: u16) {

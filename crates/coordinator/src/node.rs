@@ -15,6 +15,7 @@ use crate::Options;
 use crate::api::{Reads, Scrapes, Uploads};
 use crate::check::Checker;
 use crate::contact::Contact;
+use crate::credentials::Credentials;
 use crate::leader::Leader;
 use crate::metrics::Metrics;
 use crate::proof_system::ProofSystem;
@@ -22,6 +23,8 @@ use crate::reach::Reach;
 
 /// The pause before the ledger is asked again for something that must succeed.
 pub(crate) const RETRY_PAUSE: Duration = Duration::from_millis(250);
+/// How often the ledger is asked which workers are revoked. The leader that records one does not wait for this.
+const REVOCATIONS_POLL_PERIOD: Duration = Duration::from_secs(1);
 
 pub(crate) struct Node {
     pub name: String,
@@ -35,6 +38,7 @@ pub(crate) struct Node {
     pub ledger: Ledger,
     pub contact: Contact,
     pub connector: Connector,
+    pub credentials: Credentials,
     pub uploads: Uploads,
     pub metrics: Metrics,
     pub reach: Reach,
@@ -57,13 +61,17 @@ impl Node {
         config: Config,
         ledger: Ledger,
         connector: Connector,
-    ) -> Self {
-        Node {
+    ) -> anyhow::Result<Self> {
+        let credentials = Credentials::load(options)?;
+        let metrics = Metrics::new(manifest.is_insecure(), options.deadline);
+        for (authority, expires) in credentials.first_expiries() {
+            metrics.authority_expires(authority.label(), expires.unix_timestamp());
+        }
+        Ok(Node {
             name: options.name(),
             deadline: Duration::from_secs(options.deadline.into()),
             keep_outcomes: options.keep_outcomes,
             uploads: Uploads::new(proofs.batch_bytes_max(), options.batch_max.saturating_mul(1 << 20)),
-            metrics: Metrics::new(manifest.is_insecure(), options.deadline),
             contact: Contact::new(!options.ledger.is_empty()),
             reach: Reach::default(),
             reads: Reads::new(),
@@ -78,7 +86,9 @@ impl Node {
             config,
             ledger,
             connector,
-        }
+            credentials,
+            metrics,
+        })
     }
 
     /// The leader, if this coordinator thinks that it is. Only the ledger knows for sure.
@@ -92,6 +102,11 @@ impl Node {
             let is_cut_off = self.reach.cut_off_test(self.config.workers_min, self.config.workers_expected);
             let term = self.ledger.campaign_against(&self.name, &address, self.reach.linked(), is_cut_off).await;
             self.contact.await_objections().await;
+            // No worker that was revoked before this term may get an order in it.
+            if let Err(error) = self.read_revocations().await {
+                warn!("cannot begin to lead: {error}");
+                continue;
+            }
             let leader = match Leader::begin(self.clone(), term).await {
                 Ok(leader) => leader,
                 Err(error) => {
@@ -109,6 +124,19 @@ impl Node {
             self.leadership.send_replace(None);
             warn!(epoch = leader.term.epoch(), "no longer leading");
         }
+    }
+
+    /// Reads the revocations for ever. A ledger that does not answer is reported elsewhere.
+    pub async fn follow_revocations(self: Arc<Self>) {
+        loop {
+            let _ = self.read_revocations().await;
+            tokio::time::sleep(REVOCATIONS_POLL_PERIOD).await;
+        }
+    }
+
+    async fn read_revocations(&self) -> Result<(), tutti_ledger::Error> {
+        self.credentials.add_revoked(self.ledger.revoked().await?);
+        Ok(())
     }
 
     /// Why the replicated ledger did not work a moment ago, if it did not.

@@ -7,8 +7,6 @@ use std::time::Duration;
 
 use futures::FutureExt;
 use futures::future::join_all;
-use rustls::pki_types::pem::PemObject;
-use rustls::pki_types::{CertificateDer, PrivateKeyDer};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
@@ -135,8 +133,5 @@ fn connector(identity: &Identity) -> TlsResult<TlsConnector> {
 }
 
 fn parse(identity: &Identity) -> TlsResult<tutti_net::credentials::Identity> {
-    let authority = CertificateDer::from_pem_slice(identity.authority.as_bytes())?;
-    let certificate = CertificateDer::from_pem_slice(identity.certificate.as_bytes())?;
-    let key = PrivateKeyDer::from_pem_slice(identity.key.as_bytes())?;
-    Ok(tutti_net::credentials::Identity::new(authority, certificate, key)?)
+    Ok(tutti_net::credentials::Identity::from_pem(&identity.authority, &identity.certificate, &identity.key)?)
 }

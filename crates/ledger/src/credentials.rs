@@ -11,37 +11,26 @@
 use std::path::{Path, PathBuf};
 use std::{fs, io};
 
-use rcgen::{ExtendedKeyUsagePurpose, Issuer, KeyPair};
-use tutti_net::certificates::{self, authority};
+use rcgen::ExtendedKeyUsagePurpose;
+pub use tutti_net::credentials::create;
+use tutti_net::credentials::{Authority, Issued, write_private};
 
 /// The name in every member's certificate, by which clients know it.
 pub const MEMBER_NAME: &str = "ledger.tutti";
-const AUTHORITY: &str = "Tutti ledger";
 
-/// Why credentials could not be made or used.
+/// Why credentials could not be used.
 #[derive(Debug, thiserror::Error)]
 #[allow(missing_docs, reason = "the messages say it")]
 pub enum Error {
-    #[error("cannot write {path}: {source}")]
-    Write { path: PathBuf, source: io::Error },
     #[error("cannot read {path}: {source}; copy it from the credentials that `tutti setup` made")]
     Read { path: PathBuf, source: io::Error },
-    #[error("cannot make a certificate for the ledger: {0}")]
-    Certificate(#[from] rcgen::Error),
+    #[error(transparent)]
+    Certificate(#[from] tutti_net::credentials::Error),
     #[error("cannot use the ledger's credentials: {0:?}; copy them again from those that `tutti setup` made")]
     Tls(#[from] tonic::transport::Error),
 }
 
-/// Makes the ledger's credentials in `dir`/ledger.
-pub fn create(dir: &Path) -> Result<(), Error> {
-    let key = KeyPair::generate()?;
-    let authority_pem = authority(AUTHORITY).self_signed(&key)?.pem();
-    write(&dir.join("ledger/ca.key"), &key.serialize_pem())?;
-    let client = certify(authority_pem, key, Vec::new(), vec![ExtendedKeyUsagePurpose::ClientAuth])?;
-    client.save(&dir.join("ledger"))
-}
-
-/// A certificate, its key, and the authority to trust, all as PEM.
+/// A certificate, its key, and the authorities to trust, all as PEM.
 #[derive(Clone)]
 #[allow(missing_docs, reason = "the names say it")]
 pub struct Identity {
@@ -60,34 +49,19 @@ impl Identity {
     pub fn for_member(dir: &Path, host: &str) -> Result<Self, Error> {
         let purposes = vec![ExtendedKeyUsagePurpose::ClientAuth, ExtendedKeyUsagePurpose::ServerAuth];
         let names = vec![MEMBER_NAME.into(), host.into()];
-        certify(read(dir, "ca.pem")?, KeyPair::from_pem(&read(dir, "ca.key")?)?, names, purposes)
+        let Issued { certificate, key } = Authority::Ledger.signer(dir)?.certify_hosts(names, purposes)?;
+        Ok(Self { authority: read(dir, "ca.pem")?, certificate, key })
     }
 
     /// Writes ca.pem, cert.pem and key.pem in `folder`, for their owner alone.
     pub fn save(&self, folder: &Path) -> Result<(), Error> {
-        write(&folder.join("ca.pem"), &self.authority)?;
-        write(&folder.join("cert.pem"), &self.certificate)?;
-        write(&folder.join("key.pem"), &self.key)
+        write_private(&folder.join("ca.pem"), &self.authority)?;
+        write_private(&folder.join("cert.pem"), &self.certificate)?;
+        Ok(write_private(&folder.join("key.pem"), &self.key)?)
     }
-}
-
-fn certify(
-    authority_pem: String,
-    authority_key: KeyPair,
-    names: Vec<String>,
-    purposes: Vec<ExtendedKeyUsagePurpose>,
-) -> Result<Identity, Error> {
-    let params = certificates::node(names, purposes)?;
-    let key = KeyPair::generate()?;
-    let certificate = params.signed_by(&key, &Issuer::new(authority(AUTHORITY), authority_key))?.pem();
-    Ok(Identity { authority: authority_pem, certificate, key: key.serialize_pem() })
 }
 
 fn read(dir: &Path, name: &str) -> Result<String, Error> {
     let path = dir.join("ledger").join(name);
     fs::read_to_string(&path).map_err(|source| Error::Read { path, source })
-}
-
-fn write(path: &Path, text: &str) -> Result<(), Error> {
-    certificates::write_private(path, text).map_err(|source| Error::Write { path: path.into(), source })
 }

@@ -49,6 +49,7 @@ mod high_water;
 mod ledger;
 mod pruning;
 mod repair;
+mod revocations;
 mod rollback;
 mod schema;
 pub mod store;

@@ -14,6 +14,7 @@
 //! body/EPOCH/SEQUENCE/CHUNK    bytes      from the upload until the outcome is published
 //! outcome/ID                   bytes
 //! request/HASH                 (id, digest), by the hash of an idempotency key
+//! revoked/NAME                 empty      a worker that may never connect again
 //! ```
 
 use std::ops::Range;
@@ -210,7 +211,15 @@ pub fn requests() -> Range<Key> {
     under("request")
 }
 
-/// All but the single keys.
+pub fn revocation(worker: &str) -> Key {
+    format!("revoked/{worker}")
+}
+
+pub fn revocations() -> Range<Key> {
+    under("revoked")
+}
+
+/// All but the single keys and the revocations, which a restore must not take back.
 pub fn contents() -> [Range<Key>; 4] {
     ["batch", "body", "outcome", "request"].map(under)
 }

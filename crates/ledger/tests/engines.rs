@@ -68,6 +68,7 @@ suite!(memory, embedded, etcd; [
     the_backlog_is_bounded_in_bytes,
     a_ledger_serves_one_key,
     a_restore_reuses_no_id_and_leaves_no_gap,
+    a_revocation_outlives_a_restore,
 ]);
 
 fn options() -> Options {
@@ -235,4 +236,20 @@ async fn a_cancelled_batch_can_only_fail_in_any_term(store: Arc<dyn Store>) {
     assert_eq!(second.publish(2, "proof".into()).await, Err(Error::Cancelled));
     second.publish_failure(2, "failure".into()).await.unwrap();
     second.publish(3, "proof".into()).await.unwrap();
+}
+
+async fn a_revocation_outlives_a_restore(store: Arc<dyn Store>) {
+    let dir = tempfile::tempdir().unwrap();
+    let backup = dir.path().join("backup");
+    let old = Ledger::new(Arc::new(MemoryStore::default()), options());
+    old.bind([1; 32]).await.unwrap();
+    old.revoke("rack1/host2").await.unwrap();
+    old.revoke("rack1/host2").await.unwrap();
+    old.backup(&backup).await.unwrap();
+
+    // A halted ledger may hold revocations that are newer than its backup.
+    let ledger = Ledger::new(store, options());
+    ledger.revoke("later").await.unwrap();
+    ledger.restore(Some(&backup), 0, |_| Bytes::new()).await.unwrap();
+    assert_eq!(Vec::from_iter(ledger.revoked().await.unwrap()), ["later", "rack1/host2"]);
 }

@@ -5,7 +5,7 @@
 //! the messages of `tutti_protocol`. Nothing here sends at a fixed rate, because every byte that a worker writes counts
 //! against its budget: a dead link is found by the kernel's keep-alive.
 //!
-//! The ledger and its guards make their [`certificates`] the same way, under an authority of their own.
+//! The [`credentials`] of the whole cluster are made and read here: those of the ledger and the API too.
 //!
 //! This crate knows nothing of scheduling.
 //!
@@ -30,7 +30,6 @@
 //! # Ok(()) }
 //! ```
 
-pub mod certificates;
 pub mod credentials;
 mod frame;
 pub mod host;
@@ -40,7 +39,7 @@ mod socket;
 mod tls;
 
 pub use frame::{Receiver, Sender};
-pub use link::{Acceptor, Caller, Connector, Link, Stream, dial};
+pub use link::{Acceptor, Caller, Connector, Link, Stream, dial, is_name};
 pub use lobby::{Lobby, Ticket};
 pub use socket::{ByteCount, listen};
 
@@ -50,6 +49,9 @@ pub enum Error {
     /// The socket or TLS failed, or the peer hung up.
     #[error(transparent)]
     Io(#[from] std::io::Error),
+    /// This node's own certificate cannot be read.
+    #[error(transparent)]
+    Credentials(#[from] credentials::Error),
     /// The handshake took too long.
     #[error("the peer did not finish its handshake in time")]
     Timeout,

@@ -1,16 +1,19 @@
 //! Making a link: the TLS handshake, then the worker's hello and the coordinator's answer.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
+use rustls::pki_types::{CertificateDer, ServerName};
 use rustls::server::ParsedCertificate;
 use tokio::io::{ReadHalf, WriteHalf};
 use tokio::net::TcpStream;
+use tokio::sync::watch;
 use tokio::time::timeout;
 use tokio_rustls::{TlsAcceptor, TlsConnector, TlsStream};
 use tutti_protocol::{Hello, PROTOCOL_VERSION, common_version};
 
-use crate::credentials::{Identity, Role};
+use crate::credentials::{self, COORDINATOR_NAME, Certificate, Identity};
 use crate::socket::Socket;
 use crate::{ByteCount, Error, Receiver, Sender};
 
@@ -35,20 +38,23 @@ pub struct Link {
     pub received: ByteCount,
     /// The newest protocol version that both ends know. No message from a later one may be sent.
     pub version: u32,
+    /// The certificate that the peer has shown.
+    pub peer: Certificate,
 }
 
 impl Link {
-    fn new(stream: Stream, frame_bytes_max: usize) -> Self {
+    fn new(stream: Stream, frame_bytes_max: usize) -> Result<Self, Error> {
         let received = stream.get_ref().0.received.clone();
+        let peer = Certificate::parse(peer_certificate(&stream)).map_err(std::io::Error::other)?;
         let (reader, writer) = tokio::io::split(stream);
         let receiver = Receiver::new(reader, frame_bytes_max);
-        Link { sender: Sender::new(writer), receiver, received, version: PROTOCOL_VERSION }
+        Ok(Link { sender: Sender::new(writer), receiver, received, version: PROTOCOL_VERSION, peer })
     }
 }
 
 /// Joins the coordinator at `address` as a worker, which will accept orders of up to `frame_bytes_max`.
 pub async fn dial(connector: &Connector, address: &str, hello: &Hello, frame_bytes_max: usize) -> Result<Link, Error> {
-    let mut link = Link::new(connector.connect(address).await?, frame_bytes_max);
+    let mut link = Link::new(connector.connect(address).await?, frame_bytes_max)?;
     link.sender.queue(&PROTOCOL_VERSION)?;
     link.sender.send(hello).await?;
     let answer: Result<u32, String> = in_time(HANDSHAKE_TIME_MAX, link.receiver.receive()).await?;
@@ -59,27 +65,42 @@ pub async fn dial(connector: &Connector, address: &str, hello: &Hello, frame_byt
 
 /// Opens streams to coordinators.
 #[derive(Clone)]
-pub struct Connector(TlsConnector);
+pub struct Connector(Arc<dyn Fn() -> Result<TlsConnector, credentials::Error> + Send + Sync>);
 
 impl Connector {
     /// A connector that proves itself with `identity`.
     pub fn new(identity: &Identity) -> Result<Self, rustls::Error> {
-        let mut config = identity.client_config()?;
-        config.resumption = rustls::client::Resumption::disabled();
-        Ok(Connector(Arc::new(config).into()))
+        let tls = tls_connector(identity)?;
+        Ok(Connector(Arc::new(move || Ok(tls.clone()))))
     }
 
-    /// Connects to whichever coordinator of this cluster is at `address`. Certificates name roles, not hosts.
+    /// A connector that calls `load` for each connection, and so takes up new credentials with no restart.
+    /// It is called once now, so that a mistake shows at the start.
+    pub fn reloading(
+        load: impl Fn() -> Result<Identity, credentials::Error> + Send + Sync + 'static,
+    ) -> Result<Self, credentials::Error> {
+        let connector = move || Ok(tls_connector(&load()?)?);
+        connector()?;
+        Ok(Connector(Arc::new(connector)))
+    }
+
+    /// Connects to whichever coordinator of this cluster is at `address`. They all show the same certificate.
     pub async fn connect(&self, address: &str) -> Result<Stream, Error> {
         let socket = Socket::new(in_time(CONNECT_TIME_MAX, TcpStream::connect(address)).await?)?;
-        Ok(in_time(HANDSHAKE_TIME_MAX, self.0.connect(Role::Coordinator.server_name(), socket)).await?.into())
+        Ok(in_time(HANDSHAKE_TIME_MAX, self.0()?.connect(coordinator_name(), socket)).await?.into())
     }
+}
+
+fn tls_connector(identity: &Identity) -> Result<TlsConnector, rustls::Error> {
+    let mut config = identity.client_config()?;
+    config.resumption = rustls::client::Resumption::disabled();
+    Ok(Arc::new(config).into())
 }
 
 /// Who has connected to a coordinator.
 pub enum Caller {
     /// A worker with these keys, and of a release that this one works with.
-    Worker(Hello, Link),
+    Worker(Hello, Box<Link>),
     /// Another coordinator, which forwards its clients' HTTP requests.
     Coordinator(Box<Stream>),
 }
@@ -89,6 +110,7 @@ pub enum Caller {
 pub struct Acceptor {
     tls: TlsAcceptor,
     keys: [u8; 32],
+    revoked: watch::Receiver<BTreeSet<String>>,
 }
 
 impl Acceptor {
@@ -96,7 +118,12 @@ impl Acceptor {
     pub fn new(identity: &Identity, keys: [u8; 32]) -> Result<Self, rustls::Error> {
         let mut config = identity.server_config()?;
         config.send_tls13_tickets = 0;
-        Ok(Acceptor { tls: Arc::new(config).into(), keys })
+        Ok(Acceptor { tls: Arc::new(config).into(), keys, revoked: watch::Sender::default().subscribe() })
+    }
+
+    /// Makes it refuse the workers whose names are in `revoked` when they call.
+    pub fn refusing(self, revoked: watch::Receiver<BTreeSet<String>>) -> Self {
+        Acceptor { revoked, ..self }
     }
 
     /// Learns who is calling. A stranger gets no further than the TLS handshake.
@@ -105,10 +132,10 @@ impl Acceptor {
         if is_coordinator(&stream) {
             return Ok(Caller::Coordinator(Box::new(stream)));
         }
-        let mut link = Link::new(stream, UP_FRAME_BYTES_MAX);
+        let mut link = Link::new(stream, UP_FRAME_BYTES_MAX)?;
         let verdict = in_time(HANDSHAKE_TIME_MAX, self.hear_hello(&mut link)).await?;
         link.sender.send(&verdict.as_ref().map(|_| link.version)).await?;
-        verdict.map(|hello| Caller::Worker(hello, link)).map_err(Error::Refused)
+        verdict.map(|hello| Caller::Worker(hello, Box::new(link))).map_err(Error::Refused)
     }
 
     async fn hear_hello(&self, link: &mut Link) -> Result<Result<Hello, String>, Error> {
@@ -118,6 +145,10 @@ impl Acceptor {
         let hello: Hello = link.receiver.receive().await?;
         Ok(if [&hello.name, &hello.host, &hello.kernels, &hello.release].iter().any(|name| !is_name(name)) {
             Err(format!("a worker's --name and --host must have 1 to {NAME_BYTES_MAX} bytes, and be printable"))
+        } else if let Some(certified) = link.peer.worker.as_ref().filter(|&certified| *certified != hello.name) {
+            Err(format!("worker {} has the certificate of {certified:?}; drop --name, or give it its own", hello.name))
+        } else if self.revoked.borrow().contains(&hello.name) {
+            Err(format!("worker {} is revoked for good; give the machine a certificate for another name", hello.name))
         } else if hello.keys != self.keys {
             let [theirs, ours] = [hello.keys, self.keys].map(|digest| hex::encode(&digest[..8]));
             Err(format!(
@@ -137,16 +168,22 @@ fn too_far_apart(worker: u32, coordinator: u32) -> String {
     )
 }
 
-/// Names go into logs and onto operators' terminals.
-fn is_name(name: &str) -> bool {
+/// Whether a worker may go by `name`. Names go into logs and onto operators' terminals.
+pub fn is_name(name: &str) -> bool {
     (1..=NAME_BYTES_MAX).contains(&name.len()) && !name.contains(char::is_control)
 }
 
 fn is_coordinator(stream: &Stream) -> bool {
-    let certificate = stream.get_ref().1.peer_certificates().and_then(<[_]>::first);
-    certificate.and_then(|certificate| ParsedCertificate::try_from(certificate).ok()).is_some_and(|certificate| {
-        rustls::client::verify_server_name(&certificate, &Role::Coordinator.server_name()).is_ok()
-    })
+    ParsedCertificate::try_from(peer_certificate(stream))
+        .is_ok_and(|certificate| rustls::client::verify_server_name(&certificate, &coordinator_name()).is_ok())
+}
+
+fn peer_certificate(stream: &Stream) -> &CertificateDer<'static> {
+    stream.get_ref().1.peer_certificates().and_then(<[_]>::first).expect("the handshake demands a certificate")
+}
+
+fn coordinator_name() -> ServerName<'static> {
+    COORDINATOR_NAME.try_into().expect("it is a DNS name")
 }
 
 async fn in_time<T, E: Into<Error>>(limit: Duration, work: impl Future<Output = Result<T, E>>) -> Result<T, Error> {

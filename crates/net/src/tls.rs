@@ -1,13 +1,14 @@
-//! Mutual TLS: each end shows a certificate, and trusts one authority.
+//! Mutual TLS: each end shows a certificate, and trusts one authority, or two while it is being replaced.
 
 use std::sync::Arc;
 
 use rustls::crypto::CryptoProvider;
+use rustls::pki_types::pem::{self, PemObject};
 use rustls::pki_types::{CertificateDer, PrivateKeyDer};
 use rustls::server::WebPkiClientVerifier;
 use rustls::{ClientConfig, RootCertStore, ServerConfig};
 
-/// A node's certificate and key, and the authority that it trusts.
+/// A node's certificate and key, and the authorities that it trusts.
 pub struct Identity {
     roots: Arc<RootCertStore>,
     certificate: CertificateDer<'static>,
@@ -15,15 +16,13 @@ pub struct Identity {
 }
 
 impl Identity {
-    /// An identity that shows `certificate`, and trusts only those that `authority` has signed.
-    pub fn new(
-        authority: CertificateDer<'static>,
-        certificate: CertificateDer<'static>,
-        key: PrivateKeyDer<'static>,
-    ) -> Result<Self, rustls::Error> {
+    /// An identity that shows `certificate`, and trusts only those that one of `authorities` has signed.
+    pub fn from_pem(authorities: &str, certificate: &str, key: &str) -> Result<Self, rustls::Error> {
         let mut roots = RootCertStore::empty();
-        roots.add(authority)?;
-        Ok(Identity { roots: roots.into(), certificate, key })
+        for authority in CertificateDer::pem_slice_iter(authorities.as_bytes()) {
+            roots.add(authority.map_err(malformed)?)?;
+        }
+        Ok(Identity { roots: roots.into(), certificate: decode(certificate)?, key: decode(key)? })
     }
 
     /// The settings for the end that dials.
@@ -46,7 +45,24 @@ impl Identity {
     }
 }
 
+/// The settings for a server whose callers show no certificate.
+pub(crate) fn public_server_config(certificate: &str, key: &str) -> Result<ServerConfig, rustls::Error> {
+    ServerConfig::builder_with_provider(provider())
+        .with_safe_default_protocol_versions()?
+        .with_no_client_auth()
+        .with_single_cert(vec![decode(certificate)?], decode(key)?)
+}
+
+fn decode<T: PemObject>(text: &str) -> Result<T, rustls::Error> {
+    T::from_pem_slice(text.as_bytes()).map_err(malformed)
+}
+
+#[expect(clippy::needless_pass_by_value, reason = "it is given to map_err")]
+fn malformed(error: pem::Error) -> rustls::Error {
+    rustls::Error::General(format!("a certificate or key is missing or malformed: {error}"))
+}
+
 #[allow(deprecated, reason = "a post-quantum key share alone would take a third of the budget for a reconnection")]
-pub(crate) fn provider() -> Arc<CryptoProvider> {
+fn provider() -> Arc<CryptoProvider> {
     Arc::new(rustls::crypto::ring::default_provider())
 }

@@ -3,11 +3,17 @@
 use rand::{Rng, SeedableRng};
 use tempfile::TempDir;
 use tokio::task::JoinHandle;
-use tutti_net::credentials::{self, Identity, Role};
+use tutti_net::credentials::{self, Identity, rotation, workers};
 use tutti_net::{Acceptor, Caller, Connector, Error, Receiver, Sender, dial};
 use tutti_protocol::{Down, Hello, Inventory, PROTOCOL_VERSION, PROTOCOL_VERSION_MIN, Report, Up};
 
 const KEYS: [u8; 32] = [7; 32];
+
+#[derive(Clone, Copy)]
+enum Role {
+    Worker,
+    Coordinator,
+}
 
 struct Cluster(TempDir);
 
@@ -18,15 +24,61 @@ impl Cluster {
         Cluster(dir)
     }
 
+    fn identity(&self, role: Role) -> Identity {
+        match role {
+            Role::Worker => workers::identity(self.0.path(), "w1").unwrap(),
+            Role::Coordinator => credentials::coordinator(self.0.path()).unwrap(),
+        }
+    }
+
     fn connector(&self, role: Role) -> Connector {
-        Connector::new(&Identity::load(self.0.path(), role).unwrap()).unwrap()
+        Connector::new(&self.identity(role)).unwrap()
     }
 
     fn accept_one(&self, role: Role) -> (String, JoinHandle<Result<Caller, Error>>) {
-        let acceptor = Acceptor::new(&Identity::load(self.0.path(), role).unwrap(), KEYS).unwrap();
-        let listener = tutti_net::listen(([127, 0, 0, 1], 0).into()).unwrap();
-        let address = listener.local_addr().unwrap().to_string();
-        (address, tokio::spawn(async move { acceptor.accept(listener.accept().await?.0).await }))
+        accept_one(&self.identity(role))
+    }
+}
+
+fn accept_one(identity: &Identity) -> (String, JoinHandle<Result<Caller, Error>>) {
+    let acceptor = Acceptor::new(identity, KEYS).unwrap();
+    let listener = tutti_net::listen(([127, 0, 0, 1], 0).into()).unwrap();
+    let address = listener.local_addr().unwrap().to_string();
+    (address, tokio::spawn(async move { acceptor.accept(listener.accept().await?.0).await }))
+}
+
+/// What the worker sends in order to join the coordinator under `name`, or why it cannot.
+async fn join(coordinator: &Identity, worker: &Identity, name: &str) -> Result<u64, Error> {
+    let (address, caller) = accept_one(coordinator);
+    let hello = Hello { name: name.into(), ..hello(KEYS) };
+    let _link = dial(&Connector::new(worker).unwrap(), &address, &hello, 1024).await?;
+    let Caller::Worker(_, link) = caller.await.unwrap()? else { panic!("taken for a coordinator") };
+    Ok(link.received.take())
+}
+
+/// The nodes' credentials as they were made before each worker had its own. The authority's key was not kept.
+fn write_shared_credentials(dir: &std::path::Path) {
+    use rcgen::ExtendedKeyUsagePurpose::{ClientAuth, ServerAuth};
+    use rcgen::{BasicConstraints, CertificateParams, CertifiedIssuer, DnType, IsCa, KeyPair};
+
+    credentials::create(dir).unwrap();
+    std::fs::remove_dir_all(dir.join("authority")).unwrap();
+    let mut params = CertificateParams::default();
+    params.distinguished_name.push(DnType::CommonName, "Tutti nodes");
+    params.is_ca = IsCa::Ca(BasicConstraints::Constrained(0));
+    let authority = CertifiedIssuer::self_signed(params, KeyPair::generate().unwrap()).unwrap();
+    for (role, purposes) in [("worker", vec![ClientAuth]), ("coordinator", vec![ClientAuth, ServerAuth])] {
+        let mut params = CertificateParams::new([format!("{role}.tutti")]).unwrap();
+        params.distinguished_name.push(DnType::CommonName, "Tutti");
+        params.extended_key_usages = purposes;
+        params.use_authority_key_identifier_extension = true;
+        let key = KeyPair::generate().unwrap();
+        let certificate = params.signed_by(&key, &authority).unwrap();
+        for (file, pem) in
+            [("ca.pem", authority.pem()), ("cert.pem", certificate.pem()), ("key.pem", key.serialize_pem())]
+        {
+            std::fs::write(dir.join(role).join(file), pem).unwrap();
+        }
     }
 }
 
@@ -74,6 +126,79 @@ async fn another_clusters_worker_is_a_stranger() {
     let (address, caller) = cluster.accept_one(Role::Coordinator);
     assert!(matches!(dial(&other.connector(Role::Worker), &address, &hello(KEYS), 64).await, Err(Error::Io(_))));
     assert!(matches!(caller.await.unwrap(), Err(Error::Io(_))));
+}
+
+#[tokio::test]
+async fn a_worker_can_go_only_by_the_name_in_its_certificate() {
+    let cluster = Cluster::new();
+    let coordinator = cluster.identity(Role::Coordinator);
+    let error = join(&coordinator, &cluster.identity(Role::Worker), "w2").await.unwrap_err();
+    assert!(error.to_string().contains(r#"has the certificate of "w1""#), "{error}");
+
+    let namesake = workers::identity(cluster.0.path(), "coordinator.tutti").unwrap();
+    join(&coordinator, &namesake, "coordinator.tutti").await.unwrap();
+}
+
+#[tokio::test]
+async fn workers_that_share_a_certificate_get_their_own_in_a_rotation_and_send_no_more_bytes() {
+    let dir = tempfile::tempdir().unwrap();
+    let dir = dir.path();
+    write_shared_credentials(dir);
+    let name = "a".repeat(64);
+    let shared = workers::identity(dir, &name).unwrap();
+    let bytes_before = join(&credentials::coordinator(dir).unwrap(), &shared, &name).await.unwrap();
+
+    rotation::begin(dir, 1).unwrap();
+    let shared = workers::identity(dir, &name).unwrap();
+    rotation::switch(dir).unwrap();
+    join(&credentials::coordinator(dir).unwrap(), &shared, "any name").await.unwrap();
+    rotation::finish(dir).unwrap();
+    let coordinator = credentials::coordinator(dir).unwrap();
+    assert!(matches!(join(&coordinator, &shared, &name).await, Err(Error::Io(_))));
+
+    let bytes = join(&coordinator, &workers::identity(dir, &name).unwrap(), &name).await.unwrap();
+    println!("{bytes_before} bytes with a shared certificate, and {bytes} with one for the longest name");
+    assert!(bytes <= bytes_before);
+}
+
+#[tokio::test]
+async fn each_step_of_a_rotation_works_with_the_one_before_and_can_be_repeated() {
+    let cluster = Cluster::new();
+    let dir = cluster.0.path();
+    assert!(rotation::switch(dir).is_err());
+    let nodes = || (cluster.identity(Role::Coordinator), cluster.identity(Role::Worker));
+    let mut stages = vec![nodes()];
+    let steps: [&dyn Fn() -> _; 3] =
+        [&|| rotation::begin(dir, 30), &|| rotation::switch(dir), &|| rotation::finish(dir)];
+    for (index, step) in steps.iter().enumerate() {
+        step().unwrap();
+        stages.push(nodes());
+        step().unwrap();
+        match index {
+            0 => assert!(rotation::finish(dir).is_err()),
+            1 => assert!(rotation::begin(dir, 30).is_err()),
+            _ => {}
+        }
+    }
+    for (coordinator_stage, (coordinator, _)) in stages.iter().enumerate() {
+        for (worker_stage, (_, worker)) in stages.iter().enumerate() {
+            let joins = join(coordinator, worker, "w1").await.is_ok();
+            assert_eq!(joins, coordinator_stage.abs_diff(worker_stage) <= 1, "{coordinator_stage} and {worker_stage}");
+        }
+    }
+}
+
+#[tokio::test]
+async fn an_expired_certificate_opens_nothing() {
+    let cluster = Cluster::new();
+    rotation::begin(cluster.0.path(), 0).unwrap();
+    let coordinator = cluster.identity(Role::Coordinator);
+    rotation::switch(cluster.0.path()).unwrap();
+    tokio::time::sleep(std::time::Duration::from_secs(3)).await;
+    let (address, caller) = accept_one(&coordinator);
+    assert!(dial(&cluster.connector(Role::Worker), &address, &hello(KEYS), 64).await.is_err());
+    let error = caller.await.unwrap().err().unwrap();
+    assert!(error.to_string().contains("expired"), "{error}");
 }
 
 #[tokio::test]

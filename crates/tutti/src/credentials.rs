@@ -11,7 +11,6 @@ pub const CREDENTIALS: &str = "credentials";
 pub fn ensure(dir: &Path) -> Result<()> {
     if !dir.join("token").exists() {
         // The token comes last, so it stands for all the rest.
-        tutti_ledger::credentials::create(dir)?;
         tutti_net::credentials::create(dir)?;
     }
     Ok(())

@@ -50,7 +50,7 @@ use tokio::signal::unix::{SignalKind, signal};
 use tracing::{info, warn};
 use tutti_kernels::Backend;
 use tutti_keys::{Cache, Catalog, CurveName, INSECURE_WARNING, KeySet, KeyStore, NamedCurve};
-use tutti_net::credentials::{Identity, Role};
+use tutti_net::credentials::workers;
 use tutti_net::{Connector, host};
 use tutti_protocol::Hello;
 use tutti_prover::{Bls12_381, Bn254, Prover, Task};
@@ -76,8 +76,10 @@ const KEY_THREAD_NICENESS: i32 = 10;
 const ORDER_EXTRA_BYTES_MAX: usize = 1 << 20;
 
 /// Runs a worker until it is dismissed. SIGTERM drains it first; SIGINT, or a second SIGTERM, stops it at once.
-pub async fn run(options: Options, catalog: Arc<dyn Catalog>) -> anyhow::Result<()> {
-    let connector = Connector::new(&Identity::load(&options.credentials, Role::Worker)?)?;
+pub async fn run(mut options: Options, catalog: Arc<dyn Catalog>) -> anyhow::Result<()> {
+    let credentials = options.credentials.clone();
+    let name = options.name.get_or_insert_with(|| workers::own_name(&credentials).unwrap_or_else(host::name)).clone();
+    let connector = Connector::reloading(move || workers::identity(&credentials, &name))?;
     let keys = Arc::new(open_keys(&options).await?);
     if keys.manifest.is_insecure() {
         warn!("{INSECURE_WARNING}");
@@ -97,7 +99,7 @@ async fn serve<C: NamedCurve>(
     let (shared, batch_bytes_max) = start::<C>(&options, keys, catalog)?;
     let hello = Hello {
         keys: keys.manifest.digest().0,
-        name: options.name.unwrap_or_else(host::name),
+        name: options.name.expect("`run` has chosen it"),
         host: options.host.unwrap_or_else(host::name),
         kernels: Backend::current().name().into(),
         release: tutti_protocol::RELEASE.into(),

@@ -7,7 +7,8 @@ use crate::Fault;
 /// A worker's settings.
 #[derive(Clone, Debug, clap::Args)]
 pub struct Options {
-    /// This worker's name, unique in the cluster [default: the host's name]
+    /// This worker's name, unique in the cluster. It must be the one in its certificate [default: that name, or else the
+    /// host's]
     #[arg(long)]
     pub name: Option<String>,
     /// What this worker fails together with, such as a machine or a rack. Each key's copies go to several
@@ -20,7 +21,8 @@ pub struct Options {
     /// The key store: a folder, or an http://, https:// or s3:// URL. Put commas between mirrors
     #[arg(long, value_name = "STORE")]
     pub keys: String,
-    /// The credentials that `tutti setup` made. Only worker/ is needed
+    /// The credentials that `tutti setup` made. Only worker/ is needed, with this worker's certificate as own.pem.
+    /// Given the whole folder instead, the worker certifies itself
     #[arg(long, value_name = "DIR")]
     pub credentials: PathBuf,
     /// Where to cache keys. It is safe to lose

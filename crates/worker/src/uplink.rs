@@ -43,7 +43,7 @@ impl Uplink {
                     pause = REFUSED_PAUSE;
                 }
                 Err(Error::Io(error)) if error.kind() == std::io::ErrorKind::InvalidData => {
-                    error!(coordinator, %error, "TLS failed; check that --credentials are this cluster's");
+                    error!(coordinator, %error, "TLS failed; check that --credentials are this cluster's, and have not expired");
                     pause = REFUSED_PAUSE;
                 }
                 Err(error) if error.to_string() == last_complaint => {}

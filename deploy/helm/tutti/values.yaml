@@ -11,6 +11,7 @@ keys: ""
 keysSecret: ""
 
 # The Secrets with the credentials are named PREFIX-api, PREFIX-coordinator, PREFIX-ledger and PREFIX-worker.
+# The last needs a certificate for every worker pod that may ever run: see docs/kubernetes.md.
 credentialsPrefix: tutti
 
 workers:
@@ -31,6 +32,7 @@ workers:
   autoscaling:
     # Needs the external metric tutti_workers_for_cadence: see docs/kubernetes.md.
     enabled: false
+    # Each needs a certificate in the Secret beforehand.
     maxReplicas: 1024
     # The share of the workers that the cadence should take. The rest are spares.
     targetPercent: 85

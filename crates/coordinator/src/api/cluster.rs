@@ -30,6 +30,7 @@ pub(super) async fn status(
             .problems
             .push(format!("batch {id} has waited {seconds} s: the dashboard shows which slices hold it up"));
     }
+    summary.problems.extend(node.credentials.problem());
     summary.problems.extend(node.checker.problem());
     summary.problems.extend(node.key_store.problems());
     let members = node.ledger_members.borrow().clone();
@@ -65,6 +66,7 @@ pub(super) async fn status(
         problems: summary.problems,
         keys: manifest.kind(),
         insecure_keys: manifest.is_insecure(),
+        credentials: Some(node.credentials.status()),
         circuit: circuit(manifest),
     }))
 }

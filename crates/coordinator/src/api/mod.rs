@@ -10,6 +10,7 @@ mod outcomes;
 mod problem;
 mod readiness;
 mod reads;
+mod revoke;
 mod scrapes;
 mod submit;
 mod uploads;
@@ -38,6 +39,7 @@ fn routes(node: Arc<Node>) -> Router {
         .route("/v1/batches/{id}/timeline", get(cluster::timeline))
         .route("/v1/batches/{id}/cancel", post(cancel::cancel))
         .route("/v1/workers/{name}/drain", post(cluster::drain))
+        .route("/v1/workers/{name}/revoke", post(revoke::revoke))
         .route_layer(middleware::from_fn_with_state(node.clone(), forward::to_leader));
     Router::new()
         .route("/v1/batches", post(submit::submit))

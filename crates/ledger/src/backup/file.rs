@@ -2,7 +2,8 @@
 //!
 //! ```text
 //! MAGIC, then items, each after its length (u32, little-endian), then the BLAKE3 hash of all that
-//! items: Head, every Body in the backlog, the format, the last pruned id, then every Entry under batch/, outcome/ and request/
+//! items: Head, every Body in the backlog, the format, the last pruned id,
+//!        then every Entry under batch/, outcome/, request/ and revoked/
 //! ```
 
 use std::fs::File;

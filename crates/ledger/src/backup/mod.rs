@@ -92,6 +92,9 @@ impl Ledger {
                 file.item(&Item::Entry { key, value })?;
             }
         }
+        for (key, value) in self.read_all(schema::revocations()).await? {
+            file.item(&Item::Entry { key, value })?;
+        }
         file.finish()?;
         std::fs::rename(partial, path)?;
         File::open(path.canonicalize()?.parent().expect("a file is in a folder"))?.sync_all()?;

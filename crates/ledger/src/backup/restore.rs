@@ -88,6 +88,7 @@ impl<'a> Restore<'a> {
                 self.put(key, value).await
             }
             Item::Entry { key, value } if schema::requests().contains(&key) => self.put(key, value).await,
+            Item::Entry { key, value } if schema::revocations().contains(&key) => self.put(key, value).await,
             Item::Entry { .. } | Item::Head { .. } => Err(BackupError::NotABackup),
         }
     }

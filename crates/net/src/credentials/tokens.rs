@@ -7,7 +7,8 @@ use std::fmt;
 use std::path::Path;
 use std::str::FromStr;
 
-use super::{Error, read, write};
+use super::error::Error;
+use super::files::{check_name, read, write_private};
 
 const LIST: &str = "coordinator/tokens";
 /// The name under which the token in the file `token` is first listed.
@@ -51,12 +52,12 @@ impl Tokens {
     /// Writes the list in place of the one in `dir`.
     pub fn save(&self, dir: &Path) -> Result<(), Error> {
         let lines = self.0.iter().map(|(name, Grant { role, hash })| format!("{name} {role} {hash}\n"));
-        write(&dir.join(LIST), &lines.collect::<String>())
+        write_private(&dir.join(LIST), &lines.collect::<String>())
     }
 
     /// Makes a token, lists it, and returns it. It cannot be recovered from the list.
     pub fn add(&mut self, name: &str, role: TokenRole) -> Result<String, Error> {
-        super::check_name(name)?;
+        check_name(name)?;
         if self.0.iter().any(|(taken, _)| taken == name) {
             return Err(Error::Refused(format!("a token is named {name} already; choose another name")));
         }
@@ -99,7 +100,7 @@ pub(super) fn create(dir: &Path) -> Result<(), Error> {
     let mut tokens = Tokens::default();
     let token = tokens.add(FIRST_NAME, TokenRole::Admin)?;
     tokens.save(dir)?;
-    write(&dir.join("token"), &token)
+    write_private(&dir.join("token"), &token)
 }
 
 /// The operator's own token, from the file `token`.

@@ -1,9 +1,9 @@
 //! `tutti credentials`: changes to the operator's folder of credentials. Nothing here talks to a cluster.
 
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 
 use anyhow::Result;
-use tutti_net::credentials::{TokenRole, Tokens};
+use tutti_net::credentials::{Authority, TokenRole, Tokens, rotation, workers};
 
 #[derive(clap::Args)]
 pub struct Options {
@@ -16,8 +16,14 @@ pub struct Options {
 
 #[derive(clap::Subcommand)]
 enum Command {
-    /// List the tokens
+    /// List the authorities with their expiry dates, and the tokens
     Show,
+    /// Make a certificate for each of these workers that has none yet
+    AddWorker {
+        /// The workers' names
+        #[arg(required = true)]
+        names: Vec<String>,
+    },
     /// Make a token for the API, and print it. Only its hash is kept
     AddToken {
         /// A name by which to remove it later
@@ -31,16 +37,39 @@ enum Command {
         /// The name that it was given
         name: String,
     },
+    /// Replace the authorities and every certificate, in three steps, while the cluster runs
+    #[command(subcommand, after_help = format!("After each step: {ROLL_OUT}"))]
+    Rotate(Step),
+}
+
+#[derive(clap::Subcommand)]
+enum Step {
+    /// 1. Make new authorities, and trust them beside the old
+    Begin {
+        /// How long they and their certificates last
+        #[arg(long, default_value_t = rotation::DAYS_DEFAULT, value_parser = clap::value_parser!(u16).range(1..))]
+        days: u16,
+    },
+    /// 2. Replace every certificate with one from the new authorities
+    Switch,
+    /// 3. Stop trusting the old authorities
+    Finish,
 }
 
 const COPY_TOKENS: &str =
     "Copy coordinator/tokens to every coordinator. They read it within a second, with no restart.";
+const ROLL_OUT: &str = "Copy the credentials to every machine. Then restart the ledger's members and the coordinators, \
+                        one at a time. Workers need no restart.";
 
 impl Options {
     pub fn run(self) -> Result<()> {
         let dir = &self.credentials;
         match self.command {
-            Command::Show => Tokens::load(dir)?.roles().for_each(|(name, role)| println!("token  {role:6}  {name}")),
+            Command::Show => show(dir)?,
+            Command::AddWorker { names } => {
+                let made = workers::issue(dir, &names)?;
+                println!("Made {made} certificates. Copy workers/NAME.pem to that worker alone, as worker/own.pem.");
+            }
             Command::AddToken { name, role } => {
                 let mut tokens = Tokens::load(dir)?;
                 let token = tokens.add(&name, role)?;
@@ -54,7 +83,41 @@ impl Options {
                 tokens.save(dir)?;
                 eprintln!("{COPY_TOKENS}");
             }
+            Command::Rotate(step) => step.run(dir)?,
         }
         Ok(())
     }
+}
+
+impl Step {
+    fn run(self, dir: &Path) -> Result<()> {
+        Tokens::load(dir)?; // A mistyped folder must not become a new set of credentials.
+        let next = match self {
+            Step::Begin { days } => {
+                rotation::begin(dir, days)?;
+                "Give clients the new api-ca.pem too. Only then run `tutti credentials rotate switch`."
+            }
+            Step::Switch => {
+                rotation::switch(dir)?;
+                "When `tutti status` names no worker on the old authority, run `tutti credentials rotate finish`."
+            }
+            Step::Finish => {
+                rotation::finish(dir)?;
+                "Give clients the new api-ca.pem too. The old certificates then open nothing."
+            }
+        };
+        println!("{ROLL_OUT}\n{next}");
+        Ok(())
+    }
+}
+
+fn show(dir: &Path) -> Result<()> {
+    for authority in Authority::ALL {
+        for expires in authority.expiries(dir)? {
+            println!("authority  {:6}  expires on {}", authority.label(), expires.date());
+        }
+    }
+    println!("workers    {} have a certificate in workers/", workers::issued(dir)?.len());
+    Tokens::load(dir)?.roles().for_each(|(name, role)| println!("token      {role:6}  {name}"));
+    Ok(())
 }

@@ -86,7 +86,7 @@ pub enum Command {
     Bench(Box<bench::Options>),
     /// Make a circuit's keys and a cluster's credentials
     Setup(setup::Options),
-    /// Add and remove tokens, in the credentials that `tutti setup` made
+    /// Make workers' certificates and tokens, and rotate the authorities
     Credentials(credentials::Options),
     /// Hold a setup ceremony, for keys that no single party can forge for
     Ceremony(ceremony::Options),
@@ -100,6 +100,13 @@ pub enum Command {
     Ledger(ledger::Options),
     /// Move a worker's slices to others, and then stop it
     Drain {
+        /// The worker's name
+        worker: String,
+        #[command(flatten)]
+        connection: Connection,
+    },
+    /// Cut a worker off, and refuse its certificate for good. Its name can never be used again
+    Revoke {
         /// The worker's name
         worker: String,
         #[command(flatten)]
@@ -143,6 +150,11 @@ impl Cli {
             Command::Drain { worker, connection } => {
                 connection.client(BRIEFLY)?.drain(&worker).await?;
                 eprintln!("{worker} is handing its slices over, and will then exit. Start it again to bring it back.");
+            }
+            Command::Revoke { worker, connection } => {
+                let revoked = connection.client(BRIEFLY)?.revoke(&worker).await?;
+                let doubt = if revoked.was_connected { "" } else { " No worker of that name was connected." };
+                eprintln!("{worker} is revoked.{doubt}");
             }
             Command::Completions { shell } => {
                 let mut script = Vec::new();

@@ -1,9 +1,12 @@
 //! `tutti status`: how the cluster is, in words.
 
+use std::borrow::Borrow;
 use std::collections::BTreeMap;
 use std::process::ExitCode;
 
 use anyhow::{Context, Result};
+use time::OffsetDateTime;
+use tutti_api::Credentials;
 use tutti_client::Status;
 
 use crate::connection::{BRIEFLY, Connection};
@@ -54,14 +57,39 @@ fn print(status: &Status, kernels: &BTreeMap<&str, Vec<&str>>) {
     println!("admitting  {}", if status.admitting { "yes" } else { "NO" });
     println!("workers    {} alive, {} needed", status.workers.alive, status.workers.needed);
     for (backend, names) in kernels {
-        let shown = names[..names.len().min(NAMES_SHOWN_MAX)].join(", ");
-        let more = if names.len() > NAMES_SHOWN_MAX { ", … (--json names all)" } else { "" };
-        println!("kernels    {backend} on {}: {shown}{more}", names.len());
+        println!("kernels    {backend} on {}", some_of(names));
     }
+    status.credentials.iter().for_each(print_credentials);
     println!("backlog    {}\n", status.backlog);
     if status.problems.is_empty() {
         println!("Nothing is wrong.");
     }
     status.problems.iter().for_each(|problem| println!("! {problem}"));
     println!("{}.", status.keys);
+}
+
+fn print_credentials(credentials: &Credentials) {
+    if let Ok(expires) = OffsetDateTime::from_unix_timestamp(credentials.expires_at) {
+        println!("expiry     the certificates last until {}", expires.date());
+    }
+    if credentials.rotating {
+        println!(
+            "rotation   under way; workers on the old authority: {}",
+            some_of(&credentials.workers_on_old_authority)
+        );
+    }
+    if credentials.workers_sharing_a_certificate > 0 {
+        let count = credentials.workers_sharing_a_certificate;
+        println!("shared     {count} workers share one certificate; rotate the authorities to give each its own");
+    }
+    if !credentials.revoked.is_empty() {
+        println!("revoked    {}", some_of(&credentials.revoked));
+    }
+}
+
+/// How many names there are, and the first few.
+fn some_of(names: &[impl Borrow<str>]) -> String {
+    let shown = names[..names.len().min(NAMES_SHOWN_MAX)].join(", ");
+    let more = if names.len() > NAMES_SHOWN_MAX { ", … (--json names all)" } else { "" };
+    if names.is_empty() { "none".into() } else { format!("{}: {shown}{more}", names.len()) }
 }

@@ -2,13 +2,13 @@
 
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tutti_net::Connector;
-use tutti_net::credentials::{Identity, Role};
+use tutti_net::credentials;
 
 use crate::support::*;
 
 /// Plays a standby that takes the coordinator for the leader of `epoch`, and returns the answer's status.
 async fn forward(cluster: &Cluster, epoch: u64, batch: &[u8]) -> String {
-    let identity = Identity::load(&cluster.dir().join("credentials"), Role::Coordinator).unwrap();
+    let identity = credentials::coordinator(&cluster.dir().join("credentials")).unwrap();
     let address = cluster.flag("coordinator-0", "--listen");
     let mut stream = Connector::new(&identity).unwrap().connect(&address).await.unwrap();
     let head = format!("POST /v1/batches HTTP/1.1\r\ntutti-epoch: {epoch}\r\ncontent-length: {}\r\n\r\n", batch.len());

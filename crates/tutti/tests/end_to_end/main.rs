@@ -11,6 +11,7 @@ mod checks;
 mod circom;
 mod closed_pipe;
 mod commands;
+mod credentials;
 mod crowd;
 mod dashboard;
 mod five_members;

@@ -211,9 +211,11 @@ async fn a_stranger_cannot_keep_a_coordinator_busy() {
 async fn only_the_ledgers_own_certificate_opens_etcd() {
     const FETCH: &str = "import ssl, sys, urllib.request as http
 tls = ssl._create_unverified_context()
-if sys.argv[2]: tls.load_cert_chain(sys.argv[2] + '/cert.pem', sys.argv[2] + '/key.pem')
+if sys.argv[2].endswith('.pem'): tls.load_cert_chain(sys.argv[2])
+elif sys.argv[2]: tls.load_cert_chain(sys.argv[2] + '/cert.pem', sys.argv[2] + '/key.pem')
 http.build_opener(http.ProxyHandler({}), http.HTTPSHandler(context=tls)).open(sys.argv[1] + '/version').read()";
     let cluster = Cluster::start(&format!("{TINY} --coordinators 3")).await;
+    succeeds(&mut cluster.tutti("credentials add-worker worker-0"));
     let member = &members(&cluster)[0];
     for url in [member.client_url(), member.peer_url()] {
         let opens = |folder| {
@@ -221,7 +223,11 @@ http.build_opener(http.ProxyHandler({}), http.HTTPSHandler(context=tls)).open(sy
             fetch.args(["-c", FETCH, &url, folder]).current_dir(cluster.dir().join("credentials"));
             fetch.stderr(Stdio::null()).status().unwrap().success()
         };
-        assert_eq!(["", "worker", "coordinator", "ledger"].map(opens), [false, false, false, true], "{url}");
+        assert_eq!(
+            ["", "workers/worker-0.pem", "coordinator", "ledger"].map(opens),
+            [false, false, false, true],
+            "{url}"
+        );
     }
 }
 

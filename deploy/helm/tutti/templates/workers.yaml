@@ -37,16 +37,25 @@ spec:
             {{- end }}
           env:
             {{- include "tutti.env" . | nindent 12 }}
+            - { name: POD_NAME, valueFrom: { fieldRef: { fieldPath: metadata.name } } }
             - { name: NODE_NAME, valueFrom: { fieldRef: { fieldPath: spec.nodeName } } }
           {{- with .Values.keysSecret }}
           envFrom: [{ secretRef: { name: {{ . | quote }} } }]
           {{- end }}
-          volumeMounts: {{- include "tutti.mounts" . | nindent 12 }}
+          # The container sees its own certificate and no other. Files mounted this way change only when it starts.
+          volumeMounts:
+            - { name: credentials, subPath: ca.pem, mountPath: /etc/tutti/credentials/worker/ca.pem, readOnly: true }
+            - name: credentials
+              subPathExpr: $(POD_NAME).pem
+              mountPath: /etc/tutti/credentials/worker/own.pem
+              readOnly: true
+            - { name: data, mountPath: /var/lib/tutti }
       volumes:
         - name: credentials
           projected:
             defaultMode: 0440
-            sources: {{- include "tutti.credentials" (list . "worker" "ca.pem" "cert.pem" "key.pem") | nindent 14 }}
+            sources:
+              - secret: { name: {{ .Values.credentialsPrefix }}-worker }
 ---
 apiVersion: policy/v1
 kind: PodDisruptionBudget

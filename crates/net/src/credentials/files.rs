@@ -1,0 +1,50 @@
+//! Reading and writing the files of the credentials.
+
+use std::fs;
+use std::io::{self, Write};
+use std::os::unix::fs::OpenOptionsExt;
+use std::path::Path;
+
+use super::error::Error;
+
+/// Writes a file that only its owner can read, and makes its folder if need be. Whoever reads the file meanwhile, or
+/// after a crash, finds the old text or the new.
+pub fn write_private(path: &Path, text: &str) -> Result<(), Error> {
+    let write = || {
+        let folder = path.parent().expect("the file is in a folder");
+        fs::create_dir_all(folder)?;
+        let partial = path.with_added_extension("partial");
+        let mut file = fs::OpenOptions::new().write(true).create(true).truncate(true).mode(0o600).open(&partial)?;
+        file.write_all(text.as_bytes())?;
+        file.sync_all()?;
+        fs::rename(partial, path)?;
+        fs::File::open(folder)?.sync_all()
+    };
+    write().map_err(|source| Error::Write { path: path.into(), source })
+}
+
+/// Removes a file, if it is there.
+pub(super) fn remove(path: &Path) -> Result<(), Error> {
+    match fs::remove_file(path) {
+        Err(source) if source.kind() != io::ErrorKind::NotFound => Err(Error::Write { path: path.into(), source }),
+        _ => Ok(()),
+    }
+}
+
+pub(super) fn read<T, E: ToString>(path: &Path, parse: impl FnOnce(&str) -> Result<T, E>) -> Result<T, Error> {
+    let text = read_text(path)?;
+    parse(&text).map_err(|reason| Error::Read { path: path.into(), reason: reason.to_string() })
+}
+
+pub(super) fn read_text(path: &Path) -> Result<String, Error> {
+    fs::read_to_string(path).map_err(|reason| Error::Read { path: path.into(), reason: reason.to_string() })
+}
+
+/// Names become file names and go into logs, and a certificate has room for 64 characters.
+pub(super) fn check_name(name: &str) -> Result<(), Error> {
+    let is_plain = name.chars().all(|c| c.is_ascii_alphanumeric() || "._-".contains(c));
+    if is_plain && (1..=64).contains(&name.len()) {
+        return Ok(());
+    }
+    Err(Error::Refused(format!("{name:?} cannot be a name: use 1 to 64 letters, digits, dots, dashes or underscores")))
+}

@@ -1,0 +1,127 @@
+//! Replacing the three authorities, in steps that each work together with the step before.
+//!
+//! ```text
+//!                  trusts         shows certificates of
+//! before           old            old
+//! after begin      old and new    old
+//! after switch     old and new    new
+//! after finish     new            new
+//! ```
+//!
+//! The steps change only the operator's folder. Every machine must have taken up one step before any gets the next.
+//! A step that was cut short, or that is done already, can be run again.
+
+use std::path::{Path, PathBuf};
+
+use rcgen::ExtendedKeyUsagePurpose::{ClientAuth, ServerAuth};
+use rcgen::KeyPair;
+use time::{Duration, OffsetDateTime};
+
+use super::authority::{Authority, COORDINATOR_NAME};
+use super::certificate::Certificate;
+use super::error::Error;
+use super::files::{read, read_text, remove, write_private};
+use super::workers;
+
+/// How long an authority lasts, unless the operator says otherwise.
+pub const DAYS_DEFAULT: u16 = 5 * 365;
+
+/// Makes new authorities that last for `days`, and trusts them beside the old.
+pub fn begin(dir: &Path, days: u16) -> Result<(), Error> {
+    let has_switched = |authority: Authority| {
+        !next_file(dir, authority).exists() && authority.trusted(dir).is_ok_and(|trusted| trusted.len() > 1)
+    };
+    if Authority::ALL.into_iter().any(has_switched) {
+        return Err(Error::Refused("the last rotation has not ended; finish it first".into()));
+    }
+    for authority in Authority::ALL {
+        let is_trusting = dir.join(authority.trust_files()[0]).exists();
+        let trusted = if is_trusting { authority.trusted(dir)? } else { Vec::new() };
+        let next = next_file(dir, authority);
+        if !next.exists() {
+            let mut expires = OffsetDateTime::now_utc().truncate_to_second() + Duration::days(days.into());
+            if trusted.iter().any(|old| old.expires == expires) {
+                expires += Duration::SECOND; // The date tells the two authorities' certificates apart.
+            }
+            authority.generate(expires)?.save_as(&next)?;
+        }
+        let new = first_certificate(&read_text(&next)?).to_owned();
+        let old = if is_trusting { read_text(&dir.join(authority.trust_files()[0]))? } else { String::new() };
+        trust(dir, authority, &(old.replace(&new, "") + &new))?;
+    }
+    Ok(())
+}
+
+/// Signs with the new authorities from now on, and replaces every certificate in `dir`.
+pub fn switch(dir: &Path) -> Result<(), Error> {
+    let has_begun = |authority: Authority| {
+        let is_trusted = |file| read(&dir.join(file), Certificate::parse_all).is_ok_and(|all| all.len() > 1);
+        authority.trust_files().iter().all(is_trusted)
+    };
+    if !Authority::ALL.into_iter().all(has_begun) {
+        return Err(Error::Refused("no rotation has begun; run `tutti credentials rotate begin` first".into()));
+    }
+    sign_with_next(dir)
+}
+
+/// Stops trusting the old authorities.
+pub fn finish(dir: &Path) -> Result<(), Error> {
+    if Authority::ALL.into_iter().any(|authority| next_file(dir, authority).exists()) {
+        return Err(Error::Refused(
+            "the old authorities still sign; run `tutti credentials rotate switch` first".into(),
+        ));
+    }
+    for authority in Authority::ALL {
+        let trusted = read_text(&dir.join(authority.trust_files()[0]))?;
+        trust(dir, authority, &trusted[trusted.rfind(BEGIN).unwrap_or(0)..])?;
+    }
+    workers::SHARED_FILES.iter().try_for_each(|file| remove(&dir.join(file)))
+}
+
+/// Makes the first authorities, in place of any that an earlier attempt has left in `dir`.
+pub(super) fn found(dir: &Path) -> Result<(), Error> {
+    for file in Authority::ALL.into_iter().flat_map(Authority::trust_files) {
+        remove(&dir.join(file))?;
+    }
+    begin(dir, DAYS_DEFAULT)?;
+    sign_with_next(dir)
+}
+
+fn sign_with_next(dir: &Path) -> Result<(), Error> {
+    for authority in Authority::ALL {
+        let next = next_file(dir, authority);
+        if !next.exists() {
+            continue;
+        }
+        let key = read(&next, |text| KeyPair::from_pem(&text[first_certificate(text).len()..]))?;
+        write_private(&dir.join(authority.key_file()), &key.serialize_pem())?;
+        let signer = authority.signer(dir)?;
+        match authority {
+            Authority::Nodes => {
+                let coordinator = signer.certify_hosts(vec![COORDINATOR_NAME.into()], vec![ClientAuth, ServerAuth])?;
+                coordinator.save_in(&dir.join("coordinator"))?;
+                workers::issue(dir, &workers::issued(dir)?)?;
+            }
+            Authority::Ledger => signer.certify_hosts(Vec::new(), vec![ClientAuth])?.save_in(&dir.join("ledger"))?,
+            Authority::Api => {}
+        }
+        remove(&next)?;
+    }
+    Ok(())
+}
+
+/// Holds an authority's new certificate and then its key, from `begin` until `switch` has used them.
+fn next_file(dir: &Path, authority: Authority) -> PathBuf {
+    dir.join(format!("authority/next-{}.pem", authority.label()))
+}
+
+fn trust(dir: &Path, authority: Authority, pem: &str) -> Result<(), Error> {
+    authority.trust_files().iter().try_for_each(|file| write_private(&dir.join(file), pem))
+}
+
+const BEGIN: &str = "-----BEGIN CERTIFICATE-----";
+const END: &str = "-----END CERTIFICATE-----\n";
+
+fn first_certificate(pem: &str) -> &str {
+    pem.split_inclusive(END).next().unwrap_or_default()
+}

@@ -1,0 +1,86 @@
+//! Workers' certificates. Each names one worker, and a coordinator accepts no other name from its holder.
+
+use std::path::{Path, PathBuf};
+use std::{fs, io};
+
+use super::authority::Authority;
+use super::certificate::Certificate;
+use super::error::Error;
+use super::files::{check_name, read, read_text};
+use crate::tls::Identity;
+
+/// On a worker's machine: its copy of `workers/NAME.pem`.
+const OWN_FILE: &str = "worker/own.pem";
+/// The certificate and key that all workers shared, in credentials that were made before each had its own.
+pub(super) const SHARED_FILES: [&str; 2] = ["worker/cert.pem", "worker/key.pem"];
+
+/// Writes `workers/NAME.pem` for each of `names`, unless the present authority has signed the one that is there.
+/// Returns how many it wrote.
+pub fn issue(dir: &Path, names: &[String]) -> Result<usize, Error> {
+    names.iter().try_for_each(|name| check_name(name))?;
+    if !can_issue(dir) {
+        return Err(Error::Refused(format!(
+            "there is no {}. Use the operator's own folder, or, if the workers share a certificate, rotate the authorities",
+            dir.join(Authority::Nodes.key_file()).display()
+        )));
+    }
+    let signer = Authority::Nodes.signer(dir)?;
+    let mut written = 0;
+    for name in names {
+        let file = file_of(dir, name);
+        if !read(&file, Certificate::parse_all).is_ok_and(|there| there[0].expires == signer.expires) {
+            signer.certify_worker(name)?.save_as(&file)?;
+            written += 1;
+        }
+    }
+    Ok(written)
+}
+
+/// The workers that have a certificate in `workers/`.
+pub fn issued(dir: &Path) -> Result<Vec<String>, Error> {
+    let path = dir.join("workers");
+    let files = match fs::read_dir(&path).and_then(Iterator::collect::<io::Result<Vec<_>>>) {
+        Ok(files) => files,
+        Err(error) if error.kind() == io::ErrorKind::NotFound => Vec::new(),
+        Err(error) => return Err(Error::Read { path, reason: error.to_string() }),
+    };
+    Ok(files.iter().filter_map(|file| Some(file.file_name().to_str()?.strip_suffix(".pem")?.to_owned())).collect())
+}
+
+/// The name in this machine's own certificate, if it has one.
+pub fn own_name(dir: &Path) -> Option<String> {
+    read(&dir.join(OWN_FILE), Certificate::parse_all).ok()?.swap_remove(0).worker
+}
+
+/// The identity of the worker called `name`, from the credentials in `dir`.
+///
+/// A worker that has no certificate of its own, but has the authority's key, certifies itself. That suits a cluster on
+/// one machine, or a benchmark, where every node is given the operator's whole folder.
+pub fn identity(dir: &Path, name: &str) -> Result<Identity, Error> {
+    let trusted = read_text(&dir.join("worker/ca.pem"))?;
+    let own = dir.join(OWN_FILE);
+    let [shared_certificate, shared_key] = SHARED_FILES.map(|file| dir.join(file));
+    let pem = if own.exists() {
+        read_text(&own)?
+    } else if can_issue(dir) {
+        let issued = Authority::Nodes.signer(dir)?.certify_worker(name)?;
+        issued.certificate + &issued.key
+    } else if shared_certificate.exists() {
+        read_text(&shared_certificate)? + &read_text(&shared_key)?
+    } else {
+        return Err(Error::Refused(format!(
+            "this worker has no certificate; run `tutti credentials add-worker {name}`, and copy workers/{name}.pem to {}",
+            own.display()
+        )));
+    };
+    Identity::from_pem(&trusted, &pem, &pem)
+        .map_err(|error| Error::Read { path: dir.join("worker"), reason: error.to_string() })
+}
+
+fn can_issue(dir: &Path) -> bool {
+    dir.join(Authority::Nodes.key_file()).exists()
+}
+
+fn file_of(dir: &Path, name: &str) -> PathBuf {
+    dir.join(format!("workers/{name}.pem"))
+}

@@ -1,0 +1,330 @@
+//! Revoking a worker, and rotating the authorities and a token, while a client sends batches and nodes are killed.
+//!
+//! Each node has a folder of its own, with only the credentials that its machine would get.
+
+use std::path::{Path, PathBuf};
+use std::sync::{Arc, Mutex};
+use std::time::Duration;
+
+use rustix::process::Signal;
+use tokio::task::JoinHandle;
+use tokio_util::sync::CancellationToken;
+use tutti_api::{Acknowledgement, Status};
+use tutti_client::{Client, State};
+
+use crate::support::*;
+
+const CLUSTER: &str = "--coordinators 3 --workers 4 --api-tls";
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_revoked_worker_stays_out_through_changes_of_leader_and_empty_disks() {
+    let mut cluster = Cluster::start(&format!("{TINY} {CLUSTER}")).await;
+    give_workers_their_own_certificates(&mut cluster).await;
+    let load = Load::start(&cluster);
+
+    let mut impostor = cluster.argv("worker-1");
+    impostor.retain(|arg| !arg.starts_with("--credentials") && !arg.starts_with("--data-dir"));
+    impostor.push(own_credentials(&cluster, "worker-0"));
+    let impostor = start_stray(&cluster, "impostor", &impostor, "has the certificate of \"worker-0\"").await;
+    drop(impostor);
+
+    assert!(cluster.client.revoke("worker-0").await.unwrap().was_connected);
+    until_refused_by(&cluster, &cluster.names("coordinator"), 0).await;
+    for coordinator in leader_first(&cluster).await {
+        cluster.end(&coordinator, Signal::KILL).await;
+        cluster.wipe(&coordinator);
+        let log_bytes = cluster.log("worker-0").len();
+        cluster.restart(&coordinator, &[]);
+        until_refused_by(&cluster, &[coordinator], log_bytes).await;
+        load.until_another_proof().await;
+        let status = status(&cluster).await;
+        assert!(status.workers.alive <= 3);
+        assert_eq!(status.credentials.unwrap().revoked, ["worker-0"]);
+    }
+
+    // The machine comes back under a new name, which it takes from its new certificate.
+    cluster.end("worker-0", Signal::KILL).await;
+    succeeds(&mut cluster.tutti("credentials add-worker successor"));
+    copy(&cluster, "workers/successor.pem", "machines/worker-0/worker/own.pem");
+    let mut successor = cluster.argv("worker-0");
+    successor.retain(|arg| ["--credentials", "--data-dir", "--name"].iter().all(|flag| !arg.starts_with(flag)));
+    successor.push(own_credentials(&cluster, "worker-0"));
+    let _successor = start_stray(&cluster, "successor", &successor, "connected").await;
+    until_ready(&cluster).await;
+    load.stop(&cluster).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn every_authority_and_a_token_are_replaced_while_batches_are_proven() {
+    let mut cluster = Cluster::start(&format!("{TINY} {CLUSTER}")).await;
+    give_workers_their_own_certificates(&mut cluster).await;
+    for file in ["workers/worker-0.pem", "ledger/cert.pem", "ledger/key.pem", "api-ca.pem"] {
+        copy(&cluster, file, &format!("old/{file}"));
+    }
+    let load = Load::start(&cluster);
+    let old_token = load.token();
+
+    succeeds(&mut cluster.tutti("credentials rotate begin --days 30"));
+    let new_token = succeeds(&mut cluster.tutti("credentials add-token successor --role admin"));
+    roll_out(&mut cluster, &load, Signal::TERM).await;
+    assert_eq!(status(&cluster).await.credentials.unwrap().workers_on_old_authority, cluster.names("worker"));
+    load.use_token(new_token.trim());
+    cluster.description["token"] = new_token.trim().into();
+    load.until_another_proof().await;
+
+    succeeds(&mut cluster.tutti("credentials rotate switch"));
+    succeeds(&mut cluster.tutti("credentials remove-token admin"));
+    cluster.end("worker-3", Signal::KILL).await;
+    cluster.restart("worker-3", &[own_credentials(&cluster, "worker-3")]);
+    roll_out(&mut cluster, &load, Signal::KILL).await;
+    let credentials = status(&cluster).await.credentials.unwrap();
+    assert!(credentials.rotating && credentials.workers_on_old_authority.is_empty(), "{credentials:?}");
+
+    succeeds(&mut cluster.tutti("credentials rotate finish"));
+    roll_out(&mut cluster, &load, Signal::TERM).await;
+    load.stop(&cluster).await;
+
+    let status = status(&cluster).await;
+    let credentials = status.credentials.unwrap();
+    assert!(!credentials.rotating);
+    assert!(status.problems.iter().any(|problem| problem.contains("certificates expire on")), "{:?}", status.problems);
+    let metrics =
+        http(cluster.dir()).get(format!("{}/metrics", cluster.url())).send().await.unwrap().text().await.unwrap();
+    assert!(metrics.contains(&format!("expiry_timestamp_seconds{{authority=\"nodes\"}} {}", credentials.expires_at)));
+
+    // The thieves of the old credentials trust the new authorities, so that it is the cluster that has to refuse.
+    let url = cluster.url();
+    fails_saying(
+        &mut cluster.tutti(&format!("status --url {url} --token {old_token} --ca credentials/api-ca.pem")),
+        "401",
+    );
+    fails_saying(&mut cluster.tutti(&format!("status --url {url} --token x --ca old/api-ca.pem")), "certificate");
+    copy(&cluster, "ledger/ca.pem", "old/ledger/ca.pem");
+    let members = cluster.flag("ledger-0", "--members");
+    let output =
+        cluster.tutti(&format!("ledger status --quick --members {members} --credentials old")).output().unwrap();
+    let said = String::from_utf8_lossy(&output.stdout);
+    assert!(said.matches("has no guard that answers").count() == 3 && !output.status.success(), "{said}");
+    let etcd =
+        tutti_ledger::Ledger::etcd(&[members.split(',').next().unwrap().parse().unwrap()], &cluster.dir().join("old"));
+    assert!(etcd.unwrap().progress().await.is_err());
+    copy(&cluster, "worker/ca.pem", "old/worker/ca.pem");
+    std::fs::rename(cluster.dir().join("old/workers/worker-0.pem"), cluster.dir().join("old/worker/own.pem")).unwrap();
+    let mut thief = cluster.argv("worker-0");
+    thief.retain(|arg| !arg.starts_with("--credentials") && !arg.starts_with("--data-dir"));
+    thief.push("--credentials=old".into());
+    start_stray(&cluster, "thief", &thief, "TLS failed").await;
+}
+
+async fn give_workers_their_own_certificates(cluster: &mut Cluster) {
+    succeeds(&mut cluster.tutti(&format!("credentials add-worker {}", cluster.names("worker").join(" "))));
+    copy_to_machines(cluster);
+    for worker in cluster.names("worker") {
+        cluster.end(&worker, Signal::KILL).await;
+        let log_bytes = cluster.log(&worker).len();
+        cluster.restart(&worker, &[own_credentials(cluster, &worker)]);
+        eventually("it has connected", async || cluster.log(&worker)[log_bytes..].matches(" connected").count() >= 3)
+            .await;
+    }
+    until_ready(cluster).await;
+}
+
+/// What an operator does after each step of a rotation. `how` ends each node: SIGKILL makes every restart a crash.
+async fn roll_out(cluster: &mut Cluster, load: &Load, how: Signal) {
+    copy_to_machines(cluster);
+    for node in [cluster.names("ledger"), leader_first(cluster).await].concat() {
+        cluster.end(&node, how).await;
+        cluster.restart(&node, &[own_credentials(cluster, &node)]);
+        if node.starts_with("ledger") {
+            let works = async || cluster.ledger("status --quick").output().unwrap().status.success();
+            eventually("every member of the ledger works", works).await;
+        } else {
+            let asked = client(cluster, &[format!("https://{}", cluster.flag(&node, "--api"))]);
+            eventually(&format!("{node} answers"), async || asked.status().await.unwrap().ready).await;
+        }
+        load.until_another_proof().await;
+    }
+    until_ready(cluster).await;
+}
+
+fn copy_to_machines(cluster: &Cluster) {
+    let ledger = ["ledger/ca.pem", "ledger/cert.pem", "ledger/key.pem"];
+    let coordinator =
+        ["ca.pem", "cert.pem", "key.pem", "api-ca.key", "tokens"].map(|file| format!("coordinator/{file}"));
+    for node in cluster.names("") {
+        let files = match node.split('-').next().unwrap() {
+            "worker" => vec!["worker/ca.pem"],
+            "ledger" => [&ledger[..], &["ledger/ca.key"]].concat(),
+            _ => [&ledger[..], &["api-ca.pem"], &coordinator.each_ref().map(String::as_str)].concat(),
+        };
+        files.iter().for_each(|file| copy(cluster, file, &format!("machines/{node}/{file}")));
+    }
+    for worker in cluster.names("worker") {
+        copy(cluster, &format!("workers/{worker}.pem"), &format!("machines/{worker}/worker/own.pem"));
+    }
+}
+
+/// Copies a file of the operator's credentials to a path in the cluster's folder.
+fn copy(cluster: &Cluster, file: &str, to: &str) {
+    let text = std::fs::read_to_string(cluster.dir().join("credentials").join(file)).unwrap();
+    tutti_net::credentials::write_private(&cluster.dir().join(to), &text).unwrap();
+}
+
+fn own_credentials(cluster: &Cluster, node: &str) -> String {
+    format!("--credentials={}", cluster.dir().join("machines").join(node).display())
+}
+
+/// Starts a worker that the cluster's description does not list, and waits until its log has `words`.
+async fn start_stray(cluster: &Cluster, name: &str, argv: &[String], words: &str) -> Running {
+    let log = cluster.dir().join(format!("logs/{name}.log"));
+    let mut command = cluster.tutti("");
+    command.args(&argv[1..]).arg(format!("--data-dir=data/{name}")).stderr(std::fs::File::create(&log).unwrap());
+    let stray = Running(command.spawn().unwrap());
+    eventually(&format!("{name} says {words}"), async || std::fs::read_to_string(&log).unwrap().contains(words)).await;
+    stray
+}
+
+/// Waits until worker-0's log, after its first `log_bytes`, shows that each of these coordinators has refused it.
+async fn until_refused_by(cluster: &Cluster, coordinators: &[String], log_bytes: usize) {
+    for coordinator in coordinators {
+        let address = cluster.flag(coordinator, "--listen");
+        let is_refusal = |line: &str| line.contains("is revoked") && line.contains(&address);
+        eventually(&format!("{coordinator} refuses it"), async || {
+            cluster.log("worker-0")[log_bytes..].lines().any(is_refusal)
+        })
+        .await;
+    }
+}
+
+async fn leader_first(cluster: &Cluster) -> Vec<String> {
+    let leader = status(cluster).await.leader;
+    let mut coordinators = cluster.names("coordinator");
+    coordinators.sort_by_key(|name| *name != leader);
+    coordinators
+}
+
+async fn until_ready(cluster: &Cluster) {
+    eventually("the cluster is ready", async || status(cluster).await.ready).await;
+}
+
+async fn status(cluster: &Cluster) -> Status {
+    client(cluster, &urls(cluster)).status().await.unwrap()
+}
+
+fn urls(cluster: &Cluster) -> Vec<String> {
+    serde_json::from_value(cluster.description["urls"].clone()).unwrap()
+}
+
+/// A client that trusts what the operator's folder trusts now.
+fn client(cluster: &Cluster, urls: &[String]) -> Client {
+    let authorities = std::fs::read(cluster.dir().join("credentials/api-ca.pem")).unwrap();
+    let urls = urls.iter().map(|url| url.parse().unwrap()).collect();
+    Client::new(urls, cluster.token(), Some(&authorities)).unwrap().with_patience(PATIENCE)
+}
+
+fn http(dir: &Path) -> reqwest::Client {
+    let authorities = std::fs::read(dir.join("credentials/api-ca.pem")).unwrap();
+    let authorities = reqwest::Certificate::from_pem_bundle(&authorities).unwrap();
+    reqwest::Client::builder().no_proxy().tls_certs_only(authorities).timeout(PATIENCE).build().unwrap()
+}
+
+/// A client that sends one batch after another, to each coordinator in turn, and sees every answer itself.
+struct Load {
+    shared: Arc<Sequencer>,
+    stop: CancellationToken,
+    task: JoinHandle<()>,
+}
+
+struct Sequencer {
+    dir: PathBuf,
+    urls: Vec<String>,
+    token: Mutex<String>,
+    proven: tokio::sync::watch::Sender<u64>,
+    /// A change of leader that takes seconds, as on an overloaded machine, is answered with 503. So these are only shown.
+    refusals: Mutex<Vec<String>>,
+}
+
+impl Load {
+    fn start(cluster: &Cluster) -> Load {
+        let shared = Arc::new(Sequencer {
+            dir: cluster.dir().into(),
+            urls: urls(cluster),
+            token: Mutex::new(cluster.token().into()),
+            proven: tokio::sync::watch::Sender::new(0),
+            refusals: Mutex::default(),
+        });
+        let stop = CancellationToken::new();
+        let task = tokio::spawn(shared.clone().send_batches(cluster.generate(1), stop.clone()));
+        Load { shared, stop, task }
+    }
+
+    fn token(&self) -> String {
+        self.shared.token.lock().unwrap().clone()
+    }
+
+    fn use_token(&self, token: &str) {
+        *self.shared.token.lock().unwrap() = token.into();
+    }
+
+    /// Waits for the proof of a batch that is sent after this call.
+    async fn until_another_proof(&self) {
+        let wanted = *self.shared.proven.borrow() + 2;
+        eventually("another batch is proven", async || {
+            assert!(!self.task.is_finished(), "the client has failed");
+            *self.shared.proven.borrow() >= wanted
+        })
+        .await;
+    }
+
+    /// Stops sending, and verifies every receipt.
+    async fn stop(self, cluster: &Cluster) {
+        self.stop.cancel();
+        self.task.await.unwrap();
+        let proven = *self.shared.proven.borrow();
+        succeeds(
+            cluster.tutti("verify --key keys/verifying-key.hex").args((1..=proven).map(|id| format!("receipt-{id}"))),
+        );
+        println!("{proven} batches proven; refusals: {:?}", self.shared.refusals.lock().unwrap());
+    }
+}
+
+impl Sequencer {
+    async fn send_batches(self: Arc<Self>, body: bytes::Bytes, stop: CancellationToken) {
+        for id in (1..).take_while(|_| !stop.is_cancelled()) {
+            let submit = |http: &reqwest::Client, url: &str| {
+                http.post(format!("{url}/v1/batches")).header("idempotency-key", id).body(body.clone())
+            };
+            assert_eq!(serde_json::from_slice::<Acknowledgement>(&self.ask(id, submit).await).unwrap().batch_id, id);
+            let receipt = loop {
+                let answer = self.ask(id, |http, url| http.get(format!("{url}/v1/batches/{id}?wait=5"))).await;
+                match serde_json::from_slice::<tutti_api::Batch>(&answer).unwrap().state {
+                    State::Published { .. } => break answer,
+                    state => assert!(!state.is_final(), "batch {id}: {state:?}"),
+                }
+            };
+            std::fs::write(self.dir.join(format!("receipt-{id}")), receipt).unwrap();
+            self.proven.send_replace(id);
+            tokio::time::sleep(Duration::from_millis(50)).await;
+        }
+    }
+
+    /// Asks one coordinator after another until one gives a successful answer.
+    async fn ask(&self, id: u64, request: impl Fn(&reqwest::Client, &str) -> reqwest::RequestBuilder) -> bytes::Bytes {
+        for url in self.urls.iter().cycle().skip(id as usize % self.urls.len()) {
+            let token = self.token.lock().unwrap().clone();
+            if let Ok(answer) = request(&http(&self.dir), url).bearer_auth(token).send().await {
+                let status = answer.status();
+                match answer.bytes().await {
+                    Ok(body) if status.is_success() => return body,
+                    Ok(body) if status == 503 => {
+                        self.refusals.lock().unwrap().push(String::from_utf8_lossy(&body).into())
+                    }
+                    Ok(body) => panic!("batch {id}: {status}: {body:?}"),
+                    Err(_) => {}
+                }
+            }
+            tokio::time::sleep(Duration::from_millis(20)).await;
+        }
+        unreachable!("there are coordinators")
+    }
+}

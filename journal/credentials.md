@@ -1,0 +1,68 @@
+# Credentials that can change
+
+## The problem
+All workers shared one certificate and chose their own names, the key that signed it was thrown away, and one token could
+do everything. After any leak the only remedy was a new set and a restart of everything at once. Whoever was shown the
+dashboard could also drain every worker.
+
+## A certificate for each worker
+The worker sends its certificate on every connection, and that counts against its byte budget. So the name had to fit in
+the bytes of the old certificate. It took the place of the common name "Tutti". The alternative name and the authority's key
+identifier went, and the serial number shrank from 20 bytes to 8.
+
+With a name of 64 bytes, the longest that can be issued, a worker sends 1,074 bytes to connect. With the shared certificate
+it sent 1,089. Signatures vary by a byte or two, and a test keeps the first number at or under the second.
+
+Ed25519 keys would save about 50 bytes more, and were not needed.
+
+| How a worker gets it | |
+|---|---|
+| It asks a coordinator, showing a join token | Good for autoscaling. But the token is a shared secret that makes any name, and every coordinator holds the authority's key. |
+| **The operator makes it beforehand** | Nothing new on the network. Names must be known ahead, and they are: from an inventory, or a StatefulSet's ordinals. |
+
+A worker that is given the authority's key certifies itself, as the ledger's members already did. That keeps `tutti up` and
+the benchmark's one copied kit as they were.
+
+## Revocation
+| Where the list lives | |
+|---|---|
+| A file on each coordinator, such as a CRL | A coordinator that was down when the file was copied lets the worker back in when it leads. |
+| **The ledger** | One write reaches every coordinator, and an empty disk loses nothing. It costs each one read a second. |
+
+| What is revoked | |
+|---|---|
+| A serial number | A name has several certificates over time, and the operator must find them all. |
+| A name, for certificates made before now | It compares the operator's clock with the leader's, and errs on the open side. |
+| A name, with a command to undo it | Clients retry on several coordinators. One that was paused can deliver an old "undo" after a new "revoke". |
+| **A name, for good** | The set only grows, so writes need no order or fence, and a restore can merge two sets. A machine needs a new name afterwards. |
+
+## Rotation
+The usual three steps: trust both, switch, drop the old. The question was how a running node takes up new files.
+
+| Option | |
+|---|---|
+| Every node watches its files | etcd reads its authorities only at start. And closing the old links at one moment would leave the leader with no workers. |
+| Every node restarts | Three rolling restarts of 512 workers. |
+| **Coordinators and members restart; workers read their files when they connect** | Six restarts for each step. A coordinator's restart ends its old links, one coordinator at a time. |
+
+Our first plan tracked the expiry of every link's certificate, the guards' too. Giving each certificate its authority's
+date made that needless: no certificate that a coordinator accepts can expire before the oldest authority that it trusts.
+Renewing is then the same procedure as rotating. The price is that certificates are not short-lived.
+
+## Tokens
+Tokens are a list of hashes in a file, which coordinators read each second. They are not in the ledger, because a
+coordinator must know its callers in order to tell them that the ledger is down. The price is that the list must be copied
+to each. The role that a request needs follows from its method and path in one function, and whatever is neither a GET
+nor named there needs an admin. So a new route that changes something is closed by default.
+
+## Under load
+Two tests run three coordinators, three members and four workers as real processes, while a client sends one small batch
+after another and sees every answer. Each was run ten times, five at once, on a 32-core machine with a load of 100 to 160.
+
+| | Batches proven | Failed | Requests refused |
+|---|---|---|---|
+| A worker is revoked; then each coordinator, the leader first, is killed and loses its disk | 175 | 0 | 0 |
+| All three authorities and a token are replaced; at the switch a worker is killed, and every restart is a kill | 1,284 | 0 | 0 |
+
+The tests print refusals and do not fail on them, since a change of leader that takes over 4 s is answered with 503.
+Neither has run with hundreds of workers, or on separate machines.
