@@ -71,6 +71,8 @@ enum Size {
     Small,
     /// Separate machines, and slices of 2^18 rows.
     Fine,
+    /// The same, on machines whose speed changes every few seconds.
+    Restless,
     /// Separate machines, and slices of 2^21 rows.
     Plain,
 }
@@ -84,7 +86,7 @@ fn main() -> ExitCode {
             run(&scenario).map(drop)
         }
         Command::Stragglers { slices, workers, size, cores, seeds, calm, warm_ups } => {
-            let machines = [Machines::SMALL, Machines::FINE, Machines::REAL][size as usize];
+            let machines = [Machines::SMALL, Machines::FINE, Machines::RESTLESS, Machines::REAL][size as usize];
             let setup = Setup { warm_ups, ..Setup::new(slices, workers, Machines { cores, ..machines }) };
             stragglers(setup, seeds, calm)
         }

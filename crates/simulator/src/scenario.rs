@@ -60,7 +60,9 @@ pub struct Machines {
     pub input_bytes: usize,
     /// How much machines differ for good: the standard deviation of the logarithm of their speeds.
     pub spread: f64,
-    /// The share of the time that a machine has a busy neighbour, which makes it 1.7 times slower.
+    /// How many neighbours a machine has on its host. Each makes it 1.7 times slower while it is busy.
+    pub neighbours: u32,
+    /// The share of the time that a neighbour is busy.
     pub noisy_share: f64,
     /// How long such a spell lasts, on average.
     pub noisy_spell: Duration,
@@ -97,6 +99,7 @@ impl Machines {
         fetch_msms: 4.0,
         input_bytes: 70_000,
         spread: 0.12,
+        neighbours: 1,
         noisy_share: 0.1,
         noisy_spell: Duration::from_secs(60),
         cost_error: 1.15,
@@ -113,6 +116,16 @@ impl Machines {
         noisy_spell: Duration::from_secs(10),
         runs_max: 30,
         ..Machines::REAL
+    };
+
+    /// The same on hosts that are oversold. Each machine jumps between three speeds every few seconds, as measured.
+    pub const RESTLESS: Machines = Machines {
+        msm: Duration::from_millis(98),
+        spread: 0.03,
+        neighbours: 2,
+        noisy_share: 0.37,
+        noisy_spell: Duration::from_secs(6),
+        ..Machines::FINE
     };
 
     /// One host with a core for each worker, and slices of 2^16 rows.

@@ -50,7 +50,7 @@ pub(super) struct Worker {
     pub absence: (Duration, Duration),
     pub threads: u32,
     slowness: f64,
-    is_noisy: bool,
+    busy_neighbours: i32,
     spell_ends_at: Duration,
 }
 
@@ -223,12 +223,13 @@ impl World<'_> {
         let (machines, crowding) = (&self.scenario.machines, self.crowding());
         let worker = &mut self.workers[index as usize];
         if worker.spell_ends_at <= self.now {
-            worker.is_noisy = self.rng.random_bool(machines.noisy_share);
+            let busy = (0..machines.neighbours).filter(|_| self.rng.random_bool(machines.noisy_share));
+            worker.busy_neighbours = busy.count() as i32;
             worker.spell_ends_at = self.now + machines.noisy_spell.mul_f64(-(1.0 - self.rng.random::<f64>()).ln());
         }
         let factors = [
             worker.slowness,
-            if worker.is_noisy { NOISY_FACTOR } else { 1.0 },
+            NOISY_FACTOR.powi(worker.busy_neighbours),
             if self.now < worker.slow.1 { worker.slow.0 } else { 1.0 },
             // The system's scheduler is fair only in the long run.
             crowding * if crowding > 1.0 { self.rng.random_range(0.3..1.7) } else { self.rng.random_range(0.95..1.05) },
