@@ -45,18 +45,9 @@ impl Config {
         self.slice_costs.len() as u32
     }
 
-    /// How many workers hold each slice's key.
-    pub fn key_copies(&self) -> usize {
-        if self.even_share() > 2 { self.tuning.key_copies } else { self.tuning.key_copies_of_large_slices }
-    }
-
     /// The most keys that a worker is asked to hold for each of its cores, and so the most slices that it serves.
     /// A quarter of the expected workers can hold every copy.
     pub fn keys_per_core_max(&self) -> usize {
-        4 * self.key_copies() * self.even_share()
-    }
-
-    fn even_share(&self) -> usize {
-        self.slices().div_ceil(self.workers_expected) as usize
+        4 * self.tuning.key_copies * self.slices().div_ceil(self.workers_expected) as usize
     }
 }

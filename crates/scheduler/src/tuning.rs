@@ -35,10 +35,8 @@ pub struct Tuning {
     /// The share by which an unused worker's pace returns to the typical one with each batch, so that it is tried again.
     pub pace_forgiveness: f32,
 
-    /// How many workers hold each key, where a worker has several slices. More copies give a late slice more places to go.
+    /// How many workers hold each key. More copies give a late slice more places to go, and take more disk.
     pub key_copies: usize,
-    /// The same where a worker has only one or two, and so would otherwise hold too few keys to be of help.
-    pub key_copies_of_large_slices: usize,
     /// A worker that left less long ago is expected back, so its keys are not all replaced. One that has
     /// got none of its keys for as long is not expected to get them.
     pub absence_max: Duration,
@@ -90,8 +88,7 @@ impl Default for Tuning {
             cost_learning_rate: 0.03,
             pace_forgiveness: 0.05,
 
-            key_copies: 4,
-            key_copies_of_large_slices: 8,
+            key_copies: 8,
             absence_max: Duration::from_secs(120),
             home_gain_min: 1.15,
 

@@ -113,8 +113,8 @@ fn machines(rng: &mut ChaCha8Rng) -> Machines {
 fn config(rng: &mut ChaCha8Rng, slices: u32, workers: u32) -> Config {
     let mut config = Config::new(model::tasks(pick(rng, &[false, false, true])), slices, workers);
     config.workers_min = (workers * 3).div_ceil(4);
-    config.tuning.key_copies = pick(rng, &[1, 2, 4]);
-    config.tuning.key_copies_of_large_slices = config.tuning.key_copies + pick(rng, &[0, 3]);
+    let (copies, more_of_few_keys) = (pick(rng, &[1, 2, 4]), pick(rng, &[0, 3]));
+    config.tuning.key_copies = copies + if slices <= 2 * workers { more_of_few_keys } else { 0 };
     config.tuning.absence_max = Duration::from_secs(pick(rng, &[2, 120]));
     config.backlog_max = pick(rng, &[1, 3, 16]);
     config.tuning.batches_at_once = pick(rng, &[1, 2, 2]);

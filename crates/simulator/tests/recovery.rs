@@ -87,7 +87,7 @@ fn a_worker_that_comes_back_fetches_only_what_it_lost() {
 #[test]
 fn a_slice_whose_every_holder_is_gone_is_fetched_again() {
     let mut scenario = cluster(1);
-    scenario.config.tuning.key_copies_of_large_slices = 1;
+    scenario.config.tuning.key_copies = 1;
     assert!(with(scenario, [(Duration::from_millis(200), kill(Target::Serving(0)))]).batches[0].wait < LONG / 10);
 }
 

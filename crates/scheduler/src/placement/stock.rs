@@ -33,7 +33,7 @@ impl Placement {
         out: &mut Outbox,
     ) {
         let mut stocker = Stocker::new(self, workers, config, now);
-        for copies in 1..=config.key_copies() {
+        for copies in 1..=config.tuning.key_copies {
             for slice in 0..config.slices() {
                 if stocker.is_short(slice, copies) {
                     stocker.add_copy(slice, copies == 1, out);
@@ -132,13 +132,14 @@ impl<'a> Stocker<'a> {
         let expected = self.workers.iter().filter(|worker| self.is_expected(worker));
         let cores: usize = expected.map(|worker| worker.cores as usize).sum();
         let slices = self.keepers.len();
+        let copies = self.config.tuning.key_copies * slices;
         let rarity = |keepers: &[Vec<WorkerId>], slice: SliceId| {
             let copies = keepers[slice as usize].len();
             Reverse((copies, scatter(slice, copies), slice))
         };
         let mut rarest: BinaryHeap<_> = (0..slices as SliceId).map(|slice| rarity(&self.keepers, slice)).collect();
         for id in self.workers.ids().filter(|&id| self.workers[id].is_staying()) {
-            let part = (self.config.key_copies() * slices * self.workers[id].cores as usize / cores).clamp(1, slices);
+            let part = (copies * self.workers[id].cores as usize / cores).clamp(1, slices);
             let mut seen = Vec::new();
             while self.placement.disks[id.index()].len() < part
                 && !self.is_stuck(id)
