@@ -38,6 +38,7 @@
 pub mod bench;
 mod challenges;
 mod combine;
+pub mod compressed;
 mod fixed;
 mod identity;
 mod keys;

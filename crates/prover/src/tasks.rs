@@ -14,7 +14,7 @@
 use tutti_protocol::{SliceReplies, TaskId, TaskTable};
 use tutti_verifier::encoding::WORD_BYTES;
 
-use crate::Curve;
+use crate::{Curve, compressed};
 
 /// The cost of a task with nothing to do. It is not zero, since times are divided by costs.
 const NEXT_TO_NOTHING_MSMS: f32 = 0.01;
@@ -205,7 +205,7 @@ impl Task {
             Witness | QuotientHigh | QuotientLow => 0,
             Product => WORD_BYTES,
             Values => 16 * WORD_BYTES,
-            A | B | C | Z | H0 | H1 | H2 | H3 | H4 | Opening => G::POINT_BYTES,
+            A | B | C | Z | H0 | H1 | H2 | H3 | H4 | Opening => compressed::point_bytes::<G>(),
         }
     }
 }

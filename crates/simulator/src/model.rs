@@ -25,8 +25,8 @@ pub fn tasks(plain: bool) -> TaskTable {
         let needs = needs.iter().copied().collect();
         Task { name, round, challenges: round, needs, needs_key: false, cost, reply_bytes: 0 }
     };
-    let msm = |name, round, needs| Task { needs_key: true, reply_bytes: 64, ..step(name, round, &[needs], 1.0) };
-    let high_msm = |name| Task { challenges: 0, reply_bytes: if plain { 0 } else { 64 }, ..msm(name, 2, high) };
+    let msm = |name, round, needs| Task { needs_key: true, reply_bytes: 32, ..step(name, round, &[needs], 1.0) };
+    let high_msm = |name| Task { challenges: 0, reply_bytes: if plain { 0 } else { 32 }, ..msm(name, 2, high) };
     let tasks = vec![
         step("witness", 0, &[], 0.5),
         msm("a", 0, witness),

@@ -9,7 +9,7 @@ use ark_ff::{Field, Zero};
 use bytes::Bytes;
 use tutti_circuit::Shape;
 use tutti_kernels::{Bases, Column, Domain, Scalar, dot, running_product};
-use tutti_protocol::{SliceId, SliceReplies, Verdict};
+use tutti_protocol::{SliceReplies, Verdict};
 use tutti_verifier::domain::{column_shifts, delta, powers};
 use tutti_verifier::{Challenges, Claim, Point, Proof, Transcript, Weights, verify};
 
@@ -42,9 +42,6 @@ pub(super) struct Draft<C: Curve> {
     pub weights: Weights<C::Scalar>,
 }
 
-/// The next round's challenges, or why there is no next round.
-type Next = Result<Vec<Bytes>, Verdict>;
-
 impl<C: Curve> Draft<C> {
     pub fn new(key: Arc<CoordinatorKey<C>>, batch_id: u64, public_inputs: Vec<C::Scalar>) -> Self {
         let shape = key.shape();
@@ -70,9 +67,9 @@ impl<C: Curve> Draft<C> {
     /// Adds `round`. All earlier rounds have been added, and `transcript` is as the last of them left it.
     pub fn add(&mut self, round: Round, replies: &[SliceReplies], transcript: &mut Transcript<C>) -> Verdict {
         let verdict = self.decode(round, replies).and_then(|()| match round {
-            Round::Wires => self.add_wires(transcript).map(Verdict::Next),
-            Round::Product => self.add_products(transcript).map(Verdict::Next),
-            Round::Quotient => self.add_quotients(transcript).map(Verdict::Next),
+            Round::Wires => Ok(Verdict::Next(self.add_wires(transcript))),
+            Round::Product => Ok(Verdict::Next(self.add_products(transcript))),
+            Round::Quotient => Ok(Verdict::Next(self.add_quotients(transcript))),
             Round::Values => self.add_values(transcript).map(Verdict::Next),
             Round::Opening => self.finish(),
         });
@@ -81,23 +78,24 @@ impl<C: Curve> Draft<C> {
 
     fn decode(&mut self, round: Round, replies: &[SliceReplies]) -> Result<(), Verdict> {
         let mut malformed = Vec::new();
-        for (slice, reply) in self.replies.iter_mut().enumerate() {
-            let bytes = |task: Task| replies.get(slice).and_then(|all| all.get(task as usize)).map_or(&[][..], |it| it);
-            let failed = self.key.replies_of(round).filter(|&task| reply.decode(task, bytes(task)).is_err());
-            malformed.extend(failed.map(|task| (slice as SliceId, task.id())));
+        for task in self.key.replies_of(round) {
+            let of_slice = |slice| replies.get(slice).and_then(|all: &SliceReplies| all.get(task as usize));
+            let bytes: Vec<_> = (0..self.replies.len()).map(|slice| of_slice(slice).map_or(&[][..], |it| it)).collect();
+            let well_formed = (0..).zip(Reply::decode_all(&mut self.replies, task, &bytes));
+            malformed.extend(well_formed.filter(|(_, is)| !is).map(|(slice, _)| (slice, task.id())));
         }
         if malformed.is_empty() { Ok(()) } else { Err(Verdict::Malformed(malformed)) }
     }
 
-    fn add_wires(&mut self, transcript: &mut Transcript<C>) -> Next {
-        self.proof.wires = self.sums([Task::A, Task::B, Task::C])?;
+    fn add_wires(&mut self, transcript: &mut Transcript<C>) -> Vec<Bytes> {
+        self.proof.wires = self.sums([Task::A, Task::B, Task::C]);
         let after_wires =
             AfterWires { eta: transcript.after_points(&self.proof.wires), gamma: transcript.after_points(&[]) };
         (self.challenges.eta, self.challenges.gamma) = (after_wires.eta, after_wires.gamma);
-        Ok(vec![after_wires.encode(); self.replies.len()])
+        vec![after_wires.encode(); self.replies.len()]
     }
 
-    fn add_products(&mut self, transcript: &mut Transcript<C>) -> Next {
+    fn add_products(&mut self, transcript: &mut Transcript<C>) -> Vec<Bytes> {
         // A copy between two slices leaves a factor in each, so only the product over all of them cancels.
         self.carries = self.replies.iter().map(|reply| reply.product).collect();
         // If it does not, the rounds go on all the same, with each slice held to its own `p_i`. The proof will fail,
@@ -107,23 +105,23 @@ impl<C: Curve> Draft<C> {
         let parts: Vec<_> = self.replies.iter().map(|reply| reply.point(Task::Z)).collect();
         let z = Bases::from_points(&parts).msm(&self.carries) + self.key.idle;
         self.carries.resize(self.domain.size(), C::Scalar::ONE);
-        [self.proof.z] = self.in_subgroup([z], &[Task::Z])?;
+        self.proof.z = z.into_affine();
         self.proof.w = self.key.powers_y.msm(&self.domain.interpolate(&self.carries)).into_affine();
 
         let lambda = transcript.after_points(&[self.proof.z, self.proof.w]);
         self.challenges.lambda = lambda;
         let active = &self.carries[..self.replies.len()];
         let carries = active.iter().zip(active[1..].iter().chain([&self.last_carry]));
-        Ok(carries.map(|(&w, &w_next)| AfterProduct { lambda, w, w_next }.encode()).collect())
+        carries.map(|(&w, &w_next)| AfterProduct { lambda, w, w_next }.encode()).collect()
     }
 
-    fn add_quotients(&mut self, transcript: &mut Transcript<C>) -> Next {
-        self.proof.h = self.sums([Task::H0, Task::H1, Task::H2, Task::H3, Task::H4])?;
+    fn add_quotients(&mut self, transcript: &mut Transcript<C>) -> Vec<Bytes> {
+        self.proof.h = self.sums([Task::H0, Task::H1, Task::H2, Task::H3, Task::H4]);
         self.challenges.alpha = transcript.after_points(&self.proof.h);
-        Ok(vec![challenges::encode([self.challenges.alpha]); self.replies.len()])
+        vec![challenges::encode([self.challenges.alpha]); self.replies.len()]
     }
 
-    fn add_values(&mut self, transcript: &mut Transcript<C>) -> Next {
+    fn add_values(&mut self, transcript: &mut Transcript<C>) -> Result<Vec<Bytes>, Verdict> {
         self.values = self.replies.iter().map(|reply| reply.values).chain(self.idle_values()).collect();
         let columns = array::from_fn(|k| self.by_slice(|values| <[_; 16]>::from(*values)[k]));
         let mut first_slice = Column::zeros(self.domain.size());
@@ -170,7 +168,7 @@ impl<C: Curve> Draft<C> {
     fn finish(&mut self) -> Result<Verdict, Verdict> {
         // In an idle slice only the `u^s·X` of each `S` has a quotient, which is a constant.
         let of_idle = self.key.idle.into_group() * dot(&self.weights.sigmas, &column_shifts());
-        let [open_x] = self.sums([Task::Opening])?;
+        let [open_x] = self.sums([Task::Opening]);
         let [open_y, open_w] = self.openings_in_y();
         self.proof.openings = [open_x + of_idle, open_y, open_w].map(CurveGroup::into_affine);
 
@@ -178,7 +176,6 @@ impl<C: Curve> Draft<C> {
         if verify(&self.key.verifying, self.batch_id, &self.public_inputs, &proof).is_ok() {
             return Ok(Verdict::Proven(proof.into()));
         }
-        self.all_in_subgroup(&Vec::from_iter(self.key.replies()))?;
         let culprits = blame::culprits(self);
         let is_batch_at_fault = culprits.is_empty() && self.last_carry != C::Scalar::ONE;
         Err(if is_batch_at_fault { Verdict::Inconsistent } else { Verdict::Suspect(culprits) })
@@ -190,28 +187,8 @@ impl<C: Curve> Draft<C> {
     }
 
     /// Each task's sum over the active slices.
-    fn sums<const N: usize>(&self, tasks: [Task; N]) -> Result<[Point<C>; N], Verdict> {
-        let sums = tasks.map(|task| self.replies.iter().map(|reply| reply.point(task)).sum());
-        self.in_subgroup(sums, &tasks)
-    }
-
-    /// On BLS12-381 checking every reply would cost more than all else here, so that waits until a sum fails.
-    fn in_subgroup<const N: usize>(&self, sums: [Projective<C::G1>; N], of: &[Task]) -> Result<[Point<C>; N], Verdict> {
-        let sums = sums.map(CurveGroup::into_affine);
-        if !sums.iter().all(Point::<C>::is_in_correct_subgroup_assuming_on_curve) {
-            self.all_in_subgroup(of)?;
-        }
-        Ok(sums)
-    }
-
-    fn all_in_subgroup(&self, tasks: &[Task]) -> Result<(), Verdict> {
-        let all = (0..self.shape.active).flat_map(|slice| tasks.iter().map(move |&task| (slice, task)));
-        let point = |(slice, task): (SliceId, Task)| self.replies[slice as usize].point(task);
-        let outside: Vec<_> = all
-            .filter(|&of| !point(of).is_in_correct_subgroup_assuming_on_curve())
-            .map(|(slice, task)| (slice, task.id()))
-            .collect();
-        if outside.is_empty() { Ok(()) } else { Err(Verdict::Malformed(outside)) }
+    fn sums<const N: usize>(&self, tasks: [Task; N]) -> [Point<C>; N] {
+        tasks.map(|task| self.replies.iter().map(|reply| reply.point(task)).sum::<Projective<C::G1>>().into_affine())
     }
 }
 

@@ -1,15 +1,15 @@
 //! One slice's replies, decoded.
 
+use tutti_verifier::Point;
 use tutti_verifier::encoding::{Reader, WORD_BYTES};
-use tutti_verifier::{Point, Rejected};
 
 use crate::identity::Values;
-use crate::{Curve, Task};
+use crate::{Curve, Task, compressed};
 
 /// What one slice has sent so far. What it has not sent is zero.
 #[derive(Clone)]
 pub(super) struct Reply<C: Curve> {
-    /// By task. They are on the curve, but perhaps outside the subgroup: only their sums are checked for that.
+    /// By task.
     points: [Point<C>; Task::ALL.len()],
     /// `p_i`.
     pub product: C::Scalar,
@@ -25,13 +25,24 @@ impl<C: Curve> Reply<C> {
         self.points[task as usize]
     }
 
-    pub fn decode(&mut self, task: Task, bytes: &[u8]) -> Result<(), Rejected> {
-        let reader = |expected| Reader::new(bytes, expected, "a reply");
-        match task {
-            Task::Values => self.values = reader(16 * WORD_BYTES)?.scalars()?.into(),
-            Task::Product => self.product = reader(WORD_BYTES)?.scalar()?,
-            _ => self.points[task as usize] = reader(C::POINT_BYTES)?.curve_point::<C>()?,
+    /// Decodes each slice's bytes for one task into its reply. Returns, by slice, whether they were well formed.
+    pub fn decode_all(replies: &mut [Self], task: Task, bytes: &[&[u8]]) -> Vec<bool> {
+        fn store<T>(place: &mut T, decoded: Option<T>) -> bool {
+            decoded.map(|value| *place = value).is_some()
         }
-        Ok(())
+        let reader = |bytes, words| Reader::new(bytes, words * WORD_BYTES, "a reply").ok();
+        let values = |bytes| reader(bytes, 16)?.scalars().ok().map(Values::from);
+        let product = |bytes| reader(bytes, 1)?.scalar().ok();
+        let replies = replies.iter_mut();
+        match task {
+            Task::Values => replies.zip(bytes).map(|(reply, bytes)| store(&mut reply.values, values(bytes))).collect(),
+            Task::Product => {
+                replies.zip(bytes).map(|(reply, bytes)| store(&mut reply.product, product(bytes))).collect()
+            }
+            _ => {
+                let points = compressed::decompress::<C>(bytes);
+                replies.zip(points).map(|(reply, point)| store(&mut reply.points[task as usize], point)).collect()
+            }
+        }
     }
 }

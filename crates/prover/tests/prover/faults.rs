@@ -8,9 +8,9 @@ use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use tutti_circuit::random::{Params, Random};
 use tutti_protocol::Verdict;
+use tutti_prover::compressed::{compress, decompress};
 use tutti_prover::{Bls12_381, Bn254, CoordinatorKey, Curve, Round, Secrets, SliceKey, Task};
 use tutti_verifier::Point;
-use tutti_verifier::encoding::{self, Reader};
 
 use crate::cluster::Cluster;
 
@@ -22,11 +22,10 @@ crate::on_both_curves!(
     a_mutated_key_is_refused_or_harmless,
 );
 
-/// Adds `k` times the generator to the point that `reply` starts with.
+/// Adds `k` times the generator to the reply's point.
 fn moved<C: Curve>(reply: Bytes, k: u32) -> Bytes {
-    let point = Reader::new(&reply[..C::POINT_BYTES], C::POINT_BYTES, "a point").unwrap().point::<C>().unwrap();
-    let point = (point + Point::<C>::generator() * C::Scalar::from(k)).into_affine();
-    [encoding::points::<C>([point]).as_slice(), &reply[C::POINT_BYTES..]].concat().into()
+    let point = decompress::<C>(&[&reply])[0].unwrap();
+    compress::<C>((point + Point::<C>::generator() * C::Scalar::from(k)).into_affine())
 }
 
 fn flipped(reply: &[u8], byte: usize) -> Bytes {
@@ -133,10 +132,9 @@ fn public_inputs_that_the_wires_do_not_hold_make_slice_0_suspect() {
 fn a_point_outside_the_subgroup_is_malformed() {
     let cluster = Cluster::<Bls12_381>::random(3, 4, false);
     let of_order_3 = Point::<Bls12_381>::new_unchecked(0.into(), 2.into());
-    let outside = encoding::points::<Bls12_381>([(of_order_3 + Point::<Bls12_381>::generator()).into_affine()]);
+    let outside = compress::<Bls12_381>((of_order_3 + Point::<Bls12_381>::generator()).into_affine());
     for wrong in [Task::B, Task::Z, Task::H4, Task::Opening] {
-        let spoiled = |reply: Bytes| [outside.as_slice(), &reply[outside.len()..]].concat().into();
-        let spoil = |slice, task, reply| if (slice, task) == (1, wrong) { spoiled(reply) } else { reply };
+        let spoil = |slice, task, reply| if (slice, task) == (1, wrong) { outside.clone() } else { reply };
         assert_eq!(cluster.prove_with(spoil).verdict, Verdict::Malformed(vec![(1, wrong.id())]));
     }
 }

@@ -11,7 +11,9 @@ use tutti_circuit::{
 };
 use tutti_kernels::Backend;
 use tutti_protocol::Verdict;
+use tutti_prover::compressed::{compress, decompress};
 use tutti_prover::{Curve, Prover, Round, Secrets, Task, prove};
+use tutti_verifier::encoding;
 
 use crate::cluster::{Cluster, Record};
 
@@ -90,6 +92,11 @@ impl<F: PrimeField> Circuit<F> for Vector {
     }
 }
 
+/// A reply with its point written in full.
+fn as_in_spec<C: Curve>(task: Task, reply: &[u8]) -> Vec<u8> {
+    if task.needs_key() { encoding::points::<C>([decompress::<C>(&[reply])[0].unwrap()]) } else { reply.to_vec() }
+}
+
 /// Calls `check` with each vector's cluster and its record, once every reply in the record has matched.
 fn for_each_vector<C: Curve>(check: impl Fn(&Vector, &mut Cluster<C>, &Record) + Sync) {
     #[derive(Deserialize)]
@@ -106,11 +113,12 @@ fn for_each_vector<C: Curve>(check: impl Fn(&Vector, &mut Cluster<C>, &Record) +
             let mut record = cluster.prove();
             for (slice, replies) in record.replies.iter_mut().enumerate() {
                 for task in [Task::H3, Task::H4].into_iter().filter(|_| cluster.key.has_plain_gates()) {
-                    replies[task as usize] = vec![0; C::POINT_BYTES].into();
+                    replies[task as usize] = compress::<C>(Default::default());
                 }
                 for round in Round::ALL {
                     let tasks = IN_SPEC_ORDER.into_iter().filter(|task| task.round() == round);
-                    let reply: Vec<u8> = tasks.flat_map(|task| replies[task as usize].clone()).collect();
+                    let reply: Vec<u8> =
+                        tasks.flat_map(|task| as_in_spec::<C>(task, &replies[task as usize])).collect();
                     let expected = bytes(&vector.trace.replies[round as usize][slice]);
                     assert_eq!(reply, expected, "{}, {backend}: slice {slice}, {round:?}", vector.name);
                 }

@@ -76,8 +76,8 @@ impl Forecast {
     /// What the busiest worker sends, with framing and TLS.
     pub fn bytes(&self) -> u64 {
         let slice_bytes = match self.curve {
-            CurveName::Bn254 => 1700,
-            CurveName::Bls12_381 => 2350,
+            CurveName::Bn254 => 1400,
+            CurveName::Bls12_381 => 1560,
         };
         self.slices_of(BUSIEST_SHARES) as u64 * slice_bytes
     }

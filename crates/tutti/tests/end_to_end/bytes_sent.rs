@@ -15,10 +15,10 @@ use crate::support::*;
 const BUDGET_BYTES: usize = 4096;
 /// For all of a machine's slices, in the shape that is picked for its fleet.
 const MACHINE_BUDGET_BYTES: usize = 32 << 10;
-/// A slice's replies on BN254, from SPEC.md.
-const REPLY_BYTES: usize = 1184;
+/// A slice's replies on BN254: SPEC.md's 10 points, compressed, and 17 scalars.
+const REPLY_BYTES: usize = (10 + 17) * 32;
 /// With plain gates, two of the quotient's commitments are not sent.
-const PLAIN_REPLY_BYTES: usize = REPLY_BYTES - 2 * 64;
+const PLAIN_REPLY_BYTES: usize = REPLY_BYTES - 2 * 32;
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn a_worker_keeps_to_its_byte_budget_at_slice_sizes_512_times_apart() {

@@ -6,7 +6,7 @@ use ark_ec::CurveGroup;
 use ark_ec::short_weierstrass::Projective;
 use bytes::Bytes;
 use tracing::debug_span;
-use tutti_verifier::{Rejected, encoding};
+use tutti_verifier::Rejected;
 
 use super::memory::Lease;
 use super::rounds::bases::OnDomain;
@@ -16,7 +16,7 @@ use super::rounds::quotient::low::low;
 use super::rounds::wires::Key;
 use super::rounds::{Slice, opening};
 use crate::challenges::{self, AfterProduct, AfterWires, SliceChallenges};
-use crate::{Curve, SliceKey, Task};
+use crate::{Curve, SliceKey, Task, compressed};
 
 /// One slice's witness, and whatever has been worked out from it so far.
 ///
@@ -189,5 +189,5 @@ fn commit<C: Curve>(key: Key<C::G1>, piece: Option<&OnDomain<C::Scalar>>) -> Byt
 }
 
 fn point<C: Curve>(point: Projective<C::G1>) -> Bytes {
-    encoding::points::<C>([point.into_affine()]).into()
+    compressed::compress::<C>(point.into_affine())
 }
