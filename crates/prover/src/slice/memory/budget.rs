@@ -31,6 +31,8 @@ const GATE_BYTES: usize = 2 * 7 * 32;
 const LINK_BYTES: usize = 64;
 /// What the allocator keeps of freed memory, for each row and each task that runs at once.
 const ALLOCATOR_ROW_BYTES: usize = 4;
+/// Slack for what is not counted: threads' stacks, and small allocations that come and go.
+const SLACK_BYTES: usize = 2 << 20;
 
 /// No worker holds more runs than this, however small they are.
 const RUNS_MAX: usize = 1 << 12;
@@ -115,7 +117,7 @@ impl Sizes {
         let slices = demand.slices * (self.key_bytes + links as usize * LINK_BYTES);
         let templates = demand.templates * (self.rows * TEMPLATE_ROW_BYTES + gates as usize * GATE_BYTES + other_bytes);
         let allocator = self.tasks_at_once(demand) * self.rows * ALLOCATOR_ROW_BYTES;
-        witnesses + slices + templates + allocator + self.bucket_bytes
+        witnesses + slices + templates + allocator + self.bucket_bytes + SLACK_BYTES
     }
 
     pub fn demand_of(&self, slices: usize) -> Demand {
