@@ -21,7 +21,9 @@ use crate::node::Node;
 /// A worker's queue holds this many orders for each slice, and `ORDERS_EXTRA_MAX` more.
 const ORDERS_PER_SLICE_MAX: usize = 64;
 const ORDERS_EXTRA_MAX: usize = 1024;
-const ORDERS_PER_WRITE_MAX: usize = 64;
+/// Once a link has written this much, the others get a turn. So when a batch starts, every worker is sent its first
+/// slice's input before any is sent its last.
+const TURN_BYTES: usize = 4 << 10;
 
 /// Serves the port until the guard is dropped.
 pub(crate) fn start(node: Arc<Node>, listener: TcpListener, acceptor: Acceptor) -> std::io::Result<DropGuard> {
@@ -69,11 +71,12 @@ async fn attend(node: &Node, hello: &Hello, Link { mut sender, mut receiver, rec
         }
     };
     let speak = async {
-        let mut messages = Vec::new();
         loop {
-            queue.recv_many(&mut messages, ORDERS_PER_WRITE_MAX).await;
-            messages.drain(..).try_for_each(|message| sender.queue(&message))?;
-            sender.flush().await?;
+            sender.queue(&queue.recv().await.expect("the follower holds the queue open"))?;
+            if queue.is_empty() || sender.queued_bytes() >= TURN_BYTES {
+                sender.flush().await?;
+                tokio::task::yield_now().await;
+            }
         }
     };
     let listen = async {

@@ -25,6 +25,11 @@ impl<W: AsyncWrite + Unpin> Sender<W> {
         Ok(())
     }
 
+    /// How much the next flush will write.
+    pub fn queued_bytes(&self) -> usize {
+        self.queued.len()
+    }
+
     /// Writes all that is queued.
     pub async fn flush(&mut self) -> Result<(), Error> {
         self.stream.write_all(&std::mem::take(&mut self.queued)).await?;
