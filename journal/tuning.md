@@ -28,8 +28,7 @@ on 12 machines. A *stand-in* is a further worker that is brought to a slice, and
 | `usual_pace_tasks` | 16 | 2 | fine, all slow as a batch ends | workers asked of an autoscaler | 18.9 | 24.4 |
 | `cost_learning_rate` | 0.03 | 0 | small, costs wrong by up to 3 times | wait | 0.69 s | 0.90 s |
 | `pace_forgiveness` | 0.05 | 0 | two of eight crawled long ago | wait of the 80th batch | 0.61 s | 1.02 s |
-| `key_copies` | 4 | 1 | fine, slow fetches, three die | wait | 13.9 s | 27.7 s |
-| `key_copies_of_large_slices` | 8 | 4 | plain, calm | wait | 16.5 s | 17.6 s |
+| `key_copies` | 8 | 4 | plain, calm | wait | 16.5 s | 17.6 s |
 | `absence_max` | 120 s | 0 | fine, two away for 30 s | keys fetched | 0 | 57 |
 | `home_gain_min` | 1.15 | 1 | small, ten calm batches | keys read from disk | 7.9 | 24.9 |
 | | | ∞ | six workers join six | stand-ins a batch | 9.8 | 25.4 |

@@ -24,7 +24,7 @@ workers:
     requests: { cpu: 1, memory: 4Gi }
     limits: { memory: 4Gi }
   # The key cache. It is safe to lose.
-  disk: { size: 5Gi, storageClass: "" }
+  disk: { size: 10Gi, storageClass: "" }
   # How many may be evicted at once. Keep it below the number of spare workers.
   maxUnavailable: 5%
   # A worker listens on nothing, so it has no probe. A rollout gives each this long to load its keys.

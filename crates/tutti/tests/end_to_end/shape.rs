@@ -11,7 +11,7 @@ fn a_dry_run_says_what_the_real_batch_needs_and_makes_nothing() {
     let said = dry_run("--payments 40000 --workers 512");
     assert!(said.contains("4096 slices of 2^18 rows (3637 in use)"), "{said}");
     assert!(["wait", "memory", "bytes"].iter().all(|figure| said.contains(figure)), "{said}");
-    assert!(dry_run("--payments 40000 --workers 128").contains("1024 slices of 2^20 rows (889 in use)"));
+    assert!(dry_run("--payments 40000 --workers 128").contains("2048 slices of 2^19 rows (1819 in use)"));
     assert!(dry_run("--circuit random --rows 2^30 --workers 512").contains("4096 slices of 2^18 rows"));
     assert!(dry_run("--circuit random --rows 1000000 --slices 4").contains("4 slices of 2^18 rows"));
     assert!(dry_run("--payments 40000 --workers 512 --rows-log2 21").contains("(440 in use)"));
