@@ -78,7 +78,9 @@ impl World<'_> {
         if !matches!(finish, Finish::Done(..)) {
             self.process(index).finished.retain(|(run, _)| *run != work.run);
         }
-        self.with_agenda(index, |agenda, reports| agenda.finish(work, finish, Usage::default, reports));
+        self.report_on(index, work.run.job, |world| {
+            world.with_agenda(index, |agenda, reports| agenda.finish(work, finish, Usage::default, reports));
+        });
         true
     }
 

@@ -1,6 +1,6 @@
 //! Connections between workers and leaders. Like TCP they lose nothing until they break, and they can stall.
 
-use std::collections::{BTreeSet, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
 use rand::Rng;
@@ -29,6 +29,8 @@ pub(super) struct Link {
     /// Written since the last outcome, and the runs served since then.
     pub bytes: usize,
     pub runs: BTreeSet<RunId>,
+    /// The same two counts for each cancelled batch, since a worker goes on with one until it hears of the cancel.
+    cancelled: BTreeMap<JobId, (usize, usize)>,
 }
 
 impl World<'_> {
@@ -43,7 +45,7 @@ impl World<'_> {
         }
         self.hang_up(worker);
         let (link, zero) = (self.links.len(), Duration::ZERO);
-        let (down, up, runs) = Default::default();
+        let (down, up, runs, cancelled) = Default::default();
         self.links.push(Link {
             is_greeted: false,
             worker,
@@ -56,6 +58,7 @@ impl World<'_> {
             up_by: zero,
             bytes: 0,
             runs,
+            cancelled,
         });
         (self.workers[worker as usize].link, self.workers[worker as usize].epoch) = (Some(link), epoch);
         let host = self.scenario.machines.hosts.map_or(worker, |hosts| worker % hosts);
@@ -151,10 +154,25 @@ impl World<'_> {
             match job {
                 Some(job) => {
                     self.referee.wrote(job, link.worker, bytes, link.runs.len());
+                    if self.referee.cancelled.contains(&self.referee.jobs[&job]) {
+                        link.cancelled.insert(job, (bytes, link.runs.len()));
+                    }
                     link.runs.retain(|run| run.job != job);
                 }
                 None => link.runs.clear(),
             }
+        }
+    }
+
+    /// Lets a worker report on `job`. If that batch was cancelled, the bytes count against its budget and not the next's.
+    pub(super) fn report_on(&mut self, worker: u32, job: JobId, report: impl FnOnce(&mut Self)) {
+        let Some(index) = self.workers[worker as usize].link else { return report(self) };
+        let before = self.links[index].bytes;
+        report(self);
+        let link = &mut self.links[index];
+        if let Some((bytes, runs)) = link.cancelled.get_mut(&job) {
+            *bytes += std::mem::replace(&mut link.bytes, before) - before;
+            self.referee.wrote(job, worker, *bytes, *runs);
         }
     }
 
