@@ -53,6 +53,21 @@ impl<T: Pod> Buffer<T> {
     }
 }
 
+/// Has the allocator, too, give every large block back to the system when it is freed. Call it once, at the start of a
+/// process that must keep to a memory budget.
+///
+/// By default glibc raises its bound for that as blocks are freed, up to 32 MiB. It then keeps each freed table of a
+/// slice in the arena of the thread that made it, which came to over 150 MiB with slices of 2^21 rows.
+pub fn unmap_large_blocks_when_freed() {
+    #[cfg(all(target_os = "linux", target_env = "gnu"))]
+    // SAFETY: `mallopt` takes two integers, and holds the allocator's lock while it changes a setting.
+    unsafe {
+        libc::mallopt(libc::M_MMAP_THRESHOLD, MAPPED_BYTES_MIN as i32);
+        // Otherwise the heap would shrink and grow again for each block just below that size.
+        libc::mallopt(libc::M_TRIM_THRESHOLD, 2 * MAPPED_BYTES_MIN as i32);
+    }
+}
+
 /// Aborts, as any failed allocation does. A panic could be caught, and taken for a circuit's verdict on its input.
 fn out_of_memory(bytes: usize) -> ! {
     handle_alloc_error(Layout::array::<u8>(bytes).unwrap_or(Layout::new::<u8>()))

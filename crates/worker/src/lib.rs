@@ -77,6 +77,7 @@ const ORDER_EXTRA_BYTES_MAX: usize = 1 << 20;
 
 /// Runs a worker until it is dismissed. SIGTERM drains it first; SIGINT, or a second SIGTERM, stops it at once.
 pub async fn run(mut options: Options, catalog: Arc<dyn Catalog>) -> anyhow::Result<()> {
+    tutti_kernels::unmap_large_blocks_when_freed();
     let credentials = options.credentials.clone();
     let name = options.name.get_or_insert_with(|| workers::own_name(&credentials).unwrap_or_else(host::name)).clone();
     let connector = Connector::reloading(move || workers::identity(&credentials, &name))?;
