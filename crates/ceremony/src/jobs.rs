@@ -42,6 +42,10 @@ pub struct Part {
     count: u32,
 }
 
+impl Part {
+    const WHOLE: Part = Part { index: 0, count: 1 };
+}
+
 impl FromStr for Part {
     type Err = &'static str;
 
@@ -82,12 +86,8 @@ impl Runner<'_> {
     /// [`Runner::run`], and then waits until every job has an output. If the other machines go quiet for twice as long
     /// as a job took here, it does their jobs too.
     pub(crate) fn run_to_the_end(&self, step: &Step) -> Result<(), Error> {
-        let own = self.own_jobs(&step.sizes);
-        let patience = PATIENCE_MIN.max(2 * self.run_missing(step, &own)?);
-        // Each machine starts after its own range, so that few take over the same job at once.
-        let mut missing: Vec<_> = (0..step.sizes.len()).collect();
-        missing.rotate_left(own.last().map_or(0, |last| last + 1));
-        missing = without_output(step, &missing)?;
+        let patience = PATIENCE_MIN.max(2 * self.run_missing(step, &self.own_jobs(&step.sizes))?);
+        let mut missing = without_output(step, &Vec::from_iter(0..step.sizes.len()))?;
         if missing.is_empty() {
             return Ok(());
         }
@@ -102,7 +102,16 @@ impl Runner<'_> {
             }
             missing = still_missing;
         }
-        if missing.is_empty() { Ok(()) } else { self.run_missing(step, &missing).map(drop) }
+        if missing.is_empty() { Ok(()) } else { self.run_missing(step, &self.in_takeover_order(missing)).map(drop) }
+    }
+
+    /// All waiting machines take over at about the same time. Each starts at another of the missing jobs, so that they
+    /// do those side by side, and each then finds the rest done.
+    fn in_takeover_order(&self, mut missing: Vec<usize>) -> Vec<usize> {
+        let Part { index, count } = self.part.unwrap_or(Part::WHOLE);
+        let first = missing.len() * index as usize / count as usize;
+        missing.rotate_left(first);
+        missing
     }
 
     /// Does each of `jobs` once, and stops at the first error. A job gets a thread pool of its own, so that no more
@@ -159,7 +168,7 @@ impl Runner<'_> {
 
     /// The jobs that begin in this machine's share of the units.
     fn own_jobs(&self, sizes: &[u64]) -> Vec<usize> {
-        let Part { index, count } = self.part.unwrap_or(Part { index: 0, count: 1 });
+        let Part { index, count } = self.part.unwrap_or(Part::WHOLE);
         let total: u128 = sizes.iter().map(|&size| u128::from(size)).sum();
         let mut before = 0;
         let is_own = |&job: &usize| {
@@ -193,6 +202,16 @@ mod tests {
             prop_assert_eq!(parts.concat(), Vec::from_iter(0..sizes.len()));
             let most = sizes.iter().sum::<u64>() / u64::from(count) + 1000;
             prop_assert!(parts.iter().all(|jobs| jobs.iter().map(|&job| sizes[job]).sum::<u64>() <= most));
+        }
+
+        #[test]
+        fn a_dead_machines_jobs_are_all_begun_at_once(jobs in 1..32usize, dead in 0..64u32) {
+            let runner = |index| Runner { threads: NonZeroUsize::MIN, part: Some(Part { index, count: 64 }), progress: &() };
+            let missing = Vec::from_iter(100..100 + jobs);
+            let alive = (0..64).filter(|&index| index != dead);
+            let mut begun: Vec<_> = alive.map(|index| runner(index).in_takeover_order(missing.clone())[0]).collect();
+            begun.dedup();
+            prop_assert_eq!(begun, missing);
         }
     }
 }
