@@ -3,7 +3,7 @@
 use std::io::{IsTerminal, stderr};
 
 use anyhow::{Context, Result};
-use tracing_subscriber::filter::Targets;
+use tracing_subscriber::filter::{LevelFilter, Targets};
 use tracing_subscriber::prelude::*;
 
 #[derive(Clone, Debug, clap::Args)]
@@ -27,7 +27,11 @@ enum Format {
 impl Options {
     /// Sends this process's logs to stderr.
     pub fn install(&self) -> Result<()> {
-        let filter: Targets = self.log_level.parse().context("--log-level should be like info or debug")?;
+        let mut filter: Targets = self.log_level.parse().context("--log-level should be like info or debug")?;
+        // This library logs each retry without naming the server. Our own warnings say which store is in trouble.
+        if filter.default_level() == Some(LevelFilter::INFO) && !self.log_level.contains("object_store") {
+            filter = filter.with_target("object_store", LevelFilter::WARN);
+        }
         let lines = tracing_subscriber::fmt::layer().with_writer(stderr);
         let lines = match self.log_format {
             Format::Text => lines.with_target(false).with_ansi(stderr().is_terminal()).boxed(),
