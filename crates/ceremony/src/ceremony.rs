@@ -30,6 +30,13 @@ pub fn curve_of(store: &Store) -> Result<CurveName, Error> {
     curve.ok_or_else(|| Invalid::Curve.at(store.describe(CURVE)))
 }
 
+/// The header of the ceremony in this store.
+pub fn header_of(store: &Store) -> Result<Header, Error> {
+    let files = store.within(CHAIN);
+    let header = Header::from_bytes(&files.read(&numbered(0), Header::BYTES)?);
+    header.map_err(|reason| reason.at(files.describe(&numbered(0))))
+}
+
 fn curve_file(curve: CurveName) -> String {
     format!("{curve}\n")
 }
@@ -51,8 +58,7 @@ impl<C: Curve> Ceremony<C> {
             return Err(Invalid::Curve.at(&store));
         }
         let files = store.within(CHAIN);
-        let header = Header::from_bytes(&files.read(&numbered(0), Header::BYTES)?);
-        let mut chain = Chain::new(header.map_err(|reason| reason.at(files.describe(&numbered(0))))?);
+        let mut chain = Chain::new(header_of(&store)?);
         for name in (1..=CONTRIBUTIONS_MAX).map(numbered) {
             let Some(record) = files.read_if_present(&name, Chain::<C>::RECORD_BYTES)? else { break };
             chain.follow(&record).map_err(|reason| reason.at(files.describe(&name)))?;

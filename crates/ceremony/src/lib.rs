@@ -65,7 +65,7 @@ mod table;
 
 use ark_ec::short_weierstrass::SWCurveConfig;
 pub use audit::{HashedCircuit, audit};
-pub use ceremony::{Ceremony, curve_of};
+pub use ceremony::{Ceremony, curve_of, header_of};
 pub use chain::{Chain, Contribution, Secrets};
 pub use error::{Error, Invalid};
 pub use header::{Hash, Header, Name};

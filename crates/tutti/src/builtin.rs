@@ -130,10 +130,11 @@ fn payments_recipe<F: PaymentField>(request: &Request) -> Result<Recipe> {
     let fits_capacity = request.slices.is_none() && request.payments.is_some();
     let slices = if fits_capacity { SLICES_MAX } else { request.slices() };
     let chain_id = request.chain_id.unwrap_or(payments::CHAIN_ID_DEFAULT);
-    let best_rows_log2 = request.payments.and_then(|capacity| {
+    let best_rows_log2 = request.payments.filter(|_| !request.has_shape()).map(|capacity| {
         let together = request.payments_per_slice.unwrap_or(1).clamp(1, capacity.max(1));
         let item_rows = u64::from(together) * Payments::<F>::payment_rows(chain_id) as u64;
-        request.best_rows_log2(Size { items: capacity.div_ceil(together).into(), item_rows, own_templates: false })
+        let size = Size { items: capacity.div_ceil(together).into(), item_rows, own_templates: false };
+        request.best_rows_log2(size, request.rows_log2())
     });
     let asked = payments::Params {
         per_slice: request.payments_per_slice,

@@ -36,11 +36,12 @@ fn cut<F: PrimeField>(files: &Files, request: &Request) -> Result<Recipe> {
     let rows_log2 = match (request.rows_log2, request.slices) {
         (Some(rows_log2), _) => rows_log2,
         (None, Some(slices)) => smallest_rows_log2(&lowered, slices),
-        (None, None) => match request.best_rows_log2(Size { own_templates: true, ..Size::rows(lowered.rows()) }) {
+        (None, None) => {
+            let size = Size { own_templates: true, ..Size::rows(lowered.rows()) };
+            let without_fleet = smallest_rows_log2(&lowered, SLICES_DEFAULT_MAX).min(ROWS_LOG2_DEFAULT_MAX);
             // The public inputs must all be in the first slice.
-            Some(best) => best.max(public_inputs.next_power_of_two().ilog2()),
-            None => smallest_rows_log2(&lowered, SLICES_DEFAULT_MAX).min(ROWS_LOG2_DEFAULT_MAX),
-        },
+            request.best_rows_log2(size, without_fleet).max(public_inputs.next_power_of_two().ilog2())
+        }
     };
     Ok(lowered.cut(rows_log2, request.slices)?)
 }

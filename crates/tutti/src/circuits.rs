@@ -4,6 +4,7 @@ use std::path::Path;
 
 use anyhow::{Result, bail};
 use bytes::Bytes;
+use tutti_ceremony::Header;
 use tutti_circuit::Recipe;
 use tutti_keys::{Catalog, CurveName};
 
@@ -65,6 +66,10 @@ pub struct Request {
     #[arg(skip)]
     #[serde(skip)]
     pub fleet: Option<Fleet>,
+    /// The ceremony whose table must be large enough for it, if the command was given `--ceremony`.
+    #[arg(skip)]
+    #[serde(skip)]
+    pub ceremony_header: Option<Header>,
 }
 
 fn count(text: &str) -> Result<u64, &'static str> {
@@ -101,14 +106,18 @@ impl Request {
     pub fn rows_log2(&self) -> u32 {
         let rows = self.rows.map(u64::next_power_of_two);
         let needed = rows.zip(self.slices).map(|(rows, slices)| rows.div_ceil(slices.max(1).into()).ilog2());
-        let best = || self.best_rows_log2(Size::rows(rows?));
+        let best = || Some(self.best_rows_log2(Size::rows(rows?), ROWS_LOG2_DEFAULT));
         self.rows_log2.or(needed).or_else(best).unwrap_or(ROWS_LOG2_DEFAULT)
     }
 
-    /// The best size of slice for a circuit of this size, if there is a fleet and no flag gives a shape.
-    pub fn best_rows_log2(&self, size: Size) -> Option<u32> {
-        let fleet = self.fleet.filter(|_| !self.has_shape())?;
-        Some(shape::pick(size, self.curve(), fleet))
+    /// The size of slice to use when no flag gives a shape: the best for the fleet, or `without_fleet` if there is
+    /// none. If the ceremony's table is too small for that shape, it is the nearest size that the table serves.
+    pub fn best_rows_log2(&self, size: Size, without_fleet: u32) -> u32 {
+        let best = self.fleet.map_or(without_fleet, |fleet| shape::pick(size, self.curve(), fleet));
+        let Some(header) = self.ceremony_header else { return best };
+        let shapes = (0..u32::BITS).filter_map(|rows_log2| size.shape(rows_log2));
+        let served = shapes.filter(|shape| header.serves(shape)).map(|shape| shape.rows_log2);
+        served.min_by_key(|rows_log2| rows_log2.abs_diff(best)).unwrap_or(best)
     }
 
     /// Whether a flag gives the slices' size or number.
@@ -129,6 +138,7 @@ impl Request {
             chain_id: self.chain_id.or(earlier.chain_id),
             steps: self.steps.or(earlier.steps),
             fleet: self.fleet.or(earlier.fleet),
+            ceremony_header: self.ceremony_header.or(earlier.ceremony_header),
         }
     }
 }

@@ -6,7 +6,7 @@ use std::path::PathBuf;
 use std::sync::Arc;
 
 use anyhow::{Result, ensure};
-use tutti_ceremony::{Ceremony, Part, Store};
+use tutti_ceremony::{Ceremony, Part, Store, header_of};
 use tutti_keys::Secrecy;
 use tutti_prover::{Bls12_381, Bn254};
 
@@ -33,7 +33,7 @@ pub struct Options {
     #[arg(long, value_name = "CEREMONY", conflicts_with = "insecure_test_keys")]
     ceremony: Option<String>,
     /// Only say which shape the keys would have, and what to expect of it
-    #[arg(long, conflicts_with = "ceremony")]
+    #[arg(long)]
     dry_run: bool,
     #[command(flatten, next_help_heading = "The fleet")]
     fleet: FleetOptions,
@@ -89,7 +89,11 @@ impl Options {
         let credentials = self.credentials.take().unwrap_or_else(|| self.dir.join(credentials::CREDENTIALS));
         let ceremony = self.ceremony.as_deref().map(Store::open).transpose()?;
         let is_part = self.sharing.part.is_some();
-        if ceremony.is_none() && self.circuit.curve.is_none() && self.circuit.circom_path().is_none() {
+        if let Some(ceremony) = ceremony.clone() {
+            let (curve, header) = blocking(move || anyhow::Ok((curve_at(&ceremony)?, header_of(&ceremony)?))).await?;
+            ensure!(*self.circuit.curve.get_or_insert(curve) == curve, "the ceremony is on {curve}; drop --curve");
+            self.circuit.ceremony_header = Some(header);
+        } else if self.circuit.curve.is_none() && self.circuit.circom_path().is_none() {
             self.circuit.curve = Some(ask_for_curve()?);
         }
         self.circuit.fleet = self.fleet.fleet();
@@ -134,6 +138,12 @@ impl Options {
         let curve = self.circuit.curve();
         let recipe = keys::recipe(&self.circuit, circuits).await?;
         let (shape, _) = keys::dimensions(curve, &recipe, &**circuits)?;
+        if let Some(header) = self.circuit.ceremony_header {
+            ensure!(
+                header.serves(&shape),
+                tutti_ceremony::Error::TooLarge { slices: shape.slices, rows_log2: shape.rows_log2, header }
+            );
+        }
         println!("The keys would be for {}.", keys::describe(curve, &recipe, shape));
         println!("Its flags are --curve {curve} --slices {} --rows-log2 {}.\n", shape.slices, shape.rows_log2);
         match self.circuit.fleet {
@@ -152,9 +162,8 @@ impl Options {
     }
 
     /// Blocks.
-    fn make_from_table(mut self, ceremony: Store, store: &str, circuits: &dyn Circuits) -> Result<()> {
-        let curve = curve_at(&ceremony)?;
-        ensure!(*self.circuit.curve.get_or_insert(curve) == curve, "the ceremony is on {curve}; drop --curve");
+    fn make_from_table(self, ceremony: Store, store: &str, circuits: &dyn Circuits) -> Result<()> {
+        let curve = self.circuit.curve();
         let recipe = circuits.recipe(&self.circuit)?;
         let machines = Machines { part: self.sharing.part, threads: self.sharing.setup_threads };
         machines.run(|runner| match curve {

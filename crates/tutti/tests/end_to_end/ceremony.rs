@@ -105,6 +105,22 @@ fn an_audit_tells_apart_two_capacities_with_the_same_gates() {
 }
 
 #[test]
+fn setup_picks_a_shape_that_the_table_serves() {
+    let dir = Folder::new();
+    let run = |args: &str| tutti(dir.path(), args);
+    succeeds(&mut run("ceremony new c --curve bn254 --slices 4 --rows-log2 12"));
+    succeeds(&mut run("ceremony contribute c --name Ada"));
+    // Left to itself, setup takes more slices than that for this fleet, and larger ones for no fleet.
+    let circuit = "--circuit random --rows 2^14";
+    assert!(!succeeds(&mut run(&format!("setup --dry-run --curve bn254 {circuit} --workers 8"))).contains("2^12"));
+    for flags in ["--dry-run --workers 8", "--dir for-8 --workers 8", "--dir for-any"] {
+        let said = succeeds(&mut run(&format!("setup --ceremony c {circuit} {flags}")));
+        assert!(said.contains("4 slices of 2^12 rows"), "{said}");
+    }
+    fails_saying(&mut run("setup --ceremony c --dry-run --circuit random --rows 2^15"), "larger than the ceremony");
+}
+
+#[test]
 fn keys_of_a_single_party_say_so_and_fail_the_audit() {
     let dir = Folder::new();
     assert!(succeeds(&mut tutti(dir.path(), &format!("setup --curve bn254 {TINY}"))).contains("Single-party"));
