@@ -42,6 +42,8 @@ const RUNS_MAX: usize = 1 << 12;
 pub struct Sizes {
     pub rows: usize,
     pub footprint: Footprint,
+    /// The most runs that were ever alive at once. The allocator may still hold the memory of all their witnesses.
+    pub runs_most: usize,
     threads: usize,
     scalar_bytes: usize,
     key_bytes: usize,
@@ -70,6 +72,7 @@ impl Sizes {
         Sizes {
             rows: shape.rows(),
             footprint,
+            runs_most: 0,
             threads,
             scalar_bytes: size_of::<C::Scalar>(),
             key_bytes: SliceKey::<C>::bytes(shape),
@@ -113,7 +116,7 @@ impl Sizes {
 
     fn bytes_outside_pool(&self, demand: &Demand) -> usize {
         let Footprint { variables, gates, links, other_bytes, .. } = self.footprint;
-        let witnesses = demand.runs * variables as usize * self.scalar_bytes;
+        let witnesses = demand.runs.max(self.runs_most) * variables as usize * self.scalar_bytes;
         let slices = demand.slices * (self.key_bytes + links as usize * LINK_BYTES);
         let templates = demand.templates * (self.rows * TEMPLATE_ROW_BYTES + gates as usize * GATE_BYTES + other_bytes);
         let allocator = self.tasks_at_once(demand) * self.rows * ALLOCATOR_ROW_BYTES;

@@ -113,6 +113,7 @@ impl<F: Scalar> MemoryPool<F> {
         let id = self.change(|state| {
             state.next_lease += 1;
             state.runs.insert(state.next_lease, Run { slice, is_folded: false });
+            state.sizes.runs_most = state.sizes.runs_most.max(state.runs.len());
             state.next_lease
         });
         Lease { pool: self.clone(), id }
@@ -308,4 +309,27 @@ fn entry<F: Scalar>(fixed: &Fixed<F>, polynomial: FixedPolynomial) -> Entry {
         _ => Owner::Template(Arc::as_ptr(&fixed.prepared).addr()),
     };
     Entry { polynomial, owner }
+}
+
+#[cfg(test)]
+mod tests {
+    use tutti_circuit::{Footprint, Shape};
+
+    use super::*;
+    use crate::Bn254;
+
+    #[test]
+    fn the_room_of_witnesses_is_not_given_to_caches_when_their_runs_end() {
+        let shape = Shape { rows_log2: 16, slices: 8, active: 8, public_inputs: 0 };
+        // A typical witness is as large as a column.
+        let pool =
+            MemoryPool::<ark_bn254::Fr>::new(Sizes::new::<Bn254>(&shape, Footprint::typical(&shape), 1), 160 << 20);
+        let columns_max_after = |runs: u32| {
+            drop(Vec::from_iter((0..runs).map(|slice| pool.lease(slice))));
+            pool.state().plan.columns_max
+        };
+        let at_first = columns_max_after(1);
+        assert_eq!(columns_max_after(7), at_first - 6);
+        assert_eq!(columns_max_after(1), at_first - 6);
+    }
 }
