@@ -5,6 +5,22 @@
 //! asked too, and the first real answer wins. `Retry-After` is always honoured.
 //!
 //! This crate knows nothing of circuits or proofs: a batch is bytes, and checking a receipt is the verifier's job.
+//! examples/sequencer does all three, and survives its own crashes too.
+//!
+//! ```no_run
+//! use tutti_client::{Client, State};
+//!
+//! # async fn prove(batch: Vec<u8>, token: &str) -> Result<(), Box<dyn std::error::Error>> {
+//! let client = Client::new(vec!["http://a:7700".parse()?, "http://b:7700".parse()?], token, None)?;
+//! let submitted = client.submit(batch.into(), "block-41").await?;
+//! match client.outcome(submitted.batch_id).await?.state {
+//!     State::Published { proof, .. } => println!("{proof}"),
+//!     State::Failed { reason } => eprintln!("{reason}"),
+//!     State::Accepted | State::Proving => unreachable!("these are not outcomes"),
+//! }
+//! # Ok(())
+//! # }
+//! ```
 
 mod race;
 

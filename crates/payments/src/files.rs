@@ -8,7 +8,9 @@ use bytes::Bytes;
 use tutti_circuit::batch::Word;
 
 use crate::json::{self, Settings};
-use crate::{CheckpointWords, Invalid, PackError, Packing, PaymentField, Snapshot, State, Target, UndoLog, batch};
+use crate::{
+    CheckpointWords, Invalid, PackError, Packing, Payment, PaymentField, Snapshot, State, Target, UndoLog, batch,
+};
 
 type Bn254 = ark_bn254::Fr;
 type Bls12_381 = ark_bls12_381::Fr;
@@ -55,6 +57,8 @@ pub enum FileError {
     StateExists(PathBuf),
     #[error("there is no curve `{0}`; choose bn254 or bls12-381")]
     Curve(String),
+    #[error("{} has accounts on {found}, and this program is built for {expected}", .path.display())]
+    OtherCurve { path: PathBuf, found: String, expected: &'static str },
     #[error("the cluster would refuse the batch, so nothing was written: {0}")]
     WouldBeRefused(String),
     #[error(
@@ -106,6 +110,11 @@ pub fn pack_files(
     }
 }
 
+/// Reads a file of signed payments. It does not check them.
+pub fn read_payments<F: PaymentField>(path: &Path) -> Result<Vec<Payment<F>>, FileError> {
+    json::payments(&read(path)?).map_err(json_error(path))
+}
+
 /// Takes the state in a file to `target`, by its undo log, and returns the checkpoint that it is then at.
 pub fn rewind_file(path: &Path, target: Target) -> Result<CheckpointWords, FileError> {
     let bytes = read(path)?;
@@ -132,7 +141,7 @@ fn pack<F: PaymentField>(
     packing: Packing,
     admit: impl FnOnce(&Bytes) -> Result<(), String>,
 ) -> Result<Packed, FileError> {
-    let payments = json::payments(&read(files.payments)?).map_err(json_error(files.payments))?;
+    let payments = read_payments(files.payments)?;
     let before = state.snapshot();
     let batch = state.pack(&payments, packing).map_err(|error| match error {
         PackError::Invalid { why: Invalid::Nonce { nonce, expected }, .. } if nonce < expected => {
@@ -151,6 +160,16 @@ fn pack<F: PaymentField>(
 }
 
 impl<F: PaymentField> State<F> {
+    /// The first state, from a file of accounts.
+    pub fn load_genesis(path: &Path) -> Result<Self, FileError> {
+        let bytes = read(path)?;
+        let settings = Settings::read(&bytes).map_err(json_error(path))?;
+        match settings.curve.as_deref().unwrap_or(Bn254::NAME) {
+            curve if curve == F::NAME => genesis(path, &bytes, &settings),
+            curve => Err(FileError::OtherCurve { path: path.into(), found: curve.into(), expected: F::NAME }),
+        }
+    }
+
     /// Reads a state's file.
     pub fn load(path: &Path) -> Result<Self, FileError> {
         Self::decode(path, read(path)?)

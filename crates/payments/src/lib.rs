@@ -47,7 +47,7 @@ mod undo;
 
 pub use circuit::{Params, ParamsError, Payments};
 pub use field::PaymentField;
-pub use files::{FileError, PackFiles, Packed, pack_files, rewind_file};
+pub use files::{FileError, PackFiles, Packed, pack_files, read_payments, rewind_file};
 pub use pack::{PackError, Packing};
 pub use payment::{Account, Checkpoint, Funds, Invalid, Payment};
 pub use signature::{Point, Signature};

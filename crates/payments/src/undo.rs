@@ -174,7 +174,8 @@ impl<F: PaymentField> State<F> {
         Snapshot { checkpoint: self.checkpoint_words(), funds }
     }
 
-    pub(crate) fn checkpoint_words(&self) -> CheckpointWords {
+    /// Where the next batch starts, as a receipt's public inputs have it.
+    pub fn checkpoint_words(&self) -> CheckpointWords {
         let checkpoint = self.checkpoint();
         [checkpoint.root, checkpoint.payments_hash].map(to_word)
     }

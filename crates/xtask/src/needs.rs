@@ -17,6 +17,7 @@ pub fn of_tests(args: &[String]) -> Vec<Tool> {
 
 fn of_package(package: &str) -> &'static [Tool] {
     match package {
+        "sequencer" => &[Etcd],
         "tutti" => &EVERYTHING,
         "tutti-ceremony" => &[Python],
         "tutti-circom" => &[JavaScript],

@@ -1,0 +1,171 @@
+//! From blocks to receipts.
+//!
+//! The sequencer packs a few blocks ahead of the last proof, so that the cluster always has work. It saves nothing
+//! about those batches. It saves only its [`Progress`], and recovers from everything by packing again from there:
+//!
+//! - **After a crash** it sends the same bytes under the same idempotency keys. The cluster answers with the ids that
+//!   it gave before, and proves nothing twice.
+//! - **After a failed batch or a reorg** it begins a new *attempt*, which has idempotency keys of its own. The first
+//!   batch of an attempt asks the cluster to rewind, so it does not matter what the last attempt left there.
+//! - **The loss of a coordinator** is the client library's business, and nothing here notices it.
+
+use std::collections::VecDeque;
+use std::fs::File;
+
+use anyhow::{Context, Result, ensure};
+use serde::{Deserialize, Serialize};
+use tracing::{info, warn};
+use tutti_client::{Batch, Client};
+use tutti_payments::{CheckpointWords, Packing, State, Target, UndoLog, read_payments, rewind_file};
+
+use crate::Scalar;
+use crate::folder::{Folder, read_json, write_json};
+use crate::receipt::{PinnedKeys, Receipt};
+
+/// How many batches may wait for their proofs. Keep it below the coordinators' `--backlog-max`.
+const IN_FLIGHT_MAX: usize = 4;
+/// When this many attempts in a row have proven nothing, the sequencer stops, so that somebody looks.
+const FAILURES_MAX: u32 = 3;
+/// How many proven blocks a rewind can undo.
+const REWIND_BLOCKS_MAX: usize = 1000;
+
+pub struct Sequencer {
+    folder: Folder,
+    progress: Progress,
+    /// The accounts after the last block in flight.
+    state: State<Scalar>,
+    in_flight: VecDeque<InFlight>,
+    _lock: File,
+}
+
+/// All that must survive a crash. The file is replaced in one step.
+#[derive(Serialize, Deserialize)]
+struct Progress {
+    /// The last block that has a receipt. Blocks count from 1.
+    proven: u64,
+    /// The root and the payments hash after that block.
+    checkpoint: CheckpointWords,
+    /// How often the sequencer has gone back.
+    attempt: u64,
+    /// The block at which it last did so. That block's batch asks the cluster to rewind.
+    rewinding_block: Option<u64>,
+}
+
+/// A batch that the cluster has saved. The oldest is that of the block after [`Progress::proven`].
+struct InFlight {
+    batch_id: u64,
+    end: CheckpointWords,
+}
+
+impl Sequencer {
+    /// Takes up the work in `folder` at its last proof, or at its genesis.
+    pub fn open(folder: Folder) -> Result<Self> {
+        let lock = folder.lock()?;
+        if !folder.progress().exists() {
+            let genesis = State::<Scalar>::load_genesis(&folder.genesis())?;
+            genesis.save(&folder.state(), &genesis.snapshot())?;
+            let checkpoint = genesis.checkpoint_words();
+            write_json(&folder.progress(), &Progress { proven: 0, checkpoint, attempt: 0, rewinding_block: None })?;
+        }
+        let progress: Progress = read_json(&folder.progress())?;
+        let state = state_at(&folder, progress.checkpoint)?;
+        folder.delete_receipts_after(progress.proven)?;
+        Ok(Sequencer { folder, progress, state, in_flight: VecDeque::new(), _lock: lock })
+    }
+
+    /// Gets every block up to `last_block` proven. After an error, or a kill, open the folder and run again.
+    pub async fn run(mut self, client: &Client, keys: &PinnedKeys, last_block: u64) -> Result<()> {
+        let mut failures = 0;
+        while self.progress.proven < last_block {
+            let next_block = self.progress.proven + self.in_flight.len() as u64 + 1;
+            let may_submit = self.in_flight.len() < IN_FLIGHT_MAX && next_block <= last_block;
+            let outcome = tokio::select! {
+                () = self.folder.wait_for_block(next_block), if may_submit => None,
+                outcome = self.oldest_outcome(client), if !self.in_flight.is_empty() => Some(outcome?),
+            };
+            match outcome {
+                None => self.submit(client, next_block).await.with_context(|| format!("block {next_block}"))?,
+                Some(Batch { batch_id, state: tutti_client::State::Failed { reason }, .. }) => {
+                    warn!(block = self.progress.proven + 1, batch_id, reason, "failed, and will be sent again");
+                    self.begin_attempt(self.progress.proven, self.progress.checkpoint)?;
+                    failures += 1;
+                    ensure!(failures < FAILURES_MAX, "{failures} attempts have failed, the last because {reason}");
+                }
+                Some(published) => {
+                    self.keep_receipt(&published, keys)?;
+                    failures = 0;
+                }
+            }
+        }
+        Ok(())
+    }
+
+    /// Abandons the blocks after `block`, proven or in flight, so that others can take their places.
+    pub fn rewind(&mut self, block: u64) -> Result<()> {
+        let proven = self.progress.proven;
+        ensure!(block <= proven, "only the blocks up to {proven} are proven; rewind to that, and keep those you want");
+        let checkpoint = if block == proven {
+            self.progress.checkpoint
+        } else {
+            Receipt::of(&read_json(&self.folder.receipt(block + 1))?)?.start
+        };
+        self.begin_attempt(block, checkpoint)
+    }
+
+    /// Packs a block, and waits until the cluster has saved its batch. Ids then come in the order of the blocks.
+    async fn submit(&mut self, client: &Client, block: u64) -> Result<()> {
+        let payments = read_payments(&self.folder.block(block))?;
+        let before = self.state.snapshot();
+        let batch = self.state.pack(&payments, Packing::default())?;
+        self.state.save(&self.folder.state(), &before)?;
+
+        let key = format!("attempt-{}-block-{block}", self.progress.attempt);
+        let submitted = if self.progress.rewinding_block == Some(block) {
+            client.submit_rewinding(batch, &key).await?
+        } else {
+            client.submit(batch, &key).await?
+        };
+        info!(block, batch_id = submitted.batch_id, payments = payments.len(), "saved");
+        self.in_flight.push_back(InFlight { batch_id: submitted.batch_id, end: self.state.checkpoint_words() });
+        Ok(())
+    }
+
+    async fn oldest_outcome(&self, client: &Client) -> Result<Batch> {
+        Ok(client.outcome(self.in_flight[0].batch_id).await?)
+    }
+
+    /// Saves the oldest batch's receipt, if it proves just what was packed.
+    fn keep_receipt(&mut self, published: &Batch, keys: &PinnedKeys) -> Result<()> {
+        let InFlight { batch_id, end } = self.in_flight.pop_front().expect("the outcome is the oldest batch's");
+        let block = self.progress.proven + 1;
+        let receipt = Receipt::of(published)?;
+        let is_ours = receipt.batch_id == batch_id && receipt.start == self.progress.checkpoint && receipt.end == end;
+        ensure!(is_ours, "batch {batch_id} is proven, but not for block {block}; check that --url is your cluster");
+        keys.verify(&receipt)?;
+
+        write_json(&self.folder.receipt(block), published)?;
+        self.progress.proven = block;
+        self.progress.checkpoint = end;
+        write_json(&self.folder.progress(), &self.progress)?;
+        UndoLog::of(&self.folder.state()).prune(end, REWIND_BLOCKS_MAX)?;
+        info!(block, batch_id, "proven");
+        Ok(())
+    }
+
+    /// Forgets the batches in flight, and goes on from the end of `block`, which is at `checkpoint`.
+    fn begin_attempt(&mut self, block: u64, checkpoint: CheckpointWords) -> Result<()> {
+        // The state goes first: if it cannot be taken back so far, the progress must stay as it is.
+        self.state = state_at(&self.folder, checkpoint)?;
+        self.in_flight.clear();
+        let attempt = self.progress.attempt + 1;
+        self.progress = Progress { proven: block, checkpoint, attempt, rewinding_block: Some(block + 1) };
+        write_json(&self.folder.progress(), &self.progress)?;
+        self.folder.delete_receipts_after(block)
+    }
+}
+
+/// The undo log takes the state's file to a checkpoint, from ahead of it or from behind.
+fn state_at(folder: &Folder, checkpoint: CheckpointWords) -> Result<State<Scalar>> {
+    rewind_file(&folder.state(), Target::Checkpoint(checkpoint))?;
+    Ok(State::load(&folder.state())?)
+}

@@ -1,0 +1,214 @@
+//! The sequencer against a cluster of real processes, with three coordinators.
+//!
+//! Cargo gives a test only its own package's programs. So this one is `tutti` as well, when [`AS_TUTTI`] is set.
+
+use std::fs;
+use std::path::{Path, PathBuf};
+use std::process::{Child, Command, ExitCode};
+use std::thread::sleep;
+use std::time::{Duration, Instant};
+
+use libtest_mimic::{Arguments, Trial};
+use rustix::process::{Pid, Signal, kill_process};
+use serde_json::Value;
+use tempfile::TempDir;
+
+const AS_TUTTI: &str = "SEQUENCER_TEST_AS_TUTTI";
+/// Long enough for a loaded machine.
+const PATIENCE: Duration = Duration::from_secs(240);
+const KEY: &str = "keys/verifying-key.hex";
+
+fn main() -> ExitCode {
+    if std::env::var_os(AS_TUTTI).is_some() {
+        return tutti::main(tutti::Builtin);
+    }
+    let test = Trial::test("every_block_is_proven_whatever_fails", || {
+        let rollup = Rollup::start();
+        crashes_prove_nothing_twice(&rollup);
+        the_leader_is_lost(&rollup);
+        a_batch_fails(&rollup);
+        blocks_are_replaced(&rollup);
+        a_proof_for_another_key_is_not_kept(&rollup);
+        Ok(())
+    });
+    libtest_mimic::run(&Arguments::from_args(), vec![test]).exit_code()
+}
+
+/// Blocks 1 to 5. Wherever the kills land, each block gets one batch.
+fn crashes_prove_nothing_twice(rollup: &Rollup) {
+    succeeds(rollup.sequencer("make-up --blocks 5 --payments 2"));
+    // Each life is a little longer than the last, so that the kills are spread over the work on any machine.
+    let mut life = Duration::from_millis(5);
+    while !rollup.receipt(5).exists() {
+        assert!(life < PATIENCE, "gave up waiting until block 5 is proven");
+        let _killed = rollup.run();
+        sleep(life);
+        life = life.mul_f64(1.15);
+    }
+    succeeds(rollup.run_until(5, KEY));
+    assert_eq!(rollup.proven_ids(), [1, 2, 3, 4, 5]);
+    assert_eq!(rollup.status()["last_accepted"], 5);
+}
+
+/// Blocks 6 to 8. The leader dies once it has saved the first of them.
+fn the_leader_is_lost(rollup: &Rollup) {
+    succeeds(rollup.sequencer("make-up --blocks 1 --payments 2"));
+    let _running = rollup.run();
+    eventually("block 6 is saved", || rollup.status()["last_accepted"] == 6);
+    fails_saying(rollup.sequencer("rewind 0"), "stop it first");
+    let leader = rollup.status()["leader"].clone();
+    let node = rollup.description["processes"].as_array().unwrap().iter().find(|node| node["name"] == leader);
+    kill_process(Pid::from_raw(node.unwrap()["pid"].as_i64().unwrap() as i32).unwrap(), Signal::KILL).unwrap();
+    succeeds(rollup.sequencer("make-up --blocks 2 --payments 2"));
+    eventually("block 8 is proven", || rollup.receipt(8).exists());
+    assert_eq!(rollup.proven_ids(), [1, 2, 3, 4, 5, 6, 7, 8]);
+}
+
+/// Blocks 9 to 11. Another client has moved the cluster's chain, so the batch of block 9 is sure to fail.
+fn a_batch_fails(rollup: &Rollup) {
+    succeeds(tutti(rollup.dir.path(), "generate --dir . --seed 1 --out stray"));
+    succeeds(tutti(rollup.dir.path(), "submit stray --rewind --wait"));
+    succeeds(rollup.sequencer("make-up --blocks 1 --payments 2"));
+    succeeds(rollup.sequencer("make-up --blocks 1 --payments 0"));
+    succeeds(rollup.sequencer("make-up --blocks 1 --payments 1"));
+    succeeds(rollup.run_until(11, KEY));
+    let outcomes = succeeds(tutti(rollup.dir.path(), "outcomes --after 9"));
+    assert!(outcomes.lines().next().unwrap().contains("does not start where the last proof"), "{outcomes}");
+    assert_eq!(rollup.proven_ids().len(), 11);
+}
+
+/// A reorg replaces blocks 8 to 11, which are proven, and block 12, which the cluster has saved.
+fn blocks_are_replaced(rollup: &Rollup) {
+    let old_ids = rollup.proven_ids();
+    let old_inputs = read_json(&rollup.receipt(8))["public_inputs"].clone();
+    succeeds(rollup.sequencer("make-up --blocks 1 --payments 2"));
+    let running = rollup.run();
+    eventually("block 12 is saved", || rollup.status()["last_accepted"] == old_ids[10] + 1);
+    drop(running);
+
+    succeeds(rollup.sequencer("rewind 7"));
+    assert_eq!(rollup.proven_ids(), old_ids[..7]);
+    (8..=12).for_each(|block| fs::remove_file(rollup.dir.path().join(format!("rollup/blocks/{block}.json"))).unwrap());
+    succeeds(rollup.sequencer("make-up --blocks 2 --payments 2 --seed 1"));
+    succeeds(rollup.run_until(9, KEY));
+    assert_eq!(rollup.proven_ids()[7..], [old_ids[10] + 2, old_ids[10] + 3]);
+    assert_ne!(read_json(&rollup.receipt(8))["public_inputs"], old_inputs);
+}
+
+/// Block 10. The sequencer stops, and goes on once it is given the right key.
+fn a_proof_for_another_key_is_not_kept(rollup: &Rollup) {
+    succeeds(tutti(rollup.dir.path(), "setup --dir other --curve bn254 --circuit random --slices 2 --rows-log2 8"));
+    succeeds(rollup.sequencer("make-up --blocks 1 --payments 2"));
+    fails_saying(rollup.run_until(10, &format!("other/{KEY}")), "no trusted key");
+    assert!(!rollup.receipt(10).exists());
+    succeeds(rollup.run_until(10, &format!("other/{KEY} --key {KEY}")));
+    assert_eq!(rollup.proven_ids().len(), 10);
+}
+
+/// A cluster, with the sequencer's folder inside its own.
+struct Rollup {
+    _cluster: Running,
+    description: Value,
+    dir: TempDir,
+}
+
+impl Rollup {
+    fn start() -> Self {
+        let dir = tempfile::tempdir().unwrap();
+        let up = "up --dir . --circuit payments --slices 2 --rows-log2 15 --workers 2 --threads 1 --coordinators 3";
+        let mut cluster = Running(tutti(dir.path(), up).spawn().unwrap());
+        eventually("the cluster is up", || {
+            assert!(cluster.0.try_wait().unwrap().is_none(), "`tutti up` has ended");
+            dir.path().join("cluster.json").exists()
+        });
+        let description = read_json(&dir.path().join("cluster.json"));
+        fs::write(dir.path().join("token"), description["token"].as_str().unwrap()).unwrap();
+        Rollup { _cluster: cluster, description, dir }
+    }
+
+    fn sequencer(&self, args: &str) -> Command {
+        let mut command = Command::new(env!("CARGO_BIN_EXE_sequencer"));
+        command.arg("rollup").args(args.split(' ')).current_dir(self.dir.path());
+        command
+    }
+
+    fn run_until(&self, block: u64, key: &str) -> Command {
+        let urls: Vec<String> = serde_json::from_value(self.description["urls"].clone()).unwrap();
+        self.sequencer(&format!("run --url {} --token-file token --key {key} --until {block}", urls.join(",")))
+    }
+
+    fn run(&self) -> Running {
+        Running(self.run_until(u64::MAX, KEY).spawn().unwrap())
+    }
+
+    fn status(&self) -> Value {
+        // It exits with 1 while batches are refused, which is no matter here.
+        let output = tutti(self.dir.path(), &format!("status --json --timeout {}", PATIENCE.as_secs())).output();
+        serde_json::from_slice(&output.unwrap().stdout).unwrap()
+    }
+
+    fn receipt(&self, block: u64) -> PathBuf {
+        self.dir.path().join(format!("rollup/receipts/{block}.json"))
+    }
+
+    /// Each receipt's batch id, having checked all that a settlement contract would: the proofs verify, the ids rise,
+    /// and each is for what `tutti payments pack` makes of its block.
+    fn proven_ids(&self) -> Vec<u64> {
+        let scratch = tempfile::tempdir_in(self.dir.path()).unwrap();
+        let check = |block: u64| {
+            let genesis = if block == 1 { "--genesis ../rollup/genesis.json" } else { "" };
+            let pack = format!("payments pack --state state {genesis} ../rollup/blocks/{block}.json --out batch");
+            let packed: Value = serde_json::from_str(&succeeds(tutti(scratch.path(), &pack))).unwrap();
+            let receipt = read_json(&self.receipt(block));
+            assert_eq!(receipt["public_inputs"], packed["public_inputs"], "block {block}");
+            succeeds(tutti(self.dir.path(), &format!("verify --key {KEY} rollup/receipts/{block}.json")));
+            receipt["batch_id"].as_u64().unwrap()
+        };
+        let ids: Vec<_> = (1..).take_while(|&block| self.receipt(block).exists()).map(check).collect();
+        assert!(ids.is_sorted_by(|a, b| a < b), "{ids:?}");
+        ids
+    }
+}
+
+/// A child that gets SIGKILL when it is dropped.
+struct Running(Child);
+
+impl Drop for Running {
+    fn drop(&mut self) {
+        let _ = self.0.kill();
+        let _ = self.0.wait();
+    }
+}
+
+fn tutti(dir: &Path, args: &str) -> Command {
+    let mut command = Command::new(std::env::current_exe().unwrap());
+    command.args(args.split_whitespace()).current_dir(dir).env(AS_TUTTI, "1").env("XDG_CACHE_HOME", dir.join("cache"));
+    command
+}
+
+#[track_caller]
+fn succeeds(mut command: Command) -> String {
+    let output = command.output().unwrap();
+    assert!(output.status.success(), "{command:?}: {}", String::from_utf8_lossy(&output.stderr));
+    String::from_utf8(output.stdout).unwrap()
+}
+
+#[track_caller]
+fn fails_saying(mut command: Command, words: &str) {
+    let output = command.output().unwrap();
+    let said = String::from_utf8_lossy(&output.stderr);
+    assert!(output.status.code() == Some(1) && said.contains(words), "{command:?}: {said}");
+}
+
+#[track_caller]
+fn eventually(what: &str, mut holds: impl FnMut() -> bool) {
+    let start = Instant::now();
+    while !holds() {
+        assert!(start.elapsed() < PATIENCE, "gave up waiting until {what}");
+        sleep(Duration::from_millis(20));
+    }
+}
+
+fn read_json(path: &Path) -> Value {
+    serde_json::from_slice(&fs::read(path).unwrap()).unwrap()
+}
