@@ -423,6 +423,35 @@ components:
       - params
       - shape
       type: object
+    Coordinator:
+      description: One coordinator.
+      properties:
+        name:
+          description: Its name.
+          type: string
+        release:
+          description: The release of Tutti that it runs.
+          type: string
+        silent_ms:
+          description: How long ago that was. A standby checks in every second.
+          type: integer
+        up:
+          description: Whether the leader has heard from it in the last few seconds.
+          type: boolean
+        url:
+          description: 'Where it serves this API: its `--api-url`.'
+          type: string
+        workers_linked:
+          description: How many workers were connected to it. Workers connect to standbys too.
+          type: integer
+      required:
+      - name
+      - url
+      - release
+      - workers_linked
+      - up
+      - silent_ms
+      type: object
     Credentials:
       description: The cluster's certificates, as the leader sees them.
       properties:
@@ -492,6 +521,28 @@ components:
         - kind
         - contributions
         type: object
+    LedgerMember:
+      description: One member of the replicated ledger.
+      properties:
+        address:
+          description: Its host and port.
+          type: string
+        detail:
+          description: What it is doing, and what an operator should do, if anything.
+          type: string
+        release:
+          description: The release of Tutti that its guard runs. Null if the guard does not answer.
+          type:
+          - string
+          - 'null'
+        works:
+          description: Whether it votes and can commit.
+          type: boolean
+      required:
+      - address
+      - works
+      - detail
+      type: object
     Moment:
       description: One entry of a timeline.
       oneOf:
@@ -759,6 +810,11 @@ components:
         cpu_ms:
           description: CPU time, summed over the workers that delivered a slice's last reply.
           type: integer
+        ended_unix_ms:
+          description: When the batch came to its outcome, in milliseconds since 1970, by that leader's clock.
+          type:
+          - integer
+          - 'null'
         leader:
           description: The coordinator that gave the batch its outcome.
           type: string
@@ -819,6 +875,11 @@ components:
         circuit:
           $ref: '#/components/schemas/Circuit'
           description: What the cluster proves.
+        coordinators:
+          description: The coordinators that the leader has heard of in the last day, by name.
+          items:
+            $ref: '#/components/schemas/Coordinator'
+          type: array
         credentials:
           anyOf:
           - $ref: '#/components/schemas/Credentials'
@@ -851,6 +912,11 @@ components:
         leader:
           description: The coordinator that leads.
           type: string
+        ledger:
+          description: The members of the replicated ledger, as they were a moment ago. An embedded ledger has none.
+          items:
+            $ref: '#/components/schemas/LedgerMember'
+          type: array
         name:
           description: The coordinator that was asked.
           type: string

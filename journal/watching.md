@@ -1,7 +1,9 @@
 # What an operator sees
 
 ## The dashboard
-It is three plain files inside the program, with no framework and no build step, so building Tutti needs no npm. It reads
+[dashboard.md](dashboard.md) says what changed for fleets: the grids, the timeline and the polling rate below are as they first were.
+
+It is plain files inside the program, with no framework and no build step, so building Tutti needs no npm. It reads
 only the public API, so it cannot show what a client could not know, and a standby serves it as well as the leader.
 
 It polls. A stream of changes would be lighter, but it would be a second way to describe the cluster, with its own resuming

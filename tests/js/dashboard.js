@@ -1,64 +1,138 @@
-// Drives the dashboard in Chromium. crates/tutti/tests/end_to_end/dashboard.rs sets the cluster up, and runs this.
-// usage: node dashboard.js URL TOKEN
+// Drives the dashboard in Chromium. crates/tutti/tests/end_to_end/dashboard.rs sets a cluster up for each scenario.
+// usage: node dashboard.js SCENARIO URL TOKEN [ARGUMENT]
 
 import assert from "node:assert/strict";
 import { execFileSync } from "node:child_process";
 import { chromium } from "playwright-core";
 
-const [url, token] = process.argv.slice(2);
+const [scenario, url, token, argument] = process.argv.slice(2);
 const executablePath = execFileSync("sh", ["-c", "command -v chromium"], { encoding: "utf8" }).trim();
 const browser = await chromium.launch({ executablePath });
-const page = await browser.newPage({ viewport: { width: 1440, height: 1000 } });
-page.setDefaultTimeout(60_000);
-const [errors, origins] = [[], new Set()];
+const page = await browser.newPage({ viewport: { width: 1440, height: 1000 }, timezoneId: "Asia/Tokyo" });
+page.setDefaultTimeout(240_000);
+const errors = [];
+const origins = new Set();
 page.on("pageerror", (error) => errors.push(error));
 page.on("request", (request) => origins.add(new URL(request.url()).origin));
+
 const shows = (selector, hasText) => page.locator(selector, { hasText }).first().waitFor();
 const count = (selector) => page.locator(selector).count();
+const get = async (route) => (await fetch(`${url}/v1/${route}`, { headers: { Authorization: `Bearer ${token}` } })).json();
+const answer = (route, json) => page.route(`**/v1/${route}`, (request) => request.fulfill({ json }));
 
-// Nothing is shown without the token.
-await page.goto(url);
-await page.getByLabel("Token").fill("a guess");
-await page.getByRole("button", { name: "Open" }).click();
-await shows("#health", "Wrong token");
-await page.getByLabel("Token").fill(token);
-await page.getByRole("button", { name: "Open" }).click();
+await { troubles, failover }[scenario]();
+assert.deepEqual(errors, []);
+await browser.close();
 
-await shows("#leader", "coordinator-0");
-await shows("#keys", "Insecure");
-await shows("#axis span", "deadline 60 s");
-await shows("#proving", "Batch 3");
-assert.deepEqual([await count("#batches button"), await count("#slices i"), await count("#workers i")], [2, 4, 6]);
+/** Batch 1 was cancelled, 2 was calm, 3 lost worker-6 to worker-17, and 4 is held in its first round. */
+async function troubles() {
+  // Nothing is shown without a token.
+  await page.goto(url);
+  await page.getByLabel("Token").fill("a guess");
+  await page.getByRole("button", { name: "Open" }).click();
+  await shows("#health", "Wrong token");
+  await page.getByLabel("Token").fill(token);
+  await page.getByRole("button", { name: "Open" }).click();
 
-// The last proof's timeline has its stand-ins, and another's is a click away.
-await shows("#events", "stood in");
-await page.locator("#batches button").first().click();
-await shows("#timeline-title", "Batch 1,");
-await shows("#events", "round waited for slice");
-await page.locator("#timeline").hover({ position: { x: 200, y: 10 } });
-await shows("#tip", "Slice 0");
+  await shows("#keys", "Insecure");
+  await shows("#axis span", "deadline 60 s");
+  await shows("#proving", "Batch 4");
+  await shows("#coordinators tr", /coordinator-0.*leader/);
+  await shows("#ledger-title", "Embedded");
+  assert.deepEqual([await count("#batches button"), await count("#workers i"), await count("#workers .gone")], [3, 18, 12]);
 
-await page.locator("#search").fill("worker-5");
-await shows("#roster", "<img/src=x>");
-assert.deepEqual([await count("#roster tr"), await count("img")], [1, 0]);
+  // Times are the leader's, in the browser's zone. A batch that ended before midnight has its day too.
+  const { stats } = await get("batches/3");
+  const time = new Date(stats.ended_unix_ms + 9 * 3_600_000).toISOString().slice(11, 19);
+  await shows("#last", new RegExp(`batch 3 at .*${time}`));
+  await shows("#batches time", time);
 
-// A thousand workers and 1,024 slices all fit in their panels. The answer is a real one, multiplied.
-const snapshot = await (await fetch(`${url}/v1/cluster`, { headers: { Authorization: `Bearer ${token}` } })).json();
-const times = (length, items) => Array.from({ length }, (_, k) => items[k % items.length]);
-snapshot.workers = times(1000, snapshot.workers);
-snapshot.batches[0].slices = times(1024, snapshot.batches[0].slices);
-await page.route("**/v1/cluster", (route) => route.fulfill({ json: snapshot }));
-for (const [grid, last] of [["#slices", 1023], ["#workers", 999]]) {
-  const cell = await page.locator(`${grid} i`).nth(last).boundingBox();
-  const frame = await page.locator(grid).locator("..").boundingBox();
-  assert(cell.width >= 6 && cell.y + cell.height <= frame.y + frame.height, `${grid} is readable`);
+  await timelines();
+  await failureBanner();
+  await page.locator("#search").fill("worker-5");
+  await shows("#roster", "<img/src=x>");
+  await shows("#workers .host span", "<img/src=x>");
+  assert.deepEqual([await count("#roster tr"), await count("img")], [1, 0]);
+  await page.locator("#search").fill("");
+  await kindsOfKey();
+  await fleet();
+
+  // When no coordinator answers, the page says so, and does not pass old figures off as live.
+  await page.route("**/v1/status", (request) => request.abort());
+  await shows("#health", "No coordinator answers");
+  await page.locator("main.stale").waitFor();
+  assert.deepEqual([...origins], [url], "there are no outside assets");
 }
 
-// When the coordinator stops answering, the page says so, and does not pass old figures off as live.
-await page.route("**/v1/status", (route) => route.abort());
-await shows("#health", "does not answer");
-await page.locator("main.stale").waitFor();
+async function timelines() {
+  const lost = Array.from({ length: 12 }, (_, k) => `worker-${k + 6}`).join(", ");
+  await shows("#events", new RegExp(`12 workers lost on [^:]+: ${lost}\\.`));
+  await page.locator("#batches button").nth(1).click();
+  await shows("#timeline-title", "Batch 2,");
+  await shows("#events", "round waited for slice");
+  const { width } = await page.locator("#timeline").boundingBox();
+  await page.locator("#timeline").hover({ position: { x: width - 12, y: 100 } });
+  await shows("#tip", " round");
+}
 
-assert.deepEqual(errors, []);
-assert.deepEqual([...origins], [url], "there are no outside assets");
-await browser.close();
+async function failureBanner() {
+  await shows("#failure", /Batch 1 failed at .* 2 proofs since.*an operator cancelled it/);
+  await page.getByRole("button", { name: "Timeline" }).click();
+  await shows("#timeline-title", /Batch 1,.*failed/);
+  await page.getByRole("button", { name: "Dismiss" }).click();
+  await page.reload();
+  await shows("#proving", "Batch 4");
+  assert(await page.locator("#failure").isHidden());
+}
+
+async function kindsOfKey() {
+  const status = await get("status");
+  await answer("status", { ...status, keys: { kind: "single_party" } });
+  await shows("#keys", "Single-party keys");
+  await answer("status", { ...status, keys: { kind: "ceremony", contributions: 7 } });
+  await shows("#keys", "Ceremony keys: 7 contributions");
+}
+
+/** A thousand workers in the middle of an upgrade, and 4,096 slices. The answer is a real one, multiplied. */
+async function fleet() {
+  const snapshot = await get("cluster");
+  snapshot.batches[0].slices = Array(4096).fill(snapshot.batches[0].slices[0]);
+  for (const [perHost, named] of [[20, 50], [1, 0]]) {
+    const worker = (_, k) => ({
+      ...snapshot.workers[0], name: `w${k}`, host: `h${Math.floor(k / perHost)}`, release: k < 200 ? "2.0.0" : "1.0.0", kernels: "avx2",
+    });
+    await answer("cluster", { ...snapshot, workers: Array.from({ length: 1000 }, worker) });
+    await shows("#workers h3", `Release 2.0.0 · avx2200 workers on ${200 / perHost} hosts`);
+    assert.deepEqual([await count("#workers .host"), await count("#workers .host span")], [1000 / perHost, named]);
+    assert((await page.locator("#fleet").boundingBox()).height < 1000, "the fleet fits on a screen");
+    assert.equal(await page.evaluate(() => document.documentElement.scrollWidth), 1440);
+  }
+  await shows("#slice-legend", "4,096 wires");
+  await page.locator("#slices").hover();
+  await shows("#tip", /Slice [12]\d{3}: 0 of 5 rounds done/);
+}
+
+/** Three coordinators. `argument` has the process ids of the page's own coordinator and of a ledger member's guard. */
+async function failover() {
+  await page.goto(`${url}/#token=${token}`);
+  await page.locator("#coordinators .dot.good").nth(2).waitFor();
+  await shows("#ledger-title", "3 of 3 members work");
+
+  const [coordinator, member] = argument.split(",").map(Number);
+  process.kill(coordinator, "SIGKILL");
+  await shows("#clock", /moved to coordinator-[12]/);
+  await shows("#coordinators tr", /coordinator-0.*not heard from/);
+  await shows("#problems", "coordinator-0: not heard from");
+  await shows("#coordinators tr", /coordinator-[12].*leader/);
+  process.kill(member, "SIGKILL");
+  await shows("#ledger-title", "2 of 3 members work");
+  await page.locator("main:not(.stale)").waitFor();
+
+  // A page of another origin may read the API with a token, and nothing else.
+  const other = [...origins].find((origin) => origin !== url);
+  const attempt = ([path, options]) => fetch(path, options).then(({ status }) => status, () => "blocked");
+  const headers = { Authorization: `Bearer ${token}` };
+  assert.equal(await page.evaluate(attempt, [`${other}/v1/status`, {}]), 401);
+  assert.equal(await page.evaluate(attempt, [`${other}/metrics`, {}]), "blocked");
+  assert.equal(await page.evaluate(attempt, [`${other}/v1/batches/1/cancel`, { method: "POST", headers }]), "blocked");
+}

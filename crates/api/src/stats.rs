@@ -9,6 +9,8 @@ use serde::{Deserialize, Serialize};
 pub struct Stats {
     /// From the start of the upload to the outcome. After a change of leader it rests on two machines' clocks.
     pub total_ms: u64,
+    /// When the batch came to its outcome, in milliseconds since 1970, by that leader's clock.
+    pub ended_unix_ms: Option<u64>,
     /// The coordinator that gave the batch its outcome.
     pub leader: String,
     /// The time before the batch had its id.

@@ -43,6 +43,44 @@ pub struct Status {
     pub credentials: Option<Credentials>,
     /// What the cluster proves.
     pub circuit: Circuit,
+    /// The coordinators that the leader has heard of in the last day, by name.
+    #[serde(default)]
+    pub coordinators: Vec<Coordinator>,
+    /// The members of the replicated ledger, as they were a moment ago. An embedded ledger has none.
+    #[serde(default)]
+    pub ledger: Vec<LedgerMember>,
+}
+
+/// One coordinator.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[cfg_attr(test, derive(schemars::JsonSchema))]
+pub struct Coordinator {
+    /// Its name.
+    pub name: String,
+    /// Where it serves this API: its `--api-url`.
+    pub url: String,
+    /// The release of Tutti that it runs.
+    pub release: String,
+    /// How many workers were connected to it. Workers connect to standbys too.
+    pub workers_linked: u32,
+    /// Whether the leader has heard from it in the last few seconds.
+    pub up: bool,
+    /// How long ago that was. A standby checks in every second.
+    pub silent_ms: u64,
+}
+
+/// One member of the replicated ledger.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[cfg_attr(test, derive(schemars::JsonSchema))]
+pub struct LedgerMember {
+    /// Its host and port.
+    pub address: String,
+    /// The release of Tutti that its guard runs. Null if the guard does not answer.
+    pub release: Option<String>,
+    /// Whether it votes and can commit.
+    pub works: bool,
+    /// What it is doing, and what an operator should do, if anything.
+    pub detail: String,
 }
 
 /// A count of workers.

@@ -51,6 +51,7 @@ mod options;
 mod outcome;
 mod proof_system;
 mod reach;
+mod roster;
 mod timeline;
 
 use std::sync::Arc;
@@ -113,6 +114,9 @@ pub async fn run(options: Options, catalog: Arc<dyn Catalog>) -> anyhow::Result<
     }
 
     let _links = links::start(node.clone(), node_listener, acceptor)?;
+    if !options.ledger.is_empty() {
+        tokio::spawn(api::check_in(node.clone()));
+    }
     let mut campaign = tokio::spawn(node.clone().campaign(options.advertised()));
     tokio::select! {
         () = api::serve(node.clone(), api_listener, tokens, api_tls) => {}

@@ -1,10 +1,12 @@
 //! What a coordinator has whether or not it leads.
 
 use std::sync::Arc;
-use std::time::Duration;
+use std::sync::atomic::Ordering;
+use std::time::{Duration, Instant};
 
 use tokio::sync::watch;
 use tracing::{info, warn};
+use tutti_api::Coordinator;
 use tutti_guard::MemberStatus;
 use tutti_keys::{KeySet, KeyStore, Manifest};
 use tutti_ledger::{BatchId, Ledger};
@@ -20,6 +22,7 @@ use crate::leader::Leader;
 use crate::metrics::Metrics;
 use crate::proof_system::ProofSystem;
 use crate::reach::Reach;
+use crate::roster::Roster;
 
 /// The pause before the ledger is asked again for something that must succeed.
 pub(crate) const RETRY_PAUSE: Duration = Duration::from_millis(250);
@@ -42,6 +45,7 @@ pub(crate) struct Node {
     pub uploads: Uploads,
     pub metrics: Metrics,
     pub reach: Reach,
+    pub roster: Roster,
     pub reads: Reads,
     pub scrapes: Scrapes,
     /// This coordinator's own term, while it has one.
@@ -74,6 +78,7 @@ impl Node {
             uploads: Uploads::new(proofs.batch_bytes_max(), options.batch_max.saturating_mul(1 << 20)),
             contact: Contact::new(!options.ledger.is_empty()),
             reach: Reach::default(),
+            roster: Roster::new(options.name(), options.api_url()),
             reads: Reads::new(),
             scrapes: Scrapes::default(),
             leadership: watch::Sender::new(None),
@@ -137,6 +142,15 @@ impl Node {
     async fn read_revocations(&self) -> Result<(), tutti_ledger::Error> {
         self.credentials.add_revoked(self.ledger.revoked().await?);
         Ok(())
+    }
+
+    /// Every coordinator that this one knows of.
+    pub fn coordinators(&self) -> Vec<Coordinator> {
+        self.roster.list(self.workers_linked(), Instant::now())
+    }
+
+    pub fn workers_linked(&self) -> u32 {
+        self.reach.linked().load(Ordering::Relaxed)
     }
 
     /// Why the replicated ledger did not work a moment ago, if it did not.

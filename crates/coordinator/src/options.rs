@@ -25,6 +25,10 @@ pub struct Options {
     /// More host names or addresses for the API's certificate, besides this host's name and localhost
     #[arg(long, value_name = "NAME", value_delimiter = ',')]
     pub api_name: Vec<String>,
+    /// How a browser reaches --api, so that the dashboard can move here when another coordinator dies [default: that
+    /// address, or the host of --advertise with its port]
+    #[arg(long, value_name = "URL")]
+    pub api_url: Option<String>,
     /// Where to accept workers and the other coordinators
     #[arg(long, value_name = "ADDRESS", default_value = "0.0.0.0:7701")]
     pub listen: SocketAddr,
@@ -93,6 +97,17 @@ impl Options {
             any if any.ip().is_unspecified() => format!("{}:{}", host::name(), any.port()),
             one => one.to_string(),
         })
+    }
+
+    pub(crate) fn api_url(&self) -> String {
+        let scheme = if self.api_tls { "https" } else { "http" };
+        let advertised = self.advertised();
+        let host = advertised.rsplit_once(':').map_or(&*advertised, |(host, _)| host);
+        match &self.api_url {
+            Some(url) => url.trim_end_matches('/').to_owned(),
+            None if self.api.ip().is_unspecified() => format!("{scheme}://{host}:{}", self.api.port()),
+            None => format!("{scheme}://{}", self.api),
+        }
     }
 
     pub(crate) fn api_names(&self) -> Vec<String> {

@@ -7,7 +7,8 @@ use axum::extract::{Path, State};
 use axum::http::{HeaderMap, StatusCode};
 use axum::response::IntoResponse;
 use axum::{Extension, Json};
-use tutti_api::{Circuit, Draining, Shape, Snapshot, Status, Timeline, Workers};
+use tutti_api::{Circuit, Draining, LedgerMember, Shape, Snapshot, Status, Timeline, Workers};
+use tutti_guard::MemberStatus;
 use tutti_keys::Manifest;
 use tutti_ledger::BatchId;
 use tutti_scheduler::Event;
@@ -68,7 +69,18 @@ pub(super) async fn status(
         insecure_keys: manifest.is_insecure(),
         credentials: Some(node.credentials.status()),
         circuit: circuit(manifest),
+        coordinators: node.coordinators(),
+        ledger: node.ledger_members.borrow().iter().map(ledger_member).collect(),
     }))
+}
+
+fn ledger_member(member: &MemberStatus) -> LedgerMember {
+    LedgerMember {
+        address: format!("{}:{}", member.address.host, member.address.client_port),
+        release: member.release.clone(),
+        works: member.works,
+        detail: member.detail.clone(),
+    }
 }
 
 fn circuit(manifest: &Manifest) -> Circuit {

@@ -18,7 +18,7 @@ use tower::ServiceExt;
 use tutti_net::Lobby;
 use tutti_net::credentials::{TokenRole, Tokens};
 
-use super::access;
+use super::{access, cross_origin};
 use crate::node::Node;
 
 /// How long a connection may sit without a whole request's head.
@@ -104,10 +104,17 @@ async fn speak_http(
             if role.is_none() {
                 delay_stranger().await;
             }
-            let Ok(response) = match access::authorize(role, request.method(), request.uri().path()) {
+            if let Some(response) = cross_origin::preflight(&request) {
+                return Ok(response);
+            }
+            let is_shared = cross_origin::is_shared(&request);
+            let Ok(mut response) = match access::authorize(role, request.method(), request.uri().path()) {
                 Ok(()) => routes.oneshot(request.map(Body::new)).await,
                 Err(problem) => Ok(problem.into_response()),
             };
+            if is_shared {
+                cross_origin::share(&mut response);
+            }
             if response.extensions().get::<HangUp>().is_some() { Err("hung up") } else { Ok(response) }
         }
     });

@@ -2,8 +2,10 @@
 
 mod access;
 mod cancel;
+mod check_in;
 mod cluster;
 mod connection;
+mod cross_origin;
 mod dashboard;
 mod forward;
 mod outcomes;
@@ -22,6 +24,7 @@ use axum::routing::{get, post};
 use axum::{Extension, Router, middleware};
 
 pub(crate) use self::access::watch_tokens;
+pub(crate) use self::check_in::check_in;
 pub(crate) use self::connection::{converse, serve};
 use self::problem::Problem;
 pub(crate) use self::reads::Reads;
@@ -61,5 +64,6 @@ fn routes(node: Arc<Node>) -> Router {
 
 /// The routes as a standby reaches them. What it forwards goes no further.
 pub(crate) fn forwarded_routes(node: Arc<Node>) -> Router {
-    routes(node).layer(Extension(forward::Forwarded))
+    let check_in = post(check_in::answer).with_state(node.clone());
+    routes(node).route(check_in::PATH, check_in).layer(Extension(forward::Forwarded))
 }

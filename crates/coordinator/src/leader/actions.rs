@@ -101,9 +101,10 @@ impl Leader {
         // A batch may have come to an outcome of its own just before it could be judged.
         let mut outcome = state.chain.rejection(id).map_or(outcome, |reason| Outcome::Failure(reason.to_owned()));
         let sent = state.followers.settle_bytes(job);
-        let total_ms = unix_ms().saturating_sub(ended.accepted_at_ms);
+        let ended_unix_ms = unix_ms();
+        let total_ms = ended_unix_ms.saturating_sub(ended.accepted_at_ms);
         let leader = self.node.name.clone();
-        let stats = Stats { intake: ended.intake, proving, total_ms, sent, leader };
+        let stats = Stats { intake: ended.intake, proving, total_ms, ended_unix_ms: Some(ended_unix_ms), sent, leader };
         let public_inputs = match outcome {
             Outcome::Proof(_) => {
                 let statement = ended.statement.expect("a batch is loaded until it is published");

@@ -1,32 +1,68 @@
-//! The dashboard, in a real browser.
+//! The dashboard, in a real browser and with a token that may only read.
 
 use std::process::Command;
 
 use rustix::process::Signal;
+use tutti_api::WorkerState;
+use tutti_client::Client;
 
 use crate::support::*;
 
 #[tokio::test]
 async fn the_dashboard_shows_a_cluster_and_its_troubles() {
-    // A name comes from a worker, so it must never be taken for markup.
-    let mut cluster = Cluster::start(&format!("{TINY} --workers 6")).await;
+    // A host's name comes from a worker, so it must never be taken for markup.
+    let mut cluster = Cluster::start(&format!("{TINY} --workers 18")).await;
     cluster.end("worker-5", Signal::KILL).await;
     cluster.restart("worker-5", &["--host=<img/src=x>".into()]);
-    cluster.ready().await;
-    cluster.prove(1).await;
-
-    // Batch 2 needs stand-ins, and batch 3 is held in its first round.
     let workers = cluster.names("worker");
-    let batches = [2, 3].map(|seed| cluster.generate(seed));
-    workers[..3].iter().for_each(|worker| signal(cluster.pid(worker), Signal::STOP));
-    cluster.client.submit(batches[0].clone(), "helped").await.unwrap();
-    cluster.proof(2).await;
-    workers[..3].iter().for_each(|worker| signal(cluster.pid(worker), Signal::CONT));
-    cluster.ready().await;
-    workers.iter().for_each(|worker| signal(cluster.pid(worker), Signal::STOP));
-    cluster.client.submit(batches[1].clone(), "held").await.unwrap();
 
-    succeeds(
-        Command::new("node").arg(repository().join("tests/js/dashboard.js")).args([cluster.url(), cluster.token()]),
-    );
+    hold_a_batch(&cluster, &workers, 1).await;
+    cluster.client.cancel(1).await.unwrap();
+    cluster.failure(1).await;
+    cluster.signal_workers(Signal::CONT);
+    cluster.prove(2).await;
+
+    let (survivors, victims) = workers.split_at(6);
+    hold_a_batch(&cluster, &workers, 3).await;
+    victims.iter().for_each(|worker| signal(cluster.pid(worker), Signal::KILL));
+    eventually("the leader has lost them", async || count(&cluster, WorkerState::Gone).await == victims.len()).await;
+    survivors.iter().for_each(|worker| signal(cluster.pid(worker), Signal::CONT));
+    cluster.proof(3).await;
+
+    hold_a_batch(&cluster, survivors, 4).await;
+    browse(&cluster, "troubles", "").await;
+}
+
+#[tokio::test]
+async fn the_dashboard_moves_on_when_its_coordinator_dies() {
+    let cluster = Cluster::start(&format!("{TINY} --workers 2 --coordinators 3")).await;
+    browse(&cluster, "failover", &format!("{},{}", cluster.pid("coordinator-0"), cluster.pid("ledger-0"))).await;
+}
+
+/// Pauses the live workers and submits a batch. It is admitted, since the leader expects nothing of an idle worker.
+async fn hold_a_batch(cluster: &Cluster, live_workers: &[String], seed: u64) {
+    eventually("the workers are idle, and hold their keys", async || {
+        let summary = cluster.client.snapshot().await.unwrap().summary;
+        summary.keys_missing + summary.slices_unserved == 0
+            && count(cluster, WorkerState::Idle).await == live_workers.len()
+    })
+    .await;
+    let batch = cluster.generate(seed);
+    live_workers.iter().for_each(|worker| signal(cluster.pid(worker), Signal::STOP));
+    cluster.client.submit(batch, &format!("held-{seed}")).await.unwrap();
+}
+
+async fn count(cluster: &Cluster, state: WorkerState) -> usize {
+    cluster.client.snapshot().await.unwrap().workers.iter().filter(|worker| worker.state == state).count()
+}
+
+/// Runs one scenario of tests/js/dashboard.js on the first coordinator.
+async fn browse(cluster: &Cluster, scenario: &str, argument: &str) {
+    let token = succeeds(&mut cluster.tutti("credentials add-token viewer --role read --credentials credentials"));
+    for url in cluster.description["urls"].as_array().unwrap() {
+        let viewer = Client::new(vec![url.as_str().unwrap().parse().unwrap()], &token, None).unwrap();
+        eventually("the coordinator knows the token", async || viewer.status().await.is_ok()).await;
+    }
+    let script = repository().join("tests/js/dashboard.js");
+    succeeds(Command::new("node").arg(script).args([scenario, cluster.url(), token.trim(), argument]));
 }

@@ -28,6 +28,7 @@ mod mirrors;
 mod monitoring;
 mod old_ledger;
 mod on_chain;
+mod openapi;
 mod poison;
 mod pruning;
 mod sequencer;

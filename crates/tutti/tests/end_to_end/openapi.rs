@@ -1,0 +1,72 @@
+//! docs/openapi.yaml against a real coordinator. A test in `tutti-api` keeps its schemas the same as the Rust types;
+//! these check the part that is written by hand, which says what each route answers with.
+
+use std::collections::BTreeSet;
+
+use serde_json::Value;
+
+use crate::support::*;
+
+fn read(path: &str) -> String {
+    std::fs::read_to_string(repository().join(path)).unwrap()
+}
+
+fn description() -> Value {
+    yaml_serde::from_str(&read("docs/openapi.yaml")).unwrap()
+}
+
+#[test]
+fn every_route_is_described() {
+    // A router cannot list its routes, so they are taken from its source.
+    let source = read("crates/coordinator/src/api/mod.rs");
+    let served: BTreeSet<_> = source.split('"').filter(|text| text.starts_with("/v1/")).collect();
+    let description = description();
+    let described = description["paths"].as_object().unwrap().keys().map(String::as_str);
+    assert_eq!(served, described.filter(|path| path.starts_with("/v1/")).collect());
+}
+
+#[tokio::test]
+async fn every_operation_answers_as_it_is_described() {
+    let cluster = Cluster::start(&format!("{TINY} --workers 2")).await;
+    cluster.prove(1).await;
+    let description = description();
+    for (template, operations) in description["paths"].as_object().unwrap() {
+        for (method, operation) in operations.as_object().unwrap() {
+            for id in ["1", "1000", "x"] {
+                let path = template.replace("{id}", id).replace("{name}", "nobody");
+                let request = cluster.request("coordinator-0", &method.to_uppercase(), &path);
+                check(&description, operation, request.send().await.unwrap()).await;
+            }
+        }
+    }
+    let submit = cluster.request("coordinator-0", "POST", "/v1/batches").body(cluster.generate(2));
+    check(&description, &description["paths"]["/v1/batches"]["post"], submit.send().await.unwrap()).await;
+}
+
+/// The status must be one that the operation lists, and a JSON body must be of the type given for it.
+async fn check(description: &Value, operation: &Value, response: reqwest::Response) {
+    let resolve = |item: &Value| match item["$ref"].as_str() {
+        Some(reference) => description.pointer(&reference[1..]).expect(reference).clone(),
+        None => item.clone(),
+    };
+    let what = format!("{} got {}", response.url(), response.status());
+    let described = resolve(operation["responses"].get(response.status().as_str()).expect(&what));
+    let media_type = response.headers().get("content-type").map_or("", |value| value.to_str().unwrap()).to_owned();
+    if media_type.ends_with("json") {
+        let schema = described["content"][&media_type].get("schema").expect(&what);
+        match serde_json::from_slice(&response.bytes().await.unwrap()).unwrap() {
+            Value::Array(items) => assert!(items.iter().all(|item| fits(item, &resolve(&schema["items"]))), "{what}"),
+            body => assert!(fits(&body, &resolve(schema)), "{what}: {body}"),
+        }
+    }
+}
+
+/// Whether an object has every field that a schema requires, and no field that it does not name. This tells the types
+/// apart, and what is inside each field follows from the type.
+fn fits(object: &Value, schema: &Value) -> bool {
+    let variants = || schema["oneOf"].as_array().into_iter().flatten().chain([schema]);
+    let is_named = |field: &String| variants().any(|variant| variant["properties"].get(field).is_some());
+    let mut required = schema["required"].as_array().into_iter().flatten();
+    required.all(|field| object.get(field.as_str().unwrap()).is_some())
+        && object.as_object().unwrap().keys().all(is_named)
+}
