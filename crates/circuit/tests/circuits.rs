@@ -6,11 +6,14 @@ use std::sync::Arc;
 use ark_bn254::Fr;
 use ark_ff::{AdditiveGroup, BigInt, Field, PrimeField};
 use bytes::Bytes;
+use proptest::test_runner::Config;
+use proptest::{prop_assert, proptest};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use tutti_circuit::batch::{self, Header};
 use tutti_circuit::random::{Params, Random};
 use tutti_circuit::*;
+use tutti_damage::damaged;
 
 /// Adds bytes to a total, three to a slice. The state's second value is never looked at.
 struct Sum {
@@ -243,20 +246,18 @@ fn another_circuits_batch_is_recognised() {
 }
 
 #[test]
-fn mutated_batches_never_panic_and_never_pass() {
+fn mutated_batches_never_panic_and_pass_only_if_valid() {
     let circuit = Random::<Fr>::new(Params { rows_log2: 3, slices: 4, plain: true }).unwrap();
     let good = circuit.generate(1);
-    let mut rng = ChaCha8Rng::seed_from_u64(1);
-    for _ in 0..1_000 {
-        let mut batch = good.to_vec();
-        let at = rng.random_range(0..batch.len());
-        match rng.random_range(0..3) {
-            0 => batch[at] ^= rng.random_range(1..=255),
-            1 => batch.truncate(at),
-            _ => batch.insert(at, rng.random()),
+    // The batch ends with the three values that are copied between slices, each twice, and then one more word.
+    let copied = good.len() - 7 * 32..good.len() - 32;
+    proptest!(Config::with_cases(3000), |(batch in damaged(&good))| {
+        if circuit.split(&batch).is_ok_and(|split| check(&circuit, &split).is_ok()) {
+            // A run of zeros can change both ends of a copy alike, which makes another valid batch.
+            prop_assert!(batch[..copied.start] == good[..copied.start] && batch[copied.end..] == good[copied.end..]);
+            prop_assert!(batch[copied.clone()].chunks(64).all(|ends| ends[..32] == ends[32..]));
         }
-        assert!(!circuit.split(&batch.into()).is_ok_and(|split| check(&circuit, &split).is_ok()));
-    }
+    });
 }
 
 /// Keys that are out there depend on these rows, which a new release of `rand` could change.

@@ -6,10 +6,10 @@ use std::sync::Arc;
 use ark_bn254::Fr;
 use ark_ff::Field;
 use bytes::Bytes;
-use rand::{Rng, SeedableRng};
-use rand_chacha::ChaCha8Rng;
+use proptest::prelude::*;
 use tutti_circuit::random::{self, Random};
 use tutti_circuit::{BatchError, Broken, Cell, Circuit, Link, Shape, check};
+use tutti_damage::{damage, damaged};
 use tutti_payments::*;
 
 fn circuit<F: PaymentField>(slices: u32) -> Payments<F> {
@@ -157,20 +157,6 @@ fn the_gates_and_the_formats_are_pinned() {
     assert_eq!(digests.map(|bytes| blake3::hash(bytes).to_hex()[..8].to_owned()), ["8297531c", "9d3ce753", "d4a4084f"]);
 }
 
-fn mutate(bytes: &[u8], rng: &mut impl Rng) -> Vec<u8> {
-    let mut bytes = bytes.to_vec();
-    // The sizes and indices are near the front.
-    let reach = if rng.random() { bytes.len() } else { bytes.len().min(450) };
-    let at = rng.random_range(0..reach);
-    match rng.random_range(0..8) {
-        0 => bytes.truncate(at),
-        1 => bytes.insert(at, rng.random()),
-        2 => bytes[at] = if bytes[at] == 0xff { 0 } else { 0xff },
-        _ => bytes[at] ^= 1 << rng.random_range(0..8),
-    }
-    bytes
-}
-
 /// Also, whatever is wrong with a batch is found by `split` or by some slice's own witness.
 #[test]
 fn mutated_batches_never_panic_and_never_pass() {
@@ -179,25 +165,24 @@ fn mutated_batches_never_panic_and_never_pass() {
     let good =
         state.pack(&state.make_up_payments(1, 4, None), Packing { unchecked: false, per_slice: Some(3) }).unwrap();
     let inputs = circuit.split(&good).unwrap().inputs;
-    let mut rng = ChaCha8Rng::seed_from_u64(1);
-    for _ in 0..600 {
-        if let Ok(split) = circuit.split(&mutate(&good, &mut rng).into()) {
+    proptest!(ProptestConfig::with_cases(1200), |(batch in damaged(&good))| {
+        if let Ok(split) = circuit.split(&batch) {
             // A repeated word can point to another place that holds the same bytes.
-            assert!(split.inputs == inputs || matches!(check(&circuit, &split), Err(Broken::Refused { .. })));
+            let is_refused = || matches!(check(&circuit, &split), Err(Broken::Refused { .. }));
+            prop_assert!(split.inputs == inputs || is_refused());
         }
-    }
+    });
 }
 
 #[test]
 fn mutated_inputs_never_panic() {
     let (circuit, bare) = (circuit::<Fr>(2), circuit::<Fr>(2).without_early_checks());
     let inputs = circuit.split(&generate(&mut genesis(40), &circuit, Traffic::default())).unwrap().inputs;
-    let mut rng = ChaCha8Rng::seed_from_u64(2);
-    for round in 0..400 {
-        let slice = round % 2;
-        let input = mutate(&inputs[slice], &mut rng);
-        let _ = if round % 8 < 2 { &bare } else { &circuit }.witness(slice as u32, &input);
-    }
+    let sometimes = prop::bool::weighted(0.25);
+    proptest!(ProptestConfig::with_cases(800), |(slice in 0..2u32, is_bare in sometimes, damage in damage())| {
+        let circuit = if is_bare { &bare } else { &circuit };
+        let _ = circuit.witness(slice, &damage.done_to(&inputs[slice as usize]));
+    });
     assert!(circuit.witness(1, &inputs[0]).is_err());
 }
 
@@ -208,14 +193,12 @@ fn a_state_survives_its_file_and_damage_is_noticed() {
     let bytes = state.to_bytes();
     assert_eq!(State::from_bytes(&bytes), Some(state));
     assert_eq!(State::<ark_bls12_381::Fr>::from_bytes(&bytes), None);
-    let mut rng = ChaCha8Rng::seed_from_u64(3);
-    for _ in 0..1_000 {
-        assert_eq!(State::<Fr>::from_bytes(&mutate(&bytes, &mut rng)), None);
+    proptest!(ProptestConfig::with_cases(2000), |(damage in damage())| {
+        prop_assert_eq!(State::<Fr>::from_bytes(&damage.done_to(&bytes)), None);
         // With the checksum mended, the decoder itself must stand up to it.
-        let mut forged = mutate(&bytes[..bytes.len() - 32], &mut rng);
-        forged.extend(*blake3::hash(&forged).as_bytes());
-        let _ = State::<Fr>::from_bytes(&forged);
-    }
+        let forged = damage.done_to(&bytes[..bytes.len() - 32]);
+        let _ = State::<Fr>::from_bytes(&[&forged[..], blake3::hash(&forged).as_bytes()].concat());
+    });
 }
 
 /// The checker compares the values of variables. The key holds only the permutation, so this walks the permutation.

@@ -1,8 +1,8 @@
 //! The verifier against the spec's vectors, and against every small change to them.
 
-use rand::{Rng, SeedableRng};
-use rand_chacha::ChaCha8Rng;
+use proptest::prelude::*;
 use serde_json::Value;
+use tutti_damage::damaged;
 use tutti_verifier::encoding::Word;
 use tutti_verifier::{Bls12_381, Bn254, Curve, Proof, Rejected, VerifyingKey, verify_bytes};
 
@@ -107,21 +107,11 @@ fn rejects_sizes_out_of_range_and_infinity_in_g2() {
 
 #[test]
 fn rejects_mutated_bytes_without_panicking() {
-    let mut rng = ChaCha8Rng::seed_from_u64(1);
     for curve in CURVES {
         let valid = vectors(curve, "valid").remove(0);
-        for _ in 0..400 {
-            let mut altered = valid.clone();
-            let bytes = if rng.random() { &mut altered.key } else { &mut altered.proof };
-            let at = rng.random_range(0..bytes.len());
-            match rng.random_range(0..5) {
-                0 => bytes.truncate(at),
-                1 => bytes.insert(at, rng.random()),
-                2 => bytes[at..].iter_mut().take(64).for_each(|byte| *byte = 0),
-                3 => bytes[at..].iter_mut().take(64).for_each(|byte| *byte = 0xff),
-                _ => bytes[at] ^= 1 << rng.random_range(0..8),
-            }
-            assert!(altered == valid || altered.verify().is_err(), "{curve}, byte {at}");
-        }
+        proptest!(ProptestConfig::with_cases(600), |(key in damaged(&valid.key), proof in damaged(&valid.proof))| {
+            prop_assert!(verify_bytes(&key, valid.batch_id, &valid.public_inputs, &valid.proof).is_err());
+            prop_assert!(verify_bytes(&valid.key, valid.batch_id, &valid.public_inputs, &proof).is_err());
+        });
     }
 }

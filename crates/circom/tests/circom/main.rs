@@ -10,9 +10,6 @@ mod witnesses;
 use std::path::Path;
 
 use ark_ff::PrimeField;
-use bytes::Bytes;
-use proptest::prelude::*;
-use proptest::sample::Index;
 use tutti_circom::{Circom, Files, Lowered, SetupError};
 use tutti_circuit::{Broken, Circuit, Split, check};
 
@@ -46,20 +43,4 @@ fn assert_says<T>(result: Result<T, impl ToString>, words: &str) {
 
 fn number<F: PrimeField>(text: &str) -> F {
     text.parse().unwrap_or_else(|_| panic!("{text} is no number"))
-}
-
-/// The bytes with one piece of damage.
-fn damaged(bytes: &[u8]) -> impl Strategy<Value = Bytes> + use<> {
-    let bytes = bytes.to_vec();
-    (any::<Index>(), 0..6, any::<u8>()).prop_map(move |(at, kind, byte)| {
-        let at = at.index(bytes.len());
-        let mut bytes = bytes.clone();
-        match kind {
-            0 => bytes.truncate(at),
-            1 => bytes.insert(at, byte),
-            2 => bytes[at..].iter_mut().take(usize::from(byte % 10)).for_each(|byte| *byte = 0xff),
-            _ => bytes[at] ^= 1 << (byte % 8),
-        }
-        bytes.into()
-    })
 }

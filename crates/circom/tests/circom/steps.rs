@@ -12,8 +12,9 @@ use serde_json::{Value, json};
 use tempfile::TempDir;
 use tutti_circom::{Circom, Files, Limits, Lowered, PackError, SetupError};
 use tutti_circuit::{Broken, Circuit, Split, check};
+use tutti_damage::damaged;
 
-use crate::{assert_says, assert_slices_cannot_be_swapped, compiler, damaged, is_the_batchs_fault, setup};
+use crate::{assert_says, assert_slices_cannot_be_swapped, compiler, is_the_batchs_fault, setup};
 
 const CAPACITY: u32 = 9;
 const LIMITS: Limits = Limits { fuel_max: 10_000_000, memory_mib_max: 16 };

@@ -10,8 +10,9 @@ use serde_json::Value;
 use tempfile::{NamedTempFile, TempDir};
 use tutti_circom::{Circom, Files, KIND, Limits, Lowered, PackError, SetupError};
 use tutti_circuit::{BatchError, Circuit, Recipe, check};
+use tutti_damage::damaged;
 
-use crate::{assert_says, compiler, damaged, is_the_batchs_fault, setup};
+use crate::{assert_says, compiler, is_the_batchs_fault, setup};
 
 /// Where wire 0 is in a `.wtns` file.
 const WIRES_OFFSET: usize = 76;

@@ -1,12 +1,13 @@
 //! Wrong replies are traced to their slices, and no bytes from a peer or a disk cause a panic.
 
+use std::cell::RefCell;
 use std::sync::Arc;
 
 use ark_ec::{AffineRepr, CurveGroup};
 use bytes::Bytes;
-use rand::{Rng, SeedableRng};
-use rand_chacha::ChaCha8Rng;
+use proptest::prelude::*;
 use tutti_circuit::random::{Params, Random};
+use tutti_damage::{damage, damaged};
 use tutti_protocol::Verdict;
 use tutti_prover::compressed::{compress, decompress};
 use tutti_prover::{Bls12_381, Bn254, CoordinatorKey, Curve, Round, Secrets, SliceKey, Task};
@@ -32,19 +33,6 @@ fn flipped(reply: &[u8], byte: usize) -> Bytes {
     let mut reply = reply.to_vec();
     reply[byte] ^= 1;
     reply.into()
-}
-
-fn mutated(original: &[u8], rng: &mut impl Rng) -> Bytes {
-    let (mut bytes, at) = (original.to_vec(), rng.random_range(0..original.len()));
-    match rng.random_range(0..6) {
-        0 => bytes.truncate(at),
-        1 => bytes.insert(at, rng.random()),
-        2 => bytes.fill(0),
-        3 => bytes[at..].fill(0xff),
-        _ => bytes[at] ^= 1 << rng.random_range(0..8),
-    }
-    // Filling changes nothing in bytes that were so already, such as the point at infinity.
-    if bytes == original { flipped(original, at) } else { bytes.into() }
 }
 
 fn a_wrong_point_in_any_reply_is_traced_to_its_slice<C: Curve>() {
@@ -140,16 +128,16 @@ fn a_point_outside_the_subgroup_is_malformed() {
 }
 
 fn mutated_replies_never_give_a_proof_or_blame_another_slice<C: Curve>() {
-    let (cluster, mut rng) = (Cluster::<C>::random(2, 2, false), ChaCha8Rng::seed_from_u64(1));
-    for _ in 0..150 {
-        let wrong = (rng.random_range(0..2), cluster.key.replies().nth(rng.random_range(0..12)).unwrap());
-        let spoil = |slice, task, reply: Bytes| if (slice, task) == wrong { mutated(&reply, &mut rng) } else { reply };
+    let cluster = Cluster::<C>::random(2, 2, false);
+    let replies = prop::sample::select(Vec::from_iter(cluster.key.replies()));
+    proptest!(ProptestConfig::with_cases(450), |(wrong in (0..2u32, replies), damage in damage())| {
+        let spoil = |slice, task, reply: Bytes| if (slice, task) == wrong { damage.done_to(&reply) } else { reply };
         match cluster.prove_with(spoil).verdict {
-            Verdict::Malformed(tasks) => assert_eq!(tasks, [(wrong.0, wrong.1.id())]),
-            Verdict::Suspect(slices) => assert_eq!(slices, [wrong.0]),
+            Verdict::Malformed(tasks) => prop_assert_eq!(tasks, [(wrong.0, wrong.1.id())]),
+            Verdict::Suspect(slices) => prop_assert_eq!(slices, [wrong.0]),
             verdict => panic!("{wrong:?} gave {verdict:?}"),
         }
-    }
+    });
     let missing = [Task::A, Task::B, Task::C].map(|task| (1, task.id()));
     let verdict = cluster.combiner().combine(Round::Opening, &cluster.prove().replies[..1]);
     assert_eq!(verdict, Verdict::Malformed(missing.to_vec()));
@@ -157,27 +145,33 @@ fn mutated_replies_never_give_a_proof_or_blame_another_slice<C: Curve>() {
 
 #[test]
 fn mutated_challenges_give_an_error_or_a_reply() {
-    let (cluster, mut rng) = (Cluster::<Bn254>::random(2, 1, false), ChaCha8Rng::seed_from_u64(2));
-    let (honest, mut run) = (cluster.prove(), cluster.start(0));
-    for _ in 0..300 {
-        let (mut told, round) = (honest.told[0].clone(), rng.random_range(0..4));
-        told[round] = mutated(&told[round], &mut rng);
-        told.truncate(rng.random_range(0..8));
-        let task = cluster.key.replies().nth(rng.random_range(0..12)).unwrap();
-        let _ = run.run(task, cluster.slice_keys.first(), &told);
-    }
-    for task in cluster.key.replies() {
-        assert_eq!(cluster.compute(&mut run, 0, task, &honest.told[0]), honest.replies[0][task as usize]);
-    }
+    let cluster = Cluster::<Bn254>::random(2, 1, false);
+    let honest = cluster.prove();
+    let replies = prop::sample::select(Vec::from_iter(cluster.key.replies()));
+    let orders = prop::collection::vec((replies, 0..4usize, damage(), 0..8usize), 1..=300);
+    proptest!(ProptestConfig::with_cases(16), |(orders in orders)| {
+        let mut run = cluster.start(0);
+        for (task, round, damage, rounds_told) in orders {
+            let mut told = honest.told[0].clone();
+            told[round] = damage.done_to(&told[round]);
+            told.truncate(rounds_told);
+            let _ = run.run(task, cluster.slice_keys.first(), &told);
+        }
+        for task in cluster.key.replies() {
+            prop_assert_eq!(&cluster.compute(&mut run, 0, task, &honest.told[0]), &honest.replies[0][task as usize]);
+        }
+    });
 }
 
 fn a_mutated_key_is_refused_or_harmless<C: Curve>() {
-    let (mut cluster, mut rng) = (Cluster::<C>::random(2, 2, false), ChaCha8Rng::seed_from_u64(3));
-    let (bytes, replies) = (cluster.key.to_bytes(), cluster.prove().replies);
-    for _ in 0..300 {
-        if let Ok(key) = CoordinatorKey::from_bytes(&mutated(&bytes, &mut rng)) {
-            cluster.key = Arc::new(key);
-            cluster.combiner().combine(Round::Opening, &replies);
+    let cluster = Cluster::<C>::random(2, 2, false);
+    let replies = cluster.prove().replies;
+    let keys = damaged(&cluster.key.to_bytes());
+    let cluster = RefCell::new(cluster);
+    proptest!(ProptestConfig::with_cases(900), |(bytes in keys)| {
+        if let Ok(key) = CoordinatorKey::from_bytes(&bytes) {
+            cluster.borrow_mut().key = Arc::new(key);
+            cluster.borrow().combiner().combine(Round::Opening, &replies);
         }
-    }
+    });
 }
