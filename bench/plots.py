@@ -1,9 +1,10 @@
 #!/usr/bin/env python3
-"""Draws bench/results/*.svg from the raw results beside them. Needs matplotlib."""
+"""Draws bench/results/*.svg from the archives beside them. Needs matplotlib."""
 
 import gzip
 import json
 import statistics
+import tarfile
 from pathlib import Path
 
 import matplotlib.pyplot as plt
@@ -15,12 +16,20 @@ TIMELINE = "512-hosts/91-faulty", 13, "40,000 payments on 512 machines; 5% of th
 plt.rcParams.update({"svg.fonttype": "none", "svg.hashsalt": "", "axes.spines.top": False, "axes.spines.right": False})
 
 
+def read(archive, name):
+    """One file of a run's archive."""
+    with tarfile.open(archive) as files:
+        return files.extractfile(f"./{name}").read()
+
+
+def batches_of(archive):
+    return [json.loads(line) for line in read(archive, "batches.jsonl").splitlines()]
+
+
 def runs(pattern):
     """Each matching run's shape and batches, the smallest first."""
-    found = []
-    for run in RESULTS.glob(pattern):
-        batches = [json.loads(line) for line in (run / "batches.jsonl").open()]
-        found.append((json.loads((run / "summary.json").read_text())["shape"], batches))
+    archives = RESULTS.glob(f"{pattern}.tar.xz")
+    found = [(json.loads(read(run, "summary.json"))["shape"], batches_of(run)) for run in archives]
     return sorted(found, key=lambda run: (run[0]["active"], run[0]["rows_log2"]))
 
 
@@ -45,8 +54,8 @@ def wait_against_machines():
 def real_batch_against_machines():
     axes = plt.subplots(figsize=(6, 3.4))[1]
     for kind, style, label in (("faulty", "rx", "with a fault"), ("calm", "k.", "calm")):
-        found = [(int(run.name.split("-")[0]), run) for run in RESULTS.glob(f"fleets/[0-9]*-{kind}")]
-        points = [(machines, json.loads(line)["wait_ms"] / 1e3) for machines, run in found for line in (run / "batches.jsonl").open()]
+        found = [(int(run.name.split("-")[0]), run) for run in sorted(RESULTS.glob(f"fleets/[0-9]*-{kind}.tar.xz"))]
+        points = [(machines, batch["wait_ms"] / 1e3) for machines, run in found for batch in batches_of(run)]
         axes.plot(*zip(*points), style, label=label)
     axes.axhline(60, color="grey", linestyle=":", label="the minute")
     axes.set_xticks(sorted({machines for machines, _ in points}))
@@ -70,7 +79,7 @@ def bytes_against_rows():
 
 def timeline():
     run, batch, title = TIMELINE
-    events = json.load(gzip.open(RESULTS / run / f"timelines/{batch}.json.gz"))["events"]
+    events = json.loads(gzip.decompress(read(RESULTS / f"{run}.tar.xz", f"timelines/{batch}.json.gz")))["events"]
     axes, began = plt.subplots(figsize=(9, 4.5))[1], {}
     axes.set_rasterization_zorder(1.5)
     for event in events:
