@@ -12,6 +12,7 @@ use tutti_kernels::Backend;
 use tutti_keys::{INSECURE_WARNING, KeyKind, KeySet, KeyStore, Secrecy};
 
 use crate::shape::{Forecast, Speed, worker_mib};
+use crate::words::counted;
 use crate::{Circuits, CurveName, Fleet, Request, Traffic, progress, receipt};
 
 /// The key store, inside a cluster's folder.
@@ -170,7 +171,7 @@ impl fmt::Display for Keys {
 pub fn describe(curve: CurveName, recipe: &Recipe, shape: Shape) -> String {
     let Shape { rows_log2, slices, active, .. } = shape;
     let in_use = if active < slices { format!(" ({active} in use)") } else { String::new() };
-    format!("`{}` on {curve}, in {slices} slices of 2^{rows_log2} rows{in_use}", recipe.kind)
+    format!("`{}` on {curve}, in {} of 2^{rows_log2} rows{in_use}", recipe.kind, counted(slices, "slice"))
 }
 
 /// [`Keys::forecast`], before there are keys.

@@ -45,6 +45,7 @@ mod secrecy;
 mod settings;
 mod shape;
 mod traffic;
+mod words;
 mod work_folder;
 
 use std::process::ExitCode;

@@ -117,7 +117,7 @@ fn deployment_test(sh: &Shell, script: &str, release: &Path) -> Result<()> {
     let as_root = tools::as_root(sh)?;
     let path = sh.var("PATH")?;
     let program = dist::program(sh)?;
-    Ok(cmd!(sh, "{as_root} PATH={path}:/usr/sbin:/sbin .venv/bin/python3 -B {script} {program} {release}").run()?)
+    Ok(cmd!(sh, "{as_root} PATH={path} .venv/bin/python3 -B {script} {program} {release}").run()?)
 }
 
 fn lint(sh: &Shell) -> Result<()> {

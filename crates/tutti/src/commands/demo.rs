@@ -18,6 +18,14 @@ use crate::{Circuits, Request, Traffic, logs, progress};
 const FAULTS: [Fault; 4] = [Fault::Calm, Fault::Calm, Fault::Calm, Fault::Kill];
 const SLICES_MAX: u32 = 16;
 const ROUNDS: [&str; 5] = ["wires", "product", "quotient", "values", "opening"];
+const LEGEND: &str = "\
+wait              from sending a batch to holding its proof
+saved             until the cluster said that the batch was safe on its disk
+wires to opening  the five rounds of a proof, in ms
+CPU               the processor time of all the workers together
+÷ balanced        the wait, over what it would be if no core were ever idle
+bytes/worker      the most that one worker sent
+stand-ins         how often a worker took over tasks from a late or lost one";
 
 const WATCH_POLL_PERIOD: Duration = Duration::from_millis(40);
 
@@ -47,7 +55,7 @@ pub async fn run(logs: &logs::Options, circuits: &Arc<dyn Circuits>) -> Result<(
         last_wait = record.wait();
     }
     cluster.stop().await;
-    println!("\nRounds are in ms. Each proof is 1,152 bytes, whatever the batch's size.");
+    println!("\n{LEGEND}\n\nEach proof is 1,152 bytes, whatever the batch's size.");
     println!("For a cluster that stays, with a dashboard:");
     println!("  cargo run --release -- up --dir cluster");
     Ok(())

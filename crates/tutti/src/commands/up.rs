@@ -8,6 +8,7 @@ use tokio::signal::unix::{SignalKind, signal};
 use tutti_circuit::Recipe;
 
 use crate::local::{self, Cluster, Role};
+use crate::words::counted;
 use crate::{Circuits, logs};
 
 #[derive(clap::Args)]
@@ -42,8 +43,9 @@ impl Options {
 
     fn greet(&self, cluster: &Cluster) -> Result<()> {
         let (dir, description) = (self.dir.display(), &cluster.description);
-        let (workers, coordinators) = (cluster.nodes(Role::Worker).count(), description.urls.len());
-        eprintln!("\nReady: {workers} workers and {coordinators} coordinator(s) prove {}.", cluster.keys);
+        let workers = counted(cluster.nodes(Role::Worker).count(), "worker");
+        let coordinators = counted(description.urls.len(), "coordinator");
+        eprintln!("\nReady: {workers} and {coordinators} prove {}.", cluster.keys);
         description.warning.iter().for_each(|warning| eprintln!("{warning}."));
         #[cfg(feature = "circom")]
         crate::circom::advice(cluster.keys.recipe()).iter().for_each(|advice| eprintln!("{advice}"));

@@ -22,7 +22,7 @@ impl Options {
     pub fn run(self) -> Result<ExitCode> {
         let key = read_key(&self.key)?;
         if is_test_key(&key) {
-            eprintln!("warning: {INSECURE_WARNING}, so \"accepted\" proves nothing.");
+            eprintln!("warning: {INSECURE_WARNING}. With them, \"accepted\" proves nothing.");
         }
         let mut code = ExitCode::SUCCESS;
         for path in &self.receipts {

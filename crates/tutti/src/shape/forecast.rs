@@ -10,6 +10,7 @@ use tutti_prover::{Bls12_381, Bn254, Prover};
 
 use super::Fleet;
 use crate::CurveName;
+use crate::words::counted;
 
 /// The most that a machine should send for one proof.
 pub const MACHINE_BYTES_MAX: u64 = 32 << 10;
@@ -21,6 +22,8 @@ const MEMORY_SHARES: f64 = 1.25;
 const TAIL_SLICES: f64 = 1.0;
 /// The leader's own work for each slice, which no worker overlaps.
 const COMBINING_SECONDS: f64 = 43e-6;
+/// A shorter wait is mostly what the forecast leaves out, such as round trips and writes to the ledger.
+const SECONDS_SHOWN_MIN: f64 = 1.0;
 
 /// How fast one core proves.
 #[derive(Clone, Copy, Debug)]
@@ -135,19 +138,16 @@ impl fmt::Display for Forecast {
         let (least, most) = self.memory_mib().into_inner();
         let (fewest, busy) = self.workers_served().into_inner();
         let row_microseconds = self.speed.row_seconds * 1e6;
-        writeln!(f, "On {workers} workers, each with {threads} thread(s) and {memory_mib} MiB, expect:")?;
-        writeln!(
-            f,
-            "  wait     about {:.1} s, at {row_microseconds:.1} µs a row on a core",
-            self.wait().as_secs_f64()
-        )?;
-        writeln!(
-            f,
-            "  memory   {least} MiB for a worker's {:.1} slices, and up to {most} makes it faster",
-            self.share()
-        )?;
+        let seconds = self.wait().as_secs_f64();
+        let wait = if seconds < SECONDS_SHOWN_MIN { "up to about a second".into() } else { format!("about {seconds:.1} s") };
+        let share = self.share();
+        let threads = counted(threads, "thread");
+        writeln!(f, "On {}, each with {threads} and {memory_mib} MiB, expect:", counted(workers, "worker"))?;
+        writeln!(f, "  wait     {wait} for a proof, at {row_microseconds:.1} µs a row on a core")?;
+        writeln!(f, "  memory   {least} MiB for a worker's {share:.1} slices, and up to {most} makes it faster")?;
         writeln!(f, "  bytes    up to {:.1} KiB from a worker for each proof", self.bytes() as f64 / 1024.0)?;
-        write!(f, "  fleet    the same keys serve from {fewest} to {busy} such workers")?;
+        let range = if fewest < busy { format!("from {fewest} to ") } else { String::new() };
+        write!(f, "  fleet    the same keys serve {range}{}", counted(busy, "such worker"))?;
         self.warnings().iter().try_for_each(|warning| write!(f, "\nwarning: {warning}."))
     }
 }
