@@ -13,7 +13,7 @@ use rand_chacha::ChaCha8Rng;
 use tutti_circuit::batch::{self, Header};
 use tutti_circuit::random::{Params, Random};
 use tutti_circuit::*;
-use tutti_damage::damaged;
+use tutti_testing::damaged;
 
 /// Adds bytes to a total, three to a slice. The state's second value is never looked at.
 struct Sum {

@@ -9,8 +9,8 @@ use bytes::Bytes;
 use proptest::prelude::*;
 use tutti_circuit::random::{self, Random};
 use tutti_circuit::{BatchError, Broken, Cell, Circuit, Link, Shape, check};
-use tutti_damage::{damage, damaged};
 use tutti_payments::*;
+use tutti_testing::{damage, damaged};
 
 fn circuit<F: PaymentField>(slices: u32) -> Payments<F> {
     Payments::new(Params::new(16, slices, None)).unwrap()

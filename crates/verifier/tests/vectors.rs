@@ -2,7 +2,7 @@
 
 use proptest::prelude::*;
 use serde_json::Value;
-use tutti_damage::damaged;
+use tutti_testing::damaged;
 use tutti_verifier::encoding::Word;
 use tutti_verifier::{Bls12_381, Bn254, Curve, Proof, Rejected, VerifyingKey, verify_bytes};
 

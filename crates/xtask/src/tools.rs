@@ -87,7 +87,8 @@ pub fn install(sh: &Shell, tools: &[Tool]) -> Result<()> {
     let own_dirs = [".venv/bin", "bin"].map(|dir| sh.current_dir().join(dir));
     let path = sh.var_os("PATH").unwrap_or_default();
     // Debian puts nft in a folder that is only on root's PATH.
-    let dirs = own_dirs.into_iter().chain(std::env::split_paths(&path)).chain(["/usr/sbin", "/sbin"].map(PathBuf::from));
+    let dirs =
+        own_dirs.into_iter().chain(std::env::split_paths(&path)).chain(["/usr/sbin", "/sbin"].map(PathBuf::from));
     sh.set_var("PATH", std::env::join_paths(dirs)?);
 
     let wanted = tools.iter().flat_map(|tool| tool.debian_packages());

@@ -13,7 +13,7 @@ use tutti_prover::{Bn254, CoordinatorKey, SliceKey};
 
 use crate::support::*;
 
-crate::on_both_curves!(one_table_gives_each_shape_the_keys_of_its_secrets);
+tutti_testing::on_both_curves!(one_table_gives_each_shape_the_keys_of_its_secrets);
 
 const TAU: [u64; 2] = [0x1234_5678_9abc, 0xfeed_f00d];
 

@@ -20,7 +20,7 @@ use tutti_verifier::encoding::Reader;
 
 use crate::support::*;
 
-crate::on_both_curves!(
+tutti_testing::on_both_curves!(
     contributions_have_the_model_s_bytes,
     keys_have_the_model_s_bytes_and_its_certificates_pass,
     each_cheating_upload_is_rejected_and_changes_nothing,

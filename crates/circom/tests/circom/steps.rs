@@ -12,7 +12,7 @@ use serde_json::{Value, json};
 use tempfile::TempDir;
 use tutti_circom::{Circom, Files, Limits, Lowered, PackError, SetupError};
 use tutti_circuit::{Broken, Circuit, Split, check};
-use tutti_damage::damaged;
+use tutti_testing::damaged;
 
 use crate::{assert_says, assert_slices_cannot_be_swapped, compiler, is_the_batchs_fault, setup};
 

@@ -10,7 +10,7 @@ use serde_json::Value;
 use tempfile::{NamedTempFile, TempDir};
 use tutti_circom::{Circom, Files, KIND, Limits, Lowered, PackError, SetupError};
 use tutti_circuit::{BatchError, Circuit, Recipe, check};
-use tutti_damage::damaged;
+use tutti_testing::damaged;
 
 use crate::{assert_says, compiler, is_the_batchs_fault, setup};
 

@@ -7,15 +7,15 @@ use ark_ec::{AffineRepr, CurveGroup};
 use bytes::Bytes;
 use proptest::prelude::*;
 use tutti_circuit::random::{Params, Random};
-use tutti_damage::{damage, damaged};
 use tutti_protocol::Verdict;
 use tutti_prover::compressed::{compress, decompress};
 use tutti_prover::{Bls12_381, Bn254, CoordinatorKey, Curve, Round, Secrets, SliceKey, Task};
+use tutti_testing::{damage, damaged};
 use tutti_verifier::Point;
 
 use crate::cluster::Cluster;
 
-crate::on_both_curves!(
+tutti_testing::on_both_curves!(
     a_wrong_point_in_any_reply_is_traced_to_its_slice,
     several_culprits_are_all_found,
     each_wrong_value_is_traced_to_its_slice,

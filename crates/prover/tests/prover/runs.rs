@@ -14,7 +14,10 @@ use tutti_prover::{Bn254, Curve, Prover, Secrets, Task};
 
 use crate::cluster::Cluster;
 
-crate::on_both_curves!(backends_threads_and_budgets_give_the_same_proof, idle_slices_prove_as_empty_active_ones_do);
+tutti_testing::on_both_curves!(
+    backends_threads_and_budgets_give_the_same_proof,
+    idle_slices_prove_as_empty_active_ones_do
+);
 
 fn backends_threads_and_budgets_give_the_same_proof<C: Curve>() {
     for plain in [false, true] {

@@ -23,7 +23,7 @@ const IN_SPEC_ORDER: [Task; 12] = {
     [A, B, C, Z, Product, H0, H1, H2, H3, H4, Values, Opening]
 };
 
-crate::on_both_curves!(keys_replies_and_proofs_match, each_task_matches_alone,);
+tutti_testing::on_both_curves!(keys_replies_and_proofs_match, each_task_matches_alone,);
 
 #[derive(Clone, Deserialize)]
 struct Vector {

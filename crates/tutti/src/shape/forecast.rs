@@ -139,7 +139,8 @@ impl fmt::Display for Forecast {
         let (fewest, busy) = self.workers_served().into_inner();
         let row_microseconds = self.speed.row_seconds * 1e6;
         let seconds = self.wait().as_secs_f64();
-        let wait = if seconds < SECONDS_SHOWN_MIN { "up to about a second".into() } else { format!("about {seconds:.1} s") };
+        let wait =
+            if seconds < SECONDS_SHOWN_MIN { "up to about a second".into() } else { format!("about {seconds:.1} s") };
         let share = self.share();
         let threads = counted(threads, "thread");
         writeln!(f, "On {}, each with {threads} and {memory_mib} MiB, expect:", counted(workers, "worker"))?;

@@ -1,15 +1,4 @@
-//! For the tests of decoders: a proptest strategy that damages bytes. It knows no format.
-//!
-//! # Example
-//!
-//! ```
-//! use proptest::prelude::*;
-//! use tutti_damage::damaged;
-//!
-//! proptest!(|(bytes in damaged(b"a message"))| {
-//!     prop_assert_ne!(&bytes[..], b"a message");
-//! });
-//! ```
+//! A proptest strategy that damages bytes, for the tests of decoders. It knows no format.
 
 use bytes::Bytes;
 use proptest::prelude::*;

@@ -1,0 +1,34 @@
+//! What several crates' tests share. It depends on none of those crates.
+//!
+//! # Example
+//!
+//! ```
+//! use proptest::prelude::*;
+//! use tutti_testing::damaged;
+//!
+//! proptest!(|(bytes in damaged(b"a message"))| {
+//!     prop_assert_ne!(&bytes[..], b"a message");
+//! });
+//! ```
+
+mod damage;
+
+pub use damage::{Damage, damage, damaged};
+
+/// Makes a test of each generic function for each curve. The calling crate must depend on `tutti-prover`.
+#[macro_export]
+macro_rules! on_both_curves {
+    ($($test:ident),* $(,)?) => {$(
+        mod $test {
+            #[test]
+            fn bn254() {
+                super::$test::<tutti_prover::Bn254>();
+            }
+
+            #[test]
+            fn bls12_381() {
+                super::$test::<tutti_prover::Bls12_381>();
+            }
+        }
+    )*};
+}
