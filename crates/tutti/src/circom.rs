@@ -66,8 +66,10 @@ pub fn is_for(recipe: &Recipe, files: &Files, request: &Request) -> Result<bool>
 
 /// What the maker of a circom circuit's keys should know.
 pub fn advice(recipe: &Recipe) -> Option<String> {
-    let Params { rows, hints, .. } = Params::of(recipe).ok()?;
-    let [least, most] = [hints.bytes_min(), hints.bytes_usual_max()].map(|bytes| bytes.div_ceil(1000));
+    let Params { rows, hints, steps, .. } = Params::of(recipe).ok()?;
+    // A batch of steps can pass the usual size: two Poseidon steps in room for 1,000 come near the bound.
+    let most = if steps.is_some() { hints.bytes_max() } else { hints.bytes_usual_max() };
+    let [least, most] = [hints.bytes_min(), most].map(|bytes| bytes.div_ceil(1000));
     Some(format!(
         "The circuit takes {rows} rows. A batch will be {least} to {most} KB, by how large its values are.\n\
          {NO_PRIVACY_WARNING}."

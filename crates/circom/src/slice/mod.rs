@@ -124,7 +124,8 @@ impl HintCounts {
         (self.bits + self.values * VALUE_BITS_MAX + 2 * self.divisions) / 8
     }
 
-    pub(crate) fn bytes_max(&self) -> u64 {
+    /// The most that they can take.
+    pub fn bytes_max(&self) -> u64 {
         (self.bits + (self.values + self.divisions) * VALUE_BITS_MAX) / 8
     }
 
