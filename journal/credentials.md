@@ -57,12 +57,13 @@ nor named there needs an admin. So a new route that changes something is closed 
 
 ## Under load
 Two tests run three coordinators, three members and four workers as real processes, while a client sends one small batch
-after another and sees every answer. Each was run ten times, five at once, on a 32-core machine with a load of 100 to 160.
+after another and sees every answer. Each was run twenty times, five at once, on a 32-core machine with a load of 100 to 160.
 
 | | Batches proven | Failed | Requests refused |
 |---|---|---|---|
-| A worker is revoked; then each coordinator, the leader first, is killed and loses its disk | 175 | 0 | 0 |
-| All three authorities and a token are replaced; at the switch a worker is killed, and every restart is a kill | 1,284 | 0 | 0 |
+| A worker is revoked; then each coordinator, the leader first, is killed and loses its disk | 413 | 0 | 0 |
+| All three authorities and a token are replaced; at the switch a worker is killed, and every restart is a kill | 2,951 | 0 | 0 |
 
-The tests print refusals and do not fail on them, since a change of leader that takes over 4 s is answered with 503.
-Neither has run with hundreds of workers, or on separate machines.
+The tests fail on a refusal for want of workers or room. They only print one for want of a leader, since an overloaded
+machine can be without one for over 4 s. Credentials that 0.1 made were rotated too, by hand, with the cluster stopped between steps.
+Neither test has run with hundreds of workers, or on separate machines.

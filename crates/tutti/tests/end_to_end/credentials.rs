@@ -2,16 +2,10 @@
 //!
 //! Each node has a folder of its own, with only the credentials that its machine would get.
 
-use std::path::{Path, PathBuf};
-use std::sync::{Arc, Mutex};
-use std::time::Duration;
-
 use rustix::process::Signal;
-use tokio::task::JoinHandle;
-use tokio_util::sync::CancellationToken;
-use tutti_api::{Acknowledgement, Status};
-use tutti_client::{Client, State};
+use tutti_api::Status;
 
+use crate::load::{Access, Load};
 use crate::support::*;
 
 const CLUSTER: &str = "--coordinators 3 --workers 4 --api-tls";
@@ -36,7 +30,7 @@ async fn a_revoked_worker_stays_out_through_changes_of_leader_and_empty_disks() 
         let log_bytes = cluster.log("worker-0").len();
         cluster.restart(&coordinator, &[]);
         until_refused_by(&cluster, &[coordinator], log_bytes).await;
-        load.until_another_proof().await;
+        load.goes_on().await;
         let status = status(&cluster).await;
         assert!(status.workers.alive <= 3);
         assert_eq!(status.credentials.unwrap().revoked, ["worker-0"]);
@@ -51,7 +45,7 @@ async fn a_revoked_worker_stays_out_through_changes_of_leader_and_empty_disks() 
     successor.push(own_credentials(&cluster, "worker-0"));
     let _successor = start_stray(&cluster, "successor", &successor, "connected").await;
     until_ready(&cluster).await;
-    load.stop(&cluster).await;
+    load.finish(&cluster).await;
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
@@ -62,7 +56,7 @@ async fn every_authority_and_a_token_are_replaced_while_batches_are_proven() {
         copy(&cluster, file, &format!("old/{file}"));
     }
     let load = Load::start(&cluster);
-    let old_token = load.token();
+    let old_token = cluster.token().to_owned();
 
     succeeds(&mut cluster.tutti("credentials rotate begin --days 30"));
     let new_token = succeeds(&mut cluster.tutti("credentials add-token successor --role admin"));
@@ -70,7 +64,7 @@ async fn every_authority_and_a_token_are_replaced_while_batches_are_proven() {
     assert_eq!(status(&cluster).await.credentials.unwrap().workers_on_old_authority, cluster.names("worker"));
     load.use_token(new_token.trim());
     cluster.description["token"] = new_token.trim().into();
-    load.until_another_proof().await;
+    load.goes_on().await;
 
     succeeds(&mut cluster.tutti("credentials rotate switch"));
     succeeds(&mut cluster.tutti("credentials remove-token admin"));
@@ -82,14 +76,20 @@ async fn every_authority_and_a_token_are_replaced_while_batches_are_proven() {
 
     succeeds(&mut cluster.tutti("credentials rotate finish"));
     roll_out(&mut cluster, &load, Signal::TERM).await;
-    load.stop(&cluster).await;
+    load.finish(&cluster).await;
 
     let status = status(&cluster).await;
     let credentials = status.credentials.unwrap();
     assert!(!credentials.rotating);
     assert!(status.problems.iter().any(|problem| problem.contains("certificates expire on")), "{:?}", status.problems);
-    let metrics =
-        http(cluster.dir()).get(format!("{}/metrics", cluster.url())).send().await.unwrap().text().await.unwrap();
+    let metrics = Access::of(&cluster)
+        .request("GET", &format!("{}/metrics", cluster.url()))
+        .send()
+        .await
+        .unwrap()
+        .text()
+        .await
+        .unwrap();
     assert!(metrics.contains(&format!("expiry_timestamp_seconds{{authority=\"nodes\"}} {}", credentials.expires_at)));
 
     // The thieves of the old credentials trust the new authorities, so that it is the cluster that has to refuse.
@@ -139,10 +139,11 @@ async fn roll_out(cluster: &mut Cluster, load: &Load, how: Signal) {
             let works = async || cluster.ledger("status --quick").output().unwrap().status.success();
             eventually("every member of the ledger works", works).await;
         } else {
-            let asked = client(cluster, &[format!("https://{}", cluster.flag(&node, "--api"))]);
-            eventually(&format!("{node} answers"), async || asked.status().await.unwrap().ready).await;
+            let url = format!("https://{}", cluster.flag(&node, "--api"));
+            let mut status = cluster.tutti(&format!("status --wait-ready --url {url} --ca credentials/api-ca.pem"));
+            succeeds(status.env("TUTTI_TOKEN", cluster.token()));
         }
-        load.until_another_proof().await;
+        load.goes_on().await;
     }
     until_ready(cluster).await;
 }
@@ -208,123 +209,5 @@ async fn until_ready(cluster: &Cluster) {
 }
 
 async fn status(cluster: &Cluster) -> Status {
-    client(cluster, &urls(cluster)).status().await.unwrap()
-}
-
-fn urls(cluster: &Cluster) -> Vec<String> {
-    serde_json::from_value(cluster.description["urls"].clone()).unwrap()
-}
-
-/// A client that trusts what the operator's folder trusts now.
-fn client(cluster: &Cluster, urls: &[String]) -> Client {
-    let authorities = std::fs::read(cluster.dir().join("credentials/api-ca.pem")).unwrap();
-    let urls = urls.iter().map(|url| url.parse().unwrap()).collect();
-    Client::new(urls, cluster.token(), Some(&authorities)).unwrap().with_patience(PATIENCE)
-}
-
-fn http(dir: &Path) -> reqwest::Client {
-    let authorities = std::fs::read(dir.join("credentials/api-ca.pem")).unwrap();
-    let authorities = reqwest::Certificate::from_pem_bundle(&authorities).unwrap();
-    reqwest::Client::builder().no_proxy().tls_certs_only(authorities).timeout(PATIENCE).build().unwrap()
-}
-
-/// A client that sends one batch after another, to each coordinator in turn, and sees every answer itself.
-struct Load {
-    shared: Arc<Sequencer>,
-    stop: CancellationToken,
-    task: JoinHandle<()>,
-}
-
-struct Sequencer {
-    dir: PathBuf,
-    urls: Vec<String>,
-    token: Mutex<String>,
-    proven: tokio::sync::watch::Sender<u64>,
-    /// A change of leader that takes seconds, as on an overloaded machine, is answered with 503. So these are only shown.
-    refusals: Mutex<Vec<String>>,
-}
-
-impl Load {
-    fn start(cluster: &Cluster) -> Load {
-        let shared = Arc::new(Sequencer {
-            dir: cluster.dir().into(),
-            urls: urls(cluster),
-            token: Mutex::new(cluster.token().into()),
-            proven: tokio::sync::watch::Sender::new(0),
-            refusals: Mutex::default(),
-        });
-        let stop = CancellationToken::new();
-        let task = tokio::spawn(shared.clone().send_batches(cluster.generate(1), stop.clone()));
-        Load { shared, stop, task }
-    }
-
-    fn token(&self) -> String {
-        self.shared.token.lock().unwrap().clone()
-    }
-
-    fn use_token(&self, token: &str) {
-        *self.shared.token.lock().unwrap() = token.into();
-    }
-
-    /// Waits for the proof of a batch that is sent after this call.
-    async fn until_another_proof(&self) {
-        let wanted = *self.shared.proven.borrow() + 2;
-        eventually("another batch is proven", async || {
-            assert!(!self.task.is_finished(), "the client has failed");
-            *self.shared.proven.borrow() >= wanted
-        })
-        .await;
-    }
-
-    /// Stops sending, and verifies every receipt.
-    async fn stop(self, cluster: &Cluster) {
-        self.stop.cancel();
-        self.task.await.unwrap();
-        let proven = *self.shared.proven.borrow();
-        succeeds(
-            cluster.tutti("verify --key keys/verifying-key.hex").args((1..=proven).map(|id| format!("receipt-{id}"))),
-        );
-        println!("{proven} batches proven; refusals: {:?}", self.shared.refusals.lock().unwrap());
-    }
-}
-
-impl Sequencer {
-    async fn send_batches(self: Arc<Self>, body: bytes::Bytes, stop: CancellationToken) {
-        for id in (1..).take_while(|_| !stop.is_cancelled()) {
-            let submit = |http: &reqwest::Client, url: &str| {
-                http.post(format!("{url}/v1/batches")).header("idempotency-key", id).body(body.clone())
-            };
-            assert_eq!(serde_json::from_slice::<Acknowledgement>(&self.ask(id, submit).await).unwrap().batch_id, id);
-            let receipt = loop {
-                let answer = self.ask(id, |http, url| http.get(format!("{url}/v1/batches/{id}?wait=5"))).await;
-                match serde_json::from_slice::<tutti_api::Batch>(&answer).unwrap().state {
-                    State::Published { .. } => break answer,
-                    state => assert!(!state.is_final(), "batch {id}: {state:?}"),
-                }
-            };
-            std::fs::write(self.dir.join(format!("receipt-{id}")), receipt).unwrap();
-            self.proven.send_replace(id);
-            tokio::time::sleep(Duration::from_millis(50)).await;
-        }
-    }
-
-    /// Asks one coordinator after another until one gives a successful answer.
-    async fn ask(&self, id: u64, request: impl Fn(&reqwest::Client, &str) -> reqwest::RequestBuilder) -> bytes::Bytes {
-        for url in self.urls.iter().cycle().skip(id as usize % self.urls.len()) {
-            let token = self.token.lock().unwrap().clone();
-            if let Ok(answer) = request(&http(&self.dir), url).bearer_auth(token).send().await {
-                let status = answer.status();
-                match answer.bytes().await {
-                    Ok(body) if status.is_success() => return body,
-                    Ok(body) if status == 503 => {
-                        self.refusals.lock().unwrap().push(String::from_utf8_lossy(&body).into())
-                    }
-                    Ok(body) => panic!("batch {id}: {status}: {body:?}"),
-                    Err(_) => {}
-                }
-            }
-            tokio::time::sleep(Duration::from_millis(20)).await;
-        }
-        unreachable!("there are coordinators")
-    }
+    Access::of(cluster).client().status().await.unwrap()
 }

@@ -1,5 +1,6 @@
 //! A client that sends one batch after another, while a test restarts and kills nodes.
 
+use std::path::PathBuf;
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
@@ -15,18 +16,30 @@ use crate::support::*;
 /// An overloaded machine can be seconds without a leader, or with one that has yet to meet its workers. Those answers
 /// are only printed, since no test rests on speed.
 pub struct Load {
+    access: Arc<Access>,
     proofs: Arc<Mutex<Vec<Batch>>>,
     task: JoinHandle<()>,
+}
+
+/// How to reach a cluster whose credentials may change. The file of authorities is read for each request.
+pub struct Access {
+    urls: Vec<String>,
+    authorities: PathBuf,
+    token: Mutex<String>,
 }
 
 impl Load {
     /// The cluster's circuit must carry no state, since the same batch is sent each time.
     pub fn start(cluster: &Cluster) -> Load {
-        let submit = |coordinator: &String| cluster.request(coordinator, "POST", "/v1/batches");
-        let requests = cluster.names("coordinator").iter().map(submit).collect();
+        let access = Arc::new(Access::of(cluster));
         let proofs = Arc::default();
-        let task = tokio::spawn(send(cluster.client.clone(), requests, cluster.generate(1), Arc::clone(&proofs)));
-        Load { proofs, task }
+        let task = tokio::spawn(send(access.clone(), cluster.generate(1), Arc::clone(&proofs)));
+        Load { access, proofs, task }
+    }
+
+    /// Shows this token from now on.
+    pub fn use_token(&self, token: &str) {
+        *self.access.token.lock().unwrap() = token.into();
     }
 
     /// Waits for the proof of a batch that is sent after this call.
@@ -53,11 +66,34 @@ impl Load {
     }
 }
 
-async fn send(client: Client, requests: Vec<reqwest::RequestBuilder>, batch: Bytes, proofs: Arc<Mutex<Vec<Batch>>>) {
-    let mut coordinators = requests.iter().cycle();
+impl Access {
+    pub fn of(cluster: &Cluster) -> Access {
+        Access {
+            urls: serde_json::from_value(cluster.description["urls"].clone()).unwrap(),
+            authorities: cluster.dir().join("credentials/api-ca.pem"),
+            token: Mutex::new(cluster.token().into()),
+        }
+    }
+
+    pub fn client(&self) -> Client {
+        let urls = self.urls.iter().map(|url| url.parse().unwrap()).collect();
+        let authorities = std::fs::read(&self.authorities).unwrap();
+        Client::new(urls, &self.token.lock().unwrap(), Some(&authorities)).unwrap().with_patience(PATIENCE)
+    }
+
+    /// One request, with no retries.
+    pub fn request(&self, method: &str, url: &str) -> reqwest::RequestBuilder {
+        let authorities = reqwest::Certificate::from_pem_bundle(&std::fs::read(&self.authorities).unwrap()).unwrap();
+        let http = reqwest::Client::builder().no_proxy().tls_certs_only(authorities).timeout(PATIENCE).build().unwrap();
+        http.request(method.parse().unwrap(), url).bearer_auth(self.token.lock().unwrap())
+    }
+}
+
+async fn send(access: Arc<Access>, batch: Bytes, proofs: Arc<Mutex<Vec<Batch>>>) {
+    let mut coordinators = access.urls.iter().cycle();
     for id in 1_u64.. {
         let answer = loop {
-            let request = coordinators.next().unwrap().try_clone().unwrap();
+            let request = access.request("POST", &format!("{}/v1/batches", coordinators.next().unwrap()));
             let request = request.header("idempotency-key", format!("load-{id}")).body(batch.clone());
             let answer = async {
                 let response = request.send().await?;
@@ -75,7 +111,7 @@ async fn send(client: Client, requests: Vec<reqwest::RequestBuilder>, batch: Byt
             tokio::time::sleep(Duration::from_millis(20)).await;
         };
         assert_eq!(serde_json::from_str::<serde_json::Value>(&answer).unwrap()["batch_id"], id);
-        let outcome = client.outcome(id).await.unwrap();
+        let outcome = access.client().outcome(id).await.unwrap();
         assert!(matches!(outcome.state, State::Published { .. }), "{outcome:?}");
         proofs.lock().unwrap().push(outcome);
         tokio::time::sleep(Duration::from_millis(50)).await;
