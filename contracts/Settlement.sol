@@ -9,7 +9,12 @@ interface ITuttiVerifier {
 /// Settles batches of the payments circuit: ids only rise, and each batch starts where the last one ended.
 /// It shows how to use the verifier. A rollup also needs deposits, withdrawals, and the payments published.
 contract Settlement {
-    ITuttiVerifier public immutable verifier;
+    /// The verifier for the key that the next batch was proven under.
+    ITuttiVerifier public verifier;
+    /// A verifier decides what is true, so only the governor, who deploys this contract, may allow one. For real funds
+    /// that should be a multisig behind a timelock, and never the operator.
+    address public immutable governor;
+    mapping(ITuttiVerifier => bool) public isAllowed;
     /// Only the operator settles. Anyone with the proving keys can prove an empty batch under the highest id, and
     /// no batch could follow that one.
     address public immutable operator;
@@ -19,20 +24,44 @@ contract Settlement {
     uint256 public paymentsHash;
 
     event Settled(uint64 indexed batchId, uint256 root, uint256 paymentsHash);
+    event Allowed(ITuttiVerifier indexed verifier, bool isAllowed);
+    event VerifierChanged(ITuttiVerifier indexed verifier, uint64 afterBatchId);
 
+    error NotGovernor();
     error NotOperator();
+    error NotAllowed();
     error IdMustRise(uint64 lastBatchId);
 
     constructor(ITuttiVerifier verifier_, address operator_, uint256 root_, uint256 paymentsHash_) {
         verifier = verifier_;
+        governor = msg.sender;
+        isAllowed[verifier_] = true;
         operator = operator_;
         root = root_;
         paymentsHash = paymentsHash_;
     }
 
+    /// Allow the next key's verifier before the cluster switches to it, and bar the old one once its batches are settled.
+    /// Barring the verifier in use stops settlement until the operator chooses another.
+    function allow(ITuttiVerifier verifier_, bool isAllowed_) external {
+        if (msg.sender != governor) revert NotGovernor();
+        isAllowed[verifier_] = isAllowed_;
+        if (!isAllowed_ && address(verifier) == address(verifier_)) delete verifier;
+        emit Allowed(verifier_, isAllowed_);
+    }
+
+    /// The operator calls this when an outcome's `key` is not that of the one before. It is the verifier's `keyDigest()`.
+    function changeVerifier(ITuttiVerifier verifier_) external {
+        if (msg.sender != operator) revert NotOperator();
+        if (!isAllowed[verifier_]) revert NotAllowed();
+        verifier = verifier_;
+        emit VerifierChanged(verifier_, lastBatchId);
+    }
+
     /// Ids may skip, since a failed batch uses one up.
     function settle(uint64 batchId, uint256 newRoot, uint256 newPaymentsHash, bytes calldata proof) external {
         if (msg.sender != operator) revert NotOperator();
+        if (address(verifier) == address(0)) revert NotAllowed();
         if (batchId <= lastBatchId) revert IdMustRise(lastBatchId);
 
         // The old state comes from storage, so a batch that starts anywhere else does not verify.

@@ -156,7 +156,12 @@ paths:
   /v1/key:
     get:
       operationId: getKey
-      summary: The verifying key. A verifier should pin its own copy rather than trust this one
+      summary: The current verifying key, or an earlier one. A verifier should pin its own copy rather than trust this one
+      parameters:
+        - name: digest
+          in: query
+          description: An outcome's `key`. The cluster's first key is given even while the ledger is out of reach.
+          schema: { type: string, pattern: "^0x[0-9a-f]{64}$" }
       responses:
         "200":
           description: The key. Test keys come with a `Tutti-Warning` header.
@@ -164,6 +169,67 @@ paths:
             text/plain:
               schema: { type: string, pattern: "^0x([0-9a-f]{2})*$" }
         "401": { $ref: "#/components/responses/Problem" }
+        "404": { $ref: "#/components/responses/Problem", description: "No key has this digest." }
+        "503": { $ref: "#/components/responses/Retry" }
+  /v1/keys:
+    get:
+      operationId: listKeys
+      summary: Every set of keys that the cluster has had, and how far the workers have got with the next
+      responses:
+        "200":
+          description: The sets.
+          content:
+            application/json:
+              schema: { $ref: "#/components/schemas/KeySets" }
+        "401": { $ref: "#/components/responses/Problem" }
+        "503": { $ref: "#/components/responses/Retry" }
+  /v1/keys/{name}/add:
+    post:
+      operationId: addKeys
+      summary: Have the workers fetch a set of keys ahead. It takes no batches yet
+      description: It is safe to repeat. After 503 or no answer the change may or may not be made, so ask again.
+      parameters:
+        - $ref: "#/components/parameters/KeysName"
+      responses:
+        "204": { description: The ledger has the change. }
+        "400": { $ref: "#/components/responses/Problem" }
+        "401": { $ref: "#/components/responses/Problem" }
+        "403": { $ref: "#/components/responses/Problem", description: The token's role does not allow this. }
+        "409": { $ref: "#/components/responses/Problem", description: "Two sets are in service, or the name or the keys are known as others." }
+        "422": { $ref: "#/components/responses/Problem", description: "The folder holds no keys, or the leader cannot build their circuit." }
+        "503": { $ref: "#/components/responses/Retry" }
+  /v1/keys/{name}/switch:
+    post:
+      operationId: switchKeys
+      summary: Save new batches under this set, and under the previous one those that do not fit
+      description: It is safe to repeat. After 503 or no answer the change may or may not be made, so ask again.
+      parameters:
+        - $ref: "#/components/parameters/KeysName"
+        - name: force
+          in: query
+          description: Switch even if the workers do not hold the keys yet. Batches then wait for them.
+          schema: { type: boolean, default: false }
+      responses:
+        "204": { description: The ledger has the change. }
+        "400": { $ref: "#/components/responses/Problem" }
+        "401": { $ref: "#/components/responses/Problem" }
+        "403": { $ref: "#/components/responses/Problem", description: The token's role does not allow this. }
+        "409": { $ref: "#/components/responses/Problem", description: "The set has not been added." }
+        "503": { $ref: "#/components/responses/Retry", description: "The workers do not hold the keys yet, or there is no leader." }
+  /v1/keys/{name}/remove:
+    post:
+      operationId: removeKeys
+      summary: Take a set out of service, and off the workers' disks
+      description: It is safe to repeat. After 503 or no answer the change may or may not be made, so ask again.
+      parameters:
+        - $ref: "#/components/parameters/KeysName"
+      responses:
+        "204": { description: The ledger has the change. }
+        "400": { $ref: "#/components/responses/Problem" }
+        "401": { $ref: "#/components/responses/Problem" }
+        "403": { $ref: "#/components/responses/Problem", description: The token's role does not allow this. }
+        "409": { $ref: "#/components/responses/Problem", description: "The set is the current one, or a batch that is saved under it has no outcome yet." }
+        "503": { $ref: "#/components/responses/Retry" }
   /v1/status:
     get:
       operationId: getStatus
@@ -270,6 +336,12 @@ components:
         Each token has a role. `read` may use every GET. `submit` may also submit and cancel batches. `admin` may do
         everything. A request beyond its token's role gets 403. When a token is removed, its open connections are closed.
   parameters:
+    KeysName:
+      name: name
+      in: path
+      required: true
+      description: A folder inside the key store, or `first` for the keys at its top.
+      schema: { type: string }
     Id: { name: id, in: path, required: true, schema: { type: integer, minimum: 1 } }
     After: { name: after, in: query, schema: { type: integer, minimum: 0, default: 0 } }
   responses:
@@ -352,6 +424,11 @@ components:
         batch_id:
           description: The batch's place in the order.
           type: integer
+        key:
+          description: The verifying key that its outcome is for, as 0x and the hex of keccak256("tutti/v1/key" ‖ key). It is absent until there is an outcome, and from outcomes of releases that had only one key.
+          type:
+          - string
+          - 'null'
         stats:
           anyOf:
           - $ref: '#/components/schemas/Stats'
@@ -490,6 +567,38 @@ components:
       required:
       - draining
       type: object
+    FetchProgress:
+      description: How far the workers have got with a set of keys that they do not prove with now. It prints as a sentence.
+      properties:
+        name:
+          description: The set's name.
+          type: string
+        problems:
+          description: What keeps workers from getting ready.
+          items:
+            type: string
+          type: array
+        ready:
+          description: Whether the cluster could go over to it without waiting for any key.
+          type: boolean
+        slices_missing:
+          description: The slices whose keys none of the ready workers holds. Null until the leader has opened the set.
+          type:
+          - integer
+          - 'null'
+        workers_ready:
+          description: The workers that hold their whole share of it.
+          type: integer
+        workers_wanted:
+          description: 'How many must: all that are alive, and no fewer than are needed.'
+          type: integer
+      required:
+      - name
+      - ready
+      - workers_ready
+      - workers_wanted
+      - problems
+      type: object
     KeyKind:
       description: Who could forge proofs for a set of keys. It prints as a sentence that says so.
       oneOf:
@@ -521,6 +630,67 @@ components:
         - kind
         - contributions
         type: object
+    KeyRole:
+      description: What a set of keys is used for.
+      oneOf:
+      - const: current
+        description: A new batch is saved under it, if it fits.
+        type: string
+      - const: next
+        description: Workers fetch it ahead. It takes no batches.
+        type: string
+      - const: previous
+        description: It was current before the last switch, and takes the batches that do not fit the current set.
+        type: string
+      - const: removed
+        description: It is out of service.
+        type: string
+    KeySet:
+      description: One set of keys.
+      properties:
+        first_batch_id:
+          description: The id at which it first took over. No earlier batch is for these keys.
+          type:
+          - integer
+          - 'null'
+        insecure:
+          description: Whether these are test keys, so that anyone can forge proofs.
+          type: boolean
+        key:
+          description: The digest of its verifying key, as outcomes give it.
+          type: string
+        name:
+          description: Its folder in the key store, or `first` for the set at the top.
+          type: string
+        role:
+          $ref: '#/components/schemas/KeyRole'
+          description: What it is used for.
+      required:
+      - name
+      - key
+      - role
+      - insecure
+      type: object
+    KeySets:
+      description: Every set of keys that a cluster has had.
+      properties:
+        fetching:
+          anyOf:
+          - $ref: '#/components/schemas/FetchProgress'
+          - type: 'null'
+          description: How far they have got with the other set in service, if there are two.
+        proving:
+          description: The name of the set that the workers prove with now. They go over to another when a batch needs it.
+          type: string
+        sets:
+          description: In the order in which they were added.
+          items:
+            $ref: '#/components/schemas/KeySet'
+          type: array
+      required:
+      - sets
+      - proving
+      type: object
     LedgerMember:
       description: One member of the replicated ledger.
       properties:

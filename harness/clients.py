@@ -11,6 +11,7 @@ import traceback
 from random import Random
 
 SENDERS_MAX = 12
+KEYS_ASKS_MAX = 10
 RECOVERY_S_MAX = 120
 # How senders behave, and how often. "lost" never hears its first answer; "twin" sends to two coordinators at once.
 HABITS = {"keyed": 6, "keyless": 3, "lost": 2, "lost-keyless": 1, "twin": 2}
@@ -36,6 +37,8 @@ class Clients:
     def start(self, every_s):
         """Starts the readers and the pest. A batch is sent every `every_s` while `sending` is set."""
         self.every_s = every_s
+        answers = (self.api.ask_any("/v1/keys") for _ in range(KEYS_ASKS_MAX))
+        self.key_digest = next(filter(None, answers))["sets"][0]["key"]
         readers = [self.spawn(self.read, at) for at in range(len(self.api.urls))]
         self.helpers = [*readers, self.spawn(self.follow), self.spawn(self.pester), self.spawn(self.pace)]
         self.helpers.append(self.spawn(self.meddle))
@@ -199,7 +202,10 @@ class Clients:
                 *("/v1/key", "/metrics", "/healthz", "/", "/openapi.yaml"),
             ]
             rarely = ["/v1/cluster", f"/v1/batches/{max(1, finished)}/timeline"]
-            self.api.get(at, random.choice(random.choices([often, seldom, rarely], [80, 19, 1])[0]))
+            path = random.choice(random.choices([often, seldom, rarely], [80, 19, 1])[0])
+            self.api.get(at, path)
+            if path == "/v1/key":
+                self.api.get(at, f"/v1/key?digest={self.key_digest}")
 
     def follow(self):
         after = 0

@@ -260,7 +260,9 @@ def allowed_statuses(history, call):
         return {202, 404, 503}
     if call["id"] or call["route"].endswith("/timeline"):
         return {200, 404, 503}
-    return {200, 503} if call["route"].startswith("/v1/") and call["route"] != "/v1/key" else {200}
+    # Only the ledger knows which key is current. The first key, asked for by its digest, needs no ledger.
+    needs_no_ledger = call["route"] == "/v1/key" and "digest" in call["query"]
+    return {200, 503} if call["route"].startswith("/v1/") and not needs_no_ledger else {200}
 
 
 @check

@@ -29,6 +29,13 @@ groups:
         annotations:
           summary: The cluster runs on test keys, so anyone can forge its proofs. Make real ones with `tutti setup`.
 
+      - alert: TuttiKeysUnopened
+        expr: tutti_key_sets_unopened > 0
+        for: 5m
+        labels: { severity: ticket }
+        annotations:
+          summary: A coordinator cannot open a set of keys that is in service, so it cannot lead with them. See its log.
+
       - alert: TuttiWaitNearDeadline
         expr: >
           histogram_quantile(0.99, sum by (job, le) (rate(tutti_batch_wait_seconds_bucket[3h])))

@@ -21,6 +21,10 @@ pub struct Batch {
     /// How far it has got.
     #[serde(flatten)]
     pub state: State,
+    /// The verifying key that its outcome is for, as 0x and the hex of keccak256("tutti/v1/key" ‖ key). It is absent
+    /// until there is an outcome, and from outcomes of releases that had only one key.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub key: Option<String>,
     /// What its outcome cost.
     #[serde(default, deserialize_with = "if_readable", skip_serializing_if = "Option::is_none")]
     pub stats: Option<Stats>,

@@ -38,6 +38,78 @@ impl fmt::Display for KeyKind {
     }
 }
 
+/// Every set of keys that a cluster has had.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[cfg_attr(test, derive(schemars::JsonSchema))]
+pub struct KeySets {
+    /// In the order in which they were added.
+    pub sets: Vec<KeySet>,
+    /// The name of the set that the workers prove with now. They go over to another when a batch needs it.
+    pub proving: String,
+    /// How far they have got with the other set in service, if there are two.
+    pub fetching: Option<FetchProgress>,
+}
+
+/// One set of keys.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[cfg_attr(test, derive(schemars::JsonSchema))]
+pub struct KeySet {
+    /// Its folder in the key store, or `first` for the set at the top.
+    pub name: String,
+    /// The digest of its verifying key, as outcomes give it.
+    pub key: String,
+    /// What it is used for.
+    pub role: KeyRole,
+    /// The id at which it first took over. No earlier batch is for these keys.
+    pub first_batch_id: Option<u64>,
+    /// Whether these are test keys, so that anyone can forge proofs.
+    pub insecure: bool,
+}
+
+/// What a set of keys is used for.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[cfg_attr(test, derive(schemars::JsonSchema))]
+#[serde(rename_all = "snake_case")]
+pub enum KeyRole {
+    /// A new batch is saved under it, if it fits.
+    Current,
+    /// Workers fetch it ahead. It takes no batches.
+    Next,
+    /// It was current before the last switch, and takes the batches that do not fit the current set.
+    Previous,
+    /// It is out of service.
+    Removed,
+}
+
+/// How far the workers have got with a set of keys that they do not prove with now. It prints as a sentence.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[cfg_attr(test, derive(schemars::JsonSchema))]
+pub struct FetchProgress {
+    /// The set's name.
+    pub name: String,
+    /// Whether the cluster could go over to it without waiting for any key.
+    pub ready: bool,
+    /// The workers that hold their whole share of it.
+    pub workers_ready: u32,
+    /// How many must: all that are alive, and no fewer than are needed.
+    pub workers_wanted: u32,
+    /// The slices whose keys none of the ready workers holds. Null until the leader has opened the set.
+    pub slices_missing: Option<u32>,
+    /// What keeps workers from getting ready.
+    pub problems: Vec<String>,
+}
+
+impl fmt::Display for FetchProgress {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let FetchProgress { name, workers_ready, workers_wanted, .. } = self;
+        write!(f, "{workers_ready} of {workers_wanted} workers hold their share of the keys `{name}`")?;
+        if let Some(slices @ 1..) = self.slices_missing {
+            write!(f, ", and {slices} slices have no holder yet")?;
+        }
+        self.problems.iter().try_for_each(|problem| write!(f, "; {problem}"))
+    }
+}
+
 /// A circuit.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[cfg_attr(test, derive(schemars::JsonSchema))]

@@ -35,7 +35,7 @@ use race::Request;
 pub use reqwest::Url;
 use serde::de::DeserializeOwned;
 pub use tutti_api as api;
-use tutti_api::{Acknowledgement, Snapshot, Timeline};
+use tutti_api::{Acknowledgement, KeySets, Snapshot, Timeline};
 pub use tutti_api::{Batch, State, Status};
 
 const CONNECT_TIME_MAX: Duration = Duration::from_secs(5);
@@ -204,6 +204,31 @@ impl Client {
         let worker = utf8_percent_encode(worker, NON_ALPHANUMERIC);
         let request = Request::post(&format!("v1/workers/{worker}/revoke"), Bytes::new());
         Ok(serde_json::from_slice(&self.race(&request).await?.body)?)
+    }
+
+    /// Every set of keys that the cluster has had, and how far the workers have got with the next.
+    pub async fn key_sets(&self) -> Result<KeySets, Error> {
+        self.get("v1/keys").await
+    }
+
+    /// Has the workers fetch the keys in this folder of the key store, ahead of a switch.
+    pub async fn add_keys(&self, name: &str) -> Result<(), Error> {
+        self.change_keys(name, "add").await
+    }
+
+    /// Saves new batches under these keys from now on. Without `force`, it first waits until the workers hold them.
+    pub async fn switch_keys(&self, name: &str, force: bool) -> Result<(), Error> {
+        self.change_keys(name, &format!("switch?force={force}")).await
+    }
+
+    /// Takes these keys out of service, and off the workers' disks.
+    pub async fn remove_keys(&self, name: &str) -> Result<(), Error> {
+        self.change_keys(name, "remove").await
+    }
+
+    async fn change_keys(&self, name: &str, step: &str) -> Result<(), Error> {
+        let name = utf8_percent_encode(name, NON_ALPHANUMERIC);
+        self.race(&Request::post(&format!("v1/keys/{name}/{step}"), Bytes::new())).await.map(drop)
     }
 
     /// Any route that returns JSON, such as `v1/status`, as any type.

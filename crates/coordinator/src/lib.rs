@@ -6,6 +6,7 @@
 //!
 //! - A worker's word never fails a batch: `check` confirms the fault, in a child process.
 //! - Every coordinator keeps a link to every worker, and campaigns. All that a leader knows dies with its term.
+//! - A term proves with one set of keys. Going over to another is a change of term: see `leader::keys`.
 //! - Nothing is told to a client from memory alone: ids and outcomes come from the ledger, and a leader has the ledger
 //!   confirm its term before it describes the cluster.
 //!
@@ -42,6 +43,7 @@ mod api;
 mod check;
 mod contact;
 mod credentials;
+mod keyring;
 mod leader;
 mod ledger_watch;
 mod links;
@@ -59,12 +61,12 @@ use std::time::Duration;
 
 use anyhow::Context;
 use tracing::{info, warn};
-use tutti_keys::{Catalog, INSECURE_WARNING, KeySet, KeyStore};
+use tutti_keys::{Catalog, KeySet, KeyStore};
 use tutti_ledger::Ledger;
 use tutti_net::{Acceptor, Connector};
 
-use crate::check::Checker;
 pub use crate::check::{is_check_process, run_check_process};
+use crate::keyring::Keyring;
 use crate::node::Node;
 pub use crate::options::Options;
 pub use crate::outcome::{PUBLIC_INPUTS_MAX, lost_in_restore};
@@ -84,17 +86,12 @@ pub async fn run(options: Options, catalog: Arc<dyn Catalog>) -> anyhow::Result<
         .transpose()?;
 
     let keys = KeySet::open(KeyStore::open(&options.keys)?.with_own_copy(&options.data_dir)?).await?;
-    if keys.manifest.is_insecure() {
-        warn!("{INSECURE_WARNING}");
-    }
-    let proofs = proof_system::open(&keys, &*catalog).await?;
-    let config = options.scheduling(&*proofs)?;
     let key = tutti_ledger::digest(&keys.manifest.verifying_key);
     let ledger = open_ledger(&options)?.with_mark_file(&options.mark_file(), key);
-    let checker = Checker::new(&options, &keys);
-    let node = Arc::new(Node::new(&options, keys, proofs, checker, config, ledger, Connector::new(&identity)?)?);
-    let acceptor = Acceptor::new(&identity, node.manifest.digest().0)?.refusing(node.credentials.revoked());
-    tokio::spawn(node.key_store.clone().watch(node.manifest.digest()));
+    let node =
+        Arc::new(Node::new(&options, Keyring::new(&options, keys, catalog), ledger, Connector::new(&identity)?)?);
+    let acceptor =
+        Acceptor::new(&identity, node.keyring.first.manifest.digest().0)?.refusing(node.credentials.revoked());
     if !options.ledger.is_empty() {
         let ledger = tutti_guard::Cluster { members: options.ledger.clone(), credentials: options.credentials.clone() };
         tokio::spawn(ledger_watch::watch(node.clone(), ledger));
@@ -102,6 +99,8 @@ pub async fn run(options: Options, catalog: Arc<dyn Catalog>) -> anyhow::Result<
     contact::establish(&node, key, options.ledger.is_empty()).await?;
     tokio::spawn(contact::keep(node.clone(), key));
     tokio::spawn(node.clone().follow_revocations());
+    keyring::open_at_start(&node).await?;
+    tokio::spawn(keyring::keep(node.clone()));
     node.contact.await_objections().await;
 
     let listen = |address| tutti_net::listen(address).with_context(|| format!("cannot listen on {address}"));

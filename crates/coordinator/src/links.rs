@@ -36,7 +36,7 @@ pub(crate) fn start(node: Arc<Node>, listener: TcpListener, acceptor: Acceptor) 
 async fn serve(node: Arc<Node>, listener: TcpListener, acceptor: Acceptor, others: Handle) {
     let forwarded = crate::api::forwarded_routes(node.clone());
     // Every worker dials at once when a coordinator starts.
-    let mut lobby = Lobby::new(listener, node.config.workers_expected as usize);
+    let mut lobby = Lobby::new(listener, node.workers_expected as usize);
     loop {
         let (stream, peer, ticket) = lobby.next().await;
         let (node, acceptor, forwarded) = (node.clone(), acceptor.clone(), forwarded.clone());
@@ -57,7 +57,7 @@ async fn serve(node: Arc<Node>, listener: TcpListener, acceptor: Acceptor, other
 /// Serves one worker's link until it breaks.
 async fn attend(node: &Node, hello: &Hello, Link { mut sender, mut receiver, received, peer, .. }: Link) {
     let _noted = node.credentials.note_link(&hello.name, peer);
-    let orders_max = ORDERS_EXTRA_MAX + ORDERS_PER_SLICE_MAX * node.config.slices() as usize;
+    let orders_max = ORDERS_EXTRA_MAX + ORDERS_PER_SLICE_MAX * node.keyring.slices_max() as usize;
     let (outbox, mut queue) = mpsc::channel(orders_max);
     let follower = Follower { outbox, hang_up: CancellationToken::new(), received };
     let mut following: Option<Following> = None;
@@ -65,8 +65,8 @@ async fn attend(node: &Node, hello: &Hello, Link { mut sender, mut receiver, rec
     let announce = async {
         let mut leadership = node.leadership.subscribe();
         loop {
-            let epoch = leadership.borrow_and_update().as_ref().map(|leader| leader.term.epoch());
-            let _ = follower.outbox.send(Down::Leads(epoch)).await;
+            let news = leadership.borrow_and_update().as_deref().map_or(Down::Leads(None), Leader::announcement);
+            let _ = follower.outbox.send(news).await;
             let _ = leadership.changed().await;
         }
     };
@@ -84,7 +84,8 @@ async fn attend(node: &Node, hello: &Hello, Link { mut sender, mut receiver, rec
         loop {
             match (receiver.receive().await?, &following) {
                 (Up::Report(report), Some(Following { leader, link })) => leader.handle(Event::Report(*link, report)),
-                (Up::Report(_), None) => {}
+                (Up::FetchedAhead(fetched), Some(Following { leader, link })) => leader.note_fetched(*link, fetched),
+                (Up::Report(_) | Up::FetchedAhead(_), None) => {}
                 (Up::Orphaned(is_orphaned), _) => counted.set_led(!is_orphaned),
                 (Up::Follows(epoch), _) => {
                     drop(following.take());

@@ -3,6 +3,7 @@
 use prometheus_client::metrics::{counter::Counter, family::Family, gauge::Gauge, histogram::Histogram};
 use prometheus_client::registry::{Metric, Registry};
 use tutti_api::{Note, Stats, Summary};
+use tutti_ledger::KeySets;
 use tutti_prover::Round;
 use tutti_scheduler::Outcome;
 
@@ -30,6 +31,10 @@ pub(crate) struct Metrics {
     msms: Counter,
     msms_duplicate: Counter,
     bytes_per_slice_max: Gauge,
+    insecure_keys: Gauge,
+    key_sets: Gauge,
+    key_sets_unopened: Gauge,
+    other_keys_ready: Gauge,
     leading: Gauge,
     admitting: Gauge,
     workers: Labelled<Gauge>,
@@ -41,7 +46,7 @@ pub(crate) struct Metrics {
 }
 
 impl Metrics {
-    pub fn new(insecure_keys: bool, deadline_s: u32) -> Self {
+    pub fn new(deadline_s: u32) -> Self {
         fn add<M: Metric + Clone>(registry: &mut Registry, name: &str, help: &str, metric: M) -> M {
             registry.register(name, help, metric.clone());
             metric
@@ -52,7 +57,6 @@ impl Metrics {
         let seconds: fn() -> Histogram = || Histogram::new(SECONDS_BUCKETS);
         let mut registry = Registry::with_prefix("tutti");
         let r = &mut registry;
-        plain::<Gauge>(r, "insecure_keys", "1 if anyone can forge proofs for these keys").set(insecure_keys.into());
         plain::<Gauge>(r, "deadline_seconds", "The wait that batches should stay under").set(deadline_s.into());
         Metrics {
             terms: plain(r, "terms", "Times that this coordinator has become the leader"),
@@ -76,6 +80,10 @@ impl Metrics {
                 "slice_sent_bytes",
                 "The most that a worker wrote for a slice of the last proof",
             ),
+            insecure_keys: plain(r, "insecure_keys", "1 if anyone can forge proofs for keys that take batches"),
+            key_sets: plain(r, "key_sets", "Sets of keys in service: 2 during a change of keys"),
+            key_sets_unopened: plain(r, "key_sets_unopened", "Those that this coordinator cannot open, or lead with"),
+            other_keys_ready: plain(r, "other_keys_ready", "1 if the workers hold the set that they do not prove with"),
             leading: plain(r, "leading", "1 if this coordinator leads"),
             admitting: plain(r, "admitting", "1 if it would take a batch now"),
             workers: plain(r, "workers", "Workers alive, needed, expected and quarantined"),
@@ -94,6 +102,12 @@ impl Metrics {
 
     pub fn authority_expires(&self, authority: &str, unix_time: i64) {
         self.authority_expiry.get_or_create(&[("authority", authority.into())]).set(unix_time);
+    }
+
+    pub fn set_keys(&self, sets: &KeySets, unopened: usize) {
+        self.insecure_keys.set(sets.taking_batches().any(|id| sets[id].is_insecure).into());
+        self.key_sets.set(sets.in_service().count() as i64);
+        self.key_sets_unopened.set(unopened as i64);
     }
 
     pub fn refused(&self, status: u16) {
@@ -125,7 +139,8 @@ impl Metrics {
     /// The exposition. Only a leader has `Health`.
     pub fn render(&self, leading: Option<Health>) -> String {
         self.leading.set(leading.is_some().into());
-        let Health { summary, admitting, oldest_batch_age } = leading.unwrap_or_default();
+        let Health { summary, admitting, oldest_batch_age, fetching } = leading.unwrap_or_default();
+        self.other_keys_ready.set(fetching.is_some_and(|fetching| fetching.ready).into());
         let Summary { alive, needed, expected, quarantined, .. } = summary;
         for (state, count) in
             [("alive", alive), ("needed", needed), ("expected", expected), ("quarantined", quarantined)]

@@ -8,19 +8,16 @@ use tokio::sync::watch;
 use tracing::{info, warn};
 use tutti_api::Coordinator;
 use tutti_guard::MemberStatus;
-use tutti_keys::{KeySet, KeyStore, Manifest};
-use tutti_ledger::{BatchId, Ledger};
+use tutti_ledger::{BatchId, KeySets, Ledger};
 use tutti_net::Connector;
-use tutti_scheduler::Config;
 
 use crate::Options;
 use crate::api::{Reads, Scrapes, Uploads};
-use crate::check::Checker;
 use crate::contact::Contact;
 use crate::credentials::Credentials;
+use crate::keyring::Keyring;
 use crate::leader::Leader;
 use crate::metrics::Metrics;
-use crate::proof_system::ProofSystem;
 use crate::reach::Reach;
 use crate::roster::Roster;
 
@@ -29,15 +26,16 @@ pub(crate) const RETRY_PAUSE: Duration = Duration::from_millis(250);
 /// How often the ledger is asked which workers are revoked. The leader that records one does not wait for this.
 const REVOCATIONS_POLL_PERIOD: Duration = Duration::from_secs(1);
 
+/// How long a coordinator that could not begin its term leaves the seat to the others.
+const YIELD_TIME: Duration = Duration::from_millis(500);
+
 pub(crate) struct Node {
     pub name: String,
     pub deadline: Duration,
     pub keep_outcomes: Option<u64>,
-    pub manifest: Manifest,
-    pub key_store: KeyStore,
-    pub proofs: Arc<dyn ProofSystem>,
-    pub checker: Checker,
-    pub config: Config,
+    pub workers_expected: u32,
+    pub workers_min: u32,
+    pub keyring: Arc<Keyring>,
     pub ledger: Ledger,
     pub contact: Contact,
     pub connector: Connector,
@@ -57,17 +55,9 @@ pub(crate) struct Node {
 }
 
 impl Node {
-    pub fn new(
-        options: &Options,
-        KeySet { manifest, store: key_store, .. }: KeySet,
-        proofs: Arc<dyn ProofSystem>,
-        checker: Checker,
-        config: Config,
-        ledger: Ledger,
-        connector: Connector,
-    ) -> anyhow::Result<Self> {
+    pub fn new(options: &Options, keyring: Arc<Keyring>, ledger: Ledger, connector: Connector) -> anyhow::Result<Self> {
         let credentials = Credentials::load(options)?;
-        let metrics = Metrics::new(manifest.is_insecure(), options.deadline);
+        let metrics = Metrics::new(options.deadline);
         for (authority, expires) in credentials.first_expiries() {
             metrics.authority_expires(authority.label(), expires.unix_timestamp());
         }
@@ -75,7 +65,7 @@ impl Node {
             name: options.name(),
             deadline: Duration::from_secs(options.deadline.into()),
             keep_outcomes: options.keep_outcomes,
-            uploads: Uploads::new(proofs.batch_bytes_max(), options.batch_max.saturating_mul(1 << 20)),
+            uploads: Uploads::new(options.batch_max.saturating_mul(1 << 20)),
             contact: Contact::new(!options.ledger.is_empty()),
             reach: Reach::default(),
             roster: Roster::new(options.name(), options.api_url()),
@@ -84,11 +74,9 @@ impl Node {
             leadership: watch::Sender::new(None),
             published: watch::Sender::new(0),
             ledger_members: watch::Sender::default(),
-            manifest,
-            key_store,
-            proofs,
-            checker,
-            config,
+            workers_expected: options.workers,
+            workers_min: options.workers_needed,
+            keyring,
             ledger,
             connector,
             credentials,
@@ -104,7 +92,7 @@ impl Node {
     /// Leads whenever the ledger lets it. `address` is where standbys forward to.
     pub async fn campaign(self: Arc<Self>, address: String) {
         loop {
-            let is_cut_off = self.reach.cut_off_test(self.config.workers_min, self.config.workers_expected);
+            let is_cut_off = self.reach.cut_off_test(self.workers_min, self.workers_expected);
             let term = self.ledger.campaign_against(&self.name, &address, self.reach.linked(), is_cut_off).await;
             self.contact.await_objections().await;
             // No worker that was revoked before this term may get an order in it.
@@ -112,10 +100,12 @@ impl Node {
                 warn!("cannot begin to lead: {error}");
                 continue;
             }
-            let leader = match Leader::begin(self.clone(), term).await {
+            let leader = match Leader::begin(self.clone(), term.clone()).await {
                 Ok(leader) => leader,
                 Err(error) => {
-                    warn!("cannot begin to lead: {error}");
+                    warn!("cannot begin to lead: {error:#}");
+                    term.resign().await;
+                    tokio::time::sleep(YIELD_TIME).await;
                     continue;
                 }
             };
@@ -151,6 +141,13 @@ impl Node {
 
     pub fn workers_linked(&self) -> u32 {
         self.reach.linked().load(Ordering::Relaxed)
+    }
+
+    /// The cluster's sets of keys, as the ledger has them now. From then on, an upload may be as large as any of theirs.
+    pub async fn key_sets(&self) -> anyhow::Result<KeySets> {
+        let sets = self.keyring.or_first(self.ledger.key_sets().await?).await?;
+        self.uploads.allow_for(&sets);
+        Ok(sets)
     }
 
     /// Why the replicated ledger did not work a moment ago, if it did not.

@@ -10,7 +10,13 @@ pub const PUBLIC_INPUTS_MAX: u32 = 3000;
 /// A circuit's reason may be of any length. An outcome too large for the ledger would hold up every later one for good.
 const REASON_BYTES_MAX: usize = 4096;
 
-pub(crate) fn encode(id: BatchId, outcome: &Outcome, public_inputs: &[[u8; 32]], stats: &Stats) -> Bytes {
+pub(crate) fn encode(
+    id: BatchId,
+    verifying_key: &[u8],
+    outcome: &Outcome,
+    public_inputs: &[[u8; 32]],
+    stats: &Stats,
+) -> Bytes {
     let hex = |bytes: &[u8]| format!("0x{}", hex::encode(bytes));
     let state = match outcome {
         Outcome::Proof(proof) => {
@@ -20,7 +26,12 @@ pub(crate) fn encode(id: BatchId, outcome: &Outcome, public_inputs: &[[u8; 32]],
             State::Failed { reason: reason[..reason.floor_char_boundary(REASON_BYTES_MAX)].to_owned() }
         }
     };
-    to_json(&Batch { batch_id: id, state, stats: Some(stats.clone()) })
+    to_json(&Batch { batch_id: id, state, key: Some(key_digest(verifying_key)), stats: Some(stats.clone()) })
+}
+
+/// How the API names a verifying key.
+pub(crate) fn key_digest(verifying_key: &[u8]) -> String {
+    format!("0x{}", hex::encode(tutti_verifier::key_digest(verifying_key)))
 }
 
 fn to_json(batch: &Batch) -> Bytes {
@@ -36,7 +47,7 @@ pub(crate) fn is_proof(json: &[u8]) -> bool {
 pub fn lost_in_restore(id: BatchId) -> Bytes {
     let reason = "the ledger was restored from a backup that does not hold this batch; \
                   a receipt that was published for this id before is still valid, and otherwise submit it again";
-    to_json(&Batch { batch_id: id, state: State::Failed { reason: reason.into() }, stats: None })
+    to_json(&Batch { batch_id: id, state: State::Failed { reason: reason.into() }, key: None, stats: None })
 }
 
 #[cfg(test)]
@@ -52,10 +63,18 @@ mod tests {
         let outcomes = [Outcome::Failure("\0€".repeat(1 << 20)), Outcome::Proof(vec![0; 2048].into())];
         for (id, outcome) in (1..).zip(outcomes) {
             let (body, digest) = (Bytes::new(), tutti_ledger::digest(&[]));
-            term.accept(NewBatch { job: id, idempotency_key: None, digest, body, accepted_at_ms: 0, link: None })
-                .await
-                .unwrap();
-            let json = encode(id, &outcome, &[[0; 32]; PUBLIC_INPUTS_MAX as usize], &Stats::default());
+            term.accept(NewBatch {
+                job: id,
+                idempotency_key: None,
+                digest,
+                body,
+                accepted_at_ms: 0,
+                link: None,
+                key_set: 0,
+            })
+            .await
+            .unwrap();
+            let json = encode(id, &[], &outcome, &[[0; 32]; PUBLIC_INPUTS_MAX as usize], &Stats::default());
             assert_eq!(term.publish(id, json).await, Ok(()));
         }
     }

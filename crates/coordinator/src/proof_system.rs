@@ -24,6 +24,9 @@ pub(crate) trait ProofSystem: Send + Sync {
 
     fn batch_bytes_max(&self) -> usize;
 
+    /// How many values pass from one batch to the next.
+    fn state_length(&self) -> usize;
+
     /// Blocks while it cuts a batch into its slices' inputs.
     fn split(self: Arc<Self>, body: &Bytes) -> Result<Arc<dyn Statement>, BatchError>;
 }
@@ -86,6 +89,10 @@ impl<C: NamedCurve> ProofSystem for System<C> {
 
     fn batch_bytes_max(&self) -> usize {
         self.circuit.batch_bytes_max()
+    }
+
+    fn state_length(&self) -> usize {
+        self.circuit.state_length()
     }
 
     fn split(self: Arc<Self>, body: &Bytes) -> Result<Arc<dyn Statement>, BatchError> {

@@ -23,6 +23,10 @@ use crate::hash::Hashed;
 use crate::mirrors::Download;
 use crate::{Error, Hash, KeySet, NamedCurve, SliceKeys};
 
+/// A set of keys has a folder of each kind, named with this many digits of its manifest's digest.
+const FOLDER_KINDS: [&str; 2] = ["keys", "assets"];
+const FOLDER_DIGITS: usize = 16;
+
 /// A key that is being written. It is deleted unless it is persisted.
 type NewFile = Hashed<BufWriter<NamedTempFile>>;
 
@@ -40,10 +44,9 @@ impl Cache {
     /// Opens the cache for these keys under `data_dir`, and clears away half-written files. Fetches will run on the
     /// current tokio runtime.
     pub fn open(data_dir: &Path, shared_dir: Option<&Path>, keys: Arc<KeySet>) -> Result<Self, Error> {
-        let name = format!("keys-{:.16}", keys.manifest.digest());
+        let [name, assets_name] = folder_names(keys.manifest.digest());
         let (dir, shared_dir) = (data_dir.join(&name), shared_dir.map(|dir| dir.join(&name)));
-        let assets_dir = data_dir.join(format!("assets-{:.16}", keys.manifest.digest()));
-        let assets = AssetCache::open(assets_dir, keys.recipe.assets.clone());
+        let assets = AssetCache::open(data_dir.join(assets_name), keys.recipe.assets.clone());
         let cache = Cache { dir, shared_dir, keys, assets, runtime: Handle::current() };
         let tidy = || -> io::Result<()> {
             fs::create_dir_all(&cache.dir)?;
@@ -57,6 +60,17 @@ impl Cache {
         };
         tidy().map_err(|error| cache.error(error))?;
         Ok(cache)
+    }
+
+    /// Deletes the caches under `dir` of all keys but those whose manifests have these digests, as far as it can.
+    pub fn remove_all_but(dir: &Path, manifests: &[Hash]) {
+        let kept: Vec<_> = manifests.iter().copied().flat_map(folder_names).collect();
+        for entry in fs::read_dir(dir).into_iter().flatten().flatten() {
+            let name = entry.file_name().to_string_lossy().into_owned();
+            if is_folder_name(&name) && !kept.contains(&name) {
+                let _ = fs::remove_dir_all(entry.path());
+            }
+        }
     }
 
     /// The key set, with a circuit that reads its slices' files from this disk when they are here.
@@ -178,6 +192,16 @@ impl Cache {
     fn error(&self, source: io::Error) -> Error {
         Error::Cache { path: self.dir.clone(), source }
     }
+}
+
+fn folder_names(manifest: Hash) -> [String; 2] {
+    FOLDER_KINDS.map(|kind| format!("{kind}-{manifest:.FOLDER_DIGITS$}"))
+}
+
+fn is_folder_name(name: &str) -> bool {
+    name.split_once('-').is_some_and(|(kind, digits)| {
+        FOLDER_KINDS.contains(&kind) && digits.len() == FOLDER_DIGITS && hex::decode(digits).is_ok()
+    })
 }
 
 fn missing(slice: SliceId) -> Error {

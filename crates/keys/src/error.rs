@@ -8,6 +8,10 @@ use std::path::PathBuf;
 pub enum Error {
     #[error("{location} is no key store ({reason}); give a folder, or an http://, https:// or s3:// URL")]
     Location { location: String, reason: String },
+    #[error("{0:?} cannot name a set of keys; give the name of a folder in the key store, in letters, digits and ._-")]
+    Name(String),
+    #[error("the keys in {0} are not those that were added to the cluster; put those back")]
+    Replaced(String),
     #[error("{0} is missing; make the keys with `tutti setup`, or check --keys")]
     Missing(String),
     #[error("the key store does not answer for {place}: {reason}")]

@@ -6,7 +6,7 @@ use tutti_circuit::{Assets, Circuit, Recipe, SliceId};
 use tutti_prover::{CoordinatorKey, Secrets, SliceKey};
 
 use crate::store::object_name;
-use crate::{Catalog, Error, KeyStore, Manifest, NamedCurve, SliceKeys};
+use crate::{Catalog, Error, Hash, KeyStore, Manifest, NamedCurve, SliceKeys};
 
 /// A store's manifest, with the recipe that it names.
 #[derive(Clone)]
@@ -27,6 +27,12 @@ impl KeySet {
         let assets = Assets::new(hashes.collect(), Arc::new(store.clone()));
         let recipe = Recipe { assets, ..Recipe::new(&manifest.circuit, &manifest.params) };
         Ok(KeySet { manifest, recipe, store })
+    }
+
+    /// Opens the set of this name inside `store`, which must have the manifest with this digest.
+    pub async fn open_named(store: &KeyStore, name: &str, manifest: Hash) -> Result<Self, Error> {
+        let keys = KeySet::open(store.named(name)?).await?;
+        if keys.manifest.digest() == manifest { Ok(keys) } else { Err(Error::Replaced(keys.store.location().into())) }
     }
 
     /// The circuit. `C` must be the manifest's curve.

@@ -5,6 +5,7 @@
 //! manifest.json        the circuit's recipe, the verifying key, and the hash of every object
 //! verifying-key.hex    a copy of the verifying key, for `tutti verify`
 //! objects/HASH         the coordinator's key, each slice's key, the circuit's files, and a ceremony's chain
+//! NAME/                a later set of keys for the same cluster, laid out in the same way
 //! ```
 //!
 //! Everything is checked against its hash each time that it is read, from the store or from a cache. Slices' fixed
@@ -69,5 +70,5 @@ pub use key_set::KeySet;
 pub use manifest::{CeremonyOrigin, Manifest, SliceKeys};
 pub use publish::NewKeys;
 pub use setup::{Secrecy, is_test_key, setup};
-pub use store::{KeyStore, install_tls, open_object_store};
+pub use store::{FIRST_KEYS, KeyStore, install_tls, open_object_store};
 pub use tutti_api::{INSECURE_WARNING, KeyKind};

@@ -22,6 +22,10 @@ const REQUEST_TIME_MAX: &str = "1h";
 const MIRRORS_MAX: usize = 16;
 const WATCH_PAUSE: Duration = Duration::from_secs(10);
 
+/// The name of the set of keys at the top of a store. Any other set is named by its folder.
+pub const FIRST_KEYS: &str = "first";
+const NAME_BYTES_MAX: usize = 64;
+
 /// A place for one set of keys.
 #[derive(Clone)]
 pub struct KeyStore {
@@ -53,6 +57,22 @@ impl KeyStore {
     pub fn with_own_copy(self, data_dir: &std::path::Path) -> Result<Self, Error> {
         let folder = data_dir.join(format!("store-{:.16}", Hash::of(self.location.as_bytes())));
         Ok(KeyStore { own_copy: Some(Mirror::open(&folder.to_string_lossy())?), ..self })
+    }
+
+    /// The store of the set of keys with this name, on the same mirrors.
+    pub fn named(&self, name: &str) -> Result<Self, Error> {
+        let is_plain = name.starts_with(|c: char| c.is_ascii_alphanumeric())
+            && name.chars().all(|c| c.is_ascii_alphanumeric() || "._-".contains(c));
+        if !is_plain || name.len() > NAME_BYTES_MAX {
+            return Err(Error::Name(name.into()));
+        }
+        if name == FIRST_KEYS {
+            return Ok(self.clone());
+        }
+        let inside = |mirror: &Mirror| Mirror::open(&mirror.describe(name));
+        let mirrors: Vec<_> = self.mirrors.iter().map(inside).collect::<Result<_, _>>()?;
+        let location = Vec::from_iter(mirrors.iter().map(|mirror| mirror.location.as_str())).join(",");
+        Ok(KeyStore { location, mirrors, own_copy: self.own_copy.as_ref().map(inside).transpose()? })
     }
 
     /// What [`KeyStore::open`] was given.

@@ -16,7 +16,7 @@ pub enum Error {
     #[error("the ledger does not answer ({0}); check its disk, or ask `tutti ledger status` about its members")]
     Unavailable(String),
     /// The ledger belongs to another verifying key.
-    #[error("this ledger holds batches for the key with digest {0}; use those keys, or start a new ledger")]
+    #[error("this ledger began with the key with digest {0}; give that store as --keys, or start a new ledger")]
     OtherKey(String),
     /// A later release has written to the ledger, or has made the backup.
     #[error(
@@ -51,6 +51,9 @@ pub enum Error {
     /// The batch is cancelled, so only [`crate::Term::publish_failure`] can end it. Nothing was written.
     #[error("the batch is cancelled, so its outcome must be a failure")]
     Cancelled,
+    /// The keys cannot be changed in that way now. Nothing was written.
+    #[error("{0}")]
+    KeysUnchanged(String),
     /// The caller broke a rule of the interface. Nothing was written.
     #[error("the ledger refused: {0}")]
     Refused(String),

@@ -14,9 +14,9 @@ use tokio::time::{Instant, sleep, timeout_at};
 
 use crate::high_water::HighWater;
 use crate::rollback::CompareBatch;
-use crate::schema::{self, BINDING, Binding, PROGRESS, Record, SEAT, Seat, decode, encode};
+use crate::schema::{self, BINDING, Binding, KEY_SETS, PROGRESS, Record, SEAT, Seat, decode, encode};
 use crate::store::{EmbeddedStore, EtcdStore, Key, Store, StoreError, Transaction, only};
-use crate::{Address, Batch, BatchId, Digest, Error, Leader, Progress, credentials};
+use crate::{Address, Batch, BatchId, Digest, Error, KeySets, Leader, Progress, credentials};
 
 /// The most entries asked of the store at once.
 pub(crate) const PAGE_ENTRIES_MAX: usize = 256;
@@ -124,6 +124,11 @@ impl Ledger {
             Some(Seat::Held(leader)) => Ok(Some(leader)),
             Some(Seat::Vacant { .. }) | None => self.progress().await.map(|_| None), // A halt vacates the seat.
         }
+    }
+
+    /// The cluster's sets of keys; `None` if it has never had more than its first.
+    pub async fn key_sets(&self) -> Result<Option<KeySets>, Error> {
+        self.record(KEY_SETS).await
     }
 
     /// The batch with this id; `None` if the id was never given out, or if the batch is pruned or a restore lost it.

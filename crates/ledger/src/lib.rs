@@ -6,6 +6,7 @@
 //! - Each id gets one outcome, in id order. The body is deleted in the same transaction.
 //! - The oldest outcomes can be pruned. Their ids and idempotency keys stay taken.
 //! - Once a batch is cancelled, its outcome can only be a failure.
+//! - A batch is saved under one set of keys, which stays in service until the batch has its outcome.
 //! - Every write is a compare-and-set on the leader's epoch. Clocks only decide *when* a standby takes over.
 //! - If the fate of a write cannot be learned, the term ends, and the next term reads the truth.
 //! - A ledger that is behind what any coordinator has seen of it is halted, until it is restored.
@@ -29,7 +30,8 @@
 //!
 //! let body = Bytes::from("a batch");
 //! let idempotency_key = Some("first".into());
-//! let batch = NewBatch { job: 1, idempotency_key, digest: digest(&body), body, accepted_at_ms: 0, link: None };
+//! let digest = digest(&body);
+//! let batch = NewBatch { job: 1, idempotency_key, digest, body, accepted_at_ms: 0, link: None, key_set: 0 };
 //! assert_eq!(term.accept(batch.clone()).await?, Accepted::New(1));
 //! assert_eq!(term.accept(batch).await?, Accepted::Repeat(1));
 //!
@@ -46,6 +48,7 @@ mod error;
 pub mod etcd;
 mod format;
 mod high_water;
+mod key_sets;
 mod ledger;
 mod pruning;
 mod repair;
@@ -60,6 +63,7 @@ pub use backup::{BackupError, Restored};
 pub use error::Error;
 pub use etcd::Address;
 pub use format::{FORMAT_READ_MAX, FORMAT_WRITTEN};
+pub use key_sets::{Alternate, KeyChange, KeySetId, KeySetRecord, KeySets};
 pub use ledger::{Ledger, Options};
 pub use repair::{Damage, Item};
 pub use schema::{Batch, Halt, Leader, Link, Progress};

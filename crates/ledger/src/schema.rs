@@ -2,7 +2,8 @@
 //! Records are postcard. Every value ends in a checksum, except a chunk, which its body's digest covers.
 //!
 //! ```text
-//! binding                      Binding    the verifying key
+//! binding                      Binding    the first verifying key
+//! keys                         KeySets    there once a second set of keys has been added
 //! seat                         Seat       who leads: every write checks it
 //! seat/beat                    Beat       shows standbys that the leader lives
 //! progress                     Progress   checked and moved by every accept and publish
@@ -24,9 +25,10 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Deserializer, Serialize};
 
 use crate::store::Key;
-use crate::{BatchId, Digest, Error};
+use crate::{BatchId, Digest, Error, KeySetId};
 
 pub const BINDING: &str = "binding";
+pub const KEY_SETS: &str = "keys";
 pub const SEAT: &str = "seat";
 pub const BEAT: &str = "seat/beat";
 pub const PROGRESS: &str = "progress";
@@ -117,6 +119,8 @@ pub struct Batch {
     pub link: Option<Link>,
     /// Whether its outcome must be a failure.
     pub is_cancelled: bool,
+    /// The keys that it is proven with.
+    pub key_set: KeySetId,
 }
 
 /// The states that a batch goes between. The ledger only keeps them, so that a leader needs no body to compare them.
@@ -151,6 +155,8 @@ struct StoredRecord {
     link: Option<Link>,
     #[serde(deserialize_with = "default_if_absent")]
     is_cancelled: bool,
+    #[serde(deserialize_with = "default_if_absent")]
+    key_set: KeySetId,
 }
 
 /// The checksum has passed, so a field that cannot be read lies past the record's end.
@@ -161,15 +167,15 @@ fn default_if_absent<'de, D: Deserializer<'de>, T: Deserialize<'de> + Default>(f
 
 impl From<StoredRecord> for Record {
     fn from(stored: StoredRecord) -> Self {
-        let StoredRecord { job, digest, bytes, accepted_at_ms, upload, chunks, link, is_cancelled } = stored;
-        Record { batch: Batch { job, digest, bytes, accepted_at_ms, link, is_cancelled }, upload, chunks }
+        let StoredRecord { job, digest, bytes, accepted_at_ms, upload, chunks, link, is_cancelled, key_set } = stored;
+        Record { batch: Batch { job, digest, bytes, accepted_at_ms, link, is_cancelled, key_set }, upload, chunks }
     }
 }
 
 impl From<Record> for StoredRecord {
     fn from(Record { batch, upload, chunks }: Record) -> Self {
-        let Batch { job, digest, bytes, accepted_at_ms, link, is_cancelled } = batch;
-        StoredRecord { job, digest, bytes, accepted_at_ms, upload, chunks, link, is_cancelled }
+        let Batch { job, digest, bytes, accepted_at_ms, link, is_cancelled, key_set } = batch;
+        StoredRecord { job, digest, bytes, accepted_at_ms, upload, chunks, link, is_cancelled, key_set }
     }
 }
 
@@ -283,7 +289,8 @@ mod tests {
     fn a_record_from_before_links_and_cancels_is_read() {
         let upload = Upload { epoch: 5, sequence: 6 };
         let old = encode(&((1u64, [2u8; 32], 3u64, 4u64), upload, 7u32));
-        let batch = Batch { job: 1, digest: [2; 32], bytes: 3, accepted_at_ms: 4, link: None, is_cancelled: false };
+        let batch =
+            Batch { job: 1, digest: [2; 32], bytes: 3, accepted_at_ms: 4, link: None, is_cancelled: false, key_set: 0 };
         assert_eq!(decode("batch", &old), Ok(Record { batch, upload, chunks: 7 }));
     }
 }

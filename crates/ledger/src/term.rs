@@ -12,10 +12,10 @@ use tokio_util::sync::{CancellationToken, DropGuard};
 
 use crate::high_water::{Fingerprint, Mark};
 use crate::ledger::FREE_BYTES_MIN;
-use crate::schema::{self, LastRestore, PROGRESS, Record, SEAT, Seat, Upload, decode, encode};
+use crate::schema::{self, KEY_SETS, LastRestore, PROGRESS, Record, SEAT, Seat, Upload, decode, encode};
 use crate::store::{Key, StoreError, Transaction};
 use crate::uploads::Uploads;
-use crate::{Batch, BatchId, Digest, Error, Ledger, Link, Progress};
+use crate::{Batch, BatchId, Digest, Error, KeyChange, KeySetId, KeySets, Ledger, Link, Progress};
 
 /// An outcome is one value, and a page of them is one answer.
 const OUTCOME_BYTES_MAX: usize = 256 << 10;
@@ -39,6 +39,8 @@ pub struct NewBatch {
     pub accepted_at_ms: u64,
     /// See [`Batch::link`].
     pub link: Option<Link>,
+    /// See [`Batch::key_set`]. It must be one of the sets that take batches in this term.
+    pub key_set: KeySetId,
 }
 
 /// What became of a batch.
@@ -81,11 +83,25 @@ impl Term {
         let uploads = Uploads::new(epoch, backlog.values().map(|record| (record.upload, record.batch.bytes)));
         let cancelled = backlog.iter().filter(|(_, record)| record.batch.is_cancelled).map(|(&id, _)| id);
         let cancelled = Mutex::new(cancelled.collect());
+        let mut first_ids = BTreeMap::new();
+        for (&id, record) in &backlog {
+            first_ids.entry(record.batch.key_set).or_insert(id);
+        }
+        let first_ids = Mutex::new(first_ids);
         let over = CancellationToken::new();
         let head = Head { saved, progress, backlog }.into();
         let restore = ledger.high_water.mark().restore; // The campaign has just compared the ledger with the mark.
-        let writer =
-            Writer { ledger, epoch, seat, restore, head, uploads: uploads.into(), cancelled, over: over.clone() };
+        let writer = Writer {
+            ledger,
+            epoch,
+            seat,
+            restore,
+            head,
+            uploads: uploads.into(),
+            cancelled,
+            first_ids,
+            over: over.clone(),
+        };
         let writer = Arc::new(writer);
         let term = Self { writer, inherited, _end_on_drop: Arc::new(over.drop_guard()) };
         term.spawn(|writer| async move { Err::<(), _>(writer.end(writer.ledger.beat(&writer.seat, &workers).await)) });
@@ -168,6 +184,22 @@ impl Term {
         self.writer.cancelled().contains(&id)
     }
 
+    /// The first batch that is not for these keys, among those that this term has inherited or saved. It is known here
+    /// before any later batch gets its id.
+    pub fn first_batch_not_for(&self, key_set: KeySetId) -> Option<BatchId> {
+        self.writer.first_ids().iter().filter(|&(&set, _)| set != key_set).map(|(_, &id)| id).min()
+    }
+
+    /// Makes a change to `sets`, which must be the cluster's sets of keys as this term found them, and returns the result.
+    ///
+    /// If that differs, the same write ends the term. So a term never sees its keys change, and an upload that is under
+    /// way goes to the next term, which chooses its keys afresh. A call that is dropped runs on.
+    pub async fn change_keys(&self, sets: KeySets, change: KeyChange) -> Result<KeySets, Error> {
+        self.spawn(|writer| async move { writer.change_keys(sets, change).await })
+            .await
+            .unwrap_or_else(|stop| Err(self.stopped(&stop)))
+    }
+
     fn stopped(&self, stop: &JoinError) -> Error {
         self.writer.end(Error::Unavailable(stop.to_string()))
     }
@@ -200,6 +232,8 @@ struct Writer {
     uploads: Mutex<Uploads>,
     /// The cancelled batches of the backlog. It changes only while `head` is held, but can be read without waiting.
     cancelled: Mutex<BTreeSet<BatchId>>,
+    /// For each set of keys, its first batch among those that this term has inherited or saved.
+    first_ids: Mutex<BTreeMap<KeySetId, BatchId>>,
     over: CancellationToken,
 }
 
@@ -238,6 +272,7 @@ impl Writer {
             accepted_at_ms: new.accepted_at_ms,
             link: new.link,
             is_cancelled: false,
+            key_set: new.key_set,
         };
         let record = Record { batch, upload, chunks };
 
@@ -254,6 +289,7 @@ impl Writer {
         let progress = Progress { last_accepted: id, ..head.progress };
         self.advance(&mut head, progress, (schema::batch(id), encode(&record)), writes).await?;
         head.backlog.insert(id, record);
+        self.first_ids().entry(new.key_set).or_insert(id);
         self.raise_mark(progress, Some(Fingerprint::of(&batch))).await;
         Ok(Accepted::New(id))
     }
@@ -278,6 +314,20 @@ impl Writer {
             self.cancelled().insert(id);
         }
         Ok(Cancellation::Recorded)
+    }
+
+    async fn change_keys(&self, sets: KeySets, change: KeyChange) -> Result<KeySets, Error> {
+        let mut head = self.head.lock().await;
+        let waiting = head.backlog.iter().map(|(&id, record)| (id, record.batch.key_set));
+        let changed = sets.clone().after(change, head.progress.last_accepted + 1, waiting);
+        let changed = changed.map_err(Error::KeysUnchanged)?;
+        if changed != sets {
+            let vacate = self.fenced().put(SEAT, encode(&Seat::Vacant { epoch: self.epoch }));
+            let unmoved = head.progress;
+            self.advance(&mut head, unmoved, (KEY_SETS.into(), encode(&changed)), vacate).await?;
+            self.over.cancel();
+        }
+        Ok(changed)
     }
 
     async fn publish(&self, id: BatchId, outcome: Bytes, is_failure: bool) -> Result<(), Error> {
@@ -364,6 +414,10 @@ impl Writer {
 
     fn cancelled(&self) -> MutexGuard<'_, BTreeSet<BatchId>> {
         self.cancelled.lock().expect("no holder of the lock panics")
+    }
+
+    fn first_ids(&self) -> MutexGuard<'_, BTreeMap<KeySetId, BatchId>> {
+        self.first_ids.lock().expect("no holder of the lock panics")
     }
 
     fn uploads(&self) -> MutexGuard<'_, Uploads> {

@@ -12,7 +12,10 @@ use common::batch;
 use futures::future::join_all;
 use tokio::time::timeout;
 use tutti_ledger::store::{EmbeddedStore, EtcdStore, MemoryStore, Store, Transaction, only};
-use tutti_ledger::{Accepted, BackupError, Cancellation, Error, Ledger, Options, Progress, Restored, credentials};
+use tutti_ledger::{
+    Accepted, BackupError, Cancellation, Error, KeyChange, KeySetRecord, KeySets, Ledger, NewBatch, Options, Progress,
+    Restored, credentials,
+};
 
 /// An empty store, and whatever must outlive it.
 type Engine = (Arc<dyn Store>, Box<dyn Any>);
@@ -67,6 +70,7 @@ suite!(memory, embedded, etcd; [
     a_standby_waits_for_the_living_only,
     the_backlog_is_bounded_in_bytes,
     a_ledger_serves_one_key,
+    a_change_of_keys_ends_its_term_and_survives_a_restore,
     a_restore_reuses_no_id_and_leaves_no_gap,
     a_revocation_outlives_a_restore,
 ]);
@@ -183,6 +187,47 @@ async fn a_ledger_serves_one_key(store: Arc<dyn Store>) {
     let ledger = Ledger::new(store, options());
     assert_eq!((ledger.bind([1; 32]).await, ledger.bind([1; 32]).await), (Ok(()), Ok(())));
     assert!(matches!(ledger.bind([2; 32]).await, Err(Error::OtherKey(_))));
+}
+
+async fn a_change_of_keys_ends_its_term_and_survives_a_restore(store: Arc<dyn Store>) {
+    let set = |name: &str| KeySetRecord {
+        name: name.into(),
+        manifest: tutti_ledger::digest(name.as_bytes()),
+        verifying_key: vec![7; 1120],
+        is_insecure: false,
+        batch_bytes_max: 10,
+        chain: [0; 32],
+        first_id: None,
+    };
+    let ledger = Ledger::new(store, options());
+    ledger.bind([1; 32]).await.unwrap();
+    let mut sets = KeySets::only(set("old"));
+    for (job, change) in (1..).zip([KeyChange::Add(set("new")), KeyChange::Switch("new".into())]) {
+        let term = ledger.campaign("a", "here").await;
+        term.accept(batch(job, 10, None)).await.unwrap();
+        // The term may be seen to end before the write is answered.
+        let answer = term.change_keys(sets, change).await;
+        sets = ledger.key_sets().await.unwrap().unwrap();
+        assert!(answer == Ok(sets.clone()) || answer == Err(Error::Deposed));
+        assert_eq!(term.accept(batch(9, 10, None)).await, Err(Error::Deposed));
+        assert_eq!(ledger.leader().await, Ok(None));
+    }
+    assert_eq!((sets.current, sets[1].first_id), (1, Some(3)));
+
+    let term = ledger.campaign("a", "here").await;
+    assert_eq!(term.first_batch_not_for(0), None);
+    term.accept(NewBatch { key_set: 1, ..batch(3, 10, None) }).await.unwrap();
+    assert_eq!([0, 1].map(|set| term.first_batch_not_for(set)), [Some(3), Some(1)]);
+    let too_soon = term.change_keys(sets.clone(), KeyChange::Remove("old".into())).await;
+    assert!(matches!(too_soon, Err(Error::KeysUnchanged(why)) if why.contains("batch 2")));
+
+    let dir = tempfile::tempdir().unwrap();
+    let backup = dir.path().join("backup");
+    ledger.backup(&backup).await.unwrap();
+    let restored = Ledger::embedded(dir.path()).unwrap();
+    restored.restore(Some(&backup), 3, |_| "lost".into()).await.unwrap();
+    assert_eq!(restored.key_sets().await, Ok(Some(sets)));
+    assert_eq!(restored.batch(3).await.unwrap().unwrap().key_set, 1);
 }
 
 async fn a_restore_reuses_no_id_and_leaves_no_gap(store: Arc<dyn Store>) {

@@ -13,7 +13,7 @@ use crate::{JobId, RunId, SliceId, TaskId, TaskSet};
 /// It is sent before a version is agreed, so it never changes. What a worker has to say besides goes in an [`Up`].
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Hello {
-    /// The digest of the keys' manifest.
+    /// The digest of the manifest of the cluster's first keys, which is the one at the top of the key store.
     pub keys: [u8; 32],
     /// The worker's name, unique in its cluster.
     pub name: String,
@@ -32,6 +32,27 @@ pub enum Down {
     Order(Order),
     /// This coordinator leads in this epoch, or no longer leads. A worker follows the highest epoch that it hears of.
     Leads(Option<u64>),
+    /// As `Leads`, in a cluster that has had more keys than its first. Only a worker that proves with the plan's keys
+    /// may follow.
+    LeadsWith(u64, KeyPlan),
+}
+
+/// The sets of keys that are in service during one term. A worker may delete any other.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct KeyPlan {
+    /// The set that this term's batches are proven with.
+    pub proving: NamedKeys,
+    /// A set that a later term may prove with. Each worker fetches its share of that ahead of time.
+    pub other: Option<NamedKeys>,
+}
+
+/// A set of keys in the key store.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct NamedKeys {
+    /// Its name there.
+    pub name: String,
+    /// The digest of its manifest.
+    pub manifest: [u8; 32],
 }
 
 /// From a worker to a coordinator.
@@ -43,6 +64,18 @@ pub enum Up {
     Follows(u64),
     /// Whether the worker has no link to any leader, as is assumed of a new link. Sent only when that changes.
     Orphaned(bool),
+    /// How the fetching of [`KeyPlan::other`] has ended. Sent when that changes, and again after each `Follows`.
+    FetchedAhead(FetchedAhead),
+}
+
+/// What a worker has of a set of keys that it does not prove with now.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct FetchedAhead {
+    /// The digest of the set's manifest.
+    pub manifest: [u8; 32],
+    /// The slices whose keys are on its disk, once that is its whole share, or else why it could not prove with them.
+    /// If its share grows, the next report has only the further slices.
+    pub slices: Result<Vec<SliceId>, String>,
 }
 
 /// From the leader to a worker.

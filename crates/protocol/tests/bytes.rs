@@ -33,6 +33,8 @@ fn the_version_and_the_hello() {
 fn from_a_coordinator() {
     let (input, challenges) = (Some(Bytes::from_static(b"in")), vec![Bytes::from_static(b"c")]);
     let assignment = Assignment { run: RUN, generation: 3, input, challenges, tasks: tasks() };
+    let keys = NamedKeys { name: "n".into(), manifest: [1; 32] };
+    let plan = KeyPlan { proving: keys.clone(), other: Some(keys) };
     check(&[
         (Down::Order(Order::Queue(vec![JobId(7), JobId(8)])), "0000020708"),
         (Down::Order(Order::Assign(assignment)), "000107ac02030102696e0101638204"),
@@ -43,6 +45,7 @@ fn from_a_coordinator() {
         (Down::Order(Order::Probe(9)), "000609"),
         (Down::Order(Order::Dismiss), "0007"),
         (Down::Leads(Some(4)), "010104"),
+        (Down::LeadsWith(4, plan), &format!("0204016e{0}01016e{0}", "01".repeat(32))),
     ]);
 }
 
@@ -72,5 +75,9 @@ fn from_a_worker() {
         (Up::Report(Report::Problems(vec!["p".into()])), "0008010170"),
         (Up::Follows(4), "0104"),
         (Up::Orphaned(true), "0201"),
+        (
+            Up::FetchedAhead(FetchedAhead { manifest: [1; 32], slices: Ok(vec![5]) }),
+            &format!("03{}000105", "01".repeat(32)),
+        ),
     ]);
 }

@@ -60,11 +60,6 @@ pub fn key_of(source: &str) -> Option<Vec<u8>> {
     (comments.split_terminator('\n').all(is_comment) && verifier(&key).ok()? == source).then_some(key)
 }
 
-/// What the contract's `keyDigest()` returns.
-pub fn key_digest(key: &[u8]) -> [u8; 32] {
-    Keccak256::new().chain_update("tutti/v1/key").chain_update(key).finalize().into()
-}
-
 /// The call data of `keyDigest()`.
 pub fn key_digest_call() -> [u8; 4] {
     *Keccak256::digest("keyDigest()").first_chunk().expect("a hash has 32 bytes")

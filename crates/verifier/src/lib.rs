@@ -43,7 +43,7 @@ pub use claim::{Claim, Weights};
 pub use curve::{Bls12_381, Bn254, Curve, Point};
 pub use key::VerifyingKey;
 pub use proof::{Evaluations, Proof};
-pub use transcript::{Challenges, Transcript};
+pub use transcript::{Challenges, Transcript, key_digest};
 pub use verify::{verify, verify_bytes};
 
 /// Why a key, a statement or a proof was not accepted.

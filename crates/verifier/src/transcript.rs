@@ -30,7 +30,7 @@ pub struct Transcript<C> {
 impl<C: Curve> Transcript<C> {
     /// Starts from the statement.
     pub fn new(key: &VerifyingKey<C>, batch_id: u64, public_inputs: &[C::Scalar]) -> Self {
-        let key = keccak256([b"tutti/v1/key".as_slice(), &key.to_bytes()]);
+        let key = key_digest(&key.to_bytes());
         let (id, inputs) = (encoding::word(C::Scalar::from(batch_id)), encoding::words(public_inputs.iter().copied()));
         Transcript { state: keccak256([key.as_slice(), &id, &inputs]), curve: PhantomData }
     }
@@ -62,6 +62,11 @@ impl<C: Curve> Transcript<C> {
         self.state = keccak256([self.state.as_slice(), message]);
         C::Scalar::from_be_bytes_mod_order(&self.state)
     }
+}
+
+/// The digest that stands for a verifying key: in the transcript, in a contract's `keyDigest()`, and in an outcome.
+pub fn key_digest(key: &[u8]) -> Word {
+    keccak256([b"tutti/v1/key".as_slice(), key])
 }
 
 pub(crate) fn keccak256<const N: usize>(parts: [&[u8]; N]) -> Word {

@@ -4,6 +4,8 @@
 //! The compute threads run tasks. The key thread fills the disk. None of them waits for another's work, so a busy
 //! worker still answers, and work goes on while the leader changes.
 //!
+//! A process proves with one set of keys. `ahead` fetches the next set, and `switch` goes over to it.
+//!
 //! A worker saves nothing that matters: with an empty disk it fetches its keys again.
 //!
 //! This crate knows nothing of coordinators' insides, the ledger or batch ids.
@@ -31,6 +33,7 @@
 //! # Ok::<(), Box<dyn std::error::Error>>(())
 //! ```
 
+mod ahead;
 mod compute;
 mod fault;
 mod fetch;
@@ -39,6 +42,7 @@ mod memory;
 mod options;
 mod pools;
 mod shared;
+mod switch;
 mod uplink;
 mod usage;
 mod watchdog;
@@ -49,13 +53,14 @@ use std::time::Duration;
 use tokio::signal::unix::{SignalKind, signal};
 use tracing::{info, warn};
 use tutti_kernels::Backend;
-use tutti_keys::{Cache, Catalog, CurveName, INSECURE_WARNING, KeySet, KeyStore, NamedCurve};
+use tutti_keys::{Cache, Catalog, CurveName, FIRST_KEYS, INSECURE_WARNING, KeySet, KeyStore, NamedCurve};
 use tutti_net::credentials::workers;
 use tutti_net::{Connector, host};
-use tutti_protocol::Hello;
+use tutti_protocol::{Hello, NamedKeys};
 use tutti_prover::{Bls12_381, Bn254, Prover, Task};
 use tutti_scheduler::{Agenda, Machine};
 
+use crate::ahead::Ahead;
 use crate::compute::Compute;
 pub use crate::fault::Fault;
 use crate::fault::Saboteur;
@@ -76,52 +81,99 @@ const KEY_THREAD_NICENESS: i32 = 10;
 const ORDER_EXTRA_BYTES_MAX: usize = 1 << 20;
 
 /// Runs a worker until it is dismissed. SIGTERM drains it first; SIGINT, or a second SIGTERM, stops it at once.
-pub async fn run(mut options: Options, catalog: Arc<dyn Catalog>) -> anyhow::Result<()> {
+///
+/// To go over to other keys, it executes this same program again, with the same arguments.
+pub async fn run(options: Options, catalog: Arc<dyn Catalog>) -> anyhow::Result<()> {
     tutti_kernels::unmap_large_blocks_when_freed();
-    let credentials = options.credentials.clone();
-    let name = options.name.get_or_insert_with(|| workers::own_name(&credentials).unwrap_or_else(host::name)).clone();
-    let connector = Connector::reloading(move || workers::identity(&credentials, &name))?;
-    let keys = Arc::new(open_keys(&options).await?);
-    if keys.manifest.is_insecure() {
-        warn!("{INSECURE_WARNING}");
-    }
-    match keys.manifest.curve {
-        CurveName::Bn254 => serve::<Bn254>(options, connector, &keys, &*catalog).await,
-        CurveName::Bls12_381 => serve::<Bls12_381>(options, connector, &keys, &*catalog).await,
-    }
-}
-
-async fn serve<C: NamedCurve>(
-    options: Options,
-    connector: Connector,
-    keys: &Arc<KeySet>,
-    catalog: &dyn Catalog,
-) -> anyhow::Result<()> {
-    let (shared, batch_bytes_max) = start::<C>(&options, keys, catalog)?;
+    switch::restore_process_name();
+    let name = options.name.clone().or_else(|| workers::own_name(&options.credentials)).unwrap_or_else(host::name);
+    let (credentials, own_name) = (options.credentials.clone(), name.clone());
+    let connector = Connector::reloading(move || workers::identity(&credentials, &own_name))?;
+    let first_keys = open_keys(KeyStore::open(&options.keys)?.with_own_copy(&options.data_dir)?).await?;
     let hello = Hello {
-        keys: keys.manifest.digest().0,
-        name: options.name.expect("`run` has chosen it"),
-        host: options.host.unwrap_or_else(host::name),
+        keys: first_keys.manifest.digest().0,
+        name,
+        host: options.host.clone().unwrap_or_else(host::name),
         kernels: Backend::current().name().into(),
         release: tutti_protocol::RELEASE.into(),
     };
-    let frame_bytes_max = batch_bytes_max.saturating_add(ORDER_EXTRA_BYTES_MAX);
-    for address in options.coordinators {
-        let uplink = uplink::Uplink { address, connector: connector.clone(), hello: hello.clone(), frame_bytes_max };
-        tokio::spawn(uplink.maintain(shared.clone()));
+    let keys_name = switch::remembered(&options.data_dir);
+    let worker = Worker { options, catalog, connector, hello, first_keys, keys_name };
+    let Worker { options, connector, hello, keys_name, .. } = &worker;
+    let wanted = match worker.open_and_serve().await {
+        Ok(Ending::Stopped) => return Ok(()),
+        Ok(Ending::Hung) => anyhow::bail!(
+            "a task has hung for {} s; start the worker again, or raise --hang-limit if it was only slow",
+            options.hang_limit
+        ),
+        Ok(Ending::OtherKeysWanted(name)) if name == *keys_name => Err(tutti_keys::Error::Replaced(name))?,
+        Ok(Ending::OtherKeysWanted(name)) => name,
+        Err(error) => {
+            let wanted = switch::ask_leader(connector, &options.coordinators, hello).await;
+            wanted.filter(|name| name != keys_name).ok_or(error)?
+        }
+    };
+    switch::restart_with(&wanted, &options.data_dir)
+}
+
+/// What a worker has before it knows its curve.
+struct Worker {
+    options: Options,
+    catalog: Arc<dyn Catalog>,
+    connector: Connector,
+    hello: Hello,
+    /// The keys at the top of the store.
+    first_keys: KeySet,
+    /// The name of the keys that this process proves with.
+    keys_name: String,
+}
+
+/// Why a worker has stopped serving.
+enum Ending {
+    Stopped,
+    Hung,
+    /// The leader proves with the keys of this name.
+    OtherKeysWanted(String),
+}
+
+impl Worker {
+    async fn open_and_serve(&self) -> anyhow::Result<Ending> {
+        let keys = match self.keys_name.as_str() {
+            FIRST_KEYS => self.first_keys.clone(),
+            name => open_keys(self.first_keys.store.named(name)?).await?,
+        };
+        if keys.manifest.is_insecure() {
+            warn!("{INSECURE_WARNING}");
+        }
+        match keys.manifest.curve {
+            CurveName::Bn254 => self.serve::<Bn254>(&keys.into()).await,
+            CurveName::Bls12_381 => self.serve::<Bls12_381>(&keys.into()).await,
+        }
     }
-    tokio::spawn(report_store_problems(keys.store.clone(), shared.clone()));
-    let seconds = options.hang_limit;
-    tokio::select! {
-        stopped = stop_when_asked(&shared) => stopped,
-        () = shared.watchdog.until_hung(seconds) => {
-            anyhow::bail!("a task has hung for {seconds} s; start the worker again, or raise --hang-limit if it was only slow")
+
+    async fn serve<C: NamedCurve>(&self, keys: &Arc<KeySet>) -> anyhow::Result<Ending> {
+        let (ahead, batch_bytes_max) = start::<C>(self, keys)?;
+        let shared = ahead.shared.clone();
+        let frame_bytes_max = batch_bytes_max.saturating_add(ORDER_EXTRA_BYTES_MAX);
+        for address in self.options.coordinators.clone() {
+            let uplink = uplink::Uplink {
+                address,
+                connector: self.connector.clone(),
+                hello: self.hello.clone(),
+                frame_bytes_max,
+            };
+            tokio::spawn(uplink.maintain(shared.clone()));
+        }
+        tokio::spawn(report_store_problems(keys.store.clone(), shared.clone()));
+        tokio::select! {
+            ending = until_asked_to_stop(&shared) => ending,
+            () = shared.watchdog.until_hung(self.options.hang_limit) => Ok(Ending::Hung),
+            Err(error) = ahead.follow_plans() => Err(error),
         }
     }
 }
 
-async fn open_keys(options: &Options) -> Result<KeySet, tutti_keys::Error> {
-    let store = KeyStore::open(&options.keys)?.with_own_copy(&options.data_dir)?;
+async fn open_keys(store: KeyStore) -> Result<KeySet, tutti_keys::Error> {
     loop {
         match KeySet::open(store.clone()).await {
             Err(error @ tutti_keys::Error::Unreachable { .. }) => warn!("{error}"),
@@ -145,25 +197,18 @@ async fn report_store_problems<C: NamedCurve>(store: KeyStore, shared: Arc<Share
 }
 
 /// Readies the prover and starts the threads, so that the worker is of use from the moment that it joins.
-fn start<C: NamedCurve>(
-    options: &Options,
-    keys: &Arc<KeySet>,
-    catalog: &dyn Catalog,
-) -> anyhow::Result<(Arc<SharedAgenda<C>>, usize)> {
+fn start<C: NamedCurve>(worker: &Worker, keys: &Arc<KeySet>) -> anyhow::Result<(Ahead<C>, usize)> {
+    let Worker { options, catalog, .. } = worker;
     // Everything runs in some pool of ours. Rayon's global one would have a thread for each core, in each of a host's
     // workers.
     let setup_pool = pools::new_pool("setup", options.threads.unwrap_or_default(), options.nice)?;
     let cache = Arc::new(Cache::open(&options.data_dir, options.shared_dir.as_deref(), keys.clone())?);
-    let circuit = setup_pool.install(|| cache.key_set().checked_circuit::<C>(catalog))?;
+    let circuit = setup_pool.install(|| cache.key_set().checked_circuit::<C>(&**catalog))?;
     let batch_bytes_max = circuit.batch_bytes_max();
     let shape = circuit.shape();
     let threads = setup_pool.current_num_threads();
     let footprint = circuit.footprint();
-    let needed_mib =
-        Prover::<C>::memory_bytes_useful(&shape, footprint, 1, threads).start().div_ceil(1 << 20) + PROCESS_MIB;
-    let memory_mib = options.memory.map_or_else(|| memory::default_mib(threads), Ok)?;
-    anyhow::ensure!(memory_mib >= needed_mib, "a slice of this circuit needs --memory {needed_mib} or more");
-    let budget_bytes = (memory_mib - PROCESS_MIB).saturating_mul(1 << 20);
+    let budget_bytes = memory::budget_bytes::<C>(options, &*circuit, threads)?;
     let prover = setup_pool.install(|| Prover::<C>::new(circuit, budget_bytes, threads));
     if !footprint.own_templates {
         // Nearly all slices are alike, and the first and last are the likeliest not to be.
@@ -176,8 +221,9 @@ fn start<C: NamedCurve>(
     let machine = Machine { cores: threads as u32, runs_max, runs_beside_caches };
     // The leader knows whether the gates are plain, and then asks for fewer of these tasks.
     let agenda = Agenda::new(Arc::new(Task::table::<C>(false)), machine, rand::random(), cache.held());
-    let keys = Arc::new(LoadedKeys::new(cache));
-    let shared = Arc::new(SharedAgenda::new(agenda, keys.clone()));
+    let own_keys = NamedKeys { name: worker.keys_name.clone(), manifest: keys.manifest.digest().0 };
+    let keys = Arc::new(LoadedKeys::new(cache.clone()));
+    let shared = Arc::new(SharedAgenda::new(agenda, keys.clone(), own_keys));
     let (pools, saboteur) = (Pools::default(), options.misbehave.map(Saboteur::new));
     let compute = Arc::new(Compute { shared: shared.clone(), prover, keys, pools, saboteur });
     // A pool lives as long as a job that it runs, and a panic in the job stops the process.
@@ -186,23 +232,40 @@ fn start<C: NamedCurve>(
         pools::new_pool("prove", 1, options.nice)?.spawn(move || compute.serve());
     }
     pools::new_pool("keys", threads, options.nice + KEY_THREAD_NICENESS)?.spawn(move || fetch::serve(&compute));
-    Ok((shared, batch_bytes_max))
+    let ahead = Ahead {
+        options: options.clone(),
+        catalog: catalog.clone(),
+        store: worker.first_keys.store.clone(),
+        shared,
+        in_use: cache,
+        threads,
+        runtime: tokio::runtime::Handle::current(),
+    };
+    Ok((ahead, batch_bytes_max))
 }
 
-async fn stop_when_asked<C: NamedCurve>(shared: &SharedAgenda<C>) -> anyhow::Result<()> {
+async fn until_asked_to_stop<C: NamedCurve>(shared: &SharedAgenda<C>) -> anyhow::Result<Ending> {
     let (mut interrupt, mut terminate) = (signal(SignalKind::interrupt())?, signal(SignalKind::terminate())?);
-    let drain = async {
-        terminate.recv().await;
+    let drain_or_switch = async {
+        tokio::select! {
+            biased;
+            _ = terminate.recv() => {}
+            name = shared.other_keys_wanted() => return Ending::OtherKeysWanted(name),
+        }
         if shared.has_leader() {
             info!("draining");
             shared.update(Agenda::drain);
-            let _ = tokio::time::timeout(DRAIN_TIME_MAX, terminate.recv()).await;
+            tokio::select! {
+                _ = tokio::time::timeout(DRAIN_TIME_MAX, terminate.recv()) => {}
+                _ = shared.other_keys_wanted() => {}
+            }
         }
+        Ending::Stopped
     };
     tokio::select! {
         () = shared.dismissed() => info!("dismissed"),
-        () = drain => {}
+        ending = drain_or_switch => return Ok(ending),
         _ = interrupt.recv() => {}
     }
-    Ok(())
+    Ok(Ending::Stopped)
 }

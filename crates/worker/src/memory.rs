@@ -3,7 +3,11 @@
 use std::fs::read_to_string;
 use std::path::Path;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
+use tutti_circuit::Circuit;
+use tutti_prover::{Curve, Prover};
+
+use crate::{Options, PROCESS_MIB};
 
 /// The rest is left to the system, and to the page cache that holds the keys' files.
 const BUDGET_PERCENT: usize = 80;
@@ -19,6 +23,19 @@ pub fn machine_mib() -> Result<usize> {
 pub fn default_mib(threads: usize) -> Result<usize> {
     let cores = std::thread::available_parallelism()?.get();
     Ok(machine_mib()? * BUDGET_PERCENT / 100 * threads.min(cores) / cores)
+}
+
+/// The part of a worker's budget that is the prover's. It is an error if one slice of the circuit does not fit.
+pub(crate) fn budget_bytes<C: Curve>(
+    options: &Options,
+    circuit: &dyn Circuit<C::Scalar>,
+    threads: usize,
+) -> Result<usize> {
+    let useful = Prover::<C>::memory_bytes_useful(&circuit.shape(), circuit.footprint(), 1, threads);
+    let needed_mib = useful.start().div_ceil(1 << 20) + PROCESS_MIB;
+    let memory_mib = options.memory.map_or_else(|| default_mib(threads), Ok)?;
+    ensure!(memory_mib >= needed_mib, "a slice of this circuit needs --memory {needed_mib} or more");
+    Ok((memory_mib - PROCESS_MIB).saturating_mul(1 << 20))
 }
 
 fn bytes_under(root: &Path) -> Option<u64> {

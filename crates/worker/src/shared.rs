@@ -3,14 +3,15 @@
 use std::collections::BTreeMap;
 use std::sync::{Arc, Condvar, Mutex, MutexGuard};
 
-use tokio::sync::{Notify, mpsc};
+use tokio::sync::{Notify, mpsc, watch};
 use tracing::info;
-use tutti_keys::NamedCurve;
-use tutti_protocol::{Order, Report, Up};
+use tutti_keys::{FIRST_KEYS, NamedCurve};
+use tutti_protocol::{FetchedAhead, KeyPlan, NamedKeys, Order, Report, Up};
 use tutti_scheduler::{Finish, Work};
 
 use crate::compute::RunState;
 use crate::loaded::LoadedKeys;
+use crate::switch;
 use crate::usage::Meter;
 use crate::watchdog::Watchdog;
 
@@ -21,9 +22,14 @@ pub(crate) type Outbox = mpsc::UnboundedSender<Up>;
 
 pub(crate) struct SharedAgenda<C: NamedCurve> {
     pub watchdog: Watchdog,
+    /// The keys that the latest leader named, if it named any.
+    pub plan: watch::Sender<Option<KeyPlan>>,
+    /// The keys that this process proves with.
+    pub own_keys: NamedKeys,
     state: Mutex<State<C>>,
     changed: Condvar,
     dismissed: Notify,
+    other_keys_wanted: watch::Sender<Option<String>>,
     keys: Arc<LoadedKeys<C>>,
 }
 
@@ -35,6 +41,7 @@ struct State<C: NamedCurve> {
     links: BTreeMap<String, CoordinatorLink>,
     /// The one that leads in the highest epoch.
     leader: Option<CoordinatorLink>,
+    fetched_ahead: Option<FetchedAhead>,
 }
 
 /// An open link to a coordinator.
@@ -42,14 +49,20 @@ struct State<C: NamedCurve> {
 pub(crate) struct CoordinatorLink {
     /// The epoch in which it says that it leads.
     pub epoch: Option<u64>,
+    /// The keys that it leads with. `None` in a cluster that has only ever had its first.
+    pub plan: Option<KeyPlan>,
     pub outbox: Outbox,
 }
 
 impl<C: NamedCurve> SharedAgenda<C> {
-    pub fn new(agenda: Agenda<C>, keys: Arc<LoadedKeys<C>>) -> Self {
-        let state = State { agenda, meter: Meter::default(), links: BTreeMap::new(), leader: None };
+    pub fn new(agenda: Agenda<C>, keys: Arc<LoadedKeys<C>>, own_keys: NamedKeys) -> Self {
+        let state =
+            State { agenda, meter: Meter::default(), links: BTreeMap::new(), leader: None, fetched_ahead: None };
         SharedAgenda {
             watchdog: Watchdog::default(),
+            plan: watch::Sender::new(None),
+            own_keys,
+            other_keys_wanted: watch::Sender::new(None),
             state: state.into(),
             changed: Condvar::new(),
             dismissed: Notify::new(),
@@ -91,6 +104,7 @@ impl<C: NamedCurve> SharedAgenda<C> {
         state.links.extend(link.map(|link| (address.to_owned(), link)));
         let leaders = state.links.values().filter(|link| link.epoch.is_some());
         let best = leaders.max_by_key(|link| link.epoch).cloned();
+        let best = best.filter(|leader| self.take_plan(leader.plan.as_ref()));
         let before = std::mem::replace(&mut state.leader, best.clone());
 
         // Standbys learn from this that a leader has lost its workers, though it still holds the ledger.
@@ -100,14 +114,46 @@ impl<C: NamedCurve> SharedAgenda<C> {
                 let _ = link.outbox.send(Up::Orphaned(best.is_none()));
             }
         }
-        if let Some(CoordinatorLink { epoch: Some(epoch), outbox }) = best
+        if let Some(CoordinatorLink { epoch: Some(epoch), outbox, .. }) = best
             && before.is_none_or(|before| before.epoch != Some(epoch) || !before.outbox.same_channel(&outbox))
         {
             info!(epoch, "following a leader");
             let _ = outbox.send(Up::Follows(epoch));
+            state.fetched_ahead.iter().for_each(|fetched| drop(outbox.send(Up::FetchedAhead(fetched.clone()))));
             state.update(Agenda::greet);
             self.changed.notify_all();
         }
+    }
+
+    /// Notes a leader's keys, and says whether this process can follow it.
+    fn take_plan(&self, plan: Option<&KeyPlan>) -> bool {
+        let is_ours = plan.map_or(self.own_keys.name == FIRST_KEYS, |plan| plan.proving == self.own_keys);
+        if is_ours {
+            self.plan.send_if_modified(|known| std::mem::replace(known, plan.cloned()) != *known);
+        } else {
+            self.other_keys_wanted.send_replace(Some(switch::name_in(plan)));
+        }
+        is_ours
+    }
+
+    /// Waits for a leader that proves with other keys than this process, and returns their name.
+    pub async fn other_keys_wanted(&self) -> String {
+        let name = self.other_keys_wanted.subscribe().wait_for(Option::is_some).await.map(|name| name.clone());
+        name.ok().flatten().expect("the sender is held here, and has a name")
+    }
+
+    /// Tells this leader and later ones what was fetched ahead, unless they have been told the same. `None` ends one set.
+    pub fn set_fetched_ahead(&self, fetched: Option<FetchedAhead>) {
+        let mut state = self.lock();
+        let told = std::mem::replace(&mut state.fetched_ahead, fetched.clone());
+        let (Some(leader), Some(mut news)) = (&state.leader, fetched) else { return };
+        if told.as_ref() == Some(&news) {
+            return;
+        }
+        if let (Some(Ok(told)), Ok(slices)) = (told.map(|told| told.slices), &mut news.slices) {
+            slices.retain(|slice| told.binary_search(slice).is_err());
+        }
+        let _ = leader.outbox.send(Up::FetchedAhead(news));
     }
 
     /// Takes an order, if it came on the leader's link.

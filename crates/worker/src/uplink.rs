@@ -66,7 +66,14 @@ impl Uplink {
             loop {
                 match receiver.receive().await? {
                     Down::Leads(epoch) => {
-                        shared.set_link(&self.address, Some(CoordinatorLink { epoch, outbox: outbox.clone() }));
+                        shared.set_link(
+                            &self.address,
+                            Some(CoordinatorLink { epoch, plan: None, outbox: outbox.clone() }),
+                        );
+                    }
+                    Down::LeadsWith(epoch, plan) => {
+                        let link = CoordinatorLink { epoch: Some(epoch), plan: Some(plan), outbox: outbox.clone() };
+                        shared.set_link(&self.address, Some(link));
                     }
                     Down::Order(order) => {
                         if let Order::Assign(Assignment { run, input: Some(input), .. }) = &order {

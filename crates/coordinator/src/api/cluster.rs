@@ -1,4 +1,4 @@
-//! The cluster itself: its health, its key, its workers.
+//! The cluster itself: its health and its workers.
 
 use std::sync::Arc;
 
@@ -24,7 +24,7 @@ pub(super) async fn status(
 ) -> Result<Json<Status>, Problem> {
     let last_pruned = node.ledger.last_pruned().await?;
     let progress = node.ledger.progress().await?;
-    let Health { mut summary, admitting, oldest_batch_age } = leader.health();
+    let Health { mut summary, admitting, oldest_batch_age, fetching } = leader.health();
     if oldest_batch_age > node.deadline {
         let (id, seconds) = (progress.last_published + 1, oldest_batch_age.as_secs());
         summary
@@ -32,8 +32,9 @@ pub(super) async fn status(
             .push(format!("batch {id} has waited {seconds} s: the dashboard shows which slices hold it up"));
     }
     summary.problems.extend(node.credentials.problem());
-    summary.problems.extend(node.checker.problem());
-    summary.problems.extend(node.key_store.problems());
+    summary.problems.extend(leader.keys.open.checker.problem());
+    summary.problems.extend(leader.keys.open.store.problems());
+    summary.problems.extend(fetching.into_iter().flat_map(|fetching| fetching.problems));
     let members = node.ledger_members.borrow().clone();
     let has_slack = tutti_guard::spare_members(&members) > 0;
     let advice = if has_slack { "the ledger can spare only one more member" } else { "stop no other ledger member" };
@@ -44,7 +45,7 @@ pub(super) async fn status(
         summary.problems.insert(0, tutti_ledger::Error::Full.to_string());
     }
     let asked = headers.get(forward::VIA).map_or(node.name.as_bytes(), |name| name.as_bytes());
-    let manifest = &node.manifest;
+    let manifest = &leader.keys.open.manifest;
     Ok(Json(Status {
         name: String::from_utf8_lossy(asked).into_owned(),
         leader: node.name.clone(),
@@ -115,9 +116,4 @@ pub(super) async fn drain(
     }
     leader.handle(Event::Drain(name.clone()));
     Ok((StatusCode::ACCEPTED, Json(Draining { draining: name })))
-}
-
-pub(super) async fn key(State(node): State<Arc<Node>>) -> impl IntoResponse {
-    let warning = node.manifest.is_insecure().then_some([("tutti-warning", tutti_keys::INSECURE_WARNING)]);
-    (warning, format!("0x{}", hex::encode(&node.manifest.verifying_key)))
 }

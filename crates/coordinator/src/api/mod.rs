@@ -8,6 +8,7 @@ mod connection;
 mod cross_origin;
 mod dashboard;
 mod forward;
+mod keys;
 mod outcomes;
 mod problem;
 mod readiness;
@@ -43,13 +44,17 @@ fn routes(node: Arc<Node>) -> Router {
         .route("/v1/batches/{id}/cancel", post(cancel::cancel))
         .route("/v1/workers/{name}/drain", post(cluster::drain))
         .route("/v1/workers/{name}/revoke", post(revoke::revoke))
+        .route("/v1/keys", get(keys::list))
+        .route("/v1/keys/{name}/add", post(keys::add))
+        .route("/v1/keys/{name}/switch", post(keys::switch))
+        .route("/v1/keys/{name}/remove", post(keys::remove))
         .route_layer(middleware::from_fn_with_state(node.clone(), forward::to_leader));
     Router::new()
         .route("/v1/batches", post(submit::submit))
         .route("/v1/batches/{id}", get(outcomes::batch))
         .route("/v1/outcomes", get(outcomes::list))
         .route("/v1/outcomes/stream", get(outcomes::stream))
-        .route("/v1/key", get(cluster::key))
+        .route("/v1/key", get(keys::verifying_key))
         .merge(of_the_leader)
         .merge(dashboard::routes())
         .route("/metrics", get(scrapes::metrics))

@@ -60,7 +60,7 @@ pub(super) async fn batch(
         return Ok(raw_json(outcome));
     }
     let state = if id == progress.last_published + 1 { api::State::Proving } else { api::State::Accepted };
-    Ok(Json(Batch { batch_id: id, state, stats: None }).into_response())
+    Ok(Json(Batch { batch_id: id, state, key: None, stats: None }).into_response())
 }
 
 pub(super) async fn list(

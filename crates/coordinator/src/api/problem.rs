@@ -93,6 +93,16 @@ impl From<tutti_ledger::Error> for Problem {
     }
 }
 
+/// Trouble with the ledger or with the key store.
+impl From<anyhow::Error> for Problem {
+    fn from(error: anyhow::Error) -> Self {
+        match error.downcast::<tutti_ledger::Error>() {
+            Ok(error) => error.into(),
+            Err(error) => Problem::passing(StatusCode::SERVICE_UNAVAILABLE, format!("{error:#}")),
+        }
+    }
+}
+
 impl From<PathRejection> for Problem {
     fn from(rejection: PathRejection) -> Self {
         Problem::new(StatusCode::BAD_REQUEST, rejection.body_text())

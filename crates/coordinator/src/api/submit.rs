@@ -48,6 +48,9 @@ async fn receive(node: &Node, request: Request, is_forwarded: bool) -> Result<Re
     let (began, (head, body)) = (Instant::now(), request.into_parts());
     let key = idempotency_key(&head.headers)?;
     let Query(Options { rewind }) = Query::try_from_uri(&head.uri)?;
+    if !node.uploads.surely_fits(&body) {
+        node.reads.in_turn(node.key_sets()).await?; // Keys for larger batches may have been added a moment ago.
+    }
     node.uploads.declared_bytes(&body)?;
     // A repeat gets its id whatever state the cluster is in, and needs neither the leader nor room in memory.
     if let Some(key) = &key
@@ -120,6 +123,7 @@ async fn save(node: &Node, leader: &Arc<Leader>, upload: &Upload) -> Result<Resp
             Ok(Accepted::Conflict) => Err(conflict()),
             Err(NotSaved::Refused(refused)) => Err(refused.into()),
             Err(NotSaved::Invalid(error)) => Err(error.into()),
+            Err(NotSaved::KeysUnopened(error)) => Err(error.into()),
             Err(NotSaved::Ledger(tutti_ledger::Error::Deposed)) => return Err(Unanswered::InDoubt),
             Err(NotSaved::Ledger(error)) => Err(error.into()),
         },

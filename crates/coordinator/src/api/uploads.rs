@@ -1,6 +1,7 @@
 //! Reading batches from clients, within a fixed amount of memory however many send at once.
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
 
 use axum::body::{Body, HttpBody};
@@ -10,7 +11,7 @@ use futures::StreamExt;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, SemaphorePermit};
 use tokio::time::{Instant, timeout, timeout_at};
 use tutti_circuit::BatchError;
-use tutti_ledger::Digest;
+use tutti_ledger::{Digest, KeySets};
 
 use super::Problem;
 
@@ -25,24 +26,38 @@ const UPLOAD_GRACE: Duration = Duration::from_secs(15);
 const UPLOAD_BYTES_PER_S_MIN: f64 = 50e3;
 
 pub(crate) struct Uploads {
-    batch_bytes_max: usize,
-    /// Whether the bound is the operator's, which is then below the circuit's.
-    is_bound_set: bool,
+    /// The largest bound of any circuit that the cluster is known to have had. It only grows, and the room with it.
+    circuit_bytes_max: AtomicUsize,
+    /// The operator's bound.
+    set_bytes_max: usize,
     room: Arc<Semaphore>,
-    units: u32,
 }
 
 impl Uploads {
-    pub fn new(circuit_bytes_max: usize, set_bytes_max: usize) -> Self {
-        let batch_bytes_max = circuit_bytes_max.min(set_bytes_max);
-        let is_bound_set = set_bytes_max < circuit_bytes_max;
-        let units = units(batch_bytes_max.saturating_mul(LARGEST_AT_ONCE).max(ROOM_BYTES_MIN));
-        Uploads { batch_bytes_max, is_bound_set, room: Semaphore::new(units as usize).into(), units }
+    pub fn new(set_bytes_max: usize) -> Self {
+        Uploads { circuit_bytes_max: 0.into(), set_bytes_max, room: Semaphore::new(room_units(0) as usize).into() }
+    }
+
+    /// Makes room for the batches of all these sets of keys. One that was removed may still have its batch repeated.
+    pub fn allow_for(&self, sets: &KeySets) {
+        let bytes = sets.all.iter().map(|set| set.batch_bytes_max as usize).max().unwrap_or(0);
+        let before = self.circuit_bytes_max.fetch_max(bytes, Relaxed);
+        let [had, needed] = [before, bytes].map(|bytes| room_units(bytes.min(self.set_bytes_max)));
+        self.room.add_permits(needed.saturating_sub(had) as usize);
+    }
+
+    /// Whether a body says how long it is, and is within the bounds that are known so far.
+    pub(super) fn surely_fits(&self, body: &Body) -> bool {
+        body.size_hint().exact().is_some_and(|bytes| self.check_length(bytes).is_ok())
+    }
+
+    fn batch_bytes_max(&self) -> usize {
+        self.circuit_bytes_max.load(Relaxed).min(self.set_bytes_max)
     }
 
     /// Waits for the uploads under way to be answered, and lets no more begin.
     pub async fn take_all(&self) -> Option<SemaphorePermit<'_>> {
-        self.room.acquire_many(self.units).await.ok()
+        self.room.acquire_many(room_units(self.batch_bytes_max())).await.ok()
     }
 
     /// A whole body with its digest. Keep the permit for as long as the body.
@@ -77,13 +92,13 @@ impl Uploads {
 
     /// The body's length, or the most that it may have if it does not say.
     pub(super) fn declared_bytes(&self, body: &Body) -> Result<usize, Problem> {
-        body.size_hint().exact().map_or(Ok(self.batch_bytes_max), |bytes| self.check_length(bytes))
+        body.size_hint().exact().map_or(Ok(self.batch_bytes_max()), |bytes| self.check_length(bytes))
     }
 
     fn check_length(&self, bytes: u64) -> Result<usize, Problem> {
-        let bytes_max = self.batch_bytes_max;
+        let bytes_max = self.batch_bytes_max();
         let too_large = || {
-            if self.is_bound_set {
+            if self.set_bytes_max < self.circuit_bytes_max.load(Relaxed) {
                 let advice = format!("the batch has over {bytes_max} bytes; raise the coordinators' --batch-max");
                 return Problem::new(StatusCode::PAYLOAD_TOO_LARGE, advice);
             }
@@ -91,6 +106,10 @@ impl Uploads {
         };
         usize::try_from(bytes).ok().filter(|&bytes| bytes <= bytes_max).ok_or_else(too_large)
     }
+}
+
+fn room_units(batch_bytes_max: usize) -> u32 {
+    units(batch_bytes_max.saturating_mul(LARGEST_AT_ONCE).max(ROOM_BYTES_MIN))
 }
 
 fn units(bytes: usize) -> u32 {

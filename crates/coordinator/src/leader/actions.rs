@@ -13,7 +13,7 @@ use tutti_scheduler::{Action, Event, Outcome};
 use tutti_verifier::verify_bytes;
 
 use super::chain::CANCELLED;
-use super::{Leader, State, unix_ms};
+use super::{Leader, State, split, unix_ms};
 use crate::check::Subject;
 use crate::node::RETRY_PAUSE;
 use crate::outcome;
@@ -42,7 +42,7 @@ impl Leader {
     async fn load(self: Arc<Self>, job: JobId, id: BatchId) {
         let read = async || -> anyhow::Result<_> {
             let body = self.node.ledger.body(id).await?.context("another leader has published it")?;
-            Ok(self.split(body).await?)
+            Ok(split(&self.keys.open, body).await?)
         };
         let statement = loop {
             match read().await {
@@ -87,7 +87,7 @@ impl Leader {
         let leader = self.clone();
         self.spawn(async move {
             tokio::select! {
-                result = leader.node.checker.check(&subject, slice) => {
+                result = leader.keys.open.checker.check(&subject, slice) => {
                     info!(batch, slice, is_valid = result.is_ok(), "checked");
                     leader.handle(Event::Checked { job, slice, result });
                 }
@@ -98,6 +98,7 @@ impl Leader {
 
     fn conclude(self: &Arc<Self>, state: &mut State, job: JobId, id: BatchId, outcome: Outcome, proving: ProvingStats) {
         let ended = state.jobs.remove(&job).expect("a batch is published once");
+        state.is_publishing = true;
         // A batch may have come to an outcome of its own just before it could be judged.
         let mut outcome = state.chain.rejection(id).map_or(outcome, |reason| Outcome::Failure(reason.to_owned()));
         let sent = state.followers.settle_bytes(job);
@@ -108,7 +109,7 @@ impl Leader {
         let public_inputs = match outcome {
             Outcome::Proof(_) => {
                 let statement = ended.statement.expect("a batch is loaded until it is published");
-                self.node.checker.note_proven(subject(&*statement));
+                self.keys.open.checker.note_proven(subject(&*statement));
                 statement.public_inputs()
             }
             Outcome::Failure(_) => Vec::new(),
@@ -119,7 +120,7 @@ impl Leader {
         self.spawn(async move {
             // The combiner has verified its proof. This checks the very statement that goes out beside it.
             if let Outcome::Proof(proof) = &outcome
-                && let Err(error) = verify_bytes(&leader.node.manifest.verifying_key, id, &public_inputs, proof)
+                && let Err(error) = verify_bytes(&leader.keys.open.manifest.verifying_key, id, &public_inputs, proof)
             {
                 error!(batch = id, %error, "a receipt does not verify, so it is withheld and the batch begins again");
                 return leader.term.resign().await;
@@ -142,9 +143,11 @@ impl Leader {
 
             // The next batch is judged first, since the scheduler may have its proof ready.
             let mut state = leader.lock();
+            state.is_publishing = false;
             state.chain.published(id, matches!(outcome, Outcome::Proof(_)));
             leader.reject(&mut state);
             leader.apply(&mut state, Event::Published { id: last_published });
+            leader.resign_if_next_is_deferred();
         });
     }
 
@@ -155,7 +158,7 @@ impl Leader {
         public_inputs: &[[u8; 32]],
         stats: &Stats,
     ) -> Result<(), tutti_ledger::Error> {
-        let json = outcome::encode(id, outcome, public_inputs, stats);
+        let json = outcome::encode(id, &self.keys.open.manifest.verifying_key, outcome, public_inputs, stats);
         match outcome {
             Outcome::Proof(_) => self.term.publish(id, json).await,
             Outcome::Failure(_) => self.term.publish_failure(id, json).await,

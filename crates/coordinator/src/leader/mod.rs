@@ -6,6 +6,7 @@
 mod actions;
 mod chain;
 mod followers;
+mod keys;
 mod pruning;
 mod rejections;
 
@@ -16,7 +17,7 @@ use std::time::{Duration, Instant, SystemTime};
 use bytes::Bytes;
 use tokio::sync::{Notify, OwnedSemaphorePermit, watch};
 use tracing::info;
-use tutti_api::{Intake, Summary, Timeline};
+use tutti_api::{FetchProgress, Intake, Summary, Timeline};
 use tutti_circuit::BatchError;
 use tutti_ledger::{Accepted, BatchId, Digest, Link, NewBatch, Progress, Term};
 use tutti_protocol::Hello;
@@ -26,6 +27,8 @@ use tutti_scheduler::{Event, LinkId, Refused, Scheduler, Shortage};
 use self::chain::Chain;
 pub(crate) use self::followers::Follower;
 use self::followers::Followers;
+use self::keys::{Fetches, TermKeys};
+use crate::keyring::OpenKeys;
 use crate::node::Node;
 use crate::proof_system::Statement;
 use crate::timeline::Timelines;
@@ -36,6 +39,7 @@ const CONNECTING_LOOK_PERIOD: Duration = Duration::from_millis(20);
 
 pub(crate) struct Leader {
     pub term: Term,
+    pub keys: TermKeys,
     node: Arc<Node>,
     began: Instant,
     state: Mutex<State>,
@@ -47,7 +51,12 @@ struct State {
     scheduler: Scheduler,
     chain: Chain<JobId>,
     followers: Followers,
+    fetches: Fetches,
     jobs: HashMap<JobId, Job>,
+    /// How many of the jobs are saved for a later term, with other keys.
+    deferred: u32,
+    /// Whether an outcome is on its way to the ledger. Its job is gone by then.
+    is_publishing: bool,
     timelines: Timelines,
     is_over: bool,
 }
@@ -82,31 +91,39 @@ pub(crate) struct Health {
     pub summary: Summary,
     pub admitting: bool,
     pub oldest_batch_age: Duration,
+    /// Present while two sets of keys are in service.
+    pub fetching: Option<FetchProgress>,
 }
 
 /// Why a batch got no id.
 pub(crate) enum NotSaved {
     Refused(Refused),
     Invalid(BatchError),
+    KeysUnopened(anyhow::Error),
     /// After [`tutti_ledger::Error::Deposed`] it may have been saved all the same.
     Ledger(tutti_ledger::Error),
 }
 
 impl Leader {
     /// Takes over the batches that earlier terms left.
-    pub async fn begin(node: Arc<Node>, term: Term) -> Result<Arc<Leader>, tutti_ledger::Error> {
-        let Progress { last_accepted, last_published } = node.ledger.progress().await?;
-        let tip = rejections::read_tip(&node.ledger, last_published).await?;
+    pub async fn begin(node: Arc<Node>, term: Term) -> anyhow::Result<Arc<Leader>> {
+        let progress @ Progress { last_accepted, last_published } = node.ledger.progress().await?;
+        let keys = TermKeys::choose(&node, &term, progress).await?;
+        let tip = rejections::read_tip(&node.ledger, &keys.sets, keys.id, last_published).await?;
         node.note_published(last_published);
         let state = State {
-            scheduler: Scheduler::new(node.config.clone(), last_published, Duration::ZERO),
+            scheduler: Scheduler::new(keys.open.config.clone(), last_published, Duration::ZERO),
             chain: Chain::new(tip, last_accepted),
             followers: Followers::default(),
+            fetches: Fetches::new(),
             jobs: HashMap::new(),
-            timelines: Timelines::new(node.config.slices()),
+            deferred: 0,
+            is_publishing: false,
+            timelines: Timelines::new(keys.open.config.slices()),
             is_over: false,
         };
-        let leader = Arc::new(Leader { term, node, began: Instant::now(), state: state.into(), alarm: Notify::new() });
+        let leader =
+            Arc::new(Leader { term, keys, node, began: Instant::now(), state: state.into(), alarm: Notify::new() });
         for &(id, batch) in leader.term.backlog() {
             let (job, mut state) = (JobId(batch.job), leader.lock());
             state.jobs.insert(job, Job { accepted_at_ms: batch.accepted_at_ms, ..Job::default() });
@@ -146,23 +163,32 @@ impl Leader {
         let mut intake = Intake { upload_ms: Some(ms_since(began)), ..Intake::default() };
 
         let splitting = Instant::now();
-        let statement = self.split(body.clone()).await.map_err(NotSaved::Invalid)?;
+        let (key_set, statement) = self.split_upload(&body).await?;
         intake.split_ms = Some(ms_since(splitting));
         let link = statement.link(rewind);
         self.wait_for_connecting_workers().await;
         {
             let mut state = self.lock();
-            state.scheduler.admission().map_err(NotSaved::Refused)?;
+            self.admission(&state).map_err(NotSaved::Refused)?;
             if state.jobs.is_empty() {
                 state.followers.restart_count();
             }
-            let inputs = statement.inputs();
-            state.jobs.insert(job, Job { statement: Some(statement), accepted_at_ms, intake, ..Job::default() });
-            self.apply(&mut state, Event::Offered { job, inputs });
+            let statement = (key_set == self.keys.id && self.first_deferred().is_none()).then_some(statement);
+            let offer = statement.as_ref().map(|statement| Event::Offered { job, inputs: statement.inputs() });
+            state.jobs.insert(job, Job { statement, accepted_at_ms, intake, ..Job::default() });
+            offer.into_iter().for_each(|offer| self.apply(&mut state, offer));
         }
 
         let (saving, bytes) = (Instant::now(), body.len());
-        let batch = NewBatch { job: job.0, idempotency_key: Some(idempotency_key), digest, body, accepted_at_ms, link };
+        let batch = NewBatch {
+            job: job.0,
+            idempotency_key: Some(idempotency_key),
+            digest,
+            body,
+            accepted_at_ms,
+            link,
+            key_set,
+        };
         let accepted = self.term.accept(batch).await;
 
         let mut state = self.lock();
@@ -173,6 +199,7 @@ impl Leader {
                 state.jobs.entry(job).and_modify(|job| job.intake.save_ms = Some(ms_since(saving)));
                 self.saved(&mut state, job, id, link);
                 self.reject(&mut state);
+                self.resign_if_next_is_deferred();
             }
             // The next term may find it saved, so let the workers keep what they have done.
             Err(tutti_ledger::Error::Deposed) => {}
@@ -188,7 +215,7 @@ impl Leader {
     /// A coordinator may come to lead just after its own start, when its workers are about to dial it again.
     async fn wait_for_connecting_workers(&self) {
         let is_connecting =
-            || matches!(self.lock().scheduler.admission(), Err(Refused { why: Shortage::Connecting { .. }, .. }));
+            || matches!(self.admission(&self.lock()), Err(Refused { why: Shortage::Connecting { .. }, .. }));
         let deadline = Instant::now() + CONNECTING_WAIT_MAX;
         while is_connecting() && Instant::now() < deadline {
             tokio::time::sleep(CONNECTING_LOOK_PERIOD).await;
@@ -199,6 +226,7 @@ impl Leader {
     pub fn join(self: &Arc<Self>, hello: &Hello, follower: Follower) -> LinkId {
         let mut state = self.lock();
         let link = state.followers.add(follower);
+        state.fetches.insert(link, (hello.name.clone(), None));
         self.apply(&mut state, Event::Joined { link, hello: hello.clone() });
         link
     }
@@ -206,6 +234,7 @@ impl Leader {
     pub fn leave(self: &Arc<Self>, link: LinkId) {
         let mut state = self.lock();
         state.followers.remove(link);
+        state.fetches.remove(&link);
         self.apply(&mut state, Event::Left(link));
     }
 
@@ -222,9 +251,19 @@ impl Leader {
         let has_room = self.term.has_room();
         let state = self.lock();
         let age_ms = state.jobs.values().map(|job| unix_ms().saturating_sub(job.accepted_at_ms)).max();
+        let mut summary = state.scheduler.summary();
+        summary.backlog += state.deferred;
+        let fetching = self.fetch_progress(&state.fetches, summary.alive.max(summary.needed));
+        let admits = self.admission(&state).is_ok();
+        if admits && state.scheduler.admission().is_err() {
+            // The first problem says that batches are refused.
+            summary.problems[0] = format!("workers are going over to the keys `{}`", self.keys.open.record.name);
+            summary.needed = 0;
+        }
         Health {
-            summary: state.scheduler.summary(),
-            admitting: has_room && state.scheduler.admission().is_ok(),
+            summary,
+            fetching,
+            admitting: has_room && admits,
             oldest_batch_age: Duration::from_millis(age_ms.unwrap_or_default()),
         }
     }
@@ -234,6 +273,13 @@ impl Leader {
     }
 
     fn saved(self: &Arc<Self>, state: &mut State, job: JobId, id: BatchId, link: Option<Link>) {
+        if self.first_deferred().is_some_and(|first| id >= first) {
+            // It was offered if the batch that begins the deferred ones overtook it.
+            self.apply(state, Event::Withdrawn { job });
+            state.timelines.discard(job);
+            state.deferred += 1;
+            return;
+        }
         state.chain.saved(id, job, link);
         state.timelines.name(job, id, self.began.elapsed());
         self.apply(state, Event::Saved { job, id });
@@ -251,16 +297,16 @@ impl Leader {
         }
     }
 
-    async fn split(&self, body: Bytes) -> Result<Arc<dyn Statement>, BatchError> {
-        let proofs = self.node.proofs.clone();
-        let split = tokio::task::spawn_blocking(move || proofs.split(&body)).await;
-        split.unwrap_or_else(|_| Err(BatchError::Malformed("the circuit's code panicked on it".into())))
-    }
-
     fn lock(&self) -> MutexGuard<'_, State> {
         // A broken invariant: stop, and let a standby or a restart begin again from the ledger.
         self.state.lock().unwrap_or_else(|_| std::process::abort())
     }
+}
+
+async fn split(keys: &OpenKeys, body: Bytes) -> Result<Arc<dyn Statement>, BatchError> {
+    let proofs = keys.proofs.clone();
+    let split = tokio::task::spawn_blocking(move || proofs.split(&body)).await;
+    split.unwrap_or_else(|_| Err(BatchError::Malformed("the circuit's code panicked on it".into())))
 }
 
 fn ms_since(start: Instant) -> u64 {

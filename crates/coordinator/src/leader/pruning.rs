@@ -28,13 +28,17 @@ impl Leader {
     }
 
     /// The batch that the next one must follow is kept however old it is, since a new leader reads the chain from it.
+    /// During a change of keys there may be two chains.
     async fn prune(&self, keep: u64) -> Result<(), Error> {
         let last_published = self.node.ledger.progress().await?.last_published;
         if last_published <= keep {
             return Ok(());
         }
-        let tip = read_tip(&self.node.ledger, last_published).await?;
-        let first_kept = tip.id().unwrap_or(u64::MAX).min(last_published - keep + 1);
+        let mut first_kept = last_published - keep + 1;
+        for set in self.keys.sets.taking_batches() {
+            let tip = read_tip(&self.node.ledger, &self.keys.sets, set, last_published).await?;
+            first_kept = first_kept.min(tip.id().unwrap_or(u64::MAX));
+        }
         self.term.prune(first_kept - 1).await
     }
 }

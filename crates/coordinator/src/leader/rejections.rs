@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use tracing::info;
-use tutti_ledger::{BatchId, Cancellation, Error, Ledger};
+use tutti_ledger::{BatchId, Cancellation, Error, KeySetId, KeySets, Ledger};
 use tutti_scheduler::Event;
 
 use super::chain::Tip;
@@ -38,17 +38,28 @@ impl Leader {
     }
 }
 
-/// Where the outcomes up to `last_published` left the chain.
+/// Where the outcomes up to `last_published` left the chain that this set of keys belongs to.
 ///
 /// It goes by the batches' records and not by their outcomes, since a restore may leave millions of ids with no batch.
-pub(super) async fn read_tip(ledger: &Ledger, last_published: BatchId) -> Result<Tip, Error> {
+pub(super) async fn read_tip(
+    ledger: &Ledger,
+    sets: &KeySets,
+    set: KeySetId,
+    last_published: BatchId,
+) -> Result<Tip, Error> {
+    let chain = sets[set].chain;
+    let first_ids = sets.all.iter().filter(|set| set.chain == chain).filter_map(|set| set.first_id);
+    let first_id = first_ids.min().unwrap_or(BatchId::MAX);
     let mut after_last_failure = None;
     let mut end = last_published + 1;
     let mut count = SEARCH_IDS_MIN;
     let last_pruned = ledger.last_pruned().await?;
-    while end > last_pruned + 1 {
+    while end > first_id.max(last_pruned + 1) {
         let start = end.saturating_sub(count);
         for (id, batch) in ledger.batches(start..end).await?.into_iter().rev() {
+            if sets[batch.key_set].chain != chain {
+                continue;
+            }
             // The circuit carries no state, or this batch and all before it were saved by a version without links.
             if batch.link.is_none() {
                 return Ok(after_last_failure.unwrap_or_default());

@@ -70,7 +70,15 @@ pub fn batch(job: u64) -> NewBatch {
 
 pub fn sized_batch(job: u64, bytes: usize) -> NewBatch {
     let body = Bytes::from(job.to_le_bytes().repeat(bytes / 8));
-    NewBatch { job, idempotency_key: Some(job.to_string()), digest: digest(&body), body, accepted_at_ms: 0, link: None }
+    NewBatch {
+        job,
+        idempotency_key: Some(job.to_string()),
+        digest: digest(&body),
+        body,
+        accepted_at_ms: 0,
+        link: None,
+        key_set: 0,
+    }
 }
 
 async fn coordinate(name: &str, ledger: Ledger, promises: Arc<Mutex<Promises>>) {

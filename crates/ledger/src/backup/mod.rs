@@ -12,7 +12,7 @@ use bytes::Bytes;
 use file::{Item, Reader, Writer};
 use restore::Restore;
 
-use crate::schema::{self, BINDING, Binding, FORMAT, PRUNED, SEAT, Seat, decode, encode, seal};
+use crate::schema::{self, BINDING, Binding, FORMAT, KEY_SETS, PRUNED, SEAT, Seat, decode, encode, seal};
 use crate::store::only;
 use crate::{BatchId, Digest, Error, Ledger, Progress, format};
 
@@ -86,6 +86,11 @@ impl Ledger {
                 schema::unseal(&key, &value)?;
                 file.item(&Item::Entry { key, value })?;
             }
+        }
+        // Read after the batches, so that it has every set that they name.
+        for (key, value) in self.read_all(only(KEY_SETS)).await? {
+            schema::unseal(&key, &value)?;
+            file.item(&Item::Entry { key, value })?;
         }
         for (key, value) in self.read_all(schema::requests()).await? {
             if decode::<(BatchId, Digest)>(&key, &value)?.0 <= last_accepted {

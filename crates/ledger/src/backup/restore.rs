@@ -8,8 +8,8 @@ use bytes::Bytes;
 use super::BackupError;
 use super::file::Item;
 use crate::schema::{
-    self, BINDING, Binding, FORMAT, HALT, LastRestore, PROGRESS, PRUNED, RESTORE, Record, SEAT, Seat, Upload, decode,
-    encode,
+    self, BINDING, Binding, FORMAT, HALT, KEY_SETS, LastRestore, PROGRESS, PRUNED, RESTORE, Record, SEAT, Seat, Upload,
+    decode, encode,
 };
 use crate::store::{Key, Transaction, only};
 use crate::{BatchId, Error, Halt, Ledger, Progress, format};
@@ -58,7 +58,7 @@ impl<'a> Restore<'a> {
         let mine = encode(&Seat::Vacant { epoch });
         let mut claim = Transaction::default().check(BINDING, binding).check(SEAT, seat);
         claim.deletes.extend(schema::contents());
-        claim.deletes.extend([FORMAT, PRUNED].map(only));
+        claim.deletes.extend([FORMAT, KEY_SETS, PRUNED].map(only));
         ledger.commit(&claim.put(BINDING, restoring.clone()).put(SEAT, mine.clone())).await.map_err(Error::from)?;
         let fenced = Transaction::default().check(SEAT, Some(mine)).check(BINDING, Some(restoring));
         Ok(Self { ledger, fenced, epoch, puts: Vec::new(), chunks: BTreeMap::new(), waiting: BTreeSet::new() })
@@ -89,6 +89,7 @@ impl<'a> Restore<'a> {
             }
             Item::Entry { key, value } if schema::requests().contains(&key) => self.put(key, value).await,
             Item::Entry { key, value } if schema::revocations().contains(&key) => self.put(key, value).await,
+            Item::Entry { key, value } if key == KEY_SETS => self.put(key, value).await,
             Item::Entry { .. } | Item::Head { .. } => Err(BackupError::NotABackup),
         }
     }

@@ -141,6 +141,7 @@ impl World<'_> {
             body,
             accepted_at_ms: 0,
             link: None,
+            key_set: 0,
         };
         self.spawn(index, async move { News::Accepted(job, term.accept(new).await) });
     }

@@ -59,7 +59,7 @@ impl Options {
         if let Some((contract, rpc)) = self.contract.as_ref().zip(self.rpc.as_ref()) {
             let digest =
                 key_digest(contract, rpc).await.with_context(|| format!("cannot ask {contract} for its key"))?;
-            let is_ours = digest.eq_ignore_ascii_case(&to_hex(&tutti_solidity::key_digest(&key)));
+            let is_ours = digest.eq_ignore_ascii_case(&to_hex(&tutti_verifier::key_digest(&key)));
             ensure!(is_ours, "the audit failed: the contract at {contract} holds another key, or is no verifier");
         }
 
@@ -86,7 +86,7 @@ impl Options {
             set.recipe.params
         );
 
-        println!("The audit has passed: the key {} is this circuit's.", to_hex(&tutti_solidity::key_digest(&key)));
+        println!("The audit has passed: the key {} is this circuit's.", to_hex(&tutti_verifier::key_digest(&key)));
         if let Some(contract) = &self.contract {
             println!("The contract at {contract} says that it holds this key. Its code was not examined.");
         }

@@ -8,6 +8,7 @@ mod credentials;
 mod demo;
 mod export_verifier;
 mod generate;
+mod keys;
 mod ledger;
 mod outcomes;
 mod payments;
@@ -88,6 +89,9 @@ pub enum Command {
     Setup(setup::Options),
     /// Make workers' certificates and tokens, and rotate the authorities
     Credentials(credentials::Options),
+    /// Change a running cluster's keys, for a new circuit, capacity or curve
+    #[command(subcommand)]
+    Keys(keys::Command),
     /// Hold a setup ceremony, for keys that no single party can forge for
     Ceremony(ceremony::Options),
     /// Check that a verifying key is a circuit's, under a ceremony's secrets
@@ -142,6 +146,7 @@ impl Cli {
             Command::Bench(options) => unless_interrupted(options.run(&self.logs, &circuits)).await?,
             Command::Setup(options) => options.run(&circuits).await?,
             Command::Credentials(options) => options.run()?,
+            Command::Keys(command) => command.run().await?,
             Command::Ceremony(options) => blocking(move || options.run()).await?,
             Command::Audit(options) => options.run(&circuits).await?,
             Command::Coordinator(options) => tutti_coordinator::run(options, circuits).await?,

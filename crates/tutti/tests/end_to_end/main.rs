@@ -7,6 +7,7 @@ mod bytes_sent;
 mod cancel;
 mod ceremony;
 mod chain;
+mod changing_keys;
 mod checks;
 mod circom;
 mod closed_pipe;

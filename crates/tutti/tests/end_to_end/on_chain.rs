@@ -4,8 +4,8 @@
 mod evm;
 
 use alloy_sol_types::{SolError, SolValue, sol};
-pub use evm::{Chain, compile, unhex};
-use evm::{InvalidProof, Receipt};
+use evm::Receipt;
+pub use evm::{Chain, InvalidProof, compile, unhex};
 use revm::primitives::Address;
 pub use revm::primitives::hardfork::SpecId;
 
@@ -53,7 +53,11 @@ async fn batches_settle_only_in_order_and_from_the_last_root() {
 }
 
 pub fn deploy_verifier(chain: &mut Chain, cluster: &Cluster) -> Address {
-    succeeds(&mut cluster.tutti("export-verifier --force --out Verifier.sol"));
+    deploy_verifier_for(chain, cluster, "keys")
+}
+
+pub fn deploy_verifier_for(chain: &mut Chain, cluster: &Cluster, keys: &str) -> Address {
+    succeeds(&mut cluster.tutti(&format!("export-verifier --key {keys}/verifying-key.hex --force --out Verifier.sol")));
     let source = std::fs::read_to_string(cluster.dir().join("Verifier.sol")).unwrap();
     assert!(source.starts_with("// INSECURE"));
     chain.deploy(&compile(&source, "TuttiVerifier"))

@@ -1,0 +1,84 @@
+//! `tutti keys`: changing a running cluster's keys, as docs/changing-keys.md describes.
+
+use anyhow::Result;
+use tutti_api::{KeySet, KeySets};
+
+use crate::connection::{BRIEFLY, Connection, PATIENTLY};
+
+#[derive(clap::Subcommand)]
+pub enum Command {
+    /// Show each set of keys, and how far the workers have got with the next
+    List {
+        /// Print JSON
+        #[arg(long)]
+        json: bool,
+        #[command(flatten)]
+        connection: Connection,
+    },
+    /// Have the workers fetch a set of keys ahead. It takes no batches yet
+    Add(Target),
+    /// Wait until the workers hold a set of keys, and then save new batches under it
+    Switch {
+        /// Do not wait. Batches then wait for the keys that are missing
+        #[arg(long)]
+        force: bool,
+        #[command(flatten)]
+        target: Target,
+    },
+    /// Take a set of keys out of service, and off the workers' disks. Before a switch, this calls the change off
+    Remove(Target),
+}
+
+#[derive(clap::Args)]
+pub struct Target {
+    /// The set's folder inside the key store, or `first` for the keys at its top
+    name: String,
+    #[command(flatten)]
+    connection: Connection,
+}
+
+impl Command {
+    pub async fn run(self) -> Result<()> {
+        match self {
+            Command::List { json, connection } => {
+                let sets = connection.client(BRIEFLY)?.key_sets().await?;
+                if json { println!("{}", serde_json::to_string_pretty(&sets)?) } else { print(&sets) }
+            }
+            Command::Add(Target { name, connection }) => {
+                let client = connection.client(PATIENTLY)?;
+                client.add_keys(&name).await?;
+                print(&client.key_sets().await?);
+                eprintln!("\nOnce verifiers accept the new key, run `tutti keys switch {name}`.");
+            }
+            Command::Switch { force, target: Target { name, connection } } => {
+                let client = connection.client(PATIENTLY)?;
+                let fetching = client.key_sets().await?.fetching;
+                if let Some(fetching) = fetching.filter(|it| it.name == name && !it.ready && !force) {
+                    eprintln!("Waiting for the workers: {fetching}.");
+                }
+                client.switch_keys(&name, force).await?;
+                print(&client.key_sets().await?);
+                eprintln!("\nThe previous keys take the batches that do not fit these, until `tutti keys remove`.");
+            }
+            Command::Remove(Target { name, connection }) => {
+                let client = connection.client(PATIENTLY)?;
+                client.remove_keys(&name).await?;
+                print(&client.key_sets().await?);
+            }
+        }
+        Ok(())
+    }
+}
+
+fn print(KeySets { sets, proving, fetching }: &KeySets) {
+    let width = sets.iter().map(|set| set.name.len()).max().unwrap_or(0);
+    for KeySet { name, key, role, first_batch_id, insecure } in sets {
+        let role = format!("{role:?}").to_lowercase();
+        let from = first_batch_id.map(|id| format!("  from batch {id}")).unwrap_or_default();
+        println!("{name:width$}  {role:8}  {key}{from}{}", if *insecure { "  INSECURE test keys" } else { "" });
+    }
+    println!("\nThe workers prove with `{proving}`.");
+    fetching
+        .iter()
+        .for_each(|fetching| println!("{}: {fetching}.", if fetching.ready { "Ready" } else { "Not ready" }));
+}

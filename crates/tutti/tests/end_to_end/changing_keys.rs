@@ -1,0 +1,293 @@
+//! Changing a running cluster's keys: to another circuit, capacity or curve.
+
+use std::cell::{Cell, RefCell};
+
+use alloy_sol_types::{SolError, SolValue, sol};
+use bytes::Bytes;
+use revm::primitives::Address;
+use rustix::process::Signal;
+use tutti_client::api::KeyRole;
+use tutti_client::{Client, Error, State};
+
+use crate::keys::real_keys;
+use crate::on_chain::{Chain, InvalidProof, SpecId, compile, deploy_verifier_for, receipt, settleCall, unhex};
+use crate::support::*;
+
+const PAYMENTS: &str = "--circuit payments --rows-log2 15";
+
+sol! {
+    function allow(address verifier, bool isAllowed);
+    function changeVerifier(address verifier);
+    error NotGovernor();
+    error NotAllowed();
+}
+
+/// The folder of the set of keys with this name.
+fn folder(name: &str) -> String {
+    if name == "first" { "keys".into() } else { format!("keys/{name}") }
+}
+
+fn generate(cluster: &Cluster, keys: &str, seed: u64) -> Bytes {
+    succeeds(&mut cluster.tutti(&format!("generate --dir . --keys {} --seed {seed} --out batch", folder(keys))));
+    std::fs::read(cluster.dir().join("batch")).unwrap().into()
+}
+
+fn verifying_key(cluster: &Cluster, keys: &str) -> String {
+    std::fs::read_to_string(cluster.dir().join(folder(keys)).join("verifying-key.hex")).unwrap().trim().into()
+}
+
+/// Runs `tutti keys …`, and lets the test's clients go on meanwhile.
+async fn keys_command(cluster: &Cluster, args: &str) -> String {
+    let mut command = cluster.tutti(&format!("keys {args}"));
+    tokio::task::spawn_blocking(move || succeeds(&mut command)).await.unwrap()
+}
+
+/// Waits for a batch's proof, and checks that it names these keys and verifies under them.
+async fn proven_under(cluster: &Cluster, keys: &str, id: u64) {
+    let batch = tokio::time::timeout(PATIENCE, cluster.client.outcome(id)).await.expect("an outcome").unwrap();
+    assert!(matches!(batch.state, State::Published { .. }), "{batch:?}");
+    let sets = cluster.client.key_sets().await.unwrap().sets;
+    assert_eq!(batch.key.as_ref(), Some(&sets.iter().find(|set| set.name == keys).unwrap().key), "batch {id}");
+    std::fs::write(cluster.dir().join(format!("receipt-{id}")), serde_json::to_vec(&batch).unwrap()).unwrap();
+    succeeds(&mut cluster.tutti(&format!("verify --key {}/verifying-key.hex receipt-{id}", folder(keys))));
+}
+
+/// How many sets of keys each worker has on its disk.
+async fn disks_hold(cluster: &Cluster, count: usize) {
+    let sets_on = |worker: &String| {
+        let entries = std::fs::read_dir(cluster.data_dir(worker)).into_iter().flatten().flatten();
+        entries
+            .filter(|entry| entry.file_name().to_str().unwrap().rsplit_once('-').is_some_and(|it| it.0 == "keys"))
+            .count()
+    };
+    let what = format!("each disk holds {count} sets of keys");
+    eventually(&what, async || cluster.names("worker").iter().all(|worker| sets_on(worker) == count)).await;
+}
+
+/// Clients that each send a batch as soon as their last one has its outcome. None may be refused.
+struct Load {
+    client: Client,
+    /// Each id, with the keys that its batch was packed for.
+    saved: RefCell<Vec<(u64, &'static str)>>,
+}
+
+impl Load {
+    async fn send(&self, keys: &'static str, batch: &Bytes, stop: &Cell<bool>) {
+        while !stop.get() {
+            let submitted = self.client.submit(batch.clone(), &format!("{:x}", rand::random::<u64>())).await.unwrap();
+            assert_eq!(submitted.refusals, 0, "batch {}", submitted.batch_id);
+            self.saved.borrow_mut().push((submitted.batch_id, keys));
+            self.client.outcome(submitted.batch_id).await.unwrap();
+        }
+    }
+
+    /// Waits until a few more batches that were packed for these keys are saved.
+    async fn goes_on(&self, keys: &str) {
+        let count = || self.saved.borrow().iter().filter(|(_, packed_for)| *packed_for == keys).count();
+        let before = count();
+        eventually("more batches are saved", async || count() >= before + 3).await;
+    }
+}
+
+#[tokio::test]
+async fn another_circuit_on_another_curve_takes_over_under_load_and_no_batch_is_refused() {
+    let mut cluster = Cluster::start_in(real_keys(), "--workers 4 --worker-memory 256").await;
+    succeeds(
+        &mut cluster.tutti("setup --keys keys/v2 --curve bls12-381 --circuit random-plain --slices 8 --rows-log2 7"),
+    );
+    let [old, new] = ["first", "v2"].map(|keys| generate(&cluster, keys, 1));
+    let load = Load { client: cluster.client.clone(), saved: RefCell::default() };
+    let [stop_old, stop_new, has_old_stopped] = [(); 3].map(|()| Cell::new(false));
+
+    let operator = async {
+        load.goes_on("first").await;
+        keys_command(&cluster, "add v2").await;
+        cluster.end("worker-0", Signal::KILL).await;
+        cluster.wipe("worker-0");
+        cluster.restart("worker-0", &[]);
+        let too_soon = cluster.client.submit(new.clone(), "too soon").await;
+        assert!(matches!(too_soon, Err(Error::Rejected { status: 422, .. })), "{too_soon:?}");
+        keys_command(&cluster, "switch v2").await;
+        load.goes_on("first").await;
+
+        // Batches for the two circuits now come mixed, and a worker dies among them.
+        let mixed = async {
+            load.goes_on("v2").await;
+            cluster.end("worker-1", Signal::KILL).await;
+            cluster.restart("worker-1", &[]);
+            load.goes_on("first").await;
+            stop_old.set(true);
+            eventually("the old clients have stopped", async || has_old_stopped.get()).await;
+            keys_command(&cluster, "remove first").await;
+            load.goes_on("v2").await;
+            stop_new.set(true);
+        };
+        tokio::join!(mixed, load.send("v2", &new, &stop_new), load.send("v2", &new, &stop_new));
+    };
+    let clients = async {
+        tokio::join!(load.send("first", &old, &stop_old), load.send("first", &old, &stop_old));
+        has_old_stopped.set(true);
+    };
+    tokio::time::timeout(PATIENCE, async { tokio::join!(operator, clients) }).await.unwrap();
+
+    let mut saved = load.saved.take();
+    saved.sort_unstable();
+    assert!(saved.iter().map(|&(id, _)| id).eq(1..=saved.len() as u64));
+    for &(id, keys) in &saved {
+        proven_under(&cluster, keys, id).await;
+    }
+    let too_late = cluster.client.submit(old, "too late").await;
+    assert!(matches!(too_late, Err(Error::Rejected { status: 422, .. })), "{too_late:?}");
+    disks_hold(&cluster, 1).await;
+
+    let sets = cluster.client.key_sets().await.unwrap().sets;
+    assert_eq!([sets[0].role, sets[1].role], [KeyRole::Removed, KeyRole::Current]);
+    let key = async |query: &str| {
+        cluster.request("coordinator-0", "GET", &format!("/v1/key{query}")).send().await.unwrap().text().await.unwrap()
+    };
+    assert_eq!(key("").await, verifying_key(&cluster, "v2"));
+    for set in &sets {
+        assert_eq!(key(&format!("?digest={}", set.key)).await, verifying_key(&cluster, &set.name));
+    }
+
+    // Every node starts again with its old arguments, though only the manifest is left of the keys that those name.
+    std::fs::remove_dir_all(cluster.dir().join("keys/objects")).unwrap();
+    for node in cluster.names("") {
+        cluster.end(&node, Signal::KILL).await;
+    }
+    cluster.wipe("worker-0");
+    cluster.names("").iter().for_each(|node| cluster.restart(node, &[]));
+    cluster.ready().await;
+    let id = cluster.client.submit(new, "last").await.unwrap().batch_id;
+    proven_under(&cluster, "v2", id).await;
+}
+
+#[tokio::test]
+async fn payments_keep_their_state_at_a_new_capacity_though_leaders_die_and_settle_under_both_verifiers() {
+    let mut cluster =
+        Cluster::start(&format!("{PAYMENTS} --slices 2 --workers 3 --worker-memory 512 --coordinators 3")).await;
+    succeeds(
+        &mut cluster.tutti(&format!("setup --keys keys/v2 --curve bn254 --insecure-test-keys {PAYMENTS} --slices 4")),
+    );
+    // Batch 4 is packed for the old capacity, and arrives after the switch.
+    let batches =
+        (1..).zip(["first", "first", "first", "first", "v2", "v2"]).map(|(seed, keys)| generate(&cluster, keys, seed));
+    let batches: Vec<_> = batches.collect();
+    let client = cluster.client.clone();
+    let submit = async |id: u64| {
+        let submitted = client.submit(batches[id as usize - 1].clone(), &id.to_string()).await.unwrap();
+        assert_eq!(submitted.batch_id, id);
+    };
+    let replace_leader = async |cluster: &mut Cluster| {
+        let leader = client.status().await.unwrap().leader;
+        cluster.end(&leader, Signal::KILL).await;
+        cluster.wipe(&leader);
+        cluster.restart(&leader, &[]);
+    };
+
+    submit(1).await;
+    keys_command(&cluster, "add v2").await;
+    replace_leader(&mut cluster).await;
+    eventually("the keys are fetched", async || client.key_sets().await.unwrap().fetching.unwrap().ready).await;
+    submit(2).await;
+    submit(3).await;
+    keys_command(&cluster, "switch v2").await;
+    submit(4).await;
+    replace_leader(&mut cluster).await;
+    submit(5).await;
+    client.outcome(3).await.unwrap();
+    replace_leader(&mut cluster).await;
+    submit(6).await;
+    for id in 1..=6 {
+        proven_under(&cluster, if id < 4 { "first" } else { "v2" }, id).await;
+    }
+    assert_eq!(client.key_sets().await.unwrap().sets[1].first_batch_id, Some(4));
+
+    let mut chain = Chain::new(SpecId::OSAKA);
+    let [old, new] = ["first", "v2"].map(|keys| deploy_verifier_for(&mut chain, &cluster, &folder(keys)));
+    let (governor, operator, genesis) = (chain.sender, Address::repeat_byte(2), receipt(&cluster, 1).inputs());
+    let code = compile(include_str!("../../../../contracts/Settlement.sol"), "Settlement");
+    let contract = chain.deploy(&[code, (old, operator, genesis[0], genesis[1]).abi_encode()].concat());
+    macro_rules! call {
+        ($sender:expr, $call:expr) => {{
+            chain.sender = $sender;
+            chain.call(contract, &$call).map(drop).map_err(|reverted| reverted.data)
+        }};
+    }
+    let settle = |id| {
+        let receipt = receipt(&cluster, id);
+        let (inputs, proof) = (receipt.inputs(), unhex(&receipt.proof).into());
+        settleCall { batchId: id, newRoot: inputs[2], newPaymentsHash: inputs[3], proof }
+    };
+    (1..=3).for_each(|id| call!(operator, settle(id)).unwrap());
+    assert_eq!(call!(operator, settle(4)), Err(InvalidProof.abi_encode()));
+    assert_eq!(call!(operator, changeVerifierCall { verifier: new }), Err(NotAllowed.abi_encode()));
+    assert_eq!(call!(operator, allowCall { verifier: new, isAllowed: true }), Err(NotGovernor.abi_encode()));
+    call!(governor, allowCall { verifier: new, isAllowed: true }).unwrap();
+    call!(governor, allowCall { verifier: old, isAllowed: false }).unwrap();
+    assert_eq!(call!(operator, settle(4)), Err(NotAllowed.abi_encode()));
+    call!(operator, changeVerifierCall { verifier: new }).unwrap();
+    (4..=6).for_each(|id| call!(operator, settle(id)).unwrap());
+}
+
+#[tokio::test]
+async fn the_chain_of_states_crosses_a_new_capacity_and_starts_afresh_on_a_new_curve() {
+    let cluster = Cluster::start(&format!("{PAYMENTS} --slices 2 --workers 1 --worker-memory 512")).await;
+    for (name, curve) in [("small", "bn254"), ("strong", "bls12-381")] {
+        succeeds(
+            &mut cluster
+                .tutti(&format!("setup --keys keys/{name} --curve {curve} --insecure-test-keys {PAYMENTS} --slices 1")),
+        );
+    }
+    let submit = async |batch: &Bytes| {
+        cluster.client.submit(batch.clone(), &format!("{:x}", rand::random::<u64>())).await.unwrap().batch_id
+    };
+    let first = generate(&cluster, "small", 1);
+    proven_under(&cluster, "first", submit(&first).await).await;
+
+    keys_command(&cluster, "add small").await;
+    keys_command(&cluster, "switch small").await;
+    assert!(cluster.failure(submit(&first).await).await.contains("that of batch 1"));
+    // A batch that is too large for the new keys goes under the previous ones, on the same chain.
+    proven_under(&cluster, "first", submit(&generate(&cluster, "first", 2)).await).await;
+    keys_command(&cluster, "remove first").await;
+    let [next, late] = [3, 4].map(|seed| generate(&cluster, "small", seed));
+    proven_under(&cluster, "small", submit(&next).await).await;
+
+    keys_command(&cluster, "add strong").await;
+    keys_command(&cluster, "switch strong").await;
+    std::fs::remove_file(cluster.dir().join("generator.state")).unwrap();
+    proven_under(&cluster, "strong", submit(&generate(&cluster, "strong", 5)).await).await;
+    assert!(cluster.failure(submit(&next).await).await.contains("that of batch 4"));
+    proven_under(&cluster, "small", submit(&late).await).await;
+}
+
+#[tokio::test]
+async fn a_change_that_cannot_work_is_named_and_can_be_called_off() {
+    let cluster = Cluster::start(&format!("{TINY} --workers 2 --worker-memory 100")).await;
+    for (name, rows_log2) in [("huge", 19), ("v2", 9)] {
+        let flags = format!("--curve bn254 --insecure-test-keys --circuit random --slices 1 --rows-log2 {rows_log2}");
+        succeeds(&mut cluster.tutti(&format!("setup --keys keys/{name} {flags}")));
+    }
+    fails_saying(&mut cluster.tutti("keys add nothing"), "is missing");
+    fails_saying(&mut cluster.tutti("keys add ../keys"), "cannot name");
+    fails_saying(&mut cluster.tutti("keys switch v2"), "tutti keys add v2");
+    fails_saying(&mut cluster.tutti("keys remove first"), "is the current set");
+
+    keys_command(&cluster, "add huge").await;
+    eventually("the status says why", async || cluster.has_problem("needs --memory").await).await;
+    fails_saying(&mut cluster.tutti("keys switch huge --timeout 3"), "keys `huge`");
+    fails_saying(&mut cluster.tutti("keys add v2"), "tutti keys remove huge");
+    keys_command(&cluster, "remove huge").await;
+
+    keys_command(&cluster, "add v2").await;
+    disks_hold(&cluster, 2).await;
+    keys_command(&cluster, "switch v2").await;
+    let id = cluster.client.submit(generate(&cluster, "v2", 1), "new").await.unwrap().batch_id;
+    proven_under(&cluster, "v2", id).await;
+    keys_command(&cluster, "switch first").await;
+    let listed = keys_command(&cluster, "remove v2").await;
+    assert!(listed.contains("removed") && !listed.contains("huge"), "{listed}");
+    disks_hold(&cluster, 1).await;
+    proven_under(&cluster, "first", cluster.submit(2).await).await;
+}
