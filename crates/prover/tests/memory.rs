@@ -34,18 +34,18 @@ const fn case(budget_mib: usize, expected: u32, threads: usize, own_templates: b
 /// The least for one run and for two, then budgets whose caches must give way. Last come the least budgets for many
 /// threads, side by side and together, and for the curve with the larger points.
 const CASES: [Case; 12] = [
-    case(42, 1, 1, false, 1),
-    case(60, 2, 1, false, 2),
-    case(60, 1, 1, false, 2),
+    case(41, 1, 1, false, 1),
+    case(59, 2, 1, false, 2),
+    case(59, 1, 1, false, 2),
     case(90, 1, 1, false, 3),
     case(160, 2, 1, false, 7),
     case(160, 2, 2, false, 6),
     case(170, 1, 1, false, 8),
     case(160, 2, 1, true, 6),
-    case(148, 4, 4, false, 4),
-    Case { threads_per_task: 8, ..case(63, 1, 8, false, 1) },
-    Case { check: check::<Bls12_381>, ..case(46, 1, 1, false, 1) },
-    Case { check: check::<Bls12_381>, threads_per_task: 4, ..case(112, 2, 8, false, 2) },
+    case(147, 4, 4, false, 4),
+    Case { threads_per_task: 8, ..case(62, 1, 8, false, 1) },
+    Case { check: check::<Bls12_381>, ..case(45, 1, 1, false, 1) },
+    Case { check: check::<Bls12_381>, threads_per_task: 4, ..case(111, 2, 8, false, 2) },
 ];
 
 #[test]

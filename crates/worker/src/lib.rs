@@ -73,8 +73,8 @@ use crate::shared::SharedAgenda;
 /// How long a worker that was asked to stop waits for the leader to take its slices away.
 const DRAIN_TIME_MAX: Duration = Duration::from_secs(80);
 const STORE_RETRY_PAUSE: Duration = Duration::from_secs(2);
-/// The part of the memory budget that is not the prover's: stacks, links and buffers.
-pub const PROCESS_MIB: usize = 6;
+/// The part of the memory budget that is not the prover's: links and their buffers.
+pub const PROCESS_MIB: usize = 5;
 /// Fetching keys and warming up take a tenth of a core that is proving. With less, other programs could starve them.
 const KEY_THREAD_NICENESS: i32 = 10;
 /// What an order may hold besides a slice's input.

@@ -31,7 +31,9 @@ const GATE_BYTES: usize = 2 * 7 * 32;
 const LINK_BYTES: usize = 64;
 /// What the allocator keeps of freed memory, for each row and each task that runs at once.
 const ALLOCATOR_ROW_BYTES: usize = 4;
-/// Slack for what is not counted: threads' stacks, and small allocations that come and go.
+/// For threads' stacks, and small allocations that come and go.
+const SUNDRY_BYTES: usize = 1 << 20;
+/// Caches leave this much of a budget unspent, in case these sizes are a little short.
 const SLACK_BYTES: usize = 2 << 20;
 
 /// No worker holds more runs than this, however small they are.
@@ -91,7 +93,7 @@ impl Sizes {
         let demand = self.demand_of(slices);
         let fixed = demand.templates * FixedPolynomial::all(false).map(FixedPolynomial::cosets).sum::<usize>();
         let columns = self.tasks_at_once(&demand) * COEFFICIENT_COLUMNS_MAX + fixed + slices * WIRE_COLUMNS;
-        self.bytes_least(slices) + columns * self.column_bytes()
+        self.bytes_least(slices) + columns * self.column_bytes() + SLACK_BYTES
     }
 
     /// The most runs that fit in a budget, and at least one.
@@ -101,7 +103,9 @@ impl Sizes {
 
     /// How many columns a budget has room for, beside all that is not a column.
     pub fn columns_within(&self, budget_bytes: usize, demand: &Demand) -> usize {
-        budget_bytes.saturating_sub(self.bytes_outside_pool(demand)) / self.column_bytes()
+        let columns =
+            |spare| budget_bytes.saturating_sub(self.bytes_outside_pool(demand) + spare) / self.column_bytes();
+        columns(SLACK_BYTES).max(self.columns_needed(demand)).min(columns(0))
     }
 
     /// The columns of the resting runs and of the tasks at work.
@@ -120,7 +124,7 @@ impl Sizes {
         let slices = demand.slices * (self.key_bytes + links as usize * LINK_BYTES);
         let templates = demand.templates * (self.rows * TEMPLATE_ROW_BYTES + gates as usize * GATE_BYTES + other_bytes);
         let allocator = self.tasks_at_once(demand) * self.rows * ALLOCATOR_ROW_BYTES;
-        witnesses + slices + templates + allocator + self.bucket_bytes + SLACK_BYTES
+        witnesses + slices + templates + allocator + self.bucket_bytes + SUNDRY_BYTES
     }
 
     pub fn demand_of(&self, slices: usize) -> Demand {

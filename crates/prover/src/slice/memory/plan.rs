@@ -153,6 +153,7 @@ mod tests {
         assert_eq!(spend::<Bn254>(3194, 21, 1), (4, [8, 15, 1]));
         assert_eq!(spend::<Bn254>(3194, 21, 2), (4, [8, 12, 0]));
         assert_eq!(spend::<Bn254>(2042, 21, 1), (2, [8, 3, 0]));
-        assert_eq!(spend::<Bn254>(60, 16, 2), (2, [0, 0, 0]));
+        // Two small slices, in a worker of 64 MiB.
+        assert_eq!(spend::<Bn254>(59, 16, 2), (2, [0, 0, 0]));
     }
 }
