@@ -5,7 +5,6 @@
 use std::alloc::{Layout, handle_alloc_error};
 use std::marker::PhantomData;
 use std::ops::{Deref, DerefMut};
-use std::sync::{Mutex, PoisonError};
 
 use bytemuck::{Pod, Zeroable};
 use memmap2::MmapMut;
@@ -52,50 +51,6 @@ impl<T: Pod> Buffer<T> {
         };
         Self { storage, len, item: PhantomData }
     }
-
-    /// The first `len` items, which hold anything. A buffer that is too short is replaced first.
-    pub(crate) fn at_least(&mut self, len: usize) -> &mut [T] {
-        if self.len < len {
-            *self = Self::default();
-            *self = Self::zeroed(len);
-        }
-        &mut self[..len]
-    }
-}
-
-impl<T: Pod> Default for Buffer<T> {
-    fn default() -> Self {
-        Self::zeroed(0)
-    }
-}
-
-/// Memory that is kept from one use to the next. There are as many as were ever in use at once, on however many threads.
-pub(crate) struct Reusable<T>(Mutex<Vec<T>>);
-
-impl<T: Default> Reusable<T> {
-    pub(crate) const fn new() -> Self {
-        Self(Mutex::new(Vec::new()))
-    }
-
-    /// Lends `work` an idle one, or a new one.
-    pub(crate) fn borrow<R>(&self, work: impl FnOnce(&mut T) -> R) -> R {
-        let idle = || self.0.lock().unwrap_or_else(PoisonError::into_inner);
-        let mut memory = idle().pop().unwrap_or_default();
-        let result = work(&mut memory);
-        idle().push(memory);
-        result
-    }
-}
-
-/// Asks for a cache line to be brought to the second-level cache, where the processor has an instruction for that.
-#[inline(always)]
-pub(crate) fn prefetch<T>(address: *const T) {
-    #[cfg(target_arch = "x86_64")]
-    // SAFETY: a prefetch is only a hint, at any address.
-    unsafe {
-        std::arch::x86_64::_mm_prefetch::<{ std::arch::x86_64::_MM_HINT_T1 }>(address.cast());
-    }
-    let _ = address;
 }
 
 /// Has the allocator, too, give every large block back to the system when it is freed. Call it once, at the start of a

@@ -4,7 +4,7 @@ use ark_ff::{BigInt, BigInteger, MontConfig};
 use bytemuck::Pod;
 use ruint::Uint;
 
-use super::branchless::{Branchless, select};
+use super::branchless::{Branchless, add, below, select};
 
 /// A base field, with access to the words of its Montgomery form.
 pub trait Coordinate: Branchless {
@@ -16,6 +16,12 @@ pub trait Coordinate: Branchless {
 
     /// The element's words, below p.
     fn words(self) -> Self::Words;
+
+    /// Brings words that are below 4p below p.
+    fn reduce(words: Self::Words) -> Self::Words;
+
+    /// Whether the words are below `times` p, which is at most 4p.
+    fn is_below(words: Self::Words, times: usize) -> bool;
 
     /// As `==`, a word at a time. Wider loads of words that were just stored would stall.
     fn equals(self, other: Self) -> bool;
@@ -44,6 +50,16 @@ macro_rules! coordinate {
             #[inline(always)]
             fn words(self) -> Self::Words {
                 self.0.0
+            }
+
+            #[inline(always)]
+            fn reduce(words: Self::Words) -> Self::Words {
+                let p = $curve::FqConfig::MODULUS.0;
+                below(below(words, add(p, p)), p)
+            }
+
+            fn is_below(words: Self::Words, times: usize) -> bool {
+                BigInt(words) < BigInt((0..times).fold([0; $words], |sum, _| add(sum, $curve::FqConfig::MODULUS.0)))
             }
 
             #[inline(always)]

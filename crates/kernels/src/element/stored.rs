@@ -15,7 +15,7 @@ use super::coordinate::Coordinate;
 /// A coordinate x is stored as x·2^260 mod p on BN254, and x·2^416 mod p on BLS12-381. Read as arkworks' elements,
 /// the words are the true coordinates times a power of two, the *scale*.
 pub trait Stored: SWCurveConfig<BaseField: Coordinate + PrimeField, ScalarField: FourWords> + GLVConfig {
-    /// x and then y. A y of zero marks the point at infinity.
+    /// x and then y. A y of zero marks the point at infinity. Those of a sum may be up to 4p.
     type Point: Pod + Send + Sync + AsRef<[Words<Self>]> + AsMut<[Words<Self>]>;
 
     /// The size of the curve's parameter z, if the curve has points outside the subgroup.

@@ -1,4 +1,4 @@
-//! A turn of point additions, a vector at a time.
+//! A batch of point additions, a vector at a time.
 //!
 //! With dx = x2 - x1, dy = y2 - y1 and slope s = dy / dx, a sum is x3 = s² - x1 - x2, y3 = s (x1 - x3) - y1.
 //! A forward pass multiplies the dx together, and a backward pass takes the inverse of that product apart.
@@ -17,7 +17,7 @@ use super::vector::{Vector, in_lanes, unroll};
 use super::words;
 use crate::buffer::Line;
 use crate::element::coordinate::Coordinate;
-use crate::interface::batch::{BATCH_LEN_MAX, LANES, Term, Turn};
+use crate::interface::batch::{Addition, Ahead, BATCH_LEN_MAX, Batch, LANES};
 
 type Point<const W: usize> = [[u64; W]; 2];
 
@@ -55,38 +55,41 @@ pub(super) struct Adder<V, F, const N: usize, const W: usize>(PhantomData<(V, F)
 impl<V: Vector, F: Modulus<N> + Coordinate<Words = [u64; W]>, const N: usize, const W: usize> Adder<V, F, N, W> {
     pub(super) const SCRATCH_LINES: usize = BATCH_LEN_MAX / V::LANES * size_of::<Slot<V, N>>() / size_of::<Line>();
 
-    /// Does a turn whose coordinates are stored times 2^FORM_BITS. False, with no sum written, if it may hold a
+    /// Does a batch whose coordinates are stored times 2^FORM_BITS. False, with no sum written, if it may hold a
     /// doubling, a cancellation, a point at infinity, or a coordinate above p.
-    pub(super) fn add<const FORM_BITS: u32>(turn: &mut Turn<Point<W>>) -> bool {
-        let bytes = turn.terms.len() / V::LANES * size_of::<Slot<V, N>>();
-        let slots = bytemuck::cast_slice_mut(&mut bytemuck::must_cast_slice_mut::<_, u8>(turn.scratch)[..bytes]);
-        if !Self::load(turn.sums, turn.points, turn.terms, slots) {
+    pub(super) fn add<const FORM_BITS: u32>(batch: &mut Batch<Point<W>>) -> bool {
+        let additions = batch.groups.as_flattened();
+        let bytes = additions.len() / V::LANES * size_of::<Slot<V, N>>();
+        let slots = bytemuck::cast_slice_mut(&mut bytemuck::must_cast_slice_mut::<_, u8>(batch.scratch)[..bytes]);
+        let (of_bases, of_sums) = additions.split_at(batch.base_groups * LANES);
+        let (base_slots, sum_slots) = slots.split_at_mut(of_bases.len() / V::LANES);
+        if !Self::load(batch.sums, batch.bases, of_bases, base_slots)
+            || !Self::load(batch.sums, batch.sums, of_sums, sum_slots)
+        {
             return false;
         }
         let Some(inverse) = Self::invert(Self::multiply(slots)) else {
             return false;
         };
-        Self::find_slopes(slots, inverse, turn.points, turn.next_terms);
-        Self::finish::<FORM_BITS>(slots, turn.sums);
+        Self::find_slopes(slots, inverse, batch.sums, batch.bases, batch.ahead);
+        Self::finish::<FORM_BITS>(slots, additions, batch.sums);
         true
     }
 
     /// Loads the points and takes their differences. False if some y may be zero, or some coordinate is above p.
-    fn load(sums: &[Point<W>], points: &[Point<W>], terms: &[Term], slots: &mut [Slot<V, N>]) -> bool {
+    fn load(sums: &[Point<W>], sources: &[Point<W>], additions: &[Addition], slots: &mut [Slot<V, N>]) -> bool {
         in_lanes!(V, {
-            for ((sums, terms), slot) in sums.chunks_exact(V::LANES).zip(terms.chunks_exact(V::LANES)).zip(slots) {
-                let [x1, y1] = Self::load_points(|lane| &sums[lane]);
-                let [x2, y2] = Self::load_points(|lane| &points[terms[lane].index()]);
+            for (additions, slot) in additions.chunks_exact(V::LANES).zip(slots) {
+                let [x1, y1] = Self::load_points(|lane| &sums[additions[lane].target()]);
+                let [x2, y2] = Self::load_points(|lane| &sources[additions[lane].source()]);
                 let [p_top, one] = [Limb::constant(F::P[N - 1]), Limb::constant(1)];
                 let x_room = (p_top - x1.0[N - 1]).lanes.or((p_top - x2.0[N - 1]).lanes);
                 let y_room = (p_top - y1.0[N - 1]).lanes.or((p_top - y2.0[N - 1]).lanes);
                 if x_room.or(y_room).or((y1.0[0] - one).lanes).or((y2.0[0] - one).lanes).any_negative() {
                     return false;
                 }
-                // A term's sign goes to the top of a word, where a double has its own.
-                let mut signs = [0u64; LANES];
-                unroll!(lane in 0..V::LANES => signs[lane] = u64::from(bytemuck::must_cast::<_, u32>(terms[lane])) << 32);
-                let signs: V = bytemuck::pod_read_unaligned(bytemuck::must_cast_slice(&signs[..V::LANES]));
+                // An addition's top bit says that it subtracts, and is where a double has its sign.
+                let signs: V = bytemuck::pod_read_unaligned(bytemuck::must_cast_slice(additions));
                 let signs = Limb::within(signs.and(V::splat(-0.0)).or(V::splat(1.0)), 1);
                 slot.x1 = x1.keep(COORDINATE);
                 slot.y1 = y1.keep(COORDINATE);
@@ -154,14 +157,23 @@ impl<V: Vector, F: Modulus<N> + Coordinate<Words = [u64; W]>, const N: usize, co
         Some(chains)
     }
 
-    /// Takes the inverses apart into slopes. This pass makes little use of memory, so it fetches for the next turn.
-    fn find_slopes(slots: &mut [Slot<V, N>], mut inverses: [[V; N]; CHAINS], points: &[Point<W>], later: &[Term]) {
+    /// Takes the inverses apart into slopes. This pass makes little use of memory, so it fetches for the next batch.
+    fn find_slopes(
+        slots: &mut [Slot<V, N>],
+        mut inverses: [[V; N]; CHAINS],
+        sums: &[Point<W>],
+        bases: &[Point<W>],
+        ahead: Ahead,
+    ) {
         in_lanes!(V, {
-            let mut later = later.chunks_exact(V::LANES);
+            let mut later = ahead.additions.chunks_exact(V::LANES);
+            let mut words = ahead.words.iter().step_by(size_of::<Line>() / 4);
             for (index, slot) in slots.iter_mut().enumerate().rev() {
                 if let Some(later) = later.next() {
-                    unroll!(lane in 0..V::LANES => Self::prefetch(points, later[lane].index()));
+                    unroll!(lane in 0..V::LANES => Self::prefetch(bases, later[lane].source()));
+                    unroll!(lane in 0..V::LANES => Self::prefetch(sums, later[lane].target()));
                 }
+                words.next().inspect(|&word| V::prefetch(word));
                 let inverse = &mut inverses[index % CHAINS];
                 let shared = Lanes::<V, F, N>::recall(inverse, FACTOR).share();
                 *inverse = shared.times(Lanes::recall(&slot.dx, FACTOR)).keep(FACTOR);
@@ -178,7 +190,7 @@ impl<V: Vector, F: Modulus<N> + Coordinate<Words = [u64; W]>, const N: usize, co
     }
 
     /// Works out the sums from their slopes, and stores them with coordinates below p.
-    fn finish<const FORM_BITS: u32>(slots: &mut [Slot<V, N>], sums: &mut [Point<W>]) {
+    fn finish<const FORM_BITS: u32>(slots: &mut [Slot<V, N>], additions: &[Addition], sums: &mut [Point<W>]) {
         in_lanes!(V, {
             for slot in slots.iter_mut() {
                 let slope = Lanes::<V, F, N>::recall(&slot.rise, SLOPE);
@@ -191,13 +203,14 @@ impl<V: Vector, F: Modulus<N> + Coordinate<Words = [u64; W]>, const N: usize, co
                 let slope = Lanes::<V, F, N>::recall(&slot.rise, SLOPE);
                 slot.rise = (slope * Lanes::recall(&slot.dx, FACTOR)).keep(SLOPE);
             }
-            for (slot, sums) in slots.iter().zip(sums.chunks_exact_mut(V::LANES)) {
+            for (slot, additions) in slots.iter().zip(additions.chunks_exact(V::LANES)) {
                 let x3 = Lanes::<V, F, N>::recall(&slot.x1, COORDINATE) - Lanes::recall(&slot.dx, FACTOR);
                 let y3 = Lanes::<V, F, N>::recall(&slot.rise, SLOPE) - Lanes::recall(&slot.y1, COORDINATE);
+                assert!(additions.iter().all(|addition| addition.target() < sums.len()));
                 let start = sums.as_mut_ptr();
-                // SAFETY: there is a sum for each lane.
+                // SAFETY: each target is a point of `sums`. Lanes with the same target have the same addition.
                 unsafe {
-                    let target = |lane: usize| start.add(lane).cast::<u64>();
+                    let target = |lane: usize| start.add(additions[lane].target()).cast::<u64>();
                     words::store(target, x3.to_words::<W>());
                     words::store(|lane| target(lane).add(W), y3.to_words::<W>());
                 }

@@ -6,8 +6,8 @@ use super::product::Divided;
 use super::scalars::{Scalar, Scalars, prefetch};
 use super::vector::{Vector, in_lanes};
 use super::words;
-use crate::interface::batch::Term;
-use crate::interface::digits::{Addition, Block, RUN_LEN, Window};
+use crate::interface::batch::Addition;
+use crate::interface::digits::{Block, RUN_LEN, Window};
 
 /// Recodes the scalars that make whole runs, and says how many those are. The bias is below p.
 pub(super) fn recode<V: Vector, F: Scalar>(scalars: &[F], bias: BigInt<4>, block: &mut Block) -> usize {
@@ -50,7 +50,7 @@ pub(super) fn list<V: Vector>(window: &Window, first_source: usize, first_target
         let mut zeros = 0u32;
         for (index, (addition, digit)) in listed.iter_mut().zip(digits()).enumerate() {
             let target = (first_target as u32 + digit.unsigned_abs()).wrapping_sub(1);
-            *addition = Addition { target, term: Term::new(first_source + index, digit < 0) };
+            *addition = Addition::new(target as usize, first_source + index, digit < 0);
             zeros += u32::from(digit == 0);
         }
         if zeros > 0 && (zeros as usize) < listed.len() {

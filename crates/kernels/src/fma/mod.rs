@@ -30,8 +30,8 @@ use ark_ff::BigInt;
 use vector::Vector;
 
 use crate::element::stored::Stored;
-use crate::interface::batch::Batch;
-use crate::interface::digits::{Addition, Block, Window};
+use crate::interface::batch::{Addition, Batch};
+use crate::interface::digits::{Block, Window};
 use crate::interface::points::PointJob;
 use crate::interface::program::{Machine, Program};
 use crate::interface::transform::{Passes, Transform};
@@ -50,12 +50,10 @@ impl<V: Vector> Fma<V> {
 macro_rules! kernels {
     ($curve:ident, coordinate_limbs: $limbs:literal, coordinate_words: $words:literal, add_in: $Lanes:ty) => {
         impl<V: Vector> Kernels<$curve::g1::Config> for Fma<V> {
-            fn sum_points(&self, batch: &mut Batch<[[u64; $words]; 2]>) {
-                batch.turn_by_turn::<$curve::g1::Config>(|turn| {
-                    if !Adder::<$Lanes, $curve::Fq, $limbs, $words>::add::<{ $curve::g1::Config::FORM_BITS }>(turn) {
-                        portable::affine::add::<$curve::g1::Config>(turn);
-                    }
-                });
+            fn add_points(&self, batch: &mut Batch<[[u64; $words]; 2]>) {
+                if !Adder::<$Lanes, $curve::Fq, $limbs, $words>::add::<{ $curve::g1::Config::FORM_BITS }>(batch) {
+                    portable::affine::add::<$curve::g1::Config>(batch);
+                }
             }
 
             fn scratch_lines(&self) -> usize {

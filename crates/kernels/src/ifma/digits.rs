@@ -8,7 +8,8 @@ use super::field::{Columns, Lanes};
 use super::modulus::{Modulus, Scalar, limbs_of};
 use super::transpose::load_quads;
 use super::vector::{Vector, each, ifma};
-use crate::interface::digits::{Addition, Block, RUN_LEN, Window};
+use crate::interface::batch::Addition;
+use crate::interface::digits::{Block, RUN_LEN, Window};
 
 /// Recodes the scalars that make whole runs, and says how many those are.
 pub(crate) fn recode<F: Scalar>(scalars: &[F], bias: BigInt<4>, block: &mut Block) -> usize {

@@ -17,8 +17,8 @@ mod vector;
 
 use ark_ff::BigInt;
 
-use crate::interface::batch::Batch;
-use crate::interface::digits::{Addition, Block, Window};
+use crate::interface::batch::{Addition, Batch};
+use crate::interface::digits::{Block, Window};
 use crate::interface::points::PointJob;
 use crate::interface::program::{Machine, Program};
 use crate::interface::transform::{Passes, Transform};
@@ -37,9 +37,9 @@ impl Ifma {
 macro_rules! kernels {
     ($curve:ident, coordinate_limbs: $limbs:literal, coordinate_words: $words:literal) => {
         impl Kernels<$curve::g1::Config> for Ifma {
-            fn sum_points(&self, batch: &mut Batch<[[u64; $words]; 2]>) {
-                if !affine::sum::<$curve::Fq, $limbs, $words>(batch) {
-                    portable::affine::sum::<$curve::g1::Config>(batch);
+            fn add_points(&self, batch: &mut Batch<[[u64; $words]; 2]>) {
+                if !affine::add::<$curve::Fq, $limbs, $words>(batch) {
+                    portable::affine::add::<$curve::g1::Config>(batch);
                 }
             }
 

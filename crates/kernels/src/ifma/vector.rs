@@ -14,7 +14,6 @@ pub(crate) fn available() -> bool {
     is_x86_feature_detected!("avx512f")
         && is_x86_feature_detected!("avx512ifma")
         && is_x86_feature_detected!("avx512vbmi")
-        && is_x86_feature_detected!("avx512vbmi2")
         && is_x86_feature_detected!("avx512cd")
         && is_x86_feature_detected!("avx512dq")
         && is_x86_feature_detected!("avx512bw")
@@ -27,8 +26,7 @@ pub(crate) fn available() -> bool {
 /// Compiles the enclosed functions for the instructions that [`available`] checks.
 macro_rules! ifma {
     ($($function:item)*) => {$(
-        #[target_feature(enable = "avx512f,avx512ifma,avx512vbmi,avx512vbmi2,avx512cd,avx512dq,avx512bw,avx512vl")]
-        #[target_feature(enable = "bmi1,bmi2,popcnt")]
+        #[target_feature(enable = "avx512f,avx512ifma,avx512vbmi,avx512cd,avx512dq,avx512bw,avx512vl,bmi1,bmi2,popcnt")]
         $function
     )*};
 }

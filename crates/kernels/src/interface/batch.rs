@@ -1,116 +1,127 @@
-//! A batch of independent sums of points: the one kernel behind buckets, their folding and key generation.
+//! A batch of independent point additions: the one kernel behind buckets, their folding and key generation.
 //!
-//! The sums advance in *turns*, each of which adds one more term to every sum that has one left. Affine addition needs
-//! a division. The additions of a turn share one inversion, which leaves six products for each, where projective
-//! coordinates need ten.
+//! Affine addition needs a division. A batch shares one inversion among all of its additions, which
+//! leaves six products for each, where projective coordinates need ten.
 
 use bytemuck::{Pod, Zeroable};
 
-use crate::buffer::Line;
+use super::Kernels;
+use crate::buffer::{Buffer, Line};
 use crate::element::coordinate::Coordinate;
 use crate::element::stored::Stored;
 
-/// The most sums in a batch. More would share an inversion better, but push their scratch out of the L2 cache.
-pub(crate) const BATCH_LEN_MAX: usize = 2048;
+/// The additions that share an inversion, roughly. More would push their scratch out of the L2 cache.
+pub(crate) const BATCH_LEN: usize = 1024;
 
-/// Sums are listed in groups of this many.
+/// The most additions that a backend is given at once.
+pub(crate) const BATCH_LEN_MAX: usize = 2 * BATCH_LEN;
+
+/// Additions are listed in groups of this many.
 pub(crate) const LANES: usize = 8;
 
-/// A point or its negative: an index below 2^31, and the sign on top.
+/// `target += source`, or `target -= source`: two indices and a sign in one word, the sign on top.
 #[derive(Clone, Copy, Debug, Pod, Zeroable)]
 #[repr(transparent)]
-pub struct Term(u32);
+pub struct Addition(u64);
 
-impl Term {
+impl Addition {
+    /// Both indices must be below 2^31.
     #[inline(always)]
-    pub(crate) fn new(index: usize, is_negative: bool) -> Self {
-        Self(index as u32 | u32::from(is_negative) << 31)
+    pub(crate) fn new(target: usize, source: usize, subtract: bool) -> Self {
+        Self(target as u64 | (source as u64) << 32 | u64::from(subtract) << 63)
     }
 
     #[inline(always)]
-    pub(crate) fn index(self) -> usize {
-        (self.0 << 1 >> 1) as usize
+    pub(crate) fn target(self) -> usize {
+        self.0 as u32 as usize
     }
 
     #[inline(always)]
-    pub(crate) fn is_negative(self) -> bool {
-        self.0 >> 31 == 1
+    pub(crate) fn source(self) -> usize {
+        (self.0 << 1 >> 33) as usize
+    }
+
+    #[inline(always)]
+    pub(crate) fn subtracts(self) -> bool {
+        self.0 >> 63 == 1
+    }
+
+    /// Does the addition to a target that is empty.
+    #[inline(always)]
+    pub(crate) fn copy<G: Stored>(self, bases: &[G::Point], target: &mut G::Point) {
+        *target = bases[self.source()];
+        let y = &mut target.as_mut()[1];
+        *y = G::BaseField::from_words(*y).negated_if(self.subtracts()).words();
     }
 }
 
-/// Sums that have the same number of terms, at least one.
-#[derive(Clone, Copy, Debug, Default)]
-pub struct Group {
-    /// Where each sum's terms start in [`Batch::terms`].
-    pub starts: [u32; LANES],
-    pub len: u32,
+/// Fills the last group of a list with its last addition. Every lane reads before any writes, so a
+/// repeat within a group does no harm.
+pub(crate) fn pad(additions: &mut Vec<Addition>) {
+    if let Some(&last) = additions.last() {
+        additions.resize(additions.len().next_multiple_of(LANES), last);
+    }
 }
 
-/// At most [`BATCH_LEN_MAX`] sums of some points. All coordinates are below p, those of the sums too.
+/// Additions in which no target comes twice or is also a source, but for [padding](pad).
 pub struct Batch<'a, P> {
-    pub(crate) points: &'a [P],
-    pub(crate) terms: &'a [Term],
-    /// The longest first.
-    pub(crate) groups: &'a [Group],
-    /// Where each group's sums go.
-    pub(crate) sums: &'a mut [[P; LANES]],
-    /// At least [`Kernels::scratch_lines`](super::Kernels::scratch_lines).
+    /// The targets.
+    pub(crate) sums: &'a mut [P],
+    /// Points with coordinates below p. Only these can be subtracted.
+    pub(crate) bases: &'a [P],
+    pub(crate) groups: &'a [[Addition; LANES]],
+    /// This many of the first groups have their sources in `bases`. The others have them in `sums`.
+    pub(crate) base_groups: usize,
+    /// At least [`Kernels::scratch_lines`].
     pub(crate) scratch: &'a mut [Line],
+    pub(crate) ahead: Ahead<'a>,
 }
 
-/// One turn of a batch: each term is to be added to the sum at its place.
-pub(crate) struct Turn<'a, P> {
-    pub points: &'a [P],
-    pub terms: &'a [Term],
-    /// The terms of the turn after, whose points may be prefetched.
-    pub next_terms: &'a [Term],
-    pub sums: &'a mut [P],
-    pub scratch: &'a mut [Line],
+/// What will be read after a batch. The backward pass makes little use of memory, so it prefetches this.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct Ahead<'a> {
+    /// Additions of bases.
+    pub additions: &'a [Addition],
+    pub words: &'a [u32],
 }
 
-impl Group {
-    /// The terms that a turn adds.
-    #[inline(always)]
-    pub(crate) fn terms(&self, terms: &[Term], turn: u32) -> [Term; LANES] {
-        let mut of_turn = [Term(0); LANES];
-        for (term, start) in of_turn.iter_mut().zip(self.starts) {
-            *term = terms[start as usize + turn as usize];
-        }
-        of_turn
-    }
+/// New scratch, for one thread.
+pub(crate) fn scratch<G: Stored>(kernels: &dyn Kernels<G>) -> Buffer<Line> {
+    Buffer::zeroed(kernels.scratch_lines())
+}
+
+/// Brings the coordinates of sums below p, so that they can serve as bases.
+pub(crate) fn reduce<G: Stored>(points: &mut [G::Point]) {
+    points.iter_mut().flat_map(AsMut::as_mut).for_each(|words| *words = G::BaseField::reduce(*words));
 }
 
 impl<P> Batch<'_, P> {
-    /// How many groups have a term for this turn. They are the first ones.
-    #[inline(always)]
-    pub(crate) fn groups_in(&self, turn: u32) -> usize {
-        self.groups.partition_point(|group| group.len > turn)
-    }
-
-    /// Does the batch for a backend that keeps the sums in memory, and can `add` a turn to them.
-    pub(crate) fn turn_by_turn<G: Stored<Point = P>>(&mut self, mut add: impl FnMut(&mut Turn<P>))
+    /// Does the additions. Any points will do, but equal, opposite and infinite ones are slow.
+    pub(crate) fn run<G: Stored<Point = P>>(self, kernels: &dyn Kernels<G>)
     where
-        P: Copy + AsMut<[<G::BaseField as Coordinate>::Words]>,
+        P: AsRef<[<G::BaseField as Coordinate>::Words]>,
     {
-        let mut terms = self.terms_of(0);
-        for (sum, term) in self.sums.as_flattened_mut().iter_mut().zip(&terms) {
-            *sum = self.points[term.index()];
-        }
-        for (sum, term) in self.sums.as_flattened_mut().iter_mut().zip(&terms) {
-            let y = &mut sum.as_mut()[1];
-            *y = G::BaseField::from_words(*y).negated_if(term.is_negative()).words();
-        }
-        terms = self.terms_of(1);
-        for turn in 1..self.groups.first().map_or(0, |longest| longest.len) {
-            let next_terms = self.terms_of(turn + 1);
-            let sums = &mut self.sums.as_flattened_mut()[..terms.len()];
-            add(&mut Turn { points: self.points, terms: &terms, next_terms: &next_terms, sums, scratch: self.scratch });
-            terms = next_terms;
+        let Self { sums, bases, groups, mut base_groups, scratch, ahead } = self;
+        let parts = groups.len().div_ceil(BATCH_LEN_MAX / LANES).max(1);
+        for groups in groups.chunks(groups.len().div_ceil(parts).max(1)) {
+            let mut part = Batch { sums, bases, groups, base_groups: base_groups.min(groups.len()), scratch, ahead };
+            base_groups -= part.base_groups;
+            // Damaged bases may be out of bounds, and then so may their sums.
+            let check = cfg!(debug_assertions) && part.is_in_bounds::<G>();
+            kernels.add_points(&mut part);
+            assert!(!check || part.is_in_bounds::<G>(), "the coordinates of sums stay below 4p");
         }
     }
 
-    fn terms_of(&self, turn: u32) -> Vec<Term> {
-        let groups = self.groups[..self.groups_in(turn)].iter();
-        Vec::from_iter(groups.map(|group| group.terms(self.terms, turn))).into_flattened()
+    /// Whether the batch's bases have coordinates below p, and its sums below 4p.
+    fn is_in_bounds<G: Stored<Point = P>>(&self) -> bool
+    where
+        P: AsRef<[<G::BaseField as Coordinate>::Words]>,
+    {
+        let is_below = |point: &P, times| point.as_ref().iter().all(|&words| G::BaseField::is_below(words, times));
+        self.groups.as_flattened().iter().enumerate().all(|(index, addition)| {
+            let (sources, times) = if index < LANES * self.base_groups { (self.bases, 1) } else { (&*self.sums, 4) };
+            is_below(&sources[addition.source()], times) && is_below(&self.sums[addition.target()], 4)
+        })
     }
 }

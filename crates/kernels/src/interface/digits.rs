@@ -1,11 +1,9 @@
 //! Scalars that are recoded for reading their signed digits in bulk.
 
-use bytemuck::{Pod, Zeroable};
+use super::batch::BATCH_LEN;
 
-use super::batch::Term;
-
-/// The scalars in a block.
-pub(crate) const BLOCK_LEN: usize = 1024;
+/// The scalars in a block: one batch fetches the rows that the next will read.
+pub(crate) const BLOCK_LEN: usize = BATCH_LEN;
 
 /// Digits are read for a multiple of this many scalars at a time.
 pub(crate) const RUN_LEN: usize = 16;
@@ -19,12 +17,4 @@ pub struct Window<'a> {
     pub high: &'a [u32],
     pub shift: usize,
     pub bits: usize,
-}
-
-/// A term, and the sum that it belongs in.
-#[derive(Clone, Copy, Debug, Pod, Zeroable)]
-#[repr(C)]
-pub struct Addition {
-    pub target: u32,
-    pub term: Term,
 }

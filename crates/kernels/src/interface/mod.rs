@@ -12,8 +12,8 @@ pub(crate) mod program;
 pub(crate) mod transform;
 
 use ark_ff::BigInt;
-use batch::Batch;
-use digits::{Addition, Block, Window};
+use batch::{Addition, Batch};
+use digits::{Block, Window};
 use points::PointJob;
 use program::{Machine, Program};
 use transform::{Passes, Transform};
@@ -28,10 +28,10 @@ pub(crate) const SEGMENT_ROWS: usize = ROWS_PER_TASK / 8;
 
 /// One backend's arithmetic on the curve `G` and in its scalar field.
 pub trait Kernels<G: Stored>: Sync {
-    /// Does a batch of sums. Any points will do, but equal, opposite and infinite ones are slow.
-    fn sum_points(&self, batch: &mut Batch<G::Point>);
+    /// Does a batch of at most [`batch::BATCH_LEN_MAX`] point additions, whatever the points are.
+    fn add_points(&self, batch: &mut Batch<G::Point>);
 
-    /// How many cache lines of scratch [`Kernels::sum_points`] needs.
+    /// How many cache lines of scratch [`Kernels::add_points`] needs.
     fn scratch_lines(&self) -> usize;
 
     /// Does the same to each of at most [`points::JOB_POINTS_MAX`] points.
@@ -40,8 +40,8 @@ pub trait Kernels<G: Stored>: Sync {
     /// Writes each scalar's representative nearest zero, plus `bias`, to a block. Zeros fill the last run.
     fn recode(&self, scalars: &[G::ScalarField], bias: BigInt<4>, block: &mut Block);
 
-    /// Appends an addition for each digit d of the window that is not zero. Its term is point `first_source` plus
-    /// the digit's position, with the sign of d, and its target is `first_target + |d| - 1`.
+    /// Appends an addition for each digit d of the window that is not zero. Its source is `first_source` plus the
+    /// digit's position, its target is `first_target + |d| - 1`, and it subtracts if d is negative.
     fn list_digits(&self, window: &Window, first_source: usize, first_target: usize, list: &mut Vec<Addition>);
 
     /// Prepares the two passes of a number-theoretic transform.

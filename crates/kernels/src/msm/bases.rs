@@ -7,14 +7,10 @@ use ark_ec::short_weierstrass::{Affine, Projective};
 use rayon::prelude::*;
 
 use super::multiples::Multiplier;
-use super::sums::{Sets, add_up};
-use super::{msm, plain_plan};
+use super::{msm, plain_plan, sums};
 use crate::buffer::Buffer;
 use crate::interface::digits::BLOCK_LEN;
 use crate::{Column, Group};
-
-/// How many sets [`Bases::sums`] takes at a time. Their sums stay in the second-level cache until they are in order.
-const SETS_PER_TASK: usize = 1 << 13;
 
 /// Points of G1, laid out for the kernels. Their bytes are the same on every backend and processor.
 pub struct Bases<G: Group> {
@@ -91,7 +87,7 @@ impl<G: Group> Bases<G> {
         assert!(bounds.is_sorted_by(|start, end| start < end), "no set is empty");
         let (mut memory, len) = (Column::stale(self.len()), bounds.len().saturating_sub(1));
         let points = bytemuck::cast_slice_mut(&mut memory.bytes_mut()[..len * Self::POINT_BYTES]);
-        sum_sets::<G>(&self.points, bounds, members, points);
+        sums::of_sets::<G>(&self.points, bounds, members, points);
         Self { points: Points::Pooled(memory, len) }
     }
 
@@ -120,20 +116,11 @@ impl<G: Group> Bases<G> {
         G::load(&self.points[index])
     }
 
-    /// The sum of each point times its scalar. Zeros and small values of either sign are cheap. It borrows columns:
-    /// one for the digits, and one for each eight windows that threads sort at once.
+    /// The sum of each point times its scalar. Zeros and small values of either sign are cheap. It borrows a column.
     ///
     /// # Panics
     /// If a scalar other than zero has no point.
     pub fn msm(&self, scalars: &[G::ScalarField]) -> Projective<G> {
         msm(&self.points, self.len(), scalars, |len| plain_plan::<G>(len, rayon::current_num_threads()))
     }
-}
-
-/// Writes the sum of each set. Set `k` has the points at `members[bounds[k]..bounds[k + 1]]`.
-pub(super) fn sum_sets<G: Group>(points: &[G::Point], bounds: &[u32], members: &[u32], sums: &mut [G::Point]) {
-    sums.par_chunks_mut(SETS_PER_TASK).enumerate().for_each(|(task, sums)| {
-        let bounds = &bounds[task * SETS_PER_TASK..][..=sums.len()];
-        add_up::<G>(Sets { points, bounds, terms: bytemuck::must_cast_slice(members) }, sums);
-    });
 }

@@ -1,80 +1,284 @@
-//! Pippenger's buckets: the points are sorted by their digits, each bucket's points are summed, and the sums are folded.
+//! Pippenger's buckets, filled in batches with no sorting, and then folded.
+//!
+//! A batch can add only one point to a bucket. A few points whose bucket is taken just wait for the next batch. When
+//! there are many, each is copied to a *spare*, and the next point for that bucket is added to the spare in the same
+//! batch. Spares come back as input to the batch after. So a popular bucket turns into a tree of additions, and
+//! batches stay full under any skew.
+//!
+//! A batch waits until the next one is queued, and fetches that one's points while it runs.
 
-use std::ops::Range;
+use std::mem::{replace, swap};
+use std::sync::{Mutex, PoisonError};
 
 use ark_ec::short_weierstrass::Projective;
 use ark_ff::AdditiveGroup;
 
-use super::digits::{Digits, Offsets};
-use super::plan::Plan;
-use super::sort::{self, RUN_LEN};
-use super::sums::{Sets, Summing};
 use crate::Group;
-use crate::interface::batch::Term;
-use crate::interface::digits::BLOCK_LEN;
+use crate::buffer::{Buffer, Line};
+use crate::interface::Kernels;
+use crate::interface::batch::{Addition, Ahead, BATCH_LEN, Batch, LANES, pad};
 
-/// An MSM whose scalars are recoded.
-pub(super) struct Buckets<'a, G: Group> {
-    /// As many copies of `copy_len` points as the plan reads.
-    pub points: &'a [G::Point],
-    pub copy_len: usize,
-    pub digits: &'a Digits<G::ScalarField>,
-    pub plan: &'a Plan,
+/// The most additions that may be queued for one batch.
+pub(crate) const QUEUE_LEN_MAX: usize = BATCH_LEN + BATCH_LEN / 4;
+
+/// A batch makes at most one spare for each queued addition and each returning spare.
+const SPARES_MAX: usize = 2 * QUEUE_LEN_MAX;
+
+/// While at most one addition in this many finds its bucket taken, those wait and need no spare.
+const ADDITIONS_PER_COLLISION_MIN: usize = 6;
+
+const EMPTY: u8 = 0;
+
+/// The workspaces that no task is using. There are as many as tasks ever ran at once, however many threads ran them.
+static IDLE: Mutex<Vec<Workspace>> = Mutex::new(Vec::new());
+
+/// The memory that is kept from one task to the next.
+#[derive(Default)]
+pub(crate) struct Workspace {
+    /// Scratch, buckets and spares, together so as to share huge pages.
+    lines: Option<Buffer<Line>>,
+    lists: Lists,
 }
 
-impl<G: Group> Buckets<'_, G> {
-    /// For each of these sets of buckets, the sum of each point times its digit. `terms` is room for sorting.
-    pub(super) fn sums(&self, sets: Range<usize>, terms: &mut [Term]) -> Vec<Projective<G>> {
-        let Self { points, copy_len, digits, plan } = *self;
-        let bits = plan.windows.bucket_bits();
-        let list = |consume: &mut dyn FnMut(&[_])| {
-            let mut additions = Vec::with_capacity(RUN_LEN);
-            for set in sets.clone() {
-                for (copy, window) in (set..plan.windows.count).step_by(plan.sets).enumerate() {
-                    let first = Offsets { source: copy * copy_len, target: (set - sets.start) << bits };
-                    for run in digits.runs(0..digits.len().div_ceil(BLOCK_LEN), RUN_LEN) {
-                        additions.clear();
-                        digits.list(run, window, first, &mut additions);
-                        consume(&additions);
-                    }
-                }
-            }
-        };
-        sort::by_target(sets.len() << bits, list, terms, |bounds, terms| {
-            Summing::of(Sets { points, bounds, terms }, |buckets| fold(buckets, sets.len(), bits))
-        })
+#[derive(Default)]
+struct Lists {
+    /// For each bucket: [`EMPTY`], or the last batch that added to it, modulo 255.
+    tags: Vec<u8>,
+    /// For each bucket: a spare that has no addition yet. Stale unless `owners` agrees.
+    open: Vec<u16>,
+    /// The bucket of each spare of the waiting batch.
+    owners: Vec<u32>,
+    /// The same for the batch before.
+    returning: Vec<u32>,
+    /// Additions of bases that are in no batch yet.
+    queue: Vec<Addition>,
+    /// The batch that is waiting to be run.
+    waiting: Vec<Addition>,
+}
+
+/// Buckets, and the additions on their way into them.
+pub(crate) struct Buckets<'a, G: Group> {
+    kernels: &'static dyn Kernels<G>,
+    bases: &'a [G::Point],
+    /// The buckets, and then two sets of spares that batches use in turn.
+    sums: &'a mut [G::Point],
+    scratch: &'a mut [Line],
+    lists: &'a mut Lists,
+    /// How many groups of the waiting batch add bases.
+    base_groups: usize,
+    /// The tag of the waiting batch.
+    tag: u8,
+    /// Where the spares of the waiting batch start, and those of the one before.
+    spares: [usize; 2],
+}
+
+impl Workspace {
+    /// Lends `work` an idle workspace, or a new one.
+    pub(crate) fn borrow<T>(work: impl FnOnce(&mut Workspace) -> T) -> T {
+        let idle = || IDLE.lock().unwrap_or_else(PoisonError::into_inner);
+        let mut workspace = idle().pop().unwrap_or_default();
+        let result = work(&mut workspace);
+        idle().push(workspace);
+        result
+    }
+
+    /// `count` empty buckets for sums of `bases`.
+    pub(crate) fn buckets<'a, G: Group>(
+        &'a mut self,
+        count: usize,
+        bases: &'a [G::Point],
+        kernels: &'static dyn Kernels<G>,
+    ) -> Buckets<'a, G> {
+        let (scratch_len, sums_len) = Self::lines(count, kernels);
+        self.lines.take_if(|lines| lines.len() < scratch_len + sums_len);
+        let lines = self.lines.get_or_insert_with(|| Buffer::zeroed(scratch_len + sums_len));
+        let (scratch, sums) = lines.split_at_mut(scratch_len);
+        let sums = bytemuck::cast_slice_mut(&mut sums[..sums_len]);
+
+        let lists = &mut self.lists;
+        lists.tags.clear();
+        lists.tags.resize(count, EMPTY);
+        lists.open.resize(count, 0);
+        lists.owners.clear();
+        lists.queue.clear();
+        lists.waiting.clear();
+        Buckets { kernels, bases, sums, scratch, lists, base_groups: 0, tag: 1, spares: [count, count + SPARES_MAX] }
+    }
+
+    /// Takes and touches the memory for `count` buckets.
+    pub(crate) fn warm<G: Group>(&mut self, count: usize, kernels: &'static dyn Kernels<G>) {
+        let buckets = self.buckets::<G>(count, &[], kernels);
+        bytemuck::fill_zeroes(buckets.scratch);
+        bytemuck::fill_zeroes(buckets.sums);
+    }
+
+    /// The lines of scratch, and of buckets and spares.
+    pub(crate) fn lines<G: Group>(count: usize, kernels: &dyn Kernels<G>) -> (usize, usize) {
+        let sums_len = (count + 2 * SPARES_MAX).next_multiple_of(2) * size_of::<G::Point>() / size_of::<Line>();
+        (kernels.scratch_lines(), sums_len)
     }
 }
 
-/// For each set of 2^bits buckets, the sum of bucket i times i + 1, in two additions a bucket.
-///
-/// Lay a set out as a matrix, with `i = row·width + column`. The sum is then
-///
-/// ```text
-/// Σ_row row·width·(the row's sum) + Σ_column (column + 1)·(the column's sum)
-/// ```
-///
-/// Those sums are few, so each is simply added to the total of every bit that its weight has.
-fn fold<G: Group>(buckets: &mut Summing<G>, sets: usize, bits: usize) -> Vec<Projective<G>> {
-    let (height, width) = (1 << (bits / 2), 1 << bits.div_ceil(2));
-    let lines = height + width;
-    let buckets_of = |line: usize| {
-        let (first, line) = ((line / lines) << bits, line % lines);
-        let (start, len, count) = if line < height { (line * width, width, 1) } else { (line - height, 1, height) };
-        (0..count).map(move |row| first + start + row * width).map(move |start| start..start + len)
-    };
-    buckets.regroup((0..sets * lines).map(buckets_of));
-    buckets.finish();
+impl<G: Group> Buckets<'_, G> {
+    /// Where to put additions of bases to buckets, up to [`QUEUE_LEN_MAX`] of them.
+    pub(crate) fn queue(&mut self) -> &mut Vec<Addition> {
+        &mut self.lists.queue
+    }
 
-    let weight = |line: usize| if line < height { line * width } else { line - height + 1 };
-    let lines_with = |(set, bit): (usize, usize)| {
-        let of_set = (0..lines).filter(move |&line| weight(line) >> bit & 1 == 1);
-        of_set.map(move |line| set * lines + line).map(|line| line..line + 1)
-    };
-    buckets.regroup((0..sets * bits).map(|index| (index / bits, index % bits)).map(lines_with));
-    buckets.finish();
+    /// Runs the waiting batch, and makes the queue the next one. `words` are fetched meanwhile.
+    pub(crate) fn advance(&mut self, words: &[u32]) {
+        while self.lists.owners.len() > QUEUE_LEN_MAX {
+            let queue = std::mem::take(&mut self.lists.queue);
+            self.advance_once(&[]);
+            self.lists.queue = queue;
+        }
+        self.advance_once(words);
+    }
 
-    let total = |set: usize, bit: usize| G::load(&buckets.sum(set * bits + bit));
-    let by_bits = |set| (0..bits).rev().fold(Projective::ZERO, |higher, bit| higher.double() + total(set, bit));
-    (0..sets).map(by_bits).collect()
+    fn advance_once(&mut self, words: &[u32]) {
+        self.run_waiting(words);
+        let lists = &mut *self.lists;
+        swap(&mut lists.waiting, &mut lists.queue);
+        swap(&mut lists.owners, &mut lists.returning);
+        lists.owners.clear();
+        self.spares.reverse();
+        self.tag = self.tag % 255 + 1;
+
+        self.take_buckets();
+        if self.lists.queue.len() * ADDITIONS_PER_COLLISION_MIN > self.lists.waiting.len() {
+            while let Some(addition) = self.lists.queue.pop() {
+                if let Some(spare) = self.divert(addition) {
+                    addition.copy::<G>(self.bases, &mut self.sums[spare]);
+                }
+            }
+        }
+        pad(&mut self.lists.waiting);
+        self.base_groups = self.lists.waiting.len() / LANES;
+        self.return_spares();
+    }
+
+    /// Tags the bucket of each waiting addition. A point whose bucket is empty is copied there, and one whose
+    /// bucket is taken goes back to the queue.
+    fn take_buckets(&mut self) {
+        let Lists { tags, queue, waiting, .. } = &mut *self.lists;
+        let (tag, tags) = (self.tag, &mut tags[..]);
+        let mut old_tags = [0; QUEUE_LEN_MAX];
+        let (groups, rest) = waiting.as_chunks::<LANES>();
+        // Some clouds forbid a load to pass an earlier store of unknown address, so a group's indices are read first.
+        for (old_tags, group) in old_tags.as_chunks_mut::<LANES>().0.iter_mut().zip(groups) {
+            let buckets = group.map(Addition::target);
+            old_tags.iter_mut().zip(buckets).for_each(|(old, bucket)| *old = replace(&mut tags[bucket], tag));
+        }
+        let rest = old_tags[LANES * groups.len()..].iter_mut().zip(rest);
+        rest.for_each(|(old, addition)| *old = replace(&mut tags[addition.target()], tag));
+
+        let len = waiting.len();
+        for (run, old_tags) in old_tags.as_chunks::<64>().0[..len.div_ceil(64)].iter().enumerate().rev() {
+            let taken = matches(old_tags, tag);
+            let mut not_added = (taken | matches(old_tags, EMPTY)) & u64::MAX >> (64 * (run + 1)).saturating_sub(len);
+            while let Some(bit) = not_added.checked_ilog2() {
+                not_added ^= 1 << bit;
+                let addition = waiting.swap_remove(64 * run + bit as usize);
+                if taken >> bit & 1 == 1 {
+                    queue.push(addition);
+                } else {
+                    addition.copy::<G>(self.bases, &mut self.sums[addition.target()]);
+                }
+            }
+        }
+    }
+
+    /// Sends a point whose bucket is taken to the bucket's open spare, or else gives a new spare to copy it to.
+    fn divert(&mut self, addition: Addition) -> Option<usize> {
+        let Lists { open, owners, waiting, .. } = &mut *self.lists;
+        let (bucket, open) = (addition.target() as u32, &mut open[addition.target()]);
+        if owners.get(usize::from(*open)) == Some(&bucket) {
+            let spare = self.spares[0] + usize::from(replace(open, u16::MAX));
+            waiting.push(Addition::new(spare, addition.source(), addition.subtracts()));
+            return None;
+        }
+        *open = owners.len() as u16;
+        owners.push(bucket);
+        Some(self.spares[0] + usize::from(*open))
+    }
+
+    fn return_spares(&mut self) {
+        for index in 0..self.lists.returning.len() {
+            let addition = Addition::new(self.lists.returning[index] as usize, self.spares[1] + index, false);
+            if replace(&mut self.lists.tags[addition.target()], self.tag) != self.tag {
+                self.lists.waiting.push(addition);
+            } else if let Some(spare) = self.divert(addition) {
+                self.sums[spare] = self.sums[addition.source()];
+            }
+        }
+    }
+
+    fn run_waiting(&mut self, words: &[u32]) {
+        pad(&mut self.lists.waiting);
+        let Self { bases, sums, scratch, lists, base_groups, .. } = self;
+        let (groups, ahead) = (lists.waiting.as_chunks().0, Ahead { additions: &lists.queue, words });
+        Batch { sums, bases, groups, base_groups: *base_groups, scratch, ahead }.run(self.kernels);
+        lists.waiting.clear();
+    }
+
+    /// Finishes every addition. Then gives, for each set of 2^bits buckets, the sum of bucket i times i + 1.
+    pub(crate) fn weighted_sums(mut self, bits: usize) -> Vec<Projective<G>> {
+        while !(self.lists.queue.is_empty() && self.lists.waiting.is_empty() && self.lists.owners.is_empty()) {
+            self.advance(&[]);
+        }
+        self.base_groups = 0;
+        let sets = (0..self.lists.tags.len()).step_by(1 << bits);
+        for level in (0..bits).rev() {
+            for set in sets.clone() {
+                let starts = (level + 1..bits).map(|bit| 1 << bit).chain([0]);
+                starts.for_each(|start| self.fold(set + start, 1 << level));
+            }
+            self.run_waiting(&[]);
+        }
+        let weighted_sum = |set: usize| {
+            let by_bits = (0..bits).rev().fold(Projective::ZERO, |sum, bit| self.plus(sum.double(), set + (1 << bit)));
+            self.plus(by_bits, set)
+        };
+        sets.map(weighted_sum).collect()
+    }
+
+    /// Adds the `half` buckets after `start + half` to those before it, and leaves them as they were.
+    ///
+    /// Folding a set in half until one bucket is left puts its total in bucket 0. Folding each upper half in the same
+    /// way puts in bucket 2^j the total of the buckets whose index has bit j.
+    fn fold(&mut self, start: usize, half: usize) {
+        let end = start + half;
+        for start in (start..end).step_by(BATCH_LEN / 4) {
+            let Lists { tags, waiting, .. } = &mut *self.lists;
+            let targets = start..end.min(start + BATCH_LEN / 4);
+            let full = |start: usize| !tags[start..][..targets.len()].contains(&EMPTY);
+            if full(start) && full(start + half) {
+                waiting.extend(targets.map(|target| Addition::new(target, target + half, false)));
+            } else {
+                for target in targets {
+                    match (tags[target], tags[target + half]) {
+                        (_, EMPTY) => {}
+                        (EMPTY, tag) => (tags[target], self.sums[target]) = (tag, self.sums[target + half]),
+                        _ => waiting.push(Addition::new(target, target + half, false)),
+                    }
+                }
+            }
+            if waiting.len() >= BATCH_LEN {
+                self.run_waiting(&[]);
+            }
+        }
+    }
+
+    fn plus(&self, sum: Projective<G>, bucket: usize) -> Projective<G> {
+        if self.lists.tags[bucket] != EMPTY { sum + G::load(&self.sums[bucket]) } else { sum }
+    }
+}
+
+/// A bit for each byte that equals `tag`.
+#[inline(always)]
+fn matches(bytes: &[u8; 64], tag: u8) -> u64 {
+    let flags = bytes.map(|byte| u8::from(byte == tag));
+    // The product gathers the low bits of eight bytes into its top byte.
+    let gather = |flags: [u8; 8]| (u64::from_le_bytes(flags).wrapping_mul(0x0102_0408_1020_4080) >> 56) as u8;
+    u64::from_le_bytes(bytemuck::must_cast::<_, [[u8; 8]; 8]>(flags).map(gather))
 }

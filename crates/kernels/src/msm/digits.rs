@@ -5,9 +5,9 @@ use std::ops::Range;
 use rayon::prelude::*;
 
 use super::plan::Windows;
-use crate::buffer::prefetch;
 use crate::interface::Kernels;
-use crate::interface::digits::{Addition, BLOCK_LEN, Block, RUN_LEN, Window};
+use crate::interface::batch::Addition;
+use crate::interface::digits::{BLOCK_LEN, Block, RUN_LEN, Window};
 use crate::{Column, Scalar};
 
 /// Each scalar's representative nearest zero, plus the windows' bias. Small negative values so get few digits too.
@@ -37,6 +37,10 @@ impl<F: Scalar> Digits<F> {
         digits
     }
 
+    pub(crate) fn windows(&self) -> Windows {
+        self.windows
+    }
+
     /// The number of scalars.
     pub(crate) fn len(&self) -> usize {
         self.len
@@ -48,17 +52,19 @@ impl<F: Scalar> Digits<F> {
         (blocks.start * BLOCK_LEN..end).step_by(run_len).map(move |start| start..end.min(start + run_len))
     }
 
-    /// Lists an addition for each scalar of a run whose digit d in `window` is not zero. Its point is `first.source`
+    /// Lists an addition for each scalar of a run whose digit d in `window` is not zero. Its source is `first.source`
     /// plus the scalar's index, and its target `first.target + |d| - 1`.
     pub(crate) fn list(&self, run: Range<usize>, window: usize, first: Offsets, list: &mut Vec<Addition>) {
         let (block, span) = (&self.blocks()[run.start / BLOCK_LEN], self.windows.span(window));
         let row = |bit: usize| &block[bit / 32][run.start % BLOCK_LEN..][..run.len()];
         let window = Window { low: row(span.start), high: row(span.end - 1), shift: span.start % 32, bits: span.len() };
-        for row in [window.low, window.high] {
-            let in_next_block = row.as_ptr().wrapping_byte_add(size_of::<Block>());
-            (0..row.len()).step_by(RUN_LEN).for_each(|line| prefetch(in_next_block.wrapping_add(line)));
-        }
         self.kernels.list_digits(&window, first.source + run.start, first.target, list);
+    }
+
+    /// The rows that `window` reads in a block, or nothing past the last block.
+    pub(crate) fn rows(&self, block: usize, window: usize) -> &[u32] {
+        let span = self.windows.span(window);
+        self.blocks().get(block).map_or(&[], |block| block[span.start / 32..span.end.div_ceil(32)].as_flattened())
     }
 
     /// Wipes digits that are secret, before their memory goes back to the pool.

@@ -7,14 +7,11 @@ use ark_ff::BigInt;
 /// The narrowest window in which the biased digits of every scalar still fit.
 const WINDOW_BITS_MIN: usize = 5;
 
-/// Wider windows would save additions only from 2^22 points on, and sorting for them falls out of the caches.
+/// Wider windows would save additions only from 2^22 points on, and their buckets fall out of the caches.
 const WINDOW_BITS_MAX: usize = 17;
 
-/// Narrow windows are filled side by side, up to about this many buckets, so that there are enough to fill batches.
-const TASK_BUCKETS: usize = 1 << 14;
-
-/// Sorting takes about as long as one addition for this many points.
-const POINTS_SORTED_PER_ADDITION: usize = 8;
+/// Narrow windows are filled side by side, up to about this many buckets, so that few additions in a batch collide.
+const TASK_BUCKETS: usize = 1 << 15;
 
 /// A scalar's bits, cut into windows.
 #[derive(Clone, Copy, Debug)]
@@ -37,7 +34,7 @@ impl Windows {
 
     /// The ways to cut `bits` into windows of one width, but for the last, that may suit `len` points.
     pub(crate) fn even(bits: usize, len: usize) -> impl Iterator<Item = Self> {
-        let width_max = ((len / 2).max(1).ilog2() as usize).clamp(WINDOW_BITS_MIN + 3, WINDOW_BITS_MAX);
+        let width_max = (len.max(1).ilog2() as usize).clamp(WINDOW_BITS_MIN + 3, WINDOW_BITS_MAX);
         let windows =
             move |width: usize| Self { bits, padded_bits: bits.next_multiple_of(width), count: bits.div_ceil(width) };
         (WINDOW_BITS_MIN..=width_max)
@@ -94,16 +91,10 @@ impl Plan {
     /// About how many additions it takes, on all threads together.
     pub(crate) fn additions(&self, len: usize, threads: usize) -> usize {
         let buckets = self.windows.buckets() * self.sets / self.windows.count;
-        let terms = self.windows.count * len;
-        // Threads that have no task of their own wait while the others sort.
-        let waiting = terms / POINTS_SORTED_PER_ADDITION * threads.saturating_sub(self.tasks.len()) / self.tasks.len();
-        // Folding takes two additions for a bucket. Its first point takes none, but listing and storing it cost half.
-        terms + 3 * buckets / 2 + waiting
-    }
-
-    /// The windows that the largest task sorts.
-    pub(crate) fn task_windows(&self) -> usize {
-        self.tasks.iter().map(Range::len).max().unwrap_or(0) * self.windows.count.div_ceil(self.sets)
+        // Where sets do not share out evenly, threads help each other, and each folds one more task's buckets.
+        let helpers = if self.sets.is_multiple_of(threads) { 0 } else { threads };
+        // Folding takes two additions for a bucket, and its first point is only copied, at about half the cost.
+        self.windows.count * len + 3 * (buckets + helpers * (buckets / self.tasks.len())) / 2
     }
 
     /// The buckets that the largest task fills.

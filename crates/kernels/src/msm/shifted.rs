@@ -8,14 +8,13 @@ use ark_ff::PrimeField;
 use rayon::prelude::*;
 
 use super::plan::{Plan, Windows};
-use super::bases::sum_sets;
-use super::{Bases, msm, plain_plan};
+use super::{Bases, msm, plain_plan, sums};
 use crate::buffer::Buffer;
 use crate::interface::points::{JOB_POINTS_MAX, PointJob};
 use crate::{Group, backend};
 
-/// A term has 31 bits for its point's index.
-const POINTS_MAX: usize = 1 << 31;
+/// The vector kernels reach a point by an offset of 32 bits.
+const BYTES_MAX: usize = 1 << 32;
 
 /// Points of G1 and their shifted copies. The sums are those of the [`Bases`] that they were made from.
 pub struct ShiftedBases<G: Group> {
@@ -35,7 +34,7 @@ pub struct Shifting<G: Group> {
 impl<G: Group> Shifting<G> {
     /// Starts on the best table of at most `copies_max` copies of `len` points. Its memory is taken as it is filled.
     pub fn new(len: usize, copies_max: usize) -> Self {
-        let copies_max = copies_max.min(POINTS_MAX / len.max(1)).max(1);
+        let copies_max = copies_max.min(BYTES_MAX / (len.max(1) * Bases::<G>::POINT_BYTES)).max(1);
         let plans = Windows::even(G::ScalarField::MODULUS_BIT_SIZE as usize, len)
             .map(|windows| Plan::shifted(windows, windows.count.div_ceil(copies_max), 1));
         let Plan { windows, sets, .. } = plans.min_by_key(|plan| plan.additions(len, 1)).expect("there are windows");
@@ -73,7 +72,7 @@ impl<G: Group> ShiftedBases<G> {
     /// As [`Bases::msm`].
     pub fn msm(&self, scalars: &[G::ScalarField]) -> Projective<G> {
         let threads = rayon::current_num_threads();
-        // Only one thread sorts for a set of buckets, so with many threads or few scalars the copies are no help.
+        // Each thread folds buckets of its own, so with many threads or few scalars the copies are no help.
         let plan = |len| {
             let plans = [Plan::shifted(self.windows, self.sets, threads), plain_plan::<G>(len, threads)];
             plans.into_iter().min_by_key(|plan| plan.additions(len, threads)).expect("there are two plans")
@@ -87,7 +86,7 @@ impl<G: Group> ShiftedBases<G> {
         let len = bounds.len().saturating_sub(1);
         let mut points = Buffer::zeroed(len * self.copies());
         for (sums, copy) in points.chunks_mut(len.max(1)).zip(self.points.chunks(self.len.max(1))) {
-            sum_sets::<G>(copy, bounds, members, sums);
+            sums::of_sets::<G>(copy, bounds, members, sums);
         }
         ShiftedBases { points, len, windows: self.windows, sets: self.sets }
     }

@@ -15,9 +15,9 @@ use ark_ff::{FftField, Field};
 use rayon::prelude::*;
 
 use super::multiply;
+use crate::backend::kernels;
 use crate::element::halves::Lattice;
-use crate::interface::batch::Term;
-use crate::msm::sums::add_pairs;
+use crate::interface::batch::{Addition, Ahead, Batch, pad, reduce, scratch};
 use crate::interface::points::JOB_POINTS_MAX;
 use crate::{Bases, Group};
 
@@ -88,9 +88,16 @@ impl<G: Group> Pass<'_, G> {
             multiply::<G>(&mut odd[range.clone()], &twiddles[range], self.lattice);
         }
 
-        let points = [sums, &odd[..]].concat();
+        differences.copy_from_slice(sums);
+        let kernels = kernels::<G>();
+        let scratch = &mut scratch::<G>(kernels);
         for (sums, subtract) in [(sums, false), (differences, true)] {
-            add_pairs::<G>(&points, |even| [Term::new(even, false), Term::new(odd.len() + even, subtract)], sums);
+            let mut additions = (0..odd.len()).map(|index| Addition::new(index, index, subtract)).collect();
+            pad(&mut additions);
+            let groups = additions.as_chunks().0;
+            Batch { sums, bases: &odd, groups, base_groups: groups.len(), scratch, ahead: Ahead::default() }
+                .run(kernels);
+            reduce::<G>(sums);
         }
     }
 }

@@ -1,12 +1,11 @@
-//! A batch of sums of points on arkworks' field arithmetic, for points of every kind.
+//! A batch of point additions on arkworks' field arithmetic, for points of every kind.
 
 use ark_ff::{AdditiveGroup, Field};
 
-use crate::buffer::prefetch;
 use crate::element::branchless::Branchless;
 use crate::element::coordinate::Coordinate;
 use crate::element::stored::Stored;
-use crate::interface::batch::{Batch, Turn};
+use crate::interface::batch::{Batch, LANES};
 
 /// What the forward pass leaves for the backward pass, for one addition.
 struct Slot<F> {
@@ -19,36 +18,35 @@ struct Slot<F> {
     x_sum: F,
 }
 
-pub(crate) fn sum<G: Stored>(batch: &mut Batch<G::Point>) {
-    batch.turn_by_turn::<G>(add::<G>);
-}
-
-/// Does a turn. Coordinates stay scaled: a chord's slope does not see the scale, and only its square needs it.
-pub(crate) fn add<G: Stored>(turn: &mut Turn<G::Point>) {
-    let (slots, product) = forward::<G>(turn);
+/// Does the batch. Coordinates stay scaled: a chord's slope does not see the scale, and only its square needs it.
+pub(crate) fn add<G: Stored>(batch: &mut Batch<G::Point>) {
+    let (slots, product) = forward::<G>(batch);
     let mut inverse = product.inverse_quickly().expect("no denominator is zero");
-    let mut next_terms = turn.next_terms.iter();
     for slot in slots.iter().rev() {
-        next_terms.next().inspect(|term| prefetch(&turn.points[term.index()]));
-        let [x1, y1] = G::split(&turn.sums[slot.target]);
+        let [x1, y1] = G::split(&batch.sums[slot.target]);
         let slope = slot.rise * inverse;
         inverse *= slot.run;
         let x = G::root_scale(slope).square().minus(slot.x_sum);
-        turn.sums[slot.target] = G::join([x, (slope * x1.minus(x)).minus(y1)]);
+        batch.sums[slot.target] = G::join([x, (slope * x1.minus(x)).minus(y1)]);
     }
 }
 
 /// Does the additions that need no slope. Gives slots for the others, and the product of their denominators.
-fn forward<G: Stored>(turn: &mut Turn<G::Point>) -> (Vec<Slot<G::BaseField>>, G::BaseField) {
-    let zero = G::BaseField::ZERO;
-    let (mut slots, mut product) = (Vec::with_capacity(turn.terms.len()), G::BaseField::ONE);
-    for (target, term) in turn.terms.iter().enumerate() {
-        let ([x1, y1], [x2, y2]) = (G::split(&turn.sums[target]), G::split(&turn.points[term.index()]));
-        let y2 = y2.negated_if(term.is_negative());
+fn forward<G: Stored>(batch: &mut Batch<G::Point>) -> (Vec<Slot<G::BaseField>>, G::BaseField) {
+    let (zero, additions) = (G::BaseField::ZERO, batch.groups.as_flattened());
+    let (mut slots, mut product) = (Vec::with_capacity(additions.len()), G::BaseField::ONE);
+    for (index, addition) in additions.iter().enumerate() {
+        let target = addition.target();
+        if index > 0 && additions[index - 1].target() == target {
+            continue; // Padding.
+        }
+        let sources = if index < LANES * batch.base_groups { batch.bases } else { &*batch.sums };
+        let ([x1, y1], [x2, y2]) = (G::split(&batch.sums[target]), G::split(&sources[addition.source()]));
+        let y2 = y2.negated_if(addition.subtracts());
         let (rise, run) = if y2.equals(zero) {
             continue;
         } else if y1.equals(zero) {
-            turn.sums[target] = G::join([x2, y2]);
+            batch.sums[target] = G::join([x2, y2]);
             continue;
         } else if !x1.equals(x2) {
             (y2.minus(y1), x2.minus(x1))
@@ -56,7 +54,7 @@ fn forward<G: Stored>(turn: &mut Turn<G::Point>) -> (Vec<Slot<G::BaseField>>, G:
             let square = x1.square() * G::UNSCALE;
             (square.double() + square, y1.double())
         } else {
-            turn.sums[target] = G::join([zero, zero]);
+            batch.sums[target] = G::join([zero, zero]);
             continue;
         };
         slots.push(Slot { target, rise: rise * product, run, x_sum: x1.plus(x2) });

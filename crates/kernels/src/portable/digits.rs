@@ -3,8 +3,8 @@
 use ark_ff::{BigInt, BigInteger};
 
 use crate::element::FourWords;
-use crate::interface::batch::Term;
-use crate::interface::digits::{Addition, Block, RUN_LEN, Window};
+use crate::interface::batch::Addition;
+use crate::interface::digits::{Block, RUN_LEN, Window};
 
 /// Recodes the scalars from `first` on, and fills their last run with zeros.
 pub(crate) fn recode<F: FourWords>(scalars: &[F], first: usize, bias: BigInt<4>, block: &mut Block) {
@@ -23,7 +23,6 @@ pub(crate) fn list(window: &Window, first_source: usize, first_target: usize, li
     list.extend(window.low.iter().zip(window.high).zip(first_source..).filter_map(|((&low, &high), source)| {
         let field = (u64::from(high) << 32 | u64::from(low)) >> window.shift & ((1 << window.bits) - 1);
         let digit = field as isize - (1 << (window.bits - 1));
-        let term = Term::new(source, digit < 0);
-        (digit != 0).then(|| Addition { target: (first_target + digit.unsigned_abs() - 1) as u32, term })
+        (digit != 0).then(|| Addition::new(first_target + digit.unsigned_abs() - 1, source, digit < 0))
     }));
 }

@@ -11,8 +11,8 @@ pub(crate) mod scan;
 use ark_ff::BigInt;
 
 use crate::element::stored::Stored;
-use crate::interface::batch::Batch;
-use crate::interface::digits::{Addition, Block, Window};
+use crate::interface::batch::{Addition, Batch};
+use crate::interface::digits::{Block, Window};
 use crate::interface::points::PointJob;
 use crate::interface::program::{Machine, Program};
 use crate::interface::transform::{Passes, Transform};
@@ -21,8 +21,8 @@ use crate::interface::{Kernels, Recurrence};
 pub(crate) struct Portable;
 
 impl<G: Stored> Kernels<G> for Portable {
-    fn sum_points(&self, batch: &mut Batch<G::Point>) {
-        affine::sum::<G>(batch);
+    fn add_points(&self, batch: &mut Batch<G::Point>) {
+        affine::add::<G>(batch);
     }
 
     fn scratch_lines(&self) -> usize {

@@ -1,196 +1,115 @@
-//! A batch of sums of points, eight at a time. Nearly all of an MSM is spent in this module's loops.
+//! A batch of point additions, eight at a time. Nearly all of an MSM is spent in this module's two loops.
 //!
-//! With dx = x1 - x2 and the slope s = (y1 - y2) / dx, a sum (x1, y1) and a term (x2, y2) give
+//! With dx = x2 - x1, dy = y2 - y1 and slope s = dy / dx, a sum is x3 = s^2 - x1 - x2, y3 = s (x1 - x3) - y1.
+//! The [`forward`] pass multiplies the dx together, and the [`backward`] pass takes the inverse of that product apart.
+//! The six products of an addition come in three pairs with a factor in common, so each pair shares a [`ladder`].
 //!
-//! ```text
-//! x3 = s² - x1 - x2          -y3 = s (x3 - x2) + y2
-//! ```
+//! The processor multiplies on two pipes, shifts on two others, and looks only some forty instructions ahead for work.
+//! So both loops are pipelined by hand: between the rows of one group's products go the *chores* of its neighbours,
+//! their loads, carries and stores. The compiler keeps that order as long as memory is used through [`ordered`].
+//! That is for five limbs. BLS12-381's eight would not fit the registers, and take the plain loops of [`wide`].
 //!
-//! A sum stays in its lane from its first term to its last, so only terms are loaded, and nothing is stored between.
-//!
-//! A turn multiplies its dx together, and the next takes the inverse of that product apart, in the opposite order. It
-//! does so a *block* of groups at a time, and has the block ready for the turn after before it leaves the first-level
-//! cache. Each step is a plain loop of one or two products, which is all that the registers have room for.
+//! Bounds, in multiples of p: a stored coordinate is below 3.7, a difference below 9, and a product below N + 1.
 
-mod ahead;
+mod backward;
+mod forward;
 mod ladder;
 mod ordered;
 mod points;
-mod slot;
+mod wide;
 
-use std::mem::{replace, swap};
-use std::ops::Range;
+use std::arch::x86_64::*;
 
-use bytemuck::Zeroable;
+use bytemuck::{Pod, Zeroable};
+use points::{Offsets, Point};
 
-use self::ahead::{Ahead, BlockTerms, prefetch_point};
-use self::slot::Slot;
 use super::field::Lanes;
 use super::modulus::Modulus;
 use super::vector::{Vector, ifma};
-use crate::buffer::prefetch;
 use crate::element::coordinate::Coordinate;
-use crate::interface::batch::{BATCH_LEN_MAX, Batch, LANES};
+use crate::interface::batch::{Addition, BATCH_LEN_MAX, Batch, LANES};
 
-type Point<const W: usize> = [[u64; W]; 2];
+/// Offsets have 32 bits, which is enough for 2^25 points.
+const ARRAY_BYTES_MAX: usize = 1 << 32;
 
-/// The groups in a block.
-const BLOCK_LEN: usize = 16;
-
-/// A slot for each group.
-pub(crate) const fn scratch_lines(limbs: usize) -> usize {
-    4 * limbs * BATCH_LEN_MAX / LANES
+/// What the forward pass leaves for the backward pass, for one group.
+#[derive(Clone, Copy)]
+#[repr(C)]
+struct Slot<F, const N: usize> {
+    /// 4p - x1, loose.
+    minus_x: Lanes<F, N>,
+    /// 5p - y1, loose.
+    minus_y: Lanes<F, N>,
+    /// Carried.
+    dx: Lanes<F, N>,
+    /// dy, and once the forward pass is through, dy times the dx before it in its chain. Rippled.
+    rise: Lanes<F, N>,
 }
 
-/// Does the batch. False, with any sums written, if it may hold a doubling, a cancellation or a point at infinity.
-pub(crate) fn sum<F, const N: usize, const W: usize>(batch: &mut Batch<Point<W>>) -> bool
+// SAFETY: four arrays of vectors, with no padding.
+unsafe impl<F, const N: usize> Zeroable for Slot<F, N> {}
+// SAFETY: as above.
+unsafe impl<F: Copy + 'static, const N: usize> Pod for Slot<F, N> {}
+
+/// For each group and one more, a slot and two lines of offsets.
+pub(crate) const fn scratch_lines(limbs: usize) -> usize {
+    (4 * limbs + 2) * (BATCH_LEN_MAX / LANES + 1)
+}
+
+/// Does the batch. False, with no sum written, if it may hold a doubling, a cancellation or a point at infinity.
+pub(crate) fn add<F, const N: usize, const W: usize>(batch: &mut Batch<Point<W>>) -> bool
 where
-    F: Modulus<N> + Coordinate<Words = [u64; W]>,
+    F: Modulus<N> + Coordinate,
 {
-    // The bounds that are asserted do not hold for damaged points.
-    if cfg!(debug_assertions) && is_damaged::<F, W>(batch) {
+    let Batch { sums, bases, groups, base_groups, scratch, ahead } = batch;
+    if size_of_val(*sums).max(size_of_val(*bases)) > ARRAY_BYTES_MAX {
         return false;
     }
-    let scratch = std::mem::take(&mut batch.scratch);
-    let slots = bytemuck::cast_slice_mut(&mut scratch[..4 * N * batch.groups.len()]);
+    let (offsets, scratch) = scratch.split_at_mut(groups.len());
+    let (later, scratch) = scratch.split_at_mut(groups.len() + 2);
+    let (offsets, later) = (bytemuck::cast_slice_mut(offsets), bytemuck::cast_slice_mut(later));
+    let slots = bytemuck::cast_slice_mut::<_, Slot<F, N>>(&mut scratch[..4 * N * (groups.len() + 1)]);
     // SAFETY: the vector backend is only chosen on a processor that has its features.
-    let is_done = unsafe { Adder::<F, N, W>::run(batch, slots) };
-    batch.scratch = scratch;
-    is_done
-}
-
-fn is_damaged<F: Coordinate<Words = [u64; W]>, const W: usize>(batch: &Batch<Point<W>>) -> bool {
-    let terms = batch.groups.iter().flat_map(|group| (0..group.len).flat_map(|turn| group.terms(batch.terms, turn)));
-    terms.flat_map(|term| batch.points[term.index()]).any(|words| F::from_words(words).words() != words)
-}
-
-struct Adder<'a, 'b, F, const N: usize, const W: usize> {
-    batch: &'a mut Batch<'b, Point<W>>,
-    slots: &'a mut [Slot<F, N>],
-    /// Of the dx of the coming turn so far. Even and odd groups have one each, so that none waits for the one before.
-    products: [Lanes<F, N>; 2],
-    /// In each lane, the least of the lowest limbs of every term's y. Only infinity is likely to make it zero.
-    lowest_y: Vector,
-}
-
-/// Some groups in one turn.
-#[derive(Clone, Default)]
-struct Block {
-    groups: Range<usize>,
-    /// The groups before this one have a term in the next turn too.
-    going_on: usize,
-    turn: u32,
-}
-
-/// The blocks of one turn. Each turn goes the other way.
-fn blocks<P>(batch: &Batch<P>, turn: u32) -> impl Iterator<Item = Block> + use<P> {
-    let (groups, next_groups) = (batch.groups_in(turn), batch.groups_in(turn + 1));
-    let count = groups.div_ceil(BLOCK_LEN);
-    (0..count).map(move |index| {
-        let first = BLOCK_LEN * if turn % 2 == 1 { count - 1 - index } else { index };
-        let end = groups.min(first + BLOCK_LEN);
-        Block { groups: first..end, going_on: next_groups.clamp(first, end), turn }
-    })
-}
-
-impl<'b, F: Modulus<N> + Coordinate, const N: usize, const W: usize> Adder<'_, 'b, F, N, W> {
-    ifma! {
-        fn run(batch: &mut Batch<Point<W>>, slots: &mut [Slot<F, N>]) -> bool {
-            let turns = batch.groups.first().map_or(0, |longest| longest.len);
-            let blocks = Vec::from_iter((1..turns).flat_map(|turn| blocks(batch, turn)).chain([Block::default()]));
-            let one = [Lanes::splat(&F::R); 2];
-            let mut adder = Adder { batch, slots, products: one, lowest_y: Vector::splat(!0) };
-            adder.start();
-            let mut both_terms: [BlockTerms; 2] = Zeroable::zeroed();
-            let [mut terms, mut next_terms] = both_terms.each_mut();
-            adder.ahead(&blocks[0], terms).finish();
-            let (mut turn, mut inverses) = (0, one);
-            for [block, next] in blocks.array_windows() {
-                if replace(&mut turn, block.turn) != block.turn {
-                    let Some(of_turn) = invert(replace(&mut adder.products, one)) else {
-                        return false;
-                    };
-                    inverses = of_turn;
-                }
-                adder.add(block, terms, &mut inverses, adder.ahead(next, next_terms));
-                swap(&mut terms, &mut next_terms);
-            }
-            adder.lowest_y.nonzero() == u8::MAX
-        }
-
-        /// Makes each sum its first term, and prepares turn 1. It has little to do but wait for memory, so it asks for
-        /// the lists of terms well ahead, and for their points half as far.
-        #[inline(never)]
-        fn start(&mut self) {
-            let Batch { points, terms, groups, .. } = *self.batch;
-            for ahead in 0..groups.len() + BLOCK_LEN {
-                if let Some(group) = groups.get(ahead) {
-                    for start in group.starts {
-                        prefetch(terms.as_ptr().wrapping_add(start as usize));
-                        prefetch(terms.as_ptr().wrapping_add(start as usize + group.len as usize - 1));
-                    }
-                }
-                if let Some(group) = groups.get(ahead.wrapping_sub(BLOCK_LEN / 2)) {
-                    for turn in 0..group.len.min(2) {
-                        group.terms(terms, turn).iter().for_each(|&term| prefetch_point(points, term));
-                    }
-                }
-                let Some(index) = ahead.checked_sub(BLOCK_LEN) else { continue };
-                let (group, slot) = (&groups[index], &mut self.slots[index]);
-                let [x, y] = points::load(points, &group.terms(terms, 0), &mut self.lowest_y);
-                let sum = [x, Lanes::p_times::<1>() - y];
-                if group.len > 1 {
-                    slot.prepare(sum, points::load(points, &group.terms(terms, 1), &mut self.lowest_y));
-                    slot.multiply(&mut self.products[index % 2]);
-                } else {
-                    points::store(sum, &mut self.batch.sums[index]);
-                }
-            }
-        }
-
-        /// Ends a block's additions. Then it prepares those of the next turn, whose `terms` it is given, and stores the
-        /// sums that have no more.
-        #[inline(never)]
-        fn add(&mut self, block: &Block, terms: &BlockTerms, inverses: &mut [Lanes<F, N>; 2], ahead: Ahead<W>) {
-            let (mut ahead, points, slots) = (ahead, self.batch.points, &mut self.slots[block.groups.clone()]);
-            for (index, slot) in slots.iter_mut().enumerate().rev() {
-                ahead.step();
-                slot.find_slope(&mut inverses[index % 2]);
-            }
-            for slot in slots.iter_mut() {
-                ahead.step();
-                slot.find_x();
-            }
-            let (going_on, ending) = slots.split_at_mut(block.going_on - block.groups.start);
-            let mut lowest_y = self.lowest_y;
-            for (slot, terms) in going_on.iter_mut().zip(terms) {
-                ahead.step();
-                slot.prepare(slot.sum(), points::load(points, terms, &mut lowest_y));
-            }
-            self.lowest_y = lowest_y;
-            for (index, slot) in going_on.iter_mut().enumerate() {
-                ahead.step();
-                slot.multiply(&mut self.products[index % 2]);
-            }
-            for (slot, sums) in ending.iter().zip(&mut self.batch.sums[block.going_on..]) {
-                points::store(slot.sum(), sums);
-            }
-            ahead.finish();
+    // Both passes need offsets of points in the arrays: each index is checked first, and no offset overflows.
+    unsafe {
+        check_indices(&groups[..*base_groups], sums.len(), bases.len());
+        check_indices(&groups[*base_groups..], sums.len(), sums.len());
+        find_offsets::<W>(groups, offsets);
+        find_offsets::<W>(ahead.additions.as_chunks().0, later);
+        let operands = forward::Operands { sums, bases, groups, offsets, base_groups: *base_groups };
+        let products = if const { N > 5 } { wide::forward(&operands, slots) } else { forward::run(&operands, slots) };
+        let Some(inverses) = products.and_then(|products| invert(products)) else {
+            return false;
+        };
+        let ahead = backward::Ahead { offsets: later, bases, words: ahead.words };
+        if const { N > 5 } {
+            wide::backward(sums, offsets, slots, inverses, &ahead);
+        } else {
+            backward::run(sums, offsets, slots, inverses, &ahead);
         }
     }
-
-    /// What fetches the terms that `block` will prepare.
-    fn ahead<'f>(&self, block: &Block, found: &'f mut BlockTerms) -> Ahead<'f, W>
-    where
-        'b: 'f,
-    {
-        let Batch { points, terms, groups, .. } = *self.batch;
-        let groups = &groups[block.groups.start..block.going_on];
-        Ahead { points, terms, groups, turn: block.turn as usize + 1, found, len: 0 }
-    }
+    true
 }
 
 ifma! {
+    fn check_indices(groups: &[[Addition; LANES]], targets: usize, sources: usize) {
+        let mut largest = _mm512_setzero_si512();
+        for group in groups {
+            largest = _mm512_max_epu32(largest, (bytemuck::must_cast::<_, Vector>(*group) & Vector::splat(!0 >> 1)).0);
+        }
+        let largest: [Addition; LANES] = bytemuck::must_cast(Vector(largest));
+        assert!(groups.is_empty() || largest.iter().all(|lane| lane.target() < targets && lane.source() < sources));
+    }
+
+    /// Multiplies each index by the size of a point. The product wraps, which drops the sign.
+    fn find_offsets<const W: usize>(groups: &[[Addition; LANES]], offsets: &mut [Offsets]) {
+        let (size, mut groups) = (_mm512_set1_epi32(size_of::<Point<W>>() as i32), groups.iter());
+        for offsets in offsets {
+            let group = groups.next().map_or(Vector::ZERO, |group| bytemuck::must_cast(*group));
+            *offsets = bytemuck::must_cast(Vector(_mm512_mullo_epi32(group.0, size)));
+        }
+    }
+
     /// Minus the inverses of sixteen lanes, for one inversion. None if any lane is zero.
     #[inline(never)]
     fn invert<F: Modulus<N> + Coordinate, const N: usize>([a, b]: [Lanes<F, N>; 2]) -> Option<[Lanes<F, N>; 2]> {
@@ -202,6 +121,6 @@ ifma! {
         }
         let inverse = -F::from_limbs(all.canonical().lane(0)).inverse_quickly()?;
         let inverses = (others * Lanes::splat(&inverse.to_limbs())).carry();
-        Some([(inverses * b).carry(), (inverses * a).carry()])
+        Some([inverses * b, inverses * a])
     }
 }

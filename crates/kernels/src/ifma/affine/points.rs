@@ -2,52 +2,90 @@
 
 use std::arch::x86_64::*;
 
-use super::Point;
 use super::ordered::read;
 use crate::ifma::field::Lanes;
-use crate::ifma::modulus::{Modulus, times};
+use crate::ifma::modulus::{LIMB_BITS, Modulus, times};
 use crate::ifma::transpose::{load_quads, store_quads};
 use crate::ifma::vector::{Vector, each};
-use crate::interface::batch::{LANES, Term};
 
-/// The terms' x, carried, and their y, loose. `lowest_y` takes the least of it and the lowest limb of the stored y.
+pub(super) type Point<const W: usize> = [[u64; W]; 2];
+
+/// For each lane, where its [`TARGET`] and its [`SOURCE`] lie in their arrays, in bytes.
+pub(super) type Offsets = [[u32; 2]; 8];
+pub(super) const TARGET: usize = 0;
+pub(super) const SOURCE: usize = 1;
+
+/// Loads one coordinate of each lane's target or source. Six words take two loads of four, which overlap.
+///
+/// # Safety
+/// The offsets must be those of points in the array.
 #[inline(always)]
-pub(super) fn load<F: Modulus<N>, const N: usize, const W: usize>(
-    points: &[Point<W>],
-    terms: &[Term; LANES],
-    lowest_y: &mut Vector,
-) -> [Lanes<F, N>; 2] {
-    let mut from = const { [std::ptr::null(); LANES] };
-    each!(lane in 0..8 => from[lane] = std::ptr::from_ref(&points[read(&terms[lane]).index()]).cast());
-    let mut words = const { [[Vector::ZERO; W]; 2] };
-    each!(quad in 0..W / 2 => {
-        // SAFETY: these four words lie within each point.
-        let loaded = unsafe { load_quads(&from, 4 * quad) };
-        each!(k in 0..4 => words[(4 * quad + k) / W][(4 * quad + k) % W] = loaded[k]);
+pub(super) unsafe fn load<const W: usize>(
+    points: *const Point<W>,
+    offsets: &Offsets,
+    half: usize,
+    coordinate: usize,
+) -> [Vector; W] {
+    let (mut words, mut from) = const { ([Vector::ZERO; W], [std::ptr::null(); 8]) };
+    each!(lane in 0..8 => from[lane] = points.wrapping_byte_add(read(&offsets[lane][half]) as usize).cast());
+    each!(quad in 0..W.div_ceil(4) => {
+        let at = quad * (W - 4);
+        // SAFETY: the caller vouches for the points, and these four words lie within a coordinate of each.
+        let loaded = unsafe { load_quads(&from, coordinate * W + at) };
+        each!(k in 0..4 => words[at + k] = loaded[k]);
     });
-    let y = Lanes::from_words(&words[1]);
-    *lowest_y = lowest_y.min(y.0[0]);
-    // SAFETY: no memory is touched, and the vector backend is only chosen where the instruction exists.
-    let negative = unsafe { _mm256_movepi32_mask(bytemuck::must_cast(*terms)) };
-    [Lanes::from_words(&words[0]), y.blend(negative, Lanes::p_times::<1>() - y)]
+    words
 }
 
-/// Stores sums, given a loose x below 4p and a loose -y below 3p.
+/// Stores one coordinate of each lane's target. Where lanes share a target, all of its words are the last lane's.
+///
+/// # Safety
+/// The offsets must be those of points in the array.
 #[inline(always)]
-pub(super) fn store<F: Modulus<N>, const N: usize, const W: usize>(
-    [x, minus_y]: [Lanes<F, N>; 2],
-    sums: &mut [Point<W>; LANES],
+pub(super) unsafe fn store<const W: usize>(
+    points: *mut Point<W>,
+    offsets: &Offsets,
+    coordinate: usize,
+    words: [Vector; W],
 ) {
-    let y = Lanes::p_times::<3>() - minus_y;
-    let words: [[Vector; W]; 2] = [x.reduce::<2>().canonical().to_words(), y.reduce::<2>().canonical().to_words()];
-    let (first, mut to) = (sums.as_mut_ptr(), const { [std::ptr::null_mut(); LANES] });
-    each!(lane in 0..8 => to[lane] = first.wrapping_add(lane).cast());
-    each!(quad in 0..W / 2 => {
-        let mut four = const { [Vector::ZERO; 4] };
-        each!(k in 0..4 => four[k] = words[(4 * quad + k) / W][(4 * quad + k) % W]);
-        // SAFETY: these four words lie within each sum.
-        unsafe { store_quads(&to, 4 * quad, four) };
+    let mut to = const { [std::ptr::null_mut(); 8] };
+    each!(lane in 0..8 => to[lane] = points.wrapping_byte_add(read(&offsets[lane][TARGET]) as usize).cast());
+    each!(quad in 0..W.div_ceil(4) => {
+        let at = quad * (W - 4);
+        // SAFETY: the caller vouches for the points, and these four words lie within a coordinate of each.
+        unsafe { store_quads(&to, coordinate * W + at, [words[at], words[at + 1], words[at + 2], words[at + 3]]) };
     });
+}
+
+/// Joins rippled limbs into words.
+#[inline(always)]
+pub(super) fn pack<F: Modulus<N>, const N: usize, const W: usize>(value: Lanes<F, N>) -> [Vector; W] {
+    let mut words = const { [Vector::ZERO; W] };
+    each!(word in 0..W => {
+        let (limb, bit) = (64 * word / LIMB_BITS, 64 * word % LIMB_BITS);
+        let (low, high) = (value.0[limb].shift_right(bit), value.0[limb + 1].shift_left(LIMB_BITS - bit));
+        words[word] = select(LIMB_BITS - bit, low, high);
+        if 2 * LIMB_BITS - bit < 64 {
+            words[word] = select(2 * LIMB_BITS - bit, words[word], value.0[limb + 2].shift_left(2 * LIMB_BITS - bit));
+        }
+    });
+    words
+}
+
+/// The lowest `bits` bits of `low`, under the others of `high`.
+#[inline(always)]
+fn select(bits: usize, low: Vector, high: Vector) -> Vector {
+    /// Every seam between limbs is at a multiple of four bits.
+    const MASKS: [Vector; 16] = {
+        let (mut masks, mut i) = ([Vector::ZERO; 16], 0);
+        while i < 16 {
+            (masks[i], i) = (Vector::new([(1 << (4 * i)) - 1; 8]), i + 1);
+        }
+        masks
+    };
+    let mask = read(&const { &MASKS }[bits / 4]);
+    // SAFETY: no memory is touched, and the vector backend is only chosen where the instruction exists.
+    Vector(unsafe { _mm512_ternarylogic_epi64::<0xe4>(low.0, high.0, mask.0) })
 }
 
 /// Brings a loose value from -4p to 14p into 0 to 3.7p, by the multiple of p that its top three bits pick.
@@ -83,7 +121,6 @@ const fn lift_table<const N: usize>(p: [u64; N]) -> [Vector; N] {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::ifma::modulus::LIMB_BITS;
     use crate::ifma::vector::available;
 
     /// Tries both sides of every step of the table, with carries owed to the top limb and by it.
