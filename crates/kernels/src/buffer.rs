@@ -68,6 +68,17 @@ pub fn unmap_large_blocks_when_freed() {
     }
 }
 
+/// Asks for a cache line to be brought to the second-level cache, where the processor has an instruction for that.
+#[inline(always)]
+pub(crate) fn prefetch<T>(address: *const T) {
+    #[cfg(target_arch = "x86_64")]
+    // SAFETY: a prefetch is only a hint, at any address.
+    unsafe {
+        std::arch::x86_64::_mm_prefetch::<{ std::arch::x86_64::_MM_HINT_T1 }>(address.cast());
+    }
+    let _ = address;
+}
+
 /// Aborts, as any failed allocation does. A panic could be caught, and taken for a circuit's verdict on its input.
 fn out_of_memory(bytes: usize) -> ! {
     handle_alloc_error(Layout::array::<u8>(bytes).unwrap_or(Layout::new::<u8>()))

@@ -142,6 +142,18 @@ impl<F: Modulus<N>, const N: usize> Lanes<F, N> {
         self
     }
 
+    /// `self * other`, plus a loose value that costs nothing to add.
+    #[inline(always)]
+    pub(crate) fn times_plus(&self, other: &Self, addend: Self) -> Self {
+        let mut columns = Columns::before_clearing(N);
+        each!(i in 0..N => columns.sums[N + i] = addend.0[i]);
+        each!(i in 0..N => {
+            columns.add_row(i, self.0[i], other);
+            columns.clear(i);
+        });
+        columns.finish()
+    }
+
     /// Prepares a carried factor that several products will use: 20 IFMA at five limbs.
     #[inline(always)]
     pub(crate) fn share(self) -> Shared<F, N> {
@@ -179,12 +191,7 @@ impl<F: Modulus<N>, const N: usize> Mul for Lanes<F, N> {
     /// Takes rippled or carried a and b. Gives a loose a b / R, below a b / R + (1 + 2^-50) p: 4 N^2 IFMA.
     #[inline(always)]
     fn mul(self, other: Self) -> Self {
-        let mut columns = Columns::before_clearing(N);
-        each!(i in 0..N => {
-            columns.add_row(i, self.0[i], &other);
-            columns.clear(i);
-        });
-        columns.finish()
+        self.times_plus(&other, Self::ZERO)
     }
 }
 

@@ -4,7 +4,7 @@ use std::arch::x86_64::*;
 
 use super::vector::{Vector, each};
 
-/// Four words at any address. They are read and written as volatile, so that they keep their place in a pipelined loop.
+/// Four words at any address. They are read and written as volatile, so that they keep their place in a loop.
 #[derive(Clone, Copy)]
 #[repr(C, packed)]
 struct Quad(__m256i);

@@ -14,6 +14,7 @@ pub(crate) fn available() -> bool {
     is_x86_feature_detected!("avx512f")
         && is_x86_feature_detected!("avx512ifma")
         && is_x86_feature_detected!("avx512vbmi")
+        && is_x86_feature_detected!("avx512vbmi2")
         && is_x86_feature_detected!("avx512cd")
         && is_x86_feature_detected!("avx512dq")
         && is_x86_feature_detected!("avx512bw")
@@ -26,7 +27,8 @@ pub(crate) fn available() -> bool {
 /// Compiles the enclosed functions for the instructions that [`available`] checks.
 macro_rules! ifma {
     ($($function:item)*) => {$(
-        #[target_feature(enable = "avx512f,avx512ifma,avx512vbmi,avx512cd,avx512dq,avx512bw,avx512vl,bmi1,bmi2,popcnt")]
+        #[target_feature(enable = "avx512f,avx512ifma,avx512vbmi,avx512vbmi2,avx512cd,avx512dq,avx512bw,avx512vl")]
+        #[target_feature(enable = "bmi1,bmi2,popcnt")]
         $function
     )*};
 }
@@ -106,6 +108,12 @@ impl Vector {
     #[inline(always)]
     pub(crate) fn shift_right(self, bits: usize) -> Self {
         Self(intrinsic!(_mm512_srlv_epi64(self.0, Self::splat(bits as u64).0)))
+    }
+
+    /// A shift to the right that brings in the lowest bits of `high`.
+    #[inline(always)]
+    pub(crate) fn shift_right_from(self, high: Self, bits: usize) -> Self {
+        Self(intrinsic!(_mm512_shrdv_epi64(self.0, high.0, Self::splat(bits as u64).0)))
     }
 
     #[inline(always)]

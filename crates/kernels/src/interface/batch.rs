@@ -77,7 +77,7 @@ pub struct Batch<'a, P> {
     pub(crate) ahead: Ahead<'a>,
 }
 
-/// What will be read after a batch. The backward pass makes little use of memory, so it prefetches this.
+/// What will be read after a batch. A backend prefetches it a little at a time.
 #[derive(Clone, Copy, Default)]
 pub(crate) struct Ahead<'a> {
     /// Additions of bases.

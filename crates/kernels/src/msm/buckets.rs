@@ -14,7 +14,7 @@ use ark_ec::short_weierstrass::Projective;
 use ark_ff::AdditiveGroup;
 
 use crate::Group;
-use crate::buffer::{Buffer, Line};
+use crate::buffer::{Buffer, Line, prefetch};
 use crate::interface::Kernels;
 use crate::interface::batch::{Addition, Ahead, BATCH_LEN, Batch, LANES, pad};
 
@@ -172,7 +172,8 @@ impl<G: Group> Buckets<'_, G> {
         let rest = old_tags[LANES * groups.len()..].iter_mut().zip(rest);
         rest.for_each(|(old, addition)| *old = replace(&mut tags[addition.target()], tag));
 
-        let len = waiting.len();
+        let (len, mut copies) = (waiting.len(), 0);
+        let mut to_copy = [Addition::new(0, 0, false); QUEUE_LEN_MAX];
         for (run, old_tags) in old_tags.as_chunks::<64>().0[..len.div_ceil(64)].iter().enumerate().rev() {
             let taken = matches(old_tags, tag);
             let mut not_added = (taken | matches(old_tags, EMPTY)) & u64::MAX >> (64 * (run + 1)).saturating_sub(len);
@@ -182,10 +183,15 @@ impl<G: Group> Buckets<'_, G> {
                 if taken >> bit & 1 == 1 {
                     queue.push(addition);
                 } else {
-                    addition.copy::<G>(self.bases, &mut self.sums[addition.target()]);
+                    // A batch that is mostly copies follows one too short to have fetched all of its points.
+                    prefetch(&self.bases[addition.source()]);
+                    prefetch(&self.sums[addition.target()]);
+                    to_copy[copies] = addition;
+                    copies += 1;
                 }
             }
         }
+        to_copy[..copies].iter().for_each(|addition| addition.copy::<G>(self.bases, &mut self.sums[addition.target()]));
     }
 
     /// Sends a point whose bucket is taken to the bucket's open spare, or else gives a new spare to copy it to.

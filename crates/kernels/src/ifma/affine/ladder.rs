@@ -9,57 +9,50 @@ use crate::ifma::field::Lanes;
 use crate::ifma::modulus::{LIMB_BITS, LIMB_MASK, Modulus};
 use crate::ifma::vector::{Vector, each};
 
-/// Other work, cut in small steps that go between the rows of products.
-pub(super) trait Chores {
-    /// Does one step. They come in order, at least seventeen of them.
-    fn chore(&mut self, step: usize);
-}
-
-/// `factor` times each of the others, with `chores` done on the way. The bounds are those of [`Product`].
+/// A loose `factor`, none of whose limbs is negative, times each of the others. The products are like the factor, and
+/// below 7p if all three factors are below 8p.
+///
+/// Eight limbs leave no registers for a ladder, so they share only half of the reduction.
 #[inline(always)]
 pub(super) fn pair_of_products<F: Modulus<N>, const N: usize>(
     factor: Lanes<F, N>,
     others: [&Lanes<F, N>; 2],
-    chores: &mut impl Chores,
 ) -> [Lanes<F, N>; 2] {
+    if const { N > 5 } {
+        let shared = factor.carry().share();
+        return [shared.times(others[0]), shared.times(others[1])];
+    }
     let (mut ladder, mut first, mut second) = (Ladder::new(factor), Product::new(), Product::new());
     each!(rung in 0..N => {
         let multiple = ladder.rung();
-        chores.chore(3 * rung);
         if rung + 1 < N {
             ladder.descend();
         }
-        chores.chore(3 * rung + 1);
         first.add(&multiple, read(&others[0].0[N - 1 - rung]));
-        chores.chore(3 * rung + 2);
         second.add(&multiple, read(&others[1].0[N - 1 - rung]));
     });
-    let first = first.finish();
-    chores.chore(3 * N);
-    let second = second.finish();
-    chores.chore(3 * N + 1);
-    [first, second]
+    [first.finish(), second.finish()]
 }
 
 /// w, w / 2^52, w / 2^104 and so on, modulo p.
-pub(super) struct Ladder<F, const N: usize>(Lanes<F, N>);
+struct Ladder<F, const N: usize>(Lanes<F, N>);
 
 impl<F: Modulus<N>, const N: usize> Ladder<F, N> {
     /// Takes a loose w, none of whose limbs is negative.
     #[inline(always)]
-    pub(super) fn new(factor: Lanes<F, N>) -> Self {
+    fn new(factor: Lanes<F, N>) -> Self {
         Self(factor)
     }
 
     /// The current rung, rippled. Each after the first is below (1 + 2^-48) p.
     #[inline(always)]
-    pub(super) fn rung(&self) -> Lanes<F, N> {
+    fn rung(&self) -> Lanes<F, N> {
         self.0.ripple()
     }
 
     /// Goes on to the next rung: 2 N IFMA.
     #[inline(always)]
-    pub(super) fn descend(&mut self) {
+    fn descend(&mut self) {
         let (limbs, mut upper) = (self.0.0, Lanes::ZERO);
         let m = Vector::ZERO.add_low(limbs[0], constant!(F::NEGATED_INVERSE));
         each!(i in 1..N => upper.0[i - 1] = limbs[i]);
@@ -71,7 +64,7 @@ impl<F: Modulus<N>, const N: usize> Ladder<F, N> {
 }
 
 /// A product with a ladder's factor, summed a rung at a time.
-pub(super) struct Product<F, const N: usize> {
+struct Product<F, const N: usize> {
     /// The column that the last step clears, plus 2^52 - 1 so that its plain shift is the carry.
     lowest: Vector,
     upper: Lanes<F, N>,
@@ -79,19 +72,13 @@ pub(super) struct Product<F, const N: usize> {
 
 impl<F: Modulus<N>, const N: usize> Product<F, N> {
     #[inline(always)]
-    pub(super) fn new() -> Self {
-        Self::plus(Lanes::ZERO)
-    }
-
-    /// A product to which a loose value is added, at no cost.
-    #[inline(always)]
-    pub(super) fn plus(addend: Lanes<F, N>) -> Self {
-        Self { lowest: constant!(LIMB_MASK), upper: addend }
+    fn new() -> Self {
+        Self { lowest: constant!(LIMB_MASK), upper: Lanes::ZERO }
     }
 
     /// Adds a rung times its limb of the other factor, rippled or carried, from the top limb down: 2 N IFMA.
     #[inline(always)]
-    pub(super) fn add(&mut self, multiple: &Lanes<F, N>, limb: Vector) {
+    fn add(&mut self, multiple: &Lanes<F, N>, limb: Vector) {
         let upper = &mut self.upper.0;
         self.lowest = self.lowest.add_low(limb, multiple.0[0]);
         each!(i in 1..N => upper[i - 1] = upper[i - 1].add_low(limb, multiple.0[i]));
@@ -100,7 +87,7 @@ impl<F: Modulus<N>, const N: usize> Product<F, N> {
 
     /// a w / R, loose and below a w / R + (N + 2^-40) p: 2 N IFMA.
     #[inline(always)]
-    pub(super) fn finish(&self) -> Lanes<F, N> {
+    fn finish(&self) -> Lanes<F, N> {
         let (inverse, mut upper) = (constant!(F::NEGATED_INVERSE), self.upper);
         upper.0[0] = upper.0[0] + self.lowest.shift_right(LIMB_BITS);
         add_upper(upper, inverse.add_low(self.lowest, inverse))

@@ -1,27 +1,26 @@
-//! A batch of point additions, eight at a time. Nearly all of an MSM is spent in this module's two loops.
+//! A batch of point additions, eight at a time. Nearly all of an MSM is spent in this module's loops.
 //!
-//! With dx = x2 - x1, dy = y2 - y1 and slope s = dy / dx, a sum is x3 = s^2 - x1 - x2, y3 = s (x1 - x3) - y1.
-//! The [`forward`] pass multiplies the dx together, and the [`backward`] pass takes the inverse of that product apart.
-//! The six products of an addition come in three pairs with a factor in common, so each pair shares a [`ladder`].
+//! With the run x1 - x2, the rise y1 - y2 and the slope s = rise / run, a sum is
 //!
-//! The processor multiplies on two pipes, shifts on two others, and looks only some forty instructions ahead for work.
-//! So both loops are pipelined by hand: between the rows of one group's products go the *chores* of its neighbours,
-//! their loads, carries and stores. The compiler keeps that order as long as memory is used through [`ordered`].
-//! That is for five limbs. BLS12-381's eight would not fit the registers, and take the plain loops of [`wide`].
+//! ```text
+//! x3 = s² - x1 - x2          y3 = -s (x3 - x2) - y2
+//! ```
 //!
-//! Bounds, in multiples of p: a stored coordinate is below 3.7, a difference below 9, and a product below N + 1.
+//! The first of two [`passes`] multiplies the runs together, and the second takes the inverse of that product apart.
+//! Four of an addition's six products come in pairs with a factor in common, so each pair shares a [`ladder`]. Each
+//! step of a [`slot`] has a plain loop of its own, since more would not fit the registers.
 
-mod backward;
-mod forward;
 mod ladder;
 mod ordered;
+mod passes;
 mod points;
-mod wide;
+mod slot;
 
 use std::arch::x86_64::*;
 
-use bytemuck::{Pod, Zeroable};
+use passes::Passes;
 use points::{Offsets, Point};
+use slot::Slot;
 
 use super::field::Lanes;
 use super::modulus::Modulus;
@@ -32,28 +31,9 @@ use crate::interface::batch::{Addition, BATCH_LEN_MAX, Batch, LANES};
 /// Offsets have 32 bits, which is enough for 2^25 points.
 const ARRAY_BYTES_MAX: usize = 1 << 32;
 
-/// What the forward pass leaves for the backward pass, for one group.
-#[derive(Clone, Copy)]
-#[repr(C)]
-struct Slot<F, const N: usize> {
-    /// 4p - x1, loose.
-    minus_x: Lanes<F, N>,
-    /// 5p - y1, loose.
-    minus_y: Lanes<F, N>,
-    /// Carried.
-    dx: Lanes<F, N>,
-    /// dy, and once the forward pass is through, dy times the dx before it in its chain. Rippled.
-    rise: Lanes<F, N>,
-}
-
-// SAFETY: four arrays of vectors, with no padding.
-unsafe impl<F, const N: usize> Zeroable for Slot<F, N> {}
-// SAFETY: as above.
-unsafe impl<F: Copy + 'static, const N: usize> Pod for Slot<F, N> {}
-
-/// For each group and one more, a slot and two lines of offsets.
+/// For each group, a slot and two lines of offsets.
 pub(crate) const fn scratch_lines(limbs: usize) -> usize {
-    (4 * limbs + 2) * (BATCH_LEN_MAX / LANES + 1)
+    (4 * limbs + 2) * (BATCH_LEN_MAX / LANES)
 }
 
 /// Does the batch. False, with no sum written, if it may hold a doubling, a cancellation or a point at infinity.
@@ -66,9 +46,9 @@ where
         return false;
     }
     let (offsets, scratch) = scratch.split_at_mut(groups.len());
-    let (later, scratch) = scratch.split_at_mut(groups.len() + 2);
+    let (later, scratch) = scratch.split_at_mut(groups.len());
     let (offsets, later) = (bytemuck::cast_slice_mut(offsets), bytemuck::cast_slice_mut(later));
-    let slots = bytemuck::cast_slice_mut::<_, Slot<F, N>>(&mut scratch[..4 * N * (groups.len() + 1)]);
+    let slots = bytemuck::cast_slice_mut::<_, Slot<F, N>>(&mut scratch[..4 * N * groups.len()]);
     // SAFETY: the vector backend is only chosen on a processor that has its features.
     // Both passes need offsets of points in the arrays: each index is checked first, and no offset overflows.
     unsafe {
@@ -76,17 +56,11 @@ where
         check_indices(&groups[*base_groups..], sums.len(), sums.len());
         find_offsets::<W>(groups, offsets);
         find_offsets::<W>(ahead.additions.as_chunks().0, later);
-        let operands = forward::Operands { sums, bases, groups, offsets, base_groups: *base_groups };
-        let products = if const { N > 5 } { wide::forward(&operands, slots) } else { forward::run(&operands, slots) };
-        let Some(inverses) = products.and_then(|products| invert(products)) else {
+        let mut passes = Passes { sums, bases, groups, base_groups: *base_groups, offsets, later, words: ahead.words };
+        let Some(inverses) = passes.forward(slots).and_then(|products| invert(products)) else {
             return false;
         };
-        let ahead = backward::Ahead { offsets: later, bases, words: ahead.words };
-        if const { N > 5 } {
-            wide::backward(sums, offsets, slots, inverses, &ahead);
-        } else {
-            backward::run(sums, offsets, slots, inverses, &ahead);
-        }
+        passes.backward(slots, inverses);
     }
     true
 }

@@ -1,8 +1,7 @@
 //! Loads and stores that the compiler must leave where they are.
 //!
 //! It keeps arithmetic in the order of the source, but moves plain memory accesses, and drags along what feeds them.
-//! It also parks constants in registers, runs short of those, and reorders everything to make up. Either undoes a
-//! pipeline built by hand. Volatile accesses stay put.
+//! It also parks constants in registers, runs short of those, and spills. Volatile accesses stay put.
 //!
 //! For the same reason arrays in this module start as `const { [x; N] }`. A plain `[x; N]` is a loop to the compiler,
 //! which sinks the arithmetic before a loop to below it.

@@ -1,7 +1,5 @@
 //! Coordinates on their way from points in memory to lanes, and back.
 
-use std::arch::x86_64::*;
-
 use super::ordered::read;
 use crate::ifma::field::Lanes;
 use crate::ifma::modulus::{LIMB_BITS, Modulus, times};
@@ -15,77 +13,62 @@ pub(super) type Offsets = [[u32; 2]; 8];
 pub(super) const TARGET: usize = 0;
 pub(super) const SOURCE: usize = 1;
 
-/// Loads one coordinate of each lane's target or source. Six words take two loads of four, which overlap.
+/// Loads each lane's target or source, as carried x and y.
 ///
 /// # Safety
 /// The offsets must be those of points in the array.
 #[inline(always)]
-pub(super) unsafe fn load<const W: usize>(
+pub(super) unsafe fn load<F: Modulus<N>, const N: usize, const W: usize>(
     points: *const Point<W>,
     offsets: &Offsets,
     half: usize,
-    coordinate: usize,
-) -> [Vector; W] {
-    let (mut words, mut from) = const { ([Vector::ZERO; W], [std::ptr::null(); 8]) };
+) -> [Lanes<F, N>; 2] {
+    let (mut words, mut from) = const { ([[Vector::ZERO; W]; 2], [std::ptr::null(); 8]) };
     each!(lane in 0..8 => from[lane] = points.wrapping_byte_add(read(&offsets[lane][half]) as usize).cast());
-    each!(quad in 0..W.div_ceil(4) => {
-        let at = quad * (W - 4);
-        // SAFETY: the caller vouches for the points, and these four words lie within a coordinate of each.
-        let loaded = unsafe { load_quads(&from, coordinate * W + at) };
-        each!(k in 0..4 => words[at + k] = loaded[k]);
+    each!(quad in 0..W / 2 => {
+        // SAFETY: the caller vouches for the points, and these four words lie within each.
+        let loaded = unsafe { load_quads(&from, 4 * quad) };
+        each!(k in 0..4 => words[(4 * quad + k) / W][(4 * quad + k) % W] = loaded[k]);
     });
-    words
+    [Lanes::from_words(&words[0]), Lanes::from_words(&words[1])]
 }
 
-/// Stores one coordinate of each lane's target. Where lanes share a target, all of its words are the last lane's.
+/// Stores a loose x and y as each lane's target. Where lanes share a target, all of its words are the last lane's.
 ///
 /// # Safety
 /// The offsets must be those of points in the array.
 #[inline(always)]
-pub(super) unsafe fn store<const W: usize>(
+pub(super) unsafe fn store<F: Modulus<N>, const N: usize, const W: usize>(
     points: *mut Point<W>,
     offsets: &Offsets,
-    coordinate: usize,
-    words: [Vector; W],
+    [x, y]: [Lanes<F, N>; 2],
 ) {
+    let words: [[Vector; W]; 2] = [pack(x.ripple()), pack(y.ripple())];
     let mut to = const { [std::ptr::null_mut(); 8] };
     each!(lane in 0..8 => to[lane] = points.wrapping_byte_add(read(&offsets[lane][TARGET]) as usize).cast());
-    each!(quad in 0..W.div_ceil(4) => {
-        let at = quad * (W - 4);
-        // SAFETY: the caller vouches for the points, and these four words lie within a coordinate of each.
-        unsafe { store_quads(&to, coordinate * W + at, [words[at], words[at + 1], words[at + 2], words[at + 3]]) };
+    each!(quad in 0..W / 2 => {
+        let mut four = const { [Vector::ZERO; 4] };
+        each!(k in 0..4 => four[k] = words[(4 * quad + k) / W][(4 * quad + k) % W]);
+        // SAFETY: the caller vouches for the points, and these four words lie within each.
+        unsafe { store_quads(&to, 4 * quad, four) };
     });
 }
 
-/// Joins rippled limbs into words.
+/// Joins rippled limbs into words. A limb is first shifted to the top of its lane, which drops the junk above it.
 #[inline(always)]
-pub(super) fn pack<F: Modulus<N>, const N: usize, const W: usize>(value: Lanes<F, N>) -> [Vector; W] {
+fn pack<F: Modulus<N>, const N: usize, const W: usize>(value: Lanes<F, N>) -> [Vector; W] {
     let mut words = const { [Vector::ZERO; W] };
     each!(word in 0..W => {
         let (limb, bit) = (64 * word / LIMB_BITS, 64 * word % LIMB_BITS);
-        let (low, high) = (value.0[limb].shift_right(bit), value.0[limb + 1].shift_left(LIMB_BITS - bit));
-        words[word] = select(LIMB_BITS - bit, low, high);
-        if 2 * LIMB_BITS - bit < 64 {
-            words[word] = select(2 * LIMB_BITS - bit, words[word], value.0[limb + 2].shift_left(2 * LIMB_BITS - bit));
-        }
+        let low = value.0[limb].shift_left(64 - LIMB_BITS);
+        words[word] = if 2 * LIMB_BITS - bit >= 64 {
+            low.shift_right_from(value.0[limb + 1], 64 - LIMB_BITS + bit)
+        } else {
+            let two_limbs = low.shift_right_from(value.0[limb + 1], LIMB_BITS);
+            two_limbs.shift_right_from(value.0[limb + 2], 64 + bit - 2 * LIMB_BITS)
+        };
     });
     words
-}
-
-/// The lowest `bits` bits of `low`, under the others of `high`.
-#[inline(always)]
-fn select(bits: usize, low: Vector, high: Vector) -> Vector {
-    /// Every seam between limbs is at a multiple of four bits.
-    const MASKS: [Vector; 16] = {
-        let (mut masks, mut i) = ([Vector::ZERO; 16], 0);
-        while i < 16 {
-            (masks[i], i) = (Vector::new([(1 << (4 * i)) - 1; 8]), i + 1);
-        }
-        masks
-    };
-    let mask = read(&const { &MASKS }[bits / 4]);
-    // SAFETY: no memory is touched, and the vector backend is only chosen where the instruction exists.
-    Vector(unsafe { _mm512_ternarylogic_epi64::<0xe4>(low.0, high.0, mask.0) })
 }
 
 /// Brings a loose value from -4p to 14p into 0 to 3.7p, by the multiple of p that its top three bits pick.
