@@ -29,6 +29,7 @@ fn skewed<F: PrimeField>(len: usize) -> Vec<(&'static str, Vec<F>)> {
         ("few values", (0..len).map(|_| *few.choose(rng).unwrap()).collect()),
         ("many values", (0..len).map(|_| *many.choose(rng).unwrap()).collect()),
         ("edges", (0..len).map(|_| *edges.choose(rng).unwrap()).collect()),
+        ("equal tail", (0..len).map(|i| if i < len / 3 { F::rand(rng) } else { few[1] }).collect()),
         ("zero tail", (0..len).map(|i| if i < len / 3 { F::rand(rng) } else { F::ZERO }).collect()),
     ]
 }

@@ -27,8 +27,10 @@ pub use shifted::{ShiftedBases, Shifting};
 use task::Task;
 
 use crate::buffer::Line;
-use crate::interface::digits::BLOCK_LEN;
 use crate::{Group, backend};
+
+/// With this many equal scalars at the end, it pays to add up their points and multiply the sum.
+const TAIL_LEN_MIN: usize = 1024;
 
 /// Takes and touches the memory that one thread needs for MSMs of `len` points.
 pub fn warm_msm<G: Group>(len: usize) {
@@ -55,16 +57,24 @@ fn plain_plan<G: Group>(len: usize, threads: usize) -> Plan {
 
 /// The sum of each point times its scalar. `points` holds as many copies of `copy_len` points as the plan reads.
 ///
-/// `plan` is given the number of scalars, without the zeros at their end.
+/// `plan` is given the number of scalars, without the repeated ones at their end.
 fn msm<G: Group>(
     points: &[G::Point],
     copy_len: usize,
     scalars: &[G::ScalarField],
     plan: impl FnOnce(usize) -> Plan,
 ) -> Projective<G> {
-    let used = |scalars: &[G::ScalarField]| scalars.iter().rposition(|scalar| *scalar != G::ScalarField::ZERO);
-    let blocks = scalars.par_chunks(BLOCK_LEN).enumerate();
-    let len = blocks.filter_map(|(block, scalars)| Some(block * BLOCK_LEN + used(scalars)? + 1)).max().unwrap_or(0);
+    // Unused rows at the end all have one scalar: zero in a wire, and the total in a running product.
+    let last = scalars.last().copied().unwrap_or_default();
+    let mut len = scalars.iter().rposition(|scalar| *scalar != last).map_or(0, |index| index + 1);
+    let mut tail = Projective::ZERO;
+    if last != G::ScalarField::ZERO {
+        assert!(scalars.len() <= copy_len, "{} scalars for {copy_len} points", scalars.len());
+        match scalars.len() - len {
+            ..TAIL_LEN_MIN => len = scalars.len(),
+            _ => tail = sums::of_all::<G>(&points[len..scalars.len()]) * last,
+        }
+    }
     assert!(len <= copy_len, "{len} scalars for {copy_len} points");
     let plan = plan(len);
     let kernels = backend::kernels::<G>();
@@ -81,7 +91,7 @@ fn msm<G: Group>(
     let parts: Vec<_> = (0..rayon::current_num_threads()).into_par_iter().with_max_len(1).flat_map_iter(work).collect();
     let mut sums = vec![Projective::ZERO; plan.sets];
     parts.into_iter().for_each(|(set, sum)| sums[set] += sum);
-    sums.iter().enumerate().rev().fold(Projective::ZERO, |higher, (set, sum)| {
+    tail + sums.iter().enumerate().rev().fold(Projective::ZERO, |higher, (set, sum)| {
         plan.windows.span(set).fold(higher, |higher, _| higher.double()) + sum
     })
 }

@@ -1,5 +1,6 @@
 //! Sums of points that will all get the same scalar. Each costs one addition here, and saves one in every window.
 
+use ark_ec::short_weierstrass::Affine;
 use rayon::prelude::*;
 
 use crate::interface::batch::{Addition, Ahead, BATCH_LEN, Batch, pad, reduce, scratch};
@@ -32,4 +33,24 @@ pub(super) fn of_sets<G: Group>(bases: &[G::Point], bounds: &[u32], members: &[u
             reduce::<G>(sums);
         },
     );
+}
+
+/// The sum of all of these points, of which there is at least one.
+pub(super) fn of_all<G: Group>(bases: &[G::Point]) -> Affine<G> {
+    let kernels = backend::kernels::<G>();
+    let (first, rest) = bases.split_at(bases.len().min(BATCH_LEN));
+    let (mut sums, scratch) = (first.to_vec(), &mut scratch(kernels));
+    let mut add = |sums: &mut [G::Point], bases: &[G::Point]| {
+        let mut additions = (0..bases.len()).map(|index| Addition::new(index, index, false)).collect();
+        pad(&mut additions);
+        let groups = additions.as_chunks().0;
+        Batch { sums, bases, groups, base_groups: groups.len(), scratch, ahead: Ahead::default() }.run(kernels);
+    };
+    rest.chunks(BATCH_LEN).for_each(|bases| add(&mut sums, bases));
+    while sums.len() > 1 {
+        let mut upper = sums.split_off(sums.len().div_ceil(2));
+        reduce::<G>(&mut upper);
+        add(&mut sums, &upper);
+    }
+    G::load(&sums[0])
 }
