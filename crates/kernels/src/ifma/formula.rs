@@ -15,6 +15,12 @@ use crate::interface::program::{self, Machine, Program, Sink, TILE_ROWS, Value, 
 
 const TILE_LEN: usize = TILE_ROWS / 8;
 
+/// A sum works on this many vectors at once. With one, the multipliers would wait for the chain of its reduction.
+const LOCKSTEP: usize = 2;
+
+/// A lookup in a table with more entries than this is prefetched, a tile ahead.
+const CACHED_TABLE_LEN_MAX: usize = 1 << 13;
+
 type Register<F> = [Scalars<F>; TILE_LEN];
 
 pub(crate) struct Interpreter<'a, F> {
@@ -33,9 +39,9 @@ enum Step<'a, F> {
     Sum(Sum<F>),
 }
 
-/// A geometric sequence, eight terms at a time.
+/// A geometric sequence, a few vectors at a time.
 struct Sequence<F> {
-    firsts: [F; 8],
+    firsts: [[F; 8]; LOCKSTEP],
     ratio: F,
     stride: Spread<F, 5>,
 }
@@ -94,7 +100,7 @@ fn share_prefetches<F>(steps: &mut [(usize, Step<F>)], streams: usize) {
 
 impl<F: Scalar> Machine<F> for Interpreter<'_, F> {
     fn run(&self, rows: Range<usize>, sink: Sink<F>) {
-        let len = self.registers * TILE_LEN + self.sequences.len() + self.outputs.len();
+        let len = self.registers * TILE_LEN + self.sequences.len() * LOCKSTEP + self.outputs.len();
         // SAFETY: the vector backend is only chosen on a processor that has its features.
         with_scratch(len, |scratch| unsafe { self.run_in(scratch, rows, sink) });
     }
@@ -113,14 +119,15 @@ impl<F: Scalar> Interpreter<'_, F> {
     ifma! {
         fn run_in(&self, scratch: &mut [Scalars<F>], rows: Range<usize>, mut sink: Sink<F>) {
             let (registers, rest) = scratch.split_at_mut(self.registers * TILE_LEN);
-            let (registers, (terms, sums)) = (registers.as_chunks_mut().0, rest.split_at_mut(self.sequences.len()));
+            let (terms, sums) = rest.split_at_mut(self.sequences.len() * LOCKSTEP);
+            let (registers, terms) = (registers.as_chunks_mut().0, terms.as_chunks_mut().0);
             for (terms, sequence) in terms.iter_mut().zip(&self.sequences) {
                 *terms = sequence.terms_from(rows.start);
             }
             sums.fill(Scalars::ZERO);
             let (mut staging, mut streams) = ([F::ZERO; TILE_ROWS], self.streams(rows.start, &sink));
             for tile in tiles(rows.clone()) {
-                let len = tile.len().div_ceil(8);
+                let len = tile.len().div_ceil(8).next_multiple_of(LOCKSTEP);
                 streams.iter_mut().for_each(|next| *next = next.wrapping_add(TILE_ROWS));
                 for &(target, ref step) in &self.steps {
                     match *step {
@@ -146,6 +153,21 @@ impl<F: Scalar> Interpreter<'_, F> {
 ifma! {
     #[inline(never)]
     fn read<F: Scalar>(input: &Input<F>, rows: Range<usize>, staging: &mut [F; TILE_ROWS], target: &mut Register<F>) {
+        if let Input::Lookup { table, indices, shift, mask } = *input
+            && let Some((indices, later)) = indices[rows.start..].split_first_chunk::<TILE_ROWS>()
+        {
+            let entry = |index: u32| (index >> shift & mask) as usize;
+            let mut later = if table.len() > CACHED_TABLE_LEN_MAX { later } else { &[] }.as_chunks::<8>().0.iter();
+            for (slot, indices) in target.iter_mut().zip(indices.as_chunks::<8>().0) {
+                let mut cells = [&table[0]; 8];
+                each!(lane in 0..8 => cells[lane] = &table[entry(indices[lane])]);
+                *slot = Scalars::load_each(cells);
+                if let Some(later) = later.next() {
+                    each!(lane in 0..8 => prefetch::<F, 2>(table.as_ptr().wrapping_add(entry(later[lane]))));
+                }
+            }
+            return;
+        }
         let cells = input.run_from(rows.start).first_chunk().unwrap_or_else(|| {
             input.gather(rows, staging);
             staging
@@ -189,25 +211,29 @@ ifma! {
 impl<F: Scalar> Sequence<F> {
     fn new(first: F, ratio: F) -> Self {
         let mut term = first;
-        let firsts = array::from_fn(|_| {
+        let mut next = |_| {
             let this = term;
             term *= ratio;
             this
-        });
-        Self { firsts, ratio, stride: Spread::new(ratio.pow([8])) }
+        };
+        let firsts = array::from_fn(|_| array::from_fn(&mut next));
+        Self { firsts, ratio, stride: Spread::new(ratio.pow([8 * LOCKSTEP as u64])) }
     }
 
     ifma! {
-        fn terms_from(&self, row: usize) -> Scalars<F> {
-            (Scalars::load(&self.firsts) * Scalars::splat(&self.ratio.pow([row as u64]).to_limbs())).carry()
+        fn terms_from(&self, row: usize) -> [Scalars<F>; LOCKSTEP] {
+            let scale = Scalars::splat(&self.ratio.pow([row as u64]).to_limbs());
+            let mut terms = [Scalars::ZERO; LOCKSTEP];
+            each!(k in 0..LOCKSTEP => terms[k] = (Scalars::load(&self.firsts[k]) * scale).carry());
+            terms
         }
 
         #[inline(never)]
-        fn fill(&self, next: &mut Scalars<F>, target: &mut [Scalars<F>]) {
+        fn fill(&self, next: &mut [Scalars<F>; LOCKSTEP], target: &mut [Scalars<F>]) {
             let mut terms = *next;
-            for slot in target {
-                *slot = terms;
-                terms = self.stride.times(&terms).carry();
+            for slots in target.as_chunks_mut::<LOCKSTEP>().0 {
+                each!(k in 0..LOCKSTEP => slots[k] = terms[k]);
+                each!(k in 0..LOCKSTEP => terms[k] = self.stride.times(&terms[k]).carry());
             }
             *next = terms;
         }
@@ -243,45 +269,52 @@ impl<F: Scalar> Sum<F> {
         #[inline(never)]
         fn run(&self, registers: &mut [Register<F>], target: usize, len: usize, streams: &[*const F]) {
             let streams = &streams[self.prefetches.start.min(streams.len())..self.prefetches.end.min(streams.len())];
-            for at in 0..len.min(TILE_LEN) {
-                streams.iter().for_each(|next| prefetch::<F, 8>(next.wrapping_add(8 * at)));
-                let mut total = self.multiply(registers, at) + Scalars::splat(&self.constant);
+            for at in (0..len.min(TILE_LEN)).step_by(LOCKSTEP) {
+                let mut totals = self.multiply(registers, at, streams);
+                each!(k in 0..LOCKSTEP => totals[k] = totals[k] + Scalars::splat(&self.constant));
                 for &register in &self.added {
-                    total = total + registers[register][at];
+                    each!(k in 0..LOCKSTEP => totals[k] = totals[k] + registers[register][at + k]);
                 }
                 for &register in &self.subtracted {
-                    total = total - registers[register][at];
+                    each!(k in 0..LOCKSTEP => totals[k] = totals[k] - registers[register][at + k]);
                 }
-                debug_assert!(total.is_below(self.bound + 1));
-                registers[target][at] = if self.shrink { total.shrink() } else { total.carry() };
+                debug_assert!(totals.iter().all(|total| total.is_below(self.bound + 1)));
+                streams.iter().for_each(|next| prefetch::<F, 8>(next.wrapping_add(8 * (at + 1))));
+                if self.shrink {
+                    each!(k in 0..LOCKSTEP => registers[target][at + k] = totals[k].shrink());
+                } else {
+                    each!(k in 0..LOCKSTEP => registers[target][at + k] = totals[k].carry());
+                }
             }
         }
     }
 
-    /// The sum of the products and the scaled terms: 50 IFMA each, and 50 to reduce, or 10 without products.
+    /// The sums of the products and the scaled terms: 50 IFMA each, and 50 to reduce, or 10 without products.
     #[inline(always)]
-    fn multiply(&self, registers: &[Register<F>], at: usize) -> Scalars<F> {
-        let mut columns = Columns::before_clearing(5);
+    fn multiply(&self, registers: &[Register<F>], at: usize, streams: &[*const F]) -> [Scalars<F>; LOCKSTEP] {
+        streams.iter().for_each(|next| prefetch::<F, 8>(next.wrapping_add(8 * at)));
+        let mut columns = [Columns::before_clearing(5), Columns::before_clearing(5)];
         let mut products = &self.products[..];
         if let [[a, b], ref rest @ ..] = *products
             && a == b
         {
-            columns.start_with_square(&registers[a][at]);
+            each!(k in 0..LOCKSTEP => columns[k].start_with_square(&registers[a][at + k]));
             products = rest;
         }
         for &[a, b] in products {
-            let (a, b) = (&registers[a][at], &registers[b][at]);
-            each!(i in 0..5 => columns.add_row(i, a.0[i], b));
+            let (a, b) = (&registers[a], &registers[b]);
+            each!(k in 0..LOCKSTEP => each!(i in 0..5 => columns[k].add_row(i, a[at + k].0[i], &b[at + k])));
         }
         if !self.products.is_empty() {
-            each!(i in 0..4 => columns.clear(i));
+            each!(i in 0..4 => each!(k in 0..LOCKSTEP => columns[k].clear(i)));
         } else if self.scaled.is_empty() {
-            return Scalars::ZERO;
+            return [Scalars::ZERO, Scalars::ZERO];
         }
         for (register, factor) in &self.scaled {
-            columns.add_scaled(4, &registers[*register][at], factor);
+            each!(k in 0..LOCKSTEP => columns[k].add_scaled(4, &registers[*register][at + k], factor));
         }
-        columns.clear(4);
-        columns.finish()
+        each!(k in 0..LOCKSTEP => columns[k].clear(4));
+        let [first, second] = columns;
+        [first.finish(), second.finish()]
     }
 }

@@ -34,12 +34,35 @@ impl<'a, F: Scalar> Ntt<'a, F> {
     }
 }
 
+/// Memory that is needed after a tile's butterflies, which use none themselves: eight scalars in each of some rows.
+struct Ahead<F> {
+    next: *const F,
+    stride: usize,
+    rows_left: usize,
+}
+
+impl<F> Ahead<F> {
+    #[inline(always)]
+    fn fetch_row(&mut self) {
+        if self.rows_left > 0 {
+            prefetch::<F, STRIP_WIDTH>(self.next);
+            self.next = self.next.wrapping_add(self.stride);
+            self.rows_left -= 1;
+        }
+    }
+}
+
 impl<F: Scalar> Passes<F> for Ntt<'_, F> {
     fn first(&self, input: &[F], column: usize, rows: &mut [F]) {
         // SAFETY: the vector backend is only chosen on a processor that has its features.
         with_scratch(self.transform.height, |tile| unsafe {
             self.load_input(&input[column..], tile);
-            self.butterflies(tile);
+            let next_strip = input.as_ptr().wrapping_add(column + STRIP_WIDTH);
+            let ahead = [
+                Ahead { next: next_strip, stride: self.transform.width, rows_left: tile.len() },
+                Ahead { next: rows.as_ptr(), stride: STRIP_WIDTH, rows_left: tile.len() },
+            ];
+            self.butterflies(tile, if self.before.is_empty() { LOADED_BOUND } else { SCALED_BOUND }, ahead);
             self.store_transposed(tile, rows);
         });
     }
@@ -48,13 +71,18 @@ impl<F: Scalar> Passes<F> for Ntt<'_, F> {
         // SAFETY: the vector backend is only chosen on a processor that has its features.
         with_scratch(self.transform.width, |tile| unsafe {
             self.load_twisted(&mut strip, tile);
-            self.butterflies(tile);
+            let next = strip.address(0).wrapping_add(STRIP_WIDTH);
+            let ahead = [tile.len(), 0].map(|rows_left| Ahead { next, stride: self.transform.height, rows_left });
+            self.butterflies(tile, Self::TWISTED_BOUND, ahead);
             self.store_output(tile, &mut strip);
         });
     }
 }
 
 impl<F: Scalar> Ntt<'_, F> {
+    /// The bound of a loaded value times a twist: 3 on BN254, and 4 on BLS12-381.
+    const TWISTED_BOUND: u64 = LOADED_BOUND * SCALED_BOUND / Scalars::<F>::FACTOR_BOUND + 2;
+
     ifma! {
         fn load_input(&self, input: &[F], tile: &mut [Scalars<F>]) {
             let width = self.transform.width;
@@ -79,10 +107,9 @@ impl<F: Scalar> Ntt<'_, F> {
 
         fn load_twisted(&self, strip: &mut Strip<F>, tile: &mut [Scalars<F>]) {
             let ratios = SpreadLanes::new(Scalars::load(eight(self.transform.twist_ratios, strip.column)));
-            let mut twists = Scalars::load(eight(self.transform.twist_firsts, strip.column));
+            let mut twists = Scalars::load(eight(self.transform.twist_firsts, strip.column)).shrink();
             for (row, slot) in tile.iter_mut().enumerate() {
                 prefetch::<F, STRIP_WIDTH>(strip.address(row + PREFETCH_ROWS));
-                // At most 16 · 16 / 35 + 1, so within the bound of a load.
                 *slot = Scalars::load(strip.row(row)) * twists;
                 twists = ratios.times(&twists).ripple();
             }
@@ -99,56 +126,70 @@ impl<F: Scalar> Ntt<'_, F> {
             }
         }
 
-        /// Natural order in, bit-reversed out. Takes loose values within a load's bound, and gives loose factors.
-        fn butterflies(&self, tile: &mut [Scalars<F>]) {
+        /// Natural order in, bit-reversed out. Takes loose values below `bound`, and gives loose factors.
+        fn butterflies(&self, tile: &mut [Scalars<F>], bound: u64, mut ahead: [Ahead<F>; 2]) {
             if tile.len().ilog2().is_multiple_of(2) {
-                return self.descend(tile, 0, LOADED_BOUND);
+                return self.descend(tile, 0, bound, &mut ahead);
             }
             let (low, high) = tile.split_at_mut(tile.len() / 2);
             for (a, b) in low.iter_mut().zip(high.iter_mut()) {
-                [*a, *b] = butterfly(*a, b.shrink());
+                [*a, *b] = butterfly(*a, times_one(*b, bound));
             }
-            self.descend(low, 0, LOADED_BOUND + SCALED_BOUND);
-            self.descend(high, 1, LOADED_BOUND + SCALED_BOUND);
+            self.descend(low, 0, bound + bound.min(SCALED_BOUND), &mut ahead);
+            self.descend(high, 1, bound + SCALED_BOUND, &mut ahead);
         }
 
         /// Finishes a block whose length is a power of four, depth first.
-        fn descend(&self, values: &mut [Scalars<F>], mut block: usize, mut bound: u64) {
+        fn descend(&self, values: &mut [Scalars<F>], mut block: usize, mut bound: u64, ahead: &mut [Ahead<F>; 2]) {
             let mut quarter = values.len() / 4;
             if values.len() > LEAF_LEN_MAX {
-                bound = self.two_layers(values, quarter, block, bound);
+                bound = self.two_layers(values, quarter, block, bound, ahead);
                 for (index, part) in values.chunks_exact_mut(quarter).enumerate() {
-                    self.descend(part, 4 * block + index, bound);
+                    self.descend(part, 4 * block + index, bound, ahead);
                 }
                 return;
             }
             while quarter > 0 {
-                bound = self.two_layers(values, quarter, block, bound);
+                bound = self.two_layers(values, quarter, block, bound, ahead);
                 (quarter, block) = (quarter / 4, 4 * block);
             }
         }
 
         /// Runs two layers on each block of four quarters, from `first_block` on, and returns the new bound.
         #[inline(never)]
-        fn two_layers(&self, values: &mut [Scalars<F>], quarter: usize, first_block: usize, bound: u64) -> u64 {
+        fn two_layers(
+            &self,
+            values: &mut [Scalars<F>],
+            quarter: usize,
+            first_block: usize,
+            bound: u64,
+            ahead: &mut [Ahead<F>; 2],
+        ) -> u64 {
             // Only the first quarter is never multiplied, so it alone carries the bound on to the next layers.
             debug_assert!(bound + SCALED_BOUND <= Scalars::<F>::FACTOR_BOUND);
             debug_assert!(values.iter().all(|value| value.is_below(bound + 1)));
             let shrink = bound + 3 * SCALED_BOUND > Scalars::<F>::FACTOR_BOUND;
             for (values, block) in values.chunks_exact_mut(4 * quarter).zip(first_block..) {
                 if block == 0 {
-                    self.block::<true>(values, block, shrink);
+                    self.block::<true>(values, block, bound, shrink, ahead);
                 } else {
-                    self.block::<false>(values, block, shrink);
+                    self.block::<false>(values, block, bound, shrink, ahead);
                 }
             }
             2 * SCALED_BOUND + if shrink { SHRUNK_BOUND } else { bound }
         }
     }
 
-    /// In the `FIRST` block three twiddles of four are one, and a reduction stands in for the product.
+    /// In the `FIRST` block three twiddles of four are one.
     #[inline(always)]
-    fn block<const FIRST: bool>(&self, values: &mut [Scalars<F>], block: usize, shrink: bool) {
+    fn block<const FIRST: bool>(
+        &self,
+        values: &mut [Scalars<F>],
+        block: usize,
+        bound: u64,
+        shrink: bool,
+        ahead: &mut [Ahead<F>; 2],
+    ) {
         let quarter = values.len() / 4;
         let (low, high) = values.split_at_mut(2 * quarter);
         let ((a, b), (c, d)) = (low.split_at_mut(quarter), high.split_at_mut(quarter));
@@ -156,18 +197,27 @@ impl<F: Scalar> Ntt<'_, F> {
         for (((a, b), c), d) in a.iter_mut().zip(b).zip(c).zip(d) {
             // Otherwise the compiler copies all 75 broadcasts to the stack for each block.
             let (outer, left, right) = black_box(twiddles);
-            let [b1, d1] = butterfly(*b, if FIRST { d.shrink() } else { outer.times(&d.ripple()) });
+            ahead[0].fetch_row();
+            let [b1, d1] = butterfly(*b, if FIRST { times_one(*d, bound) } else { outer.times(&d.ripple()) });
             let a0 = if shrink { a.shrink() } else { *a };
-            let [a1, c1] = butterfly(a0, if FIRST { c.shrink() } else { outer.times(&c.ripple()) });
-            [*a, *b] = butterfly(a1, if FIRST { b1.shrink() } else { left.times(&b1.ripple()) });
+            let [a1, c1] = butterfly(a0, if FIRST { times_one(*c, bound) } else { outer.times(&c.ripple()) });
+            ahead[1].fetch_row();
+            [*a, *b] = butterfly(a1, if FIRST { times_one(b1, 2 * bound) } else { left.times(&b1.ripple()) });
             [*c, *d] = butterfly(c1, right.times(&d1.ripple()));
         }
     }
 }
 
+/// A value below `bound`, brought within the bound of a product.
+#[inline(always)]
+fn times_one<F: Scalar>(value: Scalars<F>, bound: u64) -> Scalars<F> {
+    if bound <= SCALED_BOUND { value } else { value.shrink() }
+}
+
 /// The sum and the difference with a product. Each is at most the product's bound above `a`.
 #[inline(always)]
 fn butterfly<F: Scalar>(a: Scalars<F>, product: Scalars<F>) -> [Scalars<F>; 2] {
+    debug_assert!(product.is_below(SCALED_BOUND));
     [a + product, a + Scalars::p_times::<SCALED_BOUND>() - product]
 }
 

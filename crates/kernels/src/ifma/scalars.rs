@@ -8,6 +8,7 @@ use std::cell::RefCell;
 
 use super::field::{Columns, Lanes, Spread};
 use super::modulus::{LIMB_BITS, LIMB_MASK, Scalar};
+use super::transpose::load_quads;
 use super::vector::{Vector, each};
 
 /// Eight scalars.
@@ -32,6 +33,15 @@ impl<F: Scalar> Scalars<F> {
         let (a, b) = (transpose_four(lines[0], lines[1]), transpose_four(lines[2], lines[3]));
         let (low, high) = (zip::<4>(a[0], b[0]), zip::<4>(a[1], b[1]));
         Self::from_arkworks([low[0], low[1], high[0], high[1]])
+    }
+
+    /// As [`Self::load`], for scalars that lie anywhere.
+    #[inline(always)]
+    pub(super) fn load_each(cells: [&F; 8]) -> Self {
+        let mut from = const { [std::ptr::null(); 8] };
+        each!(lane in 0..8 => from[lane] = std::ptr::from_ref(cells[lane]).cast());
+        // SAFETY: a scalar is four words.
+        Self::from_arkworks(unsafe { load_quads(&from, 0) })
     }
 
     /// Takes what [`Self::shrink`] takes.
