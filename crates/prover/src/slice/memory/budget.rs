@@ -12,6 +12,8 @@ use crate::{Curve, SliceKey};
 pub const RESTING_COLUMNS: usize = 6;
 /// The same once the quotient is folded.
 pub const FOLDED_COLUMNS: usize = 2;
+/// What all folded runs share: the Lagrange polynomials at `α`.
+const AT_ALPHA_COLUMNS: usize = 1;
 /// What a task adds to its run at the peak, if it keeps nothing that it could work out again. The peak is in
 /// `QuotientLow`: three wires, `z` and the linear terms on a coset, and the two sides of an NTT.
 pub const WORKING_COLUMNS: usize = 7;
@@ -20,8 +22,8 @@ pub const COEFFICIENT_COLUMNS_MAX: usize = 8;
 /// A and B on the cosets that `QuotientHigh` and `QuotientLow` both read.
 pub const WIRE_COLUMNS: usize = 2 * LOW_COSETS;
 
-/// The most shifted copies of a key. Twice as many would save only 3% more of an MSM's additions.
-pub const COPIES_MAX: usize = 8;
+/// The most shifted copies of a key: one for each window of a large MSM.
+pub const COPIES_MAX: usize = 16;
 
 /// For each row of a template: 16 bytes of its own, 28 in the tables, and up to 22 in the wires' sets.
 const TEMPLATE_ROW_BYTES: usize = 66;
@@ -111,7 +113,8 @@ impl Sizes {
     /// The columns of the resting runs and of the tasks at work.
     pub fn columns_needed(&self, demand: &Demand) -> usize {
         let resting = (demand.runs - demand.folded_runs) * RESTING_COLUMNS + demand.folded_runs * FOLDED_COLUMNS;
-        resting + self.tasks_at_once(demand) * WORKING_COLUMNS
+        let shared = if demand.folded_runs > 0 { AT_ALPHA_COLUMNS } else { 0 };
+        resting + shared + self.tasks_at_once(demand) * WORKING_COLUMNS
     }
 
     pub fn tasks_at_once(&self, demand: &Demand) -> usize {

@@ -7,7 +7,7 @@ use tutti_kernels::Scalar;
 
 use super::{Lease, OnCosets};
 use crate::slice::rounds::bases::{Coefficients, Coset, OnCoset, OnDomain};
-use crate::slice::rounds::quotient::{Cosets, LOW_COSETS, Polynomial};
+use crate::slice::rounds::quotient::{Cosets, FixedPolynomial, LOW_COSETS, Polynomial};
 use crate::slice::rounds::{Slice, wires};
 
 /// What one task holds while it reads polynomials on cosets.
@@ -60,15 +60,17 @@ impl<F: Scalar> Cosets<F> for TaskCosets<'_, F> {
         }
         values
     }
+
+    fn cached(&self, polynomial: FixedPolynomial, coset: Coset) -> Option<Arc<OnCoset<F>>> {
+        Some(self.lease.pool.cached(&self.slice.fixed, polynomial)?[coset.0 - 1].clone())
+    }
 }
 
 impl<F: Scalar> TaskCosets<'_, F> {
     fn kept(&mut self, polynomial: Polynomial, coset: Coset) -> Option<Arc<OnCoset<F>>> {
         match (polynomial, &self.role) {
             (Polynomial::Wire(wire), Role::Low { .. }) => self.wires.as_mut()?.get_mut(wire)?.pop(),
-            (Polynomial::Fixed(polynomial), _) => {
-                Some(self.lease.pool.cached(&self.slice.fixed, polynomial)?[coset.0 - 1].clone())
-            }
+            (Polynomial::Fixed(polynomial), _) => self.cached(polynomial, coset),
             _ => None,
         }
     }

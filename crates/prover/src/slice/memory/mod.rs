@@ -21,6 +21,7 @@ use self::budget::{Demand, last_that};
 use self::plan::{Entry, Owner, Plan};
 use self::shifted::Copies;
 use super::rounds::bases::{Coset, OnCoset};
+use super::rounds::opening::AtAlpha;
 use super::rounds::quotient::FixedPolynomial;
 use super::rounds::{Fixed, Prepared};
 
@@ -58,6 +59,8 @@ struct State<F: Scalar> {
     wires: VecDeque<(LeaseId, Option<[OnCosets<F>; 2]>)>,
     /// Of some of the expected slices' keys.
     copies: BTreeMap<SliceId, Copies<F>>,
+    /// The last to be made. It is kept only while some run is folded, in room that the folding freed.
+    at_alpha: Option<Arc<AtAlpha<F>>>,
 }
 
 struct Run {
@@ -78,6 +81,7 @@ impl<F: Scalar> MemoryPool<F> {
             cache: BTreeMap::new(),
             wires: VecDeque::new(),
             copies: BTreeMap::new(),
+            at_alpha: None,
         };
         Arc::new(MemoryPool { budget_bytes, runs_max: sizes.runs_max(budget_bytes), state: Mutex::new(state) })
     }
@@ -234,7 +238,12 @@ impl<F: Scalar> State<F> {
         self.fixed.values().chain(self.latest.iter().filter(|_| self.fixed.is_empty()))
     }
 
+    fn has_folded_run(&self) -> bool {
+        self.runs.values().any(|run| run.is_folded)
+    }
+
     fn drop_unplanned(&mut self) {
+        self.at_alpha = self.at_alpha.take().filter(|_| self.has_folded_run());
         self.cache.retain(|entry, _| self.plan.cached.contains(entry));
         self.wires.retain(|(lease, _)| self.runs.contains_key(lease));
         self.drop_wires_beyond(self.plan.wire_sets_max);
@@ -255,6 +264,15 @@ impl<F: Scalar> Lease<F> {
     /// Says whether the run has folded its quotient, and so needs less room.
     pub fn set_folded(&self, is_folded: bool) {
         self.pool.change(|state| _ = state.runs.entry(self.id).and_modify(|run| run.is_folded = is_folded));
+    }
+
+    /// What a slice needs at `alpha`. A batch's slices all have the same one, so the last is kept.
+    pub fn at_alpha(&self, fixed: &Fixed<F>, alpha: F) -> Arc<AtAlpha<F>> {
+        let kept = self.pool.state().at_alpha.clone().filter(|kept| kept.serves(fixed, alpha));
+        let at_alpha = kept.unwrap_or_else(|| Arc::new(AtAlpha::new(fixed, alpha)));
+        let mut state = self.pool.state();
+        state.at_alpha = state.has_folded_run().then(|| at_alpha.clone());
+        at_alpha
     }
 
     /// Asks for room to keep A and B on their cosets. The run that has waited longest with its own may lose them.

@@ -1,27 +1,56 @@
 //! Rounds 4 and 5, from values on the domain: neither takes an NTT.
 
-use tutti_kernels::{Formula, Scalar};
+use std::sync::{Arc, OnceLock, Weak};
+
+use tutti_kernels::{Column, Formula, Scalar};
 use tutti_verifier::Challenges;
 use tutti_verifier::domain::{powers, root_of_unity, vanishing};
 
 use super::bases::OnDomain;
-use super::{Slice, weighted_sum};
+use super::{Fixed, Prepared, Slice, weighted_sum};
 use crate::challenges::{AfterProduct, AfterWires, SliceChallenges};
 use crate::identity::{Place, Values, left_side};
 
+/// What rounds 4 and 5 need at `α` that is the same for all slices with one template.
+pub struct AtAlpha<F: Scalar> {
+    alpha: F,
+    prepared: Weak<Prepared<F>>,
+    /// `L_row(α)`, so that `P(α) = Σ_row P(ω^row)·L_row(α)`.
+    lagranges: Column<F>,
+    /// The template's selectors and permutation polynomials at `α`, once a slice has needed them.
+    template: OnceLock<([F; 7], [F; 3])>,
+}
+
+impl<F: Scalar> AtAlpha<F> {
+    pub fn new(fixed: &Fixed<F>, alpha: F) -> Self {
+        let lagranges = fixed.domain.lagrange_at(alpha, F::ONE);
+        AtAlpha { alpha, prepared: Arc::downgrade(&fixed.prepared), lagranges, template: OnceLock::new() }
+    }
+
+    /// Whether [`AtAlpha::new`] would give the same for these.
+    pub fn serves(&self, fixed: &Fixed<F>, alpha: F) -> bool {
+        self.alpha == alpha && self.prepared.as_ptr() == Arc::as_ptr(&fixed.prepared)
+    }
+}
+
 /// Round 4's 16 values. The last follows from the others by SPEC.md (3), so they need no quotient.
-pub fn values<F: Scalar>(slice: &Slice<F>, z: &OnDomain<F>, challenges: &SliceChallenges<F>) -> [F; 16] {
+pub fn values<F: Scalar>(
+    slice: &Slice<F>,
+    z: &OnDomain<F>,
+    AtAlpha { lagranges, template, .. }: &AtAlpha<F>,
+    challenges: &SliceChallenges<F>,
+) -> [F; 16] {
     let SliceChallenges { after_wires: AfterWires { eta, gamma }, after_product, alpha, .. } = *challenges;
     let AfterProduct { lambda, w, w_next } = after_product;
     let shape = slice.fixed.shape;
 
-    // P(α) = Σ_row P(ω^row)·L_row(α).
-    let lagranges = slice.domain().lagrange_at(alpha, F::ONE);
-    let (selectors, sigmas) = slice.tables().evaluate(&lagranges);
-    let sigmas = slice.fixed.relabelling.evaluate(sigmas, &lagranges);
+    // Threads that come together each work it out, since one that waited might be needed by the other's pool.
+    let (selectors, sigmas) = template.get().copied().unwrap_or_else(|| slice.tables().evaluate(lagranges));
+    _ = template.set((selectors, sigmas));
+    let sigmas = slice.fixed.relabelling.evaluate(sigmas, lagranges);
     let rows = slice.formula();
     let [a, b, c] = slice.wires(&rows);
-    let weight = rows.column(&lagranges);
+    let weight = rows.column(lagranges);
     let [wires @ .., z, z_next] = rows.sums([a, b, c, rows.column(z), rows.rotated(z, 1)].map(|p| p * weight));
     let values = Values { selectors, sigmas, wires, z: w * z, z_next: w * z_next, h: F::ZERO };
 
@@ -45,14 +74,14 @@ pub fn opening<F: Scalar>(
     slice: &Slice<F>,
     z: &OnDomain<F>,
     folded: &OnDomain<F>,
+    AtAlpha { lagranges, .. }: &AtAlpha<F>,
     challenges: &SliceChallenges<F>,
 ) -> OnDomain<F> {
     let f = linearised(slice, z, folded, challenges);
-    let lagranges = slice.domain().lagrange_at(challenges.alpha, F::ONE);
     let rows = slice.formula();
     // L_row(ωα) = L_(row − 1)(α).
-    let at_alpha = rows.column(&lagranges);
-    let at_next = rows.rotated(&lagranges, lagranges.len() - 1);
+    let at_alpha = rows.column(lagranges);
+    let at_next = rows.rotated(lagranges, lagranges.len() - 1);
     let [f, z] = [&f, z].map(|values| rows.column(values));
     let [f_at_alpha, z_at_next] = rows.sums([f * at_alpha, z * at_next]);
 

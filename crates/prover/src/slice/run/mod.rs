@@ -152,7 +152,8 @@ impl<C: Curve> SliceRun<C> {
         // The values need no quotient, but now that alpha is known, one that is here can shrink.
         self.fold(challenges);
         self.product(challenges);
-        opening::values(&self.slice, self.z(), challenges)
+        let at_alpha = self.lease.at_alpha(&self.slice.fixed, challenges.alpha);
+        opening::values(&self.slice, self.z(), &at_alpha, challenges)
     }
 
     fn opening(&mut self, challenges: &SliceChallenges<C::Scalar>) -> OnDomain<C::Scalar> {
@@ -163,7 +164,8 @@ impl<C: Curve> SliceRun<C> {
         }
         self.product(challenges);
         let Quotient::Folded { sum, .. } = &self.quotient else { unreachable!("the pieces were just folded") };
-        opening::opening(&self.slice, self.z(), sum, challenges)
+        let at_alpha = self.lease.at_alpha(&self.slice.fixed, challenges.alpha);
+        opening::opening(&self.slice, self.z(), sum, &at_alpha, challenges)
     }
 
     /// Folds the quotient's pieces into one, if the run has those of these challenges.

@@ -2,8 +2,8 @@
 //!
 //! ```text
 //! N = M + K + Qk − (public inputs)
-//! M = (fifth powers) + Qm·A·B + λ·Z·f − λ·(Z(ωX) + L_(T−1)·(w' − w))·g + λ²·L_0·(Z − w)
-//! K = Qa·A + Qb·B + Qc·C
+//! M = (fifth powers) + Qm·A·B + λ·Z·f − λ·(Z(ωX) + L_(T−1)·(w' − w))·g
+//! K = Qa·A + Qb·B + Qc·C + λ²·L_0·(Z − w)
 //! ```
 //!
 //! `M` is worked out on cosets 1 to 3, and `K` on coset 1. [`solve`] finds the pieces from those four residues.
@@ -37,19 +37,15 @@ pub fn low<F: Scalar>(
     for sum in m.iter_mut().rev() {
         let wires = [0, 1, 2].map(|wire| cosets.on(Polynomial::Wire(wire), sum.coset));
         let z = cosets.on(Polynomial::Product, sum.coset);
-        terms.add_products(cosets, &wires, &z, sum);
-        if sum.coset == Coset(1) {
-            k = Some(linear_terms(slice, cosets, &wires));
-        }
-        terms.add_successor_and_boundary(cosets, wires, &z, sum);
+        k = terms.add(cosets, wires, &z, sum);
     }
     let residue = |values: OnCoset<F>| values.interpolate(slice.domain());
-    let k = residue(k.expect("coset 1 is among the cosets"));
+    let k = residue(k.expect("coset 1 comes last"));
     let m = m.into_iter().map(residue).collect();
     solve(slice, m, k, &high_pieces).into_iter().chain(high_pieces).collect()
 }
 
-/// What the terms of `M` depend on, beside the polynomials.
+/// What the terms of `M` and `K` depend on, beside the polynomials.
 struct Terms<'a, F: Scalar> {
     slice: &'a Slice<F>,
     after_wires: AfterWires<F>,
@@ -59,41 +55,118 @@ struct Terms<'a, F: Scalar> {
 type Wires<F> = [Arc<OnCoset<F>>; 3];
 
 impl<F: Scalar> Terms<'_, F> {
-    /// Adds `Qm·A·B + λ·Z·f`.
-    fn add_products(&self, cosets: &mut impl Cosets<F>, wires: &Wires<F>, z: &OnCoset<F>, sum: &mut OnCoset<F>) {
-        let AfterProduct { lambda, w, .. } = self.after_product;
-        let qm = cosets.on(Polynomial::Fixed(FixedPolynomial::Qm), sum.coset);
-        let rows = self.slice.formula();
-        let wires @ [a, b, _] = wires.each_ref().map(|wire| rows.column(wire));
-        let [fa, fb, fc] = product::factors_of_f(self.slice, &rows, wires, sum.coset.shift(), self.after_wires);
-        (rows.column(&qm) * (a * b) + (rows.column(z) * (lambda * w) * fa) * (fb * fc)).add_to(sum);
-    }
-
-    /// Adds `−λ·(Z(ωX) + L_(T−1)·(w' − w))·g + λ²·L_0·(Z − w)`.
-    fn add_successor_and_boundary(
+    /// Adds the terms of `M` to the fifth powers in `sum`. On coset 1 it also gives `K`.
+    fn add(
         &self,
         cosets: &mut impl Cosets<F>,
         wires: Wires<F>,
         z: &OnCoset<F>,
         sum: &mut OnCoset<F>,
-    ) {
-        let AfterProduct { lambda, w, w_next } = self.after_product;
-        let eta = self.after_wires.eta;
-        let mut sigmas = (0..3).map(|column| cosets.on(Polynomial::Fixed(FixedPolynomial::Sigma(column)), sum.coset));
-        let factors = wires.map(|wire| WirePlusSigma::new(wire, sigmas.next().expect("each wire has an S"), eta));
-        let first_row = cosets.on(Polynomial::Fixed(FixedPolynomial::FirstRow), sum.coset);
+    ) -> Option<OnCoset<F>> {
+        use FixedPolynomial::*;
+        let coset = sum.coset;
+        let needed = [Qm, FirstRow, Sigma(0), Sigma(1), Sigma(2), Linear(0), Linear(1), Linear(2)];
+        let needed = needed.into_iter().filter(|polynomial| coset.0 <= polynomial.cosets());
+        match needed.map(|polynomial| cosets.cached(polynomial, coset)).collect::<Option<Vec<_>>>() {
+            Some(fixed) => self.add_in_one_pass(&fixed, &wires, z, sum),
+            None => self.add_in_little_memory(cosets, wires, z, sum),
+        }
+    }
 
+    /// `fixed` holds `Qm`, `L_0` and the three `S`, and on coset 1 `Qa`, `Qb` and `Qc` too.
+    fn add_in_one_pass(
+        &self,
+        fixed: &[Arc<OnCoset<F>>],
+        wires: &Wires<F>,
+        z: &OnCoset<F>,
+        sum: &mut OnCoset<F>,
+    ) -> Option<OnCoset<F>> {
+        let [qm, first_row, sa, sb, sc, linear @ ..] = fixed else { unreachable!("every coset reads five") };
         let rows = self.slice.formula();
-        let lagrange = |row: usize| rows.rotated(&first_row, first_row.len() - row);
+        let wires = wires.each_ref().map(|wire| rows.column(wire));
+        let z_here = rows.column(z);
+        let g = array::from_fn(|s| wires[s] + rows.column([sa, sb, sc][s]) * self.after_wires.eta);
+        let m = rows.column(sum) + self.products(&rows, qm, wires, z_here) + self.successor(&rows, first_row, g, z);
+        let (m, k) = if linear.is_empty() {
+            (m.collect(), None)
+        } else {
+            let start = self.start(rows.column(first_row), z_here);
+            let k = linear.iter().zip(wires).fold(start, |k, (selector, wire)| k + rows.column(selector) * wire);
+            let [m, k] = rows.collect([m, k]);
+            (m, Some(k))
+        };
+        sum.values = m;
+        k.map(|values| OnCoset { coset: sum.coset, values })
+    }
+
+    /// Takes several passes, so that it holds at most one fixed polynomial that is not cached.
+    fn add_in_little_memory(
+        &self,
+        cosets: &mut impl Cosets<F>,
+        wires: Wires<F>,
+        z: &OnCoset<F>,
+        sum: &mut OnCoset<F>,
+    ) -> Option<OnCoset<F>> {
+        let (coset, eta) = (sum.coset, self.after_wires.eta);
+        let mut fixed = |polynomial| cosets.on(Polynomial::Fixed(polynomial), coset);
+        {
+            let (qm, rows) = (fixed(FixedPolynomial::Qm), self.slice.formula());
+            self.products(&rows, &qm, wires.each_ref().map(|wire| rows.column(wire)), rows.column(z)).add_to(sum);
+        }
+        let mut k = (coset == Coset(1)).then(|| OnCoset { coset, values: Column::zeros(z.len()) });
+        if let Some(k) = &mut k {
+            for (column, wire) in wires.iter().enumerate() {
+                let (selector, rows) = (fixed(FixedPolynomial::Linear(column)), self.slice.formula());
+                (rows.column(&selector) * rows.column(wire)).add_to(k);
+            }
+        }
+        let mut sigmas = (0..3).map(|column| fixed(FixedPolynomial::Sigma(column)));
+        let factors = wires.map(|wire| WirePlusSigma::new(wire, sigmas.next().expect("each wire has an S"), eta));
+        let (first_row, rows) = (fixed(FixedPolynomial::FirstRow), self.slice.formula());
+        self.successor(&rows, &first_row, factors.each_ref().map(|factor| factor.read(&rows, eta)), z).add_to(sum);
+        if let Some(k) = &mut k {
+            self.start(rows.column(&first_row), rows.column(z)).add_to(k);
+        }
+        k
+    }
+
+    /// `Qm·A·B + λ·Z·f`.
+    fn products<'a>(
+        &self,
+        rows: &'a Formula<'a, F>,
+        qm: &'a OnCoset<F>,
+        wires @ [a, b, _]: [Expr<'a, F>; 3],
+        z: Expr<'a, F>,
+    ) -> Expr<'a, F> {
+        let AfterProduct { lambda, w, .. } = self.after_product;
+        let [fa, fb, fc] = product::factors_of_f(self.slice, rows, wires, qm.coset.shift(), self.after_wires);
+        rows.column(qm) * (a * b) + (z * (lambda * w) * fa) * (fb * fc)
+    }
+
+    /// `−λ·(Z(ωX) + L_(T−1)·(w' − w))·g`, given `wire + η·S` for each wire.
+    fn successor<'a>(
+        &self,
+        rows: &'a Formula<'a, F>,
+        first_row: &'a OnCoset<F>,
+        wires_plus_sigmas: [Expr<'a, F>; 3],
+        z: &'a OnCoset<F>,
+    ) -> Expr<'a, F> {
+        let AfterProduct { lambda, w, w_next } = self.after_product;
+        let lagrange = |row: usize| rows.rotated(first_row, first_row.len() - row);
         // g_s = wire_s + η·(S_s + δ·μ^i + Σ change·L_row) + γ, with the sum over the links apart.
         let constant = product::constant_term(self.slice, self.after_wires);
-        let mut g = factors.each_ref().map(|factor| factor.read(&rows, eta) + constant);
+        let mut g = wires_plus_sigmas.map(|factor| factor + constant);
         for &(cell, change) in self.slice.fixed.links_apart() {
-            g[cell.column as usize] += lagrange(cell.row as usize) * (eta * change);
+            g[cell.column as usize] += lagrange(cell.row as usize) * (self.after_wires.eta * change);
         }
         let next = rows.rotated(z, 1) * (-lambda * w) + lagrange(z.len() - 1) * (lambda * (w - w_next));
-        let boundary = lagrange(0) * ((rows.column(z) - F::ONE) * (lambda.square() * w));
-        ((next * g[0]) * (g[1] * g[2]) + boundary).add_to(sum);
+        (next * g[0]) * (g[1] * g[2])
+    }
+
+    /// `λ²·L_0·(Z − w)`.
+    fn start<'a>(&self, first_row: Expr<'a, F>, z: Expr<'a, F>) -> Expr<'a, F> {
+        let weight = self.after_product.lambda.square() * self.after_product.w;
+        first_row * (z * weight - weight)
     }
 }
 
@@ -121,18 +194,6 @@ impl<F: Scalar> WirePlusSigma<F> {
             Self::Apart { wire, sigma } => rows.column(wire) + rows.column(sigma) * eta,
         }
     }
-}
-
-/// `K = Qa·A + Qb·B + Qc·C` on the wires' coset, a term at a time so as to hold only one selector.
-fn linear_terms<F: Scalar>(slice: &Slice<F>, cosets: &mut impl Cosets<F>, wires: &Wires<F>) -> OnCoset<F> {
-    let coset = wires[0].coset;
-    let mut sum = OnCoset { coset, values: Column::zeros(slice.domain().size()) };
-    for (column, wire) in wires.iter().enumerate() {
-        let selector = cosets.on(Polynomial::Fixed(FixedPolynomial::Linear(column)), coset);
-        let rows = slice.formula();
-        (rows.column(&selector) * rows.column(wire)).add_to(&mut sum);
-    }
-    sum
 }
 
 /// `H_0`, `H_1` and `H_2`, from `M(t_1)`, `M(t_2)`, `M(t_3)`, `K(t_1)`, and `H_3` and `H_4` if there are any.
@@ -166,7 +227,7 @@ fn solve<F: Scalar>(
     drop((m, k));
     let of_cosets = of_cosets.map(|sum| Coefficients(sum).on_domain(domain));
 
-    // N is zero on the domain, so −M(1) = K(1) + Qk − (public inputs).
+    // N is zero on the domain, so −M(1) = K(1) + Qk − (public inputs). So is L_0·(Z − w), which K(1) can do without.
     let rows = slice.formula();
     let [a, b, c] = slice.wires(&rows);
     let [qa, qb, qc, .., qk] = slice.tables().selectors(&rows);

@@ -12,8 +12,8 @@
 //! | Terms | Degree below | Cosets | Reach | Module |
 //! |---|---|---|---|---|
 //! | `Qa5·A^5 + Qb5·B^5` | 6T | 5 | `H_0` to `H_4` | [`high`] |
-//! | `Qm·A·B`, and the rules of the running product | 4T | 3 | `H_0` to `H_2` | [`low`] |
-//! | `Qa·A + Qb·B + Qc·C` | 2T | 1 | `H_0` | [`low`] |
+//! | `Qm·A·B`, and the running product's step | 4T | 3 | `H_0` to `H_2` | [`low`] |
+//! | `Qa·A + Qb·B + Qc·C`, and the running product's start | 2T | 1 | `H_0` | [`low`] |
 //! | `Qk`, and the public inputs | T | 0 | nothing | |
 
 pub mod high;
@@ -37,6 +37,9 @@ pub const LOW_COSETS: usize = 3;
 pub trait Cosets<F: Scalar> {
     /// The values of `polynomial` on `coset`. A task asks for a polynomial's cosets once each, from the highest to 1.
     fn on(&mut self, polynomial: Polynomial, coset: Coset) -> Arc<OnCoset<F>>;
+
+    /// The same, but only if a cache holds the values, so that they cost the task no memory.
+    fn cached(&self, polynomial: FixedPolynomial, coset: Coset) -> Option<Arc<OnCoset<F>>>;
 }
 
 /// Interpolation in `t` through `t_1` to `t_N`. Each array is indexed by `j − 1`.
