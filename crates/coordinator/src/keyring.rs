@@ -3,23 +3,19 @@
 
 use std::collections::HashMap;
 use std::sync::{Arc, Mutex, MutexGuard};
-use std::time::Duration;
 
 use anyhow::Context;
 use tokio::runtime::Handle;
 use tokio::sync::OnceCell;
 use tokio_util::task::AbortOnDropHandle;
-use tracing::{error, warn};
+use tracing::warn;
 use tutti_keys::{Catalog, FIRST_KEYS, Hash, INSECURE_WARNING, KeySet, KeyStore, Manifest};
 use tutti_ledger::{Digest, KeySetRecord, KeySets};
 use tutti_scheduler::Config;
 
-use crate::Options;
 use crate::check::Checker;
-use crate::node::Node;
+use crate::options::Options;
 use crate::proof_system::{self, ProofSystem};
-
-const POLL_PERIOD: Duration = Duration::from_secs(1);
 
 pub(crate) struct Keyring {
     /// The keys at the top of the store. Their manifest names the cluster for ever, even after they are removed.
@@ -110,45 +106,12 @@ impl Keyring {
         }))
     }
 
+    /// Closes every set but these.
+    pub fn close_all_but(&self, kept: &[KeySetRecord]) {
+        self.lock().retain(|(_, manifest), _| kept.iter().any(|set| set.manifest == *manifest));
+    }
+
     fn lock(&self) -> MutexGuard<'_, HashMap<(String, Digest), Slot>> {
         self.sets.lock().expect("no holder of the lock panics")
-    }
-}
-
-/// Opens the sets that are in service, before the coordinator serves. It is an error if the current one cannot be
-/// opened, as when this program builds another circuit.
-pub(crate) async fn open_at_start(node: &Node) -> anyhow::Result<()> {
-    let Ok(recorded) = node.ledger.key_sets().await else { return Ok(()) };
-    let sets = node.keyring.or_first(recorded).await?;
-    node.uploads.allow_for(&sets);
-    node.metrics.set_keys(&sets, 0);
-    let current = &sets[sets.current];
-    node.keyring.open(&current.name, current.manifest).await.map(drop)
-}
-
-/// Keeps just the sets that are in service open, for ever.
-pub(crate) async fn keep(node: Arc<Node>) {
-    let keyring = &node.keyring;
-    let mut known = None;
-    let mut last_trouble = None;
-    loop {
-        if let Ok(sets) = node.key_sets().await {
-            let in_service = Vec::from_iter(sets.in_service().map(|id| sets[id].clone()));
-            // Only after a change, so that a set which is being opened to be added is left alone.
-            if known.replace(sets.clone()).is_some_and(|known| known != sets) {
-                keyring.lock().retain(|(_, manifest), _| in_service.iter().any(|set| set.manifest == *manifest));
-            }
-            let mut trouble = None;
-            for set in &in_service {
-                trouble =
-                    keyring.open(&set.name, set.manifest).await.err().map(|error| format!("{error:#}")).or(trouble);
-            }
-            if let Some(trouble) = trouble.as_ref().filter(|_| trouble != last_trouble) {
-                error!("{trouble}");
-            }
-            last_trouble = trouble;
-            node.metrics.set_keys(&sets, in_service.iter().filter(|set| keyring.get(set).is_none()).count());
-        }
-        tokio::time::sleep(POLL_PERIOD).await;
     }
 }

@@ -10,6 +10,9 @@
 //! - Nothing is told to a client from memory alone: ids and outcomes come from the ledger, and a leader has the ledger
 //!   confirm its term before it describes the cluster.
 //!
+//! Imports run one way: `links`, `api` and the two `_watch` modules use `node`, which uses `leader`, and all of them use
+//! the rest.
+//!
 //! This crate knows nothing of workers' insides, or of any one circuit.
 //!
 //! # Example
@@ -43,14 +46,18 @@ mod api;
 mod check;
 mod contact;
 mod credentials;
+mod health;
 mod keyring;
+mod keyring_watch;
 mod leader;
 mod ledger_watch;
+mod limits;
 mod links;
 mod metrics;
 mod node;
 mod options;
 mod outcome;
+mod problem;
 mod proof_system;
 mod reach;
 mod roster;
@@ -94,13 +101,13 @@ pub async fn run(options: Options, catalog: Arc<dyn Catalog>) -> anyhow::Result<
         Acceptor::new(&identity, node.keyring.first.manifest.digest().0)?.refusing(node.credentials.revoked());
     if !options.ledger.is_empty() {
         let ledger = tutti_guard::Cluster { members: options.ledger.clone(), credentials: options.credentials.clone() };
-        tokio::spawn(ledger_watch::watch(node.clone(), ledger));
+        tokio::spawn(ledger_watch::watch_members(node.clone(), ledger));
     }
-    contact::establish(&node, key, options.ledger.is_empty()).await?;
-    tokio::spawn(contact::keep(node.clone(), key));
+    ledger_watch::establish_contact(&node, key, options.ledger.is_empty()).await?;
+    tokio::spawn(ledger_watch::watch_progress(node.clone(), key));
     tokio::spawn(node.clone().follow_revocations());
-    keyring::open_at_start(&node).await?;
-    tokio::spawn(keyring::keep(node.clone()));
+    keyring_watch::open_at_start(&node).await?;
+    tokio::spawn(keyring_watch::keep(node.clone()));
     node.contact.await_objections().await;
 
     let listen = |address| tutti_net::listen(address).with_context(|| format!("cannot listen on {address}"));

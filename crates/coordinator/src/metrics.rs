@@ -7,7 +7,7 @@ use tutti_ledger::KeySets;
 use tutti_prover::Round;
 use tutti_scheduler::Outcome;
 
-use crate::leader::Health;
+use crate::health::Health;
 
 type Labelled<M> = Family<[(&'static str, String); 1], M>;
 

@@ -11,18 +11,16 @@ use tutti_guard::MemberStatus;
 use tutti_ledger::{BatchId, KeySets, Ledger};
 use tutti_net::Connector;
 
-use crate::Options;
-use crate::api::{Reads, Scrapes, Uploads};
 use crate::contact::Contact;
 use crate::credentials::Credentials;
 use crate::keyring::Keyring;
-use crate::leader::Leader;
+use crate::leader::{Leader, TermContext};
+use crate::limits::{Reads, Scrapes, Uploads};
 use crate::metrics::Metrics;
+use crate::options::Options;
 use crate::reach::Reach;
 use crate::roster::Roster;
 
-/// The pause before the ledger is asked again for something that must succeed.
-pub(crate) const RETRY_PAUSE: Duration = Duration::from_millis(250);
 /// How often the ledger is asked which workers are revoked. The leader that records one does not wait for this.
 const REVOCATIONS_POLL_PERIOD: Duration = Duration::from_secs(1);
 
@@ -32,7 +30,6 @@ const YIELD_TIME: Duration = Duration::from_millis(500);
 pub(crate) struct Node {
     pub name: String,
     pub deadline: Duration,
-    pub keep_outcomes: Option<u64>,
     pub workers_expected: u32,
     pub workers_min: u32,
     pub keyring: Arc<Keyring>,
@@ -41,7 +38,7 @@ pub(crate) struct Node {
     pub connector: Connector,
     pub credentials: Credentials,
     pub uploads: Uploads,
-    pub metrics: Metrics,
+    pub metrics: Arc<Metrics>,
     pub reach: Reach,
     pub roster: Roster,
     pub reads: Reads,
@@ -52,19 +49,28 @@ pub(crate) struct Node {
     pub published: watch::Sender<BatchId>,
     /// How the ledger's members were a moment ago. An embedded ledger has none.
     pub ledger_members: watch::Sender<Vec<MemberStatus>>,
+    term_context: Arc<TermContext>,
 }
 
 impl Node {
     pub fn new(options: &Options, keyring: Arc<Keyring>, ledger: Ledger, connector: Connector) -> anyhow::Result<Self> {
         let credentials = Credentials::load(options)?;
-        let metrics = Metrics::new(options.deadline);
+        let metrics = Arc::new(Metrics::new(options.deadline));
         for (authority, expires) in credentials.first_expiries() {
             metrics.authority_expires(authority.label(), expires.unix_timestamp());
         }
+        let published = watch::Sender::new(0);
+        let term_context = Arc::new(TermContext {
+            name: options.name(),
+            keep_outcomes: options.keep_outcomes,
+            keyring: keyring.clone(),
+            ledger: ledger.clone(),
+            metrics: metrics.clone(),
+            published: published.clone(),
+        });
         Ok(Node {
             name: options.name(),
             deadline: Duration::from_secs(options.deadline.into()),
-            keep_outcomes: options.keep_outcomes,
             uploads: Uploads::new(options.batch_max.saturating_mul(1 << 20)),
             contact: Contact::new(!options.ledger.is_empty()),
             reach: Reach::default(),
@@ -72,7 +78,6 @@ impl Node {
             reads: Reads::new(),
             scrapes: Scrapes::default(),
             leadership: watch::Sender::new(None),
-            published: watch::Sender::new(0),
             ledger_members: watch::Sender::default(),
             workers_expected: options.workers,
             workers_min: options.workers_needed,
@@ -81,6 +86,8 @@ impl Node {
             connector,
             credentials,
             metrics,
+            published,
+            term_context,
         })
     }
 
@@ -100,7 +107,7 @@ impl Node {
                 warn!("cannot begin to lead: {error}");
                 continue;
             }
-            let leader = match Leader::begin(self.clone(), term.clone()).await {
+            let leader = match Leader::begin(self.term_context.clone(), term.clone()).await {
                 Ok(leader) => leader,
                 Err(error) => {
                     warn!("cannot begin to lead: {error:#}");
@@ -157,6 +164,6 @@ impl Node {
     }
 
     pub fn note_published(&self, id: BatchId) {
-        self.published.send_if_modified(|known| id > std::mem::replace(known, id.max(*known)));
+        self.term_context.note_published(id);
     }
 }

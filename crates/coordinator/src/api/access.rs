@@ -8,7 +8,7 @@ use tokio::sync::watch;
 use tracing::{info, warn};
 use tutti_net::credentials::{self, Grant, TokenRole, Tokens};
 
-use super::problem::Problem;
+use crate::problem::Problem;
 
 /// How often the list is read again, so that a token is added or removed with no restart.
 const RELOAD_PERIOD: Duration = Duration::from_secs(1);

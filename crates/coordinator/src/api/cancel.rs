@@ -9,10 +9,10 @@ use axum::{Extension, Json};
 use tutti_api::Acknowledgement;
 use tutti_ledger::{BatchId, Cancellation, Error};
 
-use super::Problem;
 use crate::leader::Leader;
 use crate::node::Node;
 use crate::outcome;
+use crate::problem::Problem;
 
 pub(super) async fn cancel(
     State(node): State<Arc<Node>>,

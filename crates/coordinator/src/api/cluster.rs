@@ -13,9 +13,11 @@ use tutti_keys::Manifest;
 use tutti_ledger::BatchId;
 use tutti_scheduler::Event;
 
-use super::{Problem, forward};
-use crate::leader::{Health, Leader};
+use super::forward;
+use crate::health::Health;
+use crate::leader::Leader;
 use crate::node::Node;
+use crate::problem::Problem;
 
 pub(super) async fn status(
     State(node): State<Arc<Node>>,

@@ -14,9 +14,9 @@ use hyper_util::rt::TokioIo;
 use tokio::time::{sleep, timeout};
 use tutti_ledger::Leader as Seat;
 
-use super::Problem;
 use crate::leader::Leader;
 use crate::node::Node;
+use crate::problem::Problem;
 
 /// Names the coordinator that the client asked.
 pub(super) const VIA: &str = "tutti-via";

@@ -15,10 +15,10 @@ use tutti_api::{KeyRole, KeySet, KeySets};
 use tutti_keys::INSECURE_WARNING;
 use tutti_ledger::{Alternate, Error, KeyChange, KeySetRecord};
 
-use super::Problem;
 use crate::leader::Leader;
 use crate::node::Node;
 use crate::outcome::key_digest;
+use crate::problem::Problem;
 
 #[derive(Deserialize)]
 pub(super) struct Which {

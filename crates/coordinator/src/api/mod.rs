@@ -10,13 +10,10 @@ mod dashboard;
 mod forward;
 mod keys;
 mod outcomes;
-mod problem;
 mod readiness;
-mod reads;
 mod revoke;
 mod scrapes;
 mod submit;
-mod uploads;
 
 use std::sync::Arc;
 
@@ -27,11 +24,8 @@ use axum::{Extension, Router, middleware};
 pub(crate) use self::access::watch_tokens;
 pub(crate) use self::check_in::check_in;
 pub(crate) use self::connection::{converse, serve};
-use self::problem::Problem;
-pub(crate) use self::reads::Reads;
-pub(crate) use self::scrapes::Scrapes;
-pub(crate) use self::uploads::Uploads;
 use crate::node::Node;
+use crate::problem::Problem;
 
 const OPENAPI: &str = include_str!("../../openapi.yaml");
 

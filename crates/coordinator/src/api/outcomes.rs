@@ -15,8 +15,8 @@ use serde::Deserialize;
 use tutti_api::{self as api, Batch};
 use tutti_ledger::BatchId;
 
-use super::Problem;
 use crate::node::Node;
+use crate::problem::Problem;
 
 const WAIT_S_MAX: f64 = 600.0;
 const PAGE_OUTCOMES_MAX: usize = 1000;

@@ -6,9 +6,8 @@ use axum::extract::State;
 use axum::http::StatusCode;
 use axum::response::{IntoResponse, Response};
 
-use super::Problem;
-use super::problem::BlamesLedger;
 use crate::node::Node;
+use crate::problem::{BlamesLedger, Problem};
 
 /// `GET /readyz`, for a load balancer. It needs no token, so it costs the ledger nothing and gives no details.
 ///

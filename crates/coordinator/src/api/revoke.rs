@@ -10,8 +10,8 @@ use tracing::warn;
 use tutti_api::Revoked;
 use tutti_ledger::Error;
 
-use super::problem::Problem;
 use crate::node::Node;
+use crate::problem::Problem;
 
 pub(super) async fn revoke(
     State(node): State<Arc<Node>>,

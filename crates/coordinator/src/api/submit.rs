@@ -15,11 +15,11 @@ use tokio::time::{sleep, timeout};
 use tutti_api::Acknowledgement;
 use tutti_ledger::{Accepted, BatchId, Digest};
 
-use super::Problem;
 use super::connection::HangUp;
 use super::forward::{self, Forwarded, LEADER_WAIT_MAX, LOOK_PERIOD, Route, Unanswered};
 use crate::leader::{Leader, NotSaved, Upload};
 use crate::node::Node;
+use crate::problem::Problem;
 
 const IDEMPOTENCY_KEY: &str = "idempotency-key";
 /// Names the term for which a standby has forwarded an upload.

@@ -15,7 +15,7 @@ use tutti_verifier::verify_bytes;
 use super::chain::CANCELLED;
 use super::{Leader, State, split, unix_ms};
 use crate::check::Subject;
-use crate::node::RETRY_PAUSE;
+use crate::contact::RETRY_PAUSE;
 use crate::outcome;
 use crate::proof_system::Statement;
 
@@ -41,7 +41,7 @@ impl Leader {
     /// Machine trouble never fails a batch, so this tries until the term ends or the batch has been rejected.
     async fn load(self: Arc<Self>, job: JobId, id: BatchId) {
         let read = async || -> anyhow::Result<_> {
-            let body = self.node.ledger.body(id).await?.context("another leader has published it")?;
+            let body = self.context.ledger.body(id).await?.context("another leader has published it")?;
             Ok(split(&self.keys.open, body).await?)
         };
         let statement = loop {
@@ -104,7 +104,7 @@ impl Leader {
         let sent = state.followers.settle_bytes(job);
         let ended_unix_ms = unix_ms();
         let total_ms = ended_unix_ms.saturating_sub(ended.accepted_at_ms);
-        let leader = self.node.name.clone();
+        let leader = self.context.name.clone();
         let stats = Stats { intake: ended.intake, proving, total_ms, ended_unix_ms: Some(ended_unix_ms), sent, leader };
         let public_inputs = match outcome {
             Outcome::Proof(_) => {
@@ -137,9 +137,9 @@ impl Leader {
                 Outcome::Proof(_) => info!(batch = id, ms = total_ms, "published"),
                 Outcome::Failure(reason) => warn!(batch = id, reason, "failed"),
             }
-            leader.node.metrics.concluded(&outcome, &stats);
+            leader.context.metrics.concluded(&outcome, &stats);
             let last_published = leader.last_published_after(id).await;
-            leader.node.note_published(last_published);
+            leader.context.note_published(last_published);
 
             // The next batch is judged first, since the scheduler may have its proof ready.
             let mut state = leader.lock();
@@ -168,7 +168,7 @@ impl Leader {
     /// A restore may have left later ids with outcomes of their own, which the ledger has now stepped over.
     async fn last_published_after(&self, id: BatchId) -> BatchId {
         while self.term.backlog().last().is_some_and(|&(last, _)| id <= last) {
-            match self.node.ledger.progress().await {
+            match self.context.ledger.progress().await {
                 Ok(progress) => return progress.last_published,
                 Err(_) => tokio::time::sleep(RETRY_PAUSE).await,
             }
@@ -194,7 +194,7 @@ impl Leader {
             Note::Woke { worker } => info!(%worker, "a worker answers again"),
             Note::Quarantined { worker, reason, seconds } => error!(%worker, reason, seconds, "quarantined a worker"),
         }
-        self.node.metrics.noted(&note);
+        self.context.metrics.noted(&note);
         state.timelines.add(note, self.began.elapsed());
     }
 

@@ -16,9 +16,9 @@ use tutti_ledger::{BatchId, KeySetId, KeySetRecord, KeySets, Progress, Term};
 use tutti_protocol::{Down, FetchedAhead, KeyPlan, NamedKeys, SliceId};
 use tutti_scheduler::{LinkId, Refused, Shortage};
 
+use super::context::TermContext;
 use super::{Leader, NotSaved, State, split};
 use crate::keyring::OpenKeys;
-use crate::node::Node;
 use crate::proof_system::Statement;
 
 /// A coordinator that cannot open the keys in this time gives its seat to one that has them open.
@@ -50,15 +50,15 @@ pub(super) type Fetches = BTreeMap<LinkId, (String, Option<Result<BTreeSet<Slice
 impl TermKeys {
     /// The keys of the oldest waiting batch. With none waiting, the workers stay with the keys that they have, as long as
     /// those are in service.
-    pub async fn choose(node: &Node, term: &Term, progress: Progress) -> anyhow::Result<TermKeys> {
-        let recorded = node.ledger.key_sets().await?;
+    pub async fn choose(context: &TermContext, term: &Term, progress: Progress) -> anyhow::Result<TermKeys> {
+        let recorded = context.ledger.key_sets().await?;
         let is_recorded = recorded.is_some();
-        let sets = node.keyring.or_first(recorded).await?;
-        let last_batch = if is_recorded { node.ledger.batch(progress.last_published).await? } else { None };
+        let sets = context.keyring.or_first(recorded).await?;
+        let last_batch = if is_recorded { context.ledger.batch(progress.last_published).await? } else { None };
         let last_used = last_batch.map(|batch| batch.key_set);
         let oldest_waiting = term.backlog().first().map(|(_, batch)| batch.key_set);
         let id = oldest_waiting.or(sets.in_service().find(|&id| Some(id) == last_used)).unwrap_or(sets.current);
-        let open = tokio::time::timeout(OPEN_TIME_MAX, node.keyring.open(&sets[id].name, sets[id].manifest)).await;
+        let open = tokio::time::timeout(OPEN_TIME_MAX, context.keyring.open(&sets[id].name, sets[id].manifest)).await;
         let open = open.with_context(|| format!("the keys `{}` are not open yet", sets[id].name))??;
         let are_new = sets.all.len() > 1 && last_used != Some(id);
         Ok(TermKeys { sets, id, open, is_recorded, are_new })
@@ -85,7 +85,7 @@ impl Leader {
         let mut errors = Vec::new();
         for id in self.keys.sets.taking_batches() {
             let KeySetRecord { name, manifest, .. } = &self.keys.sets[id];
-            let keys = self.node.keyring.open(name, *manifest).await.map_err(NotSaved::KeysUnopened)?;
+            let keys = self.context.keyring.open(name, *manifest).await.map_err(NotSaved::KeysUnopened)?;
             match split(&keys, body.clone()).await {
                 Ok(statement) => return Ok((id, statement)),
                 Err(error) => errors.push(error),
@@ -102,7 +102,7 @@ impl Leader {
 
     /// Ends the term if the oldest waiting batch is for other keys.
     pub(super) fn resign_if_next_is_deferred(self: &Arc<Self>) {
-        if let Some(batch) = self.first_deferred().filter(|&id| id <= *self.node.published.borrow() + 1) {
+        if let Some(batch) = self.first_deferred().filter(|&id| id <= *self.context.published.borrow() + 1) {
             info!(batch, "the next batch is for other keys, so it needs a new term");
             let leader = self.clone();
             tokio::spawn(async move { leader.term.resign().await });
@@ -159,7 +159,7 @@ impl Leader {
             format!("{}{more}: cannot get ready for the keys `{}`: {problem}", workers[0], other.name)
         };
         let mut problems = Vec::from_iter(troubled.into_iter().take(PROBLEMS_MAX).map(describe));
-        let open = self.node.keyring.get(other);
+        let open = self.context.keyring.get(other);
         problems.extend(open.iter().flat_map(|keys| keys.store.problems()));
         let slices_missing = open.map(|keys| (0..keys.config.slices()).filter(|it| !held.contains(it)).count() as u32);
         if slices_missing.is_none() {

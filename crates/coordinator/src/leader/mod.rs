@@ -5,6 +5,7 @@
 
 mod actions;
 mod chain;
+mod context;
 mod followers;
 mod keys;
 mod pruning;
@@ -17,7 +18,7 @@ use std::time::{Duration, Instant, SystemTime};
 use bytes::Bytes;
 use tokio::sync::{Notify, OwnedSemaphorePermit, watch};
 use tracing::info;
-use tutti_api::{FetchProgress, Intake, Summary, Timeline};
+use tutti_api::{Intake, Timeline};
 use tutti_circuit::BatchError;
 use tutti_ledger::{Accepted, BatchId, Digest, Link, NewBatch, Progress, Term};
 use tutti_protocol::Hello;
@@ -25,11 +26,12 @@ use tutti_protocol::JobId;
 use tutti_scheduler::{Event, LinkId, Refused, Scheduler, Shortage};
 
 use self::chain::Chain;
+pub(crate) use self::context::TermContext;
 pub(crate) use self::followers::Follower;
 use self::followers::Followers;
 use self::keys::{Fetches, TermKeys};
+use crate::health::Health;
 use crate::keyring::OpenKeys;
-use crate::node::Node;
 use crate::proof_system::Statement;
 use crate::timeline::Timelines;
 
@@ -40,7 +42,7 @@ const CONNECTING_LOOK_PERIOD: Duration = Duration::from_millis(20);
 pub(crate) struct Leader {
     pub term: Term,
     pub keys: TermKeys,
-    node: Arc<Node>,
+    context: Arc<TermContext>,
     began: Instant,
     state: Mutex<State>,
     /// Rung when the scheduler wants its next tick sooner than it did.
@@ -85,16 +87,6 @@ pub(crate) struct Upload {
     pub room: Arc<OwnedSemaphorePermit>,
 }
 
-/// How the cluster is doing.
-#[derive(Default)]
-pub(crate) struct Health {
-    pub summary: Summary,
-    pub admitting: bool,
-    pub oldest_batch_age: Duration,
-    /// Present while two sets of keys are in service.
-    pub fetching: Option<FetchProgress>,
-}
-
 /// Why a batch got no id.
 pub(crate) enum NotSaved {
     Refused(Refused),
@@ -106,11 +98,11 @@ pub(crate) enum NotSaved {
 
 impl Leader {
     /// Takes over the batches that earlier terms left.
-    pub async fn begin(node: Arc<Node>, term: Term) -> anyhow::Result<Arc<Leader>> {
-        let progress @ Progress { last_accepted, last_published } = node.ledger.progress().await?;
-        let keys = TermKeys::choose(&node, &term, progress).await?;
-        let tip = rejections::read_tip(&node.ledger, &keys.sets, keys.id, last_published).await?;
-        node.note_published(last_published);
+    pub async fn begin(context: Arc<TermContext>, term: Term) -> anyhow::Result<Arc<Leader>> {
+        let progress @ Progress { last_accepted, last_published } = context.ledger.progress().await?;
+        let keys = TermKeys::choose(&context, &term, progress).await?;
+        let tip = rejections::read_tip(&context.ledger, &keys.sets, keys.id, last_published).await?;
+        context.note_published(last_published);
         let state = State {
             scheduler: Scheduler::new(keys.open.config.clone(), last_published, Duration::ZERO),
             chain: Chain::new(tip, last_accepted),
@@ -123,7 +115,7 @@ impl Leader {
             is_over: false,
         };
         let leader =
-            Arc::new(Leader { term, keys, node, began: Instant::now(), state: state.into(), alarm: Notify::new() });
+            Arc::new(Leader { term, keys, context, began: Instant::now(), state: state.into(), alarm: Notify::new() });
         for &(id, batch) in leader.term.backlog() {
             let (job, mut state) = (JobId(batch.job), leader.lock());
             state.jobs.insert(job, Job { accepted_at_ms: batch.accepted_at_ms, ..Job::default() });
@@ -195,7 +187,7 @@ impl Leader {
         match accepted {
             Ok(Accepted::New(id)) => {
                 info!(batch = id, job = job.0, bytes, "saved");
-                self.node.metrics.accepted.inc();
+                self.context.metrics.accepted.inc();
                 state.jobs.entry(job).and_modify(|job| job.intake.save_ms = Some(ms_since(saving)));
                 self.saved(&mut state, job, id, link);
                 self.reject(&mut state);

@@ -13,7 +13,7 @@ use tokio::time::{Instant, timeout, timeout_at};
 use tutti_circuit::BatchError;
 use tutti_ledger::{Digest, KeySets};
 
-use super::Problem;
+use crate::problem::Problem;
 
 /// Room for this many of the largest batches, or for `ROOM_BYTES_MIN` if that is more.
 const LARGEST_AT_ONCE: usize = 4;
@@ -47,7 +47,7 @@ impl Uploads {
     }
 
     /// Whether a body says how long it is, and is within the bounds that are known so far.
-    pub(super) fn surely_fits(&self, body: &Body) -> bool {
+    pub fn surely_fits(&self, body: &Body) -> bool {
         body.size_hint().exact().is_some_and(|bytes| self.check_length(bytes).is_ok())
     }
 
@@ -61,7 +61,7 @@ impl Uploads {
     }
 
     /// A whole body with its digest. Keep the permit for as long as the body.
-    pub(super) async fn read(&self, body: Body) -> Result<(Bytes, Digest, OwnedSemaphorePermit), Problem> {
+    pub async fn read(&self, body: Body) -> Result<(Bytes, Digest, OwnedSemaphorePermit), Problem> {
         let bytes = self.declared_bytes(&body)?;
         let room = self.room.clone().acquire_many_owned(units(bytes));
         let Ok(Ok(permit)) = timeout(WAIT_FOR_ROOM_MAX, room).await else {
@@ -73,7 +73,7 @@ impl Uploads {
     }
 
     /// Passes a body to `keep` as it comes, and returns its digest.
-    pub(super) async fn stream(&self, body: Body, mut keep: impl FnMut(&[u8])) -> Result<Digest, Problem> {
+    pub async fn stream(&self, body: Body, mut keep: impl FnMut(&[u8])) -> Result<Digest, Problem> {
         self.declared_bytes(&body)?;
         let (mut chunks, mut hasher) = (body.into_data_stream(), blake3::Hasher::new());
         let mut deadline = Instant::now() + UPLOAD_GRACE;
@@ -91,7 +91,7 @@ impl Uploads {
     }
 
     /// The body's length, or the most that it may have if it does not say.
-    pub(super) fn declared_bytes(&self, body: &Body) -> Result<usize, Problem> {
+    pub fn declared_bytes(&self, body: &Body) -> Result<usize, Problem> {
         body.size_hint().exact().map_or(Ok(self.batch_bytes_max()), |bytes| self.check_length(bytes))
     }
 

@@ -22,7 +22,7 @@ pub(crate) struct Problem {
 
 /// Marks a response whose cause may be the ledger's state, which `readiness::explain` knows better.
 #[derive(Clone, Copy)]
-pub(super) struct BlamesLedger;
+pub(crate) struct BlamesLedger;
 
 impl Problem {
     pub fn new(status: StatusCode, detail: impl ToString) -> Self {

@@ -5,7 +5,7 @@ use std::time::Duration;
 use tokio::sync::Semaphore;
 use tokio::time::timeout;
 
-use super::Problem;
+use crate::problem::Problem;
 
 const AT_ONCE_MAX: usize = 16;
 const WAIT_FOR_TURN_MAX: Duration = Duration::from_secs(3);
@@ -18,10 +18,7 @@ impl Reads {
     }
 
     /// Runs `read` when its turn comes.
-    pub(super) async fn in_turn<T, E: Into<Problem>>(
-        &self,
-        read: impl Future<Output = Result<T, E>>,
-    ) -> Result<T, Problem> {
+    pub async fn in_turn<T, E: Into<Problem>>(&self, read: impl Future<Output = Result<T, E>>) -> Result<T, Problem> {
         let Ok(Ok(_turn)) = timeout(WAIT_FOR_TURN_MAX, self.0.acquire()).await else {
             let detail = "too many reads wait for the ledger; poll less often, or use ?wait= or the stream";
             return Err(Problem::silence(detail));
