@@ -1,10 +1,11 @@
 //! The project's chores. They need only a Rust toolchain on Debian, and install the rest.
 //!
-//! This crate knows nothing of Tutti's code: it only runs other programs.
+//! This crate knows nothing of Tutti's code: it runs other programs, and reads the imports.
 
 mod dist;
 mod image;
 mod needs;
+mod tidy;
 mod tools;
 
 use std::os::unix::process::CommandExt;
@@ -21,7 +22,8 @@ usage: cargo xtask test [ARGS]   install what the tests need, then run them all;
        cargo xtask faults [ARGS] the fault harness's long run; ARGS go to harness/run.py
        cargo xtask emulated      the kernels' tests under qemu, on aarch64 and on an x86-64 with only AVX2
        cargo xtask tools         only install what the tests need
-       cargo xtask lint          rustfmt, and clippy with and without the optional features
+       cargo xtask lint          `tidy`, rustfmt, and clippy with and without the optional features
+       cargo xtask tidy          check that modules do not import each other in a circle
        cargo xtask deny [CHECKS] cargo-deny's checks: advisories, bans, licenses and sources [default: all]
        cargo xtask dist          build the release archive and the Debian package, in target/dist
        cargo xtask image         build the container image, in target/dist
@@ -41,6 +43,7 @@ fn main() -> Result<()> {
         Some(("emulated", [])) => emulated(&sh),
         Some(("tools", [])) => tools::install(&sh, &needs::EVERYTHING),
         Some(("lint", [])) => lint(&sh),
+        Some(("tidy", [])) => tidy::check(&sh.current_dir().join("crates")),
         Some(("deny", checks)) => deny(&sh, checks),
         Some(("dist", [])) => dist::build(&sh).map(drop),
         Some(("image", [])) => image::build(&sh).map(drop),
@@ -121,6 +124,7 @@ fn deployment_test(sh: &Shell, script: &str, release: &Path) -> Result<()> {
 }
 
 fn lint(sh: &Shell) -> Result<()> {
+    tidy::check(&sh.current_dir().join("crates"))?;
     cmd!(sh, "cargo fmt --all --check").run()?;
     cmd!(sh, "cargo clippy --release --locked --workspace --all-targets -- --deny warnings").run()?;
     Ok(cmd!(sh, "cargo clippy --release --locked --package tutti --no-default-features -- --deny warnings").run()?)
