@@ -35,7 +35,7 @@ pub fn build(sh: &Shell) -> Result<PathBuf> {
     let program = program(sh)?;
     let out = sh.create_dir(OUT)?;
     let archive = archive(sh, &program, &out)?;
-    let package = debian_package(sh, &program, &out)?;
+    let package = debian_package(sh, &program, VERSION, &out)?;
 
     let _inside = sh.push_dir(&out);
     let sums = cmd!(sh, "sha256sum {archive} {package}").read()?;
@@ -47,8 +47,11 @@ pub fn build(sh: &Shell) -> Result<PathBuf> {
 /// Builds `tutti`, and returns its path.
 pub fn program(sh: &Shell) -> Result<PathBuf> {
     cmd!(sh, "cargo build --release --locked --package tutti --bin tutti").run()?;
-    let target = sh.var_os("CARGO_TARGET_DIR").unwrap_or_else(|| "target".into());
-    Ok(sh.current_dir().join(target).join("release/tutti"))
+    Ok(target_dir(sh).join("release/tutti"))
+}
+
+pub fn target_dir(sh: &Shell) -> PathBuf {
+    sh.current_dir().join(sh.var_os("CARGO_TARGET_DIR").unwrap_or_else(|| "target".into()))
 }
 
 fn archive(sh: &Shell, program: &Path, out: &Path) -> Result<String> {
@@ -66,7 +69,8 @@ fn archive(sh: &Shell, program: &Path, out: &Path) -> Result<String> {
     Ok(format!("{name}.tar.gz"))
 }
 
-fn debian_package(sh: &Shell, program: &Path, out: &Path) -> Result<String> {
+/// Writes a package into `out`, and returns its name.
+pub fn debian_package(sh: &Shell, program: &Path, version: &str, out: &Path) -> Result<String> {
     let scratch = sh.create_temp_dir()?;
     let root = scratch.path();
     cmd!(sh, "install -D {program} {root}/usr/bin/tutti").run()?;
@@ -81,12 +85,12 @@ fn debian_package(sh: &Shell, program: &Path, out: &Path) -> Result<String> {
     let libc = cmd!(sh, "getconf GNU_LIBC_VERSION").read()?;
     let libc = libc.strip_prefix("glibc ").context("a Debian package must be built against glibc")?;
     let control = sh.read_file("deploy/debian/control")?;
-    let control = control.replace("@VERSION@", VERSION).replace("@ARCHITECTURE@", &architecture);
+    let control = control.replace("@VERSION@", version).replace("@ARCHITECTURE@", &architecture);
     sh.write_file(root.join("DEBIAN/control"), control.replace("@LIBC@", libc))?;
 
     cmd!(sh, "chmod +x {root}/DEBIAN/postinst {root}/DEBIAN/prerm").run()?;
     cmd!(sh, "chmod -R u=rwX,go=rX {root}").run()?;
-    let name = format!("tutti_{VERSION}_{architecture}.deb");
+    let name = format!("tutti_{version}_{architecture}.deb");
     cmd!(sh, "dpkg-deb --build --root-owner-group -Zgzip {root} {out}/{name}").run()?;
     Ok(name)
 }

@@ -5,11 +5,12 @@
 mod dist;
 mod image;
 mod needs;
+mod next_release;
 mod tidy;
 mod tools;
 
 use std::os::unix::process::CommandExt;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::process::Command;
 
 use anyhow::{Result, bail};
@@ -20,6 +21,8 @@ use crate::tools::Tool;
 const USAGE: &str = "\
 usage: cargo xtask test [ARGS]   install what the tests need, then run them all; ARGS, such as -p CRATE, go to `cargo test`
        cargo xtask faults [ARGS] the fault harness's long run; ARGS go to harness/run.py
+       cargo xtask upgrade-test [OLD_TUTTI]
+                                 upgrade a running cluster to a made-up next release, or from an earlier one's program
        cargo xtask emulated      the kernels' tests under qemu, on aarch64 and on an x86-64 with only AVX2
        cargo xtask tools         only install what the tests need
        cargo xtask lint          `tidy`, rustfmt, and clippy with and without the optional features
@@ -40,6 +43,8 @@ fn main() -> Result<()> {
     match args.split_first().map(|(chore, rest)| (chore.as_str(), rest)) {
         Some(("test", rest)) => test(&sh, rest),
         Some(("faults", rest)) => tools::install(&sh, &needs::EVERYTHING).and_then(|()| faults(&sh, rest)),
+        Some(("upgrade-test", [])) => rehearse_upgrade(&sh),
+        Some(("upgrade-test", [old])) => upgrade_test(&sh, &std::path::absolute(old)?, &this_release(&sh)),
         Some(("emulated", [])) => emulated(&sh),
         Some(("tools", [])) => tools::install(&sh, &needs::EVERYTHING),
         Some(("lint", [])) => lint(&sh),
@@ -81,7 +86,23 @@ fn test(sh: &Shell, args: &[String]) -> Result<()> {
     faults(sh, &["--short".to_owned()])?;
     // Apart from the others, which run on the very program that users get.
     let misbehaviour = "--short --trials 0 --faults workers-refuse-renamed rack-hang rack-nearly-there poison-*";
-    faults(sh, &misbehaviour.split(' ').map(String::from).collect::<Vec<_>>())
+    faults(sh, &misbehaviour.split(' ').map(String::from).collect::<Vec<_>>())?;
+    rehearse_upgrade(sh)
+}
+
+fn rehearse_upgrade(sh: &Shell) -> Result<()> {
+    upgrade_test(sh, &this_release(sh), &next_release::build(sh)?)
+}
+
+/// Where the end-to-end tests build the program.
+fn this_release(sh: &Shell) -> PathBuf {
+    dist::target_dir(sh).join("release/tutti")
+}
+
+fn upgrade_test(sh: &Shell, old: &Path, new: &Path) -> Result<()> {
+    tools::install(sh, &[Tool::Etcd])?;
+    let test = cmd!(sh, "cargo test --release --locked --test end_to_end -- --ignored --nocapture two_releases::");
+    Ok(test.env("OLD_RELEASE", old).env("NEW_RELEASE", new).run()?)
 }
 
 /// Emulated FMA is slow, so the largest cases are left out, and it still takes a quarter of an hour.
@@ -107,20 +128,22 @@ fn faults(sh: &Shell, args: &[String]) -> Result<()> {
 
 fn chart_test(sh: &Shell) -> Result<()> {
     tools::install(sh, &[Tool::Network, Tool::Helm])?;
-    deployment_test(sh, "tests/deploy/chart.py", &image::build(sh)?)
+    deployment_test(sh, "tests/deploy/chart.py", &[image::build(sh)?])
 }
 
 fn playbook_test(sh: &Shell) -> Result<()> {
     tools::install(sh, &[Tool::Network, Tool::Ansible])?;
-    deployment_test(sh, "tests/deploy/playbook.py", &dist::build(sh)?)
+    let scratch = sh.create_temp_dir()?;
+    let next = dist::debian_package(sh, &next_release::build(sh)?, &next_release::version(), scratch.path())?;
+    deployment_test(sh, "tests/deploy/playbook.py", &[dist::build(sh)?, scratch.path().join(next)])
 }
 
 /// It runs as root, to make its hosts.
-fn deployment_test(sh: &Shell, script: &str, release: &Path) -> Result<()> {
+fn deployment_test(sh: &Shell, script: &str, releases: &[PathBuf]) -> Result<()> {
     let as_root = tools::as_root(sh)?;
     let path = sh.var("PATH")?;
     let program = dist::program(sh)?;
-    Ok(cmd!(sh, "{as_root} PATH={path} .venv/bin/python3 -B {script} {program} {release}").run()?)
+    Ok(cmd!(sh, "{as_root} PATH={path} .venv/bin/python3 -B {script} {program} {releases...}").run()?)
 }
 
 fn lint(sh: &Shell) -> Result<()> {

@@ -38,3 +38,4 @@ mod shortage;
 mod strangers;
 mod support;
 mod tokens;
+mod two_releases;

@@ -31,7 +31,8 @@ pub fn tutti(dir: &Path, args: &str) -> Command {
     program(env!("CARGO_BIN_EXE_tutti"), dir, args)
 }
 
-fn program(path: &str, dir: &Path, args: &str) -> Command {
+/// As [`tutti`], for another build of it.
+pub fn program(path: &str, dir: &Path, args: &str) -> Command {
     let mut command = Command::new(path);
     command.args(args.split_whitespace()).current_dir(dir).stdin(Stdio::null());
     command.env("XDG_CACHE_HOME", dir.join("cache"));
@@ -146,7 +147,8 @@ impl Cluster {
         Cluster::launch(env!("CARGO_BIN_EXE_tutti-poisoned"), Folder::new(), flags).await
     }
 
-    async fn launch(path: &str, dir: Folder, flags: &str) -> Cluster {
+    /// A cluster of the program at `path`.
+    pub async fn launch(path: &str, dir: Folder, flags: &str) -> Cluster {
         let (file, log) = (dir.path().join("cluster.json"), dir.path().join("up.log"));
         let _ = std::fs::remove_file(&file);
         let mut up = program(path, dir.path(), &format!("up --dir . --threads 1 {flags}"));
@@ -253,6 +255,12 @@ impl Cluster {
         let http = reqwest::Client::builder().no_proxy().tls_certs_only([]).timeout(PATIENCE).build().unwrap();
         let url = format!("http://{}{path}", self.flag(coordinator, "--api"));
         http.request(method.parse().unwrap(), url).bearer_auth(self.token())
+    }
+
+    /// Has a node run this program from its next restart on.
+    pub fn use_program(&mut self, name: &str, path: &str) {
+        let index = self.index(name);
+        self.description["processes"][index]["argv"][0] = path.into();
     }
 
     /// Runs a node's argv again, with each of `changes` in place of the flag of that name.
