@@ -34,15 +34,12 @@
       register: issued
       changed_when: not issued.stdout.startswith('Made 0 ')
 
-    - name: Copy the package
-      ansible.builtin.copy:
-        src: "{{ tutti_package }}"
-        dest: /var/cache/tutti.deb
-        mode: "644"
+    - ansible.builtin.import_tasks: tasks/copy-package.yml
 
     - name: Install the package
       ansible.builtin.apt:
         deb: /var/cache/tutti.deb
+        allow_downgrade: true
 
     - name: Make the folder for credentials
       ansible.builtin.file:

@@ -1,6 +1,6 @@
 """Runs the Ansible playbooks over SSH, on three coordinators and three racks of workers that boot systemd.
 
-usage: playbook.py TUTTI DEBIAN_PACKAGE
+usage: playbook.py TUTTI DEBIAN_PACKAGE NEXT_DEBIAN_PACKAGE
 """
 
 import contextlib
@@ -23,7 +23,7 @@ URLS = [f"https://{host}:7700" for host in COORDINATORS]
 PLAYBOOK_MAX_S = 900
 
 
-def main(tutti, package):
+def main(tutti, package, next_package):
     build_system()
     lab.isolate()
     with lab.folder() as work, contextlib.ExitStack() as cleanup:
@@ -42,7 +42,8 @@ def main(tutti, package):
         eventually("the machines are up", lambda: all(machine.is_up() for machine in machines.values()))
 
         installs(ansible, machines, rollup)
-        restarts_a_rack_at_a_time(ansible, machines, rollup)
+        moves_to_release(ansible, machines, rollup, next_package)
+        moves_to_release(ansible, machines, rollup, package)
         keeps_a_rack_that_cannot_be_spared(ansible, machines)
         stops_nothing_while_a_member_is_down(ansible, machines, rollup)
         replaces_and_adds_machines(ansible, machines, rollup, boot("worker-c2"))
@@ -63,10 +64,10 @@ def installs(ansible, machines, rollup):
     say("a second run changes nothing")
 
 
-def restarts_a_rack_at_a_time(ansible, machines, rollup):
+def moves_to_release(ansible, machines, rollup, package):
     before = outages(machines)
     with rollup.load(URLS):
-        ansible.succeeds("restart.yml")
+        ansible.succeeds("upgrade.yml", "-e", f"tutti_package={package}")
     after = outages(machines)
     assert all(after[service] != before[service] for service in SERVICES), "a service was not restarted"
 
@@ -75,7 +76,11 @@ def restarts_a_rack_at_a_time(ansible, machines, rollup):
     for turn, next_turn in zip(turns, turns[1:]):
         back = max(after[service][1] for service in turn)
         assert back < min(after[service][0] for service in next_turn), f"{next_turn} stopped before {turn} was back"
-    say("every service was restarted, each in its turn")
+
+    release = run("dpkg-deb", "--field", package, "Version").strip()
+    releases = json.loads(machines["coordinator-1"].run("tutti status --json --config /etc/tutti/tutti.toml"))["releases"]
+    assert list(releases) == [release] and len(releases[release]) == len(SERVICES), releases
+    say(f"every service was restarted, each in its turn, and runs {release}")
 
 
 def keeps_a_rack_that_cannot_be_spared(ansible, machines):

@@ -262,6 +262,16 @@ mod tests {
         check(["9 VVV VVV", "", ""], Some(Order::Create), "none");
     }
 
+    /// If this fails, see "Changing a format" in CONTRIBUTING.md.
+    #[test]
+    fn the_messages_are_pinned() {
+        let mut reports = reports(["9 VVL VVV", "", "8 VVL VVL"], Some(Order::Recover));
+        reports[0].pledge = Round::plan(&reports);
+        let states = [State::Looking, State::Stopped(Disk::Damaged("why".into())), State::Learning, State::Voting];
+        let bytes = postcard::to_stdvec(&(reports, states, Some(Order::Create), Start::Founder)).unwrap();
+        assert_eq!(crc32c::crc32c(&bytes), 7777);
+    }
+
     #[test]
     fn no_report_makes_the_plan_panic() {
         let mut rng = ChaCha8Rng::seed_from_u64(1);

@@ -164,3 +164,14 @@ fn a_mutated_manifest_is_refused_or_means_the_same() {
         assert!(keys.open().ok().is_none_or(|opened| opened.manifest == keys.manifest));
     }
 }
+
+/// The manifest's digest covers the coordinator's key, and names the cache's folder.
+#[test]
+fn the_manifest_and_the_cache_are_pinned() {
+    let keys = Keys::new(Secrecy::TestSeed);
+    keys.cache().fetch::<Bn254>(1).unwrap();
+    let file = keys.cached_file();
+    let name = file.strip_prefix(keys.dir.path()).unwrap().to_str().unwrap();
+    let manifest = blake3::hash(&fs::read(keys.dir.path().join("store/manifest.json")).unwrap()).to_hex();
+    assert_eq!([name, &manifest[..8]], ["PIN4", "PIN5"], "see \"Changing a format\" in CONTRIBUTING.md");
+}

@@ -1,4 +1,4 @@
-//! The bytes of every message are pinned. If this test fails, raise `PROTOCOL_VERSION` with the new bytes.
+//! The bytes of every message are pinned. If this test fails, see "Changing a format" in CONTRIBUTING.md.
 
 use std::fmt::Debug;
 

@@ -25,6 +25,11 @@ impl Roster {
         self.workers.iter().map(|worker| worker.cores).sum()
     }
 
+    /// Each worker's release and name.
+    pub fn releases(&self) -> impl Iterator<Item = (&str, &str)> {
+        self.workers.iter().map(|worker| (&*worker.release, &*worker.name))
+    }
+
     /// The workers' names, under the name of the kernels that they run.
     pub fn by_kernels(&self) -> BTreeMap<&str, Vec<&str>> {
         let mut groups = BTreeMap::<_, Vec<_>>::new();

@@ -33,8 +33,10 @@ pub fn build(sh: &Shell) -> Result<PathBuf> {
     let _inside = sh.push_dir(copy);
     // Our own crates are optimised less, for a shorter build. The others are not built again, since they keep their
     // profile and, with the whole workspace selected, their features.
-    let quick =
-        source.packages()?.into_iter().map(|name| format!("--config=profile.release.package.{name}.opt-level=1"));
+    let quick = source.packages()?.into_iter().map(|name| {
+        let level = if name == "tutti" { 0 } else { 1 }; // The command line is the largest, and proves nothing in the test.
+        format!("--config=profile.release.package.{name}.opt-level={level}")
+    });
     cmd!(sh, "cargo build --release --offline --workspace --bin tutti-next --target-dir {target} {quick...}").run()?;
     Ok(target.join("release/tutti-next"))
 }

@@ -2,6 +2,7 @@
 
 mod cluster;
 mod faults;
+mod pinned;
 mod runs;
 mod tasks;
 mod vectors;

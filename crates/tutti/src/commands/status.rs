@@ -26,7 +26,7 @@ pub struct Options {
 }
 
 const UNREACHABLE: &str = "cannot get the status";
-/// The most workers that are named on one line. The JSON has them all.
+/// The most nodes that are named on one line. The JSON has them all.
 const NAMES_SHOWN_MAX: usize = 12;
 
 impl Options {
@@ -41,23 +41,42 @@ impl Options {
         status.problems.extend(down.iter().map(|url| format!("the coordinator at {url} does not answer: restart it")));
         let roster = Roster::of(&client).await.ok();
         let kernels = roster.as_ref().map(Roster::by_kernels).unwrap_or_default();
+        let releases = by_release(&status, roster.as_ref());
         if self.json {
             let mut json = serde_json::to_value(&status)?;
             json["kernels"] = serde_json::to_value(&kernels)?;
+            json["releases"] = serde_json::to_value(&releases)?;
             println!("{json:#}");
         } else {
-            print(&status, &kernels);
+            print(&status, &kernels, &releases);
         }
         Ok(if status.admitting { ExitCode::SUCCESS } else { ExitCode::FAILURE })
     }
 }
 
-fn print(status: &Status, kernels: &BTreeMap<&str, Vec<&str>>) {
+/// The nodes that answer, under the release that they run.
+fn by_release<'a>(status: &'a Status, roster: Option<&'a Roster>) -> BTreeMap<&'a str, Vec<String>> {
+    let coordinators = status.coordinators.iter().filter(|coordinator| coordinator.up);
+    let coordinators = coordinators.map(|coordinator| (coordinator.release.as_str(), coordinator.name.clone()));
+    let members = status.ledger.iter();
+    let members = members.filter_map(|member| Some((member.release.as_deref()?, format!("ledger {}", member.address))));
+    let workers = roster.into_iter().flat_map(Roster::releases).map(|(release, name)| (release, name.to_owned()));
+    let mut groups = BTreeMap::<_, Vec<_>>::new();
+    for (release, name) in coordinators.chain(members).chain(workers) {
+        groups.entry(release).or_default().push(name);
+    }
+    groups
+}
+
+fn print(status: &Status, kernels: &BTreeMap<&str, Vec<&str>>, releases: &BTreeMap<&str, Vec<String>>) {
     println!("leader     {}", status.leader);
     println!("admitting  {}", if status.admitting { "yes" } else { "NO" });
     println!("workers    {} alive, {} needed", status.workers.alive, status.workers.needed);
     for (backend, names) in kernels {
         println!("kernels    {backend} on {}", some_of(names));
+    }
+    for (release, names) in releases {
+        println!("release    {release} on {}", some_of(names));
     }
     status.credentials.iter().for_each(print_credentials);
     println!("backlog    {}\n", status.backlog);

@@ -1,0 +1,42 @@
+# Moves a running cluster to the release in `tutti_package`, which may be the next or the one before. It can be run again
+# if it is cut short. See docs/upgrading.md.
+
+- name: Check that at most two releases will meet
+  hosts: coordinators[0]
+  become: true
+  gather_facts: false
+  any_errors_fatal: true
+  tasks:
+    - ansible.builtin.import_tasks: tasks/copy-package.yml
+
+    - name: Read the package's release
+      ansible.builtin.command: dpkg-deb --field /var/cache/tutti.deb Version
+      changed_when: false
+      register: wanted
+
+    - ansible.builtin.import_tasks: tasks/wait-for-ledger.yml
+    - ansible.builtin.import_tasks: tasks/wait-for-workers.yml
+
+    - name: Check the releases that run
+      vars:
+        running: "{{ (status.stdout | from_json).releases | list }}"
+      ansible.builtin.assert:
+        that: running | difference([wanted.stdout]) | length <= 1
+        fail_msg: The cluster runs {{ running | join(' and ') }}. Bring it to one of those before {{ wanted.stdout }}.
+        quiet: true
+
+- ansible.builtin.import_playbook: site.yml
+- ansible.builtin.import_playbook: restart.yml
+
+- name: Check that the upgrade is complete
+  hosts: coordinators[0]
+  become: true
+  gather_facts: false
+  tasks:
+    - name: Wait until every node runs the package's release
+      ansible.builtin.command: tutti status --json --config /etc/tutti/tutti.toml
+      changed_when: false
+      register: status
+      until: status is succeeded and (status.stdout | from_json).releases | list == [wanted.stdout]
+      retries: 10
+      delay: 2
