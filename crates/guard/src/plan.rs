@@ -269,7 +269,7 @@ mod tests {
         reports[0].pledge = Round::plan(&reports);
         let states = [State::Looking, State::Stopped(Disk::Damaged("why".into())), State::Learning, State::Voting];
         let bytes = postcard::to_stdvec(&(reports, states, Some(Order::Create), Start::Founder)).unwrap();
-        assert_eq!(crc32c::crc32c(&bytes), 7777);
+        assert_eq!(crc32c::crc32c(&bytes), 2318208411);
     }
 
     #[test]

@@ -173,5 +173,6 @@ fn the_manifest_and_the_cache_are_pinned() {
     let file = keys.cached_file();
     let name = file.strip_prefix(keys.dir.path()).unwrap().to_str().unwrap();
     let manifest = blake3::hash(&fs::read(keys.dir.path().join("store/manifest.json")).unwrap()).to_hex();
-    assert_eq!([name, &manifest[..8]], ["PIN4", "PIN5"], "see \"Changing a format\" in CONTRIBUTING.md");
+    let pinned = "worker/keys-9e0695f79cfb9b19/1.49634396783e1bcbf14c4c9e5bb7358a0057ec7df5bb9f5de0cc7010f1cfa353";
+    assert_eq!([name, &manifest[..8]], [pinned, "da0b3030"], "see \"Changing a format\" in CONTRIBUTING.md");
 }

@@ -156,7 +156,7 @@ fn the_gates_and_the_formats_are_pinned() {
     let digests = [&circuit.layout(0).unwrap().template.digest()[..], &batch, &state.to_bytes()];
     assert_eq!(digests.map(|bytes| blake3::hash(bytes).to_hex()[..8].to_owned()), ["8297531c", "9d3ce753", "d4a4084f"]);
     // A coordinator sends these to workers, which may be of a neighbouring release.
-    assert_eq!(&blake3::hash(&circuit.split(&batch).unwrap().inputs.concat()).to_hex()[..8], "PIN6");
+    assert_eq!(&blake3::hash(&circuit.split(&batch).unwrap().inputs.concat()).to_hex()[..8], "952e3995");
 }
 
 /// Also, whatever is wrong with a batch is found by `split` or by some slice's own witness.

@@ -18,5 +18,5 @@ fn exchange<C: Curve>(plain_gates: bool) -> String {
 #[test]
 fn what_passes_between_nodes_is_pinned() {
     let found = [exchange::<Bn254>(false), exchange::<Bn254>(true), exchange::<Bls12_381>(false)];
-    assert_eq!(found, ["PIN1", "PIN2", "PIN3"]);
+    assert_eq!(found, ["659fc60e", "182019a3", "c7cab1c2"]);
 }
