@@ -238,7 +238,15 @@ impl Client {
 
     /// The coordinators that do not answer a liveness check.
     pub async fn unreachable(&self) -> Vec<Url> {
-        let request = Request::get("healthz");
+        self.failing(Request::get("healthz")).await
+    }
+
+    /// The coordinators that do not answer, or cannot use the ledger.
+    pub async fn unready(&self) -> Vec<Url> {
+        self.failing(Request::get("readyz")).await
+    }
+
+    async fn failing(&self, request: Request) -> Vec<Url> {
         let check = async |k: usize| match tokio::time::timeout(LIVENESS_TIME_MAX, self.attempt(k, &request)).await {
             Ok((_, Ok(_))) => None,
             _ => Some(self.urls[k].clone()),

@@ -80,6 +80,9 @@ pub use crate::outcome::{PUBLIC_INPUTS_MAX, lost_in_restore};
 
 /// How long a coordinator that was asked to stop goes on with the uploads that it has begun.
 const FAREWELL_TIME_MAX: Duration = Duration::from_secs(5);
+/// A coordinator that takes longer to start opens its port to say why. Until then a client that calls it is turned away by
+/// the kernel, and goes to another at once.
+const SILENT_START_MAX: Duration = Duration::from_secs(5);
 
 /// Runs a coordinator until SIGINT or SIGTERM. A leader then resigns, so that a standby takes over at once.
 ///
@@ -103,14 +106,27 @@ pub async fn run(options: Options, catalog: Arc<dyn Catalog>) -> anyhow::Result<
         let ledger = tutti_guard::Cluster { members: options.ledger.clone(), credentials: options.credentials.clone() };
         tokio::spawn(ledger_watch::watch_members(node.clone(), ledger));
     }
-    ledger_watch::establish_contact(&node, key, options.ledger.is_empty()).await?;
-    tokio::spawn(ledger_watch::watch_progress(node.clone(), key));
-    tokio::spawn(node.clone().follow_revocations());
-    keyring_watch::open_at_start(&node).await?;
-    tokio::spawn(keyring_watch::keep(node.clone()));
-    node.contact.await_objections().await;
-
     let listen = |address| tutti_net::listen(address).with_context(|| format!("cannot listen on {address}"));
+    let start = async {
+        ledger_watch::establish_contact(&node, key, options.ledger.is_empty()).await?;
+        tokio::spawn(ledger_watch::watch_progress(node.clone(), key));
+        tokio::spawn(node.clone().follow_revocations());
+        keyring_watch::open_at_start(&node).await?;
+        tokio::spawn(keyring_watch::keep(node.clone()));
+        node.contact.await_objections().await;
+        anyhow::Ok(())
+    };
+    let explain_delay = async {
+        tokio::time::sleep(SILENT_START_MAX).await;
+        api::serve(api::routes_while_starting(node.clone()), listen(options.api)?, tokens.clone(), api_tls.clone())
+            .await;
+        anyhow::Ok(())
+    };
+    tokio::select! {
+        started = start => started?,
+        failed = explain_delay => failed?,
+    }
+
     let (api_listener, node_listener) = (listen(options.api)?, listen(options.listen)?);
     let interruption = tutti_net::host::interruption()?;
     info!(name = node.name, api = %options.api, listen = %options.listen, "serving");
@@ -125,7 +141,7 @@ pub async fn run(options: Options, catalog: Arc<dyn Catalog>) -> anyhow::Result<
     }
     let mut campaign = tokio::spawn(node.clone().campaign(options.advertised()));
     tokio::select! {
-        () = api::serve(node.clone(), api_listener, tokens, api_tls) => {}
+        () = api::serve(api::routes(node.clone()), api_listener, tokens, api_tls) => {}
         ended = &mut campaign => ended?,
         () = interruption => {}
     }

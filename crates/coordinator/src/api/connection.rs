@@ -19,7 +19,6 @@ use tutti_net::Lobby;
 use tutti_net::credentials::{TokenRole, Tokens};
 
 use super::{access, cross_origin};
-use crate::node::Node;
 
 /// How long a connection may sit without a whole request's head.
 const IDLE_TIME_MAX: Duration = Duration::from_secs(120);
@@ -46,12 +45,11 @@ impl IntoResponse for HangUp {
 
 /// Serves clients.
 pub(crate) async fn serve(
-    node: Arc<Node>,
+    routes: Router,
     listener: TcpListener,
     tokens: watch::Receiver<Tokens>,
     tls: Option<Arc<ServerConfig>>,
 ) {
-    let routes = super::routes(node);
     let tls = tls.map(TlsAcceptor::from);
     let mut lobby = Lobby::new(listener, 0);
     loop {

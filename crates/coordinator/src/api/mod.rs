@@ -24,13 +24,14 @@ use axum::{Extension, Router, middleware};
 pub(crate) use self::access::watch_tokens;
 pub(crate) use self::check_in::check_in;
 pub(crate) use self::connection::{converse, serve};
+pub(crate) use self::readiness::routes_while_starting;
 use crate::node::Node;
 use crate::problem::Problem;
 
 const OPENAPI: &str = include_str!("../../openapi.yaml");
 
 /// Every route. The token's role has been checked before a request gets here.
-fn routes(node: Arc<Node>) -> Router {
+pub(crate) fn routes(node: Arc<Node>) -> Router {
     let of_the_leader = Router::new()
         .route("/v1/status", get(cluster::status))
         .route("/v1/cluster", get(cluster::snapshot))

@@ -3,8 +3,10 @@
 use std::sync::Arc;
 
 use axum::extract::State;
-use axum::http::StatusCode;
+use axum::http::{StatusCode, header};
 use axum::response::{IntoResponse, Response};
+use axum::routing::{any, get};
+use axum::{Router, middleware};
 
 use crate::node::Node;
 use crate::problem::{BlamesLedger, Problem};
@@ -15,6 +17,19 @@ use crate::problem::{BlamesLedger, Problem};
 pub(super) async fn readyz(State(node): State<Arc<Node>>) -> Result<&'static str, Problem> {
     let detail = "this coordinator cannot use the ledger; ask another, and run `tutti status`";
     node.contact.is_working().then_some("ok\n").ok_or_else(|| Problem::passing(StatusCode::SERVICE_UNAVAILABLE, detail))
+}
+
+/// The routes of a coordinator that has not started yet, most likely for want of its ledger. Only a caller with a token is told why.
+pub(crate) fn routes_while_starting(node: Arc<Node>) -> Router {
+    let detail = "this coordinator is starting, and waits for its ledger or its keys; ask another, and see its log";
+    // The real routes will be served on other connections.
+    let close = async |response: Response| ([(header::CONNECTION, "close")], response);
+    Router::new()
+        .route("/healthz", get("ok\n"))
+        .route("/v1/{*rest}", any(Problem::silence(detail)))
+        .fallback(Problem::passing(StatusCode::SERVICE_UNAVAILABLE, detail))
+        .layer(middleware::map_response_with_state(node, explain))
+        .layer(middleware::map_response(close))
 }
 
 /// Middleware. Where a request knows only that the ledger or the leader was silent, this adds why, if that is known.

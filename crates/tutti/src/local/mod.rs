@@ -130,8 +130,8 @@ impl Cluster {
             Ok(status) => return Ok(Some(status.problems.first().cloned().unwrap_or_default())),
             Err(_) => return Ok(Some("no coordinator leads yet".into())),
         }
-        if let Some(url) = self.client.unreachable().await.first() {
-            return Ok(Some(format!("the coordinator at {url} does not answer yet")));
+        if let Some(url) = self.client.unready().await.first() {
+            return Ok(Some(format!("the coordinator at {url} is not ready yet")));
         }
         let Some(ledger) = &self.ledger else { return Ok(None) };
         Ok(tutti_guard::status(ledger).await?.iter().find(|member| !member.works).map(ToString::to_string))

@@ -146,3 +146,26 @@ fn an_etcd_whose_files_the_guard_cannot_read_is_refused() {
     fails_saying(&mut tutti(dir.path(), member), "3.5.21");
     fails_saying(&mut tutti(dir.path(), "up --dir cluster --coordinators 3 --etcd ./etcd"), "only of etcd 3.4");
 }
+
+#[tokio::test]
+async fn a_coordinator_that_starts_without_its_ledger_says_why() {
+    const LATE: &str = "coordinator-0";
+    let mut cluster = Cluster::start(&format!("{TINY} --coordinators 3")).await;
+    for node in ["ledger-1", "ledger-2", LATE] {
+        cluster.end(node, Signal::KILL).await;
+    }
+    cluster.restart(LATE, &[]);
+    eventually("it answers", async || status_code(&cluster, LATE, "/healthz").await == Some(200)).await;
+    let text_of = async |cluster: &Cluster, path| {
+        let answer = cluster.request(LATE, "GET", path).send().await.unwrap();
+        assert_eq!(answer.status(), 503, "{path}");
+        answer.text().await.unwrap()
+    };
+    eventually("it says why", async || text_of(&cluster, "/v1/status").await.contains("the ledger has no quorum"))
+        .await;
+    assert!(!text_of(&cluster, "/readyz").await.contains("quorum"), "that route needs no token");
+
+    ["ledger-1", "ledger-2"].iter().for_each(|member| cluster.restart(member, &[]));
+    cluster.answers(LATE);
+    cluster.prove(1).await;
+}

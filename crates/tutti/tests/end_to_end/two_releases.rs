@@ -67,7 +67,7 @@ async fn prove_under(cluster: &mut Cluster, load: &Load, leader: &str) {
     for standby in &standbys {
         cluster.restart(standby, &[]);
     }
-    eventually("the standbys answer", async || cluster.client.unreachable().await.is_empty()).await;
+    eventually("the standbys answer", async || cluster.client.unready().await.is_empty()).await;
     load.goes_on().await;
     load.goes_on().await;
 }

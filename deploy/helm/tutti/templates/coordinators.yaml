@@ -50,7 +50,7 @@ spec:
           ports:
             - { name: api, containerPort: 7700 }
             - { name: nodes, containerPort: 7701 }
-          # A coordinator starts to listen once it has reached the ledger.
+          # A coordinator starts to listen once it has read the keys.
           startupProbe:
             httpGet: { scheme: HTTPS, port: api, path: /healthz }
             periodSeconds: 2
