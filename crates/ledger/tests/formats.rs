@@ -40,6 +40,18 @@ fn pinned(format: u32) -> Entries {
     lines.map(|(key, value)| (key.to_owned(), hex::decode(value).unwrap().into())).collect()
 }
 
+fn key_set(number: u8) -> KeySetRecord {
+    KeySetRecord {
+        name: number.to_string(),
+        manifest: [number; 32],
+        verifying_key: vec![number],
+        is_insecure: true,
+        batch_bytes_max: 150,
+        chain: [4; 32],
+        first_id: None,
+    }
+}
+
 /// Writes a value of every kind, and returns all that is stored then.
 async fn write_history() -> Entries {
     let dir = tempfile::tempdir().unwrap();
@@ -55,6 +67,9 @@ async fn write_history() -> Entries {
     term.cancel(3).await.unwrap();
     term.publish(2, "two".into()).await.unwrap();
     term.prune(1).await.unwrap();
+    ledger.revoke("w").await.unwrap();
+    term.change_keys(KeySets::only(key_set(1)), KeyChange::Add(key_set(2))).await.unwrap();
+    let _term = ledger.campaign("a", "here").await; // A change of keys ends the term.
 
     ledger.backup(&dir.path().join("BACKUP")).await.unwrap();
     let mut entries = Entries::from_iter(store.scan("a".into().."z".into(), usize::MAX));
@@ -77,6 +92,8 @@ async fn check_history(ledger: &Ledger, format: u32) {
         assert_eq!((id, waiting.link, waiting.is_cancelled), (3, Some(LINK), true));
         assert_eq!(ledger.outcome(1).await, Err(Error::Pruned(1)));
         assert_eq!(ledger.outcome(2).await, Ok(Some("two".into())));
+        assert_eq!(ledger.revoked().await, Ok(["w".into()].into()));
+        assert_eq!(ledger.key_sets().await.unwrap().unwrap()[1], key_set(2));
     }
     assert_eq!(term.accept(batch(9, 10, None)).await, Ok(Accepted::New(id + 1)));
 }
