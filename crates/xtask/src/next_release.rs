@@ -23,9 +23,7 @@ pub fn version() -> String {
 
 /// Builds the program, and returns its path.
 pub fn build(sh: &Shell) -> Result<PathBuf> {
-    let mut source = Source(BTreeMap::new());
-    COPIED.iter().try_for_each(|path| source.read(&sh.current_dir(), path.as_ref()))?;
-    change(&mut source)?;
+    let source = changed_source(&sh.current_dir())?;
     let target = dist::target_dir(sh);
     let copy = target.join("next-release");
     source.write(&copy)?;
@@ -41,7 +39,10 @@ pub fn build(sh: &Shell) -> Result<PathBuf> {
     Ok(target.join("release/tutti-next"))
 }
 
-fn change(source: &mut Source) -> Result<()> {
+fn changed_source(root: &Path) -> Result<Source> {
+    let mut source = Source(BTreeMap::new());
+    COPIED.iter().try_for_each(|path| source.read(root, path.as_ref()))?;
+
     let quoted = |version: &str| format!("\nversion = \"{version}\"");
     source.replace("Cargo.toml", &quoted(dist::VERSION), &quoted(&version()))?;
     let main = source.text("crates/tutti/src/main.rs")?;
@@ -62,7 +63,7 @@ fn change(source: &mut Source) -> Result<()> {
     source.replace("crates/worker/src/uplink.rs", converse, &format!("{send} {converse}"))?;
 
     source.change_number("crates/ledger/src/format.rs", "FORMAT_READ_MAX", |format| format + 1)?;
-    Ok(())
+    Ok(source)
 }
 
 impl Source {
@@ -137,4 +138,14 @@ impl Source {
 
 fn moved(path: &str, what: &str) -> String {
     format!("cannot find `{what}` in {path}; make {} follow that change", file!())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_changes_fit_the_source() {
+        changed_source(&Path::new(env!("CARGO_MANIFEST_DIR")).join("../..")).unwrap();
+    }
 }
