@@ -6,7 +6,7 @@ One file for each decision: the problem, the options with their numbers, the cho
 |---|---|
 | **Figures** | [results](results.md), and what is still missed · [fleets of 64 to 512 machines](fleets.md) · [the first real batch](real-batch.md) · [the baseline](baseline.md) |
 | **The proof system** | [the verifier](verifier.md) · [the gate](gate.md) · [the curves](curves.md) · [Solidity](solidity.md) |
-| **Keys** | [the ceremony](ceremony.md) · [its kernels](ceremony-kernels.md) · [mirrors](mirrors.md) · [changing them](changing-keys.md) |
+| **Keys** | [the ceremony](ceremony.md) · [its kernels](ceremony-kernels.md) · [a trial for 2^27 rows on 64 machines](ceremony-trial.md) · [mirrors](mirrors.md) · [changing them](changing-keys.md) |
 | **Circuits** | [payments](payment-circuit.md) · [what a batch holds](batch-format.md) · [witnesses and packing](witness.md) · [taking a state back](undo.md) · [lowering circom](circom-lowering.md) · [splitting any circom circuit](splitting.md) |
 | **Kernels** | [why our own](kernels.md) · [the MSM](msm.md) · [what a backend is](backend-trait.md) · [the portable one](fallback.md) · [lanes without IFMA](lanes.md) · [BLS12-381 in IFMA](wide-additions.md) · [the NTT](ntt.md) · [pointwise arithmetic](pointwise.md) |
 | **A slice** | [the quotient](quotient.md) · [memory](slice-memory.md) · [speed](slice-speed.md) |

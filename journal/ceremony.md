@@ -18,13 +18,24 @@ long when its sibling hyperthread is busy. "Page" is the protocol's core-hours o
 | … scaled to 4,096 slices | about 32 | 30 | about 130 | 191 | about 67 | 67 |
 | Along strips, (11), derive and certify | 54 to 57 | 52 | 177 to 215 | 352 | 110 | 119 |
 
-**Checking a table on BN254 with IFMA missed the aim in most runs**, at 1.4 to 2.1 times the page. Half of it is the square
-root, 30% the MSM and 7% keccak, so there is little left to take out. Later, with about one busy thread for each core,
-five runs on one thread took 1.6 to 1.7 µs, which is within the aim.
+**Checking a table on BN254 with IFMA missed the aim in most of those runs**, at 1.4 to 2.1 times the page. Half of it is
+the square root, 30% the MSM and 7% keccak. We tried four square roots side by side in place of two, in case the multiplier
+was waiting on its own results: 1.0 to 1.1 µs either way on Zen 5, and 1.6 to 1.7 on the Xeon, so we kept two. Shorter
+scalars would halve the MSM, but the page's ρ^j are what make one MSM serve both sides of (10).
 
-The row for 4,096 slices is arithmetic: the time measured, plus one multiplication for each two more passes. No step has
-run at full size. From these figures a BLS12-381 ceremony for 2^30 rows of one shape takes 11 core-hours for each
-contribution with its check, 3.4 for the organiser's check, and about 50 for the keys.
+So the code is unchanged, and we measured it again, with more points. The aim is 2.0 µs.
+
+| Checking on BN254 | Points | Runs | µs a point |
+|---|---|---|---|
+| that Xeon, busy, 1 or 8 threads | 2^22 | 8 | 1.60 to 1.76 |
+| the same, 1, 4 or 32 threads | 2^20 | 9 | 1.6 to 2.0 |
+| quiet Zen 5, 1 thread | 2^22 | 9 | 1.00 to 1.07 |
+| quiet Zen 5, 8 threads | 2^24 | 3 | 1.01 to 1.15 |
+
+We could not bring back the 2.8, and put it down to the shared machine.
+
+The row for 4,096 slices is arithmetic: the time measured, plus one multiplication for each two more passes.
+[A later trial](ceremony-trial.md) ran every step for 2^27 rows on separate machines, and scales them to 2^30.
 
 With one thread and slices of 2^21 rows on BLS12-381, contributing took at most 400 MiB, checking 344 and the keys 782.
 The audit's work for 40,000 payments took 0.1 to 0.2 s with slices of 2^18 rows and 0.4 to 0.7 s with 2^21, on one thread.
@@ -51,7 +62,8 @@ each file as it checks it, and copies only bytes that still match: an upload's o
 
 **Machines share a step by ranges, and take over after a silence.** Going on round the ring after one's own range needs no
 waiting, but each machine would catch up with the next, and then do the same jobs in step with it. Ranges alone would wait
-for ever for a dead machine. We built neither of these.
+for ever for a dead machine. We built neither of these, and [still had machines in step](ceremony-trial.md#what-the-run-showed-to-be-wrong)
+at first.
 
 **Idle slices get no keys.** Their columns are linear in X, so their sums come from the coordinator's powers.
 

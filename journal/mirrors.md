@@ -18,5 +18,8 @@ manifest has no hash to check, so it follows the operator's order.
 object or a slow path. Coordinators also read each mirror's manifest every 10 s, since a worker with an empty disk cannot
 connect, and so cannot report, while the store is down.
 
+[On 64 machines](ceremony-trial.md#from-empty-disks-to-the-first-proof), three bad mirrors ahead of a good one delayed the
+first proof by about a second.
+
 Each node keeps the manifest and the shared objects in its own folder. The manifest's copy is asked last, so new keys in the
 store win over it, unless the store then takes more than 2 s. The node is then turned away for having other keys.

@@ -105,9 +105,42 @@ One slice of 2^21 rows, on a real worker with one thread and `--memory 2048`, in
 That is 1.00 to 1.11 times, but for the first batch. It probably includes the warming, which a slice with a template of its
 own can only begin once it is placed. zk-email's first slice peaked at 2,021 MiB.
 
-**A miss.** A worker that served both of zk-email's slices of 2^21 rows in turn peaked at 2,075 MiB, 1.3% over its budget.
-We guessed that the allocator kept the lists that decoding outgrows, and counted them twice. The peak was then 2,073, so
-that is not the cause, and we have not found it.
+Later we ran the two in turns on three quiet Zen 5 machines, three times on each, with ten copies of a smaller MACI. Payments
+took 9.1 to 10.8 s and MACI 9.1 to 12.2: 1.05 times on average, and 0.94 to 1.23 pair by pair, with three of the nine pairs
+over 1.1. MACI peaked at 1,943 MiB.
+
+**A worker went over its budget.** One that served both of zk-email's slices of 2^21 rows in turn peaked at 2,075 MiB of
+2,048. We guessed that the allocator kept the lists that decoding outgrows, and counted them twice, which changed nothing.
+The cause was glibc's threshold for giving a block pages of its own. That rises whenever such a block is freed, up to
+32 MiB, and from then on a slice's tables of 8 MiB come from each thread's heap, and stay there once freed. Setting
+`MALLOC_MMAP_THRESHOLD_` showed it. No count can foresee what the heaps keep, so the worker now fixes the threshold at 1 MiB.
+
+| | Before | After |
+|---|---|---|
+| That worker's peak, MiB, in 8 runs and 9 | 1,809 to **2,187**, and over 2,048 in four | 1,628 to **1,986** |
+| Its CPU for a slice, s, in 6 runs each | 12.7 to 14.2 | 12.5 to 13.8 |
+| A payments slice of 2^18 rows, ms, in 9 runs each | 1,000 to 1,117 | 984 to 1,086 |
+| … of 2^16 rows | 284 to 324 | 280 to 332, and 4% more on average |
+
+## One circuit on 32 machines
+23 tied copies of zk-email are 36 million constraints and 67.8 million rows. Given `--workers 32`, setup cut them into 259
+slices of 2^18 rows. On 8 quiet Zen 5 cores it took 48 s and 1.6 GiB with test keys, and `pack` took 2.4 s to turn a `.wtns`
+of 1.1 GB into a batch of 2.6 MB. For 64 copies, 100 million constraints, lowering and cutting took 84 s, all of setup
+120 s and 3.2 GiB, and `pack` 6.8 s.
+
+Each of 32 workers had a machine with one Zen 5 core, and fetched its slices' rows from a web server. From empty disks they
+admitted batches after 12 s. The batches took turns between two witnesses. The commit is aca5470, the results are
+`tied-circom-*` in [bench/results/fleets](../bench/results/fleets), and the frozen verifier accepted every receipt.
+
+| | Wait, s |
+|---|---|
+| calm | 8.7, 7.7, 7.9 |
+| a worker killed at 12%, 30%, 70% and 93% of a calm wait | 8.4, 8.7, **8.8**, 8.1 |
+| one paused, slowed or hung | 8.8, 8.6, 9.0 |
+| two killed; the leader killed; two frozen | 9.0, 8.5, **9.2** |
+
+Setup had said to expect 17.2 s. It assumes a Xeon's speed and full-size values: here a slice took 0.8 s, and one of
+payments 1.05.
 
 **Beside snarkjs 0.7.6**, on four signed tree updates (177,000 constraints), with all cores, in turns. snarkjs's Plonk
 was too slow to time on a larger circuit. Its proofs are zero-knowledge, and ours are not.
