@@ -72,3 +72,16 @@ and `--rewind` is the way out.
 It was answered from memory. Now a coordinator that is cut off could give a key that is no longer current, so it asks the
 ledger. The harness had required 200 from it at all times. It now allows 503 there, and follows each such request with
 one for the first key by its digest, which must still get 200 and the pinned key at all times.
+
+## What was measured
+
+All on one host of 32 cores that others were using, at a load of 100 to 290, so the times are upper bounds and no more.
+
+| Run | Result |
+|---|---|
+| Payments, 8 slices of 2^18 rows, 4 workers with 700 MiB each, real keys | The highest anonymous memory of any worker was 632 MiB before the change, 636 MiB while fetching ahead, and 671 MiB over four turns. |
+| The same, from a worker's decision to restart until it follows the leader | 1.5, 1.5, 1.9, 2.0, 4.3, 5.1, 6.9 and 8.6 s. Four of the eight are past the 3 s that an upload used to be held. |
+| 64 workers, 3 coordinators, BN254 to BLS12-381, two clients for each circuit at once | 31 batches, 13 turns between the sets, none refused or failed. The worst wait was 5.2 s. |
+| The same twice, with nine faults each: the leader paused, or it and a worker killed and wiped | 44 and 19 batches, 17 and 5 turns, none refused or failed. The worst waits were 13.0 and 14.6 s. |
+
+Every proof in the last two rows was verified under its own key. No change of keys has been run on separate machines, or at full size.

@@ -77,6 +77,32 @@ async fn stand_ins_hold_their_slices_and_a_missing_file_fails_no_batch() {
     cluster.proof(2).await;
 }
 
+#[tokio::test]
+async fn a_running_cluster_goes_over_to_a_circom_circuit_with_its_files_fetched_ahead() {
+    let cluster = Cluster::start(&format!("{TINY} --workers 2 --worker-memory 256")).await;
+    let r1cs = compiler::compile("poseidon", "bls12381", "--O1", cluster.dir());
+    compiler::witness(&r1cs, r#"{"step_in": [1, 2], "value": 3}"#, "witness.wtns");
+    succeeds(&mut cluster.tutti("setup --keys keys/v2 --circuit poseidon.r1cs --rows-log2 6"));
+    cluster.prove(1).await;
+    succeeds(&mut cluster.tutti("circom pack --keys keys/v2 witness.wtns --out batch"));
+    succeeds(&mut cluster.tutti("keys add v2"));
+    succeeds(&mut cluster.tutti("keys switch v2"));
+
+    // The workers go over without the store.
+    let [objects, hidden] = ["keys/v2/objects", "hidden"].map(|name| cluster.dir().join(name));
+    std::fs::rename(&objects, &hidden).unwrap();
+    std::fs::write(cluster.dir().join("receipt"), succeeds(&mut cluster.tutti("submit batch --wait"))).unwrap();
+    succeeds(&mut cluster.tutti("verify --key keys/v2/verifying-key.hex receipt"));
+    std::fs::rename(&hidden, &objects).unwrap();
+
+    // The leader checks a bad batch against the new circuit. The last byte of the first public input is changed.
+    let mut batch = std::fs::read(cluster.dir().join("batch")).unwrap();
+    let slices = cluster.client.status().await.unwrap().circuit.shape.active as usize;
+    batch[LENGTHS_OFFSET + 4 * slices + 31] ^= 1;
+    let reason = cluster.failure(cluster.client.submit(batch.into(), "bad").await.unwrap().batch_id).await;
+    assert!(reason.contains("slice"), "{reason}");
+}
+
 #[test]
 fn one_command_proves_and_keeps_the_keys() {
     let dir = Folder::new();
