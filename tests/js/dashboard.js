@@ -20,7 +20,7 @@ const count = (selector) => page.locator(selector).count();
 const get = async (route) => (await fetch(`${url}/v1/${route}`, { headers: { Authorization: `Bearer ${token}` } })).json();
 const answer = (route, json) => page.route(`**/v1/${route}`, (request) => request.fulfill({ json }));
 
-await { troubles, failover }[scenario]();
+await { troubles, failover, newKeys }[scenario]();
 assert.deepEqual(errors, []);
 await browser.close();
 
@@ -54,7 +54,7 @@ async function troubles() {
   await shows("#workers .host span", "<img/src=x>");
   assert.deepEqual([await count("#roster tr"), await count("img")], [1, 0]);
   await page.locator("#search").fill("");
-  await kindsOfKey();
+  await ceremonyKeys();
   await fleet();
 
   // When no coordinator answers, the page says so, and does not pass old figures off as live.
@@ -85,10 +85,9 @@ async function failureBanner() {
   assert(await page.locator("#failure").isHidden());
 }
 
-async function kindsOfKey() {
+/** The other two kinds of key are real ones, in `troubles` and `newKeys`. */
+async function ceremonyKeys() {
   const status = await get("status");
-  await answer("status", { ...status, keys: { kind: "single_party" } });
-  await shows("#keys", "Single-party keys");
   await answer("status", { ...status, keys: { kind: "ceremony", contributions: 7 } });
   await shows("#keys", "Ceremony keys: 7 contributions");
 }
@@ -110,6 +109,23 @@ async function fleet() {
   await shows("#slice-legend", "4,096 wires");
   await page.locator("#slices").hover();
   await shows("#tip", /Slice [12]\d{3}: 0 of 5 rounds done/);
+}
+
+/** Batch 1 is proven under test keys, and the store has another set. `argument` is the program, to change over with. */
+async function newKeys() {
+  const tutti = (args) => execFileSync(argument, args.split(" "));
+  await page.goto(`${url}/#token=${token}`);
+  await shows("#key-sets tr", /first.*current/);
+  tutti("keys add v2");
+  await shows("#key-sets tr", /v2.*next: ready to switch/);
+  tutti("keys switch v2");
+  tutti("generate --dir . --keys keys/v2 --seed 2 --out batch");
+  tutti("submit batch --wait");
+  await shows("#key-sets tr", /v2.*current, since batch 2/);
+  await shows("#key-sets tr", /first.*previous/);
+  await shows("#keys", "Single-party keys");
+  await shows("#circuit", "bls12-381 · 8 slices");
+  await shows("#batches button:nth-child(2) mark", "new keys");
 }
 
 /** Three coordinators. `argument` has the process ids of the page's own coordinator and of a ledger member's guard. */

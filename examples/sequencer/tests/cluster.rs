@@ -28,7 +28,7 @@ fn main() -> ExitCode {
         the_leader_is_lost(&rollup);
         a_batch_fails(&rollup);
         blocks_are_replaced(&rollup);
-        a_proof_for_another_key_is_not_kept(&rollup);
+        the_keys_change(&rollup);
         Ok(())
     });
     libtest_mimic::run(&Arguments::from_args(), vec![test]).exit_code()
@@ -72,7 +72,7 @@ fn a_batch_fails(rollup: &Rollup) {
     succeeds(rollup.sequencer("make-up --blocks 1 --payments 0"));
     succeeds(rollup.sequencer("make-up --blocks 1 --payments 1"));
     succeeds(rollup.run_until(11, KEY));
-    let outcomes = succeeds(tutti(rollup.dir.path(), "outcomes --after 9"));
+    let outcomes = succeeds(tutti(rollup.dir.path(), &format!("outcomes --after 9 --timeout {}", PATIENCE.as_secs())));
     assert!(outcomes.lines().next().unwrap().contains("does not start where the last proof"), "{outcomes}");
     assert_eq!(rollup.proven_ids().len(), 11);
 }
@@ -95,14 +95,17 @@ fn blocks_are_replaced(rollup: &Rollup) {
     assert_ne!(read_json(&rollup.receipt(8))["public_inputs"], old_inputs);
 }
 
-/// Block 10. The sequencer stops, and goes on once it is given the right key.
-fn a_proof_for_another_key_is_not_kept(rollup: &Rollup) {
-    succeeds(tutti(rollup.dir.path(), "setup --dir other --curve bn254 --circuit random --slices 2 --rows-log2 8"));
+/// Block 10. The sequencer keeps no proof for keys that it does not trust, and goes on once it does.
+fn the_keys_change(rollup: &Rollup) {
+    let tutti = |args: &str| succeeds(tutti(rollup.dir.path(), args));
+    tutti("setup --keys keys/v2 --curve bn254 --circuit payments --slices 2 --rows-log2 15");
+    tutti("keys add v2");
+    tutti("keys switch v2");
     succeeds(rollup.sequencer("make-up --blocks 1 --payments 2"));
-    fails_saying(rollup.run_until(10, &format!("other/{KEY}")), "no trusted key");
+    fails_saying(rollup.run_until(10, KEY), "no trusted key");
     assert!(!rollup.receipt(10).exists());
-    succeeds(rollup.run_until(10, &format!("other/{KEY} --key {KEY}")));
-    assert_eq!(rollup.proven_ids().len(), 10);
+    succeeds(rollup.run_until(10, &format!("{KEY} --key keys/v2/verifying-key.hex")));
+    tutti("verify --key keys/v2/verifying-key.hex rollup/receipts/10.json");
 }
 
 /// A cluster, with the sequencer's folder inside its own.
@@ -115,7 +118,8 @@ struct Rollup {
 impl Rollup {
     fn start() -> Self {
         let dir = tempfile::tempdir().unwrap();
-        let up = "up --dir . --circuit payments --slices 2 --rows-log2 15 --workers 2 --threads 1 --coordinators 3";
+        let up = "up --dir . --circuit payments --slices 2 --rows-log2 15 --workers 2 --threads 1 --coordinators 3 \
+                  --worker-memory 256";
         let mut cluster = Running(tutti(dir.path(), up).spawn().unwrap());
         eventually("the cluster is up", || {
             assert!(cluster.0.try_wait().unwrap().is_none(), "`tutti up` has ended");

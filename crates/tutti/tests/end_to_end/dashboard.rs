@@ -39,6 +39,14 @@ async fn the_dashboard_moves_on_when_its_coordinator_dies() {
     browse(&cluster, "failover", &format!("{},{}", cluster.pid("coordinator-0"), cluster.pid("ledger-0"))).await;
 }
 
+#[tokio::test]
+async fn the_dashboard_shows_a_change_of_keys() {
+    let cluster = Cluster::start(&format!("{TINY} --workers 2 --worker-memory 256")).await;
+    cluster.prove(1).await;
+    succeeds(&mut cluster.tutti("setup --keys keys/v2 --curve bls12-381 --circuit random --slices 8 --rows-log2 7"));
+    browse(&cluster, "newKeys", env!("CARGO_BIN_EXE_tutti")).await;
+}
+
 /// Pauses the live workers and submits a batch. It is admitted, since the leader expects nothing of an idle worker.
 async fn hold_a_batch(cluster: &Cluster, live_workers: &[String], seed: u64) {
     eventually("the workers are idle, and hold their keys", async || {
@@ -64,5 +72,10 @@ async fn browse(cluster: &Cluster, scenario: &str, argument: &str) {
         eventually("the coordinator knows the token", async || viewer.status().await.is_ok()).await;
     }
     let script = repository().join("tests/js/dashboard.js");
-    succeeds(Command::new("node").arg(script).args([scenario, cluster.url(), token.trim(), argument]));
+    succeeds(Command::new("node").current_dir(cluster.dir()).arg(script).args([
+        scenario,
+        cluster.url(),
+        token.trim(),
+        argument,
+    ]));
 }
