@@ -10,6 +10,8 @@ const TONES = { quarantined: "bad", gone: "bad", hung: "bad", silent: "warn" };
 const ROWS_MAX = 12;
 /** With more hosts than this, their names would not fit. The table and the tooltips have them. */
 const NAMED_HOSTS_MAX = 96;
+/** Up to this many workers get large squares. */
+const FEW_WORKERS_MAX = 64;
 const SLOWNESS_MARKED = 1.5;
 
 /** The squares are built again only when the fleet changes. */
@@ -60,6 +62,7 @@ function buildSquares(workers) {
     return element("div", "", element("h3", "", title, size), element("div", areNamed ? "hosts named" : "hosts", ...[...hosts].map(hostTile)));
   };
   const groups = groupBy(sorted, ({ release, kernels }) => `Release ${release || "unknown"} · ${kernels}`);
+  $("workers").classList.toggle("few", workers.length <= FEW_WORKERS_MAX);
   $("workers").replaceChildren(...[...groups].sort(([a], [b]) => byName(a, b)).map(group));
   return [...squares.values()];
 }
