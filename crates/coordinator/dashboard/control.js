@@ -24,7 +24,7 @@ function showLedger({ leader, ledger = [], last_accepted }) {
   const members = ledger.length ? `${working} of ${ledger.length} members work` : "Embedded";
   $("ledger-title").textContent = `${members} · last id ${last_accepted}`;
   const embedded = row("good", leader, "its disk has the only copy", "");
-  update($("ledger"), ledger.length ? ledger.map(({ address, works, detail, release }) => row(works ? "good" : "bad", address, detail, release ?? "")) : [embedded]);
+  update($("ledger"), ledger.length ? ledger.map(({ address, works, detail }) => row(works ? "good" : "bad", address, detail, "")) : [embedded]);
 }
 
 function showKeys({ sets, proving, fetching }) {

@@ -10,12 +10,14 @@ const MARKED_PX_MIN = 10;
 export function showSlices({ status, cluster }) {
   const batch = cluster.batches[0];
   const slices = batch?.slices ?? Array(status.circuit.shape.active).fill(null);
-  const sliceAt = draw(slices);
+  // A slice that has recovered is no longer trouble, and on a bad day most of the grid would be amber.
+  const isRecovering = (slice) => isFault(slice?.stand_in) && slice.rounds_done <= ROUNDS.indexOf(batch.round);
+  const sliceAt = draw(slices, isRecovering);
   $("slices").describe = (x, y) => describe(sliceAt(x, y), slices, cluster.workers);
 
   const tally = (isMeant) => (batch ? slices.filter(isMeant).length : 0);
   const rounds = [...ROUNDS, "done"].map((name, round) => [`r${round}`, name, tally((slice) => slice.rounds_done === round)]);
-  const entries = [...rounds, ["silent", "met a fault", tally((slice) => isFault(slice.stand_in))]].filter(([, , n]) => n);
+  const entries = [...rounds, ["silent", "awaited after a fault", tally(isRecovering)]].filter(([, , n]) => n);
   legend($("slice-legend"), batch ? entries.map(([kind, name, n]) => [kind, `${count(n)} ${name}`]) : [["idle", `${count(slices.length)} idle`]]);
 
   $("proving").textContent = batch ? progress(batch) : "No batch is being proven.";
@@ -29,7 +31,7 @@ function progress(batch) {
 }
 
 /** Draws the largest squares that fit. Returns a function from a point to the index of the slice there. */
-function draw(slices) {
+function draw(slices, isRecovering) {
   const { pen, ink, width, height } = blank($("slices"));
   let pitch = PITCH_PX_MAX;
   while (pitch > 1 && Math.floor(width / pitch) * Math.floor(height / pitch) < slices.length) pitch--;
@@ -55,7 +57,7 @@ function draw(slices) {
   };
   fill("rest", 0, (slice) => !slice);
   for (let round = 0; round <= ROUNDS.length; round++) fill(`r${round}`, 0, (slice) => slice?.rounds_done === round);
-  fill("warn", size < MARKED_PX_MIN ? 0 : size * 0.3, (slice) => isFault(slice?.stand_in));
+  fill("warn", size < MARKED_PX_MIN ? 0 : size * 0.3, isRecovering);
 
   return (x, y) => {
     const column = Math.floor((x - left) / pitch);

@@ -17,7 +17,7 @@ const SLOWNESS_MARKED = 1.5;
 /** The squares are built again only when the fleet changes. */
 let built = { fleet: "", squares: [] };
 
-export function showWorkers({ cluster: { workers } }) {
+export function showWorkers({ cluster: { workers, summary } }) {
   const words = $("search").value.toLowerCase().split(" ").filter(Boolean);
   const isFound = (worker) => words.every((word) => `${identity(worker)} ${worker.state}`.toLowerCase().includes(word));
 
@@ -30,7 +30,10 @@ export function showWorkers({ cluster: { workers } }) {
     square.describe = () => describe(worker);
   });
   const tally = groupBy(workers, ({ state }) => state);
-  legend($("worker-legend"), STATES.filter((state) => tally.has(state)).map((state) => [state, `${count(tally.get(state).length)} ${state}`]));
+  const states = STATES.filter((state) => tally.has(state)).map((state) => [state, `${count(tally.get(state).length)} ${state}`]);
+  // A leader knows only the workers that have connected during its term.
+  const unknown = summary.expected - workers.length;
+  legend($("worker-legend"), unknown > 0 ? [["gone", `${count(unknown)} never seen by this leader`], ...states] : states);
 
   // The troubled come first, by name, and then the slow. Busy and idle rank alike.
   const rank = ({ state }) => Math.min(STATES.indexOf(state), STATES.indexOf("busy"));
