@@ -42,6 +42,11 @@ impl<G: Group> Shifting<G> {
         Shifting { shifted: ShiftedBases { points, len, windows, sets }, points_done: 0 }
     }
 
+    /// How many copies the table will have, which may be fewer than it was allowed.
+    pub fn copies(&self) -> usize {
+        self.shifted.copies()
+    }
+
     /// Makes the copies of the next `count` points, which must be in the subgroup. Gives the table once it is whole.
     ///
     /// # Panics

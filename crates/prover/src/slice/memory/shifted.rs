@@ -89,11 +89,12 @@ impl<F: Scalar> State<F> {
             let runs = self.demand().runs.max(plan::runs_with_slack(self.expected.len()));
             let demand = self.sizes.demand_of(runs);
             let bytes_max = plan::bytes_for_copies(&self.sizes, budget_bytes, &demand, &readers(self.loaded()));
-            let room = (bytes_max / self.expected.len()).min(bytes_max.saturating_sub(self.copies_bytes()));
+            // A table seldom fills its share, and what it leaves goes to the keys that come after it.
+            let room = bytes_max.saturating_sub(self.copies_bytes()) / (self.expected.len() - self.copies.len());
             let copy_bytes = fixed.prepared.shifted_points() * Bases::<F::Group>::POINT_BYTES;
-            let count = plan::copies_within(room / copy_bytes)?;
-            let progress = Progress::Unfinished(Some(Shifting::new(self.sizes.rows, count)));
-            self.copies.insert(slice, Copies { key, bytes: count * copy_bytes, progress });
+            let shifting = Shifting::new(self.sizes.rows, plan::copies_within(room / copy_bytes)?);
+            let bytes = shifting.copies() * copy_bytes;
+            self.copies.insert(slice, Copies { key, bytes, progress: Progress::Unfinished(Some(shifting)) });
         }
         match &mut self.copies.get_mut(&slice)?.progress {
             Progress::Unfinished(shifting) => Some((fixed, shifting.take()?)),
