@@ -6,6 +6,7 @@
 mod double;
 mod jacobian;
 mod multiply;
+mod normalize;
 
 use ark_ec::scalar_mul::glv::GLVConfig;
 use ark_ff::{AdditiveGroup, BigInteger, Field, PrimeField};

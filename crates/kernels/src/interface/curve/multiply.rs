@@ -4,10 +4,11 @@
 //! Every digit is odd, so none is skipped, and picking a digit's multiple reads the whole table.
 
 use ark_ec::scalar_mul::glv::GLVConfig;
-use ark_ff::{AdditiveGroup, BigInteger, Field, PrimeField};
+use ark_ff::{AdditiveGroup, Field};
 
 use super::jacobian::{Affine, Jacobian};
-use super::{X, Y, constant, load, power, store};
+use super::normalize::Results;
+use super::{X, Y, constant, load};
 use crate::element::halves::{DIGIT_BITS, DIGITS, Halves};
 use crate::element::stored::Stored;
 use crate::interface::points::Coordinates;
@@ -21,31 +22,16 @@ pub(in crate::interface) fn multiply<G: Stored, C: Coordinates<G>>(points: &mut 
     let zero = constant::<G, C>(G::BaseField::ZERO);
     let one = constant::<G, C>(G::BaseField::ONE);
 
-    // Each group's products, beside the product of the Z of all the groups before it.
-    let mut results = Vec::with_capacity(points.len().div_ceil(C::LANES));
-    let mut all_z = one;
+    let mut results = Results::<C>::new(points.len());
     for (group, scalars) in points.chunks(C::LANES).zip(scalars.chunks(C::LANES)) {
         let table = Table::new(Affine { x: load::<G, C>(group, X), y: load::<G, C>(group, Y) }, beta, one);
         let mut result = table.times(scalars, zero, one);
         let uncovered = result.z.zeros();
         result.y = result.y.blend(uncovered, zero);
         result.z = result.z.blend(uncovered, one);
-        results.push((result, all_z));
-        all_z = C::product(all_z.factor(), result.z.factor());
+        results.push(result);
     }
-
-    // Z depends on the scalar. An inversion by Fermat's power takes the same steps for any value, so needs no blinding.
-    let mut exponent = G::BaseField::MODULUS;
-    exponent.sub_with_borrow(&2u8.into());
-    let [mut inverse] = power([all_z], exponent);
-    for (group, (result, before)) in points.chunks_mut(C::LANES).zip(&results).rev() {
-        let point = Affine { x: result.x, y: result.y }.scaled(C::product(inverse.factor(), before.factor()));
-        inverse = C::product(inverse.factor(), result.z.factor());
-        store(point.x, group, X);
-        store(point.y, group, Y);
-    }
-    results.fill((Jacobian { x: zero, y: zero, z: zero }, zero));
-    zeroize::optimization_barrier(results.as_slice());
+    results.store(points);
 }
 
 /// P, 3P, … 15P and their images under φ, all with one Z. Without it, they are affine points of an isomorphic curve.
