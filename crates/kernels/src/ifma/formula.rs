@@ -269,9 +269,12 @@ impl<F: Scalar> Sum<F> {
         #[inline(never)]
         fn run(&self, registers: &mut [Register<F>], target: usize, len: usize, streams: &[*const F]) {
             let streams = &streams[self.prefetches.start.min(streams.len())..self.prefetches.end.min(streams.len())];
+            let has_constant = self.constant != [0; 5];
             for at in (0..len.min(TILE_LEN)).step_by(LOCKSTEP) {
                 let mut totals = self.multiply(registers, at, streams);
-                each!(k in 0..LOCKSTEP => totals[k] = totals[k] + Scalars::splat(&self.constant));
+                if has_constant {
+                    each!(k in 0..LOCKSTEP => totals[k] = totals[k] + Scalars::splat(&self.constant));
+                }
                 for &register in &self.added {
                     each!(k in 0..LOCKSTEP => totals[k] = totals[k] + registers[register][at + k]);
                 }
