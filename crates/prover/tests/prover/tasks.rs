@@ -14,6 +14,9 @@ use crate::cluster::Cluster;
 
 const SLICES: u32 = 4;
 
+/// What a prover's caches leave unspent. It is far more than these small slices' caches take.
+const SLACK_BYTES: usize = 2 << 20;
+
 /// A cluster, and for each of two batch ids and each slice, the challenges and each task's reply from a fresh run.
 struct Known {
     cluster: Cluster<Bn254>,
@@ -43,12 +46,13 @@ static KNOWN: LazyLock<[Known; 2]> = LazyLock::new(|| {
 });
 
 impl Known {
-    /// A prover with so many 64ths of the way from the least useful budget to the most.
+    /// A prover with so many 64ths of the way from the budget that has no caches to the one that has all.
     fn prover(&self, sixty_fourths: usize, threads: usize) -> Prover<Bn254> {
         let circuit = &self.cluster.circuit;
         let useful =
             Prover::<Bn254>::memory_bytes_useful(&circuit.shape(), circuit.footprint(), SLICES as usize, threads);
-        Prover::new(circuit.clone(), useful.start() + (useful.end() - useful.start()) * sixty_fourths / 64, threads)
+        let without_caches = useful.start() + SLACK_BYTES;
+        Prover::new(circuit.clone(), without_caches + (useful.end() - without_caches) * sixty_fourths / 64, threads)
     }
 
     fn start(&self, prover: &Prover<Bn254>, slice: u32) -> SliceRun<Bn254> {
