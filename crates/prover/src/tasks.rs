@@ -186,15 +186,15 @@ impl Task {
     pub fn cost_msms(self) -> f32 {
         use Task::*;
         match self {
-            Witness => 0.38,
-            A | B => 0.58,
-            C => 0.68,
-            Product => 0.19,
-            QuotientHigh => 1.6,
-            QuotientLow => 1.6,
+            Witness => 0.39,
+            A | B => 0.56,
+            C => 0.65,
+            Product => 0.21,
+            QuotientHigh => 1.8,
+            QuotientLow => 1.8,
             Z | H0 | H1 | H2 | H3 | H4 => 1.0,
-            Values => 0.2,
-            Opening => 1.2,
+            Values => 0.12,
+            Opening => 1.15,
         }
     }
 
