@@ -1,5 +1,8 @@
 # The MSM
 
+> **History.** The loops that were pipelined by hand are gone, and sorting by bucket has been tried:
+> see [fewer-operations.md](fewer-operations.md).
+
 ## The problem
 MSMs are about two thirds of a slice, so of the wait. [A sketch](kernels.md) had shown the method: Pippenger's buckets
 with signed digits, filled with no sorting, by affine additions that share an inversion. At 2^21 that is 15 windows and
@@ -97,7 +100,7 @@ pay. Small slices leave the memory for it. The time is against no copies, as the
 | BLS12-381 | 0.99, 0.97 | 0.93, 0.93 | 0.90, 0.92 | 0.93, 0.94 | 0.93, 0.91 | 0.88, 0.91 |
 
 **Wrong guess: that time follows the additions,** and so that 16 bits would do, whose buckets are half the size. We suspect that
-copies must come from memory, where one key stays in the third-level cache. The plan takes 17 bits at this size, and 3 to 8 copies.
+copies must come from memory, where one key stays in the third-level cache. The plan takes 17 bits at this size, and 3 to 15 copies.
 
 The wires' summed points get copies too, so one copy is 2.6 keys. Seven slices of 2^18 have room for five; 14 of 2^19 have none.
 The copies are not in the key's file, which stays the same for every machine. Making them takes 1.5 s a key, so an idle worker does
@@ -107,4 +110,3 @@ it in 16 parts, and a stand-in does without.
 - **Digits in the Eisenstein integers.** The curve has six cheap automorphisms, not two, so a window could be 1.6 bits
   wider for the same buckets: 7 to 11% fewer additions. We estimate that splitting the scalars and rotating the buckets
   would leave about 4%, for a second digit system that is also worse on small values.
-- **Sorting by bucket**, which would keep sums in lanes. It trades 4 MiB of random access for 128 MiB.

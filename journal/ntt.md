@@ -73,6 +73,5 @@ It runs the same two passes on arkworks' products. Arkworks' sums branch on each
 2^16 from 19.5 to 15.3 ms on the Xeon.
 
 ## Left to gain (estimates)
-- About 4%: skip the reductions that stand in for products with one, where BN254 has room to spare.
 - About 3%: twist with two small tables of spread constants instead of a running product.
 - About 9% of a pair: an interpolation's last pass and the next evaluation's first take the same strips, and could share a tile.

@@ -22,7 +22,7 @@ we compared their CPU. It is in ms a slice, for 7 slices of 2^18 rows of payment
 
 **The aim was 1.2 times, and is missed.** At this size the old code already cached every fixed column but `L_0`, so all of the gain
 is from [shifted keys](msm.md#shifted-copies-of-the-bases). A slice is MSMs 64%, NTTs 17% and formulas 14%. Counting says that fused
-passes and fewer products could save 2% more, a witness in lanes 1.5%, and GLV digits 2%. None is built.
+passes and fewer products could save 2% more, a witness in lanes 1.5%, and GLV digits 2%. [fewer-operations.md](fewer-operations.md) has what came after.
 
 Against halo2-axiom at 2^16, three runs gave 11.2, 18.2 and 12.0 times. The host was too noisy to show 15.
 

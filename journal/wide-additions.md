@@ -1,5 +1,7 @@
 # BLS12-381's additions in IFMA
 
+> **History.** Both curves now run the same plain loops: see [fewer-operations.md](fewer-operations.md).
+
 ## The problem
 A slice on BLS12-381 took from 1.9 to 2.3 times as long as on BN254, by its size and the machine. Only the MSM differs: at 2^18 points it took 2.4 times as
 long, for 2.2 times the vector operations. Both curves ran the same [loops](msm.md), which were pipelined by hand for five limbs.
