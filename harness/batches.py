@@ -64,6 +64,10 @@ class Supply:
         self.last = batch or self.last
         return batch
 
+    def aside(self, body):
+        """A valid batch from another chain of states."""
+        return self.describe(body, "valid", public_inputs=public_inputs(body))
+
     def invalid(self, random, original=None):
         """Well formed, with one bit of one payment changed. By default it is a copy of the last valid batch."""
         body = bytearray((original or self.last).body)
@@ -96,6 +100,8 @@ class Supply:
 
     def describe(self, body, kind, **facts):
         batch = Batch(f"{kind}-{next(self.serial)}", bytes(body))
+        if "public_inputs" in facts:
+            [facts["payments"]] = struct.unpack_from(">I", body, COUNT_AT)
         self.record.write("batch", name=batch.name, kind=kind, bytes=len(body), **facts)
         return batch
 

@@ -63,7 +63,7 @@ def objection(history, upload, outcome, last_proof):
         if not names(reason, f"slice {batch['slice']}") or POISON_REASONS[batch["flaw"]] not in reason:
             return "poison", f"{name}: slice {batch['slice']} makes the circuit {batch['flaw']}, not: {reason}"
     else:
-        payment, index = batch["payment"], batch["payment"] // history.circuit["per_slice"]
+        payment, index = batch["payment"], batch["payment"] // history.key_set_of(outcome).get("per_slice", 1)
         if not names(reason, f"payment {payment}") or not names(reason, f"slice {index}"):
             return "failures", f"{name}: payment {payment} in slice {index} has a bad {batch['flaw']}, not: {reason}"
 

@@ -7,18 +7,11 @@ import statistics
 import sys
 from collections import Counter, defaultdict
 from concurrent.futures import ProcessPoolExecutor
-from functools import partial
-from pathlib import Path
 
+import operation_promises  # noqa: F401 (it adds its checks to the list)
 import promises
 import record
-from history import History
-
-sys.path.append(str(Path(__file__).resolve().parent.parent / "docs/protocol"))
-try:
-    import verify
-except ImportError as missing:
-    sys.exit(f"{missing}: run `cargo xtask tools`, and then this with .venv/bin/python")
+from history import History, verify
 
 SHOWN_MAX = 8
 
@@ -43,8 +36,10 @@ def main(path):
 
 def bad_proofs(history):
     events = [event for event in history.events["outcome"] if event["outcome"]["state"] == "published"]
+    receipts = [event["outcome"] for event in events]
+    keys = [history.key_set_of(receipt).get("key") for receipt in receipts]
     with ProcessPoolExecutor(len(os.sched_getaffinity(0))) as pool:
-        reasons = list(pool.map(partial(rejection, history.run["key"]), [event["outcome"] for event in events]))
+        reasons = list(pool.map(rejection, keys, receipts))
     return [
         ("P2", event, f"the proof of id {event['outcome']['batch_id']} is rejected: {why}")
         for event, why in zip(events, reasons)
@@ -55,7 +50,7 @@ def bad_proofs(history):
 def rejection(key, receipt):
     try:
         verify.verify_receipt(key, receipt)
-    except (verify.Rejected, KeyError, TypeError, ValueError) as reason:
+    except (verify.Rejected, AttributeError, KeyError, TypeError, ValueError) as reason:
         return repr(reason)
 
 
@@ -72,12 +67,18 @@ def report(history):
     rewinding = {ack["body"]["batch_id"] for ack in history.acks if "rewind" in ack["query"]}
     proofs = [batch_id for batch_id, outcome in history.outcomes.items() if outcome["state"] == "published"]
     print("Proofs:", tally(Counter("rewound" if batch_id in rewinding else "followed on" for batch_id in proofs)))
+    if events["key-switch"]:
+        names = (history.key_set_of(history.outcomes[batch_id]).get("name", "unknown") for batch_id in proofs)
+        print(f"Proofs by key, through {len(events['key-switch'])} switches:", tally(Counter(names)))
+    if history.pruned.ever():
+        print(f"Pruned: {history.pruned.ever()} ids; {sum(call['status'] == 410 for call in history.http)} answers of 410")
     cancels = (call for calls in history.cancels.values() for call in calls)
     print("Cancels:", tally(Counter(str(call["status"] or "unanswered") for call in cancels)))
     print("Epochs of leadership:", history.epoch.ever())
     if faults := events["fault"]:
         survived = sum(event["recovered"] for event in events["mended"])
-        print(f"Faults: {survived} survived of {len(faults)}, of {len({fault['fault'] for fault in faults})} kinds")
+        kinds = {fault["fault"] for fault in faults}
+        print(f"Faults: {survived} survived of {len(events['mended'])}, of {len(kinds)} kinds")
         print(
             f"Liars seen in quarantine: {sum(event['caught'] for event in events['liars'])} of {len(events['liars'])} times"
         )
@@ -132,9 +133,11 @@ def report_waits(history):
 
 
 def poison_jams(history):
-    """For each poisoned batch, the time from its upload until the queue behind it was next seen empty."""
+    """For each poisoned batch, the time from its upload until the workers were back and the queue was seen empty."""
     for poison in history.events["poison"]:
-        later = (call for call in history.statuses if call["began"] > poison["at"])
+        ends = (event["at"] for event in history.events["mended"] if event["fault"].startswith("poison"))
+        mended = next((end for end in ends if end > poison["at"]), math.inf)
+        later = (call for call in history.statuses if call["began"] > mended)
         yield poison["began"], next((call["at"] for call in later if not call["body"]["backlog"]), math.inf)
 
 

@@ -30,6 +30,7 @@ class Clients:
         self.senders, self.helpers, self.keyed = [], [], []
         self.sent = self.last_acknowledged = self.last_finished = 0
         self.exhausted = False
+        self.first_keyed = None
         self.proven = set()
         self.meddling = threading.Lock()  # Held by a fault that needs its batch left uncancelled.
         self.tail = None  # Where the batch with the id `last_acknowledged` ends.
@@ -161,6 +162,7 @@ class Clients:
                 self.last_acknowledged = max(self.last_acknowledged, answer.body["batch_id"])
                 if key:  # One entry for each body, so that the pest can be sure that two entries differ.
                     self.keyed = [entry for entry in self.keyed[-15:] if entry[0].body != batch.body] + [(batch, key)]
+                    self.first_keyed = self.first_keyed or (batch, key)
                 return answer.body["batch_id"], refusals
             if answer.status not in (None, 408, 429, 503):
                 break
@@ -169,9 +171,11 @@ class Clients:
         return None, refusals
 
     def await_outcome(self, batch_id, at):
-        """Returns "published" or "failed", or None if the clients are stopped first."""
+        """Returns "published", "failed" or "pruned", or None if the clients are stopped first."""
         while not self.stopped.is_set():
             answer = self.api.get(at, f"/v1/batches/{batch_id}?wait=2")
+            if answer.status == 410:
+                return "pruned"
             if answer.status != 200:
                 at += 1
                 self.stopped.wait(0.1 if answer.status != 404 else 1)
@@ -264,6 +268,8 @@ class Clients:
         """Demands progress of the healed cluster, then reads all of its history from each coordinator."""
         if self.quiesce(within_s) and self.send_next():
             self.quiesce(within_s)
+        if self.first_keyed:  # Its outcome may have been pruned, and its key must not have been.
+            self.api.post(0, *self.first_keyed)
         self.stopped.set()
         for thread in self.senders + self.helpers:
             thread.join(15)
@@ -277,6 +283,8 @@ class Clients:
             answer = self.api.get(at, f"/v1/outcomes?after={after}")
             if answer.status != 200:
                 tries -= 1
+                if answer.status == 410:
+                    after = self.status().get("last_pruned") or after
                 time.sleep(0.5)
             elif answer.body and answer.body[-1]["batch_id"] > after:
                 after = answer.body[-1]["batch_id"]

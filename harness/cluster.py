@@ -7,22 +7,26 @@ import shutil
 import signal
 import subprocess
 import time
+from itertools import islice
 from pathlib import Path
 
 import network
 
 START_S_MAX = 600
 FIRST_GROUP = 61000
+FIRST_SPARE_PORT = 9100
 
 
 class Cluster:
     def __init__(self, tutti, folder, flags, record, isolated):
         self.tutti, self.folder, self.record, self.isolated, self.nodes = tutti, folder, record, isolated, []
+        self.credentials, self.token_name = folder / "credentials", "admin"
+        self.key_sets = ["first", "second"]  # The current one comes first.
         self.up_log = folder.parent / "up.log"
         with open(self.up_log, "w") as log:
             self.up = subprocess.Popen([tutti, "up", f"--dir={folder}", *flags], stdout=log, stderr=log)
 
-    def adopt(self):
+    def adopt(self, members):
         """Starts each node again as our own child, in a Unix group of its own that the firewall can tell apart."""
         path, deadline = self.folder / "cluster.json", time.monotonic() + START_S_MAX
         while not path.exists():
@@ -36,9 +40,38 @@ class Cluster:
         self.workers, self.coordinators, self.ledgers = (
             [node for node in self.nodes if node.role == role] for role in ("worker", "coordinator", "ledger")
         )
-        network.mark_connections(node.group for node in self.nodes if self.isolated)
         kill(self.nodes)
+        is_new = members != len(self.ledgers)
+        if is_new:
+            self.widen_ledger(members)
+        network.mark_connections(node.group for node in self.nodes if self.isolated)
         start(self.nodes)
+        if is_new:
+            self.record.demand("P8", "the ledger is made", lambda: self.ledger("init").returncode == 0, START_S_MAX)
+
+    def widen_ledger(self, members):
+        """`tutti up` makes three members. This adds more, and empties the disks that knew of only three."""
+        model, taken = self.ledgers[0], {port for node in self.nodes for port in node.ports}
+        free = (str(port) for port in range(FIRST_SPARE_PORT, 32768) if port not in taken)
+        more = ["127.0.0.1:" + "/".join(islice(free, 3)) for _ in range(members - len(self.ledgers))]
+        addresses = ",".join([model.flag("members"), *more])
+        for node in self.ledgers + self.coordinators:
+            node.swap_disk("empty")
+            node.set_flag("members" if node.role == "ledger" else "ledger", addresses)
+        for member in range(len(self.ledgers), members):
+            name = f"ledger-{member}"
+            argv = [word.replace("ledger-0", name).replace("--member=0", f"--member={member}") for word in model.argv]
+            paths = {"data_dir": model.disk.with_name(name), "log": model.log.with_stem(name)}
+            process = {"role": "ledger", "name": name, "pid": None, "argv": argv} | paths
+            self.ledgers.append(Node(process, FIRST_GROUP + len(self.nodes) if self.isolated else None, self.record))
+            self.nodes.append(self.ledgers[-1])
+
+    def command(self, *words):
+        """Runs `tutti`, which must succeed, and returns what it prints."""
+        done = subprocess.run([self.tutti, *words], capture_output=True, text=True)
+        if done.returncode:
+            raise RuntimeError(f"tutti {' '.join(words)} failed: {done.stderr}")
+        return done.stdout
 
     def ledger_is_whole(self):
         return not self.ledgers or self.ledger("status").returncode == 0
@@ -49,10 +82,8 @@ class Cluster:
 
     def certify(self, worker):
         """Makes a certificate for a worker of this name, and returns the file that holds it and its key."""
-        credentials = self.folder / "credentials"
-        add = [self.tutti, "credentials", "add-worker", worker, f"--credentials={credentials}"]
-        subprocess.run(add, capture_output=True, check=True)
-        return credentials / f"workers/{worker}.pem"
+        self.command("credentials", "add-worker", worker, f"--credentials={self.credentials}")
+        return self.credentials / f"workers/{worker}.pem"
 
     def stop(self):
         for node in self.nodes:
@@ -79,6 +110,13 @@ class Node:
 
     def flag(self, name):
         return next((word.split("=", 1)[1] for word in self.argv if word.startswith(f"--{name}=")), "")
+
+    def set_flag(self, name, value):
+        self.argv = [f"--{name}={value}" if word.startswith(f"--{name}=") else word for word in self.argv]
+
+    def rename(self, name):
+        self.name = name
+        self.set_flag("name", name)
 
     def start(self, *more_flags):
         if self.running():

@@ -1,8 +1,8 @@
 """The faults. Each is a function that breaks something, waits, and mends it.
 
 Two decks are dealt at once, each shuffled by the seed: one for the workers, and one for all else. Only the second
-touches the ledger, and it waits for three working members after each fault. So at most one ledger disk is ever bad,
-except in `roll_back`, which keeps the good disks and puts them back.
+touches the ledger, and it waits for every member to work after each fault. So at most one ledger disk of three is ever bad,
+or two of five, except in `roll_back`, which keeps the good disks and puts them back.
 """
 
 import re
@@ -14,6 +14,7 @@ from contextlib import contextmanager
 from functools import partial
 
 import network
+import operations
 import strangers
 from clients import RECOVERY_S_MAX, REWIND
 from cluster import kill, names, start
@@ -48,7 +49,7 @@ class Dealer:
                 WORKER_FAULTS[name](self)
                 recovered = self.demand_ready()
         else:
-            OTHER_FAULTS[name](self)
+            (OTHER_FAULTS | OPERATIONS)[name](self)
             start(self.cluster.coordinators + self.cluster.ledgers)
             recovered = self.record.demand(
                 "P8", f"the ledger is whole after {name}", self.cluster.ledger_is_whole, RECOVERY_S_MAX
@@ -522,6 +523,40 @@ def idle_flood(dealer):
         dealer.record.write("flood", node=leader.name, port=flag, per_s=per_s, admitted=admitted)
 
 
+def lose_two_members(disk, dealer):
+    """Of five members two are dead, and batches must go on. Both come back on a `disk`."""
+    victims = dealer.strike(dealer.two_members())
+    kill(victims)
+    progress(dealer, "five")
+    for node in victims:
+        node.swap_disk(disk)
+
+
+def outvote_three_witnesses(dealer):
+    """Only three members of five hold a write. They die, and two return with old disks: four now lack the write."""
+    witness, *others = dealer.strike(dealer.random.sample(dealer.cluster.ledgers, 5))
+    forgetful, lagging = others[:2], others[2:]
+    for member in forgetful:
+        member.keep_copy_of_disk()
+    kill(lagging)
+    progress(dealer, "five")
+    kill([witness, *forgetful])
+    for member in forgetful:
+        member.swap_disk("old")
+    start(others)
+    time.sleep(10)
+
+
+def kill_leader_and_rack(dealer):
+    """They come back at once, with empty disks."""
+    with dealer.workers_lock:
+        victims = dealer.leader() + dealer.rack()
+        kill(victims)
+        for node in victims:
+            node.swap_disk("empty")
+        start(victims)
+
+
 def everyone(dealer):
     return dealer.cluster.nodes
 
@@ -591,8 +626,26 @@ OTHER_FAULTS = {
     "cut-minority": partial(partition, minority, everyone, "both"),
     "strangers": flood,
     "strangers-idle": idle_flood,
+    "keys-change-leader-killed": partial(operations.change_keys, kill_leader_and_rack),
+    "keys-change-everything-killed": partial(operations.change_keys, partial(lose_everything, "old")),
+    "keys-forced": partial(operations.force_keys, held_batch),
+    "keys-mixed": operations.mix_keys,
+    "rotate-everything-killed": partial(operations.rotate, partial(lose_everything, "kept")),
+    "revoke": operations.revoke,
+    **{f"five-two-{disk}-disks": partial(lose_two_members, disk) for disk in DISKS},
+    "five-outvote": outvote_three_witnesses,
+}
+# These come first, with no fault beside them, and must refuse no batch.
+OPERATIONS = {
+    "keys-change": partial(operations.change_keys, lambda _: None),
+    "token-replace": operations.replace_token,
+    "rotate": partial(operations.rotate, operations.restart_in_turn),
 }
 
 
-def needs_isolation(name):
-    return name.startswith("cut-") or name.endswith("full-disk")
+def can_play(name, cluster):
+    if name.startswith("cut-") or name.endswith("full-disk"):
+        return cluster.isolated
+    if name.startswith("five-"):
+        return len(cluster.ledgers) == 5
+    return name != "ledger-two-old-disks" or len(cluster.ledgers) == 3

@@ -1,9 +1,17 @@
 """A record, indexed: what was sent, what came back, and what every client could know at each moment."""
 
+import sys
 from bisect import bisect_left
 from collections import defaultdict
 from itertools import accumulate
+from pathlib import Path
 from urllib.parse import parse_qsl, urlsplit
+
+sys.path.append(str(Path(__file__).resolve().parent.parent / "docs/protocol"))
+try:
+    import verify
+except ImportError as missing:
+    sys.exit(f"{missing}: run `cargo xtask tools`, and then this with .venv/bin/python")
 
 
 class History:
@@ -28,6 +36,9 @@ class History:
         self.statuses = self.answers("/v1/status")
         self.lists = self.answers("/v1/outcomes") + self.events["stream"]
         self.circuit = self.statuses[0]["body"]["circuit"]["params"] if self.statuses else {}
+        first = {"name": "first", "key": self.run["key"]} | self.circuit
+        self.key_sets = {key_set["name"]: key_set for key_set in [first, *self.events["key-set"]]}
+        self.by_digest = {digest_of(key_set["key"]): key_set for key_set in self.key_sets.values()}
         self.versions = defaultdict(list)  # Every distinct outcome that was ever shown for an id.
         for event in self.events["outcome"]:
             self.versions[event["outcome"]["batch_id"]].append(event)
@@ -36,6 +47,11 @@ class History:
         self.saved = HighWater((call, max(saved, done)) for call, saved, done in facts)
         self.done = HighWater((call, done) for call, _, done in facts)
         self.epoch = HighWater((call, call["body"].get("epoch", 0)) for call in self.statuses)
+        self.pruned = HighWater((call, call["body"].get("last_pruned") or 0) for call in self.statuses)
+
+    def key_set_of(self, outcome):
+        """The pinned set of keys that an outcome names, or an empty one."""
+        return self.by_digest.get(outcome["key"], {}) if "key" in outcome else self.key_sets["first"]
 
     def answers(self, route):
         return [call for call in self.http if call["route"] == route and call["status"] == 200]
@@ -53,6 +69,10 @@ class History:
             yield call, 0, max((outcome["batch_id"] for outcome in call["body"]), default=0)
         for call in self.statuses:
             yield call, call["body"].get("last_accepted", 0), call["body"].get("last_published", 0)
+
+
+def digest_of(key):
+    return "0x" + verify.keccak256(b"tutti/v1/key" + bytes.fromhex(key.removeprefix("0x"))).hex()
 
 
 class HighWater:

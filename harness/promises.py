@@ -54,6 +54,8 @@ def nothing_saved_is_lost(history):
                 yield "P8", audit, f"coordinator {audit['to']} does not list the outcomes of the healed cluster"
         elif audit["last_id"] != history.saved.ever():
             yield "P1", audit, f"{history.saved.ever()} ids were given out, and outcomes end at {audit['last_id']}"
+    if unseen := sorted(set(range(1, history.pruned.ever() + 1)) - history.outcomes.keys()):
+        yield "P1", history.run, f"ids {unseen[:8]} were pruned before any client saw their outcomes"
 
 
 @check
@@ -139,9 +141,7 @@ def cancels_tell_the_truth(history):
 
 @check
 def the_supply_chains(history):
-    valid = sorted(
-        (batch for batch in history.batches.values() if batch["kind"] == "valid"), key=lambda batch: batch["place"]
-    )
+    valid = sorted((batch for batch in history.batches.values() if "place" in batch), key=lambda batch: batch["place"])
     for earlier, later in zip(valid, valid[1:]):
         if earlier["public_inputs"][2:] != later["public_inputs"][:2]:
             yield "P2", later, f"{later['name']} does not start where {earlier['name']} ends"
@@ -239,14 +239,14 @@ def answers_keep_to_the_interface(history):
                 yield "answers", call, f"{status} is no problem document: {call['body']}"
         if status in (429, 503) and not re.fullmatch("[1-9][0-9]*", call["retry_after"] or ""):
             yield "P6", call, f"{status} has Retry-After: {call['retry_after']}"
-    for call in history.answers("/v1/key"):
-        if call["body"] != history.run["key"]:
-            yield "answers", call, "the verifying key is not the pinned one"
 
 
 def allowed_statuses(history, call):
-    if call["stranger"]:
+    if call["stranger"] and not call.get("role"):
         return {401}
+    if call["method"] == "POST" and call.get("role"):
+        if call["role"] == "read" or not call["route"].startswith("/v1/batches"):
+            return {403}
     if call["route"] == "/v1/batches":
         if call.get("reuses_key"):
             return {422, 503}
@@ -258,8 +258,15 @@ def allowed_statuses(history, call):
         return {200, 503}
     if call["route"].endswith("/drain"):
         return {202, 404, 503}
+    if call["route"].endswith("/revoke"):
+        return {200, 503}
+    if call["route"].startswith("/v1/keys/"):
+        return {204, 503} | ({409} if call["route"].endswith("/remove") else set())
+    pruned = {410} if history.pruned.ever() else set()
     if call["id"] or call["route"].endswith("/timeline"):
-        return {200, 404, 503}
+        return {200, 404, 503} | pruned
+    if call["route"] == "/v1/outcomes":
+        return {200, 503} | pruned
     # Only the ledger knows which key is current. The first key, asked for by its digest, needs no ledger.
     needs_no_ledger = call["route"] == "/v1/key" and "digest" in call["query"]
     return {200, 503} if call["route"].startswith("/v1/") and not needs_no_ledger else {200}
@@ -290,7 +297,7 @@ def planned_restarts_refuse_nothing(history):
     """A 429 is left to P6: it says that the clients outran this host."""
     for post in history.posts:
         if (
-            post["phase"] == "rolling restart"
+            post["phase"] in ("rolling restart", "operations")
             and post["status"] == 503
             and history.batches[post["batch"]]["kind"] == "valid"
         ):

@@ -19,6 +19,7 @@ import batches
 import faults
 import meter
 import network
+import operations
 import trials
 from api import Api
 from clients import RECOVERY_S_MAX, Clients
@@ -31,12 +32,15 @@ LONG = {
     "rows_log2": 16,
     "workers": 24,
     "backlog_max": 8,
+    "keep_outcomes": 200,
+    "members": 3,
     "trials": 5,
     "batches": [40, 110, 150],
     "faults": ["*"],
 }
 SHORT = {
     "slices": 2, "rows_log2": 15, "workers": 4, "backlog_max": 3, "trials": 1, "batches": [3, 0, 0],
+    "keep_outcomes": 0, "members": 3,
     "faults": [
         "worker-empty-disk", "worker-flip", "workers-all-stale", "worker-damaged-keys",
         "leader-depose", "cut-leader-in", "ledger-outvote-old", "ledger-two-old-disks",
@@ -61,13 +65,15 @@ def main():
     flags += ["--threads=1", "--coordinators=3", f"--coordinator-flag=--backlog-max={options.backlog_max}"]
     # So small a job keeps its cadence on one worker. Without a floor, only the loss of all would bring refusals.
     flags.append(f"--coordinator-flag=--workers-needed={math.ceil(options.workers * 3 / 4)}")
+    if options.keep_outcomes:
+        flags.append(f"--coordinator-flag=--keep-outcomes={options.keep_outcomes}")
     tutti = options.tutti.resolve()
     if any(fnmatch(name, pattern) for name in faults.POISONS for pattern in options.faults):
         tutti = tutti.with_name(f"{tutti.name}-poisoned")
         flags.append("--coordinator-flag=--check-time=5")
     cluster = Cluster(tutti, out / "cluster", flags, record, isolated)
     try:
-        cluster.adopt()
+        cluster.adopt(options.members)
         exercise(cluster, options)
     finally:
         cluster.stop()
@@ -96,7 +102,7 @@ def parse():
     parser.add_argument(
         "--every", type=float, metavar="SECONDS", help="between batches [default: 1.5 calm waits, at least 1]"
     )
-    for name in ("slices", "rows-log2", "workers", "backlog-max", "trials"):
+    for name in ("slices", "rows-log2", "workers", "backlog-max", "keep-outcomes", "members", "trials"):
         parser.add_argument(f"--{name}", type=int)
     parser.set_defaults(**SHORT if "--short" in sys.argv else LONG)
     return parser.parse_args()
@@ -107,7 +113,7 @@ def exercise(cluster, options):
     record.write(
         "run", seed=options.seed, urls=cluster.urls, key=(keys / "verifying-key.hex").read_text().strip(), local=True,
         backlog_max=options.backlog_max, cores=len(os.sched_getaffinity(0)), argv=sys.argv[1:],
-        worker_memory_mib=int(cluster.workers[0].flag("memory")),
+        worker_memory_mib=int(cluster.workers[0].flag("memory")), keep_outcomes=options.keep_outcomes,
     )  # fmt: skip
     supply = batches.Supply(batches.generated(cluster.tutti, cluster.folder, keys, options.seed), record)
     clients = Clients(Api(cluster.urls, cluster.token, record), supply, record, options.seed)
@@ -116,6 +122,8 @@ def exercise(cluster, options):
     if dealers[0].demand_ready() and record.demand(
         "P8", "the ledger is whole", cluster.ledger_is_whole, RECOVERY_S_MAX
     ):
+        if any(name.startswith("keys-") for name in chosen(faults.OTHER_FAULTS | faults.OPERATIONS, cluster, options)):
+            operations.make_key_sets(cluster, clients.status()["circuit"]["params"])
         clients.start(every_s=1)
         clients.spawn(meter.watch_usage, cluster, clients.stopped)
         run_trials(dealers[0], options)
@@ -145,13 +153,14 @@ def run_trials(dealer, options):
     dealer.record.write("pace", every_s=dealer.clients.every_s)
 
 
+def chosen(names, cluster, options):
+    is_asked = lambda name: any(fnmatch(name, pattern) for pattern in options.faults)
+    return [name for name in names if is_asked(name) and faults.can_play(name, cluster)]
+
+
 def run_storm(worker_dealer, other_dealer, options):
     cluster, clients = worker_dealer.cluster, worker_dealer.clients
-    chosen = lambda name: any(fnmatch(name, pattern) for pattern in options.faults)
-    worker_deck, other_deck = (
-        [name for name in deck if chosen(name) and (cluster.isolated or not faults.needs_isolation(name))]
-        for deck in (faults.WORKER_FAULTS, faults.OTHER_FAULTS)
-    )
+    worker_deck, other_deck = (chosen(deck, cluster, options) for deck in (faults.WORKER_FAULTS, faults.OTHER_FAULTS))
 
     def begin(phase, count):
         clients.quiesce()
@@ -167,11 +176,15 @@ def run_storm(worker_dealer, other_dealer, options):
     cluster.record.demand(
         "P1", "the calm batches are sent", begin("calm", calm), RECOVERY_S_MAX + 5 * calm * clients.every_s
     )
-    if chosen("rolling-restart"):
+    if chosen(["rolling-restart"], cluster, options):
         begin("rolling restart", 0)
         trials.rolling_restart(worker_dealer)
     if worker_deck and (with_worker_faults or not other_deck):
         if not worker_dealer.play(worker_deck, begin("worker faults", with_worker_faults)):
+            return
+    if planned := chosen(faults.OPERATIONS, cluster, options):
+        begin("operations", 0)
+        if not all(map(other_dealer.play_one, planned)):
             return
     if other_deck:
         enough, over = begin("all faults", with_all_faults), []

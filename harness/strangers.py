@@ -106,5 +106,22 @@ def slow_worker(port, certificate):
         return False
 
 
+def is_let_in(port, certificate):
+    """Whether a coordinator takes this certificate. If not it sends an alert, after what looks like a whole handshake."""
+    context = ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)
+    context.check_hostname, context.verify_mode = False, ssl.CERT_NONE
+    context.load_cert_chain(certificate)
+    try:
+        connection = context.wrap_socket(socket.create_connection(("127.0.0.1", port), timeout=5))
+    except OSError:
+        return False
+    with connection:
+        connection.settimeout(1)
+        try:
+            return bool(connection.recv(1))
+        except OSError as error:
+            return isinstance(error, TimeoutError)
+
+
 if __name__ == "__main__":
     print(idle_flood(int(sys.argv[1])))
