@@ -79,8 +79,8 @@ impl Leader {
         if self.keys.is_recorded { Down::LeadsWith(epoch, plan) } else { Down::Leads(Some(epoch)) }
     }
 
-    /// Splits an upload for the first set that it fits. If it fits none, the error is that of the set that it was packed
-    /// for, or else of the current one.
+    /// Splits an upload for the first set that it fits. If it fits none, the error is that of the set that it came
+    /// nearest to fitting, or else of the current one.
     pub(super) async fn split_upload(&self, body: &Bytes) -> Result<(KeySetId, Arc<dyn Statement>), NotSaved> {
         let mut errors = Vec::new();
         for id in self.keys.sets.taking_batches() {
@@ -91,7 +91,11 @@ impl Leader {
                 Err(error) => errors.push(error),
             }
         }
-        let error = errors.into_iter().min_by_key(|error| matches!(error, BatchError::OtherCircuit(_)));
+        let error = errors.into_iter().min_by_key(|error| match error {
+            BatchError::Malformed(_) => 0,
+            BatchError::TooLarge(_) => 1,
+            BatchError::OtherCircuit(_) => 2,
+        });
         Err(NotSaved::Invalid(error.expect("the current set takes batches")))
     }
 

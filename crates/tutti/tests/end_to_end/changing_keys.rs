@@ -249,7 +249,11 @@ async fn the_chain_of_states_crosses_a_new_capacity_and_starts_afresh_on_a_new_c
     keys_command(&cluster, "switch small").await;
     assert!(cluster.failure(submit(&first).await).await.contains("that of batch 1"));
     // A batch that is too large for the new keys goes under the previous ones, on the same chain.
-    proven_under(&cluster, "first", submit(&generate(&cluster, "first", 2)).await).await;
+    let large = generate(&cluster, "first", 2);
+    proven_under(&cluster, "first", submit(&large).await).await;
+    // So if it is damaged, its size is not what is wrong with it.
+    let cut_short = cluster.client.submit(large.slice(..large.len() - 1), "damaged").await;
+    assert!(matches!(cut_short, Err(Error::Rejected { status: 400, .. })), "{cut_short:?}");
     keys_command(&cluster, "remove first").await;
     let [next, late] = [3, 4].map(|seed| generate(&cluster, "small", seed));
     proven_under(&cluster, "small", submit(&next).await).await;
