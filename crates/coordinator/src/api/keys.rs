@@ -47,6 +47,18 @@ pub(super) async fn verifying_key(
     Ok((warning, format!("0x{}", hex::encode(key))))
 }
 
+/// [`verifying_key`], for a coordinator that is starting. It knows only the first key, and not whether that is current.
+pub(super) async fn first_key(
+    State(node): State<Arc<Node>>,
+    query: Result<Query<Which>, QueryRejection>,
+) -> Result<impl IntoResponse, Problem> {
+    let first = key_digest(&node.keyring.first.manifest.verifying_key);
+    if !query.as_ref().is_ok_and(|which| which.digest == Some(first)) {
+        return Err(Problem::silence(super::readiness::STARTING));
+    }
+    verifying_key(State(node), query).await
+}
+
 async fn set_in_ledger(node: &Node, digest: Option<String>) -> Result<KeySetRecord, Problem> {
     node.reads.in_turn(node.ledger.progress()).await?; // A ledger that has gone back may lack a change of keys.
     let sets = node.reads.in_turn(node.key_sets()).await?;

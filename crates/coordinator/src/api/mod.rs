@@ -51,15 +51,20 @@ pub(crate) fn routes(node: Arc<Node>) -> Router {
         .route("/v1/outcomes/stream", get(outcomes::stream))
         .route("/v1/key", get(keys::verifying_key))
         .merge(of_the_leader)
-        .merge(dashboard::routes())
-        .route("/metrics", get(scrapes::metrics))
-        .route("/healthz", get("ok\n"))
+        .merge(routes_that_need_no_ledger())
         .route("/readyz", get(readiness::readyz))
-        .route("/openapi.yaml", get(([(header::CONTENT_TYPE, "application/yaml")], OPENAPI)))
         .fallback(Problem::new(StatusCode::NOT_FOUND, "there is no such route; /openapi.yaml lists them"))
         .method_not_allowed_fallback(Problem::new(StatusCode::METHOD_NOT_ALLOWED, "/openapi.yaml lists the methods"))
         .layer(middleware::map_response_with_state(node.clone(), readiness::explain))
         .with_state(node)
+}
+
+/// These answer even while the coordinator is starting.
+fn routes_that_need_no_ledger() -> Router<Arc<Node>> {
+    dashboard::routes()
+        .route("/metrics", get(scrapes::metrics))
+        .route("/healthz", get("ok\n"))
+        .route("/openapi.yaml", get(([(header::CONTENT_TYPE, "application/yaml")], OPENAPI)))
 }
 
 /// The routes as a standby reaches them. What it forwards goes no further.

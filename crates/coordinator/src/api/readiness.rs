@@ -11,6 +11,9 @@ use axum::{Router, middleware};
 use crate::node::Node;
 use crate::problem::{BlamesLedger, Problem};
 
+pub(super) const STARTING: &str =
+    "this coordinator is starting, and waits for its ledger or its keys; ask another, and see its log";
+
 /// `GET /readyz`, for a load balancer. It needs no token, so it costs the ledger nothing and gives no details.
 ///
 /// Too few workers, or a full backlog, leave a coordinator ready: they are the same on all, and outcomes can be read.
@@ -21,15 +24,15 @@ pub(super) async fn readyz(State(node): State<Arc<Node>>) -> Result<&'static str
 
 /// The routes of a coordinator that has not started yet, most likely for want of its ledger. Only a caller with a token is told why.
 pub(crate) fn routes_while_starting(node: Arc<Node>) -> Router {
-    let detail = "this coordinator is starting, and waits for its ledger or its keys; ask another, and see its log";
     // The real routes will be served on other connections.
     let close = async |response: Response| ([(header::CONNECTION, "close")], response);
-    Router::new()
-        .route("/healthz", get("ok\n"))
-        .route("/v1/{*rest}", any(Problem::silence(detail)))
-        .fallback(Problem::passing(StatusCode::SERVICE_UNAVAILABLE, detail))
-        .layer(middleware::map_response_with_state(node, explain))
+    super::routes_that_need_no_ledger()
+        .route("/v1/key", get(super::keys::first_key))
+        .route("/v1/{*rest}", any(Problem::silence(STARTING)))
+        .fallback(Problem::passing(StatusCode::SERVICE_UNAVAILABLE, STARTING))
+        .layer(middleware::map_response_with_state(node.clone(), explain))
         .layer(middleware::map_response(close))
+        .with_state(node)
 }
 
 /// Middleware. Where a request knows only that the ledger or the leader was silent, this adds why, if that is known.

@@ -151,6 +151,7 @@ fn an_etcd_whose_files_the_guard_cannot_read_is_refused() {
 async fn a_coordinator_that_starts_without_its_ledger_says_why() {
     const LATE: &str = "coordinator-0";
     let mut cluster = Cluster::start(&format!("{TINY} --coordinators 3")).await;
+    let first_key = format!("/v1/key?digest={}", cluster.client.key_sets().await.unwrap().sets[0].key);
     for node in ["ledger-1", "ledger-2", LATE] {
         cluster.end(node, Signal::KILL).await;
     }
@@ -164,6 +165,10 @@ async fn a_coordinator_that_starts_without_its_ledger_says_why() {
     eventually("it says why", async || text_of(&cluster, "/v1/status").await.contains("the ledger has no quorum"))
         .await;
     assert!(!text_of(&cluster, "/readyz").await.contains("quorum"), "that route needs no token");
+    text_of(&cluster, "/v1/key").await;
+    for path in ["/", "/metrics", "/openapi.yaml", &first_key] {
+        assert_eq!(status_code(&cluster, LATE, path).await, Some(200), "{path}");
+    }
 
     ["ledger-1", "ledger-2"].iter().for_each(|member| cluster.restart(member, &[]));
     cluster.answers(LATE);
