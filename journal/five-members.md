@@ -29,7 +29,11 @@ machine dead each of the others is restarted, two with empty disks. A write that
 soak kills two to five guards in each round, spoils up to two disks, and kills or pauses more while they come back.
 
 The soak's first run, with seed 7, hung. It had killed a guard's child while that was only `etcd --version`, and the guard took
-that for a missing etcd, and exited. Three members had the same flaw. The guard now asks again.
+that for a missing etcd, and exited. Three members had the same flaw. The guard now asks again. Since then: seeds 7 to 10,
+120 rounds, 7,715 acknowledged batches, none lost.
+
+The test that restarts two members at the same moment passed even with the turns taken out: the race is too narrow to hit. So
+another test writes a turn itself.
 
 ## The price
 - A machine that dies while it rejoins keeps its turn. The ledger works, but other members cannot rejoin until it is replaced.

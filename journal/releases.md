@@ -33,6 +33,9 @@ and values rather than as a digest, so that the test can also read every older o
 That test cannot notice a change that breaks the *earlier* release, since both programs have it. The pinned bytes do that, and a
 release is tested against the real program of the one before.
 
+The second build takes about ten minutes of processor time, since only our own crates are built again. In twelve runs on an
+overloaded machine the test proved 100 to 200 batches each, and no request got a 503.
+
 ## Keys from 0.1
 0.1's test keys and ours gave the same verifying key for the payments circuit, so a converter of manifests looked possible. It was
 not written: it would have to vouch that each circuit is unchanged, and circom's are not. Those keys are refused.

@@ -9,6 +9,7 @@ use tokio::time::sleep;
 use tutti_ledger::credentials::Identity;
 use tutti_ledger::etcd::Client;
 use tutti_ledger::etcd::messages::MemberList;
+use tutti_ledger::store::{EtcdStore, Store, Transaction, only};
 
 use crate::disks::{assert_saved, save};
 use crate::load::Load;
@@ -78,6 +79,37 @@ async fn two_that_restart_together_take_turns() {
         }
     }
     load.check(&rig).await;
+}
+
+#[tokio::test]
+async fn a_member_does_not_leave_while_a_silent_one_has_the_turn() {
+    const TURN: &str = "GUARD/leaving";
+    let mut rig = Rig::five_running().await;
+    let identity = Identity::load(rig.dir.path()).unwrap();
+    let etcd = Client::new(&rig.cluster.members[0], &identity).unwrap();
+    let store = EtcdStore::new(&rig.cluster.members, &identity).unwrap();
+    let mut members = Vec::new();
+    until("the members are listed", async || {
+        members = etcd.call(MemberList {}, Duration::from_secs(3)).await.map(|list| list.members).unwrap_or_default();
+        !members.is_empty()
+    })
+    .await;
+    let url = rig.cluster.members[4].peer_url();
+    let id = members.iter().find(|member| member.peer_urls.contains(&url)).unwrap().id.to_be_bytes();
+
+    // As if member 4's guard had taken the turn, and was paused just before it removed its member.
+    rig.kill(4);
+    let take = Transaction::default().put(TURN, id.to_vec().into());
+    until("the turn is taken", async || store.commit(take.clone()).await == Ok(true)).await;
+    rig.kill(3);
+    rig.start(3);
+    until("it waits", async || std::fs::read_to_string(rig.log(3)).unwrap().contains("about to rejoin")).await;
+    assert_eq!(voters(&rig, 0).await, 5);
+
+    rig.start(4);
+    rig.healed().await;
+    let has_moved_on = |turn: Vec<(_, bytes::Bytes)>| turn[0].1 != id[..];
+    until("a guard has taken a turn", async || store.read(only(TURN), 1).await.is_ok_and(has_moved_on)).await;
 }
 
 async fn voters(rig: &Rig, member: usize) -> usize {
