@@ -48,11 +48,11 @@ pub(super) fn grant<B>(request: &Request<B>, tokens: &Tokens) -> Option<Grant> {
 pub(crate) fn watch_tokens(dir: PathBuf) -> Result<watch::Receiver<Tokens>, credentials::Error> {
     let (sender, receiver) = watch::channel(Tokens::load(&dir)?);
     tokio::spawn(async move {
-        let mut has_warned = false;
+        let mut has_warned = !Tokens::has_list(&dir); // Old credentials have none, and that is no trouble.
         loop {
             tokio::time::sleep(RELOAD_PERIOD).await;
             let dir = dir.clone();
-            let Ok(loaded) = tokio::task::spawn_blocking(move || Tokens::load(&dir)).await else { return };
+            let Ok(loaded) = tokio::task::spawn_blocking(move || Tokens::load_list(&dir)).await else { return };
             let has_failed = loaded.is_err();
             match loaded {
                 Ok(tokens) if tokens != *sender.borrow() => {

@@ -42,11 +42,26 @@ impl Tokens {
     /// Reads the list from the credentials in `dir`. Credentials that were made before tokens had roles have no list,
     /// and then the file `token` holds the only one.
     pub fn load(dir: &Path) -> Result<Self, Error> {
-        if matches!(dir.join(LIST).try_exists(), Ok(false)) {
-            return Ok(Tokens(vec![(FIRST_NAME.into(), Grant::new(&admin_token(dir)?, TokenRole::Admin))]));
+        if Self::has_list(dir) {
+            return Self::load_list(dir);
         }
-        read(&dir.join(LIST), |text| text.lines().filter(|line| !line.trim().is_empty()).map(parse_line).collect())
-            .map(Tokens)
+        Ok(Tokens(vec![(FIRST_NAME.into(), Grant::new(&admin_token(dir)?, TokenRole::Admin))]))
+    }
+
+    /// Whether the credentials in `dir` have a list, readable or not.
+    pub fn has_list(dir: &Path) -> bool {
+        !matches!(dir.join(LIST).try_exists(), Ok(false))
+    }
+
+    /// Reads the list, and never the file `token`, which may hold a token that was taken off the list.
+    ///
+    /// An empty list is an error: the last admin token cannot be removed, so the file is still being copied.
+    pub fn load_list(dir: &Path) -> Result<Self, Error> {
+        let parse = |text: &str| match text.trim() {
+            "" => Err("it lists no token".into()),
+            text => text.lines().filter(|line| !line.trim().is_empty()).map(parse_line).collect(),
+        };
+        read(&dir.join(LIST), parse).map(Tokens)
     }
 
     /// Writes the list in place of the one in `dir`.

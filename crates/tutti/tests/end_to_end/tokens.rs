@@ -39,6 +39,33 @@ async fn a_token_can_do_what_its_role_allows_on_every_coordinator_until_it_is_re
     fails_saying(&mut cluster.tutti("credentials remove-token admin"), "the last admin token");
 }
 
+/// Copying the list may leave it missing or empty for a moment. The file `token` still holds the first admin's token.
+#[tokio::test]
+async fn a_list_that_is_being_replaced_lets_no_removed_token_in_and_shuts_no_other_out() {
+    let cluster = Cluster::start(TINY).await;
+    let successor = add_token(&cluster, "successor", "admin").await;
+    succeeds(&mut cluster.tutti("credentials remove-token admin"));
+    until_every_coordinator_says(&cluster, cluster.token(), 401).await;
+
+    let list = cluster.dir().join("credentials/coordinator/tokens");
+    let whole = std::fs::read_to_string(&list).unwrap();
+    let times_logged = |words| cluster.log("coordinator-0").matches(words).count();
+    let status_for =
+        async |token| ask_until_answered(&cluster, "coordinator-0", "GET", "/v1/key", token).await.status();
+    for (round, is_missing) in [(1, true), (2, false)] {
+        if is_missing { std::fs::remove_file(&list) } else { std::fs::write(&list, "") }.unwrap();
+        eventually("the coordinator has warned of it", async || {
+            let has_warned = times_logged("keeping the tokens as they were") == round;
+            assert_eq!([status_for(cluster.token()).await, status_for(&successor).await], [401, 200]);
+            has_warned
+        })
+        .await;
+        // A token that is added shows that the coordinator has read a whole list again.
+        tutti_net::credentials::write_private(&list, &whole).unwrap();
+        add_token(&cluster, &format!("reader-{round}"), "read").await;
+    }
+}
+
 /// Makes a token, and waits until every coordinator accepts it.
 pub async fn add_token(cluster: &Cluster, name: &str, role: &str) -> String {
     let token = succeeds(&mut cluster.tutti(&format!("credentials add-token {name} --role {role}"))).trim().to_owned();
