@@ -61,6 +61,11 @@ longer. Holding uploads longer would use up their memory and the clients' patien
 those of the last outcome admits for 60 s whatever the count of workers. The backlog's limit still holds. The rule reads
 only the ledger, so it survives a failover.
 
+That rule was too narrow, since the last outcome does not always say which keys the workers have. After `switch` and
+`remove` with no batch between them, the workers have the new keys and the last outcome has the old. Going back then
+restarted every worker at `add`, and refused batches until they returned. Now a set that takes no batches is never proven
+with, and every term gets the 60 s while two sets take batches.
+
 ## The chain
 
 Two sets share a chain if their circuits have the same kind, curve and length of state. A flag for the operator would be

@@ -23,7 +23,7 @@ use crate::proof_system::Statement;
 
 /// A coordinator that cannot open the keys in this time gives its seat to one that has them open.
 const OPEN_TIME_MAX: Duration = Duration::from_secs(3);
-/// For this long after a term begins with new keys, workers are taken to be restarting, and not missing.
+/// For this long after a term begins during a change of keys, workers are taken to be restarting, and not missing.
 const CHANGEOVER_TIME_MAX: Duration = Duration::from_secs(60);
 const BACKLOG_RETRY_AFTER: Duration = Duration::from_secs(1);
 /// No circuit has more. It bounds what a worker can make the leader remember.
@@ -40,16 +40,16 @@ pub(crate) struct TermKeys {
     pub open: Arc<OpenKeys>,
     /// Whether the ledger holds `sets`, as it does once a second set has been added.
     is_recorded: bool,
-    /// Whether the last outcome was under other keys, so that the workers may have to restart.
-    are_new: bool,
+    /// Whether the workers may have other keys open, and so have to restart. The ledger does not say which they have.
+    workers_may_restart: bool,
 }
 
 /// By link: each follower's name, and which slices it holds of the other set in service, or why it cannot get ready.
 pub(super) type Fetches = BTreeMap<LinkId, (String, Option<Result<BTreeSet<SliceId>, String>>)>;
 
 impl TermKeys {
-    /// The keys of the oldest waiting batch. With none waiting, the workers stay with the keys that they have, as long as
-    /// those are in service.
+    /// The keys of the oldest waiting batch. With none waiting, those of the last batch, which spares the workers a
+    /// restart, as long as that set still takes batches.
     pub async fn choose(context: &TermContext, term: &Term, progress: Progress) -> anyhow::Result<TermKeys> {
         let recorded = context.ledger.key_sets().await?;
         let is_recorded = recorded.is_some();
@@ -57,11 +57,11 @@ impl TermKeys {
         let last_batch = if is_recorded { context.ledger.batch(progress.last_published).await? } else { None };
         let last_used = last_batch.map(|batch| batch.key_set);
         let oldest_waiting = term.backlog().first().map(|(_, batch)| batch.key_set);
-        let id = oldest_waiting.or(sets.in_service().find(|&id| Some(id) == last_used)).unwrap_or(sets.current);
+        let id = oldest_waiting.or(sets.taking_batches().find(|&id| Some(id) == last_used)).unwrap_or(sets.current);
         let open = tokio::time::timeout(OPEN_TIME_MAX, context.keyring.open(&sets[id].name, sets[id].manifest)).await;
         let open = open.with_context(|| format!("the keys `{}` are not open yet", sets[id].name))??;
-        let are_new = sets.all.len() > 1 && last_used != Some(id);
-        Ok(TermKeys { sets, id, open, is_recorded, are_new })
+        let workers_may_restart = sets.all.len() > 1 && (sets.taking_batches().count() > 1 || last_used != Some(id));
+        Ok(TermKeys { sets, id, open, is_recorded, workers_may_restart })
     }
 
     /// The set in service that this term does not prove with.
@@ -113,11 +113,11 @@ impl Leader {
         }
     }
 
-    /// The scheduler's admission, but deferred batches count towards the backlog, and workers that are going over to new
-    /// keys are not missed.
+    /// The scheduler's admission, with two differences: deferred batches count towards the backlog, and workers that are
+    /// restarting with other keys do not count as missing.
     pub(super) fn admission(&self, state: &State) -> Result<(), Refused> {
         let batches = state.jobs.len() as u32 + u32::from(state.is_publishing);
-        let is_changing_over = self.keys.are_new && self.began.elapsed() < CHANGEOVER_TIME_MAX;
+        let is_changing_over = self.keys.workers_may_restart && self.began.elapsed() < CHANGEOVER_TIME_MAX;
         match state.scheduler.admission() {
             Err(refused) if !is_changing_over || matches!(refused.why, Shortage::Backlog { .. }) => Err(refused),
             _ if batches >= self.keys.open.config.backlog_max => {

@@ -52,7 +52,7 @@ async fn proven_under(cluster: &Cluster, keys: &str, id: u64) {
     succeeds(&mut cluster.tutti(&format!("verify --key {}/verifying-key.hex receipt-{id}", folder(keys))));
 }
 
-/// How many sets of keys each worker has on its disk.
+/// Waits until each worker has this many sets of keys on its disk.
 async fn disks_hold(cluster: &Cluster, count: usize) {
     let sets_on = |worker: &String| {
         let entries = std::fs::read_dir(cluster.data_dir(worker)).into_iter().flatten().flatten();
@@ -65,13 +65,13 @@ async fn disks_hold(cluster: &Cluster, count: usize) {
 }
 
 /// Clients that each send a batch as soon as their last one has its outcome. None may be refused.
-struct Load {
+struct Clients {
     client: Client,
     /// Each id, with the keys that its batch was packed for.
     saved: RefCell<Vec<(u64, &'static str)>>,
 }
 
-impl Load {
+impl Clients {
     async fn send(&self, keys: &'static str, batch: &Bytes, stop: &Cell<bool>) {
         while !stop.get() {
             let submitted = self.client.submit(batch.clone(), &format!("{:x}", rand::random::<u64>())).await.unwrap();
@@ -96,7 +96,7 @@ async fn another_circuit_on_another_curve_takes_over_under_load_and_no_batch_is_
         &mut cluster.tutti("setup --keys keys/v2 --curve bls12-381 --circuit random-plain --slices 8 --rows-log2 7"),
     );
     let [old, new] = ["first", "v2"].map(|keys| generate(&cluster, keys, 1));
-    let load = Load { client: cluster.client.clone(), saved: RefCell::default() };
+    let load = Clients { client: cluster.client.clone(), saved: RefCell::default() };
     let [stop_old, stop_new, has_old_stopped] = [(); 3].map(|()| Cell::new(false));
 
     let operator = async {
@@ -264,6 +264,31 @@ async fn the_chain_of_states_crosses_a_new_capacity_and_starts_afresh_on_a_new_c
     proven_under(&cluster, "strong", submit(&generate(&cluster, "strong", 5)).await).await;
     assert!(cluster.failure(submit(&next).await).await.contains("that of batch 4"));
     proven_under(&cluster, "small", submit(&late).await).await;
+}
+
+/// With no batch under the new keys, the last outcome is under the old ones, though the workers have left those.
+#[tokio::test]
+async fn going_back_at_once_after_a_removal_refuses_no_batch() {
+    let mut cluster = Cluster::start(&format!("{TINY} --workers 2")).await;
+    let flags = "--curve bn254 --insecure-test-keys --circuit random --slices 2 --rows-log2 9";
+    succeeds(&mut cluster.tutti(&format!("setup --keys keys/v2 {flags}")));
+    cluster.prove(1).await;
+    for step in ["add v2", "switch v2", "remove first", "add first"] {
+        keys_command(&cluster, step).await;
+    }
+    assert_eq!(cluster.client.key_sets().await.unwrap().proving, "v2");
+
+    // The workers are as slow to restart as can be.
+    let batch = cluster.generate(2);
+    let workers = cluster.names("worker");
+    for worker in &workers {
+        cluster.end(worker, Signal::KILL).await;
+    }
+    keys_command(&cluster, "switch first --force").await;
+    assert!(cluster.client.status().await.unwrap().admitting);
+    let id = cluster.client.submit(batch, "back").await.unwrap().batch_id;
+    workers.iter().for_each(|worker| cluster.restart(worker, &[]));
+    proven_under(&cluster, "first", id).await;
 }
 
 #[tokio::test]
