@@ -53,9 +53,9 @@ pub(super) async fn read_tip(
     let mut after_last_failure = None;
     let mut end = last_published + 1;
     let mut count = SEARCH_IDS_MIN;
-    let last_pruned = ledger.last_pruned().await?;
-    while end > first_id.max(last_pruned + 1) {
-        let start = end.saturating_sub(count);
+    let oldest = first_id.max(ledger.last_pruned().await? + 1);
+    while end > oldest {
+        let start = end.saturating_sub(count).max(oldest);
         for (id, batch) in ledger.batches(start..end).await?.into_iter().rev() {
             if sets[batch.key_set].chain != chain {
                 continue;
