@@ -67,8 +67,15 @@ async function troubles() {
 async function timelines() {
   const lost = Array.from({ length: 12 }, (_, k) => `worker-${k + 6}`).join(", ");
   await shows("#events", new RegExp(`12 workers lost on [^:]+: ${lost}\\.`));
+  // Whether a lost worker had a slice is up to the scheduler, so a stand-in is added to a real timeline.
+  const timeline = await get("batches/2/timeline");
+  const start = timeline.events.findIndex(({ what }) => what === "round_started");
+  const standIn = { ...timeline.events[start], what: "stand_in", slice: 0, worker: "worker-0", tasks: ["a"], cause: "lost" };
+  timeline.events.splice(start + 1, 0, standIn);
+  await answer("batches/2/timeline", timeline);
   await page.locator("#batches button").nth(1).click();
   await shows("#timeline-title", "Batch 2,");
+  await shows("#events", /stood in for \d+ slices? that met a fault/);
   await shows("#events", "round waited for slice");
   const { width } = await page.locator("#timeline").boundingBox();
   await page.locator("#timeline").hover({ position: { x: width - 12, y: 100 } });
