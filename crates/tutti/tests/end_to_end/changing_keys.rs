@@ -266,6 +266,58 @@ async fn the_chain_of_states_crosses_a_new_capacity_and_starts_afresh_on_a_new_c
     proven_under(&cluster, "small", submit(&late).await).await;
 }
 
+#[tokio::test]
+async fn a_restore_in_the_middle_of_a_change_keeps_the_keys_the_chain_a_cancel_and_a_revocation() {
+    let flags = "--slices 2 --workers 2 --worker-memory 512 --coordinator-flag=--keep-outcomes=1";
+    let mut cluster = Cluster::start(&format!("{PAYMENTS} {flags}")).await;
+    succeeds(
+        &mut cluster
+            .tutti(&format!("setup --keys keys/small --curve bn254 --insecure-test-keys {PAYMENTS} --slices 1")),
+    );
+    let packed_for = ["first", "first", "small", "first", "small", "small"];
+    let batches = Vec::from_iter((1..).zip(packed_for).map(|(seed, keys)| generate(&cluster, keys, seed)));
+    let batch = |number: usize| batches[number - 1].clone();
+    let client = cluster.client.clone();
+    let submit = async |number, key: &str| client.submit(batch(number), key).await.unwrap().batch_id;
+    let is_pruned_up_to = async |id| {
+        eventually("old outcomes are pruned", async || client.status().await.unwrap().last_pruned == id).await;
+    };
+    cluster.proof(submit(1, "one").await).await;
+    cluster.proof(submit(2, "two").await).await;
+    is_pruned_up_to(1).await;
+    keys_command(&cluster, "add small").await;
+    keys_command(&cluster, "switch small").await;
+    client.revoke("worker-0").await.unwrap();
+
+    // Ids 3 to 6 wait, for one set of keys and the other by turns. The cancelled one would otherwise be proven.
+    cluster.hold([3, 4, 4, 5].map(batch)).await;
+    client.cancel(4).await.unwrap();
+    cluster.end("coordinator-0", Signal::KILL).await;
+    let data_dir = cluster.data_dir("coordinator-0").display().to_string();
+    succeeds(&mut cluster.tutti(&format!("ledger backup --out backup --data-dir {data_dir}")));
+    cluster.wipe("coordinator-0");
+    succeeds(&mut cluster.tutti(&format!("ledger restore --from backup --last-id 20 --data-dir {data_dir}")));
+    cluster.restart("coordinator-0", &["--keep-outcomes=100".into()]);
+    cluster.signal_workers(Signal::CONT);
+
+    assert_eq!(submit(1, "one").await, 1);
+    assert!(cluster.failure(4).await.contains("cancelled"));
+    for (keys, id) in [("small", 3), ("first", 5), ("small", 6)] {
+        proven_under(&cluster, keys, id).await;
+    }
+    let status = client.status().await.unwrap();
+    assert_eq!((status.last_pruned, status.last_published), (1, 20));
+    assert_eq!(status.credentials.unwrap().revoked, ["worker-0"]);
+
+    // Pruning stops at the last proof, which now lies behind the ids that the restore lost.
+    cluster.end("coordinator-0", Signal::KILL).await;
+    cluster.restart("coordinator-0", &[]);
+    is_pruned_up_to(5).await;
+    keys_command(&cluster, "remove first").await;
+    assert!(cluster.failure(submit(5, "five again").await).await.contains("that of batch 6"));
+    proven_under(&cluster, "small", submit(6, "six").await).await;
+}
+
 /// With no batch under the new keys, the last outcome is under the old ones, though the workers have left those.
 #[tokio::test]
 async fn going_back_at_once_after_a_removal_refuses_no_batch() {
