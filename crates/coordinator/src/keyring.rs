@@ -45,7 +45,7 @@ impl Keyring {
         Arc::new(Keyring { first, options: options.clone(), catalog, sets: Mutex::default() })
     }
 
-    /// The sets that the ledger has, or just the first if it has none.
+    /// The sets that the ledger has recorded, or just the cluster's first set if no other was ever added.
     pub async fn or_first(self: &Arc<Self>, recorded: Option<KeySets>) -> anyhow::Result<KeySets> {
         match recorded {
             Some(sets) => Ok(sets),

@@ -137,7 +137,8 @@ fn resume(reports: &[Report]) -> Option<Vec<Start>> {
     let mut partners: Vec<_> = voters.filter(|report| report.place != first.place).collect();
     partners.sort_by_key(|report| Reverse((fitness(report), report.place)));
     partners.truncate(quorum - 1);
-    // Voters may have lost their disks while one member was a learner. If its disk is in order, it is not one more bad one.
+    // A learner cannot be a partner, but its disk is not a bad one. So if it makes up a quorum of good disks, no
+    // acknowledged write is lost, and an empty disk may take the place of a voter's.
     let is_member = |report: &&Report| report.log().is_some_and(|log| view.members_at_end.contains_key(&log.member_id));
     let has_few_bad_disks = first.log()?.end == view.end && reports.iter().filter(is_member).count() >= quorum;
     (partners.len() == quorum - 1 || has_few_bad_disks).then(|| start_quorum(reports, first, &partners))?

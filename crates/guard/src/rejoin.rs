@@ -20,7 +20,7 @@ use crate::{Error, quorum};
 const CALL_TIME_MAX: Duration = Duration::from_secs(3);
 const POLL_PERIOD: Duration = Duration::from_millis(200);
 
-/// A guard's leave to swap its member for a new one.
+/// Shows that a guard has checked that it may swap its member for a new one.
 pub struct Clearance {
     /// A quorum of the other members. They work, and have stored the whole log, so our disk is no longer needed.
     working: Vec<usize>,
@@ -33,8 +33,8 @@ pub async fn clear(peers: &Peers, me: usize) -> Result<Clearance, Error> {
     let working = working_quorum(peers, me).await.ok_or(Error::StartOver("too few of the other members work"))?;
     let etcd = &peers.etcd[working[0]];
     // With three members, both the others have just worked, so neither can be leaving.
-    let has_rivals = working.len() < peers.members.len() - 1;
-    let turn = if has_rivals { Some(Turn::read(peers, etcd).await?) } else { None };
+    let others_may_be_leaving = working.len() < peers.members.len() - 1;
+    let turn = if others_may_be_leaving { Some(Turn::read(peers, etcd).await?) } else { None };
 
     etcd.call(barrier(), CALL_TIME_MAX).await?; // The list is that member's own, so it must be up to date.
     let members = etcd.call(MemberList {}, CALL_TIME_MAX).await?.members;

@@ -113,8 +113,10 @@ fn machines(rng: &mut ChaCha8Rng) -> Machines {
 fn config(rng: &mut ChaCha8Rng, slices: u32, workers: u32) -> Config {
     let mut config = Config::new(model::tasks(pick(rng, &[false, false, true])), slices, workers);
     config.workers_min = (workers * 3).div_ceil(4);
-    let (copies, more_of_few_keys) = (pick(rng, &[1, 2, 4]), pick(rng, &[0, 3]));
-    config.tuning.key_copies = copies + if slices <= 2 * workers { more_of_few_keys } else { 0 };
+    let copies = pick(rng, &[1, 2, 4]);
+    // Where a worker has only one or two slices, it may hold more copies.
+    let extra_copies = pick(rng, &[0, 3]);
+    config.tuning.key_copies = copies + if slices <= 2 * workers { extra_copies } else { 0 };
     config.tuning.absence_max = Duration::from_secs(pick(rng, &[2, 120]));
     config.backlog_max = pick(rng, &[1, 3, 16]);
     config.tuning.batches_at_once = pick(rng, &[1, 2, 2]);

@@ -142,7 +142,8 @@ impl<C: NamedCurve> SharedAgenda<C> {
         name.ok().flatten().expect("the sender is held here, and has a name")
     }
 
-    /// Tells this leader and later ones what was fetched ahead, unless they have been told the same. `None` ends one set.
+    /// Records what this worker holds of the other set of keys, and tells the leader what is new in that. A later leader
+    /// is told all of it. `None` means that the worker has stopped fetching that set.
     pub fn set_fetched_ahead(&self, fetched: Option<FetchedAhead>) {
         let mut state = self.lock();
         let told = std::mem::replace(&mut state.fetched_ahead, fetched.clone());
