@@ -23,7 +23,10 @@ CPU in ms for a slice of payments, batch by batch. Sharing a core on that host m
 | AVX2, 2 slices of 2^18 | 4,855, 4,884 | 4,660, 4,715 | 1.04, 1.04 |
 
 The gain is larger where memory is contended. Taking each task's best time, in quieter moments, 2 slices of 2^18 were only 1.05 to
-1.07 times faster than before. The comparison with halo2-axiom was not run again.
+1.07 times faster than before.
+
+Against halo2-axiom at 2^16, six runs on that host gave these times its speed: 16.0, 12.6, 12.0, 15.2, 18.7, 19.1.
+The aim was 15. Four runs reach it, but the host was too noisy to call it met.
 
 ## What a slice must do
 We first looked for work that could be left out with the same proof. A slice has seven MSMs of full length and full-size
