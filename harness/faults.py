@@ -58,11 +58,16 @@ class Dealer:
         self.record.write("mended", fault=name, recovered=recovered)
         return recovered
 
-    def demand_ready(self):
+    def demand_ready(self, hanging=()):
+        """Workers that are `hanging` on purpose may be named as hung before anyone has seen the cluster ready."""
+
         def ready():
             start(self.cluster.workers)
-            status = self.clients.status()
-            return status.get("ready") and not status["workers"].get("quarantined")
+            if not (status := self.clients.status()) or status["workers"].get("quarantined"):
+                return False
+            hung = named_hung(status) & {worker.name for worker in hanging}
+            is_whole = status["workers"]["alive"] + len(hung) == len(self.cluster.workers) and not status["keys_missing"]
+            return status["ready"] or hung and is_whole
 
         return self.record.demand("P8", f"every worker is useful again after {self.name}", ready, RECOVERY_S_MAX)
 
@@ -263,19 +268,22 @@ def hang(how, dealer):
     kill(victims)
     for victim in victims:
         victim.start(f"--misbehave={how}")
-    dealer.demand_ready()
+    dealer.demand_ready(hanging=victims)
     for _ in range(3):
         progress(dealer, "P7")
 
     def are_named():
-        view, problems = dealer.view(), dealer.clients.status().get("problems", [])
-        named = re.split("[,: ]", " ".join(problem for problem in problems if "hung" in problem))
+        view, named = dealer.view(), named_hung(dealer.clients.status())
         is_idle = lambda name: name in view and view[name]["state"] == "idle" and not view[name]["slices"]
         return all(victim.name in named or is_idle(victim.name) for victim in victims)
 
     dealer.record.demand("hangs", f"the status names the hung workers during {dealer.name}", are_named, RECOVERY_S_MAX)
     kill(victims)
     start(victims)
+
+
+def named_hung(status):
+    return set(re.split("[,: ]", " ".join(problem for problem in status.get("problems", []) if "hung" in problem)))
 
 
 def poison(how, dealer):
