@@ -8,7 +8,7 @@ use ark_ff::Field;
 use bytes::Bytes;
 use proptest::prelude::*;
 use tutti_circuit::random::{self, Random};
-use tutti_circuit::{BatchError, Broken, Cell, Circuit, Link, Shape, check};
+use tutti_circuit::{BatchError, Broken, Cell, Circuit, Link, Shape, check, check_slice};
 use tutti_payments::*;
 use tutti_testing::{damage, damaged};
 
@@ -108,6 +108,23 @@ fn an_invalid_payment_is_named_and_the_gates_alone_refuse_it() {
         }
         assert_eq!(state, start);
     }
+}
+
+#[test]
+fn a_payment_that_was_changed_after_packing_is_refused_by_its_own_slice_alone() {
+    let (circuit, mut state) = (circuit::<Fr>(4), genesis::<Fr>(9));
+    let payments = state.make_up_payments(1, 6, None);
+    let good = state.pack(&payments, Packing { unchecked: false, per_slice: Some(4) }).unwrap();
+    let refusals = |at: usize| {
+        let mut batch = good.to_vec();
+        batch[at] ^= 1;
+        let split = circuit.split(&batch.into()).unwrap();
+        let checked = |(slice, input): (_, &Bytes)| check_slice(&circuit, slice, input, &split.public_inputs).err();
+        Vec::from_iter((0..).zip(&split.inputs).filter_map(checked).map(|broken| broken.to_string()))
+    };
+    // The last byte of the first payment's amount. Its section ends in the next slice.
+    let found = refusals(127);
+    assert!(matches!(&found[..], [only] if only.starts_with("slice 0: payment 0 is invalid")), "{found:?}");
 }
 
 #[test]
