@@ -13,4 +13,4 @@ One file for each decision: the problem, the options with their numbers, the cho
 | **Scheduling** | [balancing](balancing.md) · [stragglers](stragglers.md) · [what each number earns](tuning.md) · [placing keys](placement.md) · [the byte budget](byte-budget.md) · [choosing the shape](shape.md) · [wrong replies](wrong-replies.md) · [who may fail a batch](checks.md) · [hung workers](hangs.md) · [1,000 workers on one host](thousand-workers.md) · [beyond one coordinator](beyond-one-coordinator.md) |
 | **The ledger** | [where it lives](ledger.md) · [the guard](guard.md) · [five members](five-members.md) · [pruning](pruning.md) · [a ledger that goes back](rollback.md) · [a damaged copy](damaged-copies.md) · [failover](failover.md) · [what an acknowledgement means](acknowledgements.md) · [the chain, and cancelling](chain.md) |
 | **Around it** | [how the program is built](release-build.md) · [links](links.md) · [credentials that can change](credentials.md) · [the client](client.md) · [the API's types, and a sequencer](api-types.md) · [the local cluster](local-cluster.md) · [what an operator sees](watching.md) · [a dashboard for a fleet](dashboard.md) · [deploying a fleet](deployment.md) · [two releases in one cluster](releases.md) |
-| **Evidence** | [the simulator](simulator.md) · [the fault harness](fault-harness.md) · [an independent reading](review.md) |
+| **Evidence** | [the simulator](simulator.md) · [the fault harness](fault-harness.md) · [an independent reading](review.md) · [a second one](second-reading.md) |

@@ -144,6 +144,55 @@ changes, proofs chain, and the frozen verifier accepts every proof. **The second
 - Not checked by these runs: refusals for the cadence's sake; more slices than workers, or workers of several cores; the
   embedded ledger, backups and power loss; circom and BLS12-381; 26 MB batches; and the 60 s at 2^30 gates.
 
+## The check while keys and credentials became changeable
+Someone who wrote neither the system nor the first harness made three more long runs, on a 32-core host that eight others
+were building on. Before the third they added the rows from "keys" to "five" to the harness's promises, from the documents alone.
+
+Waits are median / p99 / worst in seconds, then the number of batches. In all three runs every acknowledged batch has one
+outcome, no outcome changes, proofs chain, and the frozen verifier accepts every proof.
+
+| | `aca5470`, seed 385907 | `f34061e` with `fe0eee9`'s fix, seed 914273 | `81c1454` with `9d58c55`'s fix, seed 385907 |
+|---|---|---|---|
+| Median load | 49 | 112 | 119 |
+| Ids; proofs verified | 991; 728 | 1,126; 796 | 1,050; 780 |
+| Faults, kinds, epochs of leadership | 144, 75, 34 | 147, 75, 32 | 121, 63, 49 |
+| Switches of keys; ids pruned | | | 5; 850 |
+| Violations | **one, of "bounds"** | none | **six of "failures"**, and a wait that was the harness's mistake, which ended it early |
+| Calm | 0.88 / 2.68 / 2.68 (40) | 0.91 / 1.95 / 1.95 (40) | 0.96 / 2.65 / 2.65 (40) |
+| Rolling restart | 1.33 / 2.60 / 2.60 (36) | 1.23 / 2.52 / 2.52 (44) | 1.04 / 3.82 / 3.82 (47) |
+| Changing keys, tokens and authorities | | | 0.94 / 1.70 / 1.70 (47), none refused |
+| Worker faults, queued behind poison | 3.12 / 11.7 / 11.7 (27) | 4.13 / 14.9 / 14.9 (33) | 5.98 / 17.6 / 17.6 (45) |
+| Worker faults, the others | 0.80 / 2.39 / 3.00 (106) | 0.97 / 3.13 / 3.13 (92) | 1.17 / 3.84 / 3.84 (97) |
+| All faults | 2.34 / 45.8 / 50.3 (422) | 3.85 / 50.2 / 59.0 (497) | 2.23 / 43.8 / 47.4 (412) |
+
+- **The one violation of the first run: a worker had 164 MiB, with `--memory 160`.** The allocator kept the witnesses of a crowd
+  of runs after they had ended, and the prover spent that memory on caches again. Eight workers, of which six were paused again and
+  again, showed it within a minute: 161.7 and 161.0 MiB in two runs. With `aa25f2d`, which counts the most witnesses that
+  were ever held, the peak was 158.7. Our first guess, keys that stay pinned beside a full set of runs, was wrong: that worker had only
+  seven keys. We could not make the prover's own test of memory show it.
+- **The p99 under worker faults is the queue behind a poisoned batch, but the others miss the aim too.** A batch that makes
+  the circuit loop holds the head of the queue for 12 s, and the harness then kills all workers. The queue takes 15 to 30 s more to
+  drain. Without the batches that met it, the p99 is 2.7, 3.4 and 4.0 times the calm median, against an aim of 2. In
+  the two earlier records above it is 4.6 and 3.9 times. Leaving out only the batches that were sent before the poisoned one failed
+  gives 4.5 and 6.9 times for the first two runs here, and 18.5 and 11.8 for those, since other faults strike while the queue drains.
+- **The p99 under all faults is again the fault in which every worker lies at once**, in the two runs that we looked into.
+- **A failure named the wrong payment**, once keys with one payment to a slice were in use. A section of two payments then spans two
+  slices. If the first was changed after packing, the second slice refused too, for the section's end, and its reason could
+  come first. Now that slice leaves the refusal to the one that has the payment.
+- **Not fixed: a leader took 546 MiB under the flood of idle connections**, and may take 512. That was in a shorter run, in which the
+  flood lasted about 25 s. It still held 447 MiB afterwards. The long runs peaked at 310 and 353.
+- **One wait in the harness was wrong.** After starting workers that hang, it waited for the status to say "ready". In the third run
+  that held for 4 s, while the harness was asking a coordinator that was cut off, and then the workers were rightly named as hung. The wait now
+  also ends if exactly those are named, all others are alive, and no key is missing.
+- **Five members** went through 270 s of faults of the ledger, on the small cluster, with no violation.
+- **Coordinators that were cut off from different workers took turns to lead**, 114 times in four minutes. That was found by
+  reading `4ba6897`, and fixed in `fe0eee9`: see [links](links.md). The harness has no such partition.
+- **A damaged batch got 413, not 400**, after a switch to keys with less room, though the previous keys had room for it. The first
+  changes of keys under load found that, and it is fixed.
+- **A coordinator that was slow to start answered 503 on routes that need no ledger**, such as `/metrics`. That was found by reading a
+  change against the promises, and is fixed.
+- Two more long runs ended when the host's disk filled up, and say nothing.
+
 ## Violations
 None lost a batch, or gave a wrong or stale answer.
 
