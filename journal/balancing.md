@@ -94,4 +94,5 @@ that this is its 19.1 s, where round 5 took 4.8 s, and it is certainly why it lo
   milliseconds. Each scatters all that worker's slices, even the tasks of later rounds.
 - Round 5 is the least balanced: 2.0 s of 14.2, where about 1.2 would do. A worker that takes a slice then must build its
   whole quotient again. Idle workers could build spare quotients at the end of round 3.
-- Six copies of each key, not four, gave 1.12 in place of 1.14 in the simulator. We did not try it on machines.
+
+[The ends of rounds](round-ends.md) continues from here.

@@ -50,3 +50,8 @@ a fast busy worker is free for much of each round. So from 2^19 rows the default
 because a thousand workers on one host share a disk.
 
 Moving for a gain of 10% or 5% instead of 25% changed the medians by less than the noise.
+
+## A restart that did not leave things as they were
+A worker that returned got its own slices back. But while it was away, its slice might have gone to a busy worker, which
+had passed its own on to a spare. That second move was never undone, so the busy worker ended with nothing. An end-to-end
+test that restarts six workers of twenty failed on it now and then. Each move now remembers whose absence caused it.

@@ -1,5 +1,8 @@
 # Choosing the shape
 
+> Since this was written, [points are compressed](round-ends.md): a slice sends 1,400 bytes on BN254 and 1,560 on BLS12-381.
+> The rule is the same. It now gives 128 machines slices of 2^19 rows, and 256 machines 2^18.
+
 ## The problem
 With one slice of 2^21 rows for each of 512 machines, the real batch waited 1.85 times as long as perfect balance would.
 With seven of 2^18 it waited 1.35 times, under the same code. So the size of a slice matters, it is fixed for good by the
