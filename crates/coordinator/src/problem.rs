@@ -8,6 +8,10 @@ use axum::response::{IntoResponse, Response};
 use tutti_circuit::BatchError;
 use tutti_scheduler::{Refused, Shortage};
 
+/// Why a coordinator that has not started yet answers few requests.
+pub(crate) const STARTING: &str =
+    "this coordinator is starting, and waits for its ledger or its keys; ask another, and see its log";
+
 /// About as long as a change of leader takes.
 const RETRY_SOON: Duration = Duration::from_secs(1);
 

@@ -54,7 +54,7 @@ pub(super) async fn first_key(
 ) -> Result<impl IntoResponse, Problem> {
     let first = key_digest(&node.keyring.first.manifest.verifying_key);
     if !query.as_ref().is_ok_and(|which| which.digest == Some(first)) {
-        return Err(Problem::silence(super::readiness::STARTING));
+        return Err(Problem::silence(crate::problem::STARTING));
     }
     verifying_key(State(node), query).await
 }

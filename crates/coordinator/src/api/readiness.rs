@@ -9,10 +9,7 @@ use axum::routing::{any, get};
 use axum::{Router, middleware};
 
 use crate::node::Node;
-use crate::problem::{BlamesLedger, Problem};
-
-pub(super) const STARTING: &str =
-    "this coordinator is starting, and waits for its ledger or its keys; ask another, and see its log";
+use crate::problem::{BlamesLedger, Problem, STARTING};
 
 /// `GET /readyz`, for a load balancer. It needs no token, so it costs the ledger nothing and gives no details.
 ///
