@@ -40,12 +40,14 @@ async fn serve(node: Arc<Node>, listener: TcpListener, acceptor: Acceptor, other
     loop {
         let (stream, peer, ticket) = lobby.next().await;
         let (node, acceptor, forwarded) = (node.clone(), acceptor.clone(), forwarded.clone());
-        let handshake = others.spawn(async move { ticket.unless_evicted(acceptor.accept(stream)).await });
-        let others = others.clone();
-        tokio::spawn(async move {
-            match handshake.await.ok().flatten() {
-                Some(Ok(Caller::Worker(hello, link))) => attend(&node, &hello, *link).await,
-                Some(Ok(Caller::Coordinator(stream))) => _ = others.spawn(crate::api::converse(stream, forwarded)),
+        let links = Handle::current();
+        // A stranger gets no task on this thread. In a flood they would be made faster than it could end them.
+        others.spawn(async move {
+            match ticket.unless_evicted(acceptor.accept(stream)).await {
+                Some(Ok(Caller::Worker(hello, link))) => {
+                    links.spawn(async move { attend(&node, &hello, *link).await });
+                }
+                Some(Ok(Caller::Coordinator(stream))) => _ = tokio::spawn(crate::api::converse(stream, forwarded)),
                 Some(Err(Error::Refused(reason))) => warn!(%peer, "refused a worker: {reason}"),
                 Some(Err(error)) => debug!(%peer, %error, "turned away a stranger"),
                 None => {}

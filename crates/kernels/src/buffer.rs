@@ -68,6 +68,18 @@ pub fn unmap_large_blocks_when_freed() {
     }
 }
 
+/// Has all threads allocate from one heap, so that what one has freed serves the others. Call it before they start.
+///
+/// By default glibc gives each thread an arena, which stays as large as it has ever been. Work that moves from thread to
+/// thread then takes its memory again in each.
+pub fn share_one_heap_between_threads() {
+    #[cfg(all(target_os = "linux", target_env = "gnu"))]
+    // SAFETY: `mallopt` takes two integers, and holds the allocator's lock while it changes a setting.
+    unsafe {
+        libc::mallopt(libc::M_ARENA_MAX, 1);
+    }
+}
+
 /// Asks for a cache line to be brought to the second-level cache, where the processor has an instruction for that.
 #[inline(always)]
 pub(crate) fn prefetch<T>(address: *const T) {

@@ -55,7 +55,7 @@ mod scan;
 mod secret;
 
 pub use backend::{Backend, BackendError, Group, Scalar};
-pub use buffer::unmap_large_blocks_when_freed;
+pub use buffer::{share_one_heap_between_threads, unmap_large_blocks_when_freed};
 pub use column::{Column, release_spare_columns};
 pub use domain::Domain;
 pub use element::branchless::Branchless;

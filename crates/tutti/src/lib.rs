@@ -55,7 +55,7 @@ use anyhow::Result;
 pub use builtin::Builtin;
 pub use circuits::{Circuits, Request};
 use clap::{CommandFactory, FromArgMatches};
-use commands::Cli;
+use commands::{Cli, Command};
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 pub use shape::{Fleet, Size};
 pub use traffic::Traffic;
@@ -82,6 +82,10 @@ fn run(circuits: Arc<dyn Circuits>) -> Result<ExitCode> {
     cli.logs.install()?;
     tutti_kernels::Backend::configured()?;
     allow_many_files();
+    if matches!(cli.command, Command::Coordinator(_)) {
+        // Otherwise a flood of connections fills the heap of each of the runtime's threads in turn.
+        tutti_kernels::share_one_heap_between_threads();
+    }
 
     let runtime = cli.command.runtime().enable_all().build()?;
     let result = runtime.block_on(cli.run(circuits));
