@@ -179,7 +179,7 @@ outcome, no outcome changes, proofs chain, and the frozen verifier accepts every
 - **A failure named the wrong payment**, once keys with one payment to a slice were in use. A section of two payments then spans two
   slices. If the first was changed after packing, the second slice refused too, for the section's end, and its reason could
   come first. Now that slice leaves the refusal to the one that has the payment.
-- **Not fixed: a leader took 546 MiB under the flood of idle connections**, and may take 512. That was in a shorter run, in which the
+- **A leader took 546 MiB under the flood of idle connections**, and may take 512. The next section has the fix. That was in a shorter run, in which the
   flood lasted about 25 s. It still held 447 MiB afterwards. The long runs peaked at 310 and 353.
 - **One wait in the harness was wrong.** After starting workers that hang, it waited for the status to say "ready". In the third run
   that held for 4 s, while the harness was asking a coordinator that was cut off, and then the workers were rightly named as hung. The wait now
@@ -192,6 +192,34 @@ outcome, no outcome changes, proofs chain, and the frozen verifier accepts every
 - **A coordinator that was slow to start answered 503 on routes that need no ledger**, such as `/metrics`. That was found by reading a
   change against the promises, and is fixed.
 - Two more long runs ended when the host's disk filled up, and say nothing.
+
+## The last check before 0.2: `b3eace9` and `873b79d`
+Someone who wrote none of the system or the harness made two long runs, each with a new seed, on a shared 32-core host.
+Neither lost a batch, or gave a wrong or stale answer. **The first failed two checks, and neither cause is fixed**, so
+the second was only luckier. A run between them was stopped after nine minutes, when the fix below proved incomplete.
+
+| | `b3eace9`, seed 15193 | `873b79d`, seed 878683 |
+|---|---|---|
+| Median load | 55 | 36 |
+| Ids; proofs verified | 1,199; 838 | 1,194; 876 |
+| Faults, kinds, epochs of leadership | 165, 84, 70 | 163, 84, 70 |
+| Violations | **one of "poison", one of "bounds"** | none |
+| Calm: median / p99 / worst wait in seconds (batches) | 1.00 / 2.18 / 2.18 (40) | 1.10 / 3.01 / 3.01 (40) |
+| Worker faults | 0.80 / 9.49 / 10.5 (114) | 1.22 / 10.8 / 13.3 (119) |
+| All faults | 4.65 / 23.4 / 28.1 (509) | 2.46 / 32.1 / 42.3 (500) |
+| A coordinator's peak MiB | 344 | 181 |
+
+- **Not fixed: a poisoned batch killed 8 workers, and may kill 4.** It was queued behind another batch, and all 8 died within
+  80 ms, just after that one was published. A key has 8 holders. By the code, an untried input is kept from other workers only while
+  its witness is being built (`scheduler/orders.rs`), so a slice that waits can be shared among all its holders. We did not reproduce it.
+- **Not fixed: a worker had 167 MiB, with `--memory 162`**, just after `keys add`. It was making the next set's test keys, which
+  its budget does not count. On an idle worker that took 6 MiB, and fetching stored keys took 1.
+- **Fixed in `873b79d`: a coordinator's memory under the flood of idle connections.** Alone, with 30 s of it on each port, one
+  reached 748 MiB. glibc kept an arena for each thread, and the loop that accepts connections moves between threads. With one arena
+  it still reached 424, since each stranger also had a task on the links' thread. Without that task it stays under 180.
+  One arena did not slow a leader of 1,024 tiny slices: 352 to 392 ms of CPU a proof, against 385 to 432. No fleet has run it.
+- **A failure can still name a later payment.** If a payment's sender or the top of its amount is changed after packing, a
+  later payment of that sender becomes invalid too. If that one is in the next slice, both slices refuse. The harness changes neither field.
 
 ## Violations
 None lost a batch, or gave a wrong or stale answer.
