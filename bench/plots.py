@@ -53,15 +53,17 @@ def wait_against_machines():
 
 def real_batch_against_machines():
     axes = plt.subplots(figsize=(6, 3.4))[1]
-    for kind, style, label in (("faulty", "rx", "with a fault"), ("calm", "k.", "calm")):
-        found = [(int(run.name.split("-")[0]), run) for run in sorted(RESULTS.glob(f"fleets/[0-9]*-{kind}.tar.xz"))]
-        points = [(machines, batch["wait_ms"] / 1e3) for machines, run in found for batch in batches_of(run)]
-        axes.plot(*zip(*points), style, label=label)
-    axes.axhline(60, color="grey", linestyle=":", label="the minute")
-    axes.set_xticks(sorted({machines for machines, _ in points}))
-    axes.tick_params("x", labelrotation=90)
-    axes.legend(frameon=False, loc="center right")
-    save(axes, "fleets.svg", title="40,000 payments", xlabel="machines of one core", ylabel="wait, s", ylim=(0, 70))
+    for prefix, colour, hosts in (("quiet-", "#228833", "quiet hosts"), ("", "#cc3311", "crowded hosts, older code")):
+        for kind, style, label in (("calm", ".", "calm"), ("faulty", "x", "with a fault")):
+            found = [(int(run.name.split("-")[-2]), run) for run in sorted(RESULTS.glob(f"fleets/{prefix}[0-9]*-{kind}.tar.xz"))]
+            points = [(machines, batch["wait_ms"] / 1e3) for machines, run in found for batch in batches_of(run)]
+            axes.plot(*zip(*points), style, color=colour, label=f"{hosts}: {label}")
+    axes.axhline(60, color="grey", linestyle=":")
+    axes.set_xscale("log")
+    axes.set_xticks(ticks := [80, 96, 128, 256, 512], map(str, ticks))
+    axes.minorticks_off()
+    axes.legend(frameon=False, loc="center right", fontsize="small")
+    save(axes, "fleets.svg", title="40,000 payments", xlabel="machines of one core", ylabel="wait, s", ylim=(0, 80))
 
 
 def bytes_against_rows():

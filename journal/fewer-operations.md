@@ -6,7 +6,7 @@ slices we wanted 1.2 times the speed of `a6db99d`, and [had 1.01 to 1.10](slice-
 
 All figures are from one core of an Emerald Rapids guest, on a host with three to nine times as many busy threads as cores. The
 guest has no cycle counter. Kernels took turns, a call each, and we give the median of the pairs' ratios. Whole slices ran on
-one core at the same time, and we compared their CPU. **Nothing here was timed on Zen 5,** which the fleets have.
+one core at the same time, and we compared their CPU. Zen 5, which the fleets have, was timed only [afterwards](#afterwards-on-zen-5).
 
 ## Where it stands
 CPU in ms for a slice of payments, batch by batch. Sharing a core on that host makes every figure a tenth or more too high.
@@ -89,3 +89,18 @@ Both are at that same limit of two operations a cycle, so little was left.
 ## Shifted keys
 A key's share of the memory was counted as full even when its table took less: room for six copies makes five. What is left now goes
 to the next key, so some of seven slices get eight. Where memory allows, a key now has a copy for each window.
+
+## Afterwards, on Zen 5
+On 40 virtual machines of one core, `tutti bench` proved 7 slices of 2^18 rows with `a6db99d` and with `dba899e` alternately,
+three times on each machine. The new code had 25 s from one batch to the next, in which to make its shifted keys.
+
+| CPU for a slice, medians of 60 pairs | `a6db99d` | `dba899e` | Times faster; the worst and best pair |
+|---|---|---|---|
+| BN254 | 1,092 ms | 975 ms | **1.12**; 0.99 and 1.24 |
+| BLS12-381 | 2,157 ms | 1,890 ms | **1.15**; 0.95 and 1.36 |
+
+So the aim of 1.2 is missed on both curves there. We would next try the curves' endomorphism (GLV) where memory has no room for
+shifted keys, and building witnesses in lanes.
+
+Against halo2-axiom at 2^16 rows, eight more machines took turns three times. From submit to proof, with the coordinator on the
+same core, Tutti took 0.25 s and halo2 4.7 s: **18 times**, and from 15.6 to 22.6 in the 24 pairs. Within one process it was 21 to 27 times.

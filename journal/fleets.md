@@ -1,5 +1,7 @@
 # Fleets of 64 to 512 machines
 
+> [Later runs](quiet-fleets.md), with newer code on quieter hosts, take up several of this page's misses.
+
 Each worker is a virtual machine with one Zen 5 core and 4 GiB. There are three coordinators with etcd, and a client. The
 keys are test keys, every batch is fresh, and the frozen verifier accepted every receipt. A wait runs from the start of the
 upload to the client holding the proof. The commit is fb85d02, except for the p99, which is 40d8d72 with the design that
@@ -43,7 +45,7 @@ Four slips of ours limit these runs:
   table are from the faulty run, which had none. One later calm batch on exactly 512 took 16.3 s.
 - The client of the 144 started late, and met only the last five faults.
 - On 512 we did not keep the logs of the hosts that the first seven faults were aimed at, so only the last three are
-  confirmed to have struck. The same script's logs from 64, 128 and 144 machines show all ten.
+  confirmed to have struck. The same script's logs from 64 and 128 machines show all ten.
 - A run on 256 never started: its script wiped only two of the ledger's three disks in time, and the ledger rightly refused to start.
 
 ## On 64 machines

@@ -66,4 +66,4 @@ of the next one's, so the last worker began about 0.3 s late. A link now yields 
 The kernels already took square roots in bulk, for the ceremony. That routine also checks each point's subgroup, so the
 combiner's own two-step check went.
 
-[fleets.md](fleets.md) has what all this did on real machines.
+[quiet-fleets.md](quiet-fleets.md) has what all this did on real machines.
