@@ -63,3 +63,12 @@ proof: verifying before publishing leaves the scheduler only ways to be slow or 
 
 It missed two things that real processes showed: how wild timings are on an overloaded host (stragglers.md), and blame
 passing to a restarted worker (wrong-replies.md).
+
+## 100,000 seeds at 873b79d
+Of 50,000 seeds of `chaos` and 50,000 of `chaos --mayhem`, five fail. None lost a batch or gave a wrong proof. They are not fixed yet.
+
+| `tutti-simulator replay …` | What it says | |
+|---|---|---|
+| `20049972` | a batch is stuck | The only worker lies again and again, until its quarantine is 960 s, which outlasts the referee's patience. |
+| `20032575`, `21031510 --mayhem`, `21048699 --mayhem` | a worker computed one MSM twice | Not looked into. |
+| `21008460 --mayhem` | a batch was admitted with too few workers | Not looked into. |
