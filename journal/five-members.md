@@ -35,6 +35,26 @@ that for a missing etcd, and exited. Three members had the same flaw. The guard 
 The test that restarts two members at the same moment passed even with the turns taken out: the race is too narrow to hit. So
 another test writes a turn itself.
 
+## Two empty members waited for each other
+`three_lost_disks_take_a_command` failed once in CI. `recover` had started the best log and two empty members, etcd never
+worked, and after that the guards waited for an operator again. Of 24 copies of the test run at once, 12 stalled for 30 s
+or more. The test had hidden that: it usually passed on a later attempt, well within its patience.
+
+etcd's own log showed why. A member with an empty disk opens its peer port, and then asks every other member for its
+version, with no time limit. It answers nobody until it is done. So two that start within a few milliseconds wait for each
+other for ever. Three members never start two empty ones, and founders put a limit of a second on their questions.
+
+| Option | |
+|---|---|
+| Start them a few seconds apart | The same race, only rarer. |
+| Probe the first one's peer port | A second kind of call to etcd. A TLS handshake is no sign, since it succeeds while etcd waits. |
+| **The second waits until the first one's guard says that its etcd has made its log** | No clock, and no new message. |
+
+The second fault was that `recover` gave its order once, and a guard forgets an order after 30 s or when it restarts. That
+held for three members too. Keeping the order on disk would let it cover a later loss, which no operator had agreed to. So the
+command repeats it whenever the guards are stuck, as `init` always has, and stops as soon as a member works. A restore
+needs only `init`. Each fault has a test that holds etcd back at the critical moment, and fails without the fix.
+
 ## The price
 - A machine that dies while it rejoins keeps its turn. The ledger works, but other members cannot rejoin until it is replaced.
 - With three down, all five guards must answer before any member starts.

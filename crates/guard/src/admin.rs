@@ -66,6 +66,14 @@ pub async fn recover(cluster: &Cluster) -> Result<(), Error> {
     }
     give(&peers, Order::Recover).await;
     wait(&peers, async {
+        // A guard forgets an order after a while, or if it restarts, so an attempt that fails needs the order again.
+        // Once a member has worked, the order is spent: it must not cover a later loss.
+        while !works().await.contains(&true) {
+            if peers.reports().await.is_some_and(|reports| needs_operator(&reports)) {
+                give(&peers, Order::Recover).await;
+            }
+            sleep(POLL_PERIOD).await;
+        }
         while works().await.contains(&false) {
             sleep(POLL_PERIOD).await;
         }
@@ -175,10 +183,15 @@ fn activity(state: &State, works: bool, advice: &str) -> String {
     }
 }
 
+/// Whether all the members have stopped, and none will start without an order.
+fn needs_operator(reports: &[Report]) -> bool {
+    reports.iter().all(|report| matches!(report.state, State::Stopped(_))) && Round::plan(reports).is_none()
+}
+
 fn advise(reports: &[Report]) -> &'static str {
     if reports.iter().all(|report| report.state == State::Stopped(Disk::Blank)) {
         "waits for `tutti ledger init`"
-    } else if reports.iter().all(|report| matches!(report.state, State::Stopped(_))) && Round::plan(reports).is_none() {
+    } else if needs_operator(reports) {
         "waits, since most of the disks are bad; put one back, or run `tutti ledger recover`, which may lose the last writes"
     } else if reports.iter().any(|report| report.state == State::Learning) {
         "waits for another member to catch up"

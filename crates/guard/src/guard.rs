@@ -204,19 +204,40 @@ impl Guard {
     /// Rule 2: starts as the round says. A new cluster is founded this way too.
     async fn take_part(&self, round: &Round, etcd: &mut Option<Child>) -> Result<Infallible, Error> {
         tracing::info!(plan = ?round.starts, "all the guards agree; starting");
-        self.report.send_modify(|report| report.state = State::Voting);
         let birth = match &round.starts[self.me] {
             Start::Founder => Birth::Found(round.sessions[0]),
             Start::FromDisk => Birth::Join(vec![self.options.address().peer_url()]), // Fails if the disk has gone.
-            Start::Blank(urls) => {
-                self.set_disk_aside().await?;
-                // etcd ends if it cannot get the list of members, and its partner may need a while to read its log.
-                sleep(Duration::from_secs(1) * self.backoff()).await;
-                Birth::Join(urls.clone())
-            }
+            Start::Blank(urls) => return self.start_blank(round, urls, etcd).await,
             Start::No => unreachable!("a guard with no part goes on waiting"),
         };
+        self.report.send_modify(|report| report.state = State::Voting);
         self.tend(etcd.insert(process::spawn(&self.options, &self.identity, &birth)?)).await
+    }
+
+    /// Takes up a voter's place with an empty disk, after the members before us that do the same.
+    ///
+    /// Until an etcd has made its log, it accepts connections but answers nothing, and it waits with no time limit for
+    /// each other member to say its version. So two that start together with empty disks wait for each other for ever.
+    async fn start_blank(&self, round: &Round, urls: &[String], etcd: &mut Option<Child>) -> Result<Infallible, Error> {
+        self.report.send_modify(|report| report.state = State::Learning);
+        self.set_disk_aside().await?;
+        // etcd ends if it cannot get the list of members, and its partner may need a while to read its log.
+        sleep(Duration::from_secs(1) * self.backoff()).await;
+        for place in (0..self.me).filter(|&place| matches!(round.starts[place], Start::Blank(_))) {
+            // If that guard leaves the round instead, `watch` ends this session.
+            while !self.peers.ask(place, None).await.is_ok_and(|report| report.state == State::Voting) {
+                sleep(POLL_PERIOD).await;
+            }
+        }
+        let etcd = etcd.insert(process::spawn(&self.options, &self.identity, &Birth::Join(urls.to_vec()))?);
+        while disk::load(&self.options.etcd_dir()).await == Disk::Blank {
+            if let Some(status) = etcd.try_wait()? {
+                return Err(Error::Exited(status));
+            }
+            sleep(POLL_PERIOD).await;
+        }
+        self.report.send_modify(|report| report.state = State::Voting);
+        self.tend(etcd).await
     }
 
     /// Empties the disk, but keeps what it held, since there is no quorum to say that it is not needed.

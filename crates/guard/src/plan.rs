@@ -43,6 +43,7 @@ pub enum State {
     /// Not yet sure that etcd has stopped, or what is on the disk.
     Looking,
     Stopped(Disk),
+    /// Starting with an empty disk: as a learner, or in a voter's place until etcd has made its log.
     Learning,
     Voting,
 }

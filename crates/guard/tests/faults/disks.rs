@@ -125,6 +125,27 @@ async fn a_voter_destroyed_while_another_rejoins_takes_a_command_and_loses_nothi
 }
 
 #[tokio::test]
+async fn a_recovery_outlasts_guards_that_forget_its_order() {
+    let mut rig = Rig::running().await;
+    save(&rig, 1).await;
+    rig.healed().await;
+    rig.kill_all();
+    (0..2).for_each(|member| rig.wipe(member));
+    rig.hold_empty_members();
+    rig.start_all();
+    rig.says(0, "tutti ledger recover").await;
+    let cluster = rig.cluster.clone();
+    let interrupt = async {
+        until("an empty member is about to start", async || rig.held_members() > 0).await;
+        rig.kill_all();
+        rig.release_empty_members();
+        rig.start_all();
+    };
+    tokio::join!(tutti_guard::recover(&cluster), interrupt).0.unwrap();
+    assert_saved(&rig, 1).await;
+}
+
+#[tokio::test]
 async fn empty_disks_make_no_ledger_until_one_is_ordered_and_restored() {
     let mut rig = Rig::running().await;
     save(&rig, 1).await;

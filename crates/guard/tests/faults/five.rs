@@ -154,6 +154,27 @@ async fn three_lost_disks_take_a_command() {
     assert_saved(&rig, 1).await;
 }
 
+/// Two etcd processes that start together with empty disks may wait for each other for ever.
+#[tokio::test]
+async fn a_recovery_starts_its_two_empty_members_in_turn() {
+    let mut rig = Rig::five_running().await;
+    save(&rig, 1).await;
+    rig.healed().await;
+    rig.kill_all();
+    (0..3).for_each(|member| rig.wipe(member));
+    rig.hold_empty_members();
+    rig.start_all();
+    rig.says(0, "tutti ledger recover").await;
+    let watch = async {
+        until("an empty member is about to start", async || rig.held_members() > 0).await;
+        rig.stays_shut().await;
+        assert_eq!(rig.held_members(), 1);
+        rig.release_empty_members();
+    };
+    tokio::join!(tutti_guard::recover(&rig.cluster), watch).0.unwrap();
+    assert_saved(&rig, 1).await;
+}
+
 #[tokio::test]
 async fn five_guards_that_die_midway_lose_nothing() {
     storm(1, 3).await;

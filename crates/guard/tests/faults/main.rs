@@ -73,18 +73,9 @@ async fn a_guard_killed_as_it_starts_etcd_leaves_none_behind() {
     let mut rig = Rig::running().await;
     rig.kill(0);
     // This setpriv is so slow to start etcd that the guard is gone before it does.
-    let (slow, began) = (rig.dir.path().join("setpriv"), rig.dir.path().join("began"));
+    let began = rig.dir.path().join("began");
     let wait = format!("touch {}; while kill -0 $PPID; do sleep 0.1; done", began.display());
-    let script = format!(
-        "#!/bin/sh\ncase $* in *--pre-vote*) {wait};; esac\nexec $(PATH=${{PATH#*:}}; command -v setpriv) \"$@\"\n"
-    );
-    // A shell writes it, since a file that this process has open for writing cannot be run.
-    let written = std::process::Command::new("sh")
-        .args(["-c", r#"printf %s "$1" >"$0"; chmod +x "$0""#])
-        .arg(&slow)
-        .arg(script)
-        .status();
-    assert!(written.unwrap().success());
+    rig.intercept("setpriv", &format!("case $* in *--pre-vote*) {wait};; esac"));
     rig.start(0);
     rig::until("etcd is about to start", async || began.exists()).await;
     rig.kill(0);

@@ -163,6 +163,33 @@ impl Rig {
         fs::remove_dir_all(self.data_dir(member)).ok();
     }
 
+    /// Has the guards run this shell code before each run of `program`, with the program's arguments.
+    pub fn intercept(&self, program: &str, code: &str) {
+        let script = format!("#!/bin/sh\n{code}\nexec $(PATH=${{PATH#*:}}; command -v {program}) \"$@\"\n");
+        // A shell writes it, since a file that this process has open for writing cannot be run.
+        let mut write = Command::new("sh");
+        write.args(["-c", r#"printf %s "$1" >"$0"; chmod +x "$0""#]).arg(self.dir.path().join(program)).arg(script);
+        assert!(write.status().unwrap().success());
+    }
+
+    /// Holds back each etcd that is about to start with an empty disk, until [`Rig::release_empty_members`].
+    pub fn hold_empty_members(&self) {
+        let held = self.dir.path().join("held");
+        fs::create_dir(&held).unwrap();
+        let find_disk = r#"for word; do [ "$last" = --data-dir ] && disk=$word; last=$word; done"#;
+        let wait = format!("touch {0}/$$ && while [ -e {0} ]; do sleep 0.1; done", held.display());
+        self.intercept("etcd", &format!("{find_disk}\n[ -n \"$disk\" ] && [ ! -e \"$disk/member/wal\" ] && {wait}"));
+    }
+
+    /// How many etcd processes have been held back.
+    pub fn held_members(&self) -> usize {
+        fs::read_dir(self.dir.path().join("held")).unwrap().count()
+    }
+
+    pub fn release_empty_members(&self) {
+        fs::rename(self.dir.path().join("held"), self.dir.path().join("released")).unwrap();
+    }
+
     pub async fn working(&self) -> Vec<bool> {
         tutti_guard::status(&self.cluster).await.unwrap().iter().map(|member| member.works).collect()
     }
