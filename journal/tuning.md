@@ -27,14 +27,14 @@ on 12 machines. A *stand-in* is a further worker that is brought to a slice, and
 | | | ∞ | plain, calm | wait | 16.5 s | 17.6 s |
 | `usual_pace_tasks` | 16 | 2 | fine, all slow as a batch ends | workers asked of an autoscaler | 18.9 | 24.4 |
 | `cost_learning_rate` | 0.03 | 0 | small, costs wrong by up to 3 times | wait | 0.69 s | 0.90 s |
-| `pace_forgiveness` | 0.05 | 0 | two of eight crawled long ago | wait of the 80th batch | 0.61 s | 1.02 s |
+| `unused_pace_decay` | 0.05 | 0 | two of eight crawled long ago | wait of the 80th batch | 0.61 s | 1.02 s |
 | `key_copies` | 8 | 4 | plain, calm | wait | 16.5 s | 17.6 s |
 | `absence_max` | 120 s | 0 | fine, two away for 30 s | keys fetched | 0 | 57 |
 | `home_gain_min` | 1.15 | 1 | small, ten calm batches | keys read from disk | 7.9 | 24.9 |
 | | | ∞ | six workers join six | stand-ins a batch | 9.8 | 25.4 |
 | `probe_overdue_factor` | 1.4 | ∞ | small, a pause in a witness | wait | 0.58 s | 10.5 s |
 | `probe_gap` | 1.5 s | ∞ | a third paused while idle | a batch, below the floor | refused | admitted |
-| `patience_tasks_min` | 0.3 | 0 | tasks of 4 s, 2% of messages late | stand-ins a batch | 5.3 | 13.1 |
+| `probe_timeout_tasks_min` | 0.3 | 0 | tasks of 4 s, 2% of messages late | stand-ins a batch | 5.3 | 13.1 |
 | `down_after` | 1.5 s | ∞ | a third paused while idle | a batch, below the floor | refused | admitted |
 | `hung_after_slices` | 4 | ∞ | a third hung | a batch, below the floor | refused | admitted |
 | `quarantine` | 30 s | 0 | small, one worker always wrong | wait | 0.57 s | 1.05 s |
@@ -59,7 +59,7 @@ three numbers that save work and of the patience were made while busy workers co
 - **`batches_at_once`.** Where one batch keeps the fleet busy, a second gains up to about 3%, and once lost 2%.
 - **`gain_share_min`, `recruiting_tasks` and the price of 0.15** save work, not time. Without any one of them a calm batch
   on idle spares was up to 3% quicker.
-- **`patience_tasks_min`** earns nothing when tasks are short, since a probe is judged only at the next tick anyway.
+- **`probe_timeout_tasks_min`** earns nothing when tasks are short, since a probe is judged only at the next tick anyway.
 - **`hung_after_slices`** shortens no wait: `overdue_growth` has moved the work long before. It is there so that the status
   names the worker, admission stops counting it, and a batch that hangs its workers fails.
 

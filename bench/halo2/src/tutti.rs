@@ -21,7 +21,7 @@ impl Keys {
     pub fn new(circuit: Arc<dyn Circuit<Fr>>) -> Self {
         let secrets = Secrets::from_seed(b"benchmark");
         let prover = Prover::new(circuit.clone(), MEMORY_BYTES_MAX, 1);
-        prover.expect(&[0]);
+        prover.set_expected_slices(&[0]);
         let coordinator = Arc::new(CoordinatorKey::generate(&secrets, &*circuit).unwrap());
         let slice = SliceKey::generate(&secrets, &circuit.shape(), 0);
         while prover.precompute(0, &slice) {}

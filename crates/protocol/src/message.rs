@@ -17,7 +17,7 @@ pub struct Hello {
     pub keys: [u8; 32],
     /// The worker's name, unique in its cluster.
     pub name: String,
-    /// What the worker shares its fate with: a machine or a rack.
+    /// The worker's failure domain: the machine or rack that it would fail with.
     pub host: String,
     /// The arithmetic that it proves with, such as `avx2`.
     pub kernels: String,
@@ -25,15 +25,15 @@ pub struct Hello {
     pub release: String,
 }
 
-/// From a coordinator to a worker.
+/// A message that goes down a link: from a coordinator to a worker.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Down {
     /// An order, which counts only while the worker follows this coordinator.
     Order(Order),
     /// This coordinator leads in this epoch, or no longer leads. A worker follows the highest epoch that it hears of.
     Leads(Option<u64>),
-    /// As `Leads`, in a cluster that has had more keys than its first. Only a worker that proves with the plan's keys
-    /// may follow.
+    /// This coordinator leads in this epoch, with these keys. It replaces `Leads` once a second set of keys has been
+    /// added to the cluster. Only a worker that proves with the plan's keys may follow.
     LeadsWith(u64, KeyPlan),
 }
 
@@ -55,14 +55,15 @@ pub struct NamedKeys {
     pub manifest: [u8; 32],
 }
 
-/// From a worker to a coordinator.
+/// A message that goes up a link: from a worker to a coordinator.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Up {
     /// A report to the leader that the worker follows.
     Report(Report),
     /// The reports from here on are for this epoch.
     Follows(u64),
-    /// Whether the worker has no link to any leader, as is assumed of a new link. Sent only when that changes.
+    /// Whether the worker has no link to any leader. A coordinator assumes `true` on a new link, and this is sent only
+    /// when it changes. Standbys use it to notice a leader that is cut off from the workers.
     Orphaned(bool),
     /// How the fetching of [`KeyPlan::other`] has ended. Sent when that changes, and again after each `Follows`.
     FetchedAhead(FetchedAhead),
@@ -73,8 +74,8 @@ pub enum Up {
 pub struct FetchedAhead {
     /// The digest of the set's manifest.
     pub manifest: [u8; 32],
-    /// The slices whose keys are on its disk, once that is its whole share, or else why it could not prove with them.
-    /// If its share grows, the next report has only the further slices.
+    /// The slices whose keys are on the worker's disk, once it has fetched its whole share; or else the reason why it
+    /// cannot get ready for this set. If its share grows, the next report lists only the added slices.
     pub slices: Result<Vec<SliceId>, String>,
 }
 
@@ -98,7 +99,7 @@ pub enum Order {
     },
     /// Delete this key from disk, to make room for another.
     DropKey(SliceId),
-    /// Answer with this number, now.
+    /// A ping: answer at once with a [`Report::Echo`] of this number.
     Probe(u8),
     /// The worker is drained, and may stop.
     Dismiss,
@@ -133,7 +134,8 @@ pub enum Report {
         /// Whether a task is running, or about to.
         is_computing: bool,
     },
-    /// The input of the run with this first tag has no valid witness. The coordinator will look for itself.
+    /// A run's input has no valid witness. The run is named by its [`Tag::first`]. The coordinator checks this before
+    /// it fails the batch.
     Refused(Tag),
     /// The prover gave up on a task, through no fault of the batch.
     Failed,
@@ -143,15 +145,15 @@ pub enum Report {
     KeyLost(SliceId),
     /// The worker was asked to stop, and would like to be dismissed.
     Draining,
-    /// What is wrong around the worker, for an operator to read, in place of what it said before. It is sent when that
-    /// changes, and after an inventory unless it is empty.
+    /// Problems for an operator to read, such as an unreachable key store. The list replaces the previous one. It is
+    /// sent when it changes, and after an inventory unless it is empty.
     Problems(Vec<String>),
 }
 
-/// All that a leader needs to know of a worker that it meets.
+/// What a worker has and what it has done: its first report to a leader.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Inventory {
-    /// Differs each time the worker's process starts.
+    /// A random number that is chosen when the worker's process starts, by which the leader notices a restart.
     pub boot: u32,
     /// How many threads it proves with.
     pub cores: u32,
@@ -176,7 +178,8 @@ pub struct Done {
     pub tag: Tag,
     /// The task.
     pub task: TaskId,
-    /// Its time by the worker's clock, times the cores that it had. Zero for a reply that was kept from earlier.
+    /// The task's time by the worker's clock, times the cores that it ran on. It is zero for a reply that was kept from
+    /// earlier.
     pub busy_us: u32,
     /// Its reply.
     pub reply: Bytes,

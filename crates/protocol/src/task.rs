@@ -12,7 +12,8 @@ pub struct Task {
     pub name: &'static str,
     /// The round that waits for it, counted from 0.
     pub round: usize,
-    /// How many rounds' challenges it depends on. If that is less than `round`, it can fill a wait in an earlier one.
+    /// How many rounds' challenges it depends on. If that is less than `round`, a worker can run it early, while it
+    /// would otherwise be waiting.
     pub challenges: usize,
     /// The tasks that the same worker must have run before it, because it uses what they leave in memory.
     pub needs: TaskSet,

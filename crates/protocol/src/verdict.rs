@@ -7,7 +7,7 @@ use crate::{SliceId, TaskId};
 /// One slice's replies, with a place for each task. A reply that has not come is empty.
 pub type SliceReplies = Vec<Bytes>;
 
-/// What each slice is told at the end of a round, by slice.
+/// By slice: the encoded challenges that it is sent at the end of a round.
 pub type Challenges = Vec<Bytes>;
 
 /// What the combiner makes of a round's replies.
@@ -17,10 +17,11 @@ pub enum Verdict {
     Next(Challenges),
     /// The proof, which the verifier has accepted.
     Proven(Bytes),
-    /// These replies are not even encodings of what was asked for, so whoever sent them is at fault.
+    /// These replies cannot be decoded, so the workers that sent them are at fault.
     Malformed(Vec<(SliceId, TaskId)>),
-    /// Each of these slices fails its own check, so at least one of its replies is wrong, or its input is.
+    /// Each of these slices fails the equation that holds for one slice alone, so one of its replies is wrong, or its
+    /// input is.
     Suspect(Vec<SliceId>),
-    /// Every slice passes its own check, but they do not fit together: the batch breaks a copy between two of them.
+    /// Every slice is right on its own, but the batch breaks a copy constraint between two of them.
     Inconsistent,
 }

@@ -91,7 +91,7 @@ impl<C: Curve> Share<C> {
     pub fn warm(&self) -> Duration {
         let slices = Vec::from_iter(0..self.keys.len() as SliceId);
         let start = Instant::now();
-        self.pools[0].install(|| self.prover.expect(&slices));
+        self.pools[0].install(|| self.prover.set_expected_slices(&slices));
         start.elapsed()
     }
 

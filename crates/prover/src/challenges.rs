@@ -1,4 +1,5 @@
-//! The challenges that a slice gets after each round: SPEC.md's "a worker gets". Each is a row of words.
+//! The challenges that a slice is sent after each round, as in the "a worker gets" column of SPEC.md's table of rounds.
+//! Each is encoded as a sequence of 32-byte words.
 
 use ark_ff::PrimeField;
 use bytes::Bytes;
@@ -24,7 +25,8 @@ pub(crate) struct AfterProduct<F> {
     pub w_next: F,
 }
 
-/// The weights of `F` that a slice cannot work out from alpha, after round 4.
+/// The weights of the linearised polynomial `F` of (5) that a slice cannot work out from alpha. They are sent after
+/// round 4.
 #[derive(Clone, Copy, Default, PartialEq)]
 pub(crate) struct AfterValues<F> {
     pub selectors: [F; 7],

@@ -1,4 +1,5 @@
-//! SPEC.md (3) at `X = α`, written once: for one slice's scalars, and for all slices' columns in Y.
+//! The Plonk identity, equation (3) of SPEC.md, at `X = α`. It is generic over the type of its values, so that a worker
+//! evaluates it on one slice's scalars and the combiner on columns that hold all slices' values.
 
 use std::ops::{Add, Mul, Sub};
 
@@ -31,8 +32,9 @@ impl<T> From<Values<T>> for [T; 16] {
     }
 }
 
-/// What (3) needs beside the 16 values.
-pub(crate) struct Place<T> {
+/// The terms of (3) that depend on which slice it is evaluated for: the slice's point `y = μ^i`, its two carries, and
+/// its share of the public inputs.
+pub(crate) struct SliceTerms<T> {
     pub y: T,
     pub w: T,
     pub w_next: T,
@@ -41,7 +43,7 @@ pub(crate) struct Place<T> {
 }
 
 /// The left side of (3), without its `λ³` term.
-pub(crate) fn left_side<F, T>(rows_log2: u32, challenges: &Challenges<F>, values: &Values<T>, place: Place<T>) -> T
+pub(crate) fn left_side<F, T>(rows_log2: u32, challenges: &Challenges<F>, values: &Values<T>, terms: SliceTerms<T>) -> T
 where
     F: PrimeField,
     T: Copy + Add<Output = T> + Sub<Output = T> + Mul<Output = T> + Add<F, Output = T> + Mul<F, Output = T>,
@@ -53,13 +55,13 @@ where
         let square = x * x;
         square * square * x
     };
-    let gate = qa * a + qb * b + qc * c + qm * (a * b) + qa5 * fifth(a) + qb5 * fifth(b) + qk - place.public;
+    let gate = qa * a + qb * b + qc * c + qm * (a * b) + qa5 * fifth(a) + qb5 * fifth(b) + qk - terms.public;
 
-    let of_slice = place.y * (eta * delta::<F>());
-    let (mut f, mut g) = (z, z_next + (place.w_next - place.w) * last_row);
+    let of_slice = terms.y * (eta * delta::<F>());
+    let (mut f, mut g) = (z, z_next + (terms.w_next - terms.w) * last_row);
     for ((wire, sigma), shift) in wires.into_iter().zip(sigmas).zip(column_shifts::<F>()) {
         f = f * (wire + of_slice + (eta * shift * alpha + gamma));
         g = g * (wire + sigma * eta + gamma);
     }
-    gate + (f - g) * lambda + (z - place.w) * (lambda.square() * first_row)
+    gate + (f - g) * lambda + (z - terms.w) * (lambda.square() * first_row)
 }

@@ -1,7 +1,11 @@
 //! The prover of docs/protocol/SPEC.md: setup, a slice's five rounds, and the combining of their replies.
 //!
 //! A worker holds a [`Prover`], and starts a [`SliceRun`] for each slice of each batch. The coordinator holds a
-//! [`Combiner`] for each batch. [`prove()`] plays both parts in one process, and is the cluster's plain twin.
+//! [`Combiner`] for each batch. [`prove()`] plays both parts in one process, and is the reference that the cluster is
+//! tested against.
+//!
+//! Comments use the spec's symbols, and a number in brackets, such as (3), is one of its equations. `T` is the number
+//! of rows in a slice and `M` the number of slices. `X` ranges over rows and `Y` over slices.
 //!
 //! Invariants:
 //! - A [`Task`]'s reply depends only on the key, the slice's input and the challenges: not on the order of the tasks,

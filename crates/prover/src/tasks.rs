@@ -17,7 +17,7 @@ use tutti_verifier::encoding::WORD_BYTES;
 use crate::{Curve, compressed};
 
 /// The cost of a task with nothing to do. It is not zero, since times are divided by costs.
-const NEXT_TO_NOTHING_MSMS: f32 = 0.01;
+const EMPTY_TASK_MSMS: f32 = 0.01;
 
 /// A round of SPEC.md.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -100,7 +100,7 @@ impl Task {
                 challenges: task.challenges_needed(),
                 needs: task.needs().iter().map(|needed| needed.id()).collect(),
                 needs_key: task.needs_key(),
-                cost: if has_nothing_to_do { NEXT_TO_NOTHING_MSMS } else { task.cost_msms() },
+                cost: if has_nothing_to_do { EMPTY_TASK_MSMS } else { task.cost_msms() },
                 reply_bytes: if is_present { task.reply_bytes::<G>() } else { 0 },
             }
         };
@@ -150,7 +150,8 @@ impl Task {
         }
     }
 
-    /// How many rounds' challenges the task needs. The high part of the quotient needs none, so it can fill a wait.
+    /// How many rounds' challenges the task needs. The high part of the quotient needs none, so a worker can compute it
+    /// while it waits for an earlier round to end.
     pub fn challenges_needed(self) -> usize {
         match self {
             Task::QuotientHigh | Task::H3 | Task::H4 => 0,

@@ -89,7 +89,7 @@ fn check<C: Curve>(case: Case) {
     let shape = circuit.shape();
     let prover = Prover::<C>::new(circuit, case.budget_mib << 20, case.threads);
     assert_eq!(prover.runs_max(), case.runs_max);
-    prover.expect(&Vec::from_iter(0..case.expected));
+    prover.set_expected_slices(&Vec::from_iter(0..case.expected));
     // No answer is checked here, so any points and challenges will do.
     let mut points = blake3::Hasher::new().finalize_xof();
     let challenges = [2, 3, 1, 14].map(|words| Bytes::from(vec![7; 32 * words]));

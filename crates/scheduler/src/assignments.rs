@@ -14,15 +14,15 @@ use crate::workers::WorkerId;
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct Run {
     pub id: RunId,
-    /// The replies that it is asked for, in this round and in later ones. Nobody else is asked for these.
+    /// The replies that the worker is asked for, in this round and in later ones. No other worker is asked for these.
     pub wanted: TaskSet,
-    /// The tasks whose results it has, going by its reports.
+    /// The tasks whose results the worker has, going by its reports.
     pub done: TaskSet,
     /// Whether tasks were taken from it in this round while its task was overdue. None are moved back before the next.
     pub was_relieved: bool,
-    /// Whether it has been sent the slice's input.
+    /// Whether the worker has been sent the slice's input.
     pub has_input: bool,
-    /// Why it was brought to the slice, if it stands in for another worker.
+    /// Why the worker was given this slice, if it is a stand-in.
     pub cause: Option<Cause>,
     is_changed: bool,
 }
@@ -69,7 +69,8 @@ impl Assignments {
         self.find(worker, id).into_iter().for_each(|run| run.was_relieved = true);
     }
 
-    /// Records that a worker has `delivered` a reply, which took the tasks in `done`. It needs no telling of that.
+    /// Records that a worker has `delivered` a reply, and has run the tasks in `done` to compute it. The worker knows
+    /// this already, so it is sent no order.
     pub fn complete(&mut self, worker: WorkerId, id: RunId, delivered: TaskSet, done: TaskSet) {
         if let Some(run) = self.find(worker, id) {
             run.wanted -= delivered;
@@ -77,7 +78,7 @@ impl Assignments {
         }
     }
 
-    /// Changes each run of a batch, and has its worker told if `change` returns true.
+    /// Applies `change` to each run of a batch. Where `change` returns true, the run's worker is sent a new order.
     pub fn update_job(&mut self, job: JobId, mut change: impl FnMut(&mut Run) -> bool) {
         for (worker, runs) in (0..).map(WorkerId).zip(&mut self.runs) {
             for run in runs.iter_mut().filter(|run| run.id.job == job) {
@@ -100,7 +101,8 @@ impl Assignments {
         self.runs.iter_mut().for_each(|runs| runs.retain(|run| jobs.contains(&run.id.job)));
     }
 
-    /// The runs that have changed since the last call, each worker's in order. They count as sent, inputs and all.
+    /// The runs that have changed since the last call, each worker's in order. The caller must send their orders, and
+    /// their inputs where `has_input` is false: from now on the table counts both as sent.
     pub fn drain_changes(&mut self) -> Vec<(WorkerId, Run)> {
         let mut changes = Vec::new();
         for worker in std::mem::take(&mut self.changed) {

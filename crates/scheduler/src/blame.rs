@@ -1,8 +1,8 @@
 //! The evidence on a batch that has gone wrong, for telling a wrong worker from an invalid batch.
 //!
-//! When two workers disagree, either may be wrong. So nobody is convicted then: what each said is kept, others redo the
-//! slice, and the verified proof settles it. When a worker refuses a slice, or workers die on it, the coordinator looks
-//! for itself.
+//! When two workers disagree, either may be wrong, so neither is convicted at that point. Both replies are kept, other
+//! workers redo the slice, and the verified proof shows which was right. When a worker refuses a slice's input, or
+//! workers die while building its witness, the coordinator builds that witness itself: a *check*.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -17,7 +17,8 @@ use crate::workers::{Author, WorkerId};
 const UNUSED_REPLIES_PER_SLICE_MAX: usize = 64;
 /// A slice is checked once this many workers have died, or become overdue, building its witness. One may be chance.
 const VICTIMS_MIN: usize = 2;
-/// Meanwhile it is given to nobody, but for no longer than this: the check itself may be held up.
+/// While such a slice is being checked it is given to no worker, but for no longer than this: the check itself may be
+/// held up.
 const WITHHELD_MAX: Duration = Duration::from_secs(30);
 
 #[derive(Debug, Default)]
@@ -28,23 +29,23 @@ pub(crate) struct Blame {
     /// By slice: how often it has been disputed.
     disputes: BTreeMap<SliceId, u32>,
     refusals: Vec<(SliceId, Author)>,
-    tries: BTreeMap<SliceId, Tries>,
+    failed_attempts: BTreeMap<SliceId, FailedAttempts>,
     /// The coordinator's own checks, by slice. `None` is the whole batch.
     checks: BTreeMap<Option<SliceId>, Check>,
 }
 
-/// The tries at one slice's witness that went wrong.
+/// The attempts to build one slice's witness in which the worker died or became overdue.
 #[derive(Debug, Default)]
-struct Tries {
-    victims: Vec<(Author, Mishap)>,
+struct FailedAttempts {
+    victims: Vec<(Author, WitnessFailure)>,
     last_at: Duration,
 }
 
 /// What became of a worker that may have been building a slice's witness.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub(crate) enum Mishap {
+pub(crate) enum WitnessFailure {
     Overdue,
-    /// It is gone, or has passed the hard limit.
+    /// The worker is gone, or its task has passed the hard limit.
     Died,
 }
 
@@ -60,13 +61,13 @@ pub(crate) struct UnusedReply {
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub(crate) enum Check {
-    Ordered,
+    Pending,
     Passed,
     Failed(String),
 }
 
 impl Blame {
-    pub fn record(&mut self, reply: UnusedReply, slices: usize) {
+    pub fn keep_unused_reply(&mut self, reply: UnusedReply, slices: usize) {
         if self.unused_replies.len() < UNUSED_REPLIES_PER_SLICE_MAX * slices {
             self.unused_replies.push(reply);
         }
@@ -114,23 +115,32 @@ impl Blame {
         self.refusals.extract_if(.., |(slice, _)| is_valid(*slice)).collect()
     }
 
-    /// Notes that a worker's try at a slice's witness went wrong, and returns whether the slice should now be checked.
-    pub fn on_mishap(&mut self, slice: SliceId, victim: Author, mishap: Mishap, now: Duration) -> bool {
-        let tries = self.tries.entry(slice).or_default();
-        match tries.victims.iter_mut().find(|(other, _)| *other == victim) {
-            Some((_, worst)) => *worst = mishap.max(*worst),
+    /// Records a failed attempt to build a slice's witness, and returns whether the slice should now be checked.
+    pub fn on_witness_failure(
+        &mut self,
+        slice: SliceId,
+        victim: Author,
+        failure: WitnessFailure,
+        now: Duration,
+    ) -> bool {
+        let failed_attempts = self.failed_attempts.entry(slice).or_default();
+        match failed_attempts.victims.iter_mut().find(|(other, _)| *other == victim) {
+            Some((_, worst)) => *worst = failure.max(*worst),
             None => {
-                tries.victims.push((victim, mishap));
-                tries.last_at = now;
+                failed_attempts.victims.push((victim, failure));
+                failed_attempts.last_at = now;
             }
         }
-        tries.victims.len() >= VICTIMS_MIN
+        failed_attempts.victims.len() >= VICTIMS_MIN
     }
 
-    /// The slices that may be killing their workers.
+    /// The slices that no worker may be given for now, because their inputs may be what crashes or hangs workers.
     pub fn withheld_slices(&self, now: Duration) -> impl Iterator<Item = SliceId> {
-        let recent = self.tries.iter().filter(move |(_, tries)| now < tries.last_at + WITHHELD_MAX);
-        let repeated = recent.filter(|(_, tries)| tries.victims.len() >= VICTIMS_MIN);
+        let recent = self
+            .failed_attempts
+            .iter()
+            .filter(move |(_, failed_attempts)| now < failed_attempts.last_at + WITHHELD_MAX);
+        let repeated = recent.filter(|(_, failed_attempts)| failed_attempts.victims.len() >= VICTIMS_MIN);
         repeated.map(|(&slice, _)| slice).filter(|&slice| self.check(Some(slice)) != Some(&Check::Passed))
     }
 
@@ -138,9 +148,9 @@ impl Blame {
     /// or several have died on it. If they were merely late, the slice may be valid but slower than the check's limit.
     pub fn failure(&self) -> Option<&str> {
         let is_corroborated = |slice: SliceId| {
-            let victims = self.tries.get(&slice).map_or(&[][..], |tries| &tries.victims);
+            let victims = self.failed_attempts.get(&slice).map_or(&[][..], |failed_attempts| &failed_attempts.victims);
             self.refusals.iter().any(|&(refused, _)| refused == slice)
-                || victims.iter().filter(|&&(_, mishap)| mishap == Mishap::Died).count() >= VICTIMS_MIN
+                || victims.iter().filter(|&&(_, failure)| failure == WitnessFailure::Died).count() >= VICTIMS_MIN
         };
         self.checks.iter().find_map(|(slice, check)| match check {
             Check::Failed(reason) if slice.is_none_or(is_corroborated) => Some(reason.as_str()),

@@ -16,18 +16,18 @@ pub struct Config {
     pub slice_costs: Arc<[f32]>,
     /// How many workers the cluster has when all is well. More may join.
     pub workers_expected: u32,
-    /// With fewer alive, new batches are refused, however fast those are.
+    /// The fewest live workers with which new batches are admitted, however fast the workers are.
     pub workers_min: u32,
     /// How often a batch is expected. With too few workers to keep this up, new batches are refused.
     pub cadence: Duration,
     /// With this many batches unpublished, new ones are refused.
     pub backlog_max: u32,
-    /// The numbers that affect only the time.
+    /// The tuning constants. They affect how long a proof takes, and never its result.
     pub tuning: Tuning,
 }
 
 impl Config {
-    /// Good defaults for `slices` alike slices on a cluster of `workers`.
+    /// The default settings for `slices` slices of equal cost, on a cluster of `workers`.
     pub fn new(tasks: TaskTable, slices: u32, workers: u32) -> Config {
         Config {
             tasks: Arc::new(tasks),
@@ -45,8 +45,8 @@ impl Config {
         self.slice_costs.len() as u32
     }
 
-    /// The most keys that a worker is asked to hold for each of its cores, and so the most slices that it serves.
-    /// A quarter of the expected workers can hold every copy.
+    /// The most keys that a worker is asked to hold for each of its cores, and so the most slices that it serves. It is
+    /// four times an even share, so that a quarter of the expected workers can still hold every copy of every key.
     pub fn keys_per_core_max(&self) -> usize {
         4 * self.tuning.key_copies * self.slices().div_ceil(self.workers_expected) as usize
     }

@@ -6,9 +6,9 @@ use tutti_protocol::{SliceId, TaskId, TaskSet, TaskTable};
 
 use crate::Config;
 
-/// The most that one report may claim to differ from its forecast, either way. A task that was paused says little about its
-/// worker's speed.
-pub(crate) const SURPRISE_MAX: f32 = 4.0;
+/// A report counts as at most this many times slower or faster than its forecast. A task that was paused says little
+/// about its worker's speed.
+pub(crate) const TIME_RATIO_MAX: f32 = 4.0;
 
 /// A task's time on a worker is its cost here, times that worker's pace.
 #[derive(Clone, Debug)]
@@ -29,7 +29,7 @@ impl Costs {
         self.of_ordinary_slice(tasks) * self.by_slice[slice as usize]
     }
 
-    /// The cost of the `wanted` tasks and of all that they need, to a worker that has `done` some of it.
+    /// The cost of the `wanted` tasks and of all that they need, leaving out those that the worker has `done`.
     pub fn remaining(&self, slice: SliceId, wanted: TaskSet, done: TaskSet) -> f32 {
         self.of(slice, self.table.with_needs(wanted) - done)
     }
@@ -44,13 +44,14 @@ impl Costs {
         self.whole_slice() * self.by_slice.iter().sum::<f32>()
     }
 
-    /// Corrects a task's cost, given that it took `surprise` times as long as was forecast.
-    pub fn learn(&mut self, task: TaskId, surprise: f32, rate: f32) {
-        self.by_task[task.index()] *= surprise.clamp(1.0 / SURPRISE_MAX, SURPRISE_MAX).powf(rate);
+    /// Corrects a task's cost, given that it took `time_ratio` times as long as was forecast.
+    pub fn learn(&mut self, task: TaskId, time_ratio: f32, rate: f32) {
+        self.by_task[task.index()] *= time_ratio.clamp(1.0 / TIME_RATIO_MAX, TIME_RATIO_MAX).powf(rate);
     }
 
-    /// Only the product of a cost and a pace is ever observed, so the two could drift apart for ever. This scales the
-    /// costs back to the prover's total, and returns the factor that every pace must now be multiplied by.
+    /// Scales the learned costs so that their sum is again the sum of the prover's figures, and returns the factor that
+    /// every pace must now be multiplied by. Reports show only the product of a cost and a pace, so without this the
+    /// costs could rise for ever while the paces fell.
     pub fn normalise(&mut self) -> f32 {
         let nominal: f32 = self.table.tasks().iter().map(|task| task.cost).sum();
         let drift = self.by_task.iter().sum::<f32>() / nominal;

@@ -10,7 +10,7 @@ use crate::{Note, Stats};
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct LinkId(pub u64);
 
-/// Something that happened.
+/// An input to the scheduler: news from a worker, the ledger, the combiner or the clock.
 #[derive(Clone, Debug)]
 #[allow(missing_docs, reason = "each variant explains its fields")]
 pub enum Event {
@@ -18,7 +18,7 @@ pub enum Event {
     Joined { link: LinkId, hello: Hello },
     /// A connection has ended.
     Left(LinkId),
-    /// A worker said something.
+    /// A worker has sent a report.
     Report(LinkId, Report),
     /// An operator wants the worker of this name to finish what it has and be dismissed.
     Drain(String),
@@ -37,7 +37,8 @@ pub enum Event {
     Combined { job: JobId, attempt: u32, verdict: Verdict },
     /// Answers [`Action::Check`], with the reason if the batch is invalid. No worker's word fails a batch.
     Checked { job: JobId, slice: Option<SliceId>, result: Result<(), String> },
-    /// Answers [`Action::Publish`], with the last id that has an outcome. After a restore that may be a later one.
+    /// Answers [`Action::Publish`], with the last id that has an outcome. That is the published batch's own id, unless
+    /// a restore has already written the outcomes of the ids that follow it.
     Published { id: u64 },
     /// The time that [`next_tick`](crate::Scheduler::next_tick) named has come.
     Tick,
@@ -66,7 +67,7 @@ pub enum Action {
     Note(Note),
 }
 
-/// The actions that the event in hand has led to so far.
+/// The actions that have been produced so far while handling one event.
 #[derive(Debug, Default)]
 pub(crate) struct Outbox(pub Vec<Action>);
 

@@ -50,7 +50,7 @@ mod scheduler;
 mod tuning;
 mod workers;
 
-pub use agenda::{Agenda, Finish, KeyChore, Machine, Work};
+pub use agenda::{Agenda, KeyAction, Machine, TaskResult, Work};
 pub use config::Config;
 pub use event::{Action, Event, LinkId, Outcome};
 pub use refusal::{Refused, Shortage};

@@ -17,32 +17,35 @@ use crate::event::Outbox;
 use crate::rounds::ProvingBatch;
 use crate::{Action, Config, Outcome, Stats};
 
+/// The batches that have no published outcome. A batch is *offered* when its upload is admitted, and *saved* when the
+/// ledger gives it an id. Saves that overlap may be reported in any order.
 #[derive(Debug)]
 pub(crate) struct Queue {
     /// In id order, followed by those that have no id yet in the order of their offers.
     jobs: Vec<Job>,
     last_published: u64,
-    /// Counts offers and saves, to put them in order.
+    /// A counter that rises with each offer and each save, and so puts them in order.
     sequence: u64,
 }
 
 #[derive(Debug)]
 struct Job {
     job_id: JobId,
+    /// The id that the ledger gave the batch. `None` until its save is reported.
     id: Option<u64>,
-    /// When it was saved, or else offered, by the queue's sequence.
-    since: u64,
+    /// The value of [`Queue::sequence`] when the batch was saved, or when it was offered if it is not saved yet.
+    sequence: u64,
     stage: Stage,
 }
 
 #[derive(Debug)]
 enum Stage {
-    /// Only the ledger has it, or will.
+    /// The batch is not in memory. It will be read from the ledger when its turn is near.
     Waiting,
     Loading,
     Loaded(Vec<Bytes>),
     Proving(Box<ProvingBatch>),
-    /// Workers keep their replies until it is published, in case a new leader needs them.
+    /// The batch has its outcome. Workers keep their replies until that is published, in case a new leader needs them.
     Finished(Outcome, Stats),
     Rejected(String, Stats),
     Publishing,
@@ -58,7 +61,7 @@ impl Queue {
         self.jobs.len()
     }
 
-    /// How many of those are saved.
+    /// How many batches are saved and have no published outcome.
     pub fn saved(&self) -> usize {
         self.jobs.iter().filter(|job| job.id.is_some()).count()
     }
@@ -99,9 +102,9 @@ impl Queue {
         self.sequence += 1;
         for job in self.jobs.iter_mut().filter(|job| job.job_id == job_id) {
             job.id = Some(id);
-            job.since = self.sequence;
+            job.sequence = self.sequence;
         }
-        self.jobs.sort_by_key(|job| (job.id.is_none(), job.id, job.since));
+        self.jobs.sort_by_key(|job| (job.id.is_none(), job.id, job.sequence));
         self.batch_mut(job_id).into_iter().for_each(|batch| batch.on_saved(id, now));
     }
 
@@ -141,41 +144,41 @@ impl Queue {
     /// Loads the first few batches and keeps the rest out of memory. With `may_start`, starts those whose turn it is.
     pub fn advance(&mut self, may_start: bool, config: &Config, now: Duration, out: &mut Outbox) {
         let at_once = config.tuning.batches_at_once;
-        let mut place = 0;
-        let mut is_next = may_start;
+        let mut position = 0;
+        let mut have_earlier_started = may_start;
         for index in 0..self.jobs.len() {
             // Round 1 needs no id, so a batch with nothing ahead of it starts while it is being saved.
             let has_turn = match self.jobs[index].id {
-                Some(_) => place < at_once && !self.may_be_overtaking(index),
-                None => place == 0,
+                Some(_) => position < at_once && !self.may_follow_unreported_save(index),
+                None => position == 0,
             };
             let Job { job_id, id, stage, .. } = &mut self.jobs[index];
             match (&mut *stage, *id) {
                 (Stage::Rejected(..) | Stage::Publishing, _) => continue,
-                (Stage::Loaded(inputs), _) if is_next && has_turn => {
+                (Stage::Loaded(inputs), _) if have_earlier_started && has_turn => {
                     assert_eq!(inputs.len(), config.slices() as usize, "a batch has an input for each slice");
                     let batch = ProvingBatch::new(*job_id, *id, std::mem::take(inputs), config.tasks.clone(), now);
                     *stage = Stage::Proving(Box::new(batch));
                 }
-                (Stage::Loaded(_), _) if place > at_once => {
+                (Stage::Loaded(_), _) if position > at_once => {
                     *stage = Stage::Waiting;
                     out.push(Action::Unload { job: *job_id });
                 }
-                (Stage::Waiting, Some(id)) if place <= at_once => {
+                (Stage::Waiting, Some(id)) if position <= at_once => {
                     *stage = Stage::Loading;
                     out.push(Action::Load { job: *job_id, id });
                 }
                 _ => {}
             }
-            is_next &= matches!(stage, Stage::Proving(_) | Stage::Finished(..));
-            place += 1;
+            have_earlier_started &= matches!(stage, Stage::Proving(_) | Stage::Finished(..));
+            position += 1;
         }
     }
 
     /// Publishes the first batch, if it has its outcome.
     pub fn publish(&mut self, out: &mut Outbox) {
         let Some(&Job { job_id, id: Some(id), .. }) = self.jobs.first() else { return };
-        if self.may_be_overtaking(0) || self.jobs.iter().any(|job| matches!(job.stage, Stage::Publishing)) {
+        if self.may_follow_unreported_save(0) || self.jobs.iter().any(|job| matches!(job.stage, Stage::Publishing)) {
             return;
         }
         let (outcome, stats) = match &self.jobs[0].stage {
@@ -187,17 +190,18 @@ impl Queue {
         out.push(Action::Publish { job: job_id, id, outcome, stats });
     }
 
-    /// Whether an earlier id may belong to a batch whose save has not been reported yet. Otherwise a gap in the ids is
-    /// the work of a restore.
-    fn may_be_overtaking(&self, index: usize) -> bool {
+    /// Whether the batch at `index` must wait because an earlier id may belong to a batch whose save has not been
+    /// reported yet. A gap in the ids that no offered batch can fill was left by a restore, and is not waited for.
+    fn may_follow_unreported_save(&self, index: usize) -> bool {
         let previous = index.checked_sub(1).and_then(|before| self.jobs[before].id).unwrap_or(self.last_published);
         let job = &self.jobs[index];
-        job.id != Some(previous + 1) && self.jobs.iter().any(|other| other.id.is_none() && other.since < job.since)
+        job.id != Some(previous + 1)
+            && self.jobs.iter().any(|other| other.id.is_none() && other.sequence < job.sequence)
     }
 
     fn add(&mut self, job_id: JobId, stage: Stage) {
         self.sequence += 1;
-        self.jobs.push(Job { job_id, id: None, since: self.sequence, stage });
+        self.jobs.push(Job { job_id, id: None, sequence: self.sequence, stage });
     }
 
     fn find(&mut self, job_id: JobId) -> Option<&mut Job> {

@@ -12,7 +12,7 @@ use std::time::Duration;
 pub struct Tuning {
     /// Tasks move only if they would end sooner by this share of the time left, since far forecasts are often wrong.
     pub gain_share_min: f32,
-    /// They must also gain this many seconds for each second of work that the move makes the cluster repeat.
+    /// A move must also gain this many seconds for each second of work that it makes the cluster repeat.
     pub repeated_work_price: f32,
     /// The share of a batch's work that workers on one host may repeat at that price. On a crowded host every worker
     /// looks late by turns, and repeated work only adds to the crowd.
@@ -26,19 +26,22 @@ pub struct Tuning {
     /// A task that is a second overdue is expected to take this many seconds more.
     pub overdue_growth: f32,
 
-    /// The work that a worker's recent pace is averaged over, in task times. It foretells the rest of a round.
+    /// How much work a worker's *recent* pace is averaged over, in task times. That pace forecasts the rest of a round.
     pub recent_pace_tasks: f32,
-    /// The same for its usual pace, which foretells the next batch and decides how many workers are needed.
+    /// How much work a worker's *usual* pace is averaged over, in task times. That pace forecasts the next batch, and
+    /// decides how many workers are needed.
     pub usual_pace_tasks: f32,
-    /// The share of its error that a task's cost loses with each report. Circuits and processors change the costs.
+    /// How far each report moves a task's cost towards the cost that was observed. Costs differ between circuits and
+    /// processors.
     pub cost_learning_rate: f32,
-    /// The share by which an unused worker's pace returns to the typical one with each batch, so that it is tried again.
-    pub pace_forgiveness: f32,
+    /// After each batch, the pace of a worker that did no work moves this share of the way to the typical pace. So a
+    /// worker that was once slow is tried again.
+    pub unused_pace_decay: f32,
 
     /// How many workers hold each key. More copies give a late slice more places to go, and take more disk.
     pub key_copies: usize,
-    /// A worker that left less long ago is expected back, so its keys are not all replaced. One that has
-    /// got none of its keys for as long is not expected to get them.
+    /// A worker that has been away for less than this is expected back, so its keys are not all copied elsewhere. A
+    /// worker that has fetched none of its keys for this long is assumed to be unable to.
     pub absence_max: Duration,
     /// A slice changes its home only if that looks this many times better, so that noise moves nothing.
     pub home_gain_min: f32,
@@ -47,8 +50,9 @@ pub struct Tuning {
     pub probe_overdue_factor: f32,
     /// A quiet worker is probed this often. During a proof the gap grows, to keep within the byte budget.
     pub probe_gap: Duration,
-    /// The least that the answer to a probe is waited for, in task times. A false alarm costs several of those.
-    pub patience_tasks_min: f32,
+    /// The shortest timeout for the answer to a probe, in task times. A false alarm costs several task times of
+    /// repeated work.
+    pub probe_timeout_tasks_min: f32,
     /// A worker that keeps a probe waiting for this long no longer counts as alive.
     pub down_after: Duration,
     /// The hard limit on one task, as a multiple of a whole slice's time. A worker that passes it has hung.
@@ -58,7 +62,8 @@ pub struct Tuning {
 
     /// A new leader starts proving when no new worker has come for this long, unless all have come sooner.
     pub quiet_before_proving: Duration,
-    /// It hands out keys when none has come for this long, so that the first few to come are not sent for all of them.
+    /// A new leader tells workers to fetch keys when no new worker has come for this long. Sooner, the first few
+    /// workers to connect would be told to fetch every key.
     pub quiet_before_keys: Duration,
     /// How many batches are proven at once. A worker that has done its part in the first goes on to the next.
     pub batches_at_once: usize,
@@ -86,7 +91,7 @@ impl Default for Tuning {
             recent_pace_tasks: 2.0,
             usual_pace_tasks: 16.0,
             cost_learning_rate: 0.03,
-            pace_forgiveness: 0.05,
+            unused_pace_decay: 0.05,
 
             key_copies: 8,
             absence_max: Duration::from_secs(120),
@@ -94,7 +99,7 @@ impl Default for Tuning {
 
             probe_overdue_factor: 1.4,
             probe_gap: Duration::from_millis(1500),
-            patience_tasks_min: 0.3,
+            probe_timeout_tasks_min: 0.3,
             down_after: Duration::from_millis(1500),
             hung_after_slices: 4.0,
             quarantine: Duration::from_secs(30),

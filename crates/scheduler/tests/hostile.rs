@@ -11,7 +11,7 @@ use rand_chacha::ChaCha8Rng;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use tutti_protocol::{JobId, Report, Usage, Verdict};
-use tutti_scheduler::{Action, Agenda, Config, Event, Finish, KeyChore, LinkId, Scheduler};
+use tutti_scheduler::{Action, Agenda, Config, Event, KeyAction, LinkId, Scheduler, TaskResult};
 
 const SLICES: u32 = 3;
 
@@ -27,14 +27,14 @@ fn damage<T: Serialize + DeserializeOwned>(message: T, rng: &mut ChaCha8Rng) -> 
 
 /// Has a worker do one key chore and one task.
 fn work(agenda: &mut Agenda<()>, reports: &mut Vec<Report>) {
-    if let Some(KeyChore::Fetch(slice)) = agenda.next_key_chore() {
+    if let Some(KeyAction::Fetch(slice)) = agenda.next_key_action() {
         agenda.on_key_fetched(slice, reports);
     }
     if let Some(mut work) = agenda.next_work() {
         let task = common::table()[work.task].clone();
         assert!(work.challenges.len() >= task.challenges);
         work.state = Some(());
-        let finish = Finish::Done(vec![7; task.reply_bytes].into(), Duration::from_millis(10));
+        let finish = TaskResult::Done(vec![7; task.reply_bytes].into(), Duration::from_millis(10));
         agenda.finish(work, finish, Usage::default, reports);
     }
 }
@@ -76,7 +76,7 @@ fn play(seed: u64) -> u32 {
             let link = LinkId(step / 50 * 4 + index);
             if step % 50 == 0 {
                 events.push_back(Event::Joined { link, hello: common::hello(index, "") });
-                agenda.greet(&mut reports);
+                agenda.send_inventory(&mut reports);
             }
             work(agenda, &mut reports);
             events.extend(reports.into_iter().filter_map(|report| Some(Event::Report(link, damage(report, rng)?))));

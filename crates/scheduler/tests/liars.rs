@@ -84,7 +84,7 @@ impl Game {
         self.workers[worker] = (link, common::agenda(self.rng.random(), 0..SLICES));
         self.handle(Event::Joined { link, hello: common::hello(worker, worker / 2) });
         let mut reports = Vec::new();
-        self.workers[worker].1.greet(&mut reports);
+        self.workers[worker].1.send_inventory(&mut reports);
         reports.into_iter().for_each(|hello| self.handle(Event::Report(link, hello)));
     }
 
@@ -111,7 +111,7 @@ impl Game {
 
     fn work(&mut self, worker: usize) {
         let (agenda, mut reports) = (&mut self.workers[worker].1, Vec::new());
-        if let Some(KeyChore::Fetch(slice)) = agenda.next_key_chore() {
+        if let Some(KeyAction::Fetch(slice)) = agenda.next_key_action() {
             agenda.on_key_fetched(slice, &mut reports);
         }
         if let Some(mut work) = agenda.next_work() {
@@ -119,11 +119,11 @@ impl Game {
             let bytes = common::table()[work.task].reply_bytes;
             let time = Duration::from_millis(1);
             let finish = match self.rng.random_range(0..200) {
-                0..3 => Finish::Refused,
-                3 => Finish::Failed,
-                4 => Finish::Done(vec![7; REPLY_BYTES + 1].into(), time),
-                5..15 => Finish::Done(vec![8; bytes].into(), time),
-                _ => Finish::Done(vec![7; bytes].into(), time),
+                0..3 => TaskResult::Refused,
+                3 => TaskResult::Failed,
+                4 => TaskResult::Done(vec![7; REPLY_BYTES + 1].into(), time),
+                5..15 => TaskResult::Done(vec![8; bytes].into(), time),
+                _ => TaskResult::Done(vec![7; bytes].into(), time),
             };
             agenda.finish(work, finish, || Usage { cpu_ms: self.rng.random(), memory_peak_mib: 0 }, &mut reports);
         }

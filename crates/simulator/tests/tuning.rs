@@ -157,11 +157,11 @@ fn cost_learning_rate() {
 }
 
 #[test]
-fn pace_forgiveness() {
+fn unused_pace_decay() {
     // Two of eight workers crawl for a while, so their slices go to others. Are they ever tried again?
     let no_spare = Scenario::calm(0, 8, 8, Machines::SMALL, 80);
     let spell = with(no_spare, 1, 0.0, (0..2).map(|worker| slow(worker, 20.0, 10.0)));
-    check(spell, |it| it.pace_forgiveness = 0.0, last_wait, 1.25);
+    check(spell, |it| it.unused_pace_decay = 0.0, last_wait, 1.25);
 }
 
 #[test]
@@ -197,12 +197,12 @@ fn probe_gap() {
 }
 
 #[test]
-fn patience_tasks_min() {
+fn probe_timeout_tasks_min() {
     // Tasks take seconds, and one message in fifty is held up for as much as 0.8 s.
     let mut lossy = on(plain(3), |it| it.msm = seconds(4.0));
     lossy.network.delay = seconds(0.004);
     lossy.network.mischief = 0.02;
-    check(lossy, |it| it.patience_tasks_min = 0.0, stand_ins, 1.5);
+    check(lossy, |it| it.probe_timeout_tasks_min = 0.0, stand_ins, 1.5);
 }
 
 #[test]

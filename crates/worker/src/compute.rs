@@ -10,9 +10,9 @@ use tutti_circuit::NoWitness;
 use tutti_keys::NamedCurve;
 use tutti_protocol::RunId;
 use tutti_prover::{Prover, SliceKey, SliceRun, Task};
-use tutti_scheduler::{Agenda, Finish, Work};
+use tutti_scheduler::{Agenda, TaskResult, Work};
 
-use crate::fault::Saboteur;
+use crate::fault::FaultInjector;
 use crate::loaded::LoadedKeys;
 use crate::pools::Pools;
 use crate::shared::SharedAgenda;
@@ -22,7 +22,8 @@ const FAILURE_PAUSE: Duration = Duration::from_secs(1);
 
 /// What is in memory for one slice of one batch.
 pub(crate) struct RunState<C: NamedCurve> {
-    /// First, so that it is freed before the run gives up its place in the memory budget.
+    /// This field is declared first so that it is dropped first: the key must be freed before `run` gives up its room
+    /// in the memory budget.
     key: Option<Arc<SliceKey<C>>>,
     run: SliceRun<C>,
 }
@@ -33,7 +34,7 @@ pub(crate) struct Compute<C: NamedCurve> {
     pub prover: Prover<C>,
     pub keys: Arc<LoadedKeys<C>>,
     pub pools: Pools,
-    pub saboteur: Option<Saboteur>,
+    pub fault_injector: Option<FaultInjector>,
 }
 
 impl<C: NamedCurve> Compute<C> {
@@ -46,52 +47,52 @@ impl<C: NamedCurve> Compute<C> {
             debug!(slice, task = task.name(), cores, "computing");
             let started = Instant::now();
             let watched = self.shared.watchdog.watch();
-            let finish = match self.pools.run(cores as usize, || self.run(task, &mut work)) {
-                Ok(reply) => Finish::Done(reply, started.elapsed()),
-                Err(finish) => finish,
+            let result = match self.pools.run(cores as usize, || self.run(task, &mut work)) {
+                Ok(reply) => TaskResult::Done(reply, started.elapsed()),
+                Err(result) => result,
             };
             drop(watched);
             debug!(slice, task = task.name(), ms = started.elapsed().as_millis(), "computed");
             drop(span);
-            if finish == Finish::Failed {
+            if result == TaskResult::Failed {
                 std::thread::sleep(FAILURE_PAUSE);
             }
-            self.shared.finish(work, finish);
+            self.shared.finish(work, result);
         }
     }
 
-    fn run(&self, task: Task, work: &mut Work<RunState<C>>) -> Result<Bytes, Finish> {
+    fn run(&self, task: Task, work: &mut Work<RunState<C>>) -> Result<Bytes, TaskResult> {
         let RunId { job, slice } = work.run;
-        if let Some(saboteur) = &self.saboteur {
-            saboteur.before_task(work.run, &self.shared)?;
+        if let Some(fault_injector) = &self.fault_injector {
+            fault_injector.before_task(work.run, &self.shared)?;
         }
         let state = match &mut work.state {
             Some(state) => state,
             empty => empty.insert(RunState { key: None, run: self.start(work.run, &work.input)? }),
         };
         if task.needs_key() && state.key.is_none() {
-            state.key = Some(self.keys.get(slice).ok_or(Finish::KeyLost)?);
+            state.key = Some(self.keys.get(slice).ok_or(TaskResult::KeyLost)?);
         }
         let reply = state.run.run(task, state.key.as_deref(), &work.challenges).map_err(|error| {
             error!(job = job.0, slice, task = task.name(), %error, "cannot run a task");
-            Finish::Failed
+            TaskResult::Failed
         })?;
-        Ok(self.saboteur.iter().fold(reply, |reply, saboteur| saboteur.spoil(task, reply)))
+        Ok(self.fault_injector.iter().fold(reply, |reply, fault_injector| fault_injector.corrupt_reply(task, reply)))
     }
 
-    fn start(&self, RunId { job, slice }: RunId, input: &[u8]) -> Result<SliceRun<C>, Finish> {
+    fn start(&self, RunId { job, slice }: RunId, input: &[u8]) -> Result<SliceRun<C>, TaskResult> {
         // A circuit may be a rollup's own code. A panic in it must fail the batch, not each worker in turn.
         match catch_unwind(AssertUnwindSafe(|| self.prover.start(slice, input))) {
             Ok(Ok(run)) => Ok(run),
             Ok(Err(NoWitness::Unavailable(error))) => {
                 error!(job = job.0, slice, %error, "cannot start a slice");
-                Err(Finish::Failed)
+                Err(TaskResult::Failed)
             }
             Ok(Err(NoWitness::Refused(refusal))) => {
                 warn!(job = job.0, slice, "refused an input: {refusal}");
-                Err(Finish::Refused)
+                Err(TaskResult::Refused)
             }
-            Err(_panic) => Err(Finish::Refused),
+            Err(_panic) => Err(TaskResult::Refused),
         }
     }
 }

@@ -1,4 +1,4 @@
-//! Misbehaviour on demand, so that a real cluster can be shown to cope with it.
+//! Fault injection (`--misbehave`), so that tests can show that a real cluster copes with a faulty worker.
 
 use std::str::FromStr;
 use std::sync::Mutex;
@@ -8,11 +8,11 @@ use bytes::Bytes;
 use tutti_keys::NamedCurve;
 use tutti_protocol::{Done, Report, RunId, Tag, TaskId};
 use tutti_prover::Task;
-use tutti_scheduler::Finish;
+use tutti_scheduler::TaskResult;
 
 use crate::shared::SharedAgenda;
 
-/// How often a worker that is always nearly there says so.
+/// How often [`Fault::NearlyThere`] repeats its false report.
 const FALSE_PROGRESS_PERIOD: Duration = Duration::from_millis(5);
 
 /// A way to misbehave, every time.
@@ -26,7 +26,7 @@ pub enum Fault {
     Refuse,
     /// Stop computing at the first task, for ever. The network's thread goes on answering.
     Hang,
-    /// The same, while reporting again and again that the witness is built.
+    /// Stop computing for ever, while reporting again and again that the witness is built.
     NearlyThere,
 }
 
@@ -52,22 +52,23 @@ impl FromStr for Fault {
     }
 }
 
-pub(crate) struct Saboteur {
+pub(crate) struct FaultInjector {
     fault: Fault,
     last_reply: Mutex<Option<Bytes>>,
 }
 
-impl Saboteur {
+impl FaultInjector {
     pub fn new(fault: Fault) -> Self {
         tracing::warn!(?fault, "this worker misbehaves on purpose");
-        Saboteur { fault, last_reply: Mutex::default() }
+        FaultInjector { fault, last_reply: Mutex::default() }
     }
 
-    /// Says how a task ends without being run. It does not return if the fault is to hang.
-    pub fn before_task<C: NamedCurve>(&self, run: RunId, shared: &SharedAgenda<C>) -> Result<(), Finish> {
+    /// Called before each task. An error is the task's result, and the task is not run. It never returns if the fault
+    /// is to hang.
+    pub fn before_task<C: NamedCurve>(&self, run: RunId, shared: &SharedAgenda<C>) -> Result<(), TaskResult> {
         match self.fault {
             Fault::Flip(_) | Fault::Stale(_) => Ok(()),
-            Fault::Refuse => Err(Finish::Refused),
+            Fault::Refuse => Err(TaskResult::Refused),
             Fault::Hang => loop {
                 std::thread::park();
             },
@@ -80,7 +81,7 @@ impl Saboteur {
         }
     }
 
-    pub fn spoil(&self, task: Task, reply: Bytes) -> Bytes {
+    pub fn corrupt_reply(&self, task: Task, reply: Bytes) -> Bytes {
         if self.fault == Fault::Flip(task) {
             let mut reply = reply.to_vec();
             reply.last_mut().into_iter().for_each(|byte| *byte ^= 1);

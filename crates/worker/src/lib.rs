@@ -1,10 +1,12 @@
 //! The worker daemon: a thin shell of sockets, threads and disk around the scheduler's [`Agenda`].
 //!
-//! Three parties use one `SharedAgenda`. The network task talks to every coordinator and obeys the leader.
-//! The compute threads run tasks. The key thread fills the disk. None of them waits for another's work, so a busy
-//! worker still answers, and work goes on while the leader changes.
+//! Three kinds of thread share one agenda (`shared`). The network task keeps a link to every coordinator, and takes
+//! orders from the leader (`uplink`). The compute threads run tasks (`compute`). The key thread fetches and loads keys
+//! (`key_thread`). None of them waits for another's work, so a busy worker still answers probes, and work goes on while
+//! the leader changes.
 //!
-//! A process proves with one set of keys. `ahead` fetches the next set, and `switch` goes over to it.
+//! A process proves with one set of keys. During a change of keys, `ahead` prefetches the next set to disk, and
+//! `switch` restarts the process with it.
 //!
 //! A worker saves nothing that matters: with an empty disk it fetches its keys again.
 //!
@@ -36,7 +38,7 @@
 mod ahead;
 mod compute;
 mod fault;
-mod fetch;
+mod key_thread;
 mod loaded;
 mod memory;
 mod options;
@@ -63,7 +65,7 @@ use tutti_scheduler::{Agenda, Machine};
 use crate::ahead::Ahead;
 use crate::compute::Compute;
 pub use crate::fault::Fault;
-use crate::fault::Saboteur;
+use crate::fault::FaultInjector;
 use crate::loaded::LoadedKeys;
 pub use crate::memory::{default_mib, machine_mib};
 pub use crate::options::Options;
@@ -75,7 +77,8 @@ const DRAIN_TIME_MAX: Duration = Duration::from_secs(80);
 const STORE_RETRY_PAUSE: Duration = Duration::from_secs(2);
 /// The part of the memory budget that is not the prover's: links and their buffers.
 pub const PROCESS_MIB: usize = 5;
-/// Fetching keys and warming up take a tenth of a core that is proving. With less, other programs could starve them.
+/// At this niceness, fetching keys and warming caches get about a tenth of a core that is also proving. At a lower
+/// priority, other programs could starve them.
 const KEY_THREAD_NICENESS: i32 = 10;
 /// What an order may hold besides a slice's input.
 const ORDER_EXTRA_BYTES_MAX: usize = 1 << 20;
@@ -116,7 +119,7 @@ pub async fn run(options: Options, catalog: Arc<dyn Catalog>) -> anyhow::Result<
     switch::restart_with(&wanted, &options.data_dir)
 }
 
-/// What a worker has before it knows its curve.
+/// The settings and handles of a worker that do not depend on the curve. The curve is known once the keys are open.
 struct Worker {
     options: Options,
     catalog: Arc<dyn Catalog>,
@@ -183,7 +186,7 @@ async fn open_keys(store: KeyStore) -> Result<KeySet, tutti_keys::Error> {
     }
 }
 
-/// Passes on what the fetches have found wrong with the key store. Nothing is sent unless that changes.
+/// Reports to the leader the problems that fetches have met in the key store, whenever they change.
 async fn report_store_problems<C: NamedCurve>(store: KeyStore, shared: Arc<SharedAgenda<C>>) {
     let mut reported = Vec::new();
     loop {
@@ -211,27 +214,31 @@ fn start<C: NamedCurve>(worker: &Worker, keys: &Arc<KeySet>) -> anyhow::Result<(
     let budget_bytes = memory::budget_bytes::<C>(options, &*circuit, threads)?;
     let prover = setup_pool.install(|| Prover::<C>::new(circuit, budget_bytes, threads));
     if !footprint.own_templates {
-        // Nearly all slices are alike, and the first and last are the likeliest not to be.
-        setup_pool.install(|| prover.expect(&[shape.active / 2]));
-        setup_pool.install(|| prover.expect(&[]));
+        // Warm the caches before any slice is assigned. Nearly all slices share one template, and the first and last
+        // are the likeliest not to, so take the middle one. The caches outlast the second call, which releases the
+        // slice.
+        setup_pool.install(|| prover.set_expected_slices(&[shape.active / 2]));
+        setup_pool.install(|| prover.set_expected_slices(&[]));
     }
     info!(threads, runs_max = prover.runs_max(), "ready to prove");
 
-    let (runs_max, runs_beside_caches) = (prover.runs_max(), prover.runs_beside_caches());
-    let machine = Machine { cores: threads as u32, runs_max, runs_beside_caches };
-    // The leader knows whether the gates are plain, and then asks for fewer of these tasks.
+    let (runs_max, runs_max_with_caches) = (prover.runs_max(), prover.runs_max_with_caches());
+    let machine = Machine { cores: threads as u32, runs_max, runs_max_with_caches };
+    // The agenda always has the full table. If the circuit has no fifth powers, the leader never asks for `h3` and
+    // `h4`.
     let agenda = Agenda::new(Arc::new(Task::table::<C>(false)), machine, rand::random(), cache.held());
     let own_keys = NamedKeys { name: worker.keys_name.clone(), manifest: keys.manifest.digest().0 };
     let keys = Arc::new(LoadedKeys::new(cache.clone()));
     let shared = Arc::new(SharedAgenda::new(agenda, keys.clone(), own_keys));
-    let (pools, saboteur) = (Pools::default(), options.misbehave.map(Saboteur::new));
-    let compute = Arc::new(Compute { shared: shared.clone(), prover, keys, pools, saboteur });
-    // A pool lives as long as a job that it runs, and a panic in the job stops the process.
+    let (pools, fault_injector) = (Pools::default(), options.misbehave.map(FaultInjector::new));
+    let compute = Arc::new(Compute { shared: shared.clone(), prover, keys, pools, fault_injector });
+    // Each compute thread is a rayon pool of one thread. The pool's handle can be dropped, since a pool lives until its
+    // job returns. A panic in the job stops the process.
     for _ in 0..threads {
         let compute = compute.clone();
         pools::new_pool("prove", 1, options.nice)?.spawn(move || compute.serve());
     }
-    pools::new_pool("keys", threads, options.nice + KEY_THREAD_NICENESS)?.spawn(move || fetch::serve(&compute));
+    pools::new_pool("keys", threads, options.nice + KEY_THREAD_NICENESS)?.spawn(move || key_thread::serve(&compute));
     let ahead = Ahead {
         options: options.clone(),
         catalog: catalog.clone(),

@@ -44,8 +44,8 @@ impl<C: NamedCurve> LoadedKeys<C> {
         slices.iter().for_each(|&slice| _ = state.pinned.entry(slice).or_default());
     }
 
-    /// Has every key read from disk again before its next use.
-    pub fn distrust(&self) {
+    /// Forgets the keys in memory, which may be corrupt, so that each is read from disk again before its next use.
+    pub fn unload_all(&self) {
         let mut state = self.lock();
         state.in_use.clear();
         state.pinned.values_mut().for_each(|key| *key = None);

@@ -13,7 +13,8 @@ pub(crate) struct Pools {
 }
 
 impl Pools {
-    /// Runs `task` on this many threads. The caller must be the only thread of its own pool, which serves for one.
+    /// Runs `task` on this many threads. With one thread it runs in the caller, which must be the only thread of its
+    /// own rayon pool so that parallel loops stay there.
     pub fn run<T: Send>(&self, threads: usize, task: impl FnOnce() -> T + Send) -> T {
         let Some(pool) = (threads > 1).then(|| self.take(threads)).flatten() else { return task() };
         let result = pool.install(task);
@@ -35,7 +36,8 @@ impl Pools {
     }
 }
 
-/// A pool whose threads are nicer than the caller by this much. Linux sets priorities by thread, so that does not slow the network's.
+/// A pool whose threads have a lower priority than the caller, by `nice`. Linux sets priorities by thread, so the
+/// network's thread keeps its own.
 pub(crate) fn new_pool(name: &'static str, threads: usize, nice: i32) -> Result<ThreadPool, ThreadPoolBuildError> {
     let builder = ThreadPoolBuilder::new().num_threads(threads).thread_name(move |_| name.into());
     builder.start_handler(move |_| _ = rustix::process::nice(nice)).build()

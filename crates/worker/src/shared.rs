@@ -7,12 +7,12 @@ use tokio::sync::{Notify, mpsc, watch};
 use tracing::info;
 use tutti_keys::{FIRST_KEYS, NamedCurve};
 use tutti_protocol::{FetchedAhead, KeyPlan, NamedKeys, Order, Report, Up};
-use tutti_scheduler::{Finish, Work};
+use tutti_scheduler::{TaskResult, Work};
 
 use crate::compute::RunState;
 use crate::loaded::LoadedKeys;
 use crate::switch;
-use crate::usage::Meter;
+use crate::usage::UsageMeter;
 use crate::watchdog::Watchdog;
 
 type Agenda<C> = tutti_scheduler::Agenda<RunState<C>>;
@@ -35,11 +35,11 @@ pub(crate) struct SharedAgenda<C: NamedCurve> {
 
 struct State<C: NamedCurve> {
     agenda: Agenda<C>,
-    meter: Meter,
+    meter: UsageMeter,
     /// Each open link, by address. An epoch is forgotten with its link, so that a cluster whose ledger was replaced
     /// can start again from epoch 1.
     links: BTreeMap<String, CoordinatorLink>,
-    /// The one that leads in the highest epoch.
+    /// The link to the coordinator that leads in the highest epoch.
     leader: Option<CoordinatorLink>,
     fetched_ahead: Option<FetchedAhead>,
 }
@@ -47,9 +47,9 @@ struct State<C: NamedCurve> {
 /// An open link to a coordinator.
 #[derive(Clone)]
 pub(crate) struct CoordinatorLink {
-    /// The epoch in which it says that it leads.
+    /// The epoch in which the coordinator says that it leads. `None` for a standby.
     pub epoch: Option<u64>,
-    /// The keys that it leads with. `None` in a cluster that has only ever had its first.
+    /// The keys that the coordinator leads with. `None` in a cluster that has only ever had one set of keys.
     pub plan: Option<KeyPlan>,
     pub outbox: Outbox,
 }
@@ -57,7 +57,7 @@ pub(crate) struct CoordinatorLink {
 impl<C: NamedCurve> SharedAgenda<C> {
     pub fn new(agenda: Agenda<C>, keys: Arc<LoadedKeys<C>>, own_keys: NamedKeys) -> Self {
         let state =
-            State { agenda, meter: Meter::default(), links: BTreeMap::new(), leader: None, fetched_ahead: None };
+            State { agenda, meter: UsageMeter::default(), links: BTreeMap::new(), leader: None, fetched_ahead: None };
         SharedAgenda {
             watchdog: Watchdog::default(),
             plan: watch::Sender::new(None),
@@ -78,33 +78,34 @@ impl<C: NamedCurve> SharedAgenda<C> {
     }
 
     /// Gives a task back to the agenda.
-    pub fn finish(&self, work: Work<RunState<C>>, finish: Finish) {
+    pub fn finish(&self, work: Work<RunState<C>>, result: TaskResult) {
         let mut state = self.lock();
         let mut meter = std::mem::take(&mut state.meter);
-        state.update(|agenda, reports| agenda.finish(work, finish, || meter.read(), reports));
+        state.update(|agenda, reports| agenda.finish(work, result, || meter.read(), reports));
         state.meter = meter;
         self.changed.notify_all();
     }
 
-    /// Blocks until the agenda has a chore for this thread.
-    pub fn wait_for<T>(&self, mut next_chore: impl FnMut(&mut Agenda<C>) -> Option<T>) -> T {
+    /// Blocks until `next_action` finds something in the agenda for this thread to do.
+    pub fn wait_for<T>(&self, mut next_action: impl FnMut(&mut Agenda<C>) -> Option<T>) -> T {
         let mut state = self.lock();
         loop {
-            if let Some(chore) = next_chore(&mut state.agenda) {
-                return chore;
+            if let Some(action) = next_action(&mut state.agenda) {
+                return action;
             }
             state = self.changed.wait(state).expect("a panic stops the process");
         }
     }
 
-    /// Notes what has become of the link to `address`, and follows the best leader that is left.
+    /// Records the new state of the link to `address`, or `None` if it has closed. Then follows the connected leader
+    /// with the highest epoch, and sends it an inventory if it is new.
     pub fn set_link(&self, address: &str, link: Option<CoordinatorLink>) {
         let mut state = self.lock();
         let is_new = state.links.remove(address).is_none();
         state.links.extend(link.map(|link| (address.to_owned(), link)));
         let leaders = state.links.values().filter(|link| link.epoch.is_some());
         let best = leaders.max_by_key(|link| link.epoch).cloned();
-        let best = best.filter(|leader| self.take_plan(leader.plan.as_ref()));
+        let best = best.filter(|leader| self.accept_plan(leader.plan.as_ref()));
         let before = std::mem::replace(&mut state.leader, best.clone());
 
         // Standbys learn from this that a leader has lost its workers, though it still holds the ledger.
@@ -120,13 +121,14 @@ impl<C: NamedCurve> SharedAgenda<C> {
             info!(epoch, "following a leader");
             let _ = outbox.send(Up::Follows(epoch));
             state.fetched_ahead.iter().for_each(|fetched| drop(outbox.send(Up::FetchedAhead(fetched.clone()))));
-            state.update(Agenda::greet);
+            state.update(Agenda::send_inventory);
             self.changed.notify_all();
         }
     }
 
-    /// Notes a leader's keys, and says whether this process can follow it.
-    fn take_plan(&self, plan: Option<&KeyPlan>) -> bool {
+    /// Returns whether a leader with this plan proves with this process's keys. If it does not, asks for a restart with
+    /// the leader's keys.
+    fn accept_plan(&self, plan: Option<&KeyPlan>) -> bool {
         let is_ours = plan.map_or(self.own_keys.name == FIRST_KEYS, |plan| plan.proving == self.own_keys);
         if is_ours {
             self.plan.send_if_modified(|known| std::mem::replace(known, plan.cloned()) != *known);
@@ -163,7 +165,7 @@ impl<C: NamedCurve> SharedAgenda<C> {
         if state.leader.as_ref().is_some_and(|leader| leader.outbox.same_channel(from)) {
             match order {
                 Order::Queue(_) if state.agenda.is_idle() => state.meter.restart(),
-                Order::Reset => self.keys.distrust(),
+                Order::Reset => self.keys.unload_all(),
                 _ => {}
             }
             state.update(|agenda, reports| agenda.handle(order, reports));
@@ -183,7 +185,8 @@ impl<C: NamedCurve> SharedAgenda<C> {
     }
 
     fn lock(&self) -> MutexGuard<'_, State<C>> {
-        // A worker with a broken agenda must not linger, looking alive.
+        // A panic under the lock may have left the agenda inconsistent. Abort, or the worker would go on answering
+        // probes while doing no work.
         self.state.lock().unwrap_or_else(|_| std::process::abort())
     }
 }

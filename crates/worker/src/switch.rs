@@ -1,4 +1,4 @@
-//! Going over to another set of keys.
+//! Switching to another set of keys.
 //!
 //! A process proves with one set, on one curve. When a leader wants another, the worker executes its own program
 //! again, with the same arguments and process id. That frees all of the old set's memory before any of the new is taken.
@@ -14,7 +14,8 @@ use tutti_keys::FIRST_KEYS;
 use tutti_net::Connector;
 use tutti_protocol::{Down, Hello, KeyPlan};
 
-/// Holds the name of the keys to start with. It is only a guess: the leader has the last word.
+/// The file in `--data-dir` that names the keys to start with. If the leader turns out to prove with others, the worker
+/// switches again.
 const FILE: &str = "keys-in-use";
 /// This very program, even if its file has since been replaced or deleted.
 const THIS_PROGRAM: &str = "/proc/self/exe";

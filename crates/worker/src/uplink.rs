@@ -12,9 +12,10 @@ use tutti_protocol::{Assignment, Down, Hello, Order};
 
 use crate::shared::{CoordinatorLink, SharedAgenda};
 
-/// A refused connection writes no bytes, so it can be tried often.
+/// The pause before dialling again. A connection that the kernel refuses costs nothing of the byte budget, so this is
+/// short.
 const REDIAL_PAUSE: Duration = Duration::from_millis(400);
-/// A failed handshake costs bytes, and will fail again until an operator steps in.
+/// The pause after a failed handshake, which does cost bytes, and will fail again until an operator steps in.
 const REFUSED_PAUSE: Duration = Duration::from_secs(5);
 
 pub(crate) struct Uplink {
@@ -27,7 +28,7 @@ pub(crate) struct Uplink {
 impl Uplink {
     pub async fn maintain<C: NamedCurve>(self, shared: Arc<SharedAgenda<C>>) {
         let coordinator = &self.address;
-        let mut last_complaint = String::new();
+        let mut last_error = String::new();
         loop {
             let mut pause = REDIAL_PAUSE;
             match tutti_net::dial(&self.connector, coordinator, &self.hello, self.frame_bytes_max).await {
@@ -36,7 +37,7 @@ impl Uplink {
                     let Err(error) = self.converse(link, &shared).await;
                     shared.set_link(coordinator, None);
                     warn!(coordinator, %error, "disconnected");
-                    last_complaint.clear();
+                    last_error.clear();
                 }
                 Err(Error::Refused(reason)) => {
                     error!(coordinator, "refused: {reason}");
@@ -46,10 +47,10 @@ impl Uplink {
                     error!(coordinator, %error, "TLS failed; check that --credentials are this cluster's, and have not expired");
                     pause = REFUSED_PAUSE;
                 }
-                Err(error) if error.to_string() == last_complaint => {}
+                Err(error) if error.to_string() == last_error => {}
                 Err(error) => {
                     warn!(coordinator, %error, "cannot connect; trying until it answers");
-                    last_complaint = error.to_string();
+                    last_error = error.to_string();
                 }
             }
             tokio::time::sleep(pause.mul_f32(rand::random_range(0.5..1.5))).await;
@@ -62,7 +63,7 @@ impl Uplink {
         shared: &SharedAgenda<C>,
     ) -> Result<Infallible, Error> {
         let (outbox, mut queue) = mpsc::unbounded_channel();
-        let listen = async {
+        let read = async {
             loop {
                 match receiver.receive().await? {
                     Down::Leads(epoch) => {
@@ -84,7 +85,7 @@ impl Uplink {
                 }
             }
         };
-        let speak = async {
+        let write = async {
             let mut messages = Vec::new();
             loop {
                 queue.recv_many(&mut messages, usize::MAX).await;
@@ -93,8 +94,8 @@ impl Uplink {
             }
         };
         tokio::select! {
-            ended = listen => ended,
-            ended = speak => ended,
+            ended = read => ended,
+            ended = write => ended,
         }
     }
 }

@@ -6,15 +6,15 @@ use tutti_protocol::Usage;
 
 /// The process's CPU time when it was last reported, or when the present batch's work began.
 #[derive(Default)]
-pub(crate) struct Meter(Duration);
+pub(crate) struct UsageMeter(Duration);
 
-impl Meter {
+impl UsageMeter {
     /// Leaves out what has been used until now, which was for fetching keys and warming up.
     pub fn restart(&mut self) {
         self.0 = cpu_time::ProcessTime::now().as_duration();
     }
 
-    /// The peak of memory is known only on Linux.
+    /// The usage since the last call or restart. The peak of memory is known only on Linux.
     pub fn read(&mut self) -> Usage {
         let before = self.0;
         self.restart();

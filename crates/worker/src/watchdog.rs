@@ -7,12 +7,12 @@ use std::collections::BTreeMap;
 use std::sync::{Mutex, MutexGuard};
 use std::time::Duration;
 
-const LOOK_PERIOD: Duration = Duration::from_secs(1);
+const POLL_PERIOD: Duration = Duration::from_secs(1);
 
 #[derive(Default)]
 pub(crate) struct Watchdog {
-    /// For each computation under way, by its number: how many looks have found it so.
-    looks: Mutex<BTreeMap<u64, u32>>,
+    /// For each running task, by its number: how many polls have found it running.
+    polls: Mutex<BTreeMap<u64, u32>>,
 }
 
 /// A computation is watched until this is dropped.
@@ -23,19 +23,20 @@ pub(crate) struct Watched<'a> {
 
 impl Watchdog {
     pub fn watch(&self) -> Watched<'_> {
-        let mut looks = self.lock();
-        let number = looks.last_key_value().map_or(0, |(last, _)| last + 1);
-        looks.insert(number, 0);
+        let mut polls = self.lock();
+        let number = polls.last_key_value().map_or(0, |(last, _)| last + 1);
+        polls.insert(number, 0);
         Watched { watchdog: self, number }
     }
 
-    /// Returns once one computation has lasted `seconds_max`. It counts its own looks, so a pause counts as one.
+    /// Returns once a task has run for `seconds_max`. It counts polls and does not read a clock, so a pause of the
+    /// whole process counts as one second.
     pub async fn until_hung(&self, seconds_max: u32) {
         loop {
-            tokio::time::sleep(LOOK_PERIOD).await;
-            for looks in self.lock().values_mut() {
-                *looks += 1;
-                if *looks > seconds_max {
+            tokio::time::sleep(POLL_PERIOD).await;
+            for polls in self.lock().values_mut() {
+                *polls += 1;
+                if *polls > seconds_max {
                     return;
                 }
             }
@@ -43,7 +44,7 @@ impl Watchdog {
     }
 
     fn lock(&self) -> MutexGuard<'_, BTreeMap<u64, u32>> {
-        self.looks.lock().expect("no holder of the lock panics")
+        self.polls.lock().expect("no holder of the lock panics")
     }
 }
 

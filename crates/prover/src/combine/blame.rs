@@ -11,7 +11,8 @@ use tutti_verifier::domain::root_of_unity;
 use super::draft::{Draft, value_of_f};
 use crate::{Curve, Task};
 
-/// The slices that fail (9). Those whose errors cancel may be missed, but then they do the proof no harm.
+/// The slices that fail (9), the opening check for one slice, found by bisection. Slices whose errors cancel may be
+/// missed, but then they do the proof no harm.
 pub(super) fn culprits<C: Curve>(draft: &Draft<C>) -> Vec<SliceId> {
     let all = 0..draft.replies.len();
     if holds(draft, all.clone()) { Vec::new() } else { bisect(draft, all) }

@@ -1,4 +1,7 @@
-//! A proof in the making: the coordinator's column of SPEC.md's table of rounds.
+//! A partly built proof. Each `add_` method is one row of the coordinator's column in SPEC.md's table of rounds.
+//!
+//! The number of slices is padded to a power of two. The padding slices are *idle*: they have no gates and no worker,
+//! so their parts of the proof are filled in here.
 
 use std::array;
 use std::sync::Arc;
@@ -27,7 +30,7 @@ pub(super) struct Draft<C: Curve> {
     pub public_inputs: Vec<C::Scalar>,
     /// The roots of unity in Y: one for each slice.
     pub domain: Domain<C::Scalar>,
-    /// Of the active slices.
+    /// The decoded replies of each active slice.
     pub replies: Vec<Reply<C>>,
     pub challenges: Challenges<C::Scalar>,
     proof: Proof<C>,
@@ -46,7 +49,8 @@ impl<C: Curve> Draft<C> {
     pub fn new(key: Arc<CoordinatorKey<C>>, batch_id: u64, public_inputs: Vec<C::Scalar>) -> Self {
         let shape = key.shape();
         let (challenges, proof, carries, last_carry, values, h_y, weights) = Default::default();
-        let (domain, replies) = (Domain::new(shape.slices.ilog2()), vec![Reply::new(); shape.active as usize]);
+        let domain = Domain::new(shape.slices.ilog2());
+        let replies = vec![Reply::new(); shape.active as usize];
         Draft {
             key,
             shape,
@@ -91,15 +95,16 @@ impl<C: Curve> Draft<C> {
         self.proof.wires = self.sums([Task::A, Task::B, Task::C]);
         let after_wires =
             AfterWires { eta: transcript.after_points(&self.proof.wires), gamma: transcript.after_points(&[]) };
-        (self.challenges.eta, self.challenges.gamma) = (after_wires.eta, after_wires.gamma);
+        self.challenges.eta = after_wires.eta;
+        self.challenges.gamma = after_wires.gamma;
         vec![after_wires.encode(); self.replies.len()]
     }
 
     fn add_products(&mut self, transcript: &mut Transcript<C>) -> Vec<Bytes> {
-        // A copy between two slices leaves a factor in each, so only the product over all of them cancels.
         self.carries = self.replies.iter().map(|reply| reply.product).collect();
-        // If it does not, the rounds go on all the same, with each slice held to its own `p_i`. The proof will fail,
-        // and (9) then names any slice whose `p_i` was false. That takes no second opinion.
+        // A copy between two slices leaves a factor in each, so only the product over all of them cancels. If it does
+        // not, the rounds go on all the same, with each slice held to its own `p_i`. The proof will fail, and (9) then
+        // names any slice whose `p_i` was false, without any slice being redone.
         self.last_carry = running_product(&mut self.carries);
         // In an idle slice Z is the constant 1.
         let parts: Vec<_> = self.replies.iter().map(|reply| reply.point(Task::Z)).collect();
@@ -127,6 +132,7 @@ impl<C: Curve> Draft<C> {
         let mut first_slice = Column::zeros(self.domain.size());
         first_slice[0] = C::Scalar::ONE;
 
+        // (3) must hold for each slice on its own, so a slice with a nonzero residual has sent a wrong value.
         let mut errors = self.residual(&columns, &self.carries, &first_slice, C::Scalar::ONE);
         if self.last_carry != C::Scalar::ONE {
             // The last slice was given `w_M` for its next carry, and not the 1 that follows it in `W`.
@@ -142,6 +148,7 @@ impl<C: Curve> Draft<C> {
         self.proof.h_y = self.key.powers_y.msm(&self.h_y).into_affine();
         self.challenges.beta = transcript.after_points(&[self.proof.h_y]);
 
+        // The proof holds the values at `(α, β)`: each is its column of slices' values, interpolated at `β`.
         let at_beta = self.domain.lagrange_at(self.challenges.beta, C::Scalar::ONE);
         let Values { wires: [a, b, c], sigmas: [sa, sb, _], z_next, .. } =
             Values::from(columns.each_ref().map(|c| &**c));
@@ -181,6 +188,7 @@ impl<C: Curve> Draft<C> {
         Err(if is_batch_at_fault { Verdict::Inconsistent } else { Verdict::Suspect(culprits) })
     }
 
+    /// A column with one of the 16 values for each slice.
     pub fn by_slice(&self, value: impl Fn(&Values<C::Scalar>) -> C::Scalar + Sync) -> Column<C::Scalar> {
         let values = &self.values;
         Column::from_fn(values.len(), |slice| value(&values[slice]))

@@ -8,13 +8,14 @@ use tutti_verifier::domain::{lagranges, powers, root_of_unity, vanishing};
 
 use super::draft::{Draft, value_of_f};
 use crate::Curve;
-use crate::identity::{Place, Values, left_side};
+use crate::identity::{SliceTerms, Values, left_side};
 
 /// (3) has degree below `6M` in Y, so `Hy` is found on a coset this many times as large as the slices' domain.
 const BLOWUP: usize = 8;
 
 impl<C: Curve> Draft<C> {
-    /// (3) less its `Hy` term, left minus right, from the 16 values, `W` and `R_0` on some domain times `shift`.
+    /// The left side of (3) minus its right side, without the `Hy` term, at each point of a domain in `Y` times
+    /// `shift`. `columns`, `w` and `r_0` hold the 16 values, `W` and `R_0` at those points.
     pub fn residual(
         &self,
         columns: &[Column<C::Scalar>; 16],
@@ -29,7 +30,7 @@ impl<C: Curve> Draft<C> {
         let (y, first_slice) = (points.geometric(shift, root_of_unity(w.len().ilog2())), points.column(r_0));
         let (w, w_next) = (points.column(w), points.rotated(w, w.len() / self.domain.size()));
         let left =
-            left_side(rows_log2, &self.challenges, &values, Place { y, w, w_next, public: first_slice * public });
+            left_side(rows_log2, &self.challenges, &values, SliceTerms { y, w, w_next, public: first_slice * public });
         (left + first_slice * (w - C::Scalar::ONE) * lambda.pow([3]) - values.h * vanishing(rows_log2, alpha)).collect()
     }
 
@@ -42,6 +43,7 @@ impl<C: Curve> Draft<C> {
         let columns = columns.each_ref().map(|column| extend(column));
         let residual = self.residual(&columns, &extend(&self.carries), &extend(first_slice), shift);
 
+        // Divide by `Y^M − 1`, which takes only `BLOWUP` different values on the large coset.
         let [first, ratio] = [shift, large.generator()].map(|y| y.pow([slices as u64]));
         let mut inverses: Vec<_> = powers(ratio).take(BLOWUP).map(|turn| first * turn - C::Scalar::ONE).collect();
         batch_invert(&mut inverses);

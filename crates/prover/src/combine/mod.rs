@@ -1,4 +1,5 @@
-//! The coordinator's side of the proof: it adds up each round's replies, and does the work in Y.
+//! The coordinator's side of the proof: it adds up each round's replies, draws the challenges, and computes the
+//! polynomials in `Y`, the variable that ranges over slices.
 
 mod blame;
 mod draft;
@@ -20,12 +21,12 @@ use crate::{CoordinatorKey, Curve, Round};
 pub struct Combiner<C: Curve> {
     draft: Draft<C>,
     /// The transcript before round 1.
-    statement: Transcript<C>,
-    finished: Vec<Finished<C>>,
+    initial_transcript: Transcript<C>,
+    finished: Vec<FinishedRound<C>>,
 }
 
-/// A round that the draft holds.
-struct Finished<C> {
+/// A round that has been added to the draft. It is not added again while its replies stay the same.
+struct FinishedRound<C> {
     replies: Vec<Bytes>,
     transcript: Transcript<C>,
     challenges: Challenges,
@@ -34,13 +35,14 @@ struct Finished<C> {
 impl<C: Curve> Combiner<C> {
     /// Starts on the statement that `batch_id` has these public inputs.
     pub fn new(key: Arc<CoordinatorKey<C>>, batch_id: u64, public_inputs: Vec<C::Scalar>) -> Self {
-        let statement = Transcript::new(&key.verifying, batch_id, &public_inputs);
-        Combiner { draft: Draft::new(key, batch_id, public_inputs), statement, finished: Vec::new() }
+        let initial_transcript = Transcript::new(&key.verifying, batch_id, &public_inputs);
+        Combiner { draft: Draft::new(key, batch_id, public_inputs), initial_transcript, finished: Vec::new() }
     }
 
-    /// Judges `round`, given each active slice's replies for that round and of all before it. They may be any bytes.
+    /// Combines `round`, given each active slice's replies for that round and for all before it. They may be any bytes.
     ///
-    /// A [`Verdict::Suspect`] that names nobody means that the fault is here: in the key, or in this machine.
+    /// A [`Verdict::Suspect`] that names no slice means that the fault is the coordinator's own: in its key, or in its
+    /// machine.
     pub fn combine(&mut self, round: Round, replies: &[SliceReplies]) -> Verdict {
         for (index, round) in Round::ALL.into_iter().take_while(|&earlier| earlier <= round).enumerate() {
             let key = &self.draft.key;
@@ -52,9 +54,11 @@ impl<C: Curve> Combiner<C> {
                 continue;
             }
             self.finished.truncate(index);
-            let mut transcript = self.finished.last().map_or(&self.statement, |last| &last.transcript).clone();
+            let mut transcript = self.finished.last().map_or(&self.initial_transcript, |last| &last.transcript).clone();
             match self.draft.add(round, replies, &mut transcript) {
-                Verdict::Next(challenges) => self.finished.push(Finished { replies: of_round, transcript, challenges }),
+                Verdict::Next(challenges) => {
+                    self.finished.push(FinishedRound { replies: of_round, transcript, challenges })
+                }
                 verdict => return verdict,
             }
         }

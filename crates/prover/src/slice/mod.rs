@@ -16,7 +16,7 @@ use tutti_circuit::{Circuit, Footprint, NoWitness, Refusal, Shape, SliceId, Unav
 use tutti_kernels::{Domain, warm_msm};
 
 use self::memory::{MemoryPool, Sizes};
-use self::rounds::{Fixed, Prepared, Slice};
+use self::rounds::{Fixed, PreparedTemplate, Slice};
 use crate::fixed::Relabelling;
 use crate::{Curve, SliceKey, Task};
 
@@ -24,7 +24,7 @@ use crate::{Curve, SliceKey, Task};
 ///
 /// A task runs on the ambient rayon pool. The budget holds while the caller keeps to these rules:
 /// - At most [`Prover::runs_max`] runs are alive at once, and at most as many keys are in memory.
-/// - A key is in memory only while its slice is [expected](Prover::expect) or has a run. Load it after
+/// - A key is in memory only while its slice is [expected](Prover::set_expected_slices) or has a run. Load it after
 ///   [`Prover::start`], which makes room for it.
 /// - At most `threads` tasks run at once.
 pub struct Prover<C: Curve> {
@@ -50,8 +50,8 @@ impl<C: Curve> Prover<C> {
         }
     }
 
-    /// The least budget in which `slices` slices fit on `threads` threads, and the one in which they keep every cache.
-    /// Beyond that, memory only helps [`Prover::precompute`].
+    /// The range of useful memory budgets for `slices` slices on `threads` threads: from the least in which they fit,
+    /// to the one in which they also keep every cache. Beyond that, memory only helps [`Prover::precompute`].
     pub fn memory_bytes_useful(
         shape: &Shape,
         footprint: Footprint,
@@ -59,31 +59,31 @@ impl<C: Curve> Prover<C> {
         threads: usize,
     ) -> RangeInclusive<usize> {
         let sizes = Sizes::new::<C>(shape, footprint, threads);
-        sizes.bytes_least(slices.max(1))..=sizes.bytes_most(slices.max(1))
+        sizes.bytes_min(slices.max(1))..=sizes.bytes_with_all_caches(slices.max(1))
     }
 
-    /// How many runs fit in the budget with their keys, once every cache has given way. It is at least one.
+    /// How many runs fit in the budget with their keys, if every cache is evicted. It is at least one.
     pub fn runs_max(&self) -> usize {
         self.memory.runs_max()
     }
 
-    /// How many runs fit, since the last [`Prover::expect`], without a cache of fixed columns giving way. It is at
-    /// least one, and at least as many as are expected.
-    pub fn runs_beside_caches(&self) -> usize {
-        self.memory.runs_beside_caches()
+    /// How many runs fit without evicting a cache of fixed columns, given the last [`Prover::set_expected_slices`]. It
+    /// is at least one, and at least the number of expected slices.
+    pub fn runs_max_with_caches(&self) -> usize {
+        self.memory.runs_max_with_caches()
     }
 
-    /// Says which slices this worker will usually be given, in place of the last such list. Only the first
-    /// [`Prover::runs_max`] count.
+    /// Sets the *expected* slices: those that this worker will usually be given, which are its home slices. Only the
+    /// first [`Prover::runs_max`] count.
     ///
     /// It sets their memory aside, fills the caches that fit beside them, and touches every page that their runs
     /// will use. The first call takes about as long as five MSMs, and other threads may run tasks meanwhile. What is
     /// warm already costs nothing.
-    pub fn expect(&self, slices: &[SliceId]) {
+    pub fn set_expected_slices(&self, slices: &[SliceId]) {
         let _span = debug_span!("expect", slices = slices.len()).entered();
         let active = slices.iter().copied().filter(|&slice| slice < self.shape.active);
         let slices: Vec<_> = active.take(self.runs_max()).collect();
-        self.memory.expect(&slices);
+        self.memory.set_expected_slices(&slices);
         // All layouts come first, since the plan for the caches depends on which slices share a template.
         let load = |&slice| self.fixed(slice).inspect_err(|error| warn!(slice, "not warming: {error}")).ok();
         let loaded: Vec<_> = slices.iter().filter_map(load).collect();
@@ -114,14 +114,15 @@ impl<C: Curve> Prover<C> {
         Ok(SliceRun::new(Slice::new(fixed, witness)?, lease))
     }
 
-    /// What is fixed about a slice that is expected or has a lease. The memory pool keeps it for as long.
+    /// Loads the data that no batch changes, for a slice that is expected or has a lease. The memory pool keeps it for
+    /// as long as either holds.
     fn fixed(&self, slice: SliceId) -> Result<Arc<Fixed<C::Scalar>>, Unavailable> {
         if let Some(fixed) = self.memory.fixed(slice) {
             return Ok(fixed);
         }
         let layout = self.circuit.layout(slice)?;
         let _preparing = self.preparing.as_ref().map(|lock| lock.lock().unwrap_or_else(PoisonError::into_inner));
-        let prepare = || Arc::new(Prepared::new(layout.template.clone(), self.shape.rows_log2));
+        let prepare = || Arc::new(PreparedTemplate::new(layout.template.clone(), self.shape.rows_log2));
         let prepared = self.memory.prepared(&layout.template).unwrap_or_else(prepare);
         let relabelling = Relabelling::new(&self.shape, slice, &layout, &prepared.tables);
         let fixed = Fixed { id: slice, shape: self.shape, domain: self.domain.clone(), prepared, relabelling };

@@ -29,7 +29,7 @@ fn backends_threads_and_budgets_give_the_same_proof<C: Curve>() {
             let memory = useful.start() + (useful.end() - useful.start()) * eighths / 8;
             cluster.prover = Prover::new(cluster.circuit.clone(), memory, 1);
             backend.run(eighths % 3 + 1, || {
-                cluster.prover.expect(&[1]);
+                cluster.prover.set_expected_slices(&[1]);
                 assert_eq!(cluster.prove().verdict, expected, "{backend}, {memory} bytes");
             });
         }

@@ -100,7 +100,7 @@ proptest! {
         let prover = known.prover(sixty_fourths, 1);
         let mut runs = BTreeMap::new();
         Backend::current().run(1, || {
-            prover.expect(&[0, 1]);
+            prover.set_expected_slices(&[0, 1]);
             for step in steps {
                 match step {
                     Step::Run { slice, batch, task } => {
@@ -110,7 +110,7 @@ proptest! {
                     Step::Precompute { slice, parts } => {
                         (0..parts).for_each(|_| _ = prover.precompute(slice, &known.cluster.slice_keys[slice as usize]));
                     }
-                    Step::Expect(slices) => prover.expect(&slices),
+                    Step::Expect(slices) => prover.set_expected_slices(&slices),
                 }
             }
         });
@@ -126,7 +126,7 @@ fn threads_that_share_a_prover_give_the_same_replies() {
             for batch in [0, 1, 0] {
                 let mut run = known.start(prover, slice);
                 Task::ALL.into_iter().for_each(|task| known.check(&mut run, slice, batch, task));
-                prover.expect(&[slice]);
+                prover.set_expected_slices(&[slice]);
             }
         };
         std::thread::scope(|scope| {
@@ -143,7 +143,7 @@ fn copies_of_a_key_serve_only_that_key() {
     let prover = known.prover(1000, 1);
     let [_, key, other_key, _] = &known.cluster.slice_keys[..] else { panic!("there are four slices") };
     assert!(!prover.precompute(1, key), "the slice is not expected");
-    prover.expect(&[1]);
+    prover.set_expected_slices(&[1]);
     for key in [other_key, key] {
         let parts = (0..100).take_while(|_| prover.precompute(1, key)).count();
         assert!((1..100).contains(&parts));
@@ -187,8 +187,8 @@ fn carries_that_do_not_follow_from_the_product_still_get_replies() {
 #[test]
 fn runs_beyond_those_beside_the_caches_still_fit() {
     let prover = KNOWN[0].prover(8, 1);
-    prover.expect(&[0, 1]);
-    assert!((2..prover.runs_max()).contains(&prover.runs_beside_caches()));
+    prover.set_expected_slices(&[0, 1]);
+    assert!((2..prover.runs_max()).contains(&prover.runs_max_with_caches()));
 }
 
 #[test]

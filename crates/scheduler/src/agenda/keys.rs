@@ -6,7 +6,7 @@ use tutti_protocol::SliceId;
 
 /// Something for the key thread to do. It should run at a low priority, so that it takes little time from proving.
 #[derive(Clone, Debug, PartialEq, Eq)]
-pub enum KeyChore {
+pub enum KeyAction {
     /// Fetch or derive this key to disk, then call [`on_key_fetched`](super::Agenda::on_key_fetched). If that fails,
     /// wait a little and ask again.
     Fetch(SliceId),
@@ -29,7 +29,8 @@ pub(super) struct Keys {
     prepared: Vec<SliceId>,
     /// The slices whose keys the worker has loaded and keeps in memory.
     loaded: Vec<SliceId>,
-    /// How many of those need no more precomputing. A batch may push the results out of memory, so each starts it again.
+    /// How many of the `loaded` slices have finished precomputing. A batch may push the results out of memory, so the
+    /// count starts again after each batch.
     precomputed: usize,
 }
 
@@ -55,24 +56,25 @@ impl Keys {
         &self.home_slices
     }
 
-    pub fn next_chore(&mut self, is_idle: bool) -> Option<KeyChore> {
+    pub fn next_action(&mut self, is_idle: bool) -> Option<KeyAction> {
         if let Some(slice) = self.to_delete.pop_first() {
-            return Some(KeyChore::Delete(slice));
+            return Some(KeyAction::Delete(slice));
         }
         if is_idle && self.prepared != self.home_slices {
             self.prepared = self.home_slices.clone();
-            return Some(KeyChore::Prepare(self.prepared.iter().copied().filter(|&it| self.is_on_disk(it)).collect()));
+            return Some(KeyAction::Prepare(self.prepared.iter().copied().filter(|&it| self.is_on_disk(it)).collect()));
         }
-        // The key goes to the back until it has come, so that one that cannot be had does not hold up the rest.
+        // The key moves to the back of the list until it has been fetched, so that one that keeps failing does not hold
+        // up the rest.
         if let Some(slice) = self.to_fetch.pop_front() {
             self.to_fetch.push_back(slice);
-            return Some(KeyChore::Fetch(slice));
+            return Some(KeyAction::Fetch(slice));
         }
         if !is_idle {
             self.precomputed = 0;
             return None;
         }
-        self.loaded.get(self.precomputed).copied().map(KeyChore::Precompute)
+        self.loaded.get(self.precomputed).copied().map(KeyAction::Precompute)
     }
 
     pub fn on_prepared(&mut self, loaded: Vec<SliceId>) {
@@ -107,15 +109,15 @@ mod tests {
     fn precomputing_comes_last_and_only_while_idle() {
         let mut keys = Keys::new([1]);
         keys.on_orders(vec![2], vec![1]);
-        assert_eq!(keys.next_chore(true), Some(KeyChore::Prepare(vec![1])));
+        assert_eq!(keys.next_action(true), Some(KeyAction::Prepare(vec![1])));
         keys.on_prepared(vec![1]);
-        assert_eq!(keys.next_chore(true), Some(KeyChore::Fetch(2)));
+        assert_eq!(keys.next_action(true), Some(KeyAction::Fetch(2)));
         keys.on_fetched(2);
         for _batch in 0..2 {
-            assert_eq!(keys.next_chore(false), None);
-            assert_eq!(keys.next_chore(true), Some(KeyChore::Precompute(1)));
+            assert_eq!(keys.next_action(false), None);
+            assert_eq!(keys.next_action(true), Some(KeyAction::Precompute(1)));
             keys.on_precomputed();
-            assert_eq!(keys.next_chore(true), None);
+            assert_eq!(keys.next_action(true), None);
         }
     }
 }

@@ -1,10 +1,10 @@
 //! The worker's pure core: which task to run next, on how many cores, and what to tell the leader.
 //!
 //! The daemon keeps one [`Agenda`] behind a lock for as long as it runs, through any number of connections and leaders.
-//! Its network task calls [`greet`](Agenda::greet) and [`handle`](Agenda::handle). Each compute thread loops over
-//! [`next_work`](Agenda::next_work) and [`finish`](Agenda::finish), and the key thread over
-//! [`next_key_chore`](Agenda::next_key_chore). Each should be woken after a call by the others. Reports go to the leader
-//! in the order in which they were made, or nowhere if there is none.
+//! Its network task calls [`Agenda::send_inventory`] and [`Agenda::handle`]. Each compute thread loops over
+//! [`Agenda::next_work`] and [`Agenda::finish`], and the key thread over [`Agenda::next_key_action`]. A call by any of
+//! them may give the others work, so the daemon wakes them after it. Reports go to the leader in the order in which
+//! they were made, or nowhere if there is no leader.
 
 mod keys;
 mod run;
@@ -15,20 +15,21 @@ use std::time::Duration;
 use bytes::Bytes;
 use tutti_protocol::{Assignment, Inventory, JobId, Order, Report, RunId, SliceId, Tag, TaskId, TaskTable, Usage};
 
-pub use self::keys::KeyChore;
+pub use self::keys::KeyAction;
 use self::keys::Keys;
 use self::run::Run;
 use crate::Tuning;
 
-/// What a worker has to work with.
+/// A worker's cores and memory.
 #[derive(Clone, Copy, Debug)]
 pub struct Machine {
     /// Threads for proving.
     pub cores: u32,
     /// How many runs fit in memory at once.
     pub runs_max: usize,
-    /// How many fit without pushing out the prover's caches. Beyond that, only what the first batch wants is kept.
-    pub runs_beside_caches: usize,
+    /// How many runs fit without evicting the prover's caches. Only runs that the most urgent batch still needs may
+    /// exceed it.
+    pub runs_max_with_caches: usize,
 }
 
 /// A task for a compute thread. `S` is the prover's state for one run.
@@ -44,17 +45,18 @@ pub struct Work<S> {
     pub challenges: Vec<Bytes>,
     /// How many cores it may use.
     pub cores: u32,
-    /// It is `None` for [`TaskId::WITNESS`], which should fill it in.
+    /// The prover's state for the run. It is `None` for [`TaskId::WITNESS`], and the compute thread then fills it in.
     pub state: Option<S>,
     tag: Tag,
-    /// Tells this from other work on a run of the same name, which was dropped and has been assigned again.
+    /// A number that no other `Work` has. If the run is dropped and assigned again meanwhile, this result is not taken
+    /// for the new run's.
     serial: u64,
 }
 
 /// How [`Work`] ended.
 #[derive(Clone, Debug, PartialEq)]
-pub enum Finish {
-    /// With the task's reply, after this long.
+pub enum TaskResult {
+    /// The task succeeded, with this reply and after this long.
     Done(Bytes, Duration),
     /// The input has no valid witness.
     Refused,
@@ -75,7 +77,7 @@ pub struct Agenda<S> {
     /// In the order in which they were first assigned, which is the order in which they are served.
     runs: Vec<Run<S>>,
     keys: Keys,
-    /// The work that is out with the compute threads: its serial, and its cores.
+    /// The tasks that compute threads are running: each one's serial, and its number of cores.
     running: Vec<(u64, u32)>,
     serial: u64,
     /// Seconds of one core for a task of cost 1. A new leader takes this for the worker's usual pace.
@@ -104,8 +106,9 @@ impl<S> Agenda<S> {
         }
     }
 
-    /// Introduces the worker to a new leader, or to the same one on a new connection. Work goes on meanwhile.
-    pub fn greet(&mut self, reports: &mut Vec<Report>) {
+    /// Reports the worker's inventory to a new leader, or to the same leader on a new connection. Running tasks are not
+    /// disturbed.
+    pub fn send_inventory(&mut self, reports: &mut Vec<Report>) {
         self.runs.iter_mut().for_each(Run::forget_leader);
         reports.push(Report::Inventory(Inventory {
             boot: self.boot,
@@ -122,7 +125,7 @@ impl<S> Agenda<S> {
         }
     }
 
-    /// Takes an order from the leader that was last greeted.
+    /// Takes an order from the leader that was last sent an inventory.
     pub fn handle(&mut self, order: Order, reports: &mut Vec<Report>) {
         match order {
             Order::Queue(queue) => {
@@ -150,7 +153,8 @@ impl<S> Agenda<S> {
         let free_cores = self.machine.cores - self.running.iter().map(|&(_, cores)| cores).sum::<u32>();
         let (index, task) =
             self.runnable().min_by_key(|&(index, _)| self.priority(index)).filter(|_| free_cores > 0)?;
-        // With fewer runs than cores, each gets several threads. Halving keeps the kinds of thread pool few.
+        // With fewer runs than cores, each task gets several threads. Rounding down to a power of two limits how many
+        // sizes of thread pool the worker keeps.
         let share = (free_cores / self.runnable().count() as u32).max(1);
         let cores = if share == self.machine.cores { share } else { 1 << share.ilog2() };
         if !self.runs[index].is_in_memory() {
@@ -158,28 +162,34 @@ impl<S> Agenda<S> {
         }
         self.serial += 1;
         self.running.push((self.serial, cores));
-        Some(self.runs[index].lend(task, cores, self.serial, &self.table))
+        Some(self.runs[index].start_task(task, cores, self.serial, &self.table))
     }
 
     /// Takes back a task that has ended. `usage` is called if its report should carry the process's usage.
-    pub fn finish(&mut self, work: Work<S>, finish: Finish, usage: impl FnOnce() -> Usage, reports: &mut Vec<Report>) {
+    pub fn finish(
+        &mut self,
+        work: Work<S>,
+        result: TaskResult,
+        usage: impl FnOnce() -> Usage,
+        reports: &mut Vec<Report>,
+    ) {
         self.running.retain(|&(serial, _)| serial != work.serial);
-        if finish == Finish::KeyLost {
+        if result == TaskResult::KeyLost {
             self.on_key_lost(work.run.slice, reports);
         }
-        let Some(index) = self.runs.iter().position(|run| run.is_lent_as(work.serial)) else { return };
-        match finish {
-            Finish::Done(reply, time) => {
+        let Some(index) = self.runs.iter().position(|run| run.is_running_as(work.serial)) else { return };
+        match result {
+            TaskResult::Done(reply, time) => {
                 let busy = time * work.cores;
                 let cost = self.table[work.task].cost;
                 let pace = self.pace.unwrap_or(busy.as_secs_f32() / cost);
                 let past_cost = Tuning::default().usual_pace_tasks;
                 self.pace = Some((pace * past_cost + busy.as_secs_f32()) / (past_cost + cost));
-                reports.extend(self.runs[index].take_back(work, reply, busy, usage, &self.table));
+                reports.extend(self.runs[index].finish_task(work, reply, busy, usage, &self.table));
             }
-            Finish::KeyLost => self.runs[index].evict(),
-            Finish::Refused => reports.push(Report::Refused(Tag::first(self.runs.remove(index).id))),
-            Finish::Failed => {
+            TaskResult::KeyLost => self.runs[index].evict(),
+            TaskResult::Refused => reports.push(Report::Refused(Tag::first(self.runs.remove(index).id))),
+            TaskResult::Failed => {
                 self.runs.remove(index);
                 reports.push(Report::Failed);
             }
@@ -187,16 +197,16 @@ impl<S> Agenda<S> {
     }
 
     /// What the key thread should do now, if anything.
-    pub fn next_key_chore(&mut self) -> Option<KeyChore> {
-        self.keys.next_chore(self.is_idle())
+    pub fn next_key_action(&mut self) -> Option<KeyAction> {
+        self.keys.next_action(self.is_idle())
     }
 
-    /// The keys of these slices are loaded, and stay so until the next [`KeyChore::Prepare`].
+    /// The keys of these slices are loaded, and stay so until the next [`KeyAction::Prepare`].
     pub fn on_prepared(&mut self, loaded: Vec<SliceId>) {
         self.keys.on_prepared(loaded);
     }
 
-    /// The slice of the last [`KeyChore::Precompute`] needs no more of it.
+    /// The slice of the last [`KeyAction::Precompute`] needs no more of it.
     pub fn on_precomputed(&mut self) {
         self.keys.on_precomputed();
     }
@@ -214,9 +224,9 @@ impl<S> Agenda<S> {
         reports.push(Report::KeyLost(slice));
     }
 
-    /// Changes [`Machine::runs_beside_caches`], which depends on what the prover has cached.
-    pub fn set_runs_beside_caches(&mut self, runs: usize) {
-        self.machine.runs_beside_caches = runs;
+    /// Changes [`Machine::runs_max_with_caches`], which depends on what the prover has cached.
+    pub fn set_runs_max_with_caches(&mut self, runs: usize) {
+        self.machine.runs_max_with_caches = runs;
     }
 
     /// Whether no batch wants anything of this worker.
@@ -224,7 +234,7 @@ impl<S> Agenda<S> {
         self.running.is_empty() && !self.runs.iter().any(Run::is_wanted)
     }
 
-    /// Tells the leader what is wrong around this worker.
+    /// Reports problems for an operator to read, such as an unreachable key store.
     pub fn set_problems(&mut self, problems: Vec<String>, reports: &mut Vec<Report>) {
         self.problems = problems.clone();
         reports.push(Report::Problems(problems));
@@ -261,14 +271,14 @@ impl<S> Agenda<S> {
         let is_ready =
             move |run: &Run<S>| Some(self.queue_position(run)) == first && self.keys.is_on_disk(run.id.slice);
         let ready = self.runs.iter().enumerate().filter(move |(_, run)| is_ready(run));
-        // Work that only fills a wait is not worth another run's memory.
+        // A task that no round is waiting for yet may not evict another run from memory.
         let may_evict = |run: &Run<S>| run.is_due(&self.table) && self.running.len() < self.machine.runs_max;
         let fitting = ready.filter(move |(_, run)| !self.must_evict_for(run) || may_evict(run));
         fitting.filter_map(|(index, run)| Some((index, run.next_task(&self.table)?)))
     }
 
-    /// Lower goes first: what a round waits for, then the order of the runs. Where memory is short, the runs that are in
-    /// it go before those that would push them out.
+    /// The sort key of a run; the lowest runs first. Runs that a round is waiting for come first, then those that need
+    /// evict no other run, and then the order of assignment decides.
     fn priority(&self, index: usize) -> (bool, bool, usize) {
         let run = &self.runs[index];
         (!run.is_due(&self.table), self.must_evict_for(run), index)
@@ -276,22 +286,26 @@ impl<S> Agenda<S> {
 
     /// Whether this run could start only by pushing another that its batch still wants out of memory.
     fn must_evict_for(&self, newcomer: &Run<S>) -> bool {
-        let is_rival = |run: &&Run<S>| run.is_resting() && run.is_wanted() && run.id.job == newcomer.id.job;
+        let is_needed_by_same_batch =
+            |run: &&Run<S>| run.is_between_tasks() && run.is_wanted() && run.id.job == newcomer.id.job;
         !newcomer.is_in_memory()
-            && self.running.len() + self.runs.iter().filter(is_rival).count() >= self.machine.runs_max
+            && self.running.len() + self.runs.iter().filter(is_needed_by_same_batch).count() >= self.machine.runs_max
     }
 
-    /// Drops the state of the runs that will be missed least, so that one of this batch fits. Their replies are kept.
+    /// Evicts runs until one more run of `job` fits in memory: first those with nothing left to compute, then those of
+    /// the least urgent batch. An evicted run keeps its replies.
     fn make_room(&mut self, job: JobId) {
         loop {
-            let in_memory = self.running.len() + self.runs.iter().filter(|run| run.is_resting()).count();
-            let resting = self.runs.iter().enumerate().filter(|(_, run)| run.is_resting());
-            let Some((victim, run)) = resting.max_by_key(|(_, run)| (!run.is_wanted(), self.queue_position(run)))
+            let in_memory = self.running.len() + self.runs.iter().filter(|run| run.is_between_tasks()).count();
+            let between_tasks = self.runs.iter().enumerate().filter(|(_, run)| run.is_between_tasks());
+            let Some((victim, run)) = between_tasks.max_by_key(|(_, run)| (!run.is_wanted(), self.queue_position(run)))
             else {
                 return;
             };
-            let is_rival = run.is_wanted() && run.id.job == job;
-            if in_memory < if is_rival { self.machine.runs_max } else { self.machine.runs_beside_caches } {
+            let is_needed_by_same_batch = run.is_wanted() && run.id.job == job;
+            if in_memory
+                < if is_needed_by_same_batch { self.machine.runs_max } else { self.machine.runs_max_with_caches }
+            {
                 return;
             }
             self.runs[victim].evict();

@@ -14,13 +14,14 @@ pub(super) struct Run<S> {
     memory: Memory<S>,
     input: Bytes,
     challenges: Vec<Bytes>,
-    /// One more than there are challenges.
+    /// `tags[n]` is the tag of a task that depends on the first `n` challenges.
     tags: Vec<Tag>,
     /// The replies asked for. They stay asked for while there is no leader, so that work goes on.
     wanted: TaskSet,
     /// The tasks whose results are in `memory`.
     computed: TaskSet,
-    /// Kept until the batch is published, for a new leader.
+    /// The replies computed so far. They are kept until the batch is published, since a new leader will ask for them
+    /// again.
     replies: BTreeMap<TaskId, Bytes>,
     /// `None` until the present leader has sent orders for this run.
     leader: Option<LeaderView>,
@@ -30,17 +31,18 @@ pub(super) struct Run<S> {
 #[derive(Debug)]
 enum Memory<S> {
     Empty,
-    /// It is here, between two tasks.
-    Resting(S),
-    /// A compute thread has it, for the work with this serial.
-    Lent(u64),
+    /// No task is running, and the state is held here.
+    BetweenTasks(S),
+    /// A compute thread holds the state, for the [`Work`] with this serial.
+    InUse(u64),
 }
 
 /// What the present leader knows of a run.
 #[derive(Clone, Copy, Debug)]
 struct LeaderView {
     generation: u32,
-    /// Its round. While it replays the rounds, it could not tell a later round's report from a stale one.
+    /// The round that the leader is in. Reports of later rounds are held back: during a replay the leader does not have
+    /// their challenges yet, and would drop them as stale.
     round: usize,
     reported: TaskSet,
 }
@@ -60,7 +62,8 @@ impl<S> Run<S> {
         }
     }
 
-    /// Takes new orders, and answers at once with what is already known.
+    /// Takes a new assignment, and at once reports each wanted reply that is already computed and that this leader has
+    /// not been sent.
     pub fn assign(&mut self, assignment: Assignment, table: &TaskTable, reports: &mut Vec<Report>) {
         let Assignment { generation, input, challenges, tasks, .. } = assignment;
         let round = challenges.len();
@@ -83,7 +86,7 @@ impl<S> Run<S> {
 
     /// The next task to run: towards the replies that a round waits for, or else towards later ones.
     pub fn next_task(&self, table: &TaskTable) -> Option<TaskId> {
-        if matches!(self.memory, Memory::Lent(_)) {
+        if matches!(self.memory, Memory::InUse(_)) {
             return None;
         }
         let goals = if self.is_due(table) { self.due(table) } else { self.wanted - self.kept() };
@@ -110,25 +113,26 @@ impl<S> Run<S> {
         !matches!(self.memory, Memory::Empty)
     }
 
-    pub fn is_resting(&self) -> bool {
-        matches!(self.memory, Memory::Resting(_))
+    pub fn is_between_tasks(&self) -> bool {
+        matches!(self.memory, Memory::BetweenTasks(_))
     }
 
-    pub fn is_lent_as(&self, serial: u64) -> bool {
-        matches!(self.memory, Memory::Lent(lent) if lent == serial)
+    pub fn is_running_as(&self, serial: u64) -> bool {
+        matches!(self.memory, Memory::InUse(lent) if lent == serial)
     }
 
-    pub fn lend(&mut self, task: TaskId, cores: u32, serial: u64, table: &TaskTable) -> Work<S> {
-        let state = match std::mem::replace(&mut self.memory, Memory::Lent(serial)) {
-            Memory::Resting(state) => Some(state),
+    pub fn start_task(&mut self, task: TaskId, cores: u32, serial: u64, table: &TaskTable) -> Work<S> {
+        let state = match std::mem::replace(&mut self.memory, Memory::InUse(serial)) {
+            Memory::BetweenTasks(state) => Some(state),
             _ => None,
         };
         let (input, challenges) = (self.input.clone(), self.challenges.clone());
         Work { run: self.id, task, input, challenges, cores, state, tag: self.tags[table[task].challenges], serial }
     }
 
-    /// Keeps a task's result, and reports it if that is news to the leader.
-    pub fn take_back(
+    /// Stores a task's result, unless its challenges have changed meanwhile. Returns a report if the leader should be
+    /// sent one now.
+    pub fn finish_task(
         &mut self,
         work: Work<S>,
         reply: Bytes,
@@ -137,7 +141,7 @@ impl<S> Run<S> {
         table: &TaskTable,
     ) -> Option<Report> {
         let Work { task, tag, state, .. } = work;
-        self.memory = state.map_or(Memory::Empty, Memory::Resting);
+        self.memory = state.map_or(Memory::Empty, Memory::BetweenTasks);
         if self.tags.get(table[task].challenges) != Some(&tag) {
             return None;
         }
@@ -175,7 +179,8 @@ impl<S> Run<S> {
         self.replies.keys().copied().collect()
     }
 
-    /// Fewer challenges than before mean a replay, and change nothing. Different ones void what depended on them.
+    /// Stores the challenges of an assignment. A prefix of the known ones means that the leader is replaying, and
+    /// changes nothing. A challenge that differs drops every result that depended on the old one.
     fn adopt_challenges(&mut self, challenges: Vec<Bytes>, table: &TaskTable) {
         let common = self.challenges.iter().zip(&challenges).take_while(|(old, new)| old == new).count();
         if common == challenges.len() {

@@ -1,8 +1,8 @@
 //! Which of a key's holders is given its slice when a batch starts.
 //!
-//! Each worker should get as many slices as its speed deserves. A late worker's slices may all be held by workers that
-//! are busy enough already. Then a chain of workers each pass one slice on to the next, up to one that has time for it:
-//! an augmenting path, as in bipartite matching.
+//! Each worker should get slices in proportion to its speed. The other holders of an overloaded worker's slices may all
+//! be busy enough already. Then each of a chain of workers passes one slice on to the next, up to one that has time for
+//! it: an augmenting path, as in bipartite matching.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 

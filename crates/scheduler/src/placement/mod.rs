@@ -5,7 +5,7 @@
 //! new leaders move nothing.
 
 mod homes;
-mod stock;
+mod replication;
 #[cfg(test)]
 mod tests;
 
@@ -142,7 +142,7 @@ impl Placement {
     }
 
     /// Sends new orders to each worker whose keys to fetch, or whose home slices, are not what it was last told.
-    pub fn tell_workers(&mut self, workers: &Workers, out: &mut Outbox) {
+    pub fn send_key_orders(&mut self, workers: &Workers, out: &mut Outbox) {
         for (id, home_slices) in workers.ids().zip(self.home_slices()) {
             let disk = &mut self.disks[id.index()];
             let news = (disk.to_fetch.clone(), home_slices);

@@ -1,4 +1,5 @@
-//! What a batch does when a reply is wrong, a slice is refused, or a worker dies on one.
+//! How a batch recovers when a reply is wrong, a worker refuses a slice's input, or a worker dies while building a
+//! witness.
 
 use std::collections::BTreeSet;
 use std::time::Duration;
@@ -7,7 +8,7 @@ use bytes::Bytes;
 use tutti_protocol::{Done, SliceId, TaskId, TaskSet};
 
 use super::{Effect, Phase, ProvingBatch};
-use crate::blame::{Check, Mishap, UnusedReply};
+use crate::blame::{Check, UnusedReply, WitnessFailure};
 use crate::workers::Author;
 use crate::{Action, Note, Outcome};
 
@@ -15,28 +16,29 @@ impl ProvingBatch {
     /// A worker says that the slice's input is invalid. While the coordinator checks, another worker tries the slice.
     pub fn on_refusal(&mut self, slice: SliceId, author: Author) {
         self.blame.on_refusal(slice, author);
-        self.order_check(Some(slice));
-        self.judge();
+        self.request_check(Some(slice));
+        self.apply_check_results();
     }
 
-    /// Something happened to a worker while it may have been building this slice's witness.
-    pub fn on_mishap(&mut self, slice: SliceId, author: Author, mishap: Mishap, now: Duration) {
-        if self.blame.on_mishap(slice, author, mishap, now) {
-            self.order_check(Some(slice));
+    /// A worker died or became overdue while it may have been building this slice's witness.
+    pub fn on_witness_failure(&mut self, slice: SliceId, author: Author, failure: WitnessFailure, now: Duration) {
+        if self.blame.on_witness_failure(slice, author, failure, now) {
+            self.request_check(Some(slice));
         }
-        self.judge();
+        self.apply_check_results();
     }
 
     pub fn on_checked(&mut self, slice: Option<SliceId>, result: Result<(), String>, now: Duration) {
         self.blame.set_check(slice, result.map_or_else(Check::Failed, |()| Check::Passed));
-        self.judge();
+        self.apply_check_results();
         if self.phase == Phase::Checking {
             self.on_inconsistent(now);
         }
     }
 
-    /// A worker has been proven wrong, so what else it gave is redone now, and not when this proof fails to verify.
-    pub fn distrust(&mut self, author: Author, now: Duration) {
+    /// Drops every reply from a worker that has been proven wrong, so that they are redone now, and not only after this
+    /// proof has failed to verify.
+    pub fn drop_replies_from(&mut self, author: Author, now: Duration) {
         let replies = self.table.replies();
         let mut dropped = TaskSet::NONE;
         for slice in &mut self.slices {
@@ -50,11 +52,12 @@ impl ProvingBatch {
     /// A second copy of a reply came in. If it differs, the proof will show which of the two was wrong.
     pub(super) fn on_second_reply(&mut self, slice: SliceId, done: Done, author: Author) {
         if self.slices[slice as usize].replies[done.task.index()] != done.reply {
-            self.record(author, slice, done.task, done.reply);
+            self.keep_unused_reply(author, slice, done.task, done.reply);
         }
     }
 
-    /// These replies are not even encodings, which needs no second opinion.
+    /// Drops replies that cannot be decoded, and convicts their authors at once: no other worker's reply is needed to
+    /// show that they are wrong.
     pub(super) fn on_malformed(&mut self, replies: &[(SliceId, TaskId)], now: Duration) {
         for &(slice, task) in replies {
             let state = &mut self.slices[slice as usize];
@@ -76,7 +79,7 @@ impl ProvingBatch {
             for task in given.iter() {
                 let state = &self.slices[slice as usize];
                 let author = state.authors[task.index()];
-                self.record(author, slice, task, state.replies[task.index()].clone());
+                self.keep_unused_reply(author, slice, task, state.replies[task.index()].clone());
                 authors.insert(author.worker);
             }
             for worker in authors {
@@ -85,40 +88,43 @@ impl ProvingBatch {
             }
             self.slices[slice as usize].drop_replies(given);
             self.note(Note::Disputed { job: self.job, slice });
-            // If it fails again, perhaps nobody can get it right.
+            // A slice that fails a second time suggests that the batch itself is invalid, so check the whole batch.
             if self.blame.dispute(slice) > 1 {
-                self.order_check(None);
+                self.request_check(None);
             }
         }
         self.generation += 1;
         self.open_round(0, now);
     }
 
-    /// The combiner finds that the batch breaks a copy. The coordinator's check will name it.
+    /// The combiner has found that a copy constraint between two slices does not hold. The coordinator's check of the
+    /// whole batch will say which.
     pub(super) fn on_inconsistent(&mut self, now: Duration) {
         if self.blame.check(None) == Some(&Check::Passed) {
-            // The check and the combiner contradict each other, so nothing that either was given is trusted.
+            // The check passed the batch and the combiner did not. No reply can be trusted, so every slice is redone.
             self.dispute(&(0..self.slices.len() as SliceId).collect::<Vec<_>>(), now);
         } else {
             self.phase = Phase::Checking;
-            self.order_check(None);
+            self.request_check(None);
         }
     }
 
-    /// The proof has verified, so whoever said otherwise was wrong.
-    pub(super) fn convict_liars(&mut self) {
-        for said in self.blame.unused_replies() {
-            let (state, task) = (&self.slices[said.slice as usize], &self.table[said.task]);
-            if said.tag == state.tag(task) && said.reply != state.replies[said.task.index()] {
-                let reason = format!("its reply {} for slice {} was wrong", task.name, said.slice);
-                self.effects.push(Effect::Convict(said.author, reason));
+    /// Once the proof has verified, convicts each worker whose reply differs from the one in the proof, or that refused
+    /// a slice.
+    pub(super) fn convict_wrong_authors(&mut self) {
+        for unused in self.blame.unused_replies() {
+            let (state, task) = (&self.slices[unused.slice as usize], &self.table[unused.task]);
+            if unused.tag == state.tag(task) && unused.reply != state.replies[unused.task.index()] {
+                let reason = format!("its reply {} for slice {} was wrong", task.name, unused.slice);
+                self.effects.push(Effect::Convict(unused.author, reason));
             }
         }
         self.convict_false_refusers(true);
     }
 
-    /// Acts on the coordinator's own checks.
-    fn judge(&mut self) {
+    /// Convicts the workers that refused a slice which has passed its check, and fails the batch if a check has shown
+    /// it invalid.
+    fn apply_check_results(&mut self) {
         self.convict_false_refusers(false);
         if let Some(reason) = self.blame.failure() {
             self.effects.push(Effect::Ended(Outcome::Failure(reason.into())));
@@ -131,7 +137,8 @@ impl ProvingBatch {
         }
     }
 
-    /// Goes back to the first round that has lost a reply, if it is not a later one.
+    /// Has the `dropped` replies asked for again. If one belongs to the present round or an earlier one, goes back to
+    /// that round.
     fn redo(&mut self, dropped: TaskSet, now: Duration) {
         let Some(round) = dropped.iter().map(|task| self.table[task].round).min() else { return };
         self.generation += 1;
@@ -140,15 +147,15 @@ impl ProvingBatch {
         }
     }
 
-    fn order_check(&mut self, slice: Option<SliceId>) {
+    fn request_check(&mut self, slice: Option<SliceId>) {
         if self.blame.check(slice).is_none() {
-            self.blame.set_check(slice, Check::Ordered);
+            self.blame.set_check(slice, Check::Pending);
             self.effects.push(Effect::Act(Action::Check { job: self.job, slice }));
         }
     }
 
-    fn record(&mut self, author: Author, slice: SliceId, task: TaskId, reply: Bytes) {
+    fn keep_unused_reply(&mut self, author: Author, slice: SliceId, task: TaskId, reply: Bytes) {
         let tag = self.slices[slice as usize].tag(&self.table[task]);
-        self.blame.record(UnusedReply { author, slice, task, tag, reply }, self.slices.len());
+        self.blame.keep_unused_reply(UnusedReply { author, slice, task, tag, reply }, self.slices.len());
     }
 }

@@ -12,7 +12,7 @@
 //! After a wrong reply the rounds run again from the first. Every reply whose challenges come out the same is still
 //! there, so only what must be redone is asked for. A new leader replays the rounds in the same way.
 //!
-//! Nothing here says who should run a task.
+//! This module does not choose which worker runs a task: `balancing` does.
 
 mod disputes;
 mod slice;
@@ -38,22 +38,23 @@ pub(crate) struct ProvingBatch {
     pub slices: Vec<SliceState>,
     pub blame: Blame,
     pub started_at: Duration,
-    /// Whether its tasks have been handed out once. A worker that joins a slice after that is a stand-in.
+    /// Whether the batch's tasks have had their first assignment. A worker that joins a slice after that is a stand-in.
     pub is_handed_out: bool,
     /// The work that balancing has chosen to repeat, as a cost.
     pub repeated_cost: f32,
     pub stats: Stats,
     /// The time of all its reported tasks, in core-milliseconds.
     pub busy_ms: f64,
-    /// What the scheduler must do about the batch. It takes them from here after each event.
+    /// What the scheduler must do because of this batch's changes. The scheduler empties this list after each event.
     pub effects: Vec<Effect>,
     table: Arc<TaskTable>,
     phase: Phase,
     /// How many slices still owe a reply in this round.
     slices_open: usize,
-    /// By round. In a replay there are more than the present round needs.
+    /// The challenges that each round ended with. During a replay this also holds those of later rounds, from the first
+    /// time.
     challenges: Vec<Challenges>,
-    /// Counts the calls to the combiner.
+    /// Counts the calls to the combiner, so that the verdict of an outdated call is ignored.
     attempt: u32,
     round_started_at: Duration,
 }
@@ -65,18 +66,19 @@ enum Phase {
     Checking,
 }
 
+/// A change to one batch that the rest of the scheduler must act on.
 #[derive(Debug)]
 pub(crate) enum Effect {
     Act(Action),
-    /// Every worker that owes something needs new orders.
+    /// A round has opened, so each worker that still owes a reply must be sent the new challenges.
     RoundOpened,
-    /// The challenges have changed, so the results of all tasks but these are void.
+    /// A replay has drawn different challenges, so only the results of the `kept` tasks are still valid.
     Rewound {
         kept: TaskSet,
     },
     /// The worker must drop its run of this slice.
     Discard(WorkerId, SliceId),
-    /// The worker has been proven wrong, in this way.
+    /// The worker has been proven wrong, for this reason.
     Convict(Author, String),
     Ended(Outcome),
 }
@@ -132,7 +134,7 @@ impl ProvingBatch {
         self.close_round(now);
     }
 
-    /// Takes a reply that has the right tag and size. `name` is its author's.
+    /// Takes a reply whose tag and size have been checked. `name` is the name of the worker that sent it.
     pub fn on_reply(&mut self, slice: SliceId, done: Done, author: Author, name: &Arc<str>, now: Duration) {
         let due = self.due();
         let state = &mut self.slices[slice as usize];
@@ -147,8 +149,8 @@ impl ProvingBatch {
         }
     }
 
-    /// Counts a task that a worker has run for this batch.
-    pub fn charge(&mut self, slice: SliceId, done: &Done) {
+    /// Adds a finished task to the batch's statistics.
+    pub fn record_work(&mut self, slice: SliceId, done: &Done) {
         let (task, state) = (&self.table[done.task], &mut self.slices[slice as usize]);
         self.busy_ms += f64::from(done.busy_us) / 1e3;
         self.stats.work += f64::from(task.cost);
@@ -177,7 +179,7 @@ impl ProvingBatch {
                 self.open_round(self.round + 1, now);
             }
             Verdict::Proven(proof) => {
-                self.convict_liars();
+                self.convict_wrong_authors();
                 self.effects.push(Effect::Ended(Outcome::Proof(proof)));
             }
             Verdict::Malformed(replies) => self.on_malformed(&replies, now),
@@ -208,6 +210,8 @@ impl ProvingBatch {
         self.effects.push(Effect::Act(combine));
     }
 
+    /// Stores the challenges that end the present round. If a replay has drawn different ones from before, it drops
+    /// every reply that depended on the old ones.
     fn on_challenges(&mut self, challenges: Challenges) {
         assert_eq!(challenges.len(), self.slices.len(), "the combiner gives each slice a challenge");
         match self.challenges.get(self.round) {

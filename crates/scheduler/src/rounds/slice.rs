@@ -11,13 +11,14 @@ pub(crate) struct SliceState {
     pub input: Bytes,
     /// The replies that have not come, in any round.
     pub missing: TaskSet,
-    /// Why it last needed a stand-in.
+    /// Why the slice last needed a stand-in, if it has.
     pub stand_in: Option<Cause>,
-    /// Every task that anybody has reported for it.
+    /// Every task that any worker has reported for this slice.
     pub(super) reported: TaskSet,
     pub(super) replies: SliceReplies,
+    /// By task: who sent the reply in `replies`.
     pub(super) authors: Vec<Author>,
-    /// One more than there are challenges.
+    /// `tags[n]` is the tag of a task that depends on the first `n` challenges.
     tags: Vec<Tag>,
 }
 

@@ -5,20 +5,22 @@ use std::time::Duration;
 use super::Scheduler;
 use crate::{Refused, Shortage};
 
-/// However long workers have been missing, a client learns of their return within this time.
+/// The longest `Retry-After` for a shortage of workers, so that a client learns of their return within this time.
 const HINT_MAX: Duration = Duration::from_secs(30);
 
-/// For this long after a term's start, or after its latest new worker, those not met yet are taken to be on their way.
-/// It bounds how long a leader says so, instead of asking for more workers.
+/// For this long after a term starts, or after a new worker joins, the leader assumes that the missing workers are
+/// still connecting. A refusal then says so, instead of asking for more workers.
 const CONNECTING_TIME: Duration = Duration::from_secs(10);
 
-/// What the retry hints go by.
+/// The recent past, from which a refusal's `Retry-After` is estimated.
 #[derive(Debug, Default)]
 pub(super) struct History {
     /// Since when there have been too few workers.
     short_since: Option<Duration>,
+    /// When the last proof ended.
     proven_at: Duration,
-    /// What the last few proofs took, from their starts or from the end of the one before.
+    /// How long the last few proofs took. Each is timed from its start, or from the end of the proof before it if that
+    /// was later.
     proof_times: [Duration; 4],
 }
 
@@ -38,7 +40,7 @@ impl Scheduler {
     /// Whether a new batch may be offered now.
     pub fn admission(&self) -> Result<(), Refused> {
         let (alive, needed) = (self.workers.alive(), self.workers_needed());
-        let (slices, batches) = (self.unserved(), self.queue.len() as u32);
+        let (slices, batches) = (self.slices_unserved(), self.queue.len() as u32);
         let is_new = self.workers.len() < self.config.workers_expected as usize
             && self.now < self.last_newcomer_at + CONNECTING_TIME;
         let (why, wait) = if is_new && (alive < needed || slices > 0) {
@@ -57,15 +59,17 @@ impl Scheduler {
         Err(Refused { why, retry_after: Duration::from_secs(wait.as_secs_f64().ceil().max(1.0) as u64) })
     }
 
-    /// Whether only an old measure of the workers' speed keeps the cluster idle.
+    /// Whether to admit one batch although the workers were measured as too slow. Only a proof measures them, so a
+    /// cluster that went on refusing would never learn that they have got faster.
     fn is_time_to_remeasure(&self) -> bool {
         let idle_since = self.history.short_since.unwrap_or(self.now).max(self.history.proven_at);
         let is_old = self.now > idle_since + self.config.cadence * self.config.tuning.remeasure_after_cadences;
         is_old && self.queue.len() == 0 && self.workers.alive() >= self.config.workers_min
     }
 
-    /// With fewer workers alive, new batches are refused. A cluster with all its workers always admits, even if it is
-    /// too slow for its cadence: it could never measure itself again otherwise, and the backlog's limit protects it.
+    /// The fewest live workers with which new batches are admitted. It is capped at the expected number, so a cluster
+    /// with all its workers admits batches even if it is too slow for its cadence. It could never measure itself again
+    /// otherwise, and the backlog's limit protects it.
     pub(super) fn workers_needed(&self) -> u32 {
         let measured = self.workers_for_cadence().unwrap_or(0);
         measured.min(self.config.workers_expected).max(self.config.workers_min)
@@ -89,7 +93,7 @@ impl Scheduler {
     }
 
     /// How many slices have a key that no live worker holds.
-    pub(super) fn unserved(&self) -> u32 {
+    pub(super) fn slices_unserved(&self) -> u32 {
         self.slices_with_copies(0)
     }
 
@@ -101,7 +105,8 @@ impl Scheduler {
     /// The time until a place in the backlog is free, going by the last few proofs.
     fn wait_for_outcome(&self) -> Duration {
         let since = self.queue.proving().next().map_or(self.now, |batch| batch.started_at.max(self.history.proven_at));
-        // The quickest, since one stalled proof says little of the next, and asking too soon costs only a refusal.
+        // Go by the quickest proof: one that stalled says little of the next, and a client that comes back too soon is
+        // only refused again.
         let quickest = self.history.proof_times.into_iter().filter(|time| !time.is_zero()).min().unwrap_or_default();
         (since + quickest).saturating_sub(self.now)
     }

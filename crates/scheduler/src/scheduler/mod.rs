@@ -1,7 +1,9 @@
 //! The leader's pure core: events and the time go in, and actions come out.
 //!
-//! Each part of the state has a module of its own, and knows little of the others. This one passes events among them:
-//! `reports` takes what workers say, `orders` plans and tells workers what to do, and `status` answers questions.
+//! Each part of the state (the queue, the workers, the placement and the assignments) has a module of its own, and
+//! knows little of the others. This module passes events among them. Its children hold the rest of [`Scheduler`]'s
+//! methods: `reports` handles workers' reports, `orders` plans and sends orders, `admission` decides whether a new
+//! batch is taken, and `status` describes the cluster.
 
 mod admission;
 mod orders;
@@ -21,16 +23,18 @@ use crate::rounds::{Effect, ProvingBatch, milliseconds};
 use crate::workers::{Author, Health, WorkerId, Workers};
 use crate::{Action, Config, Event, LinkId, Note, Outcome, Stats};
 
-/// Each tick looks at every worker. These bounds on the gap keep that a small part of the leader's core, however many
-/// workers there are and however short their tasks.
+/// A *tick* is a timer event, on which the scheduler looks at every worker. These lower bounds on the gap between ticks
+/// keep that a small part of the leader's core, however many workers there are and however short their tasks.
 const TICK_GAP_MIN: Duration = Duration::from_millis(2);
 const TICK_GAP_MIN_PER_WORKER: Duration = Duration::from_micros(20);
 /// Probes, quarantines and the startup all time out on ticks, so none of them is later than this.
 const TICK_GAP_MAX: Duration = Duration::from_millis(200);
 
-/// The placement takes ten times as long to look over, so it waits for this many of the least gaps between ticks.
+/// Updating the placement takes about ten times as long as a tick. So after a change it is updated only once this many
+/// of the shortest gaps between ticks have passed.
 const PLACING_GAP_TICKS: u32 = 100;
-/// With no news it is still looked over this often, since absent workers stop being expected back.
+/// The placement is updated at least this often even if nothing has changed, because a worker that stays away must in
+/// time have its keys copied elsewhere.
 const PLACING_GAP_MAX: Duration = Duration::from_secs(20);
 
 /// Decides everything for one term of leadership.
@@ -46,26 +50,30 @@ pub struct Scheduler {
     out: Outbox,
 
     startup: Startup,
-    /// When a worker was last met for the first time.
+    /// When the latest worker that was new to this leader sent its first inventory.
     last_newcomer_at: Duration,
     /// The order of the batches, as the workers were last told it.
-    queue_told: Vec<JobId>,
+    queue_sent: Vec<JobId>,
     /// Whether a batch has ended since the homes were last evened out.
     are_homes_stale: bool,
     /// When the inputs that have been sent should all have arrived. Until then no worker is taken to be late.
     inputs_sent_by: Duration,
+    /// When the placement was last updated.
     placed_at: Duration,
+    /// When the next tick is due.
     tick_at: Duration,
     history: admission::History,
 }
 
-/// A new leader gives its workers time to come and say what they hold, before it decides anything for them.
+/// How far a new leader's start has come. It gives the workers time to connect and report their keys before it assigns
+/// anything to them.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 enum Startup {
+    /// The leader only collects inventories.
     Listening,
-    /// It starts batches, with the keys that workers already have.
+    /// The leader starts batches, with the keys that workers already have.
     Proving,
-    /// It hands out keys too.
+    /// The leader also tells workers to fetch more keys.
     Complete,
 }
 
@@ -82,7 +90,7 @@ impl Scheduler {
             out: Outbox::default(),
             startup: Startup::Listening,
             last_newcomer_at: now,
-            queue_told: Vec::new(),
+            queue_sent: Vec::new(),
             are_homes_stale: false,
             inputs_sent_by: now,
             placed_at: Duration::ZERO,
@@ -96,7 +104,8 @@ impl Scheduler {
     pub fn handle(&mut self, now: Duration, event: Event, actions: &mut Vec<Action>) {
         self.now = self.now.max(now);
         let is_tick = matches!(event, Event::Tick);
-        // Rejections come in runs. The next batch waits for the tick, so that none of those in the run is started.
+        // Several batches are often rejected one after the other. So a rejection starts no batch, which might be the
+        // next to be rejected; the tick that follows does.
         let is_rejection = matches!(event, Event::Rejected { .. });
         self.dispatch(event);
 
@@ -104,12 +113,12 @@ impl Scheduler {
         self.queue.advance(self.startup > Startup::Listening && !is_rejection, &self.config, self.now, &mut self.out);
         has_new_round |= self.apply_effects();
         self.queue.publish(&mut self.out);
-        self.tell_queue();
+        self.send_queue();
         if is_tick || has_new_round {
             self.plan();
             self.tick_at = self.now + self.tick_gap();
         }
-        self.tell_assignments();
+        self.send_assignments();
         actions.append(&mut self.out.0);
     }
 
@@ -122,9 +131,9 @@ impl Scheduler {
         let now = self.now;
         match event {
             Event::Joined { link, hello } => self.on_joined(link, &hello),
-            Event::Left(link) => self.workers.on_link(link).into_iter().for_each(|id| self.on_left(id)),
+            Event::Left(link) => self.workers.id_of_link(link).into_iter().for_each(|id| self.on_left(id)),
             Event::Report(link, report) => {
-                if let Some(id) = self.workers.on_link(link) {
+                if let Some(id) = self.workers.id_of_link(link) {
                     self.on_report(id, report);
                 }
             }
@@ -157,9 +166,9 @@ impl Scheduler {
         self.workers.update_typical_pace();
         let is_proving = self.queue.proving().next().is_some();
         if now >= self.inputs_sent_by {
-            let found = self.workers.inspect(now, is_proving, self.costs.whole_slice(), &tuning, &mut self.out);
+            let found = self.workers.detect_failures(now, is_proving, self.costs.whole_slice(), &tuning, &mut self.out);
             self.suspect_overdue_witnesses();
-            found.hung.into_iter().for_each(|id| self.count_death(id));
+            found.hung.into_iter().for_each(|id| self.suspect_inputs_of_failed_worker(id));
             found.to_disconnect.into_iter().for_each(|id| self.hang_up(id));
         }
 
@@ -179,7 +188,10 @@ impl Scheduler {
         let quiet = self.now.saturating_sub(self.last_newcomer_at);
         let reached = if alive >= self.config.workers_expected || (alive > 0 && quiet >= tuning.quiet_before_keys) {
             Startup::Complete
-        } else if self.startup == Startup::Listening && quiet >= tuning.quiet_before_proving && self.unserved() == 0 {
+        } else if self.startup == Startup::Listening
+            && quiet >= tuning.quiet_before_proving
+            && self.slices_unserved() == 0
+        {
             Startup::Proving
         } else {
             Startup::Listening
@@ -196,17 +208,18 @@ impl Scheduler {
         }
         if self.startup == Startup::Complete {
             let distrusted = self.distrusted_holders();
-            self.placement.stock(&self.workers, &distrusted, &self.config, self.now, &mut self.out);
+            self.placement.replicate_keys(&self.workers, &distrusted, &self.config, self.now, &mut self.out);
         }
         self.placement.choose_homes(&self.workers, may_even_out, &self.config.tuning);
-        self.placement.tell_workers(&self.workers, &mut self.out);
+        self.placement.send_key_orders(&self.workers, &mut self.out);
         self.placed_at = self.now;
         self.are_homes_stale &= !may_even_out;
         self.workers.has_changed = false;
         self.placement.has_changed = false;
     }
 
-    /// Does what the batches have asked for. Returns whether the tasks to be done have changed.
+    /// Carries out the [`Effect`]s that the batches have queued. Returns whether a round has opened or a batch has
+    /// ended.
     fn apply_effects(&mut self) -> bool {
         let mut has_new_round = false;
         let take_next = |batch: &mut ProvingBatch| {
@@ -265,14 +278,14 @@ impl Scheduler {
         }
     }
 
-    /// Quarantines a worker that was proven wrong, unless it has restarted since, and drops all that it said.
+    /// Quarantines a worker that was proven wrong, unless it has restarted since, and drops all its replies.
     fn convict(&mut self, author: Author, reason: String) {
         if author == self.workers.author(author.worker) {
             self.workers.quarantine(author.worker, reason, self.now, &self.config.tuning, &mut self.out);
             self.assignments.remove(author.worker, |_| true);
         }
         let now = self.now;
-        self.queue.proving_mut().for_each(|batch| batch.distrust(author, now));
+        self.queue.proving_mut().for_each(|batch| batch.drop_replies_from(author, now));
         self.tick_soon();
     }
 
@@ -295,7 +308,7 @@ impl Scheduler {
 
     fn on_left(&mut self, id: WorkerId) {
         if self.workers[id].is_alive() {
-            self.count_death(id);
+            self.suspect_inputs_of_failed_worker(id);
             self.out.note(Note::Gone { worker: self.workers[id].name.clone() });
         }
         self.assignments.remove(id, |_| true);
@@ -308,7 +321,8 @@ impl Scheduler {
         self.workers.has_changed = true;
     }
 
-    /// Lets a draining worker go once no proof has use for it, and none of its keys would go with it.
+    /// Dismisses each draining worker once no reply is wanted from it, and each of its keys has another holder that is
+    /// staying.
     fn dismiss_drained(&mut self) {
         for id in self.workers.ids() {
             let worker = &self.workers[id];
@@ -341,7 +355,7 @@ impl Scheduler {
         TICK_GAP_MIN.max(TICK_GAP_MIN_PER_WORKER * self.workers.len() as u32)
     }
 
-    /// Brings the next tick forward. News that comes in a burst is then dealt with all together.
+    /// Brings the next tick forward, but not to this instant, so that one tick deals with a whole burst of events.
     fn tick_soon(&mut self) {
         self.tick_at = self.tick_at.min(self.now + self.tick_gap_min());
     }

@@ -47,19 +47,19 @@ impl Scheduler {
     }
 
     /// Tells every worker the order of the batches, if it has changed.
-    pub(super) fn tell_queue(&mut self) {
-        if self.queue.live_jobs().eq(self.queue_told.iter().copied()) {
+    pub(super) fn send_queue(&mut self) {
+        if self.queue.live_jobs().eq(self.queue_sent.iter().copied()) {
             return;
         }
-        self.queue_told = self.queue.live_jobs().collect();
-        self.assignments.keep_only(&self.queue_told);
+        self.queue_sent = self.queue.live_jobs().collect();
+        self.assignments.keep_only(&self.queue_sent);
         for worker in self.workers.iter().filter(|worker| worker.health != Health::Gone) {
-            self.out.send(worker, Order::Queue(self.queue_told.clone()));
+            self.out.send(worker, Order::Queue(self.queue_sent.clone()));
         }
     }
 
     /// Tells each worker of its runs that have changed.
-    pub(super) fn tell_assignments(&mut self) {
+    pub(super) fn send_assignments(&mut self) {
         let changes = self.assignments.drain_changes();
         for &(id, run) in &changes {
             // A run of a batch that has not started, or has ended, is only ever asked for nothing.
@@ -78,11 +78,11 @@ impl Scheduler {
                 self.note_stand_in(id, run, cause);
             }
         }
-        changes.into_iter().for_each(|(id, _)| self.guess_running(id));
+        changes.into_iter().for_each(|(id, _)| self.predict_running_task(id));
     }
 
     /// If a worker is not running a task, starts the clock on the one that it will choose.
-    pub(super) fn guess_running(&mut self, id: WorkerId) {
+    pub(super) fn predict_running_task(&mut self, id: WorkerId) {
         if self.workers[id].running.is_none()
             && let Some((run, task)) = self.next_task(id)
         {
@@ -124,7 +124,7 @@ impl Scheduler {
         let refusers = batch.blame.refusals().iter().map(|&(slice, author)| (slice, author.worker));
         // An input may hang whoever builds its witness, so it goes to a second worker only once the first is overdue.
         let on_time = self.workers.ids().filter(|&id| !self.workers.is_overdue(id, self.now, &self.config.tuning));
-        let untried = on_time.filter_map(|id| self.first_witness(id)).filter(|run| run.job == batch.job);
+        let untried = on_time.filter_map(|id| self.unbuilt_witness_in_progress(id)).filter(|run| run.job == batch.job);
         View {
             costs: &self.costs,
             tuning: &self.config.tuning,

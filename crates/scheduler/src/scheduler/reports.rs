@@ -1,10 +1,11 @@
-//! What the leader does with each kind of report. Nothing in one is trusted to be in range or in order.
+//! What the leader does with each kind of report. A worker may be faulty, so no field of a report is trusted to be in
+//! range, and reports may come in any order.
 
 use tutti_protocol::{Done, Inventory, Order, Report, RunId, Tag, Task, TaskId};
 
 use super::Scheduler;
 use crate::assignments::Run;
-use crate::blame::Mishap;
+use crate::blame::WitnessFailure;
 use crate::workers::{Health, WorkerId};
 
 impl Scheduler {
@@ -33,7 +34,7 @@ impl Scheduler {
         }
     }
 
-    /// An inventory replaces all that was believed of the worker.
+    /// Replaces all that the leader has recorded about a worker's runs and keys with what its inventory says.
     fn on_inventory(&mut self, id: WorkerId, inventory: &Inventory) {
         if self.workers[id].boot.is_none() {
             self.last_newcomer_at = self.now;
@@ -41,13 +42,13 @@ impl Scheduler {
         self.assignments.remove(id, |_| true);
         self.workers.on_inventory(id, inventory, self.now);
         self.placement.on_inventory(id, inventory);
-        self.out.send(&self.workers[id], Order::Queue(self.queue_told.clone()));
+        self.out.send(&self.workers[id], Order::Queue(self.queue_sent.clone()));
         if self.workers[id].quarantined_until.is_some() {
             return self.out.send(&self.workers[id], Order::Reset);
         }
         let known_tasks = self.config.tasks.select(|_| true);
         for &(run, done) in &inventory.runs {
-            if !self.queue_told.contains(&run.job) {
+            if !self.queue_sent.contains(&run.job) {
                 continue;
             }
             // A worker in doubt may have missed the order to discard.
@@ -68,7 +69,7 @@ impl Scheduler {
         let Some(run) = self.find_run(id, task, done.tag) else {
             // The task was for a batch that has ended since, or for challenges that have changed.
             let worker = &mut self.workers[id];
-            let is_repeat = worker.last_outdated.replace((done.tag, done.task)) == Some((done.tag, done.task));
+            let is_repeat = worker.last_stale_report.replace((done.tag, done.task)) == Some((done.tag, done.task));
             if !is_repeat && worker.running.is_some_and(|running| running.task == done.task) {
                 self.on_idle(id);
             }
@@ -76,13 +77,14 @@ impl Scheduler {
         };
         let is_news = !run.done.contains(done.task);
         if is_news && done.busy_us > 0 {
-            self.account(id, run, &done);
+            self.learn_from_report(id, run, &done);
         }
         self.assignments.complete(id, run.id, done.task.into(), task.needs | done.task);
-        // Only news restarts the clock, so a worker cannot look busy by repeating itself.
+        // The timer of the worker's task restarts only for a task that is newly done or still wanted, so a worker
+        // cannot look busy by repeating an old report.
         if is_news || run.wanted.contains(done.task) {
             self.workers[id].running = None;
-            self.guess_running(id);
+            self.predict_running_task(id);
         }
         if task.reply_bytes > 0 {
             for &holder in &self.placement.holders()[run.id.slice as usize] {
@@ -93,19 +95,19 @@ impl Scheduler {
         }
     }
 
-    /// Learns the worker's pace and the task's cost from a report, and charges its batch with the work.
-    fn account(&mut self, id: WorkerId, run: Run, done: &Done) {
+    /// Learns the worker's pace and the task's cost from a report, and adds the work to the batch's statistics.
+    fn learn_from_report(&mut self, id: WorkerId, run: Run, done: &Done) {
         let (tuning, slice) = (&self.config.tuning, run.id.slice);
         let cost = self.costs.of(slice, done.task.into());
         let seconds = done.busy_us as f32 / 1e6;
         let was_unmeasured = self.workers.typical_pace().is_none();
-        let surprise = self.workers.observe(id, cost, seconds, tuning);
-        self.costs.learn(done.task, surprise, tuning.cost_learning_rate);
+        let time_ratio = self.workers.observe(id, cost, seconds, tuning);
+        self.costs.learn(done.task, time_ratio, tuning.cost_learning_rate);
         if was_unmeasured {
             self.tick_soon();
         }
         self.workers[id].usage = done.usage.unwrap_or(self.workers[id].usage);
-        self.with_batch(run.id.job, |batch| batch.charge(slice, done));
+        self.with_batch(run.id.job, |batch| batch.record_work(slice, done));
     }
 
     fn on_refused(&mut self, id: WorkerId, tag: Tag) {
@@ -117,8 +119,9 @@ impl Scheduler {
         self.tick_soon();
     }
 
-    /// The worker shows that it is not running the task that the leader thinks. If a round is waiting for the worker,
-    /// the clock goes on all the same.
+    /// Handles a report which shows that the worker is not running the task that the leader predicted. If a round is
+    /// waiting for that very task, its timer keeps running, so that a worker cannot escape the hard limit by saying
+    /// that it is idle.
     fn on_idle(&mut self, id: WorkerId) {
         let is_awaited = self.queue.proving().next().is_some_and(|batch| {
             let is_due = |run: &Run| run.id.job == batch.job && !(run.wanted & batch.due()).is_empty();
@@ -129,41 +132,44 @@ impl Scheduler {
             self.workers[id].running = None;
         }
         if is_awaited {
-            self.guess_running(id);
+            self.predict_running_task(id);
         }
     }
 
-    /// The run whose witness a worker is building, if nobody has built it before.
-    pub(super) fn first_witness(&self, id: WorkerId) -> Option<RunId> {
+    /// The run whose witness this worker is building, if no worker has yet reported building that witness.
+    pub(super) fn unbuilt_witness_in_progress(&self, id: WorkerId) -> Option<RunId> {
         let run = self.workers[id].running.filter(|running| running.task == TaskId::WITNESS)?.run;
         (!self.queue.batch(run.job)?.has_witness(run.slice)).then_some(run)
     }
 
-    /// A witness that is overdue may never end, so its slice comes under suspicion.
+    /// Records a failure against each slice whose first witness is overdue, since its input may hang whoever builds it.
     pub(super) fn suspect_overdue_witnesses(&mut self) {
         for id in self.workers.ids() {
-            if let Some(run) = self.first_witness(id)
+            if let Some(run) = self.unbuilt_witness_in_progress(id)
                 && self.workers.is_overdue(id, self.now, &self.config.tuning)
             {
                 let (author, now) = (self.workers.author(id), self.now);
-                self.with_batch(run.job, |batch| batch.on_mishap(run.slice, author, Mishap::Overdue, now));
+                self.with_batch(run.job, |batch| {
+                    batch.on_witness_failure(run.slice, author, WitnessFailure::Overdue, now)
+                });
             }
         }
     }
 
-    /// A worker has died or hung. The slices whose witnesses it may have been building come under suspicion.
-    pub(super) fn count_death(&mut self, id: WorkerId) {
+    /// Records a failure against each slice whose witness this worker may have been building when it died or hung.
+    pub(super) fn suspect_inputs_of_failed_worker(&mut self, id: WorkerId) {
         let runs = self.assignments.of(id).iter();
         let unbuilt = runs.filter(|run| !run.wanted.is_empty() && !run.done.contains(TaskId::WITNESS));
         let mut suspects: Vec<_> = unbuilt.map(|run| run.id).collect();
         // An input that another worker has survived is the least likely cause.
         suspects.sort_by_key(|run| self.queue.batch(run.job).is_none_or(|batch| batch.has_witness(run.slice)));
-        // A worker's last report may have died with it, so it may have been one slice further than it seemed.
+        // The worker builds one witness on each core. One more is suspected, because its last report may have been
+        // lost.
         suspects.truncate(self.workers[id].cores as usize + 1);
-        suspects.extend(self.first_witness(id));
+        suspects.extend(self.unbuilt_witness_in_progress(id));
         let (author, now) = (self.workers.author(id), self.now);
         for run in suspects {
-            self.with_batch(run.job, |batch| batch.on_mishap(run.slice, author, Mishap::Died, now));
+            self.with_batch(run.job, |batch| batch.on_witness_failure(run.slice, author, WitnessFailure::Died, now));
         }
     }
 

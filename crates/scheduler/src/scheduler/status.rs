@@ -34,7 +34,7 @@ impl Scheduler {
             quarantined: self.workers.iter().filter(|worker| worker.quarantined_until.is_some()).count() as u32,
             ready: false,
             keys_missing: alive.map(|id| self.placement.keys_missing(id)).sum(),
-            slices_unserved: self.unserved(),
+            slices_unserved: self.slices_unserved(),
             slices_without_stand_in: self.slices_with_copies(1),
             backlog: self.queue.saved() as u32,
             msm_ms: self.workers.typical_pace().map(|seconds| seconds * 1e3),

@@ -14,11 +14,12 @@ use crate::{Note, Tuning};
 
 /// The most probes that one worker gets during one proof. Their answers take a fifth of one slice's byte budget.
 const PROBES_MAX: u32 = 28;
-/// The gap between probes doubles after this many, so that they last for a quarter of an hour.
+/// The gap between probes doubles after this many, so that [`PROBES_MAX`] of them last for a quarter of an hour.
 const PROBES_PER_DOUBLING: u32 = 4;
 
-/// An answer is waited for this long, however short tasks are: a thread can wait as long for a core.
-const PATIENCE_MIN: Duration = Duration::from_millis(8);
+/// The shortest timeout for a probe, however short tasks are: the worker's network thread can wait this long for a
+/// core.
+const PROBE_TIMEOUT_MIN: Duration = Duration::from_millis(8);
 /// No task is taken to have hung sooner, however short tasks are: a sound machine can wait for seconds on its disk.
 const HUNG_AFTER_MIN: Duration = Duration::from_secs(5);
 /// After this long without an answer the connection is closed, which frees what is queued on it.
@@ -40,12 +41,12 @@ impl Contact {
     }
 }
 
-/// The workers that the rest of the scheduler must do something about.
+/// What [`Workers::detect_failures`] has found that the rest of the scheduler must act on.
 #[derive(Debug, Default)]
 pub(crate) struct Findings {
-    /// They have just passed the hard limit.
+    /// The workers whose tasks have just passed the hard limit.
     pub hung: Vec<WorkerId>,
-    /// They have been silent for so long that their connections should be closed.
+    /// The workers that have been silent for so long that their connections should be closed.
     pub to_disconnect: Vec<WorkerId>,
 }
 
@@ -70,9 +71,9 @@ impl RoundTrips {
 }
 
 impl Workers {
-    /// Notes that a worker has said something.
+    /// Records that a report has come from a worker. If it answers a probe, the worker may count as responsive again.
     pub fn on_report(&mut self, id: WorkerId, report: &Report, now: Duration, tuning: &Tuning, out: &mut Outbox) {
-        let patience = self.patience(tuning);
+        let probe_timeout = self.probe_timeout(tuning);
         let Worker { contact, running, health, .. } = &mut self.list[id.index()];
         let silence = now.saturating_sub(std::mem::replace(&mut contact.heard_at, now));
         if let (Some(running), Health::Suspected | Health::Down) = (running, health) {
@@ -85,12 +86,13 @@ impl Workers {
         if is_answer {
             contact.probe = None;
             // A worker that was paused answers very late, and that says nothing of the network.
-            self.round_trips.observe(waited.min(patience * 2));
+            self.round_trips.observe(waited.min(probe_timeout * 2));
         }
         let worker = &mut self[id];
         let is_back = match worker.health {
             Health::Suspected => is_answer,
-            // What was queued behind a partition arrives when it heals, whatever has become of its sender since.
+            // A late answer may have been held up by a partition, and its sender may have died since. So a worker that
+            // is down must answer a new probe promptly, unless its probes are used up.
             Health::Down => is_answer && (waited <= tuning.down_after || worker.contact.probes >= PROBES_MAX),
             _ => false,
         };
@@ -105,7 +107,7 @@ impl Workers {
 
     /// Probes the workers that are overdue, and judges those that have not answered or have passed the hard limit.
     /// `slice_cost` is the cost of a whole slice.
-    pub fn inspect(
+    pub fn detect_failures(
         &mut self,
         now: Duration,
         is_proving: bool,
@@ -113,7 +115,7 @@ impl Workers {
         tuning: &Tuning,
         out: &mut Outbox,
     ) -> Findings {
-        let patience = self.patience(tuning);
+        let probe_timeout = self.probe_timeout(tuning);
         let hard_limit = self.task_time().mul_f32(slice_cost * tuning.hung_after_slices).max(HUNG_AFTER_MIN);
         let mut found = Findings::default();
         for id in self.ids() {
@@ -122,21 +124,24 @@ impl Workers {
                 continue;
             }
             let waited = worker.contact.probe.map(|(_, sent_at)| now.saturating_sub(sent_at));
-            // A worker is asked once more before it is called hung, since it may not be running that task at all.
+            // A worker counts as hung only once it has been heard from after the limit, since it may not be running the
+            // predicted task at all. Until then it is probed.
             let is_past_limit = |time| worker.running.is_some_and(|running| time > running.since + hard_limit);
             let has_hung = is_past_limit(worker.contact.heard_at);
-            let is_in_question = is_past_limit(now) && !has_hung;
+            let is_unheard_since_limit = is_past_limit(now) && !has_hung;
             match waited {
                 Some(waited) if waited > HANG_UP_AFTER => found.to_disconnect.push(id),
-                Some(waited) if waited > tuning.down_after.max(patience * 2) => self.set_health(id, Health::Down, out),
-                Some(waited) if waited > patience && worker.health == Health::Responsive => {
+                Some(waited) if waited > tuning.down_after.max(probe_timeout * 2) => {
+                    self.set_health(id, Health::Down, out)
+                }
+                Some(waited) if waited > probe_timeout && worker.health == Health::Responsive => {
                     self.set_health(id, Health::Suspected, out);
                 }
                 Some(_) => {}
                 None => {
                     found.hung.extend((has_hung && worker.health != Health::Hung).then_some(id));
                     self.set_health(id, if has_hung { Health::Hung } else { Health::Responsive }, out);
-                    if is_in_question || self.needs_probe(id, now, is_proving, tuning) {
+                    if is_unheard_since_limit || self.needs_probe(id, now, is_proving, tuning) {
                         self.probe(id, now, is_proving, out);
                     }
                 }
@@ -150,7 +155,8 @@ impl Workers {
         self.list.iter_mut().for_each(|worker| worker.contact.probes = 0);
     }
 
-    /// The leader itself was held up, so reports may be waiting unread. That time is not held against anyone.
+    /// Moves the start of each task and probe forward by `delay`, for which the leader itself was stalled. Reports may
+    /// be waiting unread, so that time must not make any worker look late.
     pub fn discount_leader_delay(&mut self, delay: Duration, now: Duration) {
         for worker in self.list.iter_mut().filter(|worker| worker.health == Health::Responsive) {
             let running = worker.running.iter_mut().map(|running| &mut running.since);
@@ -159,17 +165,17 @@ impl Workers {
         }
     }
 
-    /// Whether a worker's task has taken longer than chance would explain.
+    /// Whether a worker's task has outlasted its forecast by more than the usual noise.
     pub fn is_overdue(&self, id: WorkerId, now: Duration, tuning: &Tuning) -> bool {
         self[id].running.is_some_and(|running| {
             let expected = Duration::from_secs_f32(running.cost * self.pace(id).recent / running.cores);
-            now > running.since + expected.mul_f32(tuning.probe_overdue_factor) + self.patience(tuning)
+            now > running.since + expected.mul_f32(tuning.probe_overdue_factor) + self.probe_timeout(tuning)
         })
     }
 
     /// How long the answer to a probe is waited for.
-    fn patience(&self, tuning: &Tuning) -> Duration {
-        let least = self.task_time().mul_f32(tuning.patience_tasks_min).max(PATIENCE_MIN);
+    fn probe_timeout(&self, tuning: &Tuning) -> Duration {
+        let least = self.task_time().mul_f32(tuning.probe_timeout_tasks_min).max(PROBE_TIMEOUT_MIN);
         self.round_trips.timeout().max(least).min(tuning.down_after)
     }
 

@@ -25,7 +25,8 @@ const PACE_UNKNOWN: f32 = 1.0;
 const PACE_RANGE: (f32, f32) = (1e-6, 1e4);
 /// A quarantine is at most 32 times as long as the first, so that a machine that was mended comes back by itself.
 const QUARANTINE_DOUBLINGS_MAX: u32 = 5;
-/// No worker is believed to have more, so that one inventory cannot claim the whole fleet's keys.
+/// The most cores that a worker's inventory is believed to have, so that one worker cannot be given the whole fleet's
+/// keys.
 const CORES_MAX: u32 = 1024;
 
 /// A worker's place in the list. A name keeps its place when it comes back.
@@ -38,7 +39,7 @@ impl WorkerId {
     }
 }
 
-/// Who said something: a worker, in one of its incarnations.
+/// The sender of a reply: a worker, between one of its restarts or quarantines and the next.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub(crate) struct Author {
     pub worker: WorkerId,
@@ -74,7 +75,7 @@ impl Workers {
         self.by_name.get(name).copied()
     }
 
-    pub fn on_link(&self, link: LinkId) -> Option<WorkerId> {
+    pub fn id_of_link(&self, link: LinkId) -> Option<WorkerId> {
         self.by_link.get(&link).copied()
     }
 
@@ -86,8 +87,8 @@ impl Workers {
         Author { worker: id, incarnation: self[id].incarnation }
     }
 
-    /// Makes a place for a new name. It takes that of a worker that has been gone since `long_ago`, if there is one,
-    /// so that the list does not grow for ever in a fleet whose machines come and go.
+    /// Adds a worker with a new name. It reuses the id of a worker that has been gone since `long_ago`, if there is
+    /// one, so that the list does not grow for ever in a fleet whose machines come and go.
     pub fn add(&mut self, name: &str, now: Duration, long_ago: Duration) -> WorkerId {
         let name = Arc::<str>::from(name);
         let mut worker = Worker::new(name.clone(), now);
@@ -116,7 +117,7 @@ impl Workers {
     pub fn on_inventory(&mut self, id: WorkerId, inventory: &Inventory, now: Duration) {
         let worker = &mut self[id];
         if worker.boot.replace(inventory.boot) != Some(inventory.boot) {
-            // A restart is what an operator would try, so it ends a quarantine.
+            // The worker has restarted. That is how an operator would mend it, so it ends a quarantine.
             worker.quarantined_until = None;
             worker.is_draining = false;
             worker.incarnation += 1;
@@ -165,7 +166,7 @@ impl Workers {
         }
     }
 
-    /// A worker that has not been measured is taken to be typical.
+    /// A worker's pace, or the typical pace if it has not been measured yet.
     pub fn pace(&self, id: WorkerId) -> Pace {
         self[id].pace.unwrap_or(Pace::steady(self.typical_pace.unwrap_or(PACE_UNKNOWN)))
     }
@@ -175,7 +176,7 @@ impl Workers {
         self.typical_pace
     }
 
-    /// The same as a time, or else a guess.
+    /// The typical pace as a duration, or [`PACE_UNKNOWN`] before any task has been reported.
     pub fn task_time(&self) -> Duration {
         Duration::from_secs_f32(self.typical_pace.unwrap_or(PACE_UNKNOWN))
     }
@@ -203,7 +204,7 @@ impl Workers {
     pub fn age_paces(&mut self, scale: f32, tuning: &Tuning) {
         let Some(typical) = self.typical_pace else { return };
         for worker in &mut self.list {
-            let forgiven = if std::mem::take(&mut worker.has_worked) { 0.0 } else { tuning.pace_forgiveness };
+            let forgiven = if std::mem::take(&mut worker.has_worked) { 0.0 } else { tuning.unused_pace_decay };
             let aged = |pace: f32| (pace + (typical - pace) * forgiven) * scale;
             worker.pace = worker.pace.map(|pace| Pace { recent: aged(pace.recent), usual: aged(pace.usual) });
         }

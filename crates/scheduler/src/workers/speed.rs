@@ -1,7 +1,7 @@
 //! How fast a worker is. Nothing is configured: it is all learned from the worker's reports.
 
 use crate::Tuning;
-use crate::costs::SURPRISE_MAX;
+use crate::costs::TIME_RATIO_MAX;
 
 /// The seconds that one of a worker's cores takes for a task of cost 1, as two moving averages.
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -20,14 +20,15 @@ impl Pace {
     /// The pace once a task of this cost has taken this long.
     pub fn after(self, cost: f32, seconds: f32, tuning: &Tuning) -> Pace {
         let expected = cost * self.recent;
-        let seconds = seconds.clamp(expected / SURPRISE_MAX, expected * SURPRISE_MAX);
+        let seconds = seconds.clamp(expected / TIME_RATIO_MAX, expected * TIME_RATIO_MAX);
         Pace {
             recent: average(self.recent, tuning.recent_pace_tasks, cost, seconds),
             usual: average(self.usual, tuning.usual_pace_tasks, cost, seconds),
         }
     }
 
-    /// The recent pace while a task of this cost has been running for this long. A missing report is news too.
+    /// The recent pace, given that a task of this cost has been running for this long without ending. That can only
+    /// show the worker to be slower than was thought.
     pub fn while_running(self, cost: f32, seconds: f32, tuning: &Tuning) -> f32 {
         self.recent.max(average(self.recent, tuning.recent_pace_tasks, cost, seconds))
     }

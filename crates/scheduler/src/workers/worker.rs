@@ -28,9 +28,11 @@ const PROBLEM_CHARS_MAX: usize = 300;
 pub(crate) enum Health {
     Gone,
     Responsive,
-    /// It still counts as alive, but its tasks go to others.
+    /// A probe has timed out. The worker still counts as alive, but its tasks go to others.
     Suspected,
+    /// A probe has been unanswered for so long that the worker no longer counts as alive.
     Down,
+    /// The worker answers probes, but its task has passed the hard limit.
     Hung,
 }
 
@@ -40,7 +42,7 @@ pub(crate) struct Running {
     pub run: RunId,
     pub task: TaskId,
     pub cost: f32,
-    /// How many of the worker's cores it has.
+    /// How many of the worker's cores the task runs on.
     pub cores: f32,
     pub since: Duration,
 }
@@ -56,7 +58,8 @@ pub(crate) struct Worker {
     pub contact: Contact,
     /// Whether it wants to stop, or an operator wants it to.
     pub is_draining: bool,
-    /// What it says is wrong around it. Nothing is decided by this.
+    /// Problems that the worker has reported for an operator to read, such as an unreachable key store. They decide
+    /// nothing.
     pub problems: Vec<String>,
 
     /// The random number that its process chose at start.
@@ -72,8 +75,9 @@ pub(crate) struct Worker {
     /// Whether it has finished a task since the last batch ended.
     pub has_worked: bool,
     pub running: Option<Running>,
-    /// Its last report of a task that is no longer wanted. A hung worker may repeat one, which is no sign of life.
-    pub last_outdated: Option<(Tag, TaskId)>,
+    /// The worker's last report with a stale tag. A hung worker may repeat such a report, which must not restart its
+    /// task's timer.
+    pub last_stale_report: Option<(Tag, TaskId)>,
     pub usage: Usage,
 }
 
@@ -98,12 +102,12 @@ impl Worker {
             pace: None,
             has_worked: false,
             running: None,
-            last_outdated: None,
+            last_stale_report: None,
             usage: Usage::default(),
         }
     }
 
-    /// Keeps as much of what the worker says as is safe to show.
+    /// Stores the problems that the worker reports, cut to a bounded size and without control characters.
     pub fn set_problems(&mut self, problems: &[String]) {
         let shown = |problem: &String| problem.chars().filter(|c| !c.is_control()).take(PROBLEM_CHARS_MAX).collect();
         self.problems = problems.iter().take(PROBLEMS_MAX).map(shown).collect();

@@ -34,7 +34,7 @@ pub fn table() -> TaskTable {
 }
 
 pub fn agenda(boot: u32, keys: impl IntoIterator<Item = SliceId>) -> Agenda<()> {
-    Agenda::new(Arc::new(table()), Machine { cores: 1, runs_max: 2, runs_beside_caches: 2 }, boot, keys)
+    Agenda::new(Arc::new(table()), Machine { cores: 1, runs_max: 2, runs_max_with_caches: 2 }, boot, keys)
 }
 
 pub fn hello(name: impl ToString, host: impl ToString) -> Hello {

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use tutti_protocol::{TaskId, Usage};
-use tutti_scheduler::{Finish, Work};
+use tutti_scheduler::{TaskResult, Work};
 
 use super::World;
 use super::worker::WorkerStep;
@@ -33,8 +33,9 @@ impl World<'_> {
         let task = &self.scenario.config.tasks[work.task];
         let loaded = if task.needs_key { self.load_key(index, work.run.slice) } else { Some(false) };
         let Some(is_loading) = loaded else {
-            return self
-                .with_agenda(index, |agenda, reports| agenda.finish(work, Finish::KeyLost, Usage::default, reports));
+            return self.with_agenda(index, |agenda, reports| {
+                agenda.finish(work, TaskResult::KeyLost, Usage::default, reports)
+            });
         };
         let runs_max = self.scenario.machines.runs_max * self.workers[index as usize].threads as usize;
         let has_state = work.state.is_some() || work.task == TaskId::WITNESS;
@@ -62,20 +63,20 @@ impl World<'_> {
         let Computing { work, began_at, .. } = self.process(index).tasks.remove(&number).expect("it was just seen");
         self.computing -= 1;
         let finish = if work.task != TaskId::WITNESS {
-            Finish::Done(self.reply(index, &work), self.now - began_at)
+            TaskResult::Done(self.reply(index, &work), self.now - began_at)
         } else if Input::of(&work.input) == Input::Fatal {
             self.referee.batch_of(work.run.job).deaths += 1;
             self.note_absence(index, RESTART_AFTER);
             self.stop_worker(index, RESTART_AFTER, false);
             return false;
         } else if self.lies(index, |lie| lie == Lie::Failure) {
-            Finish::Failed
+            TaskResult::Failed
         } else if self.lies(index, |lie| lie == Lie::Refusal) || Input::of(&work.input) == Input::Invalid {
-            Finish::Refused
+            TaskResult::Refused
         } else {
-            Finish::Done(Bytes::new(), self.now - began_at)
+            TaskResult::Done(Bytes::new(), self.now - began_at)
         };
-        if !matches!(finish, Finish::Done(..)) {
+        if !matches!(finish, TaskResult::Done(..)) {
             self.process(index).finished.retain(|(run, _)| *run != work.run);
         }
         self.report_on(index, work.run.job, |world| {

@@ -70,7 +70,7 @@ impl World<'_> {
             release: String::new(),
         };
         self.send_up(link, Event::Joined { link: LinkId(link as u64), hello });
-        self.with_agenda(worker, |agenda, reports| agenda.greet(reports));
+        self.with_agenda(worker, |agenda, reports| agenda.send_inventory(reports));
     }
 
     /// The worker closes its connection, and what was still on its way is lost.

@@ -7,7 +7,7 @@ use std::time::Duration;
 use rand::Rng;
 use rand_chacha::ChaCha8Rng;
 use tutti_protocol::{Order, Report, RunId, SliceId};
-use tutti_scheduler::{Agenda, KeyChore, Machine};
+use tutti_scheduler::{Agenda, KeyAction, Machine};
 
 use super::compute::Computing;
 use super::{Step, World};
@@ -97,7 +97,7 @@ impl World<'_> {
             return;
         }
         let runs_max = self.scenario.machines.runs_max * worker.threads as usize;
-        let machine = Machine { cores: worker.threads, runs_max, runs_beside_caches: runs_max };
+        let machine = Machine { cores: worker.threads, runs_max, runs_max_with_caches: runs_max };
         let table = self.scenario.config.tasks.clone();
         worker.process = Some(Process {
             agenda: Agenda::new(table, machine, self.rng.random(), worker.disk.keys().copied()),
@@ -243,13 +243,13 @@ impl World<'_> {
             self.begin_task(index, work);
         }
         while self.workers[index as usize].process.as_ref().is_some_and(|process| !process.is_fetching)
-            && let Some(chore) = self.process(index).agenda.next_key_chore()
+            && let Some(chore) = self.process(index).agenda.next_key_action()
         {
             match chore {
-                KeyChore::Delete(slice) => _ = self.workers[index as usize].disk.remove(&slice),
-                KeyChore::Fetch(slice) => self.go_on_fetching(index, slice, self.scenario.machines.fetch_msms),
-                KeyChore::Precompute(_) => unreachable!("a simulated worker offers no keys to precompute"),
-                KeyChore::Prepare(slices) => {
+                KeyAction::Delete(slice) => _ = self.workers[index as usize].disk.remove(&slice),
+                KeyAction::Fetch(slice) => self.go_on_fetching(index, slice, self.scenario.machines.fetch_msms),
+                KeyAction::Precompute(_) => unreachable!("a simulated worker offers no keys to precompute"),
+                KeyAction::Prepare(slices) => {
                     for slice in slices {
                         if self.load_key(index, slice).is_none() {
                             self.with_agenda(index, |agenda, reports| agenda.on_key_lost(slice, reports));

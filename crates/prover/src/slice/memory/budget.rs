@@ -8,9 +8,9 @@ use tutti_kernels::msm_thread_bytes;
 use crate::slice::rounds::quotient::{FixedPolynomial, LOW_COSETS};
 use crate::{Curve, SliceKey};
 
-/// A run between tasks, beside its witness: `z`, and five columns of quotient.
-pub const RESTING_COLUMNS: usize = 6;
-/// The same once the quotient is folded.
+/// The columns that a run holds between tasks, not counting its witness: `z`, and five of the quotient.
+pub const BETWEEN_TASKS_COLUMNS: usize = 6;
+/// The columns that a run holds between tasks once its quotient is folded into one.
 pub const FOLDED_COLUMNS: usize = 2;
 /// What all folded runs share: the Lagrange polynomials at `α`.
 const AT_ALPHA_COLUMNS: usize = 1;
@@ -34,7 +34,7 @@ const LINK_BYTES: usize = 64;
 /// What the allocator keeps of freed memory, for each row and each task that runs at once.
 const ALLOCATOR_ROW_BYTES: usize = 4;
 /// For threads' stacks, and small allocations that come and go.
-const SUNDRY_BYTES: usize = 1 << 20;
+const OVERHEAD_BYTES: usize = 1 << 20;
 /// Caches leave this much of a budget unspent, in case these sizes are a little short.
 const SLACK_BYTES: usize = 2 << 20;
 
@@ -47,7 +47,7 @@ pub struct Sizes {
     pub rows: usize,
     pub footprint: Footprint,
     /// The most runs that were ever alive at once. The allocator may still hold the memory of all their witnesses.
-    pub runs_most: usize,
+    pub runs_peak: usize,
     threads: usize,
     scalar_bytes: usize,
     key_bytes: usize,
@@ -76,7 +76,7 @@ impl Sizes {
         Sizes {
             rows: shape.rows(),
             footprint,
-            runs_most: 0,
+            runs_peak: 0,
             threads,
             scalar_bytes: size_of::<C::Scalar>(),
             key_bytes: SliceKey::<C>::bytes(shape),
@@ -85,22 +85,22 @@ impl Sizes {
     }
 
     /// The least budget that holds `slices` runs of as many slices.
-    pub fn bytes_least(&self, slices: usize) -> usize {
+    pub fn bytes_min(&self, slices: usize) -> usize {
         let demand = self.demand_of(slices);
         self.bytes_outside_pool(&demand) + self.columns_needed(&demand) * self.column_bytes()
     }
 
-    /// The budget in which they also keep everything that saves them NTTs.
-    pub fn bytes_most(&self, slices: usize) -> usize {
+    /// The budget in which `slices` runs also keep every cache that saves them NTTs.
+    pub fn bytes_with_all_caches(&self, slices: usize) -> usize {
         let demand = self.demand_of(slices);
         let fixed = demand.templates * FixedPolynomial::all(false).map(FixedPolynomial::cosets).sum::<usize>();
         let columns = self.tasks_at_once(&demand) * COEFFICIENT_COLUMNS_MAX + fixed + slices * WIRE_COLUMNS;
-        self.bytes_least(slices) + columns * self.column_bytes() + SLACK_BYTES
+        self.bytes_min(slices) + columns * self.column_bytes() + SLACK_BYTES
     }
 
     /// The most runs that fit in a budget, and at least one.
     pub fn runs_max(&self, budget_bytes: usize) -> usize {
-        last_that(1..=RUNS_MAX, |runs| self.bytes_least(runs) <= budget_bytes)
+        last_where(1..=RUNS_MAX, |runs| self.bytes_min(runs) <= budget_bytes)
     }
 
     /// How many columns a budget has room for, beside all that is not a column.
@@ -110,11 +110,12 @@ impl Sizes {
         columns(SLACK_BYTES).max(self.columns_needed(demand)).min(columns(0))
     }
 
-    /// The columns of the resting runs and of the tasks at work.
+    /// The columns that the runs hold between tasks, and those that the running tasks add.
     pub fn columns_needed(&self, demand: &Demand) -> usize {
-        let resting = (demand.runs - demand.folded_runs) * RESTING_COLUMNS + demand.folded_runs * FOLDED_COLUMNS;
+        let between_tasks =
+            (demand.runs - demand.folded_runs) * BETWEEN_TASKS_COLUMNS + demand.folded_runs * FOLDED_COLUMNS;
         let shared = if demand.folded_runs > 0 { AT_ALPHA_COLUMNS } else { 0 };
-        resting + shared + self.tasks_at_once(demand) * WORKING_COLUMNS
+        between_tasks + shared + self.tasks_at_once(demand) * WORKING_COLUMNS
     }
 
     pub fn tasks_at_once(&self, demand: &Demand) -> usize {
@@ -123,11 +124,11 @@ impl Sizes {
 
     fn bytes_outside_pool(&self, demand: &Demand) -> usize {
         let Footprint { variables, gates, links, other_bytes, .. } = self.footprint;
-        let witnesses = demand.runs.max(self.runs_most) * variables as usize * self.scalar_bytes;
+        let witnesses = demand.runs.max(self.runs_peak) * variables as usize * self.scalar_bytes;
         let slices = demand.slices * (self.key_bytes + links as usize * LINK_BYTES);
         let templates = demand.templates * (self.rows * TEMPLATE_ROW_BYTES + gates as usize * GATE_BYTES + other_bytes);
         let allocator = self.tasks_at_once(demand) * self.rows * ALLOCATOR_ROW_BYTES;
-        witnesses + slices + templates + allocator + self.bucket_bytes + SUNDRY_BYTES
+        witnesses + slices + templates + allocator + self.bucket_bytes + OVERHEAD_BYTES
     }
 
     pub fn demand_of(&self, slices: usize) -> Demand {
@@ -140,8 +141,8 @@ impl Sizes {
     }
 }
 
-/// The last count for which `holds`, by bisection, or the first count if there is none.
-pub fn last_that(counts: RangeInclusive<usize>, holds: impl Fn(usize) -> bool) -> usize {
+/// The last count for which `holds` is true, found by bisection, or the first count if there is none.
+pub fn last_where(counts: RangeInclusive<usize>, holds: impl Fn(usize) -> bool) -> usize {
     let (mut low, mut high) = counts.into_inner();
     while low < high {
         let middle = (low + high).div_ceil(2);

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use tutti_kernels::Scalar;
 
 use super::{Lease, OnCosets};
-use crate::slice::rounds::bases::{Coefficients, Coset, OnCoset, OnDomain};
+use crate::slice::rounds::basis::{Coefficients, Coset, OnCoset, OnDomain};
 use crate::slice::rounds::quotient::{Cosets, FixedPolynomial, LOW_COSETS, Polynomial};
 use crate::slice::rounds::{Slice, wires};
 
@@ -17,11 +17,12 @@ pub struct TaskCosets<'a, F: Scalar> {
     role: Role<'a, F>,
     /// A and B on the lowest cosets, on their way from `QuotientHigh` to `QuotientLow`, if there is room for them.
     wires: Option<[OnCosets<F>; 2]>,
-    /// Of the polynomials that have cosets still to come.
+    /// The coefficients of polynomials that the task will ask for again, on a lower coset.
     coefficients: BTreeMap<Polynomial, Coefficients<F>>,
     coefficients_max: usize,
 }
 
+/// Which of the quotient's two tasks is reading.
 enum Role<'a, F: Scalar> {
     High,
     Low { z: &'a OnDomain<F> },

@@ -17,13 +17,13 @@ use tracing::debug_span;
 use tutti_circuit::{Layout, SliceId, Template};
 use tutti_kernels::{Column, Scalar};
 
-use self::budget::{Demand, last_that};
+use self::budget::{Demand, last_where};
 use self::plan::{Entry, Owner, Plan};
-use self::shifted::Copies;
-use super::rounds::bases::{Coset, OnCoset};
+use self::shifted::ShiftedCopies;
+use super::rounds::basis::{Coset, OnCoset};
 use super::rounds::opening::AtAlpha;
 use super::rounds::quotient::FixedPolynomial;
-use super::rounds::{Fixed, Prepared};
+use super::rounds::{Fixed, PreparedTemplate};
 
 /// A polynomial on cosets 1, 2 and so on.
 type OnCosets<F> = Vec<Arc<OnCoset<F>>>;
@@ -50,16 +50,18 @@ struct State<F: Scalar> {
     next_lease: LeaseId,
     /// The loaded layouts of the slices that are expected or have a run.
     fixed: BTreeMap<SliceId, Arc<Fixed<F>>>,
-    /// The last layout to be loaded, if slices share templates. It keeps the caches of a worker that has no slice.
+    /// The last layout to be loaded, if slices share templates. Holding it keeps the template's caches warm while the
+    /// worker has no slice.
     latest: Option<Arc<Fixed<F>>>,
     plan: Plan,
     /// The entries of the plan that are filled, or `None` while a task is filling one.
     cache: BTreeMap<Entry, Option<OnCosets<F>>>,
     /// A and B on their cosets, oldest first, or `None` while the run's task has them.
     wires: VecDeque<(LeaseId, Option<[OnCosets<F>; 2]>)>,
-    /// Of some of the expected slices' keys.
-    copies: BTreeMap<SliceId, Copies<F>>,
-    /// The last to be made. It is kept only while some run is folded, in room that the folding freed.
+    /// Shifted copies of the keys of those expected slices for which there is room.
+    copies: BTreeMap<SliceId, ShiftedCopies<F>>,
+    /// The Lagrange polynomials at the latest `α`. They are kept only while some run is folded, in room that the
+    /// folding freed.
     at_alpha: Option<Arc<AtAlpha<F>>>,
 }
 
@@ -90,7 +92,7 @@ impl<F: Scalar> MemoryPool<F> {
         self.runs_max
     }
 
-    pub fn runs_beside_caches(&self) -> usize {
+    pub fn runs_max_with_caches(&self) -> usize {
         let state = self.state();
         let expected = state.expected.len().max(1);
         let loaded = state.fixed.values().filter(|fixed| state.expected.contains(&fixed.id));
@@ -104,11 +106,11 @@ impl<F: Scalar> MemoryPool<F> {
                 && plan.coefficients_max == usual.coefficients_max
                 && room >= state.copies_bytes()
         };
-        last_that(expected..=self.runs_max, keeps_caches)
+        last_where(expected..=self.runs_max, keeps_caches)
     }
 
     /// Keeps room for a run of each of these slices, whether or not it has begun.
-    pub fn expect(&self, slices: &[SliceId]) {
+    pub fn set_expected_slices(&self, slices: &[SliceId]) {
         self.change(|state| state.expected = slices.iter().copied().collect());
     }
 
@@ -117,7 +119,7 @@ impl<F: Scalar> MemoryPool<F> {
         let id = self.change(|state| {
             state.next_lease += 1;
             state.runs.insert(state.next_lease, Run { slice, is_folded: false });
-            state.sizes.runs_most = state.sizes.runs_most.max(state.runs.len());
+            state.sizes.runs_peak = state.sizes.runs_peak.max(state.runs.len());
             state.next_lease
         });
         Lease { pool: self.clone(), id }
@@ -129,7 +131,7 @@ impl<F: Scalar> MemoryPool<F> {
     }
 
     /// A template's tables, if some loaded slice has that template.
-    pub fn prepared(&self, template: &Arc<Template<F>>) -> Option<Arc<Prepared<F>>> {
+    pub fn prepared(&self, template: &Arc<Template<F>>) -> Option<Arc<PreparedTemplate<F>>> {
         let state = self.state();
         let mut loaded = state.fixed.values().chain(&state.latest);
         loaded.find(|fixed| Arc::ptr_eq(&fixed.tables().template, template)).map(|fixed| fixed.prepared.clone())
@@ -308,7 +310,7 @@ impl<F: Scalar> Drop for Lease<F> {
     }
 }
 
-/// How many of these slices read each entry.
+/// For each entry of the cache, how many of these slices read it.
 fn readers<'a, F: Scalar>(slices: impl Iterator<Item = &'a Arc<Fixed<F>>>) -> BTreeMap<Entry, usize> {
     let mut readers = BTreeMap::new();
     for fixed in slices {

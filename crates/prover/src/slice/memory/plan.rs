@@ -99,8 +99,8 @@ impl Plan {
     }
 }
 
-/// The memory that shifted copies of keys may take. They save less for each column than any other cache, but for the
-/// sets of wires beyond those that a usual batch fills.
+/// The memory that shifted copies of keys may take. They save less time for each column than the other caches, so they
+/// get only what is left after the coefficients, the fixed polynomials, and the sets of wires that a usual batch keeps.
 pub fn bytes_for_copies(
     sizes: &Sizes,
     budget_bytes: usize,
@@ -114,8 +114,8 @@ pub fn bytes_for_copies(
     sizes.columns_within(budget_bytes, demand).saturating_sub(others) * sizes.column_bytes()
 }
 
-/// The runs to leave room for before any copies are made, since one run too many would drop them: a fast machine
-/// takes about half as many slices again as it is expected to.
+/// How many runs to leave room for before making shifted copies, which one run too many would evict. A fast worker is
+/// given about half as many slices again as it expects.
 pub fn runs_with_slack(expected: usize) -> usize {
     expected + expected.div_ceil(2)
 }

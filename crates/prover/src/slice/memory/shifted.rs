@@ -1,7 +1,8 @@
-//! Shifted copies of the expected slices' keys, which make their MSMs faster where memory is free.
+//! Precomputation for fixed-base MSMs. A *shifted copy* of a key holds each of its points times a power of two, so that
+//! an MSM needs fewer windows. They are made for the expected slices' keys, where memory is free.
 //!
-//! They take as long to make as a whole slice, so no task makes them: the worker does, a part at a time, while it has
-//! nothing else to do. For the same reason they get only memory that a usual batch leaves alone.
+//! The copies take as long to make as a whole slice takes to prove, so no task makes them: the worker does, a part at a
+//! time, while it has nothing else to do. For the same reason they get only memory that a usual batch leaves alone.
 
 use std::sync::Arc;
 
@@ -17,8 +18,9 @@ use crate::slice::rounds::wires::ShiftedKey;
 const PARTS: usize = 16;
 
 /// The copies of one slice's key.
-pub struct Copies<F: Scalar> {
-    /// They serve only the very key that they were made from, so that reading a key again also renews them.
+pub struct ShiftedCopies<F: Scalar> {
+    /// The loaded key that the copies were made from. They are used with no other, so a key that is read from disk
+    /// again gets new copies too.
     key: KeyId,
     pub bytes: usize,
     progress: Progress<F>,
@@ -42,7 +44,7 @@ impl<F: Scalar> MemoryPool<F> {
         };
         // If the copies were dropped meanwhile, they stay dropped.
         let is_waiting =
-            |copies: &&mut Copies<F>| copies.key == key && matches!(copies.progress, Progress::Unfinished(None));
+            |copies: &&mut ShiftedCopies<F>| copies.key == key && matches!(copies.progress, Progress::Unfinished(None));
         if let Some(copies) = self.state().copies.get_mut(&slice).filter(is_waiting) {
             copies.progress = progress;
         }
@@ -54,7 +56,7 @@ impl<F: Scalar> Lease<F> {
     /// The copies of this key, if they are ready.
     pub fn shifted_key(&self, slice: SliceId, key: KeyId) -> Option<Arc<ShiftedKey<F::Group>>> {
         match self.pool.state().copies.get(&slice)? {
-            Copies { key: made_from, progress: Progress::Ready(shifted), .. } if *made_from == key => {
+            ShiftedCopies { key: made_from, progress: Progress::Ready(shifted), .. } if *made_from == key => {
                 Some(shifted.clone())
             }
             _ => None,
@@ -89,12 +91,13 @@ impl<F: Scalar> State<F> {
             let runs = self.demand().runs.max(plan::runs_with_slack(self.expected.len()));
             let demand = self.sizes.demand_of(runs);
             let bytes_max = plan::bytes_for_copies(&self.sizes, budget_bytes, &demand, &readers(self.loaded()));
-            // A table seldom fills its share, and what it leaves goes to the keys that come after it.
+            // A key's copies seldom fill their share of the room, and what they leave goes to the keys that come after
+            // it.
             let room = bytes_max.saturating_sub(self.copies_bytes()) / (self.expected.len() - self.copies.len());
             let copy_bytes = fixed.prepared.shifted_points() * Bases::<F::Group>::POINT_BYTES;
             let shifting = Shifting::new(self.sizes.rows, plan::copies_within(room / copy_bytes)?);
             let bytes = shifting.copies() * copy_bytes;
-            self.copies.insert(slice, Copies { key, bytes, progress: Progress::Unfinished(Some(shifting)) });
+            self.copies.insert(slice, ShiftedCopies { key, bytes, progress: Progress::Unfinished(Some(shifting)) });
         }
         match &mut self.copies.get_mut(&slice)?.progress {
             Progress::Unfinished(shifting) => Some((fixed, shifting.take()?)),

@@ -3,7 +3,7 @@
 //! Nothing here knows of budgets or caches. Where a round reads a polynomial on a coset, it asks a
 //! [`quotient::Cosets`], which may have kept the values or work them out.
 
-pub mod bases;
+pub mod basis;
 pub mod opening;
 pub mod product;
 pub mod quotient;
@@ -15,14 +15,14 @@ use std::sync::Arc;
 use tutti_circuit::{Broken, Refusal, Shape, SliceId, Template, UNUSED, Witness};
 use tutti_kernels::{Domain, Expr, Formula, Scalar};
 
-use self::wires::Sets;
+use self::wires::RowSets;
 use crate::fixed::{Relabelling, Tables};
 
 /// A template, laid out for proving. All slices with that template share it.
-pub struct Prepared<F> {
+pub struct PreparedTemplate<F> {
     pub tables: Tables<F>,
-    /// By wire.
-    sets: [Option<Sets>; 3],
+    /// For each wire: its rows grouped by variable, if that makes its commitment cheaper.
+    sets: [Option<RowSets>; 3],
 }
 
 /// All that is the same for one slice in every batch.
@@ -30,22 +30,23 @@ pub struct Fixed<F: Scalar> {
     pub id: SliceId,
     pub shape: Shape,
     pub domain: Arc<Domain<F>>,
-    pub prepared: Arc<Prepared<F>>,
+    pub prepared: Arc<PreparedTemplate<F>>,
     pub relabelling: Relabelling<F>,
 }
 
 /// One slice of one batch: all that its replies depend on, but the key and the challenges.
 pub struct Slice<F: Scalar> {
     pub fixed: Arc<Fixed<F>>,
-    /// By variable. The wires are looked up in each pass, which takes a third of the memory that they would.
+    /// The witness, by variable. Each pass looks the wires up in it, which takes a third of the memory that three
+    /// columns of wires would.
     witness: Vec<F>,
 }
 
-impl<F: Scalar> Prepared<F> {
+impl<F: Scalar> PreparedTemplate<F> {
     pub fn new(template: Arc<Template<F>>, rows_log2: u32) -> Self {
         let tables = Tables::new(template, rows_log2);
-        let sets = tables.variables.each_ref().map(|column| Sets::new(column, tables.template.variables));
-        Prepared { tables, sets }
+        let sets = tables.variables.each_ref().map(|column| RowSets::new(column, tables.template.variables));
+        PreparedTemplate { tables, sets }
     }
 }
 

@@ -6,15 +6,15 @@ use tutti_kernels::{Column, Formula, Scalar};
 use tutti_verifier::Challenges;
 use tutti_verifier::domain::{powers, root_of_unity, vanishing};
 
-use super::bases::OnDomain;
-use super::{Fixed, Prepared, Slice, weighted_sum};
+use super::basis::OnDomain;
+use super::{Fixed, PreparedTemplate, Slice, weighted_sum};
 use crate::challenges::{AfterProduct, AfterWires, SliceChallenges};
-use crate::identity::{Place, Values, left_side};
+use crate::identity::{SliceTerms, Values, left_side};
 
 /// What rounds 4 and 5 need at `α` that is the same for all slices with one template.
 pub struct AtAlpha<F: Scalar> {
     alpha: F,
-    prepared: Weak<Prepared<F>>,
+    prepared: Weak<PreparedTemplate<F>>,
     /// `L_row(α)`, so that `P(α) = Σ_row P(ω^row)·L_row(α)`.
     lagranges: Column<F>,
     /// The template's selectors and permutation polynomials at `α`, once a slice has needed them.
@@ -44,7 +44,8 @@ pub fn values<F: Scalar>(
     let AfterProduct { lambda, w, w_next } = after_product;
     let shape = slice.fixed.shape;
 
-    // Threads that come together each work it out, since one that waited might be needed by the other's pool.
+    // Two threads that get here at once both compute this. Neither may block on the other, whose rayon pool might need
+    // the blocked thread.
     let (selectors, sigmas) = template.get().copied().unwrap_or_else(|| slice.tables().evaluate(lagranges));
     _ = template.set((selectors, sigmas));
     let sigmas = slice.fixed.relabelling.evaluate(sigmas, lagranges);
@@ -58,7 +59,7 @@ pub fn values<F: Scalar>(
     let public = slice.public_inputs().zip(lagranges.iter()).map(|(input, weight)| input * weight).sum();
     let y = root_of_unity::<F>(shape.slices.ilog2()).pow([slice.fixed.id as u64]);
     let challenges = Challenges { eta, gamma, lambda, alpha, ..Default::default() };
-    let left = left_side(shape.rows_log2, &challenges, &values, Place { y, w, w_next, public });
+    let left = left_side(shape.rows_log2, &challenges, &values, SliceTerms { y, w, w_next, public });
     Values { h: left / vanishing(shape.rows_log2, alpha), ..values }.into()
 }
 

@@ -4,7 +4,7 @@ use tutti_kernels::{Expr, Formula, Scalar, batch_invert, running_product};
 use tutti_verifier::domain::column_shifts;
 
 use super::Slice;
-use super::bases::OnDomain;
+use super::basis::OnDomain;
 use crate::challenges::AfterWires;
 
 /// The slice's running product, before any carry scales it.
@@ -18,7 +18,8 @@ pub struct Product<F: Scalar> {
 
 /// `z(1) = 1`, and `z(ω^(j+1)) = z(ω^j)·f/g` at row `j`, which ends in `p_i` after the last row.
 pub fn product<F: Scalar>(slice: &Slice<F>, challenges: AfterWires<F>) -> Product<F> {
-    // g = Π_s (wire_s + η·S_s + γ), at first with the template's S. The links are put right below.
+    // g = Π_s (wire_s + η·S_s + γ), at first with the template's S. The loop over the links, below, corrects their
+    // rows.
     let [f, mut g] = {
         let rows = slice.formula();
         let wires = slice.wires(&rows);

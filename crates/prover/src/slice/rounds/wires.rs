@@ -16,10 +16,10 @@ use ark_ec::short_weierstrass::Projective;
 use tutti_circuit::{UNUSED, Variable};
 use tutti_kernels::{Bases, Column, Group, Scalar, ShiftedBases};
 
-use super::bases::OnDomain;
-use super::{Prepared, Slice};
+use super::basis::OnDomain;
+use super::{PreparedTemplate, Slice};
 
-/// A slice's key, in the form that is at hand.
+/// A slice's key: its points alone, or with shifted copies if those have been precomputed.
 pub enum Key<'a, G: Group> {
     Plain(&'a Bases<G>),
     Shifted(Arc<ShiftedKey<G>>),
@@ -42,7 +42,7 @@ impl<G: Group> Key<'_, G> {
 
     /// The commitment to wire A, B or C: `column` 0, 1 or 2.
     pub fn commit_wire(&self, slice: &Slice<G::ScalarField>, column: usize) -> Projective<G> {
-        let Some(Sets { bounds, rows }) = &slice.fixed.prepared.sets[column] else {
+        let Some(RowSets { bounds, rows }) = &slice.fixed.prepared.sets[column] else {
             return self.commit(&on_domain(slice, column));
         };
         let variables = &slice.tables().variables[column];
@@ -65,13 +65,13 @@ impl<G: Group> Key<'_, G> {
 }
 
 impl<G: Group> ShiftedKey<G> {
-    pub fn new(prepared: &Prepared<G::ScalarField>, rows: ShiftedBases<G>) -> Self {
+    pub fn new(prepared: &PreparedTemplate<G::ScalarField>, rows: ShiftedBases<G>) -> Self {
         let sets = prepared.sets.each_ref().map(|sets| sets.as_ref().map(|sets| rows.sums(&sets.bounds, &sets.rows)));
         ShiftedKey { rows, sets }
     }
 }
 
-impl<F: Scalar> Prepared<F> {
+impl<F: Scalar> PreparedTemplate<F> {
     /// The points in one copy of a [`ShiftedKey`].
     pub fn shifted_points(&self) -> usize {
         self.tables.rows() + self.sets.iter().flatten().map(|sets| sets.bounds.len() - 1).sum::<usize>()
@@ -84,20 +84,22 @@ pub fn on_domain<F: Scalar>(slice: &Slice<F>, column: usize) -> OnDomain<F> {
     OnDomain(Column::from_fn(variables.len(), |row| slice.witness[variables[row] as usize]))
 }
 
-/// Adding up one set takes a batch for each of its rows, so a variable with more rows gets several sets.
+/// The most rows in one set. Adding up the sets takes one batch of additions for each row of the largest, so a variable
+/// with more rows gets several sets.
 const SET_ROWS_MAX: u8 = 16;
 
-/// A column with more sets than this share of its cells is not worth the summing.
+/// A wire is committed to row by row if it would have more sets than this share of its cells, since summing would then
+/// save too little.
 const SETS_SHARE_MAX: f64 = 0.85;
 
 /// The rows of one wire's column, in sets that each hold one variable.
-pub struct Sets {
+pub struct RowSets {
     /// Set `k` is `rows[bounds[k]..bounds[k + 1]]`.
     bounds: Vec<u32>,
     rows: Vec<u32>,
 }
 
-impl Sets {
+impl RowSets {
     /// The sets of a column whose variables are below `variables`, if they are few enough to help.
     pub fn new(column: &[Variable], variables: u32) -> Option<Self> {
         let cells = || (0..).zip(column).filter(|&(_, &variable)| variable != UNUSED);
@@ -126,6 +128,6 @@ impl Sets {
             bounds[set as usize] += 1;
         }
         bounds.shrink_to_fit();
-        Some(Sets { bounds, rows })
+        Some(RowSets { bounds, rows })
     }
 }

@@ -9,7 +9,7 @@ use tracing::debug_span;
 use tutti_verifier::Rejected;
 
 use super::memory::Lease;
-use super::rounds::bases::OnDomain;
+use super::rounds::basis::OnDomain;
 use super::rounds::product::{Product, product};
 use super::rounds::quotient::high::{High, high};
 use super::rounds::quotient::low::low;
@@ -25,11 +25,13 @@ pub struct SliceRun<C: Curve> {
     slice: Slice<C::Scalar>,
     product: Option<Product<C::Scalar>>,
     quotient: Quotient<C::Scalar>,
-    /// Last, so that the columns above are free by the time that the lease ends.
+    /// This field is declared last so that it is dropped last: the columns above must be freed before the lease gives
+    /// up their room.
     lease: Lease<C::Scalar>,
 }
 
-/// How far a run's quotient has come. Each step uses up the one before, so going back means starting again.
+/// How far a run's quotient has been computed, and how many columns of memory that takes. Each step consumes the result
+/// of the one before, so going back means starting again. To *fold* is to add up the pieces with powers of `α`.
 ///
 /// ```text
 /// Missing ──QuotientHigh──▶ High ──QuotientLow──▶ Pieces ──Values or Opening──▶ Folded
@@ -42,7 +44,7 @@ enum Quotient<F: tutti_kernels::Scalar> {
     Folded { made_from: (AfterWires<F>, AfterProduct<F>), alpha: F, sum: OnDomain<F> },
 }
 
-/// Why a task cannot be run. It is the asker's fault, never the batch's.
+/// Why a task cannot be run. The fault is the caller's or the leader's, never the batch's.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 #[allow(missing_docs, reason = "the messages say it all")]
 pub enum ComputeError {

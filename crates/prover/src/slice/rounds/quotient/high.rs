@@ -3,7 +3,7 @@
 use tutti_kernels::Scalar;
 
 use super::{Cosets, FixedPolynomial, HIGH_COSETS, Interpolation, LOW_COSETS, Polynomial};
-use crate::slice::rounds::bases::{Coefficients, Coset, OnCoset, OnDomain};
+use crate::slice::rounds::basis::{Coefficients, Coset, OnCoset, OnDomain};
 use crate::slice::rounds::{Slice, weighted_sum};
 
 /// The high part of a slice's quotient.

@@ -16,7 +16,7 @@ use tutti_kernels::{Column, Expr, Formula, Scalar};
 use super::high::High;
 use super::{Cosets, FixedPolynomial, Interpolation, LOW_COSETS, Polynomial};
 use crate::challenges::{AfterProduct, AfterWires};
-use crate::slice::rounds::bases::{Coefficients, Coset, OnCoset, OnDomain};
+use crate::slice::rounds::basis::{Coefficients, Coset, OnCoset, OnDomain};
 use crate::slice::rounds::{Slice, product, weighted_sum};
 
 /// All the pieces, from `H_0` on: five, or three if the gates are plain and `high` is `None`.
@@ -156,7 +156,7 @@ impl<F: Scalar> Terms<'_, F> {
         // g_s = wire_s + η·(S_s + δ·μ^i + Σ change·L_row) + γ, with the sum over the links apart.
         let constant = product::constant_term(self.slice, self.after_wires);
         let mut g = wires_plus_sigmas.map(|factor| factor + constant);
-        for &(cell, change) in self.slice.fixed.links_apart() {
+        for &(cell, change) in self.slice.fixed.links_outside_sigma() {
             g[cell.column as usize] += lagrange(cell.row as usize) * (self.after_wires.eta * change);
         }
         let next = rows.rotated(z, 1) * (-lambda * w) + lagrange(z.len() - 1) * (lambda * (w - w_next));

@@ -26,7 +26,7 @@ use std::sync::Arc;
 pub use polynomials::{FixedPolynomial, Polynomial};
 use tutti_kernels::{Domain, Scalar};
 
-use super::bases::{Coset, OnCoset};
+use super::basis::{Coset, OnCoset};
 
 /// How many cosets the fifth powers are taken to.
 pub const HIGH_COSETS: usize = 5;

@@ -5,11 +5,12 @@ use tutti_kernels::{Column, Domain, Formula, Scalar, batch_invert};
 
 use super::{HIGH_COSETS, LOW_COSETS};
 use crate::slice::rounds::Fixed;
-use crate::slice::rounds::bases::{Coset, OnCoset, OnDomain};
+use crate::slice::rounds::basis::{Coset, OnCoset, OnDomain};
 
-/// Up to this many of a slice's links are each one more term on every row, and `S` stays the template's, which many
-/// slices share. With more, those terms would cost more than the NTTs that sharing saves.
-const LINKS_APART_MAX: usize = 24;
+/// A link is a cell whose copy constraint goes on in another slice, and it changes that slice's `S`. With up to this
+/// many links, each is added as one more term on every row, and `S` stays the template's, which many slices share. With
+/// more, those terms would cost more than the NTTs that sharing saves.
+const LINKS_OUTSIDE_SIGMA_MAX: usize = 24;
 
 /// One of a slice's polynomials.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -29,7 +30,7 @@ pub enum FixedPolynomial {
     Qm,
     /// `Qa5` or `Qb5`.
     Fifth(usize),
-    /// `Sa`, `Sb` or `Sc`, without the slice's offset `δ·μ^i`, and without its [links apart](Fixed::links_apart).
+    /// `Sa`, `Sb` or `Sc`, without the slice's offset `δ·μ^i`, and without [`Fixed::links_outside_sigma`].
     Sigma(usize),
     /// `L_0`. Every other `L_row` is a rotation of it.
     FirstRow,
@@ -87,11 +88,11 @@ impl FixedPolynomial {
 impl<F: Scalar> Fixed<F> {
     /// The links that [`FixedPolynomial::Sigma`] holds: all of them if they are many, or else none.
     pub fn links_in_sigma(&self) -> &[(Cell, F)] {
-        if self.relabelling.links.len() > LINKS_APART_MAX { &self.relabelling.links } else { &[] }
+        if self.relabelling.links.len() > LINKS_OUTSIDE_SIGMA_MAX { &self.relabelling.links } else { &[] }
     }
 
-    /// The other links. Each adds `change·L_row` to its column's `S`.
-    pub fn links_apart(&self) -> &[(Cell, F)] {
+    /// The links that [`FixedPolynomial::Sigma`] leaves out. Each adds `change·L_row` to its column's `S`.
+    pub fn links_outside_sigma(&self) -> &[(Cell, F)] {
         &self.relabelling.links[self.links_in_sigma().len()..]
     }
 }

@@ -5,7 +5,7 @@ use std::time::{Duration, Instant};
 use tracing::{debug, error, info};
 use tutti_keys::NamedCurve;
 use tutti_protocol::SliceId;
-use tutti_scheduler::{Agenda, KeyChore};
+use tutti_scheduler::{Agenda, KeyAction};
 
 use crate::compute::Compute;
 
@@ -13,11 +13,11 @@ const RETRY_PAUSE: Duration = Duration::from_secs(2);
 
 pub(crate) fn serve<C: NamedCurve>(compute: &Compute<C>) -> ! {
     loop {
-        match compute.shared.wait_for(Agenda::next_key_chore) {
-            KeyChore::Delete(slice) => compute.keys.cache.remove(slice),
-            KeyChore::Fetch(slice) => fetch(compute, slice),
-            KeyChore::Prepare(slices) => prepare(compute, slices),
-            KeyChore::Precompute(slice) => precompute(compute, slice),
+        match compute.shared.wait_for(Agenda::next_key_action) {
+            KeyAction::Delete(slice) => compute.keys.cache.remove(slice),
+            KeyAction::Fetch(slice) => fetch(compute, slice),
+            KeyAction::Prepare(slices) => prepare(compute, slices),
+            KeyAction::Precompute(slice) => precompute(compute, slice),
         }
     }
 }
@@ -36,8 +36,8 @@ fn prepare<C: NamedCurve>(Compute { shared, prover, keys, .. }: &Compute<C>, mut
     let started = Instant::now();
     slices.truncate(prover.runs_max());
     keys.pin(&slices);
-    prover.expect(&slices);
-    shared.update(|agenda, _| agenda.set_runs_beside_caches(prover.runs_beside_caches()));
+    prover.set_expected_slices(&slices);
+    shared.update(|agenda, _| agenda.set_runs_max_with_caches(prover.runs_max_with_caches()));
     let (loaded, lost): (Vec<_>, Vec<_>) = slices.iter().partition(|&&slice| keys.get(slice).is_some());
     shared.update(|agenda, reports| {
         lost.into_iter().for_each(|slice| agenda.on_key_lost(slice, reports));
@@ -48,9 +48,9 @@ fn prepare<C: NamedCurve>(Compute { shared, prover, keys, .. }: &Compute<C>, mut
 
 fn precompute<C: NamedCurve>(Compute { shared, prover, keys, .. }: &Compute<C>, slice: SliceId) {
     let has_more = keys.get(slice).is_some_and(|key| prover.precompute(slice, &key));
-    let runs_beside_caches = prover.runs_beside_caches();
+    let runs_max_with_caches = prover.runs_max_with_caches();
     shared.update(|agenda, _| {
-        agenda.set_runs_beside_caches(runs_beside_caches);
+        agenda.set_runs_max_with_caches(runs_max_with_caches);
         if !has_more {
             debug!(slice, "precomputed");
             agenda.on_precomputed();

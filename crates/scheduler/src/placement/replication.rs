@@ -1,8 +1,8 @@
-//! Which further keys each worker should fetch.
+//! Replication of keys: which further keys each worker should fetch.
 //!
-//! Every slice should have its copies, on different hosts where that can be. Every worker should have its part of them,
-//! by its cores, or a newcomer could not be given work. Copies are scattered, so that a lost worker's slices spread over
-//! many others.
+//! Each slice's key should be on `key_copies` workers, on different hosts where possible. Each worker should hold a
+//! share of all the copies in proportion to its cores, or a new worker could not be given work. Copies are scattered,
+//! so that a lost worker's slices spread over many others.
 
 use std::cmp::Reverse;
 use std::collections::BinaryHeap;
@@ -24,7 +24,7 @@ const LIVE_COPIES_MIN: usize = 2;
 
 impl Placement {
     /// Decides on the keys to fetch. Each slice in `distrusted` needs a holder besides those named with it.
-    pub fn stock(
+    pub fn replicate_keys(
         &mut self,
         workers: &Workers,
         distrusted: &[(SliceId, Vec<WorkerId>)],
@@ -32,82 +32,84 @@ impl Placement {
         now: Duration,
         out: &mut Outbox,
     ) {
-        let mut stocker = Stocker::new(self, workers, config, now);
+        let mut replicator = Replicator::new(self, workers, config, now);
         for copies in 1..=config.tuning.key_copies {
             for slice in 0..config.slices() {
-                if stocker.is_short(slice, copies) {
-                    stocker.add_copy(slice, copies == 1, out);
+                if replicator.is_short(slice, copies) {
+                    replicator.add_copy(slice, copies == 1, out);
                 }
             }
         }
         for (slice, holders) in distrusted {
-            if stocker.staying_keepers(*slice).all(|keeper| holders.contains(&keeper)) {
-                stocker.add_copy(*slice, true, out);
+            if replicator.staying_planned_holders(*slice).all(|holder| holders.contains(&holder)) {
+                replicator.add_copy(*slice, true, out);
             }
         }
-        stocker.top_up();
+        replicator.top_up();
     }
 }
 
-struct Stocker<'a> {
+struct Replicator<'a> {
     placement: &'a mut Placement,
     workers: &'a Workers,
     config: &'a Config,
     now: Duration,
     /// By slice: the workers that hold its key or are to fetch it, and that are here or expected back.
-    keepers: Vec<Vec<WorkerId>>,
+    planned_holders: Vec<Vec<WorkerId>>,
     /// The workers that can fetch, the one with the fewest keys for each core first.
     emptiest: BinaryHeap<Reverse<(usize, u32, WorkerId)>>,
 }
 
-impl<'a> Stocker<'a> {
-    fn new(placement: &'a mut Placement, workers: &'a Workers, config: &'a Config, now: Duration) -> Stocker<'a> {
-        let keepers = vec![Vec::new(); config.slices() as usize];
-        let mut stocker = Stocker { placement, workers, config, now, keepers, emptiest: BinaryHeap::new() };
+impl<'a> Replicator<'a> {
+    fn new(placement: &'a mut Placement, workers: &'a Workers, config: &'a Config, now: Duration) -> Replicator<'a> {
+        let planned_holders = vec![Vec::new(); config.slices() as usize];
+        let mut replicator =
+            Replicator { placement, workers, config, now, planned_holders, emptiest: BinaryHeap::new() };
         for id in workers.ids() {
-            let disk = &mut stocker.placement.disks[id.index()];
+            let disk = &mut replicator.placement.disks[id.index()];
             disk.waiting_since = (!disk.to_fetch.is_empty()).then(|| disk.waiting_since.unwrap_or(now));
-            if stocker.is_expected(&workers[id]) {
-                let disk = &stocker.placement.disks[id.index()];
-                let coming = if stocker.is_stuck(id) { &[][..] } else { &disk.to_fetch };
-                disk.held.iter().chain(coming).for_each(|&slice| stocker.keepers[slice as usize].push(id));
+            if replicator.is_expected(&workers[id]) {
+                let disk = &replicator.placement.disks[id.index()];
+                let coming = if replicator.is_stuck(id) { &[][..] } else { &disk.to_fetch };
+                disk.held.iter().chain(coming).for_each(|&slice| replicator.planned_holders[slice as usize].push(id));
             }
-            if workers[id].is_staying() && !stocker.is_stuck(id) {
-                stocker.enqueue(id);
+            if workers[id].is_staying() && !replicator.is_stuck(id) {
+                replicator.enqueue(id);
             }
         }
-        stocker
+        replicator
     }
 
     fn is_short(&self, slice: SliceId, copies: usize) -> bool {
         if copies <= LIVE_COPIES_MIN {
-            self.staying_keepers(slice).count() < copies
+            self.staying_planned_holders(slice).count() < copies
         } else {
-            self.keepers[slice as usize].len() < copies
+            self.planned_holders[slice as usize].len() < copies
         }
     }
 
-    /// Has one of the emptiest workers fetch the key. If a proof cannot do without it, it goes to the front of that
-    /// worker's list, and a full disk gives up another key for it.
+    /// Has one of the workers with the fewest keys fetch this key. If it `is_vital`, which means that a proof cannot go
+    /// on without it, it goes to the front of that worker's list, and a worker at its limit gives up another key for
+    /// it.
     fn add_copy(&mut self, slice: SliceId, is_vital: bool, out: &mut Outbox) {
-        let keepers = &self.keepers[slice as usize];
+        let planned_holders = &self.planned_holders[slice as usize];
         let mut seen = Vec::new();
         let mut chosen = None;
-        while seen.len() < HOSTS_TRIED_MAX + keepers.len()
+        while seen.len() < HOSTS_TRIED_MAX + planned_holders.len()
             && let Some(Reverse((.., id))) = self.emptiest.pop()
         {
             seen.push(id);
-            if keepers.contains(&id) || (self.is_full(id) && !is_vital) {
+            if planned_holders.contains(&id) || (self.is_full(id) && !is_vital) {
                 continue;
             }
-            if keepers.iter().all(|&keeper| self.workers[keeper].host != self.workers[id].host) {
+            if planned_holders.iter().all(|&holder| self.workers[holder].host != self.workers[id].host) {
                 chosen = Some(id);
                 break;
             }
             chosen = chosen.or(Some(id));
         }
         if let Some(id) = chosen.filter(|&id| !self.is_full(id) || self.make_room(id, out)) {
-            self.keepers[slice as usize].push(id);
+            self.planned_holders[slice as usize].push(id);
             let to_fetch = &mut self.placement.disks[id.index()].to_fetch;
             to_fetch.insert(if is_vital { 0 } else { to_fetch.len() }, slice);
         }
@@ -116,13 +118,13 @@ impl<'a> Stocker<'a> {
 
     /// Gives up the worker's key that has the most other copies, unless each is the last one.
     fn make_room(&mut self, id: WorkerId, out: &mut Outbox) -> bool {
-        let spare_copies = |slice: SliceId| self.staying_keepers(slice).count() - 1;
+        let spare_copies = |slice: SliceId| self.staying_planned_holders(slice).count() - 1;
         let held = self.placement.held_by(id).iter().copied();
         let Some(slice) = held.filter(|&slice| spare_copies(slice) > 0).max_by_key(|&slice| spare_copies(slice)) else {
             return false;
         };
         self.placement.remove_key(id, slice);
-        self.keepers[slice as usize].retain(|&keeper| keeper != id);
+        self.planned_holders[slice as usize].retain(|&holder| holder != id);
         out.send(&self.workers[id], Order::DropKey(slice));
         true
     }
@@ -131,13 +133,14 @@ impl<'a> Stocker<'a> {
     fn top_up(&mut self) {
         let expected = self.workers.iter().filter(|worker| self.is_expected(worker));
         let cores: usize = expected.map(|worker| worker.cores as usize).sum();
-        let slices = self.keepers.len();
+        let slices = self.planned_holders.len();
         let copies = self.config.tuning.key_copies * slices;
-        let rarity = |keepers: &[Vec<WorkerId>], slice: SliceId| {
-            let copies = keepers[slice as usize].len();
+        let rarity = |planned_holders: &[Vec<WorkerId>], slice: SliceId| {
+            let copies = planned_holders[slice as usize].len();
             Reverse((copies, scatter(slice, copies), slice))
         };
-        let mut rarest: BinaryHeap<_> = (0..slices as SliceId).map(|slice| rarity(&self.keepers, slice)).collect();
+        let mut rarest: BinaryHeap<_> =
+            (0..slices as SliceId).map(|slice| rarity(&self.planned_holders, slice)).collect();
         for id in self.workers.ids().filter(|&id| self.workers[id].is_staying()) {
             let part = (copies * self.workers[id].cores as usize / cores).clamp(1, slices);
             let mut seen = Vec::new();
@@ -147,12 +150,12 @@ impl<'a> Stocker<'a> {
                 && let Some(Reverse((.., slice))) = rarest.pop()
             {
                 seen.push(slice);
-                if !self.keepers[slice as usize].contains(&id) {
-                    self.keepers[slice as usize].push(id);
+                if !self.planned_holders[slice as usize].contains(&id) {
+                    self.planned_holders[slice as usize].push(id);
                     self.placement.disks[id.index()].to_fetch.push(slice);
                 }
             }
-            rarest.extend(seen.into_iter().map(|slice| rarity(&self.keepers, slice)));
+            rarest.extend(seen.into_iter().map(|slice| rarity(&self.planned_holders, slice)));
         }
     }
 
@@ -161,8 +164,8 @@ impl<'a> Stocker<'a> {
         self.emptiest.push(Reverse((keys / self.workers[id].cores as usize, scatter(id.0, keys), id)));
     }
 
-    fn staying_keepers(&self, slice: SliceId) -> impl Iterator<Item = WorkerId> {
-        self.keepers[slice as usize].iter().copied().filter(|&keeper| self.workers[keeper].is_staying())
+    fn staying_planned_holders(&self, slice: SliceId) -> impl Iterator<Item = WorkerId> {
+        self.planned_holders[slice as usize].iter().copied().filter(|&holder| self.workers[holder].is_staying())
     }
 
     /// Whether a worker has long failed to get any key, as it does with a full disk or no route to the key store.
