@@ -65,8 +65,9 @@ pub struct Options {
     /// How often a batch is expected. With too few workers to keep that up, as measured, new batches are refused
     #[arg(long, value_name = "SECONDS", default_value_t = 90, value_parser = clap::value_parser!(u32).range(1..))]
     pub cadence: u32,
-    /// With fewer workers alive, new batches are refused however fast those are
-    #[arg(long, value_name = "N", default_value_t = 1, value_parser = clap::value_parser!(u32).range(1..))]
+    /// With fewer workers alive, new batches are refused however fast those are. With 0, batches are saved even if no
+    /// worker is alive, until the backlog is full
+    #[arg(long, value_name = "N", default_value_t = 1)]
     pub workers_needed: u32,
     /// With this many batches waiting for their proofs, new ones are refused
     #[arg(long, value_name = "N", default_value_t = 16, value_parser = clap::value_parser!(u32).range(1..))]

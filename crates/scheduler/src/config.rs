@@ -16,7 +16,8 @@ pub struct Config {
     pub slice_costs: Arc<[f32]>,
     /// How many workers the cluster has when all is well. More may join.
     pub workers_expected: u32,
-    /// The fewest live workers with which new batches are admitted, however fast the workers are.
+    /// The fewest live workers with which new batches are admitted, however fast the workers are. With 0, only a full
+    /// backlog refuses a batch.
     pub workers_min: u32,
     /// How often a batch is expected. With too few workers to keep this up, new batches are refused.
     pub cadence: Duration,

@@ -40,7 +40,8 @@ impl Scheduler {
     /// Whether a new batch may be offered now.
     pub fn admission(&self) -> Result<(), Refused> {
         let (alive, needed) = (self.workers.alive(), self.workers_needed());
-        let (slices, batches) = (self.slices_unserved(), self.queue.len() as u32);
+        let slices = if needed == 0 { 0 } else { self.slices_unserved() };
+        let batches = self.queue.len() as u32;
         let is_new = self.workers.len() < self.config.workers_expected as usize
             && self.now < self.last_newcomer_at + CONNECTING_TIME;
         let (why, wait) = if is_new && (alive < needed || slices > 0) {
@@ -71,6 +72,9 @@ impl Scheduler {
     /// with all its workers admits batches even if it is too slow for its cadence. It could never measure itself again
     /// otherwise, and the backlog's limit protects it.
     pub(super) fn workers_needed(&self) -> u32 {
+        if self.config.workers_min == 0 {
+            return 0;
+        }
         let measured = self.workers_for_cadence().unwrap_or(0);
         measured.min(self.config.workers_expected).max(self.config.workers_min)
     }

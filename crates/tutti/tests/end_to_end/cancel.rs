@@ -8,7 +8,7 @@ use crate::support::*;
 
 #[tokio::test]
 async fn a_cancel_outlives_the_leader_and_takes_its_turn() {
-    let cluster = Cluster::start(&format!("{TINY} --workers 4 --coordinators 3")).await;
+    let cluster = Cluster::start(&format!("{TINY} --workers 4 --coordinators 3 {ALWAYS_ADMIT}")).await;
     cluster.prove(1).await;
     cluster.hold([2, 3, 4].map(|seed| cluster.generate(seed))).await;
 
@@ -31,7 +31,8 @@ async fn a_cancel_outlives_the_leader_and_takes_its_turn() {
 
 #[tokio::test]
 async fn a_cancel_stops_the_workers() {
-    let cluster = Cluster::start("--circuit random --slices 2 --rows-log2 18 --workers 2").await;
+    let cluster =
+        Cluster::start(&format!("--circuit random --slices 2 --rows-log2 18 --workers 2 {ALWAYS_ADMIT}")).await;
     let batches = [1, 2].map(|seed| cluster.generate(seed));
     let cpu_ticks = || -> u64 {
         let stat = |name: &String| procfs::process::Process::new(cluster.pid(name) as i32).unwrap().stat().unwrap();
@@ -82,7 +83,7 @@ async fn a_cancel_and_a_proof_never_both_win() {
 
 #[tokio::test]
 async fn a_batch_whose_body_is_unreadable_can_be_cancelled() {
-    let mut cluster = Cluster::start(&format!("{TINY} --workers 4")).await;
+    let mut cluster = Cluster::start(&format!("{TINY} --workers 4 {ALWAYS_ADMIT}")).await;
     cluster.hold([1, 2].map(|seed| cluster.generate(seed))).await;
     cluster.end("coordinator-0", Signal::KILL).await;
     {

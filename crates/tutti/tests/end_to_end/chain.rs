@@ -20,7 +20,7 @@ async fn breaks_the_chain(cluster: &Cluster, id: u64, last_proof: u64) {
 
 #[tokio::test]
 async fn replays_and_skips_fail_without_workers_and_a_rewind_is_proven() {
-    let cluster = Cluster::start(PAYMENTS).await;
+    let cluster = Cluster::start(&format!("{PAYMENTS} {ALWAYS_ADMIT}")).await;
     let [first, second, third] = [1, 2, 3].map(|seed| cluster.generate(seed));
     cluster.proof(submit(&cluster, &first).await).await;
     cluster.hold([first.clone(), third.clone()]).await;
@@ -39,7 +39,7 @@ async fn replays_and_skips_fail_without_workers_and_a_rewind_is_proven() {
 
 #[tokio::test]
 async fn a_correction_does_not_wait_for_the_children_of_a_spoilt_batch() {
-    let cluster = Cluster::start(&format!("{PAYMENTS} --coordinator-flag=--backlog-max=20")).await;
+    let cluster = Cluster::start(&format!("{PAYMENTS} --coordinator-flag=--backlog-max=20 {ALWAYS_ADMIT}")).await;
     cluster.prove(0).await;
     let mut batches: Vec<_> = (1..=16).map(|seed| cluster.generate(seed)).collect();
     batches.push(batches[0].clone());
@@ -61,7 +61,7 @@ async fn a_correction_does_not_wait_for_the_children_of_a_spoilt_batch() {
 
 #[tokio::test]
 async fn the_chain_holds_across_leaders_even_before_the_first_proof() {
-    let mut cluster = Cluster::start(&format!("{PAYMENTS} --coordinators 3")).await;
+    let mut cluster = Cluster::start(&format!("{PAYMENTS} --coordinators 3 {ALWAYS_ADMIT}")).await;
     let [first, second, third] = [1, 2, 3].map(|seed| cluster.generate(seed));
     let change_leader = async |cluster: &mut Cluster| {
         let leader = cluster.client.status().await.unwrap().leader;
@@ -114,7 +114,7 @@ async fn uploads_that_overlap_are_judged_in_the_order_of_their_ids() {
 
 #[tokio::test]
 async fn the_chain_and_a_cancel_hold_across_a_restore() {
-    let mut cluster = Cluster::start(PAYMENTS).await;
+    let mut cluster = Cluster::start(&format!("{PAYMENTS} {ALWAYS_ADMIT}")).await;
     let [first, second, third] = [1, 2, 3].map(|seed| cluster.generate(seed));
     cluster.proof(submit(&cluster, &first).await).await;
     cluster.hold([second.clone(), third.clone(), second.clone()]).await;

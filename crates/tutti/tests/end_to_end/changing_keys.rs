@@ -269,7 +269,7 @@ async fn the_chain_of_states_crosses_a_new_capacity_and_starts_afresh_on_a_new_c
 #[tokio::test]
 async fn a_restore_in_the_middle_of_a_change_keeps_the_keys_the_chain_a_cancel_and_a_revocation() {
     let flags = "--slices 2 --workers 2 --worker-memory 512 --coordinator-flag=--keep-outcomes=1";
-    let mut cluster = Cluster::start(&format!("{PAYMENTS} {flags}")).await;
+    let mut cluster = Cluster::start(&format!("{PAYMENTS} {flags} {ALWAYS_ADMIT}")).await;
     succeeds(
         &mut cluster
             .tutti(&format!("setup --keys keys/small --curve bn254 --insecure-test-keys {PAYMENTS} --slices 1")),

@@ -11,7 +11,7 @@ use crate::support::*;
 #[tokio::test]
 async fn the_dashboard_shows_a_cluster_and_its_troubles() {
     // A host's name comes from a worker, so it must never be taken for markup.
-    let mut cluster = Cluster::start(&format!("{TINY} --workers 18")).await;
+    let mut cluster = Cluster::start(&format!("{TINY} --workers 18 {ALWAYS_ADMIT}")).await;
     cluster.end("worker-5", Signal::KILL).await;
     cluster.restart("worker-5", &["--host=<img/src=x>".into()]);
     let workers = cluster.names("worker");
@@ -47,7 +47,7 @@ async fn the_dashboard_shows_a_change_of_keys() {
     browse(&cluster, "newKeys", env!("CARGO_BIN_EXE_tutti")).await;
 }
 
-/// Pauses the live workers and submits a batch. It is admitted, since the leader expects nothing of an idle worker.
+/// Pauses the live workers and submits a batch.
 async fn hold_a_batch(cluster: &Cluster, live_workers: &[String], seed: u64) {
     eventually("the workers are idle, and hold their keys", async || {
         let summary = cluster.client.snapshot().await.unwrap().summary;

@@ -33,7 +33,7 @@ async fn flip(cluster: &Cluster, member: usize, bytes: &[u8]) {
 async fn save_and_flip(cluster: &Cluster, member: usize) -> u64 {
     cluster.ready().await;
     let batch = cluster.generate(member as u64);
-    cluster.signal_workers(Signal::STOP);
+    cluster.pause_workers();
     let id = cluster.client.submit(batch.clone(), &member.to_string()).await.unwrap().batch_id;
     flip(cluster, member, &batch).await;
     id
@@ -42,7 +42,7 @@ async fn save_and_flip(cluster: &Cluster, member: usize) -> u64 {
 /// Coordinators read from etcd's leader, so one of the three rounds puts the bad copy in their way.
 #[tokio::test]
 async fn a_new_leader_proves_a_batch_from_the_good_copies() {
-    let mut cluster = Cluster::start(&format!("{TINY} --coordinators 3")).await;
+    let mut cluster = Cluster::start(&format!("{TINY} --coordinators 3 {ALWAYS_ADMIT}")).await;
     for member in 0..3 {
         let id = save_and_flip(&cluster, member).await;
         let leader = cluster.client.status().await.unwrap().leader;
@@ -57,7 +57,7 @@ async fn a_new_leader_proves_a_batch_from_the_good_copies() {
 
 #[tokio::test]
 async fn the_status_names_a_bad_copy_and_it_is_repaired() {
-    let cluster = Cluster::start(&format!("{TINY} --coordinators 3")).await;
+    let cluster = Cluster::start(&format!("{TINY} --coordinators 3 {ALWAYS_ADMIT}")).await;
     let id = save_and_flip(&cluster, 1).await;
     fails_saying(&mut cluster.ledger("status"), "member 1 has a damaged copy of the body of batch 1");
     succeeds(&mut cluster.ledger("repair"));
@@ -80,7 +80,7 @@ async fn the_status_names_a_bad_copy_and_it_is_repaired() {
 
 #[tokio::test]
 async fn with_no_good_copy_the_log_advises_a_cancel_and_that_frees_the_queue() {
-    let cluster = Cluster::start(&format!("{TINY} --coordinators 3")).await;
+    let cluster = Cluster::start(&format!("{TINY} --coordinators 3 {ALWAYS_ADMIT}")).await;
     let id = save_and_flip(&cluster, 0).await;
     let batch = std::fs::read(cluster.dir().join("batch")).unwrap();
     flip(&cluster, 1, &batch).await;

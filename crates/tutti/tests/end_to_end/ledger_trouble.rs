@@ -44,7 +44,7 @@ async fn status_code(cluster: &Cluster, coordinator: &str, path: &str) -> Option
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn a_coordinator_that_is_cut_off_ends_its_streams_and_waits_and_is_not_ready() {
     const CUT_OFF: &str = "coordinator-2";
-    let mut cluster = Cluster::start(&format!("{TINY} --coordinators 3")).await;
+    let mut cluster = Cluster::start(&format!("{TINY} --coordinators 3 {ALWAYS_ADMIT}")).await;
     let is_cut = watch::Sender::new(false);
     let mut relays = Vec::new();
     for member in cluster.flag(CUT_OFF, "--ledger").split(',') {
@@ -55,7 +55,7 @@ async fn a_coordinator_that_is_cut_off_ends_its_streams_and_waits_and_is_not_rea
     cluster.answers(CUT_OFF);
 
     let batch = cluster.generate(1);
-    cluster.signal_workers(Signal::STOP);
+    cluster.pause_workers();
     cluster.client.submit(batch, "batch-1").await.unwrap();
     let wait = tokio::spawn(cluster.request(CUT_OFF, "GET", "/v1/batches/1?wait=200").send());
     let stream = cluster.request(CUT_OFF, "GET", "/v1/outcomes/stream").send().await.unwrap();

@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::{Duration, Instant};
 
 use rustix::process::Signal;
 use serde_json::Value;
@@ -11,11 +12,11 @@ use crate::support::*;
 
 #[tokio::test]
 async fn a_killed_cluster_resumes_and_proves_what_it_had_acknowledged() {
-    let cluster = Cluster::start(TINY).await;
+    let cluster = Cluster::start(&format!("{TINY} {ALWAYS_ADMIT}")).await;
     let first = cluster.prove(1).await;
     fails_saying(&mut cluster.tutti("up --dir ."), "already runs");
     let waiting = cluster.generate(2);
-    cluster.names("worker").iter().for_each(|worker| signal(cluster.pid(worker), Signal::STOP));
+    cluster.pause_workers();
     assert_eq!(cluster.client.submit(waiting, "batch-2").await.unwrap().batch_id, 2);
     let dir = cluster.stop(Signal::KILL).await;
 
@@ -121,13 +122,30 @@ async fn a_restored_ledger_keeps_its_proofs_and_uses_no_id_twice() {
     assert_eq!(restored.prove(3).await.batch_id, 3);
 }
 
+/// For this long after its start, a leader takes missing workers to be on their way.
+const CONNECTING_TIME: Duration = Duration::from_secs(10);
+/// Meanwhile it holds a batch for this long before it refuses it.
+const CONNECTING_WAIT_MAX: Duration = Duration::from_secs(3);
+
+/// Pauses the workers and restarts the only coordinator. Returns a time from before its start.
+async fn restart_without_workers(cluster: &mut Cluster) -> Instant {
+    cluster.signal_workers(Signal::STOP);
+    cluster.end("coordinator-0", Signal::KILL).await;
+    let start = Instant::now();
+    cluster.restart("coordinator-0", &[]);
+    start
+}
+
 #[tokio::test]
 async fn a_restarted_leader_does_not_ask_for_more_workers_while_its_own_redial() {
     let mut cluster = Cluster::start(TINY).await;
-    cluster.signal_workers(Signal::STOP);
-    cluster.end("coordinator-0", Signal::KILL).await;
-    cluster.restart("coordinator-0", &[]);
-    let problems = cluster.client.status().await.unwrap().problems.join("\n");
+    let mut problems = String::new();
+    eventually("the status is read soon after a restart", async || {
+        let start = restart_without_workers(&mut cluster).await;
+        problems = cluster.client.status().await.unwrap().problems.join("\n");
+        start.elapsed() < CONNECTING_TIME
+    })
+    .await;
     assert!(problems.contains("still connecting") && !problems.contains("start more"), "{problems}");
     eventually("it gives up on them", async || cluster.has_problem("start more workers").await).await;
 }
@@ -136,14 +154,35 @@ async fn a_restarted_leader_does_not_ask_for_more_workers_while_its_own_redial()
 async fn a_restarted_leader_holds_a_batch_for_a_moment_while_its_workers_redial() {
     let mut cluster = Cluster::start(TINY).await;
     let batch = cluster.generate(1);
-    cluster.signal_workers(Signal::STOP);
-    cluster.end("coordinator-0", Signal::KILL).await;
-    cluster.restart("coordinator-0", &[]);
-    assert!(!cluster.client.status().await.unwrap().admitting);
-    let wake_workers = async {
-        tokio::time::sleep(std::time::Duration::from_millis(200)).await;
-        cluster.signal_workers(Signal::CONT);
-    };
-    let (submitted, ()) = tokio::join!(cluster.client.submit(batch, "early"), wake_workers);
-    assert_eq!(submitted.unwrap().refusals, 0);
+    // On a busy machine the workers may come too late. That is the only excuse for a refusal.
+    eventually("a batch is held until the workers are back", async || {
+        let start = restart_without_workers(&mut cluster).await;
+        assert!(!cluster.client.status().await.unwrap().admitting);
+        let sent = Instant::now();
+        let request = cluster.request("coordinator-0", "POST", "/v1/batches").body(batch.clone());
+        let submit = async { (request.send().await.unwrap().status(), Instant::now()) };
+        let wake_workers = async {
+            tokio::time::sleep(Duration::from_millis(200)).await;
+            cluster.signal_workers(Signal::CONT);
+        };
+        let ((status, answered), ()) = tokio::join!(submit, wake_workers);
+        let was_late = answered >= sent + CONNECTING_WAIT_MAX || answered >= start + CONNECTING_TIME;
+        assert!(status.is_success() || (status == 503 && was_late), "{status} after {:?}", answered - sent);
+        status.is_success()
+    })
+    .await;
+}
+
+#[tokio::test]
+async fn a_cluster_that_needs_no_workers_saves_batches_until_its_backlog_is_full() {
+    let cluster = Cluster::start(&format!("{TINY} {ALWAYS_ADMIT} --coordinator-flag=--backlog-max=2")).await;
+    cluster.prove(1).await;
+    cluster.pause_workers();
+    eventually("no worker counts as alive", async || cluster.client.status().await.unwrap().workers.alive == 0).await;
+    assert_eq!([cluster.submit(2).await, cluster.submit(3).await], [2, 3]);
+    let third = cluster.request("coordinator-0", "POST", "/v1/batches").body(cluster.generate(4));
+    assert_eq!(third.send().await.unwrap().status(), 429);
+    cluster.signal_workers(Signal::CONT);
+    cluster.proof(2).await;
+    cluster.proof(3).await;
 }

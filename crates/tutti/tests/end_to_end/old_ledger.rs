@@ -19,8 +19,8 @@ fn keep_copy(path: &Path) {
 }
 
 /// A cluster that has proven batch 1. From then on only two members work, and each has a copy of its disk as it was.
-async fn cluster_with_old_copies() -> Cluster {
-    let cluster = Cluster::start(&format!("{TINY} --coordinators 3")).await;
+async fn cluster_with_old_copies(flags: &str) -> Cluster {
+    let cluster = Cluster::start(&format!("{TINY} --coordinators 3 {flags}")).await;
     cluster.prove(1).await;
     cluster.end(MEMBERS[2], Signal::KILL).await;
     for member in &MEMBERS[..2] {
@@ -62,7 +62,7 @@ async fn assert_refuses(cluster: &Cluster, coordinator: &str) {
 
 #[tokio::test]
 async fn standbys_stop_a_forgetful_leader_from_giving_out_a_published_id_again() {
-    let mut cluster = cluster_with_old_copies().await;
+    let mut cluster = cluster_with_old_copies("").await;
     cluster.prove(2).await;
     let leader = cluster.client.status().await.unwrap().leader;
     // The leader's machine goes back too. Standbys have had a moment to see batch 2, though nobody asked them for it.
@@ -89,10 +89,10 @@ async fn standbys_stop_a_forgetful_leader_from_giving_out_a_published_id_again()
 
 #[tokio::test]
 async fn a_coordinator_remembers_an_unproven_id_across_its_own_crash() {
-    let mut cluster = cluster_with_old_copies().await;
+    let mut cluster = cluster_with_old_copies(ALWAYS_ADMIT).await;
     let batch = cluster.generate(2);
     cluster.ready().await;
-    cluster.signal_workers(Signal::STOP);
+    cluster.pause_workers();
     assert_eq!(cluster.client.submit(batch, "batch-2").await.unwrap().batch_id, 2);
     let leader = cluster.client.status().await.unwrap().leader;
     for coordinator in cluster.names("coordinator") {

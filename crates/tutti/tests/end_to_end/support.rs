@@ -15,6 +15,8 @@ use tutti_client::{Batch, Client, State};
 pub const PATIENCE: Duration = Duration::from_secs(240);
 /// A circuit that is proven in milliseconds.
 pub const TINY: &str = "--circuit random --slices 4 --rows-log2 8";
+/// For [`Cluster::hold`]. Otherwise a batch is refused as soon as the leader notices that its workers are paused.
+pub const ALWAYS_ADMIT: &str = "--coordinator-flag=--workers-needed=0";
 
 pub fn repository() -> PathBuf {
     Path::new(env!("CARGO_MANIFEST_DIR")).join("../..")
@@ -335,12 +337,19 @@ impl Cluster {
         self.names("worker").iter().for_each(|worker| signal(self.pid(worker), how));
     }
 
-    /// Pauses the workers and submits these batches, before the cluster can notice and refuse them.
+    /// Pauses the workers and submits these batches.
     pub async fn hold(&self, batches: impl IntoIterator<Item = Bytes>) {
-        self.signal_workers(Signal::STOP);
+        self.pause_workers();
         for batch in batches {
             self.client.submit(batch, &format!("held-{:x}", rand::random::<u64>())).await.unwrap();
         }
+    }
+
+    /// From now on, batches are saved but not proven.
+    pub fn pause_workers(&self) {
+        let admits = self.argv("coordinator-0").iter().any(|arg| ALWAYS_ADMIT.ends_with(arg));
+        assert!(admits, "start this cluster with ALWAYS_ADMIT");
+        self.signal_workers(Signal::STOP);
     }
 
     /// The frozen verifier, on a receipt in the cluster's folder.
