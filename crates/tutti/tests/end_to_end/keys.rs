@@ -1,7 +1,7 @@
 //! Real keys from `tutti setup`, their stores, and the API's TLS.
 
 use std::fs::File;
-use std::net::TcpListener;
+use std::net::{TcpListener, UdpSocket};
 use std::os::unix::process::ExitStatusExt;
 use std::path::Path;
 use std::process::{Command, Stdio};
@@ -17,8 +17,18 @@ pub fn real_keys() -> Folder {
     dir
 }
 
+/// A port that stays free until the tests end. It is reserved as `tutti up` does it: by a UDP socket of the same number,
+/// and below the range from which the kernel gives ports to other sockets.
 pub fn free_port() -> String {
-    TcpListener::bind("127.0.0.1:0").unwrap().local_addr().unwrap().port().to_string()
+    loop {
+        let address = ("127.0.0.1", rand::random_range(10_000..32_768));
+        if let Ok(reservation) = UdpSocket::bind(address)
+            && TcpListener::bind(address).is_ok()
+        {
+            std::mem::forget(reservation);
+            return address.1.to_string();
+        }
+    }
 }
 
 /// An S3 server with an empty bucket, `bucket`.

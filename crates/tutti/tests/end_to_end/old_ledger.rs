@@ -65,8 +65,15 @@ async fn standbys_stop_a_forgetful_leader_from_giving_out_a_published_id_again()
     let mut cluster = cluster_with_old_copies("").await;
     cluster.prove(2).await;
     let leader = cluster.client.status().await.unwrap().leader;
-    // The leader's machine goes back too. Standbys have had a moment to see batch 2, though nobody asked them for it.
-    tokio::time::sleep(std::time::Duration::from_secs(1)).await;
+    let digest = tutti_ledger::digest(&cluster.generate(2));
+    eventually("every coordinator has seen batch 2, though nobody asked it to look", async || {
+        let read_mark =
+            |name: &String| std::fs::read(cluster.data_dir(name).join("high-water-mark")).unwrap_or_default();
+        let marks = Vec::from_iter(cluster.names("coordinator").iter().map(read_mark));
+        marks.iter().all(|mark| *mark == marks[0]) && marks[0].windows(digest.len()).any(|bytes| bytes == digest)
+    })
+    .await;
+    // The leader's machine goes back too.
     cluster.end(&leader, Signal::KILL).await;
     let _ = std::fs::remove_dir_all(cluster.data_dir(&leader));
     go_back(&mut cluster).await;

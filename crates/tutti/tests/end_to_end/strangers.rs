@@ -3,7 +3,7 @@
 use std::net::IpAddr;
 use std::os::unix::fs::PermissionsExt;
 use std::process::{Command, Stdio};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
@@ -159,15 +159,23 @@ async fn is_open(stream: &mut TcpStream) -> bool {
 async fn a_flood_of_idle_connections_does_not_shut_out_a_slow_caller() {
     /// A quarter of a second's worth, at 8,000 a second.
     const BURST: usize = 2000;
+    /// A guard hangs up after this long, flood or no flood.
+    const GUARD_CALL_TIME_MAX: Duration = Duration::from_secs(3);
     let limit = getrlimit(Resource::Nofile);
     setrlimit(Resource::Nofile, Rlimit { current: limit.maximum, ..limit }).unwrap();
     let mut cluster = Cluster::start(&format!("{TINY} --coordinators 3")).await;
     let api = cluster.flag("coordinator-0", "--api");
     let guard = format!("127.0.0.1:{}", members(&cluster)[0].guard_port);
     for address in [&api, &cluster.flag("coordinator-0", "--listen"), &guard] {
-        let mut caller = TcpStream::connect(address).await.unwrap();
-        let _idlers = flood(address, "127.0.0.1", BURST).await;
-        assert!(is_open(&mut caller).await, "{address}");
+        eventually("a caller outlasts a flood", async || {
+            let start = Instant::now();
+            let mut caller = TcpStream::connect(address).await.unwrap();
+            let _idlers = flood(address, "127.0.0.1", BURST).await;
+            let has_lasted = is_open(&mut caller).await;
+            assert!(has_lasted || (address == &guard && start.elapsed() >= GUARD_CALL_TIME_MAX), "{address}");
+            has_lasted
+        })
+        .await;
     }
 
     // From another address, no number is enough: the stranger only evicts its own.
