@@ -40,6 +40,11 @@ membership from the log, both as far as it is committed and to its end. `plan.rs
 - **A rejoin took 6 s with a tiny database.** I waited for the learner to serve clients, which it often does only after 6 s,
   probably a timeout of etcd's. All that while there were just two voters. Now the guard promotes it once its disk holds
   its own enrolment: about 0.5 s after the rejoin begins. It may still take 6 s to serve.
+- **A ruined database beside the best log was tried for ever.** A member whose etcd fails to start is passed over as a
+  partner, but the best log must start. Its test passed while the three logs were equal. On a loaded machine it failed in 2
+  runs of 2, since the ruined member had one entry more. Giving up on a member after some failed starts would be unsafe: a
+  full disk fails too, and may hold the last good copy of a write. So the guard now calls a disk damaged if both headers of
+  its database are gone, which is certain. Damage deeper in that file still needs an operator, if the log is the best.
 
 ## Figures
 On one busy host. All three restarted: a quorum in 1.0 to 1.4 s, three voters in 1.9 s. One restarted under a full backlog

@@ -236,6 +236,19 @@ mod tests {
     }
 
     #[test]
+    fn a_member_that_fails_to_start_is_passed_over_unless_its_log_is_the_only_best() {
+        for (disks, expected) in [(["9 VVV VVV"; 3], [1, 2]), (["9 VVV VVV", "8 VVV VVV", "7 VVV VVV"], [0, 1])] {
+            let mut reports = reports(disks, None);
+            reports[0].failures = 1;
+            let starts = Round::plan(&reports).unwrap().starts;
+            assert!(expected.iter().all(|&place| starts[place] == Start::FromDisk), "{starts:?}");
+        }
+        let mut reports = reports(["9 VVV VVV"; 3], None);
+        reports[2].failures = 1;
+        assert_eq!(Round::plan(&reports).unwrap().starts[2], Start::No);
+    }
+
+    #[test]
     fn one_bad_disk_needs_no_operator_but_two_do() {
         check(["9 VVL VVL", "", "8 VVL VVL"], None, "DB-");
         check(["3 VVL VVL", "", "8 VVL VVL"], None, "none");

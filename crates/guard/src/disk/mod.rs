@@ -3,6 +3,7 @@
 //! The newest snapshot that the log vouches for gives the members at some index; the log's entries after it give the
 //! rest. Nothing here writes.
 
+mod database;
 mod format;
 pub mod roster;
 mod segment;
@@ -48,6 +49,8 @@ fn read(dir: &Path) -> Disk {
     let dir = dir.join("member");
     match dir.join("wal").try_exists() {
         Ok(false) => Disk::Blank,
+        // Its log must not count: if that were the best, every round would pick an etcd that cannot start.
+        _ if database::is_ruined(&dir.join("snap/db")) => Disk::Damaged("etcd's database has no header".into()),
         _ => read_log(&dir).map_or_else(|error| Disk::Damaged(error.to_string()), Disk::Holds),
     }
 }

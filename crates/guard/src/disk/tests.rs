@@ -103,6 +103,22 @@ fn a_snapshot_counts_only_once_the_log_vouches_for_it() {
 }
 
 #[test]
+fn a_database_is_ruined_only_if_both_its_headers_are() {
+    let is_ruined = |length: usize, header: Option<usize>| {
+        let file = tempfile::NamedTempFile::new().unwrap();
+        let mut bytes = vec![0x5a; length];
+        if let Some(page) = header {
+            bytes[page + 16..page + 20].copy_from_slice(&0xed0c_daed_u32.to_ne_bytes());
+        }
+        fs::write(&file, bytes).unwrap();
+        database::is_ruined(file.path())
+    };
+    assert!(is_ruined(1 << 15, None));
+    assert!(![0, 4096, 16384].into_iter().any(|page| is_ruined(1 << 15, Some(page))));
+    assert!(!is_ruined(0, None) && !database::is_ruined(Path::new("/no/such/file")));
+}
+
+#[test]
 fn no_bytes_make_the_reader_panic() {
     let mut rng = ChaCha8Rng::seed_from_u64(1);
     let mut mutate = |bytes: &mut Vec<u8>| {

@@ -3,9 +3,13 @@
 use std::ffi::OsStr;
 use std::fs;
 use std::os::unix::ffi::OsStrExt;
+use std::time::Duration;
 
 use tutti_guard::Error;
 use tutti_ledger::Accepted;
+use tutti_ledger::credentials::Identity;
+use tutti_ledger::etcd::messages::Status;
+use tutti_ledger::etcd::{Client, barrier};
 
 use crate::load::{Load, batch};
 use crate::rig::{Rig, until};
@@ -84,6 +88,27 @@ async fn a_member_with_a_ruined_database_is_not_tried_for_ever() {
         rig.start_all();
         assert_saved(&rig, 1).await;
     }
+}
+
+#[tokio::test]
+async fn a_ruined_database_beside_the_longest_log_is_not_tried_for_ever() {
+    let mut rig = Rig::running().await;
+    save(&rig, 1).await;
+    let identity = Identity::load(rig.dir.path()).unwrap();
+    let etcd = [0, 1, 2].map(|member| Client::new(&rig.cluster.members[member], &identity).unwrap());
+    let mut leader = 0;
+    until("a member leads", async || {
+        leader = (leader + 1) % 3;
+        etcd[leader].call(Status {}, Duration::from_secs(3)).await.is_ok_and(|status| status.is_leader())
+    })
+    .await;
+    // Left alone, the leader adds an entry to its log that no other member has.
+    (1..3).for_each(|step| rig.kill((leader + step) % 3));
+    assert!(etcd[leader].call(barrier(), Duration::from_secs(1)).await.is_err());
+    rig.kill_all();
+    fs::write(rig.data_dir(leader).join("etcd/member/snap/db"), vec![0x5a; 1 << 16]).unwrap();
+    rig.start_all();
+    assert_saved(&rig, 1).await;
 }
 
 #[tokio::test]
@@ -175,7 +200,7 @@ async fn a_leader_knows_that_etcd_is_full() {
     let mut job = 0;
     until("a leader has no room", async || {
         // If a write is left in doubt the term ends, and the next cannot begin in a full store.
-        let Ok(term) = tokio::time::timeout(std::time::Duration::from_secs(5), ledger.campaign("a", "")).await else {
+        let Ok(term) = tokio::time::timeout(Duration::from_secs(5), ledger.campaign("a", "")).await else {
             return ledger.is_full();
         };
         loop {
