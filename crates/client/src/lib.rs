@@ -22,7 +22,7 @@
 //! # }
 //! ```
 
-mod race;
+mod hedge;
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
@@ -30,8 +30,8 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use futures::{StreamExt, stream::FuturesUnordered};
+use hedge::Request;
 use percent_encoding::{NON_ALPHANUMERIC, utf8_percent_encode};
-use race::Request;
 pub use reqwest::Url;
 use serde::de::DeserializeOwned;
 pub use tutti_api as api;
@@ -127,7 +127,7 @@ impl Client {
     }
 
     async fn submit_to(&self, path: &str, batch: Bytes, idempotency_key: &str) -> Result<Submitted, Error> {
-        let answer = self.race(&Request::post(path, batch).with_key(idempotency_key)).await?;
+        let answer = self.send_hedged(&Request::post(path, batch).with_key(idempotency_key)).await?;
         let Acknowledgement { batch_id } = serde_json::from_slice(&answer.body)?;
         Ok(Submitted { batch_id, refusals: answer.refusals, attempts: answer.attempts })
     }
@@ -135,7 +135,7 @@ impl Client {
     /// Makes a batch fail in its turn. Once this returns `Ok`, the batch has no proof and never will have.
     /// A batch that is published is [`Error::Rejected`] with 409.
     pub async fn cancel(&self, batch_id: u64) -> Result<(), Error> {
-        self.race(&Request::post(&format!("v1/batches/{batch_id}/cancel"), Bytes::new())).await.map(drop)
+        self.send_hedged(&Request::post(&format!("v1/batches/{batch_id}/cancel"), Bytes::new())).await.map(drop)
     }
 
     /// Waits until a batch is published or failed, for as long as the cluster keeps answering.
@@ -143,7 +143,7 @@ impl Client {
         let request =
             Request::long_poll(&format!("v1/batches/{batch_id}?wait={}", POLL_TIME_MAX.as_secs()), POLL_TIME_MAX);
         loop {
-            let batch: Batch = serde_json::from_slice(&self.race(&request).await?.body)?;
+            let batch: Batch = serde_json::from_slice(&self.send_hedged(&request).await?.body)?;
             if batch.state.is_final() {
                 return Ok(batch);
             }
@@ -196,14 +196,14 @@ impl Client {
     pub async fn drain(&self, worker: &str) -> Result<(), Error> {
         // A name may hold any character, such as the slash in rack1/host2.
         let worker = utf8_percent_encode(worker, NON_ALPHANUMERIC);
-        self.race(&Request::post(&format!("v1/workers/{worker}/drain"), Bytes::new())).await.map(drop)
+        self.send_hedged(&Request::post(&format!("v1/workers/{worker}/drain"), Bytes::new())).await.map(drop)
     }
 
     /// Cuts a worker off, and has every coordinator refuse its name for good.
     pub async fn revoke(&self, worker: &str) -> Result<tutti_api::Revoked, Error> {
         let worker = utf8_percent_encode(worker, NON_ALPHANUMERIC);
         let request = Request::post(&format!("v1/workers/{worker}/revoke"), Bytes::new());
-        Ok(serde_json::from_slice(&self.race(&request).await?.body)?)
+        Ok(serde_json::from_slice(&self.send_hedged(&request).await?.body)?)
     }
 
     /// Every set of keys that the cluster has had, and how far the workers have got with the next.
@@ -228,12 +228,12 @@ impl Client {
 
     async fn change_keys(&self, name: &str, step: &str) -> Result<(), Error> {
         let name = utf8_percent_encode(name, NON_ALPHANUMERIC);
-        self.race(&Request::post(&format!("v1/keys/{name}/{step}"), Bytes::new())).await.map(drop)
+        self.send_hedged(&Request::post(&format!("v1/keys/{name}/{step}"), Bytes::new())).await.map(drop)
     }
 
     /// Any route that returns JSON, such as `v1/status`, as any type.
     pub async fn get<T: DeserializeOwned>(&self, path: &str) -> Result<T, Error> {
-        Ok(serde_json::from_slice(&self.race(&Request::get(path)).await?.body)?)
+        Ok(serde_json::from_slice(&self.send_hedged(&Request::get(path)).await?.body)?)
     }
 
     /// The coordinators that do not answer a liveness check.
@@ -266,7 +266,7 @@ impl Client {
                 }
             }
         };
-        let _ = tokio::time::timeout(race::STAGGER, search).await;
+        let _ = tokio::time::timeout(hedge::HEDGE_DELAY, search).await;
     }
 }
 

@@ -1,7 +1,8 @@
-//! One request, raced across the coordinators.
+//! Hedged requests: one request is sent to one coordinator after another, and the first answer wins.
 //!
 //! Each coordinator has at most one attempt in flight, and a time when its next is due. A paused coordinator accepts
-//! connections and never answers, so no timeout is waited out: the next one's turn comes after a short head start.
+//! connections and never answers, so the client does not wait for a timeout: it asks the next coordinator too, after a
+//! short delay.
 
 use std::error::Error as _;
 use std::sync::atomic::Ordering;
@@ -16,12 +17,13 @@ use tutti_api::Problem;
 
 use crate::{Client, Error};
 
-/// The head start that each coordinator has over the next.
-pub(crate) const STAGGER: Duration = Duration::from_millis(750);
-/// A body lengthens the head start by its time at this rate, so that copies do not compete for a healthy link.
+/// How long a coordinator gets to answer before the next one is asked too.
+pub(crate) const HEDGE_DELAY: Duration = Duration::from_millis(750);
+/// A request's body adds its upload time at this rate to the delay, so that two copies of it do not compete for a
+/// healthy link.
 const UPLOAD_BYTES_PER_S: f64 = 10e6;
-/// An attempt is dropped after this many head starts, on top of the time that it asked to be held.
-const ATTEMPT_STAGGERS_MAX: u32 = 40;
+/// An attempt times out after this many hedge delays, on top of its long poll's time.
+const ATTEMPT_HEDGE_DELAYS_MAX: u32 = 40;
 /// The pause before a coordinator that gave no hint is asked again.
 const RETRY_PAUSE: Duration = Duration::from_millis(250);
 const RETRY_AFTER_MAX: Duration = Duration::from_secs(24 * 3600);
@@ -35,8 +37,8 @@ pub(crate) struct Request {
     path: String,
     body: Bytes,
     idempotency_key: Option<String>,
-    /// How long the coordinator may keep it before answering.
-    hold: Duration,
+    /// How long the coordinator may hold the request open before it answers. Zero unless it is a long poll.
+    long_poll_time: Duration,
 }
 
 pub(crate) struct Answer {
@@ -46,10 +48,11 @@ pub(crate) struct Answer {
 }
 
 /// How one attempt ended without an answer.
-pub(crate) enum Setback {
-    /// A verdict on the request, which every coordinator would repeat.
+pub(crate) enum AttemptError {
+    /// The request itself is wrong, and every coordinator would say so.
     Rejected(Error),
-    /// 429 speaks for the cluster. 503 may be one coordinator's trouble.
+    /// The coordinator said to try later. A 429 holds `everywhere` in the cluster, while a 503 may be one coordinator's
+    /// trouble.
     Refused {
         everywhere: bool,
         retry_after: Duration,
@@ -65,9 +68,10 @@ impl Request {
         Request::long_poll(path, Duration::ZERO)
     }
 
-    /// Sent to every coordinator at once, since silence says nothing about its health.
-    pub fn long_poll(path: &str, hold: Duration) -> Self {
-        Request { method: Method::GET, path: path.into(), body: Bytes::new(), idempotency_key: None, hold }
+    /// A request that the coordinator holds open. It is sent to every coordinator at once, since a long wait does not
+    /// show that one has failed.
+    pub fn long_poll(path: &str, long_poll_time: Duration) -> Self {
+        Request { method: Method::GET, path: path.into(), body: Bytes::new(), idempotency_key: None, long_poll_time }
     }
 
     pub fn post(path: &str, body: Bytes) -> Self {
@@ -78,36 +82,43 @@ impl Request {
         Request { idempotency_key: Some(idempotency_key.into()), ..self }
     }
 
-    fn head_start(&self) -> Duration {
-        STAGGER + Duration::from_secs_f64(self.body.len() as f64 / UPLOAD_BYTES_PER_S)
+    fn hedge_delay(&self) -> Duration {
+        HEDGE_DELAY + Duration::from_secs_f64(self.body.len() as f64 / UPLOAD_BYTES_PER_S)
     }
 }
 
 impl Client {
     /// Asks until some coordinator answers, rejects the request, or the client's patience ends.
-    pub(crate) async fn race(&self, request: &Request) -> Result<Answer, Error> {
-        let (count, first, start) = (self.urls.len(), self.preferred.load(Ordering::Relaxed), Instant::now());
-        let stagger = if request.hold.is_zero() { request.head_start() } else { Duration::ZERO };
+    pub(crate) async fn send_hedged(&self, request: &Request) -> Result<Answer, Error> {
+        let count = self.urls.len();
+        let first = self.preferred.load(Ordering::Relaxed);
+        let start = Instant::now();
+        let hedge_delay = if request.long_poll_time.is_zero() { request.hedge_delay() } else { Duration::ZERO };
         let mut untried = (0..count).map(|turn| (first + turn) % count).peekable();
         let mut next_turn = start;
-        let mut again: Vec<(Instant, usize)> = Vec::new();
+        let mut retries: Vec<(Instant, usize)> = Vec::new();
+        // After a 429, no coordinator is asked before this time.
         let mut quiet_until = start;
-        let mut next_warning = start + FIRST_WARNING_AFTER + request.hold;
+        let mut next_warning = start + FIRST_WARNING_AFTER + request.long_poll_time;
         let mut untrusted = 0;
         let mut in_flight = FuturesUnordered::new();
-        let (mut attempts, mut refusals, mut last) = (0, 0, "nothing".to_owned());
+        let mut attempts = 0;
+        let mut refusals = 0;
+        let mut last = "nothing".to_owned();
         loop {
-            let (turn, repeat) = (untried.peek().map(|&k| (next_turn, k)), again.iter().min().copied());
+            // The next attempt is the earlier of a first try at another coordinator and a retry.
+            let turn = untried.peek().map(|&k| (next_turn, k));
+            let repeat = retries.iter().min().copied();
             let due = turn.into_iter().chain(repeat).min();
             tokio::select! {
                 biased;
                 Some((coordinator, result)) = in_flight.next() => {
                     // A coordinator's own explanation is worth more than another's failure to connect.
-                    let is_best_account = refusals == 0 || matches!(result, Err(Setback::Refused { .. }));
+                    let is_most_useful_error = refusals == 0 || matches!(result, Err(AttemptError::Refused { .. }));
                     let (pause, detail) = match result {
-                        Ok(body) => return Ok(self.won(request, coordinator, Answer { body, attempts, refusals })),
-                        Err(Setback::Rejected(error)) => return Err(error),
-                        Err(Setback::Untrusted(detail)) => {
+                        Ok(body) => return Ok(self.prefer(request, coordinator, Answer { body, attempts, refusals })),
+                        Err(AttemptError::Rejected(error)) => return Err(error),
+                        Err(AttemptError::Untrusted(detail)) => {
                             untrusted += 1;
                             if untrusted == count {
                                 return Err(Error::Settings(detail));
@@ -116,8 +127,8 @@ impl Client {
                             next_turn = Instant::now();
                             continue;
                         }
-                        Err(Setback::Failed(detail)) => (RETRY_PAUSE, detail),
-                        Err(Setback::Refused { everywhere, retry_after, detail }) => {
+                        Err(AttemptError::Failed(detail)) => (RETRY_PAUSE, detail),
+                        Err(AttemptError::Refused { everywhere, retry_after, detail }) => {
                             refusals += 1;
                             if everywhere {
                                 quiet_until = quiet_until.max(Instant::now() + retry_after);
@@ -126,13 +137,13 @@ impl Client {
                         }
                     };
                     tracing::debug!(url = %self.urls[coordinator], ?pause, "{detail}");
-                    again.push((Instant::now() + pause, coordinator));
+                    retries.push((Instant::now() + pause, coordinator));
                     next_turn = Instant::now();
-                    if is_best_account {
+                    if is_most_useful_error {
                         last = detail;
                     }
                 }
-                () = sleep_until(start + self.patience + request.hold) => {
+                () = sleep_until(start + self.patience + request.long_poll_time) => {
                     return Err(Error::GaveUp { patience: self.patience, last });
                 }
                 () = sleep_until(next_warning) => {
@@ -142,30 +153,31 @@ impl Client {
                 () = sleep_until(due.map_or(start, |(at, _)| at.max(quiet_until))), if due.is_some() => {
                     let (_, coordinator) = due.expect("the branch is enabled");
                     untried.next_if_eq(&coordinator);
-                    again.retain(|&(_, k)| k != coordinator);
+                    retries.retain(|&(_, k)| k != coordinator);
                     in_flight.push(self.attempt(coordinator, request));
                     attempts += 1;
                     if due == turn {
-                        next_turn = Instant::now() + stagger;
+                        next_turn = Instant::now() + hedge_delay;
                     }
                 }
             }
         }
     }
 
-    /// A long poll is won by chance, so it says nothing of who to ask first.
-    fn won(&self, request: &Request, coordinator: usize, answer: Answer) -> Answer {
-        if request.hold.is_zero() {
+    /// Makes the coordinator that answered the first to be asked next time, unless this was a long poll, where it is
+    /// chance which answers first.
+    fn prefer(&self, request: &Request, coordinator: usize, answer: Answer) -> Answer {
+        if request.long_poll_time.is_zero() {
             self.preferred.store(coordinator, Ordering::Relaxed);
         }
         answer
     }
 
     /// Asks one coordinator once.
-    pub(crate) async fn attempt(&self, coordinator: usize, request: &Request) -> (usize, Result<Bytes, Setback>) {
+    pub(crate) async fn attempt(&self, coordinator: usize, request: &Request) -> (usize, Result<Bytes, AttemptError>) {
         let url = format!("{}/{}", self.urls[coordinator].as_str().trim_end_matches('/'), request.path);
         let mut http = (self.http.request(request.method.clone(), url).bearer_auth(&self.token))
-            .timeout(request.hold + request.head_start() * ATTEMPT_STAGGERS_MAX);
+            .timeout(request.long_poll_time + request.hedge_delay() * ATTEMPT_HEDGE_DELAYS_MAX);
         if let Some(key) = &request.idempotency_key {
             http = http.header("idempotency-key", key).header(header::CONTENT_TYPE, "application/octet-stream");
         }
@@ -176,25 +188,25 @@ impl Client {
     }
 }
 
-async fn read(mut response: Response) -> Result<Bytes, Setback> {
+async fn read(mut response: Response) -> Result<Bytes, AttemptError> {
     let mut body = Vec::new();
     while let Some(chunk) = response.chunk().await? {
         if body.len() + chunk.len() > ANSWER_BYTES_MAX {
-            return Err(Setback::Failed(format!("an answer of more than {ANSWER_BYTES_MAX} bytes")));
+            return Err(AttemptError::Failed(format!("an answer of more than {ANSWER_BYTES_MAX} bytes")));
         }
         body.extend_from_slice(&chunk);
     }
     match response.status() {
         status if status.is_success() => Ok(body.into()),
-        status @ (StatusCode::TOO_MANY_REQUESTS | StatusCode::SERVICE_UNAVAILABLE) => Err(Setback::Refused {
+        status @ (StatusCode::TOO_MANY_REQUESTS | StatusCode::SERVICE_UNAVAILABLE) => Err(AttemptError::Refused {
             everywhere: status == StatusCode::TOO_MANY_REQUESTS,
             retry_after: retry_after(&response).unwrap_or_default().clamp(RETRY_PAUSE, RETRY_AFTER_MAX),
             detail: detail(&body),
         }),
         status if status.is_server_error() || status == StatusCode::REQUEST_TIMEOUT => {
-            Err(Setback::Failed(format!("{status}: {}", detail(&body))))
+            Err(AttemptError::Failed(format!("{status}: {}", detail(&body))))
         }
-        status => Err(Setback::Rejected(Error::Rejected { status: status.as_u16(), detail: detail(&body) })),
+        status => Err(AttemptError::Rejected(Error::Rejected { status: status.as_u16(), detail: detail(&body) })),
     }
 }
 
@@ -210,21 +222,21 @@ fn detail(body: &[u8]) -> String {
     }
 }
 
-impl From<reqwest::Error> for Setback {
+impl From<reqwest::Error> for AttemptError {
     fn from(error: reqwest::Error) -> Self {
         let cause = std::iter::successors(error.source(), |&cause| cause.source()).last();
         let text = cause.map_or_else(|| error.to_string(), |cause| format!("{error}: {cause}"));
         match certificate_error(&error) {
             Some(CertificateError::NotValidForName | CertificateError::NotValidForNameContext { .. }) => {
-                Setback::Untrusted(format!(
+                AttemptError::Untrusted(format!(
                     "{text}; use a name that it has, or add this one with the coordinator's --api-name"
                 ))
             }
-            Some(_) => {
-                Setback::Untrusted(format!("{text}; trust this cluster's api-ca.pem with --ca, and check the clock"))
-            }
-            None if error.is_builder() => Setback::Rejected(Error::Settings(text)),
-            None => Setback::Failed(text),
+            Some(_) => AttemptError::Untrusted(format!(
+                "{text}; trust this cluster's api-ca.pem with --ca, and check the clock"
+            )),
+            None if error.is_builder() => AttemptError::Rejected(Error::Settings(text)),
+            None => AttemptError::Failed(text),
         }
     }
 }
