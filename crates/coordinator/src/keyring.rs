@@ -34,7 +34,7 @@ pub(crate) struct OpenKeys {
     pub record: KeySetRecord,
     pub manifest: Manifest,
     pub store: KeyStore,
-    pub proofs: Arc<dyn ProofSystem>,
+    pub proof_system: Arc<dyn ProofSystem>,
     pub checker: Checker,
     pub config: Config,
     _store_watch: AbortOnDropHandle<()>,
@@ -83,23 +83,23 @@ impl Keyring {
         if keys.manifest.is_insecure() {
             warn!(keys = name, "{INSECURE_WARNING}");
         }
-        let proofs = proof_system::open(&keys, &*self.catalog).await?;
+        let proof_system = proof_system::open(&keys, &*self.catalog).await?;
         let state =
-            format!("{} on {}, of {} values", keys.manifest.circuit, keys.manifest.curve, proofs.state_length());
+            format!("{} on {}, of {} values", keys.manifest.circuit, keys.manifest.curve, proof_system.state_length());
         let record = KeySetRecord {
             name,
             manifest,
             verifying_key: keys.manifest.verifying_key.clone(),
             is_insecure: keys.manifest.is_insecure(),
-            batch_bytes_max: proofs.batch_bytes_max() as u64,
+            batch_bytes_max: proof_system.batch_bytes_max() as u64,
             chain: tutti_ledger::digest(state.as_bytes()),
             first_id: None,
         };
         Ok(Arc::new(OpenKeys {
             record,
             checker: Checker::new(&self.options, &keys),
-            config: self.options.scheduling(&*proofs)?,
-            proofs,
+            config: self.options.scheduling(&*proof_system)?,
+            proof_system,
             _store_watch: AbortOnDropHandle::new(tokio::spawn(keys.store.clone().watch(Hash(manifest)))),
             manifest: keys.manifest,
             store: keys.store,

@@ -12,13 +12,13 @@ use tutti_ledger::Error;
 pub(crate) const RETRY_PAUSE: Duration = Duration::from_millis(250);
 /// After this long without an answer, contact is broken. An election among the ledger's members takes about a second.
 const SILENCE_MAX: Duration = Duration::from_secs(3);
-/// The time that the other coordinators get to halt a ledger that has gone back, before one that has been out of
-/// contact, and so may not know, relies on it. They need one poll.
-const OBJECTION_TIME: Duration = Duration::from_secs(2);
+/// How long a coordinator that has been out of contact waits before it relies on the ledger. The ledger may have gone
+/// back meanwhile, and this gives the other coordinators time to notice that and halt it. They need one poll.
+const ROLLBACK_CHECK_TIME: Duration = Duration::from_secs(2);
 
-pub(crate) struct Contact {
-    /// Zero with an embedded ledger, where there is nobody to object.
-    objection_time: Duration,
+pub(crate) struct LedgerContact {
+    /// Zero with an embedded ledger, which no other coordinator reads.
+    rollback_check_time: Duration,
     unbroken: Mutex<Option<Span>>,
 }
 
@@ -29,15 +29,18 @@ struct Span {
     last: Instant,
 }
 
-impl Contact {
+impl LedgerContact {
     pub fn new(has_peers: bool) -> Self {
-        Contact { objection_time: if has_peers { OBJECTION_TIME } else { Duration::ZERO }, unbroken: Mutex::default() }
+        LedgerContact {
+            rollback_check_time: if has_peers { ROLLBACK_CHECK_TIME } else { Duration::ZERO },
+            unbroken: Mutex::default(),
+        }
     }
 
-    /// Returns once the other coordinators have had their time to object. Call it just after the ledger has answered.
-    pub async fn await_objections(&self) {
+    /// Returns once contact has lasted for [`ROLLBACK_CHECK_TIME`]. Call it just after the ledger has answered.
+    pub async fn wait_for_rollback_checks(&self) {
         let since = self.span().map_or_else(Instant::now, |span| span.first);
-        sleep_until(since + self.objection_time).await;
+        sleep_until(since + self.rollback_check_time).await;
     }
 
     /// Whether the ledger has answered in the last few seconds, and had not gone back.

@@ -10,7 +10,7 @@ use tokio::time::sleep;
 use tracing::{error, info, warn};
 use tutti_ledger::{Digest, Error};
 
-use crate::contact::RETRY_PAUSE;
+use crate::ledger_contact::RETRY_PAUSE;
 use crate::node::Node;
 
 const POLL_PERIOD: Duration = Duration::from_millis(250);

@@ -1,17 +1,23 @@
 //! The coordinator daemon: a thin shell of HTTP, sockets and tasks around the scheduler and the ledger.
 //!
-//! A batch's way through it: `api::submit` reads the upload, `Leader::submit` splits it, offers it to the scheduler
-//! and saves it; `Leader::act` does what the scheduler asks, which is to send orders, combine replies and at last
-//! publish; `api::outcomes` answers from the ledger.
+//! A batch goes through these steps:
 //!
-//! - A worker's word never fails a batch: `check` confirms the fault, in a child process.
-//! - Every coordinator keeps a link to every worker, and campaigns. All that a leader knows dies with its term.
-//! - A term proves with one set of keys. Going over to another is a change of term: see `leader::keys`.
+//! 1. `api::submit` reads the upload, and forwards it if another coordinator leads.
+//! 2. `Leader::submit` splits it into one input for each slice, offers it to the scheduler and saves it in the ledger.
+//! 3. `Leader::act` does what the scheduler asks: it sends orders, combines replies, and publishes the outcome.
+//! 4. `api::outcomes` answers the client from the ledger.
+//!
+//! Invariants:
+//!
+//! - A worker's report alone never fails a batch: `check` confirms the fault, in a child process.
+//! - Every coordinator keeps a link to every worker, and stands for election. A leader's state in memory ends with its
+//!   term.
+//! - A term proves with one set of keys. Switching to another takes a new term: see `leader::keys`.
 //! - Nothing is told to a client from memory alone: ids and outcomes come from the ledger, and a leader has the ledger
 //!   confirm its term before it describes the cluster.
 //!
-//! Imports run one way: `links`, `api` and the two `_watch` modules use `node`, which uses `leader`, and all of them use
-//! the rest.
+//! Imports run one way: `links`, `api` and the two `_watch` modules use `node`, which uses `leader`, and all of them
+//! use the rest.
 //!
 //! This crate knows nothing of workers' insides, or of any one circuit.
 //!
@@ -44,12 +50,12 @@
 
 mod api;
 mod check;
-mod contact;
 mod credentials;
 mod health;
 mod keyring;
 mod keyring_watch;
 mod leader;
+mod ledger_contact;
 mod ledger_watch;
 mod limits;
 mod links;
@@ -59,9 +65,9 @@ mod options;
 mod outcome;
 mod problem;
 mod proof_system;
-mod reach;
 mod roster;
 mod timeline;
+mod worker_counts;
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -79,9 +85,9 @@ pub use crate::options::Options;
 pub use crate::outcome::{PUBLIC_INPUTS_MAX, lost_in_restore};
 
 /// How long a coordinator that was asked to stop goes on with the uploads that it has begun.
-const FAREWELL_TIME_MAX: Duration = Duration::from_secs(5);
-/// A coordinator that takes longer to start opens its port to say why. Until then a client that calls it is turned away by
-/// the kernel, and goes to another at once.
+const SHUTDOWN_TIME_MAX: Duration = Duration::from_secs(5);
+/// A coordinator that takes longer than this to start opens its API port, to tell clients why. Until then the kernel
+/// refuses their connections, and they try another coordinator at once.
 const SILENT_START_MAX: Duration = Duration::from_secs(5);
 
 /// Runs a coordinator until SIGINT or SIGTERM. A leader then resigns, so that a standby takes over at once.
@@ -113,7 +119,7 @@ pub async fn run(options: Options, catalog: Arc<dyn Catalog>) -> anyhow::Result<
         tokio::spawn(node.clone().follow_revocations());
         keyring_watch::open_at_start(&node).await?;
         tokio::spawn(keyring_watch::keep(node.clone()));
-        node.contact.await_objections().await;
+        node.contact.wait_for_rollback_checks().await;
         anyhow::Ok(())
     };
     let explain_delay = async {
@@ -147,7 +153,7 @@ pub async fn run(options: Options, catalog: Arc<dyn Catalog>) -> anyhow::Result<
     }
 
     info!("stopping");
-    let _uploads = tokio::time::timeout(FAREWELL_TIME_MAX, node.uploads.take_all()).await;
+    let _uploads = tokio::time::timeout(SHUTDOWN_TIME_MAX, node.uploads.wait_until_idle()).await;
     campaign.abort();
     if let Some(leader) = node.leader() {
         leader.term.resign().await;

@@ -33,7 +33,7 @@ pub(crate) fn start(node: Arc<Node>, listener: TcpListener, acceptor: Acceptor) 
     Ok(stop.drop_guard())
 }
 
-async fn serve(node: Arc<Node>, listener: TcpListener, acceptor: Acceptor, others: Handle) {
+async fn serve(node: Arc<Node>, listener: TcpListener, acceptor: Acceptor, other_threads: Handle) {
     let forwarded = crate::api::forwarded_routes(node.clone());
     // Every worker dials at once when a coordinator starts.
     let mut lobby = Lobby::new(listener, node.workers_expected as usize);
@@ -41,13 +41,14 @@ async fn serve(node: Arc<Node>, listener: TcpListener, acceptor: Acceptor, other
         let (stream, peer, ticket) = lobby.next().await;
         let (node, acceptor, forwarded) = (node.clone(), acceptor.clone(), forwarded.clone());
         let links = Handle::current();
-        // A stranger gets no task on this thread. In a flood they would be made faster than it could end them.
-        others.spawn(async move {
+        // The handshake runs on the other threads, and only an authenticated worker gets a task on this one. In a flood
+        // of connections, tasks would be made faster than one thread could end them.
+        other_threads.spawn(async move {
             match ticket.unless_evicted(acceptor.accept(stream)).await {
                 Some(Ok(Caller::Worker(hello, link))) => {
-                    links.spawn(async move { attend(&node, &hello, *link).await });
+                    links.spawn(async move { serve_worker(&node, &hello, *link).await });
                 }
-                Some(Ok(Caller::Coordinator(stream))) => _ = tokio::spawn(crate::api::converse(stream, forwarded)),
+                Some(Ok(Caller::Coordinator(stream))) => _ = tokio::spawn(crate::api::serve_standby(stream, forwarded)),
                 Some(Err(Error::Refused(reason))) => warn!(%peer, "refused a worker: {reason}"),
                 Some(Err(error)) => debug!(%peer, %error, "turned away a stranger"),
                 None => {}
@@ -57,13 +58,15 @@ async fn serve(node: Arc<Node>, listener: TcpListener, acceptor: Acceptor, other
 }
 
 /// Serves one worker's link until it breaks.
-async fn attend(node: &Node, hello: &Hello, Link { mut sender, mut receiver, received, peer, .. }: Link) {
+async fn serve_worker(node: &Node, hello: &Hello, Link { mut sender, mut receiver, received, peer, .. }: Link) {
     let _noted = node.credentials.note_link(&hello.name, peer);
     let orders_max = ORDERS_EXTRA_MAX + ORDERS_PER_SLICE_MAX * node.keyring.slices_max() as usize;
     let (outbox, mut queue) = mpsc::channel(orders_max);
     let follower = Follower { outbox, hang_up: CancellationToken::new(), received };
     let mut following: Option<Following> = None;
 
+    // Three loops run side by side: one tells the worker whether this coordinator leads, one writes the queued
+    // messages, and one reads the worker's.
     let announce = async {
         let mut leadership = node.leadership.subscribe();
         loop {
@@ -72,7 +75,7 @@ async fn attend(node: &Node, hello: &Hello, Link { mut sender, mut receiver, rec
             let _ = leadership.changed().await;
         }
     };
-    let speak = async {
+    let write = async {
         loop {
             sender.queue(&queue.recv().await.expect("the follower holds the queue open"))?;
             if queue.is_empty() || sender.queued_bytes() >= TURN_BYTES {
@@ -81,8 +84,8 @@ async fn attend(node: &Node, hello: &Hello, Link { mut sender, mut receiver, rec
             }
         }
     };
-    let listen = async {
-        let mut counted = node.reach.count();
+    let read = async {
+        let mut counted = node.worker_counts.count();
         loop {
             match (receiver.receive().await?, &following) {
                 (Up::Report(report), Some(Following { leader, link })) => leader.handle(Event::Report(*link, report)),
@@ -104,15 +107,15 @@ async fn attend(node: &Node, hello: &Hello, Link { mut sender, mut receiver, rec
         () = revocation => Err(Error::Refused("it is revoked".into())),
         () = follower.hang_up.cancelled() => Err(Error::Refused("the leader hung up".into())),
         ended = announce => ended,
-        ended = speak => ended,
-        ended = listen => ended,
+        ended = write => ended,
+        ended = read => ended,
     };
     if following.is_some() {
         warn!(worker = hello.name, %error, "a worker is gone");
     }
 }
 
-/// A worker's place in one term. The leader hears when it is dropped.
+/// A worker's membership of one term. Dropping it tells the leader that the worker has left.
 struct Following {
     leader: Arc<Leader>,
     link: LinkId,

@@ -1,4 +1,4 @@
-//! What a coordinator has whether or not it leads.
+//! The state that a coordinator has whether or not it leads, and the loop in which it stands for election.
 
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
@@ -11,20 +11,20 @@ use tutti_guard::MemberStatus;
 use tutti_ledger::{BatchId, KeySets, Ledger};
 use tutti_net::Connector;
 
-use crate::contact::Contact;
 use crate::credentials::Credentials;
 use crate::keyring::Keyring;
 use crate::leader::{Leader, TermContext};
+use crate::ledger_contact::LedgerContact;
 use crate::limits::{Reads, Scrapes, Uploads};
 use crate::metrics::Metrics;
 use crate::options::Options;
-use crate::reach::Reach;
 use crate::roster::Roster;
+use crate::worker_counts::WorkerCounts;
 
 /// How often the ledger is asked which workers are revoked. The leader that records one does not wait for this.
 const REVOCATIONS_POLL_PERIOD: Duration = Duration::from_secs(1);
 
-/// How long a coordinator that could not begin its term leaves the seat to the others.
+/// How long a coordinator that could not begin its term waits before it stands again, so that another can win.
 const YIELD_TIME: Duration = Duration::from_millis(500);
 
 pub(crate) struct Node {
@@ -34,12 +34,12 @@ pub(crate) struct Node {
     pub workers_min: u32,
     pub keyring: Arc<Keyring>,
     pub ledger: Ledger,
-    pub contact: Contact,
+    pub contact: LedgerContact,
     pub connector: Connector,
     pub credentials: Credentials,
     pub uploads: Uploads,
     pub metrics: Arc<Metrics>,
-    pub reach: Reach,
+    pub worker_counts: WorkerCounts,
     pub roster: Roster,
     pub reads: Reads,
     pub scrapes: Scrapes,
@@ -47,7 +47,7 @@ pub(crate) struct Node {
     pub leadership: watch::Sender<Option<Arc<Leader>>>,
     /// An id that is known to have its outcome. It wakes clients that wait, and may lag behind the ledger.
     pub published: watch::Sender<BatchId>,
-    /// How the ledger's members were a moment ago. An embedded ledger has none.
+    /// The latest known status of each of the ledger's members. An embedded ledger has none.
     pub ledger_members: watch::Sender<Vec<MemberStatus>>,
     term_context: Arc<TermContext>,
 }
@@ -72,8 +72,8 @@ impl Node {
             name: options.name(),
             deadline: Duration::from_secs(options.deadline.into()),
             uploads: Uploads::new(options.batch_max.saturating_mul(1 << 20)),
-            contact: Contact::new(!options.ledger.is_empty()),
-            reach: Reach::default(),
+            contact: LedgerContact::new(!options.ledger.is_empty()),
+            worker_counts: WorkerCounts::default(),
             roster: Roster::new(options.name(), options.api_url()),
             reads: Reads::new(),
             scrapes: Scrapes::default(),
@@ -96,12 +96,14 @@ impl Node {
         self.leadership.borrow().clone()
     }
 
-    /// Leads whenever the ledger lets it. `address` is where standbys forward to.
+    /// Stands for election, leads until its term ends, and stands again, for ever. `address` is where standbys forward
+    /// to.
     pub async fn campaign(self: Arc<Self>, address: String) {
         loop {
-            let is_cut_off = self.reach.cut_off_test(self.workers_min, self.workers_expected);
-            let term = self.ledger.campaign_against(&self.name, &address, self.reach.linked(), is_cut_off).await;
-            self.contact.await_objections().await;
+            let is_cut_off = self.worker_counts.leader_cut_off_detector(self.workers_min, self.workers_expected);
+            let term =
+                self.ledger.campaign_against(&self.name, &address, self.worker_counts.linked(), is_cut_off).await;
+            self.contact.wait_for_rollback_checks().await;
             // No worker that was revoked before this term may get an order in it.
             if let Err(error) = self.read_revocations().await {
                 warn!("cannot begin to lead: {error}");
@@ -120,7 +122,7 @@ impl Node {
             self.metrics.terms.inc();
             self.leadership.send_replace(Some(leader.clone()));
             tokio::select! {
-                () = leader.keep_time() => {}
+                () = leader.run_ticks() => {}
                 () = leader.keep_pruning() => {}
             }
             self.leadership.send_replace(None);
@@ -147,7 +149,7 @@ impl Node {
     }
 
     pub fn workers_linked(&self) -> u32 {
-        self.reach.linked().load(Ordering::Relaxed)
+        self.worker_counts.linked().load(Ordering::Relaxed)
     }
 
     /// The cluster's sets of keys, as the ledger has them now. From then on, an upload may be as large as any of theirs.

@@ -116,11 +116,11 @@ impl Options {
         own.into_iter().chain(self.api_name.iter().cloned()).collect()
     }
 
-    pub(crate) fn scheduling(&self, proofs: &dyn ProofSystem) -> anyhow::Result<Config> {
+    pub(crate) fn scheduling(&self, proof_system: &dyn ProofSystem) -> anyhow::Result<Config> {
         anyhow::ensure!(self.workers_needed <= self.workers, "--workers-needed must be at most --workers");
         Ok(Config {
-            tasks: Arc::new(proofs.tasks()),
-            slice_costs: proofs.slice_costs(),
+            tasks: Arc::new(proof_system.tasks()),
+            slice_costs: proof_system.slice_costs(),
             workers_expected: self.workers,
             workers_min: self.workers_needed,
             cadence: Duration::from_secs(self.cadence.into()),

@@ -1,4 +1,4 @@
-//! Errors, as RFC 9457 has them.
+//! The API's errors, as RFC 9457's problem documents.
 
 use std::time::Duration;
 
@@ -33,14 +33,14 @@ impl Problem {
         Problem { status, detail: detail.to_string(), retry_after: None, blames_ledger: false }
     }
 
-    /// Trouble that should pass in a moment.
-    pub fn passing(status: StatusCode, detail: impl ToString) -> Self {
+    /// An error that should pass in a moment. The response has a short `Retry-After`.
+    pub fn transient(status: StatusCode, detail: impl ToString) -> Self {
         Problem { retry_after: Some(RETRY_SOON), ..Problem::new(status, detail) }
     }
 
     /// The ledger, or the leader that it should name, gave no answer.
-    pub fn silence(detail: impl ToString) -> Self {
-        Problem { blames_ledger: true, ..Problem::passing(StatusCode::SERVICE_UNAVAILABLE, detail) }
+    pub fn no_answer(detail: impl ToString) -> Self {
+        Problem { blames_ledger: true, ..Problem::transient(StatusCode::SERVICE_UNAVAILABLE, detail) }
     }
 }
 
@@ -91,8 +91,8 @@ impl From<tutti_ledger::Error> for Problem {
     fn from(error: tutti_ledger::Error) -> Self {
         match error {
             tutti_ledger::Error::Pruned(_) => Problem::new(StatusCode::GONE, error),
-            tutti_ledger::Error::Unavailable(_) => Problem::silence(error),
-            _ => Problem::passing(StatusCode::SERVICE_UNAVAILABLE, error),
+            tutti_ledger::Error::Unavailable(_) => Problem::no_answer(error),
+            _ => Problem::transient(StatusCode::SERVICE_UNAVAILABLE, error),
         }
     }
 }
@@ -102,7 +102,7 @@ impl From<anyhow::Error> for Problem {
     fn from(error: anyhow::Error) -> Self {
         match error.downcast::<tutti_ledger::Error>() {
             Ok(error) => error.into(),
-            Err(error) => Problem::passing(StatusCode::SERVICE_UNAVAILABLE, format!("{error:#}")),
+            Err(error) => Problem::transient(StatusCode::SERVICE_UNAVAILABLE, format!("{error:#}")),
         }
     }
 }

@@ -5,7 +5,7 @@ use std::sync::{Arc, Mutex};
 use bytes::Bytes;
 use tutti_circuit::{BatchError, Circuit, Split};
 use tutti_keys::{Catalog, CurveName, KeySet, NamedCurve};
-use tutti_ledger::{BatchId, Link};
+use tutti_ledger::{BatchId, StateTransition};
 use tutti_protocol::{SliceReplies, TaskTable, Verdict};
 use tutti_prover::{Bls12_381, Bn254, Combiner, CoordinatorKey, Round, Task};
 
@@ -28,17 +28,17 @@ pub(crate) trait ProofSystem: Send + Sync {
     fn state_length(&self) -> usize;
 
     /// Blocks while it cuts a batch into its slices' inputs.
-    fn split(self: Arc<Self>, body: &Bytes) -> Result<Arc<dyn Statement>, BatchError>;
+    fn split(self: Arc<Self>, body: &Bytes) -> Result<Arc<dyn SplitBatch>, BatchError>;
 }
 
-/// One batch, split. Its methods block.
-pub(crate) trait Statement: Send + Sync {
+/// One batch, cut into an input for each slice, together with its combiner. Its methods block.
+pub(crate) trait SplitBatch: Send + Sync {
     fn inputs(&self) -> Vec<Bytes>;
 
     fn public_inputs(&self) -> Vec<[u8; 32]>;
 
     /// The states that the batch goes between, if its circuit carries one.
-    fn link(&self, rewinds: bool) -> Option<Link>;
+    fn link(&self, rewinds: bool) -> Option<StateTransition>;
 
     /// Ends a round. A proof comes back only once the verifier has accepted it.
     fn combine(&self, id: BatchId, round: usize, replies: &[SliceReplies]) -> Verdict;
@@ -95,7 +95,7 @@ impl<C: NamedCurve> ProofSystem for System<C> {
         self.circuit.state_length()
     }
 
-    fn split(self: Arc<Self>, body: &Bytes) -> Result<Arc<dyn Statement>, BatchError> {
+    fn split(self: Arc<Self>, body: &Bytes) -> Result<Arc<dyn SplitBatch>, BatchError> {
         let split = self.circuit.split(body)?;
         Ok(Arc::new(Batch { system: self, split, combiner: Mutex::new(None) }))
     }
@@ -108,7 +108,7 @@ struct Batch<C: NamedCurve> {
     combiner: Mutex<Option<Combiner<C>>>,
 }
 
-impl<C: NamedCurve> Statement for Batch<C> {
+impl<C: NamedCurve> SplitBatch for Batch<C> {
     fn inputs(&self) -> Vec<Bytes> {
         self.split.inputs.clone()
     }
@@ -117,11 +117,11 @@ impl<C: NamedCurve> Statement for Batch<C> {
         self.split.public_inputs.iter().copied().map(tutti_verifier::encoding::word).collect()
     }
 
-    fn link(&self, rewinds: bool) -> Option<Link> {
+    fn link(&self, rewinds: bool) -> Option<StateTransition> {
         let length = self.system.circuit.state_length();
         let public_inputs = self.public_inputs();
         let digest = |state: usize| tutti_ledger::digest(public_inputs[state * length..][..length].as_flattened());
-        (length > 0).then(|| Link { start: digest(0), end: digest(1), rewinds })
+        (length > 0).then(|| StateTransition { start: digest(0), end: digest(1), rewinds })
     }
 
     fn combine(&self, id: BatchId, round: usize, replies: &[SliceReplies]) -> Verdict {

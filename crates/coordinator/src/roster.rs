@@ -91,8 +91,8 @@ mod tests {
         let [a, b, c] = ["a", "b", "c"].map(roster);
         let start = Instant::now();
         a.learn([b.own_entry(0), c.own_entry(0)], start);
-        let last_words = a.list(0, start);
-        b.learn(last_words.clone(), start);
+        let stderr_tail = a.list(0, start);
+        b.learn(stderr_tail.clone(), start);
 
         let later = start + SILENCE_MAX;
         b.learn([c.own_entry(0)], later);

@@ -9,7 +9,7 @@ use tutti_protocol::JobId;
 
 /// Finished timelines that are kept.
 const TIMELINES_MAX: usize = 64;
-/// A calm proof has five notes for each slice.
+/// The most notes kept for each slice. A proof without faults has five.
 const NOTES_PER_SLICE_MAX: usize = 16;
 const NOTES_EXTRA_MAX: usize = 1024;
 
@@ -43,7 +43,7 @@ impl Timelines {
         self.open.iter().find(|timeline| timeline.job == job)?.batch_id
     }
 
-    pub fn name(&mut self, job: JobId, id: BatchId, now: Duration) {
+    pub fn set_id(&mut self, job: JobId, id: BatchId, now: Duration) {
         self.open(job, now).batch_id = Some(id);
     }
 

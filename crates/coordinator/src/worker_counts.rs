@@ -1,35 +1,36 @@
 //! Noticing a leader that holds the ledger but is cut off from the workers.
 //!
-//! Its beat in the ledger goes on, so no standby would take over. But workers dial every coordinator, and say when
-//! they have no leader. Paused or dead workers say nothing, so a mere shortage of workers unseats nobody.
+//! Such a leader's heartbeat in the ledger goes on, so no standby would take over. But workers dial every coordinator,
+//! and tell each one when they have no leader. Paused or dead workers say nothing, so a mere shortage of workers
+//! deposes nobody.
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
-use tutti_ledger::Leader;
+use tutti_ledger::LeaderRecord;
 
-/// Longer than workers take to find a new leader.
-const PATIENCE: Duration = Duration::from_secs(2);
+/// How long a leader must have been short of workers before it is replaced. Workers find a new leader in less.
+const SHORTAGE_TIME_MIN: Duration = Duration::from_secs(2);
 
 /// The workers that are linked to this coordinator.
 #[derive(Default)]
-pub(crate) struct Reach {
+pub(crate) struct WorkerCounts {
     linked: Arc<AtomicU32>,
     /// Those of them that follow a leader.
     led: AtomicU32,
 }
 
-/// One worker's place in the count.
+/// Counts one linked worker, until it is dropped.
 pub(crate) struct Counted<'a> {
-    reach: &'a Reach,
+    worker_counts: &'a WorkerCounts,
     is_led: bool,
 }
 
-impl Reach {
+impl WorkerCounts {
     pub fn count(&self) -> Counted<'_> {
         self.linked.fetch_add(1, Relaxed);
-        Counted { reach: self, is_led: false }
+        Counted { worker_counts: self, is_led: false }
     }
 
     /// The count of linked workers, as it changes.
@@ -37,22 +38,24 @@ impl Reach {
         self.linked.clone()
     }
 
-    /// A test to repeat on the leader: has it had too few workers for some time, while this coordinator has enough?
-    /// Too few is fewer than are `needed`, than three quarters of those `expected`, or than half of those that reach
-    /// this coordinator. A bar counts only if this coordinator would clear it.
+    /// Returns a function that a standby calls on each poll, and that says whether to replace the leader. It does once
+    /// the leader has had too few workers for some time, while this coordinator has enough. There are three thresholds:
+    /// the workers `needed`, three quarters of those `expected`, and half of those linked to this coordinator. A
+    /// threshold counts only if this coordinator reaches it.
     ///
-    /// The test is also given the leader's own count of linked workers, since some of those may be out of this
-    /// coordinator's sight. So the seat moves only to a coordinator with more workers, and cannot go round for ever.
-    pub fn cut_off_test(&self, needed: u32, expected: u32) -> impl FnMut(&Leader, u32) -> bool {
+    /// The function is also given the leader's own count of linked workers, since some of those may not reach this
+    /// coordinator. So leadership moves only to a coordinator with more workers, and cannot go round for ever.
+    pub fn leader_cut_off_detector(&self, needed: u32, expected: u32) -> impl FnMut(&LeaderRecord, u32) -> bool {
         let most = (expected * 3).div_ceil(4);
         let mut suspect: Option<(u64, Instant)> = None;
         move |leader, linked_to_leader| {
             let led = self.led.load(Relaxed).max(linked_to_leader);
             let linked = self.linked.load(Relaxed);
-            let bars = [needed, most, linked.div_ceil(2)];
-            let is_short = needed <= linked && bars.iter().any(|&bar| led < bar && bar <= linked);
+            let thresholds = [needed, most, linked.div_ceil(2)];
+            let is_short =
+                needed <= linked && thresholds.iter().any(|&threshold| led < threshold && threshold <= linked);
             suspect.take_if(|(epoch, _)| !is_short || *epoch != leader.epoch);
-            is_short && suspect.get_or_insert((leader.epoch, Instant::now())).1.elapsed() >= PATIENCE
+            is_short && suspect.get_or_insert((leader.epoch, Instant::now())).1.elapsed() >= SHORTAGE_TIME_MIN
         }
     }
 }
@@ -60,8 +63,8 @@ impl Reach {
 impl Counted<'_> {
     pub fn set_led(&mut self, is_led: bool) {
         match (std::mem::replace(&mut self.is_led, is_led), is_led) {
-            (false, true) => _ = self.reach.led.fetch_add(1, Relaxed),
-            (true, false) => _ = self.reach.led.fetch_sub(1, Relaxed),
+            (false, true) => _ = self.worker_counts.led.fetch_add(1, Relaxed),
+            (true, false) => _ = self.worker_counts.led.fetch_sub(1, Relaxed),
             _ => {}
         }
     }
@@ -70,6 +73,6 @@ impl Counted<'_> {
 impl Drop for Counted<'_> {
     fn drop(&mut self) {
         self.set_led(false);
-        self.reach.linked.fetch_sub(1, Relaxed);
+        self.worker_counts.linked.fetch_sub(1, Relaxed);
     }
 }

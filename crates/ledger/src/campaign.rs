@@ -1,6 +1,8 @@
-//! Who leads. The leader counts up a beat; a standby that sees it stand still takes the seat, with the next epoch.
+//! Leader election. The key `seat` names the leader, and the leader's heartbeat is a counter under `seat/beat`. A
+//! standby that sees the counter stand still writes itself into the seat, with the next epoch.
 //!
-//! A wrong guess costs only a change of leader, since the old one's writes all check the seat.
+//! A standby that takes over from a live leader does no harm beyond the change of leader: each of the old leader's
+//! writes checks the seat, and now fails.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -12,22 +14,23 @@ use tokio::time::{Instant, sleep};
 
 use crate::schema::{BEAT, Beat, SEAT, Seat, decode, encode};
 use crate::store::{StoreError, Transaction, only};
-use crate::{Error, Leader, Ledger, Term};
+use crate::{Error, LeaderRecord, Ledger, Term};
 
 const BEAT_PERIOD: Duration = Duration::from_millis(150);
-const LOOK_PERIOD: Duration = Duration::from_millis(100);
-/// Time alone is no evidence: while the store or this host stalls, the leader cannot beat either. So a standby must
-/// also have seen the same beat this many times, each a chance that the leader had to write.
-const LOOKS_MIN: u32 = 5;
+const POLL_PERIOD: Duration = Duration::from_millis(100);
+/// A standby must have read the same heartbeat this many times before it takes over. Time alone is no evidence: while
+/// the store or this host stalls, the leader cannot write either. Each read shows that the store was working.
+const POLLS_MIN: u32 = 5;
 
 /// What a standby has seen of the leader.
 struct Watch {
     seat: Option<Bytes>,
     beat: Option<Bytes>,
-    /// The last look before this beat appeared. The wait counts from there, so that it overlaps a stall of the store.
+    /// The time of the last poll before this heartbeat appeared. The wait counts from there, so that it overlaps a
+    /// stall of the store.
     since: Instant,
-    looked: Instant,
-    looks: u32,
+    polled_at: Instant,
+    polls: u32,
 }
 
 impl Ledger {
@@ -47,50 +50,52 @@ impl Ledger {
         name: &str,
         address: &str,
         workers: Arc<AtomicU32>,
-        mut should_replace: impl FnMut(&Leader, u32) -> bool,
+        mut should_replace: impl FnMut(&LeaderRecord, u32) -> bool,
     ) -> Term {
-        let mut watch = Watch { seat: None, beat: None, since: Instant::now(), looked: Instant::now(), looks: 0 };
+        let mut watch = Watch { seat: None, beat: None, since: Instant::now(), polled_at: Instant::now(), polls: 0 };
         loop {
-            match self.look(name, address, &workers, &mut watch, &mut should_replace).await {
+            match self.poll_seat(name, address, &workers, &mut watch, &mut should_replace).await {
                 Ok(Some(term)) => return term,
                 Ok(None) => {}
                 Err(error) => {
                     tracing::debug!(%error, "cannot campaign");
-                    watch.looks = 0;
+                    watch.polls = 0;
                 }
             }
-            sleep(LOOK_PERIOD).await;
+            sleep(POLL_PERIOD).await;
         }
     }
 
-    /// Looks at the seat once, and takes it if it is free.
-    async fn look(
+    /// Reads the seat once, and takes it if it is free or its holder should be replaced.
+    async fn poll_seat(
         &self,
         name: &str,
         address: &str,
         workers: &Arc<AtomicU32>,
         watch: &mut Watch,
-        should_replace: &mut impl FnMut(&Leader, u32) -> bool,
+        should_replace: &mut impl FnMut(&LeaderRecord, u32) -> bool,
     ) -> Result<Option<Term>, Error> {
         let mut entries: BTreeMap<_, _> = self.read_all(SEAT.into()..only(BEAT).end).await?.into_iter().collect();
         let (seat, beat) = (entries.remove(SEAT), entries.remove(BEAT));
         if (&seat, &beat) != (&watch.seat, &watch.beat) {
-            *watch = Watch { seat, beat, since: watch.looked, looks: 0, ..*watch };
+            *watch = Watch { seat, beat, since: watch.polled_at, polls: 0, ..*watch };
         }
-        (watch.looked, watch.looks) = (Instant::now(), watch.looks.saturating_add(1));
+        watch.polled_at = Instant::now();
+        watch.polls = watch.polls.saturating_add(1);
         let seat = watch.seat.as_ref().map_or(Ok(Seat::Vacant { epoch: 0 }), |bytes| decode(SEAT, bytes))?;
         let beat = watch.beat.as_ref().and_then(|bytes| decode::<Beat>(BEAT, bytes).ok());
-        let its_workers = beat.map_or(0, |beat| beat.workers);
-        let mut is_unfit = || matches!(&seat, Seat::Held(leader) if should_replace(leader, its_workers));
+        let leader_workers = beat.map_or(0, |beat| beat.workers);
+        let mut is_unfit = || matches!(&seat, Seat::Held(leader) if should_replace(leader, leader_workers));
         if !self.is_free(&seat, name, watch) && !is_unfit() {
             return Ok(None);
         }
         self.progress().await?; // Nobody may lead a ledger that is halted, or waits to be restored.
         let epoch = seat.epoch().checked_add(1).ok_or_else(|| Error::Damaged("the epochs have run out".into()))?;
-        let mine = encode(&Seat::Held(Leader { name: name.into(), address: address.into(), epoch }));
+        let mine = encode(&Seat::Held(LeaderRecord { name: name.into(), address: address.into(), epoch }));
         let bid = Transaction::default().check(SEAT, watch.seat.clone()).check(BEAT, watch.beat.clone());
         self.last_bid.store(epoch, Relaxed);
-        // Only a plain yes wins. If the bid landed unseen, the next look finds our name and bids again.
+        // Only a definite success counts. If the write was applied but its answer lost, the next poll finds this
+        // coordinator's name in the seat and bids again.
         if !self.commit(&bid.put(SEAT, mine.clone())).await? {
             return Ok(None);
         }
@@ -98,14 +103,15 @@ impl Ledger {
     }
 
     fn is_free(&self, seat: &Seat, name: &str, watch: &Watch) -> bool {
-        let (Seat::Held(leader), Some(patience)) = (seat, self.options.takeover_after) else { return true };
-        // A later epoch under our name is a live twin. Waiting for it like any rival keeps the two from taking turns.
+        let (Seat::Held(leader), Some(takeover_after)) = (seat, self.options.takeover_after) else { return true };
+        // A later epoch under this coordinator's name belongs to another live process with the same name. Waiting for
+        // it like any other leader keeps the two from deposing each other for ever.
         let last_bid = self.last_bid.load(Relaxed);
-        let is_our_past = leader.name == name && (last_bid == 0 || leader.epoch <= last_bid);
-        is_our_past || (watch.looks >= LOOKS_MIN && watch.since.elapsed() >= patience)
+        let is_our_earlier_term = leader.name == name && (last_bid == 0 || leader.epoch <= last_bid);
+        is_our_earlier_term || (watch.polls >= POLLS_MIN && watch.since.elapsed() >= takeover_after)
     }
 
-    /// Beats for the holder of `seat`, until it is deposed or the store stays silent for a whole deadline.
+    /// Writes heartbeats for the holder of `seat`, until it is deposed or the store stays silent for a whole deadline.
     pub(crate) async fn beat(&self, seat: &Bytes, workers: &AtomicU32) -> Error {
         if self.options.takeover_after.is_none() {
             return std::future::pending().await;

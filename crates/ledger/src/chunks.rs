@@ -26,7 +26,7 @@ impl Ledger {
     pub(crate) async fn get_chunks(&self, record: Record) -> Result<Option<Bytes>, Error> {
         let fetch = |index| async move {
             let key = record.upload.chunk(index);
-            match self.persist(|| self.store.peek(&key)).await? {
+            match self.retry(|| self.store.peek(&key)).await? {
                 None => self.get(&key).await,
                 found => Ok(found),
             }

@@ -1,7 +1,7 @@
 //! A coordinator's high-water mark: the furthest that it has seen the ledger get. `rollback` compares the two.
 //!
-//! The mark is kept in memory and, if a file is given, on disk. It is only a second witness to what the ledger holds, so
-//! a file that is lost, damaged or cannot be written earns a warning and stops nothing.
+//! The mark is kept in memory and, if a file is given, on disk. It is only a cross-check on the ledger, so a file that
+//! is lost, damaged or cannot be written causes a warning and stops nothing.
 
 use std::fs::File;
 use std::io::{self, Write};

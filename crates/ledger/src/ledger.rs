@@ -16,7 +16,7 @@ use crate::high_water::HighWater;
 use crate::rollback::CompareBatch;
 use crate::schema::{self, BINDING, Binding, KEY_SETS, PROGRESS, Record, SEAT, Seat, decode, encode};
 use crate::store::{EmbeddedStore, EtcdStore, Key, Store, StoreError, Transaction, only};
-use crate::{Address, Batch, BatchId, Digest, Error, KeySets, Leader, Progress, credentials};
+use crate::{Address, Batch, BatchId, Digest, Error, KeySets, LeaderRecord, Progress, credentials};
 
 /// The most entries asked of the store at once.
 pub(crate) const PAGE_ENTRIES_MAX: usize = 256;
@@ -58,7 +58,8 @@ pub struct Ledger {
     pub(crate) options: Options,
     /// The last epoch that this process bid for; 0 before the first.
     pub(crate) last_bid: Arc<AtomicU64>,
-    /// Once it is set, an empty store means that the ledger was lost, not that it is new.
+    /// Whether [`Ledger::bind`] has succeeded. From then on, an empty store means that the ledger was lost, not that it
+    /// is new.
     pub(crate) is_bound: Arc<AtomicBool>,
     pub(crate) high_water: HighWater,
 }
@@ -119,7 +120,7 @@ impl Ledger {
     }
 
     /// Who won the last campaign, unless it has resigned. It may have died since.
-    pub async fn leader(&self) -> Result<Option<Leader>, Error> {
+    pub async fn leader(&self) -> Result<Option<LeaderRecord>, Error> {
         match self.record(SEAT).await? {
             Some(Seat::Held(leader)) => Ok(Some(leader)),
             Some(Seat::Vacant { .. }) | None => self.progress().await.map(|_| None), // A halt vacates the seat.
@@ -195,15 +196,15 @@ impl Ledger {
     }
 
     pub(crate) async fn get(&self, key: &str) -> Result<Option<Bytes>, Error> {
-        Ok(self.persist(|| self.store.read(only(key), 1)).await?.pop().map(|(_, value)| value))
+        Ok(self.retry(|| self.store.read(only(key), 1)).await?.pop().map(|(_, value)| value))
     }
 
     /// The entries in `keys`, which must not be chunks. A damaged value is taken from another replica if it can be.
     pub(crate) async fn read_all(&self, mut keys: Range<Key>) -> Result<Vec<(Key, Bytes)>, Error> {
         let mut entries = Vec::new();
         loop {
-            let mut page = self.persist(|| self.store.read(keys.clone(), PAGE_ENTRIES_MAX)).await?;
-            self.mend(&mut page).await?;
+            let mut page = self.retry(|| self.store.read(keys.clone(), PAGE_ENTRIES_MAX)).await?;
+            self.replace_damaged(&mut page).await?;
             let rest = page.get(PAGE_ENTRIES_MAX - 1).map(|(last, _)| only(last).end);
             entries.extend(page);
             match rest {
@@ -214,11 +215,12 @@ impl Ledger {
     }
 
     pub(crate) async fn commit(&self, transaction: &Transaction) -> Result<bool, StoreError> {
-        self.persist(|| self.store.commit(transaction.clone())).await
+        self.retry(|| self.store.commit(transaction.clone())).await
     }
 
-    /// Repeats a call until it is answered or the deadline passes. `Full` comes back only if no attempt is in doubt.
-    pub(crate) async fn persist<T, F>(&self, call: impl Fn() -> F) -> Result<T, StoreError>
+    /// Repeats a call until it is answered or the deadline passes. It returns `Full` only if no earlier attempt might
+    /// still be applied.
+    pub(crate) async fn retry<T, F>(&self, call: impl Fn() -> F) -> Result<T, StoreError>
     where
         F: Future<Output = Result<T, StoreError>>,
     {

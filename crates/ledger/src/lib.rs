@@ -66,7 +66,7 @@ pub use format::{FORMAT_READ_MAX, FORMAT_WRITTEN};
 pub use key_sets::{Alternate, KeyChange, KeySetId, KeySetRecord, KeySets};
 pub use ledger::{Ledger, Options};
 pub use repair::{Damage, Item};
-pub use schema::{Batch, Halt, Leader, Link, Progress};
+pub use schema::{Batch, Halt, LeaderRecord, Progress, StateTransition};
 pub use term::{Accepted, Cancellation, NewBatch, Term};
 
 /// A batch's place in the order, from 1.

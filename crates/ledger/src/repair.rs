@@ -91,10 +91,10 @@ impl Ledger {
     }
 
     /// Replaces each value that fails its checksum by another replica's, if one has it whole.
-    pub(crate) async fn mend(&self, entries: &mut Entries) -> Result<(), Error> {
+    pub(crate) async fn replace_damaged(&self, entries: &mut Entries) -> Result<(), Error> {
         for (key, value) in entries {
-            // Transactions compare the single keys, so a replica with a bad copy of one is going its own way. That
-            // must stay an error, until the member is restarted.
+            // Transactions check keys such as `seat` and `progress`, so a replica with a bad copy of one has begun to
+            // diverge from the others. That must stay an error until the member is restarted.
             let is_content = schema::contents().iter().any(|keys| keys.contains(key));
             if self.store.replicas() > 1 && is_content && schema::unseal(key, value).is_err() {
                 *value = self.value_from_replicas(key).await?.unwrap_or_default();
@@ -138,7 +138,7 @@ impl Ledger {
 
     /// A transaction that fails once the seat has changed, so that a late repair cannot reach a restored ledger.
     async fn present_fence(&self) -> Result<Transaction, Error> {
-        let seat = self.persist(|| self.store.read(only(SEAT), 1)).await?.pop();
+        let seat = self.retry(|| self.store.read(only(SEAT), 1)).await?.pop();
         Ok(Transaction::default().check(SEAT, seat.map(|(_, seat)| seat)))
     }
 
@@ -167,7 +167,7 @@ impl Ledger {
         mut take: impl FnMut(Entries),
     ) -> Result<(), Error> {
         while !keys.is_empty() {
-            let page = self.persist(|| self.store.read_replica(replica, keys.clone(), page_entries)).await?;
+            let page = self.retry(|| self.store.read_replica(replica, keys.clone(), page_entries)).await?;
             keys.start = page.get(page_entries - 1).map_or(keys.end.clone(), |(last, _)| only(last).end);
             take(page);
         }

@@ -26,7 +26,7 @@ pub(crate) enum CompareBatch {
 }
 
 /// The key `progress` and those under it, as one read found them.
-struct Standing(BTreeMap<Key, Bytes>);
+struct ProgressKeys(BTreeMap<Key, Bytes>);
 
 impl Ledger {
     /// The last id given out, and the last with an outcome. It is an error if the ledger is behind what this
@@ -38,20 +38,25 @@ impl Ledger {
     pub(crate) async fn checked_progress(&self, compare: CompareBatch) -> Result<Progress, Error> {
         // The mark is taken before the read, so a ledger that has not gone back cannot be behind it.
         let mark = self.high_water.mark();
-        let standing = Standing(self.read_all(PROGRESS.into()..only(RESTORE).end).await?.into_iter().collect());
-        format::check(standing.record(FORMAT)?)?;
-        let stored: Option<Progress> = standing.record(PROGRESS)?;
-        let restore: LastRestore = standing.record(RESTORE)?.unwrap_or_default();
+        let progress_keys =
+            ProgressKeys(self.read_all(PROGRESS.into()..only(RESTORE).end).await?.into_iter().collect());
+        format::check(progress_keys.record(FORMAT)?)?;
+        let stored: Option<Progress> = progress_keys.record(PROGRESS)?;
+        let restore: LastRestore = progress_keys.record(RESTORE)?.unwrap_or_default();
         let progress = stored.unwrap_or_default();
         let has_new_ids = progress.last_accepted > mark.progress.last_accepted;
         let last_id = progress.last_accepted.max(mark.progress.last_accepted);
 
-        if let Some(halt) = standing.record::<Halt>(HALT)? {
+        if let Some(halt) = progress_keys.record::<Halt>(HALT)? {
             let is_enough = halt.last_id >= last_id;
-            return Err(if is_enough { Error::WentBack(halt) } else { self.halt(&standing, halt.why, last_id).await });
+            return Err(if is_enough {
+                Error::WentBack(halt)
+            } else {
+                self.halt(&progress_keys, halt.why, last_id).await
+            });
         }
         if let Some(why) = shortfall(&mark, stored, restore) {
-            return Err(self.halt(&standing, why, last_id).await);
+            return Err(self.halt(&progress_keys, why, last_id).await);
         }
         if stored.is_none() && self.is_bound.load(Relaxed) {
             return Err(Error::Damaged("it has become empty".into()));
@@ -60,7 +65,7 @@ impl Ledger {
         let marked_id = mark.progress.last_accepted;
         let compares = restore == mark.restore && (has_new_ids || compare == CompareBatch::Always);
         if compares && self.contradicts(&mark).await? {
-            return Err(self.halt(&standing, format!("id {marked_id} has gone to a second batch"), last_id).await);
+            return Err(self.halt(&progress_keys, format!("id {marked_id} has gone to a second batch"), last_id).await);
         }
         let is_same_batch = restore == mark.restore && !has_new_ids;
         let last_batch = if is_same_batch { mark.last_batch } else { self.fingerprint(progress.last_accepted).await? };
@@ -79,16 +84,16 @@ impl Ledger {
     }
 
     /// Tries to halt the ledger, and returns the error to give either way. If it fails, the next read tries again.
-    async fn halt(&self, standing: &Standing, why: String, last_id: BatchId) -> Error {
+    async fn halt(&self, progress_keys: &ProgressKeys, why: String, last_id: BatchId) -> Error {
         let halt = Halt { why, last_id };
-        if let Err(error) = self.write_halt(standing, &halt).await {
+        if let Err(error) = self.write_halt(progress_keys, &halt).await {
             tracing::warn!(%error, "cannot halt the ledger yet");
         }
         Error::WentBack(halt)
     }
 
     /// Writes only to the very ledger that was judged, so that a late copy of the write cannot halt a restored one.
-    async fn write_halt(&self, standing: &Standing, halt: &Halt) -> Result<(), Error> {
+    async fn write_halt(&self, progress_keys: &ProgressKeys, halt: &Halt) -> Result<(), Error> {
         let seat = self.get(SEAT).await?;
         let binding = self.get(BINDING).await?;
         if binding == Some(encode(&Binding::Restoring)) {
@@ -98,7 +103,7 @@ impl Ledger {
         let vacant = Seat::Vacant { epoch: epoch.saturating_add(1) };
         let mut write = Transaction::default().check(SEAT, seat).check(BINDING, binding);
         for key in [PROGRESS, HALT, RESTORE] {
-            write = write.check(key, standing.0.get(key).cloned());
+            write = write.check(key, progress_keys.0.get(key).cloned());
         }
         self.commit(&write.put(HALT, encode(halt)).put(SEAT, encode(&vacant))).await?;
         Ok(())
@@ -128,7 +133,7 @@ fn shortfall(mark: &Mark, stored: Option<Progress>, restore: LastRestore) -> Opt
     }
 }
 
-impl Standing {
+impl ProgressKeys {
     fn record<T: DeserializeOwned>(&self, key: &str) -> Result<Option<T>, Error> {
         self.0.get(key).map(|bytes| decode(key, bytes)).transpose()
     }

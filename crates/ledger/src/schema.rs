@@ -38,7 +38,7 @@ pub const PRUNED: &str = "progress/pruned";
 pub const RESTORE: &str = "progress/restore";
 const CHECKSUM_BYTES: usize = 8;
 
-/// What a ledger is for.
+/// The verifying key that a ledger belongs to, or that a restore is still filling it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Binding {
     Restoring,
@@ -54,7 +54,7 @@ pub enum Binding {
 
 /// The coordinator that may write.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Leader {
+pub struct LeaderRecord {
     /// Its name.
     pub name: String,
     /// Where to reach it, as it gave it to [`crate::Ledger::campaign`].
@@ -63,16 +63,17 @@ pub struct Leader {
     pub epoch: u64,
 }
 
+/// The value of the key `seat`: who leads, if anybody, and the latest epoch.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Seat {
     Vacant { epoch: u64 },
-    Held(Leader),
+    Held(LeaderRecord),
 }
 
 impl Seat {
     pub fn epoch(&self) -> u64 {
         match self {
-            Self::Vacant { epoch } | Self::Held(Leader { epoch, .. }) => *epoch,
+            Self::Vacant { epoch } | Self::Held(LeaderRecord { epoch, .. }) => *epoch,
         }
     }
 }
@@ -107,16 +108,16 @@ pub struct LastRestore {
 /// What is known of a batch besides its body.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Batch {
-    /// The caller's own name for it.
+    /// The random name that the leader gave the batch at its upload, by which workers know it.
     pub job: u64,
     /// The body's [`crate::digest`].
     pub digest: Digest,
     /// The body's length.
     pub bytes: u64,
-    /// The caller's clock when it came.
+    /// When the upload began, in milliseconds since 1970 by the leader's clock.
     pub accepted_at_ms: u64,
-    /// Its place in a chain of states, if its circuit carries one.
-    pub link: Option<Link>,
+    /// The states that it starts from and ends at, if its circuit carries a state.
+    pub link: Option<StateTransition>,
     /// Whether its outcome must be a failure.
     pub is_cancelled: bool,
     /// The keys that it is proven with.
@@ -125,7 +126,7 @@ pub struct Batch {
 
 /// The states that a batch goes between. The ledger only keeps them, so that a leader needs no body to compare them.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Link {
+pub struct StateTransition {
     /// The digest of the state that it starts from.
     pub start: Digest,
     /// The digest of the state that it ends at.
@@ -152,7 +153,7 @@ struct StoredRecord {
     upload: Upload,
     chunks: u32,
     #[serde(deserialize_with = "default_if_absent")]
-    link: Option<Link>,
+    link: Option<StateTransition>,
     #[serde(deserialize_with = "default_if_absent")]
     is_cancelled: bool,
     #[serde(deserialize_with = "default_if_absent")]
@@ -251,7 +252,7 @@ pub fn id_in(key: &str) -> Result<BatchId, Error> {
     id.ok_or_else(|| Error::Damaged(format!("the key {key} holds no id")))
 }
 
-/// What a leader writes several times a second.
+/// The leader's heartbeat, which it writes several times a second.
 #[derive(Serialize, Deserialize)]
 pub struct Beat {
     /// Rises with each beat of a term.
@@ -269,7 +270,7 @@ pub fn decode<T: DeserializeOwned>(key: &str, sealed: &Bytes) -> Result<T, Error
         .map_err(|error| Error::Damaged(format!("{key} cannot be read ({error})")))
 }
 
-/// Appends a checksum, since neither engine checks what it reads back.
+/// Appends a checksum, since neither redb nor etcd checks what it reads back. A value with one is *sealed*.
 pub fn seal(bytes: &[u8]) -> Bytes {
     [bytes, &crate::digest(bytes)[..CHECKSUM_BYTES]].concat().into()
 }

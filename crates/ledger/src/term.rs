@@ -15,13 +15,14 @@ use crate::ledger::FREE_BYTES_MIN;
 use crate::schema::{self, KEY_SETS, LastRestore, PROGRESS, Record, SEAT, Seat, Upload, decode, encode};
 use crate::store::{Key, StoreError, Transaction};
 use crate::uploads::Uploads;
-use crate::{Batch, BatchId, Digest, Error, KeyChange, KeySetId, KeySets, Ledger, Link, Progress};
+use crate::{Batch, BatchId, Digest, Error, KeyChange, KeySetId, KeySets, Ledger, Progress, StateTransition};
 
-/// An outcome is one value, and a page of them is one answer.
+/// The largest outcome. Each is stored as one value, and a whole page of them must fit in one answer from the store.
 const OUTCOME_BYTES_MAX: usize = 256 << 10;
-/// etcd takes 128 operations in a transaction.
+/// The most ranges deleted in one transaction. etcd allows 128 operations.
 const DELETES_MAX: usize = 64;
-/// Failed uploads are deleted at once. This is for chunks that arrive later still.
+/// How often chunks that belong to no batch are deleted. A failed upload's chunks are deleted at once, but some of its
+/// writes may reach the store after that.
 const SWEEP_PERIOD: Duration = Duration::from_secs(30);
 
 /// A batch to save.
@@ -38,12 +39,12 @@ pub struct NewBatch {
     /// See [`Batch::accepted_at_ms`].
     pub accepted_at_ms: u64,
     /// See [`Batch::link`].
-    pub link: Option<Link>,
+    pub link: Option<StateTransition>,
     /// See [`Batch::key_set`]. It must be one of the sets that take batches in this term.
     pub key_set: KeySetId,
 }
 
-/// What became of a batch.
+/// The result of [`Term::accept`].
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Accepted {
     /// It is saved, with this id.
@@ -141,14 +142,15 @@ impl Term {
         }
     }
 
-    /// Saves a batch durably and gives it the next id. Calls may overlap. One that is dropped runs on.
+    /// Saves a batch durably and gives it the next id. Calls may overlap. Dropping the future does not stop the save.
     pub async fn accept(&self, batch: NewBatch) -> Result<Accepted, Error> {
         self.spawn(|writer| async move { writer.accept(batch).await })
             .await
             .unwrap_or_else(|stop| Err(self.stopped(&stop)))
     }
 
-    /// Publishes the outcome of the oldest batch that has none, and deletes its body. A call that is dropped runs on.
+    /// Publishes the outcome of the oldest batch that has none, and deletes its body. Dropping the future does not stop
+    /// the write.
     ///
     /// After [`Error::Full`] or [`Error::Unavailable`], call again. Repeating a call that succeeded is harmless.
     /// A batch that is cancelled gets [`Error::Cancelled`].
@@ -165,8 +167,8 @@ impl Term {
             .unwrap_or_else(|stop| Err(self.stopped(&stop)))
     }
 
-    /// Durably bars every outcome but a failure, in this term and all later ones. It does not read the batch's body.
-    /// A call that is dropped runs on, and repeating one is harmless.
+    /// Durably records that a batch's outcome must be a failure, in this term and all later ones. It does not read the
+    /// batch's body. Dropping the future does not stop the write, and repeating the call is harmless.
     pub async fn cancel(&self, id: BatchId) -> Result<Cancellation, Error> {
         self.spawn(|writer| async move { writer.cancel(id).await })
             .await
@@ -192,8 +194,9 @@ impl Term {
 
     /// Makes a change to `sets`, which must be the cluster's sets of keys as this term found them, and returns the result.
     ///
-    /// If that differs, the same write ends the term. So a term never sees its keys change, and an upload that is under
-    /// way goes to the next term, which chooses its keys afresh. A call that is dropped runs on.
+    /// If the result differs from `sets`, the same write ends the term. So a term never sees its keys change, and an
+    /// upload that is under way goes to the next term, which chooses its keys afresh. Dropping the future does not stop
+    /// the write.
     pub async fn change_keys(&self, sets: KeySets, change: KeyChange) -> Result<KeySets, Error> {
         self.spawn(|writer| async move { writer.change_keys(sets, change).await })
             .await
@@ -222,12 +225,15 @@ impl Term {
     }
 }
 
+/// The state of a term that its background tasks share.
 struct Writer {
     ledger: Ledger,
     epoch: u64,
+    /// The value that this term wrote under `seat`. Every write checks that it is still there.
     seat: Bytes,
     restore: LastRestore,
-    /// Held across each write that moves it, so that only one is ever in doubt.
+    /// Locked for the whole of each write that changes the progress, so that the result of at most one such write is
+    /// ever unknown.
     head: tokio::sync::Mutex<Head>,
     uploads: Mutex<Uploads>,
     /// The cancelled batches of the backlog. It changes only while `head` is held, but can be read without waiting.
@@ -237,6 +243,7 @@ struct Writer {
     over: CancellationToken,
 }
 
+/// The term's copy of the ledger's progress and of its backlog.
 struct Head {
     /// `progress` as it is in the store.
     saved: Option<Bytes>,
@@ -249,8 +256,8 @@ impl Writer {
         if crate::digest(&new.body) != new.digest {
             return Err(Error::Refused("the digest is not that of the body".into()));
         }
-        if let Some(seen) = self.seen(&new).await? {
-            return Ok(seen);
+        if let Some(earlier) = self.find_earlier(&new).await? {
+            return Ok(earlier);
         }
         let bytes_max = self.ledger.options.backlog_bytes_max;
         let upload = self.uploads().begin(new.body.len() as u64, bytes_max).ok_or(Error::Full)?;
@@ -278,8 +285,8 @@ impl Writer {
 
         let mut head = self.head.lock().await;
         // The same request may have been saved while this copy was uploading.
-        if let Some(seen) = self.seen(new).await? {
-            return Ok(seen);
+        if let Some(earlier) = self.find_earlier(new).await? {
+            return Ok(earlier);
         }
         let id = head.progress.last_accepted + 1;
         let mut writes = self.fenced();
@@ -294,14 +301,15 @@ impl Writer {
         Ok(Accepted::New(id))
     }
 
-    async fn seen(&self, new: &NewBatch) -> Result<Option<Accepted>, Error> {
+    /// The answer to give if a batch was already saved under this idempotency key.
+    async fn find_earlier(&self, new: &NewBatch) -> Result<Option<Accepted>, Error> {
         let Some(key) = &new.idempotency_key else { return Ok(None) };
         let found = self.ledger.find(key).await?;
         Ok(found.map(|(id, digest)| if digest == new.digest { Accepted::Repeat(id) } else { Accepted::Conflict }))
     }
 
     async fn cancel(&self, id: BatchId) -> Result<Cancellation, Error> {
-        // Holding the head puts this before or after the batch's publication, never beside it.
+        // Holding the lock orders this before or after the batch's publication, never during it.
         let mut head = self.head.lock().await;
         let Some(&record) = head.backlog.get(&id) else {
             let was_given_out = (1..=head.progress.last_accepted).contains(&id);
@@ -362,7 +370,8 @@ impl Writer {
         self.ledger.high_water.raise(self.restore, Mark { restore: self.restore, progress, last_batch }).await;
     }
 
-    /// Moves the progress, with `entry` and `writes`, and learns for certain whether it moved, or else ends the term.
+    /// Sets the progress to `to`, in one transaction with `entry` and `writes`. It learns for certain whether that was
+    /// applied, or else ends the term.
     async fn advance(
         &self,
         head: &mut Head,
@@ -376,11 +385,14 @@ impl Writer {
             Err(StoreError::Unavailable(why)) => return Err(self.end(Error::Unavailable(why))),
             answer => answer,
         };
-        // No copy of this step can land any more, but one may have. Only this step writes the entry, so look at that.
+        // The store may have sent the transaction more than once, and an earlier copy may have been applied though this
+        // one was not. No copy can be applied from now on. Only this transaction writes `entry`, so reading it settles
+        // the matter.
         if answer != Ok(true) && self.ledger.get(&key).await.map_err(|error| self.end(error))? != Some(value) {
             return Err(if answer.is_err() { Error::Full } else { self.end(Error::Deposed) });
         }
-        (head.saved, head.progress) = (Some(encode(&to)), to);
+        head.saved = Some(encode(&to));
+        head.progress = to;
         Ok(())
     }
 

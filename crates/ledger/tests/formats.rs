@@ -16,7 +16,7 @@ use tutti_ledger::store::{MemoryStore, Transaction};
 use tutti_ledger::*;
 
 const KEY: Digest = [1; 32];
-const LINK: Link = Link { start: [2; 32], end: [3; 32], rewinds: true };
+const LINK: StateTransition = StateTransition { start: [2; 32], end: [3; 32], rewinds: true };
 
 type Entries = BTreeMap<String, Bytes>;
 

@@ -29,7 +29,7 @@ pub(super) async fn cancel(
         }
         Err(Error::Deposed) => {
             let detail = format!("the leader changed, so batch {id} may or may not be cancelled; ask again");
-            return Err(Problem::passing(StatusCode::SERVICE_UNAVAILABLE, detail));
+            return Err(Problem::transient(StatusCode::SERVICE_UNAVAILABLE, detail));
         }
         Err(error) => return Err(error.into()),
     };

@@ -34,9 +34,9 @@ pub(crate) async fn check_in(node: Arc<Node>) {
 }
 
 async fn ask_leader(node: &Node) -> Option<Vec<Coordinator>> {
-    let Route::There(seat) = forward::route(node).await.ok()?? else { return None };
+    let Route::There(leader) = forward::route(node).await.ok()?? else { return None };
     let request = Request::post(PATH).header(header::CONTENT_TYPE, "application/json");
     let body = serde_json::to_vec(&node.roster.own_entry(node.workers_linked())).ok()?;
-    let response = forward::ask(node, &seat, request, body.into()).await.ok()?;
+    let response = forward::ask(node, &leader, request, body.into()).await.ok()?;
     serde_json::from_slice(&axum::body::to_bytes(response.into_body(), ANSWER_BYTES_MAX).await.ok()?).ok()
 }

@@ -86,7 +86,7 @@ pub(crate) async fn serve(
 }
 
 /// Serves another coordinator, which has checked its client's token already.
-pub(crate) async fn converse(stream: impl AsyncRead + AsyncWrite + Unpin, routes: Router) {
+pub(crate) async fn serve_standby(stream: impl AsyncRead + AsyncWrite + Unpin, routes: Router) {
     speak_http(stream, routes, |_| Some(TokenRole::Admin)).await;
 }
 

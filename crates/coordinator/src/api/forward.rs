@@ -12,7 +12,7 @@ use bytes::Bytes;
 use http_body_util::Full;
 use hyper_util::rt::TokioIo;
 use tokio::time::{sleep, timeout};
-use tutti_ledger::Leader as Seat;
+use tutti_ledger::LeaderRecord;
 
 use crate::leader::Leader;
 use crate::node::Node;
@@ -22,7 +22,7 @@ use crate::problem::Problem;
 pub(super) const VIA: &str = "tutti-via";
 /// How long a request waits for there to be a leader. A change of leader takes less, so clients do not notice one.
 pub(super) const LEADER_WAIT_MAX: Duration = Duration::from_secs(4);
-pub(super) const LOOK_PERIOD: Duration = Duration::from_millis(100);
+pub(super) const POLL_PERIOD: Duration = Duration::from_millis(100);
 const ANSWER_BYTES_MAX: usize = 64 << 20;
 
 /// Marks a request that a standby has forwarded.
@@ -32,22 +32,22 @@ pub(super) struct Forwarded;
 /// Who leads, as the ledger has just said.
 pub(super) enum Route {
     Here(Arc<Leader>),
-    There(Seat),
+    There(LeaderRecord),
 }
 
 /// Why a forwarded request has no answer.
 pub(super) enum Unanswered {
-    /// The leader has not acted on it, and will not.
+    /// The leader has not acted on the request, and never will.
     Undelivered,
-    /// It may have.
+    /// The leader may have acted on the request, but its answer was lost.
     InDoubt,
 }
 
 pub(super) async fn route(node: &Node) -> Result<Option<Route>, tutti_ledger::Error> {
-    Ok(node.ledger.leader().await?.and_then(|seat| match node.leader() {
-        Some(leader) if leader.term.epoch() == seat.epoch => Some(Route::Here(leader)),
-        _ if seat.name == node.name => None,
-        _ => Some(Route::There(seat)),
+    Ok(node.ledger.leader().await?.and_then(|record| match node.leader() {
+        Some(leader) if leader.term.epoch() == record.epoch => Some(Route::Here(leader)),
+        _ if record.name == node.name => None,
+        _ => Some(Route::There(record)),
     }))
 }
 
@@ -57,7 +57,7 @@ pub(super) fn misdirected() -> Problem {
 }
 
 pub(super) fn no_leader() -> Problem {
-    Problem::silence(
+    Problem::no_answer(
         "no leader answers; check that the coordinators can reach each other, and run `tutti ledger status`",
     )
 }
@@ -81,24 +81,24 @@ pub(super) async fn to_leader(
                     return Ok(next.run(Request::from_parts(head, Body::empty())).await);
                 }
                 _ if is_forwarded => return Err(misdirected()),
-                Some(Route::There(seat)) => {
+                Some(Route::There(leader)) => {
                     let request = http::Request::builder().method(&head.method).uri(&head.uri);
-                    if let Ok(response) = ask(&node, &seat, request, Bytes::new()).await {
+                    if let Ok(response) = ask(&node, &leader, request, Bytes::new()).await {
                         return Ok(response);
                     }
                 }
                 None => {}
             }
-            sleep(LOOK_PERIOD).await;
+            sleep(POLL_PERIOD).await;
         }
     };
     timeout(LEADER_WAIT_MAX, answer).await.unwrap_or_else(|_| Err(no_leader()))
 }
 
-/// Asks the holder of `seat`, and gives up as soon as the ledger says that it has been replaced.
+/// Sends a request to `leader`, and gives up as soon as the ledger says that it has been replaced.
 pub(super) async fn ask(
     node: &Node,
-    seat: &Seat,
+    leader: &LeaderRecord,
     request: http::request::Builder,
     body: Bytes,
 ) -> Result<Response, Unanswered> {
@@ -106,7 +106,7 @@ pub(super) async fn ask(
     let request = request.header(VIA, via).body(Full::new(body)).map_err(|_| Unanswered::Undelivered)?;
     let mut failure = Unanswered::Undelivered;
     let exchange = async {
-        let stream = node.connector.connect(&seat.address).await?;
+        let stream = node.connector.connect(&leader.address).await?;
         let (mut sender, connection) = hyper::client::conn::http1::handshake(TokioIo::new(stream)).await?;
         let _connection = tokio_util::task::AbortOnDropHandle::new(tokio::spawn(connection));
         failure = Unanswered::InDoubt;
@@ -115,8 +115,8 @@ pub(super) async fn ask(
     };
     let replaced = async {
         loop {
-            sleep(LOOK_PERIOD).await;
-            if node.ledger.leader().await.is_ok_and(|now| now.is_some_and(|now| now.epoch != seat.epoch)) {
+            sleep(POLL_PERIOD).await;
+            if node.ledger.leader().await.is_ok_and(|now| now.is_some_and(|now| now.epoch != leader.epoch)) {
                 return;
             }
         }

@@ -54,7 +54,7 @@ pub(super) async fn first_key(
 ) -> Result<impl IntoResponse, Problem> {
     let first = key_digest(&node.keyring.first.manifest.verifying_key);
     if !query.as_ref().is_ok_and(|which| which.digest == Some(first)) {
-        return Err(Problem::silence(crate::problem::STARTING));
+        return Err(Problem::no_answer(crate::problem::STARTING));
     }
     verifying_key(State(node), query).await
 }
@@ -117,7 +117,7 @@ pub(super) async fn switch(
     let sets = &leader.keys.sets;
     let is_checked = !force && sets[sets.current].name != name;
     if is_checked && let Some(fetching) = leader.health().fetching.filter(|it| it.name == name && !it.ready) {
-        return Err(Problem::passing(
+        return Err(Problem::transient(
             StatusCode::SERVICE_UNAVAILABLE,
             format!("{fetching}; wait, or switch with force"),
         ));
@@ -143,7 +143,7 @@ async fn change(leader: &Leader, change: KeyChange) -> Result<StatusCode, Proble
         Err(error @ Error::KeysUnchanged(_)) => Err(Problem::new(StatusCode::CONFLICT, error)),
         Err(Error::Deposed) => {
             let detail = "the leader changed, so the keys may or may not have changed; ask again";
-            Err(Problem::passing(StatusCode::SERVICE_UNAVAILABLE, detail))
+            Err(Problem::transient(StatusCode::SERVICE_UNAVAILABLE, detail))
         }
         Err(error) => Err(error.into()),
     }

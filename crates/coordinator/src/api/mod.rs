@@ -23,7 +23,7 @@ use axum::{Extension, Router, middleware};
 
 pub(crate) use self::access::watch_tokens;
 pub(crate) use self::check_in::check_in;
-pub(crate) use self::connection::{converse, serve};
+pub(crate) use self::connection::{serve, serve_standby};
 pub(crate) use self::readiness::routes_while_starting;
 use crate::node::Node;
 use crate::problem::Problem;

@@ -16,7 +16,10 @@ use crate::problem::{BlamesLedger, Problem, STARTING};
 /// Too few workers, or a full backlog, leave a coordinator ready: they are the same on all, and outcomes can be read.
 pub(super) async fn readyz(State(node): State<Arc<Node>>) -> Result<&'static str, Problem> {
     let detail = "this coordinator cannot use the ledger; ask another, and run `tutti status`";
-    node.contact.is_working().then_some("ok\n").ok_or_else(|| Problem::passing(StatusCode::SERVICE_UNAVAILABLE, detail))
+    node.contact
+        .is_working()
+        .then_some("ok\n")
+        .ok_or_else(|| Problem::transient(StatusCode::SERVICE_UNAVAILABLE, detail))
 }
 
 /// The routes of a coordinator that has not started yet, most likely for want of its ledger. Only a caller with a token is told why.
@@ -25,8 +28,8 @@ pub(crate) fn routes_while_starting(node: Arc<Node>) -> Router {
     let close = async |response: Response| ([(header::CONNECTION, "close")], response);
     super::routes_that_need_no_ledger()
         .route("/v1/key", get(super::keys::first_key))
-        .route("/v1/{*rest}", any(Problem::silence(STARTING)))
-        .fallback(Problem::passing(StatusCode::SERVICE_UNAVAILABLE, STARTING))
+        .route("/v1/{*rest}", any(Problem::no_answer(STARTING)))
+        .fallback(Problem::transient(StatusCode::SERVICE_UNAVAILABLE, STARTING))
         .layer(middleware::map_response_with_state(node.clone(), explain))
         .layer(middleware::map_response(close))
         .with_state(node)
@@ -37,7 +40,7 @@ pub(super) async fn explain(State(node): State<Arc<Node>>, mut response: Respons
     let Some(BlamesLedger) = response.extensions_mut().remove() else { return response };
     let fullness = || node.ledger.is_full().then(|| tutti_ledger::Error::Full.to_string());
     match node.ledger_outage().or_else(fullness) {
-        Some(cause) => Problem::passing(StatusCode::SERVICE_UNAVAILABLE, cause).into_response(),
+        Some(cause) => Problem::transient(StatusCode::SERVICE_UNAVAILABLE, cause).into_response(),
         None => response,
     }
 }

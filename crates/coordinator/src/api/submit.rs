@@ -1,7 +1,9 @@
 //! `POST /v1/batches`.
 //!
 //! An answer is always true: 202 means saved, and a refusal means that this request saved nothing. If the leader is
-//! lost in mid-write, the request is put to the next one under the same idempotency key, which settles the matter.
+//! lost during the write, the upload is *in doubt*: it may or may not be saved. It is then sent to the next leader
+//! under the same idempotency key, which finds it or saves it. If no leader answers in time, the connection is closed
+//! with no answer.
 
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -16,7 +18,7 @@ use tutti_api::Acknowledgement;
 use tutti_ledger::{Accepted, BatchId, Digest};
 
 use super::connection::HangUp;
-use super::forward::{self, Forwarded, LEADER_WAIT_MAX, LOOK_PERIOD, Route, Unanswered};
+use super::forward::{self, Forwarded, LEADER_WAIT_MAX, POLL_PERIOD, Route, Unanswered};
 use crate::leader::{Leader, NotSaved, Upload};
 use crate::node::Node;
 use crate::problem::Problem;
@@ -25,7 +27,7 @@ const IDEMPOTENCY_KEY: &str = "idempotency-key";
 /// Names the term for which a standby has forwarded an upload.
 const EPOCH: &str = "tutti-epoch";
 const KEY_BYTES_MAX: usize = 255;
-/// How long a request whose fate is in doubt waits for a leader that can settle it.
+/// How long an upload that may or may not have been saved waits for a leader that can tell.
 const DOUBT_TIME_MAX: Duration = Duration::from_secs(15);
 const FORWARD_TIME_MAX: Duration = Duration::from_secs(60);
 
@@ -45,38 +47,40 @@ pub(super) async fn submit(State(node): State<Arc<Node>>, request: Request) -> R
 }
 
 async fn receive(node: &Node, request: Request, is_forwarded: bool) -> Result<Response, Problem> {
-    let (began, (head, body)) = (Instant::now(), request.into_parts());
+    let began = Instant::now();
+    let (head, body) = request.into_parts();
     let key = idempotency_key(&head.headers)?;
     let Query(Options { rewind }) = Query::try_from_uri(&head.uri)?;
     if !node.uploads.surely_fits(&body) {
         node.reads.in_turn(node.key_sets()).await?; // Keys for larger batches may have been added a moment ago.
     }
     node.uploads.declared_bytes(&body)?;
-    // A repeat gets its id whatever state the cluster is in, and needs neither the leader nor room in memory.
+    // An upload that repeats a saved one gets its id whatever state the cluster is in. It needs neither the leader nor
+    // room in memory.
     if let Some(key) = &key
         && let Some((id, digest)) = node.ledger.find(key).await?
     {
-        return repeat(id, digest, node.uploads.stream(body, |_| ()).await?);
+        return answer_repeat(id, digest, node.uploads.stream(body, |_| ()).await?);
     }
-    let (body, digest, room) = node.uploads.read(body).await?;
+    let (body, digest, memory_permit) = node.uploads.read(body).await?;
     let idempotency_key = key.unwrap_or_else(|| format!("tutti-{:032x}", rand::random::<u128>()));
-    let upload = Upload { idempotency_key, body, digest, rewind, began, room: room.into() };
-    if is_forwarded { save_forwarded(node, &upload, &head.headers).await } else { deliver(node, &upload).await }
+    let upload = Upload { idempotency_key, body, digest, rewind, began, memory_permit: memory_permit.into() };
+    if is_forwarded { save_forwarded(node, &upload, &head.headers).await } else { send_to_leader(node, &upload).await }
 }
 
-/// Puts an upload to the leader, and to the next if that one is lost.
-async fn deliver(node: &Node, upload: &Upload) -> Result<Response, Problem> {
+/// Sends an upload to the leader, which may be this coordinator, and to the next leader if that one is lost.
+async fn send_to_leader(node: &Node, upload: &Upload) -> Result<Response, Problem> {
     // The last epoch that may have saved the upload. Only an id, or a later epoch's refusal, ends the doubt.
     let mut doubt: Option<u64> = None;
     let mut deadline = Instant::now() + LEADER_WAIT_MAX;
     loop {
         let (epoch, answer) = match forward::route(node).await {
             Ok(Some(Route::Here(leader))) => (leader.term.epoch(), save(node, &leader, upload).await),
-            Ok(Some(Route::There(seat))) => {
+            Ok(Some(Route::There(leader))) => {
                 let request = http::Request::post(format!("/v1/batches?rewind={}", upload.rewind));
-                let request = request.header(IDEMPOTENCY_KEY, &upload.idempotency_key).header(EPOCH, seat.epoch);
-                let answer = timeout(FORWARD_TIME_MAX, forward::ask(node, &seat, request, upload.body.clone())).await;
-                (seat.epoch, answer.unwrap_or(Err(Unanswered::InDoubt)))
+                let request = request.header(IDEMPOTENCY_KEY, &upload.idempotency_key).header(EPOCH, leader.epoch);
+                let answer = timeout(FORWARD_TIME_MAX, forward::ask(node, &leader, request, upload.body.clone())).await;
+                (leader.epoch, answer.unwrap_or(Err(Unanswered::InDoubt)))
             }
             Err(error @ tutti_ledger::Error::WentBack(_)) if doubt.is_none() => return Err(error.into()),
             _ => (0, Err(Unanswered::Undelivered)),
@@ -93,11 +97,12 @@ async fn deliver(node: &Node, upload: &Upload) -> Result<Response, Problem> {
         if Instant::now() >= deadline {
             return doubt.map(|_| HangUp.into_response()).ok_or_else(forward::no_leader);
         }
-        sleep(LOOK_PERIOD).await;
+        sleep(POLL_PERIOD).await;
     }
 }
 
-/// A 503 may mean only that the leader could not read the ledger, so it tells nothing of an earlier attempt.
+/// Whether an answer settles if an earlier attempt saved the upload. A success does. So does a refusal by a later term,
+/// which has looked the idempotency key up, unless it is a 503: that may mean only that the ledger could not be read.
 fn ends_doubt(answer: &Response, is_later_epoch: bool) -> bool {
     answer.status().is_success() || (is_later_epoch && answer.status() != StatusCode::SERVICE_UNAVAILABLE)
 }
@@ -114,10 +119,10 @@ async fn save_forwarded(node: &Node, upload: &Upload, headers: &HeaderMap) -> Re
 }
 
 async fn save(node: &Node, leader: &Arc<Leader>, upload: &Upload) -> Result<Response, Unanswered> {
-    // Looked up again now that this term has begun: no earlier one can still save it.
+    // The idempotency key is looked up again here, because an earlier term could have saved it until this term began.
     let answer = match node.ledger.find(&upload.idempotency_key).await {
         Err(error) => Err(error.into()),
-        Ok(Some((id, digest))) => repeat(id, digest, upload.digest),
+        Ok(Some((id, digest))) => answer_repeat(id, digest, upload.digest),
         Ok(None) => match leader.submit(upload.clone()).await {
             Ok(Accepted::New(id) | Accepted::Repeat(id)) => Ok(acknowledge(id)),
             Ok(Accepted::Conflict) => Err(conflict()),
@@ -138,7 +143,7 @@ fn idempotency_key(headers: &HeaderMap) -> Result<Option<String>, Problem> {
     key.map(|key| Some(key.to_owned())).ok_or_else(|| Problem::new(StatusCode::BAD_REQUEST, detail()))
 }
 
-fn repeat(id: BatchId, saved: Digest, sent: Digest) -> Result<Response, Problem> {
+fn answer_repeat(id: BatchId, saved: Digest, sent: Digest) -> Result<Response, Problem> {
     if saved == sent { Ok(acknowledge(id)) } else { Err(conflict()) }
 }
 

@@ -1,4 +1,5 @@
-//! The coordinator's own check of a batch, without which no worker's word fails one.
+//! The coordinator's own check of a batch that workers have refused, or died on. A batch fails only if this check
+//! confirms it, so a faulty worker cannot fail a valid batch.
 //!
 //! A check builds witnesses, so it runs a circuit's code on a client's input. That code may crash, loop or eat memory,
 //! so it runs in a child process: `child` is that process, `run` starts one and tells how it ended, and this file
@@ -53,14 +54,14 @@ pub(crate) struct Checker {
     threads: u32,
     children: Semaphore,
     /// The last batch that was proven here. It is the control: a check that fails on it is itself at fault.
-    control: Mutex<Option<Subject>>,
+    control: Mutex<Option<BatchToCheck>>,
     /// Why a check is getting no answer, while one is.
     trouble: watch::Sender<Option<String>>,
 }
 
 /// A batch, as much of it as a check needs.
 #[derive(Clone)]
-pub(crate) struct Subject {
+pub(crate) struct BatchToCheck {
     pub public_inputs: Vec<[u8; 32]>,
     pub inputs: Vec<Bytes>,
 }
@@ -85,15 +86,15 @@ impl Checker {
 
     /// Checks one slice, or with `None` every slice and the copies between them. An error says why the batch is
     /// invalid. Machine trouble never fails a batch, so this tries until it has an answer or is dropped.
-    pub async fn check(&self, batch: &Subject, slice: Option<SliceId>) -> Result<(), String> {
-        let mut complaint = Complaint { board: &self.trouble, is_posted: false };
+    pub async fn check(&self, batch: &BatchToCheck, slice: Option<SliceId>) -> Result<(), String> {
+        let mut status_entry = StatusEntry { status: &self.trouble, is_posted: false };
         let mut pause = RETRY_PAUSE_MIN;
         loop {
             match self.attempt(batch, slice).await {
                 Ok(result) => return result,
                 Err(trouble) => {
                     warn!(slice, "a check has no answer yet: {trouble}");
-                    complaint.post(trouble);
+                    status_entry.post(trouble);
                 }
             }
             tokio::time::sleep(pause).await;
@@ -102,7 +103,7 @@ impl Checker {
     }
 
     /// Remembers a batch whose proof has verified, as the control for later checks.
-    pub fn note_proven(&self, batch: Subject) {
+    pub fn note_proven(&self, batch: BatchToCheck) {
         *self.control.lock().expect("no holder of the lock panics") = Some(batch);
     }
 
@@ -111,8 +112,9 @@ impl Checker {
         self.trouble.borrow().as_ref().map(|trouble| format!("the leader cannot check a suspect batch: {trouble}"))
     }
 
-    /// The check's result, or as the outer error the machine trouble that came between.
-    async fn attempt(&self, batch: &Subject, slice: Option<SliceId>) -> Result<Result<(), String>, String> {
+    /// One attempt at a check. The inner result is the check's answer. The outer error is a fault of this machine that
+    /// prevented an answer.
+    async fn attempt(&self, batch: &BatchToCheck, slice: Option<SliceId>) -> Result<Result<(), String>, String> {
         let _child = self.children.acquire().await.expect("the semaphore is never closed");
         let mut crashes = 0;
         let crash = loop {
@@ -148,7 +150,7 @@ impl Checker {
         }
     }
 
-    async fn run(&self, batch: &Subject, slice: Option<SliceId>) -> Ending {
+    async fn run(&self, batch: &BatchToCheck, slice: Option<SliceId>) -> Ending {
         let inputs = match slice {
             Some(slice) => vec![batch.inputs[slice as usize].clone()],
             None => batch.inputs.clone(),
@@ -164,22 +166,22 @@ impl Checker {
 }
 
 /// One check's entry in the status, which goes when the check does.
-struct Complaint<'a> {
-    board: &'a watch::Sender<Option<String>>,
+struct StatusEntry<'a> {
+    status: &'a watch::Sender<Option<String>>,
     is_posted: bool,
 }
 
-impl Complaint<'_> {
+impl StatusEntry<'_> {
     fn post(&mut self, trouble: String) {
-        self.board.send_replace(Some(trouble));
+        self.status.send_replace(Some(trouble));
         self.is_posted = true;
     }
 }
 
-impl Drop for Complaint<'_> {
+impl Drop for StatusEntry<'_> {
     fn drop(&mut self) {
         if self.is_posted {
-            self.board.send_replace(None);
+            self.status.send_replace(None);
         }
     }
 }

@@ -21,7 +21,7 @@ const CRASH_SIGNALS: [Signal; 6] = [Signal::ABORT, Signal::SEGV, Signal::BUS, Si
 /// A child that is stopped, or has had this many times its time limit by the clock and a minute, is replaced.
 const WALL_TIME_FACTOR: u64 = 20;
 const WALL_TIME_EXTRA_SECONDS: u64 = 60;
-const LOOK_PERIOD: Duration = Duration::from_secs(1);
+const POLL_PERIOD: Duration = Duration::from_secs(1);
 const REPLY_BYTES_MAX: u64 = 1 << 16;
 const STDERR_BYTES_KEPT: usize = 2048;
 
@@ -45,8 +45,8 @@ async fn supervise(request: Request) -> Result<Ending> {
     let (mut child, socket) = spawn().context("it cannot start a process")?;
     let pid = child.id().expect("the child has not been waited for");
     let stderr = child.stderr.take().expect("stderr is piped");
-    let ended = async { tokio::join!(converse(socket, &request), last_words(stderr), child.wait()) };
-    let (replies, last_words, status) = tokio::select! {
+    let ended = async { tokio::join!(converse(socket, &request), stderr_tail(stderr), child.wait()) };
+    let (replies, stderr_tail, status) = tokio::select! {
         ended = ended => ended,
         () = stalled(pid, limits) => bail!("its process was stopped or got no processor time; check what else runs there"),
     };
@@ -55,8 +55,8 @@ async fn supervise(request: Request) -> Result<Ending> {
         [Reply::Ready, Reply::Panicked(message)] => Ok(Ending::Crashed(format!("panicked: {message}"))),
         [Reply::Ready, Reply::OutOfTime] => Ok(out_of_time(limits)),
         [Reply::Ready, Reply::OutOfMemory] => Ok(out_of_memory(limits)),
-        [Reply::Ready] => judge_death(status?, &last_words, limits),
-        _ => bail!("its process ended before it was ready ({}) {last_words}", status?),
+        [Reply::Ready] => judge_death(status?, &stderr_tail, limits),
+        _ => bail!("its process ended before it was ready ({}) {stderr_tail}", status?),
     }
 }
 
@@ -83,7 +83,7 @@ async fn converse(mut socket: UnixStream, request: &[u8]) -> Vec<Reply> {
 }
 
 /// The end of what the child writes to stderr.
-async fn last_words(mut stderr: ChildStderr) -> String {
+async fn stderr_tail(mut stderr: ChildStderr) -> String {
     let mut kept = Vec::new();
     while let Ok(1..) = stderr.read_buf(&mut kept).await {
         kept.drain(..kept.len().saturating_sub(STDERR_BYTES_KEPT));
@@ -93,9 +93,9 @@ async fn last_words(mut stderr: ChildStderr) -> String {
 
 /// Returns if the child is not getting on, for a reason that its own watchdog cannot see.
 async fn stalled(pid: u32, limits: Limits) {
-    let looks = limits.seconds.saturating_mul(WALL_TIME_FACTOR).saturating_add(WALL_TIME_EXTRA_SECONDS);
-    for _ in 0..looks {
-        tokio::time::sleep(LOOK_PERIOD).await;
+    let polls = limits.seconds.saturating_mul(WALL_TIME_FACTOR).saturating_add(WALL_TIME_EXTRA_SECONDS);
+    for _ in 0..polls {
+        tokio::time::sleep(POLL_PERIOD).await;
         let stat = procfs::process::Process::new(pid as i32).and_then(|process| process.stat());
         if stat.is_ok_and(|stat| stat.state == 'T') {
             return;
@@ -104,22 +104,22 @@ async fn stalled(pid: u32, limits: Limits) {
 }
 
 /// The child died while the circuit's code had the batch.
-fn judge_death(status: ExitStatus, last_words: &str, limits: Limits) -> Result<Ending> {
+fn judge_death(status: ExitStatus, stderr_tail: &str, limits: Limits) -> Result<Ending> {
     let is_own_doing = match status.signal() {
         Some(signal) => CRASH_SIGNALS.iter().any(|crash| crash.as_raw() == signal),
         None => status.code() != Some(MACHINE_TROUBLE_EXIT_CODE),
     };
-    match failed_allocation_bytes(last_words) {
+    match failed_allocation_bytes(stderr_tail) {
         Some(bytes) if bytes >> 20 > limits.memory_mib => Ok(out_of_memory(limits)),
         Some(_) => bail!("its process ran out of memory before reaching --check-memory; free some, or lower that"),
         None if is_own_doing => Ok(Ending::Crashed(format!("crashed ({status})"))),
-        None => bail!("its process was killed or gave up ({status}); check the machine's memory. {last_words}"),
+        None => bail!("its process was killed or gave up ({status}); check the machine's memory. {stderr_tail}"),
     }
 }
 
 /// Rust aborts when the system refuses it memory, and first says how much it asked for.
-fn failed_allocation_bytes(last_words: &str) -> Option<u64> {
-    last_words.rsplit_once("memory allocation of ")?.1.split_once(" bytes failed")?.0.parse().ok()
+fn failed_allocation_bytes(stderr_tail: &str) -> Option<u64> {
+    stderr_tail.rsplit_once("memory allocation of ")?.1.split_once(" bytes failed")?.0.parse().ok()
 }
 
 fn out_of_time(limits: Limits) -> Ending {
@@ -137,8 +137,8 @@ fn out_of_memory(limits: Limits) -> Ending {
 mod tests {
     use super::*;
 
-    fn is_blamed(wait_status: i32, last_words: &str) -> bool {
-        judge_death(ExitStatus::from_raw(wait_status), last_words, Limits { seconds: 1, memory_mib: 100 }).is_ok()
+    fn is_blamed(wait_status: i32, stderr_tail: &str) -> bool {
+        judge_death(ExitStatus::from_raw(wait_status), stderr_tail, Limits { seconds: 1, memory_mib: 100 }).is_ok()
     }
 
     #[test]

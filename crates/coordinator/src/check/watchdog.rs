@@ -17,7 +17,7 @@ use tutti_keys::KeyStore;
 use super::message::{Limits, Reply};
 
 /// A core can fill some tens of MiB in this time, which is how far a check may pass its limit on memory.
-const LOOK_PERIOD: Duration = Duration::from_millis(20);
+const POLL_PERIOD: Duration = Duration::from_millis(20);
 
 static STORE_READS_UNDER_WAY: AtomicUsize = AtomicUsize::new(0);
 
@@ -52,12 +52,12 @@ impl Watchdog {
     pub fn wait_for(&self, finish: &Receiver<Reply>) -> Result<Reply> {
         let mut asleep = Duration::ZERO;
         loop {
-            if let Ok(reply) = finish.recv_timeout(LOOK_PERIOD) {
+            if let Ok(reply) = finish.recv_timeout(POLL_PERIOD) {
                 return Ok(reply);
             }
             // One period, however long the wait really was: the whole process may have been paused.
             if STORE_READS_UNDER_WAY.load(Ordering::Relaxed) == 0 && self.are_other_threads_asleep()? {
-                asleep += LOOK_PERIOD;
+                asleep += POLL_PERIOD;
             }
             if processor_time(&self.process)? + asleep > self.time_max {
                 return Ok(Reply::OutOfTime);

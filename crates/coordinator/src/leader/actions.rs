@@ -14,12 +14,13 @@ use tutti_verifier::verify_bytes;
 
 use super::chain::CANCELLED;
 use super::{Leader, State, split, unix_ms};
-use crate::check::Subject;
-use crate::contact::RETRY_PAUSE;
+use crate::check::BatchToCheck;
+use crate::ledger_contact::RETRY_PAUSE;
 use crate::outcome;
-use crate::proof_system::Statement;
+use crate::proof_system::SplitBatch;
 
-/// Longer than other pauses, since a body is large and an unreadable one usually needs an operator.
+/// The pause before a saved batch is read again. It is long, since a body is large and an unreadable one usually needs
+/// an operator.
 const LOAD_RETRY_PAUSE: Duration = Duration::from_secs(1);
 
 impl Leader {
@@ -28,32 +29,34 @@ impl Leader {
             Action::Send(link, order) => state.followers.send(link, order),
             Action::Disconnect(link) => _ = state.followers.remove(link).inspect(|gone| gone.hang_up.cancel()),
             Action::Load { job, id } => self.spawn(self.clone().load(job, id)),
-            Action::Unload { job } => _ = state.jobs.entry(job).and_modify(|job| job.statement = None),
-            Action::Combine { job, id, attempt, round, replies } => self.compute(state, job, move |statement| {
-                Event::Combined { job, attempt, verdict: statement.combine(id, round, &replies) }
+            Action::Unload { job } => _ = state.jobs.entry(job).and_modify(|job| job.split_batch = None),
+            Action::Combine { job, id, attempt, round, replies } => self.compute(state, job, move |split_batch| {
+                Event::Combined { job, attempt, verdict: split_batch.combine(id, round, &replies) }
             }),
             Action::Check { job, slice } => self.check(state, job, slice),
-            Action::Publish { job, id, outcome, stats } => self.conclude(state, job, id, outcome, stats),
+            Action::Publish { job, id, outcome, stats } => self.publish_outcome(state, job, id, outcome, stats),
             Action::Note(note) => self.note(state, note),
         }
     }
 
-    /// Machine trouble never fails a batch, so this tries until the term ends or the batch has been rejected.
+    /// Reads a saved batch from the ledger and splits it. A fault of the cluster must never fail a batch, so this tries
+    /// until the term ends or the batch has been rejected.
     async fn load(self: Arc<Self>, job: JobId, id: BatchId) {
         let read = async || -> anyhow::Result<_> {
             let body = self.context.ledger.body(id).await?.context("another leader has published it")?;
             Ok(split(&self.keys.open, body).await?)
         };
-        let statement = loop {
+        let split_batch = loop {
             match read().await {
-                Ok(statement) => break statement,
+                Ok(split_batch) => break split_batch,
                 Err(_) if !self.lock().jobs.contains_key(&job) => return,
                 Err(error) => error!(batch = id, "cannot read a saved batch: {error}"),
             }
             tokio::time::sleep(LOAD_RETRY_PAUSE).await;
         };
-        let (inputs, mut state) = (statement.inputs(), self.lock());
-        state.jobs.entry(job).and_modify(|job| job.statement = Some(statement));
+        let inputs = split_batch.inputs();
+        let mut state = self.lock();
+        state.jobs.entry(job).and_modify(|job| job.split_batch = Some(split_batch));
         self.apply(&mut state, Event::Loaded { job, inputs });
     }
 
@@ -62,12 +65,12 @@ impl Leader {
         self: &Arc<Self>,
         state: &State,
         job: JobId,
-        work: impl FnOnce(&dyn Statement) -> Event + Send + 'static,
+        work: impl FnOnce(&dyn SplitBatch) -> Event + Send + 'static,
     ) {
-        let statement = state.jobs[&job].statement.clone().expect("the scheduler works only on loaded batches");
+        let split_batch = state.jobs[&job].split_batch.clone().expect("the scheduler works only on loaded batches");
         let leader = self.clone();
         self.spawn(async move {
-            match tokio::task::spawn_blocking(move || work(&*statement)).await {
+            match tokio::task::spawn_blocking(move || work(&*split_batch)).await {
                 Ok(Event::Combined { verdict: Verdict::Suspect(slices), .. }) if slices.is_empty() => {
                     error!("a proof fails though every slice passes its check: this machine's memory may be bad");
                     leader.term.resign().await;
@@ -80,14 +83,14 @@ impl Leader {
 
     /// Checks a loaded batch, unless it has its outcome or is withdrawn first.
     fn check(self: &Arc<Self>, state: &State, job: JobId, slice: Option<SliceId>) {
-        let subject = subject(state.jobs[&job].statement.as_deref().expect("only a loaded batch is checked"));
+        let batch_to_check = to_check(state.jobs[&job].split_batch.as_deref().expect("only a loaded batch is checked"));
         let mut job_ended = state.jobs[&job].ended.subscribe();
         let batch = state.timelines.id(job);
         info!(batch, slice, "checking a suspect batch");
         let leader = self.clone();
         self.spawn(async move {
             tokio::select! {
-                result = leader.keys.open.checker.check(&subject, slice) => {
+                result = leader.keys.open.checker.check(&batch_to_check, slice) => {
                     info!(batch, slice, is_valid = result.is_ok(), "checked");
                     leader.handle(Event::Checked { job, slice, result });
                 }
@@ -96,21 +99,30 @@ impl Leader {
         });
     }
 
-    fn conclude(self: &Arc<Self>, state: &mut State, job: JobId, id: BatchId, outcome: Outcome, proving: ProvingStats) {
+    /// Verifies a batch's proof once more, writes its outcome to the ledger, and tells the scheduler.
+    fn publish_outcome(
+        self: &Arc<Self>,
+        state: &mut State,
+        job: JobId,
+        id: BatchId,
+        outcome: Outcome,
+        proving: ProvingStats,
+    ) {
         let ended = state.jobs.remove(&job).expect("a batch is published once");
         state.is_publishing = true;
-        // A batch may have come to an outcome of its own just before it could be judged.
+        // A rejection overrides the scheduler's outcome: the proof may have been finished just before the batch was
+        // rejected.
         let mut outcome = state.chain.rejection(id).map_or(outcome, |reason| Outcome::Failure(reason.to_owned()));
-        let sent = state.followers.settle_bytes(job);
+        let sent = state.followers.take_byte_counts(job);
         let ended_unix_ms = unix_ms();
         let total_ms = ended_unix_ms.saturating_sub(ended.accepted_at_ms);
         let leader = self.context.name.clone();
         let stats = Stats { intake: ended.intake, proving, total_ms, ended_unix_ms: Some(ended_unix_ms), sent, leader };
         let public_inputs = match outcome {
             Outcome::Proof(_) => {
-                let statement = ended.statement.expect("a batch is loaded until it is published");
-                self.keys.open.checker.note_proven(subject(&*statement));
-                statement.public_inputs()
+                let split_batch = ended.split_batch.expect("a batch is loaded until it is published");
+                self.keys.open.checker.note_proven(to_check(&*split_batch));
+                split_batch.public_inputs()
             }
             Outcome::Failure(_) => Vec::new(),
         };
@@ -118,7 +130,8 @@ impl Leader {
 
         let leader = self.clone();
         self.spawn(async move {
-            // The combiner has verified its proof. This checks the very statement that goes out beside it.
+            // The combiner has verified the proof. This verifies it again, against exactly the id and public inputs
+            // that are published with it.
             if let Outcome::Proof(proof) = &outcome
                 && let Err(error) = verify_bytes(&leader.keys.open.manifest.verifying_key, id, &public_inputs, proof)
             {
@@ -141,7 +154,8 @@ impl Leader {
             let last_published = leader.last_published_after(id).await;
             leader.context.note_published(last_published);
 
-            // The next batch is judged first, since the scheduler may have its proof ready.
+            // The chain is checked before the scheduler hears of this, since the scheduler may at once publish the next
+            // batch's proof.
             let mut state = leader.lock();
             state.is_publishing = false;
             state.chain.published(id, matches!(outcome, Outcome::Proof(_)));
@@ -165,7 +179,8 @@ impl Leader {
         }
     }
 
-    /// A restore may have left later ids with outcomes of their own, which the ledger has now stepped over.
+    /// The last id that has an outcome, once `id` has one. That is usually `id`. But a restore writes outcomes for the
+    /// ids that it lost, and those may follow `id`, so for an inherited batch the ledger is asked.
     async fn last_published_after(&self, id: BatchId) -> BatchId {
         while self.term.backlog().last().is_some_and(|&(last, _)| id <= last) {
             match self.context.ledger.progress().await {
@@ -210,6 +225,6 @@ impl Leader {
     }
 }
 
-fn subject(statement: &dyn Statement) -> Subject {
-    Subject { public_inputs: statement.public_inputs(), inputs: statement.inputs() }
+fn to_check(split_batch: &dyn SplitBatch) -> BatchToCheck {
+    BatchToCheck { public_inputs: split_batch.public_inputs(), inputs: split_batch.inputs() }
 }

@@ -8,7 +8,7 @@
 
 use std::collections::BTreeMap;
 
-use tutti_ledger::{BatchId, Digest, Link};
+use tutti_ledger::{BatchId, Digest, StateTransition};
 
 pub(super) const CANCELLED: &str = "an operator cancelled it";
 
@@ -16,18 +16,18 @@ pub(super) const CANCELLED: &str = "an operator cancelled it";
 pub(super) struct Chain<Job> {
     tip: Tip,
     waiting: BTreeMap<BatchId, Waiting<Job>>,
-    /// Uploads that overlap are reported in any order. All before this id have been reported.
+    /// The first id whose save has not been reported. Saves that overlap are reported in any order.
     first_unreported: BatchId,
 }
 
 struct Waiting<Job> {
     job: Job,
-    link: Option<Link>,
+    link: Option<StateTransition>,
     /// Why it will fail, once that is certain.
     rejection: Option<String>,
 }
 
-/// What the outcomes so far ask of the next batch.
+/// The end of the chain: where the outcomes so far require the next batch to start.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub(crate) enum Tip {
     /// Nothing: there is no batch yet, or the circuit carries no state.
@@ -45,7 +45,7 @@ impl<Job: Copy> Chain<Job> {
         Chain { tip, waiting: BTreeMap::new(), first_unreported: last_accepted + 1 }
     }
 
-    pub fn saved(&mut self, id: BatchId, job: Job, link: Option<Link>) {
+    pub fn saved(&mut self, id: BatchId, job: Job, link: Option<StateTransition>) {
         self.waiting.insert(id, Waiting { job, link, rejection: None });
         while self.waiting.contains_key(&self.first_unreported) {
             self.first_unreported += 1;
@@ -61,13 +61,13 @@ impl<Job: Copy> Chain<Job> {
     /// The batches that are now sure to fail, with their reasons. Each is returned once. Call it after every change.
     pub fn reject(&mut self, is_cancelled: impl Fn(BatchId) -> bool) -> Vec<(Job, String)> {
         let mut rejected = Vec::new();
-        // What the batch in hand must follow. It is unknown behind a batch that may yet be proven.
+        // The tip that this batch must follow. It is unknown, and `None`, after any batch that may still be proven.
         let mut tip = Some(self.tip);
         for (&id, batch) in &mut self.waiting {
             tip = tip.filter(|_| id < self.first_unreported);
             if batch.rejection.is_none() {
-                let objection = || tip?.objection(batch.link?);
-                batch.rejection = if is_cancelled(id) { Some(CANCELLED.to_owned()) } else { objection() };
+                let why_broken_by = || tip?.why_broken_by(batch.link?);
+                batch.rejection = if is_cancelled(id) { Some(CANCELLED.to_owned()) } else { why_broken_by() };
                 rejected.extend(batch.rejection.clone().map(|reason| (batch.job, reason)));
             }
             tip = tip.filter(|_| batch.rejection.is_some()).map(|tip| tip.after(id, batch.link, false));
@@ -91,18 +91,19 @@ impl Tip {
     }
 
     /// The tip once batch `id` has its outcome.
-    pub fn after(self, id: BatchId, link: Option<Link>, is_proof: bool) -> Tip {
+    pub fn after(self, id: BatchId, link: Option<StateTransition>, is_proof: bool) -> Tip {
         match (self, link) {
             (_, Some(link)) if is_proof => Tip::Proof { id, end: link.end },
             (_, None) if is_proof => Tip::Free,
             (Tip::Proof { .. }, _) => self,
-            // A batch that changes nothing has no children to tell from its corrections.
+            // If a failed batch ends where it starts, a batch built on it looks the same as one that replaces it, so
+            // neither is rejected.
             (_, Some(link)) if link.start != link.end => Tip::Failure { id, end: link.end },
             _ => Tip::Free,
         }
     }
 
-    fn objection(self, link: Link) -> Option<String> {
+    fn why_broken_by(self, link: StateTransition) -> Option<String> {
         match self {
             _ if link.rewinds => None,
             Tip::Proof { id, end } if link.start != end => Some(format!(
@@ -125,11 +126,11 @@ mod tests {
 
     use super::*;
 
-    fn link(start: u8, end: u8) -> Link {
-        Link { start: [start; 32], end: [end; 32], rewinds: false }
+    fn link(start: u8, end: u8) -> StateTransition {
+        StateTransition { start: [start; 32], end: [end; 32], rewinds: false }
     }
 
-    fn chain_of(tip: Tip, links: &[Link]) -> Chain<BatchId> {
+    fn chain_of(tip: Tip, links: &[StateTransition]) -> Chain<BatchId> {
         let mut chain = Chain::new(tip, 10);
         (11..).zip(links).for_each(|(id, &link)| chain.saved(id, id, Some(link)));
         chain
@@ -163,9 +164,10 @@ mod tests {
     }
 
     /// A batch's link, whether it is valid, whether it is cancelled, and when it is reported.
-    fn batches() -> impl Strategy<Value = Vec<(Link, bool, bool, u8)>> {
+    fn batches() -> impl Strategy<Value = Vec<(StateTransition, bool, bool, u8)>> {
         let (often, seldom) = (prop::bool::weighted(0.8), prop::bool::weighted(0.15));
-        let link = (0..3u8, 0..3u8, seldom).prop_map(|(start, end, rewinds)| Link { rewinds, ..link(start, end) });
+        let link =
+            (0..3u8, 0..3u8, seldom).prop_map(|(start, end, rewinds)| StateTransition { rewinds, ..link(start, end) });
         vec((link, often, seldom, any::<u8>()), 0..12)
     }
 

@@ -19,6 +19,7 @@ pub(crate) struct Follower {
 
 #[derive(Default)]
 pub(super) struct Followers {
+    /// Each follower, with the runs that it has been assigned since its bytes were last counted.
     links: HashMap<LinkId, (Follower, BTreeSet<RunId>)>,
     links_made: u64,
 }
@@ -46,8 +47,8 @@ impl Followers {
         self.links.remove(&link).map(|(follower, _)| follower)
     }
 
-    /// Charges `job` with all the bytes since the last call.
-    pub fn settle_bytes(&mut self, job: JobId) -> BytesSent {
+    /// Returns the bytes that workers have sent since the last call, which are counted as the cost of `job`.
+    pub fn take_byte_counts(&mut self, job: JobId) -> BytesSent {
         let mut sent = BytesSent::default();
         for (follower, served) in self.links.values_mut() {
             let bytes = follower.received.take();
@@ -60,7 +61,7 @@ impl Followers {
     }
 
     /// Forgets what was written while no proof ran, and what was served for batches that were withdrawn.
-    pub fn restart_count(&mut self) {
+    pub fn reset_byte_counts(&mut self) {
         for (follower, served) in self.links.values_mut() {
             follower.received.take();
             served.clear();

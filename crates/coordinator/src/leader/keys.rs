@@ -19,7 +19,7 @@ use tutti_scheduler::{LinkId, Refused, Shortage};
 use super::context::TermContext;
 use super::{Leader, NotSaved, State, split};
 use crate::keyring::OpenKeys;
-use crate::proof_system::Statement;
+use crate::proof_system::SplitBatch;
 
 /// A coordinator that cannot open the keys in this time gives its seat to one that has them open.
 const OPEN_TIME_MAX: Duration = Duration::from_secs(3);
@@ -81,13 +81,13 @@ impl Leader {
 
     /// Splits an upload for the first set that it fits. If it fits none, the error is that of the set that it came
     /// nearest to fitting, or else of the current one.
-    pub(super) async fn split_upload(&self, body: &Bytes) -> Result<(KeySetId, Arc<dyn Statement>), NotSaved> {
+    pub(super) async fn split_upload(&self, body: &Bytes) -> Result<(KeySetId, Arc<dyn SplitBatch>), NotSaved> {
         let mut errors = Vec::new();
         for id in self.keys.sets.taking_batches() {
             let KeySetRecord { name, manifest, .. } = &self.keys.sets[id];
             let keys = self.context.keyring.open(name, *manifest).await.map_err(NotSaved::KeysUnopened)?;
             match split(&keys, body.clone()).await {
-                Ok(statement) => return Ok((id, statement)),
+                Ok(split_batch) => return Ok((id, split_batch)),
                 Err(error) => errors.push(error),
             }
         }

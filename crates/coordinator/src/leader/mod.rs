@@ -1,7 +1,7 @@
 //! One term of leadership: the scheduler behind a lock, and what feeds it.
 //!
-//! Whoever has news takes the lock, hands the scheduler an event and starts the actions that come back. Actions never
-//! wait under the lock: each either queues a message or spawns a task, which ends in another event.
+//! Any task with an event takes the lock, hands the event to the scheduler, and starts the actions that come back. No
+//! action waits while the lock is held: each either queues a message, or spawns a task that ends in another event.
 
 mod actions;
 mod chain;
@@ -20,7 +20,7 @@ use tokio::sync::{Notify, OwnedSemaphorePermit, watch};
 use tracing::info;
 use tutti_api::{Intake, Timeline};
 use tutti_circuit::BatchError;
-use tutti_ledger::{Accepted, BatchId, Digest, Link, NewBatch, Progress, Term};
+use tutti_ledger::{Accepted, BatchId, Digest, NewBatch, Progress, StateTransition, Term};
 use tutti_protocol::Hello;
 use tutti_protocol::JobId;
 use tutti_scheduler::{Event, LinkId, Refused, Scheduler, Shortage};
@@ -32,27 +32,29 @@ use self::followers::Followers;
 use self::keys::{Fetches, TermKeys};
 use crate::health::Health;
 use crate::keyring::OpenKeys;
-use crate::proof_system::Statement;
+use crate::proof_system::SplitBatch;
 use crate::timeline::Timelines;
 
 /// How long an upload waits for a new leader's workers before it is refused. They dial about twice a second.
 const CONNECTING_WAIT_MAX: Duration = Duration::from_secs(3);
-const CONNECTING_LOOK_PERIOD: Duration = Duration::from_millis(20);
+const CONNECTING_POLL_PERIOD: Duration = Duration::from_millis(20);
 
+/// A coordinator's state for one term in which it leads.
 pub(crate) struct Leader {
     pub term: Term,
     pub keys: TermKeys,
     context: Arc<TermContext>,
     began: Instant,
     state: Mutex<State>,
-    /// Rung when the scheduler wants its next tick sooner than it did.
-    alarm: Notify,
+    /// Wakes [`Leader::run_ticks`] when the scheduler wants its next tick sooner than it did.
+    tick_moved_forward: Notify,
 }
 
 struct State {
     scheduler: Scheduler,
     chain: Chain<JobId>,
     followers: Followers,
+    /// What each worker has prefetched of the other set of keys.
     fetches: Fetches,
     jobs: HashMap<JobId, Job>,
     /// How many of the jobs are saved for a later term, with other keys.
@@ -60,15 +62,17 @@ struct State {
     /// Whether an outcome is on its way to the ledger. Its job is gone by then.
     is_publishing: bool,
     timelines: Timelines,
+    /// Whether the term has ended. Events are ignored from then on.
     is_over: bool,
 }
 
 /// A batch without an outcome.
 #[derive(Default)]
 struct Job {
-    /// Present while the scheduler has the batch loaded.
-    statement: Option<Arc<dyn Statement>>,
+    /// The batch's inputs and its combiner. They are in memory only while the scheduler has the batch loaded.
+    split_batch: Option<Arc<dyn SplitBatch>>,
     accepted_at_ms: u64,
+    /// How long the upload, the splitting and the saving took.
     intake: Intake,
     /// Nothing is sent on it. It closes when the job is dropped, which stops the job's checks.
     ended: watch::Sender<()>,
@@ -80,11 +84,12 @@ pub(crate) struct Upload {
     pub idempotency_key: String,
     pub body: Bytes,
     pub digest: Digest,
-    /// Whether it may start anywhere, and not only where the last proof ended.
+    /// Whether the batch may start from any state, and not only from the one where the last proof ended.
     pub rewind: bool,
     pub began: Instant,
-    /// Its share of the memory for uploads. A save goes on when its client hangs up, so the share must go with it.
-    pub room: Arc<OwnedSemaphorePermit>,
+    /// The upload's share of the memory for uploads. A save goes on after its client hangs up, so the permit must live
+    /// as long as the body does.
+    pub memory_permit: Arc<OwnedSemaphorePermit>,
 }
 
 /// Why a batch got no id.
@@ -97,7 +102,7 @@ pub(crate) enum NotSaved {
 }
 
 impl Leader {
-    /// Takes over the batches that earlier terms left.
+    /// Starts a term: chooses its keys, and gives the scheduler the batches that earlier terms left unpublished.
     pub async fn begin(context: Arc<TermContext>, term: Term) -> anyhow::Result<Arc<Leader>> {
         let progress @ Progress { last_accepted, last_published } = context.ledger.progress().await?;
         let keys = TermKeys::choose(&context, &term, progress).await?;
@@ -114,31 +119,39 @@ impl Leader {
             timelines: Timelines::new(keys.open.config.slices()),
             is_over: false,
         };
-        let leader =
-            Arc::new(Leader { term, keys, context, began: Instant::now(), state: state.into(), alarm: Notify::new() });
+        let leader = Arc::new(Leader {
+            term,
+            keys,
+            context,
+            began: Instant::now(),
+            state: state.into(),
+            tick_moved_forward: Notify::new(),
+        });
         for &(id, batch) in leader.term.backlog() {
-            let (job, mut state) = (JobId(batch.job), leader.lock());
+            let job = JobId(batch.job);
+            let mut state = leader.lock();
             state.jobs.insert(job, Job { accepted_at_ms: batch.accepted_at_ms, ..Job::default() });
-            leader.saved(&mut state, job, id, batch.link);
+            leader.on_saved(&mut state, job, id, batch.link);
         }
         leader.reject(&mut leader.lock());
         Ok(leader)
     }
 
-    /// Gives the scheduler its ticks until the term is over. After that it hears and does nothing.
-    pub async fn keep_time(self: &Arc<Self>) {
+    /// Sends the scheduler its timer events until the term is over. It then drops the workers and the loaded batches.
+    pub async fn run_ticks(self: &Arc<Self>) {
         loop {
             let due = self.began + self.lock().scheduler.next_tick();
             tokio::select! {
                 biased;
                 () = self.term.lost() => break,
                 () = tokio::time::sleep_until(due.into()) => self.handle(Event::Tick),
-                () = self.alarm.notified() => {}
+                () = self.tick_moved_forward.notified() => {}
             }
         }
         let mut state = self.lock();
-        (state.is_over, state.followers) = (true, Followers::default());
-        state.jobs.values_mut().for_each(|job| job.statement = None);
+        state.is_over = true;
+        state.followers = Followers::default();
+        state.jobs.values_mut().for_each(|job| job.split_batch = None);
     }
 
     /// Saves a batch. Round 1 needs no id, so the workers start on it while the ledger is still writing.
@@ -150,28 +163,31 @@ impl Leader {
     }
 
     async fn offer_and_save(self: &Arc<Self>, upload: Upload) -> Result<Accepted, NotSaved> {
-        let Upload { idempotency_key, body, digest, rewind, began, room: _room } = upload;
-        let (job, accepted_at_ms) = (JobId(rand::random()), unix_ms().saturating_sub(ms_since(began)));
+        let Upload { idempotency_key, body, digest, rewind, began, memory_permit: _memory_permit } = upload;
+        let job = JobId(rand::random());
+        let accepted_at_ms = unix_ms().saturating_sub(ms_since(began));
         let mut intake = Intake { upload_ms: Some(ms_since(began)), ..Intake::default() };
 
         let splitting = Instant::now();
-        let (key_set, statement) = self.split_upload(&body).await?;
+        let (key_set, split_batch) = self.split_upload(&body).await?;
         intake.split_ms = Some(ms_since(splitting));
-        let link = statement.link(rewind);
+        let link = split_batch.link(rewind);
         self.wait_for_connecting_workers().await;
         {
             let mut state = self.lock();
             self.admission(&state).map_err(NotSaved::Refused)?;
             if state.jobs.is_empty() {
-                state.followers.restart_count();
+                state.followers.reset_byte_counts();
             }
-            let statement = (key_set == self.keys.id && self.first_deferred().is_none()).then_some(statement);
-            let offer = statement.as_ref().map(|statement| Event::Offered { job, inputs: statement.inputs() });
-            state.jobs.insert(job, Job { statement, accepted_at_ms, intake, ..Job::default() });
+            // A batch that must wait for a term with other keys is saved, but not offered to the scheduler.
+            let split_batch = (key_set == self.keys.id && self.first_deferred().is_none()).then_some(split_batch);
+            let offer = split_batch.as_ref().map(|split_batch| Event::Offered { job, inputs: split_batch.inputs() });
+            state.jobs.insert(job, Job { split_batch, accepted_at_ms, intake, ..Job::default() });
             offer.into_iter().for_each(|offer| self.apply(&mut state, offer));
         }
 
-        let (saving, bytes) = (Instant::now(), body.len());
+        let saving = Instant::now();
+        let bytes = body.len();
         let batch = NewBatch {
             job: job.0,
             idempotency_key: Some(idempotency_key),
@@ -189,11 +205,12 @@ impl Leader {
                 info!(batch = id, job = job.0, bytes, "saved");
                 self.context.metrics.accepted.inc();
                 state.jobs.entry(job).and_modify(|job| job.intake.save_ms = Some(ms_since(saving)));
-                self.saved(&mut state, job, id, link);
+                self.on_saved(&mut state, job, id, link);
                 self.reject(&mut state);
                 self.resign_if_next_is_deferred();
             }
-            // The next term may find it saved, so let the workers keep what they have done.
+            // The batch may have been saved after all, and the next term would then prove it. So it is not withdrawn,
+            // and the workers keep what they have done.
             Err(tutti_ledger::Error::Deposed) => {}
             _ => {
                 self.apply(&mut state, Event::Withdrawn { job });
@@ -204,17 +221,18 @@ impl Leader {
         accepted.map_err(NotSaved::Ledger)
     }
 
-    /// A coordinator may come to lead just after its own start, when its workers are about to dial it again.
+    /// Waits briefly while admission fails only because workers are still connecting, as they are when a coordinator
+    /// wins the election just after it has started.
     async fn wait_for_connecting_workers(&self) {
         let is_connecting =
             || matches!(self.admission(&self.lock()), Err(Refused { why: Shortage::Connecting { .. }, .. }));
         let deadline = Instant::now() + CONNECTING_WAIT_MAX;
         while is_connecting() && Instant::now() < deadline {
-            tokio::time::sleep(CONNECTING_LOOK_PERIOD).await;
+            tokio::time::sleep(CONNECTING_POLL_PERIOD).await;
         }
     }
 
-    /// Takes on a worker that has said that it follows this term.
+    /// Registers a worker that has said that it follows this term.
     pub fn join(self: &Arc<Self>, hello: &Hello, follower: Follower) -> LinkId {
         let mut state = self.lock();
         let link = state.followers.add(follower);
@@ -234,9 +252,9 @@ impl Leader {
         self.apply(&mut self.lock(), event);
     }
 
-    /// Looks at the scheduler, given the time by its clock.
-    pub fn view<T>(&self, look: impl FnOnce(&Scheduler, Duration) -> T) -> T {
-        look(&self.lock().scheduler, self.began.elapsed())
+    /// Calls `read` with the scheduler and the present time on its clock.
+    pub fn view<T>(&self, read: impl FnOnce(&Scheduler, Duration) -> T) -> T {
+        read(&self.lock().scheduler, self.began.elapsed())
     }
 
     pub fn health(&self) -> Health {
@@ -248,7 +266,8 @@ impl Leader {
         let fetching = self.fetch_progress(&state.fetches, summary.alive.max(summary.needed));
         let admits = self.admission(&state).is_ok();
         if admits && state.scheduler.admission().is_err() {
-            // The first problem says that batches are refused.
+            // The scheduler would refuse batches, and its first problem says so. But they are admitted during a change
+            // of keys, so that line is replaced.
             summary.problems[0] = format!("workers are going over to the keys `{}`", self.keys.open.record.name);
             summary.needed = 0;
         }
@@ -264,40 +283,45 @@ impl Leader {
         self.lock().timelines.get(id)
     }
 
-    fn saved(self: &Arc<Self>, state: &mut State, job: JobId, id: BatchId, link: Option<Link>) {
+    /// Records that the ledger holds a batch, and tells the scheduler unless the batch is deferred to a later term.
+    fn on_saved(self: &Arc<Self>, state: &mut State, job: JobId, id: BatchId, link: Option<StateTransition>) {
         if self.first_deferred().is_some_and(|first| id >= first) {
-            // It was offered if the batch that begins the deferred ones overtook it.
+            // This batch may have been offered already, if an upload for other keys got an earlier id while it was
+            // being saved.
             self.apply(state, Event::Withdrawn { job });
             state.timelines.discard(job);
             state.deferred += 1;
             return;
         }
         state.chain.saved(id, job, link);
-        state.timelines.name(job, id, self.began.elapsed());
+        state.timelines.set_id(job, id, self.began.elapsed());
         self.apply(state, Event::Saved { job, id });
     }
 
+    /// Hands one event to the scheduler, and starts the actions that it returns.
     fn apply(self: &Arc<Self>, state: &mut State, event: Event) {
         if state.is_over {
             return;
         }
-        let (due, mut actions) = (state.scheduler.next_tick(), Vec::new());
+        let due = state.scheduler.next_tick();
+        let mut actions = Vec::new();
         state.scheduler.handle(self.began.elapsed(), event, &mut actions);
         actions.into_iter().for_each(|action| self.act(state, action));
         if state.scheduler.next_tick() < due {
-            self.alarm.notify_one();
+            self.tick_moved_forward.notify_one();
         }
     }
 
     fn lock(&self) -> MutexGuard<'_, State> {
-        // A broken invariant: stop, and let a standby or a restart begin again from the ledger.
+        // A panic under the lock means a broken invariant. Abort, so that a standby or a restart begins again from the
+        // ledger.
         self.state.lock().unwrap_or_else(|_| std::process::abort())
     }
 }
 
-async fn split(keys: &OpenKeys, body: Bytes) -> Result<Arc<dyn Statement>, BatchError> {
-    let proofs = keys.proofs.clone();
-    let split = tokio::task::spawn_blocking(move || proofs.split(&body)).await;
+async fn split(keys: &OpenKeys, body: Bytes) -> Result<Arc<dyn SplitBatch>, BatchError> {
+    let proof_system = keys.proof_system.clone();
+    let split = tokio::task::spawn_blocking(move || proof_system.split(&body)).await;
     split.unwrap_or_else(|_| Err(BatchError::Malformed("the circuit's code panicked on it".into())))
 }
 

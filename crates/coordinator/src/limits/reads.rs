@@ -21,7 +21,7 @@ impl Reads {
     pub async fn in_turn<T, E: Into<Problem>>(&self, read: impl Future<Output = Result<T, E>>) -> Result<T, Problem> {
         let Ok(Ok(_turn)) = timeout(WAIT_FOR_TURN_MAX, self.0.acquire()).await else {
             let detail = "too many reads wait for the ledger; poll less often, or use ?wait= or the stream";
-            return Err(Problem::silence(detail));
+            return Err(Problem::no_answer(detail));
         };
         read.await.map_err(Into::into)
     }

@@ -18,7 +18,7 @@ use crate::problem::Problem;
 /// Room for this many of the largest batches, or for `ROOM_BYTES_MIN` if that is more.
 const LARGEST_AT_ONCE: usize = 4;
 const ROOM_BYTES_MIN: usize = 64 << 20;
-/// Room is counted in these, so that tiny uploads are bounded in number too.
+/// Memory for uploads is handed out in units of this size, so that tiny uploads are bounded in number too.
 const UNIT_BYTES: usize = 256 << 10;
 const WAIT_FOR_ROOM_MAX: Duration = Duration::from_secs(2);
 /// An upload may take this long, and a second more for each `UPLOAD_BYTES_PER_S_MIN` that has come.
@@ -28,21 +28,21 @@ const UPLOAD_BYTES_PER_S_MIN: f64 = 50e3;
 pub(crate) struct Uploads {
     /// The largest bound of any circuit that the cluster is known to have had. It only grows, and the room with it.
     circuit_bytes_max: AtomicUsize,
-    /// The operator's bound.
-    set_bytes_max: usize,
+    /// The bound that the operator has set with `--batch-max`.
+    operator_bytes_max: usize,
     room: Arc<Semaphore>,
 }
 
 impl Uploads {
-    pub fn new(set_bytes_max: usize) -> Self {
-        Uploads { circuit_bytes_max: 0.into(), set_bytes_max, room: Semaphore::new(room_units(0) as usize).into() }
+    pub fn new(operator_bytes_max: usize) -> Self {
+        Uploads { circuit_bytes_max: 0.into(), operator_bytes_max, room: Semaphore::new(room_units(0) as usize).into() }
     }
 
     /// Makes room for the batches of all these sets of keys. One that was removed may still have its batch repeated.
     pub fn allow_for(&self, sets: &KeySets) {
         let bytes = sets.all.iter().map(|set| set.batch_bytes_max as usize).max().unwrap_or(0);
         let before = self.circuit_bytes_max.fetch_max(bytes, Relaxed);
-        let [had, needed] = [before, bytes].map(|bytes| room_units(bytes.min(self.set_bytes_max)));
+        let [had, needed] = [before, bytes].map(|bytes| room_units(bytes.min(self.operator_bytes_max)));
         self.room.add_permits(needed.saturating_sub(had) as usize);
     }
 
@@ -52,11 +52,11 @@ impl Uploads {
     }
 
     fn batch_bytes_max(&self) -> usize {
-        self.circuit_bytes_max.load(Relaxed).min(self.set_bytes_max)
+        self.circuit_bytes_max.load(Relaxed).min(self.operator_bytes_max)
     }
 
     /// Waits for the uploads under way to be answered, and lets no more begin.
-    pub async fn take_all(&self) -> Option<SemaphorePermit<'_>> {
+    pub async fn wait_until_idle(&self) -> Option<SemaphorePermit<'_>> {
         self.room.acquire_many(room_units(self.batch_bytes_max())).await.ok()
     }
 
@@ -65,7 +65,7 @@ impl Uploads {
         let bytes = self.declared_bytes(&body)?;
         let room = self.room.clone().acquire_many_owned(units(bytes));
         let Ok(Ok(permit)) = timeout(WAIT_FOR_ROOM_MAX, room).await else {
-            return Err(Problem::passing(StatusCode::TOO_MANY_REQUESTS, "batch not saved: too many uploads at once"));
+            return Err(Problem::transient(StatusCode::TOO_MANY_REQUESTS, "batch not saved: too many uploads at once"));
         };
         let mut whole = Vec::with_capacity(bytes);
         let digest = self.stream(body, |chunk| whole.extend_from_slice(chunk)).await?;
@@ -98,7 +98,7 @@ impl Uploads {
     fn check_length(&self, bytes: u64) -> Result<usize, Problem> {
         let bytes_max = self.batch_bytes_max();
         let too_large = || {
-            if self.set_bytes_max < self.circuit_bytes_max.load(Relaxed) {
+            if self.operator_bytes_max < self.circuit_bytes_max.load(Relaxed) {
                 let advice = format!("the batch has over {bytes_max} bytes; raise the coordinators' --batch-max");
                 return Problem::new(StatusCode::PAYLOAD_TOO_LARGE, advice);
             }
