@@ -49,7 +49,7 @@ on 12 machines. A *stand-in* is a further worker that is brought to a slice, and
 ## The numbers that earn least
 
 No field was deleted, since each earns something in some scenario. These came nearest. The trials of the tick, of the
-three numbers that save work and of the patience were made while busy workers could still take tasks.
+three numbers that save work and of the probe's timeout were made while busy workers could still take tasks.
 
 - **`tick_gap_tasks`.** One look in each task time waits as long as four, to within 3%, in 14 scenarios. We tried that.
   It made one burst of 200 slower than its batches one by one, and failed a second test too, so it was not kept. What
