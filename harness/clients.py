@@ -20,6 +20,7 @@ INVALID_SHARE = 0.07
 REWIND = True
 # The meddler acts once in about this many batches.
 MEDDLING_GAP = 4
+REREAD_EVERY_S = 10
 
 
 class Clients:
@@ -210,6 +211,14 @@ class Clients:
             self.api.get(at, path)
             if path == "/v1/key":
                 self.api.get(at, f"/v1/key?digest={self.key_digest}")
+
+    def reread(self):
+        """Reads all unpruned outcomes again and again, since the last audit comes too late for those that are pruned."""
+        for at in itertools.count():
+            if self.stopped.wait(REREAD_EVERY_S):
+                return
+            if status := self.status():
+                self.api.get(at, f"/v1/outcomes?after={status.get('last_pruned') or 0}")
 
     def follow(self):
         after = 0

@@ -16,10 +16,15 @@ from functools import partial
 import network
 import operations
 import strangers
+import trials
 from clients import RECOVERY_S_MAX, REWIND
 from cluster import kill, names, start
 
-SILENCE_S_MAX = 6
+# The documents say 3 s. The short run allows twice that, since it must pass on any machine, however crowded.
+SILENCE_S_PROMISED, SILENCE_S_MAX = 3, 6
+# The time that a client may take to notice that its connection has ended.
+DELIVERY_S_MAX = 0.5
+QUEUED_POISONS = 4
 TASKS = ["A", "B", "C", "Z", "H0", "H1", "H2", "H3", "H4", "Values", "Opening"]
 
 
@@ -287,13 +292,36 @@ def named_hung(status):
 
 
 def poison(how, dealer):
-    """A batch that makes whoever builds one slice's witness abort or loop. Dead workers are started again at once."""
-    clients, workers = dealer.clients, dealer.strike(dealer.cluster.workers)
+    """A batch that makes whoever builds one slice's witness abort or loop."""
+    workers = dealer.strike(dealer.cluster.workers)
+    send_poison(how, dealer)
+    kill(workers)  # Some may still be in the loop.
+    start(workers)
+
+
+def poison_behind_others(dealer):
+    """Batches that abort their workers, each sent while one or two valid batches are still ahead of it."""
+    clients = dealer.clients
+    dealer.strike(dealer.cluster.workers)
+    for _ in range(QUEUED_POISONS):
+        for _ in range(dealer.random.randint(1, 2)):
+            clients.api.post(dealer.random.randrange(3), clients.supply.valid(), clients.new_key(), REWIND)
+        time.sleep(dealer.random.uniform(0, clients.every_s / 2))
+        send_poison("abort", dealer)
+        if not dealer.demand_ready():
+            break
+    for worker in dealer.cluster.workers:
+        worker.asked_to_exit = False
+
+
+def send_poison(how, dealer):
+    """Takes a poisoned batch to its outcome, and counts the deaths. Dead workers are started again at once."""
+    clients, workers = dealer.clients, dealer.cluster.workers
     batch, key, began = clients.supply.poisoned(how, dealer.random), clients.new_key(), dealer.record.now()
-    batch_id, deaths = None, 0
+    batch_id, deaths, queued = None, 0, False
 
     def has_outcome():
-        nonlocal batch_id, deaths
+        nonlocal batch_id, deaths, queued
         for worker in workers:
             deaths += not worker.running()
             worker.start()
@@ -301,17 +329,16 @@ def poison(how, dealer):
         if batch_id is None:
             answer = clients.api.post(dealer.random.randrange(3), batch, key, rewind=True)
             batch_id = answer.body["batch_id"] if answer.status == 202 else None
-        time.sleep(0.2)
         seen = batch_id and clients.api.ask_any(f"/v1/batches/{batch_id}")
+        queued = queued or bool(seen) and seen["state"] == "accepted"
+        time.sleep(0.2)
         return seen and seen["state"] in ("published", "failed")
 
     for worker in workers:
         worker.asked_to_exit = True
     dealer.record.demand("poison", f"the batch has an outcome during {dealer.name}", has_outcome, RECOVERY_S_MAX)
     deaths += sum(not worker.running() for worker in workers)
-    dealer.record.write("poison", began=began, batch_id=batch_id, deaths=deaths)
-    kill(workers)  # Some may still be in the loop.
-    start(workers)
+    dealer.record.write("poison", began=began, batch_id=batch_id, deaths=deaths, queued=queued)
 
 
 def drain(dealer):
@@ -451,7 +478,7 @@ def flip_bit(dealer):
         demand("no copy is damaged any more", cluster.ledger_is_whole)
 
 
-def cut_off_while_waiting(choose, dealer):
+def cut_off_while_waiting(choose, dealer, timed=False):
     """A coordinator loses the ledger while one client holds its stream of outcomes open, and another a long wait."""
     api, demand = dealer.clients.api, partial(dealer.record.demand, "silence")
     with held_batch(dealer) as (_, batch_id):
@@ -463,7 +490,14 @@ def cut_off_while_waiting(choose, dealer):
         demand("the stream and the wait are open", lambda: all(waiter.is_alive() for waiter in waiters), 0)
         network.cut([victim], dealer.cluster.ledgers)
         network.cut(dealer.cluster.ledgers, [victim])
-    has_let_go = lambda: not any(waiter.is_alive() for waiter in waiters) and api.get(at, "/readyz").status == 503
+        due = time.monotonic() + SILENCE_S_PROMISED
+    have_ended = lambda: not any(waiter.is_alive() for waiter in waiters)
+    is_unready = lambda: api.get(at, "/readyz").status == 503
+    if timed:
+        time.sleep(max(0, due - time.monotonic()))
+        demand(f"{victim.name} is not ready, {SILENCE_S_PROMISED} s after the cut", is_unready, 0)
+        demand(f"{victim.name} has ended the stream and the wait by then", have_ended, DELIVERY_S_MAX)
+    has_let_go = lambda: have_ended() and is_unready()
     demand(f"{victim.name} ends the stream and the wait, and is not ready", has_let_go, SILENCE_S_MAX)
     progress(dealer)
     demand("another coordinator is ready", lambda: api.get(at + 1, "/readyz").status == 200, SILENCE_S_MAX)
@@ -565,6 +599,19 @@ def kill_leader_and_rack(dealer):
         start(victims)
 
 
+def lose_one_too_many(dealer):
+    """One worker fewer than the floor is left. New batches must be refused, at any step of a change of keys."""
+    clients, floor = dealer.clients, int(dealer.cluster.coordinators[0].flag("workers-needed"))
+    with dealer.workers_lock:
+        victims = dealer.busy_workers(len(dealer.cluster.workers) - floor + 1)
+        kill(victims)
+        refusing = lambda: clients.status().get("admitting") is False
+        dealer.record.demand("P6", f"batches are refused during {dealer.name}", refusing, trials.NOTICE_S_MAX)
+        for at in range(len(clients.api.urls)):
+            clients.api.post(at, clients.supply.last, clients.new_key(), REWIND, too_few_workers=True)
+        dealer.demand_ready()
+
+
 def everyone(dealer):
     return dealer.cluster.nodes
 
@@ -578,7 +625,7 @@ def minority(dealer):
 
 
 DISKS, WAYS = ("kept", "empty", "old"), ("both", "out", "in")
-POISONS = {f"poison-{how}": partial(poison, how) for how in ("abort", "loop")}
+POISONS = {f"poison-{how}": partial(poison, how) for how in ("abort", "loop")} | {"poison-queued": poison_behind_others}
 WORKER_FAULTS = {
     **{f"worker-{disk}-disk": partial(restart, Dealer.busy_workers, disk) for disk in DISKS},
     "worker-full-disk": partial(fill_disk, Dealer.busy_workers),
@@ -626,7 +673,8 @@ OTHER_FAULTS = {
     **{f"cut-rack-{way}": partial(partition, Dealer.rack, everyone, way) for way in WAYS},
     "cut-leader-from-ledger": partial(partition, Dealer.leader, Dealer.members, "both"),
     "cut-waiting-leader": partial(cut_off_while_waiting, Dealer.leader),
-    "cut-waiting-coordinator": partial(cut_off_while_waiting, Dealer.coordinator),
+    "cut-waiting-leader-timed": partial(cut_off_while_waiting, Dealer.leader, timed=True),
+    "cut-waiting-coordinator": partial(cut_off_while_waiting, Dealer.coordinator, timed=True),
     "cut-ledger-answers": partial(partition, Dealer.leader, Dealer.members, "in"),
     "cut-leader-from-workers": partial(partition, Dealer.leader, workers, "both"),
     "cut-leader-from-standbys": partial(partition, Dealer.leader, Dealer.coordinators, "both"),
@@ -638,6 +686,7 @@ OTHER_FAULTS = {
     "keys-change-everything-killed": partial(operations.change_keys, partial(lose_everything, "old")),
     "keys-forced": partial(operations.force_keys, held_batch),
     "keys-mixed": operations.mix_keys,
+    "keys-change-too-few": partial(operations.change_keys, lose_one_too_many),
     "rotate-everything-killed": partial(operations.rotate, partial(lose_everything, "kept")),
     "revoke": operations.revoke,
     **{f"five-two-{disk}-disks": partial(lose_two_members, disk) for disk in DISKS},

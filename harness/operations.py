@@ -18,13 +18,16 @@ TOKENS_S_MAX = 3
 
 
 def make_key_sets(cluster, circuit):
-    """Two more sets beside `first`: `second` has its capacity in slices of 2^15 rows, and `smaller` has less room."""
-    shapes = {"second": (circuit["capacity"], 15), "smaller": (circuit["capacity"] - 1, circuit["rows_log2"])}
-    for name, (capacity, rows_log2) in shapes.items():
+    """Two more sets beside `first`: `second` has its capacity in slices of another size, and `smaller` has less room."""
+    other_rows_log2, other_per_slice = (16, 2) if circuit["rows_log2"] == 15 else (15, 1)
+    shapes = {
+        "second": (circuit["capacity"], other_rows_log2, other_per_slice),
+        "smaller": (circuit["capacity"] - 1, circuit["rows_log2"], circuit["per_slice"]),
+    }
+    for name, (capacity, rows_log2, per_slice) in shapes.items():
         store = cluster.folder / "keys" / name
         flags = [f"--keys={store}", "--curve=bn254", f"--payments={capacity}", f"--rows-log2={rows_log2}"]
         cluster.command("setup", *flags, f"--credentials={cluster.credentials}")
-        per_slice = 1 if name == "second" else circuit["per_slice"]
         key = (store / "verifying-key.hex").read_text().strip()
         cluster.record.write("key-set", name=name, key=key, capacity=capacity, per_slice=per_slice)
 

@@ -6,6 +6,7 @@ README.md lists the promises. A request that got no answer may have taken effect
 import math
 import re
 import statistics
+from bisect import bisect_left
 from collections import Counter, defaultdict
 
 import chaining
@@ -293,12 +294,26 @@ def admission_is_bounded_and_honest(history):
 
 
 @check
+def only_a_full_backlog_gets_429(history):
+    """The backlog is counted generously: all ids up to the next status, and every other upload that was under way."""
+    if history.run.get("short") or not history.run["backlog_max"]:
+        return
+    statuses = sorted(history.statuses, key=lambda call: call["began"])
+    starts = [call["began"] for call in statuses]
+    for post in (post for post in history.posts if post["status"] == 429):
+        for status in statuses[bisect_left(starts, post["at"]) :][:1]:
+            others = sum(other["began"] < post["at"] and post["began"] < other["at"] for other in history.posts) - 1
+            backlog = status["body"]["last_accepted"] - history.done.before(post["began"])[0] + others
+            if backlog < history.run["backlog_max"]:
+                yield "P6", post, f"429 with a backlog of at most {backlog}: {post['body']}"
+
+
+@check
 def planned_restarts_refuse_nothing(history):
-    """A 429 is left to P6: it says that the clients outran this host."""
     for post in history.posts:
         if (
             post["phase"] in ("rolling restart", "operations")
-            and post["status"] == 503
+            and post["status"] in (429, 503)
             and history.batches[post["batch"]]["kind"] == "valid"
         ):
             yield "restarts", post, f"coordinator {post['to']} refused {post['batch']}: {post['body']}"

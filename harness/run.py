@@ -28,9 +28,8 @@ from record import Record
 
 ROOT = Path(__file__).resolve().parent.parent
 LONG = {
-    "slices": 16,
-    "rows_log2": 16,
-    "workers": 24,
+    "payments": 64,
+    "workers": 16,
     "backlog_max": 8,
     "keep_outcomes": 200,
     "members": 3,
@@ -61,7 +60,8 @@ def main():
     record = Record(out / "record.jsonl")
     if not isolated:
         record.say("SKIPPING partitions and full disks: they need root, unshare, ip and nft")
-    flags = [f"--{name.replace('_', '-')}={getattr(options, name)}" for name in ("slices", "rows_log2", "workers")]
+    size = ("slices", "rows_log2") if options.slices else ("payments",)  # Given only payments, Tutti picks the shape.
+    flags = [f"--{name.replace('_', '-')}={getattr(options, name)}" for name in (*size, "workers")]
     flags += ["--threads=1", "--coordinators=3", f"--coordinator-flag=--backlog-max={options.backlog_max}"]
     # So small a job keeps its cadence on one worker. Without a floor, only the loss of all would bring refusals.
     flags.append(f"--coordinator-flag=--workers-needed={math.ceil(options.workers * 3 / 4)}")
@@ -102,17 +102,20 @@ def parse():
     parser.add_argument(
         "--every", type=float, metavar="SECONDS", help="between batches [default: 1.5 calm waits, at least 1]"
     )
-    for name in ("slices", "rows-log2", "workers", "backlog-max", "keep-outcomes", "members", "trials"):
+    for name in ("payments", "slices", "rows-log2", "workers", "backlog-max", "keep-outcomes", "members", "trials"):
         parser.add_argument(f"--{name}", type=int)
     parser.set_defaults(**SHORT if "--short" in sys.argv else LONG)
-    return parser.parse_args()
+    options = parser.parse_args()
+    if bool(options.slices) != bool(options.rows_log2):
+        parser.error("give both --slices and --rows-log2, or neither")
+    return options
 
 
 def exercise(cluster, options):
     record, keys = cluster.record, cluster.folder / "keys"
     record.write(
         "run", seed=options.seed, urls=cluster.urls, key=(keys / "verifying-key.hex").read_text().strip(), local=True,
-        backlog_max=options.backlog_max, cores=len(os.sched_getaffinity(0)), argv=sys.argv[1:],
+        backlog_max=options.backlog_max, cores=len(os.sched_getaffinity(0)), argv=sys.argv[1:], short=options.short,
         worker_memory_mib=int(cluster.workers[0].flag("memory")), keep_outcomes=options.keep_outcomes,
     )  # fmt: skip
     supply = batches.Supply(batches.generated(cluster.tutti, cluster.folder, keys, options.seed), record)
@@ -126,6 +129,8 @@ def exercise(cluster, options):
             operations.make_key_sets(cluster, clients.status()["circuit"]["params"])
         clients.start(every_s=1)
         clients.spawn(meter.watch_usage, cluster, clients.stopped)
+        if options.keep_outcomes:
+            clients.helpers.append(clients.spawn(clients.reread))
         run_trials(dealers[0], options)
         run_storm(*dealers, options)
     record.enter("healed")
