@@ -38,7 +38,7 @@ pub(crate) struct ProvingBatch {
     pub slices: Vec<SliceState>,
     pub blame: Blame,
     pub started_at: Duration,
-    /// Whether the batch's tasks have had their first assignment. A worker that joins a slice after that is a stand-in.
+    /// Whether the batch's tasks have had their first assignment. A worker that is given any after that is a stand-in.
     pub is_handed_out: bool,
     /// The work that balancing has chosen to repeat, as a cost.
     pub repeated_cost: f32,

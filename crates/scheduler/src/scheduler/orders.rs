@@ -36,6 +36,11 @@ impl Scheduler {
                     {
                         self.assignments.mark_relieved(from, run);
                     }
+                    // A worker that is new to the slice is noted later, when it is sent the input.
+                    let has_input = self.assignments.of(to).iter().any(|held| held.id == run && held.has_input);
+                    if let Some(cause) = cause.filter(|_| has_input) {
+                        self.note_stand_in(to, run, tasks, cause);
+                    }
                 }
                 self.assignments.give(to, run, tasks, cause);
             }
@@ -75,7 +80,7 @@ impl Scheduler {
             self.inputs_sent_by = self.inputs_sent_by.max(self.now) + sending;
             self.out.send(&self.workers[id], Order::Assign(assignment));
             if let Some(cause) = run.cause.filter(|_| !run.has_input) {
-                self.note_stand_in(id, run, cause);
+                self.note_stand_in(id, run.id, run.wanted, cause);
             }
         }
         changes.into_iter().for_each(|(id, _)| self.predict_running_task(id));
@@ -194,12 +199,12 @@ impl Scheduler {
         }
     }
 
-    fn note_stand_in(&mut self, id: WorkerId, run: Run, cause: Cause) {
-        let RunId { job, slice } = run.id;
+    fn note_stand_in(&mut self, id: WorkerId, run: RunId, tasks: TaskSet, cause: Cause) {
+        let RunId { job, slice } = run;
         let Some(batch) = self.queue.batch_mut(job) else { return };
         batch.slices[slice as usize].stand_in = Some(cause);
         batch.stats.stand_ins += 1;
-        let tasks = run.wanted.iter().map(|task| self.config.tasks[task].name.into()).collect();
+        let tasks = tasks.iter().map(|task| self.config.tasks[task].name.into()).collect();
         let worker = self.workers[id].name.clone();
         self.out.note(Note::StandIn { job, slice, round: batch.round_name().into(), worker, tasks, cause });
     }
