@@ -1,6 +1,13 @@
 # The journal
 
 One file for each decision: the problem, the options with their numbers, the choice, and what we got wrong.
+[The glossary](../docs/glossary.md) has the project's words. A few more recur here:
+
+- *The real batch* is the job that Tutti was designed for: 40,000 payments, in a circuit of 2^30 rows, to be proven within 60 s.
+- An *aim* or *target* is a figure that we set ourselves before the work. Each page says whether it was met.
+- `a6db99d` is the commit that many figures are compared with. It gave each machine one large slice, under an earlier scheduler.
+- A *guest* is a virtual machine, and a host's *load* is its load average. A *crawling* worker has been slowed on purpose.
+- A note marked **History** says that a page's design has since been replaced. Such a page keeps the words of its time.
 
 | | |
 |---|---|
@@ -13,4 +20,4 @@ One file for each decision: the problem, the options with their numbers, the cho
 | **Scheduling** | [balancing](balancing.md) · [the ends of rounds](round-ends.md) · [stragglers](stragglers.md) · [what each number earns](tuning.md) · [placing keys](placement.md) · [the byte budget](byte-budget.md) · [choosing the shape](shape.md) · [wrong replies](wrong-replies.md) · [who may fail a batch](checks.md) · [hung workers](hangs.md) · [1,000 workers on one host](thousand-workers.md) · [beyond one coordinator](beyond-one-coordinator.md) |
 | **The ledger** | [where it lives](ledger.md) · [the guard](guard.md) · [five members](five-members.md) · [pruning](pruning.md) · [a ledger that goes back](rollback.md) · [a damaged copy](damaged-copies.md) · [failover](failover.md) · [what an acknowledgement means](acknowledgements.md) · [the chain, and cancelling](chain.md) |
 | **Around it** | [how the program is built](release-build.md) · [links](links.md) · [credentials that can change](credentials.md) · [the client](client.md) · [the API's types, and a sequencer](api-types.md) · [the local cluster](local-cluster.md) · [what an operator sees](watching.md) · [a dashboard for a fleet](dashboard.md) · [deploying a fleet](deployment.md) · [two releases in one cluster](releases.md) |
-| **Evidence** | [the simulator](simulator.md) · [the fault harness](fault-harness.md) · [an independent reading](review.md) · [a second one](second-reading.md) |
+| **Evidence** | [the simulator](simulator.md) · [the fault harness](fault-harness.md) · [an independent reading](review.md) · [a second one](second-reading.md) · [a new maintainer's](new-maintainer.md) |

@@ -32,10 +32,10 @@ A key made of the batch's hash would be simpler still, and is wrong: a cancelled
 for ever. Hence the count of attempts.
 
 After a failure, later batches of the old attempt are still in the cluster's queue. They usually fail too, but not always: the
-child of a cancelled *empty* batch starts where the last proof ended, and is proven. We considered waiting for them, or
+batch after a cancelled *empty* one starts where the last proof ended, and is proven. We considered waiting for them, or
 cancelling them, which needs their ids after a crash. Instead the first batch of every new attempt asks to rewind. That
 makes a failure and a reorg the same case. The price is that the cluster's chain check does not guard that one batch; the sequencer checks
 each receipt against its own last proof anyway.
 
 The test's kills first came after fixed times of up to 120 ms. On a busy machine the sequencer had sent nothing by then, so 30 kills
-tested nothing. Each life is now 15% longer than the last, which spreads the kills over the work at any speed.
+tested nothing. The sequencer now runs 15% longer before each kill than before the last, which spreads the kills over the work at any speed.

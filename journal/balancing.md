@@ -56,11 +56,11 @@ that this is its 19.1 s, where round 5 took 4.8 s, and it is certainly why it lo
 
 ## The rest of the design, and why
 
-- **A task runs to its end.** The old workers could stop within a tenth of an MSM, which took marks of progress all
-  through the prover. With small slices a task is about a tenth of a second, so the marks went.
+- **A task runs to its end.** The old workers could stop within a tenth of an MSM, which took checkpoints all
+  through the prover. With small slices a task is about a tenth of a second, so the checkpoints were removed.
 - **There is one kind of move:** cut a slice's list of tasks, and hand over what follows the cut. Stealing, sharing a late
   slice and hedging a stuck task are that move with different cuts. They used to be three mechanisms.
-- **Only workers that are later than the median are relieved.** Otherwise the leader evens out ends that are all early
+- **Tasks are taken only from workers that are later than the median.** Otherwise the leader evens out ends that are all early
   enough, and pays for each move.
 - **Homes are evened out along augmenting paths.** A slow worker's slices are often held only by workers that are full, so
   moving one slice at a time gets stuck.
@@ -73,8 +73,8 @@ that this is its 19.1 s, where round 5 took 4.8 s, and it is certainly why it lo
 - **A budget for repeated work was spent too early,** on cheap moves in round 1, and none was left for a hung worker in
   round 3. Without any budget, workers that shared a crowded host did 19.5% of the work twice, since each looked late by
   turns. The budget now binds only between workers on one host, where it gives 2.3%.
-- **A crawling worker took its slice back** each time that it ended a task, because it was warm and its helper was not. The
-  helper never got warm. Within a round, a slice now does not go back to an overdue worker.
+- **A very slow worker took its slice back** each time that it ended a task, because it had the slice in memory and its
+  stand-in did not. The stand-in never finished building it. Within a round, a slice now does not go back to an overdue worker.
 - **Filling idle moments with the next batch** made the first one take 31 to 40 s, not 19, with large slices: a task of the
   second batch was in the way whenever a round opened. A worker now starts on a later batch only when it has done all its
   part in the earlier one.

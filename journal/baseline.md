@@ -2,7 +2,7 @@
 
 Baseline: 03afc2c76519304f9168e8aac7869893d631de56
 
-The tag `baseline` is the first commit at which a cluster of real processes proved payments and `tutti bench` timed it.
+That is the first commit at which a cluster of real processes proved payments and `tutti bench` timed it.
 It computes on arkworks' field arithmetic: the vector kernels were being written beside it, and are off by default there.
 It is not a naive prover. It already skips needless cosets and batches its affine additions, so gains over it are those
 of the vector kernels and of later tuning, and understate the gain over a plain arkworks prover.

@@ -1,6 +1,6 @@
 # Knowing who is late in 2 KiB
 
-> **History.** Marks were replaced by one report for each task. The probes remain.
+> **History.** *Marks*, the reports of progress within a task, were replaced by one report for each task. The probes remain.
 > [docs/scheduling.md](../docs/scheduling.md) has the present design, and [balancing.md](balancing.md) the reasons.
 
 A worker may write 4 KiB for each slice of a proof, and we aim for 2. That counts TLS and liveness, and holds whether

@@ -32,9 +32,9 @@ The table has 134 million points, in 6.0 GiB. The keys, for the 455 slices in us
 
 The 77 s were one machine that ran at under half speed for that minute. The other 31 took 30 to 37 s.
 
-For each point that is 15 to 16 µs to contribute, 7.2 to 7.9 to check, and 78 along strips with the derivation, where the
-protocol's page has 24, 12 and 119. Across strips the cost grows with the count of slices, so we also ran a table of 4,096
-narrow strips: 55 µs, against 67. All are under the page's, on a faster processor than the page's.
+For each point that is 15 to 16 µs to contribute, 7.2 to 7.9 to check, and 78 along strips with the derivation, where
+[the protocol](../docs/protocol/CEREMONY.md) estimates 24, 12 and 119. Across strips the cost grows with the count of slices, so we also ran a table of 4,096
+narrow strips: 55 µs, against 67. All are under the estimates, which were for a slower processor.
 
 The exported contract was deployed on anvil 1.7.1. It accepted five receipts for 509,864 to 510,260 gas each, and refused
 one under another batch's id. `tutti audit --contract` passed against it, and the audit for another chain id failed.
@@ -88,7 +88,7 @@ all the others began at its first job, and went through it in step. Now each sta
 The second pair's machines started up to 41 s apart. From the first one's start, those runs took 145 and 102 s.
 
 At full size, with the fix, the kill made the keys take **467 s in place of 265**, and they were the same byte for byte. So a
-dead machine is still dear. Both passes wait for the slowest live machine, and then for twice a job's time, before anyone
+dead machine is still costly. Both passes wait for the slowest live machine, and then for twice a job's time, before anyone
 takes over: 63 and 76 s on the machine whose log we read. Starting the dead machine's part again elsewhere would save that.
 
 **Setup picked shapes that the table did not serve.** With `--workers 2`, a circuit of 203,000 rows was refused by a table

@@ -2,15 +2,16 @@
 
 ## The problem
 Whoever ran `tutti setup` could forge any state, and nobody could check that a key belonged to a circuit.
-[CEREMONY.md](../docs/protocol/CEREMONY.md) is the protocol, and was written first, with a model that holds the cheats. This
+[CEREMONY.md](../docs/protocol/CEREMONY.md) is the protocol, and was written first, with a model in Python that includes ways to cheat. This
 page is about building it. [Its kernels](ceremony-kernels.md) have a page of their own.
 
 ## What it costs
 Microseconds of processor time for each point, by `bench/ceremony.py`, with slices of 2^18 rows. The machine was a Xeon
 guest at 2.6 GHz, with about twice as many busy threads as cores. On it one and the same kernel takes up to 1.7 times as
-long when its sibling hyperthread is busy. "Page" is the protocol's core-hours over its points; the aim was 1.5 times that.
+long when its sibling hyperthread is busy. "Estimate" is the time that CEREMONY.md gives for a step, over its number of points; the aim was at most 1.5 times that.
+A *strip* is one row of the ceremony's table of points, and the keys are made by an FFT across the strips and one along each.
 
-| | BN254, 2^20 points, 3 runs | page | with AVX2, 3 runs | page | BLS12-381, 2^24 points, 1 run | page |
+| | BN254, 2^20 points, 3 runs | estimate | with AVX2, 3 runs | estimate | BLS12-381, 2^24 points, 1 run | estimate |
 |---|---|---|---|---|---|---|
 | Contribute, on top of another | 6.1 to 8.0 | 6.7 | 26 to 35 | 44 | 22.8, 24.8 | 24 |
 | Check a table | **1.9 to 2.8** | 1.3 | 6.3 to 9.4 | 10 | 10.4 to 11.9 | 12 |
@@ -18,10 +19,10 @@ long when its sibling hyperthread is busy. "Page" is the protocol's core-hours o
 | … scaled to 4,096 slices | about 32 | 30 | about 130 | 191 | about 67 | 67 |
 | Along strips, (11), derive and certify | 54 to 57 | 52 | 177 to 215 | 352 | 110 | 119 |
 
-**Checking a table on BN254 with IFMA missed the aim in most of those runs**, at 1.4 to 2.1 times the page. Half of it is
+**Checking a table on BN254 with IFMA missed the aim in most of those runs**, at 1.4 to 2.1 times the estimate. Half of it is
 the square root, 30% the MSM and 7% keccak. We tried four square roots side by side in place of two, in case the multiplier
 was waiting on its own results: 1.0 to 1.1 µs either way on Zen 5, and 1.6 to 1.7 on the Xeon, so we kept two. Shorter
-scalars would halve the MSM, but the page's ρ^j are what make one MSM serve both sides of (10).
+scalars would halve the MSM, but the protocol's ρ^j are what make one MSM serve both sides of (10).
 
 So the code is unchanged, and we measured it again, with more points. The aim is 2.0 µs.
 
@@ -50,7 +51,7 @@ Ours hashes each distinct template once, and each slice's links. The tests hand 
 | Option | |
 |---|---|
 | One ρ and σ, kept in the work folder | The machines must agree on who draws them, and an error cannot name the file. |
-| Both from the hash of the record | Nothing to share, but the page says to draw them, and it cannot name the file either. |
+| Both from the hash of the record | Nothing to share, but the protocol says to draw them, and it cannot name the file either. |
 | **Each job draws its own, and does its own pairing** | Chosen. It implies (10), and costs two pairings for each file. |
 
 **A record is a file that is created once.** A single file for the chain would need compare-and-swap, which a folder does
@@ -60,8 +61,8 @@ not have. Creating a file that must not exist works in a folder and on S3, and i
 beside the table, a dishonest organiser could write them for an auditor. For the same reason `accept` notes a checksum of
 each file as it checks it, and copies only bytes that still match: an upload's owner can change it at any time.
 
-**Machines share a step by ranges, and take over after a silence.** Going on round the ring after one's own range needs no
-waiting, but each machine would catch up with the next, and then do the same jobs in step with it. Ranges alone would wait
+**Machines share a step by ranges, and take over after a silence.** If a machine went on to the next range after its own, nobody
+would wait, but each machine would catch up with the next, and then do the same jobs in step with it. Ranges alone would wait
 for ever for a dead machine. We built neither of these, and [still had machines in step](ceremony-trial.md#what-the-run-showed-to-be-wrong)
 at first.
 

@@ -1,7 +1,7 @@
 # The chain, and cancelling
 
-**The problem.** The cluster proved each batch by itself. A replay, a skip, and every child of a failed batch got a valid
-proof that no contract would accept. And nothing could take a batch out of the queue.
+**The problem.** The cluster proved each batch by itself. A batch that was sent again (a *replay*), one that left a gap (a *skip*),
+and every batch built on a failed one (its *children*) got a valid proof that no contract would accept. And nothing could take a batch out of the queue.
 
 One spoilt batch, its 15 children and then its correction, on 2 slices of 2^16 rows. Old and new ran alternately:
 
@@ -45,8 +45,8 @@ the next batch start anywhere. But then a replay would pass just when a client i
 
 200 must mean that no proof will ever be published, though one may be on its way to the ledger at that moment. Telling the
 scheduler is not enough for that. So a cancel is a flag in the batch's record, written under the same lock and fence as an
-outcome, and the ledger takes only a failure for a batch that has it. Whichever write comes first wins. A test homes its cancels
-in on the moment of publication.
+outcome, and the ledger takes only a failure for a batch that has it. Whichever write comes first wins. A test times its cancels
+ever closer to the moment of publication.
 
 Writing the failure at once, ahead of its turn, would have needed no flag. But the ledger learns whether an uncertain write
 landed by reading that very entry, so each outcome must have just one writer.

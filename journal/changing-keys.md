@@ -14,7 +14,7 @@ The options below were weighed on paper: only the chosen ones were built.
 | **A new term, and a new process** | Failover already replays batches, resolves uploads in doubt and rebuilds the placement, and the harness tests all that. | A pause while workers restart. |
 
 So a batch for other keys is saved but kept from the scheduler, and the leader resigns when it is next. Each of the
-operator's steps vacates the seat in the transaction that records it. A term therefore reads its keys once, and no upload
+operator's steps ends the leader's term, in the transaction that records the step. A term therefore reads its keys once, and no upload
 can be split under one rule and saved under another: that race needs no code. A leader that dies in a change is an ordinary failover.
 
 A worker executes its own program again. Dropping the prover in place would need a way to stop threads that never
@@ -28,7 +28,7 @@ once, the process id stays for the supervisor, and the memory budget holds as it
 | The operator names an id ahead | A sequencer cannot know its batch's id before it is saved. |
 | Switch at once, and refuse what does not fit | A batch that is being packed or uploaded is refused. |
 | Switch at the first batch that fits the new keys | That can overtake an old one from another client. If the capacity shrinks, a small batch switches, and the next large one is refused. |
-| **Each batch is saved under the first set that it fits** | Mixed batches restart the workers at each turn. That costs only time, and ends when the operator removes the old set. |
+| **Each batch is saved under the first set that it fits** | If batches for the two sets alternate, the workers restart each time. That costs only time, and ends when the operator removes the old set. |
 
 The last also makes going back the same step as going on, and calling a change off the same step as removing old keys.
 Its price is that "the id at which keys take over" is only a lower bound, so each outcome names its key.
@@ -57,7 +57,7 @@ If the new circuit has fewer slices, shares are even only on average until then.
 ## Admission while workers restart
 
 A new leader holds an upload for up to 3 s while workers connect, and then refuses it. A restart at full size can take
-longer. Holding uploads longer would use up their memory and the clients' patience, so a term whose keys differ from
+longer. Holding uploads longer would use up the memory for uploads and make clients time out, so a term whose keys differ from
 those of the last outcome admits for 60 s whatever the count of workers. The backlog's limit still holds. The rule reads
 only the ledger, so it survives a failover.
 
@@ -69,7 +69,7 @@ with, and every term gets the 60 s while two sets take batches.
 ## The chain
 
 Two sets share a chain if their circuits have the same kind, curve and length of state. A flag for the operator would be
-exact, but forgetting it would either fail a good batch or skip a check without a word. The rule errs towards checking,
+exact, but forgetting it would either fail a good batch or skip a check without a word. The rule errs towards checking the chain,
 and `--rewind` is the way out.
 
 ## `GET /v1/key` can now say 503
@@ -84,9 +84,9 @@ All on one host of 32 cores that others were using, at a load of 100 to 290, so 
 
 | Run | Result |
 |---|---|
-| Payments, 8 slices of 2^18 rows, 4 workers with 700 MiB each, real keys | The highest anonymous memory of any worker was 632 MiB before the change, 636 MiB while fetching ahead, and 671 MiB over four turns. |
+| Payments, 8 slices of 2^18 rows, 4 workers with 700 MiB each, real keys | The highest anonymous memory of any worker was 632 MiB before the change, 636 MiB while fetching ahead, and 671 MiB over four switches between the sets. |
 | The same, from a worker's decision to restart until it follows the leader | 1.5, 1.5, 1.9, 2.0, 4.3, 5.1, 6.9 and 8.6 s. Four of the eight are past the 3 s that an upload used to be held. |
-| 64 workers, 3 coordinators, BN254 to BLS12-381, two clients for each circuit at once | 31 batches, 13 turns between the sets, none refused or failed. The worst wait was 5.2 s. |
-| The same twice, with nine faults each: the leader paused, or it and a worker killed and wiped | 44 and 19 batches, 17 and 5 turns, none refused or failed. The worst waits were 13.0 and 14.6 s. |
+| 64 workers, 3 coordinators, BN254 to BLS12-381, two clients for each circuit at once | 31 batches, 13 switches between the sets, none refused or failed. The worst wait was 5.2 s. |
+| The same twice, with nine faults each: the leader paused, or it and a worker killed and wiped | 44 and 19 batches, 17 and 5 switches, none refused or failed. The worst waits were 13.0 and 14.6 s. |
 
 Every proof in the last two rows was verified under its own key. No change of keys has been run on separate machines, or at full size.

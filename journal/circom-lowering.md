@@ -43,7 +43,7 @@ passes' guards, one at a time. The test caught four, and the fifth once any wire
 We read the `.r1cs` ourselves, in 100 lines, to bound every allocation by the file's length and to refuse custom gates,
 whose constraints are not in the R1CS.
 
-**The test hardly reached the minimal span.** Its random circuits seldom had lanes between S-boxes. A second generator now
+**The test hardly reached the minimal span.** Its random circuits seldom had *lanes*, the elements of a hash's state, that pass between S-boxes. A second generator now
 builds small hashes, in which a lane is sometimes multiplied or made public, and the test requires that more than half of
 them are rewritten. We then broke the pass in seven ways: a public, a multiplied or a raised wire taken for a lane, an
 equation dropped in two places, the lanes not eliminated first, and a remembered answer used for other lanes. The tests

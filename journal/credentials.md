@@ -21,7 +21,7 @@ Ed25519 keys would save about 50 bytes more, and were not needed.
 | **The operator makes it beforehand** | Nothing new on the network. Names must be known ahead, and they are: from an inventory, or a StatefulSet's ordinals. |
 
 A worker that is given the authority's key certifies itself, as the ledger's members already did. That keeps `tutti up` and
-the benchmark's one copied kit as they were.
+the benchmark, which copies one folder to every machine, as they were.
 
 ## Revocation
 | Where the list lives | |
@@ -32,7 +32,7 @@ the benchmark's one copied kit as they were.
 | What is revoked | |
 |---|---|
 | A serial number | A name has several certificates over time, and the operator must find them all. |
-| A name, for certificates made before now | It compares the operator's clock with the leader's, and errs on the open side. |
+| A name, for certificates made before now | It compares the operator's clock with the leader's, and an error lets the worker in. |
 | A name, with a command to undo it | Clients retry on several coordinators. One that was paused can deliver an old "undo" after a new "revoke". |
 | **A name, for good** | The set only grows, so writes need no order or fence, and a restore can merge two sets. A machine needs a new name afterwards. |
 

@@ -21,7 +21,7 @@ vote is needed, and two bad copies of three are survived too.
 etcd evaluates a transaction's comparison on each member, against that member's own copy. So "write this if the value is
 still that" fails on exactly the member that needs it. Without the comparison, a late repair could undo a newer write. So
 only values that never change are written again: chunks, outcomes and idempotency keys. A batch's record is read from a good
-copy, and left. The seat and the progress are not even read around, since a member with a bad copy of one has been failing
+copy, and left. The records of who leads and of the progress are not even read from another copy, since a member with a bad copy of one has been failing
 transactions that the others applied. For those, `tutti ledger status` says to restart the member.
 
 ## No background scrub

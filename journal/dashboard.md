@@ -31,7 +31,7 @@ No coordinator knew the others: the ledger names only the leader.
 A list in the leader alone would forget the very coordinator whose death made it leader. So the answer to a check-in is the
 whole list, and standbys keep it.
 
-## Moving
+## When the page's coordinator dies
 The page could send the browser to another coordinator, with the token in the fragment. That needs no CORS, but one wrong guess
 ends on the browser's error page, with no script left to try again. So it stays, and reads across origins. Only `GET /v1/…` is
 shared. The content security policy lost its limit on connections; it still allows no script from outside.

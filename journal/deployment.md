@@ -58,4 +58,4 @@ The median wait was 0.1 to 0.3 s. Such small slices test the order of steps, and
 - The playbook first refreshed apt's lists only if they looked a day old. A new machine's empty lists look fresh, and etcd
   was not found.
 - Under `cargo xtask`, cargo rebuilt everything above `ring` after each plain `cargo build`: 1 min 52 s. `cargo run` puts its
-  package's name in the environment, which ring's build script watches. The chores now drop those variables.
+  package's name in the environment, which ring's build script watches. `cargo xtask` now drops those variables.

@@ -118,7 +118,7 @@ changes, proofs chain, and the frozen verifier accepts every proof. **The second
 | Workers needed, of 24; median load | 1; 25 | 18; 15 |
 | Ids; proofs verified | 1,101; 800 | 730; 521 |
 | Faults, kinds, epochs of leadership | 145, 75, 31 | 79, 44, 17 |
-| Violations | none | **one, of "hangs"** |
+| Violations | none | **one, of [the promise "hangs"](../harness/README.md)** |
 | Calm: median / p99 / worst wait in seconds (batches) | 0.57 / 1.10 / 1.10 (40) | 0.91 / 1.95 / 1.95 (40) |
 | Rolling restart | 0.64 / 1.29 / 1.29 (36) | 2.29 / 4.72 / 4.72 (49) |
 | Worker faults | 1.16 / 13.4 / 13.8 (154) | 1.11 / 15.8 / 18.5 (147) |
@@ -135,8 +135,8 @@ changes, proofs chain, and the frozen verifier accepts every proof. **The second
   too, on a new seed. The long run has not been repeated.
 - **The p99 under worker faults is 24 and 17 times the calm median**, against an aim of 2. The longest waits are behind a batch
   that makes the circuit loop, a fault that earlier runs did not have.
-- **A leader that was cut off from three workers of eight kept its seat.** This was found by reading, and fixed in `4ba6897`.
-- **The simulator passed 29,999 of 30,000 new seeds.** `replay 7409046 --mayhem` fails P4, by the referee's mistake: orders for
+- **A leader that was cut off from three workers of eight stayed the leader.** This was found by reading, and fixed in `4ba6897`.
+- **The simulator passed 29,999 of 30,000 new seeds.** `replay 7409046 --mayhem` fails P4, by a mistake in the simulator's own check: orders for
   a cancelled batch come late, and the replies for its ten slices are charged to the next batch. That is not mended.
 - Three tests had become looser, and were tightened again: the harness's floor on workers, the first wait of the simulator's
   burst, and the numbers of damaged circom batches and inputs. The simulator's `SEEDS_THAT_FAILED` were found with the old
@@ -165,10 +165,10 @@ outcome, no outcome changes, proofs chain, and the frozen verifier accepts every
 | Worker faults, the others | 0.80 / 2.39 / 3.00 (106) | 0.97 / 3.13 / 3.13 (92) | 1.17 / 3.84 / 3.84 (97) |
 | All faults | 2.34 / 45.8 / 50.3 (422) | 3.85 / 50.2 / 59.0 (497) | 2.23 / 43.8 / 47.4 (412) |
 
-- **The one violation of the first run: a worker had 164 MiB, with `--memory 160`.** The allocator kept the witnesses of a crowd
-  of runs after they had ended, and the prover spent that memory on caches again. Eight workers, of which six were paused again and
+- **The one violation of the first run: a worker had 164 MiB, with `--memory 160`.** The allocator kept the witnesses of many
+  slices after they had been proven, and the prover spent that memory on caches again. Eight workers, of which six were paused again and
   again, showed it within a minute: 161.7 and 161.0 MiB in two runs. With `aa25f2d`, which counts the most witnesses that
-  were ever held, the peak was 158.7. Our first guess, keys that stay pinned beside a full set of runs, was wrong: that worker had only
+  were ever held, the peak was 158.7. Our first guess, keys that stay in memory beside as many slices as fit, was wrong: that worker had only
   seven keys. We could not make the prover's own test of memory show it.
 - **The p99 under worker faults is the queue behind a poisoned batch, but the others miss the aim too.** A batch that makes
   the circuit loop holds the head of the queue for 12 s, and the harness then kills all workers. The queue takes 15 to 30 s more to
@@ -224,7 +224,7 @@ the second was only luckier. A run between them was stopped after nine minutes, 
 ## Violations
 None lost a batch, or gave a wrong or stale answer.
 
-1. **A leader cut off from all workers, but not from the ledger, kept its seat.** Nothing was proven in 120 s, though
+1. **A leader cut off from all workers, but not from the ledger, stayed the leader.** Nothing was proven in 120 s, though
    both standbys could reach every worker. Fixed in `5195485`: a standby takes the seat. Under that fault a batch now
    waits for the links to time out, about 11 s. The first long run missed this, because its cuts healed within 8 s. Cuts
    of one coordinator or member now last until a batch is proven through them.

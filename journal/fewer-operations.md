@@ -1,7 +1,7 @@
 # A second pass over a slice's time
 
 ## The problem
-On 128 machines the real batch [missed its minute by up to 4%](fleets.md), and the gain had to come from the prover. In small
+On 128 machines the real batch [missed its target of 60 s by up to 4%](fleets.md), and the gain had to come from the prover. In small
 slices we wanted 1.2 times the speed of `a6db99d`, and [had 1.01 to 1.10](slice-speed.md).
 
 All figures are from one core of an Emerald Rapids guest, on a host with three to nine times as many busy threads as cores. The
@@ -26,7 +26,7 @@ The gain is larger where memory is contended. Taking each task's best time, in q
 1.07 times faster than before.
 
 Against halo2-axiom at 2^16, six runs on that host gave these times its speed: 16.0, 12.6, 12.0, 15.2, 18.7, 19.1.
-The aim was 15. Four runs reach it, but the host was too noisy to call it met.
+The aim was 15 times. Four runs reach it, but the host was too noisy to call it met.
 
 ## What a slice must do
 We first looked for work that could be left out with the same proof. A slice has seven MSMs of full length and full-size
@@ -40,10 +40,10 @@ scalars, and three of about half the length for its wires.
 | Merge a worker's slices into one MSM, so that buckets are folded once. | Up to 14% of an MSM, by count. But a reply would no longer be one slice's, which moving tasks and finding a wrong slice both need. |
 | Merge equal values of different variables. Neighbouring Merkle paths share their top levels. | With a million accounts that is about 8% of the wires' scalars: 0.7% of a slice after finding them (an estimate). |
 | Split each scalar by the curve's endomorphism, so that two windows share their buckets. | 3.5% fewer additions at 2^19 by count, less about 1% for the splitting, and nothing beside shifted keys. |
-| Take `K` to three cosets, which saves its NTT. | 0.5% of a slice by count, for six more cached columns, and five more NTTs where memory is short. |
+| Evaluate `K`, the quotient's linear terms, on three cosets, which saves its NTT. | 0.5% of a slice by count, for six more cached columns, and five more NTTs where memory is short. |
 
 ## Sorting by bucket
-With the points sorted by bucket, a sum can stay in its lane from its first term to its last. Nothing is stored or loaded again in
+With the points sorted by bucket, a sum can stay in one SIMD lane from its first term to its last. Nothing is stored or loaded again in
 between, so eight additions take about 750 vector operations instead of 892. We built it for every backend (`db73283`), and removed it.
 
 | Time against the unsorted MSM | 2^16 | 2^17 | 2^18 | 2^19 | 2^18 with five shifted copies | 2^18, BLS12-381 |
@@ -52,7 +52,7 @@ between, so eight additions take about 750 vector operations instead of 892. We 
 | Two at a time, spread over all the loops | 0.90 | 0.91 | 0.93 | 0.96, 1.01, 1.04 | 1.12, 1.14 | 1.00 |
 
 **Wrong guess: that prefetching would hide the random reads.** It does while the points fit in the third-level cache. Beyond that a
-quarter of the loops' time was spent in the prefetches themselves. Sorting also took 12% of an MSM, where the scheduler takes 9%.
+quarter of the loops' time was spent in the prefetches themselves. Sorting also took 12% of an MSM, where scheduling the additions without sorting takes 9%.
 Sorting may win on a processor that can wait for more reads at once.
 
 ## Plain loops
@@ -87,7 +87,7 @@ Both are at that same limit of two operations a cycle, so little was left.
 | Lookups load straight into lanes, and are prefetched | reading inputs went from 3.2% of a slice to 2.5% |
 
 ## Shifted keys
-A key's share of the memory was counted as full even when its table took less: room for six copies makes five. What is left now goes
+[A key's shifted copies](msm.md#shifted-copies-of-the-bases) were counted as filling their share of the memory even when they took less: with room for six copies, only five are made. What is left now goes
 to the next key, so some of seven slices get eight. Where memory allows, a key now has a copy for each window.
 
 ## Afterwards, on Zen 5
@@ -100,7 +100,7 @@ three times on each machine. The new code had 25 s from one batch to the next, i
 | BLS12-381 | 2,157 ms | 1,890 ms | **1.15**; 0.95 and 1.36 |
 
 So the aim of 1.2 is missed on both curves there. We would next try the curves' endomorphism (GLV) where memory has no room for
-shifted keys, and building witnesses in lanes.
+shifted keys, and building witnesses with SIMD.
 
 Against halo2-axiom at 2^16 rows, eight more machines took turns three times. From submit to proof, with the coordinator on the
 same core, Tutti took 0.25 s and halo2 4.7 s: **18 times**, and from 15.6 to 22.6 in the 24 pairs. Within one process it was 21 to 27 times.

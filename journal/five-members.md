@@ -13,15 +13,15 @@ restart of a second stops the ledger until the first is replaced. A fleet that r
 | **Five, of which one is out at a time** | Four or five vote, so the quorum is three in every log that there has ever been. |
 
 The last keeps the argument that three members already had: a write is on a quorum of disks; after a total stop just a
-quorum starts, with the best log in it; so nobody leads without that log's vote. It holds with two bad disks of five.
+quorum starts, with the *best log*, the most up to date, in it; so nobody leads without that log's vote. It holds with two bad disks of five.
 
 ## One at a time
 With three members that is free, since a guard leaves only when both the others work. With five, two guards can each see
 three others working. etcd allows only one learner, but a member must be removed before its address can be added again, so
 that limit comes too late. Asking the other guards fails too: a silent one may be paused just before it leaves.
 
-So a guard writes the id that it will remove into etcd, by compare-and-set (`turn.rs`). I first meant it as a lock, and each
-way of releasing that had a race with a late message. A turn needs no release: it is over once its id is gone, or works again.
+So a guard takes a *turn*: it writes the id of the member that it will remove into etcd, by compare-and-set (`turn.rs`). I first meant it as a lock, and each
+way of releasing that had a race with a late message. A turn needs no release: it is over once that member is gone, or works again.
 
 ## Evidence
 Real guards and etcd members, under writes from two rival coordinators, in `crates/guard/tests/faults/five.rs`. With one
@@ -38,11 +38,11 @@ another test writes a turn itself.
 ## Two empty members waited for each other
 `three_lost_disks_take_a_command` failed once in CI. `recover` had started the best log and two empty members, etcd never
 worked, and after that the guards waited for an operator again. Of 24 copies of the test run at once, 12 stalled for 30 s
-or more. The test had hidden that: it usually passed on a later attempt, well within its patience.
+or more. The test had hidden that: it usually passed on a later attempt, well within its time limit.
 
 etcd's own log showed why. A member with an empty disk opens its peer port, and then asks every other member for its
 version, with no time limit. It answers nobody until it is done. So two that start within a few milliseconds wait for each
-other for ever. Three members never start two empty ones, and founders put a limit of a second on their questions.
+other for ever. Three members never start two empty ones, and the members of a new cluster put a limit of a second on their questions.
 
 | Option | |
 |---|---|

@@ -1,7 +1,8 @@
 # Workers that answer but never deliver
 
-> **History.** The limit is now on one task, a hung worker no longer counts as alive, and there is no trial piece and no
-> ration. [docs/scheduling.md](../docs/scheduling.md) has the present design, and [balancing.md](balancing.md) the reasons.
+> **History.** This page describes the first scheduler, whose tasks were called *pieces*, and which had a *ration*: a cap on the
+> work that it would repeat for slow workers. The limit is now on one task, a hung worker no longer counts as alive, and there
+> is no trial piece and no ration. [docs/scheduling.md](../docs/scheduling.md) has the present design, and [balancing.md](balancing.md) the reasons.
 
 A probe is answered by the network's thread, so a worker whose compute thread hangs counted as merely slow. Help for slow
 workers is rationed, and the ration ran out: with 6 of 20 hung, nothing was proven and the status named nobody. A worker

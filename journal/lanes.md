@@ -1,7 +1,7 @@
 # Arithmetic without IFMA, in lanes of doubles
 
 ## The problem
-Without AVX-512 IFMA a core needed about 125 s for its share of a batch, and missed the minute with no fault at all.
+Without AVX-512 IFMA a core needed about 125 s for its share of a batch, and missed the target of 60 s with no fault at all.
 That is every Zen 2 and 3, Skylake and Graviton. The [portable code](fallback.md) is one element at a time.
 
 ## The options
@@ -37,7 +37,7 @@ Without those, BN254's medians on the Xeon were 2.59 on AVX2 and 3.51 on AVX-512
 accumulators took turns (below), the pairs gave 2.33 to 2.83 on BN254 and 2.36 to 2.48 on BLS12-381.
 
 A share of seven slices took 29.4 to 30.0 s on the Xeon's AVX2. On Zen 3, seven times one slice is 36 s on BN254, and 59 s
-on BLS12-381, which leaves no room in the minute.
+on BLS12-381, which leaves no room in the 60 s.
 
 NEON passes the same tests under qemu. It has never been timed, so it is never picked unless it is named.
 

@@ -74,11 +74,11 @@ With the last, a standby takes the seat once the leader has had too few workers 
 costs a worker 25 bytes to each coordinator when it loses or finds a leader, and nothing otherwise.
 
 "Too few" was `--workers-needed`, whose default later fell from three quarters of the workers to one. A leader that was cut
-off from three workers of eight then kept its seat, though it may refuse batches for want of them. So the test now has three
-quarters as a bar of its own.
+off from three workers of eight then stayed the leader, though it may refuse batches for want of them. So three quarters is now
+a threshold of its own.
 
-A later review found that this could make the seat go round for ever. A standby counted only the workers that it could see
+A later review found that this could make the coordinators take turns to lead for ever. A standby counted only the workers that it could see
 itself. With eight workers, and each coordinator cut off from a different two, every standby saw six workers of which four had a
-leader, and took the seat: a new epoch every 2 s or so, though each leader had all that it needed. Now the leader's beat carries its
-own count of linked workers, and a bar counts only if the leader's count is under it too. So each such change of leader is to a
+leader, and took over: a new epoch every 2 s or so, though each leader had all that it needed. Now the leader's heartbeat carries its
+own count of linked workers, and a threshold counts only if the leader's count is under it too. So each such change of leader is to a
 coordinator with more workers, and there can be only two in a row.

@@ -6,7 +6,7 @@ Every outcome stayed for good, and would fill etcd's quota in about five years. 
 | Reads | If it were simply deleted | So |
 |---|---|---|
 | A client, by id or as a list | A missing outcome looks like damage, or like an id that was never given out | The last pruned id is written with each deletion, and the answer is 410 |
-| A repeated request, by its idempotency key | The batch would get a second id | The keys stay |
+| A repeated request, by its idempotency key | The batch would get a second id | The idempotency keys are kept |
 | A new leader, for the end of the last proof | After a long run of failures any batch could start the chain anew | Pruning stops at that proof |
 | A coordinator that was down, for the batch in its high-water mark | It would halt the ledger, as one that has gone back | A pruned id is not compared |
 

@@ -2,7 +2,7 @@
 
 ## The problem
 The handshake wanted equal protocol versions, so every upgrade was a stop. The ledger had the opposite flaw. Its records had gained
-a cancel flag since 0.1, and its pinned digest had simply been changed to match, under the same format. 0.1 would have opened such
+a cancel flag since 0.1, and the test that pins the ledger's format had simply been changed to match, under the same format. 0.1 would have opened such
 a ledger, ignored the flag, and proven a cancelled batch.
 
 ## Messages
@@ -20,7 +20,7 @@ The guards use the same number, through TLS's own choice of protocol.
 | **Write only what the release before can read** | No command and no state. A new format takes two releases. |
 
 The format's number sits beside the progress, which every coordinator reads several times a second, so even one that is running
-notices a format that it cannot read. 0.1 does not look there, so the binding changed too. Each format is pinned as a file of keys
+notices a format that it cannot read. 0.1 does not look there, so the record of the ledger's verifying key changed too, to a form that 0.1 refuses. Each format is pinned as a file of keys
 and values rather than as a digest, so that the test can also read every older one.
 
 ## Testing it with no earlier release

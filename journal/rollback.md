@@ -16,8 +16,8 @@ The data is gone, and nothing can mend that. But a silent second use of an id is
 | **Both counts, and the job number and digest of the last batch** | Chosen. It costs two more reads when there is a new id. |
 
 The mark is taken *before* each read of the progress, since reads end in any order. The leader writes it to disk before it
-answers. It waits for that for at most 0.5 s, and a failure is only a warning: a full disk under a second witness must
-not stop a sound ledger. Saving a tiny batch on a busy host, in three alternating runs of 30, took a median of 15.5, 15.5 and
+answers. It waits for that for at most 0.5 s, and a failure is only a warning: the mark is only a cross-check, so a full disk
+under it must not stop a sound ledger. Saving a tiny batch on a busy host, in three alternating runs of 30, took a median of 15.5, 15.5 and
 9.5 ms before, and 25, 12 and 10 ms after. The worst went from 47, 32 and 27 ms to 63, 52 and 90.
 
 ## Coordinators that remember nothing
@@ -31,7 +31,7 @@ two old marks, and only one standby knows. That one must stop the others.
 | Let workers carry the mark | It costs bytes from their budget, and lets a worker stop the cluster. |
 | **Write a halt into the ledger, and let newcomers wait 2 s for one** | Chosen. |
 
-The halt vacates the seat in the same transaction, so the fence that exists already stops a leader in mid-write. It
+The halt deposes the leader in the same transaction, so the fence that exists already stops a leader in mid-write. It
 outlives the coordinator that wrote it, so wiping that one's disk does not make the error go away. The wait applies
 after a start and after 3 s out of contact, so an ordinary failover pays nothing. It is a matter of time, not a proof: if
 every coordinator that knows is down, an id is reused, and that is noticed only when one returns.

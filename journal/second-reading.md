@@ -20,7 +20,7 @@ sum was wrong.
    change. A new test that flips every bit of a batch found it (`fd89a3f`).
 
 ## What held
-| Part | Suspicion | Why it fails |
+| Part | Suspicion | Why the attack fails |
 |---|---|---|
 | Chain | A record that replaces a secret, or ties τy to τx | Each check of `ceremony.py` is there, and the proof's challenge covers the chain and the whole record. |
 | Table | Errors that cancel between files; a file that changes after its check | Each file has random weights of its own, and is copied only if it still has the checksum that it had then. |

@@ -10,8 +10,8 @@ keys, and the operator had to guess it. The default, 2^16, would have cut 40,000
 
 Smaller slices balance better and need less memory. Three things push the other way:
 
-- **Bytes.** A worker sends about 1,700 bytes for each slice on BN254, and 2,350 on BLS12-381. The busiest serves up to 1.5
-  times an even share, counting the slices that it serves in part. So 32 KiB allow a share of about 12.5 slices, or 8.5.
+- **Bytes.** A worker sends about 1,700 bytes for each slice on BN254, and 2,350 on BLS12-381. The busiest worker serves up to 1.5
+  times an even share, counting the slices that it serves in part. So 32 KiB, the most that we want a machine to send for a proof, allow a share of about 12.5 slices, or 8.5.
 - **Padding.** A payment must lie within one slice. Payments fill 70% of 2^15 or 2^16 rows, 88% of 2^17, and 96% of 2^18.
 - **The leader** spends 43 µs combining each slice, while every worker waits.
 
@@ -42,7 +42,7 @@ On 128 machines 2^19 would be the better shape but for its 36.5 KiB. In 3,200 Mi
 caches than fourteen of 2^19 do. On real machines 2^19 took 57 s and 2^20 took 65 s, and the busiest machine sent up to 33 KiB
 and 16 KiB: [fleets.md](fleets.md).
 
-**Memory hardly chooses.** A machine's share has the same rows however it is cut. So a share that does not fit, with a
+**Memory seldom decides the shape.** A machine's share has the same rows however it is cut. So a share that does not fit, with a
 quarter more for the slices of lost machines, gets a warning and not another shape. Memory overrules the bytes only when
 a worker could not hold even two slices.
 

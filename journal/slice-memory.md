@@ -46,12 +46,12 @@ So the load now costs 1.00 to 1.01 times, where it cost 1.06 to 1.11 here, and 1
 1.26. For 14 slices of 2^19, one such round gave 4,093 ms against 4,350.
 
 ## The first batch
-A new worker's first batch seemed to take half as much CPU again. It was the count: a worker reported all its CPU since it began.
+A new worker's first batch seemed to take half as much CPU again. That was an error of accounting: a worker reported all its CPU since it began.
 At a6db99d, with 7 slices of 2^18, that was 8.6 s before any batch: 4.7 s deriving 28 test keys, 3.5 s touching pages for the first
 time, and 0.4 s filling caches. A batch that comes early does wait for that work.
 
 A virtual machine that reports its free pages to its host pays for them again: a first touch of huge pages took 0.2 to 3.2 ms for each
-MiB, against 0.12 for a second. So columns are pooled, and `expect` touches them. Witnesses and keys are not pooled. By those rates
+MiB, against 0.12 for a second. So columns are pooled, and the prover touches them before the first batch. Witnesses and keys are not pooled. By those rates
 that costs 0.3 to 1.3% of a slice for a witness, and at most 3% for a stand-in's key.
 
 ## Measured

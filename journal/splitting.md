@@ -6,7 +6,7 @@ were refused, a step larger than a slice needed a larger machine, and every node
 each worker its part of the witness.
 
 ## The cut
-The share of variables that cross between slices of 2^18 rows, from a spike:
+The share of variables that cross between slices of 2^18 rows, from a throwaway prototype:
 
 | | zk-email | MACI | A rollup |
 |---|---|---|---|
@@ -18,11 +18,11 @@ circom numbers wires component by component, but writes the linear constraints l
 leaves far fewer links, but that shrank a batch by only 1 to 32%, and the prover hardly notices links: 1.5 million of them
 cost a slice 7%. So there is no partitioner.
 
-The sorted constraints are lowered in runs, one to a core. Inside a run they keep the file's order. In sorted order
+The sorted constraints are lowered to Plonk rows in *runs* of consecutive constraints, one run to a core. Inside a run they keep the file's order. In sorted order
 the lowering removes other wires, leaves some that no single row fixes, and made the rollup's batch 26 times larger, with
 the same rows. Nothing else shows that, so the tests bound the batch's size.
 
-**Where a run ends.** Lowering cannot remove a wire that two runs share, nor follow a constant through it. The spike found
+**Where a run ends.** Lowering cannot remove a wire that two runs share, nor follow a constant through it. The prototype found
 that runs of 2^16 cost at most 1.5% more rows, so we took those (fdfa2bc). Then our own rollup, whose signature checks
 have long chains of constants, lost 3.2%. Now a run has 2^16 to 2^17 constraints, and ends where the fewest wires cross.
 That is a count over one array, and it finds the ends of large components.
@@ -37,7 +37,7 @@ Two more changes were for time. Remembering inverses, with less copying beside i
 CPU to 75, for all six test circuits). And a sum of 8,000 products took 7.2 s, since each try to remove a wire rewrote the
 whole sum. Leaving sums of over 1,024 terms alone made that 0.09 s, with the same rows.
 
-The spike filled slices with whole equations, which needs a rule for a sum that is longer than a slice. We cut at any row
+The prototype filled slices with whole equations, which needs a rule for a sum that is longer than a slice. We cut at any row
 instead, and let a partial sum cross like any other variable. For that, a long sum is now added up in a chain and not a
 tree, so that a cut crosses one partial sum and not a hundred.
 
@@ -50,16 +50,17 @@ tree, so that a cut crosses one partial sum and not a hundred.
 | **only what the rows do not determine** | 162 KB | chosen |
 
 Setup plans each slice: solve any row with one unknown, and when none is left ask for one *hint*, a bit if possible. The
-spike's `pack` ran the same plan. Ours does not need to: it only has to know which wires are hints, and for each division
+prototype's `pack` ran the same plan. Ours does not need to: it only has to know which wires are hints, and for each division
 whether the divisor is zero, which is a comparison of one wire with a constant. So `pack` reads no rows at all.
 
 `pack` checks the R1CS itself, which the keys hold in a sixth of its bytes. Checking the rows would have been free in the
-spike, but a row has no name that the circuit's author knows, and a wrong value in a wire that lowering removed would
+prototype, but a row has no name that the circuit's author knows, and a wrong value in a wire that lowering removed would
 pass. Signals' names are in the keys too, at a sixteenth of the `.sym` or less. The other choice was to remember the file's
 path, which would fail on any other machine.
 
 ## Steps
-A step circuit is now one slot, lowered once, whose rows are repeated with its state's wires renamed. All else is shared.
+A circuit that repeats one step now has that step lowered once, and its rows are repeated with the state's wires renamed.
+The cutting, the hints and `pack` are the same as for any other circuit.
 
 **What this gave up.** Workers used to run their own steps' wasm, so `pack` could skip steps whose states were given. Now
 `pack` runs them all. A step that spans slices leaves no choice, since a worker would otherwise run all of it, and we did
@@ -102,7 +103,7 @@ One slice of 2^21 rows, on a real worker with one thread and `--memory 2048`, in
 | payments | 16.9 | 22.5 | 18.5 | 20.9 | 20.8 | 1,912 MiB |
 | two copies of MACI | 27.0 | 23.2 | 18.4 | 23.1 | 21.4 | 1,958 MiB |
 
-That is 1.00 to 1.11 times, but for the first batch. It probably includes the warming, which a slice with a template of its
+That is 1.00 to 1.11 times, but for the first batch. It probably includes the warming of caches, which a slice with a template of its
 own can only begin once it is placed. zk-email's first slice peaked at 2,021 MiB.
 
 Later we ran the two in turns on three quiet Zen 5 machines, three times on each, with ten copies of a smaller MACI. Payments
@@ -123,7 +124,7 @@ The cause was glibc's threshold for giving a block pages of its own. That rises 
 | … of 2^16 rows | 284 to 324 | 280 to 332, and 4% more on average |
 
 ## One circuit on 32 machines
-23 tied copies of zk-email are 36 million constraints and 67.8 million rows. Given `--workers 32`, setup cut them into 259
+23 copies of zk-email, tied into one circuit, are 36 million constraints and 67.8 million rows. Given `--workers 32`, setup cut them into 259
 slices of 2^18 rows. On 8 quiet Zen 5 cores it took 48 s and 1.6 GiB with test keys, and `pack` took 2.4 s to turn a `.wtns`
 of 1.1 GB into a batch of 2.6 MB. For 64 copies, 100 million constraints, lowering and cutting took 84 s, all of setup
 120 s and 3.2 GiB, and `pack` 6.8 s.

@@ -1,6 +1,7 @@
 # Stragglers
 
-> **History.** Pieces, beats and the ration were replaced by small tasks that idle workers steal from late ones.
+> **History.** This page describes the first scheduler. Its *pieces* of work, its unit of time, the *beat*, and its
+> *ration* of repeated work were replaced by small tasks that idle workers steal from late ones.
 > [docs/scheduling.md](../docs/scheduling.md) has the present design, and [balancing.md](balancing.md) the reasons.
 
 Five rounds each wait for the slowest of hundreds of machines, and with nothing wrong the slowest takes twice the

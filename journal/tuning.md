@@ -6,10 +6,10 @@ the default and with the field switched off, and fails unless the default is cle
 
     cargo test --release -p tutti-simulator --test tuning -- --nocapture
 
-That prints the figures below, in half a minute of one core. Each is a mean over 20 seeds, and less is better. A test
-shows that a number is needed somewhere. It does not show that its value is the best, or that it helps everywhere.
+That prints the figures below, in half a minute of one core. Each is a mean over 20 seeds, and less is better. In three rows the figure
+is what becomes of a batch when fewer workers are left than `--workers-needed`, the *floor*. A test shows that a number is needed somewhere. It does not show that its value is the best, or that it helps everywhere.
 
-*Small* is one host, with 16 slices on 24 workers. *Plain* is 28 large slices on 32 machines. *Fine* is 85 small slices
+The scenarios use three clusters. *Small* is one host, with 16 slices on 24 workers. *Plain* is 28 large slices on 32 machines. *Fine* is 85 small slices
 on 12 machines. A *stand-in* is a further worker that is brought to a slice, and costs the sending of its input.
 
 | Number | Default | Off | Scenario | Figure | With | Without |
@@ -27,7 +27,7 @@ on 12 machines. A *stand-in* is a further worker that is brought to a slice, and
 | | | ∞ | plain, calm | wait | 16.5 s | 17.6 s |
 | `usual_pace_tasks` | 16 | 2 | fine, all slow as a batch ends | workers asked of an autoscaler | 18.9 | 24.4 |
 | `cost_learning_rate` | 0.03 | 0 | small, costs wrong by up to 3 times | wait | 0.69 s | 0.90 s |
-| `unused_pace_decay` | 0.05 | 0 | two of eight crawled long ago | wait of the 80th batch | 0.61 s | 1.02 s |
+| `unused_pace_decay` | 0.05 | 0 | two workers of eight were slow long ago | wait of the 80th batch | 0.61 s | 1.02 s |
 | `key_copies` | 8 | 4 | plain, calm | wait | 16.5 s | 17.6 s |
 | `absence_max` | 120 s | 0 | fine, two away for 30 s | keys fetched | 0 | 57 |
 | `home_gain_min` | 1.15 | 1 | small, ten calm batches | keys read from disk | 7.9 | 24.9 |
@@ -51,10 +51,10 @@ on 12 machines. A *stand-in* is a further worker that is brought to a slice, and
 No field was deleted, since each earns something in some scenario. These came nearest. The trials of the tick, of the
 three numbers that save work and of the probe's timeout were made while busy workers could still take tasks.
 
-- **`tick_gap_tasks`.** One look in each task time waits as long as four, to within 3%, in 14 scenarios. We tried that.
-  It made one burst of 200 slower than its batches one by one, and failed a second test too, so it was not kept. What
+- **`tick_gap_tasks`.** One tick in each task time gives the same wait as four, to within 3%, in 14 scenarios. So we tried one.
+  It made one burst of 200 batches slower than proving them one by one, and failed a second test too, so it was not kept. What
   clearly matters is that the gap shrinks with the tasks.
-- **Two paces.** With one average, over 16 tasks, the plain shape waits 4% longer and the others at most 2%. If the
+- **Two paces.** A worker's speed is averaged twice, over 2 tasks and over 16. With only the second average, the plain cluster waits 4% longer and the others at most 2%. If the
   scheduler must lose a mechanism, this is the first.
 - **`batches_at_once`.** Where one batch keeps the fleet busy, a second gains up to about 3%, and once lost 2%.
 - **`gain_share_min`, `recruiting_tasks` and the price of 0.15** save work, not time. Without any one of them a calm batch

@@ -7,7 +7,7 @@ A slice on BLS12-381 took from 1.9 to 2.3 times as long as on BN254, by its size
 long, for 2.2 times the vector operations. Both curves ran the same [loops](msm.md), which were pipelined by hand for five limbs.
 
 Counting the compiled loops' instructions showed why. At eight limbs they stored 475 vectors for eight additions, of which
-some 300 were spilled registers. At five limbs they stored 105 in all. A ladder, its two products and their chores need
+some 300 were spilled registers. At five limbs they stored 105 in all. One step of those loops, a *ladder* of two products with their loads and carries, needs
 over forty registers at eight limbs, and the Xeon stores only one such vector in two cycles.
 
 ## The options
