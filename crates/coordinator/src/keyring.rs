@@ -26,7 +26,7 @@ pub(crate) struct Keyring {
     sets: Mutex<HashMap<(String, Digest), Slot>>,
 }
 
-/// It is empty while the keys are being opened, and if that has failed.
+/// The place of one set of keys. It is empty while the keys are being opened, and if that has failed.
 type Slot = Arc<OnceCell<Arc<OpenKeys>>>;
 
 /// All that it takes to lead with one set of keys.

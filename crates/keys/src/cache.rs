@@ -33,7 +33,8 @@ type NewFile = Hashed<BufWriter<NamedTempFile>>;
 /// One worker's copies of some slices' keys. All its methods block.
 pub struct Cache {
     dir: PathBuf,
-    /// It has a folder for each slice, so that finding a key takes no long listing.
+    /// The folder that this host's workers share. It has a subfolder for each slice, so that finding a key takes no
+    /// long listing.
     shared_dir: Option<PathBuf>,
     keys: Arc<KeySet>,
     assets: Arc<AssetCache>,

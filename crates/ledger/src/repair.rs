@@ -25,7 +25,7 @@ type Entries = Vec<(Key, Bytes)>;
 pub struct Damage {
     /// Whose copy it is: the member's place in the list.
     pub replica: usize,
-    /// Of what.
+    /// What is damaged.
     pub item: Item,
 }
 

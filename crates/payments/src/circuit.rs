@@ -1,4 +1,5 @@
-//! The payment circuit: a chain of slots, the same in every slice.
+//! The payment circuit. A *slot* is the rows that prove one payment. Every slice has the same slots, and each slot
+//! passes a *checkpoint* on to the next: the root of the accounts' tree, and the hash of the payments so far.
 
 use bytes::Bytes;
 use rayon::prelude::*;

@@ -13,7 +13,7 @@
 //! - No task needs another task's MSM.
 //! - Replies and challenges may be any bytes. A proof leaves the combiner only after the verifier has accepted it.
 //!
-//! This crate knows nothing of networks or who computes what, and only [`bench`] reads a clock.
+//! This crate knows nothing of networks or who computes what, and only [`mod@bench`] reads a clock.
 //!
 //! # Example
 //!

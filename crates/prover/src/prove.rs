@@ -1,4 +1,4 @@
-//! A whole proof in one process: the cluster's plain twin.
+//! A whole proof in one process: the reference that a cluster's proofs are compared with.
 
 use std::sync::Arc;
 
@@ -61,15 +61,15 @@ pub fn prove<C: Curve>(
 
     let mut combiner = Combiner::new(key.clone(), batch_id, split.public_inputs.clone());
     let mut replies = vec![Task::no_replies(); runs.len()];
-    let mut told = vec![Vec::new(); runs.len()];
+    let mut sent = vec![Vec::new(); runs.len()];
     for round in Round::ALL {
         for (slice, run) in runs.iter_mut().enumerate() {
             for task in key.replies_of(round) {
-                replies[slice][task as usize] = run.run(task, slice_keys.get(slice), &told[slice])?;
+                replies[slice][task as usize] = run.run(task, slice_keys.get(slice), &sent[slice])?;
             }
         }
         match combiner.combine(round, &replies) {
-            Verdict::Next(challenges) => told.iter_mut().zip(challenges).for_each(|(told, next)| told.push(next)),
+            Verdict::Next(challenges) => sent.iter_mut().zip(challenges).for_each(|(sent, next)| sent.push(next)),
             Verdict::Proven(proof) => return Ok(Proven { public_inputs: split.public_inputs, proof }),
             Verdict::Inconsistent => return Err(ProveError::BrokenCopy),
             verdict => return Err(ProveError::Unverified(verdict)),

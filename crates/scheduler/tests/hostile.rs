@@ -25,7 +25,7 @@ fn damage<T: Serialize + DeserializeOwned>(message: T, rng: &mut ChaCha8Rng) -> 
     postcard::from_bytes(&bytes).ok()
 }
 
-/// Has a worker do one key chore and one task.
+/// Has a worker do one action on its keys, and one task.
 fn work(agenda: &mut Agenda<()>, reports: &mut Vec<Report>) {
     if let Some(KeyAction::Fetch(slice)) = agenda.next_key_action() {
         agenda.on_key_fetched(slice, reports);

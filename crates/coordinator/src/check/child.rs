@@ -14,7 +14,7 @@ use tutti_keys::{Catalog, CurveName, KeyStore, NamedCurve};
 use tutti_prover::{Bls12_381, Bn254};
 
 use super::message::{COMMAND, Reply, Request};
-use super::watchdog::{Excused, Watchdog};
+use super::watchdog::{UntimedKeyStore, Watchdog};
 
 /// Lets the coordinator and its ledger member go first on a busy machine.
 const NICENESS: i32 = 5;
@@ -56,7 +56,7 @@ fn serve(catalog: &dyn Catalog) -> Result<()> {
 fn answer<C: NamedCurve>(request: Request, catalog: &dyn Catalog, coordinator: &mut UnixStream) -> Result<()> {
     let Request { circuit: source, slice, public_inputs, inputs, threads, limits } = request;
     rayon::ThreadPoolBuilder::new().num_threads(threads as usize).build_global()?;
-    let circuit = C::circuit(catalog, &source.recipe(Arc::new(Excused(KeyStore::open(&source.store)?)))?)?;
+    let circuit = C::circuit(catalog, &source.recipe(Arc::new(UntimedKeyStore(KeyStore::open(&source.store)?)))?)?;
     if !circuit.footprint().own_templates {
         // A circuit may lay its slices out on first use. The digest does that now, before the batch's time counts.
         ensure!(tutti_circuit::digest(&*circuit)? == source.digest, "the circuit is no longer that of the keys");

@@ -21,10 +21,10 @@ const POLL_PERIOD: Duration = Duration::from_millis(20);
 
 static STORE_READS_UNDER_WAY: AtomicUsize = AtomicUsize::new(0);
 
-/// The key store, for which the circuit's code may sleep without that counting.
-pub(super) struct Excused(pub KeyStore);
+/// The key store, wrapped so that time spent waiting for it does not count against the check's limit.
+pub(super) struct UntimedKeyStore(pub KeyStore);
 
-impl AssetSource for Excused {
+impl AssetSource for UntimedKeyStore {
     fn read(&self, name: &str, hash: &AssetHash) -> Result<Bytes, Unavailable> {
         STORE_READS_UNDER_WAY.fetch_add(1, Ordering::Relaxed);
         let read = self.0.read(name, hash);

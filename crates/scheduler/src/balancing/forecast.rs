@@ -24,7 +24,7 @@ pub(crate) struct Share {
     pub wanted: TaskSet,
     /// This includes the task that is running, whose time is in [`Forecast::busy_for`].
     pub done: TaskSet,
-    /// Whether tasks were taken from it in this round.
+    /// Whether tasks were taken from the worker in this round while its own task was overdue.
     pub was_relieved: bool,
 }
 
@@ -34,9 +34,10 @@ pub(crate) struct Forecast {
     pub host: Arc<str>,
     /// How often its replies to this batch have been in doubt.
     pub doubts: u32,
-    /// With all its cores.
+    /// The seconds that the worker takes for a cost of 1, using all its cores.
     pub seconds_per_cost: f32,
-    /// What is left of the task that is running.
+    /// The time until the worker can start on these shares: the rest of its running task, and of its work for earlier
+    /// batches.
     pub busy_for: f32,
     /// How many slices fit in its memory.
     pub runs_max: usize,
@@ -46,7 +47,8 @@ pub(crate) struct Forecast {
 }
 
 impl Share {
-    /// What could be handed over: for each task that is due, that task and all the wanted ones after it.
+    /// The sets of tasks that could be handed over: for each task that is due, that task and all the wanted ones after
+    /// it.
     pub fn cuts(&self, due: TaskSet) -> impl Iterator<Item = TaskSet> {
         let (wanted, later) = (self.wanted, self.wanted - due);
         let from = move |cut: TaskId| later | wanted.iter().filter(|&task| task >= cut).collect::<TaskSet>();

@@ -63,7 +63,7 @@ pub(crate) fn cover(view: View) -> Vec<Move> {
     planner.moves
 }
 
-/// The same, followed by the moves that bring the end of the round nearer.
+/// The moves of [`cover`], followed by those that bring the end of the round nearer.
 pub(crate) fn balance(view: View) -> Vec<Move> {
     let mut planner = Planner { view, moves: Vec::new() };
     planner.cover();
@@ -118,7 +118,7 @@ impl Planner<'_> {
         }
     }
 
-    /// Relieves the latest worker, again and again, until those that are left end no later than the typical one.
+    /// Takes tasks from the worker that would end last, again and again, until no move gains enough.
     fn balance(&mut self) {
         let is_working = |it: &Forecast| it.availability != Availability::Unavailable && !it.shares.is_empty();
         let working = self.forecasts().filter(|(_, forecast)| is_working(forecast));
@@ -173,7 +173,8 @@ impl Planner<'_> {
                     let repeated_cost = (added_cost - giver.saving_of_giving(share, tasks, view)).max(0.0);
                     let charge = price * repeated_cost * taker.seconds_per_cost;
                     let taker_end = taker.end_after_taking(slice, tasks, view);
-                    // The root of the squared ends is least for the move that evens the two out, and for the earliest taker.
+                    // The Euclidean norm of the two ends is least for the move that evens them out, and for the taker
+                    // that would end first.
                     let score = taker_end.hypot(giver.end_after_giving(share, tasks, view)) + charge;
                     if taker_end.max(typical_end) + charge < end_max && best.is_none_or(|(least, _)| score < least) {
                         best = Some((score, Move { slice, tasks, from: Some(from), to, repeated_cost }));

@@ -1,4 +1,5 @@
-//! From the leader's state to a view for balancing, and from its plan to orders.
+//! Planning and orders: builds the [`View`] that `balancing` plans from, applies the moves that it returns, and tells
+//! the workers.
 
 use std::time::Duration;
 
@@ -67,7 +68,7 @@ impl Scheduler {
     pub(super) fn send_assignments(&mut self) {
         let changes = self.assignments.drain_changes();
         for &(id, run) in &changes {
-            // A run of a batch that has not started, or has ended, is only ever asked for nothing.
+            // If the batch is not being proven, the order only takes tasks away, and needs no input or challenges.
             let mut assignment =
                 Assignment { run: run.id, generation: 0, input: None, challenges: Vec::new(), tasks: run.wanted };
             if let Some(batch) = self.queue.batch(run.id.job) {
@@ -86,7 +87,8 @@ impl Scheduler {
         changes.into_iter().for_each(|(id, _)| self.predict_running_task(id));
     }
 
-    /// If a worker is not running a task, starts the clock on the one that it will choose.
+    /// If no task is recorded as running on a worker, predicts the one that it will choose and starts that task's
+    /// timer. Workers report only finished tasks, which keeps them within their byte budget.
     pub(super) fn predict_running_task(&mut self, id: WorkerId) {
         if self.workers[id].running.is_none()
             && let Some((run, task)) = self.next_task(id)
