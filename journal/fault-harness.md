@@ -218,8 +218,11 @@ the second was only luckier. A run between them was stopped after nine minutes, 
   reached 748 MiB. glibc kept an arena for each thread, and the loop that accepts connections moves between threads. With one arena
   it still reached 424, since each stranger also had a task on the links' thread. Without that task it stays under 180.
   One arena did not slow a leader of 1,024 tiny slices: 352 to 392 ms of CPU a proof, against 385 to 432. No fleet has run it.
-- **A failure can still name a later payment.** If a payment's sender or the top of its amount is changed after packing, a
-  later payment of that sender becomes invalid too. If that one is in the next slice, both slices refuse. The harness changes neither field.
+- **Fixed since: a failure could still name a later payment.** If a payment's sender or the top of its amount is changed after
+  packing, a later payment of that sender becomes invalid too, and the first slice to be refused gave the reason. Teaching the
+  circuit to keep quiet about what an earlier slice spoiled (`73a947d`) could not cover two sections, nor circom circuits, and is
+  gone. Having the leader check every earlier slice would take up to 440 × 0.5 s of its own CPU. Instead the batch now fails only
+  once each earlier slice has had a reply, which the workers are computing anyway.
 
 ## Violations
 None lost a batch, or gave a wrong or stale answer.

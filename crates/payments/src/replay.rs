@@ -23,8 +23,6 @@ pub(crate) struct Replay<'a, F> {
     chain_id: u64,
     /// The index in the batch of the first move.
     first: u64,
-    /// The section's payments that fall in earlier slices.
-    earlier: Vec<Move<'a, F>>,
     moves: Vec<Move<'a, F>>,
     key_hashes: HashMap<u32, F>,
     history: History<F>,
@@ -47,7 +45,9 @@ impl<'a, F: PaymentField> Replay<'a, F> {
         let (earlier, own) =
             section.payments[..(end - section.first) as usize].split_at((first - section.first) as usize);
         let mut funds: BTreeMap<_, _> = section.accounts.iter().map(|(&index, entry)| (index, entry.funds)).collect();
-        let played = earlier.iter().map(|payment| Move::play(payment, 0, &mut funds, &mut Vec::new())).collect();
+        for payment in earlier {
+            Move::play(payment, 0, &mut funds, &mut Vec::new());
+        }
         let mut writes: Vec<_> = funds.iter().map(|(&index, &funds)| Write { index, time: 0, funds }).collect();
         let moves = (0..).zip(own).map(|(k, payment)| Move::play(payment, 2 * k, &mut funds, &mut writes)).collect();
         let key_hashes = section.key_hashes();
@@ -61,7 +61,7 @@ impl<'a, F: PaymentField> Replay<'a, F> {
             payments_hash = hash(payments_hash, payment.data());
             checkpoints.push(Checkpoint { root: root(2 * done), payments_hash });
         }
-        Replay { section, chain_id, first, earlier: played, moves, key_hashes, history, checkpoints }
+        Replay { section, chain_id, first, moves, key_hashes, history, checkpoints }
     }
 
     /// Names the first payment at fault, given the checkpoints that the batch claims on either side of the section.
@@ -78,9 +78,7 @@ impl<'a, F: PaymentField> Replay<'a, F> {
         if let Some((k, why)) = faults {
             return Err(Refusal(format!("payment {} is invalid: {why}", self.first + k as u64)));
         }
-        let ends_wrongly = self.first + self.moves.len() as u64 > last && self.checkpoints[self.moves.len()] != *end;
-        // An invalid payment in an earlier slice spoils the end too. That slice refuses the batch, and names the payment.
-        if ends_wrongly && self.earlier.par_iter().all(|played| self.judge(played).is_ok()) {
+        if self.first + self.moves.len() as u64 > last && self.checkpoints[self.moves.len()] != *end {
             return Err(Refusal(format!("the root or the payments hash claimed after payment {last} is wrong")));
         }
         Ok(())

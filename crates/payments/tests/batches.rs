@@ -8,7 +8,7 @@ use ark_ff::Field;
 use bytes::Bytes;
 use proptest::prelude::*;
 use tutti_circuit::random::{self, Random};
-use tutti_circuit::{BatchError, Broken, Cell, Circuit, Link, Shape, check, check_slice};
+use tutti_circuit::{BatchError, Broken, Cell, Circuit, Link, Shape, check};
 use tutti_payments::*;
 use tutti_testing::{damage, damaged};
 
@@ -110,21 +110,37 @@ fn an_invalid_payment_is_named_and_the_gates_alone_refuse_it() {
     }
 }
 
+/// Later slices may refuse such a batch too, but a cluster gives the reason of the first.
 #[test]
-fn a_payment_that_was_changed_after_packing_is_refused_by_its_own_slice_alone() {
-    let (circuit, mut state) = (circuit::<Fr>(4), genesis::<Fr>(9));
-    let payments = state.make_up_payments(1, 6, None);
-    let good = state.pack(&payments, Packing { unchecked: false, per_slice: Some(4) }).unwrap();
-    let refusals = |at: usize| {
-        let mut batch = good.to_vec();
-        batch[at] ^= 1;
-        let split = circuit.split(&batch.into()).unwrap();
-        let checked = |(slice, input): (_, &Bytes)| check_slice(&circuit, slice, input, &split.public_inputs).err();
-        Vec::from_iter((0..).zip(&split.inputs).filter_map(checked).map(|broken| broken.to_string()))
-    };
-    // The last byte of the first payment's amount. Its section ends in the next slice.
-    let found = refusals(127);
-    assert!(matches!(&found[..], [only] if only.starts_with("slice 0: payment 0 is invalid")), "{found:?}");
+fn the_first_slice_to_refuse_a_payment_that_was_changed_after_packing_names_it() {
+    // The first and last bytes of the sender, the receiver, the amount, the nonce and the signature's three words.
+    const ENDS_OF_FIELDS: [usize; 14] = [0, 3, 4, 7, 8, 15, 16, 19, 20, 51, 52, 83, 84, 115];
+    // With so few accounts, each payment depends on those before it.
+    let genesis = genesis::<Fr>(3);
+    let payments = genesis.make_up_payments(1, 6, None);
+    for (rows_log2, per_section) in [(15, 3), (16, 3), (16, 6)] {
+        let circuit = Payments::<Fr>::new(Params::new(rows_log2, 8, Some(6))).unwrap();
+        let packing = Packing { unchecked: false, per_slice: Some(per_section as u32) };
+        let good = genesis.clone().pack(&payments, packing).unwrap();
+        for (index, payment) in payments.iter().enumerate() {
+            let r8_x = tutti_circuit::batch::to_word(payment.signature.r8[0]);
+            let start = good.windows(r8_x.len()).position(|word| word == r8_x).unwrap() - 20;
+            let first = index - index % per_section;
+            // A changed account number may leave the section's accounts unreadable. Then only the section is known.
+            let section = format!("payments {first} to {}", first + per_section - 1);
+            for offset in ENDS_OF_FIELDS {
+                let mut batch = good.to_vec();
+                batch[start + offset] ^= 1;
+                let split = circuit.split(&batch.into()).unwrap();
+                let refusal = (0..).zip(&split.inputs).find_map(|(slice, input)| circuit.witness(slice, input).err());
+                let reason = refusal.expect("some slice refuses the batch").to_string();
+                let names_payment = reason.starts_with(&format!("payment {index} is invalid"));
+                let is_undecodable = offset < 8 || reason.contains("malformed");
+                let names_section = is_undecodable && reason.contains(&section);
+                assert!(names_payment || names_section, "byte {offset} of payment {index}: {reason}");
+            }
+        }
+    }
 }
 
 #[test]

@@ -92,9 +92,10 @@ impl Blame {
         *count
     }
 
-    /// The slices that have been disputed or refused.
+    /// The slices that have been disputed or refused, and may yet be valid.
     pub fn doubted_slices(&self) -> impl Iterator<Item = SliceId> {
-        self.disputes.keys().copied().chain(self.refusals.iter().map(|&(slice, _)| slice))
+        let refused = self.refusals.iter().map(|&(slice, _)| slice);
+        self.disputes.keys().copied().chain(refused.filter(|&slice| !self.is_known_invalid(slice)))
     }
 
     pub fn on_refusal(&mut self, slice: SliceId, author: Author) {
@@ -134,28 +135,38 @@ impl Blame {
         failed_attempts.victims.len() >= VICTIMS_MIN
     }
 
-    /// The slices that no worker may be given for now, because their inputs may be what crashes or hangs workers.
+    /// The slices that no worker may be given for now: those whose inputs may be what crashes or hangs workers, and
+    /// those that are known to be invalid.
     pub fn withheld_slices(&self, now: Duration) -> impl Iterator<Item = SliceId> {
-        let recent = self
-            .failed_attempts
-            .iter()
-            .filter(move |(_, failed_attempts)| now < failed_attempts.last_at + WITHHELD_MAX);
-        let repeated = recent.filter(|(_, failed_attempts)| failed_attempts.victims.len() >= VICTIMS_MIN);
-        repeated.map(|(&slice, _)| slice).filter(|&slice| self.check(Some(slice)) != Some(&Check::Passed))
+        let recent = self.failed_attempts.iter().filter(move |(_, attempts)| now < attempts.last_at + WITHHELD_MAX);
+        let repeated = recent.filter(|(_, attempts)| attempts.victims.len() >= VICTIMS_MIN);
+        let deadly = repeated.map(|(&slice, _)| slice).filter(|&slice| self.check(Some(slice)) != Some(&Check::Passed));
+        deadly.chain(self.checks.keys().flatten().copied().filter(|&slice| self.is_known_invalid(slice)))
     }
 
     /// Why the batch must fail, if it must. A slice's failed check counts only if a worker has also refused the slice,
     /// or several have died on it. If they were merely late, the slice may be valid but slower than the check's limit.
-    pub fn failure(&self) -> Option<&str> {
-        let is_corroborated = |slice: SliceId| {
-            let victims = self.failed_attempts.get(&slice).map_or(&[][..], |failed_attempts| &failed_attempts.victims);
-            self.refusals.iter().any(|&(refused, _)| refused == slice)
+    ///
+    /// One bad payment can make later slices invalid too, and the reason must name the first. So a refused slice fails
+    /// the batch only once each slice before it `has_reply`, or has passed a check. A slice that kills workers does not
+    /// wait, since there may be none left.
+    pub fn failure(&self, has_reply: impl Fn(SliceId) -> bool) -> Option<&str> {
+        let is_valid = |slice| has_reply(slice) || self.check(Some(slice)) == Some(&Check::Passed);
+        let is_decisive = |slice: SliceId| {
+            let victims = self.failed_attempts.get(&slice).map_or(&[][..], |attempts| &attempts.victims);
+            (self.is_known_invalid(slice) && (0..slice).all(is_valid))
                 || victims.iter().filter(|&&(_, failure)| failure == WitnessFailure::Died).count() >= VICTIMS_MIN
         };
         self.checks.iter().find_map(|(slice, check)| match check {
-            Check::Failed(reason) if slice.is_none_or(is_corroborated) => Some(reason.as_str()),
+            Check::Failed(reason) if slice.is_none_or(is_decisive) => Some(reason.as_str()),
             _ => None,
         })
+    }
+
+    /// Whether a worker has refused the slice, and the coordinator's check agrees.
+    fn is_known_invalid(&self, slice: SliceId) -> bool {
+        matches!(self.check(Some(slice)), Some(Check::Failed(_)))
+            && self.refusals.iter().any(|&(refused, _)| refused == slice)
     }
 
     pub fn check(&self, slice: Option<SliceId>) -> Option<&Check> {

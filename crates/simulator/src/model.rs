@@ -113,7 +113,8 @@ impl Statement {
     /// The coordinator's own check.
     pub fn check(&self, slice: Option<SliceId>) -> Result<(), String> {
         let is_seen = slice.is_none_or(|slice| self.input(slice) != Input::Valid);
-        self.flaw.filter(|_| is_seen).map_or(Ok(()), |flaw| Err(format!("the batch is invalid: {flaw:?}")))
+        let subject = slice.map_or("the batch".into(), |slice| format!("slice {slice}"));
+        self.flaw.filter(|_| is_seen).map_or(Ok(()), |flaw| Err(format!("{subject} is invalid: {flaw:?}")))
     }
 
     pub fn combine(&self, id: u64, round: usize, replies: &[SliceReplies], verifies: bool) -> Verdict {
@@ -157,6 +158,7 @@ impl Statement {
     fn input(&self, slice: SliceId) -> Input {
         match self.flaw {
             Some(Flaw::Payment(bad)) if bad == slice => Input::Invalid,
+            Some(Flaw::PaymentsFrom(bad)) if bad <= slice => Input::Invalid,
             Some(Flaw::Poison(bad)) if bad == slice => Input::Fatal,
             _ => Input::Valid,
         }

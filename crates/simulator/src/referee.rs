@@ -57,6 +57,8 @@ pub struct BatchRecord {
     pub submitted_at: Duration,
     /// From then until its outcome was in the ledger.
     pub wait: Duration,
+    /// Why it failed, if it did.
+    pub reason: Option<String>,
     /// By slice, the MSMs that workers finished for it.
     pub msms: Vec<u32>,
     /// All the work done for it, in nominal MSMs.
@@ -132,8 +134,9 @@ impl Referee {
                 self.require(self.confirmed.contains(&batch), "P8", || format!("id {id} failed on workers' word"));
             }
         }
-        self.published.insert(id, outcome);
         let record = &mut self.record.batches[batch];
+        record.reason = outcome.strip_prefix(b"failed: ").map(|reason| String::from_utf8_lossy(reason).into());
+        self.published.insert(id, outcome);
         record.wait = self.now - record.submitted_at;
     }
 

@@ -174,6 +174,8 @@ pub struct Batch {
 pub enum Flaw {
     /// This slice has no witness.
     Payment(SliceId),
+    /// This slice has no witness, and nor has any later one, as when each payment depends on those before it.
+    PaymentsFrom(SliceId),
     /// Each slice is valid, but a copy between two is broken.
     Copy,
     /// This slice's input crashes whoever builds its witness.

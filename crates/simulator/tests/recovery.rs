@@ -113,6 +113,18 @@ fn an_invalid_batch_fails_and_nobody_is_blamed() {
 }
 
 #[test]
+fn the_reason_names_the_first_invalid_slice_whichever_is_refused_first() {
+    for (first, workers) in (0..16).flat_map(|first| [(first, 1), (first, 3), (first, 16), (first, 20)]) {
+        let mut scenario = Scenario::calm(first.into(), 16, workers, Machines::SMALL, 2);
+        scenario.batches[0].flaw = Some(Flaw::PaymentsFrom(first));
+        let record = run(&scenario).unwrap();
+        let reason = record.batches[0].reason.as_deref().unwrap();
+        assert!(reason.starts_with(&format!("slice {first} is invalid")), "on {workers} workers: {reason}");
+        assert!(record.quarantined.is_empty());
+    }
+}
+
+#[test]
 fn paused_workers_stop_counting_within_seconds_and_count_again_when_they_wake() {
     let mut scenario = cluster(2);
     scenario.batches[1].delay = Duration::from_secs(5);

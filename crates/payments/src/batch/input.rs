@@ -27,7 +27,13 @@ impl<F: PaymentField> Input<F> {
             let first = reader.u32()?;
             let Sizes { payments, body_bytes, words } = Sizes::read(&mut reader)?;
             let (body, words) = (reader.bytes(body_bytes)?, reader.bytes(words * WORD_BYTES)?);
-            let section = Section::decode(first.into(), payments, body, words)?;
+            let section = Section::decode(first.into(), payments, body, words).map_err(|error| match error {
+                BatchError::Malformed(why) => {
+                    let last = (u64::from(first) + u64::from(payments)).saturating_sub(1);
+                    malformed(format!("in the section of payments {first} to {last}, {why}"))
+                }
+                other => other,
+            })?;
             let follows = match sections.last() {
                 None => section.range().contains(&slots.start),
                 Some(before) => before.range().end == section.first && section.first < slots.end,

@@ -124,9 +124,10 @@ impl ProvingBatch {
 
     /// Convicts the workers that refused a slice which has passed its check, and fails the batch if a check has shown
     /// it invalid.
-    fn apply_check_results(&mut self) {
+    pub(super) fn apply_check_results(&mut self) {
         self.convict_false_refusers(false);
-        if let Some(reason) = self.blame.failure() {
+        let has_reply = |slice| self.slices[slice as usize].missing != self.table.replies();
+        if let Some(reason) = self.blame.failure(has_reply) {
             self.effects.push(Effect::Ended(Outcome::Failure(reason.into())));
         }
     }

@@ -147,6 +147,7 @@ impl ProvingBatch {
             self.note(Note::SliceDone { job: self.job, slice, round: self.round_name().into(), worker: name.clone() });
             self.close_round(now);
         }
+        self.apply_check_results();
     }
 
     /// Adds a finished task to the batch's statistics.
