@@ -212,7 +212,7 @@ the second was only luckier. A run between them was stopped after nine minutes, 
 - **Not fixed: a poisoned batch killed 8 workers, and may kill 4.** It was queued behind another batch, and all 8 died within
   80 ms, just after that one was published. A key has 8 holders. By the code, an untried input is kept from other workers only while
   its witness is being built (`scheduler/orders.rs`), so a slice that waits can be shared among all its holders. We did not reproduce it.
-- **Not fixed: a worker had 167 MiB, with `--memory 162`**, just after `keys add`. It was making the next set's test keys, which
+- **[Fixed since](slice-memory.md#slack): a worker had 167 MiB, with `--memory 162`**, just after `keys add`. It was making the next set's test keys, which
   its budget does not count. On an idle worker that took 6 MiB, and fetching stored keys took 1.
 - **Fixed in `873b79d`: a coordinator's memory under the flood of idle connections.** Alone, with 30 s of it on each port, one
   reached 748 MiB. glibc kept an arena for each thread, and the loop that accepts connections moves between threads. With one arena

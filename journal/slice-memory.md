@@ -67,3 +67,22 @@ Peak resident memory of the whole process, payments on BN254. The benchmark's fi
 
 The last has almost no slack: `random`'s 1,025 gates once tipped it over. A task that is at work when the plan shrinks keeps what it
 holds until it ends. The count takes variables, gates and links from the circuit's `Footprint`, and raises them if a layout has more.
+
+## Slack
+The budget did not hold. The fault harness saw 167 MiB of anonymous memory with `--memory 162`, and real machines had 3,239 to
+3,254 MiB resident with 3,200. Three things were not counted: about 24 MiB of the program's own pages, an error of up to 0.9% in
+the prover's count, and making test keys. That took a column of the key's length, which then stayed in the pool even if it was of
+another set's length, and a table of up to 17 MiB.
+
+| Option | Why not |
+|---|---|
+| Shrink the prover's plan while a key is made | It drops caches in the middle of a proof, and frees nothing when runs fill the budget. |
+| Set aside enough for any key | The next set's slices may be larger, by an amount that nobody knows when the worker starts. |
+| **Make keys in parts, with a table of 3 MiB, and keep a fixed slack** | Chosen. The slack is 38 MiB, 2 for each thread, and 2% of the budget. |
+
+`tutti setup` keeps the large table. A budget holds two slices before it has any slack, so a worker of 64 MiB can still stand
+in for another, and can still pass its budget. The workers of `tutti up` share one copy of the program, so it adds 32 MiB to each one's share.
+
+With payments at 2^16 rows and `--memory 162`, through `keys add` and a switch to 2^15 rows, the peak resident size fell from 184
+to 142 MiB. Making keys added 1.5 MiB, where it had added 4. No fleet has run it.
+The slack takes 104 MiB of 3,200. The real batch on BLS12-381 had fitted on 128 such machines with 11 MiB to spare, and `setup` now warns of that fleet.

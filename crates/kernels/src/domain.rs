@@ -1,5 +1,7 @@
 //! Moves a polynomial between its coefficients and its values on the roots of unity, or on a coset of them.
 
+use std::ops::Range;
+
 use rayon::prelude::*;
 
 use crate::interface::transform::{STRIP_WIDTH, Strip, Transform, reverse_bits};
@@ -67,12 +69,19 @@ impl<F: Scalar> Domain<F> {
 
     /// `scale`·L_j(point) for each j. A dot product with it evaluates a polynomial from its values.
     pub fn lagrange_at(&self, point: F, scale: F) -> Column<F> {
+        self.lagrange_part_at(0..self.size(), point, scale)
+    }
+
+    /// The entries of [`Domain::lagrange_at`] for these `j`.
+    pub fn lagrange_part_at(&self, part: Range<usize>, point: F, scale: F) -> Column<F> {
         // L_j(x) = (x^n - 1)/n / (x·ω^-j - 1).
         let vanishing = point.pow([self.size() as u64]) - F::ONE;
-        let rows = Formula::new(self.size());
+        // L_(start + j)(x) = L_j(x·ω^-start).
+        let point = point * self.generator_inverse.pow([part.start as u64]);
+        let rows = Formula::new(part.len());
         let Some(factor) = (vanishing * self.size_inverse * scale).inverse() else {
             let gaps = (rows.geometric(F::ONE, self.generator) - point).collect();
-            return Column::from_fn(self.size(), |row| if gaps[row].is_zero() { scale } else { F::ZERO });
+            return Column::from_fn(part.len(), |row| if gaps[row].is_zero() { scale } else { F::ZERO });
         };
         let mut weights = (rows.geometric(point * factor, self.generator_inverse) - factor).collect();
         batch_invert(&mut weights);

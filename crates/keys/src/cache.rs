@@ -42,6 +42,9 @@ pub struct Cache {
 }
 
 impl Cache {
+    /// Making a test key takes this much memory, and under 1 MiB for each thread, however large the key is.
+    pub const TEST_KEY_TABLE_MIB: usize = 3;
+
     /// Opens the cache for these keys under `data_dir`, and clears away half-written files. Fetches will run on the
     /// current tokio runtime.
     pub fn open(data_dir: &Path, shared_dir: Option<&Path>, keys: Arc<KeySet>) -> Result<Self, Error> {
@@ -117,7 +120,8 @@ impl Cache {
             SliceKeys::InsecureTestSeed(seed) => {
                 let mut file = self.new_file()?;
                 let secrets = Secrets::<C>::from_seed(seed.as_bytes());
-                SliceKey::generate_into(&secrets, shape, slice, &mut file).map_err(|error| self.error(error))?;
+                SliceKey::generate_into(&secrets, shape, slice, Self::TEST_KEY_TABLE_MIB << 20, &mut file)
+                    .map_err(|error| self.error(error))?;
                 file
             }
         };

@@ -70,7 +70,7 @@ async fn generate<C: NamedCurve>(
         for slice in 0..shape.active {
             let bytes = compute(&secrets, move |secrets| {
                 let mut bytes = Vec::with_capacity(SliceKey::<C>::bytes(&shape));
-                SliceKey::generate_into(secrets, &shape, slice, &mut bytes).expect("a Vec takes any bytes");
+                SliceKey::generate_into(secrets, &shape, slice, usize::MAX, &mut bytes).expect("a Vec takes any bytes");
                 bytes
             });
             hashes.push(store.put_object(bytes.await.into()).await?);

@@ -2,7 +2,7 @@
 //!
 //! Nobody plans where the other set goes. Lay the two circuits' slices side by side, stretched to the same length: a
 //! worker takes the slices that lie beside those it holds now. So the other set gets as many copies, on the same hosts,
-//! as the scheduler gave this one. The keys go to disk only, and take nothing from the memory budget.
+//! as the scheduler gave this one. The keys go to disk only, so the memory budget's slack covers the work.
 
 use std::sync::Arc;
 use std::time::Duration;

@@ -67,7 +67,7 @@ use crate::compute::Compute;
 pub use crate::fault::Fault;
 use crate::fault::FaultInjector;
 use crate::loaded::LoadedKeys;
-pub use crate::memory::{default_mib, machine_mib};
+pub use crate::memory::{PROGRAM_MIB, default_mib, machine_mib, prover_bytes, useful_mib};
 pub use crate::options::Options;
 use crate::pools::Pools;
 use crate::shared::SharedAgenda;
@@ -75,8 +75,6 @@ use crate::shared::SharedAgenda;
 /// How long a worker that was asked to stop waits for the leader to take its slices away.
 const DRAIN_TIME_MAX: Duration = Duration::from_secs(80);
 const STORE_RETRY_PAUSE: Duration = Duration::from_secs(2);
-/// The part of the memory budget that is not the prover's: links and their buffers.
-pub const PROCESS_MIB: usize = 5;
 /// At this niceness, fetching keys and warming caches get about a tenth of a core that is also proving. At a lower
 /// priority, other programs could starve them.
 const KEY_THREAD_NICENESS: i32 = 10;

@@ -1,16 +1,29 @@
-//! How much memory this machine gives a process, and how much of that a worker takes by default.
+//! How much memory this machine gives a process, how much of that a worker takes by default, and how it is divided.
+//!
+//! The prover gets a worker's budget, less what the links take and less some *slack*. The slack is for the program's own
+//! pages, for making test keys, and in case the prover's count is a little short.
 
 use std::fs::read_to_string;
+use std::ops::RangeInclusive;
 use std::path::Path;
 
 use anyhow::{Context, Result, ensure};
-use tutti_circuit::Circuit;
+use tutti_circuit::{Circuit, Footprint, Shape};
+use tutti_keys::Cache;
 use tutti_prover::{Curve, Prover};
 
-use crate::{Options, PROCESS_MIB};
+use crate::Options;
 
 /// The rest is left to the system, and to the page cache that holds the keys' files.
 const BUDGET_PERCENT: usize = 80;
+/// For the links and their buffers.
+const PROCESS_MIB: usize = 5;
+/// For the pages of the program's file, of which a worker maps about 24 MiB. The workers of one host share them.
+pub const PROGRAM_MIB: usize = 32;
+/// The part of the slack that grows with the budget. With 28 slices, a prover has passed its count by 0.9%.
+const SLACK_PERCENT: usize = 2;
+/// A small budget holds this many slices before it has any slack, so that its worker can stand in for another.
+const RUNS_BEFORE_SLACK: usize = 2;
 
 /// The machine's memory, or the limit of this process's control group if that is lower.
 pub fn machine_mib() -> Result<usize> {
@@ -25,17 +38,40 @@ pub fn default_mib(threads: usize) -> Result<usize> {
     Ok(machine_mib()? * BUDGET_PERCENT / 100 * threads.min(cores) / cores)
 }
 
-/// The part of a worker's budget that is the prover's. It is an error if one slice of the circuit does not fit.
+/// The least budget in which a worker holds `runs` slices at once, and the most that makes it any faster.
+pub fn useful_mib<C: Curve>(shape: &Shape, footprint: Footprint, runs: usize, threads: usize) -> RangeInclusive<usize> {
+    let bytes = Prover::<C>::memory_bytes_useful(shape, footprint, runs, threads);
+    let bare = |bytes: usize| bytes.div_ceil(1 << 20) + PROCESS_MIB;
+    let with_slack = |bytes| ((bare(bytes) + fixed_slack_mib(threads)) * 100).div_ceil(100 - SLACK_PERCENT);
+    let least = if runs <= RUNS_BEFORE_SLACK { bare(*bytes.start()) } else { with_slack(*bytes.start()) };
+    least..=with_slack(*bytes.end())
+}
+
+/// The part of a budget of `memory_mib` that is the prover's.
+pub fn prover_bytes<C: Curve>(shape: &Shape, footprint: Footprint, threads: usize, memory_mib: usize) -> usize {
+    let bare_mib = memory_mib.saturating_sub(PROCESS_MIB);
+    let slack_mib = fixed_slack_mib(threads) + memory_mib / 100 * SLACK_PERCENT;
+    let before_slack = *Prover::<C>::memory_bytes_useful(shape, footprint, RUNS_BEFORE_SLACK, threads).start();
+    let with_slack = bare_mib.saturating_sub(slack_mib).saturating_mul(1 << 20);
+    with_slack.max(before_slack).min(bare_mib.saturating_mul(1 << 20))
+}
+
+/// [`prover_bytes`] for this worker. It is an error if one slice of the circuit does not fit.
 pub(crate) fn budget_bytes<C: Curve>(
     options: &Options,
     circuit: &dyn Circuit<C::Scalar>,
     threads: usize,
 ) -> Result<usize> {
-    let useful = Prover::<C>::memory_bytes_useful(&circuit.shape(), circuit.footprint(), 1, threads);
-    let needed_mib = useful.start().div_ceil(1 << 20) + PROCESS_MIB;
+    let (shape, footprint) = (circuit.shape(), circuit.footprint());
+    let needed_mib = *useful_mib::<C>(&shape, footprint, 1, threads).start();
     let memory_mib = options.memory.map_or_else(|| default_mib(threads), Ok)?;
     ensure!(memory_mib >= needed_mib, "a slice of this circuit needs --memory {needed_mib} or more");
-    Ok((memory_mib - PROCESS_MIB).saturating_mul(1 << 20))
+    Ok(prover_bytes::<C>(&shape, footprint, threads, memory_mib))
+}
+
+/// For the program, and for making a key of each of two sets at once.
+fn fixed_slack_mib(threads: usize) -> usize {
+    PROGRAM_MIB + 2 * (Cache::TEST_KEY_TABLE_MIB + threads)
 }
 
 fn bytes_under(root: &Path) -> Option<u64> {
@@ -62,7 +98,22 @@ fn limit_bytes(root: &Path, line: &str) -> Option<u64> {
 
 #[cfg(test)]
 mod tests {
+    use proptest::prelude::*;
+    use tutti_prover::Bn254;
+
     use super::*;
+
+    proptest! {
+        #[test]
+        fn a_useful_budget_gives_the_prover_what_it_can_use(rows_log2 in 8..22u32, runs in 1..40usize, threads in 1..9usize) {
+            let shape = Shape { rows_log2, slices: 64, active: 64, public_inputs: 0 };
+            let footprint = Footprint::typical(&shape);
+            let wanted = Prover::<Bn254>::memory_bytes_useful(&shape, footprint, runs, threads);
+            let budgets = useful_mib::<Bn254>(&shape, footprint, runs, threads);
+            prop_assert!(prover_bytes::<Bn254>(&shape, footprint, threads, *budgets.start()) >= *wanted.start());
+            prop_assert!(prover_bytes::<Bn254>(&shape, footprint, threads, *budgets.end()) >= *wanted.end());
+        }
+    }
 
     fn mib_with(files: &[(&str, &str)]) -> u64 {
         let root = tempfile::tempdir().unwrap();

@@ -67,7 +67,7 @@ fn assert_are_the_secrets_keys<C: Curve>(manifest: &Manifest, keys: &Folder, cir
     assert_eq!(manifest.coordinator_key, Hash::of(&CoordinatorKey::generate(&secrets, circuit).unwrap().to_bytes()));
     let slice_key = |slice| {
         let mut bytes = Vec::new();
-        SliceKey::generate_into(&secrets, &circuit.shape(), slice, &mut bytes).unwrap();
+        SliceKey::generate_into(&secrets, &circuit.shape(), slice, usize::MAX, &mut bytes).unwrap();
         Hash::of(&bytes)
     };
     assert_eq!(manifest.slice_keys, SliceKeys::Stored((0..circuit.shape().active).map(slice_key).collect()));

@@ -1,10 +1,11 @@
 //! A vector of points to commit with.
 
 use std::io::{self, Read, Write};
-use std::ops::Deref;
+use std::ops::{Deref, Range};
 
 use ark_ec::short_weierstrass::{Affine, Projective};
 use rayon::prelude::*;
+use zeroize::Zeroize;
 
 use super::multiples::Multiplier;
 use super::{msm, plain_plan, sums};
@@ -40,15 +41,31 @@ impl<G: Group> Bases<G> {
 
     /// The generator times each scalar: the work of making a key.
     pub fn multiples_of_generator(scalars: &[G::ScalarField]) -> Self {
-        Self { points: Points::Own(Multiplier::<G>::new(scalars.len()).times(scalars)) }
+        Self { points: Points::Own(Multiplier::<G>::new(scalars.len(), usize::MAX).times(scalars)) }
     }
 
-    /// Writes [`Bases::multiples_of_generator`] as they are made, so that they are never all in memory.
-    pub fn write_multiples_of_generator(scalars: &[G::ScalarField], mut writer: impl Write) -> io::Result<()> {
-        let multiplier = Multiplier::<G>::new(scalars.len());
-        // Not a power of two, so that the digits' memory is not kept in the pool of columns.
-        let mut parts = scalars.chunks(3 * BLOCK_LEN * rayon::current_num_threads());
-        parts.try_for_each(|part| writer.write_all(bytemuck::cast_slice(&multiplier.times(part))))
+    /// Writes [`Bases::multiples_of_generator`] for `len` scalars, a part at a time, and wipes each part's scalars.
+    ///
+    /// It holds a table, which is faster with a `table_bytes_max` of up to 26 MiB, and under 1 MiB for each thread.
+    ///
+    /// # Panics
+    /// May panic if `table_bytes_max` is under 1 MiB.
+    pub fn write_multiples_of_generator(
+        len: usize,
+        scalars_of: impl Fn(Range<usize>) -> Column<G::ScalarField>,
+        table_bytes_max: usize,
+        mut writer: impl Write,
+    ) -> io::Result<()> {
+        let multiplier = Multiplier::<G>::new(len, table_bytes_max);
+        // Not a power of two, so that a part's memory is not kept in the pool of columns.
+        let part_len = 3 * BLOCK_LEN * rayon::current_num_threads();
+        for start in (0..len).step_by(part_len) {
+            let mut scalars = scalars_of(start..len.min(start + part_len));
+            let points = multiplier.times(&scalars);
+            scalars.iter_mut().zeroize();
+            writer.write_all(bytemuck::cast_slice(&points))?;
+        }
+        Ok(())
     }
 
     /// So many points at infinity.

@@ -31,12 +31,13 @@ pub(crate) struct Multiplier<G: Group> {
 }
 
 impl<G: Group> Multiplier<G> {
-    /// Makes the table that is best for `len` scalars in all.
-    pub(crate) fn new(len: usize) -> Self {
+    /// Makes the table that is best for `len` scalars in all, of those within `table_bytes_max`.
+    pub(crate) fn new(len: usize, table_bytes_max: usize) -> Self {
         let kernels = backend::kernels::<G>();
         let windows = Windows::all(G::ScalarField::MODULUS_BIT_SIZE as usize, WINDOW_BITS_MAX)
+            .filter(|windows| (windows.count << windows.bucket_bits()) * size_of::<G::Point>() <= table_bytes_max)
             .min_by_key(|windows| windows.count * len + TABLE_POINT_COST * windows.buckets())
-            .expect("a scalar has several windows");
+            .expect("a table of the narrowest windows fits");
         Self { kernels, windows, table: table::<G>(windows, kernels) }
     }
 

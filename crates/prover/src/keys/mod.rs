@@ -105,10 +105,18 @@ impl<C: Curve> SliceKey<C> {
         bases.into()
     }
 
-    /// Writes what [`SliceKey::generate`] would make, and never holds more than a little of it.
-    pub fn generate_into(secrets: &Secrets<C>, shape: &Shape, slice: SliceId, writer: impl Write) -> io::Result<()> {
-        let weight = secrets.slice_weight(shape, slice);
-        secrets.with_lagranges(shape, weight, |scalars| Bases::<C::G1>::write_multiples_of_generator(scalars, writer))
+    /// Writes what [`SliceKey::generate`] would make. At any size it holds only a table of up to `table_bytes_max`,
+    /// which must be 1 MiB or more, and under 1 MiB for each thread. A larger table is faster.
+    pub fn generate_into(
+        secrets: &Secrets<C>,
+        shape: &Shape,
+        slice: SliceId,
+        table_bytes_max: usize,
+        writer: impl Write,
+    ) -> io::Result<()> {
+        let (domain, weight) = (Domain::new(shape.rows_log2), secrets.slice_weight(shape, slice));
+        let lagranges = |part| domain.lagrange_part_at(part, *secrets.tau_x, weight);
+        Bases::<C::G1>::write_multiples_of_generator(shape.rows(), lagranges, table_bytes_max, writer)
     }
 
     /// The bytes that a key takes, in memory and when written.

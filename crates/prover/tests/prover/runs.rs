@@ -10,7 +10,7 @@ use tutti_circuit::{
 };
 use tutti_kernels::Backend;
 use tutti_protocol::Verdict;
-use tutti_prover::{Bn254, Curve, Prover, Secrets, Task};
+use tutti_prover::{Bls12_381, Bn254, Curve, Prover, Secrets, SliceKey, Task};
 
 use crate::cluster::Cluster;
 
@@ -108,4 +108,22 @@ fn a_broken_gate_is_refused_by_name() {
     let cluster = squares::<Bn254>(3, &[2, 4, 15]);
     let refusal = cluster.prover.start(1, &cluster.split.inputs[1]).err().unwrap();
     assert!(refusal.to_string().contains("the square"), "{refusal}");
+}
+
+#[test]
+fn a_key_that_is_made_in_parts_is_the_same_with_any_table() {
+    fn check<C: Curve>() {
+        let shape = tutti_circuit::Shape { rows_log2: 13, slices: 4, active: 4, public_inputs: 0 };
+        let secrets = Secrets::<C>::from_seed(b"tests");
+        let mut whole = Vec::new();
+        SliceKey::generate(&secrets, &shape, 3).write(&mut whole).unwrap();
+        for (threads, table_bytes_max) in [(1, 1 << 20), (2, usize::MAX)] {
+            let mut parts = Vec::new();
+            let make = || SliceKey::generate_into(&secrets, &shape, 3, table_bytes_max, &mut parts);
+            Backend::current().run(threads, make).unwrap();
+            assert!(parts == whole, "on {threads} threads");
+        }
+    }
+    check::<Bn254>();
+    check::<Bls12_381>();
 }

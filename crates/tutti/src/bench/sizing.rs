@@ -74,9 +74,11 @@ fn measure<C: NamedCurve>(job: &Request, machine: Fleet, circuits: &dyn Circuits
         ..Request::default()
     };
     let recipe = circuits.recipe(&sample)?;
-    let memory_bytes = machine.memory_mib.saturating_sub(tutti_worker::PROCESS_MIB) << 20;
+    let circuit = C::circuit(circuits, &recipe)?;
     let pools = machine.threads as usize;
-    let share = Share::<C>::new(C::circuit(circuits, &recipe)?, Machine { memory_bytes, pools, threads_per_pool: 1 });
+    let memory_bytes =
+        tutti_worker::prover_bytes::<C>(&circuit.shape(), circuit.footprint(), pools, machine.memory_mib);
+    let share = Share::<C>::new(circuit, Machine { memory_bytes, pools, threads_per_pool: 1 });
     ensure!(share.fits(), "{} MiB are too few for {pools} thread(s); give fewer --threads", machine.memory_mib);
     share.warm();
 

@@ -32,6 +32,8 @@ impl Options {
             "{workers} workers of {least} MiB do not fit in {machine_mib} MiB; use fewer, or smaller slices"
         );
         let most = *keys.forecast(fleet)?.memory_mib().end();
-        Ok(Fleet { memory_mib: fleet.memory_mib.clamp(least, most), ..fleet })
+        // Each worker's budget counts the program in full, though this host has only one copy.
+        let share = fleet.memory_mib + tutti_worker::PROGRAM_MIB;
+        Ok(Fleet { memory_mib: share.clamp(least, most), ..fleet })
     }
 }

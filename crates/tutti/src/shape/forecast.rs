@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use tutti_circuit::{Footprint, Shape};
 use tutti_kernels::Backend;
-use tutti_prover::{Bls12_381, Bn254, Prover};
+use tutti_prover::{Bls12_381, Bn254};
 
 use super::Fleet;
 use crate::CurveName;
@@ -161,10 +161,8 @@ pub fn worker_mib(
     runs: usize,
     threads: usize,
 ) -> RangeInclusive<usize> {
-    let bytes = match curve {
-        CurveName::Bn254 => Prover::<Bn254>::memory_bytes_useful(shape, footprint, runs, threads),
-        CurveName::Bls12_381 => Prover::<Bls12_381>::memory_bytes_useful(shape, footprint, runs, threads),
-    };
-    let mib = |bytes: &usize| bytes.div_ceil(1 << 20) + tutti_worker::PROCESS_MIB;
-    mib(bytes.start())..=mib(bytes.end())
+    match curve {
+        CurveName::Bn254 => tutti_worker::useful_mib::<Bn254>(shape, footprint, runs, threads),
+        CurveName::Bls12_381 => tutti_worker::useful_mib::<Bls12_381>(shape, footprint, runs, threads),
+    }
 }

@@ -344,6 +344,36 @@ async fn going_back_at_once_after_a_removal_refuses_no_batch() {
 }
 
 #[tokio::test]
+async fn a_worker_keeps_to_its_memory_while_it_makes_larger_keys_and_after_a_switch() {
+    const BUDGET_MIB: u64 = 200;
+    /// What a worker usually maps of its program. The test counts this, since kernels differ in how much they map.
+    const PROGRAM_MIB: u64 = 24;
+    let flags = format!("--slices 8 --workers 1 --worker-memory {BUDGET_MIB}");
+    let cluster = Cluster::start(&format!("--circuit payments --rows-log2 16 {flags}")).await;
+    let keeps_to_budget = |when: &str| {
+        let status = std::fs::read_to_string(format!("/proc/{}/status", cluster.pid("worker-0"))).unwrap();
+        let kib = |field: &str| -> u64 {
+            status.lines().find_map(|line| line.strip_prefix(field)?.split_whitespace().next()?.parse().ok()).unwrap()
+        };
+        let peak_mib = (kib("VmHWM:") - kib("RssFile:")).div_ceil(1024) + PROGRAM_MIB;
+        assert!(peak_mib <= BUDGET_MIB, "{peak_mib} MiB {when}");
+    };
+    let setup = "setup --curve bn254 --insecure-test-keys";
+    succeeds(&mut cluster.tutti(&format!("{setup} --keys keys/large --circuit payments --rows-log2 18 --slices 1")));
+    succeeds(&mut cluster.tutti(&format!("{setup} --keys keys/small {PAYMENTS} --slices 16")));
+    cluster.prove(1).await;
+    keys_command(&cluster, "add large").await;
+    eventually("the keys are made", async || cluster.client.key_sets().await.unwrap().fetching.unwrap().ready).await;
+    keeps_to_budget("with larger keys made");
+
+    for step in ["remove large", "add small", "switch small"] {
+        keys_command(&cluster, step).await;
+    }
+    proven_under(&cluster, "small", cluster.submit(2).await).await;
+    keeps_to_budget("after the switch");
+}
+
+#[tokio::test]
 async fn a_change_that_cannot_work_is_named_and_can_be_called_off() {
     let cluster = Cluster::start(&format!("{TINY} --workers 2 --worker-memory 100")).await;
     for (name, rows_log2) in [("huge", 19), ("v2", 9)] {
