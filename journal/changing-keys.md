@@ -57,14 +57,21 @@ If the new circuit has fewer slices, shares are even only on average until then.
 ## Admission while workers restart
 
 A new leader holds an upload for up to 3 s while workers connect, and then refuses it. A restart at full size can take
-longer. Holding uploads longer would use up the memory for uploads and make clients time out, so a term whose keys differ from
-those of the last outcome admits for 60 s whatever the count of workers. The backlog's limit still holds. The rule reads
-only the ledger, so it survives a failover.
+longer: we measured 1.5 to 8.6 s on an overloaded host.
 
-That rule was too narrow, since the last outcome does not always say which keys the workers have. After `switch` and
-`remove` with no batch between them, the workers have the new keys and the last outcome has the old. Going back then
-restarted every worker at `add`, and refused batches until they returned. Now a set that takes no batches is never proven
-with, and every term gets the 60 s while two sets take batches.
+| Option | Against |
+|---|---|
+| Admit for 60 s whatever the count of workers | We built this first. It broke P6: with every worker dead, batches were saved, and the status said that 0 were needed. |
+| Count a worker as alive for a while after it was told to restart | One that dies as it restarts is still counted. And nobody knows yet which keys it holds. |
+| A restarted worker dials at once, to show that it is alive, and follows when it is ready | A second kind of link, and a second handshake. |
+| **Hold the upload until the term is 10 s old, if enough workers were linked when it began** | A restart that takes longer costs a refusal, which the client retries. Workers that die just as the term begins delay the refusal by up to 10 s. |
+
+The last leaves admission with no exception at all, since holding only puts the decision off. Held uploads count towards
+the bound on uploads' memory, and pass to the next term if this one ends.
+
+The ledger does not say which keys the workers have, and nor does the last outcome: after `switch` and `remove` with no batch
+between them, the workers have the new keys and the last outcome has the old. So a set that takes no batches is never proven
+with, and while two sets take batches, every term holds uploads in this way.
 
 ## The chain
 

@@ -109,7 +109,7 @@ impl Node {
                 warn!("cannot begin to lead: {error}");
                 continue;
             }
-            let leader = match Leader::begin(self.term_context.clone(), term.clone()).await {
+            let leader = match Leader::begin(self.term_context.clone(), term.clone(), self.workers_linked()).await {
                 Ok(leader) => leader,
                 Err(error) => {
                     warn!("cannot begin to lead: {error:#}");

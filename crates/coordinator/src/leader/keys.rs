@@ -23,8 +23,6 @@ use crate::proof_system::SplitBatch;
 
 /// A coordinator that cannot open the keys in this time gives its seat to one that has them open.
 const OPEN_TIME_MAX: Duration = Duration::from_secs(3);
-/// For this long after a term begins during a change of keys, workers are taken to be restarting, and not missing.
-const CHANGEOVER_TIME_MAX: Duration = Duration::from_secs(60);
 const BACKLOG_RETRY_AFTER: Duration = Duration::from_secs(1);
 /// No circuit has more. It bounds what a worker can make the leader remember.
 const SLICES_MAX: SliceId = 1 << 20;
@@ -41,7 +39,7 @@ pub(crate) struct TermKeys {
     /// Whether the ledger holds `sets`, as it does once a second set has been added.
     is_recorded: bool,
     /// Whether the workers may have other keys open, and so have to restart. The ledger does not say which they have.
-    workers_may_restart: bool,
+    pub(super) workers_may_restart: bool,
 }
 
 /// By link: each follower's name, and which slices it holds of the other set in service, or why it cannot get ready.
@@ -113,18 +111,14 @@ impl Leader {
         }
     }
 
-    /// The scheduler's admission, with two differences: deferred batches count towards the backlog, and workers that are
-    /// restarting with other keys do not count as missing.
+    /// The scheduler's admission, except that deferred batches count towards the backlog too.
     pub(super) fn admission(&self, state: &State) -> Result<(), Refused> {
+        state.scheduler.admission()?;
         let batches = state.jobs.len() as u32 + u32::from(state.is_publishing);
-        let is_changing_over = self.keys.workers_may_restart && self.began.elapsed() < CHANGEOVER_TIME_MAX;
-        match state.scheduler.admission() {
-            Err(refused) if !is_changing_over || matches!(refused.why, Shortage::Backlog { .. }) => Err(refused),
-            _ if batches >= self.keys.open.config.backlog_max => {
-                Err(Refused { why: Shortage::Backlog { batches }, retry_after: BACKLOG_RETRY_AFTER })
-            }
-            _ => Ok(()),
+        if batches >= self.keys.open.config.backlog_max {
+            return Err(Refused { why: Shortage::Backlog { batches }, retry_after: BACKLOG_RETRY_AFTER });
         }
+        Ok(())
     }
 
     /// Takes a follower's word on what it has fetched ahead.

@@ -37,6 +37,8 @@ use crate::timeline::Timelines;
 
 /// How long an upload waits for a new leader's workers before it is refused. They dial about twice a second.
 const CONNECTING_WAIT_MAX: Duration = Duration::from_secs(3);
+/// During a change of keys, an upload waits until the term is this old for workers that the term has made restart.
+const RESTART_TIME_MAX: Duration = Duration::from_secs(10);
 const CONNECTING_POLL_PERIOD: Duration = Duration::from_millis(20);
 
 /// A coordinator's state for one term in which it leads.
@@ -45,6 +47,8 @@ pub(crate) struct Leader {
     pub keys: TermKeys,
     context: Arc<TermContext>,
     began: Instant,
+    /// Whether enough workers were linked when the term began, and may have had to restart with its keys.
+    awaits_restarts: bool,
     state: Mutex<State>,
     /// Wakes [`Leader::run_ticks`] when the scheduler wants its next tick sooner than it did.
     tick_moved_forward: Notify,
@@ -103,7 +107,8 @@ pub(crate) enum NotSaved {
 
 impl Leader {
     /// Starts a term: chooses its keys, and gives the scheduler the batches that earlier terms left unpublished.
-    pub async fn begin(context: Arc<TermContext>, term: Term) -> anyhow::Result<Arc<Leader>> {
+    /// `workers_linked` counts the workers that will hear of this term.
+    pub async fn begin(context: Arc<TermContext>, term: Term, workers_linked: u32) -> anyhow::Result<Arc<Leader>> {
         let progress @ Progress { last_accepted, last_published } = context.ledger.progress().await?;
         let keys = TermKeys::choose(&context, &term, progress).await?;
         let tip = rejections::read_tip(&context.ledger, &keys.sets, keys.id, last_published).await?;
@@ -119,11 +124,13 @@ impl Leader {
             timelines: Timelines::new(keys.open.config.slices()),
             is_over: false,
         };
+        let awaits_restarts = keys.workers_may_restart && workers_linked >= keys.open.config.workers_min;
         let leader = Arc::new(Leader {
             term,
             keys,
             context,
             began: Instant::now(),
+            awaits_restarts,
             state: state.into(),
             tick_moved_forward: Notify::new(),
         });
@@ -172,7 +179,7 @@ impl Leader {
         let (key_set, split_batch) = self.split_upload(&body).await?;
         intake.split_ms = Some(ms_since(splitting));
         let link = split_batch.link(rewind);
-        self.wait_for_connecting_workers().await;
+        self.wait_for_connecting_workers().await?;
         {
             let mut state = self.lock();
             self.admission(&state).map_err(NotSaved::Refused)?;
@@ -221,14 +228,25 @@ impl Leader {
         accepted.map_err(NotSaved::Ledger)
     }
 
-    /// Waits briefly while admission fails only because workers are still connecting, as they are when a coordinator
-    /// wins the election just after it has started.
-    async fn wait_for_connecting_workers(&self) {
-        let is_connecting =
-            || matches!(self.admission(&self.lock()), Err(Refused { why: Shortage::Connecting { .. }, .. }));
-        let deadline = Instant::now() + CONNECTING_WAIT_MAX;
-        while is_connecting() && Instant::now() < deadline {
-            tokio::time::sleep(CONNECTING_POLL_PERIOD).await;
+    /// Holds an upload for a short time, if it would be refused only for want of workers that are on their way. They are
+    /// when this coordinator has just started, and when they have had to restart with other keys.
+    async fn wait_for_connecting_workers(&self) -> Result<(), NotSaved> {
+        let arrived = Instant::now();
+        loop {
+            let may_be_restarting = self.awaits_restarts && self.began.elapsed() < RESTART_TIME_MAX;
+            let waits = match self.admission(&self.lock()).map_err(|refused| refused.why) {
+                Err(Shortage::Connecting { .. }) => may_be_restarting || arrived.elapsed() < CONNECTING_WAIT_MAX,
+                // A worker says which keys it holds a moment after it joins.
+                Err(Shortage::Keys { .. }) => may_be_restarting,
+                _ => false,
+            };
+            if !waits {
+                return Ok(());
+            }
+            tokio::select! {
+                () = self.term.lost() => return Err(NotSaved::Ledger(tutti_ledger::Error::Deposed)),
+                () = tokio::time::sleep(CONNECTING_POLL_PERIOD) => {}
+            }
         }
     }
 
@@ -264,17 +282,10 @@ impl Leader {
         let mut summary = state.scheduler.summary();
         summary.backlog += state.deferred;
         let fetching = self.fetch_progress(&state.fetches, summary.alive.max(summary.needed));
-        let admits = self.admission(&state).is_ok();
-        if admits && state.scheduler.admission().is_err() {
-            // The scheduler would refuse batches, and its first problem says so. But they are admitted during a change
-            // of keys, so that line is replaced.
-            summary.problems[0] = format!("workers are going over to the keys `{}`", self.keys.open.record.name);
-            summary.needed = 0;
-        }
         Health {
             summary,
             fetching,
-            admitting: has_room && admits,
+            admitting: has_room && self.admission(&state).is_ok(),
             oldest_batch_age: Duration::from_millis(age_ms.unwrap_or_default()),
         }
     }

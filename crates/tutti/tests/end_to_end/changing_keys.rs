@@ -274,7 +274,7 @@ async fn a_restore_in_the_middle_of_a_change_keeps_the_keys_the_chain_a_cancel_a
         &mut cluster
             .tutti(&format!("setup --keys keys/small --curve bn254 --insecure-test-keys {PAYMENTS} --slices 1")),
     );
-    let packed_for = ["first", "first", "small", "first", "small", "small"];
+    let packed_for = ["first", "small", "small", "first", "small", "small"];
     let batches = Vec::from_iter((1..).zip(packed_for).map(|(seed, keys)| generate(&cluster, keys, seed)));
     let batch = |number: usize| batches[number - 1].clone();
     let client = cluster.client.clone();
@@ -283,10 +283,11 @@ async fn a_restore_in_the_middle_of_a_change_keeps_the_keys_the_chain_a_cancel_a
         eventually("old outcomes are pruned", async || client.status().await.unwrap().last_pruned == id).await;
     };
     cluster.proof(submit(1, "one").await).await;
-    cluster.proof(submit(2, "two").await).await;
-    is_pruned_up_to(1).await;
     keys_command(&cluster, "add small").await;
     keys_command(&cluster, "switch small").await;
+    proven_under(&cluster, "small", submit(2, "two").await).await;
+    is_pruned_up_to(1).await;
+    cluster.ready().await;
     client.revoke("worker-0").await.unwrap();
 
     // Ids 3 to 6 wait, for one set of keys and the other by turns. The cancelled one would otherwise be proven.
@@ -321,7 +322,7 @@ async fn a_restore_in_the_middle_of_a_change_keeps_the_keys_the_chain_a_cancel_a
 /// With no batch under the new keys, the last outcome is under the old ones, though the workers have left those.
 #[tokio::test]
 async fn going_back_at_once_after_a_removal_refuses_no_batch() {
-    let mut cluster = Cluster::start(&format!("{TINY} --workers 2")).await;
+    let cluster = Cluster::start(&format!("{TINY} --workers 2")).await;
     let flags = "--curve bn254 --insecure-test-keys --circuit random --slices 2 --rows-log2 9";
     succeeds(&mut cluster.tutti(&format!("setup --keys keys/v2 {flags}")));
     cluster.prove(1).await;
@@ -330,17 +331,45 @@ async fn going_back_at_once_after_a_removal_refuses_no_batch() {
     }
     assert_eq!(cluster.client.key_sets().await.unwrap().proving, "v2");
 
-    // The workers are as slow to restart as can be.
     let batch = cluster.generate(2);
-    let workers = cluster.names("worker");
-    for worker in &workers {
-        cluster.end(worker, Signal::KILL).await;
-    }
-    keys_command(&cluster, "switch first --force").await;
-    assert!(cluster.client.status().await.unwrap().admitting);
-    let id = cluster.client.submit(batch, "back").await.unwrap().batch_id;
-    workers.iter().for_each(|worker| cluster.restart(worker, &[]));
-    proven_under(&cluster, "first", id).await;
+    keys_command(&cluster, "switch first").await;
+    let submitted = cluster.client.submit(batch, "back").await.unwrap();
+    assert_eq!(submitted.refusals, 0);
+    proven_under(&cluster, "first", submitted.batch_id).await;
+}
+
+#[tokio::test]
+async fn with_too_few_workers_a_change_of_keys_admits_no_batch() {
+    let mut cluster = Cluster::start(&format!("{TINY} --workers 2 --coordinator-flag=--workers-needed=2")).await;
+    let flags = "--curve bn254 --insecure-test-keys --circuit random --slices 2 --rows-log2 9";
+    succeeds(&mut cluster.tutti(&format!("setup --keys keys/v2 {flags}")));
+    let [old, new] = ["first", "v2"].map(|keys| generate(&cluster, keys, 1));
+    let refuses = async |cluster: &Cluster| {
+        eventually("the status says so", async || !cluster.client.status().await.unwrap().admitting).await;
+        for batch in [&old, &new] {
+            let answer =
+                cluster.request("coordinator-0", "POST", "/v1/batches").body(batch.clone()).send().await.unwrap();
+            assert_eq!(answer.status(), 503);
+            assert!(answer.headers().contains_key("retry-after"));
+        }
+        assert_eq!(cluster.client.status().await.unwrap().workers.needed, 2);
+    };
+    keys_command(&cluster, "add v2").await;
+    cluster.end("worker-0", Signal::KILL).await;
+    keys_command(&cluster, "switch v2 --force").await;
+    assert!(!cluster.client.status().await.unwrap().admitting);
+    refuses(&cluster).await;
+
+    // Now the worker dies within the term.
+    cluster.restart("worker-0", &[]);
+    cluster.ready().await;
+    cluster.end("worker-1", Signal::KILL).await;
+    refuses(&cluster).await;
+
+    cluster.restart("worker-1", &[]);
+    let id = cluster.client.submit(new.clone(), "new").await.unwrap().batch_id;
+    assert_eq!(id, 1);
+    proven_under(&cluster, "v2", id).await;
 }
 
 #[tokio::test]
