@@ -1,8 +1,8 @@
 //! The MSM and key generation against arkworks, on both curves and every backend.
 
-use ark_ec::short_weierstrass::Projective;
+use ark_ec::short_weierstrass::{Projective, SWCurveConfig};
 use ark_ec::{CurveGroup, ScalarMul};
-use ark_ff::{AdditiveGroup, Field, PrimeField};
+use ark_ff::{AdditiveGroup, Field, PrimeField, UniformRand};
 use ark_std::rand::Rng;
 use ark_std::rand::seq::SliceRandom;
 use ark_std::test_rng;
@@ -19,6 +19,11 @@ fn skewed<F: PrimeField>(len: usize) -> Vec<(&'static str, Vec<F>)> {
     let half = F::from(F::MODULUS_MINUS_ONE_DIV_TWO);
     let mut edges = vec![F::ZERO, F::ONE, -F::ONE, half, half + F::ONE, half - F::ONE];
     edges.extend((0..256).flat_map(|bit| [F::ONE, -F::ONE].map(|sign| sign * F::from(2).pow([bit]))));
+    // In windows of any one width, the digits that take the first bucket and the last.
+    for width in 5..=17 {
+        let repeated = |digit: i64| (0..250 / width).fold(F::ZERO, |sum, _| sum * F::from(1 << width) + F::from(digit));
+        edges.extend([1, -1, 1 << (width - 1), -1 << (width - 1), (1 << (width - 1)) - 1].map(repeated));
+    }
     vec![
         ("random", (0..len).map(|_| F::rand(rng)).collect()),
         ("zeros", vec![F::ZERO; len]),
@@ -92,6 +97,29 @@ fn small_sums_are_right_for_all_scalars_and_points() {
 fn sums_of_many_batches_are_right_for_all_scalars_and_points() {
     sums_are_right::<Bn254>(5000, 4, &[2]);
     sums_are_right::<Bls12_381>(2500, 4, &[2]);
+}
+
+/// The points of many equal last scalars are summed apart from the others, in batches of 1,024.
+#[test]
+fn equal_last_scalars_are_right_at_every_boundary() {
+    let rng = &mut test_rng();
+    for (kind, logarithms) in logarithms::<ark_bn254::Fr>(3200) {
+        let bases = Bases::<Bn254>::multiples_of_generator(&logarithms);
+        let shifted = shifted(&bases, 4);
+        for (head, tail) in [(0, 1024), (1, 1023), (15, 1024), (16, 1025), (17, 2048), (1024, 2049), (100, 3073)] {
+            let mut scalars: Vec<_> = (0..head).map(|_| ark_bn254::Fr::rand(rng)).collect();
+            scalars.resize(head + tail, ark_bn254::Fr::rand(rng));
+            let expected =
+                Bn254::GENERATOR * scalars.iter().zip(&logarithms).map(|(a, b)| *a * b).sum::<ark_bn254::Fr>();
+            on_every_backend(&[2], |how| {
+                assert_eq!(
+                    [bases.msm(&scalars), shifted.msm(&scalars)],
+                    [expected; 2],
+                    "{head}, {tail}, {kind}, {how}"
+                );
+            });
+        }
+    }
 }
 
 #[test]

@@ -44,7 +44,22 @@ fn extremes<F: Scalar>() -> [F; 5] {
 }
 
 fn any<F: Scalar>(rng: &mut StdRng) -> F {
-    if rng.r#gen() { F::rand(rng) } else { extremes()[rng.gen_range(0..5)] }
+    match rng.gen_range(0..4) {
+        0 => F::rand(rng),
+        1 => with_edge_limbs(rng),
+        _ => extremes()[rng.gen_range(0..5)],
+    }
+}
+
+/// A scalar whose form in memory or in lanes has limbs of nearly all zeros or all ones, so that carries run far.
+fn with_edge_limbs<F: Scalar>(rng: &mut StdRng) -> F {
+    let mut form = F::ZERO;
+    for _ in 0..5 {
+        let limb: i64 = [0, 0, 1, -1, 1 << 51, rng.gen_range(0..1 << 52)][rng.gen_range(0..6)];
+        form = form * F::from(1u64 << 52) + F::from(limb);
+    }
+    // This integer is -1/2 in the field.
+    form * F::from(F::MODULUS_MINUS_ONE_DIV_TWO).pow([[256, 260][rng.gen_range(0..2)]])
 }
 
 fn mixed<F: Scalar>(rng: &mut StdRng, len: usize) -> Vec<F> {

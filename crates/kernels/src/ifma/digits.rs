@@ -80,7 +80,7 @@ ifma! {
 /// The integer from about -p/2 to p/2 that arkworks' words stand for. Loose.
 #[inline(always)]
 fn nearest_zero<F: Scalar>(words: [Vector; 4]) -> Lanes<F, 5> {
-    // The words are x 2^256, so 16 times them, over 2^260, is x: at most p, and p only for zero.
+    // The words are x 2^256, so 16 times them, over 2^260, is x. A small x may come out as p + x, which is high.
     let mut columns = Columns::<F, 5>::before_clearing(5);
     columns.add_row(0, Vector::splat(16), &Lanes::from_words(&words));
     each!(i in 0..5 => columns.clear(i));

@@ -12,6 +12,8 @@ mod plan;
 mod shifted;
 mod sums;
 mod task;
+#[cfg(test)]
+mod tests;
 
 use std::iter;
 use std::sync::atomic::{AtomicUsize, Ordering};

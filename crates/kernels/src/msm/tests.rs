@@ -1,0 +1,173 @@
+//! Batches of additions, and buckets, at the edges that random points and scalars never reach.
+
+use ark_ec::short_weierstrass::SWCurveConfig;
+use ark_ff::{AdditiveGroup, BigInteger, Field, PrimeField, UniformRand};
+use ark_std::rand::rngs::StdRng;
+use ark_std::rand::seq::SliceRandom;
+use ark_std::rand::{Rng, SeedableRng};
+use proptest::prelude::{ProptestConfig, proptest};
+
+use super::buckets::Workspace;
+use crate::backend::HasKernels;
+use crate::element::coordinate::Coordinate;
+use crate::element::stored::{Stored, Words};
+use crate::interface::batch::{Addition, Ahead, Batch, LANES, pad, scratch};
+use crate::{Backend, Bases, Group};
+
+type Bn254 = ark_bn254::g1::Config;
+type Bls12_381 = ark_bls12_381::g1::Config;
+
+/// True coordinates. The formulas do not mention the curve's constant, so any pair will do. A y of zero is infinity.
+type Pair<G> = [<G as ark_ec::CurveConfig>::BaseField; 2];
+
+proptest! {
+    #![proptest_config(ProptestConfig::with_cases(32))]
+
+    #[test]
+    fn additions_are_right_when_limbs_are_at_their_edges(seed: u64) {
+        let rng = &mut StdRng::seed_from_u64(seed);
+        for _ in 0..20 {
+            check_batch::<Bn254>(rng);
+            check_batch::<Bls12_381>(rng);
+        }
+    }
+}
+
+fn check_batch<G: Group>(rng: &mut StdRng) {
+    let base_groups = rng.gen_range(0..3);
+    let len = LANES * base_groups + rng.gen_range(1..20);
+    // The backends in doubles leave a batch to the portable code if any coordinate is above p.
+    let sum_bound = *[1, 4].choose(rng).unwrap();
+    let special = rng.gen_range(0..4 * len);
+
+    let mut sums = vec![bytemuck::Zeroable::zeroed(); 2 * len];
+    let (mut bases, mut additions, mut expected) = (Vec::new(), Vec::new(), Vec::new());
+    for target in 0..len {
+        let [first, second] = if target == special { special_operands::<G>(rng) } else { operands::<G>(rng) };
+        sums[target] = lazily_stored::<G>(first, sum_bound, rng);
+        if target < LANES * base_groups {
+            let subtracts = rng.r#gen();
+            bases.push(lazily_stored::<G>([second[0], second[1].negated_if(subtracts)], 1, rng));
+            additions.push(Addition::new(target, target, subtracts));
+        } else {
+            sums[len + target] = lazily_stored::<G>(second, sum_bound, rng);
+            additions.push(Addition::new(target, len + target, false));
+        }
+        expected.push(G::load(&lazily_stored::<G>(plain_sum::<G>(first, second), 1, rng)));
+    }
+    pad(&mut additions);
+
+    for &backend in Backend::available() {
+        let kernels = G::kernels(backend).unwrap();
+        let (sums, scratch) = (&mut sums.clone(), &mut scratch(kernels));
+        let groups = additions.as_chunks().0;
+        Batch { sums, bases: &bases, groups, base_groups, scratch, ahead: Ahead::default() }.run(kernels);
+        assert_eq!(Vec::from_iter(sums[..len].iter().map(G::load)), expected, "{backend}");
+        assert!(sums.iter().flat_map(AsRef::as_ref).all(|&words| G::BaseField::is_below(words, 4)), "{backend}");
+    }
+}
+
+/// Two points whose own coordinates are at edges, or else whose slope and sum are.
+fn operands<G: Group>(rng: &mut StdRng) -> [Pair<G>; 2] {
+    loop {
+        let [a, b, c, d] = std::array::from_fn(|_| edge::<G>(rng));
+        let points = if rng.r#gen() {
+            [[a, b], [c, d]]
+        } else {
+            let (slope, x2, x3, y3) = (a, b, c, d);
+            let (x1, y2) = (slope.square() - x2 - x3, slope * (x2 - x3) - y3);
+            [[x1, y2 + slope * (x1 - x2)], [x2, y2]]
+        };
+        if points[0][0] != points[1][0] && points.iter().all(|[_, y]| *y != G::BaseField::ZERO) {
+            return points;
+        }
+    }
+}
+
+/// A doubling, a cancellation, or infinity on either side or both.
+fn special_operands<G: Group>(rng: &mut StdRng) -> [Pair<G>; 2] {
+    let ([point @ [x, y], _], infinity) = (operands::<G>(rng), [G::BaseField::ZERO; 2]);
+    *[[point, point], [point, [x, -y]], [point, infinity], [infinity, point], [infinity; 2]].choose(rng).unwrap()
+}
+
+/// A coordinate whose stored form, or that of its negative, has limbs of nearly all zeros or all ones.
+fn edge<G: Group>(rng: &mut StdRng) -> G::BaseField {
+    let limb_bits = *[44, 48, 52, 64].choose(rng).unwrap();
+    let mut bits = Vec::new();
+    while bits.len() < G::BaseField::MODULUS_BIT_SIZE as usize {
+        let limb = *[0, 0, 1, u64::MAX, u64::MAX, 1 << (limb_bits - 1), rng.r#gen()].choose(rng).unwrap();
+        bits.extend((0..limb_bits).map(|bit| limb >> bit & 1 == 1));
+    }
+    // Lanes give up on a y whose lowest limb is zero, since it may be infinity.
+    bits[0] |= rng.gen_bool(0.95);
+    bits.truncate(G::BaseField::MODULUS_BIT_SIZE as usize);
+    let stored = <G::BaseField as PrimeField>::BigInt::from_bits_le(&bits);
+    let value = G::BaseField::from_words(words::<G>(stored)) * G::UNSCALE;
+    value.negated_if(rng.r#gen())
+}
+
+/// The stored form, with each coordinate raised by a multiple of p that keeps it below `bound` p.
+fn lazily_stored<G: Group>(point: Pair<G>, bound: usize, rng: &mut StdRng) -> G::Point {
+    let mut stored = G::join(point.map(|coordinate| coordinate / G::UNSCALE));
+    if point[1] == G::BaseField::ZERO {
+        return stored;
+    }
+    for coordinate in stored.as_mut() {
+        let mut raised = <G::BaseField as PrimeField>::BigInt::default();
+        bytemuck::cast_slice_mut(raised.as_mut()).copy_from_slice(bytemuck::bytes_of(coordinate));
+        (0..rng.gen_range(0..bound)).for_each(|_| _ = raised.add_with_carry(&G::BaseField::MODULUS));
+        *coordinate = words::<G>(raised);
+    }
+    stored
+}
+
+fn words<G: Stored>(integer: impl BigInteger) -> Words<G> {
+    bytemuck::pod_read_unaligned(&integer.to_bytes_le())
+}
+
+fn plain_sum<G: Group>(first @ [x1, y1]: Pair<G>, second @ [x2, y2]: Pair<G>) -> Pair<G> {
+    let zero = G::BaseField::ZERO;
+    let slope = match () {
+        () if y1 == zero => return second,
+        () if y2 == zero => return first,
+        () if x1 != x2 => (y2 - y1) / (x2 - x1),
+        () if y1 == y2 => (x1.square().double() + x1.square()) / y1.double(),
+        () => return [zero; 2],
+    };
+    let x3 = slope.square() - x1 - x2;
+    [x3, slope * (x1 - x3) - y1]
+}
+
+/// A bucket's tag is its last batch modulo 255, so a bucket that has rested for just that long seems to be taken.
+#[test]
+fn buckets_are_right_under_changing_skews_and_after_their_tags_wrap() {
+    const BITS: usize = 10;
+    let rng = &mut StdRng::seed_from_u64(1);
+    let logarithms: Vec<_> = (0..4096).map(|_| ark_bn254::Fr::rand(rng)).collect();
+    let bases = Bases::<Bn254>::multiples_of_generator(&logarithms);
+
+    let mut batch = |index: usize| {
+        let len = if index % 255 < 12 { *[1, 200, 1000].choose(rng).unwrap() } else { 2 };
+        let (first, spread) = (index % 255, *[1, 2, 50, 700].choose(rng).unwrap());
+        let addition = |_| Addition::new(first + rng.gen_range(0..spread), rng.gen_range(0..4096), rng.r#gen());
+        Vec::from_iter((0..len).map(addition))
+    };
+    let batches: Vec<_> = (0..800).map(&mut batch).collect();
+    let term = |addition: &Addition| {
+        let weight = addition.target() as i64 + 1;
+        logarithms[addition.source()] * ark_bn254::Fr::from(if addition.subtracts() { -weight } else { weight })
+    };
+    let logarithm: ark_bn254::Fr = batches.iter().flatten().map(term).sum();
+    let expected = Bn254::GENERATOR * logarithm;
+
+    for &backend in Backend::available() {
+        let mut workspace = Workspace::default();
+        let kernels = Bn254::kernels(backend).unwrap();
+        let mut buckets = workspace.buckets::<Bn254>(1 << BITS, &bases.points, kernels);
+        for batch in &batches {
+            buckets.queue().extend(batch);
+            buckets.advance(&[]);
+        }
+        assert_eq!(buckets.weighted_sums(BITS), [expected], "{backend}");
+    }
+}
