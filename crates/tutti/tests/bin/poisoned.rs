@@ -45,6 +45,7 @@ fn suffer(letter: u8) {
             let until = thread_time() + SLOW_WITNESS_TIME;
             while thread_time() < until {}
         }
+        b'w' if Path::new("slow-switch").exists() => suffer(b's'),
         _ => {}
     }
 }

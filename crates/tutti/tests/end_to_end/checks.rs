@@ -88,9 +88,11 @@ async fn killing_or_pausing_a_check_does_not_fail_a_valid_batch() {
 #[tokio::test]
 async fn a_limit_that_even_a_proven_batch_passes_fails_nothing() {
     let mut cluster = Cluster::start_poisoned(&format!("{TINY} --coordinator-flag=--check-time=1")).await;
-    cluster.proof(cluster.submit_poisoned(1, Poison::Slow, 2).await).await;
+    // If the first batch were slow already, a check could rightly fail it, since there is no proven one to compare with.
+    cluster.proof(cluster.submit_poisoned(1, Poison::SlowOnceSwitched, 2).await).await;
+    std::fs::write(cluster.dir().join("slow-switch"), "").unwrap();
     bring_in_false_accusers(&mut cluster).await;
-    let id = cluster.submit_poisoned(2, Poison::Slow, 2).await;
+    let id = cluster.submit_poisoned(2, Poison::SlowOnceSwitched, 2).await;
     waits_with_problem(&cluster, id, "even on a proven batch").await;
     bring_back_sound_workers(&mut cluster).await;
     cluster.proof(id).await;

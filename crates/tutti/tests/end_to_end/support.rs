@@ -99,6 +99,8 @@ pub enum Poison {
     EatMemory = b'm',
     /// Two seconds of processor time, and then a sound witness.
     Slow = b's',
+    /// `Slow` while the cluster's folder has a file `slow-switch`, and harmless otherwise.
+    SlowOnceSwitched = b'w',
 }
 
 /// A running `tutti up`.
@@ -276,6 +278,7 @@ impl Cluster {
         argv.retain(|arg| changes.iter().all(|change| change.split('=').next() != arg.split('=').next()));
         let log = File::options().append(true).open(self.node(name)["log"].as_str().unwrap()).unwrap();
         let mut command = Command::new(&argv[0]);
+        command.current_dir(self.dir());
         let child = command.args(&argv[1..]).args(changes).envs(variables.iter().copied()).stderr(log).spawn().unwrap();
         let index = self.index(name);
         self.description["processes"][index]["pid"] = child.id().into();
