@@ -1,5 +1,6 @@
 //! Where keys are kept: a folder, an HTTP server or an S3 bucket, or several of them that hold the same files.
 
+use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -226,9 +227,17 @@ pub fn install_tls() {
 }
 
 fn open_folder(folder: &str) -> anyhow::Result<(Arc<dyn ObjectStore>, Path)> {
-    let folder = std::fs::canonicalize(folder).or_else(|_| std::path::absolute(folder))?;
+    let folder = resolve(&std::path::absolute(folder)?);
     // A real setup cannot be repeated, so what it writes must survive a power cut.
     Ok((Arc::new(LocalFileSystem::new().with_fsync(true)), Path::from_absolute_path(folder)?))
+}
+
+/// Resolves `..`, which a store's paths may not hold, and symbolic links. The last parts of the path need not exist.
+fn resolve(path: &std::path::Path) -> PathBuf {
+    path.canonicalize().unwrap_or_else(|_| match (path.parent(), path.file_name()) {
+        (Some(parent), Some(name)) => resolve(parent).join(name),
+        _ => path.to_owned(),
+    })
 }
 
 fn open_url(url: &str) -> anyhow::Result<(Arc<dyn ObjectStore>, Path)> {

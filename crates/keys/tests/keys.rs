@@ -84,6 +84,13 @@ fn setup_never_overwrites_keys() {
 }
 
 #[test]
+fn a_new_store_may_be_named_through_a_parent_folder() {
+    let keys = Keys::new(Secrecy::TestSeed);
+    keys.runtime.block_on(set_up(&keys.dir.path().join("store/../new/keys"), Secrecy::TestSeed)).unwrap();
+    assert!(keys.dir.path().join("new/keys/manifest.json").exists());
+}
+
+#[test]
 fn a_damaged_cache_file_is_dropped_and_fetched_again() {
     for secrecy in [Secrecy::Real, Secrecy::TestSeed] {
         let keys = Keys::new(secrecy);
