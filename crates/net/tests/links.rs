@@ -188,6 +188,17 @@ async fn each_step_of_a_rotation_works_with_the_one_before_and_can_be_repeated()
     }
 }
 
+#[test]
+fn a_rotation_does_not_begin_in_a_machines_copy_of_the_credentials() {
+    let cluster = Cluster::new();
+    let dir = cluster.0.path();
+    ["authority", "worker"].iter().for_each(|folder| std::fs::remove_dir_all(dir.join(folder)).unwrap());
+    let trusted = std::fs::read(dir.join("coordinator/ca.pem")).unwrap();
+    assert!(rotation::begin(dir, 30).unwrap_err().to_string().contains("the whole folder"));
+    assert_eq!(std::fs::read(dir.join("coordinator/ca.pem")).unwrap(), trusted);
+    assert!(!dir.join("authority").exists());
+}
+
 #[tokio::test]
 async fn an_expired_certificate_opens_nothing() {
     let cluster = Cluster::new();

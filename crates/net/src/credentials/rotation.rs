@@ -28,6 +28,17 @@ pub const DAYS_DEFAULT: u16 = 5 * 365;
 
 /// Makes new authorities that last for `days`, and trusts them beside the old.
 pub fn begin(dir: &Path, days: u16) -> Result<(), Error> {
+    // A machine has only its own role's files. A rotation of those would cut it off from the others.
+    if let Some(missing) = Authority::Nodes.trust_files().iter().find(|file| !dir.join(file).exists()) {
+        return Err(Error::Refused(format!(
+            "{} has no {missing}; give --credentials the whole folder that `tutti setup` made, not a machine's copy",
+            dir.display()
+        )));
+    }
+    trust_next(dir, days)
+}
+
+fn trust_next(dir: &Path, days: u16) -> Result<(), Error> {
     let has_switched = |authority: Authority| {
         !next_file(dir, authority).exists() && authority.trusted(dir).is_ok_and(|trusted| trusted.len() > 1)
     };
@@ -83,7 +94,7 @@ pub(super) fn found(dir: &Path) -> Result<(), Error> {
     for file in Authority::ALL.into_iter().flat_map(Authority::trust_files) {
         remove(&dir.join(file))?;
     }
-    begin(dir, DAYS_DEFAULT)?;
+    trust_next(dir, DAYS_DEFAULT)?;
     sign_with_next(dir)
 }
 
