@@ -38,7 +38,7 @@ pub struct Request {
     /// payments, random, random-plain, or the .r1cs file of a circom circuit [default: payments]
     #[arg(long)]
     pub circuit: Option<String>,
-    /// bn254 is cheaper to prove and to verify on chain; bls12-381 is stronger [default: a .r1cs file's; for test keys, bn254]
+    /// bn254 is cheaper to prove and to verify on chain; bls12-381 is stronger [default: a .r1cs file's; for `up` and `bench`, bn254]
     #[arg(long, value_name = "bn254|bls12-381")]
     pub curve: Option<CurveName>,
     /// How many slices the circuit is cut into, a power of two [default: as many as the circuit's size needs, or 4]

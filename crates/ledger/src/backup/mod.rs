@@ -25,7 +25,7 @@ const LOST_MAX: u64 = 10_000_000;
 pub enum BackupError {
     #[error(transparent)]
     Ledger(#[from] Error),
-    #[error("cannot use the backup file: {0}")]
+    #[error("cannot use the backup file")]
     File(#[from] io::Error),
     #[error("this file is not a whole backup of a ledger; use another")]
     NotABackup,

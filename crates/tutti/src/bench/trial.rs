@@ -11,7 +11,7 @@ use tutti_client::{Client, State, Submitted};
 
 use super::faults::Strike;
 use crate::keys::Keys;
-use crate::receipt::Receipt;
+use crate::receipt::{Receipt, to_hex};
 
 /// A batch, and the statement that its proof must have. Both are worked out before the clock starts.
 pub struct Trial {
@@ -80,9 +80,15 @@ impl Saved<'_> {
         let wait = self.due.elapsed();
         let started = (SystemTime::now() - wait).duration_since(SystemTime::UNIX_EPOCH)?;
 
-        let State::Published { public_inputs, proof } = outcome.state else {
-            bail!("batch {batch_id} was not proven: {:?}", outcome.state);
+        let (public_inputs, proof) = match outcome.state {
+            State::Published { public_inputs, proof } => (public_inputs, proof),
+            State::Failed { reason } => bail!("batch {batch_id} was not proven: {reason}"),
+            state => bail!("batch {batch_id} has no outcome: it is {state:?}"),
         };
+        let own_key = to_hex(&tutti_verifier::key_digest(keys.verifying_key()));
+        if let Some(key) = outcome.key.filter(|key| *key != own_key) {
+            bail!("batch {batch_id} was proven under the key {key}; give --keys the cluster's current set");
+        }
         ensure!(public_inputs == self.trial.public_inputs, "batch {batch_id} came back with other public inputs");
         let receipt = Receipt { batch_id, public_inputs, proof };
         receipt.verify(keys.verifying_key()).with_context(|| format!("the proof of batch {batch_id} is invalid"))?;
