@@ -17,7 +17,7 @@ One file for each decision: the problem, the options with their numbers, the cho
 | **Circuits** | [payments](payment-circuit.md) · [what a batch holds](batch-format.md) · [witnesses and packing](witness.md) · [taking a state back](undo.md) · [lowering circom](circom-lowering.md) · [splitting any circom circuit](splitting.md) |
 | **Kernels** | [why our own](kernels.md) · [the MSM](msm.md) · [what a backend is](backend-trait.md) · [the portable one](fallback.md) · [lanes without IFMA](lanes.md) · [BLS12-381 in IFMA](wide-additions.md) · [the NTT](ntt.md) · [pointwise arithmetic](pointwise.md) |
 | **A slice** | [the quotient](quotient.md) · [memory](slice-memory.md) · [speed](slice-speed.md) · [fewer operations](fewer-operations.md) |
-| **Scheduling** | [balancing](balancing.md) · [the ends of rounds](round-ends.md) · [stragglers](stragglers.md) · [what each number earns](tuning.md) · [placing keys](placement.md) · [the byte budget](byte-budget.md) · [choosing the shape](shape.md) · [wrong replies](wrong-replies.md) · [who may fail a batch](checks.md) · [hung workers](hangs.md) · [1,000 workers on one host](thousand-workers.md) · [beyond one coordinator](beyond-one-coordinator.md) |
+| **Scheduling** | [balancing](balancing.md) · [the ends of rounds](round-ends.md) · [one large slice to a machine](large-slices.md) · [stragglers](stragglers.md) · [what each number earns](tuning.md) · [placing keys](placement.md) · [the byte budget](byte-budget.md) · [choosing the shape](shape.md) · [wrong replies](wrong-replies.md) · [who may fail a batch](checks.md) · [poisoned batches](poison.md) · [hung workers](hangs.md) · [1,000 workers on one host](thousand-workers.md) · [beyond one coordinator](beyond-one-coordinator.md) |
 | **The ledger** | [where it lives](ledger.md) · [the guard](guard.md) · [five members](five-members.md) · [pruning](pruning.md) · [a ledger that goes back](rollback.md) · [a damaged copy](damaged-copies.md) · [failover](failover.md) · [what an acknowledgement means](acknowledgements.md) · [the chain, and cancelling](chain.md) |
 | **Around it** | [how the program is built](release-build.md) · [links](links.md) · [credentials that can change](credentials.md) · [the client](client.md) · [the API's types, and a sequencer](api-types.md) · [the local cluster](local-cluster.md) · [what an operator sees](watching.md) · [a dashboard for a fleet](dashboard.md) · [deploying a fleet](deployment.md) · [two releases in one cluster](releases.md) |
 | **Evidence** | [the simulator](simulator.md) · [the fault harness](fault-harness.md) · [an independent reading](review.md) · [a second one](second-reading.md) · [a new maintainer's](new-maintainer.md) |

@@ -52,7 +52,7 @@ batch. A panic in it is caught. An abort or a loop in it is not, but that happen
 as long as the client keeps sending it. The trait asks `split` to check only a batch's form.
 
 ## Limits
-- A batch that poisons every slice kills two workers for each slice, which may be all of them, before it fails.
+- A batch that poisons every slice kills two to four workers for each slice, which may be all of them, before it fails.
 - A witness that passes the check but kills every worker, say for want of memory there, counts as machine trouble. It waits.
 - A coordinator that has proven nothing since it started has no control. There, a limit that is set below what a valid
   slice needs fails that batch, if a worker also casts suspicion on it. The reason names the setting.

@@ -209,9 +209,9 @@ the second was only luckier. A run between them was stopped after nine minutes, 
 | All faults | 4.65 / 23.4 / 28.1 (509) | 2.46 / 32.1 / 42.3 (500) |
 | A coordinator's peak MiB | 344 | 181 |
 
-- **Not fixed: a poisoned batch killed 8 workers, and may kill 4.** It was queued behind another batch, and all 8 died within
+- **A poisoned batch killed 8 workers, and may kill 4.** It was queued behind another batch, and all 8 died within
   80 ms, just after that one was published. A key has 8 holders. By the code, an untried input is kept from other workers only while
-  its witness is being built (`scheduler/orders.rs`), so a slice that waits can be shared among all its holders. We did not reproduce it.
+  its witness is being built (`scheduler/orders.rs`), so a slice that waits can be shared among all its holders. [poison.md](poison.md) has the rest, and the fix.
 - **[Fixed since](slice-memory.md#slack): a worker had 167 MiB, with `--memory 162`**, just after `keys add`. It was making the next set's test keys, which
   its budget does not count. On an idle worker that took 6 MiB, and fetching stored keys took 1.
 - **Fixed in `873b79d`: a coordinator's memory under the flood of idle connections.** Alone, with 30 s of it on each port, one

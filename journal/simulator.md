@@ -65,10 +65,10 @@ It missed two things that real processes showed: how wild timings are on an over
 passing to a restarted worker (wrong-replies.md).
 
 ## 100,000 seeds at 873b79d
-Of 50,000 seeds of `chaos` and 50,000 of `chaos --mayhem`, five fail. None lost a batch or gave a wrong proof. They are not fixed yet.
+Of 50,000 seeds of `chaos` and 50,000 of `chaos --mayhem`, five failed. None lost a batch or gave a wrong proof.
 
-| `tutti-simulator replay …` | What it says | |
-|---|---|---|
-| `20049972` | a batch is stuck | The only worker lies again and again, until its quarantine is 960 s, which outlasts the referee's patience. |
-| `20032575`, `21031510 --mayhem`, `21048699 --mayhem` | a worker computed one MSM twice | Not looked into. |
-| `21008460 --mayhem` | a batch was admitted with too few workers | Not looked into. |
+| `tutti-simulator replay …` | What it said | The cause | What changed |
+|---|---|---|---|
+| `20032575`, `21031510 --mayhem`, `21048699 --mayhem` | a worker computed one MSM twice | A worker lost a key, and a new leader then had it discard its replies for that slice. | The replies stay. |
+| `21008460 --mayhem` | a batch was admitted with too few workers | A partition held up a worker's inventory for 11 s, and it had died meanwhile. | A worker that joins in the middle of a term counts once it has answered a probe. |
+| `20049972` | a batch is stuck | The only worker lied again after each quarantine. The referee counted the time from when the worker was *set* to lie. | The referee was wrong: a lie is a fault when it is told. |

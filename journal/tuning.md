@@ -32,7 +32,7 @@ on 12 machines. A *stand-in* is a further worker that is brought to a slice, and
 | `absence_max` | 120 s | 0 | fine, two away for 30 s | keys fetched | 0 | 57 |
 | `home_gain_min` | 1.15 | 1 | small, ten calm batches | keys read from disk | 7.9 | 24.9 |
 | | | ∞ | six workers join six | stand-ins a batch | 9.8 | 25.4 |
-| `probe_overdue_factor` | 1.4 | ∞ | small, a pause in a witness | wait | 0.58 s | 10.5 s |
+| `probe_overdue_factor` | 1.4 | ∞ | small, on four cores, a late pause | wait | 2.60 s | 2.85 s |
 | `probe_gap` | 1.5 s | ∞ | a third paused while idle | a batch, below the floor | refused | admitted |
 | `probe_timeout_tasks_min` | 0.3 | 0 | tasks of 4 s, 2% of messages late | stand-ins a batch | 5.3 | 13.1 |
 | `down_after` | 1.5 s | ∞ | a third paused while idle | a batch, below the floor | refused | admitted |

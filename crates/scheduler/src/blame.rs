@@ -15,10 +15,13 @@ use crate::workers::{Author, WorkerId};
 /// The most that is kept of replaced and conflicting replies, for each slice of the batch, so that a worker that lies
 /// without end cannot fill the leader's memory.
 const UNUSED_REPLIES_PER_SLICE_MAX: usize = 64;
-/// A slice is checked once this many workers have died, or become overdue, building its witness. One may be chance.
+/// An input may crash or hang whoever builds its witness, and the leader cannot see when a worker begins to. So a slice
+/// is checked once its input has been sent to this many workers, and none has reported building the witness.
+const SENDS_MAX: u32 = 3;
+/// It is also checked once this many workers have died, or hung, while they had it. One may be chance.
 const VICTIMS_MIN: usize = 2;
-/// While such a slice is being checked it is given to no worker, but for no longer than this: the check itself may be
-/// held up.
+/// While such a slice is being checked it is given to no other worker, but for no longer than this: the check itself may
+/// be held up.
 const WITHHELD_MAX: Duration = Duration::from_secs(30);
 
 #[derive(Debug, Default)]
@@ -29,24 +32,19 @@ pub(crate) struct Blame {
     /// By slice: how often it has been disputed.
     disputes: BTreeMap<SliceId, u32>,
     refusals: Vec<(SliceId, Author)>,
-    failed_attempts: BTreeMap<SliceId, FailedAttempts>,
+    attempts: BTreeMap<SliceId, Attempts>,
     /// The coordinator's own checks, by slice. `None` is the whole batch.
     checks: BTreeMap<Option<SliceId>, Check>,
 }
 
-/// The attempts to build one slice's witness in which the worker died or became overdue.
+/// The attempts to build one slice's witness that have not ended well.
 #[derive(Debug, Default)]
-struct FailedAttempts {
-    victims: Vec<(Author, WitnessFailure)>,
+struct Attempts {
+    /// How many workers have been sent the input, while none has reported building the witness.
+    sends: u32,
+    /// The workers that died or hung while they may have been building it.
+    victims: Vec<Author>,
     last_at: Duration,
-}
-
-/// What became of a worker that may have been building a slice's witness.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub(crate) enum WitnessFailure {
-    Overdue,
-    /// The worker is gone, or its task has passed the hard limit.
-    Died,
 }
 
 /// A reply that is not in the proof.
@@ -116,32 +114,44 @@ impl Blame {
         self.refusals.extract_if(.., |(slice, _)| is_valid(*slice)).collect()
     }
 
-    /// Records a failed attempt to build a slice's witness, and returns whether the slice should now be checked.
-    pub fn on_witness_failure(
-        &mut self,
-        slice: SliceId,
-        victim: Author,
-        failure: WitnessFailure,
-        now: Duration,
-    ) -> bool {
-        let failed_attempts = self.failed_attempts.entry(slice).or_default();
-        match failed_attempts.victims.iter_mut().find(|(other, _)| *other == victim) {
-            Some((_, worst)) => *worst = failure.max(*worst),
-            None => {
-                failed_attempts.victims.push((victim, failure));
-                failed_attempts.last_at = now;
-            }
-        }
-        failed_attempts.victims.len() >= VICTIMS_MIN
+    /// Records that a slice's input was sent to one more worker, while none has reported building its witness.
+    pub fn on_input_sent(&mut self, slice: SliceId, now: Duration) {
+        let attempts = self.attempts.entry(slice).or_default();
+        attempts.sends += 1;
+        attempts.last_at = now;
     }
 
-    /// The slices that no worker may be given for now: those whose inputs may be what crashes or hangs workers, and
-    /// those that are known to be invalid.
+    /// Records that a worker has built a slice's witness and survived.
+    pub fn on_witness_built(&mut self, slice: SliceId) {
+        self.attempts.get_mut(&slice).into_iter().for_each(|attempts| attempts.sends = 0);
+    }
+
+    /// Records that a worker died or hung while it may have been building a slice's witness.
+    pub fn on_death(&mut self, slice: SliceId, victim: Author, now: Duration) {
+        let attempts = self.attempts.entry(slice).or_default();
+        if !attempts.victims.contains(&victim) {
+            attempts.victims.push(victim);
+            attempts.last_at = now;
+        }
+    }
+
+    /// Whether a slice's input may be what crashes or hangs workers, so that no further worker should try it.
+    pub fn may_be_poison(&self, slice: SliceId) -> bool {
+        let Some(Attempts { sends, victims, .. }) = self.attempts.get(&slice) else { return false };
+        match self.check(Some(slice)) {
+            Some(Check::Passed) => false,
+            // The batch fails at the second death. The other workers that had the input may never have begun on it.
+            Some(Check::Failed(_)) if victims.len() == VICTIMS_MIN - 1 => *sends > SENDS_MAX,
+            _ => *sends >= SENDS_MAX || victims.len() >= VICTIMS_MIN,
+        }
+    }
+
+    /// The slices that no further worker may be given for now: those that may be poison, and those that are known to
+    /// be invalid.
     pub fn withheld_slices(&self, now: Duration) -> impl Iterator<Item = SliceId> {
-        let recent = self.failed_attempts.iter().filter(move |(_, attempts)| now < attempts.last_at + WITHHELD_MAX);
-        let repeated = recent.filter(|(_, attempts)| attempts.victims.len() >= VICTIMS_MIN);
-        let deadly = repeated.map(|(&slice, _)| slice).filter(|&slice| self.check(Some(slice)) != Some(&Check::Passed));
-        deadly.chain(self.checks.keys().flatten().copied().filter(|&slice| self.is_known_invalid(slice)))
+        let recent = self.attempts.iter().filter(move |(_, attempts)| now < attempts.last_at + WITHHELD_MAX);
+        let suspected = recent.map(|(&slice, _)| slice).filter(|&slice| self.may_be_poison(slice));
+        suspected.chain(self.checks.keys().flatten().copied().filter(|&slice| self.is_known_invalid(slice)))
     }
 
     /// Why the batch must fail, if it must. A slice's failed check counts only if a worker has also refused the slice,
@@ -153,9 +163,8 @@ impl Blame {
     pub fn failure(&self, has_reply: impl Fn(SliceId) -> bool) -> Option<&str> {
         let is_valid = |slice| has_reply(slice) || self.check(Some(slice)) == Some(&Check::Passed);
         let is_decisive = |slice: SliceId| {
-            let victims = self.failed_attempts.get(&slice).map_or(&[][..], |attempts| &attempts.victims);
             (self.is_known_invalid(slice) && (0..slice).all(is_valid))
-                || victims.iter().filter(|&&(_, failure)| failure == WitnessFailure::Died).count() >= VICTIMS_MIN
+                || self.attempts.get(&slice).is_some_and(|attempts| attempts.victims.len() >= VICTIMS_MIN)
         };
         self.checks.iter().find_map(|(slice, check)| match check {
             Check::Failed(reason) if slice.is_none_or(is_decisive) => Some(reason.as_str()),

@@ -74,6 +74,9 @@ pub struct Machines {
     pub hosts: Option<u32>,
     /// How many runs fit in a worker's memory, for each of its threads.
     pub runs_max: usize,
+    /// How long a process that has crashed keeps its connections open, as while its core is dumped.
+    /// If this is not zero, a poisoned input crashes it at once, and otherwise at the end of the witness.
+    pub crash_time: Duration,
     /// The kinds of machine, which the workers take in turn.
     pub kinds: &'static [Kind],
 }
@@ -106,6 +109,7 @@ impl Machines {
         cores: None,
         hosts: None,
         runs_max: 2,
+        crash_time: Duration::ZERO,
         kinds: &[Kind::ORDINARY],
     };
 

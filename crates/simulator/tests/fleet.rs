@@ -2,6 +2,8 @@
 
 mod common;
 
+use std::time::Duration;
+
 use common::{hang, kill, seconds, slow, wait, with};
 use tutti_simulator::{Fault, Flaw, Kind, Machines, Record, Scenario, Target, run, slice_cost};
 
@@ -39,6 +41,23 @@ fn a_batch_that_crashes_its_workers_fails_after_a_few_deaths() {
             let (deaths, waits) = (record.batches[1].deaths, waits(&record));
             assert!((1..=4).contains(&deaths), "{deaths} deaths with seed {seed} on {machines:?}");
             assert!(waits[1] < 2.0 * waits[0], "{waits:?} with seed {seed} on {machines:?}");
+        }
+    }
+}
+
+#[test]
+fn a_poisoned_batch_that_waits_behind_another_kills_no_more() {
+    for (slices, workers) in [(8, 24), (16, 20), (30, 24), (85, 12)] {
+        for (seed, crash_ms) in (0..32).zip([0, 20, 300, 5000].into_iter().cycle()) {
+            let machines = Machines { crash_time: Duration::from_millis(crash_ms), spread: 0.5, ..Machines::SMALL };
+            let mut scenario = Scenario::calm(seed, slices, workers, machines, 4);
+            scenario.batches[2].flaw = Some(Flaw::Poison(seed as u32 % slices));
+            scenario.batches[2].waits_for_last = false;
+            scenario.batches[2].delay = machines.msm * (seed as u32 % 10);
+            let record = run(&scenario).unwrap();
+            let (deaths, wait) = (record.batches[2].deaths, wait(&record, 2));
+            assert!((1..=4).contains(&deaths), "{deaths} deaths with seed {seed} on {workers} workers");
+            assert!(wait < 25.0, "{wait} s with seed {seed} on {workers} workers");
         }
     }
 }

@@ -260,6 +260,10 @@ impl<S> Agenda<S> {
             (None, None) => return,
         };
         run.assign(assignment, &self.table, reports);
+        // The leader is about to hear that the key is lost, and will ask others.
+        if !self.keys.is_on_disk(run.id.slice) {
+            run.stop();
+        }
     }
 
     /// Each run that has a task which could start now, by its index.

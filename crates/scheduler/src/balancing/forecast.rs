@@ -72,6 +72,12 @@ impl Forecast {
         if self.due_cost.is_some() { self.free_in() } else { 0.0 }
     }
 
+    /// When it would end its part in all the rounds, if it never had to wait and had `extra_cost` more to do.
+    pub fn end_of_proof(&self, extra_cost: f32, view: &View) -> f32 {
+        let cost: f32 = self.shares.iter().map(|share| share.cost(share.wanted, view.costs)).sum();
+        self.busy_for + (cost + extra_cost) * self.seconds_per_cost
+    }
+
     /// When it could begin on one more slice.
     pub fn free_in(&self) -> f32 {
         self.busy_for + self.due_cost.unwrap_or(0.0) * self.seconds_per_cost

@@ -38,6 +38,9 @@ pub(crate) struct View<'a> {
     pub barred: Vec<(SliceId, WorkerId)>,
     /// Slices that must not be given to anybody for now.
     pub withheld: BTreeSet<SliceId>,
+    /// By slice: whether any worker has built its witness. Until then its input may crash whoever tries, so the slice
+    /// is not shared between workers.
+    pub has_witness: Vec<bool>,
     /// How much more work may be repeated at the lower price, as a cost.
     pub hedge_budget: f32,
     /// By worker.
@@ -168,7 +171,7 @@ impl Planner<'_> {
                 // save as much time as it wastes.
                 let is_over_budget = view.hedge_budget <= 0.0 && taker.host == giver.host;
                 let price = if is_over_budget { 1.0 } else { view.tuning.repeated_work_price };
-                for tasks in share.cuts(view.due) {
+                for tasks in self.offers(giver, share, taker) {
                     let added_cost = taker.cost_of_taking(slice, tasks, view);
                     let repeated_cost = (added_cost - giver.saving_of_giving(share, tasks, view)).max(0.0);
                     let charge = price * repeated_cost * taker.seconds_per_cost;
@@ -183,6 +186,22 @@ impl Planner<'_> {
             }
         }
         best.map(|(_, best)| best)
+    }
+
+    /// The sets of a slice's tasks that `taker` could be given.
+    fn offers(&self, giver: &Forecast, share: &Share, taker: &Forecast) -> Vec<TaskSet> {
+        let view = &self.view;
+        if !view.has_witness[share.slice as usize] {
+            return vec![share.wanted];
+        }
+        // The tasks of later rounds go too, unless the taker has work of its own in those rounds, and would end them
+        // later than the giver would have.
+        let has_own_work = taker.shares.iter().any(|other| !(other.wanted - view.due).is_empty());
+        let is_too_much = |tasks| {
+            let cost = taker.cost_of_taking(share.slice, tasks, view);
+            has_own_work && taker.end_of_proof(cost, view) > giver.end_of_proof(0.0, view)
+        };
+        share.cuts(view.due).map(|tasks| if is_too_much(tasks) { tasks & view.due } else { tasks }).collect()
     }
 
     fn make(&mut self, next: Move) {

@@ -63,6 +63,7 @@ fn plan_with(mut forecasts: Vec<Forecast>, change: impl FnOnce(&mut View)) -> Ve
         homes: &[Some(WorkerId(1)); SLICES],
         barred: Vec::new(),
         withheld: BTreeSet::new(),
+        has_witness: vec![true; SLICES],
         hedge_budget: 1.0,
         forecasts,
     };
@@ -100,6 +101,20 @@ fn the_fastest_idle_worker_takes_first() {
 fn a_late_slice_is_shared_and_the_later_rounds_go_with_its_end() {
     let slow = Forecast { seconds_per_cost: 2.5, ..midway(0, &[WITNESS], &ALL) };
     assert_eq!(plan(vec![slow, worker(&[])]), [(0, set(&[2, 3, 4]), 1)]);
+}
+
+#[test]
+fn a_worker_with_later_rounds_of_its_own_helps_only_with_this_one() {
+    let held_up = Forecast { busy_for: 3.0, ..midway(0, &[WITNESS, 1, 2], &[3, 4]) };
+    let own_slices = (1..4).flat_map(|slice| midway(slice, &[WITNESS, 1, 2, 3], &[4]).shares).collect();
+    assert_eq!(plan(vec![held_up, Forecast { shares: own_slices, ..worker(&[]) }]), [(0, set(&[3]), 1)]);
+}
+
+#[test]
+fn a_slice_whose_witness_nobody_has_built_is_not_shared() {
+    let forecasts = || vec![Forecast { seconds_per_cost: 1.5, ..worker(&[0]) }, worker(&[]), worker(&[])];
+    assert!(plan(forecasts()).len() > 1);
+    assert_eq!(plan_with(forecasts(), |view| view.has_witness[0] = false), [(0, set(&ALL), 1)]);
 }
 
 #[test]

@@ -8,7 +8,7 @@ use bytes::Bytes;
 use tutti_protocol::{Done, SliceId, TaskId, TaskSet};
 
 use super::{Effect, Phase, ProvingBatch};
-use crate::blame::{Check, UnusedReply, WitnessFailure};
+use crate::blame::{Check, UnusedReply};
 use crate::workers::Author;
 use crate::{Action, Note, Outcome};
 
@@ -20,11 +20,18 @@ impl ProvingBatch {
         self.apply_check_results();
     }
 
-    /// A worker died or became overdue while it may have been building this slice's witness.
-    pub fn on_witness_failure(&mut self, slice: SliceId, author: Author, failure: WitnessFailure, now: Duration) {
-        if self.blame.on_witness_failure(slice, author, failure, now) {
-            self.request_check(Some(slice));
+    /// A slice's input has been sent to one more worker.
+    pub fn on_input_sent(&mut self, slice: SliceId, now: Duration) {
+        if !self.has_witness(slice) {
+            self.blame.on_input_sent(slice, now);
+            self.check_for_poison(slice);
         }
+    }
+
+    /// A worker died or hung while it may have been building this slice's witness.
+    pub fn on_death(&mut self, slice: SliceId, author: Author, now: Duration) {
+        self.blame.on_death(slice, author, now);
+        self.check_for_poison(slice);
         self.apply_check_results();
     }
 
@@ -145,6 +152,12 @@ impl ProvingBatch {
         self.generation += 1;
         if round <= self.round {
             self.open_round(round, now);
+        }
+    }
+
+    fn check_for_poison(&mut self, slice: SliceId) {
+        if self.blame.may_be_poison(slice) {
+            self.request_check(Some(slice));
         }
     }
 

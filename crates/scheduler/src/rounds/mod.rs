@@ -21,7 +21,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use tutti_protocol::{Challenges, Done, JobId, RunId, SliceId, TaskId, TaskSet, TaskTable, Verdict};
+use tutti_protocol::{Challenges, Done, JobId, RunId, SliceId, TaskSet, TaskTable, Verdict};
 
 pub(crate) use self::slice::SliceState;
 use crate::blame::Blame;
@@ -119,9 +119,15 @@ impl ProvingBatch {
         self.table.rounds()[self.round]
     }
 
-    /// Whether any worker has reported building a slice's witness.
+    /// Whether any worker has reported building this slice's witness.
     pub fn has_witness(&self, slice: SliceId) -> bool {
-        self.slices[slice as usize].reported.contains(TaskId::WITNESS)
+        self.slices[slice as usize].has_witness
+    }
+
+    /// A worker has reported a task of this slice, so it has built the witness, now or under an earlier leader.
+    pub fn on_witness_built(&mut self, slice: SliceId) {
+        self.slices[slice as usize].has_witness = true;
+        self.blame.on_witness_built(slice);
     }
 
     /// One slice's challenges for the present round.

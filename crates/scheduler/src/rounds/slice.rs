@@ -13,7 +13,9 @@ pub(crate) struct SliceState {
     pub missing: TaskSet,
     /// Why the slice last needed a stand-in, if it has.
     pub stand_in: Option<Cause>,
-    /// Every task that any worker has reported for this slice.
+    /// Whether any worker has built its witness.
+    pub has_witness: bool,
+    /// Every task that any worker has reported running for this slice, under this leader.
     pub(super) reported: TaskSet,
     pub(super) replies: SliceReplies,
     /// By task: who sent the reply in `replies`.
@@ -29,6 +31,7 @@ impl SliceState {
             input,
             missing: table.replies(),
             stand_in: None,
+            has_witness: false,
             reported: TaskSet::NONE,
             replies: vec![Bytes::new(); tasks],
             authors: vec![Author::default(); tasks],

@@ -42,6 +42,7 @@ const PLACING_GAP_MAX: Duration = Duration::from_secs(20);
 pub struct Scheduler {
     config: Config,
     now: Duration,
+    began_at: Duration,
     queue: Queue,
     workers: Workers,
     placement: Placement,
@@ -82,6 +83,7 @@ impl Scheduler {
     pub fn new(config: Config, last_published: u64, now: Duration) -> Scheduler {
         Scheduler {
             now,
+            began_at: now,
             queue: Queue::new(last_published),
             workers: Workers::default(),
             placement: Placement::new(config.slices()),
@@ -167,7 +169,6 @@ impl Scheduler {
         let is_proving = self.queue.proving().next().is_some();
         if now >= self.inputs_sent_by {
             let found = self.workers.detect_failures(now, is_proving, self.costs.whole_slice(), &tuning, &mut self.out);
-            self.suspect_overdue_witnesses();
             found.hung.into_iter().for_each(|id| self.suspect_inputs_of_failed_worker(id));
             found.to_disconnect.into_iter().for_each(|id| self.hang_up(id));
         }
@@ -307,8 +308,9 @@ impl Scheduler {
     }
 
     fn on_left(&mut self, id: WorkerId) {
+        // A worker that has long been silent counts too: a crash can take that long, while the core is dumped.
+        self.suspect_inputs_of_failed_worker(id);
         if self.workers[id].is_alive() {
-            self.suspect_inputs_of_failed_worker(id);
             self.out.note(Note::Gone { worker: self.workers[id].name.clone() });
         }
         self.assignments.remove(id, |_| true);

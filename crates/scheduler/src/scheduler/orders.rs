@@ -80,8 +80,10 @@ impl Scheduler {
             let sending = Duration::from_secs_f32(input_bytes as f32 / self.config.tuning.input_bytes_per_second);
             self.inputs_sent_by = self.inputs_sent_by.max(self.now) + sending;
             self.out.send(&self.workers[id], Order::Assign(assignment));
-            if let Some(cause) = run.cause.filter(|_| !run.has_input) {
-                self.note_stand_in(id, run.id, run.wanted, cause);
+            if !run.has_input {
+                let now = self.now;
+                self.with_batch(run.id.job, |batch| batch.on_input_sent(run.id.slice, now));
+                run.cause.into_iter().for_each(|cause| self.note_stand_in(id, run.id, run.wanted, cause));
             }
         }
         changes.into_iter().for_each(|(id, _)| self.predict_running_task(id));
@@ -129,9 +131,6 @@ impl Scheduler {
 
     fn view<'a>(&'a self, batch: &ProvingBatch) -> View<'a> {
         let refusers = batch.blame.refusals().iter().map(|&(slice, author)| (slice, author.worker));
-        // An input may hang whoever builds its witness, so it goes to a second worker only once the first is overdue.
-        let on_time = self.workers.ids().filter(|&id| !self.workers.is_overdue(id, self.now, &self.config.tuning));
-        let untried = on_time.filter_map(|id| self.unbuilt_witness_in_progress(id)).filter(|run| run.job == batch.job);
         View {
             costs: &self.costs,
             tuning: &self.config.tuning,
@@ -140,7 +139,8 @@ impl Scheduler {
             holders: self.placement.holders(),
             homes: self.placement.homes(),
             barred: refusers.collect(),
-            withheld: batch.blame.withheld_slices(self.now).chain(untried.map(|run| run.slice)).collect(),
+            withheld: batch.blame.withheld_slices(self.now).collect(),
+            has_witness: batch.slices.iter().map(|slice| slice.has_witness).collect(),
             hedge_budget: self.config.tuning.hedge_budget_share * self.costs.whole_batch() - batch.repeated_cost,
             forecasts: self.workers.ids().map(|id| self.forecast(id, batch)).collect(),
         }

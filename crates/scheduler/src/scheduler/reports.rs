@@ -1,11 +1,10 @@
 //! What the leader does with each kind of report. A worker may be faulty, so no field of a report is trusted to be in
 //! range, and reports may come in any order.
 
-use tutti_protocol::{Done, Inventory, Order, Report, RunId, Tag, Task, TaskId};
+use tutti_protocol::{Done, Inventory, Order, Report, Tag, Task, TaskId};
 
 use super::Scheduler;
 use crate::assignments::Run;
-use crate::blame::WitnessFailure;
 use crate::workers::{Health, WorkerId};
 
 impl Scheduler {
@@ -41,6 +40,11 @@ impl Scheduler {
         }
         self.assignments.remove(id, |_| true);
         self.workers.on_inventory(id, inventory, self.now);
+        // An inventory is no older than the term. Later in a term, it may have been held up by a partition and have
+        // outlived its sender.
+        if self.now > self.began_at + self.config.tuning.down_after {
+            self.workers.require_answer(id, self.now, &mut self.out);
+        }
         self.placement.on_inventory(id, inventory);
         self.out.send(&self.workers[id], Order::Queue(self.queue_sent.clone()));
         if self.workers[id].quarantined_until.is_some() {
@@ -53,9 +57,9 @@ impl Scheduler {
             }
             // A worker in doubt may have missed the order to discard.
             let is_doubted = self.queue.batch(run.job).is_some_and(|batch| batch.blame.doubts(id) > 0);
-            if is_doubted || !self.placement.held_by(id).contains(&run.slice) {
+            if is_doubted {
                 self.out.send(&self.workers[id], Order::Discard(run));
-            } else {
+            } else if self.placement.held_by(id).contains(&run.slice) {
                 self.assignments.adopt(id, run, done & known_tasks);
             }
         }
@@ -75,6 +79,7 @@ impl Scheduler {
             }
             return;
         };
+        self.with_batch(run.id.job, |batch| batch.on_witness_built(run.id.slice));
         let is_news = !run.done.contains(done.task);
         if is_news && done.busy_us > 0 {
             self.learn_from_report(id, run, &done);
@@ -136,40 +141,18 @@ impl Scheduler {
         }
     }
 
-    /// The run whose witness this worker is building, if no worker has yet reported building that witness.
-    pub(super) fn unbuilt_witness_in_progress(&self, id: WorkerId) -> Option<RunId> {
-        let run = self.workers[id].running.filter(|running| running.task == TaskId::WITNESS)?.run;
-        (!self.queue.batch(run.job)?.has_witness(run.slice)).then_some(run)
-    }
-
-    /// Records a failure against each slice whose first witness is overdue, since its input may hang whoever builds it.
-    pub(super) fn suspect_overdue_witnesses(&mut self) {
-        for id in self.workers.ids() {
-            if let Some(run) = self.unbuilt_witness_in_progress(id)
-                && self.workers.is_overdue(id, self.now, &self.config.tuning)
-            {
-                let (author, now) = (self.workers.author(id), self.now);
-                self.with_batch(run.job, |batch| {
-                    batch.on_witness_failure(run.slice, author, WitnessFailure::Overdue, now)
-                });
-            }
-        }
-    }
-
-    /// Records a failure against each slice whose witness this worker may have been building when it died or hung.
+    /// Records a death against each slice whose witness this worker may have been building when it died or hung.
     pub(super) fn suspect_inputs_of_failed_worker(&mut self, id: WorkerId) {
-        let runs = self.assignments.of(id).iter();
-        let unbuilt = runs.filter(|run| !run.wanted.is_empty() && !run.done.contains(TaskId::WITNESS));
-        let mut suspects: Vec<_> = unbuilt.map(|run| run.id).collect();
-        // An input that another worker has survived is the least likely cause.
-        suspects.sort_by_key(|run| self.queue.batch(run.job).is_none_or(|batch| batch.has_witness(run.slice)));
-        // The worker builds one witness on each core. One more is suspected, because its last report may have been
-        // lost.
-        suspects.truncate(self.workers[id].cores as usize + 1);
-        suspects.extend(self.unbuilt_witness_in_progress(id));
+        let unbuilt = self.assignments.of(id).iter().filter(|run| !run.done.contains(TaskId::WITNESS));
+        let is_new = |run: &&Run| self.queue.batch(run.id.job).is_some_and(|batch| !batch.has_witness(run.id.slice));
+        // Its last reports may have been lost, so it may have been on any input that no other worker has survived.
+        let (new, survived): (Vec<&Run>, Vec<&Run>) = unbuilt.partition(is_new);
+        // A faulty worker may have claimed to survive an input, so the next few that this one had to build count too.
+        let next = survived.into_iter().filter(|run| !run.wanted.is_empty()).take(self.workers[id].cores as usize + 1);
+        let suspects: Vec<_> = new.into_iter().chain(next).map(|run| run.id).collect();
         let (author, now) = (self.workers.author(id), self.now);
         for run in suspects {
-            self.with_batch(run.job, |batch| batch.on_witness_failure(run.slice, author, WitnessFailure::Died, now));
+            self.with_batch(run.job, |batch| batch.on_death(run.slice, author, now));
         }
     }
 

@@ -105,6 +105,12 @@ impl Workers {
         }
     }
 
+    /// Probes a worker, and does not count it as alive until it has answered.
+    pub fn require_answer(&mut self, id: WorkerId, now: Duration, out: &mut Outbox) {
+        self[id].health = Health::Down;
+        self.probe(id, now, false, out);
+    }
+
     /// Probes the workers that are overdue, and judges those that have not answered or have passed the hard limit.
     /// `slice_cost` is the cost of a whole slice.
     pub fn detect_failures(

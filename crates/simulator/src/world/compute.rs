@@ -7,10 +7,10 @@ use bytes::Bytes;
 use tutti_protocol::{TaskId, Usage};
 use tutti_scheduler::{TaskResult, Work};
 
-use super::World;
 use super::worker::WorkerStep;
-use crate::Lie;
+use super::{Step, World};
 use crate::model::{self, Input};
+use crate::{Fault, Lie, Target};
 
 /// The most work in one step, in MSMs.
 const STEP_MSMS: f64 = 0.1;
@@ -47,10 +47,15 @@ impl World<'_> {
         let nominal = f64::from(task.cost * self.scenario.config.slice_costs[work.run.slice as usize]);
         let left = nominal * self.cost_errors[work.task.index()] + if is_loading { LOAD_KEY_MSMS } else { 0.0 };
         self.referee.batch_of(work.run.job).work += nominal;
+        let (job, is_fatal) = (work.run.job, Input::of(&work.input) == Input::Fatal);
         self.computing += 1;
         self.tasks_begun += 1;
         let (number, began_at) = (self.tasks_begun, self.now);
         self.process(index).tasks.insert(number, Computing { work, began_at, left });
+        if is_fatal && !self.scenario.machines.crash_time.is_zero() {
+            self.referee.batch_of(job).deaths += 1;
+            self.crash_slowly(index);
+        }
         self.begin_step(index, number);
     }
 
@@ -83,6 +88,15 @@ impl World<'_> {
             world.with_agenda(index, |agenda, reports| agenda.finish(work, finish, Usage::default, reports));
         });
         true
+    }
+
+    /// The process stops before its last reports are out, and its connection stays open for a while.
+    fn crash_slowly(&mut self, index: u32) {
+        let (target, length) = (Target::Worker(index), self.scenario.machines.crash_time);
+        let kill = Fault::Kill { target, down: RESTART_AFTER, loses_disk: false, is_quiet: false };
+        self.lose_reports(index);
+        self.strike(Fault::Pause { target, length: length + RESTART_AFTER });
+        self.after(length, Step::Fault(kill));
     }
 
     fn begin_step(&mut self, index: u32, number: u64) {
@@ -122,6 +136,8 @@ impl World<'_> {
         *times -= 1;
         self.process(index).has_lied = true;
         self.referee.liars.insert(index);
+        // A lie is a fault from the moment that it is told, however long ago the worker was set to tell it.
+        self.client.calm_at = self.client.calm_at.max(self.now);
         true
     }
 }

@@ -75,9 +75,15 @@ impl World<'_> {
 
     /// The worker closes its connection, and what was still on its way is lost.
     pub(super) fn hang_up(&mut self, worker: u32) {
+        self.lose_reports(worker);
         if let Some(link) = self.workers[worker as usize].link.take() {
-            self.links[link].up.retain(|event| matches!(event, Event::Joined { .. }));
             self.send_up(link, Event::Left(LinkId(link as u64)));
+        }
+    }
+
+    pub(super) fn lose_reports(&mut self, worker: u32) {
+        if let Some(link) = self.workers[worker as usize].link {
+            self.links[link].up.retain(|event| matches!(event, Event::Joined { .. }));
         }
     }
 
