@@ -1,8 +1,8 @@
 """The record: one JSON object a line, all timed by one monotonic clock. It is all that the checker sees."""
 
-import gzip
 import hashlib
 import json
+import lzma
 import threading
 import time
 
@@ -58,5 +58,5 @@ class Record:
 
 
 def read(path):
-    with (gzip.open if str(path).endswith(".gz") else open)(path, "rt") as file:
+    with (lzma.open if str(path).endswith(".xz") else open)(path, "rt") as file:
         return [json.loads(line) | {"line": n} for n, line in enumerate(file, 1) if line.endswith("\n")]
