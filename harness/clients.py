@@ -153,7 +153,7 @@ class Clients:
             refusals=refusals,
         )
 
-    def submit(self, batch, key, at, rewind):
+    def submit(self, batch, key, at, rewind, retries=True):
         refusals = 0
         while not self.stopped.is_set():
             answer = self.api.post(at, batch, key, rewind)
@@ -165,7 +165,7 @@ class Clients:
                     self.keyed = [entry for entry in self.keyed[-15:] if entry[0].body != batch.body] + [(batch, key)]
                     self.first_keyed = self.first_keyed or (batch, key)
                 return answer.body["batch_id"], refusals
-            if answer.status not in (None, 408, 429, 503):
+            if answer.status not in (None, 408, 429, 503) or not retries:
                 break
             refusals, at = refusals + bool(answer.status), at + 1
             self.stopped.wait(answer.pause_s())

@@ -25,6 +25,7 @@ SILENCE_S_PROMISED, SILENCE_S_MAX = 3, 6
 # The time that a client may take to notice that its connection has ended.
 DELIVERY_S_MAX = 0.5
 QUEUED_POISONS = 4
+HOLD_TRIES_MAX = 5
 TASKS = ["A", "B", "C", "Z", "H0", "H1", "H2", "H3", "H4", "Values", "Opening"]
 
 
@@ -447,13 +448,22 @@ def held_batch(dealer):
     """Saves one batch on a quiet cluster, and keeps the workers frozen so that it stays unproven. Gives it and its id."""
     clients, workers = dealer.clients, dealer.cluster.workers
     with dealer.workers_lock, clients.meddling:
-        dealer.demand_ready()
-        clients.quiesce()
-        batch, newest = clients.supply.valid(), clients.status().get("last_accepted", 0)
-        for worker in workers:
-            worker.signal(signal.SIGSTOP)
-        clients.send(batch, "keyed", rewind=True)
-        dealer.record.demand("P1", "a batch is acknowledged", lambda: clients.last_acknowledged > newest, RECOVERY_S_MAX)
+        for _ in range(HOLD_TRIES_MAX):
+            dealer.demand_ready()
+            clients.quiesce()
+            batch, newest = clients.supply.valid(), clients.status().get("last_accepted", 0)
+            for worker in workers:
+                worker.signal(signal.SIGSTOP)
+            clients.send(batch, "keyed", rewind=True)
+            is_saved = lambda: clients.last_acknowledged > newest
+            is_decided = lambda: is_saved() or clients.status().get("admitting") is False
+            dealer.record.demand("P1", "a batch is acknowledged, or rightly refused", is_decided, RECOVERY_S_MAX)
+            if is_held := is_saved():
+                break
+            # The leader noticed the frozen workers before the batch reached it. That batch is proven, and another tried.
+            for worker in workers:
+                worker.signal(signal.SIGCONT)
+        dealer.record.demand("P1", "a batch is acknowledged", lambda: is_held, 0)
         yield batch, newest + 1
         for worker in workers:
             worker.signal(signal.SIGCONT)

@@ -45,17 +45,25 @@ def chain(dealer):
     clients, record, workers = dealer.clients, dealer.record, dealer.cluster.workers
     submit = lambda batch, rewind=False: clients.submit(batch, clients.new_key(), 0, rewind)[0]
 
-    def steps():
-        first, second, third = (clients.supply.valid() for _ in range(3))
-        clients.await_outcome(proven := submit(first, REWIND), 0)
-        clients.await_outcome(submit(first), 0)
-        clients.await_outcome(submit(third), 0)
+    def cancel_a_waiting_parent(*family):
+        """Returns the child's id, or None if the leader noticed that its workers were paused, and refused a batch."""
         for worker in workers:
             worker.signal(signal.SIGSTOP)
-        parent, child = submit(second), submit(third)
-        clients.api.cancel(1, parent)
+        parent, child = (clients.submit(batch, clients.new_key(), 0, False, retries=False)[0] for batch in family)
+        if parent:
+            clients.api.cancel(1, parent)
         for worker in workers:
             worker.signal(signal.SIGCONT)
+        return parent and child
+
+    def steps():
+        first, second, third = (clients.supply.valid() for _ in range(3))
+        child = None
+        while not child and not clients.stopped.is_set():
+            clients.await_outcome(proven := submit(first, REWIND), 0)
+            clients.await_outcome(submit(first), 0)
+            clients.await_outcome(submit(third), 0)
+            child = cancel_a_waiting_parent(second, third)
         clients.await_outcome(child, 0)
         clients.api.cancel(2, proven)
         clients.await_outcome(submit(first, REWIND), 0)
