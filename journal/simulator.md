@@ -71,4 +71,4 @@ Of 50,000 seeds of `chaos` and 50,000 of `chaos --mayhem`, five failed. None los
 |---|---|---|---|
 | `20032575`, `21031510 --mayhem`, `21048699 --mayhem` | a worker computed one MSM twice | A worker lost a key, and a new leader then had it discard its replies for that slice. | The replies stay. |
 | `21008460 --mayhem` | a batch was admitted with too few workers | A partition held up a worker's inventory for 11 s, and it had died meanwhile. | A worker that joins in the middle of a term counts once it has answered a probe. |
-| `20049972` | a batch is stuck | The only worker lied again after each quarantine. The referee counted the time from when the worker was *set* to lie. | The referee was wrong: a lie is a fault when it is told. |
+| `20049972` | a batch is stuck | The only worker lied again after each quarantine. The referee counted the time from when the worker was *set* to lie. | The referee was wrong: a lie is a fault when it is told, unless the worker lies for ever and others can outvote it. |

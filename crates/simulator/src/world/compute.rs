@@ -133,11 +133,14 @@ impl World<'_> {
     fn lies(&mut self, index: u32, applies: impl Fn(Lie) -> bool) -> bool {
         let lie = self.process(index).lie.as_mut().filter(|(lie, times)| applies(*lie) && *times > 0);
         let Some((_, times)) = lie else { return false };
-        *times -= 1;
+        // A lie is a fault when it is told, however long ago the worker was set to tell it. A worker that lies for ever
+        // excuses no standstill, or a batch that is given back to it again and again would never count as stuck.
+        if *times != u32::MAX {
+            *times -= 1;
+            self.client.calm_at = self.client.calm_at.max(self.now);
+        }
         self.process(index).has_lied = true;
         self.referee.liars.insert(index);
-        // A lie is a fault from the moment that it is told, however long ago the worker was set to tell it.
-        self.client.calm_at = self.client.calm_at.max(self.now);
         true
     }
 }
