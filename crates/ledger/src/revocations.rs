@@ -1,6 +1,7 @@
 //! The names of the workers whose certificates are revoked.
 //!
-//! The set only grows. So a write needs no fence, and one that is repeated or arrives late undoes nothing.
+//! The set only grows, so a write that is repeated undoes nothing. Only the leader writes, and a new leader reads the set
+//! before it takes on workers. So no leader can miss a revocation that has been confirmed.
 
 use std::collections::BTreeSet;
 
@@ -12,15 +13,15 @@ use crate::{Error, Ledger};
 const REVOKED_MAX: usize = 4096;
 
 impl Ledger {
-    /// Durably adds a worker's name to the revoked ones. Repeating it is harmless.
-    pub async fn revoke(&self, worker: &str) -> Result<(), Error> {
+    /// Adds a worker's name to the revoked ones, in a write that has the checks of `fenced`.
+    pub(crate) async fn revoke(&self, fenced: Transaction, worker: &str) -> Result<(), Error> {
         let revoked = self.revoked().await?;
         if revoked.len() >= REVOKED_MAX && !revoked.contains(worker) {
             let advice = "to shut out more, rotate the authorities";
             return Err(Error::Refused(format!("{REVOKED_MAX} workers are revoked already; {advice}")));
         }
-        self.commit(&Transaction::default().put(schema::revocation(worker), seal(&[]))).await?;
-        Ok(())
+        let is_written = self.commit(&fenced.put(schema::revocation(worker), seal(&[]))).await?;
+        if is_written { Ok(()) } else { Err(Error::Deposed) }
     }
 
     /// Every name that has been revoked.

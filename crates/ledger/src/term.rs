@@ -181,6 +181,11 @@ impl Term {
         self.writer.ledger.prune(&self.writer.fenced(), last.min(last_published.saturating_sub(1))).await
     }
 
+    /// Durably adds a worker's name to the revoked ones. Repeating it is harmless.
+    pub async fn revoke(&self, worker: &str) -> Result<(), Error> {
+        self.writer.ledger.revoke(self.writer.fenced(), worker).await
+    }
+
     /// Whether this batch is cancelled and still waits for its outcome.
     pub fn is_cancelled(&self, id: BatchId) -> bool {
         self.writer.cancelled().contains(&id)

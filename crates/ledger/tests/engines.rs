@@ -147,6 +147,9 @@ async fn a_deposed_leader_writes_nothing(store: Arc<dyn Store>) {
     let second = ledger.campaign("b", "there").await;
     let third = ledger.campaign("c", "elsewhere").await;
     let fourth = ledger.campaign("a", "here").await;
+    // The new leader has read the revocations already, and would go on giving this worker orders.
+    assert_eq!(first.revoke("worker").await, Err(Error::Deposed));
+    assert_eq!(ledger.revoked().await, Ok([].into()));
     assert_eq!(first.publish(1, "stale".into()).await, Err(Error::Deposed));
     assert_eq!(second.accept(batch(2, 3000, None)).await, Err(Error::Deposed));
     assert_eq!(third.accept(batch(2, 0, None)).await, Err(Error::Deposed));
@@ -286,15 +289,19 @@ async fn a_cancelled_batch_can_only_fail_in_any_term(store: Arc<dyn Store>) {
 async fn a_revocation_outlives_a_restore(store: Arc<dyn Store>) {
     let dir = tempfile::tempdir().unwrap();
     let backup = dir.path().join("backup");
-    let old = Ledger::new(Arc::new(MemoryStore::default()), options());
+    let old_store = Arc::new(MemoryStore::default());
+    let old = Ledger::new(old_store.clone(), options());
     old.bind([1; 32]).await.unwrap();
-    old.revoke("rack1/host2").await.unwrap();
-    old.revoke("rack1/host2").await.unwrap();
+    let term = old.campaign("a", "here").await;
+    term.revoke("rack1/host2").await.unwrap();
+    term.revoke("rack1/host2").await.unwrap();
     old.backup(&backup).await.unwrap();
 
     // A halted ledger may hold revocations that are newer than its backup.
+    term.revoke("later").await.unwrap();
+    let (key, value) = old_store.read(only("revoked/later"), 1).await.unwrap().remove(0);
+    store.commit(Transaction::default().put(key, value)).await.unwrap();
     let ledger = Ledger::new(store, options());
-    ledger.revoke("later").await.unwrap();
     ledger.restore(Some(&backup), 0, |_| Bytes::new()).await.unwrap();
     assert_eq!(Vec::from_iter(ledger.revoked().await.unwrap()), ["later", "rack1/host2"]);
 }

@@ -67,7 +67,7 @@ async fn write_history() -> Entries {
     term.cancel(3).await.unwrap();
     term.publish(2, "two".into()).await.unwrap();
     term.prune(1).await.unwrap();
-    ledger.revoke("w").await.unwrap();
+    term.revoke("w").await.unwrap();
     term.change_keys(KeySets::only(key_set(1)), KeyChange::Add(key_set(2))).await.unwrap();
     let _term = ledger.campaign("a", "here").await; // A change of keys ends the term.
 
