@@ -24,7 +24,7 @@ await { troubles, failover, newKeys }[scenario]();
 assert.deepEqual(errors, []);
 await browser.close();
 
-/** Batch 1 was cancelled, 2 was calm, 3 lost worker-6 to worker-17, and 4 is held in its first round. */
+/** Batch 1 was cancelled, 2 lost all its workers, 3 lost worker-6 to worker-17, and 4 is held in its first round. */
 async function troubles() {
   // Nothing is shown without a token.
   await page.goto(url);
@@ -67,12 +67,6 @@ async function troubles() {
 async function timelines() {
   const lost = Array.from({ length: 12 }, (_, k) => `worker-${k + 6}`).join(", ");
   await shows("#events", new RegExp(`12 workers lost on [^:]+: ${lost}\\.`));
-  // Whether a lost worker had a slice is up to the scheduler, so a stand-in is added to a real timeline.
-  const timeline = await get("batches/2/timeline");
-  const start = timeline.events.findIndex(({ what }) => what === "round_started");
-  const standIn = { ...timeline.events[start], what: "stand_in", slice: 0, worker: "worker-0", tasks: ["a"], cause: "lost" };
-  timeline.events.splice(start + 1, 0, standIn);
-  await answer("batches/2/timeline", timeline);
   await page.locator("#batches button").nth(1).click();
   await shows("#timeline-title", "Batch 2,");
   await shows("#events", /stood in for \d+ slices? that met a fault/);

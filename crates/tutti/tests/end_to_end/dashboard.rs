@@ -10,17 +10,31 @@ use crate::support::*;
 
 #[tokio::test]
 async fn the_dashboard_shows_a_cluster_and_its_troubles() {
-    // A host's name comes from a worker, so it must never be taken for markup.
     let mut cluster = Cluster::start(&format!("{TINY} --workers 18 {ALWAYS_ADMIT}")).await;
-    cluster.end("worker-5", Signal::KILL).await;
-    cluster.restart("worker-5", &["--host=<img/src=x>".into()]);
     let workers = cluster.names("worker");
 
     hold_a_batch(&cluster, &workers, 1).await;
     cluster.client.cancel(1).await.unwrap();
     cluster.failure(1).await;
     cluster.signal_workers(Signal::CONT);
-    cluster.prove(2).await;
+
+    // Every worker dies during batch 2, so it needs stand-ins wherever the scheduler has put its slices.
+    hold_a_batch(&cluster, &workers, 2).await;
+    eventually("the batch is handed out", async || {
+        let batches = cluster.client.snapshot().await.unwrap().batches;
+        batches.iter().flat_map(|batch| &batch.slices).any(|slice| !slice.workers.is_empty())
+    })
+    .await;
+    for worker in &workers {
+        cluster.end(worker, Signal::KILL).await;
+    }
+    eventually("the leader has lost them", async || count(&cluster, WorkerState::Gone).await == workers.len()).await;
+    for worker in &workers {
+        // A host's name comes from a worker, so it must never be taken for markup.
+        let host = (worker == "worker-5").then(|| "--host=<img/src=x>".to_owned());
+        cluster.restart(worker, host.as_slice());
+    }
+    cluster.proof(2).await;
 
     let (survivors, victims) = workers.split_at(6);
     hold_a_batch(&cluster, &workers, 3).await;
