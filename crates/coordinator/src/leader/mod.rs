@@ -232,15 +232,18 @@ impl Leader {
     /// when this coordinator has just started, and when they have had to restart with other keys.
     async fn wait_for_connecting_workers(&self) -> Result<(), NotSaved> {
         let arrived = Instant::now();
+        let mut is_held = false;
         loop {
             let may_be_restarting = self.awaits_restarts && self.began.elapsed() < RESTART_TIME_MAX;
-            let waits = match self.admission(&self.lock()).map_err(|refused| refused.why) {
-                Err(Shortage::Connecting { .. }) => may_be_restarting || arrived.elapsed() < CONNECTING_WAIT_MAX,
-                // A worker says which keys it holds a moment after it joins.
+            let has_time = may_be_restarting || arrived.elapsed() < CONNECTING_WAIT_MAX;
+            is_held = match self.admission(&self.lock()).map_err(|refused| refused.why) {
+                Err(Shortage::Connecting { .. }) => has_time,
+                // Only a moment after it joins does a worker answer its first probe, and say which keys it holds.
+                Err(Shortage::Workers { .. } | Shortage::Keys { .. }) if is_held => has_time,
                 Err(Shortage::Keys { .. }) => may_be_restarting,
                 _ => false,
             };
-            if !waits {
+            if !is_held {
                 return Ok(());
             }
             tokio::select! {

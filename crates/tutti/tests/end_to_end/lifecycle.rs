@@ -173,6 +173,31 @@ async fn a_restarted_leader_holds_a_batch_for_a_moment_while_its_workers_redial(
     .await;
 }
 
+/// A worker that joins late has to answer a probe before it counts. That is no reason to refuse the batches that wait.
+#[tokio::test]
+async fn held_batches_are_not_refused_as_the_last_worker_joins() {
+    let mut cluster = Cluster::start(&format!("{TINY} --workers 1 --coordinator-flag=--backlog-max=1000")).await;
+    let batch = cluster.generate(1);
+    for _ in 0..3 {
+        let start = restart_without_workers(&mut cluster).await;
+        assert!(!cluster.client.status().await.unwrap().admitting);
+        tokio::time::sleep(Duration::from_secs(2)).await;
+        let submit = async |delay_ms| {
+            tokio::time::sleep(Duration::from_millis(delay_ms)).await;
+            let sent = Instant::now();
+            let request = cluster.request("coordinator-0", "POST", "/v1/batches").body(batch.clone());
+            let status = request.send().await.unwrap().status();
+            let was_late = sent.elapsed() >= CONNECTING_WAIT_MAX || start.elapsed() >= CONNECTING_TIME;
+            assert!(status.is_success() || (status == 503 && was_late), "{status} after {:?}", sent.elapsed());
+        };
+        let wake_worker = async {
+            tokio::time::sleep(Duration::from_millis(200)).await;
+            cluster.signal_workers(Signal::CONT);
+        };
+        tokio::join!(futures::future::join_all((0..40).map(submit)), wake_worker);
+    }
+}
+
 #[tokio::test]
 async fn a_cluster_that_needs_no_workers_saves_batches_until_its_backlog_is_full() {
     let cluster = Cluster::start(&format!("{TINY} {ALWAYS_ADMIT} --coordinator-flag=--backlog-max=2")).await;
