@@ -22,6 +22,7 @@ class Cluster:
         self.tutti, self.folder, self.record, self.isolated, self.nodes = tutti, folder, record, isolated, []
         self.credentials, self.token_name = folder / "credentials", "admin"
         self.key_sets = ["first", "second"]  # The current one comes first.
+        self.slices = None  # Known once the cluster answers.
         self.up_log = folder.parent / "up.log"
         with open(self.up_log, "w") as log:
             self.up = subprocess.Popen([tutti, "up", f"--dir={folder}", *flags], stdout=log, stderr=log)
