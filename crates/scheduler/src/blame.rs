@@ -90,6 +90,10 @@ impl Blame {
         *count
     }
 
+    pub fn is_disputed(&self, slice: SliceId) -> bool {
+        self.disputes.contains_key(&slice)
+    }
+
     /// The slices that have been disputed or refused, and may yet be valid.
     pub fn doubted_slices(&self) -> impl Iterator<Item = SliceId> {
         let refused = self.refusals.iter().map(|&(slice, _)| slice);

@@ -53,3 +53,13 @@ fn a_missing_safeguard_is_caught() {
         assert!((0..1000).filter_map(broken).any(|violation| violation.promise == promise), "{defect:?}");
     }
 }
+
+/// In the first two, a worker refused a slice before its new leader had read the batch, and was never sent the input
+/// again. In the others, a worker that had refused one slice was told to discard its work on the rest.
+#[test]
+fn seeds_that_once_failed() {
+    let chaos = [40_042_261, 40_008_759].map(Scenario::chaos);
+    for scenario in chaos.into_iter().chain([41_026_428, 41_035_481].map(Scenario::mayhem)) {
+        assert_eq!(run(&scenario).err(), None, "seed {}", scenario.seed);
+    }
+}

@@ -5,6 +5,7 @@ use tutti_protocol::{Done, Inventory, Order, Report, Tag, Task, TaskId};
 
 use super::Scheduler;
 use crate::assignments::Run;
+use crate::blame::Blame;
 use crate::workers::{Health, WorkerId};
 
 impl Scheduler {
@@ -55,9 +56,9 @@ impl Scheduler {
             if !self.queue_sent.contains(&run.job) {
                 continue;
             }
-            // A worker in doubt may have missed the order to discard.
-            let is_doubted = self.queue.batch(run.job).is_some_and(|batch| batch.blame.doubts(id) > 0);
-            if is_doubted {
+            // A worker in doubt may have missed the order to discard a disputed slice.
+            let is_disputed = |blame: &Blame| blame.doubts(id) > 0 && blame.is_disputed(run.slice);
+            if self.queue.batch(run.job).is_some_and(|batch| is_disputed(&batch.blame)) {
                 self.out.send(&self.workers[id], Order::Discard(run));
             } else if self.placement.held_by(id).contains(&run.slice) {
                 self.assignments.adopt(id, run, done & known_tasks);
@@ -116,8 +117,8 @@ impl Scheduler {
     }
 
     fn on_refused(&mut self, id: WorkerId, tag: Tag) {
-        let Some(run) = self.find_run(id, &self.config.tasks[TaskId::WITNESS], tag) else { return };
-        self.assignments.remove(id, |other| other == run.id);
+        // The worker has dropped the run and its input, even if this leader has not started on that batch yet.
+        let Some(run) = self.assignments.remove(id, |run| Tag::first(run) == tag).pop() else { return };
         let author = self.workers.author(id);
         self.with_batch(run.id.job, |batch| batch.on_refusal(run.id.slice, author));
         self.on_idle(id);
