@@ -77,8 +77,17 @@ pub(super) async fn to_leader(
         loop {
             match node.reads.in_turn(route(&node)).await? {
                 Some(Route::Here(leader)) => {
+                    let epoch = leader.term.epoch();
                     head.extensions.insert(leader);
-                    return Ok(next.run(Request::from_parts(head, Body::empty())).await);
+                    let response = next.clone().run(Request::from_parts(head.clone(), Body::empty())).await;
+                    if head.method != http::Method::GET {
+                        return Ok(response);
+                    }
+                    // A leader that was paused meanwhile may have read its successor's work, and shown it as its own.
+                    let now = node.reads.in_turn(route(&node)).await?;
+                    if matches!(now, Some(Route::Here(leader)) if leader.term.epoch() == epoch) {
+                        return Ok(response);
+                    }
                 }
                 _ if is_forwarded => return Err(misdirected()),
                 Some(Route::There(leader)) => {
