@@ -34,7 +34,10 @@ the benchmark, which copies one folder to every machine, as they were.
 | A serial number | A name has several certificates over time, and the operator must find them all. |
 | A name, for certificates made before now | It compares the operator's clock with the leader's, and an error lets the worker in. |
 | A name, with a command to undo it | Clients retry on several coordinators. One that was paused can deliver an old "undo" after a new "revoke". |
-| **A name, for good** | The set only grows, so writes need no order or fence, and a restore can merge two sets. A machine needs a new name afterwards. |
+| **A name, for good** | The set only grows, so writes need no order, and a restore can merge two sets. A machine needs a new name afterwards. |
+
+**We first thought that a revocation needed no fence either.** But a deposed leader could then write one after its successor had read
+the set, and the successor would go on using that worker for up to a second. Since `36bf065` the write checks the leader's epoch, like any other.
 
 ## Rotation
 The usual three steps: trust both, switch, drop the old. The question was how a running node takes up new files.

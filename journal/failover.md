@@ -44,3 +44,8 @@ added 0.9 to 1.3 s to a proof (6 runs).
 - **Backing off cost a live leader its seat**, in 1 run of 10 with etcd's leader paused. Copies of a call were sent at
   growing intervals, and my reading is that the standby got five looks in between two of the leader's tries. They are
   now evenly spaced, and it has not happened in 20 runs since.
+
+## A paused leader's status
+A leader had the ledger confirm its term, and then read the status. If it was paused between the two, it showed its successor's
+progress under its own name and epoch. The fault harness caught that once. Since `ffcced2` the leader has the ledger confirm its term
+again after it has read its answer, and passes the request on if it no longer leads. The price is one more read of the ledger for each such request.

@@ -2,7 +2,7 @@
 
 Someone who had never seen the code read only [ARCHITECTURE.md](../ARCHITECTURE.md) and [the glossary](../docs/glossary.md), and
 then followed one batch from the client to its published proof, at `7ae9357`. They rewrote what stopped them, and changed no
-behaviour. The map was right: every file was where it said. The trouble was in the words.
+behaviour. The architecture's table was right: each step was in the file that it named. The trouble was in the words.
 
 | What stopped the reader | For example | Now |
 |---|---|---|

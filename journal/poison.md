@@ -30,8 +30,8 @@ a death at all, and dumping a few GiB can take that long.
 | Each witness is built in a child process on the worker | Every slice pays, to protect against a bug in the circuit |
 | **Count the workers that were sent the input** | Rests on what the leader did, and not on what it guesses |
 
-We count. Until some worker has reported on a slice, it moves only whole, and to at most three workers. The third sending starts
-the check. The two rules that rested on predictions are deleted.
+We chose the last. Until some worker has reported on a slice, its tasks move only all together, and to at most three workers.
+Sending the input to the third starts the check. The two rules that rested on predictions are deleted.
 
 **The first version stalled for 30 s.** A batch fails only if the check fails *and* two workers died, since the check may merely be
 too slow. But two of the three may have handed the slice on without beginning it. So a failed check with one death allows a fourth.

@@ -63,7 +63,9 @@ This was shorter than the reading above, and is not an audit either.
 **No wrong sum was found, and no false statement that gets a proof.** One comment gave a bound that was too tight: a small scalar
 can leave its reduction as `p + x`. The code after it was right for that case.
 
-| Part | Suspicion | Why it fails |
+A *spare* here is an extra bucket, which takes a point whose own bucket is already in the batch of additions.
+
+| Part | Suspicion | Why the attack fails |
 |---|---|---|
 | Additions | Two equal x whose stored forms differ by p are taken for a chord | Their difference is a multiple of p, so the batch's one product is zero once it is reduced. Nothing has been written by then, and the portable code takes the batch. |
 | Additions | A sum outgrows its four words, now that `y3` is not reduced | With a base, `y3` is below 2.7p. With a sum it is reduced as `x3` is, and both are within the range of the reduction's table. |

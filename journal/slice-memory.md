@@ -80,7 +80,7 @@ another set's length, and a table of up to 17 MiB.
 | Set aside enough for any key | The next set's slices may be larger, by an amount that nobody knows when the worker starts. |
 | **Make keys in parts, with a table of 3 MiB, and keep a fixed slack** | Chosen. The slack is 38 MiB, 2 for each thread, and 2% of the budget. |
 
-`tutti setup` keeps the large table. A budget holds two slices before it has any slack, so a worker of 64 MiB can still stand
+`tutti setup` keeps the large table. A small budget goes to two slices first, and to slack only after that, so a worker of 64 MiB can still stand
 in for another, and can still pass its budget. The workers of `tutti up` share one copy of the program, so it adds 32 MiB to each one's share.
 
 With payments at 2^16 rows and `--memory 162`, through `keys add` and a switch to 2^15 rows, the peak resident size fell from 184
