@@ -224,6 +224,58 @@ the second was only luckier. A run between them was stopped after nine minutes, 
   gone. Having the leader check every earlier slice would take up to 440 × 0.5 s of its own CPU. Instead the batch now fails only
   once each earlier slice has had a reply, which the workers are computing anyway.
 
+## The check in the shape that Tutti picks, and on 36 machines: `533a0ed`
+Someone who wrote none of the system or the harness listed the promises again from the documents, and then made the long run
+stricter (`071a1dc`).
+
+- It had 16 slices on 24 workers, so a third of them were idle. Now Tutti picks the shape, and each worker has four slices.
+- Poisoned batches are sent behind others, and batches must be refused for too few workers during a change of keys too.
+- `/readyz` must say 503 after the 3 s that the documents promise, not 6. A 429 during a planned restart counts as a refusal,
+  and any 429 needs a full backlog.
+- Pruning had left every outcome judged once, but an outcome that changed later could have gone unseen. Now all that are kept are read
+  every 10 s. In the run below, each was last read with at least 171 of the 200 after it.
+
+Each of these three runs was made once, on `533a0ed`, with a new seed. **None has a violation**, and the frozen verifier
+accepts every proof. [Their records](../harness/records) can be judged again.
+
+| | One host | 36 machines | One coordinator, on the same machines |
+|---|---|---|---|
+| Seed | 124782 | 640127 | 640127 |
+| Cluster | 16 workers and 3 coordinators on 32 cores, median load 19 | 32 one-core workers, 3 coordinators with a ledger member each, and the clients | the embedded ledger, and 2 workers beside the clients |
+| A batch, in slices of 2^15 rows | 64 payments on BN254 | 160 on BN254 | 2 on BLS12-381 |
+| Ids; proofs verified | 1,046; 754 | 769; 541 | 788; 602 |
+| Failed: cancelled, invalid or poisoned, off the chain | 58, 81, 153 | 42, 48, 138 | 28, 52, 106 |
+| Faults; epochs of leadership | 163 of 87 kinds; 77 | 53; 29 | those of its machine, with 10 power losses; 12 |
+| Calm: median / p99 / worst wait in seconds (batches) | 1.46 / 3.13 / 3.13 (40) | 1.43 / 3.11 / 3.11 (9) | 0.53 / 1.11 / 1.11 (12) |
+| Worker faults | 1.90 / 14.3 / 14.5 (111) | | |
+| All faults | 4.96 / 41.5 / 61.6 (435) | | |
+| Power loss, kills, pauses, hangs and lies | | 2.17 / 12.2 / 17.7 (248) | 0.54 / 7.28 / 11.9 (243) |
+| Partitions, lost packets and slow disks | | 4.10 / 19.3 / 29.8 (258) | 0.59 / 12.0 / 21.0 (265) |
+
+- **On one host** the faults were 34 bad disks, 30 kills and restarts, 29 pauses and slowdowns, 18 partitions, 17 lies, 12 hangs, 11 with
+  poison, 5 changes of keys, 4 of credentials and 3 floods. None of the 20 poisoned batches killed more than 3 workers.
+- **On 36 machines** there were 23 partitions, 17 power losses, 5 pauses, 3 liars, 2 kills, a hang of 8 workers, lost packets and slow disks.
+  Seven partitions cut the leader from the rest of the ledger, five of them one way. Two power losses struck the leader alone, and
+  eight all three coordinators, twice with every worker too. Five times a coordinator came back with an old or empty disk. After each
+  fault was mended, a new batch was proven within 8.8 s. Only the three liars were seen in quarantine, and no node panicked or exited unasked.
+- **With idle workers** (16 slices on 24), 48 more poisoned batches that waited behind others killed 2 workers each. Before
+  [the fix](poison.md), one of 36 killed 5.
+
+### What failed before those runs
+- **Fixed in `43836b1`: the timeline hid some moves.** The short run failed P5 once, with 21 MSMs for two slices and no stand-in. One of two
+  workers that shared a slice from the start had hedged the other, and only a newcomer to a slice was noted. That happened in 7 of 300
+  batches before the fix, and in none of 300 after.
+- **A long run on `a4c7fb7`, with seed 209915, failed two checks and ended early.** While all 16 workers lied, nothing was proven and
+  nobody was quarantined for 120 s. No wrong proof came out. Only a proof that verifies convicts a worker, so the harness demanded what the
+  design rules out. It had been met because such a liar's first reply is right, and no worker had needed to give two. Where workers have
+  several slices, all now lie for 15 s and a quarter go on, and the same is demanded (`3d407e4`).
+- **Not fixed: when nearly all workers are in doubt, the least doubted one gets every slice that it holds.** In that run one worker stood in
+  for all 64, so an attempt took 25 s in place of 1.5, even after all were honest again. Doubts rank before load in `balancing/mod.rs`.
+- **Not fixed: the leader checks many valid slices.** A slice that moves twice before anyone has begun it now starts a check. The run on one host had
+  1,022 checks that passed, for 1,046 ids and under constant faults. They cost the coordinator's processor time.
+- **One test had become looser.** In the simulator every lie restarted the deadline for a stuck batch, so a worker that lied for ever could
+  have hidden one. It no longer can (`f69fc18`). The test of `probe_overdue_factor` now asks for a gain of 5%, where it was 50%, and was left so.
+
 ## Violations
 None lost a batch, or gave a wrong or stale answer.
 
@@ -264,5 +316,6 @@ The second long run came before that fault was added, and before deposing waited
 
 ## Not shown
 P5 rests on the cluster's own timeline and count of MSMs; the kernel's CPU time is only reported. P4 is read around
-single batches, and not across a change of leader. Batches here are 23 KB, so the bounds on memory and disk say nothing
-of 26 MB ones. Killed processes keep their unsynced writes: power loss was tried only in the run on 36 machines.
+single batches, and not across a change of leader. With several slices on each worker, routine moves give P5's check a wide
+allowance. Batches here are at most a few hundred KB, so the bounds on memory and disk say nothing
+of 26 MB ones. Killed processes keep their unsynced writes: power loss was tried only in the two runs on 36 machines.
