@@ -54,6 +54,12 @@ fn a_missing_safeguard_is_caught() {
     }
 }
 
+/// One of six workers lies for ever, four are draining, and the sixth has no room for all the keys.
+#[test]
+fn draining_workers_fetch_the_keys_that_nobody_else_can() {
+    assert_eq!(run(&Scenario::mayhem(41_034_017)).err(), None);
+}
+
 /// In the first two, a worker refused a slice before its new leader had read the batch, and was never sent the input
 /// again. In the others, a worker that had refused one slice was told to discard its work on the rest.
 #[test]

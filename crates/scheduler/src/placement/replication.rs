@@ -112,8 +112,24 @@ impl<'a> Replicator<'a> {
             self.planned_holders[slice as usize].push(id);
             let to_fetch = &mut self.placement.disks[id.index()].to_fetch;
             to_fetch.insert(if is_vital { 0 } else { to_fetch.len() }, slice);
+        } else if is_vital {
+            self.fall_back_on_draining(slice);
         }
         seen.into_iter().for_each(|id| self.enqueue(id));
+    }
+
+    /// Has a draining worker fetch a key that no staying worker can take, unless one of them has it already.
+    fn fall_back_on_draining(&mut self, slice: SliceId) {
+        let (workers, disks) = (self.workers, &self.placement.disks);
+        let draining = || workers.ids().filter(|&id| workers[id].is_draining && workers[id].is_alive());
+        let has_key = |id: WorkerId| {
+            let disk = &disks[id.index()];
+            disk.held.contains(&slice) || (disk.to_fetch.contains(&slice) && !self.is_stuck(id))
+        };
+        let able = draining().filter(|&id| !self.is_full(id) && !self.is_stuck(id));
+        if let Some(id) = able.min_by_key(|id| disks[id.index()].len()).filter(|_| !draining().any(has_key)) {
+            self.placement.disks[id.index()].to_fetch.insert(0, slice);
+        }
     }
 
     /// Gives up the worker's key that has the most other copies, unless each is the last one.
