@@ -60,6 +60,14 @@ fn draining_workers_fetch_the_keys_that_nobody_else_can() {
     assert_eq!(run(&Scenario::mayhem(41_034_017)).err(), None);
 }
 
+/// The client's acknowledgements are lost, and each time that it sends a batch again, a liar is quarantined for longer.
+#[test]
+fn a_cluster_becomes_whole_after_a_quarantine_that_began_after_the_last_outcome() {
+    for scenario in [Scenario::chaos(40_006_466), Scenario::mayhem(41_012_383)] {
+        assert_eq!(run(&scenario).err(), None, "seed {}", scenario.seed);
+    }
+}
+
 /// In the first two, a worker refused a slice before its new leader had read the batch, and was never sent the input
 /// again. In the others, a worker that had refused one slice was told to discard its work on the rest.
 #[test]

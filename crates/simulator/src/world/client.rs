@@ -79,7 +79,14 @@ impl World<'_> {
     /// The acknowledgement may be lost on its way. The batch is saved all the same, and is sent again.
     pub(super) fn acknowledge(&mut self, batch: usize, id: u64) {
         self.referee.acknowledged(batch, id);
+        let was_told = self.client.is_told[batch];
         self.client.is_told[batch] |= !self.rng.random_bool(self.scenario.network.mischief);
+        // A batch that is sent again starts the workers, so a liar may begin a new quarantine even after the last
+        // outcome. The time for the cluster to become whole then runs from the client's last answer.
+        let has_all_outcomes = self.referee.last_published() >= self.scenario.batches.len() as u64;
+        if has_all_outcomes && !was_told && !self.client.is_told.contains(&false) {
+            self.client.calm_at = self.client.calm_at.max(self.now);
+        }
     }
 
     pub(super) async fn watch(&mut self) {
