@@ -68,6 +68,12 @@ fn a_cluster_becomes_whole_after_a_quarantine_that_began_after_the_last_outcome(
     }
 }
 
+/// A worker that was cut off for 93 s then answers the orders of a batch that ended meanwhile.
+#[test]
+fn late_replies_count_against_their_own_batch() {
+    assert_eq!(run(&Scenario::mayhem(51_003_348)).err(), None);
+}
+
 /// In the first two, a worker refused a slice before its new leader had read the batch, and was never sent the input
 /// again. In the others, a worker that had refused one slice was told to discard its work on the rest.
 #[test]

@@ -29,8 +29,8 @@ pub(super) struct Link {
     /// Written since the last outcome, and the runs served since then.
     pub bytes: usize,
     pub runs: BTreeSet<RunId>,
-    /// The same two counts for each cancelled batch, since a worker goes on with one until it hears of the cancel.
-    cancelled: BTreeMap<JobId, (usize, usize)>,
+    /// The same two counts for each batch that has ended, since a worker goes on with one until it hears of its end.
+    ended: BTreeMap<JobId, (usize, usize)>,
 }
 
 impl World<'_> {
@@ -45,7 +45,7 @@ impl World<'_> {
         }
         self.hang_up(worker);
         let (link, zero) = (self.links.len(), Duration::ZERO);
-        let (down, up, runs, cancelled) = Default::default();
+        let (down, up, runs, ended) = Default::default();
         self.links.push(Link {
             is_greeted: false,
             worker,
@@ -58,7 +58,7 @@ impl World<'_> {
             up_by: zero,
             bytes: 0,
             runs,
-            cancelled,
+            ended,
         });
         (self.workers[worker as usize].link, self.workers[worker as usize].epoch) = (Some(link), epoch);
         let host = self.scenario.machines.hosts.map_or(worker, |hosts| worker % hosts);
@@ -133,7 +133,12 @@ impl World<'_> {
         } else if held_until > self.now {
             self.calendar.push(held_until, Step::Down(link));
         } else if let Some(order) = self.links[link].down.pop_front().flatten() {
-            self.obey(index, order);
+            match &order {
+                Order::Assign(assignment) => {
+                    self.report_on(index, assignment.run.job, |world| world.obey(index, order))
+                }
+                _ => self.obey(index, order),
+            }
         } else {
             self.hang_up(index);
             self.after_for_worker(Duration::from_millis(100), index, WorkerStep::Dial);
@@ -160,9 +165,7 @@ impl World<'_> {
             match job {
                 Some(job) => {
                     self.referee.wrote(job, link.worker, bytes, link.runs.len());
-                    if self.referee.cancelled.contains(&self.referee.jobs[&job]) {
-                        link.cancelled.insert(job, (bytes, link.runs.len()));
-                    }
+                    link.ended.insert(job, (bytes, link.runs.len()));
                     link.runs.retain(|run| run.job != job);
                 }
                 None => link.runs.clear(),
@@ -170,13 +173,13 @@ impl World<'_> {
         }
     }
 
-    /// Lets a worker report on `job`. If that batch was cancelled, the bytes count against its budget and not the next's.
+    /// Lets a worker report on `job`. If that batch has ended, the bytes count against its budget and not the next's.
     pub(super) fn report_on(&mut self, worker: u32, job: JobId, report: impl FnOnce(&mut Self)) {
         let Some(index) = self.workers[worker as usize].link else { return report(self) };
         let before = self.links[index].bytes;
         report(self);
         let link = &mut self.links[index];
-        if let Some((bytes, runs)) = link.cancelled.get_mut(&job) {
+        if let Some((bytes, runs)) = link.ended.get_mut(&job) {
             *bytes += std::mem::replace(&mut link.bytes, before) - before;
             self.referee.wrote(job, worker, *bytes, *runs);
         }
