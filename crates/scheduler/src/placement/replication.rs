@@ -35,14 +35,15 @@ impl Placement {
         let mut replicator = Replicator::new(self, workers, config, now);
         for copies in 1..=config.tuning.key_copies {
             for slice in 0..config.slices() {
-                if replicator.is_short(slice, copies) {
-                    replicator.add_copy(slice, copies == 1, out);
+                if replicator.is_short(slice, copies) && !replicator.add_copy(slice, copies == 1, out) && copies == 1 {
+                    replicator.fall_back_on_draining(slice, &[]);
                 }
             }
         }
         for (slice, holders) in distrusted {
-            if replicator.staying_planned_holders(*slice).all(|holder| holders.contains(&holder)) {
-                replicator.add_copy(*slice, true, out);
+            let has_only_those = replicator.staying_planned_holders(*slice).all(|holder| holders.contains(&holder));
+            if has_only_those && !replicator.add_copy(*slice, true, out) {
+                replicator.fall_back_on_draining(*slice, holders);
             }
         }
         replicator.top_up();
@@ -90,8 +91,8 @@ impl<'a> Replicator<'a> {
 
     /// Has one of the workers with the fewest keys fetch this key. If it `is_vital`, which means that a proof cannot go
     /// on without it, it goes to the front of that worker's list, and a worker at its limit gives up another key for
-    /// it.
-    fn add_copy(&mut self, slice: SliceId, is_vital: bool, out: &mut Outbox) {
+    /// it. Returns whether a worker was found.
+    fn add_copy(&mut self, slice: SliceId, is_vital: bool, out: &mut Outbox) -> bool {
         let planned_holders = &self.planned_holders[slice as usize];
         let mut seen = Vec::new();
         let mut chosen = None;
@@ -108,20 +109,22 @@ impl<'a> Replicator<'a> {
             }
             chosen = chosen.or(Some(id));
         }
-        if let Some(id) = chosen.filter(|&id| !self.is_full(id) || self.make_room(id, out)) {
+        let chosen = chosen.filter(|&id| !self.is_full(id) || self.make_room(id, out));
+        if let Some(id) = chosen {
             self.planned_holders[slice as usize].push(id);
             let to_fetch = &mut self.placement.disks[id.index()].to_fetch;
             to_fetch.insert(if is_vital { 0 } else { to_fetch.len() }, slice);
-        } else if is_vital {
-            self.fall_back_on_draining(slice);
         }
         seen.into_iter().for_each(|id| self.enqueue(id));
+        chosen.is_some()
     }
 
-    /// Has a draining worker fetch a key that no staying worker can take, unless one of them has it already.
-    fn fall_back_on_draining(&mut self, slice: SliceId) {
+    /// Has a draining worker fetch a vital key for which no staying worker was found, unless one of them has it
+    /// already. The `distrusted` holders do not count.
+    fn fall_back_on_draining(&mut self, slice: SliceId, distrusted: &[WorkerId]) {
         let (workers, disks) = (self.workers, &self.placement.disks);
-        let draining = || workers.ids().filter(|&id| workers[id].is_draining && workers[id].is_alive());
+        let is_draining = |id: WorkerId| workers[id].is_draining && workers[id].is_alive();
+        let draining = || workers.ids().filter(|&id| is_draining(id) && !distrusted.contains(&id));
         let has_key = |id: WorkerId| {
             let disk = &disks[id.index()];
             disk.held.contains(&slice) || (disk.to_fetch.contains(&slice) && !self.is_stuck(id))
