@@ -110,11 +110,24 @@ pub async fn run(options: Options, catalog: Arc<dyn Catalog>) -> anyhow::Result<
         Ok(Ending::OtherKeysWanted(name)) if name == *keys_name => Err(tutti_keys::Error::Replaced(name))?,
         Ok(Ending::OtherKeysWanted(name)) => name,
         Err(error) => {
-            let wanted = switch::ask_leader(connector, &options.coordinators, hello).await;
+            let wanted = loop {
+                let wanted = switch::ask_leader(connector, &options.coordinators, hello).await;
+                if wanted.is_some() || !may_be_wrong_keys(&error) {
+                    break wanted;
+                }
+                warn!("cannot open the keys `{keys_name}`; waiting for a leader to name the right ones: {error:#}");
+                tokio::time::sleep(STORE_RETRY_PAUSE).await;
+            };
             wanted.filter(|name| name != keys_name).ok_or(error)?
         }
     };
     switch::restart_with(&wanted, &options.data_dir)
+}
+
+/// Whether the keys that the worker tried do not exist. They may have been removed, or their name damaged on its disk.
+fn may_be_wrong_keys(error: &anyhow::Error) -> bool {
+    use tutti_keys::Error::{Asset, Missing, Name};
+    matches!(error.downcast_ref(), Some(Name(_) | Missing(_) | Asset(_)))
 }
 
 /// The settings and handles of a worker that do not depend on the curve. The curve is known once the keys are open.

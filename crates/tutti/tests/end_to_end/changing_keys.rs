@@ -431,3 +431,20 @@ async fn a_change_that_cannot_work_is_named_and_can_be_called_off() {
     disks_hold(&cluster, 1).await;
     proven_under(&cluster, "first", cluster.submit(2).await).await;
 }
+
+#[tokio::test]
+async fn a_worker_whose_disk_names_unknown_keys_waits_for_a_leader() {
+    let mut cluster = Cluster::start(&format!("{TINY} --workers 1")).await;
+    // The first is "first" with one bit flipped. The second cannot even be a name.
+    for (seed, name) in [(1, "firsp"), (2, "fir/t")] {
+        cluster.end("worker-0", Signal::KILL).await;
+        cluster.end("coordinator-0", Signal::KILL).await;
+        std::fs::write(cluster.data_dir("worker-0").join("keys-in-use"), name).unwrap();
+        cluster.restart("worker-0", &[]);
+        let waits = |line: &str| line.contains(name) && line.contains("waiting for a leader");
+        eventually("the worker says why it waits", async || cluster.log("worker-0").lines().any(waits)).await;
+        cluster.restart("coordinator-0", &[]);
+        cluster.answers("coordinator-0");
+        cluster.prove(seed).await;
+    }
+}
