@@ -24,6 +24,10 @@ pub(super) struct Client {
     pub is_finished: bool,
     /// When the last fault will have ended, or the last outcome came if that is later.
     pub calm_at: Duration,
+    /// When the latest quarantine began.
+    pub quarantined_at: Duration,
+    /// When the client last learned a batch's id.
+    told_at: Duration,
     /// By batch.
     attempts: Vec<u32>,
     is_told: Vec<bool>,
@@ -35,6 +39,8 @@ impl Client {
             has_begun: false,
             is_finished: false,
             calm_at: Duration::ZERO,
+            quarantined_at: Duration::ZERO,
+            told_at: Duration::ZERO,
             attempts: vec![0; batches],
             is_told: vec![false; batches],
         }
@@ -79,13 +85,8 @@ impl World<'_> {
     /// The acknowledgement may be lost on its way. The batch is saved all the same, and is sent again.
     pub(super) fn acknowledge(&mut self, batch: usize, id: u64) {
         self.referee.acknowledged(batch, id);
-        let was_told = self.client.is_told[batch];
-        self.client.is_told[batch] |= !self.rng.random_bool(self.scenario.network.mischief);
-        // A batch that is sent again starts the workers, so a liar may begin a new quarantine even after the last
-        // outcome. The time for the cluster to become whole then runs from the client's last answer.
-        let has_all_outcomes = self.referee.last_published() >= self.scenario.batches.len() as u64;
-        if has_all_outcomes && !was_told && !self.client.is_told.contains(&false) {
-            self.client.calm_at = self.client.calm_at.max(self.now);
+        if !self.rng.random_bool(self.scenario.network.mischief) && !self.client.is_told[batch] {
+            (self.client.is_told[batch], self.client.told_at) = (true, self.now);
         }
     }
 
@@ -105,8 +106,11 @@ impl World<'_> {
             (record.ready_after, record.keys_fetched_at_start) = (self.now, record.keys_fetched);
             self.after(self.scenario.batches[0].delay, Step::Submit(0, 0));
         }
-        let deadline =
-            self.client.calm_at + STANDSTILL_MAX + self.scenario.machines.msm * 160 * self.scenario.config.slices();
+        // A batch that is sent again starts the workers, so a liar may begin a new quarantine even after the last
+        // outcome. The time to become whole then runs from that start, but never from after the client's last answer.
+        let Client { calm_at, quarantined_at, told_at, .. } = self.client;
+        let since = if is_over { calm_at.max(quarantined_at.min(told_at)) } else { calm_at };
+        let deadline = since + STANDSTILL_MAX + self.scenario.machines.msm * 160 * self.scenario.config.slices();
         let what = if is_over { "the cluster never became whole again" } else { "a batch is stuck with nothing wrong" };
         self.referee.require(self.now < deadline, "P1", || what.into());
         self.after(WATCH_GAP, Step::Watch);

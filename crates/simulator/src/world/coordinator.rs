@@ -322,6 +322,7 @@ impl World<'_> {
         let is_innocent = is_met && machine.process.as_ref().is_some_and(|process| !process.has_lied);
         self.referee.require(!is_innocent, "P8", || format!("worker {worker} is blamed for an earlier process"));
         self.referee.quarantined(worker);
+        self.client.quarantined_at = self.now;
     }
 
     fn statement(&mut self, index: usize, job: JobId) -> model::Statement {

@@ -29,8 +29,17 @@ pub(super) struct Link {
     /// Written since the last outcome, and the runs served since then.
     pub bytes: usize,
     pub runs: BTreeSet<RunId>,
-    /// The same two counts for each batch that has ended, since a worker goes on with one until it hears of its end.
-    ended: BTreeMap<JobId, (usize, usize)>,
+    ended: BTreeMap<JobId, Ended>,
+}
+
+/// A link's counts for a batch that has ended. A worker goes on with a batch until it hears of its end.
+struct Ended {
+    /// The link's two counts at that moment. They include what it had begun of later batches.
+    bytes: usize,
+    runs: usize,
+    /// Written for this batch since then, and how many of the runs were this batch's.
+    late_bytes: usize,
+    own_runs: usize,
 }
 
 impl World<'_> {
@@ -165,7 +174,8 @@ impl World<'_> {
             match job {
                 Some(job) => {
                     self.referee.wrote(job, link.worker, bytes, link.runs.len());
-                    link.ended.insert(job, (bytes, link.runs.len()));
+                    let (runs, own_runs) = (link.runs.len(), link.runs.iter().filter(|run| run.job == job).count());
+                    link.ended.insert(job, Ended { bytes, runs, late_bytes: 0, own_runs });
                     link.runs.retain(|run| run.job != job);
                 }
                 None => link.runs.clear(),
@@ -179,9 +189,10 @@ impl World<'_> {
         let before = self.links[index].bytes;
         report(self);
         let link = &mut self.links[index];
-        if let Some((bytes, runs)) = link.ended.get_mut(&job) {
-            *bytes += std::mem::replace(&mut link.bytes, before) - before;
-            self.referee.wrote(job, worker, *bytes, *runs);
+        if let Some(ended) = link.ended.get_mut(&job) {
+            ended.late_bytes += std::mem::replace(&mut link.bytes, before) - before;
+            self.referee.wrote(job, worker, ended.bytes + ended.late_bytes, ended.runs);
+            self.referee.wrote(job, worker, ended.late_bytes, ended.own_runs);
         }
     }
 
