@@ -154,7 +154,11 @@ impl Worker {
     async fn open_and_serve(&self) -> anyhow::Result<Ending> {
         let keys = match self.keys_name.as_str() {
             FIRST_KEYS => self.first_keys.clone(),
-            name => open_keys(self.first_keys.store.named(name)?).await?,
+            // A store may never say that a name is wrong, so the leader is asked meanwhile.
+            name => tokio::select! {
+                keys = open_keys(self.first_keys.store.named(name)?) => keys?,
+                wanted = self.until_leader_names_other_keys() => return Ok(Ending::OtherKeysWanted(wanted)),
+            },
         };
         if keys.manifest.is_insecure() {
             warn!("{INSECURE_WARNING}");
@@ -162,6 +166,16 @@ impl Worker {
         match keys.manifest.curve {
             CurveName::Bn254 => self.serve::<Bn254>(&keys.into()).await,
             CurveName::Bls12_381 => self.serve::<Bls12_381>(&keys.into()).await,
+        }
+    }
+
+    async fn until_leader_names_other_keys(&self) -> String {
+        loop {
+            tokio::time::sleep(STORE_RETRY_PAUSE).await;
+            let wanted = switch::ask_leader(&self.connector, &self.options.coordinators, &self.hello).await;
+            if let Some(name) = wanted.filter(|name| *name != self.keys_name) {
+                return name;
+            }
         }
     }
 

@@ -168,3 +168,14 @@ fn a_setup_writes_to_one_place_whose_path_may_hold_a_comma() {
     succeeds(&mut setup("--dir one,two"));
     assert!(dir.path().join("one,two/keys/manifest.json").exists());
 }
+
+/// Like many buckets, this server does not say that a file is missing. It just fails to give it.
+#[tokio::test]
+async fn a_worker_whose_disk_names_keys_that_the_store_never_gives_learns_the_right_ones() {
+    let mut cluster = Cluster::start_in(real_keys(), "--workers 1").await;
+    let server = Server::start(&cluster.dir().join("keys"), Behaviour::Good);
+    std::fs::write(cluster.data_dir("worker-0").join("keys-in-use"), "firsp").unwrap();
+    restart_workers(&mut cluster, &server.url, false).await;
+    cluster.prove(1).await;
+    assert!(cluster.log("worker-0").contains("going over to other keys"));
+}
