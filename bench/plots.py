@@ -3,6 +3,7 @@
 
 import gzip
 import json
+import re
 import statistics
 import tarfile
 from pathlib import Path
@@ -53,16 +54,22 @@ def wait_against_machines():
 
 def real_batch_against_machines():
     axes = plt.subplots(figsize=(6, 3.4))[1]
-    for prefix, colour, hosts in (("quiet-", "#228833", "quiet hosts"), ("", "#cc3311", "crowded hosts, older code")):
+    series = (
+        ("(?:533a0ed|a7e519f)-", "black", "latest"),
+        ("quiet-", "#66bb77", "older, quiet hosts"),
+        ("", "#ee8866", "older, crowded hosts"),
+    )
+    archives = sorted(RESULTS.glob("fleets/*.tar.xz"))
+    for prefix, colour, hosts in series:
         for kind, style, label in (("calm", ".", "calm"), ("faulty", "x", "with a fault")):
-            found = [(int(run.name.split("-")[-2]), run) for run in sorted(RESULTS.glob(f"fleets/{prefix}[0-9]*-{kind}.tar.xz"))]
+            found = [(int(name[1]), run) for run in archives if (name := re.match(rf"{prefix}(\d+)-{kind}", run.name))]
             points = [(machines, batch["wait_ms"] / 1e3) for machines, run in found for batch in batches_of(run)]
             axes.plot(*zip(*points), style, color=colour, label=f"{hosts}: {label}")
     axes.axhline(60, color="grey", linestyle=":")
     axes.set_xscale("log")
     axes.set_xticks(ticks := [80, 96, 128, 256, 512], map(str, ticks))
     axes.minorticks_off()
-    axes.legend(frameon=False, loc="center right", fontsize="small")
+    axes.legend(frameon=False, loc="upper center", bbox_to_anchor=(0.5, -0.18), ncols=3, fontsize="small")
     save(axes, "fleets.svg", title="40,000 payments", xlabel="machines of one core", ylabel="wait, s", ylim=(0, 80))
 
 

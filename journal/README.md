@@ -11,7 +11,7 @@ One file for each decision: the problem, the options with their numbers, the cho
 
 | | |
 |---|---|
-| **Figures** | [results](results.md), and what is still missed · [fleets of 64 to 512 machines](fleets.md) · [80 to 128, on quiet hosts](quiet-fleets.md) · [the first real batch](real-batch.md) · [the baseline](baseline.md) |
+| **Figures** | [the latest](headline.md), and what is still missed · [those of the first version](results.md) · [fleets of 64 to 512 machines](fleets.md) · [80 to 128, on quiet hosts](quiet-fleets.md) · [the first real batch](real-batch.md) · [the baseline](baseline.md) |
 | **The proof system** | [the verifier](verifier.md) · [the gate](gate.md) · [the curves](curves.md) · [Solidity](solidity.md) |
 | **Keys** | [the ceremony](ceremony.md) · [its kernels](ceremony-kernels.md) · [a trial for 2^27 rows on 64 machines](ceremony-trial.md) · [mirrors](mirrors.md) · [changing them](changing-keys.md) |
 | **Circuits** | [payments](payment-circuit.md) · [what a batch holds](batch-format.md) · [witnesses and packing](witness.md) · [taking a state back](undo.md) · [lowering circom](circom-lowering.md) · [splitting any circom circuit](splitting.md) |

@@ -30,4 +30,7 @@ In the last row, each move either took the later tasks along or left them, which
 the simulator's test of stragglers failed. So the rule that we kept is narrower: the later tasks stay only if the taker has work
 of its own in those rounds, and would end them after the giver would have.
 
+On 64 real machines, a new cluster's first three batches then took 19.9, 17.2 and 20.9 s, and a6db99d's took 26.0, 22.4 and 18.9.
+That is one turn each, on crowded hosts: [headline.md](headline.md).
+
 The trials were a few lines each, behind switches, and were not committed.

@@ -38,3 +38,9 @@ too slow. But two of the three may have handed the slice on without beginning it
 
 The bound is four deaths for each leader and each poisoned slice. If the check itself is held up, one more worker is tried
 every 30 s. A faulty worker that claims to have built the witness lifts the bound, and leaves only the rule of two deaths.
+
+**It costs some checks of valid slices.** A slice that is moved twice before anybody begins it is checked too. On one overloaded
+host, with a queue that was never empty, that made 298 checks in 171 batches of 16 slices on 24 workers, and 18 in 67 batches
+of 64 slices on 16.
+
+On real processes, 20 poisoned batches that waited behind others killed two workers 18 times, and three twice.

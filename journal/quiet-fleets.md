@@ -53,7 +53,7 @@ had 90 MiB resident, which counts the program's own pages in full.
 
 | | What we know, and would try next |
 |---|---|
-| **With one slice to a machine, the new scheduler is slower than the old:** 16.1 s against 11 to 13 | It is far inside the minute, and `setup` never picks that shape. In most of the slow batches some worker sent well over one slice's replies. We suspect that a worker which takes a late task in an early round also gets that slice's later tasks, and so has two quotients to do. It should hand them back. |
+| **With one slice to a machine, the new scheduler is slower than the old:** 16.1 s against 11 to 13 | It is far inside the minute, and `setup` never picks that shape. In most of the slow batches some worker sent well over one slice's replies. We suspect that a worker which takes a late task in an early round also gets that slice's later tasks, and so has two quotients to do. [large-slices.md](large-slices.md) has what we then found. |
 | 1.15 times balanced on 512 machines | Not measured again; it was 1.22. The simulator went from 1.19 to 1.14, and leaves out about 0.03 of upload. |
 | A worker stays within its 3,200 MiB | 3,239 MiB on 96 machines, and 3,254 on 80, with the program's own pages. |
 | A scheduler smaller than a6db99d's 4,339 lines | About 4,400, and that is after its messages and views moved to other crates. |

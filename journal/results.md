@@ -1,7 +1,7 @@
 # Results, and what is still missed
 
-The README has the headline figures. [fleets.md](fleets.md) has those on separate machines, with the targets that they
-miss, and [fault-harness.md](fault-harness.md) the waits under every kind of fault. This page is older: it is about commit
+[headline.md](headline.md) has the latest figures, with the targets that they miss, and
+[fault-harness.md](fault-harness.md) the waits under every kind of fault. This page is older: it is about commit
 54551f6, which gave each machine one large slice, and had no kernels for AVX2.
 
 ## Against the baseline

@@ -72,3 +72,19 @@ Of 50,000 seeds of `chaos` and 50,000 of `chaos --mayhem`, five failed. None los
 | `20032575`, `21031510 --mayhem`, `21048699 --mayhem` | a worker computed one MSM twice | A worker lost a key, and a new leader then had it discard its replies for that slice. | The replies stay. |
 | `21008460 --mayhem` | a batch was admitted with too few workers | A partition held up a worker's inventory for 11 s, and it had died meanwhile. | A worker that joins in the middle of a term counts once it has answered a probe. |
 | `20049972` | a batch is stuck | The only worker lied again after each quarantine. The referee counted the time from when the worker was *set* to lie. | The referee was wrong: a lie is a fault when it is told, unless the worker lies for ever and others can outvote it. |
+
+## 200,000 new seeds
+These are 50,000 each of `chaos` from 40000000 and 50000000, and of `chaos --mayhem` from 41000000 and 51000000. Eight failed, and
+each is now a test. None lost a batch or gave a wrong proof. All 200,000 pass at f09d652.
+
+| `tutti-simulator replay …` | What it said | The cause | The fix |
+|---|---|---|---|
+| `40042261`, `40008759` | a batch is stuck | The only worker refused a slice before its new leader had read the batch. The leader ignored that, went on believing that the worker had the input, and called it hung. | The leader hears it (c2de515). |
+| `41026428 --mayhem`, `41035481 --mayhem` | a worker computed one MSM twice | A worker that had refused one slice was told, when it reconnected, to discard its other slices too. | It discards only those in dispute (c2de515). |
+| `41034017 --mayhem` | a batch is stuck | Of six workers, one lies for ever and four are draining. The sixth has as many keys as it may, so three slices have only the liar. | As a last resort, a draining worker fetches a key (ce1b412, dae77b5). |
+| `40006466`, `41012383 --mayhem` | the cluster never became whole again | A client whose acknowledgement was lost sent its batch again, after the last outcome. That earned a liar a quarantine of 960 s, which the referee's deadline did not allow for. | The referee was wrong. It now counts from that quarantine's start. |
+| `51003348 --mayhem` | a worker wrote 4,648 bytes for no slice | Cut off for 93 s, it then answered the orders of a batch that had ended meanwhile. The referee charged those bytes to the next batch. | The referee was wrong. Late bytes now count against their own batch. |
+
+Someone else checked both changes to the referee, found each a little too loose, and tightened it (d02613a). They then planted bugs, and ran each on
+3,000 seeds. Three in quarantine were caught on exactly the same seeds as before. Six that send too much were caught at least as often: a late report of 5 KB on 671 seeds,
+against 221.
