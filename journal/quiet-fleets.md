@@ -58,4 +58,4 @@ had 90 MiB resident, which counts the program's own pages in full.
 | A worker stays within its 3,200 MiB | 3,239 MiB on 96 machines, and 3,254 on 80, with the program's own pages. |
 | A scheduler smaller than a6db99d's 4,339 lines | About 4,400, and that is after its messages and views moved to other crates. |
 
-Nothing has been run on 256 machines.
+[headline.md](headline.md) has later runs, one of them on 256 machines.
