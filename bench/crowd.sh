@@ -1,6 +1,6 @@
 #!/usr/bin/env bash
 # One line of figures for a local cluster, such as: bench/crowd.sh --workers 1000 --slices 1024 --batches 2
-# The flags are those of `tutti bench`. journal/thousand-workers.md has the runs that we made.
+# The flags are those of `tutti bench`. journal/local-cluster.md has the runs that we made.
 set -euo pipefail
 dir=$(mktemp -d)
 trap 'rm -rf "$dir"' EXIT

@@ -6,9 +6,9 @@ interface ITuttiVerifier {
     function verify(uint64 batchId, uint256[] calldata publicInputs, bytes calldata proof) external view;
 }
 
-/// Settles batches of the payments circuit: ids only rise, and each batch starts where the last one ended.
-/// It shows how to use the verifier. A rollup also needs deposits, withdrawals, and the payments published.
-contract Settlement {
+/// The rules for settling batches of the payments circuit: ids only rise, and each batch starts where the last one
+/// ended. They show how to use the verifier. There are no deposits, withdrawals, fees or bridge.
+abstract contract SettlementBase {
     /// The verifier for the key that the next batch was proven under.
     ITuttiVerifier public verifier;
     /// A verifier decides what is true, so only the governor, who deploys this contract, may allow one. For real funds
@@ -58,14 +58,20 @@ contract Settlement {
         emit VerifierChanged(verifier_, lastBatchId);
     }
 
-    /// Ids may skip, since a failed batch uses one up.
-    function settle(uint64 batchId, uint256 newRoot, uint256 newPaymentsHash, bytes calldata proof) external {
+    /// Verifies a batch's proof, and moves the state to its end. Ids may skip, since a failed batch uses one up.
+    /// This sets the first four public inputs. The caller has set any others.
+    function advance(
+        uint64 batchId,
+        uint256 newRoot,
+        uint256 newPaymentsHash,
+        uint256[] memory publicInputs,
+        bytes calldata proof
+    ) internal {
         if (msg.sender != operator) revert NotOperator();
         if (address(verifier) == address(0)) revert NotAllowed();
         if (batchId <= lastBatchId) revert IdMustRise(lastBatchId);
 
         // The old state comes from storage, so a batch that starts anywhere else does not verify.
-        uint256[] memory publicInputs = new uint256[](4);
         publicInputs[0] = root;
         publicInputs[1] = paymentsHash;
         publicInputs[2] = newRoot;
@@ -76,5 +82,16 @@ contract Settlement {
         root = newRoot;
         paymentsHash = newPaymentsHash;
         emit Settled(batchId, newRoot, newPaymentsHash);
+    }
+}
+
+/// For keys without blobs. The chain learns that valid payments led to the new root, but not which.
+contract Settlement is SettlementBase {
+    constructor(ITuttiVerifier verifier_, address operator_, uint256 root_, uint256 paymentsHash_)
+        SettlementBase(verifier_, operator_, root_, paymentsHash_)
+    {}
+
+    function settle(uint64 batchId, uint256 newRoot, uint256 newPaymentsHash, bytes calldata proof) external {
+        advance(batchId, newRoot, newPaymentsHash, new uint256[](4), proof);
     }
 }

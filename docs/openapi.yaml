@@ -6,6 +6,10 @@ info:
   description: |
     Any coordinator may be asked anything. It answers from the ledger, forwards to the leader, or says 503; no answer
     is stale. Errors are RFC 9457 problem documents whose `detail` says what to do.
+
+    A fleet serves one or more queues, each with its own circuit, ids, chain and idempotency keys. The routes for batches,
+    outcomes, keys and status directly under `/v1` are those of the queue `default`. Every queue has the same under
+    `/v1/queues/{queue}`.
   license: { name: MIT, identifier: MIT }
 servers:
   - url: /
@@ -21,9 +25,14 @@ paths:
         nothing. If a coordinator cannot learn which is the case, it closes the connection without an answer: send the
         batch again, to any coordinator, with the same `Idempotency-Key`.
 
+        The body may be streamed, with chunked encoding, as slowly as the batch fills. The upload is *open* until its body
+        ends, which is its *seal*. Workers start on the parts that have come, but only the seal saves the batch and gives
+        it an id, and the queue's deadline runs from then. A body that cannot become a batch may be refused before its
+        end. If the connection is lost, send the body again from its start: workers keep their work on it for 15 s.
+
         Where the circuit carries a state, a batch fails in its turn unless it starts where the last proof ended. Ids
         are given in the order that uploads end, so wait for a batch's id before you send the one that follows it.
-      parameters:
+      parameters: &submitBatchParameters
         - name: rewind
           in: query
           description: Prove the batch wherever it starts, as after a reorg. A repeated key keeps its first request's choice.
@@ -32,31 +41,34 @@ paths:
           in: header
           description: A name for this batch. A key seen before gets its first id again, even while new batches are refused.
           schema: { type: string, minLength: 1, maxLength: 255 }
-      requestBody:
+      requestBody: &submitBatchBody
         required: true
         content:
           application/octet-stream: {}
-      responses:
+      responses: &submitBatchResponses
         "202":
           description: Saved. Ids run 1, 2, 3… with no gaps.
           content:
             application/json:
               schema: { $ref: "#/components/schemas/Acknowledgement" }
-        "400": { $ref: "#/components/responses/Problem", description: The batch is malformed. }
+        "400": { $ref: "#/components/responses/Problem", description: "The batch is malformed, or its upload broke off." }
         "401": { $ref: "#/components/responses/Problem" }
-        "403": { $ref: "#/components/responses/Problem", description: The token's role does not allow this. }
-        "408": { $ref: "#/components/responses/Problem", description: The upload stalled. }
+        "403": { $ref: "#/components/responses/Forbidden" }
+        "404": { $ref: "#/components/responses/NoSuchQueue" }
+        "408":
+          $ref: "#/components/responses/Problem"
+          description: The upload was open for the coordinator's --upload-time-max, or was silent for 10 s and another needed its room.
         "413": { $ref: "#/components/responses/Problem", description: "The batch is over the circuit's capacity, or the coordinator's --batch-max." }
         "422":
           $ref: "#/components/responses/Problem"
-          description: The batch is for another circuit, or its key was used for another batch.
+          description: The batch is for another circuit, or its key was used for another batch or with another value of `rewind`.
         "429": { $ref: "#/components/responses/Retry", description: "The backlog is full, or too many uploads are under way." }
         "503": { $ref: "#/components/responses/Retry", description: "Too few workers, a key that none of them holds, no leader, or no ledger." }
   /v1/batches/{id}:
     get:
       operationId: getBatch
-      summary: A batch's state. Once it is published, the answer is its receipt
-      parameters:
+      summary: A batch's state. Once it is published, the answer has its receipt's fields and its statistics
+      parameters: &getBatchParameters
         - $ref: "#/components/parameters/Id"
         - name: wait
           in: query
@@ -64,7 +76,7 @@ paths:
             Hold the request until the batch has its outcome, for at most this many seconds (600 at most). The answer is
             503 as soon as this coordinator has not heard from the ledger for 3 s.
           schema: { type: number, minimum: 0 }
-      responses:
+      responses: &getBatchResponses
         "200":
           description: The batch.
           content:
@@ -72,7 +84,34 @@ paths:
               schema: { $ref: "#/components/schemas/Batch" }
         "400": { $ref: "#/components/responses/Problem" }
         "401": { $ref: "#/components/responses/Problem" }
-        "404": { $ref: "#/components/responses/Problem", description: The id was never given out. }
+        "403": { $ref: "#/components/responses/Forbidden" }
+        "404": { $ref: "#/components/responses/Problem", description: "The id was never given out, or there is no such queue." }
+        "410": { $ref: "#/components/responses/Problem", description: "The batch's outcome has been pruned, by --keep-outcomes." }
+        "503": { $ref: "#/components/responses/Retry" }
+  /v1/batches/{id}/receipt:
+    get:
+      operationId: getReceipt
+      summary: A proven batch's id, public inputs and proof, and nothing else
+      description: >-
+        This is what to pass on to someone who must not learn the witness. A batch's statistics, and a failure's reason,
+        can tell something of it.
+      parameters: &getReceiptParameters
+        - $ref: "#/components/parameters/Id"
+        - name: wait
+          in: query
+          description: Hold the request until the batch has its outcome, for at most this many seconds (600 at most).
+          schema: { type: number, minimum: 0 }
+      responses: &getReceiptResponses
+        "200":
+          description: The receipt.
+          content:
+            application/json:
+              schema: { $ref: "#/components/schemas/Receipt" }
+        "400": { $ref: "#/components/responses/Problem" }
+        "401": { $ref: "#/components/responses/Problem" }
+        "403": { $ref: "#/components/responses/Forbidden" }
+        "404": { $ref: "#/components/responses/Problem", description: "The id was never given out, or there is no such queue." }
+        "409": { $ref: "#/components/responses/Problem", description: "The batch has failed, or is not proven yet." }
         "410": { $ref: "#/components/responses/Problem", description: "The batch's outcome has been pruned, by --keep-outcomes." }
         "503": { $ref: "#/components/responses/Retry" }
   /v1/batches/{id}/cancel:
@@ -80,9 +119,9 @@ paths:
       operationId: cancelBatch
       summary: Make a batch fail in its turn, and stop the work on it
       description: It is safe to repeat. After 503 or no answer the batch may or may not be cancelled, so ask again.
-      parameters:
+      parameters: &cancelBatchParameters
         - $ref: "#/components/parameters/Id"
-      responses:
+      responses: &cancelBatchResponses
         "200":
           description: The batch has no proof and never will have. The cancel is on disk, or the batch has failed already.
           content:
@@ -90,8 +129,8 @@ paths:
               schema: { $ref: "#/components/schemas/Acknowledgement" }
         "400": { $ref: "#/components/responses/Problem" }
         "401": { $ref: "#/components/responses/Problem" }
-        "403": { $ref: "#/components/responses/Problem", description: The token's role does not allow this. }
-        "404": { $ref: "#/components/responses/Problem", description: The id was never given out. }
+        "403": { $ref: "#/components/responses/Forbidden" }
+        "404": { $ref: "#/components/responses/Problem", description: "The id was never given out, or there is no such queue." }
         "409": { $ref: "#/components/responses/Problem", description: The batch's proof is published. }
         "410": { $ref: "#/components/responses/Problem", description: "The batch's outcome has been pruned, by --keep-outcomes." }
         "503": { $ref: "#/components/responses/Retry" }
@@ -99,9 +138,9 @@ paths:
     get:
       operationId: getTimeline
       summary: What happened during one of the present leader's last 64 proofs
-      parameters:
+      parameters: &getTimelineParameters
         - $ref: "#/components/parameters/Id"
-      responses:
+      responses: &getTimelineResponses
         "200":
           description: Rounds, slices, stand-ins and workers' troubles, timed from when this leader first heard of the batch.
           content:
@@ -109,19 +148,20 @@ paths:
               schema: { $ref: "#/components/schemas/Timeline" }
         "400": { $ref: "#/components/responses/Problem" }
         "401": { $ref: "#/components/responses/Problem" }
+        "403": { $ref: "#/components/responses/Forbidden" }
         "404": { $ref: "#/components/responses/Problem" }
         "503": { $ref: "#/components/responses/Retry" }
   /v1/outcomes:
     get:
       operationId: listOutcomes
       summary: The outcomes after an id, in order and with no gaps
-      parameters:
+      parameters: &listOutcomesParameters
         - $ref: "#/components/parameters/After"
         - name: limit
           in: query
           description: At most 1,000 come at once. Ask again after the last, until the list is empty.
           schema: { type: integer, minimum: 0 }
-      responses:
+      responses: &listOutcomesResponses
         "200":
           description: The outcomes, which are batches that are published or failed.
           content:
@@ -129,6 +169,8 @@ paths:
               schema: { type: array, items: { $ref: "#/components/schemas/Batch" } }
         "400": { $ref: "#/components/responses/Problem" }
         "401": { $ref: "#/components/responses/Problem" }
+        "403": { $ref: "#/components/responses/Forbidden" }
+        "404": { $ref: "#/components/responses/NoSuchQueue" }
         "410": { $ref: "#/components/responses/Problem", description: "The first outcome that was asked for has been pruned, by --keep-outcomes." }
         "503": { $ref: "#/components/responses/Retry" }
   /v1/outcomes/stream:
@@ -138,63 +180,69 @@ paths:
       description: >-
         Each event's `id` is its batch's, and its data an outcome. The stream ends if this coordinator has not heard from
         the ledger for 3 s. Resume it on any coordinator.
-      parameters:
+      parameters: &followOutcomesParameters
         - $ref: "#/components/parameters/After"
         - name: Last-Event-ID
           in: header
           description: Takes the place of `after`.
           schema: { type: integer, minimum: 0 }
-      responses:
+      responses: &followOutcomesResponses
         "200":
           description: The stream.
           content:
             text/event-stream: {}
         "400": { $ref: "#/components/responses/Problem" }
         "401": { $ref: "#/components/responses/Problem" }
+        "403": { $ref: "#/components/responses/Forbidden" }
+        "404": { $ref: "#/components/responses/NoSuchQueue" }
         "410": { $ref: "#/components/responses/Problem", description: "The first outcome that was asked for has been pruned, by --keep-outcomes." }
         "503": { $ref: "#/components/responses/Retry" }
   /v1/key:
     get:
       operationId: getKey
       summary: The current verifying key, or an earlier one. A verifier should pin its own copy rather than trust this one
-      parameters:
+      parameters: &getKeyParameters
         - name: digest
           in: query
           description: An outcome's `key`. The cluster's first key is given even while the ledger is out of reach.
           schema: { type: string, pattern: "^0x[0-9a-f]{64}$" }
-      responses:
+      responses: &getKeyResponses
         "200":
           description: The key. Test keys come with a `Tutti-Warning` header.
           content:
             text/plain:
               schema: { type: string, pattern: "^0x([0-9a-f]{2})*$" }
         "401": { $ref: "#/components/responses/Problem" }
-        "404": { $ref: "#/components/responses/Problem", description: "No key has this digest." }
+        "403": { $ref: "#/components/responses/Forbidden" }
+        "404": { $ref: "#/components/responses/Problem", description: "No key has this digest, or there is no such queue." }
         "503": { $ref: "#/components/responses/Retry" }
   /v1/keys:
     get:
       operationId: listKeys
-      summary: Every set of keys that the cluster has had, and how far the workers have got with the next
-      responses:
+      summary: Every set of keys that the queue has had, and how far the workers have got with the next
+      responses: &listKeysResponses
         "200":
           description: The sets.
           content:
             application/json:
               schema: { $ref: "#/components/schemas/KeySets" }
         "401": { $ref: "#/components/responses/Problem" }
+        "403": { $ref: "#/components/responses/Forbidden" }
+        "404": { $ref: "#/components/responses/NoSuchQueue" }
         "503": { $ref: "#/components/responses/Retry" }
   /v1/keys/{name}/add:
     post:
       operationId: addKeys
       summary: Have the workers fetch a set of keys ahead. It takes no batches yet
       description: It is safe to repeat. After 503 or no answer the change may or may not be made, so ask again.
-      parameters:
+      parameters: &addKeysParameters
         - $ref: "#/components/parameters/KeysName"
-      responses:
+      responses: &addKeysResponses
         "204": { description: The ledger has the change. }
         "400": { $ref: "#/components/responses/Problem" }
         "401": { $ref: "#/components/responses/Problem" }
-        "403": { $ref: "#/components/responses/Problem", description: The token's role does not allow this. }
+        "403": { $ref: "#/components/responses/Forbidden" }
+        "404": { $ref: "#/components/responses/NoSuchQueue" }
         "409": { $ref: "#/components/responses/Problem", description: "Two sets are in service, or the name or the keys are known as others." }
         "422": { $ref: "#/components/responses/Problem", description: "The folder holds no keys, or the leader cannot build their circuit." }
         "503": { $ref: "#/components/responses/Retry" }
@@ -203,17 +251,18 @@ paths:
       operationId: switchKeys
       summary: Save new batches under this set, and under the previous one those that do not fit
       description: It is safe to repeat. After 503 or no answer the change may or may not be made, so ask again.
-      parameters:
+      parameters: &switchKeysParameters
         - $ref: "#/components/parameters/KeysName"
         - name: force
           in: query
           description: Switch even if the workers do not hold the keys yet. Batches then wait for them.
           schema: { type: boolean, default: false }
-      responses:
+      responses: &switchKeysResponses
         "204": { description: The ledger has the change. }
         "400": { $ref: "#/components/responses/Problem" }
         "401": { $ref: "#/components/responses/Problem" }
-        "403": { $ref: "#/components/responses/Problem", description: The token's role does not allow this. }
+        "403": { $ref: "#/components/responses/Forbidden" }
+        "404": { $ref: "#/components/responses/NoSuchQueue" }
         "409": { $ref: "#/components/responses/Problem", description: "The set has not been added." }
         "503": { $ref: "#/components/responses/Retry", description: "The workers do not hold the keys yet, or there is no leader." }
   /v1/keys/{name}/remove:
@@ -221,34 +270,210 @@ paths:
       operationId: removeKeys
       summary: Take a set out of service, and off the workers' disks
       description: It is safe to repeat. After 503 or no answer the change may or may not be made, so ask again.
-      parameters:
+      parameters: &removeKeysParameters
         - $ref: "#/components/parameters/KeysName"
-      responses:
+      responses: &removeKeysResponses
         "204": { description: The ledger has the change. }
         "400": { $ref: "#/components/responses/Problem" }
         "401": { $ref: "#/components/responses/Problem" }
-        "403": { $ref: "#/components/responses/Problem", description: The token's role does not allow this. }
+        "403": { $ref: "#/components/responses/Forbidden" }
+        "404": { $ref: "#/components/responses/NoSuchQueue" }
         "409": { $ref: "#/components/responses/Problem", description: "The set is the current one, or a batch that is saved under it has no outcome yet." }
         "503": { $ref: "#/components/responses/Retry" }
   /v1/status:
     get:
       operationId: getStatus
-      summary: The cluster's health, from the leader
-      responses:
+      summary: The health of the cluster and of the queue, from the leader
+      responses: &getStatusResponses
         "200":
           description: The status.
           content:
             application/json:
               schema: { $ref: "#/components/schemas/Status" }
         "401": { $ref: "#/components/responses/Problem" }
+        "403": { $ref: "#/components/responses/Forbidden" }
+        "404": { $ref: "#/components/responses/NoSuchQueue" }
         "503": { $ref: "#/components/responses/Retry" }
+  /v1/queues:
+    get:
+      operationId: listQueues
+      summary: Each queue's settings, its use of the fleet, its backlog and its missed deadlines
+      responses:
+        "200":
+          description: The queues that the token is for, the oldest first.
+          content:
+            application/json:
+              schema: { type: array, items: { $ref: "#/components/schemas/Queue" } }
+        "401": { $ref: "#/components/responses/Problem" }
+        "503": { $ref: "#/components/responses/Retry" }
+  /v1/queues/{queue}:
+    parameters: &inQueue
+      - $ref: "#/components/parameters/Queue"
+    put:
+      operationId: addQueue
+      summary: Add a queue if it fits. A setting that is left out follows the coordinators' flag
+      description: >-
+        A name that was removed carries on from its last id. It is safe to repeat. After 503 or no answer the queue may
+        or may not be added, so ask again.
+      parameters:
+        - name: keys
+          in: query
+          description: The keys' folder inside the key store, or `first` for those at its top. By default, the queue's name.
+          schema: { type: string }
+        - $ref: "#/components/parameters/Cadence"
+        - $ref: "#/components/parameters/Deadline"
+        - $ref: "#/components/parameters/Background"
+        - $ref: "#/components/parameters/BacklogMax"
+        - $ref: "#/components/parameters/KeepOutcomes"
+        - $ref: "#/components/parameters/DryRun"
+        - $ref: "#/components/parameters/Force"
+      responses:
+        "200":
+          description: The ledger has the change, unless this was a dry run.
+          content:
+            application/json:
+              schema: { $ref: "#/components/schemas/Fit" }
+        "400": { $ref: "#/components/responses/Problem" }
+        "401": { $ref: "#/components/responses/Problem" }
+        "403": { $ref: "#/components/responses/Forbidden" }
+        "404": { $ref: "#/components/responses/Problem", description: No queue can have this name. }
+        "409":
+          $ref: "#/components/responses/Problem"
+          description: It does not fit, and `detail` gives the workers and the disk that it needs. Or it exists with other keys or settings.
+        "422": { $ref: "#/components/responses/Problem", description: "The folder holds no keys, or the leader cannot build their circuit." }
+        "503": { $ref: "#/components/responses/Retry" }
+    patch:
+      operationId: setQueue
+      summary: Change a queue's settings if it still fits. A setting that is left out stays as it is
+      description: It is safe to repeat. After 503 or no answer the change may or may not be made, so ask again.
+      parameters:
+        - $ref: "#/components/parameters/Cadence"
+        - $ref: "#/components/parameters/Deadline"
+        - $ref: "#/components/parameters/Background"
+        - $ref: "#/components/parameters/BacklogMax"
+        - $ref: "#/components/parameters/KeepOutcomes"
+        - $ref: "#/components/parameters/DryRun"
+        - $ref: "#/components/parameters/Force"
+      responses:
+        "200":
+          description: The ledger has the change, unless this was a dry run.
+          content:
+            application/json:
+              schema: { $ref: "#/components/schemas/Fit" }
+        "400": { $ref: "#/components/responses/Problem" }
+        "401": { $ref: "#/components/responses/Problem" }
+        "403": { $ref: "#/components/responses/Forbidden" }
+        "404": { $ref: "#/components/responses/NoSuchQueue" }
+        "409": { $ref: "#/components/responses/Problem", description: "It would not fit, and `detail` gives the workers that it needs." }
+        "503": { $ref: "#/components/responses/Retry" }
+    delete:
+      operationId: removeQueue
+      summary: Take a queue out of service. Its outcomes can still be read
+      description: It is safe to repeat. After 503 or no answer the change may or may not be made, so ask again.
+      responses:
+        "204": { description: The ledger has the change. }
+        "401": { $ref: "#/components/responses/Problem" }
+        "403": { $ref: "#/components/responses/Forbidden" }
+        "404": { $ref: "#/components/responses/NoSuchQueue" }
+        "409": { $ref: "#/components/responses/Problem", description: One of its saved batches has no outcome yet. }
+        "503": { $ref: "#/components/responses/Retry" }
+  /v1/queues/{queue}/batches:
+    parameters: *inQueue
+    post:
+      operationId: submitBatchInQueue
+      summary: As POST /v1/batches, for this queue
+      parameters: *submitBatchParameters
+      requestBody: *submitBatchBody
+      responses: *submitBatchResponses
+  /v1/queues/{queue}/batches/{id}:
+    parameters: *inQueue
+    get:
+      operationId: getBatchInQueue
+      summary: As GET /v1/batches/{id}, for this queue
+      parameters: *getBatchParameters
+      responses: *getBatchResponses
+  /v1/queues/{queue}/batches/{id}/receipt:
+    parameters: *inQueue
+    get:
+      operationId: getReceiptInQueue
+      summary: As GET /v1/batches/{id}/receipt, for this queue
+      parameters: *getReceiptParameters
+      responses: *getReceiptResponses
+  /v1/queues/{queue}/batches/{id}/cancel:
+    parameters: *inQueue
+    post:
+      operationId: cancelBatchInQueue
+      summary: As POST /v1/batches/{id}/cancel, for this queue
+      parameters: *cancelBatchParameters
+      responses: *cancelBatchResponses
+  /v1/queues/{queue}/batches/{id}/timeline:
+    parameters: *inQueue
+    get:
+      operationId: getTimelineInQueue
+      summary: As GET /v1/batches/{id}/timeline, for this queue
+      parameters: *getTimelineParameters
+      responses: *getTimelineResponses
+  /v1/queues/{queue}/outcomes:
+    parameters: *inQueue
+    get:
+      operationId: listOutcomesInQueue
+      summary: As GET /v1/outcomes, for this queue
+      parameters: *listOutcomesParameters
+      responses: *listOutcomesResponses
+  /v1/queues/{queue}/outcomes/stream:
+    parameters: *inQueue
+    get:
+      operationId: followOutcomesInQueue
+      summary: As GET /v1/outcomes/stream, for this queue
+      parameters: *followOutcomesParameters
+      responses: *followOutcomesResponses
+  /v1/queues/{queue}/key:
+    parameters: *inQueue
+    get:
+      operationId: getKeyInQueue
+      summary: As GET /v1/key, for this queue
+      parameters: *getKeyParameters
+      responses: *getKeyResponses
+  /v1/queues/{queue}/keys:
+    parameters: *inQueue
+    get:
+      operationId: listKeysInQueue
+      summary: As GET /v1/keys, for this queue
+      responses: *listKeysResponses
+  /v1/queues/{queue}/keys/{name}/add:
+    parameters: *inQueue
+    post:
+      operationId: addKeysInQueue
+      summary: As POST /v1/keys/{name}/add, for this queue
+      parameters: *addKeysParameters
+      responses: *addKeysResponses
+  /v1/queues/{queue}/keys/{name}/switch:
+    parameters: *inQueue
+    post:
+      operationId: switchKeysInQueue
+      summary: As POST /v1/keys/{name}/switch, for this queue
+      parameters: *switchKeysParameters
+      responses: *switchKeysResponses
+  /v1/queues/{queue}/keys/{name}/remove:
+    parameters: *inQueue
+    post:
+      operationId: removeKeysInQueue
+      summary: As POST /v1/keys/{name}/remove, for this queue
+      parameters: *removeKeysParameters
+      responses: *removeKeysResponses
+  /v1/queues/{queue}/status:
+    parameters: *inQueue
+    get:
+      operationId: getStatusInQueue
+      summary: As GET /v1/status, for this queue
+      responses: *getStatusResponses
   /v1/cluster:
     get:
       operationId: getCluster
       summary: Every worker, and every slice of the batches being proven. For the dashboard; its fields may change
       responses:
         "200":
-          description: The leader's view.
+          description: The leader's view. A token for one queue sees no other queue's name or batches.
           content:
             application/json:
               schema: { $ref: "#/components/schemas/Snapshot" }
@@ -267,7 +492,7 @@ paths:
             application/json:
               schema: { $ref: "#/components/schemas/Draining" }
         "401": { $ref: "#/components/responses/Problem" }
-        "403": { $ref: "#/components/responses/Problem", description: The token's role does not allow this. }
+        "403": { $ref: "#/components/responses/Forbidden" }
         "404": { $ref: "#/components/responses/Problem" }
         "503": { $ref: "#/components/responses/Retry" }
   /v1/workers/{name}/revoke:
@@ -287,7 +512,7 @@ paths:
               schema: { $ref: "#/components/schemas/Revoked" }
         "400": { $ref: "#/components/responses/Problem" }
         "401": { $ref: "#/components/responses/Problem" }
-        "403": { $ref: "#/components/responses/Problem", description: The token's role does not allow this. }
+        "403": { $ref: "#/components/responses/Forbidden" }
         "409": { $ref: "#/components/responses/Problem", description: "4,096 names are revoked already." }
         "503": { $ref: "#/components/responses/Retry" }
   /metrics:
@@ -308,7 +533,7 @@ paths:
     get:
       operationId: getReadiness
       summary: Whether this coordinator can use the ledger, for a load balancer
-      description: It turns to 503 within 3 s of losing the ledger. A shortage of workers does not change it.
+      description: It turns to 503 within 3 s of losing the ledger, or if its workers all refuse to serve that ledger. A shortage of workers does not change it.
       security: []
       responses:
         "200": { description: It can. }
@@ -334,8 +559,50 @@ components:
       scheme: bearer
       description: >-
         Each token has a role. `read` may use every GET. `submit` may also submit and cancel batches. `admin` may do
-        everything. A request beyond its token's role gets 403. When a token is removed, its open connections are closed.
+        everything. A token may be for just one queue. It can then neither read nor touch another, nor change the fleet or
+        any queue's settings. A request beyond its token gets 403. When a token is removed, its open connections are closed.
   parameters:
+    Queue:
+      name: queue
+      in: path
+      required: true
+      description: The queue's name, of lower-case letters, digits and hyphens.
+      schema: { type: string }
+    Cadence:
+      name: cadence
+      in: query
+      description: How often a batch is expected, in seconds. That many have their time on the fleet reserved.
+      schema: { type: integer, minimum: 1 }
+    Deadline:
+      name: deadline
+      in: query
+      description: The wait that batches should stay under, in seconds. Giving one brings a queue out of the background.
+      schema: { type: integer, minimum: 1 }
+    Background:
+      name: background
+      in: query
+      description: Reserve nothing, and get the time that other queues leave.
+      schema: { type: boolean }
+    BacklogMax:
+      name: backlog_max
+      in: query
+      description: With this many batches waiting, new ones are refused.
+      schema: { type: integer, minimum: 1 }
+    KeepOutcomes:
+      name: keep_outcomes
+      in: query
+      description: Delete all but this many of the latest outcomes.
+      schema: { type: integer, minimum: 1 }
+    DryRun:
+      name: dry_run
+      in: query
+      description: Only say whether the queue would fit. The answer is 200 either way.
+      schema: { type: boolean, default: false }
+    Force:
+      name: force
+      in: query
+      description: Go ahead even if the queue does not fit. Deadlines may then be missed.
+      schema: { type: boolean, default: false }
     KeysName:
       name: name
       in: path
@@ -347,6 +614,16 @@ components:
   responses:
     Problem:
       description: The request is at fault, and would get the same answer again.
+      content:
+        application/problem+json:
+          schema: { $ref: "#/components/schemas/Problem" }
+    Forbidden:
+      description: The token's role does not allow this, or the token is for another queue.
+      content:
+        application/problem+json:
+          schema: { $ref: "#/components/schemas/Problem" }
+    NoSuchQueue:
+      description: There is no such queue.
       content:
         application/problem+json:
           schema: { $ref: "#/components/schemas/Problem" }
@@ -372,7 +649,7 @@ components:
       - batch_id
       type: object
     Batch:
-      description: A batch as the cluster reports it. Once it is published, its JSON is a receipt, as docs/protocol/SPEC.md defines one.
+      description: A batch as the cluster reports it. Once it is published, its JSON has the fields of a receipt, among others.
       oneOf:
       - description: Saved, and waiting its turn.
         properties:
@@ -425,7 +702,7 @@ components:
           description: The batch's place in the order.
           type: integer
         key:
-          description: The verifying key that its outcome is for, as 0x and the hex of keccak256("tutti/v1/key" ‖ key). It is absent until there is an outcome, and from outcomes of releases that had only one key.
+          description: The verifying key that its outcome is for, as 0x and the hex of keccak256("tutti/v1/key" ‖ key). It is absent until there is an outcome, and for a batch that a restore has lost.
           type:
           - string
           - 'null'
@@ -441,7 +718,7 @@ components:
       description: A batch being proven.
       properties:
         elapsed_ms:
-          description: Since its first order.
+          description: Since its first order, or since its seal if that was later.
           type: number
         id:
           description: Its id, once it is saved.
@@ -451,6 +728,12 @@ components:
         job:
           description: Its name since the upload.
           type: integer
+        open:
+          description: Whether its upload is still going on.
+          type: boolean
+        queue:
+          description: Its queue.
+          type: string
         round:
           description: The round under way.
           type: string
@@ -460,7 +743,9 @@ components:
             $ref: '#/components/schemas/SliceView'
           type: array
       required:
+      - queue
       - job
+      - open
       - round
       - elapsed_ms
       - slices
@@ -510,10 +795,10 @@ components:
           description: The release of Tutti that it runs.
           type: string
         silent_ms:
-          description: How long ago that was. A standby checks in every second.
+          description: How long ago that was, by its clock and the leader's. It checks in every second.
           type: integer
         up:
-          description: Whether the leader has heard from it in the last few seconds.
+          description: Whether it has checked in with the ledger in the last few seconds.
           type: boolean
         url:
           description: 'Where it serves this API: its `--api-url`.'
@@ -548,14 +833,10 @@ components:
           items:
             type: string
           type: array
-        workers_sharing_a_certificate:
-          description: How many workers show the certificate that all shared before each had its own. It lets its holder take any name.
-          type: integer
       required:
       - expires_at
       - rotating
       - workers_on_old_authority
-      - workers_sharing_a_certificate
       - revoked
       type: object
     Draining:
@@ -568,7 +849,7 @@ components:
       - draining
       type: object
     FetchProgress:
-      description: How far the workers have got with a set of keys that they do not prove with now. It prints as a sentence.
+      description: How far the workers have got with the set of keys beside a queue's current one. It prints as a sentence.
       properties:
         name:
           description: The set's name.
@@ -598,6 +879,31 @@ components:
       - workers_ready
       - workers_wanted
       - problems
+      type: object
+    Fit:
+      description: Whether a fleet can serve its queues with one more, or with one changed. It prints as a sentence.
+      properties:
+        disk_bytes:
+          description: The room for keys on the worker that has least, for each of its cores.
+          type: integer
+        disk_bytes_needed:
+          description: The room that the keys of all the queues take, for each core.
+          type: integer
+        fits:
+          description: Whether there are enough workers, with enough disk. A background queue needs only the disk.
+          type: boolean
+        workers:
+          description: The workers that are alive.
+          type: integer
+        workers_needed:
+          description: How many like them keep every cadence and every deadline, even if all queues send a batch at once.
+          type: integer
+      required:
+      - fits
+      - workers
+      - workers_needed
+      - disk_bytes
+      - disk_bytes_needed
       type: object
     KeyKind:
       description: Who could forge proofs for a set of keys. It prints as a sentence that says so.
@@ -672,16 +978,13 @@ components:
       - insecure
       type: object
     KeySets:
-      description: Every set of keys that a cluster has had.
+      description: Every set of keys that a queue has had.
       properties:
         fetching:
           anyOf:
           - $ref: '#/components/schemas/FetchProgress'
           - type: 'null'
-          description: How far they have got with the other set in service, if there are two.
-        proving:
-          description: The name of the set that the workers prove with now. They go over to another when a batch needs it.
-          type: string
+          description: How far the workers have got with the set that is in service beside the current one, if there is one.
         sets:
           description: In the order in which they were added.
           items:
@@ -689,7 +992,6 @@ components:
           type: array
       required:
       - sets
-      - proving
       type: object
     LedgerMember:
       description: One member of the replicated ledger.
@@ -729,6 +1031,17 @@ components:
         - what
         - job
         - round
+        type: object
+      - description: The batch's upload has ended. Until then its slices' inputs were still coming.
+        properties:
+          job:
+            type: integer
+          what:
+            const: sealed
+            type: string
+        required:
+        - what
+        - job
         type: object
       - description: A slice's reply for the round is complete, and `worker` delivered the last of it.
         properties:
@@ -825,7 +1138,7 @@ components:
         - what
         - worker
         type: object
-      - description: A worker was proven wrong, and gets no work for a while or until it restarts.
+      - description: A worker was proven wrong or is flapping, and gets no work for a while.
         properties:
           reason:
             type: string
@@ -880,6 +1193,107 @@ components:
       - status
       - detail
       type: object
+    Queue:
+      description: One queue's settings, and how it is doing.
+      properties:
+        admitting:
+          description: Whether a new batch would be taken now.
+          type: boolean
+        backlog:
+          description: Batches that are saved and have no outcome yet.
+          type: integer
+        backlog_max:
+          description: With this many batches waiting for their proofs, new ones are refused.
+          type: integer
+        cadence_s:
+          description: How often it expects a batch. That many have their time on the fleet reserved.
+          type: integer
+        core_seconds:
+          description: The time that workers' cores have spent on its batches, under the present leader.
+          type: number
+        deadline_s:
+          description: The wait that its batches should stay under. Null for a background queue, which gets the time that others leave.
+          type:
+          - integer
+          - 'null'
+        deadlines_missed:
+          description: How many of its proofs have ever come after their deadline.
+          type: integer
+        keep_outcomes:
+          description: How many of its latest outcomes the ledger keeps. Null if it keeps them all.
+          type:
+          - integer
+          - 'null'
+        keys:
+          description: The name of the keys that its new batches are saved under.
+          type: string
+        last_accepted:
+          description: The last id given out.
+          type: integer
+        last_published:
+          description: The last id that has an outcome.
+          type: integer
+        late:
+          description: Whether that is longer than the deadline.
+          type: boolean
+        name:
+          description: Its name.
+          type: string
+        oldest_wait_ms:
+          description: How long the oldest of the backlog has waited.
+          type: integer
+        open:
+          description: Uploads that the leader is still receiving.
+          type: integer
+        problems:
+          description: What is wrong with it, and what to do about that.
+          items:
+            type: string
+          type: array
+        workers_busy:
+          description: How many workers are on its batches now.
+          type: integer
+        workers_reserved:
+          description: How many workers its batches keep busy on average, with a margin. Null until that has been measured, and for a background queue.
+          type:
+          - number
+          - 'null'
+      required:
+      - name
+      - keys
+      - cadence_s
+      - backlog_max
+      - admitting
+      - backlog
+      - open
+      - last_accepted
+      - last_published
+      - oldest_wait_ms
+      - late
+      - deadlines_missed
+      - workers_busy
+      - core_seconds
+      - problems
+      type: object
+    Receipt:
+      description: All that a verifier needs besides the key, and all that may be shown to someone who must not learn the witness.
+      properties:
+        batch_id:
+          description: The batch's place in the order.
+          type: integer
+        proof:
+          description: The proof, as 0x and lower-case hex.
+          type: string
+        public_inputs:
+          description: The statement's words, each as 0x and lower-case hex.
+          items:
+            type: string
+          type: array
+      required:
+      - batch_id
+      - public_inputs
+      - proof
+      type: object
     Revoked:
       description: A worker's name is revoked, for good.
       properties:
@@ -917,6 +1331,9 @@ components:
     SliceView:
       description: One slice of a batch being proven.
       properties:
+        has_input:
+          description: Whether its input has come.
+          type: boolean
         replies:
           description: How many of its replies are in.
           type: integer
@@ -934,6 +1351,7 @@ components:
             type: integer
           type: array
       required:
+      - has_input
       - rounds_done
       - replies
       - workers
@@ -946,9 +1364,14 @@ components:
           items:
             $ref: '#/components/schemas/BatchView'
           type: array
+        queues:
+          description: Every queue, the oldest first.
+          items:
+            $ref: '#/components/schemas/Queue'
+          type: array
         summary:
           $ref: '#/components/schemas/Summary'
-          description: The totals.
+          description: The totals, as the oldest queue sees them.
         workers:
           description: Every worker that this leader has met.
           items:
@@ -956,6 +1379,7 @@ components:
           type: array
       required:
       - summary
+      - queues
       - workers
       - batches
       type: object
@@ -985,6 +1409,9 @@ components:
           type:
           - integer
           - 'null'
+        from_seal_ms:
+          description: From the end of the upload, its seal, to the outcome. For a batch that is sent while it fills, this is the wait.
+          type: integer
         leader:
           description: The coordinator that gave the batch its outcome.
           type: string
@@ -998,10 +1425,10 @@ components:
           description: Of those, the ones that were not needed.
           type: integer
         proving_ms:
-          description: From the first order to the outcome.
+          description: From the first order, or from the seal if that was later, to the outcome.
           type: number
         rounds_ms:
-          description: Each round's time, its combining included.
+          description: Each round's time after the seal, its combining included.
           items:
             type: number
           type: array
@@ -1011,7 +1438,7 @@ components:
           - integer
           - 'null'
         split_ms:
-          description: Cutting the batch into its slices' inputs.
+          description: Cutting up what was left of the batch at the end of its upload.
           type:
           - integer
           - 'null'
@@ -1029,12 +1456,15 @@ components:
         work:
           description: The cost of all the tasks that were reported, in MSMs.
           type: number
+        work_before_seal:
+          description: The part of `work` that was reported before the seal.
+          type: number
         work_duplicate:
           description: The part of `work` that was done twice or thrown away.
           type: number
       type: object
     Status:
-      description: The cluster's health, as its leader sees it.
+      description: The health of the cluster and of one of its queues, as the leader sees it.
       properties:
         admitting:
           description: Whether a new batch would be taken now.
@@ -1043,10 +1473,12 @@ components:
           description: Batches that are saved and have no outcome yet.
           type: integer
         circuit:
-          $ref: '#/components/schemas/Circuit'
-          description: What the cluster proves.
+          anyOf:
+          - $ref: '#/components/schemas/Circuit'
+          - type: 'null'
+          description: What the queue proves. Null while the leader cannot open its keys.
         coordinators:
-          description: The coordinators that the leader has heard of in the last day, by name.
+          description: The coordinators that have been up in the last day, by name.
           items:
             $ref: '#/components/schemas/Coordinator'
           type: array
@@ -1056,7 +1488,10 @@ components:
           - type: 'null'
           description: When the certificates expire, and whose are old or revoked.
         deadline_ms:
-          description: The wait that operators want batches to stay under.
+          description: The wait that operators want batches to stay under; 0 for a background queue.
+          type: integer
+        deadlines_missed:
+          description: How many proofs have ever come after that.
           type: integer
         epoch:
           description: Rises with each change of leader.
@@ -1065,8 +1500,10 @@ components:
           description: Whether the keys come from the public test seed, so that anyone can forge proofs.
           type: boolean
         keys:
-          $ref: '#/components/schemas/KeyKind'
-          description: Who could forge proofs.
+          anyOf:
+          - $ref: '#/components/schemas/KeyKind'
+          - type: 'null'
+          description: Who could forge proofs. Null while the leader cannot open the queue's keys.
         keys_missing:
           description: Keys that live workers have still to fetch.
           type: integer
@@ -1095,6 +1532,14 @@ components:
           items:
             type: string
           type: array
+        queue:
+          description: The queue that this is about.
+          type: string
+        queues:
+          description: Every queue that the caller's token is for, the oldest first.
+          items:
+            $ref: '#/components/schemas/Queue'
+          type: array
         ready:
           description: Whether every expected worker is alive and holds all its keys.
           type: boolean
@@ -1105,6 +1550,7 @@ components:
       - name
       - leader
       - epoch
+      - queue
       - admitting
       - ready
       - workers
@@ -1112,14 +1558,17 @@ components:
       - backlog
       - last_accepted
       - last_published
+      - last_pruned
       - deadline_ms
+      - deadlines_missed
       - problems
-      - keys
       - insecure_keys
-      - circuit
+      - queues
+      - coordinators
+      - ledger
       type: object
     Summary:
-      description: The cluster in a few numbers.
+      description: The fleet in a few numbers, as the clients of one queue see it.
       properties:
         alive:
           description: Workers that are connected, answering, and neither hung nor in quarantine.
@@ -1257,11 +1706,16 @@ components:
         name:
           description: Its name.
           type: string
+        queue:
+          description: The queue whose batch it is working on, if any.
+          type:
+          - string
+          - 'null'
         release:
           description: The release of Tutti that it runs.
           type: string
         slices:
-          description: The slices that it starts on. A spare has none.
+          description: The oldest queue's slices that it starts on. A spare has none.
           items:
             type: integer
           type: array
@@ -1278,6 +1732,7 @@ components:
       - name
       - host
       - kernels
+      - release
       - cores
       - state
       - slices
@@ -1304,7 +1759,7 @@ components:
           description: With fewer alive, new batches are refused.
           type: integer
         quarantined:
-          description: How many are in quarantine for a wrong reply.
+          description: How many are in quarantine, for a wrong reply or for flapping.
           type: integer
       required:
       - alive

@@ -2,6 +2,8 @@
 
 import http.client
 import json
+import re
+import select
 import ssl
 import time
 from dataclasses import dataclass
@@ -24,16 +26,51 @@ class Answer:
 
 
 class Api:
-    def __init__(self, urls, token, record, ca=None):
+    """For a `queue`, each route that queues have goes to that queue's. The record has the route that was asked for."""
+
+    def __init__(self, urls, token, record, ca=None, queue=None):
         self.urls, self.token, self.record, self.ca = [urlsplit(url) for url in urls], token, record, ca
+        self.queue = queue
 
     def get(self, at, path, **note):
         return self.exchange(at, "GET", path, **note)
 
     def post(self, at, batch, key=None, rewind=False, **options):
-        headers = {"Content-Type": "application/octet-stream"} | ({"Idempotency-Key": key} if key else {})
-        path = "/v1/batches?rewind=true" if rewind else "/v1/batches"
+        path, headers = upload_request(key, rewind)
         return self.exchange(at, "POST", path, batch.body, headers, batch=batch.name, key=key, **options)
+
+    def stream(self, at, batch, key, rewind, pieces, seals=True, **note):
+        """Uploads in chunks, as `pieces` gives them. Unless it `seals`, it hangs up in place of ending the body."""
+        at %= len(self.urls)
+        began, answer, error, sealed = self.record.now(), Answer(), None, None
+        connection, (path, headers) = self.connect(at, TIMEOUT_S), upload_request(key, rewind)
+        is_answered = lambda: has_input(connection)
+        try:
+            connection.putrequest("POST", self.routed(path))
+            for name, value in (headers | self.authorization() | {"Transfer-Encoding": "chunked"}).items():
+                connection.putheader(name, value)
+            connection.endheaders()
+            for piece in pieces:
+                if is_answered():
+                    break
+                if piece:
+                    connection.send(b"%x\r\n%b\r\n" % (len(piece), piece))
+            if seals and not is_answered():
+                sealed = self.record.now()
+                connection.send(b"0\r\n\r\n")
+            if sealed or is_answered():
+                answer = decode(connection.getresponse())
+            else:
+                error = "hung up unsealed"
+        except (OSError, http.client.HTTPException) as trouble:
+            error = repr(trouble)
+        finally:
+            connection.close()
+        self.record.write(
+            "http", began=began, to=at, method="POST", path=path, sent=bool(sealed), error=error, stranger=False,
+            **vars(answer), batch=batch.name, key=key, streamed=True, sealed=sealed, **note,
+        )  # fmt: skip
+        return answer
 
     def cancel(self, at, batch_id, **options):
         return self.exchange(at, "POST", f"/v1/batches/{batch_id}/cancel", **options)
@@ -52,7 +89,7 @@ class Api:
         try:
             connection.connect()
             sent = hang_up != "midway"
-            connection.request(method, path, body if sent else body[: len(body) // 2], headers)
+            connection.request(method, self.routed(path), body if sent else body[: len(body) // 2], headers)
             if hang_up:
                 error = f"hung up {hang_up}"
                 time.sleep(began % 0.03)  # Before, during or after the save.
@@ -73,7 +110,8 @@ class Api:
         began, seen, first = self.record.now(), [], after
         connection = self.connect(at % len(self.urls), TIMEOUT_S)
         try:
-            connection.request("GET", "/v1/outcomes/stream", None, self.authorization() | {"Last-Event-ID": str(after)})
+            headers = self.authorization() | {"Last-Event-ID": str(after)}
+            connection.request("GET", self.routed("/v1/outcomes/stream"), None, headers)
             response = connection.getresponse()
             while response.status == 200 and keep_going() and len(seen) < 8 and (line := response.readline()):
                 if line.startswith(b"data:") and line.endswith(b"\n"):
@@ -90,7 +128,7 @@ class Api:
         """Makes a request that may be held for long, and returns when the coordinator ends it."""
         began, status, connection = self.record.now(), None, self.connect(at, HOLD_S_MAX)
         try:
-            connection.request("GET", path, None, self.authorization())
+            connection.request("GET", self.routed(path), None, self.authorization())
             response = connection.getresponse()
             status = response.status
             while self.record.now() < began + HOLD_S_MAX and response.readline():
@@ -100,6 +138,11 @@ class Api:
         finally:
             connection.close()
         self.record.write("held", began=began, to=at, path=path, status=status)
+
+    def routed(self, path):
+        if self.queue and re.match("/v1/(batches|outcomes|key|status)", path):
+            return path.replace("/v1/", f"/v1/queues/{self.queue}/", 1)
+        return path
 
     def authorization(self, token=None):
         return {} if token == "" else {"Authorization": f"Bearer {token or self.token}"}
@@ -111,6 +154,17 @@ class Api:
         return http.client.HTTPSConnection(
             url.netloc, timeout=timeout, context=ssl.create_default_context(cafile=self.ca)
         )
+
+
+def upload_request(key, rewind):
+    headers = {"Content-Type": "application/octet-stream"} | ({"Idempotency-Key": key} if key else {})
+    return "/v1/batches?rewind=true" if rewind else "/v1/batches", headers
+
+
+def has_input(connection):
+    poll = select.poll()
+    poll.register(connection.sock, select.POLLIN)
+    return bool(poll.poll(0))
 
 
 def decode(response):

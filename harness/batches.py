@@ -8,7 +8,9 @@ import threading
 from dataclasses import dataclass
 from pathlib import Path
 
-COUNT_AT, CHECKPOINT_AT, CHECKPOINT_BYTES, PAYMENT_BYTES = 32, 36, 64, 116
+import blobs
+
+CHECKPOINT_AT, CHECKPOINT_BYTES, COUNT_AT, PAYMENT_BYTES, END_BYTES = 32, 64, 96, 116, 4
 POISON_LETTERS = {"abort": ord("a"), "loop": ord("l")}
 LOWEST_BYTE_OF = {"amount": 15, "nonce": 19, "signature": 115}
 
@@ -17,6 +19,7 @@ LOWEST_BYTE_OF = {"amount": 15, "nonce": 19, "signature": 115}
 class Batch:
     name: str
     body: bytes
+    has_blobs: bool = False
 
     @property
     def start(self):
@@ -24,7 +27,13 @@ class Batch:
 
     @property
     def end(self):
-        return self.body[-CHECKPOINT_BYTES:]
+        after = END_BYTES + (blobs.POINT_BYTES if self.has_blobs else 0)
+        return self.body[-after - CHECKPOINT_BYTES : -after]
+
+    def distinctive_offsets(self):
+        """Where words lie that no earlier batch has: the signatures, and the last checkpoint."""
+        signatures = [at + PAYMENT_BYTES - 32 for at in payment_offsets(self.body)]
+        return [*signatures[:2], len(self.body) - END_BYTES - 64, len(self.body) - END_BYTES - 32]
 
 
 def generated(tutti, folder, keys, seed):
@@ -46,14 +55,16 @@ def stored(folder):
 class Supply:
     """Makes batches ahead of need, and tells the record what each is before anyone sends it."""
 
-    def __init__(self, bodies, record):
+    def __init__(self, bodies, record, has_blobs=False):
+        self.has_blobs = has_blobs
+        self.slices_min = 2  # A marker for a slice that the keys lack would poison nothing.
         self.record, self.ready, self.serial, self.last = record, queue.Queue(16), itertools.count(), None
         threading.Thread(target=self.fill, args=(bodies,), daemon=True).start()
 
     def fill(self, bodies):
         try:
             for n, body in enumerate(bodies):
-                self.ready.put(self.describe(body, "valid", place=n, public_inputs=public_inputs(body)))
+                self.ready.put(self.describe(body, "valid", place=n, public_inputs=self.public_inputs(body)))
         finally:
             while True:
                 self.ready.put(None)
@@ -66,7 +77,12 @@ class Supply:
 
     def aside(self, body):
         """A valid batch from another chain of states."""
-        return self.describe(body, "valid", public_inputs=public_inputs(body))
+        return self.describe(body, "valid", public_inputs=self.public_inputs(body))
+
+    def empty(self, checkpoint, random):
+        """A valid batch of no payments, which starts and ends at any checkpoint."""
+        point = random.randrange(blobs.ORDER).to_bytes(blobs.POINT_BYTES, "big") if self.has_blobs else b""
+        return self.aside(self.last.body[:CHECKPOINT_AT] + checkpoint + bytes(END_BYTES) + point)
 
     def invalid(self, random, original=None):
         """Well formed, with one bit of one payment changed. By default it is a copy of the last valid batch."""
@@ -74,13 +90,13 @@ class Supply:
         payment, at = random.choice(list(enumerate(payment_offsets(body))))
         flaw = random.choice(list(LOWEST_BYTE_OF))
         body[at + LOWEST_BYTE_OF[flaw]] ^= 1
-        return self.describe(body, "invalid", payment=payment, flaw=flaw, public_inputs=public_inputs(body))
+        return self.describe(body, "invalid", payment=payment, flaw=flaw, public_inputs=self.public_inputs(body))
 
     def poisoned(self, how, random):
         """The last valid batch, with the marker at which `tutti-poisoned` goes wrong in one of the first two slices."""
-        victim = random.randrange(2)
+        victim = random.randrange(min(2, self.slices_min))
         body = self.last.body + b"POISON" + bytes([POISON_LETTERS[how], victim])
-        return self.describe(body, "poisoned", flaw=how, slice=victim, public_inputs=public_inputs(self.last.body))
+        return self.describe(body, "poisoned", flaw=how, slice=victim, public_inputs=self.public_inputs(self.last.body))
 
     def refusable(self, random):
         """A batch that must not be saved, and the length to claim for it."""
@@ -94,26 +110,27 @@ class Supply:
             ("foreign", "another circuit", body[:8] + b"random".ljust(16, b"\0") + body[24:], None),
             ("foreign", "another chain", body[:24] + random.randbytes(8) + body[32:], None),
             ("oversized", "a terabyte", body[:4096], 1 << 40),
-            ("miscounted", "2^32 - 1 payments", body[:COUNT_AT] + b"\xff" * 4 + body[CHECKPOINT_AT:], None),
+            ("miscounted", "2^32 - 2 payments", body[:COUNT_AT] + b"\xff\xff\xff\xfe" + body[COUNT_AT + 4 :], None),
         ])  # fmt: skip
         return self.describe(body, kind, flaw=flaw), length
 
     def describe(self, body, kind, **facts):
-        batch = Batch(f"{kind}-{next(self.serial)}", bytes(body))
+        batch = Batch(f"{kind}-{next(self.serial)}", bytes(body), self.has_blobs)
         if "public_inputs" in facts:
-            [facts["payments"]] = struct.unpack_from(">I", body, COUNT_AT)
+            facts["payments"] = len(list(payment_offsets(body)))
         self.record.write("batch", name=batch.name, kind=kind, bytes=len(body), **facts)
         return batch
 
-
-def public_inputs(body):
-    batch = Batch("", bytes(body))
-    return ["0x" + (batch.start + batch.end)[at : at + 32].hex() for at in range(0, 128, 32)]
+    def public_inputs(self, body):
+        batch = Batch("", bytes(body), self.has_blobs)
+        checkpoints = ["0x" + (batch.start + batch.end)[at : at + 32].hex() for at in range(0, 128, 32)]
+        return checkpoints + (blobs.public_inputs(body, payment_offsets(body)) if self.has_blobs else [])
 
 
 def payment_offsets(body):
-    at = CHECKPOINT_AT + CHECKPOINT_BYTES
-    while at < len(body):
+    """For a batch with no padding before its end, such as `tutti generate` makes."""
+    at = COUNT_AT
+    while body[at : at + END_BYTES] != bytes(END_BYTES):
         payments, body_bytes, words = struct.unpack_from(">III", body, at)
         at += 12
         yield from range(at, at + payments * PAYMENT_BYTES, PAYMENT_BYTES)

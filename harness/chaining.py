@@ -1,8 +1,11 @@
 """What the chain of states and the cancels allow each id's outcome to be, worked out from the record alone."""
 
+import math
 import re
 from dataclasses import dataclass
 
+SAVED_KINDS = ("valid", "invalid", "poisoned")
+BINDING_ROWS = 12  # For each slot.
 POISON_REASONS = {"abort": "crashed", "loop": "--check-time"}
 
 
@@ -17,9 +20,10 @@ class Upload:
 
 
 def uploads(history, posts):
-    """The submissions that these requests belong to. The first request says whether a submission rewinds."""
+    """The submissions that these requests belong to. The first that sent a whole batch says what a submission is."""
     found = {}
-    for post in sorted(posts, key=lambda post: post["began"]):
+    is_refusable = lambda post: history.batches[post["batch"]]["kind"] not in SAVED_KINDS
+    for post in sorted(posts, key=lambda post: (not post["sent"], is_refusable(post), post["began"])):
         upload = Upload(history.batches[post["batch"]], post["query"].get("rewind") == "true", post["began"], post["line"])
         found.setdefault(post["key"] or post["line"], upload)
     return found
@@ -39,9 +43,9 @@ def objection(history, upload, outcome, last_proof):
     """Why this upload cannot have had this outcome, as (promise, words), or None if it can."""
     batch, batch_id, reason = upload.batch, outcome["batch_id"], outcome.get("reason", "")
     name = f"id {batch_id} is {batch['name']} (line {upload.line})"
-    if batch["kind"] not in ("valid", "invalid", "poisoned"):
+    if batch["kind"] not in SAVED_KINDS:
         return "refusals", f"{name}, which is {batch['kind']}"
-    is_astray = not upload.rewinds and last_proof and batch["public_inputs"][:2] != last_proof["public_inputs"][2:]
+    is_astray = not upload.rewinds and last_proof and batch["public_inputs"][:2] != last_proof["public_inputs"][2:4]
     if outcome["state"] == "published":
         if batch["kind"] != "valid" or outcome["public_inputs"] != batch["public_inputs"]:
             return "P2", f"{name}, and was published with other inputs"
@@ -55,7 +59,7 @@ def objection(history, upload, outcome, last_proof):
             return "chain", f"{name}, and does not start where id {last_proof['batch_id']} ended, not: {reason}"
     elif not last_proof and not upload.rewinds and names(reason, f"batch {batch_id - 1}"):
         parents = [history.batches[ack["batch"]] for ack in history.acks if ack["body"]["batch_id"] == batch_id - 1]
-        if any(parent["public_inputs"][2:] != batch["public_inputs"][:2] for parent in parents):
+        if any(parent["public_inputs"][2:4] != batch["public_inputs"][:2] for parent in parents):
             return "chain", f"{name}, which is no child of id {batch_id - 1}: {reason}"
     elif batch["kind"] == "valid":
         return "failures", f"{name}, and failed: {reason}"
@@ -63,9 +67,17 @@ def objection(history, upload, outcome, last_proof):
         if not names(reason, f"slice {batch['slice']}") or POISON_REASONS[batch["flaw"]] not in reason:
             return "poison", f"{name}: slice {batch['slice']} makes the circuit {batch['flaw']}, not: {reason}"
     else:
-        payment, index = batch["payment"], batch["payment"] // history.key_set_of(outcome).get("per_slice", 1)
+        payment, index = batch["payment"], slice_of(batch["payment"], history.key_set_of(outcome))
         if not names(reason, f"payment {payment}") or not names(reason, f"slice {index}"):
             return "failures", f"{name}: payment {payment} in slice {index} has a bad {batch['flaw']}, not: {reason}"
+
+
+def slice_of(payment, key_set):
+    """The slice that has a payment's slot. A plain slice follows each group of hash slices: see docs/payments.md."""
+    index = payment // key_set.get("per_slice", 1)
+    hash_slices = key_set.get("hash_slices")
+    binding = math.ceil(key_set["capacity"] * BINDING_ROWS / 2 ** key_set["rows_log2"]) if key_set.get("blobs") else 0
+    return binding + index + (index // hash_slices if hash_slices else 0)
 
 
 def names(reason, what):

@@ -10,20 +10,24 @@ from concurrent.futures import ProcessPoolExecutor
 
 import operation_promises  # noqa: F401 (it adds its checks to the list)
 import promises
+import queue_promises  # noqa: F401
 import record
-from history import History, verify
+from history import History, queues_of, verify
 
 SHOWN_MAX = 8
 
 
 def main(path):
-    history = History(record.read(path))
-    violations = [violation for check in promises.CHECKS for violation in check(history)]
-    violations += bad_proofs(history)
-    report(history)
+    events, violations = record.read(path), []
+    for queue in queues_of(events):
+        history = History(events, queue)
+        violations += [violation for check in promises.CHECKS for violation in check(history)]
+        violations += bad_proofs(history)
+        report(history)
     by_promise = defaultdict(list)
     for promise, event, text in violations:
-        by_promise[promise].append(f"VIOLATION of {promise}, line {event['line']}, at {event['at']:.1f} s: {text}")
+        where = f"line {event['line']}, at {event['at']:.1f} s" + f", in {event.get('queue')}" * ("queue" in event)
+        by_promise[promise].append(f"VIOLATION of {promise}, {where}: {text}")
     for promise, lines in by_promise.items():
         print(
             *lines[:SHOWN_MAX],
@@ -57,9 +61,14 @@ def rejection(key, receipt):
 def report(history):
     events = history.events
     sent = Counter(history.batches[name]["kind"] for name in {post["batch"] for post in history.posts})
-    print(f"\nSeed {history.run['seed']}, {history.circuit}, {len(history.http)} requests")
+    print(f"\nQueue {history.queue or 'default'}, seed {history.run['seed']}, {history.circuit}, {len(history.http)} requests")
     print("Batches sent:", tally(sent))
     print("Uploads:", tally(Counter(str(post["status"] or "unanswered") for post in history.posts)))
+    if streamed := [post for post in history.posts if post.get("streamed")]:
+        end_of = lambda post: f"{'sealed' if post['sent'] else 'unsealed'} and {post['status'] or 'unanswered'}"
+        print("Of those, in chunks:", tally(Counter(map(end_of, streamed))))
+    if events["removed"]:
+        print(f"Removed and added again: {len(events['removed'])} times")
     print("Outcomes:", tally(Counter(outcome["state"] for outcome in history.outcomes.values())))
     reasons = [outcome["reason"] for outcome in history.outcomes.values() if outcome["state"] == "failed"]
     kind = lambda reason: "cancelled" if "cancelled" in reason else "invalid" if "slice" in reason else "off the chain"
@@ -76,7 +85,8 @@ def report(history):
     cancels = (call for calls in history.cancels.values() for call in calls)
     print("Cancels:", tally(Counter(str(call["status"] or "unanswered") for call in cancels)))
     print("Epochs of leadership:", history.epoch.ever())
-    if faults := events["fault"]:
+    if events["mended"]:
+        faults = events["fault"]
         survived = sum(event["recovered"] for event in events["mended"])
         kinds = {fault["fault"] for fault in faults}
         print(f"Faults: {survived} survived of {len(events['mended'])}, of {len(kinds)} kinds")
@@ -116,7 +126,7 @@ def least_age_when_last_read(history):
 
 def report_waits(history):
     phases, jams = defaultdict(list), list(poison_jams(history))
-    for wait in history.events["wait"]:
+    for wait in (wait for wait in history.events["wait"] if not history.may_be_removed(wait)):
         if history.batches[wait["batch"]]["kind"] == "valid" and wait["phase"] not in (
             "trials",
             "overload",

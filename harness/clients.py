@@ -21,12 +21,13 @@ REWIND = True
 # The meddler acts once in about this many batches.
 MEDDLING_GAP = 4
 REREAD_EVERY_S = 10
+RUN_NAME = f"{time.time_ns():x}"
 
 
 class Clients:
     def __init__(self, api, supply, record, seed):
         self.api, self.supply, self.record, self.seed = api, supply, record, seed
-        self.serial, self.run_name = itertools.count(), f"{time.time_ns():x}"
+        self.serial = itertools.count()
         self.stopped, self.sending = threading.Event(), threading.Event()
         self.senders, self.helpers, self.keyed = [], [], []
         self.sent = self.last_acknowledged = self.last_finished = 0
@@ -61,7 +62,8 @@ class Clients:
         return Random(f"{self.seed}/{next(self.serial)}")
 
     def new_key(self):
-        return f"{self.run_name}-{next(self.serial)}"
+        """Every queue's clients count alike, so they often use a key that another queue has used."""
+        return f"{RUN_NAME}-{next(self.serial)}"
 
     def pace(self):
         random = self.random()
@@ -158,18 +160,21 @@ class Clients:
         while not self.stopped.is_set():
             answer = self.api.post(at, batch, key, rewind)
             if answer.status == 202:
-                if answer.body["batch_id"] > self.last_acknowledged:
-                    self.tail = batch.end
-                self.last_acknowledged = max(self.last_acknowledged, answer.body["batch_id"])
-                if key:  # One entry for each body, so that the pest can be sure that two entries differ.
-                    self.keyed = [entry for entry in self.keyed[-15:] if entry[0].body != batch.body] + [(batch, key)]
-                    self.first_keyed = self.first_keyed or (batch, key)
+                self.note_saved(answer.body["batch_id"], batch, key, rewind)
                 return answer.body["batch_id"], refusals
             if answer.status not in (None, 408, 429, 503) or not retries:
                 break
             refusals, at = refusals + bool(answer.status), at + 1
             self.stopped.wait(answer.pause_s())
         return None, refusals
+
+    def note_saved(self, batch_id, batch, key, rewind):
+        if batch_id > self.last_acknowledged:
+            self.last_acknowledged, self.tail = batch_id, batch.end
+        if key:  # One entry for each body, so that the pest can be sure that two entries differ.
+            others = [entry for entry in self.keyed[-15:] if entry[0].body != batch.body]
+            self.keyed = [*others, (batch, key, rewind)]
+            self.first_keyed = self.first_keyed or (batch, key, rewind)
 
     def await_outcome(self, batch_id, at):
         """Returns "published", "failed" or "pruned", or None if the clients are stopped first."""
@@ -233,13 +238,15 @@ class Clients:
         while not self.stopped.wait(random.uniform(0.2, 1)):
             if len(keyed := self.keyed) < 2 or not self.sending.is_set():
                 continue
-            at, ((batch, key), (other, _)) = random.randrange(len(self.api.urls)), random.sample(keyed, 2)
+            at, ((batch, key, rewind), (other, _, _)) = random.randrange(len(self.api.urls)), random.sample(keyed, 2)
             token = random.choice(["", "wrong", self.api.token[:-1], self.api.token + "0"])
-            match random.randrange(8):
+            match random.randrange(9):
                 case 0 | 1:
-                    self.api.post(at, batch, key)
+                    self.api.post(at, batch, key, rewind)
                 case 2:
-                    self.api.post(at, other, key, reuses_key=True)
+                    self.api.post(at, other, key, rewind, reuses_key=True)
+                case 8:
+                    self.api.post(at, batch, key, not rewind, reuses_key=True)
                 case 3:
                     self.api.post(at, batch, self.new_key(), hang_up="midway")
                 case 4:

@@ -22,6 +22,8 @@ class Cluster:
         self.tutti, self.folder, self.record, self.isolated, self.nodes = tutti, folder, record, isolated, []
         self.credentials, self.token_name = folder / "credentials", "admin"
         self.key_sets = ["first", "second"]  # The current one comes first.
+        self.tenants = {}  # The clients of each queue but the first.
+        self.strangers = {}  # For each queue with blobs, the one who rebuilds its state.
         self.slices = None  # Known once the cluster answers.
         self.up_log = folder.parent / "up.log"
         with open(self.up_log, "w") as log:
@@ -77,9 +79,9 @@ class Cluster:
     def ledger_is_whole(self):
         return not self.ledgers or self.ledger("status").returncode == 0
 
-    def ledger(self, command):
+    def ledger(self, *words):
         flags = [flag for flag in self.ledgers[0].argv if flag.startswith(("--members=", "--credentials="))]
-        return subprocess.run([self.tutti, "ledger", command, *flags], capture_output=True, text=True)
+        return subprocess.run([self.tutti, "ledger", *words, *flags], capture_output=True, text=True)
 
     def certify(self, worker):
         """Makes a certificate for a worker of this name, and returns the file that holds it and its key."""

@@ -1,10 +1,11 @@
 """The faults. Each is a function that breaks something, waits, and mends it.
 
-Two decks are dealt at once, each shuffled by the seed: one for the workers, and one for all else. Only the second
-touches the ledger, and it waits for every member to work after each fault. So at most one ledger disk of three is ever bad,
+Three decks are dealt at once, each shuffled by the seed: one for the workers, one for the queues, and one for all else.
+Only the last touches the ledger, and it waits for every member to work after each fault. So at most one ledger disk of three is ever bad,
 or two of five, except in `roll_back`, which keeps the good disks and puts them back.
 """
 
+import os
 import re
 import signal
 import subprocess
@@ -13,9 +14,13 @@ import time
 from contextlib import contextmanager
 from functools import partial
 
+import bad_bits
+import blobs
 import network
 import operations
+import queues
 import strangers
+import streams
 import trials
 from clients import RECOVERY_S_MAX, REWIND
 from cluster import kill, names, start
@@ -27,13 +32,14 @@ DELIVERY_S_MAX = 0.5
 QUEUED_POISONS = 4
 ALL_LYING_S = 15
 HOLD_TRIES_MAX = 5
-TASKS = ["A", "B", "C", "Z", "H0", "H1", "H2", "H3", "H4", "Values", "Opening"]
+TASKS = ["A", "B", "C", "Z", "R1", "R2", "R3", "H3", "H4", "Values", "Opening"]
 
 
 class Dealer:
     """Deals one deck, and finds the victims."""
 
     workers_lock = threading.Lock()  # Held by whoever starts or stops workers.
+    visitor_lock = threading.Lock()  # Held by whoever removes the queue `visitor`, or needs it there.
 
     def __init__(self, cluster, clients, random):
         self.cluster, self.clients, self.record, self.random = cluster, clients, cluster.record, random
@@ -55,6 +61,10 @@ class Dealer:
             with self.workers_lock:
                 WORKER_FAULTS[name](self)
                 recovered = self.demand_ready()
+        elif name in TENANT_FAULTS:
+            TENANT_FAULTS[name](self)
+            self.record.write("mended", fault=name, recovered=not self.record.stuck)
+            return not self.record.stuck
         else:
             (OTHER_FAULTS | OPERATIONS)[name](self)
             start(self.cluster.coordinators + self.cluster.ledgers)
@@ -239,7 +249,7 @@ def lie_together(dealer):
     """
     clients, misbehaviour = (
         dealer.clients,
-        "stale:" + dealer.random.choice(["A", "B", "C", "H0", "H1", "H2", "Opening"]),
+        "stale:" + dealer.random.choice(["A", "B", "C", "R1", "R2", "R3", "Opening"]),
     )
     with dealer.workers_lock:
         liars = dealer.strike(dealer.cluster.workers, may_lie=True, misbehave=misbehaviour)
@@ -303,15 +313,13 @@ def named_hung(status):
 
 
 def poison(how, dealer):
-    """A batch that makes whoever builds one slice's witness abort or loop."""
-    workers = dealer.strike(dealer.cluster.workers)
+    """A batch that makes the circuit's code abort or loop on one slice."""
+    dealer.strike(dealer.cluster.workers)
     send_poison(how, dealer)
-    kill(workers)  # Some may still be in the loop.
-    start(workers)
 
 
 def poison_behind_others(dealer):
-    """Batches that abort their workers, each sent while one or two valid batches are still ahead of it."""
+    """Batches that make the circuit's code abort, each sent while one or two valid batches are still ahead of it."""
     clients = dealer.clients
     dealer.strike(dealer.cluster.workers)
     for _ in range(QUEUED_POISONS):
@@ -321,12 +329,10 @@ def poison_behind_others(dealer):
         send_poison("abort", dealer)
         if not dealer.demand_ready():
             break
-    for worker in dealer.cluster.workers:
-        worker.asked_to_exit = False
 
 
 def send_poison(how, dealer):
-    """Takes a poisoned batch to its outcome, and counts the deaths. Dead workers are started again at once."""
+    """Takes a poisoned batch to its outcome, and counts the deaths. There must be none."""
     clients, workers = dealer.clients, dealer.cluster.workers
     batch, key, began = clients.supply.poisoned(how, dealer.random), clients.new_key(), dealer.record.now()
     batch_id, deaths, queued = None, 0, False
@@ -336,7 +342,6 @@ def send_poison(how, dealer):
         for worker in workers:
             deaths += not worker.running()
             worker.start()
-            worker.asked_to_exit = True
         if batch_id is None:
             answer = clients.api.post(dealer.random.randrange(3), batch, key, rewind=True)
             batch_id = answer.body["batch_id"] if answer.status == 202 else None
@@ -345,8 +350,6 @@ def send_poison(how, dealer):
         time.sleep(0.2)
         return seen and seen["state"] in ("published", "failed")
 
-    for worker in workers:
-        worker.asked_to_exit = True
     dealer.record.demand("poison", f"the batch has an outcome during {dealer.name}", has_outcome, RECOVERY_S_MAX)
     deaths += sum(not worker.running() for worker in workers)
     dealer.record.write("poison", began=began, batch_id=batch_id, deaths=deaths, queued=queued)
@@ -483,11 +486,13 @@ def held_batch(dealer):
 def flip_bit(dealer):
     """A bit flips in one member's copy of a waiting batch, and then the leader dies, so that the copy has to be read.
 
-    Each member has a turn, since clients cannot know which one the coordinators read.
+    Each member has a turn, since clients cannot know which one the coordinators read. Its guard sleeps meanwhile, or it
+    would replace the copy before anything had to read it.
     """
     cluster, demand = dealer.cluster, partial(dealer.record.demand, "copies", within_s=RECOVERY_S_MAX)
     for place, member in enumerate(dealer.strike(cluster.ledgers)):
         with held_batch(dealer) as (batch, batch_id):
+            os.kill(member.pid, signal.SIGSTOP)
             demand(f"a bit flips on {member.name}", lambda: member.flip_bit(batch.body[:4096]))
             finding = f"member {place} has a damaged copy of the body of batch {batch_id}"
             demand(f"the ledger's status says: {finding}", lambda: finding in cluster.ledger("status").stdout)
@@ -495,7 +500,15 @@ def flip_bit(dealer):
             kill(leader)
             start(leader)
         demand(f"batch {batch_id} is proven from the good copies", lambda: dealer.clients.last_finished >= batch_id)
+        os.kill(member.pid, signal.SIGCONT)
         demand("no copy is damaged any more", cluster.ledger_is_whole)
+
+
+def flip_point(dealer):
+    """A bit flips in the leader's copies of a saved batch's point. The circuit takes any point, so no witness shows it."""
+    inkwell = Dealer(dealer.cluster, dealer.cluster.tenants["inkwell"], dealer.random)
+    inkwell.name = dealer.name
+    bad_bits.in_leader(held_batch, inkwell, lambda batch: [len(batch.body) - blobs.POINT_BYTES])
 
 
 def cut_off_while_waiting(choose, dealer, timed=False):
@@ -684,6 +697,13 @@ OTHER_FAULTS = {
     **{f"ledger-interrupted-{disk}": partial(interrupt_rejoin, disk) for disk in DISKS},
     "ledger-two-old-disks": roll_back,
     "ledger-flipped-bit": flip_bit,
+    "ledger-bad-bit": bad_bits.in_ledger,
+    "leader-bad-bit": partial(bad_bits.in_leader, held_batch),
+    "queue-leader-bad-point": flip_point,
+    "open-abandoned": streams.abandon_one,
+    "open-leader-killed": partial(streams.interrupt, Dealer.leader),
+    "open-rack-killed": partial(streams.interrupt, Dealer.rack),
+    "queue-come-and-go-leader-killed": queues.come_and_go_as_leaders_die,
     "overload": overload,
     "workers-all-stale": lie_together,
     "workers-outage": lose_most_workers,
@@ -712,6 +732,7 @@ OTHER_FAULTS = {
     **{f"five-two-{disk}-disks": partial(lose_two_members, disk) for disk in DISKS},
     "five-outvote": outvote_three_witnesses,
 }
+TENANT_FAULTS = queues.NEIGHBOURS | queues.QUEUE_FAULTS
 # These come first, with no fault beside them, and must refuse no batch.
 OPERATIONS = {
     "keys-change": partial(operations.change_keys, lambda _: None),
@@ -723,6 +744,8 @@ OPERATIONS = {
 def can_play(name, cluster):
     if name.startswith("cut-") or name.endswith("full-disk"):
         return cluster.isolated
+    if name.startswith(("queue-", "neighbour-")):
+        return bool(cluster.tenants)
     if name.startswith("five-"):
         return len(cluster.ledgers) == 5
     return name != "ledger-two-old-disks" or len(cluster.ledgers) == 3

@@ -1,5 +1,6 @@
 """A record, indexed: what was sent, what came back, and what every client could know at each moment."""
 
+import math
 import sys
 from bisect import bisect_left
 from collections import defaultdict
@@ -15,10 +16,14 @@ except ImportError as missing:
 
 
 class History:
-    def __init__(self, events):
-        self.events = defaultdict(list)
+    """That of one queue. `default` is None here, and has the cluster's own events too."""
+
+    def __init__(self, events, queue=None):
+        self.queue, self.events = queue, defaultdict(list)
+        self.neighbours = set(queues_of(events)) - {None, queue}
         for event in events:
-            self.events[event["event"]].append(event)
+            if event.get("queue") == queue or event["event"] in ("fault", "node"):
+                self.events[event["event"]].append(event)
         [self.run] = self.events["run"]
         self.batches = {batch["name"]: batch for batch in self.events["batch"]}
         self.http = self.events["http"]
@@ -36,7 +41,7 @@ class History:
         self.statuses = self.answers("/v1/status")
         self.lists = self.answers("/v1/outcomes") + self.events["stream"]
         self.circuit = self.statuses[0]["body"]["circuit"]["params"] if self.statuses else {}
-        first = {"name": "first", "key": self.run["key"]} | self.circuit
+        first = self.first_keys = {"name": queue or "first", "key": self.run["key"]} | self.circuit
         self.key_sets = {key_set["name"]: key_set for key_set in [first, *self.events["key-set"]]}
         self.by_digest = {digest_of(key_set["key"]): key_set for key_set in self.key_sets.values()}
         self.versions = defaultdict(list)  # Every distinct outcome that was ever shown for an id.
@@ -51,7 +56,21 @@ class History:
 
     def key_set_of(self, outcome):
         """The pinned set of keys that an outcome names, or an empty one."""
-        return self.by_digest.get(outcome["key"], {}) if "key" in outcome else self.key_sets["first"]
+        return self.by_digest.get(outcome["key"], {}) if "key" in outcome else self.first_keys
+
+    def may_be_removed(self, call):
+        """Whether the queue may have been out of service at some moment of a request."""
+        for removed in self.events["removed"]:
+            back = next((added["at"] for added in self.events["added"] if added["began"] >= removed["at"]), math.inf)
+            if removed["began"] < call["at"] and call["began"] < back:
+                return True
+        return False
+
+    def surely_removed(self):
+        """Each removal, and the moment at which somebody first asked for the queue again."""
+        for removed in self.events["removed"]:
+            asks = (added["began"] for added in self.events["added"] if added["began"] >= removed["at"])
+            yield removed, next(asks, math.inf)
 
     def answers(self, route):
         return [call for call in self.http if call["route"] == route and call["status"] == 200]
@@ -69,6 +88,10 @@ class History:
             yield call, 0, max((outcome["batch_id"] for outcome in call["body"]), default=0)
         for call in self.statuses:
             yield call, call["body"].get("last_accepted", 0), call["body"].get("last_published", 0)
+
+
+def queues_of(events):
+    return [event.get("queue") for event in events if event["event"] == "run"]
 
 
 def digest_of(key):

@@ -12,7 +12,7 @@ PRUNING_LAG_MAX = 100
 def reigns(history):
     """Each time that a set was current: it, the set before it, and the earliest start and latest end of that time."""
     switches = history.events["key-switch"]
-    sets = [history.key_sets[name] for name in ["first", *(switch["name"] for switch in switches)]]
+    sets = [history.first_keys, *(history.key_sets[switch["name"]] for switch in switches)]
     starts = [0, *(switch["began"] for switch in switches)]
     return list(zip(sets, [None, *sets], starts, [*(switch["at"] for switch in switches), math.inf]))
 
@@ -84,6 +84,8 @@ def only_old_outcomes_are_pruned(history):
             yield "pruning", call, f"ids up to {pruned} are pruned, of {done}"
     for call in history.http:
         first = call["id"] or call["route"] == "/v1/outcomes" and int(call["query"].get("after", 0)) + 1
+        if call["route"].endswith("/cancel") and call["status"] == 410:
+            first = int(call["route"].split("/")[3])
         pruned, line = history.pruned.before(call["began"])
         if first and call["status"] in (200, 404) and first <= pruned:
             yield "stale", call, f"id {first} gets {call['status']}, after line {line} had shown it pruned"

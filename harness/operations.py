@@ -4,6 +4,7 @@ Each follows the steps of docs/changing-keys.md or docs/credentials.md. `between
 something there.
 """
 
+import json
 import shutil
 import signal
 import time
@@ -18,18 +19,26 @@ TOKENS_S_MAX = 3
 
 
 def make_key_sets(cluster, circuit):
-    """Two more sets beside `first`: `second` has its capacity in slices of another size, and `smaller` has less room."""
-    other_rows_log2, other_per_slice = (16, 2) if circuit["rows_log2"] == 15 else (15, 1)
+    """Two more sets beside `first`: `second` has its capacity in slices of another size, and `smaller` has less room.
+
+    Returns the fewest slices that either has in use.
+    """
+    other_rows_log2 = 16 if circuit["rows_log2"] == 15 else 15
     shapes = {
-        "second": (circuit["capacity"], other_rows_log2, other_per_slice),
-        "smaller": (circuit["capacity"] - 1, circuit["rows_log2"], circuit["per_slice"]),
+        "second": (circuit["capacity"], other_rows_log2),
+        "smaller": (circuit["capacity"] - 1, circuit["rows_log2"]),
     }
-    for name, (capacity, rows_log2, per_slice) in shapes.items():
+    slices = []
+    for name, (capacity, rows_log2) in shapes.items():
         store = cluster.folder / "keys" / name
         flags = [f"--keys={store}", "--curve=bn254", f"--payments={capacity}", f"--rows-log2={rows_log2}"]
         cluster.command("setup", *flags, f"--credentials={cluster.credentials}")
         key = (store / "verifying-key.hex").read_text().strip()
-        cluster.record.write("key-set", name=name, key=key, capacity=capacity, per_slice=per_slice)
+        manifest = json.loads((store / "manifest.json").read_text())
+        slices.append(manifest["shape"]["active"])
+        arrangement = {field: manifest["params"][field] for field in ("capacity", "per_slice", "hash_slices")}
+        cluster.record.write("key-set", name=name, key=key, **arrangement)
+    return min(slices)
 
 
 def ask_until(dealer, promise, path, status):

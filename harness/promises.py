@@ -15,7 +15,7 @@ SLICE_BYTES_MAX = 4096
 SLICE_MSMS = 10
 REFUSALS_MAX = 5
 CONNECT_S_MAX = 15
-POISON_DEATHS_MAX = 4
+OPEN_UPLOADS_MAX, SILENT_UPLOAD_S_MAX = 4, 10
 FLOOD_PER_S_MIN = 7500
 MEMORY_MIB_MAX = {"coordinator": 512, "ledger": 1024}
 DISK_MIB_MAX = {"coordinator": 16, "ledger": 1024}
@@ -64,7 +64,9 @@ def an_id_names_one_submission(history):
     by_id, by_key, first_sent = {}, {}, {}
     for post in history.posts:
         post["submission"] = post["key"] or post["line"]
-        first_sent[post["submission"]] = min(post["began"], first_sent.get(post["submission"], post["began"]))
+        if post["sent"] or post["status"] == 202:  # An open upload has no id before its seal.
+            sealed = post.get("sealed") or post["began"]
+            first_sent[post["submission"]] = min(sealed, first_sent.get(post["submission"], sealed))
     for ack in history.acks:
         batch_id = ack["body"]["batch_id"]
         if (first := by_id.setdefault(batch_id, ack))["submission"] != ack["submission"]:
@@ -80,7 +82,7 @@ def an_id_names_one_submission(history):
             yield "ids", ack, f"a new batch got id {batch_id}, after line {line} had shown id {known}"
     for post in history.posts:
         first = by_key.get(post["submission"])
-        if first and first["at"] < post["began"] and not post.get("reuses_key"):
+        if first and first["at"] < post["began"] and not post.get("reuses_key") and not history.may_be_removed(post):
             if post["status"] not in (None, 202, 503) or post["status"] == 503 and "are needed" in str(post["body"]):
                 yield (
                     "idempotency",
@@ -144,7 +146,7 @@ def cancels_tell_the_truth(history):
 def the_supply_chains(history):
     valid = sorted((batch for batch in history.batches.values() if "place" in batch), key=lambda batch: batch["place"])
     for earlier, later in zip(valid, valid[1:]):
-        if earlier["public_inputs"][2:] != later["public_inputs"][:2]:
+        if earlier["public_inputs"][2:4] != later["public_inputs"][:2]:
             yield "P2", later, f"{later['name']} does not start where {earlier['name']} ends"
 
 
@@ -243,6 +245,15 @@ def answers_keep_to_the_interface(history):
 
 
 def allowed_statuses(history, call):
+    if call.get("trespasses"):
+        return {403}
+    is_outcome_read = call["id"] or call["route"] == "/v1/outcomes"
+    if not call["stranger"] and not is_outcome_read and history.may_be_removed(call):
+        return {404} | statuses_in_service(history, call)
+    return statuses_in_service(history, call)
+
+
+def statuses_in_service(history, call):
     if call["stranger"] and not call.get("role"):
         return {401}
     if call["method"] == "POST" and call.get("role"):
@@ -253,8 +264,11 @@ def allowed_statuses(history, call):
             return {422, 503}
         usual = REFUSED_WITH.get(history.batches[call["batch"]]["kind"], {202})
         return {408, 429, 503} | (set() if call.get("too_few_workers") else usual)
+    if call["route"].startswith("/v1/queues/"):
+        return {204, 409, 503} if call["method"] == "DELETE" else {200, 503}
+    pruned = {410} if history.pruned.ever() else set()
     if call["route"].endswith("/cancel"):
-        return {200, 404, 409, 503}
+        return {200, 404, 409, 503} | pruned
     if call["route"] == "/readyz":
         return {200, 503}
     if call["route"].endswith("/drain"):
@@ -263,13 +277,12 @@ def allowed_statuses(history, call):
         return {200, 503}
     if call["route"].startswith("/v1/keys/"):
         return {204, 503} | ({409} if call["route"].endswith("/remove") else set())
-    pruned = {410} if history.pruned.ever() else set()
     if call["id"] or call["route"].endswith("/timeline"):
         return {200, 404, 503} | pruned
     if call["route"] == "/v1/outcomes":
         return {200, 503} | pruned
     # Only the ledger knows which key is current. The first key, asked for by its digest, needs no ledger.
-    needs_no_ledger = call["route"] == "/v1/key" and "digest" in call["query"]
+    needs_no_ledger = call["route"] == "/v1/key" and "digest" in call["query"] and not history.queue
     return {200, 503} if call["route"].startswith("/v1/") and not needs_no_ledger else {200}
 
 
@@ -300,12 +313,20 @@ def only_a_full_backlog_gets_429(history):
         return
     statuses = sorted(history.statuses, key=lambda call: call["began"])
     starts = [call["began"] for call in statuses]
-    for post in (post for post in history.posts if post["status"] == 429):
+    for post in (post for post in history.posts if post["status"] == 429 and not finds_no_room(history, post)):
         for status in statuses[bisect_left(starts, post["at"]) :][:1]:
             others = sum(other["began"] < post["at"] and post["began"] < other["at"] for other in history.posts) - 1
             backlog = status["body"]["last_accepted"] - history.done.before(post["began"])[0] + others
             if backlog < history.run["backlog_max"]:
                 yield "P6", post, f"429 with a backlog of at most {backlog}: {post['body']}"
+
+
+def finds_no_room(history, post):
+    """Whether an upload in chunks met as many others as may be open. One whose client has vanished counts for a while."""
+    end_of = lambda other: other["at"] + (0 if other["status"] else SILENT_UPLOAD_S_MAX)
+    others = (other for other in history.posts if other.get("streamed") and other is not post)
+    met = sum(other["began"] < post["at"] and post["began"] < end_of(other) for other in others)
+    return post.get("streamed") and met >= OPEN_UPLOADS_MAX
 
 
 @check
@@ -315,8 +336,20 @@ def planned_restarts_refuse_nothing(history):
             post["phase"] in ("rolling restart", "operations")
             and post["status"] in (429, 503)
             and history.batches[post["batch"]]["kind"] == "valid"
+            and not (post["status"] == 429 and is_behind_a_burst(history, post))
         ):
             yield "restarts", post, f"coordinator {post['to']} refused {post['batch']}: {post['body']}"
+
+
+def is_behind_a_burst(history, post):
+    """Whether the clients filled the whole backlog themselves, in less than the time between two batches.
+
+    An older batch does not count, so a backlog that grew because the cluster stalled is no excuse.
+    """
+    [pace], (done, _) = history.events["pace"], history.done.before(post["began"])
+    older = {ack["body"]["batch_id"] for ack in history.acks if ack["began"] < post["began"] - pace["every_s"]}
+    ids = {ack["body"]["batch_id"] for ack in history.acks if ack["began"] < post["at"]} - older
+    return sum(batch_id > done for batch_id in ids) >= history.run["backlog_max"]
 
 
 def slice_bytes(trial):
@@ -385,6 +418,7 @@ def peak_usage(history):
 def usage_is_bounded(history):
     for (role, resource), (mib, node, event) in peak_usage(history).items():
         all_keys_mib = history.circuit["slices"] * 64 << history.circuit["rows_log2"] >> 20
+        all_keys_mib *= 1 + len(history.neighbours)
         limits = (
             MEMORY_MIB_MAX | {"worker": history.run["worker_memory_mib"]}
             if resource == "memory"
@@ -395,11 +429,10 @@ def usage_is_bounded(history):
 
 
 @check
-def poison_kills_few_workers(history):
+def poison_kills_no_worker(history):
     for event in history.events["poison"]:
-        leaders = 1 + history.epoch.before(event["at"])[0] - history.epoch.before(event["began"])[0]
-        if event["deaths"] > POISON_DEATHS_MAX * leaders:
-            yield "poison", event, f"id {event['batch_id']} killed {event['deaths']} workers under {leaders} leaders"
+        if event["deaths"]:
+            yield "poison", event, f"id {event['batch_id']} killed {event['deaths']} workers"
 
 
 @check

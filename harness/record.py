@@ -57,6 +57,26 @@ class Record:
         return met
 
 
+class QueueRecord(Record):
+    """One queue's part of a record. The events of `default`, and those of the cluster, name no queue."""
+
+    def __init__(self, whole, queue):
+        self.whole, self.queue, self.lock, self.began, self.outcomes = whole, queue, whole.lock, whole.began, set()
+
+    def write(self, event, **fields):
+        self.whole.write(event, queue=self.queue, **fields)
+
+    def enter(self, phase):
+        pass
+
+    def demand(self, promise, what, condition, within_s):
+        return self.whole.demand(promise, f"{what}, in the queue {self.queue}", condition, within_s)
+
+    @property
+    def phase(self):
+        return self.whole.phase
+
+
 def read(path):
     with (lzma.open if str(path).endswith(".xz") else open)(path, "rt") as file:
         return [json.loads(line) | {"line": n} for n, line in enumerate(file, 1) if line.endswith("\n")]

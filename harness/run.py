@@ -20,6 +20,8 @@ import faults
 import meter
 import network
 import operations
+import queues
+import streams
 import trials
 from api import Api
 from clients import RECOVERY_S_MAX, Clients
@@ -30,16 +32,19 @@ ROOT = Path(__file__).resolve().parent.parent
 LONG = {
     "payments": 64,
     "workers": 16,
+    "worker_memory": 191,
     "backlog_max": 8,
     "keep_outcomes": 200,
     "members": 3,
     "trials": 5,
     "batches": [40, 110, 150],
     "faults": ["*"],
+    "queues": True,
+    "streams": True,
 }
 SHORT = {
     "slices": 2, "rows_log2": 15, "workers": 4, "backlog_max": 3, "trials": 1, "batches": [3, 0, 0],
-    "keep_outcomes": 0, "members": 3,
+    "keep_outcomes": 0, "members": 3, "worker_memory": 130, "queues": False, "streams": False,
     "faults": [
         "worker-empty-disk", "worker-flip", "workers-all-stale", "worker-damaged-keys",
         "leader-depose", "cut-leader-in", "ledger-outvote-old", "ledger-two-old-disks",
@@ -61,17 +66,19 @@ def main():
     if not isolated:
         record.say("SKIPPING partitions and full disks: they need root, unshare, ip and nft")
     size = ("slices", "rows_log2") if options.slices else ("payments",)  # Given only payments, Tutti picks the shape.
-    flags = [f"--{name.replace('_', '-')}={getattr(options, name)}" for name in (*size, "workers")]
+    flags = [f"--{name.replace('_', '-')}={getattr(options, name)}" for name in (*size, "workers", "worker_memory")]
     flags += ["--threads=1", "--coordinators=3", f"--coordinator-flag=--backlog-max={options.backlog_max}"]
     # So small a job keeps its cadence on one worker. Without a floor, only the loss of all would bring refusals.
     flags.append(f"--coordinator-flag=--workers-needed={math.ceil(options.workers * 3 / 4)}")
     if options.keep_outcomes:
         flags.append(f"--coordinator-flag=--keep-outcomes={options.keep_outcomes}")
     tutti = options.tutti.resolve()
-    if any(fnmatch(name, pattern) for name in faults.POISONS for pattern in options.faults):
+    poisons = [*faults.POISONS, *(queues.POISONS if options.queues else [])]
+    if any(fnmatch(name, pattern) for name in poisons for pattern in options.faults):
         tutti = tutti.with_name(f"{tutti.name}-poisoned")
         flags.append("--coordinator-flag=--check-time=5")
     cluster = Cluster(tutti, out / "cluster", flags, record, isolated)
+    cluster.tutti = options.tutti.resolve()  # Only the nodes need the poisoned program, which writes no blobs.
     try:
         cluster.adopt(options.members)
         exercise(cluster, options)
@@ -100,8 +107,11 @@ def parse():
         "--batches", nargs=3, type=int, metavar=("CALM", "WORKER_FAULTS", "ALL_FAULTS"), help="at least"
     )
     parser.add_argument(
-        "--every", type=float, metavar="SECONDS", help="between batches [default: 1.5 calm waits, at least 1]"
+        "--every", type=float, metavar="SECONDS", help="between batches [default: 1.5 calm waits, or 4 with queues; at least 1]"
     )
+    parser.add_argument("--worker-memory", type=int, metavar="MIB", help="tight, so that passing it would show")
+    parser.add_argument("--queues", action=argparse.BooleanOptionalAction, help="three more queues (see queues.py)")
+    parser.add_argument("--streams", action=argparse.BooleanOptionalAction, help="slow uploads too (see streams.py)")
     for name in ("payments", "slices", "rows-log2", "workers", "backlog-max", "keep-outcomes", "members", "trials"):
         parser.add_argument(f"--{name}", type=int)
     parser.set_defaults(**SHORT if "--short" in sys.argv else LONG)
@@ -120,24 +130,34 @@ def exercise(cluster, options):
     )  # fmt: skip
     supply = batches.Supply(batches.generated(cluster.tutti, cluster.folder, keys, options.seed), record)
     clients = Clients(Api(cluster.urls, cluster.token, record), supply, record, options.seed)
-    dealers = [faults.Dealer(cluster, clients, Random(f"{options.seed}/{deck}")) for deck in ("workers", "others")]
+    decks = ("workers", "others", "queues")
+    dealers = [faults.Dealer(cluster, clients, Random(f"{options.seed}/{deck}")) for deck in decks]
     dealers[0].name = "the start"
     if dealers[0].demand_ready() and record.demand(
         "P8", "the ledger is whole", cluster.ledger_is_whole, RECOVERY_S_MAX
     ):
         cluster.slices = options.slices or clients.status()["circuit"]["params"]["slices"]
         if any(name.startswith("keys-") for name in chosen(faults.OTHER_FAULTS | faults.OPERATIONS, cluster, options)):
-            operations.make_key_sets(cluster, clients.status()["circuit"]["params"])
+            supply.slices_min = operations.make_key_sets(cluster, clients.status()["circuit"]["params"])
         clients.start(every_s=1)
         clients.spawn(meter.watch_usage, cluster, clients.stopped)
         if options.keep_outcomes:
             clients.helpers.append(clients.spawn(clients.reread))
         run_trials(dealers[0], options)
+        if options.queues:
+            queues.add_all(dealers[2], clients.status()["circuit"]["params"], options.keep_outcomes)
+        for each in [clients, *cluster.tenants.values()] if options.streams else []:
+            each.helpers.append(each.spawn(streams.keep_streaming, each))
         run_storm(*dealers, options)
     record.enter("healed")
     for node in cluster.nodes:
         node.start()
-    clients.finish()
+    for tenant in cluster.tenants.values():
+        tenant.sending.clear()
+    for each in [*cluster.tenants.values(), clients]:
+        each.finish()
+    for name, stranger in cluster.strangers.items():
+        stranger.follow(cluster.tenants[name].record)
 
 
 def run_trials(dealer, options):
@@ -155,7 +175,8 @@ def run_trials(dealer, options):
         trials.overload(dealer, options.backlog_max)
         dealer.record.enter("outage")
         trials.outage(dealer)
-    dealer.clients.every_s = options.every or max(1, 1.5 * statistics.median(waits))
+    calm_waits = 4 if options.queues else 1.5  # The other queues together bring as much work again, and more.
+    dealer.clients.every_s = options.every or max(1, calm_waits * statistics.median(waits))
     dealer.record.write("pace", every_s=dealer.clients.every_s)
 
 
@@ -164,17 +185,22 @@ def chosen(names, cluster, options):
     return [name for name in names if is_asked(name) and faults.can_play(name, cluster)]
 
 
-def run_storm(worker_dealer, other_dealer, options):
+def run_storm(worker_dealer, other_dealer, queue_dealer, options):
     cluster, clients = worker_dealer.cluster, worker_dealer.clients
     worker_deck, other_deck = (chosen(deck, cluster, options) for deck in (faults.WORKER_FAULTS, faults.OTHER_FAULTS))
+    queue_deck, everyone = chosen(queues.QUEUE_FAULTS, cluster, options), [clients, *cluster.tenants.values()]
 
     def begin(phase, count):
-        clients.quiesce()
+        for each in everyone:
+            each.sending.clear()
+        for each in everyone:
+            each.quiesce()
         for node in cluster.nodes:  # What "old" disks will hold.
             if node.role != "ledger" or not node.old_disk.exists():
                 node.keep_copy_of_disk()
         cluster.record.enter(phase)
-        clients.sending.set()
+        for each in everyone:
+            each.sending.set()
         goal = clients.sent + count
         return lambda: clients.sent >= goal
 
@@ -182,6 +208,10 @@ def run_storm(worker_dealer, other_dealer, options):
     cluster.record.demand(
         "P1", "the calm batches are sent", begin("calm", calm), RECOVERY_S_MAX + 5 * calm * clients.every_s
     )
+    for name in chosen(queues.NEIGHBOURS, cluster, options):
+        begin(name, 0)
+        if not queue_dealer.play_one(name):
+            return
     if chosen(["rolling-restart"], cluster, options):
         begin("rolling restart", 0)
         trials.rolling_restart(worker_dealer)
@@ -194,10 +224,12 @@ def run_storm(worker_dealer, other_dealer, options):
             return
     if other_deck:
         enough, over = begin("all faults", with_all_faults), []
-        beside = clients.spawn(lambda: worker_deck and worker_dealer.play(worker_deck, lambda: over))
+        decks = [(worker_dealer, worker_deck), (queue_dealer, queue_deck)]
+        beside = [clients.spawn(dealer.play, deck, lambda: over) for dealer, deck in decks if deck]
         other_dealer.play(other_deck, enough)
         over.append(True)
-        beside.join()
+        for thread in beside:
+            thread.join()
 
 
 if __name__ == "__main__":

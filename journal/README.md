@@ -1,23 +1,105 @@
 # The journal
 
-One file for each decision: the problem, the options with their numbers, the choice, and what we got wrong.
-[The glossary](../docs/glossary.md) has the project's words. A few more recur here:
+Why Tutti is built as it is. Each page opens with a decision as it stands today, and goes on to the problem, the options with
+their numbers, what failed, and what we guessed wrong. [ARCHITECTURE.md](../ARCHITECTURE.md) says how the parts fit, and
+[bench/results/figures.md](../bench/results/figures.md) has the runs on whole fleets, with the targets that they miss.
 
-- *The real batch* is the job that Tutti was designed for: 40,000 payments, in a circuit of 2^30 rows, to be proven within 60 s.
+Tutti cuts one Plonk circuit into *slices*, which *workers* prove and a *leader* adds up. It was designed for *the real batch*:
+40,000 payments, in 2^30 rows, proven within 60 s on ordinary machines that fail.
+
+## The ten decisions that matter most
+
+1. **[The verifier is our own, and frozen](verifier.md),** because no stock Plonk verifier can check 2^30 rows that are committed
+   in two variables. The price is that it has no audit and no published proof.
+2. **[Proofs are deterministic](determinism.md),** so that any worker can repeat any other's work, the first reply wins, and
+   nothing half-done is saved. The price is that workers see the witness unmasked.
+3. **[Workers get inputs, never a witness](inputs.md),** because the witness is 96 GiB and the batch 26 MB. The price is that a
+   circuit's code runs on every worker, and a slice that moves is built again.
+4. **[The kernels are our own, in SIMD](kernels.md),** because the best library took 9 s for an MSM that ours does in about half a
+   second. The price is a crate of `unsafe`, with three sets of arithmetic.
+5. **[Idle workers steal small tasks](balancing.md),** because each round waits for its slowest machine, whether that is slow,
+   paused or dead. The price is about 3% of the work done twice, and eight copies of each key.
+6. **[A worker sends at most 4 KiB for a slice, and no heartbeats](byte-budget.md),** so that its traffic grows with neither the
+   slice nor the time. The price is our own framing, and a failure detector that must ration its probes.
+7. **[Only the leader's own check fails a batch](checks.md),** so that no stolen credential, bug or bad bit in a worker can fail a
+   valid one. The price is a child process on the leader, and a witness for each complaint.
+8. **[The ledger is etcd, used only through compare-and-set](ledger.md), under [a guard](guard.md),** so that safety rests on no
+   clock, and no old or empty disk votes. The price is that each restart copies the database, and needs both other members of
+   three.
+9. **[Keys come from a ceremony that anyone can audit](ceremony.md),** because whoever knows a setup's secrets can forge any
+   state. The price is about an hour and 48 GiB each way for each contributor.
+10. **[The real scheduler runs in a deterministic simulator](simulator.md),** because its bugs need three faults at once, and must
+    be seen twice to be mended. The price is that no decision may do I/O or read a clock.
+
+## The other decisions
+
+| The proof system | Because | The price |
+|---|---|---|
+| [The gate has fifth powers](gate.md) | a payment then takes 2.6 times fewer rows | 37% more time for a slice that uses them |
+| [Both BN254 and BLS12-381 are served](verifier.md#two-curves) | rollups have the first, and only the second has nearly 120 bits of security | a type parameter through the prover |
+| [Only the leader masks a proof](hiding.md) | no key, worker or verifier has to change | the ledger holds secret seeds |
+| [The on-chain verifier is written by hand](verifier.md#the-on-chain-verifier-is-written-by-hand) | the file that is reviewed is the one that is deployed | some thousands of gas |
+
+| Circuits | Because | The price |
+|---|---|---|
+| [Payments keep only Poseidon's S-box inputs on wires, and signatures in slices of their own](payment-circuit.md) | 40,000 must fit in 2^30 rows | derived coefficients, and two templates to cache |
+| [A batch is sections of payments, with each hash written once](batch-format.md) | it is 26 MB, not 70, and is split by copying | the packer must guess a slice's size |
+| [A batch is bound to its blobs in a few slices of their own](blobs.md) | the point is known only at the seal, and all other slices must start before it | BLS12-381 only, and a third template |
+| [circom's constraints are lowered by linear algebra](circom.md#circoms-constraints-are-lowered-by-linear-algebra) | Poseidon takes 164 rows, not 601, with no pattern to trust | soundness depends on a compiler |
+| [Any circom circuit is cut into slices as it is](circom.md) | nobody will rewrite a circuit for us | its witness is computed outside the cluster |
+
+| The prover | Because | The price |
+|---|---|---|
+| [The MSM adds affine points in batches, unsorted](msm.md) | that takes the fewest vector operations | repeated points are slow |
+| [Columns stay plain, with two passes for an NTT and one for a formula](ntt.md) | the prover then knows nothing of lanes, in a fifth less memory | an NTT is 15% to 35% slower |
+| [Without IFMA, arithmetic runs in lanes of doubles](lanes.md) | it is about three times as fast as portable code | a minute of compiling |
+| [The quotient is made coset by coset](quotient.md) | it takes 34 NTTs, not 140 | harder mathematics |
+| [A slice keeps four columns, and all else is a cache](slice-memory.md) | one prover must fit any budget, and several circuits | recomputing when memory is short |
+| [A slice does less work, but shares no MSM with another](slice-speed.md) | a slice must be moved or blamed alone | a speed-up of 1.1 to 1.2 forgone |
+
+| Scheduling | Because | The price |
+|---|---|---|
+| [Rollups share a fleet, earliest deadline first](queues.md) | one rollup leaves a large fleet idle most of the time | about 1,500 lines, and only one queue's caches are warm |
+| [A batch is proven while it fills](streaming.md) | two fifths of the work needs no challenge | a broken upload is sent again whole |
+| [Admission goes by measured speed](admission.md) | a saved batch must be proven, and a count of workers does not say whether it will be in time | only a proof measures that speed |
+| [Workers say which keys they hold, and the leader only adds to that](placement.md) | a saved placement is wrong whenever a disk is lost | a new leader first waits to hear from them |
+| [Setup picks the size of a slice](shape.md) | the keys fix it for good, and nobody could guess it | a model to fit again when the prover changes |
+| [The verified proof decides who was wrong](wrong-replies.md) | of two workers that disagree, either may be | a batch with a wrong commitment takes twice as long |
+| [Keys change without a restart](changing-keys.md) | restarts made a proof of 0.4 s wait 12 s | workers keep several sets of keys open |
+| [Each of the scheduler's numbers has a test](simulator.md#each-of-the-schedulers-numbers-has-a-test) | otherwise nobody knows which matter | tuning again when the model changes |
+
+| The ledger | Because | The price |
+|---|---|---|
+| [A standby takes over after 1.2 s without a heartbeat, or sooner if the leader is plainly dead](failover.md) | a wrong takeover costs only time, but a crowded host must not cause them | a paused leader costs the full 1.2 s |
+| [A ledger that goes back is halted](rollback.md) | an id must never be given out twice | a sync for each change, and a restore by hand |
+| [Each member checks its own copy](damaged-copies.md) | one flipped bit could spread to every disk | slower restarts |
+| [Published proofs chain, and a batch can be cancelled](chain.md) | no contract accepts a proof that is built on a failed batch | clients must keep their batches in order |
+
+| Running it | Because | The price |
+|---|---|---|
+| [Every request is safe to repeat, so clients hedge](client.md) | a paused coordinator looks like a slow one | idempotency keys are kept for good |
+| [Each worker has its own certificate, and all credentials can change](credentials.md) | a leak must not mean stopping everything | long-lived certificates |
+| [The status names every fault that the cluster rides out](watching.md) | otherwise it is one fault from a stop, unnoticed | polling |
+| [A playbook and a chart deploy it](deployment.md) | operators already run Ansible or Kubernetes | the chart is tested only against a stand-in |
+| [Two releases can share a cluster](deployment.md#two-releases-can-share-a-cluster) | an upgrade must not be a stop | a new format of the ledger takes two releases |
+| [One command runs 1,000 real workers on one host](local-cluster.md) | tests should run what a fleet runs | measures that only a crowded host needs |
+
+| Evidence | Because | The price |
+|---|---|---|
+| [Real clusters are judged from outside](fault-harness.md) | the simulator has no sockets or disks, and shares its authors' blind spots | few faults, which cannot be replayed |
+| [The code is read by people who did not write it](reviews.md) | tests refuse only the cheats that we thought of | it is still not an audit |
+| [A gain is timed against an old commit, in turns](baseline.md) | shared hosts vary by nearly two times | old programs must be run again |
+
+## Reading a page
+
+[The glossary](../docs/glossary.md) has the project's words, and [baseline.md](baseline.md#old-versions) the old versions that
+figures are compared with. A few more words recur here.
+
 - An *aim* or *target* is a figure that we set ourselves before the work. Each page says whether it was met.
-- `a6db99d` is the commit that many figures are compared with. It gave each machine one large slice, under an earlier scheduler.
 - A *guest* is a virtual machine, and a host's *load* is its load average. A *crawling* worker has been slowed on purpose.
-- A note marked **History** says that a page's design has since been replaced. Such a page keeps the words of its time.
+- In a table of options, the one in bold was chosen. A section headed *Rejected* describes a design that lost, or that has been replaced.
 
-| | |
-|---|---|
-| **Figures** | [the latest](headline.md), and what is still missed · [those of the first version](results.md) · [fleets of 64 to 512 machines](fleets.md) · [80 to 128, on quiet hosts](quiet-fleets.md) · [the first real batch](real-batch.md) · [the baseline](baseline.md) |
-| **The proof system** | [the verifier](verifier.md) · [the gate](gate.md) · [the curves](curves.md) · [Solidity](solidity.md) |
-| **Keys** | [the ceremony](ceremony.md) · [its kernels](ceremony-kernels.md) · [a trial for 2^27 rows on 64 machines](ceremony-trial.md) · [mirrors](mirrors.md) · [changing them](changing-keys.md) |
-| **Circuits** | [payments](payment-circuit.md) · [what a batch holds](batch-format.md) · [witnesses and packing](witness.md) · [taking a state back](undo.md) · [lowering circom](circom-lowering.md) · [splitting any circom circuit](splitting.md) |
-| **Kernels** | [why our own](kernels.md) · [the MSM](msm.md) · [what a backend is](backend-trait.md) · [the portable one](fallback.md) · [lanes without IFMA](lanes.md) · [BLS12-381 in IFMA](wide-additions.md) · [the NTT](ntt.md) · [pointwise arithmetic](pointwise.md) |
-| **A slice** | [the quotient](quotient.md) · [memory](slice-memory.md) · [speed](slice-speed.md) · [fewer operations](fewer-operations.md) |
-| **Scheduling** | [balancing](balancing.md) · [the ends of rounds](round-ends.md) · [one large slice to a machine](large-slices.md) · [stragglers](stragglers.md) · [what each number earns](tuning.md) · [placing keys](placement.md) · [the byte budget](byte-budget.md) · [choosing the shape](shape.md) · [wrong replies](wrong-replies.md) · [who may fail a batch](checks.md) · [poisoned batches](poison.md) · [hung workers](hangs.md) · [1,000 workers on one host](thousand-workers.md) · [beyond one coordinator](beyond-one-coordinator.md) |
-| **The ledger** | [where it lives](ledger.md) · [the guard](guard.md) · [five members](five-members.md) · [pruning](pruning.md) · [a ledger that goes back](rollback.md) · [a damaged copy](damaged-copies.md) · [failover](failover.md) · [what an acknowledgement means](acknowledgements.md) · [the chain, and cancelling](chain.md) |
-| **Around it** | [how the program is built](release-build.md) · [links](links.md) · [credentials that can change](credentials.md) · [the client](client.md) · [the API's types, and a sequencer](api-types.md) · [the local cluster](local-cluster.md) · [what an operator sees](watching.md) · [a dashboard for a fleet](dashboard.md) · [deploying a fleet](deployment.md) · [two releases in one cluster](releases.md) |
-| **Evidence** | [the simulator](simulator.md) · [the fault harness](fault-harness.md) · [an independent reading](review.md) · [a second one](second-reading.md) · [a new maintainer's](new-maintainer.md) |
+## Adding to it
+
+Extend the topic's page, date what you add, and keep its opening and its line above true. When a design is replaced, keep it in
+its successor's page as a rejected option, with its numbers. Name an old version by what it did, and give its hash as well.

@@ -1,4 +1,20 @@
-# The baseline
+# The baseline, and other old versions
+
+*Begun on 2027-01-04, and last changed on 2027-01-05.*
+
+**A gain is timed against an old commit, in turns on the same machines.** The same batch has cost nearly twice as much CPU on one
+day as on another, so figures from different runs say little. The price is that each comparison needs the old program built and
+run again. [bench/results/figures.md](../bench/results/figures.md) has the comparisons.
+
+## Old versions
+
+| Called | Commit | What it was |
+|---|---|---|
+| the baseline | `03afc2c` | The first cluster that proved payments. It did not yet use the vector kernels. |
+| version 0.1; the first scheduler; the first prover | `a6db99d` | It gave each machine one large slice, kept spare machines, and rationed its help to slow ones. It had vector kernels only for AVX-512 IFMA. |
+| the single-queue version | `12fda12` | It had work stealing over small slices, and every backend. It served one rollup, restarted its workers to change keys, and started on a batch only once it had all of it. |
+
+## The baseline
 
 Baseline: 03afc2c76519304f9168e8aac7869893d631de56
 
@@ -19,4 +35,4 @@ On a 32-core Intel Xeon (Emerald Rapids) virtual machine that was busy with buil
 | a worker's peak memory | 132 MiB, with a budget that allowed it |
 | bytes sent for a slice, TLS included | at most 1,873 |
 
-[results.md](results.md) times it against later commits on a quiet machine.
+It was later [timed against version 0.1](../bench/results/figures.md#against-the-baseline) on a quiet machine.

@@ -1,7 +1,17 @@
-# The chain, and cancelling
+# Published proofs chain, and a batch can be cancelled
 
-**The problem.** The cluster proved each batch by itself. A batch that was sent again (a *replay*), one that left a gap (a *skip*),
-and every batch built on a failed one (its *children*) got a valid proof that no contract would accept. And nothing could take a batch out of the queue.
+*Begun on 2027-01-04, and last changed on 2027-01-05.*
+
+**A batch that does not start where the last proof ended fails without a proof, unless its client asks to rewind. It is judged
+once every earlier batch's fate is known.** Otherwise one bad batch has the fleet prove a whole backlog that no contract would
+accept. The price is that workers may start on a batch that is then rejected, and that clients whose uploads overlap must keep
+them in order.
+
+## The problem
+
+At first the cluster proved each batch by itself. A batch that was sent again (a *replay*), one that left a gap (a *skip*), and
+every batch built on a failed one (its *children*) got a valid proof that no contract would accept. And nothing could take a batch
+out of the queue.
 
 One spoilt batch, its 15 children and then its correction, on 2 slices of 2^16 rows. Old and new ran alternately:
 
@@ -24,8 +34,9 @@ the last proof, which is not known yet, and outcomes go out in order anyway. So 
 The price is that a batch is still offered to the workers before it is judged. On an idle cluster they work on a replay for
 as long as its save takes. Behind a batch that is being proven, they may work on it in that batch's pauses, like any other.
 
-Uploads that overlap can be reported to the leader out of order, so a batch is not judged while an earlier id is unreported.
-A property test compares the rule with judging one batch at a time, for every order of reports.
+Uploads that overlapped could be reported to the leader out of order, so a batch was not judged while an earlier id was
+unreported, and a property test compared the rule with judging one batch at a time, for every order of reports. The ledger now
+[reports its writes in order](queues.md#one-owner-for-a-batch).
 
 **Before the first proof** there is no end to start from, and the cluster does not know the genesis. Taking any start would
 prove the child of a spoilt first batch, and then fail the correction. Taking the first batch's start for the genesis would
@@ -34,9 +45,11 @@ let one wrong file hold up the right ones. So any start will do, except the end 
 ## What is stored
 
 Each batch's record has digests of its first and last state, and whether it rewinds. So a new leader judges its backlog
-without reading a body. The end of the last proof is not stored: a new leader looks back through the records for it. A stored
-copy would have to agree with the outcomes in a backup, which is taken while the ledger runs. The new fields trail the old ones,
-so an older ledger opens as it is, and its last proof binds nothing.
+without reading a body. The end of the last proof is [saved with each outcome](ledger.md#several-queues).
+
+At first it was not: a new leader looked back through the records for it, because a stored copy has to agree with the outcomes in
+a backup, which is taken while the ledger runs. The new fields trailed the old ones, so an older ledger opened as it was, and its
+last proof bound nothing. Older ledgers are now refused.
 
 After a restore the chain goes on from the last proof in the backup. A lost id may have had a proof, and we could have let
 the next batch start anywhere. But then a replay would pass just when a client is resending what it is unsure of. It must ask.
@@ -53,7 +66,7 @@ landed by reading that very entry, so each outcome must have just one writer.
 
 A batch that has failed gets 200 too. Otherwise a client that lost the first answer would be told 409 for its own cancel.
 
-**Not covered.** A cancel moves no id, so the [high-water mark](rollback.md) does not notice if two old disks lose only that.
+A cancel moves no id, but it raises the ledger's revision, so the [high-water mark](rollback.md) notices if two old disks lose it.
 
 ## Under faults
 

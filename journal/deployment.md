@@ -1,8 +1,16 @@
 # Deploying a fleet
 
-**The problem.** The guide worked, but for 512 machines an operator had to script all of it: copy a program, sort the
+*Begun on 2027-01-04, and last changed on 2027-01-05.*
+
+**We ship an Ansible playbook and a Helm chart, and the daemons have no code for either.** Operators already run those tools. The
+price is that the chart has been tested only against our own stand-in for Kubernetes, and that it replaces workers one at a time.
+An upgrade is a rolling restart, since [two releases can share a cluster](#two-releases-can-share-a-cluster).
+
+## The problem
+
+The guide worked, but for 512 machines an operator had to script all of it: copy a program, sort the
 credentials by role, number the ledger's members, and restart in a safe order. Operators already run Ansible or Kubernetes,
-so we wrote for those, and added no flag or code to the daemons.
+so we wrote for those.
 
 ## Who creates the ledger
 
@@ -30,7 +38,7 @@ StatefulSet it keeps both. The price is a rollout of one pod at a time: over fou
 ## The image
 
 It holds no distribution, only the files that we need from Debian's packages, with their licences and package records. It
-has to hold etcd 3.4, which the guard insists on, and `setpriv` and `sh`, through which the guard starts etcd. It is 29 MB
+has to hold etcd 3.4, which was then all that the guard accepted, and `setpriv` and `sh`, through which the guard starts etcd. It is 29 MB
 compressed. Building it pulls nothing and needs no daemon, so the test runs the very image that is shipped.
 
 ## Testing without Kubernetes
@@ -59,3 +67,61 @@ The median wait was 0.1 to 0.3 s. Such small slices test the order of steps, and
   was not found.
 - Under `cargo xtask`, cargo rebuilt everything above `ring` after each plain `cargo build`: 1 min 52 s. `cargo run` puts its
   package's name in the environment, which ring's build script watches. `cargo xtask` now drops those variables.
+
+## Two cargo features
+
+`circom` and `s3` are on by default. Without them a build takes 295 packages in place of 340, and leaves out wasmtime, which
+is the slowest to compile. Such a program says which feature it lacks when it is given a `.r1cs` file, a circom circuit's
+keys or an `s3://` URL. `cargo xtask lint` checks that it compiles. The end-to-end tests need both features.
+
+## Two releases can share a cluster
+
+*2027-01-05.*
+
+**Nodes agree on the newest version of the messages that both know, and a release writes to the ledger only what the release
+before it can read.** So an upgrade is a rolling restart, with a way back and no command to finalise it. The price is that a
+contributor keeps each old message for one release, and that a new format of the ledger takes two.
+
+The handshake wanted equal protocol versions, so every upgrade was a stop. The ledger had the opposite flaw. Its records had
+gained a cancel flag since 0.1, and the test that pins the ledger's format had simply been changed to match, under the same
+format. 0.1 would have opened such a ledger, ignored the flag, and proven a cancelled batch.
+
+### Messages
+
+| | |
+|---|---|
+| Only ever add fields, and skip what is unknown, as protobuf does | It cannot express a changed reply or task, which is our commonest change. Field tags also cost bytes of a worker's budget. |
+| **Agree on the newest version that both ends know** | It covers any change, and costs one byte. A contributor must keep the old form for one release. |
+
+The guards use the same number, through TLS's own choice of protocol.
+
+### The ledger
+
+| | |
+|---|---|
+| A command that finalises an upgrade, as in Kafka and CockroachDB | A new format is usable one release sooner. But it is one more step to forget, must learn that every coordinator is upgraded, and ends the way back. |
+| **Write only what the release before can read** | No command and no state. A new format takes two releases. |
+
+The format's number sits beside the progress, which every coordinator reads several times a second, so even one that is running
+notices a format that it cannot read. 0.1 does not look there, so the record of the ledger's verifying key changed too, to a form
+that 0.1 refuses. Each format is pinned as a file of keys and values rather than as a digest, so that the test can also read every
+older one.
+
+### Testing it with no earlier release
+
+| | |
+|---|---|
+| Build the last tag | It needs git's history, and there is no such tag yet. |
+| One program with a flag that lowers its version | Both sides would share every bug, and today there is no lower version to speak. |
+| **Build a made-up next release from a changed copy of the source** | Two real programs. It tests what cannot be mended later: that this release puts up with its successor. |
+
+That test cannot notice a change that breaks the *earlier* release, since both programs have it. The pinned bytes do that, and a
+release is tested against the real program of the one before.
+
+The second build takes about ten minutes of processor time, since only our own crates are built again. In twelve runs on an
+overloaded machine the test proved 100 to 200 batches each, and no request got a 503.
+
+### Keys from 0.1
+
+0.1's test keys and ours gave the same verifying key for the payments circuit, so a converter of manifests looked possible. It was
+not written: it would have to vouch that each circuit is unchanged, and circom's are not. Those keys are refused.

@@ -1,12 +1,24 @@
-# The fault harness
+# Real clusters are judged from outside
+
+*Begun on 2027-01-04, and last changed on 2027-01-05.*
+
+**A harness breaks real processes, disks and networks under load, records all that clients send and get back, and then checks the
+record against each promise. Its author had not read the code.** That covers what [the simulator](simulator.md) cannot. The price
+is few faults an hour, none of which can be replayed exactly, and a harness that has itself been wrong five times.
+
+Below, the *combiner* is the leader's part of the prover, which adds up the replies, and P1 to P8 are [the
+promises](../ARCHITECTURE.md#the-promises).
+
+## The problem
 
 The simulator runs the scheduler and the ledger's logic, but no sockets, etcd, disks or HTTP, and its authors wrote the
 code that it tests. So someone who had not read the code listed the promises from the documents, and wrote
 [harness/](../harness/README.md) to check them from outside. They first read the code afterwards, to write the mutants.
 
 ## Choices
+
 - **Record, then judge.** The clients decide nothing, so they can run on a bare machine, and an old record can be judged
-  by a new check. That is how the check for violation 2 was confirmed.
+  by a new check. That is how the tightened check of blame, [below](#what-earlier-runs-found), was confirmed.
 - **High-water marks, not a search for a linearization.** Ids, outcomes and epochs only rise. So an answer is stale
   exactly if it shows less than one that ended before it began, which takes one sort.
 - **Refusals are checked by counting.** Each valid batch has public inputs of its own. An id that nobody was told of
@@ -16,11 +28,18 @@ code that it tests. So someone who had not read the code listed the promises fro
   packet fails the run.
 - **A steady pace, not clients that wait for each other.** Those would put queueing into the calm median, and flatter
   every ratio to it.
+- **Each queue is judged as if it were the only one.** Its clients write to the same record under its name, and the checker makes
+  every check on each queue's part. So no promise had to be restated for queues, and a leak between them shows as an id, an outcome
+  or a key that nothing in that part explains. The queues use the same idempotency keys on purpose.
+- **A body that is sent again differs in one bit of a payment.** Stale work would then publish an invalid batch or fail a valid one,
+  and the checks that were there already see both.
 
-## The latest check: `f09d652`
-Someone who wrote neither the system nor the harness made each of these runs once. **Neither has a violation**, and the frozen verifier
-accepts every proof. [Their records](../harness/records) can be judged again. Waits are median / p99 / worst in seconds, with
-refusals and retries, and then the number of batches. Under 100 batches the p99 is just the worst.
+## A full check, before there were queues
+
+*2027-01-05, at `f09d652`.* Someone who wrote neither the system nor the harness made each of these runs once. **Neither has a
+violation**, and the frozen verifier accepts every proof. [Their records](../harness/records) can be judged again. Waits are
+median / p99 / worst in seconds, with refusals and retries, and then the number of batches. Under 100 batches the p99 is just the
+worst.
 
 | | One host | 36 machines |
 |---|---|---|
@@ -39,15 +58,16 @@ refusals and retries, and then the number of batches. Under 100 batches the p99 
 | Partitions, lost packets and slow disks | | 4.75 / 24.4 / 24.9 (138) |
 
 - **On one host** the keys were switched 7 times, and liars were seen in quarantine 13 times of 13. None of the 24 poisoned
-  batches killed more than the 4 workers that it may. A worker wrote at most 1,401 bytes for a slice.
+  batches killed more than the 4 workers that it then might. A worker wrote at most 1,401 bytes for a slice.
 - **On 36 machines** there were 11 power losses, 9 partitions, 11 drains of 8 to 32 workers, 7 lies, 4 kills, 3 hangs, 2 pauses,
   lost packets and slow disks ([the list](../harness/records/36-machines-faults.tsv)). Five power losses struck all three coordinators,
   two of them every worker too. Three times a coordinator came back with an old or empty disk. After each fault was mended, a
   batch was proven within 8 s. Only liars were quarantined, and no node panicked or exited unasked.
-- **Waits under drains are long.** A proof came at least every 10 s, but the backlog was often full, and clients were refused
-  439 times. The same drains on `4bb31f8` gave 6.99 / 25.6 / 28.1. There a calm batch took 1.0 s of the 2 between batches, and
-  here 1.5, so half as much time was left to catch up in. That may be the whole difference, but the two commits were not run on the same machines.
-  Of 257 workers told to drain, 70 were still at it after the 8 to 19 s that they were given, and were killed. All 70 were among 31 or 32 that drained at once.
+- **Waits under drains are long.** A proof came at least every 10 s, but the backlog was often full, and clients were refused 439
+  times. The same drains on `4bb31f8` gave 6.99 / 25.6 / 28.1. There a calm batch took 1.0 s of the 2 between batches, and here
+  1.5, so half as much time was left to catch up in. That may be the whole difference, but the two commits were not run on the
+  same machines. Of 257 workers told to drain, 70 were still at it after the 8 to 19 s that they were given, and were killed. All
+  70 were among 31 or 32 that drained at once.
 
 ### What failed just before
 Neither failure lost a batch, or gave a wrong answer.
@@ -67,34 +87,43 @@ The embedded ledger last met power loss on `533a0ed`, with two workers and BLS12
 That record is kept too.
 
 ## What earlier runs found
+
 None lost a batch, or gave a wrong or stale answer. This file's history has their figures.
 
 | Found | Fixed |
 |---|---|
-| A leader that was cut off from all workers, but not from the ledger, stayed the leader. The first run missed it, because its cuts healed within 8 s. Such cuts now last until a batch is proven through them. | `5195485`; for some of the workers, `4ba6897` and `fe0eee9` ([links](links.md)) |
+| A leader that was cut off from all workers, but not from the ledger, stayed the leader. The first run missed it, because its cuts healed within 8 s. Such cuts now last until a batch is proven through them. | `5195485`; for some of the workers, `4ba6897` and `fe0eee9` ([failover.md](failover.md#a-leader-that-has-lost-its-workers)) |
 | A liar that had been restarted honest was quarantined for a reply of the old process. No check saw it, but a gap in the log did, and the check of blame was tightened. | `8ca44ac` |
 | `Retry-After` said 7 s when a place was free in 0.5 s. It was the last proof's time, and that proof had stalled. | `ceb5da2` |
 | Hung workers that repeated an old report were never named after a change of leader, and held a batch until they were killed. | `d50aba7` |
 | A worker passed its `--memory`, twice: the allocator kept old witnesses, and making test keys was not counted. | `aa25f2d`, and [slack](slice-memory.md#slack) |
 | A flood of idle connections took a coordinator to 748 MiB. glibc kept an arena for each thread, and each stranger had a task. | `873b79d` |
-| A poisoned batch that waited behind another killed 8 workers, and may kill 4. | [poison.md](poison.md) |
+| A poisoned batch that waited behind another killed 8 workers, where 4 were allowed. | [checks.md](checks.md#a-batch-that-crashes-or-hangs-the-circuits-code) |
 | A failure named a later payment than the one at fault, because the first slice to be refused gave the reason. | A batch now fails only once each earlier slice has had a reply. |
 | The timeline hid some moves of work, so P5 seemed broken. | `43836b1` |
 
-Three times the harness was wrong, and its check was replaced:
+Five times the harness was wrong, and its check was replaced:
 - Noise of up to 4 KiB had to get 400, but the small circuit takes at most 3,814 bytes, and rightly said 413. Noise is now shorter than a valid batch.
-- It waited for "ready" after starting workers that hang, and could miss the 4 s for which that held. It now also accepts that exactly those are named.
-- It demanded a proof while every worker lied, but only a proof that verifies convicts a worker. Now all lie for 15 s, and a quarter go on (`3d407e4`).
+- It waited for "ready" after starting workers that hang, and could miss the 4 s for which that held. It now also accepts that
+  exactly those are named.
+- It demanded a proof while every worker lied, but only a proof that verifies convicts a worker. Now all lie for 15 s, and a
+  quarter go on (`3d407e4`).
+- Its clients repeated a key with another value of `rewind`, and demanded the first id. That now gets 422, and they check both cases.
+- It allowed no 429 during planned operations, yet one of its clients sends four batches at once, against a backlog of three. A 429 is now
+  allowed only if the whole backlog came within the time between two batches, so a stall still cannot excuse one.
 
-## Still missed
-- **The p99 wait under worker faults should be twice the calm median.** In the latest run it is 9.9 times. The longest waits are behind
+## Aims that the full check missed
+
+- **The p99 wait under worker faults should be twice the calm median.** In the run above it is 9.9 times. The longest waits are behind
   a poisoned batch. Without the 30 that met one it is 2.6 times, and the calm p99 is itself 3.0 times.
 - **When nearly all workers are in doubt, the least doubted one gets every slice that it holds**, because doubts rank before load in
   `balancing/mod.rs`. On `a4c7fb7` an attempt then took 25 s in place of 1.5, even after all were honest again.
-- **The leader checks many valid slices**, since a slice that moves twice before anyone has begun it starts a check. On `533a0ed` that was
-  1,022 checks for 1,046 ids, under constant faults. They cost the coordinator's processor time.
+- **The leader checked many valid slices**, since a slice that moved twice before anyone had begun it started a check. On `533a0ed` that was
+  1,022 checks for 1,046 ids, under constant faults. They cost the coordinator's processor time. That rule went when workers began to
+  [survive and report a crash](checks.md#a-batch-that-crashes-or-hangs-the-circuits-code).
 
 ## Can it fail?
+
 `harness/mutants/run.py` removes one defence at a time. On `7b56aec`:
 
 | Removed | Result |
@@ -113,7 +142,29 @@ The mutants found two weak faults, both of which had looked thorough:
   one needs the liar to serve two batches, and a restarted worker is usually a spare. With no verification at all, one
   run published two bad proofs and the next none. Now one fault makes every worker repeat an old commitment.
 
+## The time that the tests take
+
+*2027-01-05.* A full run took 26 minutes on 32 cores, and the aim is 20. Most cores were idle for most of it.
+
+| Step | Took, s | Now |
+|---|---|---|
+| building the kernels again, with debug assertions | 234 | beside the main build, in a folder of its own |
+| the tests of crates that only compute, one program at a time, and those kernels' | 480 | side by side, for as long as the slowest crate takes |
+| building the made-up next release | 147 | beside those tests |
+| the tests that start daemons, this harness and the upgrade | 450 | as before, with the machine to themselves |
+
+Running everything at once would be quicker still. But daemons have real timeouts, and workers prove at the lowest priority, so a busy neighbour
+is a fault that the test did not ask for. `cargo-nextest` would do the scheduling for us, but takes minutes to build on a fresh machine.
+
+We ran the end-to-end tests on two cores, and held to AVX2 on six, all shared with compilers. They took 14 minutes on the two, and the short run of this harness four.
+One test failed, and had been wrong everywhere. It restarted a worker with a flag that named a task which no longer exists, so that worker never came up. It had
+passed because it asked whether the cluster was ready before the leader had noticed the old process's death. The tests' `ready` now waits for every restarted worker.
+
+Two tests compared amounts of work that depend on the machine's speed, after a cancel and behind a spoilt batch. They moved to the simulator, which runs the same decisions.
+The others of their kinds stay: they test the daemons around the scheduler, and take seconds.
+
 ## Not shown
+
 [The harness's page](../harness/README.md) lists the promises that it does not check. Of those that it does, P5 rests on the cluster's own
 timeline and count of MSMs; the kernel's CPU time is only reported. With several slices on each worker, routine moves give that check a wide
 allowance. Batches here are at most a few hundred KB, so the bounds on memory and disk say nothing

@@ -1,8 +1,17 @@
-# The simulator
+# The real scheduler runs in a deterministic simulator
 
-> **History.** The simulator remains, but the bugs and figures here are the first scheduler's. Tasks and work stealing
-> replaced its pieces. [docs/scheduling.md](../docs/scheduling.md) has the present design, and [balancing.md](balancing.md)
-> the reasons.
+*Begun on 2027-01-04, and last changed on 2027-01-05.*
+
+**The scheduler and each worker's agenda do no I/O, so a simulator runs that very code, with the ledger's logic, on a virtual
+clock and under faults that are drawn from a seed.** The bugs are where three things go wrong at once, and only millions of faults
+that can be replayed find them. The price is that every decision must live in a pure state machine, and that the prover is a
+model: the simulator has [misjudged designs](balancing.md#what-went-wrong-on-the-way), and sees no socket or disk. Its *referee*
+checks [the promises](../ARCHITECTURE.md#the-promises), P1 to P8.
+
+Below, a *term* is one coordinator's time as leader; the *combiner* is the leader's part of the prover, which adds up the replies;
+and the *cadence* is how often a batch is expected.
+
+## The problem
 
 Real processes give a few hundred faults an hour, and none of them twice. The scheduler's bugs are in the corners where
 three things go wrong at once, so it needed millions of faults and a way to see one again.
@@ -11,20 +20,23 @@ three things go wrong at once, so it needed millions of faults and a way to see 
     cargo run --release -p tutti-simulator -- replay 8371
 
 ## What is real
+
 The scheduler, every worker's agenda, their messages' encoding, and the ledger's logic with its elections. The prover
-and the combiner are models: a piece is a hash of what the real one depends on, and a wrong one is noticed no sooner
+and the combiner are models: a reply is a hash of what the real one depends on, and a wrong one is noticed no sooner
 than the real combiner could. The daemons, TLS, etcd and its guard are not there; the fault harness covers those.
 
 The worker's half of the conversation lives in the scheduler's crate for this reason. Had it been part of the daemon,
 the simulator would have tested a copy, and several of the bugs below were on that side.
 
 ## One clock or two
+
 The ledger is async. Running everything as tokio tasks on paused time would be simplest, but tokio's timers tick in
 milliseconds, and a step of an MSM at 2^16 rows is three. So workers and links are plain state on a queue of timed
 steps, and only the ledger's calls are tasks, on a paused clock that the queue keeps in step. A seed takes about 17 ms
 of one core; 3,000 run with the tests.
 
 ## What a seed draws
+
 1 to 16 slices on 1 to 33 workers (`--workers` sets any size), one or three coordinators, MSMs of 1 to 200 ms, nominal
 costs that are wrong by up to four times, and tight or loose limits. Valid and invalid batches, one by one or all at
 once. Workers are killed (with or without their disks, with or without closing their connections), paused, cut off,
@@ -34,6 +46,7 @@ their order, as TLS ensures. The store fails, fills, and applies writes late or 
 of fault, so that the loud ones do not hide the quiet ones.
 
 ## What is checked
+
 | | |
 |---|---|
 | P1 | an id belongs to one batch and gets an outcome; after the faults, every worker is ready again and holds no run |
@@ -47,9 +60,11 @@ of fault, so that the loud ones do not hide the quiet ones.
 P4 and P5 are waived once a worker has lied. P7 has tests of its own, on the virtual clock. With the fencing or the
 verification left out, the checks must fail, and a test sees that they do.
 
-## What it found
-The first 10,000 seeds had 50 failures, from code that would have passed any test we had thought of. None was a wrong
-proof: verifying before publishing leaves the scheduler only ways to be slow or stuck.
+## What it found in the first scheduler
+
+[queues.md](queues.md#in-the-simulator) and [streaming.md](streaming.md#in-the-simulator) have what it found in those features.
+The first 10,000 seeds had 50 failures, from code that would have passed any test we had thought of. None was a wrong proof:
+verifying before publishing leaves the scheduler only ways to be slow or stuck.
 
 | Seeds | Bug |
 |---|---|
@@ -57,15 +72,17 @@ proof: verifying before publishing leaves the scheduler only ways to be slow or 
 | 1675, 7653 | a sole holder that lost its key while draining or in doubt was never told to fetch it |
 | 4723, 8300 | a key that arrived during a change of leader was never counted |
 | 8371 | a batch that finished before an earlier id was forgotten too soon, so a new leader redid its MSMs |
-| 8095, 9514, 3589 | second opinions that could not be had (wrong-replies.md) |
-| 4940, 11090, 1659 | old news taken for life, and a loop of key evictions (byte-budget.md) |
+| 8095, 9514, 3589 | second opinions that could not be had ([wrong-replies.md](wrong-replies.md)) |
+| 4940, 11090, 1659 | old news taken for life, and a loop of key evictions ([byte-budget.md](byte-budget.md)) |
 | 5, with `--workers 2000` | one worker was told to fetch hundreds of keys, and reported each again at every new order |
 
-It missed two things that real processes showed: how wild timings are on an overloaded host (stragglers.md), and blame
-passing to a restarted worker (wrong-replies.md).
+It missed two things that real processes showed: how wild timings are on an overloaded host
+([balancing.md](balancing.md#rejected-one-slice-to-a-machine-with-rationed-help)), and blame passing to a restarted worker
+([wrong-replies.md](wrong-replies.md)).
 
-## 100,000 seeds at 873b79d
-Of 50,000 seeds of `chaos` and 50,000 of `chaos --mayhem`, five failed. None lost a batch or gave a wrong proof.
+## 100,000 seeds, after work stealing
+
+*2027-01-05, at `873b79d`.* Of 50,000 seeds of `chaos` and 50,000 of `chaos --mayhem`, five failed. None lost a batch or gave a wrong proof.
 
 | `tutti-simulator replay …` | What it said | The cause | What changed |
 |---|---|---|---|
@@ -74,6 +91,7 @@ Of 50,000 seeds of `chaos` and 50,000 of `chaos --mayhem`, five failed. None los
 | `20049972` | a batch is stuck | The only worker lied again after each quarantine. The referee counted the time from when the worker was *set* to lie. | The referee was wrong: a lie is a fault when it is told, unless the worker lies for ever and others can outvote it. |
 
 ## 200,000 new seeds
+
 These are 50,000 each of `chaos` from 40000000 and 50000000, and of `chaos --mayhem` from 41000000 and 51000000. Eight failed, and
 each is now a test. None lost a batch or gave a wrong proof. All 200,000 pass at f09d652.
 
@@ -85,6 +103,131 @@ each is now a test. None lost a batch or gave a wrong proof. All 200,000 pass at
 | `40006466`, `41012383 --mayhem` | the cluster never became whole again | A client whose acknowledgement was lost sent its batch again, after the last outcome. That earned a liar a quarantine of 960 s, which the referee's deadline did not allow for. | The referee was wrong. It now counts from that quarantine's start. |
 | `51003348 --mayhem` | a worker wrote 4,648 bytes for no slice | Cut off for 93 s, it then answered the orders of a batch that had ended meanwhile. The referee charged those bytes to the next batch. | The referee was wrong. Late bytes now count against their own batch. |
 
-Someone else checked both changes to the referee, found each a little too loose, and tightened it (d02613a). They then planted bugs, and ran each on
-3,000 seeds. Three in quarantine were caught on exactly the same seeds as before. Six that send too much were caught at least as often: a late report of 5 KB on 671 seeds,
-against 221.
+Someone else checked both changes to the referee, found each a little too loose, and tightened it (d02613a). They then planted
+bugs, and ran each on 3,000 seeds. Three in quarantine were caught on exactly the same seeds as before. Six that send too much
+were caught at least as often: a late report of 5 KB on 671 seeds, against 221.
+
+## The model of the prover's tasks
+
+*2027-01-05.* The model has the prover's [17 tasks](quotient.md), with the costs that `cargo run --example share` measures. It also
+has the payment circuit's two kinds of slice, and the dearer tasks of a worker whose memory is full. On machines that we fitted to a
+real fleet of 32, at the load of 512, it gives:
+
+| | The wait, s | Its five rounds, s | Stand-ins | The busiest worker's bytes, before [deltas](byte-budget.md#values-are-sent-as-deltas) |
+|---|---|---|---|---|
+| real | 10.4 to 10.8 | 2.3, 1.25, 5.2, 0.18, 1.6 | 115 to 137 | 17,900 to 19,600 |
+| simulated | 10.5 | 2.2, 1.26, 5.6, 0.18, 1.3 | 90 | 17,700, and 20,500 at most |
+
+For a while we kept an older model of 15 tasks, since some margins in `tests/tuning.rs` did not hold with the 17. We thought that the
+scheduler's numbers needed tuning again. That was a wrong guess: in a sweep of each, no other value was better by more than the noise.
+
+- **A slice now costs 13 MSMs, not 15.7,** so every scenario had become a sixth shorter, and one test's pause came after its batch
+  had ended. The simulated MSMs are now longer by as much, and each fault strikes where it did.
+- **`recruiting_tasks` and `cost_learning_rate` are judged by what they save:** stand-ins and repeated work. Their old margins now come out
+  at 1.2 where 1.3 was asked, and 1.08 to 1.12 where 1.12 was. Without the first, waits are up to 1.7% shorter, but workers send more bytes.
+- **`recent_pace_tasks` lost one of its two checks.** Against going by the last task alone, it now saves only a tenth of the repeated work.
+  We keep it, since real tasks can take no time at all, and it still shortens the wait by 7% against a pace that never changes.
+- **Two tests passed only by luck.** One compared the stand-ins of two runs, which a mere reconnection moved between 11 and 31. The other compared
+  two waits on four machines. Both now have no noisy neighbours, and their limits are the same.
+
+New seeds under this model found one deadlock, `replay 101789 --rollups`. The only worker hung across two changes of leader. When it recovered, its memory
+was full of batches that an earlier leader had given it, which waited for their challenges. The new leader asks a hung worker for nothing, so
+it never sent those. The worker had no room for the one batch that it had been asked for, finished no task, and so counted as hung for ever. Now a hung worker is asked
+for whatever no other holder can take. We could have let the worker evict the runs that its leader has not mentioned, but every failover would then rebuild witnesses.
+
+## Property tests have a fixed seed
+
+proptest draws new cases on each run unless it is told otherwise. That finds more over time, but a test can then fail on a
+change that has nothing to do with it. `.cargo/config.toml` fixes the seed, and `PROPTEST_RNG_SEED` overrides it.
+
+Five crates each had their own function to damage a decoder's input. They now share one strategy, `tutti_testing::damaged`,
+which does every kind of damage that any of them did. The tests of JSON, of a link's frames, of the ledger's files and of
+the HTTP API keep their own.
+
+The wider strategy at once failed a test which said that no damaged batch of the `random` circuit is valid. The test was
+wrong: a run of 64 zeros can cover both ends of a value that is copied between two slices, and that is another valid batch.
+It now allows just that.
+
+## Each of the scheduler's numbers has a test
+
+*2027-01-04.*
+
+**A tuning constant stays only if a simulated scenario is clearly worse without it.** A scheduler collects numbers, and after a
+while nobody knows which of them matter. The price is that a change to the scheduler or to the model of the prover can break a
+margin, and the number must then be tuned again.
+
+Each field of
+[`Tuning`](../crates/scheduler/src/tuning.rs) has a test of the same name, which runs one scenario in the simulator with
+the default and with the field switched off, and fails unless the default is clearly better.
+
+    cargo test --release -p tutti-simulator --test tuning -- --nocapture
+
+That prints the figures below, in half a minute of one core. Each is a mean over 20 seeds, and less is better. In three rows the
+figure is what becomes of a batch when fewer workers are left than `--workers-needed`, the *floor*. A test shows that a number is
+needed somewhere. It does not show that its value is the best, or that it helps everywhere.
+
+The scenarios use three clusters. *Small* is one host, with 16 slices on 24 workers. *Plain* is 28 large slices on 32 machines.
+*Fine* is 85 small slices on 12 machines. A *stand-in* is a further worker that is brought to a slice, and costs the sending of
+its input.
+
+| Number | Default | Off | Scenario | Figure | With | Without |
+|---|---|---|---|---|---|---|
+| `gain_share_min` | 0.05 | 0 | small, calm | repeated work | 1.4% | 2.4% |
+| `repeated_work_price` | 0.15 | 0 | small, calm | repeated work | 1.4% | 2.7% |
+| | | 1 | plain, calm | wait | 16.2 s | 19.2 s |
+| `hedge_budget_share` | 0.025 | ∞ | small, on four cores | repeated work | 2.7% | 7.0% |
+| | | 0 | plain, on one host | wait | 16.6 s | 19.2 s |
+| `recruiting_tasks` | 0.3 | 0 | plain, calm | stand-ins a batch | 9.0 | 12.4 |
+| `input_bytes_per_second` | 10^8 | ∞ | small, inputs of 4 MB | wait | 1.15 s | 3.24 s |
+| `tick_gap_tasks` | 0.25 | ∞ | tasks of 4 ms, a hang | wait | 78 ms | 267 ms |
+| `overdue_growth` | 3 | 0 | small, a hang | wait | 0.73 s | 5.62 s |
+| `recent_pace_tasks` | 2 | ∞ | plain, calm | wait | 16.4 s | 17.6 s |
+| `usual_pace_tasks` | 16 | 2 | fine, all slow as a batch ends | workers asked of an autoscaler | 17.8 | 24.3 |
+| `cost_learning_rate` | 0.03 | 0 | small, costs wrong by up to 3 times | repeated work | 2.9% | 6.2% |
+| `unused_pace_decay` | 0.05 | 0 | two workers of eight were slow long ago | wait of the 80th batch | 0.60 s | 1.00 s |
+| `key_copies` | 8 | 4 | plain, calm | wait | 16.4 s | 17.8 s |
+| `absence_max` | 120 s | 0 | fine, two away for 30 s | keys fetched | 0 | 76 |
+| `home_gain_min` | 1.15 | 1 | small, ten calm batches | keys read from disk | 3.7 | 24.4 |
+| | | ∞ | six workers join six | stand-ins a batch | 12.8 | 30.8 |
+| `probe_overdue_factor` | 1.4 | ∞ | small, on four cores, a late pause | wait | 2.56 s | 2.76 s |
+| `probe_gap` | 1.5 s | ∞ | a third paused while idle | a batch, below the floor | refused | admitted |
+| `probe_timeout_tasks_min` | 0.3 | 0 | tasks of 4 s, 2% of messages late | stand-ins a batch | 17.8 | 45.5 |
+| `down_after` | 1.5 s | ∞ | a third paused while idle | a batch, below the floor | refused | admitted |
+| `hung_after_slices` | 4 | ∞ | a third hung | a batch, below the floor | refused | admitted |
+| `quarantine` | 30 s | 0 | small, one worker always wrong | wait | 0.62 s | 1.13 s |
+| `quiet_before_proving` | 0.3 s | ∞ | a new leader, one worker missing | wait | 2.43 s | 5.14 s |
+| | | 0 | the same | repeated work | 6.2% | 21.1% |
+| `quiet_before_keys` | 3 s | 0 | plain, a new cluster | time until ready | 46 s | 88 s |
+| `batches_at_once` | 2 | 1 | 4 slices on 12 workers, 8 batches at once | time to drain | 2.66 s | 4.01 s |
+| `cadence_margin` | 1.25 | 1 | just the workers asked for, a death in each batch | late batches of 18, on 6 seeds | 0 | 7 |
+| `remeasure_after_cadences` | 0.5 | ∞ | two slow batches, and three workers away for 300 s | wait | 4.8 s | 287 s |
+| `hint_share_of_shortage` | 0.125 | 0 | half away for 300 s | refusals | 34 | 299 |
+
+### The numbers that earn least
+
+No field was deleted, since each earns something in some scenario. These came nearest. The trials of the tick, of the
+three numbers that save work and of the probe's timeout were made while busy workers could still take tasks.
+
+- **`tick_gap_tasks`.** One tick in each task time gives the same wait as four, to within 3%, in 14 scenarios. So we tried one.
+  It made one burst of 200 batches slower than proving them one by one, and failed a second test too, so it was not kept. What
+  clearly matters is that the gap shrinks with the tasks.
+- **Two paces.** A worker's speed is averaged twice, over 2 tasks and over 16. With only the second average, the plain cluster
+  waits 4% longer and the others at most 2%. If the scheduler must lose a mechanism, this is the first.
+- **`batches_at_once`.** Where one batch keeps the fleet busy, a second gains up to about 3%, and once lost 2%.
+- **`gain_share_min`, `recruiting_tasks` and the price of 0.15** save work, not time. Without any one of them a calm batch
+  on idle spares was up to 3% quicker.
+- **`probe_timeout_tasks_min`** earns nothing when tasks are short, since a probe is judged only at the next tick anyway.
+- **`hung_after_slices`** shortens no wait: `overdue_growth` has moved the work long before. It is there so that the status
+  names the worker, admission stops counting it, and a batch that hangs its workers fails.
+
+### The other constants
+
+The constants that remain in the crate are bounds: on the leader's CPU and memory, on a worker's bytes, on what a report
+may claim, or on how long something may last. Each says which. Two that were not bounds became `tick_gap_tasks` and
+`hint_share_of_shortage`. A third, the span of the pace that a worker tells a new leader, was a copy of
+`usual_pace_tasks`, and is gone.
+
+### A bug that the tests found
+
+**Planning had no bound.** With the numbers switched off one by one, a run on a crowded host never ended. A plan now
+  makes at most as many moves as there are missing replies.

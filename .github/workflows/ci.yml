@@ -20,11 +20,11 @@ jobs:
     strategy:
       fail-fast: false
       matrix:
-        command: [bash .ci/run, cargo xtask deny]
+        command: [bash .ci/run, cargo xtask deny, cargo xtask soundness]
     runs-on: ubuntu-latest
     timeout-minutes: 180
     container:
-      # Debian 12, for its etcd 3.4. The tests make network namespaces and mount small disks.
+      # Debian 12, for its etcd 3.4 and its Coq 8.16. The tests make network namespaces and mount small disks.
       image: rust:1.95.0-bookworm
       options: --privileged --init
     steps:

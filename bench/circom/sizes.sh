@@ -1,7 +1,7 @@
 #!/usr/bin/env bash
 # Sets up, packs and proves published circuits, such as: bench/circom/sizes.sh maci email rollup
 # tests/js/real-circuits.js has the names. Compiling one at full size takes 2 to 5 minutes, the first time.
-# Pin it to some cores with taskset. journal/splitting.md has the runs that we made.
+# Pin it to some cores with taskset. journal/circom.md has the runs that we made.
 set -euo pipefail
 tutti=${TUTTI:-target/release/tutti}
 dir=$(mktemp -d)

@@ -10,6 +10,11 @@ all:
     tutti_coordinator_settings: { deadline: 60 }
     tutti_worker_settings: { memory: 3200 }
 
+    # More rollups on the same fleet, each with its flags for `tutti queue add`. Its keys are in the store's folder of that name.
+    # tutti_queues:
+    #   inkwell: { cadence: 90, deadline: 60 }
+    #   archive: { background: true }
+
   children:
     # Three or five. Each also runs a member of the ledger, whose place is its place in this list: never reorder them.
     coordinators:

@@ -20,7 +20,7 @@
       ansible.builtin.set_fact:
         worker_name: "{{ tutti_worker_name | default(inventory_hostname) }}"
 
-    # Credentials from 0.1 have no key to sign with, and their workers share a certificate.
+    # Without the authority's key, every worker's certificate must be in the folder already.
     - name: Make a certificate for each worker that has none
       when: workers | length > 0 and (tutti_credentials ~ '/authority/nodes.key') is exists
       run_once: true
@@ -128,3 +128,4 @@
   tasks:
     - ansible.builtin.import_tasks: tasks/wait-for-ledger.yml
     - ansible.builtin.import_tasks: tasks/wait-for-workers.yml
+    - ansible.builtin.import_tasks: tasks/add-queues.yml

@@ -9,10 +9,10 @@ tests:
       - { series: 'up{job="tutti", instance="a"}', values: "1x200" }
       - { series: 'tutti_leading{job="tutti", instance="a"}', values: "1x99 0x100" }
       - { series: 'tutti_leading{job="tutti", instance="b"}', values: "0x100 1x99" }
-      - { series: 'tutti_admitting{job="tutti", instance="a"}', values: "1x99 0x100" }
-      - { series: 'tutti_admitting{job="tutti", instance="b"}', values: "0x100 1x99" }
-      - { series: 'tutti_deadline_seconds{job="tutti", instance="a"}', values: "60x200" }
-      - { series: 'tutti_oldest_batch_age_seconds{job="tutti", instance="a"}', values: "30x200" }
+      - { series: 'tutti_admitting{job="tutti", queue="default", instance="a"}', values: "1x99 stale" }
+      - { series: 'tutti_admitting{job="tutti", queue="default", instance="b"}', values: "_x100 1x99" }
+      - { series: 'tutti_deadline_seconds{job="tutti", queue="default", instance="a"}', values: "60x200" }
+      - { series: 'tutti_oldest_batch_age_seconds{job="tutti", queue="default", instance="a"}', values: "30x200" }
     promql_expr_test:
       - { expr: 'count_over_time(ALERTS{alertstate="firing"}[1h])', eval_time: 30m, exp_samples: [] }
 
@@ -20,11 +20,11 @@ tests:
     interval: 1m
     input_series:
       - { series: 'tutti_leading{job="tutti"}', values: "1x30" }
-      - { series: 'tutti_admitting{job="tutti"}', values: "1 0x30" }
+      - { series: 'tutti_admitting{job="tutti", queue="default"}', values: "1 0x30" }
       - { series: 'tutti_workers{job="tutti", state="alive"}', values: "512 300x30" }
       - { series: 'tutti_workers{job="tutti", state="expected"}', values: "512x30" }
-      - { series: 'tutti_deadline_seconds{job="tutti"}', values: "60x30" }
-      - { series: 'tutti_oldest_batch_age_seconds{job="tutti"}', values: "0+60x30" }
+      - { series: 'tutti_deadline_seconds{job="tutti", queue="default"}', values: "60x30" }
+      - { series: 'tutti_oldest_batch_age_seconds{job="tutti", queue="default"}', values: "0+60x30" }
     promql_expr_test:
       - expr: count by (alertname) (ALERTS{alertstate="firing"})
         eval_time: 20m
@@ -32,6 +32,46 @@ tests:
           - { labels: '{alertname="TuttiBatchLate"}', value: 1 }
           - { labels: '{alertname="TuttiRefusingBatches"}', value: 1 }
           - { labels: '{alertname="TuttiWorkersMissing"}', value: 1 }
+
+  - name: each queue is held to its own deadline, and a background queue to none
+    interval: 1m
+    input_series:
+      - { series: 'tutti_deadline_seconds{job="tutti", queue="quick"}', values: "10x30" }
+      - { series: 'tutti_deadline_seconds{job="tutti", queue="slow"}', values: "600x30" }
+      - { series: 'tutti_deadline_seconds{job="tutti", queue="background"}', values: "+Inf+0x30" }
+      - { series: 'tutti_oldest_batch_age_seconds{job="tutti", queue="quick"}', values: "20x30" }
+      - { series: 'tutti_oldest_batch_age_seconds{job="tutti", queue="slow"}', values: "300x30" }
+      - { series: 'tutti_oldest_batch_age_seconds{job="tutti", queue="background"}', values: "9000x30" }
+      - { series: 'tutti_deadlines_missed_total{job="tutti", queue="quick"}', values: "0+1x30" }
+      - { series: 'tutti_deadlines_missed_total{job="tutti", queue="slow"}', values: "0x30" }
+      - { series: 'tutti_admitting{job="tutti", queue="quick"}', values: "1x30" }
+      - { series: 'tutti_admitting{job="tutti", queue="slow"}', values: "0x30" }
+    promql_expr_test:
+      - expr: count by (alertname, queue) (ALERTS{alertstate="firing"})
+        eval_time: 20m
+        exp_samples:
+          - { labels: '{alertname="TuttiBatchLate", queue="quick"}', value: 1 }
+          - { labels: '{alertname="TuttiDeadlineMissed", queue="quick"}', value: 1 }
+          - { labels: '{alertname="TuttiRefusingBatches", queue="slow"}', value: 1 }
+
+  - name: the deadline runs from the seal, however long a batch took to fill
+    interval: 1m
+    input_series:
+      - { series: 'tutti_deadline_seconds{job="tutti", queue="filling"}', values: "60x30" }
+      - { series: 'tutti_deadline_seconds{job="tutti", queue="slow"}', values: "60x30" }
+      - { series: 'tutti_batch_wait_seconds_bucket{job="tutti", queue="filling", le="50"}', values: "0+0x30" }
+      - { series: 'tutti_batch_wait_seconds_bucket{job="tutti", queue="filling", le="100"}', values: "0+1x30" }
+      - { series: 'tutti_batch_wait_seconds_bucket{job="tutti", queue="filling", le="+Inf"}', values: "0+1x30" }
+      - { series: 'tutti_batch_wait_from_seal_seconds_bucket{job="tutti", queue="filling", le="50"}', values: "0+1x30" }
+      - { series: 'tutti_batch_wait_from_seal_seconds_bucket{job="tutti", queue="filling", le="100"}', values: "0+1x30" }
+      - { series: 'tutti_batch_wait_from_seal_seconds_bucket{job="tutti", queue="filling", le="+Inf"}', values: "0+1x30" }
+      - { series: 'tutti_batch_wait_from_seal_seconds_bucket{job="tutti", queue="slow", le="50"}', values: "0+0x30" }
+      - { series: 'tutti_batch_wait_from_seal_seconds_bucket{job="tutti", queue="slow", le="100"}', values: "0+1x30" }
+      - { series: 'tutti_batch_wait_from_seal_seconds_bucket{job="tutti", queue="slow", le="+Inf"}', values: "0+1x30" }
+    promql_expr_test:
+      - expr: count by (queue) (ALERTS{alertname="TuttiWaitNearDeadline", alertstate="firing"})
+        eval_time: 20m
+        exp_samples: [{ labels: '{queue="slow"}', value: 1 }]
 
   - name: with every coordinator down there are no metrics, and still an alert
     interval: 1m
@@ -47,7 +87,7 @@ tests:
   - name: a failed batch is noticed, for a while
     interval: 1m
     input_series:
-      - { series: 'tutti_outcomes_total{job="tutti", state="failed"}', values: "0x20 1x40" }
+      - { series: 'tutti_outcomes_total{job="tutti", queue="default", state="failed"}', values: "0x20 1x40" }
     promql_expr_test:
       - { expr: 'count(ALERTS{alertname="TuttiBatchFailed"})', eval_time: 25m, exp_samples: [{ labels: "{}", value: 1 }] }
       - { expr: 'count(ALERTS{alertname="TuttiBatchFailed"})', eval_time: 55m, exp_samples: [] }

@@ -1,4 +1,5 @@
-# A standby reports zeros for the cluster's figures, so the rules take each one's maximum over the coordinators.
+# A standby reports zeros or nothing for the cluster's figures, so the rules take each one's maximum over the coordinators.
+# An alert about one queue has its name in the label `queue`, by which it can be routed to that queue's owner.
 # `page` means that batches are late or refused now; `ticket`, that the next fault could make them so.
 groups:
   - name: tutti
@@ -11,45 +12,51 @@ groups:
           summary: No coordinator leads. Check that one runs, then run `tutti ledger status`.
 
       - alert: TuttiBatchLate
-        expr: max by (job) (tutti_oldest_batch_age_seconds) > max by (job) (tutti_deadline_seconds)
+        expr: max by (job, queue) (tutti_oldest_batch_age_seconds) > max by (job, queue) (tutti_deadline_seconds)
         labels: { severity: page }
         annotations:
-          summary: A batch has waited past the deadline. The dashboard shows which slices hold it up.
+          summary: A batch of {{ $labels.queue }} has waited past the deadline. The dashboard shows what holds it up.
+
+      - alert: TuttiDeadlineMissed
+        expr: sum by (job, queue) (increase(tutti_deadlines_missed_total[15m])) > 0
+        labels: { severity: ticket }
+        annotations:
+          summary: A proof of {{ $labels.queue }} came after its deadline. `tutti queue list` shows who uses the fleet.
 
       - alert: TuttiRefusingBatches
-        expr: tutti_leading == 1 and tutti_admitting == 0
+        expr: max by (job, queue) (tutti_admitting) == 0
         for: 1m
         labels: { severity: page }
         annotations:
-          summary: New batches are refused. `tutti status` says why.
+          summary: New batches are refused. `tutti status --queue {{ $labels.queue }}` says why.
 
       - alert: TuttiInsecureKeys
-        expr: max by (job) (tutti_insecure_keys) == 1
+        expr: max by (job, queue) (tutti_insecure_keys) == 1
         labels: { severity: page }
         annotations:
-          summary: The cluster runs on test keys, so anyone can forge its proofs. Make real ones with `tutti setup`.
+          summary: The queue {{ $labels.queue }} runs on test keys, so anyone can forge its proofs. Make real ones with `tutti setup`.
 
       - alert: TuttiKeysUnopened
         expr: tutti_key_sets_unopened > 0
         for: 5m
         labels: { severity: ticket }
         annotations:
-          summary: A coordinator cannot open a set of keys that is in service, so it cannot lead with them. See its log.
+          summary: A coordinator cannot open a set of keys of {{ $labels.queue }}, so as the leader it could not prove with them. See its log.
 
       - alert: TuttiWaitNearDeadline
         expr: >
-          histogram_quantile(0.99, sum by (job, le) (rate(tutti_batch_wait_seconds_bucket[3h])))
-          > 0.85 * max by (job) (tutti_deadline_seconds)
+          histogram_quantile(0.99, sum by (job, queue, le) (rate(tutti_batch_wait_from_seal_seconds_bucket[3h])))
+          > 0.85 * max by (job, queue) (tutti_deadline_seconds)
         for: 10m
         labels: { severity: ticket }
         annotations:
-          summary: The slowest 1% of batches are close to the deadline. Look for slow workers, or start more.
+          summary: The slowest 1% of the batches of {{ $labels.queue }} are close to the deadline. Look for slow workers, or start more.
 
       - alert: TuttiBatchFailed
-        expr: sum by (job) (increase(tutti_outcomes_total{state="failed"}[15m])) > 0
+        expr: sum by (job, queue) (increase(tutti_outcomes_total{state="failed"}[15m])) > 0
         labels: { severity: ticket }
         annotations:
-          summary: A batch was invalid, broke the chain or was cancelled. `tutti outcomes` gives the reason.
+          summary: A batch was invalid, broke the chain or was cancelled. `tutti outcomes --queue {{ $labels.queue }}` gives the reason.
 
       - alert: TuttiWorkersMissing
         expr: max by (job) (tutti_workers{state="alive"}) < max by (job) (tutti_workers{state="expected"})
@@ -62,14 +69,14 @@ groups:
         expr: max by (job) (tutti_workers{state="quarantined"}) > 0
         labels: { severity: ticket }
         annotations:
-          summary: A worker gave a wrong reply. Test its memory and its disk, or replace it.
+          summary: A worker gave a wrong reply, or keeps abandoning its tasks. The status says which. Check the machine, or replace it.
 
       - alert: TuttiSlicesWithoutStandIn
-        expr: max by (job) (tutti_slices_without_stand_in) > 0
+        expr: max by (job, queue) (tutti_slices_without_stand_in) > 0
         for: 10m
         labels: { severity: ticket }
         annotations:
-          summary: Only one worker holds some slice's key. Check that workers can reach the key store.
+          summary: Only one worker holds the key of some slice of {{ $labels.queue }}. Check that workers can reach the key store.
 
       - alert: TuttiCoordinatorDown
         expr: up{job=~"tutti.*"} == 0

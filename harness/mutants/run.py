@@ -18,6 +18,7 @@ SCRATCH = ROOT / "target/mutants"
 LEADERS = ["--faults", "leader-depose*", "--batches", "0", "0", "80"]
 LIARS = ["--faults", "workers-all-stale", "--batches", "0", "0", "20"]
 CALM = ["--faults", "none", "--trials=1"]
+STREAMS = ["--streams", "--slices=4", "--faults", "open-*", "--batches", "20", "0", "0"]
 DISKS = ["--faults", "ledger-outvote-old", "--batches", "0", "0", "0"]
 
 # The patches, the faults, and the promises of which one must be seen broken. None: another defence hides the loss.
@@ -29,6 +30,7 @@ MUTANTS = {
     "receipt-check-alone": (["receipt-check"], LIARS, None),
     "chain": (["chain"], CALM, {"chain"}),
     "cancel": (["cancel"], CALM, {"cancel"}),
+    "stale-work": (["stale-work"], STREAMS, {"P2", "blame"}),
     "guard": (["guard"], DISKS, {"P1"}),
 }
 

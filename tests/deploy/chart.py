@@ -3,6 +3,7 @@
 usage: chart.py TUTTI IMAGE
 """
 
+import json
 import pathlib
 import ssl
 import sys
@@ -19,6 +20,7 @@ CHART = lab.REPOSITORY / "deploy/helm/tutti"
 REQUIRED = f"image.name=tutti,keys={lab.KEYS_URL}"
 VARIANTS = [
     "networkPolicy.enabled=true",
+    "queues[0].name=inkwell,queues[0].deadline=60,queues[1].name=archive,queues[1].background=true",
     "workers.autoscaling.enabled=true,keysSecret=s3,ledger.disk.storageClass=fast,coordinators.apiNames={a.example}",
     "networkPolicy.enabled=false,ledger.init=false,ledger.members=5,workers.extraArgs={--nice=1},workers.maxUnavailable=2",
 ]
@@ -40,6 +42,7 @@ def main(tutti, image):
         sets = install(cluster)
         rollup.prove([API])
         say("a batch is proven through the API's service")
+        add_queue(cluster, rollup)
         check_policies(sets)
         check_own_certificate(sets["worker"][1], rollup.credentials)
         with rollup.load([f"https://{pod.name}.proofs-coordinator.rollup.svc:7700" for pod in sets["coordinator"]]):
@@ -82,15 +85,25 @@ def install(cluster):
         pod.start()
     eventually("the members wait", lambda: all("ledger init" in (pod.dir / "log").read_text() for pod in sets["ledger"]))
     assert not any(pod.is_ready() for pod in sets["coordinator"] + sets["ledger"]), "ready with no ledger"
-
-    def job_succeeds():
-        job.start()
-        return job.finish(lab.WAIT_MAX_S)
-
-    eventually("the ledger is created", job_succeeds)
+    eventually("the ledger is created", job.run_to_completion)
     eventually("every pod is ready", lambda: all(pod.is_ready() for pod in cluster.running))
     run(*sets["coordinator"][0].exec_argv("tutti", "status", "--wait-ready"))
     return sets
+
+
+def add_queue(cluster, rollup):
+    """Upgrades the release to one with a queue, twice, so that the second Job finds the queue there."""
+    keys = rollup.dir / "keys/inkwell"
+    run(rollup.tutti, "setup", "--dir", rollup.dir, "--keys", keys, *"--curve bn254 --circuit random --slices 2 --rows-log2 10".split())
+    access = ["--url", API, "--token-file", rollup.credentials / "token", "--ca", rollup.credentials / "api-ca.pem"]
+    for deadline in [70, 80]:
+        settings = f"{SMALL},queues[0].name=inkwell,queues[0].deadline={deadline}"
+        cluster.resources = list(yaml.safe_load_all(render(settings, "--is-upgrade")))
+        (job,) = cluster.pods_of(*cluster.of_kind("Job"))
+        eventually("the queues' Job succeeds", job.run_to_completion)
+        status = json.loads(run(rollup.tutti, "status", "--json", "--queue=inkwell", *access))
+        assert status["deadline_ms"] == deadline * 1000, status
+    say("a Job has added a queue, and another has changed it")
 
 
 def check_policies(sets):
@@ -116,7 +129,7 @@ def check_metric(authority):
     (autoscaler,) = [resource for resource in resources if resource["kind"] == "HorizontalPodAutoscaler"]
     name = autoscaler["spec"]["metrics"][0]["external"]["metric"]["name"]
     with urllib.request.urlopen(f"{API}/metrics", context=ssl.create_default_context(cafile=authority)) as metrics:
-        assert f"\n{name} " in metrics.read().decode()
+        assert f'\n{name}{{queue="default"}} ' in metrics.read().decode()
 
 
 def roll(pods):

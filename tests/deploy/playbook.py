@@ -57,6 +57,8 @@ def installs(ansible, machines, rollup):
     assert machines["worker-a1"].run("cd /etc/tutti/credentials && ls */*").split() == ["worker/ca.pem", "worker/own.pem"]
     assert machines["coordinator-0"].run("ls /etc/tutti/credentials").split() == ["api-ca.pem", "coordinator", "ledger", "token"]
     assert machines["coordinator-0"].run("systemctl is-active etcd || true") == "inactive"
+    queues = json.loads(machines["coordinator-0"].run("tutti queue list --json --config /etc/tutti/tutti.toml"))
+    assert [(queue["name"], queue["deadline_s"]) for queue in queues] == [("default", 60), ("inkwell", None)], queues
     say("a batch is proven on the new cluster")
 
     changes = re.findall(r"changed=(\d+)", ansible.succeeds("site.yml"))
@@ -168,6 +170,7 @@ class Ansible:
             "tutti_keys": lab.KEYS_URL,
             "tutti_coordinator_settings": {"workers-needed": 3},
             "tutti_worker_settings": {"memory": 256, "threads": 1},
+            "tutti_queues": {"inkwell": {"keys-folder": "first", "background": True, "backlog-max": 4}},
             "tutti_wait_seconds": lab.WAIT_MAX_S,
         }
         self.write_inventory(RACKS)

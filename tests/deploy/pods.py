@@ -14,7 +14,7 @@ import ssl
 import subprocess
 import urllib.request
 
-from lab import run, works
+from lab import WAIT_MAX_S, run, works
 
 
 def selects(labels_wanted, labels):
@@ -101,12 +101,21 @@ class Pod:
             "spec.nodeName": f"node-of-{self.name}",
         }
         self.env = dict(setting.split("=", 1) for setting in cluster.image.config["Env"])
-        for variable in self.container["env"]:
+        for variable in self.container.get("env", []):
             field = variable.get("valueFrom", {}).get("fieldRef", {}).get("fieldPath")
             self.env[variable["name"]] = fields[field] if field else variable["value"]
 
-    def start(self):
+    def run_to_completion(self):
+        """Runs a Job's containers in turn, the init containers first, and says whether all succeeded."""
+        for container in [*self.spec.get("initContainers", []), self.container]:
+            self.start(container)
+            if not self.finish(WAIT_MAX_S):
+                return False
+        return True
+
+    def start(self, container=None):
         """The pod gets a new address each time, and keeps its volumes."""
+        container = container or self.container
         cluster = self.cluster
         self.address = cluster.network.add(self.name, cluster.names_of(self))
         cluster.running.append(self)
@@ -114,7 +123,7 @@ class Pod:
 
         root = cluster.image.root
         mounts = [(cluster.network.hosts_file, "/etc/hosts", "ro"), ("/dev", "/dev", "rw")]
-        for mount in self.container["volumeMounts"]:
+        for mount in container["volumeMounts"]:
             source = self.volume(mount["name"]) / mount.get("subPath", self.expand(mount.get("subPathExpr", "")))
             mounts.append((source, mount["mountPath"], "ro" if mount.get("readOnly") else "rw"))
         (root / "proc").mkdir(exist_ok=True)
@@ -126,7 +135,7 @@ class Pod:
             else:
                 point.touch()
 
-        args = [self.expand(arg) for arg in self.container["args"]]
+        args = [self.expand(arg) for arg in container["args"]]
         steps = [
             ["hostname", self.name],
             ["mount", "--bind", "-o", "ro", root, root],
@@ -161,7 +170,11 @@ class Pod:
         if name in claims:
             path.chmod(0o2775)
         else:
-            (projected,) = [volume["projected"] for volume in self.spec["volumes"] if volume["name"] == name]
+            (volume,) = [volume for volume in self.spec["volumes"] if volume["name"] == name]
+            # A Secret by itself is the same as a projection of all of it.
+            if secret := volume.get("secret"):
+                volume = {"projected": secret | {"sources": [{"secret": {"name": secret["secretName"]}}]}}
+            projected = volume["projected"]
             for secret in (source["secret"] for source in projected["sources"]):
                 files = self.cluster.secrets[secret["name"]]
                 for item in secret.get("items", [{"key": key, "path": key} for key in files]):

@@ -3,6 +3,8 @@
 
 import assert from "node:assert/strict";
 import { execFileSync } from "node:child_process";
+import { readFileSync } from "node:fs";
+import { request } from "node:http";
 import { chromium } from "playwright-core";
 
 const [scenario, url, token, argument] = process.argv.slice(2);
@@ -20,7 +22,7 @@ const count = (selector) => page.locator(selector).count();
 const get = async (route) => (await fetch(`${url}/v1/${route}`, { headers: { Authorization: `Bearer ${token}` } })).json();
 const answer = (route, json) => page.route(`**/v1/${route}`, (request) => request.fulfill({ json }));
 
-await { troubles, failover, newKeys }[scenario]();
+await { troubles, failover, newKeys, queues, filling }[scenario]();
 assert.deepEqual(errors, []);
 await browser.close();
 
@@ -127,6 +129,42 @@ async function newKeys() {
   await shows("#keys", "Single-party keys");
   await shows("#circuit", "bls12-381 · 8 slices");
   await shows("#batches button:nth-child(2) mark", "new keys");
+}
+
+/** `default` has two proofs. `inkwell` has one, and its second batch is late. `argument` is a token for `inkwell`. */
+async function queues() {
+  await page.goto(`${url}/#token=${token}`);
+  await shows("#queue-rows tr", /inkwell\s*late/);
+  await shows("#queue-rows tr.chosen", /default\s*idle/);
+  await shows("#timeline-title", "Batch 2,");
+  await shows("#proving", "No batch");
+
+  await page.getByRole("button", { name: "inkwell" }).click();
+  await shows("#circuit", "inkwell · random · bls12-381");
+  await shows("#timeline-title", "Batch 1,");
+  await shows("#axis span", "deadline 1 s");
+  assert.equal(await count("#batches button"), 1);
+
+  await page.goto("about:blank");
+  await page.goto(`${url}/#token=${argument}&queue=default`);
+  await shows("#queue-rows tr.chosen", "inkwell");
+  await shows("#timeline-title", "Batch 1,");
+  assert.doesNotMatch(await page.locator("body").innerText(), /default/);
+}
+
+/** The file `batch` is one that is split before its seal. `argument` is a token that may submit it. */
+async function filling() {
+  await page.goto(`${url}/#token=${token}`);
+  const upload = request(`${url}/v1/batches`, { method: "POST", headers: { Authorization: `Bearer ${argument}` } });
+  upload.on("response", (response) => response.resume());
+  upload.write(readFileSync("batch"));
+  // The page marks the seal only of a batch that has filled for a while.
+  await shows("#proving", /A batch is filling · [2-9].* s · 3 of 4 slices have come/);
+  await shows("#slice-legend", /1 still to come.*3 product/);
+  upload.end();
+  await shows("#events", /sealed after filling for .*, with [1-9]\d?% of its work done/);
+  await page.locator("#timeline").hover({ position: { x: 60, y: 100 } });
+  await shows("#tip", "the batch was still filling");
 }
 
 /** Three coordinators. `argument` has the process ids of the page's own coordinator and of a ledger member's guard. */

@@ -12,7 +12,7 @@ pub struct Acknowledgement {
     pub batch_id: u64,
 }
 
-/// A batch as the cluster reports it. Once it is published, its JSON is a receipt, as docs/protocol/SPEC.md defines one.
+/// A batch as the cluster reports it. Once it is published, its JSON has the fields of a receipt, among others.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[cfg_attr(test, derive(schemars::JsonSchema))]
 pub struct Batch {
@@ -22,12 +22,36 @@ pub struct Batch {
     #[serde(flatten)]
     pub state: State,
     /// The verifying key that its outcome is for, as 0x and the hex of keccak256("tutti/v1/key" ‖ key). It is absent
-    /// until there is an outcome, and from outcomes of releases that had only one key.
+    /// until there is an outcome, and for a batch that a restore has lost.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub key: Option<String>,
     /// What its outcome cost.
     #[serde(default, deserialize_with = "if_readable", skip_serializing_if = "Option::is_none")]
     pub stats: Option<Stats>,
+}
+
+impl Batch {
+    /// Its receipt, if it is published.
+    pub fn into_receipt(self) -> Option<Receipt> {
+        match self.state {
+            State::Published { public_inputs, proof } => {
+                Some(Receipt { batch_id: self.batch_id, public_inputs, proof })
+            }
+            State::Accepted | State::Proving | State::Failed { .. } => None,
+        }
+    }
+}
+
+/// All that a verifier needs besides the key, and all that may be shown to someone who must not learn the witness.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[cfg_attr(test, derive(schemars::JsonSchema))]
+pub struct Receipt {
+    /// The batch's place in the order.
+    pub batch_id: u64,
+    /// The statement's words, each as 0x and lower-case hex.
+    pub public_inputs: Vec<String>,
+    /// The proof, as 0x and lower-case hex.
+    pub proof: String,
 }
 
 /// How far a batch has got.

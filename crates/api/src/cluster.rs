@@ -5,9 +5,9 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 use tutti_protocol::{JobId, SliceId};
 
-use crate::Cause;
+use crate::{Cause, Queue};
 
-/// The cluster in a few numbers.
+/// The fleet in a few numbers, as the clients of one queue see it.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 #[cfg_attr(test, derive(schemars::JsonSchema))]
 pub struct Summary {
@@ -41,8 +41,10 @@ pub struct Summary {
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[cfg_attr(test, derive(schemars::JsonSchema))]
 pub struct Snapshot {
-    /// The totals.
+    /// The totals, as the oldest queue sees them.
     pub summary: Summary,
+    /// Every queue, the oldest first.
+    pub queues: Vec<Queue>,
     /// Every worker that this leader has met.
     pub workers: Vec<WorkerView>,
     /// The batches being proven, the most pressing first.
@@ -60,13 +62,14 @@ pub struct WorkerView {
     /// The arithmetic that it proves with.
     pub kernels: Arc<str>,
     /// The release of Tutti that it runs.
-    #[serde(default)]
     pub release: Arc<str>,
     /// How many threads it proves with.
     pub cores: u32,
     /// How it is doing.
     pub state: WorkerState,
-    /// The slices that it starts on. A spare has none.
+    /// The queue whose batch it is working on, if any.
+    pub queue: Option<Arc<str>>,
+    /// The oldest queue's slices that it starts on. A spare has none.
     pub slices: Vec<SliceId>,
     /// How many keys it holds.
     pub keys: u32,
@@ -109,18 +112,29 @@ pub enum WorkerState {
     Gone,
 }
 
+impl WorkerState {
+    /// Whether a worker in this state can be given work.
+    pub fn is_alive(self) -> bool {
+        matches!(self, WorkerState::Idle | WorkerState::Busy | WorkerState::Draining)
+    }
+}
+
 /// A batch being proven.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[cfg_attr(test, derive(schemars::JsonSchema))]
 pub struct BatchView {
+    /// Its queue.
+    pub queue: Arc<str>,
     /// Its name since the upload.
     #[cfg_attr(test, schemars(with = "u64"))]
     pub job: JobId,
     /// Its id, once it is saved.
     pub id: Option<u64>,
+    /// Whether its upload is still going on.
+    pub open: bool,
     /// The round under way.
     pub round: Arc<str>,
-    /// Since its first order.
+    /// Since its first order, or since its seal if that was later.
     pub elapsed_ms: f64,
     /// Each slice, in order.
     pub slices: Vec<SliceView>,
@@ -130,6 +144,8 @@ pub struct BatchView {
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[cfg_attr(test, derive(schemars::JsonSchema))]
 pub struct SliceView {
+    /// Whether its input has come.
+    pub has_input: bool,
     /// How many rounds it has replied to.
     pub rounds_done: u8,
     /// How many of its replies are in.

@@ -12,8 +12,6 @@ pub struct Credentials {
     pub rotating: bool,
     /// The workers that connected with a certificate of the old authority. Finishing the rotation would shut them out.
     pub workers_on_old_authority: Vec<String>,
-    /// How many workers show the certificate that all shared before each had its own. It lets its holder take any name.
-    pub workers_sharing_a_certificate: u32,
     /// The names of the workers that are revoked.
     pub revoked: Vec<String>,
 }

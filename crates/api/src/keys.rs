@@ -38,15 +38,13 @@ impl fmt::Display for KeyKind {
     }
 }
 
-/// Every set of keys that a cluster has had.
+/// Every set of keys that a queue has had.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[cfg_attr(test, derive(schemars::JsonSchema))]
 pub struct KeySets {
     /// In the order in which they were added.
     pub sets: Vec<KeySet>,
-    /// The name of the set that the workers prove with now. They go over to another when a batch needs it.
-    pub proving: String,
-    /// How far they have got with the other set in service, if there are two.
+    /// How far the workers have got with the set that is in service beside the current one, if there is one.
     pub fetching: Option<FetchProgress>,
 }
 
@@ -81,7 +79,7 @@ pub enum KeyRole {
     Removed,
 }
 
-/// How far the workers have got with a set of keys that they do not prove with now. It prints as a sentence.
+/// How far the workers have got with the set of keys beside a queue's current one. It prints as a sentence.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[cfg_attr(test, derive(schemars::JsonSchema))]
 pub struct FetchProgress {

@@ -24,6 +24,7 @@ mod keys;
 #[cfg(test)]
 mod openapi;
 mod problem;
+mod queue;
 mod stats;
 mod status;
 mod timeline;
@@ -33,6 +34,7 @@ pub use cluster::*;
 pub use credentials::*;
 pub use keys::*;
 pub use problem::*;
+pub use queue::*;
 pub use stats::*;
 pub use status::*;
 pub use timeline::*;

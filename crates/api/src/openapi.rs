@@ -21,7 +21,9 @@ fn schemas() -> BTreeMap<String, Value> {
     generator.subschema_for::<Acknowledgement>();
     generator.subschema_for::<Batch>();
     generator.subschema_for::<Draining>();
+    generator.subschema_for::<Fit>();
     generator.subschema_for::<KeySets>();
+    generator.subschema_for::<Receipt>();
     generator.subschema_for::<Revoked>();
     generator.subschema_for::<Problem>();
     generator.subschema_for::<Snapshot>();

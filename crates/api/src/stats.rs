@@ -9,6 +9,8 @@ use serde::{Deserialize, Serialize};
 pub struct Stats {
     /// From the start of the upload to the outcome. After a change of leader it rests on two machines' clocks.
     pub total_ms: u64,
+    /// From the end of the upload, its seal, to the outcome. For a batch that is sent while it fills, this is the wait.
+    pub from_seal_ms: u64,
     /// When the batch came to its outcome, in milliseconds since 1970, by that leader's clock.
     pub ended_unix_ms: Option<u64>,
     /// The coordinator that gave the batch its outcome.
@@ -30,7 +32,7 @@ pub struct Stats {
 pub struct Intake {
     /// Reading the upload. Like `split_ms` and `save_ms`, it is null if another leader took the batch.
     pub upload_ms: Option<u64>,
-    /// Cutting the batch into its slices' inputs.
+    /// Cutting up what was left of the batch at the end of its upload.
     pub split_ms: Option<u64>,
     /// Writing it to the ledger. Round 1 is under way meanwhile.
     pub save_ms: Option<u64>,
@@ -41,9 +43,9 @@ pub struct Intake {
 #[cfg_attr(test, derive(schemars::JsonSchema))]
 #[serde(default)]
 pub struct ProvingStats {
-    /// From the first order to the outcome.
+    /// From the first order, or from the seal if that was later, to the outcome.
     pub proving_ms: f64,
-    /// Each round's time, its combining included.
+    /// Each round's time after the seal, its combining included.
     pub rounds_ms: Vec<f64>,
     /// The part of that which was spent combining.
     pub combining_ms: f64,
@@ -53,6 +55,8 @@ pub struct ProvingStats {
     pub msms_duplicate: u32,
     /// The cost of all the tasks that were reported, in MSMs.
     pub work: f64,
+    /// The part of `work` that was reported before the seal.
+    pub work_before_seal: f64,
     /// The part of `work` that was done twice or thrown away.
     pub work_duplicate: f64,
     /// How many times a further worker was brought to a slice. Hundreds are routine in a large cluster.

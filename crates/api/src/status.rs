@@ -2,9 +2,9 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Circuit, Credentials, KeyKind};
+use crate::{Circuit, Credentials, KeyKind, Queue};
 
-/// The cluster's health, as its leader sees it.
+/// The health of the cluster and of one of its queues, as the leader sees it.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[cfg_attr(test, derive(schemars::JsonSchema))]
 pub struct Status {
@@ -14,6 +14,8 @@ pub struct Status {
     pub leader: String,
     /// Rises with each change of leader.
     pub epoch: u64,
+    /// The queue that this is about.
+    pub queue: String,
     /// Whether a new batch would be taken now.
     pub admitting: bool,
     /// Whether every expected worker is alive and holds all its keys.
@@ -29,25 +31,26 @@ pub struct Status {
     /// The last id that has an outcome.
     pub last_published: u64,
     /// The last id whose outcome has been deleted, by `--keep-outcomes`; 0 if none has.
-    #[serde(default)]
     pub last_pruned: u64,
-    /// The wait that operators want batches to stay under.
+    /// The wait that operators want batches to stay under; 0 for a background queue.
     pub deadline_ms: u64,
+    /// How many proofs have ever come after that.
+    pub deadlines_missed: u64,
     /// What is wrong, and what to do about it.
     pub problems: Vec<String>,
-    /// Who could forge proofs.
-    pub keys: KeyKind,
+    /// Who could forge proofs. Null while the leader cannot open the queue's keys.
+    pub keys: Option<KeyKind>,
     /// Whether the keys come from the public test seed, so that anyone can forge proofs.
     pub insecure_keys: bool,
     /// When the certificates expire, and whose are old or revoked.
     pub credentials: Option<Credentials>,
-    /// What the cluster proves.
-    pub circuit: Circuit,
-    /// The coordinators that the leader has heard of in the last day, by name.
-    #[serde(default)]
+    /// What the queue proves. Null while the leader cannot open its keys.
+    pub circuit: Option<Circuit>,
+    /// Every queue that the caller's token is for, the oldest first.
+    pub queues: Vec<Queue>,
+    /// The coordinators that have been up in the last day, by name.
     pub coordinators: Vec<Coordinator>,
     /// The members of the replicated ledger, as they were a moment ago. An embedded ledger has none.
-    #[serde(default)]
     pub ledger: Vec<LedgerMember>,
 }
 
@@ -63,9 +66,9 @@ pub struct Coordinator {
     pub release: String,
     /// How many workers were connected to it. Workers connect to standbys too.
     pub workers_linked: u32,
-    /// Whether the leader has heard from it in the last few seconds.
+    /// Whether it has checked in with the ledger in the last few seconds.
     pub up: bool,
-    /// How long ago that was. A standby checks in every second.
+    /// How long ago that was, by its clock and the leader's. It checks in every second.
     pub silent_ms: u64,
 }
 
@@ -95,6 +98,6 @@ pub struct Workers {
     pub for_cadence: Option<u32>,
     /// How many there are when all is well.
     pub expected: u32,
-    /// How many are in quarantine for a wrong reply.
+    /// How many are in quarantine, for a wrong reply or for flapping.
     pub quarantined: u32,
 }

@@ -43,6 +43,11 @@ pub enum Note {
         job: JobId,
         round: Cow<'static, str>,
     },
+    /// The batch's upload has ended. Until then its slices' inputs were still coming.
+    Sealed {
+        #[cfg_attr(test, schemars(with = "u64"))]
+        job: JobId,
+    },
     /// A slice's reply for the round is complete, and `worker` delivered the last of it.
     SliceDone {
         #[cfg_attr(test, schemars(with = "u64"))]
@@ -73,7 +78,7 @@ pub enum Note {
     Hung { worker: Arc<str> },
     /// A silent or hung worker is at work again.
     Woke { worker: Arc<str> },
-    /// A worker was proven wrong, and gets no work for a while or until it restarts.
+    /// A worker was proven wrong or is flapping, and gets no work for a while.
     Quarantined { worker: Arc<str>, reason: String, seconds: u64 },
     /// A worker's connection has ended.
     Gone { worker: Arc<str> },
@@ -84,6 +89,7 @@ impl Note {
     pub fn job(&self) -> Option<JobId> {
         match self {
             Note::RoundStarted { job, .. }
+            | Note::Sealed { job }
             | Note::SliceDone { job, .. }
             | Note::StandIn { job, .. }
             | Note::Disputed { job, .. } => Some(*job),

@@ -99,10 +99,28 @@ impl<C: Curve> Chain<C> {
     pub(crate) fn record(&self, name: Name, table: Hash, Secrets { factors, nonces }: Secrets<C>) -> Vec<u8> {
         let points = [0, 1].map(|k| factors[k].times_point(self.points[k]));
         let masks = [0, 1].map(|k| nonces[k].times_point(self.points[k]));
+        let (claim, c) = self.publish_claim(name, table, points, masks);
+        let [nonce_x, nonce_y] = nonces;
+        Self::publish_proof(claim, [c, nonce_x.reveal_plus(c, &factors[0]), nonce_y.reveal_plus(c, &factors[1])])
+    }
+
+    /// A record up to its proof, and the proof's challenge. Anyone can work the masks out from the record.
+    #[inline(never)]
+    fn publish_claim(
+        &self,
+        name: Name,
+        table: Hash,
+        points: [Point<C>; 2],
+        masks: [Point<C>; 2],
+    ) -> (Vec<u8>, C::Scalar) {
         let claim = [name.0.as_slice(), &table.0, &encoding::points::<C>(points)].concat();
         let c = self.challenge(&claim, masks);
-        let responses = nonces.into_iter().zip(&factors).map(|(nonce, factor)| nonce.reveal_plus(c, factor));
-        [claim, encoding::words([c].into_iter().chain(responses))].concat()
+        (claim, c)
+    }
+
+    #[inline(never)]
+    fn publish_proof(claim: Vec<u8>, proof: [C::Scalar; 3]) -> Vec<u8> {
+        [claim, encoding::words(proof)].concat()
     }
 
     fn challenge(&self, claim: &[u8], masks: [Point<C>; 2]) -> C::Scalar {

@@ -6,27 +6,33 @@
 //! ```text
 //! old/      the table that it builds on, unless that is on this machine already
 //! new/      its own table
-//! record    written once that table is whole; a later run that finds it goes on to the check and the upload
+//! record    written once that table is whole; `resume` goes on from it to the check and the upload
 //! ```
+//!
+//! Only the functions named `publish_…`, here and in `chain`, may branch on anything that comes from a secret. They are
+//! handed only what will be published, and are never inlined, so that the test for constant time can tell them apart.
 
-use std::sync::OnceLock;
+use std::collections::BTreeMap;
+use std::sync::Mutex;
 
 use ark_ec::AffineRepr;
 use ark_ec::short_weierstrass::Affine;
+use tutti_kernels::Bases;
 
 use crate::ceremony::CONTRIBUTIONS_MAX;
 use crate::check::check;
 use crate::jobs::Step;
 use crate::table::{File, Index, Table};
-use crate::{Ceremony, Chain, Curve, Error, Name, Runner, Secrets, Store};
+use crate::{Ceremony, Chain, Curve, Error, Hash, Name, Runner, Secrets, Store};
 
 const RECORD: &str = "record";
 
 impl<C: Curve> Ceremony<C> {
     /// Contributes, and returns the longer ceremony. That is saved in `upload`, or else in this one's own store.
     ///
-    /// `work` must be a private folder on this machine. `draw` is called just before the secrets are needed, and not at
-    /// all if an earlier run got past them. The caller must keep this process out of swap and core dumps.
+    /// `work` must be a folder on this machine that nobody else can write to. If it holds an earlier run's finished
+    /// table, this gives [`Error::Unfinished`]. `draw` is called just before the secrets are needed. The caller must keep
+    /// this process out of swap and core dumps.
     ///
     /// # Panics
     /// If the runner has a part: the secrets never leave one process.
@@ -38,17 +44,49 @@ impl<C: Curve> Ceremony<C> {
         work: &Store,
         runner: &Runner,
     ) -> Result<Ceremony<C>, Error> {
+        let work = self.folder_for(name, work);
+        if work.has(RECORD)? {
+            return Err(Error::Unfinished(work.to_string()));
+        }
+        self.check_and_save(|| self.compute(name, draw, &work, runner), upload, &work, runner)
+    }
+
+    /// Checks and saves the contribution that an interrupted [`Ceremony::contribute`] left in `work`.
+    ///
+    /// This draws no secrets, so whoever wrote that folder has chosen them. Call it only if the contributor asks.
+    ///
+    /// # Panics
+    /// If the runner has a part.
+    pub fn resume(&self, name: Name, upload: Option<Store>, work: &Store, runner: &Runner) -> Result<Self, Error> {
+        self.check_and_save(|| Ok(()), upload, &self.folder_for(name, work), runner)
+    }
+
+    fn folder_for(&self, name: Name, work: &Store) -> Store {
+        work.within(format_args!("contribute-{:.32}-{}", self.chain.state(), hex::encode(name.0)))
+    }
+
+    /// Has `compute` leave a table and its record in `work`, and lets both out if the table passes its check.
+    fn check_and_save(
+        &self,
+        compute: impl FnOnce() -> Result<(), Error>,
+        upload: Option<Store>,
+        work: &Store,
+        runner: &Runner,
+    ) -> Result<Ceremony<C>, Error> {
         assert!(runner.part.is_none(), "a contribution is not shared between machines");
         if self.chain.contributions().len() == CONTRIBUTIONS_MAX {
             return Err(Error::Full);
         }
-        let work = work.within(format_args!("contribute-{:.32}-{}", self.chain.state(), hex::encode(name.0)));
         let is_upload = upload.is_some();
-        let result = self.compute(name, draw, &work, runner).and_then(|chain| {
+        let result = compute().and_then(|()| {
+            let record = work.read(RECORD, Chain::<C>::RECORD_BYTES)?;
+            work.within("old").discard();
+            let mut chain = self.chain.clone();
+            chain.follow(&record).map_err(|reason| reason.at(work.describe(RECORD)))?;
             let next = Ceremony { store: upload.unwrap_or_else(|| self.store.clone()), chain };
             let table = Table::open(work.within("new"), &next.chain)?;
             // A table that passes is fixed by its record, so no crafted input or fault has put a secret into it.
-            match check(table, &next.chain, &work, runner, |checked| next.save(checked, runner)) {
+            match check(table, &next.chain, work, runner, |checked| next.save(checked, runner)) {
                 // The contribution is still good, and needs only another place.
                 Err(Error::Overtaken(place)) if is_upload => Err(Error::Occupied(place)),
                 saved => saved.map(|()| next),
@@ -68,29 +106,18 @@ impl<C: Curve> Ceremony<C> {
         Self::open(self.store.clone()).is_ok_and(|now| now.chain.state() != self.chain.state())
     }
 
-    /// Makes the new table and its record, unless an earlier run did.
+    /// Makes the new table, and then its record, in `work`.
     fn compute(
         &self,
         name: Name,
         draw: impl FnOnce() -> Secrets<C>,
         work: &Store,
         runner: &Runner,
-    ) -> Result<Chain<C>, Error> {
-        let record = match work.read_if_present(RECORD, Chain::<C>::RECORD_BYTES)? {
-            Some(record) => record.into(),
-            None => {
-                let old = self.local_table(&work.within("old"), runner)?;
-                let secrets = draw();
-                let index = self.multiply(old.as_ref(), &secrets, &work.within("new"), runner)?;
-                let record = self.chain.record(name, index.digest(), secrets);
-                work.write(RECORD, record.clone())?;
-                record
-            }
-        };
-        work.within("old").discard();
-        let mut chain = self.chain.clone();
-        chain.follow(&record).map_err(|reason| reason.at(work.describe(RECORD)))?;
-        Ok(chain)
+    ) -> Result<(), Error> {
+        let old = self.local_table(&work.within("old"), runner)?;
+        let secrets = draw();
+        let digest = self.multiply(old.as_ref(), &secrets, &work.within("new"), runner)?;
+        work.write(RECORD, self.chain.record(name, digest, secrets))
     }
 
     /// The last table, on this machine. `None` is the blank one.
@@ -107,17 +134,18 @@ impl<C: Curve> Ceremony<C> {
         Ok(Some(Table { store: folder.clone(), ..table }))
     }
 
-    /// Writes `s_y^i·s_x^j·P_ij` to `folder`. No point is multiplied before its file has passed its hash.
+    /// Writes `s_y^i·s_x^j·P_ij` to `folder`, and returns the new table's digest.
+    /// No point is multiplied before its file has passed its hash.
     fn multiply(
         &self,
         old: Option<&Table<C>>,
         secrets: &Secrets<C>,
         folder: &Store,
         runner: &Runner,
-    ) -> Result<Index<C>, Error> {
+    ) -> Result<Hash, Error> {
         let [s_x, s_y] = &secrets.factors;
         let files = File::all(self.chain.header());
-        let hashes = vec![OnceLock::new(); files.len()];
+        let hashes = Mutex::new(BTreeMap::new());
         // Every file is written anew: those of a run that was killed have other secrets in them.
         runner.progress.begin("Contributing", self.chain.header().points(), 0);
         runner.for_each(&Vec::from_iter(0..files.len()), |number| {
@@ -127,18 +155,32 @@ impl<C: Curve> Ceremony<C> {
                 None => file.blank::<C>(),
             };
             let points = points.times_powers(file.width, file.strips.start, s_y, s_x);
-            hashes[number].get_or_init(|| file.hashes::<C>(&points));
-            folder.write(&file.name, points.compress())?;
+            let file_hashes = publish_points::<C>(file, &points, folder)?;
+            hashes.lock().expect("no job has panicked").insert(number, file_hashes);
             runner.progress.advance(file.points() as u64);
             Ok(())
         })?;
 
         let [tau_x, tau_x2, tau_y] = old.map_or([Affine::generator(); 3], |table| table.index.g2);
-        let index = Index {
-            hashes: hashes.into_iter().flat_map(|hashes| hashes.into_inner().expect("every job is done")).collect(),
+        let index = Index::<C> {
+            hashes: hashes.into_inner().expect("no job has panicked").into_values().flatten().collect(),
             g2: [s_x.times_point(tau_x), s_x.pow(2).times_point(tau_x2), s_y.times_point(tau_y)],
         };
-        index.write(folder)?;
-        Ok(index)
+        publish_index(&index, folder)
     }
+}
+
+/// Writes a file of the new table, and returns the hashes of its strips.
+#[inline(never)]
+fn publish_points<C: Curve>(file: &File, points: &Bases<C::G1>, folder: &Store) -> Result<Vec<u8>, Error> {
+    let hashes = file.hashes::<C>(points);
+    folder.write(&file.name, points.compress())?;
+    Ok(hashes)
+}
+
+/// Writes the new table's hashes and its points of G2, and returns its digest.
+#[inline(never)]
+fn publish_index<C: Curve>(index: &Index<C>, folder: &Store) -> Result<Hash, Error> {
+    index.write(folder)?;
+    Ok(index.digest())
 }

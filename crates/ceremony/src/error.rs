@@ -21,6 +21,11 @@ pub enum Error {
     Occupied(String),
     #[error("another contribution to {0} came first; contribute again, on top of it")]
     Overtaken(String),
+    #[error(
+        "{0} holds a contribution that was computed, but not handed in. If you made it yourself, give --resume. \
+         Otherwise delete that folder: whoever made it knows its secrets"
+    )]
+    Unfinished(String),
     #[error("nobody has contributed to {0} yet, so its secrets are known; run `tutti ceremony contribute`")]
     Blank(String),
     #[error(

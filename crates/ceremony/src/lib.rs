@@ -2,7 +2,7 @@
 //!
 //! | The page's step | Here |
 //! |---|---|
-//! | 1. Contribute | [`Ceremony::contribute`] |
+//! | 1. Contribute | [`Ceremony::contribute`], and [`Ceremony::resume`] after an interruption |
 //! | 2. Check a table | [`Ceremony::check`], and [`Ceremony::accept`] for an upload |
 //! | 3. Finalise a shape, and 4. derive a circuit's key | [`Ceremony::make_keys`] |
 //! | 5. Audit | [`audit()`] |
@@ -76,7 +76,7 @@ use tutti_keys::NamedCurve;
 use tutti_prover::{Bls12_381, Bn254};
 
 /// A curve that a ceremony can be held on.
-pub trait Curve: NamedCurve<G2: SWCurveConfig<BaseField: Branchless>> {}
+pub trait Curve: NamedCurve<G2: SWCurveConfig<BaseField: Branchless, ZeroFlag = ()>> {}
 
 impl Curve for Bn254 {}
 impl Curve for Bls12_381 {}

@@ -1,14 +1,15 @@
 //! A circuit that setup has stored, as the nodes see it.
 
 use std::marker::PhantomData;
+use std::sync::Arc;
 
 use ark_ff::PrimeField;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use tutti_circuit::batch::{Header, container_bytes_max, open_input};
+use tutti_circuit::batch::{Header, StreamSplitter, container_bytes_max, open_input};
 use tutti_circuit::{
-    Assets, BatchError, Circuit, Footprint, Layout, NoWitness, Recipe, Shape, SliceId, Split, Unavailable, Witness,
-    slice_asset,
+    Assets, AtTheEnd, BatchError, Circuit, Footprint, Layout, NoWitness, Recipe, Shape, SliceId, Split, Splitter,
+    Unavailable, Witness, slice_asset,
 };
 
 use crate::encoding::load;
@@ -19,8 +20,6 @@ use crate::{HintCounts, SetupError, Steps};
 pub const KIND: &str = "circom";
 /// The version of [`Params`] and of the assets' bytes.
 pub(crate) const FORMAT: u32 = 1;
-/// Measured: a slice with no fifth power has three quotient pieces to commit to, not five.
-const PLAIN_SLICE_COST: f32 = 0.7;
 
 /// What a node knows of a circuit without reading any asset.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -49,7 +48,8 @@ impl Params {
     /// The parameters in a recipe of this [`KIND`].
     pub fn of(recipe: &Recipe) -> Result<Self, SetupError> {
         let params = Params::deserialize(&recipe.params).ok();
-        params.filter(|params| recipe.kind == KIND && params.format == FORMAT).ok_or(SetupError::Format)
+        let is_valid = |params: &Params| params.format == FORMAT && params.shape.checked().is_ok();
+        params.filter(|params| recipe.kind == KIND && is_valid(params)).ok_or(SetupError::Format)
     }
 }
 
@@ -78,6 +78,10 @@ impl<F: PrimeField> Circom<F> {
     pub fn params(&self) -> &Params {
         &self.params
     }
+
+    fn step_splitter(&self) -> Box<dyn Splitter<F>> {
+        Box::new(StreamSplitter::new(self.header, self.shape(), self.batch_bytes_max()))
+    }
 }
 
 impl<F: PrimeField> Circuit<F> for Circom<F> {
@@ -93,8 +97,8 @@ impl<F: PrimeField> Circuit<F> for Circom<F> {
         self.params.footprint
     }
 
-    fn cost(&self, slice: SliceId) -> f32 {
-        if self.params.plain_slices.binary_search(&slice).is_ok() { PLAIN_SLICE_COST } else { 1.0 }
+    fn plain_slices(&self) -> u32 {
+        self.params.plain_slices.len() as u32
     }
 
     fn state_length(&self) -> usize {
@@ -107,7 +111,16 @@ impl<F: PrimeField> Circuit<F> for Circom<F> {
     }
 
     fn split(&self, batch: &Bytes) -> Result<Split<F>, BatchError> {
-        self.header.split(batch, self.shape())
+        if self.splits_early() { self.step_splitter().finish(batch) } else { self.header.split(batch, self.shape()) }
+    }
+
+    fn splitter(self: Arc<Self>) -> Box<dyn Splitter<F>> {
+        if self.splits_early() { self.step_splitter() } else { Box::new(AtTheEnd(self)) }
+    }
+
+    /// A `.wtns` file is whole before any of it is packed, so only steps are worth sending as they come.
+    fn splits_early(&self) -> bool {
+        self.params.steps.is_some()
     }
 
     fn witness(&self, slice: SliceId, input: &[u8]) -> Result<Witness<F>, NoWitness> {

@@ -28,9 +28,17 @@ pub enum SetupError {
     #[error(
         "this is no step circuit: it has {outputs} outputs, {public_inputs} public inputs and a step_in of {step_in}; \
          drop --steps to prove it as it is, or give it one public input step_in[n] and one output step_out[n], with \
-         `component main {{public [step_in]}}`"
+         `component main {{public [step_in]}}`. Beside those it may have only the public inputs batch_in[k] and \
+         batch_constants[m], and the output batch_out[k]"
     )]
     NotAStep { outputs: u32, public_inputs: u32, step_in: u32 },
+    #[error("a step with batch_in or batch_constants needs its .sym file beside its .r1cs; compile with --sym")]
+    NoNames,
+    #[error(
+        "this step's public signals are not step_out, batch_out, step_in, batch_in and batch_constants; \
+         declare those that it has in that order"
+    )]
+    SignalOrder,
     #[error(
         "this step's step_out is only its step_in, so a proof of many steps would say no more than a proof of one; \
          put what each step shows into step_out, or drop --steps to prove just one"
@@ -88,6 +96,10 @@ pub enum PackError {
     Steps,
     #[error(r#"the inputs are not {{"step_in": [...], "steps": [{{"signal": value, ...}}, ...]}}: {0}"#)]
     Json(#[from] serde_json::Error),
+    #[error("cannot write the batch: {0}")]
+    Write(io::Error),
+    #[error("cannot write the steps that do not fit to {}: {error}", .path.display())]
+    LeftOver { path: PathBuf, error: io::Error },
     #[error("a batch holds 1 to {capacity} steps, not {steps}; send several batches, or make keys with more --steps")]
     StepCount { steps: usize, capacity: u32 },
     #[error("{place} is {value}; give an integer below the field's order, as a string if it is above 2^63")]

@@ -40,6 +40,7 @@
 //! # Ok::<(), Box<dyn std::error::Error>>(())
 //! ```
 
+mod bn254_gadgets;
 mod circuit;
 mod encoding;
 mod error;
@@ -59,4 +60,4 @@ pub use error::{PackError, SetupError, StepError};
 pub use files::Files;
 pub use setup::Lowered;
 pub use slice::HintCounts;
-pub use steps::{Limits, Steps};
+pub use steps::{BatchStart, Filling, Limits, StepPacker, Steps};

@@ -47,6 +47,11 @@ impl<F: PrimeField> Run<F> {
         })
     }
 
+    /// The distinct coefficients.
+    pub fn coefficients(&self) -> impl Iterator<Item = F> {
+        self.coefficients.iter().map(|stored| stored.0)
+    }
+
     /// The first constraint that `values`, of the run's wires, breaks. One that reads past their end is broken too.
     pub fn first_broken(&self, values: &[F]) -> Option<usize> {
         let evaluate = |terms: &[(Wire, u32)]| -> Option<F> {

@@ -1,13 +1,18 @@
 //! What the cluster asks of a circuit.
 
+use std::sync::Arc;
+
 use ark_ff::PrimeField;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use crate::{Footprint, Layout, Shape, SliceId, Variable};
+use crate::{AtTheEnd, Footprint, Layout, Shape, SliceId, Splitter, Variable};
 
 /// The exit code of a process that gives up through no fault of the batch: `EX_TEMPFAIL` of sysexits.h.
 pub const MACHINE_TROUBLE_EXIT_CODE: i32 = 75;
+
+/// How long a slice with no fifth power takes to prove, against one with some: its quotient has three pieces, not five.
+pub const PLAIN_SLICE_COST: f32 = 0.75;
 
 /// A circuit, and the way from its batches to its witnesses. Every method is deterministic.
 pub trait Circuit<F: PrimeField>: Send + Sync {
@@ -20,9 +25,15 @@ pub trait Circuit<F: PrimeField>: Send + Sync {
     /// every call, so a node should ask only for those that it needs.
     fn layout(&self, slice: SliceId) -> Result<Layout<F>, Unavailable>;
 
-    /// About how long an active slice takes to prove, where 1 is a full slice with fifth powers. It reads nothing.
+    /// About how long an active slice takes to prove, where 1 is a full slice. It reads nothing.
+    /// Leave out what a plain slice saves: the scheduler knows which tasks it skips.
     fn cost(&self, _slice: SliceId) -> f32 {
         1.0
+    }
+
+    /// How many of the active slices have no fifth power. It reads nothing, and serves only to forecast the wait.
+    fn plain_slices(&self) -> u32 {
+        0
     }
 
     /// Bounds on what one slice takes in memory, known without loading any layout. A worker plans its memory by them.
@@ -33,7 +44,8 @@ pub trait Circuit<F: PrimeField>: Send + Sync {
     /// How many values the state has that passes from one batch to the next; 0 if there is none.
     ///
     /// The public inputs begin with the state that a batch starts from, and then the one that it ends at. A cluster
-    /// fails a batch that does not start where the last proof ended.
+    /// fails a batch that does not start where the last proof ended. Any further public inputs belong to one batch, and
+    /// the cluster does not compare them.
     fn state_length(&self) -> usize {
         0
     }
@@ -45,6 +57,23 @@ pub trait Circuit<F: PrimeField>: Send + Sync {
     /// should only check the batch's form, and leave the rest to [`Circuit::witness`]. It runs in the coordinator's own
     /// process, with no limits: a panic is caught, but an abort or an endless loop is not.
     fn split(&self, batch: &Bytes) -> Result<Split<F>, BatchError>;
+
+    /// A splitter for one batch that is still arriving. By default it gives every input at the end, from
+    /// [`Circuit::split`].
+    ///
+    /// A circuit that has its own should define `split` as that splitter's [`finish`](Splitter::finish), so that the
+    /// two cannot disagree, and say so in [`Circuit::splits_early`].
+    fn splitter(self: Arc<Self>) -> Box<dyn Splitter<F>>
+    where
+        Self: 'static,
+    {
+        Box::new(AtTheEnd(self))
+    }
+
+    /// Whether [`Circuit::splitter`] gives most inputs before the batch ends.
+    fn splits_early(&self) -> bool {
+        false
+    }
 
     /// Works out the values of an active slice from its input, which may be any bytes.
     ///
@@ -86,7 +115,7 @@ pub enum BatchError {
     #[error("the batch is too large: {0}; send it as several batches")]
     TooLarge(String),
     /// The batch was packed for something else.
-    #[error("the batch is for another circuit: {0}; pack it for this cluster's circuit")]
+    #[error("the batch is for another circuit: {0}; pack it for this queue's circuit, or send it to its own queue")]
     OtherCircuit(String),
 }
 

@@ -1,27 +1,23 @@
 //! One hash of all that a circuit's keys commit to.
 
-use std::sync::Arc;
-
 use ark_ff::{BigInteger, PrimeField};
 
-use crate::{Circuit, Layout, Link, Shape, Template, Unavailable};
+use crate::{Circuit, Layout, Link, RecentTemplates, Shape, Unavailable};
 
 /// A hash of the field, the verifying key's header, the count of slices in use, and each of those slices' gates, copies
 /// and links. Two circuits with the same digest have the same fixed columns.
 ///
-/// A run of slices that share a template hashes it once, so this takes a second or so for 2^30 rows of payments.
+/// A template that slices share is hashed once, so this takes a second or so for 2^30 rows of payments.
 pub fn digest<F: PrimeField>(circuit: &dyn Circuit<F>) -> Result<[u8; 32], Unavailable> {
     let Shape { rows_log2, slices, active, public_inputs } = circuit.shape();
     let mut hasher = blake3::Hasher::new_derive_key("tutti/v1/circuit");
     hasher.update(&F::MODULUS.to_bytes_le());
     hasher.update([rows_log2, slices, active, public_inputs].map(u32::to_le_bytes).as_flattened());
 
-    let mut latest: Option<(Arc<Template<F>>, [u8; 32])> = None;
+    let mut digests = RecentTemplates::new(circuit);
     for slice in 0..active {
         let Layout { template, links } = circuit.layout(slice)?;
-        latest.take_if(|(known, _)| !Arc::ptr_eq(known, &template));
-        let (_, template_digest) = latest.get_or_insert_with(|| (template.clone(), template.digest()));
-        hasher.update(template_digest);
+        hasher.update(digests.get_or_insert_with(&template, || template.digest()));
         hasher.update(&(links.len() as u64).to_le_bytes());
         for Link { cell, successor: (to_slice, to) } in links {
             hasher.update([cell.column, cell.row, to_slice, to.column, to.row].map(u32::to_le_bytes).as_flattened());

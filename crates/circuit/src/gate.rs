@@ -32,9 +32,24 @@ impl<F: PrimeField> Gate<F> {
 
     /// The left side of the gate's equation.
     pub fn evaluate(&self, [a, b, c]: [F; 3]) -> F {
-        let plain = F::sum_of_products(&[self.qa + self.qm * b, self.qb, self.qc], &[a, b, c]) + self.qk;
+        let factor_of_a = self.qa + scaled(self.qm, b);
+        let plain = scaled(factor_of_a, a) + scaled(self.qb, b) + scaled(self.qc, c) + self.qk;
         let term = |q: F, x| if q.is_zero() { q } else { q * fifth_power(x) };
         plain + term(self.qa5, a) + term(self.qb5, b)
+    }
+}
+
+/// `selector·value`. Most selectors are 0, 1 or −1, which need no multiplication.
+#[inline]
+pub fn scaled<F: PrimeField>(selector: F, value: F) -> F {
+    if selector.is_zero() {
+        F::ZERO
+    } else if selector == F::ONE {
+        value
+    } else if selector == F::NEG_ONE {
+        -value
+    } else {
+        selector * value
     }
 }
 

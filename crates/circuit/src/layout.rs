@@ -37,14 +37,12 @@ pub fn connect<F: PrimeField>(templates: &[Arc<Template<F>>], copies: &[[Port; 2
     let classes = classes(copies);
     let ends = ends(templates, classes.iter().flatten());
     let ends = |(slice, variable): Port| {
-        ends[&Arc::as_ptr(&templates[slice as usize])][&variable].expect("a copied variable must be in some row")
+        *ends[&Arc::as_ptr(&templates[slice as usize])].get(&variable).expect("a copied variable must be in some row")
     };
     let mut layouts: Vec<_> = templates.iter().map(|t| Layout { template: t.clone(), links: Vec::new() }).collect();
     for class in &classes {
-        // Each variable's cycle is cut after its last cell, which then leads to the next variable's first.
         for (&port, &next) in class.iter().zip(class.iter().cycle().skip(1)) {
-            let link = Link { cell: ends(port).last, successor: (next.0, ends(next).first) };
-            layouts[port.0 as usize].links.push(link);
+            layouts[port.0 as usize].links.push(ends(port).link_to(next.0, ends(next)));
         }
     }
     layouts
@@ -71,28 +69,43 @@ fn classes(copies: &[[Port; 2]]) -> Vec<Vec<Port>> {
     classes
 }
 
-#[derive(Clone, Copy)]
-struct Ends {
+/// A variable's first and last cell in a template.
+#[derive(Clone, Copy, Debug)]
+pub struct Ends {
     first: Cell,
     last: Cell,
 }
 
-/// The first and last cell of each port's variable, with one pass over each distinct template.
+impl Ends {
+    /// Cuts this variable's cycle after its last cell, and leads it to the first cell of `next`, in `slice`.
+    /// Variables are equal if such links lead from each to the next, and from the last back to the first.
+    pub fn link_to(self, slice: SliceId, next: Ends) -> Link {
+        Link { cell: self.last, successor: (slice, next.first) }
+    }
+}
+
+impl<F: PrimeField> Template<F> {
+    /// The ends of each of these variables that is in some row. It takes one pass over the rows.
+    pub fn ends(&self, variables: impl IntoIterator<Item = Variable>) -> BTreeMap<Variable, Ends> {
+        let mut is_wanted = vec![false; self.variables as usize];
+        variables.into_iter().for_each(|variable| is_wanted[variable as usize] = true);
+        let mut ends = BTreeMap::new();
+        for (cell, variable) in self.cells().filter(|&(_, variable)| is_wanted[variable as usize]) {
+            ends.entry(variable).or_insert(Ends { first: cell, last: cell }).last = cell;
+        }
+        ends
+    }
+}
+
+/// The ends of each port's variable, with one pass over each distinct template.
 fn ends<'a, F: PrimeField>(
     templates: &[Arc<Template<F>>],
     ports: impl Iterator<Item = &'a Port>,
-) -> HashMap<*const Template<F>, BTreeMap<Variable, Option<Ends>>> {
+) -> HashMap<*const Template<F>, BTreeMap<Variable, Ends>> {
     let mut wanted = HashMap::new();
     for &(slice, variable) in ports {
         let template = &templates[slice as usize];
-        wanted.entry(Arc::as_ptr(template)).or_insert((template, BTreeMap::new())).1.insert(variable, None);
+        wanted.entry(Arc::as_ptr(template)).or_insert((template, Vec::new())).1.push(variable);
     }
-    for (template, ends) in wanted.values_mut() {
-        for (cell, variable) in template.cells() {
-            if let Some(ends) = ends.get_mut(&variable) {
-                *ends = Some(Ends { first: ends.map_or(cell, |ends: Ends| ends.first), last: cell });
-            }
-        }
-    }
-    wanted.into_iter().map(|(template, (_, ends))| (template, ends)).collect()
+    wanted.into_iter().map(|(address, (template, variables))| (address, template.ends(variables))).collect()
 }

@@ -6,6 +6,7 @@
 //!
 //! To write one, make a [`Program`] with a [`Builder`]. Then either repeat it in a [`Chain`], which passes a state from
 //! step to step and from slice to slice, or [`connect`] the slices yourself, with copies between any variables.
+//! A step may also have public [`BatchValues`], which belong to one batch and do not pass to the next.
 //! [`batch`] has a ready-made batch format, and [`check()`] names the constraint that a batch breaks.
 //!
 //! This crate knows nothing of curves, commitments or networks: only a prime field of at most 256 bits.
@@ -29,6 +30,7 @@
 //! ```
 
 pub mod batch;
+mod batch_values;
 mod builder;
 mod chain;
 mod check;
@@ -39,20 +41,32 @@ mod gate;
 mod layout;
 mod program;
 pub mod random;
+mod recent;
 mod recipe;
+mod rewire;
 mod shape;
+mod splitter;
+mod steps;
 mod template;
+mod timer;
 
+pub use batch_values::{Accumulator, BatchValues};
 pub use builder::Builder;
-pub use chain::{Chain, Step};
+pub use chain::Chain;
 pub use check::{Broken, check, check_slice};
-pub use circuit::{BatchError, Circuit, MACHINE_TROUBLE_EXIT_CODE, NoWitness, Refusal, Split, Unavailable, Witness};
+pub use circuit::{
+    BatchError, Circuit, MACHINE_TROUBLE_EXIT_CODE, NoWitness, PLAIN_SLICE_COST, Refusal, Split, Unavailable, Witness,
+};
 pub use digest::digest;
-pub use footprint::Footprint;
-pub use gate::{Gate, fifth_power};
-pub use layout::{Layout, Link, Port, connect};
-pub use program::{Program, Unsatisfied};
+pub use footprint::{Footprint, RareSlices};
+pub use gate::{Gate, fifth_power, scaled};
+pub use layout::{Ends, Layout, Link, Port, connect};
+pub use program::{Program, RowSolver, Unsatisfied};
+pub use recent::RecentTemplates;
 pub use recipe::{AssetHash, AssetSource, Assets, Recipe, is_slice_asset, slice_asset};
 pub use shape::{Shape, ShapeError};
+pub use splitter::{AtTheEnd, Splitter, split_in_pieces};
+pub use steps::{Ports, Step, Steps};
 pub use template::{Cell, Row, Template, UNUSED, Variable};
+pub use timer::Timer;
 pub use tutti_protocol::SliceId;

@@ -17,17 +17,23 @@ const FIFTH_POWERS_KEPT: usize = 64;
 /// Rows, and the way to work out their variables from their inputs. A [`Builder`](crate::Builder) makes it.
 pub struct Program<F> {
     template: Arc<Template<F>>,
+    /// The gates and rows before their wires were reordered, which is how the operations name the wires.
+    written_gates: Vec<Gate<F>>,
+    written_rows: Vec<Row>,
     operations: Vec<Operation<F>>,
 }
 
+/// A faster way to solve one [`Program`]'s rows than a plain loop: in vector lanes, say.
+pub trait RowSolver<F>: Sync {
+    /// For each row in turn, sets its wire C to the sum of its gate's other terms, in each instance. The gates are the
+    /// [`Program::written_gates`]. The instances lie end to end in `values`, with `variables` values each.
+    fn solve_c(&self, rows: &[Row], values: &mut [F], variables: usize);
+}
+
 pub(crate) enum Operation<F> {
-    /// Finds wire C of a row whose `qc` is −1.
+    /// Finds wire C of each of some rows in turn. Their `qc` is −1.
     SolveC {
-        row: u32,
-    },
-    /// Finds wire A of a row whose only term in A is `−a`.
-    SolveLinearA {
-        row: u32,
+        rows: Range<u32>,
     },
     /// Finds wire A of each of some plain rows, then checks them: a divisor may have been zero.
     SolveA {
@@ -65,13 +71,20 @@ impl From<Unsatisfied> for Refusal {
 }
 
 impl<F: PrimeField> Program<F> {
-    pub(crate) fn new(template: Template<F>, operations: Vec<Operation<F>>) -> Self {
-        Program { template: Arc::new(template), operations }
+    pub(crate) fn new(mut template: Template<F>, public_rows: usize, operations: Vec<Operation<F>>) -> Self {
+        let (written_gates, written_rows) = (template.gates.clone(), template.rows.clone());
+        template.rewire(public_rows);
+        Program { template: Arc::new(template), written_gates, written_rows, operations }
     }
 
     /// The rows.
     pub fn template(&self) -> &Arc<Template<F>> {
         &self.template
+    }
+
+    /// The gates that the rows given to a [`RowSolver`] name.
+    pub fn written_gates(&self) -> &[Gate<F>] {
+        &self.written_gates
     }
 
     /// Solves one instance. An input that is not listed is zero.
@@ -87,11 +100,16 @@ impl<F: PrimeField> Program<F> {
     /// Solves instances that lie end to end in `values` and have their inputs set, on all threads.
     /// Every variable is filled in even if a row does not hold.
     pub fn solve(&self, values: &mut [F]) -> Result<(), Unsatisfied> {
+        self.solve_with(values, None)
+    }
+
+    /// As [`Program::solve`]. If there is a `solver`, it does the rows that give their wire C, which are most.
+    pub fn solve_with(&self, values: &mut [F], solver: Option<&dyn RowSolver<F>>) -> Result<(), Unsatisfied> {
         let variables = self.template.variables as usize;
         assert!(values.len().is_multiple_of(variables), "each instance has {variables} values");
         let per_thread = (values.len() / variables).div_ceil(rayon::current_num_threads()).max(1);
         let broken = values.par_chunks_mut(per_thread * variables).enumerate().filter_map(|(index, values)| {
-            let (instance, row) = self.solve_side_by_side(Instances::new(values, variables))?;
+            let (instance, row) = self.solve_side_by_side(Instances::new(values, variables), solver)?;
             Some((index * per_thread + instance, row))
         });
         match broken.min() {
@@ -101,10 +119,14 @@ impl<F: PrimeField> Program<F> {
     }
 
     /// Returns the first instance that breaks a row, with its first broken row.
-    fn solve_side_by_side(&self, mut instances: Instances<F>) -> Option<(usize, u32)> {
+    fn solve_side_by_side(
+        &self,
+        mut instances: Instances<F>,
+        solver: Option<&dyn RowSolver<F>>,
+    ) -> Option<(usize, u32)> {
         let row_at = |row: u32| {
-            let Row { gate, wires } = self.template.rows[row as usize];
-            (&self.template.gates[gate as usize], wires)
+            let Row { gate, wires } = self.written_rows[row as usize];
+            (self.written_gates[gate as usize], wires)
         };
         let mut broken = None;
         let mut check = |instances: &mut Instances<F>, row| {
@@ -113,8 +135,11 @@ impl<F: PrimeField> Program<F> {
         };
         for operation in &self.operations {
             match operation {
-                Operation::SolveC { row } => instances.solve_c(row_at(*row)),
-                Operation::SolveLinearA { row } => instances.solve_linear_a(row_at(*row)),
+                Operation::SolveC { rows } if let Some(solver) = solver => {
+                    let rows = &self.written_rows[rows.start as usize..rows.end as usize];
+                    solver.solve_c(rows, instances.values, instances.variables);
+                }
+                Operation::SolveC { rows } => rows.clone().for_each(|row| instances.solve_c(row_at(row))),
                 Operation::SolveA { rows } => {
                     instances.solve_a(rows.clone().map(row_at));
                     rows.clone().for_each(|row| check(&mut instances, row));
@@ -143,19 +168,13 @@ impl<'a, F: PrimeField> Instances<'a, F> {
         Instances { values, variables, fifth_powers: vec![(UNUSED, sums.clone()); FIFTH_POWERS_KEPT], sums }
     }
 
-    fn solve_c(&mut self, (gate, [a, b, c]): (&Gate<F>, [Variable; 3])) {
-        self.sum_all_but_c(gate, a, b);
+    fn solve_c(&mut self, (gate, [a, b, c]): (Gate<F>, [Variable; 3])) {
+        self.sum_all_but_c(&gate, a, b);
         self.store_sums(c);
     }
 
-    fn solve_linear_a(&mut self, (gate, [a, b, c]): (&Gate<F>, [Variable; 3])) {
-        self.sum_all_but_c(&gate.qa(F::ZERO), a, b);
-        self.add_wire(gate.qc, c);
-        self.store_sums(a);
-    }
-
     /// `a = −(qb·b + qc·c + qk) / (qa + qm·b)`, or zero if the divisor is.
-    fn solve_a<'g>(&mut self, rows: impl Iterator<Item = (&'g Gate<F>, [Variable; 3])> + Clone) {
+    fn solve_a(&mut self, rows: impl Iterator<Item = (Gate<F>, [Variable; 3])> + Clone) {
         let mut inverses = Vec::new();
         for (gate, [_, b, _]) in rows.clone() {
             self.sums.fill(gate.qa);
@@ -172,8 +191,8 @@ impl<'a, F: PrimeField> Instances<'a, F> {
         }
     }
 
-    fn first_breaking(&mut self, (gate, [a, b, c]): (&Gate<F>, [Variable; 3])) -> Option<usize> {
-        self.sum_all_but_c(gate, a, b);
+    fn first_breaking(&mut self, (gate, [a, b, c]): (Gate<F>, [Variable; 3])) -> Option<usize> {
+        self.sum_all_but_c(&gate, a, b);
         self.add_wire(gate.qc, c);
         self.sums.iter().position(|sum| !sum.is_zero())
     }

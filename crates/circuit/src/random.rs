@@ -130,9 +130,13 @@ impl<F: PrimeField> Circuit<F> for Random<F> {
         self.shape
     }
 
+    fn plain_slices(&self) -> u32 {
+        if self.plain { self.shape.active } else { 0 }
+    }
+
     fn layout(&self, slice: SliceId) -> Result<Layout<F>, Unavailable> {
         let lay_out = || {
-            let copies: Vec<_> = chain_copies(self.shape.active, PUBLIC, PORTS).collect();
+            let copies: Vec<_> = chain_copies(self.shape.active, PUBLIC[0], Some(PUBLIC[1]), PORTS).collect();
             let template = Arc::new(self.template());
             connect(&vec![template; self.shape.active as usize], &copies)
         };

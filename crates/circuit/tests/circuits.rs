@@ -1,6 +1,6 @@
 //! Circuits written as a user would write them, and what the checker says of their batches.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use ark_bn254::Fr;
@@ -27,7 +27,13 @@ impl Sum {
         let [total, ignored, addend] = [(); 3].map(|()| builder.input());
         builder.labelled("a byte", |builder| builder.to_bits(addend, 8));
         let state_out = vec![builder.add(total, addend), ignored];
-        let step = Step { program: builder.finish(), state_in: vec![total, ignored], state_out };
+        let step = Step {
+            program: builder.finish(),
+            state_in: vec![total, ignored],
+            state_out,
+            batch: BatchValues::default(),
+            shared: vec![],
+        };
         Sum { chain: Chain::new(step, 3, 6, 4, 3).unwrap(), addend }
     }
 
@@ -62,11 +68,11 @@ impl Circuit<Fr> for Sum {
     fn witness(&self, slice: SliceId, input: &[u8]) -> Result<Witness<Fr>, NoWitness> {
         let (public_inputs, mut reader) = batch::open_input(self.shape(), slice, input)?;
         let state = reader.scalars(2)?;
-        let mut witness = self.chain.blank(&public_inputs);
-        for values in self.chain.steps_mut(&mut witness) {
+        let mut witness = self.chain.steps().blank(&public_inputs);
+        for values in self.chain.steps().values_mut(&mut witness) {
             values[self.addend as usize] = reader.scalar()?;
         }
-        self.chain.run(&mut witness, &state)?;
+        self.chain.steps().run(&mut witness, &state)?;
         Ok(witness)
     }
 }
@@ -91,10 +97,93 @@ fn a_chain_binds_each_public_input_and_each_boundary() {
     let jumps = [GOOD[0], [17, 7, 3, 5, 6], GOOD[2]];
     assert_eq!(
         sum.check([10, 7, 286, 7], jumps).unwrap_err().to_string(),
-        "wire C of row 54 of slice 0 must be a copy of wire B of row 0 of slice 1, and differs"
+        "wire C of row 57 of slice 0 must be a copy of wire A of row 20 of slice 1, and differs"
     );
     let forgets = [GOOD[0], [16, 8, 4, 5, 6], GOOD[2]];
     assert!(matches!(sum.check([10, 7, 286, 7], forgets), Err(Broken::Copy { .. })));
+}
+
+/// Takes a fee from each amount, at the batch's own rate. The state is the total of the amounts.
+struct Fees {
+    chain: Chain<Fr>,
+    amount: Variable,
+}
+
+impl Fees {
+    /// Two slices of two steps. The total of the fees is public, and a count from 100 is not.
+    fn new() -> Self {
+        let mut builder = Builder::new();
+        let [total, rate, count, fees, amount] = [(); 5].map(|()| builder.input());
+        let fee = builder.mul(rate, amount);
+        let counted = builder.compute(Gate::ZERO.qa(1).qk(1), count, UNUSED);
+        let accumulators = vec![
+            Accumulator { start: Fr::from(100), before: count, after: counted, is_public: false },
+            Accumulator { start: Fr::ZERO, before: fees, after: builder.add(fees, fee), is_public: true },
+        ];
+        let batch = BatchValues { inputs: vec![rate], accumulators, ..BatchValues::default() };
+        let state_out = vec![builder.add(total, amount)];
+        let step = Step { program: builder.finish(), state_in: vec![total], state_out, batch, shared: vec![] };
+        Fees { chain: Chain::new(step, 2, 5, 2, 2).unwrap(), amount }
+    }
+
+    /// Each input is the total, the rate, the count and the fees as they enter the slice, and then its amounts.
+    fn check(&self, public_inputs: [u64; 4], inputs: [[u64; 6]; 2]) -> Result<(), Broken> {
+        let inputs = inputs.map(|input| input.map(|value| batch::to_word(Fr::from(value))).concat());
+        check(self, &self.split(&Sum::header().pack(&public_inputs.map(Fr::from), &inputs)).unwrap())
+    }
+}
+
+impl Circuit<Fr> for Fees {
+    fn shape(&self) -> Shape {
+        self.chain.shape()
+    }
+
+    fn layout(&self, slice: SliceId) -> Result<Layout<Fr>, Unavailable> {
+        Ok(self.chain.layout(slice))
+    }
+
+    fn batch_bytes_max(&self) -> usize {
+        batch::container_bytes_max(self.shape(), 6 * batch::WORD_BYTES)
+    }
+
+    fn split(&self, batch: &Bytes) -> Result<Split<Fr>, BatchError> {
+        Sum::header().split(batch, self.shape())
+    }
+
+    fn witness(&self, slice: SliceId, input: &[u8]) -> Result<Witness<Fr>, NoWitness> {
+        let (public_inputs, mut reader) = batch::open_input(self.shape(), slice, input)?;
+        let carried = reader.scalars(4)?;
+        let mut witness = self.chain.steps().blank(&public_inputs);
+        for values in self.chain.steps().values_mut(&mut witness) {
+            values[self.amount as usize] = reader.scalar()?;
+        }
+        self.chain.steps().run(&mut witness, &carried)?;
+        Ok(witness)
+    }
+}
+
+#[test]
+fn a_batchs_own_values_follow_the_states_and_are_bound_in_every_slice() {
+    let fees = Fees::new();
+    assert_eq!(fees.layout(0).unwrap().template.rows.len(), fees.chain.steps().rows());
+    let good = [[50, 3, 100, 0, 1, 2], [53, 3, 102, 9, 3, 4]];
+    assert_eq!(fees.check([50, 60, 3, 30], good), Ok(()));
+    for (cheat, public_inputs, inputs) in [
+        ("another public rate", [50, 60, 4, 30], good),
+        ("another public total", [50, 60, 3, 31], good),
+        ("another rate in one slice", [50, 60, 3, 37], [good[0], [53, 4, 102, 9, 3, 4]]),
+        ("a jump between the slices", [50, 60, 3, 31], [good[0], [53, 3, 102, 10, 3, 4]]),
+        ("another start", [50, 60, 3, 31], [[50, 3, 100, 1, 1, 2], [53, 3, 102, 10, 3, 4]]),
+        ("another private start", [50, 60, 3, 30], [[50, 3, 0, 0, 1, 2], [53, 3, 2, 9, 3, 4]]),
+    ] {
+        assert!(matches!(fees.check(public_inputs, inputs), Err(Broken::Copy { .. })), "{cheat}");
+    }
+
+    let template = fees.layout(1).unwrap().template;
+    let mut witness = fees.witness(1, &[0; 192]).unwrap();
+    witness.values[template.rows[4].wires[2] as usize] = Fr::ZERO;
+    let broken = template.check(1, &witness, &[]).unwrap_err();
+    assert_eq!(broken.to_string(), "slice 1: the gate of row 4 (an accumulator's start) does not hold");
 }
 
 #[test]
@@ -114,7 +203,13 @@ fn a_broken_gate_is_named() {
 fn a_step_that_does_not_fit_says_what_would() {
     let mut builder = Builder::<Fr>::new();
     builder.input_bits(100);
-    let step = Step { program: builder.finish(), state_in: vec![], state_out: vec![] };
+    let step = Step {
+        program: builder.finish(),
+        state_in: vec![],
+        state_out: vec![],
+        batch: BatchValues::default(),
+        shared: vec![],
+    };
     let error = Chain::new(step, 1, 6, 1, 1).err().unwrap();
     assert_eq!(error.to_string(), "a slice needs 100 rows and has 2^6; use slices of 2^7 rows or more");
 }
@@ -126,7 +221,40 @@ fn a_state_that_repeats_a_variable_is_refused() {
     let mut builder = Builder::<Fr>::new();
     let x = builder.input();
     let state_out = vec![builder.add(x, x), builder.mul(x, x)];
-    let _ = Chain::new(Step { program: builder.finish(), state_in: vec![x, x], state_out }, 2, 6, 1, 1);
+    let _ = Chain::new(
+        Step {
+            program: builder.finish(),
+            state_in: vec![x, x],
+            state_out,
+            batch: BatchValues::default(),
+            shared: vec![],
+        },
+        2,
+        6,
+        1,
+        1,
+    );
+}
+
+#[test]
+fn rewiring_keeps_each_equation_and_the_public_rows() {
+    let mut rng = ChaCha8Rng::seed_from_u64(1);
+    let mut selector = || Fr::from(rng.random_range(0..2) * rng.random_range(1..100));
+    let gates: Vec<_> = (0..200).map(|_| Gate::from([(); 7].map(|()| selector()))).collect();
+    let row = |_| Row { gate: rng.random_range(0..200), wires: [(); 3].map(|()| rng.random_range(0..500)) };
+    let written = Template { gates, rows: (0..1000).map(row).collect(), variables: 500, labels: vec![] };
+    let mut rewired = written.clone();
+    rewired.rewire(20);
+
+    let witness = Witness { values: (0..500).map(|_| Fr::from(rng.random::<u128>())).collect() };
+    let sides = |template: &Template<Fr>| {
+        let side = |row: &Row| template.gates[row.gate as usize].evaluate(witness.wires(row.wires));
+        Vec::from_iter(template.rows.iter().map(side))
+    };
+    assert_eq!(sides(&rewired), sides(&written));
+    assert!(rewired.rows.iter().zip(&written.rows).take(20).all(|(new, old)| new.wires == old.wires));
+    let terms = |template: &Template<Fr>| BTreeSet::from_iter(template.cells().map(|(cell, v)| (cell.column, v))).len();
+    assert!(terms(&rewired) < terms(&written));
 }
 
 /// Two cells are in one cycle exactly if the copies make them equal.

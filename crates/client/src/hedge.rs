@@ -3,7 +3,11 @@
 //! Each coordinator has at most one attempt in flight, and a time when its next is due. A paused coordinator accepts
 //! connections and never answers, so the client does not wait for a timeout: it asks the next coordinator too, after a
 //! short delay.
+//!
+//! An open batch is with one coordinator at a time, and moves on when that one fails or falls silent. From its seal on,
+//! it is a request like any other.
 
+use std::collections::BTreeSet;
 use std::error::Error as _;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
@@ -12,9 +16,10 @@ use bytes::Bytes;
 use futures::{StreamExt, stream::FuturesUnordered};
 use reqwest::{Method, Response, StatusCode, header};
 use rustls::CertificateError;
-use tokio::time::{Instant, sleep_until};
+use tokio::time::{Instant, sleep, sleep_until};
 use tutti_api::Problem;
 
+use crate::open::OpenBody;
 use crate::{Client, Error};
 
 /// How long a coordinator gets to answer before the next one is asked too.
@@ -26,6 +31,8 @@ const UPLOAD_BYTES_PER_S: f64 = 10e6;
 const ATTEMPT_HEDGE_DELAYS_MAX: u32 = 40;
 /// The pause before a coordinator that gave no hint is asked again.
 const RETRY_PAUSE: Duration = Duration::from_millis(250);
+/// The pause before a coordinator that denied the token is asked again. It reads its list of tokens this often.
+const DENIED_PAUSE: Duration = Duration::from_secs(1);
 const RETRY_AFTER_MAX: Duration = Duration::from_secs(24 * 3600);
 /// A request that is still being retried is logged after this long, and again after each period.
 const FIRST_WARNING_AFTER: Duration = Duration::from_secs(5);
@@ -35,10 +42,15 @@ const ANSWER_BYTES_MAX: usize = 64 << 20;
 pub(crate) struct Request {
     method: Method,
     path: String,
-    body: Bytes,
+    body: Body,
     idempotency_key: Option<String>,
     /// How long the coordinator may hold the request open before it answers. Zero unless it is a long poll.
     long_poll_time: Duration,
+}
+
+enum Body {
+    Whole(Bytes),
+    Open(OpenBody),
 }
 
 pub(crate) struct Answer {
@@ -51,6 +63,12 @@ pub(crate) struct Answer {
 pub(crate) enum AttemptError {
     /// The request itself is wrong, and every coordinator would say so.
     Rejected(Error),
+    /// The coordinator does not accept the token for this request. Another may, since each has its own copy of the list
+    /// of tokens, and so may this one once its copy is up to date.
+    Denied {
+        status: u16,
+        detail: String,
+    },
     /// The coordinator said to try later. A 429 holds `everywhere` in the cluster, while a 503 may be one coordinator's
     /// trouble.
     Refused {
@@ -71,11 +89,21 @@ impl Request {
     /// A request that the coordinator holds open. It is sent to every coordinator at once, since a long wait does not
     /// show that one has failed.
     pub fn long_poll(path: &str, long_poll_time: Duration) -> Self {
-        Request { method: Method::GET, path: path.into(), body: Bytes::new(), idempotency_key: None, long_poll_time }
+        let body = Body::Whole(Bytes::new());
+        Request { method: Method::GET, path: path.into(), body, idempotency_key: None, long_poll_time }
+    }
+
+    pub fn post_open(path: &str, body: OpenBody) -> Self {
+        Request { method: Method::POST, body: Body::Open(body), ..Request::get(path) }
     }
 
     pub fn post(path: &str, body: Bytes) -> Self {
-        Request { method: Method::POST, body, ..Request::get(path) }
+        Request { method: Method::POST, body: Body::Whole(body), ..Request::get(path) }
+    }
+
+    /// A request with no body that changes something, and is safe to repeat.
+    pub fn change(method: Method, path: &str) -> Self {
+        Request { method, ..Request::get(path) }
     }
 
     pub fn with_key(self, idempotency_key: &str) -> Self {
@@ -83,7 +111,19 @@ impl Request {
     }
 
     fn hedge_delay(&self) -> Duration {
-        HEDGE_DELAY + Duration::from_secs_f64(self.body.len() as f64 / UPLOAD_BYTES_PER_S)
+        let bytes = match &self.body {
+            Body::Whole(body) => body.len(),
+            Body::Open(body) => body.bytes(),
+        };
+        HEDGE_DELAY + Duration::from_secs_f64(bytes as f64 / UPLOAD_BYTES_PER_S)
+    }
+
+    /// Waits until all of the body has been written.
+    async fn sealed(&self) -> Result<(), Error> {
+        match &self.body {
+            Body::Whole(_) => Ok(()),
+            Body::Open(body) => body.sealed().await,
+        }
     }
 }
 
@@ -93,7 +133,11 @@ impl Client {
         let count = self.urls.len();
         let first = self.preferred.load(Ordering::Relaxed);
         let start = Instant::now();
-        let hedge_delay = if request.long_poll_time.is_zero() { request.hedge_delay() } else { Duration::ZERO };
+        let hedge_delay = || if request.long_poll_time.is_zero() { request.hedge_delay() } else { Duration::ZERO };
+        // When the body was complete. Until then the client does not give up, and makes one attempt at a time.
+        let mut sealed_at = matches!(request.body, Body::Whole(_)).then_some(start);
+        // Before this time, no attempt starts while another is in flight.
+        let mut hedge_from = start;
         let mut untried = (0..count).map(|turn| (first + turn) % count).peekable();
         let mut next_turn = start;
         let mut retries: Vec<(Instant, usize)> = Vec::new();
@@ -101,6 +145,8 @@ impl Client {
         let mut quiet_until = start;
         let mut next_warning = start + FIRST_WARNING_AFTER + request.long_poll_time;
         let mut untrusted = 0;
+        // The coordinators whose latest answer was to deny the token.
+        let mut denying = BTreeSet::new();
         let mut in_flight = FuturesUnordered::new();
         let mut attempts = 0;
         let mut refusals = 0;
@@ -109,12 +155,29 @@ impl Client {
             // The next attempt is the earlier of a first try at another coordinator and a retry.
             let turn = untried.peek().map(|&k| (next_turn, k));
             let repeat = retries.iter().min().copied();
-            let due = turn.into_iter().chain(repeat).min();
+            let is_open_and_sending = sealed_at.is_none() && !in_flight.is_empty();
+            let due = turn.into_iter().chain(repeat).min().filter(|_| !is_open_and_sending);
+            let not_before = if in_flight.is_empty() { quiet_until } else { quiet_until.max(hedge_from) };
+            let give_up_at = sealed_at.unwrap_or(start) + self.patience + request.long_poll_time;
             tokio::select! {
                 biased;
+                sealed = request.sealed(), if sealed_at.is_none() => {
+                    sealed?;
+                    let now = Instant::now();
+                    sealed_at = Some(now);
+                    if is_open_and_sending {
+                        hedge_from = now + hedge_delay();
+                        next_warning = now + FIRST_WARNING_AFTER;
+                    }
+                }
                 Some((coordinator, result)) = in_flight.next() => {
                     // A coordinator's own explanation is worth more than another's failure to connect.
-                    let is_most_useful_error = refusals == 0 || matches!(result, Err(AttemptError::Refused { .. }));
+                    denying.remove(&coordinator);
+                    let is_most_useful_error = match result {
+                        Err(AttemptError::Refused { .. }) => true,
+                        Err(AttemptError::Denied { .. }) => refusals == 0,
+                        _ => refusals == 0 && denying.is_empty(),
+                    };
                     let (pause, detail) = match result {
                         Ok(body) => return Ok(self.prefer(request, coordinator, Answer { body, attempts, refusals })),
                         Err(AttemptError::Rejected(error)) => return Err(error),
@@ -126,6 +189,13 @@ impl Client {
                             tracing::warn!("{detail}");
                             next_turn = Instant::now();
                             continue;
+                        }
+                        Err(AttemptError::Denied { status, detail }) => {
+                            denying.insert(coordinator);
+                            if denying.len() + untrusted == count {
+                                return Err(Error::Rejected { status, detail });
+                            }
+                            (DENIED_PAUSE, format!("{status}: {detail}"))
                         }
                         Err(AttemptError::Failed(detail)) => (RETRY_PAUSE, detail),
                         Err(AttemptError::Refused { everywhere, retry_after, detail }) => {
@@ -143,21 +213,21 @@ impl Client {
                         last = detail;
                     }
                 }
-                () = sleep_until(start + self.patience + request.long_poll_time) => {
+                () = sleep_until(give_up_at), if sealed_at.is_some() => {
                     return Err(Error::GaveUp { patience: self.patience, last });
                 }
-                () = sleep_until(next_warning) => {
-                    tracing::warn!("still trying after {} s: {last}", start.elapsed().as_secs());
+                () = sleep_until(next_warning), if !is_open_and_sending => {
+                    tracing::warn!("still trying after {} s: {last}", sealed_at.unwrap_or(start).elapsed().as_secs());
                     next_warning = Instant::now() + WARNING_PERIOD;
                 }
-                () = sleep_until(due.map_or(start, |(at, _)| at.max(quiet_until))), if due.is_some() => {
+                () = sleep_until(due.map_or(start, |(at, _)| at.max(not_before))), if due.is_some() => {
                     let (_, coordinator) = due.expect("the branch is enabled");
                     untried.next_if_eq(&coordinator);
                     retries.retain(|&(_, k)| k != coordinator);
                     in_flight.push(self.attempt(coordinator, request));
                     attempts += 1;
                     if due == turn {
-                        next_turn = Instant::now() + hedge_delay;
+                        next_turn = Instant::now() + hedge_delay();
                     }
                 }
             }
@@ -175,16 +245,40 @@ impl Client {
 
     /// Asks one coordinator once.
     pub(crate) async fn attempt(&self, coordinator: usize, request: &Request) -> (usize, Result<Bytes, AttemptError>) {
+        let result = tokio::select! {
+            biased;
+            result = self.exchange(coordinator, request) => result,
+            error = self.until_silent(coordinator), if matches!(request.body, Body::Open(_)) => Err(error),
+        };
+        (coordinator, result)
+    }
+
+    /// Sends a request and reads its answer, within a time that counts from when its body is complete.
+    pub(crate) async fn exchange(&self, coordinator: usize, request: &Request) -> Result<Bytes, AttemptError> {
         let url = format!("{}/{}", self.urls[coordinator].as_str().trim_end_matches('/'), request.path);
-        let mut http = (self.http.request(request.method.clone(), url).bearer_auth(&self.token))
-            .timeout(request.long_poll_time + request.hedge_delay() * ATTEMPT_HEDGE_DELAYS_MAX);
+        let mut http = self.http.request(request.method.clone(), url).bearer_auth(&self.token);
         if let Some(key) = &request.idempotency_key {
             http = http.header("idempotency-key", key).header(header::CONTENT_TYPE, "application/octet-stream");
         }
-        if request.method == Method::POST {
-            http = http.body(request.body.clone());
+        let (http, _sending) = match &request.body {
+            Body::Whole(_) if request.method != Method::POST => (http, None),
+            Body::Whole(body) => (http.body(body.clone()), None),
+            Body::Open(body) => {
+                let (body, sending) = body.replay();
+                (http.body(body), Some(sending))
+            }
+        };
+        let too_late = async {
+            request.sealed().await.map_err(AttemptError::Rejected)?;
+            let time_max = request.long_poll_time + request.hedge_delay() * ATTEMPT_HEDGE_DELAYS_MAX;
+            sleep(time_max).await;
+            Err(AttemptError::Failed(format!("{} gave no answer in {} s", self.urls[coordinator], time_max.as_secs())))
+        };
+        tokio::select! {
+            biased;
+            result = async { read(http.send().await?).await } => result,
+            result = too_late => result,
         }
-        (coordinator, async { read(http.send().await?).await }.await)
     }
 }
 
@@ -203,6 +297,9 @@ async fn read(mut response: Response) -> Result<Bytes, AttemptError> {
             retry_after: retry_after(&response).unwrap_or_default().clamp(RETRY_PAUSE, RETRY_AFTER_MAX),
             detail: detail(&body),
         }),
+        status @ (StatusCode::UNAUTHORIZED | StatusCode::FORBIDDEN) => {
+            Err(AttemptError::Denied { status: status.as_u16(), detail: detail(&body) })
+        }
         status if status.is_server_error() || status == StatusCode::REQUEST_TIMEOUT => {
             Err(AttemptError::Failed(format!("{status}: {}", detail(&body))))
         }

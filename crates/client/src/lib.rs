@@ -4,6 +4,9 @@
 //! idempotency key. So a coordinator that refuses, fails or just stays silent is never waited for; the next one is
 //! asked too, and the first real answer wins. `Retry-After` is always honoured.
 //!
+//! A batch can be sent while it is still being written, with [`Client::open_batch`]. The cluster then does about two
+//! fifths of the work before the batch ends.
+//!
 //! This crate knows nothing of circuits or proofs: a batch is bytes, and checking a receipt is the verifier's job.
 //! examples/sequencer does all three, and survives its own crashes too.
 //!
@@ -23,6 +26,8 @@
 //! ```
 
 mod hedge;
+mod open;
+mod queues;
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
@@ -31,7 +36,9 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures::{StreamExt, stream::FuturesUnordered};
 use hedge::Request;
+pub use open::BatchWriter;
 use percent_encoding::{NON_ALPHANUMERIC, utf8_percent_encode};
+pub use queues::QueueSettings;
 pub use reqwest::Url;
 use serde::de::DeserializeOwned;
 pub use tutti_api as api;
@@ -69,6 +76,9 @@ pub enum Error {
         /// The last refusal or failure.
         last: String,
     },
+    /// An open batch's writer was dropped before it sealed the batch.
+    #[error("the batch was abandoned before its seal, so nothing was saved")]
+    Abandoned,
     /// The answer is not what this route returns.
     #[error("the answer is not a Tutti coordinator's, so check the URL: {0}")]
     Malformed(#[from] serde_json::Error),
@@ -85,12 +95,14 @@ pub struct Submitted {
     pub attempts: u32,
 }
 
-/// A cluster's API. Clones share their connections.
+/// A cluster's API, for the queue `default` unless [`Client::for_queue`] names another. Clones share their connections.
 #[derive(Clone)]
 pub struct Client {
     http: reqwest::Client,
     urls: Arc<[Url]>,
     token: Arc<str>,
+    /// What the routes of this client's queue start with.
+    queue_prefix: Arc<str>,
     /// The coordinator to ask first.
     preferred: Arc<AtomicUsize>,
     patience: Duration,
@@ -106,6 +118,7 @@ impl Client {
             http: http_client(ca_pem)?,
             urls: urls.into(),
             token: token.trim().into(),
+            queue_prefix: "v1".into(),
             preferred: Arc::default(),
             patience: Duration::from_secs(600),
         })
@@ -116,18 +129,27 @@ impl Client {
         Client { patience, ..self }
     }
 
+    /// The same client, for the batches, outcomes, keys and status of another queue.
+    pub fn for_queue(self, queue: &str) -> Self {
+        Client { queue_prefix: queues::path_of(queue).into(), ..self }
+    }
+
     /// Sends a batch until it is saved. Sending it again under the same `idempotency_key` gives the same id.
     pub async fn submit(&self, batch: Bytes, idempotency_key: &str) -> Result<Submitted, Error> {
-        self.submit_to("v1/batches", batch, idempotency_key).await
+        self.submit_to(&self.in_queue("batches"), batch, idempotency_key).await
     }
 
     /// [`Client::submit`] for a batch that need not start where the last proof ended, as after a reorg.
     pub async fn submit_rewinding(&self, batch: Bytes, idempotency_key: &str) -> Result<Submitted, Error> {
-        self.submit_to("v1/batches?rewind=true", batch, idempotency_key).await
+        self.submit_to(&self.in_queue("batches?rewind=true"), batch, idempotency_key).await
     }
 
     async fn submit_to(&self, path: &str, batch: Bytes, idempotency_key: &str) -> Result<Submitted, Error> {
-        let answer = self.send_hedged(&Request::post(path, batch).with_key(idempotency_key)).await?;
+        self.send_batch(&Request::post(path, batch).with_key(idempotency_key)).await
+    }
+
+    async fn send_batch(&self, request: &Request) -> Result<Submitted, Error> {
+        let answer = self.send_hedged(request).await?;
         let Acknowledgement { batch_id } = serde_json::from_slice(&answer.body)?;
         Ok(Submitted { batch_id, refusals: answer.refusals, attempts: answer.attempts })
     }
@@ -135,13 +157,17 @@ impl Client {
     /// Makes a batch fail in its turn. Once this returns `Ok`, the batch has no proof and never will have.
     /// A batch that is published is [`Error::Rejected`] with 409.
     pub async fn cancel(&self, batch_id: u64) -> Result<(), Error> {
-        self.send_hedged(&Request::post(&format!("v1/batches/{batch_id}/cancel"), Bytes::new())).await.map(drop)
+        self.send_hedged(&Request::post(&self.in_queue(&format!("batches/{batch_id}/cancel")), Bytes::new()))
+            .await
+            .map(drop)
     }
 
     /// Waits until a batch is published or failed, for as long as the cluster keeps answering.
     pub async fn outcome(&self, batch_id: u64) -> Result<Batch, Error> {
-        let request =
-            Request::long_poll(&format!("v1/batches/{batch_id}?wait={}", POLL_TIME_MAX.as_secs()), POLL_TIME_MAX);
+        let request = Request::long_poll(
+            &self.in_queue(&format!("batches/{batch_id}?wait={}", POLL_TIME_MAX.as_secs())),
+            POLL_TIME_MAX,
+        );
         loop {
             let batch: Batch = serde_json::from_slice(&self.send_hedged(&request).await?.body)?;
             if batch.state.is_final() {
@@ -153,12 +179,12 @@ impl Client {
 
     /// A batch as it stands.
     pub async fn batch(&self, batch_id: u64) -> Result<Batch, Error> {
-        self.get(&format!("v1/batches/{batch_id}")).await
+        self.get(&self.in_queue(&format!("batches/{batch_id}"))).await
     }
 
     /// The next outcomes after an id, in order. It may be empty.
     pub async fn outcomes_after(&self, batch_id: u64) -> Result<Vec<Batch>, Error> {
-        self.get(&format!("v1/outcomes?after={batch_id}")).await
+        self.get(&self.in_queue(&format!("outcomes?after={batch_id}"))).await
     }
 
     /// The latest batch that has a proof, unless its outcome has been pruned.
@@ -168,7 +194,8 @@ impl Client {
         while last > last_pruned {
             let after = last.saturating_sub(page_outcomes).max(last_pruned);
             page_outcomes = PAGE_OUTCOMES_MAX.min(2 * page_outcomes);
-            let page: Vec<Batch> = self.get(&format!("v1/outcomes?after={after}&limit={}", last - after)).await?;
+            let page: Vec<Batch> =
+                self.get(&self.in_queue(&format!("outcomes?after={after}&limit={}", last - after))).await?;
             if let Some(proof) = page.into_iter().rfind(|batch| matches!(batch.state, State::Published { .. })) {
                 return Ok(Some(proof));
             }
@@ -179,7 +206,7 @@ impl Client {
 
     /// The cluster's health.
     pub async fn status(&self) -> Result<Status, Error> {
-        self.get("v1/status").await
+        self.get(&self.in_queue("status")).await
     }
 
     /// Every worker, and every slice of the batches being proven.
@@ -189,7 +216,7 @@ impl Client {
 
     /// What happened during a proof. Only the present leader's last few have a timeline, and others get 404.
     pub async fn timeline(&self, batch_id: u64) -> Result<Timeline, Error> {
-        self.get(&format!("v1/batches/{batch_id}/timeline")).await
+        self.get(&self.in_queue(&format!("batches/{batch_id}/timeline"))).await
     }
 
     /// Asks that a worker be given no more work, so that it can be stopped at no cost.
@@ -208,7 +235,7 @@ impl Client {
 
     /// Every set of keys that the cluster has had, and how far the workers have got with the next.
     pub async fn key_sets(&self) -> Result<KeySets, Error> {
-        self.get("v1/keys").await
+        self.get(&self.in_queue("keys")).await
     }
 
     /// Has the workers fetch the keys in this folder of the key store, ahead of a switch.
@@ -228,7 +255,12 @@ impl Client {
 
     async fn change_keys(&self, name: &str, step: &str) -> Result<(), Error> {
         let name = utf8_percent_encode(name, NON_ALPHANUMERIC);
-        self.send_hedged(&Request::post(&format!("v1/keys/{name}/{step}"), Bytes::new())).await.map(drop)
+        self.send_hedged(&Request::post(&self.in_queue(&format!("keys/{name}/{step}")), Bytes::new())).await.map(drop)
+    }
+
+    /// The path of one of this client's queue's routes, such as `status`.
+    pub fn in_queue(&self, route: &str) -> String {
+        format!("{}/{route}", self.queue_prefix)
     }
 
     /// Any route that returns JSON, such as `v1/status`, as any type.
@@ -256,7 +288,7 @@ impl Client {
 
     /// Looks for the leader and asks it first from now on, which saves a large batch one hop. It may find none.
     pub async fn prefer_leader(&self) {
-        let request = Request::get("v1/status");
+        let request = Request::get(&self.in_queue("status"));
         let mut answers: FuturesUnordered<_> = (0..self.urls.len()).map(|k| self.attempt(k, &request)).collect();
         let search = async {
             while let Some((coordinator, answer)) = answers.next().await {

@@ -76,6 +76,25 @@ async fn a_rejection_is_final_and_explained() {
 }
 
 #[tokio::test]
+async fn one_coordinators_stale_list_of_tokens_stops_no_request() {
+    const FAILED: (u16, &str) = (200, r#"{"batch_id": 7, "state": "failed", "reason": "payment 3"}"#);
+    for script in [&[(401, "{}")], &[(403, "{}")]] {
+        let (stale, _) = scripted(script).await;
+        let (healthy, _) = scripted(&[SAVED, (500, "restarting"), FAILED]).await;
+        let client = client(&[&stale, &healthy]);
+        assert_eq!(client.submit("batch".into(), "key").await.unwrap().batch_id, 7);
+        assert!(client.outcome(7).await.unwrap().state.is_final());
+    }
+}
+
+#[tokio::test]
+async fn a_token_that_every_coordinator_denies_is_rejected() {
+    let (first, _) = scripted(&[(401, "{}")]).await;
+    let (second, _) = scripted(&[(500, "restarting"), (401, "{}")]).await;
+    assert!(matches!(client(&[&first, &second]).status().await, Err(Error::Rejected { status: 401, .. })));
+}
+
+#[tokio::test]
 async fn an_outcome_comes_from_whoever_has_it() {
     let (paused, _listener) = silent().await;
     let (healthy, _) = scripted(&[

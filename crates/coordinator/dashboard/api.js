@@ -27,6 +27,9 @@ export async function readFromAnyCoordinator(read, coordinators) {
   throw bestError;
 }
 
+/** One of a queue's routes, such as `status`. */
+export const inQueue = (queue, route) => (queue === "default" ? route : `queues/${queue}/${route}`);
+
 /** The JSON at a route under /v1. An error has a `status` if a coordinator answered. */
 export async function get(route) {
   const headers = { Authorization: `Bearer ${sessionStorage.token ?? ""}` };

@@ -7,10 +7,10 @@ import { count, duration } from "./words.js";
 export function showControl({ status, keys }) {
   showCoordinators(status);
   showLedger(status);
-  showKeys(keys ?? { sets: [] });
+  showKeys(keys);
 }
 
-function showCoordinators({ leader, epoch, coordinators = [] }) {
+function showCoordinators({ leader, epoch, coordinators }) {
   $("epoch").textContent = `Epoch ${count(epoch)}`;
   update($("coordinators"), coordinators.map(({ name, url, release, up, silent_ms, workers_linked }) => {
     const role = name === leader ? "leader" : "standby";
@@ -19,7 +19,7 @@ function showCoordinators({ leader, epoch, coordinators = [] }) {
   }));
 }
 
-function showLedger({ leader, ledger = [], last_accepted }) {
+function showLedger({ leader, ledger, last_accepted }) {
   const working = ledger.filter(({ works }) => works).length;
   const members = ledger.length ? `${working} of ${ledger.length} members work` : "Embedded";
   $("ledger-title").textContent = `${members} · last id ${last_accepted}`;
@@ -27,9 +27,7 @@ function showLedger({ leader, ledger = [], last_accepted }) {
   update($("ledger"), ledger.length ? ledger.map(({ address, works, detail }) => row(works ? "good" : "bad", address, detail, "")) : [embedded]);
 }
 
-function showKeys({ sets, proving, fetching }) {
-  $("keys-title").parentElement.hidden = !proving;
-  $("keys-title").textContent = `Workers prove with “${proving}”`;
+function showKeys({ sets, fetching }) {
   const roleOf = ({ name, role, first_batch_id }) => {
     if (role === "current") return first_batch_id > 1 ? `current, since batch ${first_batch_id}` : "current";
     if (role === "previous") return "previous: takes batches that do not fit the current";

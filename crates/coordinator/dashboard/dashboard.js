@@ -1,18 +1,22 @@
 // The dashboard. It only reads the public API, and puts what it reads into the page as text, never as markup.
 
-import { get, readFromAnyCoordinator } from "./api.js";
+import { get, inQueue, readFromAnyCoordinator } from "./api.js";
 import { showBatches } from "./batches.js";
 import { showControl } from "./control.js";
 import { $, followPointer } from "./page.js";
+import { showQueues } from "./queues.js";
 import { showSlices } from "./slices.js";
 import { showSummary, showTrouble } from "./summary.js";
-import { showTimeline } from "./timeline.js";
+import { clearTimeline, showTimeline } from "./timeline.js";
 import { showWorkers } from "./workers.js";
 
 const BATCHES_MAX = 60;
 
-/** All that the page shows. `chosen` is the batch that the user picked; without one, the timeline follows the last. */
-const seen = { status: null, cluster: null, keys: null, outcomes: [], chosen: null };
+/**
+ * All that the page shows. `status`, `keys` and `outcomes` are those of `queue`. `chosen` is the batch that the user
+ * picked; without one, the timeline follows the last.
+ */
+const seen = { queue: null, status: null, cluster: null, keys: null, outcomes: [], chosen: null };
 /** The batch whose timeline was last asked for. */
 let timelineId = null;
 
@@ -23,31 +27,45 @@ async function poll() {
 }
 
 async function refresh() {
-  const isFirst = !seen.status;
-  const before = seen.outcomes;
+  const { queue, outcomes } = seen;
   Object.assign(seen, await readFromAnyCoordinator(read, seen.status?.coordinators ?? []));
   document.querySelector("main").hidden = false;
+  if (seen.queue !== queue) {
+    seen.chosen = null;
+    timelineId = null;
+    clearTimeline();
+  }
   showSummary(seen, choose);
+  showQueues(seen, pickQueue);
   showSlices(seen);
   showControl(seen);
   showWorkers(seen);
-  if (isFirst || seen.outcomes !== before) choose(seen.chosen);
+  if (seen.outcomes !== outcomes) choose(seen.chosen);
 }
 
 async function read() {
-  // A leader of an older release has no list of keys.
-  const [status, cluster, keys] = await Promise.all([get("status"), get("cluster"), get("keys").catch(() => null)]);
-  return { status, cluster, keys, outcomes: await recentOutcomes(status) };
+  // It lists only the queues that the token is for.
+  const cluster = await get("cluster");
+  const queue = (cluster.queues.find(({ name }) => name === sessionStorage.queue) ?? cluster.queues[0])?.name;
+  if (!queue) throw Object.assign(new Error("This token has no queue to show"), { status: 404 });
+  const [status, keys] = await Promise.all([get(inQueue(queue, "status")), get(inQueue(queue, "keys"))]);
+  const outcomes = await recentOutcomes(status, queue === seen.queue ? seen.outcomes : []);
+  return { queue, status, cluster, keys, outcomes };
 }
 
-/** The last few outcomes. They never change, so only new ones are read. */
-async function recentOutcomes({ last_published: last, last_pruned = 0 }) {
-  const known = seen.outcomes.at(-1)?.batch_id ?? 0;
-  if (known === last) return seen.outcomes;
+/** The next refresh shows this queue. */
+function pickQueue(name) {
+  sessionStorage.queue = name;
+}
+
+/** The last few outcomes. They never change, so only those after `earlier` are read. */
+async function recentOutcomes({ queue, last_published: last, last_pruned }, earlier) {
+  const known = earlier.at(-1)?.batch_id ?? 0;
+  if (known === last) return earlier;
   // A ledger that was restored from a backup may have fewer outcomes than before.
-  const kept = known < last ? seen.outcomes : [];
+  const kept = known < last ? earlier : [];
   const after = Math.max(kept.length ? known : 0, last_pruned, last - BATCHES_MAX);
-  return [...kept, ...(await get(`outcomes?after=${after}&limit=${last - after}`))].slice(-BATCHES_MAX);
+  return [...kept, ...(await get(inQueue(queue, `outcomes?after=${after}&limit=${last - after}`)))].slice(-BATCHES_MAX);
 }
 
 /** Shows the timeline of this batch, or with `null` that of the latest. */
@@ -58,16 +76,18 @@ async function choose(batchId) {
   if (!outcome || outcome.batch_id === timelineId) return;
   timelineId = outcome.batch_id;
   // Only the leader that proved a batch has its timeline, and only for a while.
-  const timeline = await get(`batches/${outcome.batch_id}/timeline`).catch(() => null);
-  if (timelineId !== outcome.batch_id) return;
+  const { queue } = seen;
+  const timeline = await get(inQueue(queue, `batches/${outcome.batch_id}/timeline`)).catch(() => null);
+  if (timelineId !== outcome.batch_id || seen.queue !== queue) return;
   if (!timeline) timelineId = null;
   showTimeline(outcome, timeline, seen.cluster.workers);
 }
 
 // A link may bring the token in its fragment, which no server or proxy sees. It is taken out of the address at once.
-const linked = new URLSearchParams(location.hash.slice(1)).get("token");
-if (linked) {
-  sessionStorage.token = linked;
+const linked = new URLSearchParams(location.hash.slice(1));
+if (linked.has("queue")) pickQueue(linked.get("queue"));
+if (linked.has("token")) {
+  sessionStorage.token = linked.get("token");
   history.replaceState(null, "", location.pathname);
 }
 $("login").onsubmit = (event) => {

@@ -7,23 +7,28 @@ const PITCH_PX_MAX = 56;
 /** A smaller square has no room for a mark inside it, so a fault fills it. */
 const MARKED_PX_MIN = 10;
 
-export function showSlices({ status, cluster }) {
-  const batch = cluster.batches[0];
-  const slices = batch?.slices ?? Array(status.circuit.shape.active).fill(null);
+export function showSlices({ queue, status, cluster }) {
+  // The sealed batches come first, so an open one is shown only if there is no other.
+  const batch = cluster.batches.find((batch) => batch.queue === queue);
+  const slices = batch?.slices ?? Array(status.circuit?.shape.active ?? 1).fill(null);
   // A slice that has recovered is no longer trouble, and on a bad day most of the grid would be amber.
   const isRecovering = (slice) => isFault(slice?.stand_in) && slice.rounds_done <= ROUNDS.indexOf(batch.round);
   const sliceAt = draw(slices, isRecovering);
   $("slices").describe = (x, y) => describe(sliceAt(x, y), slices, cluster.workers);
 
   const tally = (isMeant) => (batch ? slices.filter(isMeant).length : 0);
-  const rounds = [...ROUNDS, "done"].map((name, round) => [`r${round}`, name, tally((slice) => slice.rounds_done === round)]);
-  const entries = [...rounds, ["silent", "awaited after a fault", tally(isRecovering)]].filter(([, , n]) => n);
+  const rounds = [...ROUNDS, "done"].map((name, round) => [`r${round}`, name, tally((slice) => slice.has_input && slice.rounds_done === round)]);
+  const entries = [["idle", "still to come", tally((slice) => !slice.has_input)], ...rounds, ["silent", "awaited after a fault", tally(isRecovering)]].filter(([, , n]) => n);
   legend($("slice-legend"), batch ? entries.map(([kind, name, n]) => [kind, `${count(n)} ${name}`]) : [["idle", `${count(slices.length)} idle`]]);
 
   $("proving").textContent = batch ? progress(batch) : "No batch is being proven.";
 }
 
 function progress(batch) {
+  if (batch.open) {
+    const come = batch.slices.filter((slice) => slice.has_input).length;
+    return `A batch is filling · ${duration(batch.elapsed_ms)} · ${count(come)} of ${count(batch.slices.length, "slice")} have come`;
+  }
   const round = ROUNDS.indexOf(batch.round);
   const awaited = batch.slices.filter((slice) => slice.rounds_done <= round).length;
   const stage = `round ${round + 1} of 5 ${awaited ? `waits for ${count(awaited)}` : "is complete"}`;
@@ -55,8 +60,8 @@ function draw(slices, isRecovering) {
       pen.fill();
     });
   };
-  fill("rest", 0, (slice) => !slice);
-  for (let round = 0; round <= ROUNDS.length; round++) fill(`r${round}`, 0, (slice) => slice?.rounds_done === round);
+  fill("rest", 0, (slice) => !slice?.has_input);
+  for (let round = 0; round <= ROUNDS.length; round++) fill(`r${round}`, 0, (slice) => slice?.has_input && slice.rounds_done === round);
   fill("warn", size < MARKED_PX_MIN ? 0 : size * 0.3, isRecovering);
 
   return (x, y) => {
@@ -68,6 +73,7 @@ function draw(slices, isRecovering) {
 function describe(index, slices, workers) {
   const slice = slices[index];
   if (!slice) return slice === null ? `Slice ${index}` : "";
+  if (!slice.has_input) return `Slice ${index}: its input is still to come`;
   const names = list(slice.workers.map((worker) => workers[worker].name), 4);
   const help = slice.stand_in && `Its worker ${CAUSES[slice.stand_in]}`;
   return [`Slice ${index}: ${slice.rounds_done} of 5 rounds done`, names, help].filter(Boolean).join("\n");

@@ -2,6 +2,7 @@
 
 import { hasMoved } from "./api.js";
 import { $, element, update } from "./page.js";
+import { areNamed } from "./queues.js";
 import { clockWithZone, count, duration, endedAt, median, superscript } from "./words.js";
 
 const REASON_CHARACTERS_MAX = 400;
@@ -10,7 +11,7 @@ const REASON_CHARACTERS_MAX = 400;
 export function showSummary(seen, choose) {
   document.querySelector("main").className = "";
   showHeader(seen.status);
-  showFailure(seen.outcomes, choose);
+  showFailure(seen, choose);
   showProblems(seen.status);
   showFigures(seen);
 }
@@ -27,20 +28,26 @@ export function showTrouble(error) {
   pill($("health"), error.status ? error.message : "No coordinator answers", "bad");
 }
 
-function showHeader({ name, admitting, keys, circuit: { kind, curve, shape } }) {
-  const used = shape.active < shape.slices ? `${count(shape.active)} of ` : "";
-  $("circuit").textContent = `${kind} · ${curve} · ${used}${count(shape.slices, "slice")} of 2${superscript(shape.rows_log2)} rows`;
+function showHeader({ name, queue, queues, admitting, keys, circuit }) {
+  const queueName = areNamed(queues) ? [element("strong", "", queue), " · "] : [];
+  $("circuit").replaceChildren(...queueName, circuit ? describeCircuit(circuit) : "unknown circuit");
   $("clock").textContent = `${clockWithZone(Date.now())} · ${hasMoved() ? "moved to" : "from"} ${name}`;
-  if (keys.kind === "test") pill($("keys"), "Insecure test keys: anyone can forge proofs", "warn");
+  if (!keys) pill($("keys"), "The leader cannot open the keys", "bad");
+  else if (keys.kind === "test") pill($("keys"), "Insecure test keys: anyone can forge proofs", "warn");
   else if (keys.kind === "single_party") pill($("keys"), "Single-party keys: their maker could forge proofs", "");
   else pill($("keys"), `Ceremony keys: ${count(keys.contributions, "contribution")}`, "good");
   pill($("health"), admitting ? "Admitting batches" : "Refusing batches", admitting ? "good" : "bad");
 }
 
+function describeCircuit({ kind, curve, shape }) {
+  const used = shape.active < shape.slices ? `${count(shape.active)} of ` : "";
+  return `${kind} · ${curve} · ${used}${count(shape.slices, "slice")} of 2${superscript(shape.rows_log2)} rows`;
+}
+
 /** The latest failure, until it is dismissed. Of several in a row it gives the first's reason: the rest usually follow. */
-function showFailure(outcomes, choose) {
+function showFailure({ queue, outcomes }, choose) {
   const last = outcomes.findLastIndex(({ state }) => state === "failed");
-  $("failure").hidden = last < 0 || `${outcomes[last].batch_id}` === sessionStorage.dismissed;
+  $("failure").hidden = last < 0 || `${outcomes[last].batch_id}` === sessionStorage[`dismissed in ${queue}`];
   if ($("failure").hidden) return;
   const first = outcomes.findLastIndex(({ state }, k) => k < last && state !== "failed") + 1;
   const { batch_id, reason } = outcomes[first];
@@ -55,7 +62,7 @@ function showFailure(outcomes, choose) {
   $("failure").className = `banner ${provenSince ? "warn" : "bad"}`;
   $("failure-show").onclick = () => choose(batch_id);
   $("failure-dismiss").onclick = () => {
-    sessionStorage.dismissed = outcomes[last].batch_id;
+    sessionStorage[`dismissed in ${queue}`] = outcomes[last].batch_id;
     $("failure").hidden = true;
   };
 }
@@ -67,13 +74,15 @@ function showProblems({ problems, coordinators = [] }) {
 
 function showFigures({ status: { workers, backlog, deadline_ms }, outcomes }) {
   const proven = outcomes.filter(({ state, stats }) => state === "published" && stats);
-  const waits = proven.map(({ stats }) => stats.total_ms);
+  const waits = proven.map(({ stats }) => stats.from_seal_ms);
   const last = proven.at(-1);
-  const late = waits.filter((wait) => wait > deadline_ms).length;
+  const isLate = (wait) => deadline_ms > 0 && wait > deadline_ms;
+  const late = waits.filter(isLate).length;
+  const worstNote = deadline_ms ? `${late || "none"} over the deadline of ${duration(deadline_ms)}` : "in the background, with no deadline";
   const lastNote = last ? `batch ${last.batch_id}${endedAt(last)}` : "no proof yet";
-  figure("last", duration(waits.at(-1)), lastNote, waits.at(-1) > deadline_ms ? "bad" : "");
+  figure("last", duration(waits.at(-1)), lastNote, isLate(waits.at(-1)) ? "bad" : "");
   figure("median", duration(median(waits)), `of the last ${count(waits.length, "proof")}`);
-  figure("worst", duration(Math.max(...waits)), `${late || "none"} over the deadline of ${duration(deadline_ms)}`, late ? "bad" : "");
+  figure("worst", duration(Math.max(...waits)), worstNote, late ? "bad" : "");
   const tone = workers.alive < workers.needed ? "bad" : workers.alive < workers.expected ? "warn" : "";
   figure("alive", count(workers.alive), `of ${count(workers.expected)}; ${count(workers.needed)} needed`, tone);
   figure("backlog", count(backlog), "saved, and not yet proven");

@@ -1,10 +1,11 @@
 // One proof against time: how many slices each round was still waiting for, and in words what went wrong.
 //
 // A round that is well balanced is a wedge. A long thin tail means that a few slices held up all the others.
-// Between two rounds the leader is combining the replies.
+// Between two rounds the leader is combining the replies. A batch that was sent while it filled has that time
+// shaded, up to its seal.
 
 import { $, blank, element, ticks } from "./page.js";
-import { ROUNDS, byName, clock, count, duration, groupBy, isFault, list, median } from "./words.js";
+import { ROUNDS, byName, clock, count, duration, groupBy, isFault, list, median, wasStreamed } from "./words.js";
 
 const MARGIN = { left: 52, right: 10, top: 22, bottom: 22 };
 /** One slice of 4,096 would be too thin to see. */
@@ -13,6 +14,15 @@ const NAMES_MAX = 16;
 const EVENTS_MAX = 5;
 /** What can happen to workers, the gravest first. */
 const WORKER_TROUBLES = { quarantined: "quarantined", gone: "lost", hung: "hung", silent: "silent" };
+
+/** For a queue that has no outcome yet. */
+export function clearTimeline() {
+  $("timeline-title").textContent = "No batch yet.";
+  $("events").replaceChildren();
+  $("timeline").describe = null;
+  window.onresize = null;
+  blank($("timeline"));
+}
 
 /** `timeline` is null if the leader has none. `workers` says which host each worker is on. */
 export function showTimeline({ batch_id, state, stats }, timeline, workers) {
@@ -24,12 +34,13 @@ export function showTimeline({ batch_id, state, stats }, timeline, workers) {
     ? `Batch ${batch_id}${when}${state === "failed" ? ", failed" : ""}`
     : `The present leader has no timeline of batch ${batch_id}.`;
 
-  const events = [...workerEvents(notes, workers), ...recoveryEvents(notes, rounds), ...calmEvents(notes, rounds)];
+  const seal = sealEvents(notes, timeline, stats);
+  const events = [...seal, ...workerEvents(notes, workers), ...recoveryEvents(notes, rounds), ...calmEvents(notes, rounds)];
   const shown = events.slice(0, EVENTS_MAX).sort((a, b) => a.at - b.at);
   const row = ({ at, text, tone = "" }) => element("li", tone, element("time", "", clock(began + at)), element("time", "", `+${duration(at)}`), element("p", "", text));
   $("events").replaceChildren(...shown.map(row));
 
-  const redraw = () => draw(rounds, timeline, shown.filter(({ label }) => label));
+  const redraw = () => draw(rounds, timeline, shown.filter(({ label }) => label), seal[0]?.at ?? 0);
   redraw();
   window.onresize = redraw;
 }
@@ -56,9 +67,12 @@ function roundsOf(notes, slices) {
   return rounds;
 }
 
+/** It is 0 if an earlier leader took the upload. */
+const sealTime = (notes) => notes.find(({ what }) => what === "sealed")?.at_ms ?? 0;
+
 // The chart
 
-function draw(rounds, timeline, marks) {
+function draw(rounds, timeline, marks, sealAt) {
   const { pen, ink, width, height } = blank($("timeline"));
   $("timeline").describe = null;
   if (!timeline) return;
@@ -68,6 +82,10 @@ function draw(rounds, timeline, marks) {
   const x = (ms) => MARGIN.left + ms * pxPerMs;
   const y = (slices) => floor - (slices && Math.max(AREA_PX_MIN, (slices / timeline.slices) * (floor - MARGIN.top)));
 
+  ink("rest");
+  pen.globalAlpha = 0.35;
+  pen.fillRect(x(0), MARGIN.top, sealAt * pxPerMs, floor - MARGIN.top);
+  pen.globalAlpha = 1;
   for (const slices of new Set([0, timeline.slices >> 1, timeline.slices])) {
     ink("line");
     pen.fillRect(MARGIN.left, Math.round(y(slices)), x(end) - MARGIN.left, 1);
@@ -99,17 +117,21 @@ function draw(rounds, timeline, marks) {
   let labelsEnd = 0;
   pen.textAlign = "left";
   for (const { at, label, tone } of marks) {
-    ink(tone);
+    ink(tone ?? "dim");
     pen.fillRect(Math.round(x(at)), 2, 1.5, floor - 2);
     const left = Math.min(Math.max(x(at), labelsEnd) + 6, width - pen.measureText(label).width);
     if (left < labelsEnd) continue;
     pen.fillText(label, left, 12);
     labelsEnd = left + pen.measureText(label).width + 6;
   }
-  $("timeline").describe = (px) => describe(rounds, (px - MARGIN.left) / pxPerMs);
+  $("timeline").describe = (px) => describe(rounds, sealAt, (px - MARGIN.left) / pxPerMs);
 }
 
-function describe(rounds, at) {
+function describe(rounds, sealAt, at) {
+  if (at >= 0 && at < sealAt) {
+    const early = rounds[0]?.replies.filter((reply) => reply.at <= at) ?? [];
+    return `At ${duration(at)} the batch was still filling, and ${count(early.length, "slice")} had done the first round.`;
+  }
   const round = rounds.findLast(({ start }) => start <= at);
   if (!round) return "";
   const awaited = round.replies.filter((reply) => reply.at > at).reverse();
@@ -120,6 +142,14 @@ function describe(rounds, at) {
 }
 
 // The words. Each function gives its most telling events first.
+
+/** The seal, if the batch was sent while it filled. */
+function sealEvents(notes, timeline, stats) {
+  const at = sealTime(notes);
+  if (!wasStreamed(at, timeline?.ended_ms)) return [];
+  const share = stats?.work ? `, with ${Math.round((100 * stats.work_before_seal) / stats.work)}% of its work done` : "";
+  return [{ at, text: `The batch was sealed after filling for ${duration(at)}${share}.`, label: "sealed" }];
+}
 
 /** One line for each kind of trouble, which names the workers. */
 function workerEvents(notes, workers) {
@@ -166,11 +196,13 @@ function recoveryEvents(notes, rounds) {
 
 /** How much was moved to balance the load, and who held the rounds up the longest. */
 function calmEvents(notes, rounds) {
+  const sealAt = sealTime(notes);
   const stragglers = rounds.filter(({ replies, unanswered }) => replies.length && !unanswered).map(({ name, replies }) => {
     const { at, slice, worker } = replies.at(-1);
     // A worker serves its slices one after another, so only its last reply says how late it was.
     const ends = [...groupBy(replies, (reply) => reply.worker).values()].map((own) => own.at(-1).at);
-    const behind = at - median(ends);
+    // No slice is late before the seal.
+    const behind = at - Math.max(median(ends), sealAt);
     return { at, behind, text: `The ${name} round waited for slice ${slice} (${worker}), ${duration(behind)} after the median worker.` };
   });
   stragglers.sort((a, b) => b.behind - a.behind);

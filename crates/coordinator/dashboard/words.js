@@ -54,3 +54,6 @@ export function groupBy(items, keyOf) {
   }
   return groups;
 }
+
+/** Whether a batch was sent while it filled. A whole upload spends a far smaller part of its time before its seal. */
+export const wasStreamed = (fillingMs, totalMs) => fillingMs > Math.max(1000, totalMs / 10);

@@ -2,6 +2,7 @@
 // most need a look.
 
 import { $, element, legend, update } from "./page.js";
+import { areNamed, colourOf } from "./queues.js";
 import { byName, count, groupBy, list } from "./words.js";
 
 /** The most pressing first. */
@@ -17,20 +18,25 @@ const SLOWNESS_MARKED = 1.5;
 /** The squares are built again only when the fleet changes. */
 let built = { fleet: "", squares: [] };
 
-export function showWorkers({ cluster: { workers, summary } }) {
+export function showWorkers({ cluster: { workers, summary, queues } }) {
   const words = $("search").value.toLowerCase().split(" ").filter(Boolean);
-  const isFound = (worker) => words.every((word) => `${identity(worker)} ${worker.state}`.toLowerCase().includes(word));
+  const isFound = (worker) => words.every((word) => `${identity(worker)} ${worker.state} ${worker.queue ?? ""}`.toLowerCase().includes(word));
 
+  // A busy worker takes the colour of the queue that it serves.
+  const queueOf = ({ state, queue }) => (state === "busy" && areNamed(queues) ? queue : null);
   const fleet = workers.map(identity).join("\n");
   if (fleet !== built.fleet) built = { fleet, squares: buildSquares(workers) };
   workers.forEach((worker, k) => {
     const square = built.squares[k];
-    const className = `${worker.state}${isFound(worker) ? "" : " faded"}`;
+    const colour = queueOf(worker) ? colourOf(queues, worker.queue) : worker.state;
+    const className = `${colour}${isFound(worker) ? "" : " faded"}`;
     if (square.className !== className) square.className = className;
     square.describe = () => describe(worker);
   });
-  const tally = groupBy(workers, ({ state }) => state);
+  const tally = groupBy(workers.filter((worker) => !queueOf(worker)), ({ state }) => state);
   const states = STATES.filter((state) => tally.has(state)).map((state) => [state, `${count(tally.get(state).length)} ${state}`]);
+  const serving = groupBy(workers.filter(queueOf), queueOf);
+  states.unshift(...[...serving].sort(([a], [b]) => byName(a, b)).map(([name, own]) => [colourOf(queues, name), `${count(own.length)} on ${name}`]));
   // A leader knows only the workers that have connected during its term.
   const unknown = summary.expected - workers.length;
   legend($("worker-legend"), unknown > 0 ? [["gone", `${count(unknown)} never seen by this leader`], ...states] : states);
@@ -49,10 +55,10 @@ const identity = ({ name, host, release, kernels }) => `${name} ${host} ${releas
 function buildSquares(workers) {
   const squares = new Map(workers.map((worker) => [worker, element("i", "")]));
   const sorted = workers.toSorted((a, b) => byName(a.host, b.host) || byName(a.name, b.name));
-  const areNamed = new Set(workers.map(({ host }) => host)).size <= NAMED_HOSTS_MAX;
+  const areHostsNamed = new Set(workers.map(({ host }) => host)).size <= NAMED_HOSTS_MAX;
   const hostTile = ([host, own]) => {
     const tile = element("div", "host", element("div", "", ...own.map((worker) => squares.get(worker))));
-    if (areNamed) tile.append(element("span", "", host));
+    if (areHostsNamed) tile.append(element("span", "", host));
     tile.onclick = () => {
       $("search").value = $("search").value === host ? "" : host;
       $("search").oninput();
@@ -62,7 +68,7 @@ function buildSquares(workers) {
   const group = ([title, own]) => {
     const hosts = groupBy(own, ({ host }) => host);
     const size = element("small", "", `${count(own.length, "worker")} on ${count(hosts.size, "host")}`);
-    return element("div", "", element("h3", "", title, size), element("div", areNamed ? "hosts named" : "hosts", ...[...hosts].map(hostTile)));
+    return element("div", "", element("h3", "", title, size), element("div", areHostsNamed ? "hosts named" : "hosts", ...[...hosts].map(hostTile)));
   };
   const groups = groupBy(sorted, ({ release, kernels }) => `Release ${release || "unknown"} · ${kernels}`);
   $("workers").classList.toggle("few", workers.length <= FEW_WORKERS_MAX);
@@ -84,7 +90,7 @@ function row({ name, host, state, release, kernels, slices, keys, keys_missing, 
   );
 }
 
-function describe({ name, host, state, cores, release, kernels, slices }) {
+function describe({ name, host, state, queue, cores, release, kernels, slices }) {
   const home = slices.length ? `starts on slices ${list(slices, 12)}` : "starts on no slice";
-  return `${name} on ${host}: ${state}\nrelease ${release}, ${kernels}, ${count(cores, "core")}\n${home}`;
+  return `${name} on ${host}: ${state}${queue ? `, for ${queue}` : ""}\nrelease ${release}, ${kernels}, ${count(cores, "core")}\n${home}`;
 }

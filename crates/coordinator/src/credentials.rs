@@ -1,12 +1,12 @@
-//! What a coordinator knows of the cluster's certificates: when they expire, whose are old, and whose are revoked.
+//! What a coordinator knows of the cluster's certificates: when they expire, and whose are revoked.
 
-use std::collections::{BTreeMap, BTreeSet};
-use std::sync::{Mutex, MutexGuard};
+use std::collections::BTreeSet;
 
 use time::OffsetDateTime;
 use tokio::sync::watch;
-use tutti_net::credentials::{Authority, Certificate, Error};
+use tutti_net::credentials::{Authority, Error};
 
+use crate::linked_workers::LinkedWorkers;
 use crate::options::Options;
 
 /// How long before the certificates expire the status calls it a problem.
@@ -17,8 +17,6 @@ pub(crate) struct Credentials {
     expiries: Vec<(Authority, Vec<OffsetDateTime>)>,
     /// The names that are revoked. The set only grows.
     revoked: watch::Sender<BTreeSet<String>>,
-    /// The certificate that each worker showed on its latest link, while that link is open, and how many it has open.
-    shown: Mutex<BTreeMap<String, (Certificate, usize)>>,
 }
 
 impl Credentials {
@@ -31,7 +29,7 @@ impl Credentials {
         };
         let with_expiries = |authority: Authority| Ok((authority, authority.expiries(&options.credentials)?));
         let expiries = Authority::ALL.into_iter().filter(is_used).map(with_expiries).collect::<Result<_, Error>>()?;
-        Ok(Credentials { expiries, revoked: watch::Sender::default(), shown: Mutex::default() })
+        Ok(Credentials { expiries, revoked: watch::Sender::default() })
     }
 
     /// When the first certificate of each authority can expire. An old authority counts until its rotation is finished.
@@ -51,36 +49,15 @@ impl Credentials {
         })
     }
 
-    pub fn status(&self) -> tutti_api::Credentials {
-        let newest = self
-            .expiries
-            .iter()
-            .find(|(authority, _)| *authority == Authority::Nodes)
-            .and_then(|(_, dates)| dates.last());
-        let shown = self.shown();
-        let old = shown.iter().filter(|(_, (certificate, _))| Some(&certificate.expires) != newest);
+    pub fn status(&self, workers: &LinkedWorkers) -> tutti_api::Credentials {
+        let of_nodes = self.expiries.iter().find(|(authority, _)| *authority == Authority::Nodes);
+        let newest = of_nodes.and_then(|(_, dates)| dates.last()).expect("the nodes' authority is always used");
         tutti_api::Credentials {
             expires_at: self.first_expiry().unix_timestamp(),
             rotating: self.is_rotating(),
-            workers_on_old_authority: old.map(|(name, _)| name.clone()).collect(),
-            workers_sharing_a_certificate: shown
-                .values()
-                .filter(|(certificate, _)| certificate.worker.is_none())
-                .count() as u32,
+            workers_on_old_authority: workers.certified_by_other_than(*newest),
             revoked: self.revoked.borrow().iter().cloned().collect(),
         }
-    }
-
-    /// Notes the certificate of a worker's link, until the result is dropped.
-    pub fn note_link<'a>(&'a self, worker: &'a str, certificate: Certificate) -> NotedLink<'a> {
-        let mut shown = self.shown();
-        let links = shown.get(worker).map_or(0, |(_, links)| *links);
-        shown.insert(worker.to_owned(), (certificate, links + 1));
-        NotedLink { credentials: self, worker }
-    }
-
-    pub fn is_linked(&self, worker: &str) -> bool {
-        self.shown().contains_key(worker)
     }
 
     /// The revoked names, now and as they grow.
@@ -103,25 +80,5 @@ impl Credentials {
 
     fn is_rotating(&self) -> bool {
         self.expiries.iter().any(|(_, dates)| dates.len() > 1)
-    }
-
-    fn shown(&self) -> MutexGuard<'_, BTreeMap<String, (Certificate, usize)>> {
-        self.shown.lock().expect("no holder of the lock panics")
-    }
-}
-
-/// One open link of a worker.
-pub(crate) struct NotedLink<'a> {
-    credentials: &'a Credentials,
-    worker: &'a str,
-}
-
-impl Drop for NotedLink<'_> {
-    fn drop(&mut self) {
-        let mut shown = self.credentials.shown();
-        match shown.get_mut(self.worker) {
-            Some((_, links)) if *links > 1 => *links -= 1,
-            _ => _ = shown.remove(self.worker),
-        }
     }
 }

@@ -1,33 +1,51 @@
 //! The sets of keys that this coordinator has open. The ledger says which are in service, and a standby opens them too,
-//! so that it can lead at once with either.
+//! so that it can lead at once.
 
 use std::collections::HashMap;
-use std::sync::{Arc, Mutex, MutexGuard};
+use std::sync::Arc;
+use std::time::Duration;
 
 use anyhow::Context;
+use futures::FutureExt;
+use futures::future::{BoxFuture, Shared, select_ok};
+use parking_lot::Mutex;
 use tokio::runtime::Handle;
-use tokio::sync::OnceCell;
 use tokio_util::task::AbortOnDropHandle;
-use tracing::warn;
+use tracing::{error, warn};
 use tutti_keys::{Catalog, FIRST_KEYS, Hash, INSECURE_WARNING, KeySet, KeyStore, Manifest};
-use tutti_ledger::{Digest, KeySetRecord, KeySets};
-use tutti_scheduler::Config;
+use tutti_ledger::{Digest, KeySetRecord, QueueRecord};
+use tutti_protocol::KeySetId;
 
 use crate::check::Checker;
 use crate::options::Options;
 use crate::proof_system::{self, ProofSystem};
 
+/// How long a request waits for keys to be opened. They take a second or so at full size.
+const REQUEST_WAIT_MAX: Duration = Duration::from_secs(20);
+
 pub(crate) struct Keyring {
-    /// The keys at the top of the store. Their manifest names the cluster for ever, even after they are removed.
+    /// The keys at the top of the store, which the queue `default` starts with. The ledger is tied to them for ever.
     pub first: KeySet,
     options: Options,
     catalog: Arc<dyn Catalog>,
     /// By the name, and the digest of the manifest.
-    sets: Mutex<HashMap<(String, Digest), Slot>>,
+    sets: Mutex<HashMap<(String, Digest), Opening>>,
 }
 
-/// The place of one set of keys. It is empty while the keys are being opened, and if that has failed.
-type Slot = Arc<OnceCell<Arc<OpenKeys>>>;
+/// One attempt to open a set. All who want the set meanwhile wait for the same attempt, so a key store that hangs holds
+/// only one thread for each set.
+type Opening = Shared<BoxFuture<'static, Opened>>;
+type Opened = Result<Arc<OpenKeys>, Unopened>;
+
+/// Why a set of keys could not be opened.
+#[derive(Clone, Debug, PartialEq, thiserror::Error)]
+#[error("cannot open the keys `{name}`: {why}")]
+pub(crate) struct Unopened {
+    name: String,
+    why: String,
+    /// Whether the key store did not answer, so that the keys themselves may be sound.
+    pub may_pass: bool,
+}
 
 /// All that it takes to lead with one set of keys.
 pub(crate) struct OpenKeys {
@@ -36,7 +54,6 @@ pub(crate) struct OpenKeys {
     pub store: KeyStore,
     pub proof_system: Arc<dyn ProofSystem>,
     pub checker: Checker,
-    pub config: Config,
     _store_watch: AbortOnDropHandle<()>,
 }
 
@@ -45,34 +62,67 @@ impl Keyring {
         Arc::new(Keyring { first, options: options.clone(), catalog, sets: Mutex::default() })
     }
 
-    /// The sets that the ledger has recorded, or just the cluster's first set if no other was ever added.
-    pub async fn or_first(self: &Arc<Self>, recorded: Option<KeySets>) -> anyhow::Result<KeySets> {
-        match recorded {
-            Some(sets) => Ok(sets),
-            None => Ok(KeySets::only(self.open(FIRST_KEYS, self.first.manifest.digest().0).await?.record.clone())),
+    /// Starts to open a set, unless it is open or that is under way. The result need not be awaited.
+    pub fn open(self: &Arc<Self>, name: &str, manifest: Digest) -> Opening {
+        let (mut sets, key) = (self.sets.lock(), (name.to_owned(), manifest));
+        let last_failure = sets.get(&key).and_then(|opening| opening.peek()?.clone().err());
+        if last_failure.is_some() || !sets.contains_key(&key) {
+            let opening = self.clone().attempt(name.to_owned(), manifest, last_failure).boxed().shared();
+            tokio::spawn(opening.clone());
+            sets.insert(key.clone(), opening);
+        }
+        sets[&key].clone()
+    }
+
+    /// [`Keyring::open`], for a caller that cannot wait long.
+    pub async fn open_soon(self: &Arc<Self>, set: &KeySetRecord) -> anyhow::Result<Arc<OpenKeys>> {
+        let opened = tokio::time::timeout(REQUEST_WAIT_MAX, self.open(&set.name, set.manifest)).await;
+        Ok(opened.with_context(|| format!("the keys `{}` are not open yet", set.name))??)
+    }
+
+    pub fn open_first(self: &Arc<Self>) -> Opening {
+        self.open(FIRST_KEYS, self.first.manifest.digest().0)
+    }
+
+    /// Starts to open the current keys of every queue in service, and waits until one of those sets is open. It is an
+    /// error only if none can be, so one queue's missing keys stop no other.
+    pub async fn open_any(self: &Arc<Self>, queues: &[QueueRecord]) -> anyhow::Result<()> {
+        let current = queues.iter().filter(|queue| !queue.is_removed).map(|queue| &queue.sets[queue.sets.current]);
+        let openings = Vec::from_iter(current.map(|set| self.open(&set.name, set.manifest)));
+        if !openings.is_empty() {
+            select_ok(openings).await?;
+        }
+        Ok(())
+    }
+
+    /// A set, or why it could not be opened. `None` while the first attempt lasts.
+    pub fn get(&self, set: &KeySetRecord) -> Option<Opened> {
+        self.sets.lock().get(&(set.name.clone(), set.manifest))?.peek().cloned()
+    }
+
+    /// Starts to open every set that these queues have in service. One set's key store cannot hold up the others.
+    pub fn start_opening_all(self: &Arc<Self>, queues: &[QueueRecord]) {
+        for set in sets_in_service(queues) {
+            drop(self.open(&set.name, set.manifest));
         }
     }
 
-    /// Opens a set unless it is open. That takes a second or so at full size, and goes on if the call is dropped.
-    pub async fn open(self: &Arc<Self>, name: &str, manifest: Digest) -> anyhow::Result<Arc<OpenKeys>> {
-        let slot = self.lock().entry((name.into(), manifest)).or_default().clone();
-        if let Some(keys) = slot.get() {
-            return Ok(keys.clone());
-        }
-        let (keyring, own_name) = (self.clone(), name.to_owned());
-        let open = async move { slot.get_or_try_init(|| keyring.read(own_name, manifest)).await.cloned() };
-        let opened = tokio::task::spawn_blocking(move || Handle::current().block_on(open)).await?;
-        opened.with_context(|| format!("cannot open the keys `{name}`"))
+    pub fn close_unused(&self, queues: &[QueueRecord]) {
+        self.sets.lock().retain(|(_, manifest), _| sets_in_service(queues).any(|set| set.manifest == *manifest));
     }
 
-    /// A set, if it is open.
-    pub fn get(&self, set: &KeySetRecord) -> Option<Arc<OpenKeys>> {
-        self.lock().get(&(set.name.clone(), set.manifest))?.get().cloned()
-    }
-
-    /// The most slices that any open set has.
-    pub fn slices_max(&self) -> u32 {
-        self.lock().values().filter_map(|slot| Some(slot.get()?.config.slices())).max().unwrap_or(0)
+    /// A failure is logged, unless it is the same as the last one.
+    async fn attempt(self: Arc<Self>, name: String, manifest: Digest, last: Option<Unopened>) -> Opened {
+        let own_name = name.clone();
+        let read = tokio::task::spawn_blocking(move || Handle::current().block_on(self.read(own_name, manifest)));
+        read.await.unwrap_or_else(|panic| Err(panic.into())).map_err(|error| {
+            let may_pass = matches!(error.downcast_ref(), Some(tutti_keys::Error::Unreachable { .. }));
+            let unopened = Unopened { name, why: format!("{error:#}"), may_pass };
+            if last.as_ref() != Some(&unopened) {
+                error!("{unopened}");
+            }
+            unopened
+        })
     }
 
     async fn read(&self, name: String, manifest: Digest) -> anyhow::Result<Arc<OpenKeys>> {
@@ -93,25 +143,28 @@ impl Keyring {
             is_insecure: keys.manifest.is_insecure(),
             batch_bytes_max: proof_system.batch_bytes_max() as u64,
             chain: tutti_ledger::digest(state.as_bytes()),
+            srs: keys.manifest.srs().0,
+            slices: keys.manifest.shape.active,
             first_id: None,
         };
         Ok(Arc::new(OpenKeys {
             record,
             checker: Checker::new(&self.options, &keys),
-            config: self.options.scheduling(&*proof_system)?,
             proof_system,
             _store_watch: AbortOnDropHandle::new(tokio::spawn(keys.store.clone().watch(Hash(manifest)))),
             manifest: keys.manifest,
             store: keys.store,
         }))
     }
+}
 
-    /// Closes every set but these.
-    pub fn close_all_but(&self, kept: &[KeySetRecord]) {
-        self.lock().retain(|(_, manifest), _| kept.iter().any(|set| set.manifest == *manifest));
-    }
+fn sets_in_service(queues: &[QueueRecord]) -> impl Iterator<Item = &KeySetRecord> {
+    let queues = queues.iter().filter(|queue| !queue.is_removed);
+    queues.flat_map(|queue| queue.sets.in_service().map(|index| &queue.sets[index]))
+}
 
-    fn lock(&self) -> MutexGuard<'_, HashMap<(String, Digest), Slot>> {
-        self.sets.lock().expect("no holder of the lock panics")
+impl OpenKeys {
+    pub fn id(&self) -> KeySetId {
+        KeySetId::of(&self.record.manifest)
     }
 }

@@ -2,14 +2,12 @@
 //!
 //! When the reads stop succeeding, contact is broken: waiting clients are sent away, and `/readyz` says 503.
 
-use std::sync::{Mutex, MutexGuard};
 use std::time::Duration;
 
+use parking_lot::Mutex;
 use tokio::time::{Instant, sleep, sleep_until};
 use tutti_ledger::Error;
 
-/// The pause before the ledger is asked again for something that must succeed.
-pub(crate) const RETRY_PAUSE: Duration = Duration::from_millis(250);
 /// After this long without an answer, contact is broken. An election among the ledger's members takes about a second.
 const SILENCE_MAX: Duration = Duration::from_secs(3);
 /// How long a coordinator that has been out of contact waits before it relies on the ledger. The ledger may have gone
@@ -59,16 +57,12 @@ impl LedgerContact {
 
     /// The present span, unless contact is broken.
     fn span(&self) -> Option<Span> {
-        self.lock().filter(|span| span.last.elapsed() < SILENCE_MAX)
+        self.unbroken.lock().filter(|span| span.last.elapsed() < SILENCE_MAX)
     }
 
     pub fn note_answer(&self) {
         let last = Instant::now();
         let first = self.span().map_or(last, |span| span.first);
-        *self.lock() = Some(Span { first, last });
-    }
-
-    fn lock(&self) -> MutexGuard<'_, Option<Span>> {
-        self.unbroken.lock().expect("no holder of the lock panics")
+        *self.unbroken.lock() = Some(Span { first, last });
     }
 }

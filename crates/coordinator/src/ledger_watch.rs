@@ -1,50 +1,61 @@
-//! Watching the ledger's progress, and its members.
+//! Keeping a coordinator in step with the ledger, whether or not it leads and whether or not a client asks.
 //!
-//! Every coordinator reads the ledger's progress a few times a second, whether or not a client asks. So a standby's
-//! high-water mark is as fresh as the leader's, and a ledger that has gone back is halted as soon as it answers.
+//! It reads the ledger's progress a few times a second. So a standby's high-water mark is as fresh as the leader's, and
+//! a ledger that has gone back is halted as soon as it answers. The records that seldom change are read every second.
 
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use tokio::time::sleep;
 use tracing::{error, info, warn};
-use tutti_ledger::{Digest, Error};
+use tutti_ledger::{CoordinatorRecord, Error};
 
-use crate::ledger_contact::RETRY_PAUSE;
 use crate::node::Node;
 
-const POLL_PERIOD: Duration = Duration::from_millis(250);
-/// How often a standby looks for new outcomes while a client waits for one.
-const OUTCOME_POLL_PERIOD: Duration = Duration::from_millis(50);
-const MEMBERS_POLL_PERIOD: Duration = Duration::from_secs(2);
+const PROGRESS_PERIOD: Duration = Duration::from_millis(250);
+const RECORDS_PERIOD: Duration = Duration::from_secs(1);
+/// Instead of those two, while somebody waits for news.
+const AWAITED_PERIOD: Duration = Duration::from_millis(50);
+const MEMBERS_PERIOD: Duration = Duration::from_secs(2);
 
-/// Waits until the ledger answers, and checks that it belongs to the verifying key with this digest.
-///
-/// A replicated ledger that has gone back is no error here: the coordinator runs, to tell its clients what is wrong.
-/// An embedded one is, since its file must be free for the restore.
-pub(crate) async fn establish_contact(node: &Node, key: Digest, is_embedded: bool) -> Result<(), Error> {
-    loop {
-        match node.ledger.bind(key).await {
-            Ok(()) => break,
-            Err(Error::WentBack(_)) if !is_embedded => return Ok(()),
-            Err(error @ (Error::Unavailable(_) | Error::Full)) => warn!("{}", explain(node, &error)),
-            Err(error) => return Err(error),
-        }
-        sleep(RETRY_PAUSE).await;
+/// Waits until the ledger answers, starts to watch it, and opens the keys. It is an error if the ledger is another
+/// cluster's, or if no queue's keys can be opened, as when this program builds another circuit.
+pub(crate) async fn start(node: &Arc<Node>) -> anyhow::Result<()> {
+    let is_replicated = !node.options.ledger.is_empty();
+    if is_replicated {
+        tokio::spawn(watch_members(node.clone()));
     }
-    node.contact.note_answer();
+    loop {
+        match read_progress(node, true).await {
+            Ok(()) => break,
+            // The coordinator runs, to tell its clients what is wrong. An embedded ledger's file must be free for the
+            // restore, so there it is an error.
+            Err(Error::WentBack(_)) if is_replicated => break,
+            Err(error @ (Error::Unavailable(_) | Error::Full)) => warn!("{}", explain(node, &error)),
+            Err(error) => return Err(error.into()),
+        }
+        sleep(PROGRESS_PERIOD).await;
+    }
+    tokio::spawn(watch_progress(node.clone()));
+    if let Ok(queues) = node.ledger.queues().await {
+        if queues.is_empty() {
+            node.keyring.open_first().await?;
+        }
+        node.keyring.open_any(&queues).await?;
+    }
+    tokio::spawn(watch_records(node.clone()));
+    node.contact.wait_for_rollback_checks().await;
     Ok(())
 }
 
-/// Reads the ledger's progress for ever.
-pub(crate) async fn watch_progress(node: Arc<Node>, key: Digest) {
+async fn watch_progress(node: Arc<Node>) {
     let mut trouble = None;
     loop {
         let is_awaited = node.published.receiver_count() > 0 && node.leader().is_none();
-        sleep(if is_awaited { OUTCOME_POLL_PERIOD } else { POLL_PERIOD }).await;
-        let error = poll(&node, key, trouble.is_some()).await.err();
+        sleep(if is_awaited { AWAITED_PERIOD } else { PROGRESS_PERIOD }).await;
+        let error = read_progress(&node, trouble.is_some()).await.err();
         if matches!(error, Some(Error::WentBack(_))) {
-            node.published.send_replace(0); // The restore may take outcomes back.
+            node.published.send_replace(Default::default()); // The restore may take outcomes back.
         }
         let explanation = error.map(|error| explain(&node, &error));
         match &explanation {
@@ -56,25 +67,89 @@ pub(crate) async fn watch_progress(node: Arc<Node>, key: Digest) {
     }
 }
 
-fn explain(node: &Node, error: &Error) -> String {
-    node.ledger_outage().filter(|_| matches!(error, Error::Unavailable(_))).unwrap_or_else(|| error.to_string())
-}
-
-async fn poll(node: &Node, key: Digest, had_trouble: bool) -> Result<(), Error> {
+async fn read_progress(node: &Node, had_trouble: bool) -> Result<(), Error> {
+    // Another ledger may have taken its place meanwhile. So check it, and learn which one it is, for the workers.
     if had_trouble || !node.contact.is_working() {
-        node.ledger.bind(key).await?; // Another ledger may have taken its place meanwhile.
+        node.ledger.bind(tutti_ledger::digest(&node.keyring.first.manifest.verifying_key)).await?;
+        let identity = Some(node.ledger.identity().await?);
+        node.ledger_identity.send_if_modified(|known| std::mem::replace(known, identity) != identity);
     }
-    node.note_published(node.ledger.progress().await?.last_published);
+    for (queue, progress) in node.ledger.all_progress().await? {
+        node.note_published(&queue, progress.last_published);
+    }
     node.contact.note_answer();
     Ok(())
 }
 
-/// Keeps the node's view of the ledger's members fresh, for the status, the errors and the metrics.
+fn explain(node: &Node, error: &Error) -> String {
+    node.ledger_outage().filter(|_| matches!(error, Error::Unavailable(_))).unwrap_or_else(|| error.to_string())
+}
+
+/// This has a task of its own, so that a slow answer here does not look like a break in contact. It ignores errors,
+/// since [`watch_progress`] logs why the ledger does not work.
+async fn watch_records(node: Arc<Node>) {
+    loop {
+        let _ = tokio::join!(node.read_revocations(), read_queues(&node), check_in(&node));
+        let awaits_first_queue = !node.has_started() && node.queues.borrow().is_empty();
+        sleep(if awaits_first_queue { AWAITED_PERIOD } else { RECORDS_PERIOD }).await;
+    }
+}
+
+/// Gives each queue its room for uploads, its metrics and its keys.
+async fn read_queues(node: &Node) -> Result<(), Error> {
+    let queues = node.ledger.queues().await?;
+    for queue in &queues {
+        node.uploads.allow_for(queue);
+        node.metrics.start_counting(&queue.name);
+    }
+    node.keyring.start_opening_all(&queues);
+    // Only after a change, so that a set which is being opened to be added is left alone.
+    if *node.queues.borrow() != queues {
+        node.keyring.close_unused(&queues);
+        node.queues.send_replace(queues);
+    }
+    Ok(())
+}
+
+/// Tells the other coordinators that this one is up, and learns of them.
+async fn check_in(node: &Node) -> Result<(), Error> {
+    if !node.options.ledger.is_empty() && node.has_started() && node.contact.is_working() {
+        let own = node.own_record();
+        let others = node.ledger.check_in(own.clone()).await?;
+        let mut known = node.other_coordinators.lock();
+        let heard = Vec::from_iter(others.iter().map(|other| last_heard_at(other, &known, own.at_ms)));
+        *known = others.into_iter().zip(heard).collect();
+    }
+    Ok(())
+}
+
+/// When another coordinator's record was last seen to change. Its clock may be wrong, so that serves only at first sight.
+fn last_heard_at(other: &CoordinatorRecord, known: &[(CoordinatorRecord, Instant)], now_ms: u64) -> Instant {
+    let now = Instant::now();
+    match known.iter().find(|(before, _)| before.name == other.name) {
+        Some((before, heard_at)) if before == other => *heard_at,
+        Some(_) => now,
+        None => now.checked_sub(Duration::from_millis(now_ms.saturating_sub(other.at_ms))).unwrap_or(now),
+    }
+}
+
 /// Nothing else would notice a member that is down, since the ledger works until too many are.
-pub(crate) async fn watch_members(node: Arc<Node>, ledger: tutti_guard::Cluster) {
-    let _ = tutti_guard::watch(&ledger, MEMBERS_POLL_PERIOD, |members| {
-        node.metrics.ledger_members_down.set(members.iter().filter(|member| !member.works).count() as i64);
-        node.ledger_members.send_replace(members);
-    })
-    .await;
+async fn watch_members(node: Arc<Node>) {
+    let ledger =
+        tutti_guard::Cluster { members: node.options.ledger.clone(), credentials: node.options.credentials.clone() };
+    let _ = tutti_guard::watch(&ledger, MEMBERS_PERIOD, |members| *node.ledger_members.lock() = members).await;
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_coordinator_is_heard_from_when_its_record_changes_whatever_its_clock_says() {
+        let record = |at_ms| CoordinatorRecord { name: "behind".into(), at_ms, ..CoordinatorRecord::default() };
+        let earlier = Instant::now();
+        let known = [(record(1_000), earlier)];
+        assert_eq!(last_heard_at(&record(1_000), &known, 1_000), earlier);
+        assert!(last_heard_at(&record(2_000), &known, 60_000) >= earlier);
+    }
 }

@@ -6,27 +6,30 @@
 use std::convert::Infallible;
 use std::sync::Arc;
 
+use anyhow::Context;
 use tokio::net::TcpListener;
 use tokio::runtime::{Builder, Handle};
 use tokio::sync::mpsc;
 use tokio_util::sync::{CancellationToken, DropGuard};
 use tracing::{debug, warn};
 use tutti_net::{Acceptor, Caller, Error, Link, Lobby};
-use tutti_protocol::{Down, Hello, Up};
+use tutti_protocol::{Down, Hello, RecentReplies, Up};
 use tutti_scheduler::{Event, LinkId};
 
 use crate::leader::{Follower, Leader};
 use crate::node::Node;
 
-/// A worker's queue holds this many orders for each slice, and `ORDERS_EXTRA_MAX` more.
-const ORDERS_PER_SLICE_MAX: usize = 64;
-const ORDERS_EXTRA_MAX: usize = 1024;
+/// A worker that has this many orders unread is cut off. One round of the largest batch gives it far fewer, and an order
+/// takes little memory of its own, since inputs are shared.
+const ORDERS_MAX: usize = 1 << 16;
 /// Once a link has written this much, the others get a turn. So when a batch starts, every worker is sent its first
 /// slice's input before any is sent its last.
 const TURN_BYTES: usize = 4 << 10;
 
 /// Serves the port until the guard is dropped.
-pub(crate) fn start(node: Arc<Node>, listener: TcpListener, acceptor: Acceptor) -> std::io::Result<DropGuard> {
+pub(crate) fn start(node: Arc<Node>, acceptor: Acceptor) -> anyhow::Result<DropGuard> {
+    let address = node.options.listen;
+    let listener = tutti_net::listen(address).with_context(|| format!("cannot listen on {address}"))?;
     let (runtime, stop) = (Builder::new_current_thread().enable_all().build()?, CancellationToken::new());
     let serving = stop.clone().run_until_cancelled_owned(serve(node, listener, acceptor, Handle::current()));
     std::thread::Builder::new().name("links".into()).spawn(move || runtime.block_on(serving))?;
@@ -34,12 +37,12 @@ pub(crate) fn start(node: Arc<Node>, listener: TcpListener, acceptor: Acceptor) 
 }
 
 async fn serve(node: Arc<Node>, listener: TcpListener, acceptor: Acceptor, other_threads: Handle) {
-    let forwarded = crate::api::forwarded_routes(node.clone());
+    let routes = crate::api::routes(node.clone());
     // Every worker dials at once when a coordinator starts.
-    let mut lobby = Lobby::new(listener, node.workers_expected as usize);
+    let mut lobby = Lobby::new(listener, node.config.workers_expected as usize);
     loop {
         let (stream, peer, ticket) = lobby.next().await;
-        let (node, acceptor, forwarded) = (node.clone(), acceptor.clone(), forwarded.clone());
+        let (node, acceptor, routes) = (node.clone(), acceptor.clone(), routes.clone());
         let links = Handle::current();
         // The handshake runs on the other threads, and only an authenticated worker gets a task on this one. In a flood
         // of connections, tasks would be made faster than one thread could end them.
@@ -48,7 +51,7 @@ async fn serve(node: Arc<Node>, listener: TcpListener, acceptor: Acceptor, other
                 Some(Ok(Caller::Worker(hello, link))) => {
                     links.spawn(async move { serve_worker(&node, &hello, *link).await });
                 }
-                Some(Ok(Caller::Coordinator(stream))) => _ = tokio::spawn(crate::api::serve_standby(stream, forwarded)),
+                Some(Ok(Caller::Coordinator(stream))) => _ = tokio::spawn(crate::api::serve_standby(stream, routes)),
                 Some(Err(Error::Refused(reason))) => warn!(%peer, "refused a worker: {reason}"),
                 Some(Err(error)) => debug!(%peer, %error, "turned away a stranger"),
                 None => {}
@@ -59,20 +62,27 @@ async fn serve(node: Arc<Node>, listener: TcpListener, acceptor: Acceptor, other
 
 /// Serves one worker's link until it breaks.
 async fn serve_worker(node: &Node, hello: &Hello, Link { mut sender, mut receiver, received, peer, .. }: Link) {
-    let _noted = node.credentials.note_link(&hello.name, peer);
-    let orders_max = ORDERS_EXTRA_MAX + ORDERS_PER_SLICE_MAX * node.keyring.slices_max() as usize;
-    let (outbox, mut queue) = mpsc::channel(orders_max);
-    let follower = Follower { outbox, hang_up: CancellationToken::new(), received };
+    let entry = node.workers.add(&hello.name, peer.expires);
+    let (outbox, mut queue) = mpsc::channel(ORDERS_MAX);
+    let follower = Follower { outbox, hang_up: CancellationToken::new() };
     let mut following: Option<Following> = None;
 
-    // Three loops run side by side: one tells the worker whether this coordinator leads, one writes the queued
-    // messages, and one reads the worker's.
+    // Three loops run side by side: one tells the worker which ledger this coordinator keeps and whether it leads, one
+    // writes the queued messages, and one reads the worker's.
     let announce = async {
         let mut leadership = node.leadership.subscribe();
+        let mut ledger_identity = node.ledger_identity.subscribe();
         loop {
-            let news = leadership.borrow_and_update().as_deref().map_or(Down::Leads(None), Leader::announcement);
-            let _ = follower.outbox.send(news).await;
-            let _ = leadership.changed().await;
+            let ledger = *ledger_identity.borrow_and_update();
+            if let Some(ledger) = ledger {
+                let _ = follower.outbox.send(Down::Ledger(ledger)).await;
+            }
+            let epoch = leadership.borrow_and_update().as_ref().map(|leader| leader.term.epoch());
+            let _ = follower.outbox.send(Down::Leads(epoch)).await;
+            tokio::select! {
+                _ = leadership.changed() => {}
+                _ = ledger_identity.changed() => {}
+            }
         }
     };
     let write = async {
@@ -85,15 +95,27 @@ async fn serve_worker(node: &Node, hello: &Hello, Link { mut sender, mut receive
         }
     };
     let read = async {
-        let mut counted = node.worker_counts.count();
+        let mut recent_replies = RecentReplies::default();
+        let deliver = |report, following: &Option<Following>| {
+            if let Some(Following { leader, link }) = following {
+                leader.handle(Event::Report { link: *link, report, bytes: received.take() });
+            }
+        };
         loop {
             match (receiver.receive().await?, &following) {
-                (Up::Report(report), Some(Following { leader, link })) => leader.handle(Event::Report(*link, report)),
-                (Up::FetchedAhead(fetched), Some(Following { leader, link })) => leader.note_fetched(*link, fetched),
-                (Up::Report(_) | Up::FetchedAhead(_), None) => {}
-                (Up::Orphaned(is_orphaned), _) => counted.set_led(!is_orphaned),
+                (Up::Report(report), following) => {
+                    recent_replies.remember(&report);
+                    deliver(report, following);
+                }
+                (Up::Delta(delta), following) => match recent_replies.decode(delta) {
+                    Some(report) => deliver(report, following),
+                    None => return Err(Error::Refused("a reply does not match its digest".into())),
+                },
+                (Up::Orphaned(is_orphaned), _) => entry.update(|link| link.is_led = !is_orphaned),
+                (Up::LedgerConflict(conflict), _) => entry.update(|link| link.conflict = conflict),
                 (Up::Follows(epoch), _) => {
                     drop(following.take());
+                    received.take();
                     let leader = node.leader().filter(|leader| leader.term.epoch() == epoch);
                     following = leader.map(|leader| Following { link: leader.join(hello, follower.clone()), leader });
                 }

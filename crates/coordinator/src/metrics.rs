@@ -1,15 +1,15 @@
-//! Prometheus metrics. Those of the cluster come from the leader alone; a standby reports zeros.
+//! Prometheus metrics that count what has happened. Those that describe the present are in `api::metrics`.
+
+use std::sync::atomic::AtomicU64;
 
 use prometheus_client::metrics::{counter::Counter, family::Family, gauge::Gauge, histogram::Histogram};
 use prometheus_client::registry::{Metric, Registry};
-use tutti_api::{Note, Stats, Summary};
-use tutti_ledger::KeySets;
+use tutti_api::Note;
 use tutti_prover::Round;
-use tutti_scheduler::Outcome;
+use tutti_scheduler::{Outcome, Publication};
 
-use crate::health::Health;
-
-type Labelled<M> = Family<[(&'static str, String); 1], M>;
+type Labels = Vec<(&'static str, String)>;
+type Labelled<M> = Family<Labels, M>;
 
 /// Finest around the minute that a full batch must meet.
 const SECONDS_BUCKETS: [f64; 16] = [0.1, 0.25, 0.5, 1., 2., 5., 10., 15., 20., 25., 30., 40., 50., 60., 90., 180.];
@@ -17,36 +17,25 @@ const SECONDS_BUCKETS: [f64; 16] = [0.1, 0.25, 0.5, 1., 2., 5., 10., 15., 20., 2
 const CAUSES: [&str; 4] = ["lost", "silent", "slow", "doubted"];
 
 pub(crate) struct Metrics {
-    registry: Registry,
+    pub registry: Registry,
     pub terms: Counter,
-    pub accepted: Counter,
-    pub ledger_members_down: Gauge,
-    authority_expiry: Labelled<Gauge>,
+    accepted: Labelled<Counter>,
     refused: Labelled<Counter>,
     outcomes: Labelled<Counter>,
-    wait: Histogram,
+    deadlines_missed: Labelled<Counter>,
+    wait: Labelled<Histogram>,
+    wait_from_seal: Labelled<Histogram>,
     rounds: Labelled<Histogram>,
+    cpu: Labelled<Counter<f64, AtomicU64>>,
     stand_ins: Labelled<Counter>,
     quarantines: Counter,
-    msms: Counter,
-    msms_duplicate: Counter,
-    bytes_per_slice_max: Gauge,
-    insecure_keys: Gauge,
-    key_sets: Gauge,
-    key_sets_unopened: Gauge,
-    other_keys_ready: Gauge,
-    leading: Gauge,
-    admitting: Gauge,
-    workers: Labelled<Gauge>,
-    workers_for_cadence: Gauge,
-    backlog: Gauge,
-    oldest_batch_age: Gauge,
-    slices_unserved: Gauge,
-    slices_without_stand_in: Gauge,
+    msms: Labelled<Counter>,
+    msms_duplicate: Labelled<Counter>,
+    slice_sent_bytes: Labelled<Gauge>,
 }
 
 impl Metrics {
-    pub fn new(deadline_s: u32) -> Self {
+    pub fn new() -> Self {
         fn add<M: Metric + Clone>(registry: &mut Registry, name: &str, help: &str, metric: M) -> M {
             registry.register(name, help, metric.clone());
             metric
@@ -54,118 +43,87 @@ impl Metrics {
         fn plain<M: Metric + Clone + Default>(registry: &mut Registry, name: &str, help: &str) -> M {
             add(registry, name, help, M::default())
         }
-        let seconds: fn() -> Histogram = || Histogram::new(SECONDS_BUCKETS);
+        let seconds = || Labelled::new_with_constructor((|| Histogram::new(SECONDS_BUCKETS)) as fn() -> Histogram);
         let mut registry = Registry::with_prefix("tutti");
         let r = &mut registry;
-        plain::<Gauge>(r, "deadline_seconds", "The wait that batches should stay under").set(deadline_s.into());
-        Metrics {
+        let metrics = Metrics {
             terms: plain(r, "terms", "Times that this coordinator has become the leader"),
             accepted: plain(r, "batches_accepted", "Batches saved"),
-            ledger_members_down: plain(r, "ledger_members_down", "Members of the ledger that do not work"),
-            authority_expiry: plain(
-                r,
-                "authority_expiry_timestamp_seconds",
-                "When the oldest trusted certificate of each authority expires, with all that it has signed",
-            ),
-            refused: add(r, "batches_refused", "Uploads not saved, by HTTP status", zeros("status", &["429", "503"])),
-            outcomes: add(r, "outcomes", "Batches published or failed", zeros("state", &["published", "failed"])),
+            refused: plain(r, "batches_refused", "Uploads not saved, by HTTP status"),
+            outcomes: plain(r, "outcomes", "Batches published or failed"),
+            deadlines_missed: plain(r, "deadlines_missed", "Proofs that came after their queue's deadline"),
             wait: add(r, "batch_wait_seconds", "From the start of an upload to its proof", seconds()),
-            rounds: add(r, "round_seconds", "The time in each round", Family::new_with_constructor(seconds)),
-            stand_ins: add(r, "stand_ins", "Further workers brought to a slice", zeros("cause", &CAUSES)),
-            quarantines: plain(r, "quarantines", "Times that a worker was proven wrong"),
+            wait_from_seal: add(r, "batch_wait_from_seal_seconds", "From the end of an upload to its proof", seconds()),
+            rounds: add(r, "round_seconds", "The time in each round", seconds()),
+            cpu: plain(r, "worker_cpu_seconds", "The workers' processor time for ended batches"),
+            stand_ins: plain(r, "stand_ins", "Further workers brought to a slice"),
+            quarantines: plain(r, "quarantines", "Times that a worker was proven wrong, or flapped"),
             msms: plain(r, "msms", "MSMs that workers reported"),
             msms_duplicate: plain(r, "msms_duplicate", "Of those, the ones that were not needed"),
-            bytes_per_slice_max: plain(
-                r,
-                "slice_sent_bytes",
-                "The most that a worker wrote for a slice of the last proof",
-            ),
-            insecure_keys: plain(r, "insecure_keys", "1 if anyone can forge proofs for keys that take batches"),
-            key_sets: plain(r, "key_sets", "Sets of keys in service: 2 during a change of keys"),
-            key_sets_unopened: plain(r, "key_sets_unopened", "Those that this coordinator cannot open, or lead with"),
-            other_keys_ready: plain(r, "other_keys_ready", "1 if the workers hold the set that they do not prove with"),
-            leading: plain(r, "leading", "1 if this coordinator leads"),
-            admitting: plain(r, "admitting", "1 if it would take a batch now"),
-            workers: plain(r, "workers", "Workers alive, needed, expected and quarantined"),
-            workers_for_cadence: plain(
-                r,
-                "workers_for_cadence",
-                "Workers that the cadence takes, for an autoscaler; 0 until measured",
-            ),
-            backlog: plain(r, "backlog", "Saved batches that have no outcome yet"),
-            oldest_batch_age: plain(r, "oldest_batch_age_seconds", "How long the oldest of them has waited"),
-            slices_unserved: plain(r, "slices_unserved", "Slices whose key no live worker holds"),
-            slices_without_stand_in: plain(r, "slices_without_stand_in", "Slices whose key only one live worker holds"),
+            slice_sent_bytes: plain(r, "slice_sent_bytes", "The most that a worker sent for a slice of the last proof"),
             registry,
+        };
+        for cause in CAUSES {
+            metrics.stand_ins.get_or_create(&label("cause", cause)).inc_by(0);
+        }
+        metrics
+    }
+
+    /// Starts a queue's counters at zero, since Prometheus sees no increase in a series that first appears at one.
+    pub fn start_counting(&self, queue: &str) {
+        let counters = [
+            (&self.accepted, label("queue", queue)),
+            (&self.deadlines_missed, label("queue", queue)),
+            (&self.refused, in_queue(queue, "status", "429")),
+            (&self.refused, in_queue(queue, "status", "503")),
+            (&self.outcomes, in_queue(queue, "state", "published")),
+            (&self.outcomes, in_queue(queue, "state", "failed")),
+        ];
+        for (counter, labels) in counters {
+            counter.get_or_create(&labels).inc_by(0);
         }
     }
 
-    pub fn authority_expires(&self, authority: &str, unix_time: i64) {
-        self.authority_expiry.get_or_create(&[("authority", authority.into())]).set(unix_time);
+    pub fn accepted(&self, queue: &str) {
+        self.accepted.get_or_create(&label("queue", queue)).inc();
     }
 
-    pub fn set_keys(&self, sets: &KeySets, unopened: usize) {
-        self.insecure_keys.set(sets.taking_batches().any(|id| sets[id].is_insecure).into());
-        self.key_sets.set(sets.in_service().count() as i64);
-        self.key_sets_unopened.set(unopened as i64);
-    }
-
-    pub fn refused(&self, status: u16) {
-        self.refused.get_or_create(&[("status", status.to_string())]).inc();
+    pub fn refused(&self, queue: &str, status: u16) {
+        self.refused.get_or_create(&in_queue(queue, "status", &status.to_string())).inc();
     }
 
     pub fn noted(&self, note: &Note) {
         match note {
-            Note::StandIn { cause, .. } => _ = self.stand_ins.get_or_create(&[("cause", name(cause))]).inc(),
+            Note::StandIn { cause, .. } => {
+                self.stand_ins.get_or_create(&label("cause", &format!("{cause:?}").to_lowercase())).inc();
+            }
             Note::Quarantined { .. } => _ = self.quarantines.inc(),
             _ => {}
         }
     }
 
-    pub fn concluded(&self, outcome: &Outcome, stats: &Stats) {
-        let is_proof = matches!(outcome, Outcome::Proof(_));
-        self.outcomes.get_or_create(&[("state", if is_proof { "published" } else { "failed" }.into())]).inc();
-        self.msms.inc_by(stats.proving.msms.into());
-        self.msms_duplicate.inc_by(stats.proving.msms_duplicate.into());
+    pub fn concluded(&self, Publication { queue, outcome, is_late, stats, .. }: &Publication) {
+        let (labels, is_proof) = (label("queue", queue), matches!(outcome, Outcome::Proof(_)));
+        self.outcomes.get_or_create(&in_queue(queue, "state", if is_proof { "published" } else { "failed" })).inc();
+        self.deadlines_missed.get_or_create(&labels).inc_by((*is_late).into());
+        self.cpu.get_or_create(&labels).inc_by(stats.proving.cpu_ms as f64 / 1e3);
+        self.msms.get_or_create(&labels).inc_by(stats.proving.msms.into());
+        self.msms_duplicate.get_or_create(&labels).inc_by(stats.proving.msms_duplicate.into());
         if is_proof {
-            self.wait.observe(stats.total_ms as f64 / 1e3);
-            self.bytes_per_slice_max.set(stats.sent.bytes_per_slice_max as i64);
+            self.wait.get_or_create(&labels).observe(stats.total_ms as f64 / 1e3);
+            self.wait_from_seal.get_or_create(&labels).observe(stats.from_seal_ms as f64 / 1e3);
+            self.slice_sent_bytes.get_or_create(&labels).set(stats.sent.bytes_per_slice_max as i64);
             for (round, ms) in Round::NAMES.into_iter().zip(&stats.proving.rounds_ms) {
-                self.rounds.get_or_create(&[("round", round.into())]).observe(ms / 1e3);
+                self.rounds.get_or_create(&in_queue(queue, "round", round)).observe(ms / 1e3);
             }
         }
     }
-
-    /// The exposition. Only a leader has `Health`.
-    pub fn render(&self, leading: Option<Health>) -> String {
-        self.leading.set(leading.is_some().into());
-        let Health { summary, admitting, oldest_batch_age, fetching } = leading.unwrap_or_default();
-        self.other_keys_ready.set(fetching.is_some_and(|fetching| fetching.ready).into());
-        let Summary { alive, needed, expected, quarantined, .. } = summary;
-        for (state, count) in
-            [("alive", alive), ("needed", needed), ("expected", expected), ("quarantined", quarantined)]
-        {
-            self.workers.get_or_create(&[("state", state.into())]).set(count.into());
-        }
-        self.oldest_batch_age.set(oldest_batch_age.as_secs() as i64);
-        self.workers_for_cadence.set(summary.for_cadence.unwrap_or(0).into());
-        self.admitting.set(admitting.into());
-        self.backlog.set(summary.backlog.into());
-        self.slices_unserved.set(summary.slices_unserved.into());
-        self.slices_without_stand_in.set(summary.slices_without_stand_in.into());
-        let mut text = String::new();
-        prometheus_client::encoding::text::encode(&mut text, &self.registry).expect("a String takes any text");
-        text
-    }
 }
 
-/// Counters that are there from the start: Prometheus sees no increase in a series that first appears at one.
-fn zeros(label: &'static str, values: &[&str]) -> Labelled<Counter> {
-    let counters = Labelled::<Counter>::default();
-    values.iter().for_each(|&value| drop(counters.get_or_create(&[(label, value.into())])));
-    counters
+fn label(name: &'static str, value: &str) -> Labels {
+    vec![(name, value.to_owned())]
 }
 
-fn name(variant: &impl std::fmt::Debug) -> String {
-    format!("{variant:?}").to_lowercase()
+fn in_queue(queue: &str, name: &'static str, value: &str) -> Labels {
+    [label("queue", queue), label(name, value)].concat()
 }

@@ -1,94 +1,99 @@
 //! The state that a coordinator has whether or not it leads, and the loop in which it stands for election.
 
+use std::ops::Deref;
 use std::sync::Arc;
-use std::sync::atomic::Ordering;
-use std::time::{Duration, Instant};
+use std::time::{Duration, Instant, SystemTime};
 
+use parking_lot::Mutex;
 use tokio::sync::watch;
 use tracing::{info, warn};
-use tutti_api::Coordinator;
 use tutti_guard::MemberStatus;
-use tutti_ledger::{BatchId, KeySets, Ledger};
+use tutti_ledger::{CoordinatorRecord, LeaderRecord, Ledger, QueueRecord};
 use tutti_net::Connector;
+use tutti_protocol::LedgerIdentity;
 
 use crate::credentials::Credentials;
 use crate::keyring::Keyring;
 use crate::leader::{Leader, TermContext};
 use crate::ledger_contact::LedgerContact;
-use crate::limits::{Reads, Scrapes, Uploads};
+use crate::limits::{Reads, Scrapes};
+use crate::linked_workers::LinkedWorkers;
 use crate::metrics::Metrics;
 use crate::options::Options;
-use crate::roster::Roster;
-use crate::worker_counts::WorkerCounts;
-
-/// How often the ledger is asked which workers are revoked. The leader that records one does not wait for this.
-const REVOCATIONS_POLL_PERIOD: Duration = Duration::from_secs(1);
+use crate::restart::Restarts;
+use crate::takeover::Takeover;
+use crate::upload::Uploads;
 
 /// How long a coordinator that could not begin its term waits before it stands again, so that another can win.
 const YIELD_TIME: Duration = Duration::from_millis(500);
 
 pub(crate) struct Node {
-    pub name: String,
-    pub deadline: Duration,
-    pub workers_expected: u32,
-    pub workers_min: u32,
-    pub keyring: Arc<Keyring>,
-    pub ledger: Ledger,
-    pub contact: LedgerContact,
+    context: Arc<TermContext>,
+    pub options: Options,
     pub connector: Connector,
     pub credentials: Credentials,
+    pub workers: LinkedWorkers,
     pub uploads: Uploads,
-    pub metrics: Arc<Metrics>,
-    pub worker_counts: WorkerCounts,
-    pub roster: Roster,
     pub reads: Reads,
     pub scrapes: Scrapes,
+    /// Becomes true once this coordinator is fit to answer for the cluster.
+    pub started: watch::Sender<bool>,
     /// This coordinator's own term, while it has one.
     pub leadership: watch::Sender<Option<Arc<Leader>>>,
-    /// An id that is known to have its outcome. It wakes clients that wait, and may lag behind the ledger.
-    pub published: watch::Sender<BatchId>,
-    /// The latest known status of each of the ledger's members. An embedded ledger has none.
-    pub ledger_members: watch::Sender<Vec<MemberStatus>>,
-    term_context: Arc<TermContext>,
+
+    // The rest is what `ledger_watch` last saw.
+    pub contact: LedgerContact,
+    /// Which ledger this coordinator keeps, once it has been able to use one.
+    pub ledger_identity: watch::Sender<Option<LedgerIdentity>>,
+    /// An embedded ledger has no members.
+    pub ledger_members: Mutex<Vec<MemberStatus>>,
+    /// Every queue, and the removed ones too.
+    pub queues: watch::Sender<Vec<QueueRecord>>,
+    /// Each with the time when it was last heard from.
+    pub other_coordinators: Mutex<Vec<(CoordinatorRecord, Instant)>>,
+}
+
+/// A node has all that it shares with its terms, such as its name and its ledger.
+impl Deref for Node {
+    type Target = TermContext;
+
+    fn deref(&self) -> &TermContext {
+        &self.context
+    }
 }
 
 impl Node {
-    pub fn new(options: &Options, keyring: Arc<Keyring>, ledger: Ledger, connector: Connector) -> anyhow::Result<Self> {
-        let credentials = Credentials::load(options)?;
-        let metrics = Arc::new(Metrics::new(options.deadline));
-        for (authority, expires) in credentials.first_expiries() {
-            metrics.authority_expires(authority.label(), expires.unix_timestamp());
-        }
-        let published = watch::Sender::new(0);
-        let term_context = Arc::new(TermContext {
+    pub fn new(options: Options, keyring: Arc<Keyring>, ledger: Ledger, connector: Connector) -> anyhow::Result<Self> {
+        let context = Arc::new(TermContext {
             name: options.name(),
-            keep_outcomes: options.keep_outcomes,
-            keyring: keyring.clone(),
-            ledger: ledger.clone(),
-            metrics: metrics.clone(),
-            published: published.clone(),
-        });
-        Ok(Node {
-            name: options.name(),
-            deadline: Duration::from_secs(options.deadline.into()),
-            uploads: Uploads::new(options.batch_max.saturating_mul(1 << 20)),
-            contact: LedgerContact::new(!options.ledger.is_empty()),
-            worker_counts: WorkerCounts::default(),
-            roster: Roster::new(options.name(), options.api_url()),
-            reads: Reads::new(),
-            scrapes: Scrapes::default(),
-            leadership: watch::Sender::new(None),
-            ledger_members: watch::Sender::default(),
-            workers_expected: options.workers,
-            workers_min: options.workers_needed,
+            config: options.scheduling()?,
+            restarts: Restarts::inherited(),
             keyring,
             ledger,
+            metrics: Metrics::new(),
+            published: watch::Sender::default(),
+        });
+        Ok(Node {
+            context,
             connector,
-            credentials,
-            metrics,
-            published,
-            term_context,
+            credentials: Credentials::load(&options)?,
+            workers: LinkedWorkers::default(),
+            uploads: Uploads::new(&options),
+            reads: Reads::new(),
+            scrapes: Scrapes::default(),
+            started: watch::Sender::default(),
+            leadership: watch::Sender::default(),
+            contact: LedgerContact::new(!options.ledger.is_empty()),
+            ledger_identity: watch::Sender::default(),
+            ledger_members: Mutex::default(),
+            queues: watch::Sender::default(),
+            other_coordinators: Mutex::default(),
+            options,
         })
+    }
+
+    pub fn has_started(&self) -> bool {
+        *self.started.borrow()
     }
 
     /// The leader, if this coordinator thinks that it is. Only the ledger knows for sure.
@@ -96,20 +101,22 @@ impl Node {
         self.leadership.borrow().clone()
     }
 
-    /// Stands for election, leads until its term ends, and stands again, for ever. `address` is where standbys forward
-    /// to.
-    pub async fn campaign(self: Arc<Self>, address: String) {
+    /// Stands for election, leads until its term ends, and stands again.
+    ///
+    /// It returns only after a term in which this process found that it cannot be trusted, and must restart.
+    pub async fn campaign(self: Arc<Self>) {
+        let address = self.options.advertised();
         loop {
-            let is_cut_off = self.worker_counts.leader_cut_off_detector(self.workers_min, self.workers_expected);
-            let term =
-                self.ledger.campaign_against(&self.name, &address, self.worker_counts.linked(), is_cut_off).await;
+            let mut takeover = Takeover::new(self.config.workers_min, self.config.workers_expected);
+            let is_due = |leader: &LeaderRecord, linked| takeover.is_due(leader, linked, self.workers.counts());
+            let term = self.ledger.campaign_against(&self.name, &address, self.workers.count.clone(), is_due).await;
             self.contact.wait_for_rollback_checks().await;
             // No worker that was revoked before this term may get an order in it.
             if let Err(error) = self.read_revocations().await {
                 warn!("cannot begin to lead: {error}");
                 continue;
             }
-            let leader = match Leader::begin(self.term_context.clone(), term.clone(), self.workers_linked()).await {
+            let leader = match Leader::begin(self.context.clone(), term.clone()).await {
                 Ok(leader) => leader,
                 Err(error) => {
                     warn!("cannot begin to lead: {error:#}");
@@ -118,54 +125,38 @@ impl Node {
                     continue;
                 }
             };
-            info!(epoch = leader.term.epoch(), backlog = leader.term.backlog().len(), "leading");
+            info!(epoch = leader.term.epoch(), "leading");
             self.metrics.terms.inc();
             self.leadership.send_replace(Some(leader.clone()));
-            tokio::select! {
-                () = leader.run_ticks() => {}
-                () = leader.keep_pruning() => {}
-            }
+            leader.run().await;
             self.leadership.send_replace(None);
             warn!(epoch = leader.term.epoch(), "no longer leading");
+            if leader.has_stepped_aside() {
+                leader.term.resign().await; // The restart must not cut the write short.
+                return tokio::time::sleep(self.restarts.pause()).await;
+            }
         }
     }
 
-    /// Reads the revocations for ever. A ledger that does not answer is reported elsewhere.
-    pub async fn follow_revocations(self: Arc<Self>) {
-        loop {
-            let _ = self.read_revocations().await;
-            tokio::time::sleep(REVOCATIONS_POLL_PERIOD).await;
-        }
-    }
-
-    async fn read_revocations(&self) -> Result<(), tutti_ledger::Error> {
+    pub async fn read_revocations(&self) -> Result<(), tutti_ledger::Error> {
         self.credentials.add_revoked(self.ledger.revoked().await?);
         Ok(())
     }
 
-    /// Every coordinator that this one knows of.
-    pub fn coordinators(&self) -> Vec<Coordinator> {
-        self.roster.list(self.workers_linked(), Instant::now())
-    }
-
-    pub fn workers_linked(&self) -> u32 {
-        self.worker_counts.linked().load(Ordering::Relaxed)
-    }
-
-    /// The cluster's sets of keys, as the ledger has them now. From then on, an upload may be as large as any of theirs.
-    pub async fn key_sets(&self) -> anyhow::Result<KeySets> {
-        let sets = self.keyring.or_first(self.ledger.key_sets().await?).await?;
-        self.uploads.allow_for(&sets);
-        Ok(sets)
+    /// This coordinator, as it is now.
+    pub fn own_record(&self) -> CoordinatorRecord {
+        CoordinatorRecord {
+            name: self.name.clone(),
+            url: self.options.api_url(),
+            release: tutti_protocol::RELEASE.into(),
+            workers_linked: self.workers.counts().linked,
+            at_ms: SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64,
+        }
     }
 
     /// Why the replicated ledger did not work a moment ago, if it did not.
     pub fn ledger_outage(&self) -> Option<String> {
-        let members = self.ledger_members.borrow();
+        let members = self.ledger_members.lock();
         if members.is_empty() { None } else { tutti_guard::outage(&members) }
-    }
-
-    pub fn note_published(&self, id: BatchId) {
-        self.term_context.note_published(id);
     }
 }

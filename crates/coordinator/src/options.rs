@@ -2,15 +2,13 @@
 
 use std::net::SocketAddr;
 use std::path::PathBuf;
-use std::sync::Arc;
 use std::time::Duration;
 
 use tutti_net::host;
-use tutti_scheduler::{Config, Tuning};
+use tutti_scheduler::{Config, Settings, Tuning};
 
-use crate::proof_system::ProofSystem;
-
-/// A coordinator's settings.
+/// A coordinator's settings. `cadence`, `deadline`, `backlog_max` and `keep_outcomes` hold for each queue that was not
+/// given its own.
 #[derive(Clone, Debug, clap::Args)]
 pub struct Options {
     /// This coordinator's name, unique in the cluster [default: the host's name]
@@ -55,10 +53,13 @@ pub struct Options {
     /// [default: keep them all]
     #[arg(long, value_name = "N", value_parser = clap::value_parser!(u64).range(1..))]
     pub keep_outcomes: Option<u64>,
-    /// The largest batch to take. A circom circuit's own bound is far above its usual batch, and uploads may hold four
+    /// The largest batch to take. A circom circuit's own bound is far above its usual batch, and each queue's uploads may hold four
     /// of the largest in memory
     #[arg(long, value_name = "MIB", default_value_t = 256)]
     pub batch_max: usize,
+    /// How long one upload may stay open. A batch that is sent while it fills takes about a cadence
+    #[arg(long, value_name = "SECONDS", default_value_t = 600, value_parser = clap::value_parser!(u32).range(1..))]
+    pub upload_time_max: u32,
     /// How many workers the cluster has when all is well. More may join, and down to a quarter can do the work
     #[arg(long, value_parser = clap::value_parser!(u32).range(1..=1 << 20))]
     pub workers: u32,
@@ -72,7 +73,8 @@ pub struct Options {
     /// With this many batches waiting for their proofs, new ones are refused
     #[arg(long, value_name = "N", default_value_t = 16, value_parser = clap::value_parser!(u32).range(1..))]
     pub backlog_max: u32,
-    /// The wait that batches should stay under. It is shown and alerted on; no batch is given up for it
+    /// The wait that batches should stay under. The batch that is due first goes first. A miss is counted, shown and
+    /// alerted on; no batch is given up for it
     #[arg(long, value_name = "SECONDS", default_value_t = 60)]
     pub deadline: u32,
     /// The processor time that building one slice's witness may take when the leader checks a suspect batch. A batch
@@ -116,15 +118,18 @@ impl Options {
         own.into_iter().chain(self.api_name.iter().cloned()).collect()
     }
 
-    pub(crate) fn scheduling(&self, proof_system: &dyn ProofSystem) -> anyhow::Result<Config> {
+    pub(crate) fn scheduling(&self) -> anyhow::Result<Config> {
         anyhow::ensure!(self.workers_needed <= self.workers, "--workers-needed must be at most --workers");
+        let defaults = Settings {
+            cadence: Duration::from_secs(self.cadence.into()),
+            deadline: Some(Duration::from_secs(self.deadline.into())),
+            backlog_max: self.backlog_max,
+            keep_outcomes: self.keep_outcomes,
+        };
         Ok(Config {
-            tasks: Arc::new(proof_system.tasks()),
-            slice_costs: proof_system.slice_costs(),
             workers_expected: self.workers,
             workers_min: self.workers_needed,
-            cadence: Duration::from_secs(self.cadence.into()),
-            backlog_max: self.backlog_max,
+            defaults,
             tuning: Tuning::default(),
         })
     }

@@ -1,16 +1,19 @@
 //! The API's errors, as RFC 9457's problem documents.
+//!
+//! A 4xx says what is wrong with the request. A 5xx says what is wrong with the cluster, in words that come from
+//! anywhere and may name any queue. So only a token for the whole fleet is shown those, unless they are marked
+//! [`Problem::public`].
 
 use std::time::Duration;
 
-use axum::extract::rejection::{PathRejection, QueryRejection};
 use axum::http::{StatusCode, header};
 use axum::response::{IntoResponse, Response};
+use axum::{Extension, Json};
 use tutti_circuit::BatchError;
+use tutti_ledger::Error;
 use tutti_scheduler::{Refused, Shortage};
 
-/// Why a coordinator that has not started yet answers few requests.
-pub(crate) const STARTING: &str =
-    "this coordinator is starting, and waits for its ledger or its keys; ask another, and see its log";
+const WITHHELD: &str = "the cluster cannot answer now; if that lasts, its operator can see why with `tutti status`";
 
 /// About as long as a change of leader takes.
 const RETRY_SOON: Duration = Duration::from_secs(1);
@@ -21,16 +24,28 @@ pub(crate) struct Problem {
     status: StatusCode,
     detail: String,
     retry_after: Option<Duration>,
-    blames_ledger: bool,
+    /// Whether any caller may read `detail`.
+    is_public: bool,
+    /// Whether the cause may be the ledger's state, which `api::gate` knows better.
+    pub blames_ledger: bool,
 }
-
-/// Marks a response whose cause may be the ledger's state, which `readiness::explain` knows better.
-#[derive(Clone, Copy)]
-pub(crate) struct BlamesLedger;
 
 impl Problem {
     pub fn new(status: StatusCode, detail: impl ToString) -> Self {
-        Problem { status, detail: detail.to_string(), retry_after: None, blames_ledger: false }
+        let is_public = status.is_client_error();
+        Problem { status, detail: detail.to_string(), retry_after: None, is_public, blames_ledger: false }
+    }
+
+    pub fn bad_request(detail: impl ToString) -> Self {
+        Problem::new(StatusCode::BAD_REQUEST, detail)
+    }
+
+    pub fn not_found(detail: impl ToString) -> Self {
+        Problem::new(StatusCode::NOT_FOUND, detail)
+    }
+
+    pub fn conflict(detail: impl ToString) -> Self {
+        Problem::new(StatusCode::CONFLICT, detail)
     }
 
     /// An error that should pass in a moment. The response has a short `Retry-After`.
@@ -38,26 +53,38 @@ impl Problem {
         Problem { retry_after: Some(RETRY_SOON), ..Problem::new(status, detail) }
     }
 
+    pub fn unavailable(detail: impl ToString) -> Self {
+        Problem::transient(StatusCode::SERVICE_UNAVAILABLE, detail)
+    }
+
     /// The ledger, or the leader that it should name, gave no answer.
     pub fn no_answer(detail: impl ToString) -> Self {
-        Problem { blames_ledger: true, ..Problem::transient(StatusCode::SERVICE_UNAVAILABLE, detail) }
+        Problem { blames_ledger: true, ..Problem::unavailable(detail) }
+    }
+
+    pub fn upload_broke_off() -> Self {
+        Problem::bad_request("batch not saved: the upload broke off; send it again")
+    }
+
+    /// Shows the detail to any caller. It must tell of no queue but the one that the request is for.
+    pub fn public(self) -> Self {
+        Problem { is_public: true, ..self }
     }
 }
 
+/// The response is fit for any caller. It carries the problem, so that `api::gate` can tell an operator more.
 impl IntoResponse for Problem {
     fn into_response(self) -> Response {
-        let Problem { status, detail, retry_after, blames_ledger } = self;
         let body = tutti_api::Problem {
             kind: "about:blank".into(),
-            title: status.canonical_reason().unwrap_or_default().into(),
-            status: status.as_u16(),
-            detail,
+            title: self.status.canonical_reason().unwrap_or_default().into(),
+            status: self.status.as_u16(),
+            detail: if self.is_public { self.detail.clone() } else { WITHHELD.into() },
         };
-        let retry_after = retry_after.map(|wait| [(header::RETRY_AFTER, wait.as_secs())]);
-        let challenge = (status == StatusCode::UNAUTHORIZED).then_some([(header::WWW_AUTHENTICATE, "Bearer")]);
+        let retry_after = self.retry_after.map(|wait| [(header::RETRY_AFTER, wait.as_secs())]);
+        let challenge = (self.status == StatusCode::UNAUTHORIZED).then_some([(header::WWW_AUTHENTICATE, "Bearer")]);
         let content_type = [(header::CONTENT_TYPE, "application/problem+json")];
-        let blame = blames_ledger.then_some(axum::Extension(BlamesLedger));
-        (status, content_type, retry_after, challenge, blame, axum::Json(body)).into_response()
+        (self.status, content_type, retry_after, challenge, Extension(self), Json(body)).into_response()
     }
 }
 
@@ -65,14 +92,10 @@ impl From<Refused> for Problem {
     fn from(refused: Refused) -> Self {
         let status = match refused.why {
             Shortage::Backlog { .. } => StatusCode::TOO_MANY_REQUESTS,
-            Shortage::Workers { .. } | Shortage::Connecting { .. } | Shortage::Keys { .. } => {
-                StatusCode::SERVICE_UNAVAILABLE
-            }
+            _ => StatusCode::SERVICE_UNAVAILABLE,
         };
-        Problem {
-            retry_after: Some(refused.retry_after),
-            ..Problem::new(status, format!("batch not saved: {refused}"))
-        }
+        let problem = Problem::new(status, format!("batch not saved: {refused}")).public();
+        Problem { retry_after: Some(refused.retry_after), ..problem }
     }
 }
 
@@ -87,12 +110,14 @@ impl From<BatchError> for Problem {
     }
 }
 
-impl From<tutti_ledger::Error> for Problem {
-    fn from(error: tutti_ledger::Error) -> Self {
+impl From<Error> for Problem {
+    fn from(error: Error) -> Self {
         match error {
-            tutti_ledger::Error::Pruned(_) => Problem::new(StatusCode::GONE, error),
-            tutti_ledger::Error::Unavailable(_) => Problem::no_answer(error),
-            _ => Problem::transient(StatusCode::SERVICE_UNAVAILABLE, error),
+            Error::Pruned(_) => Problem::new(StatusCode::GONE, error),
+            Error::NoSuchQueue(_) => Problem::not_found(error),
+            Error::Unavailable(_) => Problem::no_answer(error),
+            Error::Full | Error::Deposed => Problem::unavailable(error).public(),
+            _ => Problem::unavailable(error),
         }
     }
 }
@@ -100,21 +125,23 @@ impl From<tutti_ledger::Error> for Problem {
 /// Trouble with the ledger or with the key store.
 impl From<anyhow::Error> for Problem {
     fn from(error: anyhow::Error) -> Self {
-        match error.downcast::<tutti_ledger::Error>() {
+        match error.downcast::<Error>() {
             Ok(error) => error.into(),
-            Err(error) => Problem::transient(StatusCode::SERVICE_UNAVAILABLE, format!("{error:#}")),
+            Err(error) => Problem::unavailable(format!("{error:#}")),
         }
     }
 }
 
-impl From<PathRejection> for Problem {
-    fn from(rejection: PathRejection) -> Self {
-        Problem::new(StatusCode::BAD_REQUEST, rejection.body_text())
-    }
-}
+#[cfg(test)]
+mod tests {
+    use super::*;
 
-impl From<QueryRejection> for Problem {
-    fn from(rejection: QueryRejection) -> Self {
-        Problem::new(StatusCode::BAD_REQUEST, rejection.body_text())
+    #[tokio::test]
+    async fn trouble_with_the_cluster_is_withheld_unless_it_is_marked_public() {
+        let body = async |problem: Problem| axum::body::to_bytes(problem.into_response().into_body(), 999).await;
+        let tells = async |problem| String::from_utf8_lossy(&body(problem).await.unwrap()).contains("inkwell");
+        assert!(!tells(Error::Damaged("inkwell".into()).into()).await);
+        assert!(!tells(Problem::new(StatusCode::INTERNAL_SERVER_ERROR, "inkwell")).await);
+        assert!(tells(Problem::unavailable("inkwell").public()).await);
     }
 }

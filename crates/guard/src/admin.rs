@@ -1,7 +1,7 @@
 //! An operator's commands.
 
 use std::fmt;
-use std::time::Duration;
+use std::time::{Duration, SystemTime};
 
 use futures::future::{join, join_all};
 use tokio::time::{sleep, timeout};
@@ -15,20 +15,26 @@ use crate::{Cluster, Error, quorum};
 
 const POLL_PERIOD: Duration = Duration::from_millis(100);
 const WAIT_TIME_MAX: Duration = Duration::from_secs(120);
+/// How long a member's status tells of a damaged copy that its guard has replaced.
+const REPLACEMENT_NEWS_TIME: Duration = Duration::from_secs(24 * 3600);
 
 /// How one member is.
 #[derive(Clone, Debug)]
 pub struct MemberStatus {
     /// Where it is.
     pub address: Address,
-    /// Whether it votes and can commit.
+    /// Whether it votes and can commit, and its copy has no known flaw.
     pub works: bool,
+    /// Whether its guard has lately replaced a damaged copy. [`MemberStatus::detail`] tells of it.
+    pub was_mended: bool,
     /// What it is doing, and what an operator should do, if anything.
     pub detail: String,
     /// The release of Tutti that its guard runs; `None` if the guard does not answer.
     pub release: Option<String>,
     /// What its guard says; `None` if the guard does not answer.
     state: Option<State>,
+    /// Whether it votes and can commit.
+    commits: bool,
 }
 
 impl fmt::Display for MemberStatus {
@@ -102,7 +108,7 @@ pub fn spare_members(members: &[MemberStatus]) -> usize {
 
 /// Why the ledger as a whole does not work, and what to do; `None` if it works.
 pub fn outage(members: &[MemberStatus]) -> Option<String> {
-    if members.iter().any(|member| member.works) {
+    if members.iter().any(|member| member.commits) {
         return None;
     }
     let addresses = |is_wanted: fn(&Option<State>) -> bool| {
@@ -157,23 +163,30 @@ async fn survey(peers: &Peers) -> Vec<MemberStatus> {
     } else {
         "waits for the other members to work, or for every guard to answer"
     };
-    let statuses = answers.into_iter().zip(peers.members.clone()).map(|((report, works), address)| {
+    let statuses = answers.into_iter().zip(peers.members.clone()).map(|((report, commits), address)| {
         let state = report.as_ref().ok().map(|report| report.state.clone());
         let release = report.as_ref().ok().map(|report| report.release.clone());
+        let works = commits && !report.as_ref().is_ok_and(|report| report.flaw.is_some());
+        let was_mended = report.as_ref().is_ok_and(|report| replacement_news(report).is_some());
         let detail = match report {
             Ok(report) => {
-                format!("{}, release {}, {}", report.name, report.release, activity(&report.state, works, advice))
+                let (activity, news) = (activity(&report, commits, advice), replacement_news(&report));
+                format!("{}, release {}, {activity}{}", report.name, report.release, news.unwrap_or_default())
             }
             Err(why) => format!("has no guard that answers ({why}); run `tutti ledger` there, or on a replacement"),
         };
-        MemberStatus { address, works, detail, release, state }
+        MemberStatus { address, works, was_mended, detail, release, state, commits }
     });
     statuses.collect()
 }
 
-fn activity(state: &State, works: bool, advice: &str) -> String {
-    match state {
-        _ if works => "works".into(),
+fn activity(report: &Report, commits: bool, advice: &str) -> String {
+    if let Some(flaw) = &report.flaw {
+        let next = if commits { "runs until the others have a better one to give" } else { advice };
+        return format!("has a damaged copy ({flaw}), and {next}");
+    }
+    match &report.state {
+        _ if commits => "works".into(),
         State::Voting => "runs, but has no quorum".into(),
         State::Learning => "is catching up".into(),
         State::Looking => "is starting; if that lasts, see its log".into(),
@@ -181,6 +194,14 @@ fn activity(state: &State, works: bool, advice: &str) -> String {
         State::Stopped(Disk::Damaged(why)) => format!("has a damaged disk ({why}), and {advice}"),
         State::Stopped(Disk::Holds(log)) => format!("has a log up to entry {}, and {advice}", log.end.1),
     }
+}
+
+fn replacement_news(report: &Report) -> Option<String> {
+    let (flaw, at) = report.replaced.as_ref()?;
+    let age_s = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_secs().saturating_sub(*at);
+    let advice = "test that machine's disk and memory, and restart its guard to clear this";
+    (age_s < REPLACEMENT_NEWS_TIME.as_secs())
+        .then(|| format!("; {} min ago it replaced a damaged copy ({flaw}), so {advice}", age_s / 60))
 }
 
 /// Whether all the members have stopped, and none will start without an order.

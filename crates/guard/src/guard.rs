@@ -3,17 +3,19 @@
 use std::convert::Infallible;
 use std::net::SocketAddr;
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, SystemTime};
 
 use tokio::process::Child;
-use tokio::sync::watch;
+use tokio::sync::{Notify, watch};
 use tokio::time::{Instant, sleep};
 use tutti_ledger::credentials::Identity;
 use tutti_protocol::RELEASE;
 
+use crate::copies::Copies;
 use crate::disk::{self, Disk};
+use crate::inspection::Inspection;
 use crate::peers::{self, Peers};
-use crate::plan::{Order, Report, Round, Start, State};
+use crate::plan::{Order, Report, Request, Round, Scrubs, Start, State};
 use crate::process::{self, Birth};
 use crate::rejoin::Clearance;
 use crate::{Error, Options, admin, quorum, rejoin, upkeep};
@@ -33,20 +35,26 @@ pub async fn run(options: Options) -> Result<(), Error> {
     run_until(options, tutti_net::host::interruption()?).await
 }
 
-/// Runs one member until `stop` resolves. Only a mistake in the options is an error: all else is tried again.
+/// Runs one member until `stop` resolves. Only a mistake in the options, or a ledger of a format that is no longer read,
+/// is an error: all else is tried again.
 pub async fn run_until(options: Options, stop: impl Future<Output = ()>) -> Result<(), Error> {
     let guard = Arc::new(Guard::new(options)?);
+    if disk::holds_older_ledger(&guard.copies.in_use()).await {
+        return Err(Error::Ledger(tutti_ledger::Error::OlderFormat));
+    }
     let tls = peers::acceptor(&guard.identity).map_err(|error| Error::Tls(error.to_string()))?;
     let address = SocketAddr::new(guard.options.listen_ip(), guard.options.address().guard_port);
     let listener = tutti_net::listen(address);
     let listener = listener.map_err(|source| Error::Listen { address: address.to_string(), source })?;
     let answering = guard.clone();
     tokio::select! {
-        () = peers::serve(listener, tls, move |order| answering.answer(order)) => {}
+        () = peers::serve(listener, tls, move |request| answering.answer(request)) => {}
         () = guard.live() => {}
         () = async {
             stop.await;
-            upkeep::hand_over(&guard.peers.etcd[guard.me]).await.ok();
+            if guard.report.borrow().state == State::Voting {
+                upkeep::hand_over(&guard.peers, guard.me).await.ok();
+            }
         } => {}
     }
     Ok(())
@@ -57,8 +65,10 @@ struct Guard {
     me: usize,
     identity: Identity,
     peers: Peers,
+    copies: Copies,
     report: watch::Sender<Report>,
     order: watch::Sender<Option<(Order, Instant)>>,
+    scrub_wanted: Notify,
 }
 
 /// Which of the crate's two rules lets a member start.
@@ -85,15 +95,24 @@ impl Guard {
             state,
             pledge: None,
             release: RELEASE.into(),
+            flaw: None,
+            scrubs: Scrubs::default(),
+            replaced: None,
         };
-        Ok(Self { options, me, identity, peers, report: watch::Sender::new(report), order: watch::Sender::new(None) })
+        let copies = Copies::new(&options.data_dir);
+        let (report, order) = (watch::Sender::new(report), watch::Sender::new(None));
+        Ok(Self { options, me, identity, peers, copies, report, order, scrub_wanted: Notify::new() })
     }
 
-    fn answer(&self, order: Option<Order>) -> Report {
+    fn answer(&self, request: Request) -> Report {
         let report = self.report.borrow().clone();
-        let applies = |&order: &Order| order == Order::Recover || report.state == State::Stopped(Disk::Blank);
-        if let Some(order) = order.filter(applies).filter(|&order| report.order != Some(order)) {
-            self.order.send_replace(Some((order, Instant::now())));
+        let applies = |order| order == Order::Recover || report.state == State::Stopped(Disk::Blank);
+        match request {
+            Request::Order(order) if applies(order) && report.order != Some(order) => {
+                self.order.send_replace(Some((order, Instant::now())));
+            }
+            Request::Scrub => self.scrub_wanted.notify_one(),
+            Request::Order(_) | Request::Report => {}
         }
         report
     }
@@ -105,6 +124,7 @@ impl Guard {
             self.report.send_modify(|report| {
                 (report.session, report.order) = (rand::random(), order.map(|(order, _)| order));
                 (report.state, report.pledge) = (State::Looking, None);
+                report.scrubs = Scrubs::default();
             });
             let mut etcd = None;
             let why = tokio::select! {
@@ -123,8 +143,12 @@ impl Guard {
     async fn session(&self, etcd: &mut Option<Child>) -> Result<Infallible, Error> {
         process::check_stopped(&self.options)?;
         process::find_etcd(&self.options.etcd)?; // A guard that could not start its etcd must take no part in a round.
-        let disk = disk::load(&self.options.etcd_dir()).await;
-        self.report.send_modify(|report| report.state = State::Stopped(disk));
+        self.wait_until_reachable().await;
+        let (disk, flaw) = self.copies.examine().await;
+        if let Some(flaw) = &flaw {
+            tracing::error!(flaw, "this member's disk holds a damaged copy; test this machine's disk and memory");
+        }
+        self.report.send_modify(|report| (report.state, report.flaw) = (State::Stopped(disk), flaw));
         let way_in = tokio::select! {
             clearance = self.wait_for_others() => WayIn::Rejoin(clearance),
             round = self.wait_for_round() => WayIn::Round(round?),
@@ -142,19 +166,19 @@ impl Guard {
         }
     }
 
+    /// Waits until this guard is what answers at its member's address. One that was given another's `--member` must do
+    /// nothing in that member's name.
+    async fn wait_until_reachable(&self) {
+        let session = self.report.borrow().session;
+        let check = async || match self.peers.report_of(self.me).await {
+            Ok(report) if report.session == session => Ok(()),
+            _ => Err(Error::NotAtAddress(self.options.address().to_string())),
+        };
+        persist("cannot act as this member", check).await;
+    }
+
     async fn wait_for_others(&self) -> Clearance {
-        let mut last_complaint = String::new();
-        loop {
-            match rejoin::clear(&self.peers, self.me).await {
-                Ok(clearance) => return clearance,
-                Err(why) if why.to_string() == last_complaint => {}
-                Err(why) => {
-                    tracing::info!(%why, "cannot join the other members yet");
-                    last_complaint = why.to_string();
-                }
-            }
-            sleep(POLL_PERIOD).await;
-        }
+        persist("cannot join the other members yet", || rejoin::clear(&self.peers, self.me)).await
     }
 
     /// Pledges to a round as soon as there is one, and returns it once all have pledged, if we have a part in it.
@@ -189,8 +213,9 @@ impl Guard {
         tracing::info!("the others work; joining them as a new member");
         self.report.send_modify(|report| report.state = State::Learning);
         let id = rejoin::enrol(&self.peers, self.me, clearance).await?;
-        let dir = self.options.etcd_dir();
-        process::wipe(&dir).await?;
+        self.copies.keep_as_previous().await?;
+        self.note_replacement();
+        let dir = self.copies.in_use();
         let etcd = etcd.insert(process::spawn(&self.options, &self.identity, &Birth::join_all(&self.options))?);
         tokio::select! {
             status = etcd.wait() => return Err(Error::Exited(status?)),
@@ -206,7 +231,10 @@ impl Guard {
         tracing::info!(plan = ?round.starts, "all the guards agree; starting");
         let birth = match &round.starts[self.me] {
             Start::Founder => Birth::Found(round.sessions[0]),
-            Start::FromDisk => Birth::Join(vec![self.options.address().peer_url()]), // Fails if the disk has gone.
+            Start::FromDisk => {
+                self.copies.forget_flaw().await?;
+                Birth::Join(vec![self.options.address().peer_url()]) // Fails if the disk has gone.
+            }
             Start::Blank(urls) => return self.start_blank(round, urls, etcd).await,
             Start::No => unreachable!("a guard with no part goes on waiting"),
         };
@@ -220,7 +248,8 @@ impl Guard {
     /// each other member to say its version. So two that start together with empty disks wait for each other for ever.
     async fn start_blank(&self, round: &Round, urls: &[String], etcd: &mut Option<Child>) -> Result<Infallible, Error> {
         self.report.send_modify(|report| report.state = State::Learning);
-        self.set_disk_aside().await?;
+        self.copies.set_aside().await?;
+        self.note_replacement();
         // etcd ends if it cannot get the list of members, and its partner may need a while to read its log.
         sleep(Duration::from_secs(1) * self.backoff()).await;
         for place in (0..self.me).filter(|&place| matches!(round.starts[place], Start::Blank(_))) {
@@ -230,7 +259,7 @@ impl Guard {
             }
         }
         let etcd = etcd.insert(process::spawn(&self.options, &self.identity, &Birth::Join(urls.to_vec()))?);
-        while disk::load(&self.options.etcd_dir()).await == Disk::Blank {
+        while disk::load(&self.copies.in_use()).await == Disk::Blank {
             if let Some(status) = etcd.try_wait()? {
                 return Err(Error::Exited(status));
             }
@@ -240,19 +269,26 @@ impl Guard {
         self.tend(etcd).await
     }
 
-    /// Empties the disk, but keeps what it held, since there is no quorum to say that it is not needed.
-    async fn set_disk_aside(&self) -> std::io::Result<()> {
-        let (dir, aside) = (self.options.etcd_dir(), self.options.data_dir.join("set-aside"));
-        if !dir.join("member/wal").exists() {
-            return process::wipe(&dir).await;
-        }
-        process::wipe(&aside).await?;
-        tokio::fs::rename(dir, aside).await
+    /// The copy that had a flaw is out of use now. An operator should still hear of it, to test the machine.
+    fn note_replacement(&self) {
+        let now = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_secs();
+        self.report.send_modify(|report| {
+            if let Some(flaw) = report.flaw.take() {
+                report.replaced = Some((flaw, now));
+            }
+        });
     }
 
     async fn tend(&self, etcd: &mut Child) -> Result<Infallible, Error> {
+        let Self { peers, me, copies, report, scrub_wanted, .. } = self;
+        let inspection = Inspection { peers, me: *me, copies, report, scrub_wanted };
         tokio::select! {
             status = etcd.wait() => Err(Error::Exited(status?)),
+            flaw = inspection.run() => {
+                self.copies.note_flaw(&flaw).await?;
+                upkeep::hand_over(peers, *me).await.ok();
+                Err(Error::Flaw(flaw))
+            }
             never = upkeep::keep(&self.peers.etcd[self.me], self.options.quota_mib << 20) => match never {},
         }
     }
@@ -284,5 +320,21 @@ impl Guard {
 
     fn backoff(&self) -> u32 {
         self.report.borrow().failures.clamp(1, BACKOFF_STEPS_MAX)
+    }
+}
+
+/// Tries `attempt` until it succeeds, and logs each new reason why it does not.
+async fn persist<T, F: Future<Output = Result<T, Error>>>(complaint: &str, attempt: impl Fn() -> F) -> T {
+    let mut last_reason = String::new();
+    loop {
+        match attempt().await {
+            Ok(result) => return result,
+            Err(why) if why.to_string() == last_reason => {}
+            Err(why) => {
+                tracing::info!(%why, "{complaint}");
+                last_reason = why.to_string();
+            }
+        }
+        sleep(POLL_PERIOD).await;
     }
 }

@@ -7,10 +7,14 @@
 //! 2. If not, it waits until all the members have stopped. They agree on the best log, and start just a quorum that
 //!    includes it (`plan`). The rest then follow rule 1.
 //!
+//! etcd does not check its database either. So the guard checks its member's copy before etcd starts (`disk`) and all
+//! the while that it runs (`inspection`), and a copy with a *flaw* is one more kind of bad disk. A member copies only from
+//! one that has just been checked, and keeps its previous copy until the new one has been checked too (`copies`).
+//!
 //! With at most one bad disk of three at a time, or two of five, no acknowledged write is lost. etcd's
 //! files are read but never edited. A cluster is made only by [`init`], never inferred from empty disks.
 //!
-//! The guard knows nothing of what the ledger stores.
+//! The guard knows nothing of what the ledger stores, but that each entry ends in a checksum.
 //!
 //! # Example
 //!
@@ -35,14 +39,18 @@
 //! ```
 
 mod admin;
+mod compare;
+mod copies;
 mod disk;
 mod error;
 mod guard;
+mod inspection;
 mod options;
 mod peers;
 mod plan;
 mod process;
 mod rejoin;
+mod scrub;
 mod turn;
 mod upkeep;
 

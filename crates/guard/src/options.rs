@@ -69,8 +69,4 @@ impl Options {
             _ => Ipv4Addr::UNSPECIFIED.into(),
         })
     }
-
-    pub(crate) fn etcd_dir(&self) -> PathBuf {
-        self.data_dir.join("etcd")
-    }
 }

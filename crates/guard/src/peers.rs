@@ -21,11 +21,12 @@ use tutti_net::Lobby;
 use tutti_protocol::{PROTOCOL_VERSION, PROTOCOL_VERSION_MIN};
 
 use crate::Error;
-use crate::plan::{Order, Report};
+use crate::plan::{Order, Report, Request, State};
 
 const MESSAGE_BYTES_MAX: u64 = 16 << 10;
 /// The time for one exchange with a guard, or one probe of etcd.
 const CALL_TIME_MAX: Duration = Duration::from_secs(3);
+const POLL_PERIOD: Duration = Duration::from_millis(50);
 
 /// The guards and their etcd members, as seen from outside.
 pub struct Peers {
@@ -42,6 +43,10 @@ impl Peers {
 
     pub fn places(&self) -> Range<usize> {
         0..self.members.len()
+    }
+
+    pub fn others(&self, me: usize) -> impl Iterator<Item = usize> + use<> {
+        self.places().filter(move |&place| place != me)
     }
 
     /// The place of one of etcd's members, unless its address is not in our list.
@@ -67,17 +72,49 @@ impl Peers {
 
     /// One guard's report, after giving it an order or none.
     pub async fn ask(&self, place: usize, order: Option<Order>) -> io::Result<Report> {
+        let report = self.call(place, order.map_or(Request::Report, Request::Order)).await?;
+        (report.members == self.members)
+            .then_some(report)
+            .ok_or_else(|| io::Error::other("it was given other --members"))
+    }
+
+    /// One guard's report, even if its list of members differs, as it does while a member moves to a new address.
+    pub async fn report_of(&self, place: usize) -> io::Result<Report> {
+        self.call(place, Request::Report).await
+    }
+
+    /// Has a guard scrub its member's copy from now, and returns the flaw that it finds, if any.
+    pub async fn scrub(&self, place: usize) -> io::Result<Option<String>> {
+        let asked = self.call(place, Request::Scrub).await?;
+        let mut begun = asked.scrubs.begun;
+        loop {
+            sleep(POLL_PERIOD).await;
+            let report = self.report_of(place).await?;
+            if report.session != asked.session || report.state != State::Voting {
+                return Err(io::Error::other("it does not run"));
+            }
+            if report.scrubs.ended > asked.scrubs.begun {
+                return Ok(report.flaw);
+            }
+            // A scrub that fails begins again.
+            if report.scrubs.begun > begun && !self.works(place).await {
+                return Err(io::Error::other("it does not work"));
+            }
+            begun = report.scrubs.begun;
+        }
+    }
+
+    async fn call(&self, place: usize, request: Request) -> io::Result<Report> {
         let member = &self.members[place];
         let exchange = async {
             let socket = TcpStream::connect((member.host.as_str(), member.guard_port)).await?;
             socket.set_nodelay(true)?;
             let mut stream = self.tls.connect(MEMBER_NAME.try_into().expect("it is a DNS name"), socket).await?;
-            send(&mut stream, &order).await?;
+            send(&mut stream, &request).await?;
             receive::<Report>(&mut stream).await
         };
         let report = timeout(CALL_TIME_MAX, exchange).await??;
-        let is_ours = report.place == place && report.members == self.members;
-        is_ours.then_some(report).ok_or_else(|| io::Error::other("it was given other --members, or the wrong --member"))
+        (report.place == place).then_some(report).ok_or_else(|| io::Error::other("it was given the wrong --member"))
     }
 }
 
@@ -85,7 +122,7 @@ impl Peers {
 pub async fn serve(
     listener: TcpListener,
     tls: TlsAcceptor,
-    answer: impl Fn(Option<Order>) -> Report + Clone + Send + Sync + 'static,
+    answer: impl Fn(Request) -> Report + Clone + Send + Sync + 'static,
 ) {
     let mut lobby = Lobby::new(listener, 0);
     loop {

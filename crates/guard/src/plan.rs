@@ -21,7 +21,7 @@ pub struct Report {
     pub name: String,
     pub members: Vec<Address>,
     pub place: usize,
-    /// Random, and new whenever etcd has stopped. The order, the failures and a stopped disk are fixed within it.
+    /// Random, and new whenever etcd has stopped. The order, the failures, and a stopped disk and its flaw are fixed within it.
     pub session: u64,
     pub order: Option<Order>,
     /// How often etcd has been started since it last worked.
@@ -29,6 +29,28 @@ pub struct Report {
     pub state: State,
     pub pledge: Option<Round>,
     pub release: String,
+    /// What is wrong with its copy of the ledger: found on the disk while etcd is stopped, and by a scrub while it runs.
+    pub flaw: Option<String>,
+    pub scrubs: Scrubs,
+    /// The last flaw for which it gave up a copy, and when, in seconds since 1970.
+    pub replaced: Option<(String, u64)>,
+}
+
+/// A guard numbers its scrubs from 1 in each session.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Scrubs {
+    pub begun: u64,
+    /// The last that read the whole copy.
+    pub ended: u64,
+}
+
+/// What a guard is asked. It answers each with its report.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Request {
+    Report,
+    Order(Order),
+    /// Begin a scrub as soon as you can.
+    Scrub,
 }
 
 /// An operator's command.
@@ -113,13 +135,51 @@ impl Round {
         {
             vec![Start::Founder; reports.len()]
         } else if is_ordered(Order::Recover) {
-            let voters = reports.iter().filter(|report| report.log().is_some_and(|log| report.votes_in(&log.members)));
-            start_quorum(reports, best(voters)?, &[])?
+            recover(&without_flawed_disks(reports)).or_else(|| recover(reports))?
         } else {
-            resume(reports)?
+            resume(&without_flawed_disks(reports)).or_else(|| resume_beside_flaws(reports))?
         };
         Some(Self { sessions: Report::sessions(reports), starts })
     }
+}
+
+/// The reports, with each disk that has a flaw counted as damaged. A flaw that every disk has is in what was written,
+/// so no disk is the worse for it.
+fn without_flawed_disks(reports: &[Report]) -> Vec<Report> {
+    let logs = || reports.iter().filter(|report| report.log().is_some());
+    let is_everywhere = |flaw: &String| {
+        logs().count() >= quorum(reports.len()) && logs().all(|report| report.flaw.as_ref() == Some(flaw))
+    };
+    let judge = |report: &Report| match &report.flaw {
+        Some(flaw) if !is_everywhere(flaw) => {
+            Report { state: State::Stopped(Disk::Damaged(flaw.clone())), ..report.clone() }
+        }
+        _ => report.clone(),
+    };
+    reports.iter().map(judge).collect()
+}
+
+/// With too few sound voters, one may still go on, if the logs beside the flaws show that it lacks no write.
+fn resume_beside_flaws(reports: &[Report]) -> Option<Vec<Start>> {
+    resume(reports)?;
+    let view = best(reports.iter())?.log()?;
+    // While only a quorum votes, as during a rejoin, no write is acknowledged until every voter has it.
+    let was_needed_for_each_write = |log: &Log| {
+        let voters = log.members_at_end.values().filter(|member| member.votes).count();
+        let is_current = reports.iter().filter_map(Report::log).all(|other| other.members == log.members_at_end);
+        is_current && voters == quorum(reports.len())
+    };
+    let is_complete =
+        |report: &&Report| report.log().is_some_and(|log| log.end == view.end || was_needed_for_each_write(log));
+    let first =
+        reports.iter().filter(is_complete).find(|report| report.flaw.is_none() && report.surely_votes_in(view))?;
+    start_quorum(&without_flawed_disks(reports), first, &[])
+}
+
+/// Starts the best voter's disk beside empty ones, whatever writes it lacks.
+fn recover(reports: &[Report]) -> Option<Vec<Start>> {
+    let voters = reports.iter().filter(|report| report.log().is_some_and(|log| report.votes_in(&log.members)));
+    start_quorum(reports, best(voters)?, &[])
 }
 
 /// Starts the best voter's disk, with enough other voters' to make a quorum.
@@ -135,7 +195,13 @@ fn resume(reports: &[Report]) -> Option<Vec<Start>> {
         (is_sure, Reverse(report.failures), report.log().map(|log| log.end))
     };
     let first = voters.clone().max_by_key(|report| (report.log().map(|log| log.end), fitness(report)))?;
-    let mut partners: Vec<_> = voters.filter(|report| report.place != first.place).collect();
+    // etcd holds its election among the voters that it knows to be committed. One whose promotion is not is no use in it.
+    let electorate = &first.log()?.members;
+    if !first.votes_in(electorate) {
+        return None;
+    }
+    let mut partners: Vec<_> =
+        voters.filter(|report| report.place != first.place && report.votes_in(electorate)).collect();
     partners.sort_by_key(|report| Reverse((fitness(report), report.place)));
     partners.truncate(quorum - 1);
     // A learner cannot be a partner, but its disk is not a bad one. So if it makes up a quorum of good disks, no
@@ -207,19 +273,31 @@ mod tests {
                 state,
                 pledge: None,
                 release: String::new(),
+                flaw: None,
+                scrubs: Scrubs::default(),
+                replaced: None,
             }
         })
     }
 
     #[track_caller]
     fn check<const N: usize>(disks: [&str; N], order: Option<Order>, expected: &str) {
+        check_with_flaws(disks, [""; N], order, expected);
+    }
+
+    #[track_caller]
+    fn check_with_flaws<const N: usize>(disks: [&str; N], flaws: [&str; N], order: Option<Order>, expected: &str) {
+        let mut reports = reports(disks, order);
+        for (report, flaw) in reports.iter_mut().zip(flaws) {
+            report.flaw = (!flaw.is_empty()).then(|| flaw.into());
+        }
         let letter = |start| match start {
             Start::No => '-',
             Start::Founder => 'F',
             Start::FromDisk => 'D',
             Start::Blank(_) => 'B',
         };
-        let round = Round::plan(&reports(disks, order));
+        let round = Round::plan(&reports);
         assert_eq!(
             round.map_or("none".into(), |round| String::from_iter(round.starts.into_iter().map(letter))),
             expected
@@ -258,6 +336,28 @@ mod tests {
     }
 
     #[test]
+    fn a_disk_with_a_flaw_starts_only_if_none_is_better() {
+        let [old, new] = ["8 VVV VVV", "9 VVV VVV"];
+        check_with_flaws([new, old, old], ["a", "", ""], None, "-DD");
+        check_with_flaws([new, new, old], ["a", "", "b"], None, "BD-");
+        check_with_flaws([new, old, new], ["a", "", "a"], None, "none");
+        check_with_flaws([new, old, new], ["a", "", "a"], Some(Order::Recover), "BD-");
+        check_with_flaws([new, old, new], ["a", "a", "a"], None, "D-D");
+        check_with_flaws([new, old, old], ["a", "b", "c"], None, "none");
+        check_with_flaws([new, old, old], ["a", "b", "c"], Some(Order::Recover), "DB-");
+    }
+
+    #[test]
+    fn a_voters_disk_goes_bad_while_a_learner_is_being_promoted() {
+        let [promoting, learning] = ["9 VVL VVV", "8 VVL VVL"];
+        check(["", promoting, promoting], None, "BD-");
+        check_with_flaws([learning, promoting, promoting], ["a", "", ""], None, "BD-");
+        check_with_flaws([promoting, learning, promoting], ["a", "", ""], None, "BD-");
+        // The promotion may have been committed, and then a write on the first and the third alone.
+        check_with_flaws(["10 VVL VVV", promoting, "10 VVL VVV"], ["a", "", ""], None, "none");
+    }
+
+    #[test]
     fn of_five_just_three_start_and_two_bad_disks_need_no_operator() {
         let [old, new, newest] = ["3 VVVVV VVVVV", "8 VVVVV VVVVV", "9 VVVVV VVVVV"];
         check([old, newest, new, old, new], None, "-DD-D");
@@ -283,8 +383,12 @@ mod tests {
         let mut reports = reports(["9 VVL VVV", "", "8 VVL VVL"], Some(Order::Recover));
         reports[0].pledge = Round::plan(&reports);
         let states = [State::Looking, State::Stopped(Disk::Damaged("why".into())), State::Learning, State::Voting];
-        let bytes = postcard::to_stdvec(&(reports, states, Some(Order::Create), Start::Founder)).unwrap();
-        assert_eq!(crc32c::crc32c(&bytes), 2318208411);
+        reports[1].flaw = Some("why".into());
+        reports[1].scrubs = Scrubs { begun: 2, ended: 1 };
+        reports[2].replaced = Some(("why".into(), 3));
+        let requests = [Request::Report, Request::Order(Order::Create), Request::Scrub];
+        let bytes = postcard::to_stdvec(&(reports, states, requests, Start::Founder)).unwrap();
+        assert_eq!(crc32c::crc32c(&bytes), 248884864);
     }
 
     #[test]

@@ -9,6 +9,7 @@ use tokio::process::{Child, Command};
 use tutti_ledger::Address;
 use tutti_ledger::credentials::Identity;
 
+use crate::copies::Copies;
 use crate::{Error, Options};
 
 const FIXED_FLAGS: [&str; 14] = [
@@ -32,9 +33,12 @@ const FIXED_FLAGS: [&str; 14] = [
     "--log-level=error",
 ];
 
-/// The releases whose log and snapshot files `disk` can read. Those files are private to etcd, and any other release may
-/// change them: the guard would then misjudge which disk is the newest.
-const KNOWN_RELEASES: &str = "3.4.";
+/// The series whose log and snapshot files `disk` can read, each with the last number of its oldest release that we run.
+///
+/// Those files are private to etcd, and any other series may change them: the guard would then misjudge which disk is
+/// the newest. An older release refuses every transaction once its database is over the quota, even one that only
+/// reads or deletes, so a ledger that fills could never be emptied. 3.5.0 to 3.5.2 can also lose writes in a crash.
+const KNOWN_SERIES: [(&str, u32); 2] = [("3.4.", 20), ("3.5.", 7)];
 const VERSION_TRIES_MAX: usize = 5;
 
 /// Checks that etcd can be run from `path` and is of a known release, and says how to install it if not.
@@ -53,10 +57,17 @@ pub fn find_etcd(path: &Path) -> Result<(), Error> {
 
 /// `text` is what `etcd --version` printed.
 fn check_version(path: &Path, text: &str) -> Result<(), Error> {
-    match text.lines().find_map(|line| line.strip_prefix("etcd Version: ")) {
-        Some(version) if version.starts_with(KNOWN_RELEASES) => Ok(()),
-        version => Err(Error::OtherEtcd { path: path.into(), version: version.unwrap_or("unknown").into() }),
+    let version = text.lines().find_map(|line| line.strip_prefix("etcd Version: ")).unwrap_or("unknown");
+    let numbers = version.split(['-', '+']).next().unwrap_or_default();
+    for (series, patch_min) in KNOWN_SERIES {
+        let Some(patch) = numbers.strip_prefix(series) else { continue };
+        if patch.parse().is_ok_and(|patch: u32| patch >= patch_min) {
+            return Ok(());
+        }
+        let oldest = format!("{series}{patch_min}");
+        return Err(Error::OldEtcd { path: path.into(), version: version.into(), oldest });
     }
+    Err(Error::OtherEtcd { path: path.into(), version: version.into() })
 }
 
 /// A command that the kernel kills when this process dies, however it dies.
@@ -91,7 +102,7 @@ pub fn spawn(options: &Options, identity: &Identity, birth: &Birth) -> Result<Ch
     identity.save(&tls)?;
     let mut command = Command::from(tied_to_us(&options.etcd));
     command.args(FIXED_FLAGS).args(flags(options, birth));
-    command.arg("--data-dir").arg(options.etcd_dir());
+    command.arg("--data-dir").arg(Copies::new(&options.data_dir).in_use());
     for (flag, file) in [("trusted-ca-file", "ca.pem"), ("cert-file", "cert.pem"), ("key-file", "key.pem")] {
         command.arg(format!("--{flag}")).arg(tls.join(file)).arg(format!("--peer-{flag}")).arg(tls.join(file));
     }
@@ -131,14 +142,21 @@ pub fn check_stopped(options: &Options) -> Result<(), Error> {
     Ok(())
 }
 
-/// Empties the disk. If that is cut short, what is left counts as one more bad disk.
-pub async fn wipe(dir: &Path) -> io::Result<()> {
-    // The log goes first, so that it cannot outlive the database that it describes.
-    for dir in [&dir.join("member/wal"), dir] {
-        match tokio::fs::remove_dir_all(dir).await {
-            Err(error) if error.kind() != io::ErrorKind::NotFound => return Err(error),
-            _ => {}
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_known_releases_that_keep_their_data_and_can_be_emptied_are_run() {
+        let check = |version| check_version("etcd".as_ref(), &format!("etcd Version: {version}\nGit SHA: none\n"));
+        for version in ["3.4.20", "3.4.23", "3.5.7", "3.5.10", "3.5.21"] {
+            assert!(check(version).is_ok(), "{version}");
+        }
+        for version in ["3.4.0", "3.4.19", "3.5.0", "3.5.0-rc.1", "3.5.1", "3.5.2", "3.5.3", "3.5.6"] {
+            assert!(matches!(check(version), Err(Error::OldEtcd { .. })), "{version}");
+        }
+        for version in ["3.3.27", "3.6.0", "3.50.1", ""] {
+            assert!(matches!(check(version), Err(Error::OtherEtcd { .. })), "{version}");
         }
     }
-    Ok(())
 }

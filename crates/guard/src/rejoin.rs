@@ -1,5 +1,7 @@
 //! Rule 1: leave the cluster, and come back as a learner with a new id, which owes no vote and no write to anyone.
 //!
+//! The new member copies from etcd's leader, so that one's copy is checked first.
+//!
 //! Only one member is out at a time. So of three members two or three vote, of five members four or five, and the
 //! quorum never changes. Each step is in etcd's own log, so a guard that dies midway just begins again.
 
@@ -7,11 +9,16 @@ use std::path::Path;
 use std::time::Duration;
 
 use futures::StreamExt;
+use futures::future::{join, join_all};
 use futures::stream::FuturesUnordered;
-use tokio::time::sleep;
+use tokio::net::TcpStream;
+use tokio::time::{sleep, timeout};
 use tutti_ledger::etcd::barrier;
-use tutti_ledger::etcd::messages::{Member, MemberAdd, MemberList, MemberListAnswer, MemberPromote, MemberRemove};
+use tutti_ledger::etcd::messages::{
+    Member, MemberAdd, MemberList, MemberListAnswer, MemberPromote, MemberRemove, Status,
+};
 
+use crate::compare::{Depth, compare};
 use crate::disk::{self, Disk};
 use crate::peers::Peers;
 use crate::turn::Turn;
@@ -22,15 +29,23 @@ const POLL_PERIOD: Duration = Duration::from_millis(200);
 
 /// Shows that a guard has checked that it may swap its member for a new one.
 pub struct Clearance {
-    /// A quorum of the other members. They work, and have stored the whole log, so our disk is no longer needed.
+    /// A quorum of the other members. They work, and have stored the whole log, so our disk is not needed.
     working: Vec<usize>,
     /// Whatever etcd has in our place.
     ours: Vec<Member>,
 }
 
+/// The member that a new one would copy from has been checked.
+pub struct Source {
+    /// Its flaw, if it has one. All the other members then have the same, so no better copy is to be had.
+    pub shared_flaw: Option<String>,
+}
+
 /// Checks that the cluster can do without the member at `me`, whose etcd must be stopped, and that no other is out.
 pub async fn clear(peers: &Peers, me: usize) -> Result<Clearance, Error> {
-    let working = working_quorum(peers, me).await.ok_or(Error::StartOver("too few of the other members work"))?;
+    check_source(peers, me).await?;
+    // That may have taken long, so see afresh who works.
+    let working = working_quorum(peers, me).await?;
     let etcd = &peers.etcd[working[0]];
     // With three members, both the others have just worked, so neither can be leaving.
     let others_may_be_leaving = working.len() < peers.members.len() - 1;
@@ -44,6 +59,12 @@ pub async fn clear(peers: &Peers, me: usize) -> Result<Clearance, Error> {
     if theirs.iter().filter(|member| !member.is_learner).count() < peers.members.len() - 1 {
         return Err(Error::StartOver("another member has yet to catch up, or etcd knows it by another address"));
     }
+    let moved = ours.iter().filter(|member| peers.place_of(member).is_none());
+    for url in moved.flat_map(|member| &member.peer_urls) {
+        if is_listening(url).await {
+            return Err(Error::PlaceTaken(url.clone()));
+        }
+    }
     if let Some(turn) = turn
         && let Some(voter) = ours.iter().find(|member| !member.is_learner)
     {
@@ -52,13 +73,49 @@ pub async fn clear(peers: &Peers, me: usize) -> Result<Clearance, Error> {
     Ok(Clearance { working, ours })
 }
 
+/// Has etcd's leader and a quorum of the members other than `me` scrubbed, and compares them.
+pub async fn check_source(peers: &Peers, me: usize) -> Result<Source, Error> {
+    let working = working_quorum(peers, me).await?;
+    let leader = leader(peers, working[0]).await?;
+    let unfit = |why: String| Error::BadSource { place: leader, why };
+    // Some damage ends the etcd that reads it. The others must meet theirs now, and not once this member has left.
+    let followers = working.iter().filter(|&&place| place != leader).map(|&place| peers.scrub(place));
+    let (flaw, _) = join(peers.scrub(leader), join_all(followers)).await;
+    let flaw = flaw.map_err(|error| unfit(format!("its guard cannot check it ({error})")))?;
+    if let Some(flaw) = &flaw {
+        let reports = join_all(peers.others(me).map(|place| peers.report_of(place))).await;
+        if !reports.iter().all(|report| report.as_ref().is_ok_and(|report| report.flaw.as_ref() == Some(flaw))) {
+            return Err(unfit(flaw.clone()));
+        }
+    }
+    for place in working.into_iter().filter(|&place| place != leader) {
+        if compare(&peers.etcd[leader], &peers.etcd[place], Depth::Counts).await?.is_ne() {
+            return Err(unfit(format!("its writes differ from member {place}'s")));
+        }
+    }
+    Ok(Source { shared_flaw: flaw })
+}
+
+/// The place of etcd's leader, as the member at `asked` knows it.
+async fn leader(peers: &Peers, asked: usize) -> Result<usize, Error> {
+    let id = peers.etcd[asked].call(Status {}, CALL_TIME_MAX).await?.leader;
+    let members = peers.etcd[asked].call(MemberList {}, CALL_TIME_MAX).await?.members;
+    let place = members.iter().find(|member| member.id == id).and_then(|member| peers.place_of(member));
+    place.ok_or(Error::StartOver("etcd's leader is not in --members; is another member running in this one's place?"))
+}
+
+/// Whether anything takes connections at a peer URL.
+async fn is_listening(url: &str) -> bool {
+    matches!(timeout(CALL_TIME_MAX, TcpStream::connect(url.trim_start_matches("https://"))).await, Ok(Ok(_)))
+}
+
 /// The first quorum of the others to show that they can commit. They have applied all that came before the call.
-async fn working_quorum(peers: &Peers, me: usize) -> Option<Vec<usize>> {
+async fn working_quorum(peers: &Peers, me: usize) -> Result<Vec<usize>, Error> {
     let quorum = quorum(peers.members.len());
-    let others = peers.places().filter(|&place| place != me);
-    let probes: FuturesUnordered<_> = others.map(async |place| peers.works(place).await.then_some(place)).collect();
+    let probe = async |place| peers.works(place).await.then_some(place);
+    let probes: FuturesUnordered<_> = peers.others(me).map(probe).collect();
     let working: Vec<_> = probes.filter_map(std::future::ready).take(quorum).collect().await;
-    (working.len() == quorum).then_some(working)
+    (working.len() == quorum).then_some(working).ok_or(Error::StartOver("too few of the other members work"))
 }
 
 /// Swaps whatever member is in our place for a new learner, and returns its id.
@@ -78,7 +135,7 @@ pub async fn enrol(peers: &Peers, me: usize, clearance: &Clearance) -> Result<u6
     let id = added?.member.id;
     // A new etcd may ask any member for the list of members. If one that lags gives it our old id, a quorum has
     // applied that id's removal by now, and takes no vote from it.
-    working_quorum(peers, me).await.map(|_| id).ok_or(Error::StartOver("the other members no longer work"))
+    working_quorum(peers, me).await.map(|_| id)
 }
 
 /// Waits until the learner `id`, whose files are in `dir`, has caught up, and makes it a voter.

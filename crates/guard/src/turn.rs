@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use tutti_ledger::etcd::messages::{Compare, Member, MemberList, Operation, Put, Range};
-use tutti_ledger::etcd::{Client, barrier};
+use tutti_ledger::etcd::{Client, barrier, with_checksum};
 
 use crate::Error;
 use crate::peers::Peers;
@@ -50,7 +50,7 @@ impl Turn {
         }
         let mut write = barrier();
         write.compare.push(Compare::equal(KEY.into(), self.stored));
-        let value = [id, rand::random()].map(u64::to_be_bytes).concat().into();
+        let value = with_checksum(KEY, &[id, rand::random()].map(u64::to_be_bytes).concat());
         write.success.push(Operation { put: Some(Put { key: KEY.into(), value }), ..Operation::default() });
         let is_ours = etcd.call(write, CALL_TIME_MAX).await?.succeeded;
         is_ours.then_some(()).ok_or(Error::StartOver("another member is about to rejoin"))

@@ -3,9 +3,13 @@
 use std::convert::Infallible;
 use std::time::Duration;
 
-use tokio::time::sleep;
-use tutti_ledger::etcd::messages::{Alarm, Compact, Defragment, MemberList, MoveLeader, Status};
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
+use tokio::time::{sleep, timeout};
+use tutti_ledger::etcd::messages::{Alarm, Compact, Defragment, Member, MemberList, MoveLeader, Status};
 use tutti_ledger::etcd::{CallError, Client};
+
+use crate::peers::Peers;
 
 const PERIOD: Duration = Duration::from_secs(1);
 const CALL_TIME_MAX: Duration = Duration::from_secs(10);
@@ -47,15 +51,25 @@ async fn tidy(etcd: &Client, quota_bytes: u64, compacted: &mut i64) -> Result<()
     Ok(())
 }
 
-/// If `etcd` leads, has another voter lead, so that stopping it costs no election.
-pub async fn hand_over(etcd: &Client) -> Result<(), CallError> {
-    let deadline = Duration::from_secs(1);
+/// If the member at `me` leads, has another voter lead, so that stopping it costs no election.
+pub async fn hand_over(peers: &Peers, me: usize) -> Result<(), CallError> {
+    let (etcd, deadline) = (&peers.etcd[me], Duration::from_secs(1));
     let status = etcd.call(Status {}, deadline).await?;
     if status.is_leader() {
         let members = etcd.call(MemberList {}, deadline).await?.members;
-        if let Some(heir) = members.iter().find(|member| !member.is_learner && member.id != status.leader) {
+        // etcd takes no write while it tries to hand over, so the heir must be one that can take over.
+        let voters = members.iter().filter(|member| !member.is_learner && member.id != status.leader);
+        let heirs: FuturesUnordered<_> =
+            voters.map(async |member| is_fit(peers, member).await.then_some(member)).collect();
+        if let Ok(Some(heir)) = timeout(deadline, heirs.filter_map(std::future::ready).next()).await {
             etcd.call(MoveLeader { target_id: heir.id }, deadline).await?;
         }
     }
     Ok(())
+}
+
+/// Whether `member` works, and has no flaw that its guard knows of.
+async fn is_fit(peers: &Peers, member: &Member) -> bool {
+    let Some(place) = peers.place_of(member) else { return false };
+    peers.report_of(place).await.is_ok_and(|report| report.flaw.is_none()) && peers.works(place).await
 }

@@ -53,6 +53,19 @@ impl<T: Pod> Buffer<T> {
     }
 }
 
+/// Asks for huge pages for a vector's spare capacity, before it is filled. That spares most of its page faults.
+pub fn advise_huge_pages<T>(vector: &mut Vec<T>) {
+    let spare = vector.spare_capacity_mut().as_mut_ptr_range();
+    let start = spare.start.addr().next_multiple_of(HUGE_PAGE_BYTES);
+    let bytes = spare.end.addr().saturating_sub(start) / HUGE_PAGE_BYTES * HUGE_PAGE_BYTES;
+    #[cfg(target_os = "linux")]
+    // SAFETY: the range is empty or inside the vector's memory, and this advice changes none of its bytes.
+    unsafe {
+        libc::madvise(spare.start.with_addr(start).cast(), bytes, libc::MADV_HUGEPAGE);
+    }
+    let _ = bytes;
+}
+
 /// Has the allocator, too, give every large block back to the system when it is freed. Call it once, at the start of a
 /// process that must keep to a memory budget.
 ///
@@ -68,6 +81,16 @@ pub fn unmap_large_blocks_when_freed() {
     }
 }
 
+/// Gives the allocator's free pages back to the system. Call it after work whose small blocks will not be needed again,
+/// such as building a circuit.
+pub fn release_free_heap() {
+    #[cfg(all(target_os = "linux", target_env = "gnu"))]
+    // SAFETY: `malloc_trim` takes an integer, and holds each arena's lock while it releases pages that are not in use.
+    unsafe {
+        libc::malloc_trim(0);
+    }
+}
+
 /// Has all threads allocate from one heap, so that what one has freed serves the others. Call it before they start.
 ///
 /// By default glibc gives each thread an arena, which stays as large as it has ever been. Work that moves from thread to
@@ -80,6 +103,16 @@ pub fn share_one_heap_between_threads() {
     }
 }
 
+/// Has the calling function put its stack frame on a cache line.
+///
+/// Otherwise the compiler aligns a frame to only 16 bytes, and the vectors that it spills may straddle two lines. Whether
+/// they do depends on the callers' frames, so a kernel's speed would change with code far away from it.
+#[cfg(target_arch = "x86_64")]
+#[inline(always)]
+pub(crate) fn align_stack() {
+    std::hint::black_box(&std::mem::MaybeUninit::<Line>::uninit());
+}
+
 /// Asks for a cache line to be brought to the second-level cache, where the processor has an instruction for that.
 #[inline(always)]
 pub(crate) fn prefetch<T>(address: *const T) {
@@ -87,6 +120,26 @@ pub(crate) fn prefetch<T>(address: *const T) {
     // SAFETY: a prefetch is only a hint, at any address.
     unsafe {
         std::arch::x86_64::_mm_prefetch::<{ std::arch::x86_64::_MM_HINT_T1 }>(address.cast());
+    }
+    let _ = address;
+}
+
+/// As [`prefetch`], for all the lines of an item.
+#[inline(always)]
+pub(crate) fn prefetch_all<T>(address: *const T) {
+    for offset in (0..size_of::<T>()).step_by(size_of::<Line>()) {
+        prefetch(address.wrapping_byte_add(offset));
+    }
+}
+
+/// As [`prefetch_all`], to the first-level cache.
+#[inline(always)]
+pub(crate) fn prefetch_soon<T>(address: *const T) {
+    #[cfg(target_arch = "x86_64")]
+    for offset in (0..size_of::<T>()).step_by(size_of::<Line>()) {
+        use std::arch::x86_64::{_MM_HINT_T0, _mm_prefetch};
+        // SAFETY: a prefetch is only a hint, at any address.
+        unsafe { _mm_prefetch::<_MM_HINT_T0>(address.wrapping_byte_add(offset).cast()) };
     }
     let _ = address;
 }

@@ -1,7 +1,8 @@
 //! Long vectors of scalars, and the pool that their memory comes from.
 //!
 //! In a virtual machine the first touch of a page can cost more than a whole transform of what it holds. So a freed
-//! column's memory is kept for the next of its length, and the process holds as many as it ever needed at once.
+//! column's memory is kept for the next of its length. The pool grows only when it has no spare memory of any length, so
+//! the process holds no more than it ever needed at once.
 
 use std::collections::BTreeMap;
 use std::marker::PhantomData;
@@ -18,6 +19,9 @@ use crate::interface::ROWS_PER_TASK;
 /// Shorter columns are left to the allocator. So are those whose length is no power of two, and may never recur.
 const POOLED_ROWS_MIN: usize = 1 << 12;
 
+/// On both curves.
+const SCALAR_BYTES: usize = size_of::<Line>() / 2;
+
 /// By the columns' length.
 static POOLS: Mutex<BTreeMap<usize, Pool>> = Mutex::new(BTreeMap::new());
 
@@ -27,6 +31,12 @@ struct Pool {
     /// The memory of freed columns.
     spares: Vec<Buffer<Line>>,
     in_use: usize,
+}
+
+impl Pool {
+    fn columns(&self) -> usize {
+        self.in_use + self.spares.len()
+    }
 }
 
 /// A vector of scalars of fixed length. It derefs to a slice, which is what every kernel reads.
@@ -57,31 +67,31 @@ impl<F: Scalar> Column<F> {
     }
 
     /// Grows the pool until it has memory for `count` columns of `len` rows, in use or spare, and touches every page.
+    /// Columns of other lengths that are in use count towards that, by their size.
     pub fn reserve(len: usize, count: usize) {
-        let is_short = || pools().get(&len).map_or(0, |pool| pool.in_use + pool.spares.len()) < count;
+        let rows_of =
+            |(&its_len, pool): (&usize, &Pool)| its_len * if its_len == len { pool.columns() } else { pool.in_use };
+        let is_short = || pools().iter().map(rows_of).sum::<usize>() + len <= count * len;
         while is_pooled(len) && is_short() {
+            release_other_lengths(&mut pools(), len);
             let mut lines = Buffer::zeroed(len / 2);
             lines.par_chunks_mut(ROWS_PER_TASK).for_each(bytemuck::fill_zeroes);
             pools().entry(len).or_default().spares.push(lines);
         }
     }
 
-    /// Gives spare memory back to the system, until the pool has at most `count` columns of `len` rows or no spare.
-    pub fn trim(len: usize, count: usize) {
-        if let Some(pool) = pools().get_mut(&len) {
-            pool.spares.truncate(count.saturating_sub(pool.in_use));
-        }
-    }
-
     /// A column that holds whatever its memory last held, for a kernel that overwrites all of it.
     pub(crate) fn stale(len: usize) -> Self {
-        const { assert!(2 * size_of::<F>() == size_of::<Line>()) };
+        const { assert!(size_of::<F>() == SCALAR_BYTES) };
         let mut spare = None;
         if is_pooled(len) {
             let mut pools = pools();
             let pool = pools.entry(len).or_default();
             pool.in_use += 1;
             spare = pool.spares.pop();
+            if spare.is_none() {
+                release_other_lengths(&mut pools, len);
+            }
         }
         Self { lines: spare.unwrap_or_else(|| Buffer::zeroed(len.div_ceil(2))), len, field: PhantomData }
     }
@@ -98,7 +108,28 @@ impl<F: Scalar> Column<F> {
 
 /// Gives the memory of all freed columns back to the system.
 pub fn release_spare_columns() {
-    pools().values_mut().for_each(|pool| pool.spares.clear());
+    trim_columns(0);
+}
+
+/// Gives the memory of freed columns back to the system, until the pool holds at most `bytes_max` or has none to spare.
+pub fn trim_columns(bytes_max: usize) {
+    let mut pools = pools();
+    let bytes: usize = pools.iter().map(|(len, pool)| len * SCALAR_BYTES * pool.columns()).sum();
+    release(pools.iter_mut(), bytes.saturating_sub(bytes_max));
+}
+
+/// Makes up for a new column of `len` rows, as far as there are spare ones of other lengths.
+fn release_other_lengths(pools: &mut BTreeMap<usize, Pool>, len: usize) {
+    release(pools.iter_mut().filter(|(other, _)| **other != len), len * SCALAR_BYTES);
+}
+
+/// Frees at least `bytes` of spare columns, or all of them.
+fn release<'a>(pools: impl Iterator<Item = (&'a usize, &'a mut Pool)>, mut bytes: usize) {
+    for (len, pool) in pools {
+        let count = bytes.div_ceil(len * SCALAR_BYTES).min(pool.spares.len());
+        pool.spares.truncate(pool.spares.len() - count);
+        bytes = bytes.saturating_sub(count * len * SCALAR_BYTES);
+    }
 }
 
 fn is_pooled(len: usize) -> bool {

@@ -5,7 +5,7 @@
 //!
 //! | Modules | |
 //! |---|---|
-//! | `msm`, `domain`, `formula`, `scan`, `reduce`, `column`, `points`, `secret` | the algorithms and their threads |
+//! | `msm`, `domain`, `formula`, `solver`, `scan`, `reduce`, `column`, `points`, `secret` | the algorithms and their threads |
 //! | `backend` | the choice of a backend |
 //! | `portable`, `fma`, `ifma` | the backends |
 //! | `interface` | the trait that a backend implements, and the jobs that it is handed |
@@ -53,15 +53,18 @@ mod portable;
 mod reduce;
 mod scan;
 mod secret;
+mod solver;
 
 pub use backend::{Backend, BackendError, Group, Scalar};
-pub use buffer::{share_one_heap_between_threads, unmap_large_blocks_when_freed};
-pub use column::{Column, release_spare_columns};
+pub use buffer::{advise_huge_pages, release_free_heap, share_one_heap_between_threads, unmap_large_blocks_when_freed};
+pub use column::{Column, release_spare_columns, trim_columns};
 pub use domain::Domain;
 pub use element::branchless::Branchless;
 pub use formula::{Expr, Formula};
+pub use interface::assignment::{Assignment, Quintic};
 pub use msm::{Bases, ShiftedBases, Shifting, msm_thread_bytes, warm_msm};
 pub use points::{BadPoint, Flaw};
 pub use reduce::{dot, evaluate_at};
 pub use scan::{batch_invert, divide_by_linear, running_product};
 pub use secret::Secret;
+pub use solver::Solver;

@@ -25,13 +25,9 @@ impl<F: Scalar> Secret<F> {
     /// If the system has no randomness to give.
     pub fn random() -> Self {
         Self::made(|| {
-            loop {
-                let mut words = [0; 4];
-                fill_randomly(bytemuck::cast_slice_mut(&mut words));
-                if let Some(scalar) = F::from_montgomery_words(words) {
-                    return scalar;
-                }
-            }
+            let mut words = [[0; 4]; 2];
+            OsRng.try_fill_bytes(bytemuck::cast_slice_mut(&mut words)).expect("the system gives random bytes");
+            F::from_wide(words)
         })
     }
 
@@ -51,7 +47,10 @@ impl<F: Scalar> Secret<F> {
     }
 
     /// One point times this secret, in either group. The point must be in its subgroup.
-    pub fn times_point<G: SWCurveConfig<ScalarField = F, BaseField: Branchless>>(&self, point: Affine<G>) -> Affine<G> {
+    pub fn times_point<G>(&self, point: Affine<G>) -> Affine<G>
+    where
+        G: SWCurveConfig<ScalarField = F, BaseField: Branchless, ZeroFlag = ()>,
+    {
         leaving_no_trace(|| {
             let words = self.scalar().integer();
             let mut sum = [G::BaseField::ZERO, G::BaseField::ONE, G::BaseField::ZERO];
@@ -62,10 +61,10 @@ impl<F: Scalar> Secret<F> {
                     *coordinate = coordinate.or_if(words[bit / 64] >> (bit % 64) & 1 == 1, other);
                 }
             }
-            // After a random factor, the coordinates tell nothing but the product, so the inversion may take its time.
-            let blinding = random_unit::<G::BaseField>();
-            let [x, y, z] = sum.map(|coordinate| coordinate.times(blinding));
-            z.inverse().map_or(Affine::identity(), |inverse| Affine::new_unchecked(x * inverse, y * inverse))
+            // At infinity z is zero, which gives (0, 0). That is how a curve with no `ZeroFlag` writes infinity.
+            let [x, y, z] = sum;
+            let inverse = z.inverted();
+            Affine::new_unchecked(x.times(inverse), y.times(inverse))
         })
     }
 
@@ -117,20 +116,4 @@ fn add<G: SWCurveConfig<BaseField: Branchless>>(
         yy.plus(zz).times(yy.minus(zz)).plus(xx.times(xz)),
         yz.times(yy.plus(zz)).plus(xx.times(xy)),
     ]
-}
-
-fn random_unit<F: Field>() -> F {
-    loop {
-        let mut bytes = [0; 128];
-        fill_randomly(&mut bytes);
-        let parts = bytes.chunks(64).take(F::extension_degree() as usize);
-        let unit = F::from_base_prime_field_elems(parts.map(ark_ff::PrimeField::from_le_bytes_mod_order));
-        if let Some(unit) = unit.filter(|unit| *unit != F::ZERO) {
-            return unit;
-        }
-    }
-}
-
-fn fill_randomly(bytes: &mut [u8]) {
-    OsRng.try_fill_bytes(bytes).expect("the system gives random bytes");
 }

@@ -68,7 +68,9 @@ fn rows_of_any_width_take_their_own_powers() {
     }
 }
 
-fn check_one_point<G: SWCurveConfig<ScalarField: tutti_kernels::Scalar, BaseField: Branchless>>(bytes: &[u8]) {
+fn check_one_point<G: SWCurveConfig<ScalarField: tutti_kernels::Scalar, BaseField: Branchless, ZeroFlag = ()>>(
+    bytes: &[u8],
+) {
     let point = (Affine::<G>::generator() * G::ScalarField::from(5)).into_affine();
     let one = G::ScalarField::ONE;
     for scalar in [G::ScalarField::from_le_bytes_mod_order(bytes), G::ScalarField::ZERO, one, -one] {

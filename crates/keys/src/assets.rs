@@ -2,7 +2,7 @@
 
 use std::fs;
 use std::io::{self, Write};
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -11,67 +11,75 @@ use tempfile::NamedTempFile;
 use tutti_circuit::{AssetHash, AssetSource, Assets, Unavailable, is_slice_asset, slice_asset};
 use tutti_protocol::SliceId;
 
-use crate::{Hash, KeyStore};
+use crate::cache::entries;
+use crate::{Error, Hash, KeySet, KeyStore};
 
-/// The longest that a circuit waits for one file. A slice of 2^21 rows has about 40 MB.
+/// The longest that anyone waits for one file. A slice of 2^21 rows has about 40 MB.
 const READ_TIME_MAX: Duration = Duration::from_secs(300);
+/// The longest that a worker's task waits for a slice's file that is not on its disk. The tasks of other circuits may
+/// be waiting for its core. It leaves time to ask a second mirror.
+const MISS_TIME_MAX: Duration = Duration::from_secs(3);
 
 impl AssetSource for KeyStore {
-    /// A circuit's code blocks, and may be called on a runtime's only thread. So each read has a thread, a runtime and
-    /// connections of its own.
     fn read(&self, name: &str, hash: &AssetHash) -> Result<Bytes, Unavailable> {
-        let read = || -> anyhow::Result<Bytes> {
-            let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
-            let store = self.reopen()?;
-            let hash = Hash(*hash);
-            let object =
-                async { if is_slice_asset(name) { store.object(hash).await } else { store.shared_object(hash).await } };
-            let read = runtime.block_on(async { tokio::time::timeout(READ_TIME_MAX, object).await });
-            runtime.shutdown_background();
-            Ok(read??)
-        };
-        let read = std::thread::scope(|scope| std::thread::Builder::new().spawn_scoped(scope, read)?.join().unwrap());
-        read.map_err(|error| Unavailable(format!("cannot read the circuit's file `{name}`: {error:#}")))
+        read_within(READ_TIME_MAX, self, name, Hash(*hash))
     }
 }
 
-/// A worker's copies of the files of the slices whose keys it holds. The store serves any other, or a damaged one.
-pub(crate) struct AssetCache {
+/// A circuit's code blocks, and may be called on a runtime's only thread. So each read has a thread, a runtime and
+/// connections of its own.
+fn read_within(time_max: Duration, store: &KeyStore, name: &str, hash: Hash) -> Result<Bytes, Unavailable> {
+    let read = || -> anyhow::Result<Bytes> {
+        let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+        let store = store.reopen()?;
+        let object =
+            async { if is_slice_asset(name) { store.object(hash).await } else { store.shared_object(hash).await } };
+        let read = runtime.block_on(async { tokio::time::timeout(time_max, object).await });
+        runtime.shutdown_background();
+        Ok(read.map_err(|_| anyhow::anyhow!("the key store did not give it within {time_max:?}"))??)
+    };
+    let read = std::thread::scope(|scope| std::thread::Builder::new().spawn_scoped(scope, read)?.join().unwrap());
+    read.map_err(|error| Unavailable(format!("cannot read the circuit's file `{name}`: {error:#}")))
+}
+
+/// A worker's copies of the files that some slices of one circuit have to themselves, as a circom circuit's do. The
+/// store serves any other. All its methods block.
+pub struct AssetCache {
     dir: PathBuf,
     stored: Assets,
+    store: KeyStore,
 }
 
 impl AssetCache {
-    /// Clears away half-written files.
-    pub fn open(dir: PathBuf, stored: Assets) -> Arc<Self> {
-        for entry in fs::read_dir(&dir).into_iter().flatten().flatten() {
-            if entry.file_name().to_str().is_none_or(|name| !stored.hashes().contains_key(name)) {
-                let _ = fs::remove_file(entry.path());
-            }
+    /// Opens the cache in a set's own folder, and has the set's circuit read its files through it. It deletes all but
+    /// the files of the slices that are `held`.
+    pub fn open(set_dir: &Path, keys: &mut KeySet, held: &[SliceId]) -> Arc<Self> {
+        let stored = keys.recipe.assets.clone();
+        let cache = Arc::new(AssetCache { dir: set_dir.join("assets"), stored, store: keys.store.clone() });
+        for path in entries(&cache.dir).filter(|path| !held.iter().any(|&slice| path.ends_with(slice_asset(slice)))) {
+            let _ = fs::remove_file(path);
         }
-        Arc::new(AssetCache { dir, stored })
+        keys.recipe.assets = Assets::new(cache.stored.hashes().clone(), cache.clone());
+        cache
     }
 
-    /// Whether the slice has no file, or its file is here.
-    pub fn is_ready(&self, slice: SliceId) -> bool {
+    /// Puts a slice's file on disk, unless it is there or the slice has none.
+    pub fn fetch(&self, slice: SliceId) -> Result<(), Error> {
         let name = slice_asset(slice);
-        !self.stored.hashes().contains_key(&name) || self.dir.join(name).exists()
-    }
-
-    pub fn fetch(&self, slice: SliceId) -> io::Result<()> {
-        if self.is_ready(slice) {
+        if !self.stored.hashes().contains_key(&name) || self.dir.join(&name).exists() {
             return Ok(());
         }
-        let name = slice_asset(slice);
-        self.keep(&name, &self.stored.read(&name).map_err(io::Error::other)?)
+        let cache_error = |source| Error::Cache { path: self.dir.clone(), source };
+        fs::create_dir_all(&self.dir).map_err(cache_error)?;
+        self.keep(&name, &self.stored.read(&name)?).map_err(cache_error)
     }
 
+    /// Deletes a slice's file, if it can.
     pub fn remove(&self, slice: SliceId) {
         let _ = fs::remove_file(self.dir.join(slice_asset(slice)));
     }
 
     fn keep(&self, name: &str, bytes: &[u8]) -> io::Result<()> {
-        fs::create_dir_all(&self.dir)?;
         let mut file = NamedTempFile::new_in(&self.dir)?;
         file.write_all(bytes)?;
         file.persist(self.dir.join(name))?;
@@ -81,11 +89,19 @@ impl AssetCache {
 
 impl AssetSource for AssetCache {
     fn read(&self, name: &str, hash: &AssetHash) -> Result<Bytes, Unavailable> {
-        match fs::read(self.dir.join(name)) {
-            Ok(bytes) if Hash::of(&bytes).0 == *hash => Ok(bytes.into()),
-            // Mending the copy only saves time later, so it may fail.
-            Ok(_damaged) => self.stored.read(name).inspect(|bytes| _ = self.keep(name, bytes)),
-            Err(_) => self.stored.read(name),
+        if !is_slice_asset(name) {
+            return self.stored.read(name);
         }
+        let path = self.dir.join(name);
+        if let Ok(bytes) = fs::read(&path) {
+            if Hash::of(&bytes).0 == *hash {
+                return Ok(bytes.into());
+            }
+            let _ = fs::remove_file(path);
+        }
+        let bytes = read_within(MISS_TIME_MAX, &self.store, name, Hash(*hash))?;
+        // The copy only saves time later, so writing it may fail.
+        let _ = self.keep(name, &bytes);
+        Ok(bytes)
     }
 }

@@ -1,7 +1,12 @@
-//! The slices' keys on a worker's disk.
+//! The keys on a worker's disk.
 //!
-//! A file is named `SLICE.HASH` and checked each time that it is loaded. Nothing is synced: a file that a power cut
-//! has torn fails its check, and is fetched again.
+//! ```text
+//! keys-SRS/SLICE.HASH   a slice's key. Every set of keys with that SRS uses it.
+//! set-MANIFEST/         what one set has to itself: a copy of its manifest, and its circuit's files
+//! ```
+//!
+//! A key is checked each time that it is loaded. Nothing is synced: a file that a power cut has torn fails its check,
+//! and is fetched again.
 //!
 //! The workers of one host may share a folder, with a hard link to each key that any of them holds. A key is then
 //! fetched once and stored once. Nobody locks it, since a worker may be paused at any moment.
@@ -10,188 +15,200 @@ use std::fs::{self, File};
 use std::io::{self, BufWriter, Write};
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
-use std::sync::Arc;
 
 use tempfile::NamedTempFile;
 use tokio::runtime::Handle;
-use tutti_circuit::Assets;
-use tutti_protocol::SliceId;
-use tutti_prover::{Secrets, SliceKey};
+use tutti_protocol::{KeyId, NamedKeys, SliceId, SrsId};
+use tutti_prover::{Bls12_381, Bn254, Curve, Secrets, SliceKey};
 
-use crate::assets::AssetCache;
 use crate::hash::Hashed;
 use crate::mirrors::Download;
-use crate::{Error, Hash, KeySet, NamedCurve, SliceKeys};
+use crate::{CurveName, Error, Hash, KeySet, KeyStore, Manifest, SliceKeys};
 
-/// A set of keys has a folder of each kind, named with this many digits of its manifest's digest.
-const FOLDER_KINDS: [&str; 2] = ["keys", "assets"];
+const SRS_PREFIX: &str = "keys-";
+const SET_PREFIX: &str = "set-";
+/// A folder's name is its prefix and this many hex digits.
 const FOLDER_DIGITS: usize = 16;
 
 /// A key that is being written. It is deleted unless it is persisted.
 type NewFile = Hashed<BufWriter<NamedTempFile>>;
 
-/// One worker's copies of some slices' keys. All its methods block.
+/// One worker's copies of some slices' keys, for any number of sets. All its methods block.
 pub struct Cache {
     dir: PathBuf,
-    /// The folder that this host's workers share. It has a subfolder for each slice, so that finding a key takes no
-    /// long listing.
+    /// The folder that this host's workers share. It has a subfolder for each slice of each SRS, so that finding a key
+    /// takes no long listing.
     shared_dir: Option<PathBuf>,
-    keys: Arc<KeySet>,
-    assets: Arc<AssetCache>,
     runtime: Handle,
+}
+
+/// A key's file, and what its name says that it holds.
+struct KeyFile {
+    slice: SliceId,
+    hash: Hash,
+    path: PathBuf,
 }
 
 impl Cache {
     /// Making a test key takes this much memory, and under 1 MiB for each thread, however large the key is.
     pub const TEST_KEY_TABLE_MIB: usize = 3;
 
-    /// Opens the cache for these keys under `data_dir`, and clears away half-written files. Fetches will run on the
-    /// current tokio runtime.
-    pub fn open(data_dir: &Path, shared_dir: Option<&Path>, keys: Arc<KeySet>) -> Result<Self, Error> {
-        let [name, assets_name] = folder_names(keys.manifest.digest());
-        let (dir, shared_dir) = (data_dir.join(&name), shared_dir.map(|dir| dir.join(&name)));
-        let assets = AssetCache::open(data_dir.join(assets_name), keys.recipe.assets.clone());
-        let cache = Cache { dir, shared_dir, keys, assets, runtime: Handle::current() };
-        let tidy = || -> io::Result<()> {
-            fs::create_dir_all(&cache.dir)?;
-            for entry in fs::read_dir(&cache.dir)? {
-                let path = entry?.path();
-                if cache.parse(&path).is_none() {
-                    fs::remove_file(path)?;
-                }
+    /// Opens the cache in `data_dir`, and clears away half-written keys. Fetches will run on the current tokio runtime.
+    pub fn open(data_dir: &Path, shared_dir: Option<&Path>) -> Result<Self, Error> {
+        let cache =
+            Cache { dir: data_dir.into(), shared_dir: shared_dir.map(Path::to_owned), runtime: Handle::current() };
+        fs::create_dir_all(data_dir).map_err(|error| cache.error(error))?;
+        for srs in cache.all_srs() {
+            for path in entries(&cache.srs_dir(srs)).filter(|path| KeyFile::parse(path).is_none()) {
+                fs::remove_file(path).map_err(|error| cache.error(error))?;
             }
-            Ok(())
-        };
-        tidy().map_err(|error| cache.error(error))?;
+        }
         Ok(cache)
     }
 
-    /// Deletes the caches under `dir` of all keys but those whose manifests have these digests, as far as it can.
-    pub fn remove_all_but(dir: &Path, manifests: &[Hash]) {
-        let kept: Vec<_> = manifests.iter().copied().flat_map(folder_names).collect();
-        for entry in fs::read_dir(dir).into_iter().flatten().flatten() {
-            let name = entry.file_name().to_string_lossy().into_owned();
-            if is_folder_name(&name) && !kept.contains(&name) {
-                let _ = fs::remove_dir_all(entry.path());
-            }
+    /// The keys that have their files here, in order.
+    pub fn held(&self) -> Vec<KeyId> {
+        let mut keys = Vec::new();
+        for srs in self.all_srs() {
+            keys.extend(key_files(&self.srs_dir(srs)).map(|file| KeyId { srs, slice: file.slice }));
         }
-    }
-
-    /// The key set, with a circuit that reads its slices' files from this disk when they are here.
-    pub fn key_set(&self) -> KeySet {
-        let mut keys = KeySet::clone(&self.keys);
-        keys.recipe.assets = Assets::new(keys.recipe.assets.hashes().clone(), self.assets.clone());
+        keys.sort_unstable();
+        keys.dedup();
         keys
     }
 
-    /// The slices that have their files here, in order.
-    pub fn held(&self) -> Vec<SliceId> {
-        let mut slices: Vec<_> = self.files(&self.dir).map(|(slice, ..)| slice).collect();
-        slices.sort_unstable();
-        slices.dedup();
-        slices.retain(|&slice| self.assets.is_ready(slice));
-        slices
+    /// The most that the disk has room for in keys: its free space, and the keys that it has.
+    pub fn room_bytes(&self) -> u64 {
+        let free = rustix::fs::statvfs(&self.dir).map_or(0, |disk| disk.f_bavail * disk.f_frsize);
+        let files = self.all_srs().flat_map(|srs| key_files(&self.srs_dir(srs)));
+        free + files.map(|file| file.path.metadata().map_or(0, |file| file.len())).sum::<u64>()
     }
 
-    /// Puts an active slice's key on disk: from a neighbour, from the store, or for test keys from the seed.
-    /// The slice's own asset comes with it, if it has one.
-    pub fn fetch<C: NamedCurve>(&self, slice: SliceId) -> Result<(), Error> {
-        (slice < self.keys.manifest.shape.active).then_some(()).ok_or_else(|| missing(slice))?;
-        fs::create_dir_all(&self.dir).map_err(|error| self.error(error))?;
-        self.assets.fetch(slice).map_err(|error| self.error(error))?;
-        let Some(shared) = self.shared(slice) else { return self.fetch_alone::<C>(slice).map(drop) };
-        if self.files(&shared).any(|(.., path)| link_into(&self.dir, &path).is_ok()) {
+    /// The folder for all that only this set of keys uses.
+    pub fn set_dir(&self, keys: &NamedKeys) -> PathBuf {
+        self.dir.join(set_folder(keys))
+    }
+
+    /// Deletes all that none of these sets uses, as far as it can.
+    pub fn keep_only(&self, sets: &[NamedKeys]) {
+        let kept = Vec::from_iter(sets.iter().flat_map(|keys| [srs_folder(keys.srs), set_folder(keys)]));
+        for path in entries(&self.dir).chain(self.shared_dir.iter().flat_map(|dir| entries(dir))) {
+            let is_ours = [SRS_PREFIX, SET_PREFIX].iter().any(|prefix| folder_number(&path, prefix).is_some());
+            if is_ours && !kept.iter().any(|name| path.ends_with(name)) {
+                let _ = fs::remove_dir_all(path);
+            }
+        }
+    }
+
+    /// Puts a slice's key on disk: from a neighbour, from the store, or for test keys from the seed.
+    ///
+    /// `sets` must share an SRS. The stores of all those in which the slice is active serve as each other's mirrors.
+    pub fn fetch(&self, sets: &[&KeySet], slice: SliceId) -> Result<(), Error> {
+        let sets = Vec::from_iter(sets.iter().filter(|keys| slice < keys.manifest.shape.active));
+        let manifest = &sets.first().ok_or_else(|| missing(slice))?.manifest;
+        let key = KeyId { srs: manifest.srs(), slice };
+        let (dir, shared_dir) = (self.srs_dir(key.srs), self.shared_key_dir(key));
+        fs::create_dir_all(&dir).map_err(|error| self.error(error))?;
+        let mut neighbours = shared_dir.iter().flat_map(|dir| key_files(dir));
+        if neighbours.any(|file| file.is_of(manifest, slice) && link_into(&dir, &file.path).is_ok()) {
             return Ok(());
         }
-        let path = self.fetch_alone::<C>(slice)?;
-        // Sharing only saves time and space, so it may fail.
-        let _ = fs::create_dir_all(&shared).and_then(|()| link_into(&shared, &path));
+
+        let store = KeyStore::union(sets.iter().map(|keys| &keys.store));
+        let file = match manifest.curve {
+            CurveName::Bn254 => self.write_key::<Bn254>(manifest, &store, slice, &dir)?,
+            CurveName::Bls12_381 => self.write_key::<Bls12_381>(manifest, &store, slice, &dir)?,
+        };
+        let path = dir.join(format!("{slice}.{}", file.hash()));
+        let file = file.inner.into_inner().map_err(|error| self.error(error.into_error()))?;
+        file.persist(&path).map_err(|error| self.error(error.error))?;
+        if let Some(shared_dir) = shared_dir {
+            // Sharing only saves time and space, so it may fail.
+            let _ = fs::create_dir_all(&shared_dir).and_then(|()| link_into(&shared_dir, &path));
+        }
         Ok(())
     }
 
-    fn fetch_alone<C: NamedCurve>(&self, slice: SliceId) -> Result<PathBuf, Error> {
-        let shape = &self.keys.manifest.shape;
-        let file = match &self.keys.manifest.slice_keys {
-            SliceKeys::Stored(hashes) => {
-                let hash = *hashes.get(slice as usize).ok_or_else(|| missing(slice))?;
-                let take = |download| self.download(download, hash);
-                self.runtime.block_on(self.keys.store.read_object(hash, SliceKey::<C>::bytes(shape), take))?
-            }
-            SliceKeys::InsecureTestSeed(seed) => {
-                let mut file = self.new_file()?;
-                let secrets = Secrets::<C>::from_seed(seed.as_bytes());
-                SliceKey::generate_into(&secrets, shape, slice, Self::TEST_KEY_TABLE_MIB << 20, &mut file)
-                    .map_err(|error| self.error(error))?;
-                file
-            }
-        };
-        let path = self.dir.join(format!("{slice}.{}", file.hash()));
-        let file = file.inner.into_inner().map_err(|error| self.error(error.into_error()))?;
-        file.persist(&path).map_err(|error| self.error(error.error))?;
-        Ok(path)
-    }
-
-    /// Reads a slice's key. A file that fails its check is deleted, so that the key is fetched again.
-    pub fn load<C: NamedCurve>(&self, slice: SliceId) -> Result<SliceKey<C>, Error> {
-        let (_, hash, path) = (self.files(&self.dir).find(|&(held, ..)| held == slice))
-            .ok_or_else(|| Error::Missing(format!("slice {slice}'s key in {}", self.dir.display())))?;
-        let read = || -> anyhow::Result<_> {
-            let mut file = Hashed::new(File::open(&path)?);
-            let key = SliceKey::read(&self.keys.manifest.shape, &mut file)?;
-            anyhow::ensure!(file.hash() == hash, "it does not match its hash");
+    /// Reads a slice's key. If that fails, its file is deleted, so that the key is fetched again.
+    pub fn load<C: Curve>(&self, manifest: &Manifest, slice: SliceId) -> Result<SliceKey<C>, Error> {
+        let key = KeyId { srs: manifest.srs(), slice };
+        let dir = self.srs_dir(key.srs);
+        let read = |file: &KeyFile| -> anyhow::Result<_> {
+            let mut reader = Hashed::new(File::open(&file.path)?);
+            let key = SliceKey::read(&manifest.shape, &mut reader)?;
+            anyhow::ensure!(reader.hash() == file.hash, "it does not match its hash");
             Ok(key)
         };
-        read().map_err(|reason| {
-            self.remove_with_shared(slice, |_| true);
-            Error::damaged(path.display(), reason)
-        })
+        let loaded = match key_files(&dir).find(|file| file.is_of(manifest, slice)) {
+            Some(file) => read(&file).map_err(|reason| Error::damaged(file.path.display(), reason)),
+            None => Err(Error::Missing(format!("slice {slice}'s key in {}", dir.display()))),
+        };
+        if loaded.is_err() {
+            self.remove_with_shared(key, |_| true);
+        }
+        loaded
     }
 
     /// Deletes a slice's key, if it can. The shared link goes when no neighbour holds the key.
-    pub fn remove(&self, slice: SliceId) {
-        self.assets.remove(slice);
-        self.remove_with_shared(slice, |link| link.metadata().is_ok_and(|file| file.nlink() == 1));
+    pub fn remove(&self, key: KeyId) {
+        self.remove_with_shared(key, |link| link.metadata().is_ok_and(|file| file.nlink() == 1));
     }
 
-    fn remove_with_shared(&self, slice: SliceId, is_spent: impl Fn(&Path) -> bool) {
-        let own = self.files(&self.dir).filter(|&(held, ..)| held == slice);
-        let shared = self.shared(slice).into_iter().flat_map(|dir| self.files(&dir));
-        for (.., path) in own.chain(shared.filter(|(.., path)| is_spent(path))) {
-            let _ = fs::remove_file(path);
+    fn remove_with_shared(&self, key: KeyId, is_spent: impl Fn(&Path) -> bool) {
+        let own = key_files(&self.srs_dir(key.srs)).filter(|file| file.slice == key.slice);
+        let shared = self.shared_key_dir(key).into_iter().flat_map(|dir| key_files(&dir));
+        for file in own.chain(shared.filter(|file| is_spent(&file.path))) {
+            let _ = fs::remove_file(file.path);
         }
     }
 
-    fn shared(&self, slice: SliceId) -> Option<PathBuf> {
-        self.shared_dir.as_ref().map(|dir| dir.join(slice.to_string()))
+    /// Downloads or derives a key, into a new file in `dir`.
+    fn write_key<C: Curve>(
+        &self,
+        manifest: &Manifest,
+        store: &KeyStore,
+        slice: SliceId,
+        dir: &Path,
+    ) -> Result<NewFile, Error> {
+        match &manifest.slice_keys {
+            SliceKeys::Stored(hashes) => {
+                let hash = *hashes.get(slice as usize).ok_or_else(|| missing(slice))?;
+                let take = |download| self.download(download, hash, dir);
+                self.runtime.block_on(store.read_object(hash, SliceKey::<C>::bytes(&manifest.shape), take))
+            }
+            SliceKeys::InsecureTestSeed(seed) => {
+                let mut file = self.new_file(dir)?;
+                let secrets = Secrets::<C>::from_seed(seed.as_bytes());
+                SliceKey::generate_into(&secrets, &manifest.shape, slice, Self::TEST_KEY_TABLE_MIB << 20, &mut file)
+                    .map_err(|error| self.error(error))?;
+                Ok(file)
+            }
+        }
     }
 
-    async fn download(&self, mut download: Download, hash: Hash) -> Result<NewFile, Error> {
-        let mut file = self.new_file()?;
+    async fn download(&self, mut download: Download, hash: Hash, dir: &Path) -> Result<NewFile, Error> {
+        let mut file = self.new_file(dir)?;
         while let Some(chunk) = download.next().await? {
             file.write_all(&chunk).map_err(|error| self.error(error))?;
         }
         (file.hash() == hash).then_some(file).ok_or_else(|| Error::wrong_hash(download.place))
     }
 
-    fn new_file(&self) -> Result<NewFile, Error> {
-        let file = NamedTempFile::new_in(&self.dir).map_err(|error| self.error(error))?;
+    fn new_file(&self, dir: &Path) -> Result<NewFile, Error> {
+        let file = NamedTempFile::new_in(dir).map_err(|error| self.error(error))?;
         Ok(Hashed::new(BufWriter::new(file)))
     }
 
-    fn files<'a>(&'a self, dir: &Path) -> impl Iterator<Item = (SliceId, Hash, PathBuf)> + use<'a> {
-        let paths = fs::read_dir(dir).into_iter().flatten().flatten().map(|entry| entry.path());
-        paths.filter_map(|path| self.parse(&path).map(|(slice, hash)| (slice, hash, path)))
+    fn all_srs(&self) -> impl Iterator<Item = SrsId> {
+        entries(&self.dir).filter_map(|path| folder_number(&path, SRS_PREFIX)).map(SrsId)
     }
 
-    /// What a file claims to be, if that is a key of this set.
-    fn parse(&self, path: &Path) -> Option<(SliceId, Hash)> {
-        let (slice, hash) = path.file_name()?.to_str()?.split_once('.')?;
-        let (slice, hash): (SliceId, _) = (slice.parse().ok()?, Hash(hex::FromHex::from_hex(hash).ok()?));
-        let is_ours = match &self.keys.manifest.slice_keys {
-            SliceKeys::Stored(hashes) => hashes.get(slice as usize) == Some(&hash),
-            SliceKeys::InsecureTestSeed(_) => slice < self.keys.manifest.shape.active,
-        };
-        is_ours.then_some((slice, hash))
+    fn srs_dir(&self, srs: SrsId) -> PathBuf {
+        self.dir.join(srs_folder(srs))
+    }
+
+    fn shared_key_dir(&self, key: KeyId) -> Option<PathBuf> {
+        Some(self.shared_dir.as_ref()?.join(srs_folder(key.srs)).join(key.slice.to_string()))
     }
 
     fn error(&self, source: io::Error) -> Error {
@@ -199,14 +216,42 @@ impl Cache {
     }
 }
 
-fn folder_names(manifest: Hash) -> [String; 2] {
-    FOLDER_KINDS.map(|kind| format!("{kind}-{manifest:.FOLDER_DIGITS$}"))
+impl KeyFile {
+    fn parse(path: &Path) -> Option<KeyFile> {
+        let (slice, hash) = path.file_name()?.to_str()?.split_once('.')?;
+        Some(KeyFile { slice: slice.parse().ok()?, hash: Hash(hex::FromHex::from_hex(hash).ok()?), path: path.into() })
+    }
+
+    /// Whether it is named as this slice's key. A manifest has no hashes for test keys.
+    fn is_of(&self, manifest: &Manifest, slice: SliceId) -> bool {
+        match &manifest.slice_keys {
+            SliceKeys::Stored(hashes) => self.slice == slice && hashes.get(slice as usize) == Some(&self.hash),
+            SliceKeys::InsecureTestSeed(_) => self.slice == slice,
+        }
+    }
 }
 
-fn is_folder_name(name: &str) -> bool {
-    name.split_once('-').is_some_and(|(kind, digits)| {
-        FOLDER_KINDS.contains(&kind) && digits.len() == FOLDER_DIGITS && hex::decode(digits).is_ok()
-    })
+fn srs_folder(srs: SrsId) -> String {
+    format!("{SRS_PREFIX}{:0FOLDER_DIGITS$x}", srs.0)
+}
+
+fn set_folder(keys: &NamedKeys) -> String {
+    format!("{SET_PREFIX}{:.FOLDER_DIGITS$}", Hash(keys.manifest))
+}
+
+/// The number in a folder's name, if the name is of the kind that has this prefix.
+fn folder_number(path: &Path, prefix: &str) -> Option<u64> {
+    let digits = path.file_name()?.to_str()?.strip_prefix(prefix)?;
+    u64::from_str_radix(digits, 16).ok().filter(|_| digits.len() == FOLDER_DIGITS)
+}
+
+/// A folder's entries. One that cannot be read has none.
+pub(crate) fn entries(dir: &Path) -> impl Iterator<Item = PathBuf> + use<> {
+    fs::read_dir(dir).into_iter().flatten().flatten().map(|entry| entry.path())
+}
+
+fn key_files(dir: &Path) -> impl Iterator<Item = KeyFile> + use<> {
+    entries(dir).filter_map(|path| KeyFile::parse(&path))
 }
 
 fn missing(slice: SliceId) -> Error {

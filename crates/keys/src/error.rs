@@ -10,7 +10,7 @@ pub enum Error {
     Location { location: String, reason: String },
     #[error("{0:?} cannot name a set of keys; give the name of a folder in the key store, in letters, digits and ._-")]
     Name(String),
-    #[error("the keys in {0} are not those that were added to the cluster; put those back")]
+    #[error("the keys in {0} are not those that were added to the cluster; put those back, or check --keys")]
     Replaced(String),
     #[error("{0} is missing; make the keys with `tutti setup`, or check --keys")]
     Missing(String),
@@ -30,7 +30,10 @@ pub enum Error {
     Circuit(anyhow::Error),
     #[error(transparent)]
     Asset(#[from] tutti_circuit::Unavailable),
-    #[error("this release builds another circuit than the keys were made for; use the release that made them")]
+    #[error(
+        "this release lays the circuit out otherwise than the one that made these keys; make new keys with \
+         `tutti setup`, which gives a new verifying key, or use the release that made them"
+    )]
     CircuitChanged,
     #[error("cannot use the key cache {path}: {source}; check --data-dir and its free space")]
     Cache { path: PathBuf, source: std::io::Error },

@@ -22,17 +22,24 @@ pub struct KeySet {
 impl KeySet {
     /// Reads the manifest. The circuit's files are read when the circuit asks for them.
     pub async fn open(store: KeyStore) -> Result<Self, Error> {
-        let manifest = store.manifest().await?;
+        Ok(KeySet::new(store.manifest().await?, store))
+    }
+
+    /// Opens the set of this name inside `store`, from whichever mirror has the manifest with this digest.
+    pub async fn open_named(store: &KeyStore, name: &str, manifest: Hash) -> Result<Self, Error> {
+        KeySet::open_with_digest(store.named(name)?, manifest).await
+    }
+
+    /// Reads the manifest from whichever mirror has the one with this digest.
+    pub async fn open_with_digest(store: KeyStore, manifest: Hash) -> Result<Self, Error> {
+        Ok(KeySet::new(store.manifest_with_digest(manifest).await?, store))
+    }
+
+    fn new(manifest: Manifest, store: KeyStore) -> Self {
         let hashes = manifest.assets.iter().map(|(name, hash)| (name.clone(), hash.0));
         let assets = Assets::new(hashes.collect(), Arc::new(store.clone()));
         let recipe = Recipe { assets, ..Recipe::new(&manifest.circuit, &manifest.params) };
-        Ok(KeySet { manifest, recipe, store })
-    }
-
-    /// Opens the set of this name inside `store`, which must have the manifest with this digest.
-    pub async fn open_named(store: &KeyStore, name: &str, manifest: Hash) -> Result<Self, Error> {
-        let keys = KeySet::open(store.named(name)?).await?;
-        if keys.manifest.digest() == manifest { Ok(keys) } else { Err(Error::Replaced(keys.store.location().into())) }
+        KeySet { manifest, recipe, store }
     }
 
     /// The circuit. `C` must be the manifest's curve.
@@ -44,7 +51,14 @@ impl KeySet {
     /// The circuit, with its gates built and compared with the keys'. That takes a second or so at full size.
     /// Stored gates are not built at all: each slice's are checked against their hash when they are read.
     pub fn checked_circuit<C: NamedCurve>(&self, catalog: &dyn Catalog) -> Result<Arc<dyn Circuit<C::Scalar>>, Error> {
-        let circuit = self.circuit::<C>(catalog)?;
+        self.check::<C>(self.circuit::<C>(catalog)?)
+    }
+
+    /// The second half of [`KeySet::checked_circuit`], for a circuit that [`KeySet::circuit`] gave.
+    pub fn check<C: NamedCurve>(
+        &self,
+        circuit: Arc<dyn Circuit<C::Scalar>>,
+    ) -> Result<Arc<dyn Circuit<C::Scalar>>, Error> {
         (circuit.footprint().own_templates || tutti_circuit::digest(&*circuit)? == self.manifest.circuit_digest.0)
             .then_some(circuit)
             .ok_or(Error::CircuitChanged)

@@ -54,6 +54,7 @@ mod assets;
 mod cache;
 mod catalog;
 mod error;
+mod folder;
 mod hash;
 mod key_set;
 mod manifest;
@@ -62,6 +63,7 @@ mod publish;
 mod setup;
 mod store;
 
+pub use assets::AssetCache;
 pub use cache::Cache;
 pub use catalog::{Catalog, CurveName, NamedCurve};
 pub use error::Error;

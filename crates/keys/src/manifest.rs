@@ -5,6 +5,7 @@ use std::collections::BTreeMap;
 use serde::{Deserialize, Serialize};
 use tutti_api::KeyKind;
 use tutti_circuit::Shape;
+use tutti_protocol::SrsId;
 
 use crate::{CurveName, Error, Hash};
 
@@ -83,9 +84,22 @@ impl Manifest {
         }
     }
 
-    /// The name of this set of keys, which nodes compare when they meet.
+    /// The name of this set of keys, by which a leader tells its workers to open it.
     pub fn digest(&self) -> Hash {
         Hash::of(&serde_json::to_vec(self).expect("a manifest is plain data"))
+    }
+
+    /// The name of the slices' keys. They depend on the curve, the rows, the number of slices and the setup's secrets,
+    /// and not on the circuit or on how many slices it uses. So sets from one ceremony and shape have the same name.
+    pub fn srs(&self) -> SrsId {
+        // Any one slice's key fixes the secrets, and every set has slice 0.
+        let setup = match &self.slice_keys {
+            SliceKeys::Stored(hashes) => SliceKeys::Stored(hashes.iter().copied().take(1).collect()),
+            seed @ SliceKeys::InsecureTestSeed(_) => seed.clone(),
+        };
+        let parts = (self.curve, self.shape.rows_log2, self.shape.slices, setup);
+        let Hash(digest) = Hash::of(&serde_json::to_vec(&parts).expect("a manifest is plain data"));
+        SrsId(u64::from_be_bytes(std::array::from_fn(|index| digest[index])))
     }
 
     pub(crate) fn to_json(&self) -> Vec<u8> {

@@ -4,10 +4,10 @@
 //! first whole and right answer wins. So a bad mirror costs a reader one [`TICK`], and a mirror that is merely busy is
 //! never given up on. A mirror that has had trouble is asked last for a while.
 
-use std::fmt;
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
+use std::{fmt, io};
 
 use bytes::Bytes;
 use futures::stream::{BoxStream, FuturesUnordered};
@@ -17,6 +17,7 @@ use object_store::{ObjectStore, ObjectStoreExt};
 use tokio::time::{Instant, MissedTickBehavior, interval_at, timeout};
 use tracing::warn;
 
+use crate::folder::Readers;
 use crate::{Error, open_object_store};
 
 /// How often the downloads of a file are judged.
@@ -57,18 +58,26 @@ pub(crate) struct Mirror {
     pub location: String,
     pub objects: Arc<dyn ObjectStore>,
     root: Path,
+    /// `None` unless the mirror is a folder.
+    readers: Option<Readers>,
     trouble: Arc<Mutex<Option<(Trouble, Instant)>>>,
 }
 
 impl Mirror {
     pub fn open(location: &str) -> Result<Self, Error> {
         let (objects, root) = open_object_store(location)?;
-        Ok(Mirror { location: location.trim_end_matches('/').into(), objects, root, trouble: Arc::default() })
+        let readers = (!location.contains("://")).then(Readers::new);
+        Ok(Mirror { location: location.trim_end_matches('/').into(), objects, root, readers, trouble: Arc::default() })
+    }
+
+    /// The mirror of a folder inside this one.
+    pub fn inside(&self, name: &str) -> Result<Self, Error> {
+        Ok(Mirror { readers: self.readers.clone(), ..Mirror::open(&self.describe(name))? })
     }
 
     /// The same mirror, with connections of its own.
     pub fn reopen(&self) -> Result<Self, Error> {
-        if !self.location.contains("://") {
+        if self.readers.is_some() {
             return Ok(self.clone());
         }
         Ok(Mirror { trouble: self.trouble.clone(), ..Mirror::open(&self.location)? })
@@ -97,21 +106,22 @@ impl Mirror {
 pub(crate) struct Download {
     /// Where it comes from.
     pub place: String,
-    chunks: BoxStream<'static, object_store::Result<Bytes>>,
+    chunks: BoxStream<'static, io::Result<Bytes>>,
     received: Arc<AtomicUsize>,
     bytes_max: usize,
 }
 
 impl Download {
     fn start(mirror: &Mirror, name: &str, bytes_max: usize) -> Self {
-        let (objects, path) = (mirror.objects.clone(), mirror.path(name));
-        let file = futures::stream::once(async move { objects.get(&path).await.map(|file| file.into_stream()) });
-        Download {
-            place: mirror.describe(name),
-            chunks: file.try_flatten().boxed(),
-            received: Arc::default(),
-            bytes_max,
-        }
+        let place = mirror.describe(name);
+        let chunks = if let Some(readers) = &mirror.readers {
+            readers.clone().read(place.clone().into()).boxed()
+        } else {
+            let (objects, path) = (mirror.objects.clone(), mirror.path(name));
+            let file = futures::stream::once(async move { objects.get(&path).await.map(|file| file.into_stream()) });
+            file.try_flatten().map_err(io::Error::from).boxed()
+        };
+        Download { place, chunks, received: Arc::default(), bytes_max }
     }
 
     /// The next bytes, unchecked.
@@ -119,7 +129,9 @@ impl Download {
         let unreachable = |reason: String| Error::Unreachable { place: self.place.clone(), reason };
         let chunk = match timeout(SILENCE_MAX, self.chunks.try_next()).await {
             Ok(Ok(chunk)) => chunk,
-            Ok(Err(object_store::Error::NotFound { .. })) => return Err(Error::Missing(self.place.clone())),
+            Ok(Err(error)) if error.kind() == io::ErrorKind::NotFound => {
+                return Err(Error::Missing(self.place.clone()));
+            }
             Ok(Err(error)) => return Err(unreachable(error.to_string())),
             Err(_) => return Err(unreachable(format!("nothing came for {SILENCE_MAX:?}"))),
         };
@@ -214,7 +226,7 @@ pub(crate) async fn read<'a, T, Taking: Future<Output = Result<T, Error>>>(
             Some((index, Err(error))) => {
                 let trouble = match error {
                     Error::Unreachable { .. } => Trouble::Down,
-                    Error::Missing(_) | Error::Damaged { .. } => Trouble::Corrupt,
+                    Error::Missing(_) | Error::Damaged { .. } | Error::Replaced(_) => Trouble::Corrupt,
                     _ => return Err(error),
                 };
                 attempts[index].has_failed = true;

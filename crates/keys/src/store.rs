@@ -70,10 +70,19 @@ impl KeyStore {
         if name == FIRST_KEYS {
             return Ok(self.clone());
         }
-        let inside = |mirror: &Mirror| Mirror::open(&mirror.describe(name));
+        let inside = |mirror: &Mirror| mirror.inside(name);
         let mirrors: Vec<_> = self.mirrors.iter().map(inside).collect::<Result<_, _>>()?;
-        let location = Vec::from_iter(mirrors.iter().map(|mirror| mirror.location.as_str())).join(",");
-        Ok(KeyStore { location, mirrors, own_copy: self.own_copy.as_ref().map(inside).transpose()? })
+        Ok(KeyStore {
+            location: locations(&mirrors),
+            mirrors,
+            own_copy: self.own_copy.as_ref().map(inside).transpose()?,
+        })
+    }
+
+    /// One store with the mirrors of all these, for an object that each of them has. There must be at least one.
+    pub(crate) fn union<'a>(stores: impl IntoIterator<Item = &'a KeyStore>) -> Self {
+        let mirrors = Vec::from_iter(stores.into_iter().flat_map(|store| store.mirrors.clone()));
+        KeyStore { location: locations(&mirrors), mirrors, own_copy: None }
     }
 
     /// What [`KeyStore::open`] was given.
@@ -91,7 +100,7 @@ impl KeyStore {
     }
 
     /// Asks each mirror for its manifest now and then, for ever, so that [`KeyStore::problems`] knows of one that is
-    /// down or has other keys. A worker with an empty disk cannot say that itself: it needs the manifest to connect.
+    /// down or has other keys.
     pub async fn watch(self, manifest_digest: Hash) {
         let take = async |mut download: Download| {
             let manifest = Manifest::from_json(&download.whole().await?, &download.place)?;
@@ -113,18 +122,32 @@ impl KeyStore {
     /// The manifest, or [`Error::Missing`] if no setup has finished here. No hash names it, so the mirrors are asked in
     /// their own order, and the node's own copy last.
     pub async fn manifest(&self) -> Result<Manifest, Error> {
+        self.read_manifest(None).await
+    }
+
+    /// The manifest with this digest, from the node's own copy or else from whichever mirror has it.
+    pub async fn manifest_with_digest(&self, digest: Hash) -> Result<Manifest, Error> {
+        self.read_manifest(Some(digest)).await
+    }
+
+    async fn read_manifest(&self, digest: Option<Hash>) -> Result<Manifest, Error> {
         let copy =
             self.own_copy.as_ref().filter(|copy| std::fs::exists(copy.describe(manifest::FILE)).unwrap_or(false));
         let take = async |mut download: Download| {
             let json = download.whole().await?;
-            Ok((Manifest::from_json(&json, &download.place)?, json, download.place))
+            let manifest = Manifest::from_json(&json, &download.place)?;
+            if digest.is_some_and(|digest| digest != manifest.digest()) {
+                return Err(Error::Replaced(download.place));
+            }
+            Ok((manifest, json, download.place))
         };
-        let mirrors = self.mirrors.iter().chain(copy);
+        let (first, last) = if digest.is_some() { (copy, None) } else { (None, copy) };
+        let mirrors = first.into_iter().chain(&self.mirrors).chain(last);
         let (manifest, json, place) = mirrors::read(mirrors, manifest::FILE, MANIFEST_BYTES_MAX, take).await?;
-        if copy.is_some_and(|copy| copy.describe(manifest::FILE) == place) {
-            warn!("the key store gave no manifest, so this node goes on with the one that it had");
-        } else {
+        if copy.is_none_or(|copy| copy.describe(manifest::FILE) != place) {
             self.keep(manifest::FILE, json).await;
+        } else if digest.is_none() {
+            warn!("the key store gave no manifest, so this node goes on with the one that it had");
         }
         Ok(manifest)
     }
@@ -198,6 +221,10 @@ impl KeyStore {
             let _ = put(copy, name, bytes).await;
         }
     }
+}
+
+fn locations(mirrors: &[Mirror]) -> String {
+    Vec::from_iter(mirrors.iter().map(|mirror| mirror.location.as_str())).join(",")
 }
 
 async fn checked(mut download: Download, hash: Hash) -> Result<Bytes, Error> {

@@ -8,8 +8,9 @@ use rand::{Rng, SeedableRng};
 use tempfile::TempDir;
 use tokio::runtime::Runtime;
 use tutti_circuit::random::{Params, Random};
-use tutti_circuit::{Circuit, Recipe};
-use tutti_keys::{Cache, Catalog, CurveName, Error, KeySet, KeyStore, Manifest, Secrecy, SliceKeys, setup};
+use tutti_circuit::{Assets, Circuit, Recipe, slice_asset};
+use tutti_keys::{AssetCache, Cache, Catalog, CurveName, Error, KeySet, KeyStore, Manifest, Secrecy, SliceKeys, setup};
+use tutti_protocol::{KeyId, NamedKeys};
 use tutti_prover::Bn254;
 
 /// Builds `random`, or with `true` its plain twin, whatever the recipe says.
@@ -29,13 +30,16 @@ struct Keys {
     runtime: Runtime,
     dir: TempDir,
     manifest: Manifest,
+    set: KeySet,
 }
 
 impl Keys {
     fn new(secrecy: Secrecy) -> Self {
         let (runtime, dir) = (Runtime::new().unwrap(), tempfile::tempdir().unwrap());
         let manifest = runtime.block_on(set_up(&dir.path().join("store"), secrecy)).unwrap();
-        Keys { runtime, dir, manifest }
+        let store = KeyStore::open(dir.path().join("store").to_str().unwrap()).unwrap();
+        let set = runtime.block_on(KeySet::open(store)).unwrap();
+        Keys { runtime, dir, manifest, set }
     }
 
     fn open(&self) -> Result<KeySet, Error> {
@@ -47,9 +51,24 @@ impl Keys {
     }
 
     fn cache_of(&self, worker: &str, shared_dir: Option<&Path>) -> Cache {
-        let keys = Arc::new(self.open().unwrap());
         let _context = self.runtime.enter();
-        Cache::open(&self.dir.path().join(worker), shared_dir, keys).unwrap()
+        Cache::open(&self.dir.path().join(worker), shared_dir).unwrap()
+    }
+
+    fn fetch(&self, cache: &Cache, slice: u32) -> Result<(), Error> {
+        cache.fetch(&[&self.set], slice)
+    }
+
+    fn load(&self, cache: &Cache, slice: u32) -> Result<(), Error> {
+        cache.load::<Bn254>(&self.manifest, slice).map(drop)
+    }
+
+    fn key(&self, slice: u32) -> KeyId {
+        KeyId { srs: self.manifest.srs(), slice }
+    }
+
+    fn named(&self) -> NamedKeys {
+        NamedKeys { name: "first".into(), manifest: self.manifest.digest().0, srs: self.manifest.srs() }
     }
 
     fn cached_file(&self) -> PathBuf {
@@ -94,22 +113,23 @@ fn a_new_store_may_be_named_through_a_parent_folder() {
 fn a_damaged_cache_file_is_dropped_and_fetched_again() {
     for secrecy in [Secrecy::Real, Secrecy::TestSeed] {
         let keys = Keys::new(secrecy);
-        keys.cache().fetch::<Bn254>(2).unwrap();
+        keys.fetch(&keys.cache(), 2).unwrap();
         let cache = keys.cache();
-        assert_eq!(cache.held(), [2]);
+        assert_eq!(cache.held(), [keys.key(2)]);
 
         flip_a_bit(&keys.cached_file());
-        assert!(matches!(cache.load::<Bn254>(2), Err(Error::Damaged { .. })));
+        assert!(matches!(keys.load(&cache, 2), Err(Error::Damaged { .. })));
         assert!(cache.held().is_empty());
-        cache.fetch::<Bn254>(2).unwrap();
-        assert!(cache.load::<Bn254>(2).is_ok());
+        keys.fetch(&cache, 2).unwrap();
+        assert!(keys.load(&cache, 2).is_ok());
     }
 }
 
 #[test]
 fn a_slice_that_the_circuit_lacks_has_no_key() {
     for secrecy in [Secrecy::Real, Secrecy::TestSeed] {
-        assert!(matches!(Keys::new(secrecy).cache().fetch::<Bn254>(5), Err(Error::Missing(_))));
+        let keys = Keys::new(secrecy);
+        assert!(matches!(keys.fetch(&keys.cache(), 5), Err(Error::Missing(_))));
     }
 }
 
@@ -120,23 +140,23 @@ fn neighbours_fetch_a_key_once_unless_it_is_damaged_or_all_have_dropped_it() {
     let [worker, neighbour] = ["worker", "neighbour"].map(|name| keys.cache_of(name, Some(&shared)));
     let gets_it_without_the_store = |cache: &Cache| {
         fs::rename(&store, &away).unwrap();
-        let fetched = cache.fetch::<Bn254>(2).and_then(|()| cache.load::<Bn254>(2));
+        let fetched = keys.fetch(cache, 2).and_then(|()| keys.load(cache, 2));
         fs::rename(&away, &store).unwrap();
         fetched.is_ok()
     };
-    worker.fetch::<Bn254>(2).unwrap();
+    keys.fetch(&worker, 2).unwrap();
     assert!(gets_it_without_the_store(&neighbour));
 
     flip_a_bit(&keys.cached_file());
-    assert!(worker.load::<Bn254>(2).is_err());
-    worker.fetch::<Bn254>(2).unwrap();
-    assert!(worker.load::<Bn254>(2).is_ok() && neighbour.load::<Bn254>(2).is_err());
+    assert!(keys.load(&worker, 2).is_err());
+    keys.fetch(&worker, 2).unwrap();
+    assert!(keys.load(&worker, 2).is_ok() && keys.load(&neighbour, 2).is_err());
 
-    neighbour.fetch::<Bn254>(2).unwrap();
-    worker.remove(2);
+    keys.fetch(&neighbour, 2).unwrap();
+    worker.remove(keys.key(2));
     assert!(gets_it_without_the_store(&worker));
-    worker.remove(2);
-    neighbour.remove(2);
+    worker.remove(keys.key(2));
+    neighbour.remove(keys.key(2));
     assert!(!gets_it_without_the_store(&worker));
 }
 
@@ -146,8 +166,110 @@ fn a_damaged_object_is_named_and_not_cached() {
     let SliceKeys::Stored(hashes) = &keys.manifest.slice_keys else { panic!("real keys are stored") };
     flip_a_bit(&keys.dir.path().join(format!("store/objects/{}", hashes[1])));
     let cache = keys.cache();
-    assert!(cache.fetch::<Bn254>(1).unwrap_err().to_string().contains(&hashes[1].to_string()));
+    assert!(keys.fetch(&cache, 1).unwrap_err().to_string().contains(&hashes[1].to_string()));
     assert!(cache.held().is_empty());
+}
+
+#[test]
+fn the_srs_depends_on_the_setup_and_the_shape_but_not_on_the_circuit() {
+    let [Keys { manifest, .. }, other_setup, test] = [Secrecy::Real, Secrecy::Real, Secrecy::TestSeed].map(Keys::new);
+    let is_shared_after = |change: fn(&mut Manifest)| {
+        let mut changed = manifest.clone();
+        change(&mut changed);
+        changed.srs() == manifest.srs()
+    };
+    assert!(is_shared_after(|manifest| manifest.circuit = "another".into()));
+    assert!(is_shared_after(keep_two_slices));
+    assert!(!is_shared_after(|manifest| manifest.shape.slices *= 2));
+    assert!(!is_shared_after(|manifest| manifest.shape.rows_log2 += 1));
+    assert!(!is_shared_after(|manifest| manifest.curve = CurveName::Bls12_381));
+    assert!(![other_setup.manifest.srs(), test.manifest.srs()].contains(&manifest.srs()));
+}
+
+fn keep_two_slices(manifest: &mut Manifest) {
+    let SliceKeys::Stored(hashes) = &mut manifest.slice_keys else { panic!("real keys are stored") };
+    hashes.truncate(2);
+    manifest.shape.active = 2;
+}
+
+#[test]
+fn sets_with_one_srs_share_a_key_and_any_of_their_stores_may_give_it() {
+    let keys = Keys::new(Secrecy::Real);
+    let mut smaller = KeySet { store: keys.set.store.named("empty").unwrap(), ..keys.set.clone() };
+    keep_two_slices(&mut smaller.manifest);
+    let cache = keys.cache();
+    for slice in 0..4 {
+        cache.fetch(&[&smaller, &keys.set], slice).unwrap();
+    }
+    assert_eq!(cache.held(), [0, 1, 2, 3].map(|slice| keys.key(slice)));
+    assert!(cache.load::<Bn254>(&smaller.manifest, 1).is_ok());
+}
+
+#[test]
+fn only_what_no_set_in_service_uses_is_deleted() {
+    let [kept, gone] = [(); 2].map(|()| Keys::new(Secrecy::Real));
+    let (cache, others) = (kept.cache(), kept.dir.path().join("worker/keys-of-the-operator"));
+    let folders = [cache.set_dir(&kept.named()), cache.set_dir(&gone.named()), others];
+    for folder in &folders {
+        fs::create_dir(folder).unwrap();
+    }
+    kept.fetch(&cache, 1).unwrap();
+    gone.fetch(&cache, 2).unwrap();
+    assert_eq!(kept.cache().held().len(), 2);
+    cache.keep_only(&[kept.named()]);
+    assert_eq!(cache.held(), [kept.key(1)]);
+    assert_eq!(folders.map(|folder| folder.exists()), [true, false, true]);
+}
+
+#[test]
+fn a_slice_s_file_is_read_from_disk_and_on_a_miss_from_the_store() {
+    let keys = Keys::new(Secrecy::TestSeed);
+    let [store, away, set_dir] = ["store", "away", "set"].map(|name| keys.dir.path().join(name));
+    let put = |slice: u32| keys.runtime.block_on(keys.set.store.put_object(vec![slice as u8; 200].into())).unwrap().0;
+    let hashes = (0..3).map(|slice| (slice_asset(slice), put(slice))).collect();
+    let mut set = keys.set.clone();
+    set.recipe.assets = Assets::new(hashes, Arc::new(set.store.clone()));
+    let cache = AssetCache::open(&set_dir, &mut set, &[]);
+    let can_read = || [0, 1, 2].map(|slice| set.recipe.assets.read(&slice_asset(slice)).is_ok());
+
+    for slice in 0..4 {
+        cache.fetch(slice).unwrap();
+    }
+    cache.remove(2);
+    flip_a_bit(&set_dir.join("assets").join(slice_asset(1)));
+    fs::rename(&store, &away).unwrap();
+    assert_eq!(can_read(), [true, false, false]);
+    assert!(cache.fetch(0).is_ok() && cache.fetch(1).is_err());
+    fs::rename(&away, &store).unwrap();
+    assert_eq!(can_read(), [true; 3]);
+}
+
+/// The store whose mirrors are these keys' folders.
+fn mirrored(mirrors: [&Keys; 2]) -> KeyStore {
+    KeyStore::open(&mirrors.map(|keys| format!("{}/store", keys.dir.path().display())).join(",")).unwrap()
+}
+
+#[test]
+fn a_manifest_comes_from_whichever_mirror_has_its_digest() {
+    let [other, wanted, absent] = [(); 3].map(|()| Keys::new(Secrecy::Real));
+    let store = mirrored([&other, &wanted]);
+    let open = |keys: &Keys| keys.runtime.block_on(KeySet::open_named(&store, "first", keys.manifest.digest()));
+    assert_eq!(open(&wanted).unwrap().manifest, wanted.manifest);
+    assert!(matches!(&store.problems()[..], [problem] if problem.contains(other.dir.path().to_str().unwrap())));
+    assert!(matches!(open(&absent), Err(Error::Replaced(_))));
+}
+
+#[test]
+fn a_manifest_that_is_a_named_pipe_holds_no_thread() {
+    let [piped, sound] = [(); 2].map(|()| Keys::new(Secrecy::TestSeed));
+    let pipe = piped.dir.path().join("store/manifest.json");
+    fs::remove_file(&pipe).unwrap();
+    assert!(std::process::Command::new("mkfifo").arg(&pipe).status().unwrap().success());
+    // If the pipe kept the only thread, the sound mirror could not be read either.
+    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().max_blocking_threads(1).build().unwrap();
+    let manifest = runtime.block_on(mirrored([&piped, &sound]).manifest());
+    runtime.shutdown_background();
+    assert_eq!(manifest.unwrap(), sound.manifest);
 }
 
 #[test]
@@ -172,14 +294,14 @@ fn a_mutated_manifest_is_refused_or_means_the_same() {
     }
 }
 
-/// The manifest's digest covers the coordinator's key, and names the cache's folder.
+/// The manifest's digest covers the coordinator's key. The SRS names the cache's folder.
 #[test]
 fn the_manifest_and_the_cache_are_pinned() {
     let keys = Keys::new(Secrecy::TestSeed);
-    keys.cache().fetch::<Bn254>(1).unwrap();
+    keys.fetch(&keys.cache(), 1).unwrap();
     let file = keys.cached_file();
     let name = file.strip_prefix(keys.dir.path()).unwrap().to_str().unwrap();
     let manifest = blake3::hash(&fs::read(keys.dir.path().join("store/manifest.json")).unwrap()).to_hex();
-    let pinned = "worker/keys-9e0695f79cfb9b19/1.49634396783e1bcbf14c4c9e5bb7358a0057ec7df5bb9f5de0cc7010f1cfa353";
+    let pinned = "worker/keys-aebc13d8731d2a8d/1.49634396783e1bcbf14c4c9e5bb7358a0057ec7df5bb9f5de0cc7010f1cfa353";
     assert_eq!([name, &manifest[..8]], [pinned, "da0b3030"], "see \"Changing a format\" in CONTRIBUTING.md");
 }

@@ -89,10 +89,12 @@ impl Ledger {
         if !self.is_free(&seat, name, watch) && !is_unfit() {
             return Ok(None);
         }
-        self.progress().await?; // Nobody may lead a ledger that is halted, or waits to be restored.
+        self.all_progress().await?; // Nobody may lead a ledger that is halted, or waits to be restored.
         let epoch = seat.epoch().checked_add(1).ok_or_else(|| Error::Damaged("the epochs have run out".into()))?;
         let mine = encode(&Seat::Held(LeaderRecord { name: name.into(), address: address.into(), epoch }));
-        let bid = Transaction::default().check(SEAT, watch.seat.clone()).check(BEAT, watch.beat.clone());
+        // The bid checks only the seat. A replica with a damaged copy of anything else that it checked would skip it, and
+        // go on taking the old leader's writes.
+        let bid = Transaction::default().check(SEAT, watch.seat.clone());
         self.last_bid.store(epoch, Relaxed);
         // Only a definite success counts. If the write was applied but its answer lost, the next poll finds this
         // coordinator's name in the seat and bids again.

@@ -2,20 +2,33 @@
 
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
+use tokio::sync::Semaphore;
 
 use crate::schema::{Record, Upload};
 use crate::store::Transaction;
 use crate::{Error, Ledger};
 
 impl Ledger {
-    /// Writes a body, each chunk under the checks of `fenced`, and returns how many chunks it took.
-    pub(crate) async fn put_chunks(&self, fenced: &Transaction, upload: Upload, body: &Bytes) -> Result<u32, Error> {
+    /// Writes a body, each chunk under the checks of `fenced`, and returns how many chunks it took. A chunk holds
+    /// one of `permits` while it is on its way.
+    pub(crate) async fn put_chunks(
+        &self,
+        fenced: &Transaction,
+        queue: &str,
+        upload: Upload,
+        body: &Bytes,
+        permits: &Semaphore,
+    ) -> Result<u32, Error> {
         let size = self.options.chunk_bytes;
         let chunks = u32::try_from(body.len().div_ceil(size)).map_err(|_| Error::Full)?;
         let put = |index: u32| async move {
+            let _permit = permits.acquire().await.expect("the semaphore is never closed");
             let start = index as usize * size;
             let chunk = body.slice(start..body.len().min(start + size));
-            self.commit(&fenced.clone().put(upload.chunk(index), chunk)).await?.then_some(()).ok_or(Error::Deposed)
+            self.commit(&fenced.clone().put(upload.chunk(queue, index), chunk))
+                .await?
+                .then_some(())
+                .ok_or(Error::Deposed)
         };
         let puts = stream::iter(0..chunks).map(put).buffer_unordered(self.options.chunks_in_flight);
         puts.try_collect::<()>().await?;
@@ -23,9 +36,9 @@ impl Ledger {
     }
 
     /// A body's chunks put together, or `None` if one is missing.
-    pub(crate) async fn get_chunks(&self, record: Record) -> Result<Option<Bytes>, Error> {
+    pub(crate) async fn get_chunks(&self, queue: &str, record: Record) -> Result<Option<Bytes>, Error> {
         let fetch = |index| async move {
-            let key = record.upload.chunk(index);
+            let key = record.upload.chunk(queue, index);
             match self.retry(|| self.store.peek(&key)).await? {
                 None => self.get(&key).await,
                 found => Ok(found),

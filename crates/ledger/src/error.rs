@@ -1,7 +1,7 @@
 //! The ledger's errors.
 
 use crate::store::StoreError;
-use crate::{BatchId, FORMAT_READ_MAX, Halt};
+use crate::{BatchId, FORMAT_READ_MAX, Halt, QueueName};
 
 /// Why the ledger did not do what it was asked.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -27,6 +27,23 @@ pub enum Error {
         /// The ledger's format.
         found: u32,
     },
+    /// The ledger, or the backup, is from before there were queues. Nothing was written.
+    #[error(
+        "the ledger was written by an earlier tutti, which had no queues; this one cannot read it, and has left it as it \
+         was. To move on: (1) with the earlier tutti, stop submitting, and wait until `tutti status` shows no backlog; \
+         (2) note `last_accepted` in `tutti status --json`, and keep the receipts with `tutti outcomes > FILE`; (3) stop \
+         every node, and move aside the --data-dir of each coordinator and ledger member; (4) with this tutti, run `tutti \
+         ledger restore --last-id LAST_ACCEPTED --data-dir DIR` for an embedded ledger, or start the members, and run `tutti \
+         ledger init` and then that restore with --members; (5) start the coordinators. The ids then go on rising (see \
+         docs/upgrading.md)"
+    )]
+    OlderFormat,
+    /// No queue has ever had this name; or, for a write, the queue is removed.
+    #[error("there is no queue `{0}`; `tutti queue list` shows the queues, and `tutti queue add` adds one")]
+    NoSuchQueue(QueueName),
+    /// The batch was split for keys that take no batches now. Nothing was written.
+    #[error("the queue's keys changed while the batch was being saved; send it again")]
+    KeysChanged,
     /// The outcomes up to this id have been deleted, as the operator asked.
     #[error("the outcomes up to batch {0} have been pruned, by --keep-outcomes; ask only for those after it")]
     Pruned(BatchId),
@@ -37,23 +54,26 @@ pub enum Error {
     )]
     Damaged(String),
     /// No copy of this batch's body matches its digest.
-    #[error("every copy of the body of batch {0} is damaged; run `tutti cancel {0}`, and submit the batch again")]
-    BodyLost(BatchId),
+    #[error(
+        "every copy of the body of batch {1} is damaged; run `tutti cancel {1} --queue {0}`, and submit the batch again"
+    )]
+    BodyLost(QueueName, BatchId),
     /// The store has lost writes that a coordinator saw. Nothing more is read or written until it is restored.
     #[error(
-        "the ledger has gone back: {why}. It is halted, so that no id is used twice. To go on, run `tutti ledger backup \
-         --out FILE`, unless you have a later backup, then `tutti ledger restore --from FILE --last-id {last_id}`, or \
-         a higher id if a client holds one (see docs/ledger.md)",
+        "the ledger has gone back: {why}. It is halted, so that nothing is undone unnoticed, and no id is used twice. To go on, run `tutti ledger backup \
+         --out FILE`, unless you have a later backup, then `tutti ledger restore --from FILE {last_ids}`, or \
+         a higher id if a client holds one. Then repeat every revocation, cancel and change of a queue or its keys that may have been \
+         lost (see docs/ledger.md)",
         why = .0.why,
-        last_id = .0.last_id
+        last_ids = .0.last_ids
     )]
     WentBack(Halt),
-    /// The batch is cancelled, so only [`crate::Term::publish_failure`] can end it. Nothing was written.
+    /// The batch is cancelled, so it can have no proof. Nothing was written.
     #[error("the batch is cancelled, so its outcome must be a failure")]
     Cancelled,
-    /// The keys cannot be changed in that way now. Nothing was written.
+    /// The queue cannot be changed in that way now. Nothing was written.
     #[error("{0}")]
-    KeysUnchanged(String),
+    Unchanged(String),
     /// The caller broke a rule of the interface. Nothing was written.
     #[error("the ledger refused: {0}")]
     Refused(String),

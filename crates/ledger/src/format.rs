@@ -3,37 +3,59 @@
 //! A release writes only what the release before it can read, so the two can share a ledger, and an upgrade can be
 //! taken back. A new format therefore takes two releases: the first learns to read it, and the second writes it.
 
-use crate::schema::{BINDING, Binding, FORMAT, decode, encode};
-use crate::store::Transaction;
-use crate::{Digest, Error, Ledger};
+use std::collections::BTreeMap;
+use std::ops::Range;
 
-/// The format that this release writes. Release 0.1 wrote format 1.
-pub const FORMAT_WRITTEN: u32 = 2;
-/// The newest format that this release reads. It reads every older one too.
-pub const FORMAT_READ_MAX: u32 = 2;
+use bytes::Bytes;
 
-/// Checks the value under `progress/format`, which format 1 lacks.
-pub(crate) fn check(stored: Option<u32>) -> Result<(), Error> {
-    match stored {
-        Some(found) if found > FORMAT_READ_MAX => Err(Error::NewerFormat { found }),
-        _ => Ok(()),
+use crate::schema::{BINDING, Binding, FORMAT, OLD_PROGRESS, decode, encode};
+use crate::store::{Key, Transaction, only};
+use crate::{Error, Ledger};
+
+/// The oldest format that this release reads. Format 1 was release 0.1's, and 2 was never released. Neither has queues.
+pub const FORMAT_READ_MIN: u32 = 3;
+/// The format that this release writes.
+pub const FORMAT_WRITTEN: u32 = 3;
+/// The newest format that this release reads.
+pub const FORMAT_READ_MAX: u32 = 3;
+
+pub(crate) fn check(found: u32) -> Result<(), Error> {
+    match found {
+        ..FORMAT_READ_MIN => Err(Error::OlderFormat),
+        FORMAT_READ_MIN..=FORMAT_READ_MAX => Ok(()),
+        _ => Err(Error::NewerFormat { found }),
     }
 }
 
+/// The keys that tell a ledger's format.
+pub(crate) fn keys() -> Range<Key> {
+    OLD_PROGRESS.into()..only(FORMAT).end
+}
+
+/// Checks a ledger's format, given at least its entries in [`keys`]. A new ledger has none.
+pub(crate) fn check_entries(entries: &BTreeMap<Key, Bytes>) -> Result<(), Error> {
+    // Format 1 does not say which it is.
+    if entries.contains_key(OLD_PROGRESS) {
+        return Err(Error::OlderFormat);
+    }
+    entries.get(FORMAT).map_or(Ok(()), |sealed| check(decode(FORMAT, sealed)?))
+}
+
 impl Ledger {
+    /// Checks that this release can read the ledger. It writes nothing.
+    pub(crate) async fn check_format(&self) -> Result<(), Error> {
+        check_entries(&self.read_all(keys()).await?.into_iter().collect())
+    }
+
     /// Records that the ledger may from now on hold this release's format, which shuts out releases that cannot read it.
-    pub(crate) async fn raise_format(&self, key: Digest) -> Result<(), Error> {
+    pub(crate) async fn raise_format(&self, binding: Binding) -> Result<(), Error> {
         let stored = self.get(FORMAT).await?;
         let format = stored.as_ref().map(|bytes| decode::<u32>(FORMAT, bytes)).transpose()?;
         if format >= Some(FORMAT_WRITTEN) {
             return Ok(());
         }
-        let binding = self.get(BINDING).await?;
-        if [Binding::V1 { key }, Binding::V2 { key }].iter().any(|ours| binding == Some(encode(ours))) {
-            let unchanged = Transaction::default().check(FORMAT, stored).check(BINDING, binding);
-            let raise = unchanged.put(FORMAT, encode(&FORMAT_WRITTEN)).put(BINDING, encode(&Binding::V2 { key }));
-            self.commit(&raise).await?;
-        }
+        let unchanged = Transaction::default().check(FORMAT, stored).check(BINDING, Some(encode(&binding)));
+        self.commit(&unchanged.put(FORMAT, encode(&FORMAT_WRITTEN))).await?;
         // The write fails if another coordinator's came first, and that one may be of an older release.
         let is_raised = self.record::<u32>(FORMAT).await? >= Some(FORMAT_WRITTEN);
         is_raised.then_some(()).ok_or_else(|| Error::Unavailable("it changed while its format was being raised".into()))

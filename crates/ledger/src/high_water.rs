@@ -11,32 +11,20 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
+use crate::revision::Revision;
 use crate::schema::{LastRestore, decode, encode};
-use crate::{Batch, Digest, Progress};
+use crate::{Digest, LastIds};
 
 /// How long an answer waits for the mark to reach the disk. A slower write goes on behind it.
 const SAVE_WAIT_MAX: Duration = Duration::from_millis(500);
 
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Mark {
-    /// The restore that the ledger came from. Progress is comparable only between ledgers from the same one.
+    /// The restore that the ledger came from. Revisions are comparable only between ledgers from the same one.
     pub restore: LastRestore,
-    pub progress: Progress,
-    /// The batch with the last id given out; `None` if there is none, or a restore lost it.
-    pub last_batch: Option<Fingerprint>,
-}
-
-/// Enough of a batch to tell it from any other.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Fingerprint {
-    job: u64,
-    digest: Digest,
-}
-
-impl Fingerprint {
-    pub fn of(batch: &Batch) -> Self {
-        Self { job: batch.job, digest: batch.digest }
-    }
+    pub revision: Revision,
+    /// The last ids given out. No rollback is noticed by them: they only say which ids a restore must skip.
+    pub last_ids: LastIds,
 }
 
 #[derive(Clone, Default)]
@@ -64,30 +52,29 @@ impl HighWater {
     }
 
     pub fn mark(&self) -> Mark {
-        *self.lock()
+        self.lock().clone()
     }
 
     /// Raises the mark to `seen`, and saves it. `judged_by` is the restore of the mark that `seen` was checked against.
-    pub async fn raise(&self, judged_by: LastRestore, seen: Mark) {
+    /// A queue that `seen` has no id for keeps the one that it has.
+    pub async fn raise(&self, judged_by: &LastRestore, seen: Mark) {
         if self.merge(judged_by, seen) {
             let _ = tokio::time::timeout(SAVE_WAIT_MAX, self.save()).await;
         }
     }
 
     /// Says whether the mark has moved. Reads end in any order, so `seen` may be older than the mark.
-    fn merge(&self, judged_by: LastRestore, seen: Mark) -> bool {
+    fn merge(&self, judged_by: &LastRestore, seen: Mark) -> bool {
         let mut mark = self.lock();
-        let before = *mark;
-        if seen.restore == mark.restore {
-            mark.progress.last_published = mark.progress.last_published.max(seen.progress.last_published);
-            if seen.progress.last_accepted > mark.progress.last_accepted {
-                mark.progress.last_accepted = seen.progress.last_accepted;
-                mark.last_batch = seen.last_batch;
-            }
-        } else if judged_by == mark.restore {
-            *mark = seen;
+        let is_later = if seen.restore == mark.restore {
+            seen.revision.number > mark.revision.number
+        } else {
+            *judged_by == mark.restore
+        };
+        if is_later {
+            *mark = Mark { last_ids: seen.last_ids.raised_to(&mark.last_ids), ..seen };
         }
-        *mark != before
+        is_later
     }
 
     async fn save(&self) {

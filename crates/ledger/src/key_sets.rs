@@ -1,4 +1,4 @@
-//! Which keys the cluster proves with, and has proven with. The ledger holds this once an operator has added a second set.
+//! Which keys a queue proves with, and has proven with.
 //!
 //! At most two sets are in service: the current one, and an alternate. A change of keys goes like this:
 //!
@@ -18,11 +18,11 @@ use crate::{BatchId, Digest};
 /// All the sets are one value, and a verifying key has up to 1,120 bytes.
 const SETS_MAX: usize = 200;
 
-/// A set's place in [`KeySets::all`]. The cluster's first set is 0.
-pub type KeySetId = u32;
+/// A set's place in [`KeySets::all`]. A queue's first set is 0.
+pub type KeySetIndex = u32;
 
 /// What the ledger knows of one set of keys.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct KeySetRecord {
     /// Its name in the key store.
     pub name: String,
@@ -36,17 +36,21 @@ pub struct KeySetRecord {
     pub batch_bytes_max: u64,
     /// Sets with the same digest here carry the same kind of state, so their batches form one chain.
     pub chain: Digest,
+    /// Sets with the same number here come from one ceremony and one shape, and so share their slices' keys.
+    pub srs: u64,
+    /// How many slices its circuit uses.
+    pub slices: u32,
     /// The id at which it first took over. No earlier batch is for these keys.
     pub first_id: Option<BatchId>,
 }
 
-/// Every set of keys that the cluster has had, and which are in service.
+/// Every set of keys that a queue has had, and which are in service.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct KeySets {
     /// In the order in which they were added. A set that has been current stays here for ever.
     pub all: Vec<KeySetRecord>,
     /// The set that a new batch is saved under, if it fits.
-    pub current: KeySetId,
+    pub current: KeySetIndex,
     /// The other set in service.
     pub alternate: Option<Alternate>,
 }
@@ -55,9 +59,9 @@ pub struct KeySets {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Alternate {
     /// It was added, and has not been switched to since.
-    Next(KeySetId),
+    Next(KeySetIndex),
     /// It was current until the last switch.
-    Previous(KeySetId),
+    Previous(KeySetIndex),
 }
 
 /// A step in changing keys. Repeating one changes nothing.
@@ -73,33 +77,33 @@ pub enum KeyChange {
 
 impl Alternate {
     /// Which set it is.
-    pub fn id(self) -> KeySetId {
+    pub fn id(self) -> KeySetIndex {
         let (Alternate::Next(id) | Alternate::Previous(id)) = self;
         id
     }
 }
 
-impl std::ops::Index<KeySetId> for KeySets {
+impl std::ops::Index<KeySetIndex> for KeySets {
     type Output = KeySetRecord;
 
-    fn index(&self, id: KeySetId) -> &KeySetRecord {
+    fn index(&self, id: KeySetIndex) -> &KeySetRecord {
         &self.all[id as usize]
     }
 }
 
 impl KeySets {
-    /// A cluster whose keys have never been changed.
+    /// A queue whose keys have never been changed.
     pub fn only(first: KeySetRecord) -> Self {
         KeySets { all: vec![KeySetRecord { first_id: Some(1), ..first }], current: 0, alternate: None }
     }
 
     /// The current set, and then the alternate.
-    pub fn in_service(&self) -> impl Iterator<Item = KeySetId> + use<> {
+    pub fn in_service(&self) -> impl Iterator<Item = KeySetIndex> + use<> {
         std::iter::once(self.current).chain(self.alternate.map(Alternate::id))
     }
 
     /// The sets that take new batches, in the order in which a batch is tried against them.
-    pub fn taking_batches(&self) -> impl Iterator<Item = KeySetId> + use<> {
+    pub fn taking_batches(&self) -> impl Iterator<Item = KeySetIndex> + use<> {
         let previous = self.alternate.filter(|alternate| matches!(alternate, Alternate::Previous(_)));
         std::iter::once(self.current).chain(previous.map(Alternate::id))
     }
@@ -110,7 +114,7 @@ impl KeySets {
         mut self,
         change: KeyChange,
         next_id: BatchId,
-        waiting: impl Iterator<Item = (BatchId, KeySetId)>,
+        waiting: impl Iterator<Item = (BatchId, KeySetIndex)>,
     ) -> Result<Self, String> {
         let alternate_named = |name: &str| self.alternate.map(Alternate::id).filter(|&id| self[id].name == name);
         match change {
@@ -130,11 +134,39 @@ impl KeySets {
                 if let Some((batch, _)) = waiting.filter(|&(_, set)| set == id).last() {
                     return Err(format!("batch {batch} is saved under `{name}`; wait for its outcome, or cancel it"));
                 }
-                self.alternate = None;
-                self.all.retain(|set| set.first_id.is_some()); // Only the last can have gone unused.
+                self.retire_alternate();
             }
         }
         Ok(self)
+    }
+
+    /// The sets of a removed queue that is added again with `keys`, which are then the only ones in service.
+    ///
+    /// Unlike a change of keys, this lets a name stand for other keys than it once did: a queue's folder in the key store
+    /// has the queue's name, whatever keys it holds now.
+    pub(crate) fn resumed_with(mut self, keys: KeySetRecord, next_id: BatchId) -> Result<Self, String> {
+        self.retire_alternate();
+        match self.all.iter().position(|known| known.manifest == keys.manifest) {
+            Some(known) => {
+                self.all[known].name = keys.name;
+                self.current = known as KeySetIndex;
+            }
+            None => self.current = self.push(KeySetRecord { first_id: Some(next_id), ..keys })?,
+        }
+        Ok(self)
+    }
+
+    fn retire_alternate(&mut self) {
+        self.alternate = None;
+        self.all.retain(|set| set.first_id.is_some()); // Only the last can have gone unused.
+    }
+
+    fn push(&mut self, set: KeySetRecord) -> Result<KeySetIndex, String> {
+        if self.all.len() >= SETS_MAX {
+            return Err(format!("a queue has at most {SETS_MAX} sets of keys in its life; add another queue"));
+        }
+        self.all.push(set);
+        Ok(self.all.len() as KeySetIndex - 1)
     }
 
     fn add(&mut self, set: KeySetRecord) -> Result<(), String> {
@@ -147,19 +179,18 @@ impl KeySets {
             return Err(format!("two sets of keys are in service already; run `tutti keys remove {name}` first"));
         }
         let known = self.all.iter().position(is_same);
-        if known.is_none() {
-            if self.all.iter().any(|known| known.name == set.name) {
-                return Err(format!("other keys have had the name `{}`; move these to another folder", set.name));
-            }
-            if let Some(KeySetRecord { name, .. }) = self.all.iter().find(|known| known.manifest == set.manifest) {
-                return Err(format!("the cluster knows these keys as `{name}`; use that name"));
-            }
-            if self.all.len() >= SETS_MAX {
-                return Err(format!("a ledger holds at most {SETS_MAX} sets of keys; start a new one"));
-            }
-            self.all.push(KeySetRecord { first_id: None, ..set });
+        let has_name = |known: &KeySetRecord| known.name == set.name;
+        if has_name(&self[self.current]) || (known.is_none() && self.all.iter().any(has_name)) {
+            return Err(format!("other keys have had the name `{}`; move these to another folder", set.name));
         }
-        self.alternate = Some(Alternate::Next(known.unwrap_or(self.all.len() - 1) as KeySetId));
+        let index = match (known, self.all.iter().find(|known| known.manifest == set.manifest)) {
+            (Some(known), _) => known as KeySetIndex,
+            (None, Some(KeySetRecord { name, .. })) => {
+                return Err(format!("this queue knows these keys as `{name}`; use that name"));
+            }
+            (None, None) => self.push(KeySetRecord { first_id: None, ..set })?,
+        };
+        self.alternate = Some(Alternate::Next(index));
         Ok(())
     }
 }
@@ -180,6 +211,8 @@ mod tests {
             is_insecure: false,
             batch_bytes_max: 0,
             chain: [0; 32],
+            srs: 0,
+            slices: 1,
             first_id: None,
         }
     }

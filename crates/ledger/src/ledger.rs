@@ -1,6 +1,5 @@
-//! Opening the ledger, and all that any coordinator may read.
+//! Opening the ledger, and reading and writing its store within deadlines.
 
-use std::collections::BTreeMap;
 use std::ops::Range;
 use std::path::Path;
 use std::sync::Arc;
@@ -11,12 +10,12 @@ use std::time::Duration;
 use bytes::Bytes;
 use serde::de::DeserializeOwned;
 use tokio::time::{Instant, sleep, timeout_at};
+use tutti_protocol::LedgerId;
 
 use crate::high_water::HighWater;
-use crate::rollback::CompareBatch;
-use crate::schema::{self, BINDING, Binding, KEY_SETS, PROGRESS, Record, SEAT, Seat, decode, encode};
+use crate::schema::{BINDING, Binding, FORMAT, SEAT, Seat, decode, encode};
 use crate::store::{EmbeddedStore, EtcdStore, Key, Store, StoreError, Transaction, only};
-use crate::{Address, Batch, BatchId, Digest, Error, KeySets, LeaderRecord, Progress, credentials};
+use crate::{Address, Digest, Error, FORMAT_WRITTEN, LeaderRecord, credentials, format};
 
 /// The most entries asked of the store at once.
 pub(crate) const PAGE_ENTRIES_MAX: usize = 256;
@@ -29,14 +28,16 @@ const RETRY_PAUSE: Duration = Duration::from_millis(50);
 pub struct Options {
     /// Bodies are saved in chunks of this size.
     pub chunk_bytes: usize,
-    /// How many chunks are on their way at once. More fill the link; fewer let small writes through sooner.
+    /// How many chunks of one queue's are on their way at once. More fill the link; fewer let small writes through sooner.
     pub chunks_in_flight: usize,
-    /// A batch is refused if the bodies that wait for an outcome would pass this.
+    /// A batch is refused if its queue's waiting bodies would pass their share of this. Queues have equal shares.
     pub backlog_bytes_max: u64,
     /// How long a leader may be silent before a standby takes over. `None` where there can be no standby.
     pub takeover_after: Option<Duration>,
     /// How long one read or write may take, retries included.
     pub deadline: Duration,
+    /// Makes the id of a new ledger. A test can fix it.
+    pub new_id: fn() -> LedgerId,
 }
 
 impl Default for Options {
@@ -47,6 +48,7 @@ impl Default for Options {
             backlog_bytes_max: 2 << 30,
             takeover_after: Some(Duration::from_millis(1200)),
             deadline: Duration::from_secs(5),
+            new_id: crate::identity::random_id,
         }
     }
 }
@@ -62,16 +64,28 @@ pub struct Ledger {
     /// is new.
     pub(crate) is_bound: Arc<AtomicBool>,
     pub(crate) high_water: HighWater,
+    pub(crate) is_embedded: bool,
 }
 
 impl Ledger {
     /// The ledger in any store.
     pub fn new(store: Arc<dyn Store>, options: Options) -> Self {
-        Self { store, options, last_bid: Arc::default(), is_bound: Arc::default(), high_water: HighWater::default() }
+        Self {
+            store,
+            options,
+            last_bid: Arc::default(),
+            is_bound: Arc::default(),
+            high_water: HighWater::default(),
+            is_embedded: false,
+        }
     }
 
     /// The ledger of a lone coordinator, in `dir`, which is made if need be.
     pub fn embedded(dir: &Path) -> Result<Self, Error> {
+        // The file of a ledger that is refused stays exactly as it was.
+        if let Some(entries) = EmbeddedStore::read_closed(dir, format::keys()) {
+            format::check_entries(&entries.into_iter().collect())?;
+        }
         let options = Options {
             chunk_bytes: (4 << 20) - 4096, // redb rounds a value and its header up to a power of two.
             chunks_in_flight: 1,
@@ -79,7 +93,7 @@ impl Ledger {
             deadline: Duration::from_secs(60),
             ..Options::default()
         };
-        Ok(Self::new(Arc::new(EmbeddedStore::open(dir)?), options))
+        Ok(Self { is_embedded: true, ..Self::new(Arc::new(EmbeddedStore::open(dir)?), options) })
     }
 
     /// The ledger in etcd, reached with the credentials in `dir`. It connects when first used.
@@ -95,21 +109,23 @@ impl Ledger {
     /// Ties a new ledger to a verifying key's digest, or checks that it is tied to this one and has not gone back.
     /// Call it before the rest, and again after losing contact with the store.
     pub async fn bind(&self, key: Digest) -> Result<(), Error> {
+        self.check_format().await?;
         if self.get(BINDING).await?.is_none() {
-            self.progress().await?; // An empty store is not new if its ids are remembered.
-            let progress = self.get(PROGRESS).await?; // A restore with no backup leaves one.
-            let bind = Transaction::default().check(BINDING, None).put(BINDING, encode(&Binding::V2 { key }));
-            let kept = progress.clone().unwrap_or_else(|| encode(&Progress::default()));
-            self.commit(&bind.check(PROGRESS, progress).put(PROGRESS, kept)).await?;
+            self.all_progress().await?; // An empty store is not new if its changes are remembered.
+            let format = self.get(FORMAT).await?; // A restore with no backup leaves one.
+            let binding = Binding::Bound { key, id: (self.options.new_id)() };
+            let bind = Transaction::default().check(BINDING, None).put(BINDING, encode(&binding));
+            let kept = format.clone().unwrap_or_else(|| encode(&FORMAT_WRITTEN));
+            self.commit(&bind.check(FORMAT, format).put(FORMAT, kept)).await?;
         }
         match self.record(BINDING).await? {
-            Some(Binding::V1 { key: bound } | Binding::V2 { key: bound }) if bound == key => {
-                self.checked_progress(CompareBatch::Always).await?;
-                self.raise_format(key).await?;
+            Some(binding @ Binding::Bound { key: bound, .. }) if bound == key => {
+                self.all_progress().await?;
+                self.raise_format(binding).await?;
                 self.is_bound.store(true, Relaxed);
                 Ok(())
             }
-            Some(Binding::V1 { key: bound } | Binding::V2 { key: bound }) => Err(Error::OtherKey(hex::encode(bound))),
+            Some(Binding::Bound { key: bound, .. }) => Err(Error::OtherKey(hex::encode(bound))),
             Some(Binding::Restoring) | None => Err(Error::Refused("a restore has not finished; run it again".into())),
         }
     }
@@ -123,72 +139,8 @@ impl Ledger {
     pub async fn leader(&self) -> Result<Option<LeaderRecord>, Error> {
         match self.record(SEAT).await? {
             Some(Seat::Held(leader)) => Ok(Some(leader)),
-            Some(Seat::Vacant { .. }) | None => self.progress().await.map(|_| None), // A halt vacates the seat.
+            Some(Seat::Vacant { .. }) | None => self.all_progress().await.map(|_| None), // A halt vacates the seat.
         }
-    }
-
-    /// The cluster's sets of keys; `None` if it has never had more than its first.
-    pub async fn key_sets(&self) -> Result<Option<KeySets>, Error> {
-        self.record(KEY_SETS).await
-    }
-
-    /// The batch with this id; `None` if the id was never given out, or if the batch is pruned or a restore lost it.
-    pub async fn batch(&self, id: BatchId) -> Result<Option<Batch>, Error> {
-        Ok(self.record::<Record>(&schema::batch(id)).await?.map(|record| record.batch))
-    }
-
-    /// The batches with these ids, in order, but for those that are pruned or that a restore lost.
-    pub async fn batches(&self, ids: Range<BatchId>) -> Result<Vec<(BatchId, Batch)>, Error> {
-        let entries = self.read_all(schema::batch(ids.start)..schema::batch(ids.end)).await?;
-        entries.iter().map(|(key, value)| Ok((schema::id_in(key)?, decode::<Record>(key, value)?.batch))).collect()
-    }
-
-    /// The body, checked against its digest; `None` if there is no such batch, or its outcome is published.
-    pub async fn body(&self, id: BatchId) -> Result<Option<Bytes>, Error> {
-        let Some(record) = self.record::<Record>(&schema::batch(id)).await? else { return Ok(None) };
-        let body = self.get_chunks(record).await?.filter(|body| crate::digest(body) == record.batch.digest);
-        if self.stored_progress().await?.last_published >= id {
-            return Ok(None);
-        }
-        if body.is_some() { Ok(body) } else { self.body_from_replicas(id, record).await }
-    }
-
-    /// The outcome of this id, once it is published. Once it is pruned, that is an error.
-    pub async fn outcome(&self, id: BatchId) -> Result<Option<Bytes>, Error> {
-        let Some(before) = id.checked_sub(1) else { return Ok(None) };
-        Ok(self.outcomes_after(before, 1).await?.pop().map(|(_, outcome)| outcome))
-    }
-
-    /// The published outcomes after `id`, in order and with no gaps: all of them, or the first `limit`.
-    /// It is an error if the first is pruned.
-    pub async fn outcomes_after(&self, id: BatchId, limit: usize) -> Result<Vec<(BatchId, Bytes)>, Error> {
-        let last = self.progress().await?.last_published.min(id.saturating_add(limit as u64));
-        if last <= id {
-            return Ok(Vec::new());
-        }
-        let entries = self.read_all(schema::outcome(id + 1)..only(&schema::outcome(last)).end).await?;
-        if entries.len() as u64 != last - id {
-            return Err(match self.last_pruned().await? {
-                pruned if pruned > id => Error::Pruned(pruned),
-                _ => Error::Damaged(format!("an outcome between {id} and {last} is missing")),
-            });
-        }
-        (id + 1..=last).zip(entries).map(|(id, (key, sealed))| Ok((id, schema::unseal(&key, &sealed)?))).collect()
-    }
-
-    /// The id and the body's digest of the batch that was saved with this key.
-    pub async fn find(&self, idempotency_key: &str) -> Result<Option<(BatchId, Digest)>, Error> {
-        self.record(&schema::request(idempotency_key)).await
-    }
-
-    /// The batches that wait for an outcome.
-    pub(crate) async fn backlog(&self, progress: Progress) -> Result<BTreeMap<BatchId, Record>, Error> {
-        if progress.last_published >= progress.last_accepted {
-            return Ok(BTreeMap::new());
-        }
-        let keys = schema::batch(progress.last_published + 1)..schema::batch(progress.last_accepted.saturating_add(1));
-        let entries = self.read_all(keys).await?;
-        entries.iter().map(|(key, value)| Ok((schema::id_in(key)?, decode(key, value)?))).collect()
     }
 
     pub(crate) async fn record<T: DeserializeOwned>(&self, key: &str) -> Result<Option<T>, Error> {

@@ -4,7 +4,7 @@
 //! reader can tell an outcome that was pruned from one that is lost. Idempotency keys stay: a repeated request must
 //! never get a second id, however late it comes.
 
-use crate::schema::{self, PRUNED, decode, encode};
+use crate::schema::{self, encode};
 use crate::store::Transaction;
 use crate::{BatchId, Error, Ledger};
 
@@ -12,26 +12,22 @@ use crate::{BatchId, Error, Ledger};
 const STEP_IDS_MAX: u64 = 1000;
 
 impl Ledger {
-    /// The last id whose outcome has been pruned; 0 if none has.
-    pub async fn last_pruned(&self) -> Result<BatchId, Error> {
-        Ok(self.record(PRUNED).await?.unwrap_or_default())
+    /// The queue's last id whose outcome has been pruned; 0 if none has.
+    pub async fn last_pruned(&self, queue: &str) -> Result<BatchId, Error> {
+        Ok(self.queue_entry(queue, &schema::pruned(queue)).await?.unwrap_or_default())
     }
 
-    /// Prunes the ids up to `last`, which must have their outcomes. Each write has the checks of `fenced`.
-    pub(crate) async fn prune(&self, fenced: &Transaction, last: BatchId) -> Result<(), Error> {
-        loop {
-            let stored = self.get(PRUNED).await?;
-            let pruned: BatchId = stored.as_ref().map_or(Ok(0), |bytes| decode(PRUNED, bytes))?;
-            if pruned >= last {
-                return Ok(());
-            }
-            let next = last.min(pruned.saturating_add(STEP_IDS_MAX));
-            let mut step = fenced.clone().check(PRUNED, stored).put(PRUNED, encode(&next));
-            // From id 0, since a repair that overlapped an earlier step may have written a value back.
-            step.deletes.extend([schema::batch, schema::outcome].map(|key| key(0)..key(next + 1)));
-            if !self.commit(&step).await? && self.last_pruned().await? < next {
-                return Err(Error::Deposed);
-            }
+    /// The next step in pruning the ids up to `last`, which must have their outcomes. `None` if they
+    /// are all pruned.
+    pub(crate) async fn pruning_step(&self, queue: &str, last: BatchId) -> Result<Option<Transaction>, Error> {
+        let pruned = self.last_pruned(queue).await?;
+        if pruned >= last {
+            return Ok(None);
         }
+        let next = last.min(pruned.saturating_add(STEP_IDS_MAX));
+        let mut step = Transaction::default().put(schema::pruned(queue), encode(&next));
+        // From id 0, since a repair that overlapped an earlier step may have written a value back.
+        step.deletes.extend([schema::batch, schema::outcome].map(|key| key(queue, 0)..key(queue, next + 1)));
+        Ok(Some(step))
     }
 }

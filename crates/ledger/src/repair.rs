@@ -14,9 +14,9 @@ use bytes::Bytes;
 use futures::future::join_all;
 
 use crate::ledger::PAGE_ENTRIES_MAX;
-use crate::schema::{self, Record, SEAT};
+use crate::schema::{self, Record, SEAT, Standing};
 use crate::store::{Key, Transaction, only};
-use crate::{BatchId, Error, Ledger};
+use crate::{BatchId, Error, Ledger, QueueName};
 
 type Entries = Vec<(Key, Bytes)>;
 
@@ -33,7 +33,7 @@ pub struct Damage {
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Item {
     /// The body of a batch that waits.
-    Body(BatchId),
+    Body(QueueName, BatchId),
     /// The value under any other key.
     Value(Key),
 }
@@ -42,7 +42,7 @@ impl fmt::Display for Damage {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         write!(f, "member {} has a damaged copy of ", self.replica)?;
         match &self.item {
-            Item::Body(id) => write!(f, "the body of batch {id}; run `tutti ledger repair`"),
+            Item::Body(queue, id) => write!(f, "the body of batch {id} of `{queue}`; run `tutti ledger repair`"),
             Item::Value(key) if schema::is_written_once(key) => write!(f, "{key}; run `tutti ledger repair`"),
             Item::Value(key) => write!(f, "{key}; restart that member, and it copies the ledger afresh"),
         }
@@ -52,6 +52,10 @@ impl fmt::Display for Damage {
 impl Ledger {
     /// Reads every replica's copy of everything, and lists the damaged ones. It changes nothing.
     pub async fn scrub(&self) -> Result<Vec<Damage>, Error> {
+        match self.check_format().await {
+            Ok(()) | Err(Error::Damaged(_)) => {} // The damage is listed below.
+            Err(error) => return Err(error),
+        }
         let mut found = Vec::new();
         for replica in 0..self.store.replicas() {
             found.extend(self.scrub_replica(replica).await?.into_iter().map(|item| Damage { replica, item }));
@@ -65,15 +69,18 @@ impl Ledger {
             let note = |page: Entries| damaged.extend(unsound(&page).cloned().map(Item::Value));
             self.scan_replica(replica, keys, PAGE_ENTRIES_MAX, note).await?;
         }
-        // Damaged progress is on the list by now, and hides the backlog only if it is on the replica that answers.
-        let progress = match self.stored_progress().await {
-            Err(Error::Damaged(_)) => return Ok(damaged),
-            progress => progress?,
-        };
-        for (id, record) in self.backlog(progress).await? {
-            let is_whole = is_body(&self.chunks_on(replica, record).await?, record);
-            if !is_whole && self.stored_progress().await?.last_published < id {
-                damaged.push(Item::Body(id));
+        // A damaged record is on the list by now. It hides its queue's bodies only if no replica has it whole.
+        for (queue, standing) in self.standings().await? {
+            let Ok(Standing { progress, .. }) = standing else { continue };
+            let backlog = match self.backlog(&queue, progress).await {
+                Err(Error::Damaged(_)) => continue,
+                backlog => backlog?,
+            };
+            for (id, record) in backlog {
+                let is_whole = is_body(&self.chunks_on(replica, &queue, record).await?, record);
+                if !is_whole && !self.is_published(&queue, id).await? {
+                    damaged.push(Item::Body(queue.clone(), id));
+                }
             }
         }
         Ok(damaged)
@@ -82,8 +89,8 @@ impl Ledger {
     /// Writes an item again from a good copy, if there is one and the item never changes. A scrub shows what is left.
     pub async fn repair(&self, item: &Item) -> Result<(), Error> {
         match item {
-            Item::Body(id) => match self.record::<Record>(&schema::batch(*id)).await? {
-                Some(record) => self.body_from_replicas(*id, record).await.map(drop),
+            Item::Body(queue, id) => match self.record::<Record>(&schema::batch(queue, *id)).await? {
+                Some(record) => self.body_from_replicas(queue, *id, record).await.map(drop),
                 None => Ok(()),
             },
             Item::Value(key) => self.value_from_replicas(key).await.map(drop),
@@ -93,10 +100,9 @@ impl Ledger {
     /// Replaces each value that fails its checksum by another replica's, if one has it whole.
     pub(crate) async fn replace_damaged(&self, entries: &mut Entries) -> Result<(), Error> {
         for (key, value) in entries {
-            // Transactions check keys such as `seat` and `progress`, so a replica with a bad copy of one has begun to
+            // Transactions check keys such as `seat`, so a replica with a bad copy of one has begun to
             // diverge from the others. That must stay an error until the member is restarted.
-            let is_content = schema::contents().iter().any(|keys| keys.contains(key));
-            if self.store.replicas() > 1 && is_content && schema::unseal(key, value).is_err() {
+            if self.store.replicas() > 1 && schema::is_never_checked(key) && schema::unseal(key, value).is_err() {
                 *value = self.value_from_replicas(key).await?.unwrap_or_default();
             }
         }
@@ -115,16 +121,21 @@ impl Ledger {
     }
 
     /// The body from whichever replica has it whole; `None` if its outcome has been published meanwhile.
-    pub(crate) async fn body_from_replicas(&self, id: BatchId, record: Record) -> Result<Option<Bytes>, Error> {
+    pub(crate) async fn body_from_replicas(
+        &self,
+        queue: &str,
+        id: BatchId,
+        record: Record,
+    ) -> Result<Option<Bytes>, Error> {
         let fence = self.present_fence().await?;
-        let copies = join_all((0..self.store.replicas()).map(|replica| self.chunks_on(replica, record))).await;
-        if self.stored_progress().await?.last_published >= id {
+        let copies = join_all((0..self.store.replicas()).map(|replica| self.chunks_on(replica, queue, record))).await;
+        if self.is_published(queue, id).await? {
             return Ok(None);
         }
         let Some(good) = copies.iter().flatten().find(|chunks| is_body(chunks, record)) else {
             return Err(match copies.iter().position(Result::is_err) {
                 Some(silent) => Error::Unavailable(format!("only member {silent} may have batch {id} undamaged")),
-                None => Error::BodyLost(id),
+                None => Error::BodyLost(queue.into(), id),
             });
         };
         for (index, chunk @ (key, value)) in good.iter().enumerate() {
@@ -151,9 +162,9 @@ impl Ledger {
         }
     }
 
-    async fn chunks_on(&self, replica: usize, record: Record) -> Result<Entries, Error> {
+    async fn chunks_on(&self, replica: usize, queue: &str, record: Record) -> Result<Entries, Error> {
         let mut chunks = Vec::new();
-        let keys = record.upload.until(record.upload.next());
+        let keys = record.upload.until(queue, record.upload.next());
         self.scan_replica(replica, keys, self.options.chunks_in_flight, |page| chunks.extend(page)).await?;
         Ok(chunks)
     }

@@ -13,15 +13,14 @@ use crate::{Error, Ledger};
 const REVOKED_MAX: usize = 4096;
 
 impl Ledger {
-    /// Adds a worker's name to the revoked ones, in a write that has the checks of `fenced`.
-    pub(crate) async fn revoke(&self, fenced: Transaction, worker: &str) -> Result<(), Error> {
+    /// The write that revokes a worker's name.
+    pub(crate) async fn revocation(&self, worker: &str) -> Result<Transaction, Error> {
         let revoked = self.revoked().await?;
         if revoked.len() >= REVOKED_MAX && !revoked.contains(worker) {
             let advice = "to shut out more, rotate the authorities";
             return Err(Error::Refused(format!("{REVOKED_MAX} workers are revoked already; {advice}")));
         }
-        let is_written = self.commit(&fenced.put(schema::revocation(worker), seal(&[]))).await?;
-        if is_written { Ok(()) } else { Err(Error::Deposed) }
+        Ok(Transaction::default().put(schema::revocation(worker), seal(&[])))
     }
 
     /// Every name that has been revoked.

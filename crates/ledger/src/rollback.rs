@@ -1,8 +1,8 @@
 //! Refusing a ledger that has gone back.
 //!
 //! One old disk of three is survived. With two, or with an old embedded file, the store works but lacks its last
-//! writes, and would give their ids out again. Only a coordinator can tell: it compares the ledger's progress with its
-//! own high-water [`Mark`] at every read.
+//! writes, so it would give their ids out again, or admit a revoked worker. Only a coordinator can tell: it compares
+//! the ledger's [`Revision`] with its own high-water [`Mark`] at every read.
 //!
 //! Whoever sees a rollback writes a [`Halt`] into the ledger. That deposes the leader, and stops the coordinators that
 //! remember nothing. Only a restore that skips the lost ids lifts it.
@@ -13,79 +13,63 @@ use std::sync::atomic::Ordering::Relaxed;
 use bytes::Bytes;
 use serde::de::DeserializeOwned;
 
-use crate::high_water::{Fingerprint, Mark};
-use crate::schema::{BINDING, Binding, FORMAT, HALT, LastRestore, PROGRESS, RESTORE, SEAT, Seat, decode, encode};
+use crate::high_water::Mark;
+use crate::reads::{ByQueue, by_queue};
+use crate::revision::Revision;
+use crate::schema::{
+    self, BINDING, Binding, FORMAT, HALT, OLD_PROGRESS, RESTORE, REVISION, SEAT, Seat, Standing, decode, encode,
+};
 use crate::store::{Key, Transaction, only};
-use crate::{BatchId, Error, Halt, Ledger, Progress, format};
+use crate::{Error, Halt, LastIds, Ledger, format};
 
-/// When to check that the last id in the mark still names the same batch, which costs one more read.
-#[derive(Clone, Copy, PartialEq)]
-pub(crate) enum CompareBatch {
-    Always,
-    IfNewIds,
-}
-
-/// The key `progress` and those under it, as one read found them.
+/// The keys under `progress/`, as one read found them.
 struct ProgressKeys(BTreeMap<Key, Bytes>);
 
 impl Ledger {
-    /// The last id given out, and the last with an outcome. It is an error if the ledger is behind what this
-    /// coordinator, or any other, has seen of it.
-    pub async fn progress(&self) -> Result<Progress, Error> {
-        self.checked_progress(CompareBatch::IfNewIds).await
-    }
-
-    pub(crate) async fn checked_progress(&self, compare: CompareBatch) -> Result<Progress, Error> {
+    /// Every queue's standing, from one read. It is an error if the ledger is behind what this coordinator, or any
+    /// other, has seen of it.
+    pub(crate) async fn checked_standings(&self) -> Result<ByQueue<Standing>, Error> {
         // The mark is taken before the read, so a ledger that has not gone back cannot be behind it.
         let mark = self.high_water.mark();
         let progress_keys =
-            ProgressKeys(self.read_all(PROGRESS.into()..only(RESTORE).end).await?.into_iter().collect());
-        format::check(progress_keys.record(FORMAT)?)?;
-        let stored: Option<Progress> = progress_keys.record(PROGRESS)?;
-        let restore: LastRestore = progress_keys.record(RESTORE)?.unwrap_or_default();
-        let progress = stored.unwrap_or_default();
-        let has_new_ids = progress.last_accepted > mark.progress.last_accepted;
-        let last_id = progress.last_accepted.max(mark.progress.last_accepted);
+            ProgressKeys(self.read_all(OLD_PROGRESS.into()..only(REVISION).end).await?.into_iter().collect());
+        format::check_entries(&progress_keys.0)?;
+        let is_empty = [FORMAT, REVISION].iter().all(|&key| !progress_keys.0.contains_key(key));
+        let standings =
+            by_queue(progress_keys.0.range(schema::standings()).map(|(key, value)| (key.clone(), value.clone())));
+        let found = Mark {
+            restore: progress_keys.record(RESTORE)?.unwrap_or_default(),
+            revision: progress_keys.record::<Revision>(REVISION)?.unwrap_or_default(),
+            last_ids: LastIds::of_standings(&standings),
+        };
+        let last_ids = found.last_ids.clone().raised_to(&mark.last_ids);
 
         if let Some(halt) = progress_keys.record::<Halt>(HALT)? {
-            let is_enough = halt.last_id >= last_id;
+            let is_enough = last_ids.first_beyond(&halt.last_ids).is_none();
             return Err(if is_enough {
                 Error::WentBack(halt)
             } else {
-                self.halt(&progress_keys, halt.why, last_id).await
+                self.halt(&progress_keys, halt.why, last_ids.raised_to(&halt.last_ids)).await
             });
         }
-        if let Some(why) = shortfall(&mark, stored, restore) {
-            return Err(self.halt(&progress_keys, why, last_id).await);
+        if let Some(why) = shortfall(&mark, (!is_empty).then_some(&found)) {
+            return Err(self.halt(&progress_keys, why, last_ids).await);
         }
-        if stored.is_none() && self.is_bound.load(Relaxed) {
+        if is_empty && self.is_bound.load(Relaxed) {
             return Err(Error::Damaged("it has become empty".into()));
         }
         // A ledger may have gone back and then grown again, under coordinators that remembered nothing.
-        let marked_id = mark.progress.last_accepted;
-        let compares = restore == mark.restore && (has_new_ids || compare == CompareBatch::Always);
-        if compares && self.contradicts(&mark).await? {
-            return Err(self.halt(&progress_keys, format!("id {marked_id} has gone to a second batch"), last_id).await);
+        if found.restore == mark.restore && self.has_forked_from(mark.revision, found.revision).await? {
+            let why = format!("its change {} is not the one that was saved as such", mark.revision.number);
+            return Err(self.halt(&progress_keys, why, last_ids).await);
         }
-        let is_same_batch = restore == mark.restore && !has_new_ids;
-        let last_batch = if is_same_batch { mark.last_batch } else { self.fingerprint(progress.last_accepted).await? };
-        self.high_water.raise(mark.restore, Mark { restore, progress, last_batch }).await;
-        Ok(progress)
-    }
-
-    /// Whether the mark's last id names another batch now. Of a batch that is pruned, that cannot be told.
-    async fn contradicts(&self, mark: &Mark) -> Result<bool, Error> {
-        let id = mark.progress.last_accepted;
-        Ok(self.fingerprint(id).await? != mark.last_batch && self.last_pruned().await? < id)
-    }
-
-    async fn fingerprint(&self, id: BatchId) -> Result<Option<Fingerprint>, Error> {
-        Ok(if id == 0 { None } else { self.batch(id).await?.as_ref().map(Fingerprint::of) })
+        self.high_water.raise(&mark.restore, found).await;
+        Ok(standings)
     }
 
     /// Tries to halt the ledger, and returns the error to give either way. If it fails, the next read tries again.
-    async fn halt(&self, progress_keys: &ProgressKeys, why: String, last_id: BatchId) -> Error {
-        let halt = Halt { why, last_id };
+    async fn halt(&self, progress_keys: &ProgressKeys, why: String, last_ids: LastIds) -> Error {
+        let halt = Halt { why, last_ids };
         if let Err(error) = self.write_halt(progress_keys, &halt).await {
             tracing::warn!(%error, "cannot halt the ledger yet");
         }
@@ -100,37 +84,34 @@ impl Ledger {
             return Ok(());
         }
         let epoch = seat.as_ref().map(|seat| decode::<Seat>(SEAT, seat)).transpose()?.map_or(0, |seat| seat.epoch());
+        // The restore that lifts this halt takes a higher epoch, so it counts as the latest whatever its clock says.
+        let epoch = epoch.max(self.high_water.mark().restore.epoch);
         let vacant = Seat::Vacant { epoch: epoch.saturating_add(1) };
         let mut write = Transaction::default().check(SEAT, seat).check(BINDING, binding);
-        for key in [PROGRESS, HALT, RESTORE] {
+        for key in [FORMAT, HALT, RESTORE, REVISION] {
             write = write.check(key, progress_keys.0.get(key).cloned());
         }
         self.commit(&write.put(HALT, encode(halt)).put(SEAT, encode(&vacant))).await?;
         Ok(())
     }
-
-    /// The progress with no check, for work that must go on in a halted ledger.
-    pub(crate) async fn stored_progress(&self) -> Result<Progress, Error> {
-        Ok(self.record(PROGRESS).await?.unwrap_or_default())
-    }
 }
 
-/// How the ledger falls short of the mark, if it does.
-fn shortfall(mark: &Mark, stored: Option<Progress>, restore: LastRestore) -> Option<String> {
-    let seen = mark.progress;
-    let Some(found) = stored else {
-        return (seen.last_accepted > 0).then(|| format!("it is empty, and id {} was given out", seen.last_accepted));
+/// How the ledger falls short of the mark, if it does. `found` is `None` for an empty ledger.
+fn shortfall(mark: &Mark, found: Option<&Mark>) -> Option<String> {
+    let Some(found) = found else {
+        return (*mark != Mark::default()).then(|| "it is empty, and it was not before".into());
     };
-    // A restore may take outcomes back, since the batches that waited in the backup are proven again.
-    let is_restored = restore != mark.restore;
-    let last_safe_id = if is_restored { restore.last_id } else { found.last_accepted };
-    if last_safe_id < seen.last_accepted {
-        Some(format!("it holds ids only up to {last_safe_id}, and id {} was given out", seen.last_accepted))
-    } else if !is_restored && found.last_published < seen.last_published {
-        Some(format!("its outcomes end at {}, and {} was published", found.last_published, seen.last_published))
-    } else {
-        None
+    if found.restore == mark.restore {
+        let (held, seen) = (found.revision.number, mark.revision.number);
+        return (held < seen).then(|| format!("it holds changes only up to {held}, and change {seen} was saved"));
     }
+    // A restore takes changes back on purpose. But it must skip every id that was given out.
+    if found.restore.epoch < mark.restore.epoch {
+        return Some("it is from before the last restore".into());
+    }
+    let (queue, seen) = mark.last_ids.first_beyond(&found.restore.last_ids)?;
+    let skipped = found.restore.last_ids.of(&queue);
+    Some(format!("`{queue}` was restored with ids only up to {skipped}, and id {seen} was given out"))
 }
 
 impl ProgressKeys {

@@ -6,11 +6,11 @@ use std::fs;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use common::batch;
+use common::*;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
-use tutti_ledger::store::{MemoryStore, Transaction};
-use tutti_ledger::{Error, Ledger, Options, Progress, digest};
+use tutti_ledger::store::{MemoryStore, Transaction, only};
+use tutti_ledger::*;
 
 fn in_memory() -> (Arc<MemoryStore>, Ledger) {
     let store = Arc::new(MemoryStore::default());
@@ -20,21 +20,24 @@ fn in_memory() -> (Arc<MemoryStore>, Ledger) {
 /// Batch 1 is published, and batch 2 waits.
 async fn fill(ledger: &Ledger) {
     ledger.bind([1; 32]).await.unwrap();
-    let term = ledger.campaign("a", "here").await;
+    let term = lead(ledger, "a", "here").await;
     term.accept(batch(1, 150, None)).await.unwrap();
     term.accept(batch(2, 150, Some("k"))).await.unwrap();
-    term.publish(1, "one".into()).await.unwrap();
+    prove(&term, 1, "one".into()).await.unwrap();
     term.resign().await;
 }
 
 async fn check(ledger: &Ledger) -> Result<(), Error> {
     ledger.bind([1; 32]).await?;
-    assert_eq!(ledger.progress().await?, Progress { last_accepted: 2, last_published: 1 });
+    assert_eq!(ledger.progress(QUEUE).await?, Progress { last_accepted: 2, last_published: 1 });
+    // A queue whose record is damaged is left out of the list.
+    let queue = ledger.queues().await?.pop().ok_or(Error::Damaged("no queue is listed".into()))?;
+    assert_eq!(queue.sets, KeySets::only(keys("first")));
     assert_eq!(ledger.leader().await?, None);
-    assert_eq!(ledger.batch(1).await?.unwrap().job, 1);
-    assert_eq!(ledger.outcomes_after(0, 9).await?, [(1, "one".into())]);
-    assert_eq!(ledger.body(2).await?, Some(batch(2, 150, None).body));
-    assert_eq!(ledger.find("k").await?, Some((2, batch(2, 150, None).digest)));
+    assert_eq!(ledger.batch(QUEUE, 1).await?.unwrap().job, 1);
+    assert_eq!(ledger.outcomes_after(QUEUE, 0, 9).await?, [(1, "one".into())]);
+    assert_eq!(ledger.body(QUEUE, 2).await?, Some(batch(2, 150, None).body));
+    assert_eq!(ledger.find(QUEUE, "k").await?, Some((2, batch(2, 150, None).digest)));
     Ok(())
 }
 
@@ -57,7 +60,12 @@ async fn a_damaged_value_is_noticed() {
             let mut damaged = value.to_vec();
             mutate(&mut damaged, &mut rng);
             store.apply(Transaction::default().put(&key, damaged.into()));
-            assert!(matches!(check(&ledger).await, Err(Error::Damaged(_) | Error::BodyLost(2))), "{key}");
+            if key.starts_with("revision/") {
+                // Only a coordinator whose mark is that old reads it, so it takes a scrub to notice.
+                assert_eq!(ledger.scrub().await, Ok(vec![Damage { replica: 0, item: Item::Value(key.clone()) }]));
+            } else {
+                assert!(matches!(check(&ledger).await, Err(Error::Damaged(_) | Error::BodyLost(_, 2))), "{key}");
+            }
         }
         store.apply(Transaction::default().put(key, value));
     }
@@ -75,15 +83,15 @@ async fn a_damaged_backup_restores_nothing() {
         let ((store, ledger), mut bytes) = (in_memory(), whole.clone());
         mutate(&mut bytes, &mut rng);
         fs::write(&path, &bytes).unwrap();
-        assert!(ledger.restore(Some(&path), 2, |_| Bytes::new()).await.is_err());
+        assert!(ledger.restore(Some(&path), &last_id(2), |_| Bytes::new()).await.is_err());
         assert_eq!(store.scan("a".into().."z".into(), 1), []);
 
         // Under a valid hash, the damage reaches the decoder. If that stops the restore, it can be run again.
         bytes.truncate(bytes.len().saturating_sub(32));
         fs::write(&path, [&bytes[..], &digest(&bytes)].concat()).unwrap();
-        if ledger.restore(Some(&path), 2, |_| Bytes::new()).await.is_err() {
+        if ledger.restore(Some(&path), &last_id(2), |_| Bytes::new()).await.is_err() {
             fs::write(&path, &whole).unwrap();
-            ledger.restore(Some(&path), 2, |_| Bytes::new()).await.unwrap();
+            ledger.restore(Some(&path), &last_id(2), |_| Bytes::new()).await.unwrap();
             check(&ledger).await.unwrap();
         }
     }
@@ -92,10 +100,10 @@ async fn a_damaged_backup_restores_nothing() {
 #[tokio::test]
 async fn a_restore_with_no_backup_only_skips_ids() {
     let (_, ledger) = in_memory();
-    ledger.restore(None, 7, |_| "lost".into()).await.unwrap();
+    ledger.restore(None, &last_id(7), |_| "lost".into()).await.unwrap();
     ledger.bind([1; 32]).await.unwrap();
-    assert_eq!(ledger.progress().await, Ok(Progress { last_accepted: 7, last_published: 7 }));
-    assert_eq!(ledger.outcomes_after(0, 9).await.unwrap().len(), 7);
+    assert_eq!(ledger.progress(QUEUE).await, Ok(Progress { last_accepted: 7, last_published: 7 }));
+    assert_eq!(ledger.outcomes_after(QUEUE, 0, 9).await.unwrap().len(), 7);
 }
 
 #[tokio::test]
@@ -125,4 +133,28 @@ fn an_embedded_ledger_is_waited_for_while_its_last_owner_dies() {
         drop(dying);
     });
     Ledger::embedded(dir.path()).unwrap();
+}
+
+#[tokio::test(start_paused = true)]
+async fn damage_to_one_queue_stops_no_other_and_costs_it_no_body() {
+    for key in ["queue/default", "progress/queue/default", "batch/default/0000000000000002"] {
+        let (store, ledger) = in_memory();
+        fill(&ledger).await;
+        ledger.campaign("a", "").await.change_queue("other", add(keys("k"))).await.unwrap();
+        let whole = store.scan(only(key), 1);
+        store.apply(Transaction::default().put(key, "damaged".into()));
+
+        let term = ledger.campaign("a", "").await;
+        assert!(term.damaged_queues().keys().eq([&QUEUE.into()]), "{key}");
+        assert!(matches!(term.accept(batch(3, 10, None)).await, Err(Error::Damaged(_))));
+        assert!(matches!(term.change_queue(QUEUE, add(keys("k"))).await, Err(Error::Damaged(_))));
+        assert_eq!(term.accept(batch_for("other", 1, 10, None)).await, Ok(Accepted::New(1)));
+        term.publish("other", 1, "proof".into(), true, false).await.unwrap();
+        assert_eq!(ledger.outcome("other", 1).await, Ok(Some("proof".into())));
+        assert_eq!(ledger.scrub().await, Ok(vec![Damage { replica: 0, item: Item::Value(key.into()) }]));
+
+        tokio::time::sleep(std::time::Duration::from_secs(60)).await; // Sweeps run meanwhile.
+        store.apply(Transaction { puts: whole, ..Transaction::default() });
+        assert_eq!(ledger.body(QUEUE, 2).await, Ok(Some(batch(2, 150, None).body)));
+    }
 }

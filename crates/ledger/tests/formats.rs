@@ -1,7 +1,8 @@
 //! What each format of the ledger holds after one small history is pinned in `formats/N.txt`: a key and its value in hex
 //! on each line. The high-water mark's file and a backup are there too, under the keys `MARK` and `BACKUP`.
 //!
-//! Once a release has written a format, its file never changes. See "Changing a format" in CONTRIBUTING.md.
+//! Once a release has written a format, its file never changes. Those below `FORMAT_READ_MIN` are there to be refused.
+//! See "Changing a format" in CONTRIBUTING.md.
 
 mod common;
 
@@ -9,19 +10,30 @@ use std::collections::BTreeMap;
 use std::fs;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::time::Duration;
 
 use bytes::Bytes;
-use common::batch;
-use tutti_ledger::store::{MemoryStore, Transaction};
+use common::*;
+use tokio::time::timeout;
+use tutti_ledger::store::{EmbeddedStore, MemoryStore, Store, Transaction, only};
 use tutti_ledger::*;
+use tutti_protocol::LedgerId;
 
 const KEY: Digest = [1; 32];
+const ID: LedgerId = LedgerId { made_ms: 5, random: 6 };
+const SETTINGS: QueueSettings = QueueSettings {
+    cadence_s: Some(90),
+    deadline_s: Some(60),
+    is_background: true,
+    backlog_max: Some(7),
+    keep_outcomes: Some(8),
+};
 const LINK: StateTransition = StateTransition { start: [2; 32], end: [3; 32], rewinds: true };
 
 type Entries = BTreeMap<String, Bytes>;
 
 fn open(store: &Arc<MemoryStore>) -> Ledger {
-    Ledger::new(store.clone(), Options { chunk_bytes: 100, takeover_after: None, ..Options::default() })
+    Ledger::new(store.clone(), Options { chunk_bytes: 100, takeover_after: None, new_id: || ID, ..Options::default() })
 }
 
 fn store_with(entries: &Entries) -> Arc<MemoryStore> {
@@ -40,36 +52,26 @@ fn pinned(format: u32) -> Entries {
     lines.map(|(key, value)| (key.to_owned(), hex::decode(value).unwrap().into())).collect()
 }
 
-fn key_set(number: u8) -> KeySetRecord {
-    KeySetRecord {
-        name: number.to_string(),
-        manifest: [number; 32],
-        verifying_key: vec![number],
-        is_insecure: true,
-        batch_bytes_max: 150,
-        chain: [4; 32],
-        first_id: None,
-    }
-}
-
 /// Writes a value of every kind, and returns all that is stored then.
 async fn write_history() -> Entries {
     let dir = tempfile::tempdir().unwrap();
     let store = Arc::default();
     let ledger = open(&store).with_mark_file(&dir.path().join("MARK"), KEY);
     ledger.bind(KEY).await.unwrap();
-    let term = ledger.campaign("a", "here").await;
+    let term = lead(&ledger, "a", "here").await;
     term.accept(batch(1, 150, None)).await.unwrap();
     term.accept(batch(2, 150, Some("k"))).await.unwrap();
-    term.publish(1, "one".into()).await.unwrap();
-    // The history of format 1 ends here.
+    prove(&term, 1, "one".into()).await.unwrap();
     term.accept(NewBatch { link: Some(LINK), ..batch(3, 150, None) }).await.unwrap();
-    term.cancel(3).await.unwrap();
-    term.publish(2, "two".into()).await.unwrap();
-    term.prune(1).await.unwrap();
+    term.cancel(QUEUE, 3).await.unwrap();
+    prove(&term, 2, "two".into()).await.unwrap();
+    term.prune(QUEUE, 1).await.unwrap();
     term.revoke("w").await.unwrap();
-    term.change_keys(KeySets::only(key_set(1)), KeyChange::Add(key_set(2))).await.unwrap();
-    let _term = ledger.campaign("a", "here").await; // A change of keys ends the term.
+    term.change_queue(QUEUE, QueueChange::Keys(KeyChange::Add(keys("next")))).await.unwrap();
+    term.change_queue("gone", QueueChange::Add { settings: SETTINGS, keys: keys("first") }).await.unwrap();
+    term.accept(NewBatch { link: Some(LINK), ..batch_for("gone", 4, 10, None) }).await.unwrap();
+    term.publish("gone", 1, "late".into(), true, true).await.unwrap();
+    term.change_queue("gone", QueueChange::Remove).await.unwrap();
 
     ledger.backup(&dir.path().join("BACKUP")).await.unwrap();
     let mut entries = Entries::from_iter(store.scan("a".into().."z".into(), usize::MAX));
@@ -79,22 +81,21 @@ async fn write_history() -> Entries {
     entries
 }
 
-async fn check_history(ledger: &Ledger, format: u32) {
+async fn check_history(ledger: &Ledger) {
     ledger.bind(KEY).await.unwrap();
-    assert_eq!(ledger.find("k").await, Ok(Some((2, batch(2, 150, None).digest))));
+    assert_eq!(ledger.identity().await.unwrap().id, ID);
+    assert_eq!(ledger.find(QUEUE, "k").await, Ok(Some((2, batch(2, 150, None).digest))));
     let term = ledger.campaign("b", "there").await;
-    let [(id, waiting)] = *term.backlog() else { panic!("one batch waits") };
-    assert_eq!(ledger.body(id).await, Ok(Some(batch(id, 150, None).body)));
-    if format == 1 {
-        assert_eq!((id, waiting.link, waiting.is_cancelled), (2, None, false));
-        assert_eq!(ledger.outcome(1).await, Ok(Some("one".into())));
-    } else {
-        assert_eq!((id, waiting.link, waiting.is_cancelled), (3, Some(LINK), true));
-        assert_eq!(ledger.outcome(1).await, Err(Error::Pruned(1)));
-        assert_eq!(ledger.outcome(2).await, Ok(Some("two".into())));
-        assert_eq!(ledger.revoked().await, Ok(["w".into()].into()));
-        assert_eq!(ledger.key_sets().await.unwrap().unwrap()[1], key_set(2));
-    }
+    let [(_, id, waiting)] = *saved(&term) else { panic!("one batch waits") };
+    assert_eq!(ledger.body(QUEUE, id).await, Ok(Some(batch(id, 150, None).body)));
+    assert_eq!((id, waiting.link, waiting.is_cancelled), (3, Some(LINK), true));
+    assert_eq!(waiting.seed, batch(3, 150, None).seed);
+    assert_eq!(ledger.outcome(QUEUE, 1).await, Err(Error::Pruned(1)));
+    assert_eq!(ledger.outcome(QUEUE, 2).await, Ok(Some("two".into())));
+    assert_eq!(ledger.revoked().await, Ok(["w".into()].into()));
+    let [queue, gone] = &*ledger.queues().await.unwrap() else { panic!("there are two queues") };
+    assert_eq!((&queue.sets[1], gone.settings, gone.is_removed), (&keys("next"), SETTINGS, true));
+    assert_eq!(ledger.tips("gone").await, Ok([(keys("first").chain, Tip::Proof { id: 1, end: LINK.end })].into()));
     assert_eq!(term.accept(batch(9, 10, None)).await, Ok(Accepted::New(id + 1)));
 }
 
@@ -114,27 +115,28 @@ async fn what_is_written_is_pinned() {
 
 #[tokio::test]
 async fn every_format_is_read_and_restored() {
-    for format in 1..=FORMAT_READ_MAX {
+    for format in FORMAT_READ_MIN..=FORMAT_READ_MAX {
         let entries = pinned(format);
-        check_history(&open(&store_with(&entries)), format).await;
-        if format == 1 {
-            continue; // It has no marks, and its backups are not pinned.
-        }
+        check_history(&open(&store_with(&entries))).await;
         let dir = tempfile::tempdir().unwrap();
         for name in ["MARK", "BACKUP"] {
             fs::write(dir.path().join(name), &entries[name]).unwrap();
         }
         let restored = open(&Arc::default());
-        restored.restore(Some(&dir.path().join("BACKUP")), 3, |_| "lost".into()).await.unwrap();
-        check_history(&restored, format).await;
+        restored.restore(Some(&dir.path().join("BACKUP")), &last_id(3), |_| "lost".into()).await.unwrap();
+        check_history(&restored).await;
         let emptied = open(&Arc::default()).with_mark_file(&dir.path().join("MARK"), KEY);
-        assert!(matches!(emptied.bind(KEY).await, Err(Error::WentBack(Halt { last_id: 3, .. }))));
+        assert!(matches!(emptied.bind(KEY).await, Err(Error::WentBack(halt)) if halt.last_ids.of(QUEUE) == 3));
     }
 }
 
 #[tokio::test]
 async fn an_older_ledger_is_marked_with_the_format_that_is_written_now() {
-    let store = store_with(&pinned(1));
+    let store = store_with(&pinned(FORMAT_READ_MIN));
+    if FORMAT_READ_MIN == FORMAT_WRITTEN {
+        // No older format is read yet. A ledger that names no format is raised in the same way.
+        store.apply(Transaction::default().delete(only("progress/format")));
+    }
     open(&store).bind(KEY).await.unwrap();
     let entries = Entries::from_iter(store.scan("a".into().."z".into(), usize::MAX));
     for key in ["binding", "progress/format"] {
@@ -151,8 +153,51 @@ async fn a_later_format_is_refused_even_by_a_coordinator_that_runs() {
     store.apply(Transaction::default().put("progress/format", [&later, &digest(&later)[..8]].concat().into()));
 
     let refusal = Error::NewerFormat { found: FORMAT_READ_MAX + 1 };
-    assert_eq!(ledger.progress().await, Err(refusal.clone()));
+    assert_eq!(ledger.progress(QUEUE).await, Err(refusal.clone()));
     assert_eq!(open(&store).bind(KEY).await, Err(refusal.clone()));
     let dir = tempfile::tempdir().unwrap();
     assert_eq!(ledger.backup(&dir.path().join("backup")).await.unwrap_err().to_string(), refusal.to_string());
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_ledger_from_before_queues_is_refused_and_left_as_it_was() {
+    let dir = tempfile::tempdir().unwrap();
+    let [mark, old_backup, backup] = ["MARK", "BACKUP", "new"].map(|name| dir.path().join(name));
+    let old = pinned(2);
+    fs::write(&mark, &old["MARK"]).unwrap();
+    fs::write(&old_backup, &old["BACKUP"]).unwrap();
+    let is_refusal = |error| matches!(error, BackupError::Ledger(Error::OlderFormat));
+    for format in 1..FORMAT_READ_MIN {
+        let store = store_with(&pinned(format));
+        let ledger = open(&store).with_mark_file(&mark, KEY);
+        assert_eq!(ledger.bind(KEY).await, Err(Error::OlderFormat));
+        assert_eq!(ledger.all_progress().await, Err(Error::OlderFormat));
+        assert_eq!(ledger.scrub().await, Err(Error::OlderFormat));
+        assert!(is_refusal(ledger.backup(&backup).await.unwrap_err()));
+        assert!(is_refusal(ledger.restore(None, &last_id(9), |_| "lost".into()).await.unwrap_err()));
+        assert!(timeout(Duration::from_secs(60), ledger.campaign("a", "")).await.is_err());
+        assert_eq!(Entries::from_iter(store.scan("A".into().."z".into(), usize::MAX)), pinned(format));
+        assert_eq!(fs::read(&mark).unwrap(), old["MARK"]);
+    }
+
+    // The advice in the refusal works, even if the old mark is left where it was.
+    let ledger = open(&Arc::default()).with_mark_file(&mark, KEY);
+    assert!(is_refusal(ledger.restore(Some(&old_backup), &last_id(3), |_| "lost".into()).await.unwrap_err()));
+    ledger.restore(None, &last_id(3), |_| "lost".into()).await.unwrap();
+    ledger.bind(KEY).await.unwrap();
+    assert_eq!(ledger.queues().await, Ok(Vec::new()));
+    assert_eq!(lead(&ledger, "a", "").await.accept(batch(1, 10, None)).await, Ok(Accepted::New(4)));
+}
+
+#[tokio::test]
+async fn the_file_of_a_refused_embedded_ledger_is_not_written() {
+    let dir = tempfile::tempdir().unwrap();
+    let old = Transaction { puts: pinned(2).into_iter().collect(), ..Transaction::default() };
+    let store = EmbeddedStore::open(&dir.path().join("running")).unwrap();
+    store.commit(old).await.unwrap();
+    let before = fs::read(dir.path().join("running/ledger.redb")).unwrap(); // As a crash would leave it.
+    let file = dir.path().join("ledger.redb");
+    fs::write(&file, &before).unwrap();
+    assert_eq!(Ledger::embedded(dir.path()).err(), Some(Error::OlderFormat));
+    assert!(fs::read(&file).unwrap() == before);
 }

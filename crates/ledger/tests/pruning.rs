@@ -5,7 +5,7 @@ mod common;
 use std::ops::RangeInclusive;
 use std::sync::Arc;
 
-use common::batch;
+use common::*;
 use tutti_ledger::store::MemoryStore;
 use tutti_ledger::{Accepted, Cancellation, Error, Ledger, Options, Term};
 
@@ -19,14 +19,14 @@ async fn new_ledger() -> (Arc<MemoryStore>, Ledger, Term) {
     let store = Arc::default();
     let ledger = open(&store);
     ledger.bind(KEY).await.unwrap();
-    let term = ledger.campaign("a", "").await;
+    let term = lead(&ledger, "a", "").await;
     (store, ledger, term)
 }
 
 async fn publish(term: &Term, ids: RangeInclusive<u64>) {
     for id in ids {
         assert_eq!(term.accept(batch(id, 10, Some(&id.to_string()))).await, Ok(Accepted::New(id)));
-        term.publish(id, id.to_string().into()).await.unwrap();
+        prove(term, id, id.to_string().into()).await.unwrap();
     }
 }
 
@@ -34,18 +34,18 @@ async fn publish(term: &Term, ids: RangeInclusive<u64>) {
 async fn a_pruned_outcome_is_never_taken_for_a_gap_and_its_id_stays_taken() {
     let (store, ledger, term) = new_ledger().await;
     publish(&term, 1..=2500).await;
-    term.prune(2498).await.unwrap();
+    term.prune(QUEUE, 2498).await.unwrap();
     assert_eq!(
         store.scan("batch/".into().."progress".into(), usize::MAX).len(),
         2 + 1 + 2,
         "batches, binding, outcomes"
     );
-    assert_eq!(ledger.outcomes_after(2497, 9).await, Err(Error::Pruned(2498)));
-    assert_eq!(ledger.outcome(1).await, Err(Error::Pruned(2498)));
-    assert_eq!(ledger.outcomes_after(2498, 9).await.unwrap(), [(2499, "2499".into()), (2500, "2500".into())]);
+    assert_eq!(ledger.outcomes_after(QUEUE, 2497, 9).await, Err(Error::Pruned(2498)));
+    assert_eq!(ledger.outcome(QUEUE, 1).await, Err(Error::Pruned(2498)));
+    assert_eq!(ledger.outcomes_after(QUEUE, 2498, 9).await.unwrap(), [(2499, "2499".into()), (2500, "2500".into())]);
     assert_eq!(term.accept(batch(7, 10, Some("7"))).await, Ok(Accepted::Repeat(7)));
     assert_eq!(term.accept(batch(8, 10, Some("7"))).await, Ok(Accepted::Conflict));
-    assert_eq!(term.cancel(7).await, Ok(Cancellation::HasOutcome));
+    assert_eq!(term.cancel(QUEUE, 7).await, Ok(Cancellation::HasOutcome));
     assert_eq!(ledger.scrub().await, Ok(Vec::new()));
 }
 
@@ -55,11 +55,11 @@ async fn neither_the_backlog_nor_the_latest_outcome_goes_and_a_deposed_leader_pr
     publish(&deposed, 1..=3).await;
     deposed.accept(batch(4, 10, None)).await.unwrap();
     let term = open(&store).campaign("b", "").await;
-    assert_eq!(deposed.prune(2).await, Err(Error::Deposed));
-    assert_eq!(ledger.last_pruned().await, Ok(0));
-    term.prune(u64::MAX).await.unwrap();
-    assert_eq!(ledger.last_pruned().await, Ok(2));
-    assert_eq!(ledger.body(4).await, Ok(Some(batch(4, 10, None).body)));
+    assert_eq!(deposed.prune(QUEUE, 2).await, Err(Error::Deposed));
+    assert_eq!(ledger.last_pruned(QUEUE).await, Ok(0));
+    term.prune(QUEUE, u64::MAX).await.unwrap();
+    assert_eq!(ledger.last_pruned(QUEUE).await, Ok(2));
+    assert_eq!(ledger.body(QUEUE, 4).await, Ok(Some(batch(4, 10, None).body)));
 }
 
 #[tokio::test]
@@ -69,7 +69,7 @@ async fn a_coordinator_whose_mark_names_a_pruned_batch_does_not_halt_the_ledger(
     let absent = open(&store);
     absent.bind(KEY).await.unwrap();
     publish(&term, 3..=5).await;
-    term.prune(4).await.unwrap();
+    term.prune(QUEUE, 4).await.unwrap();
     assert_eq!(absent.bind(KEY).await, Ok(()));
 }
 
@@ -77,15 +77,15 @@ async fn a_coordinator_whose_mark_names_a_pruned_batch_does_not_halt_the_ledger(
 async fn a_backup_of_a_pruned_ledger_restores() {
     let (_, ledger, term) = new_ledger().await;
     publish(&term, 1..=5).await;
-    term.prune(3).await.unwrap();
+    term.prune(QUEUE, 3).await.unwrap();
     let dir = tempfile::tempdir().unwrap();
     let file = dir.path().join("backup");
     ledger.backup(&file).await.unwrap();
 
     let restored = open(&Arc::default());
-    restored.restore(Some(&file), 5, |_| "lost".into()).await.unwrap();
+    restored.restore(Some(&file), &last_id(5), |_| "lost".into()).await.unwrap();
     restored.bind(KEY).await.unwrap();
-    assert_eq!(restored.outcome(3).await, Err(Error::Pruned(3)));
-    assert_eq!(restored.outcome(4).await, Ok(Some("4".into())));
+    assert_eq!(restored.outcome(QUEUE, 3).await, Err(Error::Pruned(3)));
+    assert_eq!(restored.outcome(QUEUE, 4).await, Ok(Some("4".into())));
     assert_eq!(restored.campaign("a", "").await.accept(batch(1, 10, Some("1"))).await, Ok(Accepted::Repeat(1)));
 }

@@ -9,15 +9,18 @@ use std::time::Duration;
 
 use async_trait::async_trait;
 use bytes::Bytes;
-use common::batch;
+use common::*;
+use futures::future::{join, join_all, join3};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep, timeout};
 use tutti_ledger::store::{Key, MemoryStore, Store, StoreError, Transaction};
-use tutti_ledger::{Accepted, BatchId, Error, Ledger, Options, Term};
+use tutti_ledger::*;
 
 const BODY_BYTES: usize = 250;
+
+type Name = &'static str;
 
 struct Unruly {
     store: Arc<MemoryStore>,
@@ -70,34 +73,39 @@ impl Store for Unruly {
 #[derive(Debug, Default, PartialEq)]
 struct History {
     jobs: u64,
-    accepted: BTreeMap<BatchId, u64>,
+    accepted: BTreeMap<(Name, BatchId), u64>,
     /// Jobs of which the ledger said that nothing was written.
-    refused: Vec<u64>,
-    published: BTreeMap<BatchId, Bytes>,
+    refused: Vec<(Name, u64)>,
+    published: BTreeMap<(Name, BatchId), Bytes>,
 }
 
 fn ledger(store: Arc<dyn Store>) -> Ledger {
     Ledger::new(store, Options { chunk_bytes: 100, backlog_bytes_max: 2000, ..Options::default() })
 }
 
-async fn coordinate(name: &str, ledger: Ledger, history: Arc<Mutex<History>>) {
+async fn coordinate(name: &str, ledger: Ledger, queues: &[Name], history: Arc<Mutex<History>>) {
     loop {
         let term = ledger.campaign(name, "").await;
-        let submit = || submit(&term, &history);
-        futures::future::join3(submit(), submit(), publish(&ledger, &term, &history)).await;
+        let serve = |queue| {
+            let submit = || submit(&term, queue, &history);
+            join3(submit(), submit(), publish(&ledger, &term, queue, &history))
+        };
+        join(join_all(queues.iter().copied().map(serve)), operate(&term, &queues[1..])).await;
+        check_order(changes(&term));
     }
 }
 
-async fn submit(term: &Term, history: &Mutex<History>) {
+async fn submit(term: &Term, queue: Name, history: &Mutex<History>) {
     loop {
         let job = {
             let mut history = history.lock().unwrap();
             history.jobs += 1;
             history.jobs
         };
-        match term.accept(batch(job, BODY_BYTES, Some(&job.to_string()))).await {
-            Ok(Accepted::New(id)) => assert_eq!(history.lock().unwrap().accepted.insert(id, job), None),
-            Err(Error::Full | Error::Unavailable(_)) => history.lock().unwrap().refused.push(job),
+        match term.accept(batch_for(queue, job, BODY_BYTES, Some(&job.to_string()))).await {
+            Ok(Accepted::New(id)) => assert_eq!(history.lock().unwrap().accepted.insert((queue, id), job), None),
+            Err(Error::Full | Error::Unavailable(_)) => history.lock().unwrap().refused.push((queue, job)),
+            Err(Error::NoSuchQueue(_)) if queue != QUEUE => history.lock().unwrap().refused.push((queue, job)),
             Err(Error::Deposed) => return,
             other => panic!("{other:?}"),
         }
@@ -105,27 +113,72 @@ async fn submit(term: &Term, history: &Mutex<History>) {
     }
 }
 
-async fn publish(ledger: &Ledger, term: &Term, history: &Mutex<History>) {
+async fn publish(ledger: &Ledger, term: &Term, queue: Name, history: &Mutex<History>) {
     while timeout(Duration::from_millis(50), term.lost()).await.is_err() {
-        let Ok(progress) = ledger.progress().await else { continue };
+        let Ok(progress) = ledger.progress(queue).await else { continue };
         let (id, outcome) = (progress.last_published + 1, Bytes::from(term.epoch().to_string()));
-        let body = ledger.body(id).await;
+        let body = ledger.body(queue, id).await;
         assert!(
-            !matches!(body, Err(Error::Damaged(_) | Error::BodyLost(_))),
+            !matches!(body, Err(Error::Damaged(_) | Error::BodyLost(..))),
             "chunks were collected from under batch {id}"
         );
-        if matches!(body, Ok(Some(_))) && term.publish(id, outcome.clone()).await.is_ok() {
-            assert_eq!(history.lock().unwrap().published.insert(id, outcome), None);
+        if matches!(body, Ok(Some(_))) && term.publish(queue, id, outcome.clone(), true, true).await.is_ok() {
+            assert_eq!(history.lock().unwrap().published.insert((queue, id), outcome), None);
         }
     }
 }
 
-async fn simulate(seed: u64) -> History {
+/// Keeps trying to remove these queues, and to add them again.
+async fn operate(term: &Term, queues: &[Name]) {
+    for (queue, change) in
+        queues.iter().flat_map(|queue| [(queue, QueueChange::Remove), (queue, add(keys("k")))]).cycle()
+    {
+        match term.change_queue(queue, change).await {
+            Ok(_) | Err(Error::Unchanged(_) | Error::Full) => sleep(Duration::from_millis(300)).await,
+            Err(Error::Deposed) => return,
+            Err(error) => panic!("{error}"),
+        }
+    }
+}
+
+/// A term's changes must tell a story with no gaps, whatever the store has answered.
+fn check_order(changes: Vec<Change>) {
+    let mut in_service = BTreeMap::<QueueName, Progress>::new();
+    for change in changes {
+        match change {
+            Change::Queue { record, last_published, .. } => {
+                let drained = Progress { last_accepted: last_published, last_published };
+                let before = in_service.insert(record.name.clone(), drained);
+                assert_eq!(before, record.is_removed.then_some(drained));
+                in_service.retain(|name, _| *name != record.name || !record.is_removed);
+            }
+            Change::Saved { queue, id, .. } => {
+                let progress = in_service.get_mut(&queue).unwrap();
+                progress.last_accepted += 1;
+                assert_eq!(id, progress.last_accepted);
+            }
+            Change::Published { queue, last_published, deadlines_missed, .. } => {
+                let progress = in_service.get_mut(&queue).unwrap();
+                progress.last_published += 1;
+                assert!(last_published <= progress.last_accepted);
+                assert_eq!([last_published, deadlines_missed], [progress.last_published; 2]);
+            }
+            Change::Cancelled { .. } => panic!("nothing is cancelled"),
+        }
+    }
+}
+
+async fn simulate(seed: u64, queues: &'static [Name]) -> History {
     let (store, history) = (Arc::new(MemoryStore::default()), Arc::<Mutex<History>>::default());
+    let first = ledger(store.clone()).campaign("c", "").await;
+    for queue in queues {
+        first.change_queue(queue, add(keys("k"))).await.unwrap();
+    }
+    first.resign().await;
     let unruly = Arc::new(Unruly { store: store.clone(), rng: ChaCha8Rng::seed_from_u64(seed).into() });
     // Two of them share a name by mistake.
-    let mut rivals =
-        JoinSet::from_iter(["a", "b", "b"].map(|name| coordinate(name, ledger(unruly.clone()), history.clone())));
+    let rival = |name| coordinate(name, ledger(unruly.clone()), queues, history.clone());
+    let mut rivals = JoinSet::from_iter(["a", "b", "b"].map(rival));
     assert!(timeout(Duration::from_secs(120), rivals.join_next()).await.is_err(), "seed {seed}");
     rivals.shutdown().await;
 
@@ -133,37 +186,44 @@ async fn simulate(seed: u64) -> History {
     let term = ledger.campaign("c", "").await;
     sleep(Duration::from_secs(10)).await;
     let chunks = store.scan("body/".into().."body0".into(), usize::MAX).len();
-    assert_eq!(chunks, term.backlog().len() * BODY_BYTES.div_ceil(100), "seed {seed}: orphans remain");
-    for &(id, saved) in term.backlog() {
-        assert_eq!(ledger.body(id).await, Ok(Some(batch(saved.job, BODY_BYTES, None).body)), "seed {seed}");
+    let backlog = saved(&term);
+    assert_eq!(chunks, backlog.len() * BODY_BYTES.div_ceil(100), "seed {seed}: orphans remain");
+    for (queue, id, saved) in backlog {
+        assert_eq!(ledger.body(&queue, id).await, Ok(Some(batch(saved.job, BODY_BYTES, None).body)), "seed {seed}");
     }
     let history = std::mem::take(&mut *history.lock().unwrap());
-    for (&id, &job) in &history.accepted {
-        assert_eq!(ledger.batch(id).await.unwrap().map(|saved| saved.job), Some(job), "seed {seed}");
+    for (&(queue, id), &job) in &history.accepted {
+        assert_eq!(ledger.batch(queue, id).await.unwrap().map(|saved| saved.job), Some(job), "seed {seed}");
     }
-    for job in &history.refused {
-        assert_eq!(ledger.find(&job.to_string()).await, Ok(None), "seed {seed}");
+    for (queue, job) in &history.refused {
+        assert_eq!(ledger.find(queue, &job.to_string()).await, Ok(None), "seed {seed}");
     }
-    for (&id, outcome) in &history.published {
-        assert_eq!(ledger.outcome(id).await.unwrap().as_ref(), Some(outcome), "seed {seed}");
+    for (&(queue, id), outcome) in &history.published {
+        assert_eq!(ledger.outcome(queue, id).await.unwrap().as_ref(), Some(outcome), "seed {seed}");
     }
     history
 }
 
-fn replay(seed: u64) -> History {
+fn replay(seed: u64, queues: &'static [Name]) -> History {
     let runtime = tokio::runtime::Builder::new_current_thread().enable_time().start_paused(true).build().unwrap();
-    runtime.block_on(simulate(seed))
+    runtime.block_on(simulate(seed, queues))
 }
 
 #[test]
 fn every_answer_stays_true() {
-    let published: usize = (0..500).map(|seed| replay(seed).published.len()).sum();
+    let published: usize = (0..500).map(|seed| replay(seed, &[QUEUE]).published.len()).sum();
+    assert!(published > 5000, "only {published} outcomes: the faults leave too little to check");
+}
+
+#[test]
+fn every_answer_stays_true_while_queues_come_and_go() {
+    let published: usize = (0..500).map(|seed| replay(seed, &[QUEUE, "q", "q-2"]).published.len()).sum();
     assert!(published > 5000, "only {published} outcomes: the faults leave too little to check");
 }
 
 #[test]
 fn a_seed_replays() {
-    assert_eq!(replay(7), replay(7));
+    assert_eq!(replay(7, &[QUEUE, "q"]), replay(7, &[QUEUE, "q"]));
 }
 
 #[tokio::test(start_paused = true)]

@@ -6,13 +6,13 @@ use std::path::Path;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use common::batch;
+use common::*;
 use tutti_ledger::store::{Key, MemoryStore, Transaction};
 use tutti_ledger::{Accepted, BackupError, Error, Ledger, Options, Progress};
 
 const KEY: [u8; 32] = [1; 32];
 
-/// A store that holds batch 1 with no outcome, and a copy of it in that state.
+/// A store that holds a queue (change 1) and its batch 1 (change 2), and a copy of it in that state.
 struct Rig {
     store: Arc<MemoryStore>,
     old: Vec<(Key, Bytes)>,
@@ -47,19 +47,19 @@ impl Rig {
         self.replace(self.old.clone());
     }
 
-    async fn restore(&self, backup: Option<&Path>, last_id: u64) -> Result<(), BackupError> {
-        self.forgetful().restore(backup, last_id, |_| "lost".into()).await.map(drop)
+    async fn restore(&self, backup: Option<&Path>, id: u64) -> Result<(), BackupError> {
+        self.forgetful().restore(backup, &last_id(id), |_| "lost".into()).await.map(drop)
     }
 }
 
 async fn accept(ledger: &Ledger, job: u64) -> Accepted {
-    ledger.campaign("a", "").await.accept(batch(job, 10, None)).await.unwrap()
+    lead(ledger, "a", "").await.accept(batch(job, 10, None)).await.unwrap()
 }
 
 #[track_caller]
-fn assert_halted<T: std::fmt::Debug>(answer: Result<T, Error>, why: &str, last_id: u64) {
+fn assert_halted<T: std::fmt::Debug>(answer: Result<T, Error>, why: &str, id: u64) {
     let Err(Error::WentBack(halt)) = answer else { panic!("{answer:?}") };
-    assert!(halt.why.contains(why) && halt.last_id == last_id, "{halt:?}");
+    assert!(halt.why.contains(why) && halt.last_ids == last_id(id), "{halt:?}");
 }
 
 #[tokio::test]
@@ -67,36 +67,85 @@ async fn a_witness_deposes_a_forgetful_leader_and_the_best_witness_names_the_id(
     let rig = Rig::new().await;
     let standby = rig.forgetful();
     accept(&rig.restarted(), 2).await;
-    standby.progress().await.unwrap();
+    standby.progress(QUEUE).await.unwrap();
     accept(&rig.restarted(), 3).await;
     rig.go_back();
 
     let term = rig.forgetful().campaign("b", "").await;
-    assert_halted(standby.progress().await, "only up to 1", 2);
+    assert_halted(standby.progress(QUEUE).await, "only up to 2", 2);
     assert_eq!(term.accept(batch(9, 10, None)).await, Err(Error::Deposed));
-    assert_halted(rig.forgetful().leader().await, "only up to 1", 2);
-    assert_halted(rig.restarted().bind(KEY).await, "only up to 1", 3);
-    assert_halted(rig.forgetful().bind(KEY).await, "only up to 1", 3);
+    assert_halted(rig.forgetful().leader().await, "only up to 2", 2);
+    assert_halted(rig.restarted().bind(KEY).await, "only up to 2", 3);
+    assert_halted(rig.forgetful().bind(KEY).await, "only up to 2", 3);
 }
 
 #[tokio::test]
 async fn a_lost_outcome_is_a_rollback_too() {
     let rig = Rig::new().await;
-    rig.restarted().campaign("a", "").await.publish(1, "one".into()).await.unwrap();
+    rig.restarted().campaign("a", "").await.publish(QUEUE, 1, "one".into(), true, false).await.unwrap();
     rig.go_back();
-    assert_halted(rig.restarted().bind(KEY).await, "1 was published", 1);
+    assert_halted(rig.restarted().bind(KEY).await, "change 3 was saved", 1);
+}
+
+#[tokio::test]
+async fn a_lost_change_that_moves_no_id_is_a_rollback_too() {
+    for is_revocation in [true, false] {
+        let rig = Rig::new().await;
+        let standby = rig.forgetful();
+        let term = rig.restarted().campaign("a", "").await;
+        if is_revocation {
+            term.revoke("worker").await.unwrap();
+        } else {
+            term.cancel(QUEUE, 1).await.unwrap();
+        }
+        standby.progress(QUEUE).await.unwrap();
+        rig.go_back();
+        assert_halted(rig.restarted().bind(KEY).await, "change 3 was saved", 1);
+        rig.go_back();
+        assert_halted(standby.progress(QUEUE).await, "change 3 was saved", 1);
+    }
+}
+
+#[tokio::test]
+async fn a_lost_revocation_is_noticed_after_other_changes_have_taken_its_place() {
+    for others in 1..=2 {
+        let rig = Rig::new().await;
+        rig.restarted().campaign("a", "").await.revoke("worker").await.unwrap();
+        rig.go_back();
+        for job in 0..others {
+            accept(&rig.forgetful(), 10 + job).await;
+        }
+        assert_halted(rig.restarted().bind(KEY).await, "change 3 is not the one", 1 + others);
+    }
+}
+
+#[tokio::test]
+async fn a_ledger_from_before_the_last_restore_is_refused_though_it_has_every_id() {
+    let mut rig = Rig::new().await;
+    rig.replace(Vec::new());
+    rig.restore(None, 1).await.unwrap();
+    rig.restarted().bind(KEY).await.unwrap();
+    rig.old = rig.store.scan("a".into().."z".into(), usize::MAX);
+
+    rig.replace(Vec::new());
+    assert_halted(rig.restarted().bind(KEY).await, "it is empty", 1);
+    rig.restore(None, 1).await.unwrap();
+    rig.restarted().bind(KEY).await.unwrap();
+    rig.restarted().campaign("a", "").await.revoke("worker").await.unwrap();
+    rig.go_back();
+    assert_halted(rig.restarted().bind(KEY).await, "before the last restore", 1);
 }
 
 #[tokio::test]
 async fn a_ledger_that_went_back_and_grew_again_is_noticed() {
-    for last_id in [2, 3] {
+    for last in [2, 3] {
         let rig = Rig::new().await;
         accept(&rig.restarted(), 2).await;
         rig.go_back();
-        for id in 2..=last_id {
+        for id in 2..=last {
             accept(&rig.forgetful(), 10 + id).await;
         }
-        assert_halted(rig.restarted().bind(KEY).await, "id 2 has gone to a second batch", last_id);
+        assert_halted(rig.restarted().bind(KEY).await, "change 3 is not the one", last);
     }
 }
 
@@ -106,19 +155,19 @@ async fn a_restore_is_trusted_only_if_it_skips_every_id_that_was_seen() {
     let backup = rig.dir.path().join("backup");
     rig.forgetful().backup(&backup).await.unwrap();
     accept(&rig.restarted(), 2).await;
-    rig.restarted().campaign("a", "").await.publish(1, "one".into()).await.unwrap();
+    rig.restarted().campaign("a", "").await.publish(QUEUE, 1, "one".into(), true, false).await.unwrap();
 
     rig.replace(Vec::new());
     rig.restore(Some(&backup), 1).await.unwrap();
     assert_halted(rig.restarted().bind(KEY).await, "only up to 1", 2);
-    assert!(matches!(rig.restore(None, 2).await, Err(BackupError::OlderBackup { held: 1 })));
-    assert!(matches!(rig.restore(Some(&backup), 1).await, Err(BackupError::IdSeen { seen: 2 })));
+    assert!(matches!(rig.restore(None, 2).await, Err(BackupError::OlderBackup { held: 1, .. })));
+    assert!(matches!(rig.restore(Some(&backup), 1).await, Err(BackupError::IdSeen { seen: 2, .. })));
     rig.restore(Some(&backup), 2).await.unwrap();
-    assert_eq!(rig.restarted().progress().await, Ok(Progress { last_accepted: 2, last_published: 0 }));
+    assert_eq!(rig.restarted().progress(QUEUE).await, Ok(Progress { last_accepted: 2, last_published: 0 }));
     assert_eq!(accept(&rig.restarted(), 3).await, Accepted::New(3));
 
     rig.go_back();
-    assert_halted(rig.restarted().bind(KEY).await, "id 3 was given out", 3);
+    assert_halted(rig.restarted().bind(KEY).await, "before the last restore", 3);
 }
 
 #[tokio::test]
@@ -134,4 +183,26 @@ async fn a_mark_for_another_key_or_in_a_bad_file_stops_nothing() {
     rig.restarted().bind(KEY).await.unwrap();
     let unwritable = rig.forgetful().with_mark_file(&file.join("not-a-folder"), KEY);
     assert_eq!(accept(&unwritable, 2).await, Accepted::New(2));
+}
+
+#[tokio::test]
+async fn a_lost_queue_is_a_rollback_and_a_restore_must_skip_its_ids_too() {
+    let rig = Rig::new().await;
+    let backup = rig.dir.path().join("backup");
+    rig.forgetful().backup(&backup).await.unwrap();
+    let term = rig.restarted().campaign("a", "").await;
+    term.change_queue("other", add(keys("k"))).await.unwrap();
+    term.accept(batch_for("other", 1, 10, None)).await.unwrap();
+    term.accept(batch(2, 10, None)).await.unwrap();
+    rig.go_back();
+
+    let halt = rig.restarted().all_progress().await.unwrap_err();
+    assert!(halt.to_string().contains("--last-id default=2 --last-id other=1`"), "{halt}");
+    assert!(matches!(rig.restore(Some(&backup), 2).await, Err(BackupError::IdSeen { seen: 1, .. })));
+    let Error::WentBack(halt) = halt else { panic!("{halt}") };
+    rig.forgetful().restore(Some(&backup), &halt.last_ids, |_| "lost".into()).await.unwrap();
+
+    let term = rig.restarted().campaign("a", "").await;
+    term.change_queue("other", add(keys("k"))).await.unwrap();
+    assert_eq!(term.accept(batch_for("other", 3, 10, None)).await, Ok(Accepted::New(2)));
 }

@@ -1,6 +1,9 @@
 //! What every daemon asks of the machine that it runs on.
 
 use std::io;
+use std::os::unix::process::CommandExt;
+use std::path::Path;
+use std::process::Command;
 
 use tokio::signal::unix::{SignalKind, signal};
 
@@ -18,4 +21,19 @@ pub fn interruption() -> io::Result<impl Future<Output = ()>> {
             _ = terminate.recv() => {}
         }
     })
+}
+
+/// This very program with the same arguments, even if its file has since been replaced or deleted. Executing it restarts
+/// the daemon under the same process id.
+pub fn this_program() -> Command {
+    let mut args = std::env::args_os();
+    let mut command = Command::new("/proc/self/exe");
+    command.arg0(args.next().unwrap_or_default()).args(args);
+    command
+}
+
+/// Linux names a process after the path that it executed, so after [`this_program`], `ps` would show "exe".
+pub fn restore_process_name() {
+    let program = std::env::args_os().next().unwrap_or_default();
+    let _ = std::fs::write("/proc/self/comm", Path::new(&program).file_name().unwrap_or_default().as_encoded_bytes());
 }

@@ -35,6 +35,7 @@ mod frame;
 pub mod host;
 mod link;
 mod lobby;
+pub mod private_file;
 mod socket;
 mod tls;
 

@@ -99,7 +99,7 @@ fn tls_connector(identity: &Identity) -> Result<TlsConnector, rustls::Error> {
 
 /// Who has connected to a coordinator.
 pub enum Caller {
-    /// A worker with these keys, and of a release that this one works with.
+    /// A worker of a release that this one works with.
     Worker(Hello, Box<Link>),
     /// Another coordinator, which forwards its clients' HTTP requests.
     Coordinator(Box<Stream>),
@@ -109,16 +109,15 @@ pub enum Caller {
 #[derive(Clone)]
 pub struct Acceptor {
     tls: TlsAcceptor,
-    keys: [u8; 32],
     revoked: watch::Receiver<BTreeSet<String>>,
 }
 
 impl Acceptor {
-    /// An acceptor for the nodes of `identity`'s cluster whose manifest has the digest `keys`.
-    pub fn new(identity: &Identity, keys: [u8; 32]) -> Result<Self, rustls::Error> {
+    /// An acceptor for the nodes of `identity`'s cluster.
+    pub fn new(identity: &Identity) -> Result<Self, rustls::Error> {
         let mut config = identity.server_config()?;
         config.send_tls13_tickets = 0;
-        Ok(Acceptor { tls: Arc::new(config).into(), keys, revoked: watch::Sender::default().subscribe() })
+        Ok(Acceptor { tls: Arc::new(config).into(), revoked: watch::Sender::default().subscribe() })
     }
 
     /// Makes it refuse the workers whose names are in `revoked` when they call.
@@ -143,18 +142,13 @@ impl Acceptor {
         let Some(version) = common_version(offered) else { return Ok(Err(too_far_apart(offered, PROTOCOL_VERSION))) };
         link.version = version;
         let hello: Hello = link.receiver.receive().await?;
+        let certified = link.peer.worker.as_deref().unwrap_or_default();
         Ok(if [&hello.name, &hello.host, &hello.kernels, &hello.release].iter().any(|name| !is_name(name)) {
             Err(format!("a worker's --name and --host must have 1 to {NAME_BYTES_MAX} bytes, and be printable"))
-        } else if let Some(certified) = link.peer.worker.as_ref().filter(|&certified| *certified != hello.name) {
+        } else if certified != hello.name {
             Err(format!("worker {} has the certificate of {certified:?}; drop --name, or give it its own", hello.name))
         } else if self.revoked.borrow().contains(&hello.name) {
             Err(format!("worker {} is revoked for good; give the machine a certificate for another name", hello.name))
-        } else if hello.keys != self.keys {
-            let [theirs, ours] = [hello.keys, self.keys].map(|digest| hex::encode(&digest[..8]));
-            Err(format!(
-                "worker {} has keys {theirs} and the coordinator {ours}; give both the same --keys",
-                hello.name
-            ))
         } else {
             Ok(hello)
         })

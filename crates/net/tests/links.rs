@@ -7,8 +7,6 @@ use tutti_net::credentials::{self, Identity, rotation, workers};
 use tutti_net::{Acceptor, Caller, Connector, Error, Receiver, Sender, dial};
 use tutti_protocol::{Down, Hello, Inventory, PROTOCOL_VERSION, PROTOCOL_VERSION_MIN, Report, Up};
 
-const KEYS: [u8; 32] = [7; 32];
-
 #[derive(Clone, Copy)]
 enum Role {
     Worker,
@@ -41,7 +39,7 @@ impl Cluster {
 }
 
 fn accept_one(identity: &Identity) -> (String, JoinHandle<Result<Caller, Error>>) {
-    let acceptor = Acceptor::new(identity, KEYS).unwrap();
+    let acceptor = Acceptor::new(identity).unwrap();
     let listener = tutti_net::listen(([127, 0, 0, 1], 0).into()).unwrap();
     let address = listener.local_addr().unwrap().to_string();
     (address, tokio::spawn(async move { acceptor.accept(listener.accept().await?.0).await }))
@@ -50,14 +48,14 @@ fn accept_one(identity: &Identity) -> (String, JoinHandle<Result<Caller, Error>>
 /// What the worker sends in order to join the coordinator under `name`, or why it cannot.
 async fn join(coordinator: &Identity, worker: &Identity, name: &str) -> Result<u64, Error> {
     let (address, caller) = accept_one(coordinator);
-    let hello = Hello { name: name.into(), ..hello(KEYS) };
+    let hello = Hello { name: name.into(), ..hello() };
     let _link = dial(&Connector::new(worker).unwrap(), &address, &hello, 1024).await?;
     let Caller::Worker(_, link) = caller.await.unwrap()? else { panic!("taken for a coordinator") };
     Ok(link.received.take())
 }
 
-/// The nodes' credentials as they were made before each worker had its own. The authority's key was not kept.
-fn write_shared_credentials(dir: &std::path::Path) {
+/// The nodes' credentials, with a certificate for the workers' role that names no worker.
+fn write_credentials_for_roles(dir: &std::path::Path) {
     use rcgen::ExtendedKeyUsagePurpose::{ClientAuth, ServerAuth};
     use rcgen::{BasicConstraints, CertificateParams, CertifiedIssuer, DnType, IsCa, KeyPair};
 
@@ -79,20 +77,21 @@ fn write_shared_credentials(dir: &std::path::Path) {
         {
             std::fs::write(dir.join(role).join(file), pem).unwrap();
         }
+        std::fs::write(dir.join(role).join("own.pem"), certificate.pem() + &key.serialize_pem()).unwrap();
     }
 }
 
-fn hello(keys: [u8; 32]) -> Hello {
-    Hello { keys, name: "w1".into(), host: "h1".into(), kernels: "portable".into(), release: "1.2.3".into() }
+fn hello() -> Hello {
+    Hello { name: "w1".into(), host: "h1".into(), kernels: "portable".into(), release: "1.2.3".into() }
 }
 
 #[tokio::test]
 async fn a_worker_joins_and_its_bytes_are_counted_beneath_tls() {
     let cluster = Cluster::new();
     let (address, caller) = cluster.accept_one(Role::Coordinator);
-    let mut worker = dial(&cluster.connector(Role::Worker), &address, &hello(KEYS), 64).await.unwrap();
+    let mut worker = dial(&cluster.connector(Role::Worker), &address, &hello(), 64).await.unwrap();
     let Ok(Caller::Worker(heard, mut link)) = caller.await.unwrap() else { panic!("not taken for a worker") };
-    assert_eq!(heard, hello(KEYS));
+    assert_eq!(heard, hello());
     assert!(link.received.take() < 1200, "a handshake must fit in the budget for a reconnection");
 
     worker.sender.send(&Up::Follows(9)).await.unwrap();
@@ -124,7 +123,7 @@ async fn another_clusters_worker_is_a_stranger() {
     // The stranger trusts our coordinators, so that it is our side that has to refuse.
     std::fs::copy(cluster.0.path().join("worker/ca.pem"), other.0.path().join("worker/ca.pem")).unwrap();
     let (address, caller) = cluster.accept_one(Role::Coordinator);
-    assert!(matches!(dial(&other.connector(Role::Worker), &address, &hello(KEYS), 64).await, Err(Error::Io(_))));
+    assert!(matches!(dial(&other.connector(Role::Worker), &address, &hello(), 64).await, Err(Error::Io(_))));
     assert!(matches!(caller.await.unwrap(), Err(Error::Io(_))));
 }
 
@@ -140,25 +139,14 @@ async fn a_worker_can_go_only_by_the_name_in_its_certificate() {
 }
 
 #[tokio::test]
-async fn workers_that_share_a_certificate_get_their_own_in_a_rotation_and_send_no_more_bytes() {
+async fn a_certificate_that_names_no_worker_lets_none_in() {
     let dir = tempfile::tempdir().unwrap();
-    let dir = dir.path();
-    write_shared_credentials(dir);
-    let name = "a".repeat(64);
-    let shared = workers::identity(dir, &name).unwrap();
-    let bytes_before = join(&credentials::coordinator(dir).unwrap(), &shared, &name).await.unwrap();
-
-    rotation::begin(dir, 1).unwrap();
-    let shared = workers::identity(dir, &name).unwrap();
-    rotation::switch(dir).unwrap();
-    join(&credentials::coordinator(dir).unwrap(), &shared, "any name").await.unwrap();
-    rotation::finish(dir).unwrap();
-    let coordinator = credentials::coordinator(dir).unwrap();
-    assert!(matches!(join(&coordinator, &shared, &name).await, Err(Error::Io(_))));
-
-    let bytes = join(&coordinator, &workers::identity(dir, &name).unwrap(), &name).await.unwrap();
-    println!("{bytes_before} bytes with a shared certificate, and {bytes} with one for the longest name");
-    assert!(bytes <= bytes_before);
+    write_credentials_for_roles(dir.path());
+    let worker = workers::identity(dir.path(), "w1").unwrap();
+    assert!(matches!(
+        join(&credentials::coordinator(dir.path()).unwrap(), &worker, "w1").await,
+        Err(Error::Refused(_))
+    ));
 }
 
 #[tokio::test]
@@ -207,24 +195,16 @@ async fn an_expired_certificate_opens_nothing() {
     rotation::switch(cluster.0.path()).unwrap();
     tokio::time::sleep(std::time::Duration::from_secs(3)).await;
     let (address, caller) = accept_one(&coordinator);
-    assert!(dial(&cluster.connector(Role::Worker), &address, &hello(KEYS), 64).await.is_err());
+    assert!(dial(&cluster.connector(Role::Worker), &address, &hello(), 64).await.is_err());
     let error = caller.await.unwrap().err().unwrap();
     assert!(error.to_string().contains("expired"), "{error}");
-}
-
-#[tokio::test]
-async fn a_worker_with_other_keys_is_told_what_to_do() {
-    let cluster = Cluster::new();
-    let (address, _caller) = cluster.accept_one(Role::Coordinator);
-    let error = dial(&cluster.connector(Role::Worker), &address, &hello([8; 32]), 1024).await.err().unwrap();
-    assert!(error.to_string().contains("give both the same --keys"), "{error}");
 }
 
 #[tokio::test]
 async fn a_name_cannot_forge_a_line_of_the_log() {
     let cluster = Cluster::new();
     let (address, _caller) = cluster.accept_one(Role::Coordinator);
-    let forger = Hello { name: "w1\nINFO published".into(), ..hello(KEYS) };
+    let forger = Hello { name: "w1\nINFO published".into(), ..hello() };
     assert!(matches!(dial(&cluster.connector(Role::Worker), &address, &forger, 1024).await, Err(Error::Refused(_))));
 }
 
@@ -235,7 +215,7 @@ async fn answer_to(version: u32) -> Result<u32, String> {
     let (reader, writer) = tokio::io::split(cluster.connector(Role::Worker).connect(&address).await.unwrap());
     let mut sender = Sender::new(writer);
     sender.queue(&version).unwrap();
-    sender.send(&hello(KEYS)).await.unwrap();
+    sender.send(&hello()).await.unwrap();
     Receiver::new(reader, 1024).receive().await.unwrap()
 }
 
@@ -265,7 +245,7 @@ async fn a_port_is_waited_for_while_its_last_owner_dies() {
 async fn mutated_frames_give_errors_and_never_panics() {
     let mut frames = Vec::new();
     let mut sender = Sender::new(&mut frames);
-    let inventory = Inventory { keys: vec![1, 300], pace_us: Some(7), ..Inventory::default() };
+    let inventory = Inventory { disk_bytes: 300, point_ns: 7, ..Inventory::default() };
     sender.queue(&Up::Report(Report::Inventory(inventory))).unwrap();
     sender.send(&Up::Follows(u64::MAX)).await.unwrap();
 

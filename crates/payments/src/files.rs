@@ -1,31 +1,53 @@
 //! The packer's files: payments and a state in, a batch and the next state out.
 
 use std::fs::{self, File};
-use std::io::{self, Write};
+use std::io::{self, Read, Write};
 use std::path::{Path, PathBuf};
+use std::time::Instant;
 
 use bytes::Bytes;
-use tutti_circuit::batch::Word;
+use tutti_circuit::batch::{Word, to_word};
 
 use crate::json::{self, Settings};
+use crate::pipe::Arrivals;
 use crate::{
-    CheckpointWords, Invalid, PackError, Packing, Payment, PaymentField, Snapshot, State, Target, UndoLog, batch,
+    BlobError, Blobs, CheckpointWords, Invalid, PackError, Packing, Payment, PaymentField, Sealed, Snapshot, State,
+    Target, Timer, UndoLog, batch,
 };
 
 type Bn254 = ark_bn254::Fr;
 type Bls12_381 = ark_bls12_381::Fr;
 
 /// The files of `tutti payments pack`.
-#[derive(Clone, Copy, Debug)]
 pub struct PackFiles<'a> {
     /// The state. It is replaced once the batch is safely written, unless the packing is unchecked.
     pub state: &'a Path,
     /// The accounts to start from. Give this only if there is no state yet.
     pub genesis: Option<&'a Path>,
     /// The signed payments.
-    pub payments: &'a Path,
+    pub payments: Source<'a>,
     /// Where the batch goes.
-    pub out: &'a Path,
+    pub out: Sink<'a>,
+    /// Where the payments go that do not fit in the batch, one on each line. Without it, they are an error.
+    pub left_over: Option<&'a Path>,
+    /// When to pad, counting from when the state has been read.
+    pub timer: Option<Timer>,
+}
+
+/// Where payments come from.
+pub enum Source<'a> {
+    /// A file that has them all.
+    File(&'a Path),
+    /// They are packed as they come, and the batch ends when the pipe does.
+    Pipe(Box<dyn Read + Send>),
+}
+
+/// Where a batch goes.
+pub enum Sink<'a> {
+    /// A file, which gets the whole batch or is left alone.
+    File(&'a Path),
+    /// Each slice is written as it fills, and the pipe is dropped at the end. After an error, it has had no end marker.
+    Pipe(Box<dyn Write>),
 }
 
 /// What was packed.
@@ -33,13 +55,19 @@ pub struct PackFiles<'a> {
 pub struct Packed {
     /// How many payments.
     pub payments: usize,
+    /// How many slots the timer padded.
+    pub padding: usize,
+    /// How many payments did not fit.
+    pub left_over: usize,
     /// The batch's length.
     pub bytes: usize,
     /// The public inputs that its proof will have.
     pub public_inputs: Vec<Word>,
+    /// The file of its blobs, if the packing asks for them. Their openings are beside it.
+    pub blobs: Option<PathBuf>,
 }
 
-/// Why the files cannot be packed or rewound. The state is as it was.
+/// Why the files cannot be packed, rewound or rebuilt. Unless it says otherwise, the state is as it was.
 #[derive(Debug, thiserror::Error)]
 #[allow(missing_docs, reason = "the messages say it all")]
 pub enum FileError {
@@ -49,6 +77,12 @@ pub enum FileError {
     Write { path: PathBuf, error: io::Error },
     #[error("{}: {error}; docs/payments.md gives the format", .path.display())]
     Json { path: PathBuf, error: serde_json::Error },
+    #[error("the payments from the pipe: {0}; docs/payments.md gives the format")]
+    PipedJson(serde_json::Error),
+    #[error("cannot write the batch to the pipe: {0}")]
+    Pipe(io::Error),
+    #[error("{error}. The batch was written; once it is proven, `tutti payments rewind` takes the state to its end")]
+    StateBehind { error: Box<FileError> },
     #[error("{} is damaged, or is not a payments state on {curve}; restore it from a copy", .path.display())]
     Damaged { path: PathBuf, curve: &'static str },
     #[error("there is no state at {}; give --genesis to start one", .0.display())]
@@ -75,53 +109,86 @@ pub enum FileError {
          check that this is the state that the batch was packed from", .0.display()
     )]
     NeverReached(PathBuf),
+    #[error("blobs need BLS12-381, and these accounts are on BN254; their genesis must say `\"curve\": \"bls12-381\"`")]
+    BlobsOnBn254,
+    #[error("{} is not one batch's blobs: {error}; docs/blobs.md gives the format", .path.display())]
+    Blobs { path: PathBuf, error: BlobError },
+    #[error(
+        "payment {index} of {} is invalid here: {why}; give every batch's blobs once, in the order of settlement",
+        .path.display()
+    )]
+    DoesNotFollow { path: PathBuf, index: usize, why: Invalid },
+    #[error(
+        "{error}. The batch and its blobs were written; once it is proven, `tutti payments open` makes the openings"
+    )]
+    NoOpenings { error: Box<FileError> },
     #[error(transparent)]
     Pack(#[from] PackError),
 }
 
 /// Packs a file of payments. The curve and the chain id are those of the state, or of the genesis.
 ///
-/// `admit` sees the batch before anything is written, and may say why the cluster would refuse it.
+/// `admit` sees an empty batch from the state before anything is written, and may say why the cluster would refuse it.
 pub fn pack_files(
     files: PackFiles,
     packing: Packing,
     admit: impl FnOnce(&Bytes) -> Result<(), String>,
 ) -> Result<Packed, FileError> {
-    match (files.genesis, files.state.exists()) {
-        (None, false) => Err(FileError::NoState(files.state.into())),
-        (Some(_), true) => Err(FileError::StateExists(files.state.into())),
-        (None, true) => {
-            let bytes = read(files.state)?;
-            if bytes.starts_with(&State::<Bls12_381>::prefix()) {
-                pack(State::<Bls12_381>::decode(files.state, bytes)?, files, packing, admit)
-            } else {
-                pack(State::<Bn254>::decode(files.state, bytes)?, files, packing, admit)
+    if packing.blobs {
+        Blobs::prepare();
+    }
+    match AnyState::open(files.state, files.genesis)? {
+        AnyState::Bn254(_) if packing.blobs => Err(FileError::BlobsOnBn254),
+        AnyState::Bn254(state) => pack(state, files, packing, admit),
+        AnyState::Bls12_381(state) => pack(state, files, packing, admit),
+    }
+}
+
+/// A state on the curve that its file names.
+pub(crate) enum AnyState {
+    Bn254(State<Bn254>),
+    Bls12_381(State<Bls12_381>),
+}
+
+impl AnyState {
+    /// The state in the file `state`, or the first one if there is a genesis and no such file.
+    pub fn open(state: &Path, genesis_file: Option<&Path>) -> Result<Self, FileError> {
+        match (genesis_file, state.exists()) {
+            (None, false) => Err(FileError::NoState(state.into())),
+            (Some(_), true) => Err(FileError::StateExists(state.into())),
+            (None, true) => Self::load(state),
+            (Some(path), false) => {
+                let bytes = read(path)?;
+                let settings = Settings::read(&bytes).map_err(json_error(path))?;
+                match settings.curve.as_deref().unwrap_or(Bn254::NAME) {
+                    Bn254::NAME => genesis(path, &bytes, &settings).map(Self::Bn254),
+                    Bls12_381::NAME => genesis(path, &bytes, &settings).map(Self::Bls12_381),
+                    other => Err(FileError::Curve(other.into())),
+                }
             }
         }
-        (Some(path), false) => {
-            let bytes = read(path)?;
-            let settings = Settings::read(&bytes).map_err(json_error(path))?;
-            match settings.curve.as_deref().unwrap_or(Bn254::NAME) {
-                Bn254::NAME => pack(genesis::<Bn254>(path, &bytes, &settings)?, files, packing, admit),
-                Bls12_381::NAME => pack(genesis::<Bls12_381>(path, &bytes, &settings)?, files, packing, admit),
-                other => Err(FileError::Curve(other.into())),
-            }
+    }
+
+    fn load(path: &Path) -> Result<Self, FileError> {
+        let bytes = read(path)?;
+        if bytes.starts_with(&State::<Bls12_381>::prefix()) {
+            State::decode(path, bytes).map(Self::Bls12_381)
+        } else {
+            State::decode(path, bytes).map(Self::Bn254)
         }
     }
 }
 
 /// Reads a file of signed payments. It does not check them.
 pub fn read_payments<F: PaymentField>(path: &Path) -> Result<Vec<Payment<F>>, FileError> {
-    json::payments(&read(path)?).map_err(json_error(path))
+    json::parse_payments(&read(path)?).map_err(json_error(path))
 }
 
 /// Takes the state in a file to `target`, by its undo log, and returns the checkpoint that it is then at.
 pub fn rewind_file(path: &Path, target: Target) -> Result<CheckpointWords, FileError> {
-    let bytes = read(path)?;
-    if bytes.starts_with(&State::<Bls12_381>::prefix()) {
-        rewind(State::<Bls12_381>::decode(path, bytes)?, path, target)
-    } else {
-        rewind(State::<Bn254>::decode(path, bytes)?, path, target)
+    match AnyState::load(path)? {
+        AnyState::Bn254(state) => rewind(state, path, target),
+        AnyState::Bls12_381(state) => rewind(state, path, target),
     }
 }
 
@@ -141,22 +208,98 @@ fn pack<F: PaymentField>(
     packing: Packing,
     admit: impl FnOnce(&Bytes) -> Result<(), String>,
 ) -> Result<Packed, FileError> {
-    let payments = read_payments(files.payments)?;
-    let before = state.snapshot();
-    let batch = state.pack(&payments, packing).map_err(|error| match error {
+    let PackFiles { payments, mut out, left_over: left_over_file, timer, .. } = files;
+    let (arrivals, packing): (Box<dyn Iterator<Item = _>>, _) = match payments {
+        Source::File(path) => {
+            let payments = read_payments(path)?;
+            let packing = packing.for_payments::<F>(payments.len());
+            (Box::new([Ok(payments)].into_iter()), packing)
+        }
+        Source::Pipe(pipe) => (Box::new(Arrivals::new(pipe)), packing),
+    };
+    admit(&state.packer(packing).finish()).map_err(FileError::WouldBeRefused)?;
+    if packing.blobs && matches!(out, Sink::Pipe(_)) {
+        let folder = files.state.with_added_extension("blobs");
+        fs::create_dir_all(&folder).map_err(|error| FileError::Write { path: folder, error })?;
+    }
+    let (before, first) = (state.snapshot(), state.checkpoint());
+
+    let opened = Instant::now();
+    let mut packer = state.packer(packing);
+    let (mut batch, mut left_over) = (Vec::new(), Vec::new());
+    for payments in arrivals {
+        let mut payments = payments.map_err(FileError::PipedJson)?;
+        if left_over_file.is_some() {
+            left_over.extend(payments.split_off(payments.len().min(packer.room())));
+        }
+        packer.extend(&payments).map_err(explain)?;
+        if let Some(timer) = timer {
+            packer.pad_on_timer(timer, opened.elapsed());
+        }
+        out.write(&mut batch, &packer.take())?;
+    }
+    let (payments, padding) = (packer.payments(), packer.slots() as usize - packer.payments());
+    let Sealed { bytes: end, checkpoint: last, blobs } = packer.seal();
+    let blobs = blobs.map(|blobs| (out.blobs_path(files.state, &blobs), blobs));
+
+    // Payments from a pipe cannot be read again. So before the batch is sealed, those that are not in it are saved, and
+    // so are its blobs, and the record that can take the state to its end. The state and the openings would hold the seal up.
+    if let Some(path) = left_over_file {
+        replace(path, String::from_iter(left_over.iter().map(Payment::to_json_line)).as_bytes())?;
+    }
+    if let Some((path, blobs)) = &blobs {
+        blobs.save(path)?;
+    }
+    UndoLog::of(files.state).record(&before, &state)?;
+    out.write(&mut batch, &end)?;
+    out.close(&batch)?;
+    if !packing.unchecked {
+        replace(files.state, &state.to_bytes()).map_err(|error| FileError::StateBehind { error: error.into() })?;
+    }
+    let mut public_inputs: Vec<_> = batch::public_inputs(first, last).into_iter().map(to_word).collect();
+    if let Some((path, blobs)) = &blobs {
+        blobs.save_openings(path).map_err(|error| FileError::NoOpenings { error: error.into() })?;
+        public_inputs.extend([blobs.point(), blobs.value(), to_word(F::from(payments as u64))]);
+    }
+    let blobs = blobs.map(|(path, _)| path);
+    Ok(Packed { payments, padding, left_over: left_over.len(), bytes: batch.len(), public_inputs, blobs })
+}
+
+fn explain(error: PackError) -> FileError {
+    match error {
         PackError::Invalid { why: Invalid::Nonce { nonce, expected }, .. } if nonce < expected => {
             FileError::NonceUsed(error)
         }
         error => error.into(),
-    })?;
-    admit(&batch).map_err(FileError::WouldBeRefused)?;
-    // The batch goes first: after a crash in between, packing again gives the same batch.
-    replace(files.out, &batch)?;
-    if !packing.unchecked {
-        state.save(files.state, &before)?;
     }
-    let public_inputs = batch::claimed_public_inputs(&batch);
-    Ok(Packed { payments: payments.len(), bytes: batch.len(), public_inputs })
+}
+
+impl Sink<'_> {
+    /// Adds a part to `batch`, and sends it if this is a pipe.
+    fn write(&mut self, batch: &mut Vec<u8>, part: &[u8]) -> Result<(), FileError> {
+        batch.extend(part);
+        match self {
+            Sink::File(_) => Ok(()),
+            Sink::Pipe(pipe) => pipe.write_all(part).and_then(|()| pipe.flush()).map_err(FileError::Pipe),
+        }
+    }
+
+    /// A pipe has no name to build on, and the next batch must not replace this one's blobs. So their point names them.
+    fn blobs_path(&self, state: &Path, blobs: &Blobs) -> PathBuf {
+        match self {
+            Sink::File(path) => path.with_added_extension("blobs"),
+            Sink::Pipe(_) => {
+                state.with_added_extension("blobs").join(format!("0x{}.blobs", hex::encode(blobs.point())))
+            }
+        }
+    }
+
+    fn close(self, batch: &[u8]) -> Result<(), FileError> {
+        match self {
+            Sink::File(path) => replace(path, batch),
+            Sink::Pipe(_) => Ok(()),
+        }
+    }
 }
 
 impl<F: PaymentField> State<F> {

@@ -1,12 +1,13 @@
 //! The JSON that wallets and operators write: docs/payments.md.
 
 use std::fmt;
+use std::io::{BufRead, Cursor, Read};
 use std::marker::PhantomData;
 
 use num_bigint::BigUint;
 use serde::de::{self, Visitor};
 use serde::{Deserialize, Deserializer};
-use serde_json::from_slice;
+use serde_json::{from_slice, json};
 
 use crate::{Account, CHAIN_ID_DEFAULT, Funds, Payment, PaymentField, Signature};
 
@@ -56,27 +57,88 @@ pub(crate) fn accounts<F: PaymentField>(genesis: &[u8]) -> serde_json::Result<Ve
     Ok(accounts.into_iter().map(account).collect())
 }
 
-pub(crate) fn payments<F: PaymentField>(json: &[u8]) -> serde_json::Result<Vec<Payment<F>>> {
-    #[derive(Deserialize)]
-    #[serde(bound = "F: PaymentField")]
-    struct Json<F> {
-        from: Number<u32>,
-        to: Number<u32>,
-        amount: Number<u64>,
-        nonce: Number<u32>,
-        signature: SignatureJson<F>,
+/// Reads signed payments: a list, or any number of objects one after another. It does not check them.
+pub fn parse_payments<F: PaymentField>(json: &[u8]) -> serde_json::Result<Vec<Payment<F>>> {
+    let payments: Vec<PaymentJson<F>> = if is_list(json) {
+        from_slice(json)?
+    } else {
+        serde_json::Deserializer::from_slice(json).into_iter().collect::<Result<_, _>>()?
+    };
+    Ok(payments.into_iter().map(Payment::from).collect())
+}
+
+/// [`parse_payments`] for a pipe. It hands each payment over as soon as it has been read, for as long as `take` wants more.
+pub(crate) fn each_payment<F: PaymentField>(
+    mut json: impl BufRead,
+    mut take: impl FnMut(Payment<F>) -> bool,
+) -> serde_json::Result<()> {
+    let first = json.by_ref().bytes().find(|byte| !byte.as_ref().is_ok_and(u8::is_ascii_whitespace));
+    let Some(first) = first.transpose().map_err(serde_json::Error::io)? else { return Ok(()) };
+    let mut json = serde_json::Deserializer::from_reader(Cursor::new([first]).chain(json));
+    if first == b'[' {
+        json.deserialize_seq(ListVisitor(take, PhantomData))?;
+        return json.end();
     }
-    #[derive(Deserialize)]
-    #[serde(bound = "F: PaymentField", rename_all = "UPPERCASE")]
-    struct SignatureJson<F> {
-        r8: [Element<F>; 2],
-        s: Element<F>,
+    for payment in json.into_iter::<PaymentJson<F>>() {
+        if !take(payment?.into()) {
+            break;
+        }
     }
-    let payment = |Json { from, to, amount, nonce, signature }: Json<F>| {
+    Ok(())
+}
+
+struct ListVisitor<T, F>(T, PhantomData<F>);
+
+impl<'de, F: PaymentField, T: FnMut(Payment<F>) -> bool> Visitor<'de> for ListVisitor<T, F> {
+    type Value = ();
+
+    fn expecting(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        f.write_str("a list of payments")
+    }
+
+    fn visit_seq<A: de::SeqAccess<'de>>(mut self, mut list: A) -> Result<(), A::Error> {
+        while let Some(payment) = list.next_element::<PaymentJson<F>>()? {
+            if !self.0(payment.into()) {
+                break;
+            }
+        }
+        Ok(())
+    }
+}
+
+#[derive(Deserialize)]
+#[serde(bound = "F: PaymentField")]
+struct PaymentJson<F> {
+    from: Number<u32>,
+    to: Number<u32>,
+    amount: Number<u64>,
+    nonce: Number<u32>,
+    signature: SignatureJson<F>,
+}
+
+#[derive(Deserialize)]
+#[serde(bound = "F: PaymentField", rename_all = "UPPERCASE")]
+struct SignatureJson<F> {
+    r8: [Element<F>; 2],
+    s: Element<F>,
+}
+
+impl<F: PaymentField> From<PaymentJson<F>> for Payment<F> {
+    fn from(PaymentJson { from, to, amount, nonce, signature }: PaymentJson<F>) -> Self {
         let signature = Signature { r8: signature.r8.map(|element| element.0), s: signature.s.0 };
         Payment { from: from.0, to: to.0, amount: amount.0, nonce: nonce.0, signature }
-    };
-    Ok(from_slice::<Vec<_>>(json)?.into_iter().map(payment).collect())
+    }
+}
+
+impl<F: PaymentField> Payment<F> {
+    /// The payment as a line of JSON, with its end.
+    pub fn to_json_line(&self) -> String {
+        let Payment { from, to, amount, nonce, signature: Signature { r8, s } } = self;
+        let signature = json!({ "R8": r8.map(|coordinate| coordinate.to_string()), "S": s.to_string() });
+        let payment =
+            json!({ "from": from, "to": to, "amount": amount.to_string(), "nonce": nonce, "signature": signature });
+        format!("{payment}\n")
+    }
 }
 
 fn is_list(json: &[u8]) -> bool {

@@ -1,7 +1,8 @@
 //! The payment circuit, and all that makes its batches. docs/payments.md has the formats.
 //!
 //! The operator keeps a [`State`]: the accounts and their Merkle tree. [`State::pack`] turns signed [`Payment`]s into a
-//! batch and advances the state. [`Payments`] is the circuit: it cuts a batch into slices, and makes each one's witness
+//! batch and advances the state, and a [`Packer`] does that while they are still arriving.
+//! [`Payments`] is the circuit: it cuts a batch into slices, and makes each one's witness
 //! from its input alone.
 //!
 //! - The packer, the witness and the gates apply the same rules, so a batch that packs can be proven.
@@ -29,15 +30,21 @@
 //! # Ok::<(), Box<dyn std::error::Error>>(())
 //! ```
 
+mod arrangement;
 mod batch;
+mod blobs;
 mod circuit;
 mod field;
 mod files;
 mod gadgets;
 mod json;
+mod lanes;
+mod layout;
 mod pack;
 mod payment;
+mod pipe;
 mod poseidon;
+mod record;
 mod replay;
 mod signature;
 mod state;
@@ -45,14 +52,19 @@ mod traffic;
 mod tree;
 mod undo;
 
+pub use arrangement::Arrangement;
+pub use blobs::{BLOB_BYTES, BlobError, Blobs, decode_blobs, encode_blobs, rebuild_files};
 pub use circuit::{Params, ParamsError, Payments};
 pub use field::PaymentField;
-pub use files::{FileError, PackFiles, Packed, pack_files, read_payments, rewind_file};
-pub use pack::{PackError, Packing};
+pub use files::{FileError, PackFiles, Packed, Sink, Source, pack_files, read_payments, rewind_file};
+pub use json::parse_payments;
+pub use pack::{PackError, Packer, Packing, Sealed};
 pub use payment::{Account, Checkpoint, Funds, Invalid, Payment};
+pub use record::{BLOBS_MAX, RECORD_BITS, RECORD_MARK, RECORDS_PER_BLOB, words};
 pub use signature::{Point, Signature};
 pub use state::State;
-pub use traffic::{Flaw, Traffic, generate};
+pub use traffic::{Filled, Flaw, Traffic, generate, generate_over_time, generate_sealed};
+pub use tutti_circuit::Timer;
 pub use undo::{CheckpointWords, Snapshot, Target, UndoLog};
 
 /// The circuit's name in recipes and in batches.

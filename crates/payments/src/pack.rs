@@ -1,17 +1,26 @@
-//! The packer: from signed payments to a batch.
+//! The packer: from signed payments to a batch, a section at a time.
 
 use std::collections::{BTreeMap, HashMap};
+use std::time::Duration;
 
 use bytes::Bytes;
 use rayon::prelude::*;
+use tutti_circuit::batch::to_word;
 
-use crate::batch::{self, Entry, Owner, SECTION_PAYMENTS_MAX, Section};
+use crate::batch::{Entry, Owner, SECTION_PAYMENTS_MAX, Section, Writer};
 use crate::field::{hash, hash_all};
+use crate::gadgets::{Checked, slot_step};
+use crate::record::RECORDS_MAX;
 use crate::tree::{self, History, ROOT, Write};
-use crate::{CHAIN_ID_DEFAULT, Checkpoint, DEPTH, Funds, Invalid, Payment, PaymentField, State, gadgets};
+use crate::{
+    Blobs, CHAIN_ID_DEFAULT, Checkpoint, DEPTH, Funds, Invalid, Payment, PaymentField, State, Timer, encode_blobs,
+};
 
-/// Up to this many payments, a batch is taken to be for slices of 2^16 rows, and above it for slices of 2^21.
+/// Up to this many payments, a batch is taken to be for slices of 2^16 rows.
 const SMALL_BATCH_PAYMENTS_MAX: usize = 4096;
+/// A larger batch, or one whose size is not known, is taken to be for slices of 2^18 rows. Those sections line up with
+/// slices of 2^19 to 2^21 rows too.
+const ROWS_LOG2_DEFAULT: u32 = 18;
 
 /// How to pack.
 #[derive(Clone, Copy, Debug, Default)]
@@ -21,6 +30,33 @@ pub struct Packing {
     /// How many payments the cluster puts in a slice. It is only a hint: the batch suits any cluster that has room for
     /// it, but one that it matches gets smaller inputs. By default it is guessed from the size of the batch.
     pub per_slice: Option<u32>,
+    /// The key's capacity. With it, the packer refuses a payment that would not fit, and can pad on a timer.
+    pub capacity: Option<u32>,
+    /// Whether the key binds each batch to blobs. [`Packer::seal`] then gives them too.
+    pub blobs: bool,
+}
+
+/// A batch that has been ended.
+#[derive(Clone, Debug)]
+pub struct Sealed<F> {
+    /// All of its bytes that had not been taken yet.
+    pub bytes: Bytes,
+    /// Where it ends. An unchecked packer does not leave the state there.
+    pub checkpoint: Checkpoint<F>,
+    /// Its blobs, if the [packing](Packing::blobs) asks for them.
+    pub blobs: Option<Blobs>,
+}
+
+impl Packing {
+    /// The same, with `per_slice` guessed from the size of the batch if it is not given.
+    pub(crate) fn for_payments<F: PaymentField>(self, count: usize) -> Self {
+        let rows_log2 = if count <= SMALL_BATCH_PAYMENTS_MAX { 16 } else { ROWS_LOG2_DEFAULT };
+        Packing { per_slice: Some(self.per_slice.unwrap_or_else(|| payments_in_rows::<F>(rows_log2))), ..self }
+    }
+}
+
+fn payments_in_rows<F: PaymentField>(rows_log2: u32) -> u32 {
+    slot_step::<F>(CHAIN_ID_DEFAULT, Checked::InAPlainSlice, false).0.count_max(rows_log2)
 }
 
 /// Why payments cannot be packed.
@@ -29,6 +65,8 @@ pub struct Packing {
 pub enum PackError {
     #[error("payment {index} is invalid: {why}; take it out and pack again")]
     Invalid { index: usize, why: Invalid },
+    #[error("the key has room for {capacity} payments, and the batch would fill {slots} slots; send several batches")]
+    Full { slots: u64, capacity: u32 },
     #[error("there are {count} accounts, and the tree has room for 2^{DEPTH}")]
     TooManyAccounts { count: usize },
 }
@@ -37,21 +75,162 @@ pub enum PackError {
 type Touched = BTreeMap<u32, [Funds; 2]>;
 
 impl<F: PaymentField> State<F> {
-    /// Packs a batch, and advances to its end. After an error the state is as it was.
+    /// Packs a whole batch, and advances to its end. After an error the state is as it was.
     pub fn pack(&mut self, payments: &[Payment<F>], packing: Packing) -> Result<Bytes, PackError> {
-        let per_section = packing.per_slice.unwrap_or_else(|| {
-            let rows_log2 = if payments.len() <= SMALL_BATCH_PAYMENTS_MAX { 16 } else { 21 };
-            gadgets::step::<F>(CHAIN_ID_DEFAULT).0.count_max(rows_log2)
-        });
-        if !packing.unchecked {
+        let mut packer = self.packer(packing.for_payments::<F>(payments.len()));
+        packer.extend(payments)?;
+        Ok(packer.finish())
+    }
+
+    /// Starts a batch whose payments are still to come.
+    pub fn packer(&mut self, packing: Packing) -> Packer<'_, F> {
+        let per_slice = packing.per_slice.unwrap_or_else(|| payments_in_rows::<F>(ROWS_LOG2_DEFAULT)).max(1);
+        Packer {
+            writer: Writer::new(self.chain_id, packing.blobs, self.checkpoint()),
+            first: self.checkpoint(),
+            records: packing.blobs.then(Vec::new),
+            undo: Some(Undo { payments_hash: self.payments_hash, funds: HashMap::new() }),
+            state: self,
+            unchecked: packing.unchecked,
+            capacity: packing.capacity,
+            per_slice,
+            pending: Vec::new(),
+            written: 0,
+            padding: 0,
+        }
+    }
+}
+
+/// Packs one batch as its payments come, without knowing how many there will be.
+///
+/// The batch is what each [`Packer::take`] gave, and then what [`Packer::finish`] gives. Its bytes do not depend on how
+/// the payments were grouped. Dropping a packer that has not finished takes the state back to where the batch began.
+///
+/// ```
+/// use tutti_payments::{CHAIN_ID_DEFAULT, Packing, State};
+///
+/// let mut state = State::<ark_bn254::Fr>::for_tests(100, CHAIN_ID_DEFAULT);
+/// let payments = state.make_up_payments(1, 5, None);
+/// let mut packer = state.packer(Packing { per_slice: Some(2), ..Packing::default() });
+/// let mut batch = Vec::new();
+/// for payment in payments {
+///     packer.push(payment)?;
+///     batch.extend(packer.take()); // Or send it.
+/// }
+/// batch.extend(packer.finish());
+/// # Ok::<(), tutti_payments::PackError>(())
+/// ```
+pub struct Packer<'a, F: PaymentField> {
+    /// As the sections that are written leave it.
+    state: &'a mut State<F>,
+    unchecked: bool,
+    capacity: Option<u32>,
+    per_slice: u32,
+    writer: Writer<F>,
+    first: Checkpoint<F>,
+    /// Those of all the payments so far, if there are blobs.
+    records: Option<Vec<u128>>,
+    /// The payments that wait for their section to fill.
+    pending: Vec<Payment<F>>,
+    /// How many slots are written, and how many of them are padding.
+    written: u32,
+    padding: u32,
+    undo: Option<Undo<F>>,
+}
+
+/// What the batch has changed, as it was before.
+struct Undo<F> {
+    payments_hash: F,
+    funds: HashMap<u32, Funds>,
+}
+
+impl<F: PaymentField> Packer<'_, F> {
+    /// Checks a payment, and adds it. After an error the batch is as it was, and can go on.
+    pub fn push(&mut self, payment: Payment<F>) -> Result<(), PackError> {
+        self.extend(&[payment])
+    }
+
+    /// [`Packer::push`] for many payments, on all cores. After an error, none of them is in the batch.
+    pub fn extend(&mut self, payments: &[Payment<F>]) -> Result<(), PackError> {
+        if payments.len() > self.room() {
+            let slots = u64::from(self.slots()) + payments.len() as u64;
+            return Err(PackError::Full { slots, capacity: self.slots_max() });
+        }
+        if !self.unchecked {
             self.check(payments)?;
         }
-        Ok(self.pack_as_they_are(payments, per_section, !packing.unchecked))
+        self.extend_as_they_are(payments);
+        Ok(())
+    }
+
+    /// Pads as far as `timer` asks, `elapsed` after the batch was opened. Call it every few tens of milliseconds.
+    /// Without a [capacity](Packing::capacity) it does nothing.
+    pub fn pad_on_timer(&mut self, timer: Timer, elapsed: Duration) {
+        self.pad_to(timer.slots_due(elapsed, self.capacity.unwrap_or(0), self.per_slice));
+    }
+
+    /// Adds padding until this many slots are filled, or all that the key has.
+    pub fn pad_to(&mut self, slots: u32) {
+        let padding = slots.min(self.slots_max()).saturating_sub(self.slots());
+        if padding > 0 {
+            self.write(self.pending.len());
+            self.writer.put_padding(padding);
+            self.written += padding;
+            self.padding += padding;
+        }
+    }
+
+    /// How many payments the batch has so far.
+    pub fn payments(&self) -> usize {
+        (self.slots() - self.padding) as usize
+    }
+
+    /// How many slots are filled, with payments or with padding.
+    pub fn slots(&self) -> u32 {
+        self.written + self.pending.len() as u32
+    }
+
+    /// How many more payments fit.
+    pub fn room(&self) -> usize {
+        self.slots_max().saturating_sub(self.slots()) as usize
+    }
+
+    /// Whatever the key, a batch's blobs must fit in one transaction.
+    fn slots_max(&self) -> u32 {
+        let any_key = if self.records.is_some() { RECORDS_MAX } else { u32::MAX };
+        self.capacity.unwrap_or(any_key).min(any_key)
+    }
+
+    /// The next bytes of the batch. There are none until another slice has filled.
+    pub fn take(&mut self) -> Bytes {
+        self.writer.take()
+    }
+
+    /// Ends the batch, and gives the rest of its bytes. The state is then at the batch's end.
+    pub fn finish(self) -> Bytes {
+        self.seal().bytes
+    }
+
+    /// [`Packer::finish`], and the batch's blobs. Save those before you send the bytes.
+    pub fn seal(mut self) -> Sealed<F> {
+        self.write(self.pending.len());
+        let checkpoint = self.state.checkpoint();
+        let payments_hashes = [self.first.payments_hash, checkpoint.payments_hash].map(to_word);
+        let blobs = self.records.as_ref().map(|records| {
+            Blobs::commit(encode_blobs(records), payments_hashes).expect("the records fit in a transaction's blobs")
+        });
+        let point = blobs.as_ref().map(|blobs| F::from_be_bytes_mod_order(&blobs.point()));
+        self.writer.put_end(point);
+        if !self.unchecked {
+            self.undo = None;
+        }
+        Sealed { bytes: self.take(), checkpoint, blobs }
     }
 
     /// Finds the first invalid payment.
     fn check(&self, payments: &[Payment<F>]) -> Result<(), PackError> {
-        let mut funds = Overlay::new(self);
+        let mut funds = Overlay::new(self.state);
+        self.pending.iter().for_each(|payment| funds.apply(payment));
         let unfunded = payments.iter().enumerate().find_map(|(index, payment)| {
             let why = payment.check_funds(funds.get(payment.from), funds.get(payment.to)).err();
             funds.apply(payment);
@@ -59,54 +238,96 @@ impl<F: PaymentField> State<F> {
         });
         let funded = &payments[..unfunded.map_or(payments.len(), |(index, _)| index)];
         let unsigned = funded.par_iter().enumerate().find_map_first(|(index, payment)| {
-            let key = self.accounts[payment.from as usize].key;
-            Some((index, payment.signature.verify(key, payment.message(self.chain_id)).err()?))
+            let key = self.state.accounts[payment.from as usize].key;
+            Some((index, payment.signature.verify(key, payment.message(self.state.chain_id)).err()?))
         });
-        unsigned.or(unfunded).map_or(Ok(()), |(index, why)| Err(PackError::Invalid { index, why }))
+        match unsigned.or(unfunded) {
+            Some((index, why)) => Err(PackError::Invalid { index: self.payments() + index, why }),
+            None => Ok(()),
+        }
     }
 
-    /// Packs without checking anything.
+    /// Adds payments without checking anything, and writes each section that they fill.
+    pub(crate) fn extend_as_they_are(&mut self, payments: &[Payment<F>]) {
+        self.pending.extend(payments);
+        if let Some(records) = &mut self.records {
+            records.extend(payments.iter().map(Payment::record));
+        }
+        let unfilled = if self.room() == 0 { 0 } else { self.slots() % self.per_section() };
+        self.write(self.pending.len().saturating_sub(unfilled as usize));
+    }
+
+    fn per_section(&self) -> u32 {
+        self.per_slice.min(SECTION_PAYMENTS_MAX)
+    }
+
+    /// Writes the first `count` pending payments, and advances the state past them. Sections end where slices do.
     ///
     /// In the tree's history, all of section `k`, from 0, happens at time `k + 1`. So each node is hashed once for each
     /// section that changes it, not once for each payment.
-    pub(crate) fn pack_as_they_are(&mut self, payments: &[Payment<F>], per_section: u32, advance: bool) -> Bytes {
-        let runs: Vec<_> = payments.chunks(per_section.clamp(1, SECTION_PAYMENTS_MAX) as usize).collect();
-        let mut funds = Overlay::new(self);
+    fn write(&mut self, count: usize) {
+        if count == 0 {
+            return;
+        }
+        let payments: Vec<_> = self.pending.drain(..count).collect();
+        let per_section = self.per_section() as usize;
+        let (first, others) = payments.split_at(count.min(per_section - self.written as usize % per_section));
+        let runs: Vec<_> = [first].into_iter().chain(others.chunks(per_section)).collect();
+
+        let state = &*self.state;
+        let mut funds = Overlay::new(state);
         let touched: Vec<_> = runs.iter().map(|payments| funds.apply_all(payments)).collect();
-        let funds = Vec::from_iter(funds.changed);
-        let key_hashes = hash_all(funds.par_iter().map(|&(index, _)| self.accounts[index as usize].key.into()));
+        let funds = Vec::from_iter(funds.into_changed());
+        let key_hashes = hash_all(funds.par_iter().map(|&(index, _)| state.accounts[index as usize].key.into()));
         let key_hashes = funds.iter().map(|&(index, _)| index).zip(key_hashes).collect();
 
         let (history, payments_hashes) =
-            rayon::join(|| self.history(&touched, &key_hashes), || self.payments_hashes(&runs));
-        let node = |place, time| history.node(place, time).unwrap_or_else(|| self.tree.node(place));
-        let checkpoint = |(time, payments_hash)| Checkpoint { root: node(ROOT, time), payments_hash };
-        let checkpoints: Vec<_> = (0..).zip(payments_hashes).map(checkpoint).collect();
+            rayon::join(|| state.history(&touched, &key_hashes), || state.payments_hashes(&runs));
+        let node = |place, time| history.node(place, time).unwrap_or_else(|| state.tree.node(place));
         let sections = runs.par_iter().zip(&touched).enumerate().map(|(k, (payments, touched))| {
             let named = Section::named(payments);
             let entry = |(&index, &[funds, _]): (&u32, &[Funds; 2])| {
-                let key = self.accounts[index as usize].key;
+                let key = state.accounts[index as usize].key;
                 let owner = if named[&index] { Owner::Key(key) } else { Owner::KeyHash(key_hashes[&index]) };
                 (index, Entry { owner, funds })
             };
             let multiproof = tree::multiproof(touched.keys().copied()).into_iter();
+            let offset = if k == 0 { 0 } else { first.len() + (k - 1) * per_section };
             Section {
-                first: (k * runs[0].len()) as u64,
+                first: u64::from(self.written) + offset as u64,
+                padding_before: self.padding.into(),
                 payments: payments.to_vec(),
                 accounts: touched.iter().map(entry).collect(),
                 multiproof: multiproof.map(|place| (place, node(place, k as u32))).collect(),
             }
         });
-        let batch = batch::write(self.chain_id, &checkpoints, &sections.collect::<Vec<_>>());
-
-        if advance {
-            self.tree.advance(&history);
-            self.payments_hash = checkpoints[runs.len()].payments_hash;
-            funds.into_iter().for_each(|(index, funds)| self.accounts[index as usize].funds = funds);
+        for (time, section) in (1..).zip(sections.collect::<Vec<_>>()) {
+            let end = Checkpoint { root: node(ROOT, time), payments_hash: payments_hashes[time as usize] };
+            self.writer.put_section(&section, end);
         }
-        batch
-    }
+        self.written += count as u32;
 
+        self.state.tree.advance(&history);
+        self.state.payments_hash = payments_hashes[runs.len()];
+        for (index, funds) in funds {
+            let before = std::mem::replace(&mut self.state.accounts[index as usize].funds, funds);
+            if let Some(undo) = &mut self.undo {
+                undo.funds.entry(index).or_insert(before);
+            }
+        }
+    }
+}
+
+impl<F: PaymentField> Drop for Packer<'_, F> {
+    fn drop(&mut self) {
+        if let Some(Undo { payments_hash, funds }) = self.undo.take() {
+            self.state.set_funds(funds.into_iter());
+            self.state.payments_hash = payments_hash;
+        }
+    }
+}
+
+impl<F: PaymentField> State<F> {
     fn history(&self, touched: &[Touched], key_hashes: &HashMap<u32, F>) -> History<F> {
         let writes = (1..)
             .zip(touched)
@@ -148,6 +369,11 @@ impl<'a, F: PaymentField> Overlay<'a, F> {
                 self.changed.insert(index, funds);
             }
         }
+    }
+
+    /// The accounts that the payments named, and their funds.
+    pub fn into_changed(self) -> HashMap<u32, Funds> {
+        self.changed
     }
 
     fn apply_all(&mut self, payments: &[Payment<F>]) -> Touched {

@@ -6,7 +6,7 @@ use std::ops::Range;
 use rayon::prelude::*;
 use tutti_circuit::Refusal;
 
-use crate::batch::{Owner, Section};
+use crate::batch::Section;
 use crate::field::hash;
 use crate::gadgets::{Leg, Slot};
 use crate::payment::shifted;
@@ -21,7 +21,7 @@ use crate::{Checkpoint, Funds, Invalid, Payment, PaymentField};
 pub(crate) struct Replay<'a, F> {
     section: &'a Section<F>,
     chain_id: u64,
-    /// The index in the batch of the first move.
+    /// The slot of the first move.
     first: u64,
     moves: Vec<Move<'a, F>>,
     key_hashes: HashMap<u32, F>,
@@ -67,8 +67,9 @@ impl<'a, F: PaymentField> Replay<'a, F> {
     /// Names the first payment at fault, given the checkpoints that the batch claims on either side of the section.
     /// A claim is checked by the slice that has the payment next to it.
     pub fn check(&self, [start, end]: &[Checkpoint<F>; 2]) -> Result<(), Refusal> {
-        let (first, last) = (self.section.first, self.section.range().end - 1);
-        if self.first == first && self.checkpoints[0] != *start {
+        let slots = self.section.range();
+        let [first, last, own] = [slots.start, slots.end - 1, self.first].map(|slot| self.section.index(slot));
+        if self.first == slots.start && self.checkpoints[0] != *start {
             return Err(Refusal(format!(
                 "the accounts and paths given for payments {first} to {last} are not those of the root before them"
             )));
@@ -76,9 +77,9 @@ impl<'a, F: PaymentField> Replay<'a, F> {
         let faults =
             self.moves.par_iter().enumerate().find_map_first(|(k, played)| Some((k, self.judge(played).err()?)));
         if let Some((k, why)) = faults {
-            return Err(Refusal(format!("payment {} is invalid: {why}", self.first + k as u64)));
+            return Err(Refusal(format!("payment {} is invalid: {why}", own + k as u64)));
         }
-        if self.first + self.moves.len() as u64 > last && self.checkpoints[self.moves.len()] != *end {
+        if self.first + self.moves.len() as u64 == slots.end && self.checkpoints[self.moves.len()] != *end {
             return Err(Refusal(format!("the root or the payments hash claimed after payment {last} is wrong")));
         }
         Ok(())
@@ -91,7 +92,7 @@ impl<'a, F: PaymentField> Replay<'a, F> {
 
     fn judge(&self, &Move { payment, sender, receiver }: &Move<F>) -> Result<(), Invalid> {
         payment.check_funds(sender, receiver)?;
-        payment.signature.verify(self.key(payment.from), payment.message(self.chain_id))
+        payment.signature.verify(self.section.key(payment.from), payment.message(self.chain_id))
     }
 
     fn slot(&self, k: usize, &Move { payment, sender, receiver }: &Move<F>) -> Slot<F> {
@@ -99,7 +100,7 @@ impl<'a, F: PaymentField> Replay<'a, F> {
             let sibling = |place| self.history.node(place, time as u32).unwrap_or_else(|| proven(self.section, place));
             Leg { index: index.into(), siblings: tree::path(index).map(sibling) }
         };
-        let (amount, sender_key) = (F::from(payment.amount), self.key(payment.from));
+        let (amount, sender_key) = (F::from(payment.amount), self.section.key(payment.from));
         Slot {
             before: self.checkpoints[k],
             real: F::ONE,
@@ -113,13 +114,6 @@ impl<'a, F: PaymentField> Replay<'a, F> {
             receiver: leg(payment.to, 2 * k + 1),
             signature: payment.signature,
             challenge: challenge(payment.signature.r8, sender_key, payment.message(self.chain_id)).into_bigint(),
-        }
-    }
-
-    fn key(&self, sender: u32) -> [F; 2] {
-        match self.section.accounts.get(&sender).map(|entry| entry.owner) {
-            Some(Owner::Key(key)) => key,
-            _ => [F::ZERO; 2],
         }
     }
 }

@@ -1,6 +1,7 @@
 //! Made-up accounts and payments, for demos, tests and benchmarks. Anyone can derive these accounts' secret keys.
 
 use std::ops::Range;
+use std::time::Duration;
 
 use bytes::Bytes;
 use rand::{Rng, SeedableRng};
@@ -11,7 +12,9 @@ use tutti_circuit::batch::to_word;
 use crate::field::Exponent;
 use crate::pack::Overlay;
 use crate::signature::{derive_exponent, multiples_of_base};
-use crate::{Account, DEPTH, Funds, Payment, PaymentField, Payments, Point, Signature, State};
+use crate::{
+    Account, DEPTH, Funds, Packer, Packing, Payment, PaymentField, Payments, Point, Sealed, Signature, State, Timer,
+};
 
 const BALANCE_AT_GENESIS: u64 = 1 << 48;
 const AMOUNT_MAX: u64 = 1 << 32;
@@ -60,10 +63,61 @@ impl<F: PaymentField> State<F> {
 /// The next batch from a state that [`State::for_tests`] began: fresh signatures, and a few accounts far busier than
 /// the rest. The state advances to the batch's end, unless the batch has a flaw.
 pub fn generate<F: PaymentField>(state: &mut State<F>, circuit: &Payments<F>, traffic: Traffic) -> Bytes {
+    generate_sealed(state, circuit, traffic).bytes
+}
+
+/// [`generate`], and the batch's blobs if the circuit has them.
+pub fn generate_sealed<F: PaymentField>(state: &mut State<F>, circuit: &Payments<F>, traffic: Traffic) -> Sealed<F> {
+    let (payments, mut packer) = start(state, circuit, traffic, None);
+    packer.extend_as_they_are(&payments);
+    packer.seal()
+}
+
+/// A made-up batch, as a sequencer would have written it over time.
+#[derive(Clone, Debug)]
+pub struct Filled {
+    /// The batch's bytes, each part with the time since the opening at which it was written. The last is at the seal.
+    pub parts: Vec<(Duration, Bytes)>,
+    /// How many payments came when padding had taken their room. They are not in the batch.
+    pub pushed_out: u32,
+}
+
+/// [`generate`] for a batch that fills over time, and is padded on `timer`. `share_by` says what share of its payments
+/// have come by each time. The clock is made up, so this does not wait.
+pub fn generate_over_time<F: PaymentField>(
+    state: &mut State<F>,
+    circuit: &Payments<F>,
+    traffic: Traffic,
+    timer: Timer,
+    share_by: impl Fn(Duration) -> f64,
+) -> Filled {
+    const TICKS: u32 = 1000;
+    let (payments, mut packer) = start(state, circuit, traffic, Some(circuit.capacity()));
+    let mut parts = vec![(Duration::ZERO, packer.take())];
+    for now in (1..=TICKS).map(|tick| timer.fill_time * tick / TICKS) {
+        let arrived = (share_by(now).clamp(0.0, 1.0) * payments.len() as f64).round() as usize;
+        let waiting = payments.get(packer.payments()..arrived).unwrap_or_default();
+        packer.extend_as_they_are(&waiting[..waiting.len().min(packer.room())]);
+        packer.pad_on_timer(timer, now);
+        parts.push((now, packer.take()));
+    }
+    parts.retain(|(_, part)| !part.is_empty());
+    let pushed_out = (payments.len() - packer.payments()) as u32;
+    parts.push((timer.fill_time, packer.finish()));
+    Filled { parts, pushed_out }
+}
+
+fn start<'a, F: PaymentField>(
+    state: &'a mut State<F>,
+    circuit: &Payments<F>,
+    traffic: Traffic,
+    capacity: Option<u32>,
+) -> (Vec<Payment<F>>, Packer<'a, F>) {
     let count = traffic.payments.unwrap_or(circuit.capacity());
     let flaw = traffic.flaw.filter(|&(index, _)| index < count);
     let payments = state.make_up_payments(traffic.seed, count, flaw);
-    state.pack_as_they_are(&payments, circuit.per_slice(), flaw.is_none())
+    let (per_slice, blobs) = (Some(circuit.per_slice()), circuit.has_blobs());
+    (payments, state.packer(Packing { unchecked: flaw.is_some(), per_slice, capacity, blobs }))
 }
 
 impl<F: PaymentField> State<F> {

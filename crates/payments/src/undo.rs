@@ -181,7 +181,7 @@ impl<F: PaymentField> State<F> {
     }
 
     /// Sets the funds of distinct accounts, and hashes their paths again. It skips accounts that do not exist.
-    fn set_funds(&mut self, funds: impl Iterator<Item = (u32, Funds)>) {
+    pub(crate) fn set_funds(&mut self, funds: impl Iterator<Item = (u32, Funds)>) {
         let writes = funds.filter(|&(index, _)| (index as usize) < self.accounts.len());
         let writes: Vec<_> = writes.map(|(index, funds)| Write { index, time: 1, funds }).collect();
         writes.iter().for_each(|write| self.accounts[write.index as usize].funds = write.funds);

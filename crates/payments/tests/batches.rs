@@ -8,7 +8,7 @@ use ark_ff::Field;
 use bytes::Bytes;
 use proptest::prelude::*;
 use tutti_circuit::random::{self, Random};
-use tutti_circuit::{BatchError, Broken, Cell, Circuit, Link, Shape, check};
+use tutti_circuit::{BatchError, Broken, Cell, Circuit, Link, check, digest};
 use tutti_payments::*;
 use tutti_testing::{damage, damaged};
 
@@ -25,8 +25,10 @@ fn verdict<F: PaymentField>(circuit: &Payments<F>, batch: &Bytes) -> Result<(), 
 }
 
 fn batches_follow_on<F: PaymentField>() {
-    let (circuit, mut state) = (circuit::<F>(4), genesis::<F>(5));
-    for payments in [None, Some(3), Some(0), Some(4), None] {
+    // Two groups: three hash slices and a plain one, then two and a plain one.
+    let (circuit, mut state) = (Payments::<F>::new(Params::new(16, 8, Some(14))).unwrap(), genesis::<F>(5));
+    assert_eq!(circuit.arrangement().plain_slices(), 2);
+    for payments in [None, Some(3), Some(0), Some(4), Some(9), Some(10), None] {
         let before = state.checkpoint();
         let batch = generate(&mut state, &circuit, Traffic { seed: 1, payments, flaw: None });
         let (split, after) = (circuit.split(&batch).unwrap(), state.checkpoint());
@@ -48,11 +50,14 @@ fn full_part_filled_and_empty_batches_follow_on() {
 fn any_packing_suits_any_slicing_and_gives_the_same_witness() {
     let genesis = genesis::<Fr>(12);
     let payments = genesis.make_up_payments(1, 11, None);
-    for (rows_log2, per_slice) in [(15, 1), (17, 5)] {
-        let circuit = Payments::<Fr>::new(Params::new(rows_log2, 16, Some(11))).unwrap();
-        assert_eq!(circuit.per_slice(), per_slice);
+    for (rows_log2, per_slice) in [(15, 1), (16, 3), (17, 7)] {
+        let circuit =
+            Payments::<Fr>::new(Params { per_slice: Some(per_slice), ..Params::new(rows_log2, 16, Some(11)) }).unwrap();
         let witnesses = [None, Some(1), Some(3), Some(91)].map(|per_slice| {
-            let batch = genesis.clone().pack(&payments, Packing { unchecked: false, per_slice }).unwrap();
+            let batch = genesis
+                .clone()
+                .pack(&payments, Packing { unchecked: false, per_slice, capacity: None, blobs: false })
+                .unwrap();
             assert!(batch.len() <= circuit.batch_bytes_max());
             let split = circuit.split(&batch).unwrap();
             assert_eq!(check(&circuit, &split), Ok(()));
@@ -64,22 +69,41 @@ fn any_packing_suits_any_slicing_and_gives_the_same_witness() {
 
 #[test]
 fn the_key_fixes_the_capacity() {
-    fn sizes<F: PaymentField>(params: Params) -> Result<[u32; 3], String> {
+    fn sizes<F: PaymentField>(params: Params) -> Result<[u32; 4], String> {
         let circuit = Payments::<F>::new(params).map_err(|error| error.to_string())?;
-        Ok([circuit.capacity(), circuit.per_slice(), circuit.shape().active])
+        let Arrangement { capacity, per_slice, hash_slices, .. } = circuit.arrangement();
+        // The keys spell the choices out, and must get the same circuit back.
+        let spelled = [capacity, per_slice, hash_slices].map(Some);
+        let again = Params { capacity: spelled[0], per_slice: spelled[1], hash_slices: spelled[2], ..params };
+        assert_eq!(Payments::<F>::new(again).unwrap().arrangement(), circuit.arrangement());
+        Ok([capacity, per_slice, hash_slices, circuit.shape().active])
     }
     let real = Params::new(21, 512, Some(40_000));
-    assert_eq!(sizes::<Fr>(Params::new(16, 8, None)), Ok([16, 2, 8]));
-    assert_eq!(sizes::<Fr>(real), Ok([40_000, 91, 440]));
-    assert_eq!(sizes::<Fr>(Params { per_slice: Some(79), ..real }), Ok([40_000, 79, 507]));
-    assert_eq!(sizes::<ark_bls12_381::Fr>(real), Ok([40_000, 91, 440]));
+    for (params, expected) in [
+        (real, [40_000, 120, 3, 446]),
+        (Params { per_slice: Some(79), ..real }, [40_000, 79, 0, 507]),
+        (Params { hash_slices: Some(0), ..real }, [40_000, 91, 0, 440]),
+        (Params::new(19, 2048, Some(40_000)), [40_000, 30, 3, 1779]),
+        (Params::new(18, 4096, Some(40_000)), [40_000, 15, 3, 3556]),
+        (Params::new(16, 8, None), [18, 3, 3, 8]),
+        // Here groups would hold less, or cost more.
+        (Params::new(21, 1, None), [91, 91, 0, 1]),
+        (Params::new(16, 2, None), [4, 2, 0, 2]),
+        (Params::new(16, 4, Some(1)), [1, 1, 0, 1]),
+        (Params::new(15, 8, None), [8, 1, 0, 8]),
+        (Params::new(21, 4, Some(364)), [364, 91, 0, 4]),
+    ] {
+        assert_eq!(sizes::<Fr>(params), Ok(expected), "{params:?}");
+    }
+    assert_eq!(sizes::<ark_bls12_381::Fr>(real), Ok([40_000, 122, 3, 438]));
     assert!(sizes::<Fr>(Params { slices: 256, ..real }).unwrap_err().contains("need 440 slices"));
-    assert!(sizes::<Fr>(Params { per_slice: Some(92), ..real }).unwrap_err().contains("2^22 rows"));
+    assert!(sizes::<Fr>(Params { per_slice: Some(121), ..real }).unwrap_err().contains("2^22 rows"));
+    assert!(sizes::<Fr>(Params { hash_slices: Some(4), ..real }).unwrap_err().contains("2^22 rows"));
     assert!(sizes::<Fr>(Params::new(14, 8, None)).unwrap_err().contains("2^15 rows"));
     assert!(sizes::<Fr>(Params::new(16, 8, Some(0))).is_err());
 
     let circuit = Payments::<Fr>::new(Params::new(16, 8, Some(5))).unwrap();
-    assert!(Arc::ptr_eq(&circuit.layout(0).unwrap().template, &circuit.layout(2).unwrap().template));
+    assert!(Arc::ptr_eq(&circuit.layout(0).unwrap().template, &circuit.layout(1).unwrap().template));
     let batch = generate(&mut genesis(3), &circuit, Traffic { payments: Some(6), ..Traffic::default() });
     assert!(matches!(circuit.split(&batch), Err(BatchError::TooLarge(_))));
 }
@@ -99,12 +123,15 @@ fn an_invalid_payment_is_named_and_the_gates_alone_refuse_it() {
         assert!(refusal.starts_with(&format!("payment 5 is invalid: {reason}")), "{refusal}");
 
         for per_slice in [2, 7] {
-            let batch = state.pack(&payments, Packing { unchecked: true, per_slice: Some(per_slice) }).unwrap();
+            let batch = state
+                .pack(&payments, Packing { unchecked: true, per_slice: Some(per_slice), capacity: None, blobs: false })
+                .unwrap();
             let broken = verdict(&circuit, &batch).unwrap_err().to_string();
-            assert!(broken.starts_with(&format!("slice 2: payment 5 is invalid: {reason}")), "{broken}");
-            assert!(matches!(verdict(&bare, &batch), Err(Broken::Gate { slice: 2, .. })));
-            // No later slice takes the blame.
-            assert!(circuit.witness(3, &circuit.split(&batch).unwrap().inputs[3]).is_ok());
+            assert!(broken.starts_with(&format!("slice 1: payment 5 is invalid: {reason}")), "{broken}");
+            let gates_slice = if flaw == Flaw::Signature { 3 } else { 1 };
+            assert!(matches!(verdict(&bare, &batch), Err(Broken::Gate { slice, .. }) if slice == gates_slice));
+            // No later hash slice takes the blame.
+            assert!(circuit.witness(2, &circuit.split(&batch).unwrap().inputs[2]).is_ok());
         }
         assert_eq!(state, start);
     }
@@ -120,7 +147,7 @@ fn the_first_slice_to_refuse_a_payment_that_was_changed_after_packing_names_it()
     let payments = genesis.make_up_payments(1, 6, None);
     for (rows_log2, per_section) in [(15, 3), (16, 3), (16, 6)] {
         let circuit = Payments::<Fr>::new(Params::new(rows_log2, 8, Some(6))).unwrap();
-        let packing = Packing { unchecked: false, per_slice: Some(per_section as u32) };
+        let packing = Packing { unchecked: false, per_slice: Some(per_section as u32), capacity: None, blobs: false };
         let good = genesis.clone().pack(&payments, packing).unwrap();
         for (index, payment) in payments.iter().enumerate() {
             let r8_x = tutti_circuit::batch::to_word(payment.signature.r8[0]);
@@ -145,19 +172,39 @@ fn the_first_slice_to_refuse_a_payment_that_was_changed_after_packing_names_it()
 
 #[test]
 fn slices_that_are_each_valid_must_agree_at_their_boundary() {
-    let circuit = circuit::<Fr>(4);
+    let circuit = circuit::<Fr>(16);
     let split =
         |seed| circuit.split(&generate(&mut genesis(50), &circuit, Traffic { seed, ..Traffic::default() })).unwrap();
     let (mut mixed, other) = (split(1), split(2));
-    mixed.inputs[2] = other.inputs[2].clone();
-    assert!(matches!(check(&circuit, &mixed), Err(Broken::Copy { from: (1, _), to: (2, _) })));
+    mixed.inputs[4..8].clone_from_slice(&other.inputs[4..8]);
+    assert!(matches!(check(&circuit, &mixed), Err(Broken::Copy { from: (2, _), to: (4, _) })));
+
+    // Valid signatures, but of other payments.
+    let mut mixed = split(1);
+    mixed.inputs[3] = other.inputs[3].clone();
+    assert!(matches!(check(&circuit, &mixed), Err(Broken::Copy { from: (0, _), to: (3, _) })));
+}
+
+/// So a slice can be proven while later payments are still to come.
+#[test]
+fn the_input_of_each_slice_but_the_first_depends_on_no_later_payment() {
+    let (circuit, genesis) = (circuit::<Fr>(8), genesis::<Fr>(20));
+    let payments = genesis.make_up_payments(1, circuit.capacity(), None);
+    let packing = Packing { unchecked: false, per_slice: Some(circuit.per_slice()), capacity: None, blobs: false };
+    let inputs = |payments| circuit.split(&genesis.clone().pack(payments, packing).unwrap()).unwrap().inputs;
+    let of_all = inputs(&payments);
+    let ends = Vec::from_iter((0..8).map(|slice| circuit.arrangement().payments(slice).end as usize));
+    assert_eq!(ends, [3, 6, 9, 9, 12, 15, 18, 18]);
+    for slice in 1..8 {
+        assert_eq!(inputs(&payments[..ends[slice]])[slice], of_all[slice]);
+    }
 }
 
 #[test]
 fn each_claimed_public_input_is_checked_early_and_by_the_gates() {
     let (circuit, bare) = (circuit::<Fr>(2), circuit::<Fr>(2).without_early_checks());
     let good = generate(&mut genesis(9), &circuit, Traffic { payments: Some(3), ..Traffic::default() });
-    for last_byte in [67, 99, good.len() - 33, good.len() - 1] {
+    for last_byte in [63, 95, good.len() - 37, good.len() - 5] {
         let mut batch = good.to_vec();
         batch[last_byte] ^= 1;
         let batch = batch.into();
@@ -184,21 +231,26 @@ fn another_circuits_batch_is_recognised() {
 /// Keys and batch files that are out there depend on these bytes.
 #[test]
 fn the_gates_and_the_formats_are_pinned() {
-    let (circuit, mut state) = (circuit::<Fr>(2), genesis::<Fr>(5));
+    let (circuit, mut state) = (circuit::<Fr>(4), genesis::<Fr>(5));
     let batch = generate(&mut state, &circuit, Traffic::default());
-    let digests = [&circuit.layout(0).unwrap().template.digest()[..], &batch, &state.to_bytes()];
-    assert_eq!(digests.map(|bytes| blake3::hash(bytes).to_hex()[..8].to_owned()), ["8297531c", "9d3ce753", "d4a4084f"]);
+    let digests =
+        [&[4, 2].map(|slices| digest(&self::circuit::<Fr>(slices)).unwrap()).concat()[..], &batch, &state.to_bytes()];
+    assert_eq!(digests.map(|bytes| blake3::hash(bytes).to_hex()[..8].to_owned()), ["eecacdf5", "0dff2835", "7e0ea6da"]);
     // A coordinator sends these to workers, which may be of a neighbouring release.
-    assert_eq!(&blake3::hash(&circuit.split(&batch).unwrap().inputs.concat()).to_hex()[..8], "952e3995");
+    assert_eq!(&blake3::hash(&circuit.split(&batch).unwrap().inputs.concat()).to_hex()[..8], "41c04383");
 }
 
 /// Also, whatever is wrong with a batch is found by `split` or by some slice's own witness.
 #[test]
 fn mutated_batches_never_panic_and_never_pass() {
-    let circuit = circuit::<Fr>(2);
+    let circuit = Payments::<Fr>::new(Params { hash_slices: Some(2), ..Params::new(16, 4, Some(4)) }).unwrap();
     let mut state = genesis::<Fr>(40);
-    let good =
-        state.pack(&state.make_up_payments(1, 4, None), Packing { unchecked: false, per_slice: Some(3) }).unwrap();
+    let good = state
+        .pack(
+            &state.make_up_payments(1, 4, None),
+            Packing { unchecked: false, per_slice: Some(3), capacity: None, blobs: false },
+        )
+        .unwrap();
     let inputs = circuit.split(&good).unwrap().inputs;
     proptest!(ProptestConfig::with_cases(1200), |(batch in damaged(&good))| {
         if let Ok(split) = circuit.split(&batch) {
@@ -211,10 +263,10 @@ fn mutated_batches_never_panic_and_never_pass() {
 
 #[test]
 fn mutated_inputs_never_panic() {
-    let (circuit, bare) = (circuit::<Fr>(2), circuit::<Fr>(2).without_early_checks());
+    let (circuit, bare) = (circuit::<Fr>(4), circuit::<Fr>(4).without_early_checks());
     let inputs = circuit.split(&generate(&mut genesis(40), &circuit, Traffic::default())).unwrap().inputs;
     let sometimes = prop::bool::weighted(0.25);
-    proptest!(ProptestConfig::with_cases(800), |(slice in 0..2u32, is_bare in sometimes, damage in damage())| {
+    proptest!(ProptestConfig::with_cases(800), |(slice in 0..4u32, is_bare in sometimes, damage in damage())| {
         let circuit = if is_bare { &bare } else { &circuit };
         let _ = circuit.witness(slice, &damage.done_to(&inputs[slice as usize]));
     });
@@ -238,34 +290,71 @@ fn a_state_survives_its_file_and_damage_is_noticed() {
 
 /// The checker compares the values of variables. The key holds only the permutation, so this walks the permutation.
 #[test]
-fn the_permutation_ties_each_variable_and_each_boundary_and_nothing_else() {
-    let circuit = Payments::<Fr>::new(Params::new(16, 4, Some(6))).unwrap();
-    let (Shape { rows_log2, active, .. }, template) = (circuit.shape(), circuit.layout(0).unwrap().template);
+fn the_permutation_ties_each_variable_each_boundary_and_each_claim_and_nothing_else() {
+    let whole = Params { hash_slices: Some(0), ..Params::new(16, 4, Some(6)) };
+    check_ties(whole, &[0, 1, 2], &[]);
+    check_ties(Params::new(16, 1, None), &[0], &[]);
+    check_ties(Params::new(16, 8, Some(14)), &[0, 1, 2, 4, 5], &[(3, &[0, 1, 2]), (6, &[4, 5])]);
+}
+
+/// `chain` is the slices that pass the checkpoint on, and `groups` has each plain slice with its hash slices.
+fn check_ties(params: Params, chain: &[u32], groups: &[(u32, &[u32])]) {
+    let circuit = Payments::<Fr>::new(params).unwrap();
+    let layouts: Vec<_> = (0..circuit.shape().active).map(|slice| circuit.layout(slice).unwrap()).collect();
+    let template = |slice: u32| &layouts[slice as usize].template;
+    let rows_log2 = params.rows_log2;
     let mut successors = Vec::new();
-    for slice in 0..active {
-        let mut own: Vec<_> = template.successors(rows_log2).into_iter().map(|cell| Some((slice, cell))).collect();
-        for Link { cell, successor: (to, next) } in circuit.layout(slice).unwrap().links {
+    for (slice, layout) in (0..).zip(&layouts) {
+        let mut own = Vec::from_iter(template(slice).successors(rows_log2).into_iter().map(|cell| Some((slice, cell))));
+        for &Link { cell, successor: (to, next) } in &layout.links {
+            assert_eq!(cell.column, 2, "every link is on wire C");
             own[cell.index(rows_log2) as usize] = Some((to, next.index(rows_log2)));
         }
         successors.push(own);
     }
 
     let (mut seen, mut ties) = (BTreeSet::new(), BTreeSet::new());
-    for (slice, (cell, _)) in (0..active).flat_map(|slice| template.cells().map(move |cell| (slice, cell))) {
-        let (start, mut cycle) = ((slice, cell.index(rows_log2)), BTreeSet::new());
-        let mut at = start;
-        while let Some(next) = successors[at.0 as usize][at.1 as usize].take() {
-            cycle.insert((at.0, template.variable(Cell::from_index(at.1, rows_log2))));
-            at = next;
+    for slice in 0..layouts.len() as u32 {
+        for (cell, _) in template(slice).cells() {
+            let (start, mut cycle) = ((slice, cell.index(rows_log2)), BTreeSet::new());
+            let mut at = start;
+            while let Some(next) = successors[at.0 as usize][at.1 as usize].take() {
+                cycle.insert((at.0, template(at.0).variable(Cell::from_index(at.1, rows_log2))));
+                at = next;
+            }
+            assert_eq!(at, start, "the successors are no permutation");
+            assert!(cycle.iter().all(|&port| seen.insert(port)), "a variable is in two cycles");
+            ties.extend((cycle.len() > 1).then_some(cycle));
         }
-        assert_eq!(at, start, "the successors are no permutation");
-        assert!(cycle.iter().all(|&port| seen.insert(port)), "a variable is in two cycles");
-        ties.extend((cycle.len() > 1).then_some(cycle));
     }
 
-    let step = |k: usize| {
-        let ([first, enters, _], [last, leaves, _]) = (template.rows[k].wires, template.rows[2 + k].wires);
-        [[(0, first), (0, enters)], [(0, leaves), (1, enters)], [(1, leaves), (2, enters)], [(2, leaves), (0, last)]]
+    // A slice's last rows hold its ports: the checkpoint that enters, the one that leaves, and then the claims.
+    let ports = |slice: u32| {
+        let rows = (0..).zip(&template(slice).rows).filter(|&(row, _)| template(slice).label(row) == "ports");
+        Vec::from_iter(rows.map(|(_, row)| (slice, row.wires[2])))
     };
-    assert_eq!(ties, (0..2).flat_map(step).map(BTreeSet::from).collect());
+    let public = Vec::from_iter(template(0).rows[..4].iter().map(|row| (0, row.wires[0])));
+    let mut from = public[..2].to_vec();
+    let mut to = Vec::new();
+    for &slice in chain {
+        to.extend(&ports(slice)[..2]);
+        from.extend(&ports(slice)[2..4]);
+    }
+    to.extend(&public[2..]);
+    let mut expected: BTreeSet<_> = from.into_iter().zip(to).map(|(from, to)| BTreeSet::from([from, to])).collect();
+    for &(plain, hash_slices) in groups {
+        assert!(template(plain).is_plain());
+        let claims = Vec::from_iter(hash_slices.iter().flat_map(|&slice| ports(slice).split_off(4)));
+        assert_eq!(claims.len(), 5 * hash_slices.len() * circuit.per_slice() as usize);
+        expected.extend(claims.into_iter().zip(ports(plain)).map(|(made, checked)| BTreeSet::from([made, checked])));
+    }
+    assert_eq!(ties, expected);
+}
+
+/// Each distinct variable in a column is a term of that wire's MSM.
+#[test]
+fn few_variables_are_in_more_than_one_column() {
+    let template = Payments::<Fr>::new(Params::new(15, 1, None)).unwrap().layout(0).unwrap().template;
+    let terms = BTreeSet::from_iter(template.cells().map(|(cell, variable)| (cell.column, variable)));
+    assert_eq!((template.variables, terms.len()), (23_046, 28_373));
 }

@@ -10,7 +10,7 @@ use tutti_circuit::batch::to_word;
 use tutti_circuit::{Circuit, check};
 use tutti_payments::*;
 
-const CHECKED: Packing = Packing { unchecked: false, per_slice: Some(2) };
+const CHECKED: Packing = Packing { unchecked: false, per_slice: Some(2), capacity: None, blobs: false };
 const UNCHECKED: Packing = Packing { unchecked: true, ..CHECKED };
 
 fn fixture(curve: &str, name: &str) -> String {
@@ -32,7 +32,14 @@ impl Folder {
         let [state, accounts, json, out] = ["state", "accounts", "payments", "batch"].map(|name| self.path(name));
         fs::write(&accounts, genesis.unwrap_or_default()).unwrap();
         fs::write(&json, payments).unwrap();
-        let files = PackFiles { state: &state, genesis: genesis.and(Some(&accounts)), payments: &json, out: &out };
+        let files = PackFiles {
+            state: &state,
+            genesis: genesis.and(Some(&accounts)),
+            payments: Source::File(&json),
+            out: Sink::File(&out),
+            left_over: None,
+            timer: None,
+        };
         pack_files(files, packing, |_| Ok(())).map_err(|error| error.to_string())
     }
 }

@@ -21,15 +21,23 @@
 //! assert_ne!(first_round.then(b"a challenge"), first_round.then(b"another challenge"));
 //! ```
 
+mod delta;
+mod keys;
+mod ledger;
 mod message;
+mod seed;
 mod task;
 mod verdict;
 mod version;
 
 use serde::{Deserialize, Serialize};
 
+pub use crate::delta::{Delta, RecentReplies};
+pub use crate::keys::{KeyId, KeySetId, NamedKeys, SrsId};
+pub use crate::ledger::{LedgerConflict, LedgerId, LedgerIdentity};
 pub use crate::message::*;
-pub use crate::task::{Task, TaskId, TaskSet, TaskTable};
+pub use crate::seed::Seed;
+pub use crate::task::{Reuse, Task, TaskId, TaskSet, TaskTable};
 pub use crate::verdict::{Challenges, SliceReplies, Verdict};
 pub use crate::version::{PROTOCOL_VERSION, PROTOCOL_VERSION_MIN, RELEASE, common_version};
 
@@ -37,11 +45,11 @@ pub use crate::version::{PROTOCOL_VERSION, PROTOCOL_VERSION_MIN, RELEASE, common
 pub type SliceId = u32;
 
 /// A batch's name from the moment it is uploaded, before the ledger gives it an id. Random, and never used again.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct JobId(pub u64);
 
 /// One slice of one batch.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct RunId {
     /// The batch.
     pub job: JobId,

@@ -6,15 +6,15 @@
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use crate::{JobId, RunId, SliceId, TaskId, TaskSet};
+use crate::{
+    Delta, JobId, KeyId, KeySetId, LedgerConflict, LedgerIdentity, NamedKeys, RunId, SliceId, SrsId, TaskId, TaskSet,
+};
 
 /// A worker's first message to any coordinator. The worker's newest protocol version goes before it, in its own frame.
 ///
 /// It is sent before a version is agreed, so it never changes. What a worker has to say besides goes in an [`Up`].
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Hello {
-    /// The digest of the manifest of the cluster's first keys, which is the one at the top of the key store.
-    pub keys: [u8; 32],
     /// The worker's name, unique in its cluster.
     pub name: String,
     /// The worker's failure domain: the machine or rack that it would fail with.
@@ -32,27 +32,9 @@ pub enum Down {
     Order(Order),
     /// This coordinator leads in this epoch, or no longer leads. A worker follows the highest epoch that it hears of.
     Leads(Option<u64>),
-    /// This coordinator leads in this epoch, with these keys. It replaces `Leads` once a second set of keys has been
-    /// added to the cluster. Only a worker that proves with the plan's keys may follow.
-    LeadsWith(u64, KeyPlan),
-}
-
-/// The sets of keys that are in service during one term. A worker may delete any other.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct KeyPlan {
-    /// The set that this term's batches are proven with.
-    pub proving: NamedKeys,
-    /// A set that a later term may prove with. Each worker fetches its share of that ahead of time.
-    pub other: Option<NamedKeys>,
-}
-
-/// A set of keys in the key store.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct NamedKeys {
-    /// Its name there.
-    pub name: String,
-    /// The digest of its manifest.
-    pub manifest: [u8; 32],
+    /// This coordinator keeps this ledger. It is sent before each word of who leads, unless the coordinator has not yet
+    /// been able to use any. A worker follows only the coordinators of one ledger.
+    Ledger(LedgerIdentity),
 }
 
 /// A message that goes up a link: from a worker to a coordinator.
@@ -65,44 +47,45 @@ pub enum Up {
     /// Whether the worker has no link to any leader. A coordinator assumes `true` on a new link, and this is sent only
     /// when it changes. Standbys use it to notice a leader that is cut off from the workers.
     Orphaned(bool),
-    /// How the fetching of [`KeyPlan::other`] has ended. Sent when that changes, and again after each `Follows`.
-    FetchedAhead(FetchedAhead),
-}
-
-/// What a worker has of a set of keys that it does not prove with now.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct FetchedAhead {
-    /// The digest of the set's manifest.
-    pub manifest: [u8; 32],
-    /// The slices whose keys are on the worker's disk, once it has fetched its whole share; or else the reason why it
-    /// cannot get ready for this set. If its share grows, the next report lists only the added slices.
-    pub slices: Result<Vec<SliceId>, String>,
+    /// Whether the worker's coordinators may keep different ledgers. A coordinator assumes `None` on a new link, and
+    /// this is sent only when it changes.
+    LedgerConflict(Option<LedgerConflict>),
+    /// A [`Report::Done`] in fewer bytes.
+    Delta(Delta),
 }
 
 /// From the leader to a worker.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Order {
-    /// The batches that have no outcome yet, the most urgent first. Drop all that was kept for any other.
-    Queue(Vec<JobId>),
+    /// The sets of keys that are in service, the one to keep warm first. Open each, and drop all that was kept for any
+    /// other, on disk too.
+    KeySets(Vec<NamedKeys>),
+    /// The batches of all queues that have no outcome yet, the most urgent first. Drop all that was kept for any other.
+    Batches(Vec<JobId>),
     /// Replaces what the worker was asked to do for one run.
     Assign(Assignment),
     /// This run's replies are in doubt: drop them, and all that they were computed from.
     Discard(RunId),
     /// The worker was proven wrong: drop every run, and read the keys from disk again.
     Reset,
-    /// Replaces what the worker was told about keys.
+    /// Replaces what the worker was told about the slices' keys of one SRS.
     Keys {
+        /// Which one.
+        srs: SrsId,
         /// The keys to have on disk besides those that it has, the most urgent first.
         fetch: Vec<SliceId>,
         /// The slices that it will be given when a batch starts, so that it can prepare for them.
         home_slices: Vec<SliceId>,
     },
     /// Delete this key from disk, to make room for another.
-    DropKey(SliceId),
+    DropKey(KeyId),
     /// A ping: answer at once with a [`Report::Echo`] of this number.
     Probe(u8),
     /// The worker is drained, and may stop.
     Dismiss,
+    /// This batch's next challenge is about to come, or no batch's is. A worker that needs that challenge starts no task
+    /// of a less urgent batch meanwhile. A new connection begins with `None`.
+    Expect(Option<JobId>),
 }
 
 /// The tasks of one run that a worker is to deliver.
@@ -110,14 +93,21 @@ pub enum Order {
 pub struct Assignment {
     /// Which slice of which batch.
     pub run: RunId,
+    /// The keys that the batch is proven with.
+    pub set: KeySetId,
     /// Changes when the leader has dropped replies of this batch, so that those asked for are to be sent again.
     pub generation: u32,
     /// The slice's input, unless the worker has it.
     pub input: Option<Bytes>,
+    /// An earlier upload that was never sealed. If the worker has this slice of it, with the same keys and the very same
+    /// input, it carries on from that work.
+    pub resumes: Option<JobId>,
     /// The slice's challenges, one for each finished round.
     pub challenges: Vec<Bytes>,
     /// The replies wanted, in this round and in later ones.
     pub tasks: TaskSet,
+    /// The most processor time that the circuit's code may take for the witness. Time that it sleeps counts too.
+    pub witness_ms_max: u32,
 }
 
 /// From a worker to the leader.
@@ -140,14 +130,20 @@ pub enum Report {
     /// The prover gave up on a task, through no fault of the batch.
     Failed,
     /// This key is now on disk.
-    KeyHeld(SliceId),
+    KeyHeld(KeyId),
     /// This key is no longer on disk: it was dropped, or turned out to be missing or damaged.
-    KeyLost(SliceId),
+    KeyLost(KeyId),
+    /// The worker has opened a set of keys, or has found that it cannot prove with it. In that case it has dropped the
+    /// set's runs.
+    Ability(KeySetId, Ability),
     /// The worker was asked to stop, and would like to be dismissed.
     Draining,
-    /// Problems for an operator to read, such as an unreachable key store. The list replaces the previous one. It is
+    /// What is wrong with the stores of sets of keys, for an operator to read. The list replaces the previous one. It is
     /// sent when it changes, and after an inventory unless it is empty.
-    Problems(Vec<String>),
+    Problems(Vec<(KeySetId, String)>),
+    /// The circuit's code crashed on this run's input, or passed its limit of time or memory. The worker has dropped the
+    /// run, and every other of that batch whose witness it has never built.
+    Crashed(RunId),
 }
 
 /// What a worker has and what it has done: its first report to a leader.
@@ -157,18 +153,46 @@ pub struct Inventory {
     pub boot: u32,
     /// How many threads it proves with.
     pub cores: u32,
-    /// How many runs fit in its memory at once.
-    pub runs_max: u32,
-    /// The microseconds that one core has lately taken for a task of cost 1, if it has run any.
-    pub pace_us: Option<u32>,
+    /// The most that its disk has room for in keys, counting those that it has.
+    pub disk_bytes: u64,
+    /// The nanoseconds that one core took for each point of a BN254 MSM, when the worker started.
+    pub point_ns: u32,
+    /// The sets of keys that it has opened, or cannot open.
+    pub abilities: Vec<(KeySetId, Ability)>,
     /// The keys on its disk.
-    pub keys: Vec<SliceId>,
-    /// The slices that the last leader gave it when a batch started.
-    pub home_slices: Vec<SliceId>,
+    pub keys: Vec<HeldKeys>,
     /// The runs whose inputs it has, in the order in which it serves them, each with the tasks that it has done.
     pub runs: Vec<(RunId, TaskSet)>,
+    /// The batches of those runs that it has been sent no challenge for, each with its keys. A new leader does not know
+    /// of an upload that was open, and has its work kept in case the client sends it again.
+    pub early_batches: Vec<(JobId, KeySetId)>,
     /// Whether it is waiting to be dismissed.
     pub is_draining: bool,
+}
+
+/// Whether a worker can prove with a set of keys.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Ability {
+    /// It can.
+    Able {
+        /// How many of the set's runs fit in its memory at once.
+        runs_max: u32,
+    },
+    /// It cannot, for this reason, such as too little memory or a circuit that it does not know. It goes on trying.
+    Unable(String),
+}
+
+/// What a worker has of one SRS.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct HeldKeys {
+    /// Which one.
+    pub srs: SrsId,
+    /// The slices whose keys are on its disk.
+    pub slices: Vec<SliceId>,
+    /// The slices that the last leader gave it when a batch started.
+    pub home_slices: Vec<SliceId>,
+    /// The microseconds that one core has lately taken for a task of cost 1, if it has run any.
+    pub pace_us: Option<u32>,
 }
 
 /// A finished task.

@@ -25,6 +25,17 @@ pub struct Task {
     pub reply_bytes: usize,
 }
 
+/// A task that is quicker on a worker that has run some others, though it does not need them.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub struct Reuse {
+    /// The task.
+    pub task: TaskId,
+    /// The tasks whose results it reuses.
+    pub of: TaskSet,
+    /// What it costs beyond its [`Task::cost`] on a worker that has not run all of those.
+    pub cost_without: f32,
+}
+
 /// Every task of a slice, and the rounds that they fall into.
 ///
 /// The first task builds the witness, and is the only one that can find a slice's input invalid.
@@ -41,11 +52,12 @@ pub struct Task {
 /// assert_eq!(table.replies_of(0), TaskId(1).into());
 /// assert_eq!(table.with_needs(table.replies_of(0)).iter().count(), 2);
 /// ```
-#[derive(Clone, Debug, PartialEq)]
+#[derive(Clone, Debug, Default, PartialEq)]
 pub struct TaskTable {
     rounds: Vec<&'static str>,
     /// Here each task's `needs` includes what it needs indirectly.
     tasks: Vec<Task>,
+    reuses: Vec<Reuse>,
 }
 
 impl TaskTable {
@@ -65,7 +77,20 @@ impl TaskTable {
                 task.needs |= needed.needs;
             }
         }
-        TaskTable { rounds, tasks }
+        TaskTable { rounds, tasks, reuses: Vec::new() }
+    }
+
+    /// The same table, with one more [`Reuse`].
+    #[must_use]
+    pub fn with_reuse(mut self, reuse: Reuse) -> TaskTable {
+        self.reuses.push(reuse);
+        self
+    }
+
+    /// What `tasks` cost beyond their own costs, on a worker that has only them and the results of `done` to reuse.
+    pub fn cost_without_reuse(&self, tasks: TaskSet, done: TaskSet) -> f32 {
+        let is_missed = |reuse: &&Reuse| tasks.contains(reuse.task) && !(reuse.of - tasks - done).is_empty();
+        self.reuses.iter().filter(is_missed).map(|reuse| reuse.cost_without).sum()
     }
 
     /// The rounds' names, in order.
@@ -98,6 +123,11 @@ impl TaskTable {
         self.select(|task| task.reply_bytes > 0 && task.round == round)
     }
 
+    /// The tasks that this round and the earlier ones wait for.
+    pub fn due_by(&self, round: usize) -> TaskSet {
+        self.select(|task| task.round <= round)
+    }
+
     /// The tasks that can be run once the challenges of this many rounds are known.
     pub fn possible_with(&self, challenges: usize) -> TaskSet {
         self.select(|task| task.challenges <= challenges)
@@ -125,6 +155,7 @@ impl TaskId {
     pub const WITNESS: TaskId = TaskId(0);
 
     /// The place as an index.
+    #[inline]
     pub fn index(self) -> usize {
         self.0.into()
     }
@@ -141,16 +172,19 @@ impl TaskSet {
     const CAPACITY: usize = u32::BITS as usize;
 
     /// Whether the task is in the set.
+    #[inline]
     pub fn contains(self, task: TaskId) -> bool {
         !(self & task).is_empty()
     }
 
     /// Whether the set has no task.
+    #[inline]
     pub fn is_empty(self) -> bool {
         self.0 == 0
     }
 
     /// The task that comes first in the table.
+    #[inline]
     pub fn first(self) -> Option<TaskId> {
         (!self.is_empty()).then(|| TaskId(self.0.trailing_zeros() as u8))
     }
@@ -162,6 +196,7 @@ impl TaskSet {
 }
 
 impl From<TaskId> for TaskSet {
+    #[inline]
     fn from(task: TaskId) -> Self {
         TaskSet(1u32.checked_shl(task.0.into()).unwrap_or(0))
     }

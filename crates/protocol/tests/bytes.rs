@@ -8,6 +8,7 @@ use serde::de::DeserializeOwned;
 use tutti_protocol::*;
 
 const RUN: RunId = RunId { job: JobId(7), slice: 300 };
+const KEY: KeyId = KeyId { srs: SrsId(6), slice: 5 };
 
 fn check<T: Serialize + DeserializeOwned + PartialEq + Debug>(cases: &[(T, &str)]) {
     let actual: Vec<_> = cases.iter().map(|(message, _)| hex::encode(postcard::to_stdvec(message).unwrap())).collect();
@@ -17,35 +18,49 @@ fn check<T: Serialize + DeserializeOwned + PartialEq + Debug>(cases: &[(T, &str)
     }
 }
 
+fn set() -> KeySetId {
+    KeySetId::of(&[1; 32])
+}
+
 fn tasks() -> TaskSet {
     [TaskId(1), TaskId(9)].into_iter().collect()
 }
 
 #[test]
 fn the_version_and_the_hello() {
-    assert_eq!(PROTOCOL_VERSION, 4);
-    let hello =
-        Hello { keys: [1; 32], name: "w".into(), host: "h".into(), kernels: "avx2".into(), release: "1".into() };
-    check(&[(hello, &("01".repeat(32) + "0177016804617678320131"))]);
+    assert_eq!(PROTOCOL_VERSION, 5);
+    let hello = Hello { name: "w".into(), host: "h".into(), kernels: "avx2".into(), release: "1".into() };
+    check(&[(hello, "0177016804617678320131")]);
 }
 
 #[test]
 fn from_a_coordinator() {
     let (input, challenges) = (Some(Bytes::from_static(b"in")), vec![Bytes::from_static(b"c")]);
-    let assignment = Assignment { run: RUN, generation: 3, input, challenges, tasks: tasks() };
-    let keys = NamedKeys { name: "n".into(), manifest: [1; 32] };
-    let plan = KeyPlan { proving: keys.clone(), other: Some(keys) };
+    let assignment = Assignment {
+        run: RUN,
+        set: set(),
+        generation: 3,
+        input,
+        resumes: Some(JobId(9)),
+        challenges,
+        tasks: tasks(),
+        witness_ms_max: 5,
+    };
+    let ledger = LedgerIdentity { id: LedgerId { made_ms: 1, random: 2 }, restore_epoch: 3, is_embedded: true };
+    let keys = NamedKeys { name: "n".into(), manifest: [1; 32], srs: SrsId(6) };
     check(&[
-        (Down::Order(Order::Queue(vec![JobId(7), JobId(8)])), "0000020708"),
-        (Down::Order(Order::Assign(assignment)), "000107ac02030102696e0101638204"),
-        (Down::Order(Order::Discard(RUN)), "000207ac02"),
-        (Down::Order(Order::Reset), "0003"),
-        (Down::Order(Order::Keys { fetch: vec![1], home_slices: vec![2, 3] }), "00040101020203"),
-        (Down::Order(Order::DropKey(5)), "000505"),
-        (Down::Order(Order::Probe(9)), "000609"),
-        (Down::Order(Order::Dismiss), "0007"),
+        (Down::Order(Order::KeySets(vec![keys])), &format!("000001016e{}06", "01".repeat(32))),
+        (Down::Order(Order::Batches(vec![JobId(7), JobId(8)])), "0001020708"),
+        (Down::Order(Order::Assign(assignment)), "000207ac020101010101010101030102696e0109010163820405"),
+        (Down::Order(Order::Discard(RUN)), "000307ac02"),
+        (Down::Order(Order::Reset), "0004"),
+        (Down::Order(Order::Keys { srs: SrsId(6), fetch: vec![1], home_slices: vec![2, 3] }), "0005060101020203"),
+        (Down::Order(Order::DropKey(KEY)), "00060605"),
+        (Down::Order(Order::Probe(9)), "000709"),
+        (Down::Order(Order::Dismiss), "0008"),
+        (Down::Order(Order::Expect(Some(JobId(7)))), "00090107"),
         (Down::Leads(Some(4)), "010104"),
-        (Down::LeadsWith(4, plan), &format!("0204016e{0}01016e{0}", "01".repeat(32))),
+        (Down::Ledger(ledger), "0201020301"),
     ]);
 }
 
@@ -54,30 +69,37 @@ fn from_a_worker() {
     let inventory = Inventory {
         boot: 1,
         cores: 2,
-        runs_max: 3,
-        pace_us: Some(4),
-        keys: vec![5],
-        home_slices: vec![6],
+        disk_bytes: 3,
+        point_ns: 4,
+        abilities: vec![(set(), Ability::Able { runs_max: 3 })],
+        keys: vec![HeldKeys { srs: SrsId(6), slices: vec![5], home_slices: vec![6], pace_us: Some(4) }],
         runs: vec![(RUN, tasks())],
+        early_batches: vec![(JobId(7), set())],
         is_draining: true,
     };
     let (tag, usage) = (Tag::first(RUN).then(b"c"), Some(Usage { cpu_ms: 3, memory_peak_mib: 4 }));
     let done = Done { tag, task: TaskId(1), busy_us: 2, reply: Bytes::from_static(b"r"), usage };
+    let delta = Delta { done: done.clone(), base: 5, kept_words: 6, check: [7; 4] };
     check(&[
-        (Up::Report(Report::Inventory(inventory)), "00000102030104010501060107ac02820401"),
+        (
+            Up::Report(Report::Inventory(inventory)),
+            "000001020304010101010101010101000301060105010601040107ac0282040107010101010101010101",
+        ),
         (Up::Report(Report::Done(done)), "000174d47b2401020172010304"),
         (Up::Report(Report::Echo { number: 9, is_computing: true }), "00020901"),
         (Up::Report(Report::Refused(Tag::first(RUN))), "0003b8c75627"),
         (Up::Report(Report::Failed), "0004"),
-        (Up::Report(Report::KeyHeld(5)), "000505"),
-        (Up::Report(Report::KeyLost(5)), "000605"),
-        (Up::Report(Report::Draining), "0007"),
-        (Up::Report(Report::Problems(vec!["p".into()])), "0008010170"),
+        (Up::Report(Report::KeyHeld(KEY)), "00050605"),
+        (Up::Report(Report::KeyLost(KEY)), "00060605"),
+        (Up::Report(Report::Ability(set(), Ability::Unable("u".into()))), "00070101010101010101010175"),
+        (Up::Report(Report::Draining), "0008"),
+        (Up::Report(Report::Problems(vec![(set(), "p".into())])), "00090101010101010101010170"),
+        (Up::Report(Report::Crashed(RUN)), "000a07ac02"),
         (Up::Follows(4), "0104"),
         (Up::Orphaned(true), "0201"),
-        (
-            Up::FetchedAhead(FetchedAhead { manifest: [1; 32], slices: Ok(vec![5]) }),
-            &format!("03{}000105", "01".repeat(32)),
-        ),
+        (Up::LedgerConflict(Some(LedgerConflict::Ignores("a".into()))), "0301000161"),
+        (Up::LedgerConflict(Some(LedgerConflict::Serves("a".into()))), "0301010161"),
+        (Up::LedgerConflict(Some(LedgerConflict::Awaits("a".into()))), "0301020161"),
+        (Up::Delta(delta), "0474d47b2401020172010304050607070707"),
     ]);
 }

@@ -1,8 +1,8 @@
 //! Times one machine's share of a batch, task by task, on a fresh batch each time. Every proof is verified.
 //!
-//!     cargo run --release -p tutti-prover --example share -- payments 18 --slices 7    # one of 512 machines
-//!     cargo run --release -p tutti-prover --example share -- payments 19 --slices 14   # one of 128
-//!     cargo run --release -p tutti-prover --example share -- payments 21 --memory 2042 # one large slice
+//!     cargo run --release -p tutti-prover --example share -- payments 18 --payments 77  # one of 512 machines
+//!     cargo run --release -p tutti-prover --example share -- payments 19 --payments 313 # one of 128
+//!     cargo run --release -p tutti-prover --example share -- payments 21 --memory 2042  # one large slice
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -28,7 +28,10 @@ enum Kind {
 struct Case {
     kind: Kind,
     rows_log2: u32,
-    /// The machine's slices. For `random`, a power of two.
+    /// For `payments`, how many the machine has.
+    #[arg(long, default_value_t = 77)]
+    payments: u32,
+    /// For `random`, the machine's slices: a power of two.
     #[arg(long, default_value_t = 1)]
     slices: u32,
     /// Use BLS12-381 instead of BN254.
@@ -61,9 +64,10 @@ fn main() {
 
 fn measure<C: Curve<Scalar: PaymentField>>(case: Case) {
     let (circuit, batches) = circuit_and_batches::<C::Scalar>(case);
+    let slices = circuit.shape().active;
     let machine = Machine { memory_bytes: case.memory << 20, pools: case.pools, threads_per_pool: case.threads };
     let share = Share::<C>::new(circuit, machine);
-    assert!(share.fits(), "{} slices do not fit in {} MiB", case.slices, case.memory);
+    assert!(share.fits(), "{slices} slices do not fit in {} MiB", case.memory);
     // Resets the peak of resident memory, on Linux.
     let _ = std::fs::write("/proc/self/clear_refs", "5");
     if !case.cold {
@@ -72,7 +76,7 @@ fn measure<C: Curve<Scalar: PaymentField>>(case: Case) {
     if !case.cold && !case.never_idle {
         println!("precomputing: {:.3} s", share.precompute().as_secs_f64());
     }
-    let slice_ms = |time: Duration| time.as_secs_f64() * 1e3 / f64::from(case.slices);
+    let slice_ms = |time: Duration| time.as_secs_f64() * 1e3 / f64::from(slices);
     let mut all: Vec<_> = (batches.iter())
         .map(|batch| {
             let times = share.prove(batch).unwrap();
@@ -84,7 +88,7 @@ fn measure<C: Curve<Scalar: PaymentField>>(case: Case) {
 
     all.sort_by_key(|times| times.total());
     let median = &all[all.len() / 2];
-    let msm = median.by_task[&Task::H0];
+    let msm = median.by_task[&Task::R1];
     let costs = median.by_task.iter().map(|(task, time)| format!("{} {:.2}", task.name(), time.div_duration_f64(msm)));
     println!("in MSMs: {}", Vec::from_iter(costs).join(", "));
     let status = std::fs::read_to_string("/proc/self/status").unwrap_or_default();
@@ -102,9 +106,9 @@ fn circuit_and_batches<F: PaymentField>(case: Case) -> (Arc<dyn Circuit<F>>, Vec
     let Case { rows_log2, slices, .. } = case;
     let seeds = 0..case.batches;
     if case.kind == Kind::Payments {
-        let params = |slices, capacity| tutti_payments::Params::new(rows_log2, slices, capacity);
-        let capacity = slices * Payments::<F>::new(params(1, None)).unwrap().capacity();
-        let circuit = Payments::new(params(slices.next_power_of_two(), Some(capacity))).unwrap();
+        let params = tutti_payments::Params::new(rows_log2, 1 << 20, Some(case.payments));
+        let slices = Payments::<F>::new(params).unwrap().shape().active.next_power_of_two();
+        let circuit = Payments::new(tutti_payments::Params { slices, ..params }).unwrap();
         let mut state = State::for_tests(ACCOUNTS, circuit.chain_id());
         let traffic = seeds.map(|seed| Traffic { seed, payments: None, flaw: None });
         let batches = traffic.map(|traffic| tutti_payments::generate(&mut state, &circuit, traffic)).collect();

@@ -88,7 +88,8 @@ impl<F: PrimeField> SliceChallenges<F> {
     /// Decodes one slice's bytes from each round that has ended.
     pub fn decode(rows_log2: u32, by_round: &[Bytes]) -> Result<Self, Rejected> {
         let [alpha] = by_round.get(2).map(|bytes| decode(bytes)).transpose()?.unwrap_or_default();
-        if vanishing::<F>(rows_log2, alpha).is_zero() {
+        // The opening may work on the domain times alpha, which zero would shrink to a point.
+        if vanishing::<F>(rows_log2, alpha).is_zero() || (by_round.len() > 2 && alpha.is_zero()) {
             return Err(Rejected::ChallengeOnDomain);
         }
         Ok(SliceChallenges {

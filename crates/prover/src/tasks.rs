@@ -2,22 +2,22 @@
 //!
 //! ```text
 //! Witness ─┬─▶ A, B, C
-//!          ├─▶ Product ──────┬─▶ Z, Values
-//!          │                 ▼
-//!          │               QuotientLow ─▶ H0, H1, H2, Opening
-//!          │                 ▲
-//!          └─▶ QuotientHigh ─┴─▶ H3, H4
+//!          ├─▶ QuotientHigh ─▶ H3, H4
+//!          ├─▶ WireCosets ───────────────┐
+//!          └─▶ Product ─┬▶ ProductCosets ┴─▶ QuotientLow ─▶ R1, R2, R3
+//!                       └▶ Z, Values, Opening
 //! ```
 //!
-//! An arrow means "on the same machine, before". No task needs another's MSM.
+//! An arrow means "on the same machine, before". No task needs another's MSM. Only the witness and the product are sure
+//! to stay in memory: what the other tasks leave is a cache, and a task that finds it gone works it out again.
 
-use tutti_protocol::{SliceReplies, TaskId, TaskTable};
+use tutti_protocol::{Reuse, SliceReplies, TaskId, TaskSet, TaskTable};
 use tutti_verifier::encoding::WORD_BYTES;
 
 use crate::{Curve, compressed};
 
-/// The cost of a task with nothing to do. It is not zero, since times are divided by costs.
-const EMPTY_TASK_MSMS: f32 = 0.01;
+/// What the opening costs more without the quotient's parts: a residue, and the fixed polynomials on its coset.
+const RESIDUE_AT_ALPHA_MSMS: f32 = 2.0;
 
 /// A round of SPEC.md.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -42,7 +42,7 @@ impl Round {
     pub const NAMES: [&str; 5] = ["wires", "product", "quotient", "values", "opening"];
 }
 
-/// One part of a slice's work. The commitments are named as in SPEC.md.
+/// One part of a slice's work. The commitments are named as in SPEC.md and docs/quotient.md.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub enum Task {
     /// Builds the witness and checks every gate. It alone can refuse an input.
@@ -63,14 +63,18 @@ pub enum Task {
     H3,
     /// Commits to `H_4`.
     H4,
-    /// Works out the rest of the quotient.
+    /// Takes the wires to three cosets before any challenge is known, if memory is ample.
+    WireCosets,
+    /// Does the same for the running product, while round 2 has yet to end.
+    ProductCosets,
+    /// Works out the three residues, from which the combiner forms `H_0`, `H_1` and `H_2`.
     QuotientLow,
-    /// Commits to `H_0`.
-    H0,
-    /// Commits to `H_1`.
-    H1,
-    /// Commits to `H_2`.
-    H2,
+    /// Commits to the residue on coset 1.
+    R1,
+    /// Commits to the residue on coset 2.
+    R2,
+    /// Commits to the residue on coset 3.
+    R3,
     /// Replies with the 16 values at alpha.
     Values,
     /// Commits to the slice's part of `Πx`.
@@ -79,9 +83,27 @@ pub enum Task {
 
 impl Task {
     /// Every task, each after those that it needs.
-    pub const ALL: [Task; 15] = {
+    pub const ALL: [Task; 17] = {
         use Task::*;
-        [Witness, A, B, C, Product, Z, QuotientHigh, H3, H4, QuotientLow, H0, H1, H2, Values, Opening]
+        [
+            Witness,
+            A,
+            B,
+            C,
+            Product,
+            Z,
+            QuotientHigh,
+            H3,
+            H4,
+            WireCosets,
+            ProductCosets,
+            QuotientLow,
+            R1,
+            R2,
+            R3,
+            Values,
+            Opening,
+        ]
     };
 
     /// The tasks of a circuit's slices, in order. With plain gates `H_3` and `H_4` are zero, and have no task.
@@ -93,18 +115,25 @@ impl Task {
     pub fn table<G: Curve>(plain_gates: bool) -> TaskTable {
         let describe = |task: Task| {
             let is_present = Task::of_circuit(plain_gates).any(|present| present == task);
-            let has_nothing_to_do = plain_gates && task == Task::QuotientHigh;
             tutti_protocol::Task {
                 name: task.name(),
                 round: task.round() as usize,
                 challenges: task.challenges_needed(),
                 needs: task.needs().iter().map(|needed| needed.id()).collect(),
                 needs_key: task.needs_key(),
-                cost: if has_nothing_to_do { EMPTY_TASK_MSMS } else { task.cost_msms() },
+                cost: task.cost_msms(),
                 reply_bytes: if is_present { task.reply_bytes::<G>() } else { 0 },
             }
         };
-        TaskTable::new(Round::NAMES.to_vec(), Task::ALL.map(describe).to_vec())
+        let high = if plain_gates { TaskSet::NONE } else { Task::QuotientHigh.id().into() };
+        let reuse =
+            Reuse { task: Task::Opening.id(), of: high | Task::QuotientLow.id(), cost_without: RESIDUE_AT_ALPHA_MSMS };
+        TaskTable::new(Round::NAMES.to_vec(), Task::ALL.map(describe).to_vec()).with_reuse(reuse)
+    }
+
+    /// The tasks that have nothing to do in a slice with no fifth powers.
+    pub fn of_fifth_powers() -> TaskSet {
+        [Task::QuotientHigh, Task::H3, Task::H4].into_iter().map(Task::id).collect()
     }
 
     /// A place for each task's reply, before any has come.
@@ -129,10 +158,12 @@ impl Task {
             Task::QuotientHigh => "quotient_high",
             Task::H3 => "h3",
             Task::H4 => "h4",
+            Task::WireCosets => "wire_cosets",
+            Task::ProductCosets => "product_cosets",
             Task::QuotientLow => "quotient_low",
-            Task::H0 => "h0",
-            Task::H1 => "h1",
-            Task::H2 => "h2",
+            Task::R1 => "r1",
+            Task::R2 => "r2",
+            Task::R3 => "r3",
             Task::Values => "values",
             Task::Opening => "opening",
         }
@@ -144,17 +175,18 @@ impl Task {
         match self {
             Witness | A | B | C => Round::Wires,
             Product | Z => Round::Product,
-            QuotientHigh | H3 | H4 | QuotientLow | H0 | H1 | H2 => Round::Quotient,
+            QuotientHigh | H3 | H4 | WireCosets | ProductCosets | QuotientLow | R1 | R2 | R3 => Round::Quotient,
             Values => Round::Values,
             Opening => Round::Opening,
         }
     }
 
-    /// How many rounds' challenges the task needs. The high part of the quotient needs none, so a worker can compute it
-    /// while it waits for an earlier round to end.
+    /// How many rounds' challenges the task needs. Much of round 3 needs fewer than its round has, so a worker can
+    /// compute that while it waits for an earlier round to end.
     pub fn challenges_needed(self) -> usize {
         match self {
-            Task::QuotientHigh | Task::H3 | Task::H4 => 0,
+            Task::QuotientHigh | Task::H3 | Task::H4 | Task::WireCosets => 0,
+            Task::ProductCosets => 1,
             task => task.round() as usize,
         }
     }
@@ -164,11 +196,11 @@ impl Task {
         use Task::*;
         match self {
             Witness => &[],
-            A | B | C | Product | QuotientHigh => &[Witness],
-            Z | Values => &[Witness, Product],
+            A | B | C | Product | QuotientHigh | WireCosets => &[Witness],
+            Z | ProductCosets | Values | Opening => &[Witness, Product],
             H3 | H4 => &[Witness, QuotientHigh],
-            QuotientLow => &[Witness, Product, QuotientHigh],
-            H0 | H1 | H2 | Opening => &[Witness, Product, QuotientHigh, QuotientLow],
+            QuotientLow => &[Witness, Product, WireCosets, ProductCosets],
+            R1 | R2 | R3 => &[Witness, Product, WireCosets, ProductCosets, QuotientLow],
         }
     }
 
@@ -176,8 +208,8 @@ impl Task {
     pub fn needs_key(self) -> bool {
         use Task::*;
         match self {
-            A | B | C | Z | H0 | H1 | H2 | H3 | H4 | Opening => true,
-            Witness | Product | QuotientHigh | QuotientLow | Values => false,
+            A | B | C | Z | R1 | R2 | R3 | H3 | H4 | Opening => true,
+            Witness | Product | QuotientHigh | WireCosets | ProductCosets | QuotientLow | Values => false,
         }
     }
 
@@ -187,13 +219,14 @@ impl Task {
     pub fn cost_msms(self) -> f32 {
         use Task::*;
         match self {
-            Witness => 0.39,
-            A | B => 0.56,
-            C => 0.65,
+            Witness => 0.6,
+            A | B => 0.55,
+            C => 0.6,
             Product => 0.21,
-            QuotientHigh => 1.8,
-            QuotientLow => 1.8,
-            Z | H0 | H1 | H2 | H3 | H4 => 1.0,
+            QuotientHigh => 1.65,
+            WireCosets | ProductCosets => 0.25,
+            QuotientLow => 1.1,
+            Z | R1 | R2 | R3 | H3 | H4 => 1.0,
             Values => 0.12,
             Opening => 1.15,
         }
@@ -203,10 +236,10 @@ impl Task {
     pub fn reply_bytes<G: Curve>(self) -> usize {
         use Task::*;
         match self {
-            Witness | QuotientHigh | QuotientLow => 0,
+            Witness | QuotientHigh | WireCosets | ProductCosets | QuotientLow => 0,
             Product => WORD_BYTES,
             Values => 16 * WORD_BYTES,
-            A | B | C | Z | H0 | H1 | H2 | H3 | H4 | Opening => compressed::point_bytes::<G>(),
+            A | B | C | Z | R1 | R2 | R3 | H3 | H4 | Opening => compressed::point_bytes::<G>(),
         }
     }
 }

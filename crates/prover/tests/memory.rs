@@ -7,10 +7,12 @@ use bytes::Bytes;
 use tutti_circuit::random::{Params, Random};
 use tutti_circuit::{BatchError, Circuit, Footprint, Layout, NoWitness, Shape, SliceId, Split, Unavailable, Witness};
 use tutti_kernels::{Backend, Scalar, msm_thread_bytes};
-use tutti_prover::{Bls12_381, Bn254, Curve, Prover, SliceKey, Task};
+use tutti_prover::{Bls12_381, Bn254, Budget, Curve, Prover, SliceKey, Task};
 
 /// Tells this program to check one case, in a process of its own.
 const CASE: &str = "TUTTI_MEMORY_CASE";
+
+const ROWS_LOG2: u32 = 16;
 
 /// The most that one more thread may take for its MSMs, on either curve and at any size.
 const THREAD_BYTES_MAX: usize = 10 << 20;
@@ -24,7 +26,7 @@ struct Case {
     runs_max: usize,
     /// How many of the threads work on each task together.
     threads_per_task: usize,
-    check: fn(Case),
+    check: fn(Case, &Budget),
 }
 
 const fn case(budget_mib: usize, expected: u32, threads: usize, own_templates: bool, runs_max: usize) -> Case {
@@ -32,27 +34,35 @@ const fn case(budget_mib: usize, expected: u32, threads: usize, own_templates: b
 }
 
 /// The least for one run and for two, then budgets whose caches must give way. Last come the least budgets for many
-/// threads, side by side and together, and for the curve with the larger points.
-const CASES: [Case; 12] = [
-    case(41, 1, 1, false, 1),
-    case(59, 2, 1, false, 2),
-    case(59, 1, 1, false, 2),
-    case(90, 1, 1, false, 3),
-    case(160, 2, 1, false, 7),
-    case(160, 2, 2, false, 6),
-    case(170, 1, 1, false, 8),
-    case(160, 2, 1, true, 6),
-    case(147, 4, 4, false, 4),
-    Case { threads_per_task: 8, ..case(62, 1, 8, false, 1) },
-    Case { check: check::<Bls12_381>, ..case(45, 1, 1, false, 1) },
-    Case { check: check::<Bls12_381>, threads_per_task: 4, ..case(111, 2, 8, false, 2) },
+/// threads, side by side and together, and for the curve with the larger points, and then three circuits in one budget.
+const CASES: [Case; 13] = [
+    case(37, 1, 1, false, 1),
+    case(45, 2, 1, false, 2),
+    case(59, 1, 1, false, 3),
+    case(90, 1, 1, false, 7),
+    case(90, 2, 1, false, 7),
+    case(110, 2, 2, false, 7),
+    case(160, 1, 1, false, 16),
+    case(110, 2, 1, true, 6),
+    case(131, 4, 4, false, 4),
+    Case { threads_per_task: 8, ..case(58, 1, 8, false, 1) },
+    Case { check: check::<Bls12_381>, ..case(41, 1, 1, false, 1) },
+    Case { check: check::<Bls12_381>, threads_per_task: 4, ..case(103, 2, 8, false, 2) },
+    Case { check: check_circuits_in_turn, ..case(90, 2, 1, false, 0) },
 ];
 
 #[test]
 fn more_runs_than_expected_keep_to_the_budget() {
     if let Ok(index) = std::env::var(CASE) {
         let case = CASES[index.parse::<usize>().unwrap()];
-        return Backend::current().run(1, || (case.check)(case));
+        tutti_kernels::unmap_large_blocks_when_freed();
+        let before_kib = status_kib("RssAnon");
+        Backend::current().run(1, || (case.check)(case, &Budget::new(case.budget_mib << 20, case.threads)));
+        let peak_kib = status_kib("VmHWM") - status_kib("RssFile") - before_kib;
+        println!("{peak_kib} KiB at the peak");
+        // `Unshared` holds one more template, to copy from.
+        let excused_kib = if case.own_templates { (16 << ROWS_LOG2) / 1024 } else { 0 };
+        return assert!(peak_kib - excused_kib <= case.budget_mib << 10);
     }
     for (index, case) in CASES.iter().enumerate() {
         let mut program = std::process::Command::new(std::env::current_exe().unwrap());
@@ -78,17 +88,26 @@ fn no_thread_takes_more_than_its_bound() {
     }
 }
 
+fn check<C: Curve>(case: Case, budget: &Budget) {
+    assert_eq!(run_batches::<C>(case, budget, ROWS_LOG2).runs_max(), case.runs_max);
+}
+
+/// Each prover stays, with whatever caches the next leaves it.
+fn check_circuits_in_turn(case: Case, budget: &Budget) {
+    let first = run_batches::<Bn254>(case, budget, ROWS_LOG2 - 1);
+    let second = run_batches::<Bls12_381>(case, budget, ROWS_LOG2);
+    let _all = (first, second, run_batches::<Bn254>(case, budget, ROWS_LOG2 - 1));
+}
+
 /// Runs a batch of the expected slices, and then one of as many slices as fit, task by task.
-fn check<C: Curve>(case: Case) {
-    let before_kib = status_kib("RssAnon");
-    let params = Params { rows_log2: 16, slices: 8, plain: false };
+fn run_batches<C: Curve>(case: Case, budget: &Budget, rows_log2: u32) -> Prover<C> {
+    let params = Params { rows_log2, slices: 8, plain: false };
     let random = Random::<C::Scalar>::new(params).unwrap();
     let inputs = random.split(&random.generate(1)).unwrap().inputs;
     let circuit: Arc<dyn Circuit<C::Scalar>> =
         if case.own_templates { Arc::new(Unshared(random)) } else { Arc::new(random) };
     let shape = circuit.shape();
-    let prover = Prover::<C>::new(circuit, case.budget_mib << 20, case.threads);
-    assert_eq!(prover.runs_max(), case.runs_max);
+    let prover = Prover::<C>::new(circuit, budget);
     prover.set_expected_slices(&Vec::from_iter(0..case.expected));
     // No answer is checked here, so any points and challenges will do.
     let mut points = blake3::Hasher::new().finalize_xof();
@@ -96,15 +115,16 @@ fn check<C: Curve>(case: Case) {
     let pool = |_| Backend::current().pool(case.threads_per_task);
     let pools = Vec::from_iter((0..case.threads / case.threads_per_task).map(pool));
 
-    for slices in [case.expected, case.runs_max as u32] {
+    for slices in [case.expected, prover.runs_max().min(8) as u32] {
         let start = |slice: u32| {
             let run = prover.start(slice, &inputs[slice as usize]).unwrap();
-            (run, SliceKey::read(&shape, &mut points).unwrap())
+            let room = budget.reserve(SliceKey::<C>::bytes(&shape));
+            (run, SliceKey::read(&shape, &mut points).unwrap().holding(room))
         };
         let mut runs: Vec<_> = (0..slices).map(start).collect();
         (0..).zip(&runs).for_each(|(slice, (_, key))| while prover.precompute(slice, key) {});
         let runs_per_pool = runs.len().div_ceil(pools.len());
-        for task in [Task::C, Task::Product, Task::QuotientHigh, Task::QuotientLow, Task::Opening] {
+        for task in Task::ALL.into_iter().filter(|task| ![Task::A, Task::B, Task::Z].contains(task)) {
             std::thread::scope(|scope| {
                 for (pool, runs) in pools.iter().zip(runs.chunks_mut(runs_per_pool)) {
                     let work =
@@ -114,11 +134,7 @@ fn check<C: Curve>(case: Case) {
             });
         }
     }
-    let peak_kib = status_kib("VmHWM") - status_kib("RssFile") - before_kib;
-    println!("{peak_kib} KiB at the peak");
-    // `Unshared` holds one more template, to copy from.
-    let excused_kib = if case.own_templates { shape.rows() * 16 / 1024 } else { 0 };
-    assert!(peak_kib - excused_kib <= case.budget_mib << 10);
+    prover
 }
 
 /// A circuit that gives each slice a copy of the template.

@@ -11,7 +11,7 @@ use crate::Cause;
 use crate::workers::WorkerId;
 
 /// One worker's part in one slice of one batch.
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Copy, Debug, Default)]
 pub(crate) struct Run {
     pub id: RunId,
     /// The replies that the worker is asked for, in this round and in later ones. No other worker is asked for these.
@@ -24,7 +24,10 @@ pub(crate) struct Run {
     pub has_input: bool,
     /// Why the worker was given this slice, if it is a stand-in.
     pub cause: Option<Cause>,
-    is_changed: bool,
+    /// The unsealed upload whose work on this slice the worker may still have.
+    pub resumes: Option<JobId>,
+    /// Whether the worker has yet to be told of a change.
+    pub is_changed: bool,
 }
 
 #[derive(Debug, Default)]
@@ -38,6 +41,15 @@ pub(crate) struct Assignments {
 impl Assignments {
     pub fn of(&self, worker: WorkerId) -> &[Run] {
         self.runs.get(worker.index()).map_or(&[], Vec::as_slice)
+    }
+
+    /// A worker's runs of one batch.
+    pub fn of_job(&self, worker: WorkerId, job: JobId) -> impl Iterator<Item = &Run> + Clone {
+        self.of(worker).iter().filter(move |run| run.id.job == job)
+    }
+
+    pub fn get(&self, worker: WorkerId, id: RunId) -> Option<&Run> {
+        self.of(worker).iter().find(|run| run.id == id)
     }
 
     /// Records a run that a worker already has, from an earlier leader or an earlier connection.
@@ -55,6 +67,13 @@ impl Assignments {
         self.changed.insert(worker);
     }
 
+    /// Asks a worker for a slice's replies, in place of its run of the same slice of an `earlier` upload.
+    pub fn resume(&mut self, worker: WorkerId, id: RunId, tasks: TaskSet, earlier: JobId) {
+        self.remove(worker, |run| run == RunId { job: earlier, ..id });
+        self.give(worker, id, tasks, None);
+        self.find_or_add(worker, id, None).resumes = Some(earlier);
+    }
+
     /// No longer asks a worker for these replies, if it was asked.
     pub fn take(&mut self, worker: WorkerId, id: RunId, tasks: TaskSet) {
         if let Some(run) = self.find(worker, id).filter(|run| !(run.wanted & tasks).is_empty()) {
@@ -64,18 +83,9 @@ impl Assignments {
         }
     }
 
-    /// Records that a worker was too late with some of a run's tasks.
-    pub fn mark_relieved(&mut self, worker: WorkerId, id: RunId) {
-        self.find(worker, id).into_iter().for_each(|run| run.was_relieved = true);
-    }
-
-    /// Records that a worker has `delivered` a reply, and has run the tasks in `done` to compute it. The worker knows
-    /// this already, so it is sent no order.
-    pub fn complete(&mut self, worker: WorkerId, id: RunId, delivered: TaskSet, done: TaskSet) {
-        if let Some(run) = self.find(worker, id) {
-            run.wanted -= delivered;
-            run.done |= done;
-        }
+    /// No longer asks any worker for anything of a batch.
+    pub fn take_all(&mut self, job: JobId) {
+        self.update_job(job, |run| std::mem::take(&mut run.wanted) != TaskSet::NONE);
     }
 
     /// Applies `change` to each run of a batch. Where `change` returns true, the run's worker is sent a new order.
@@ -117,7 +127,8 @@ impl Assignments {
         changes
     }
 
-    fn find(&mut self, worker: WorkerId, id: RunId) -> Option<&mut Run> {
+    /// The worker is not told of a change that is made through this.
+    pub fn find(&mut self, worker: WorkerId, id: RunId) -> Option<&mut Run> {
         self.runs.get_mut(worker.index())?.iter_mut().find(|run| run.id == id)
     }
 
@@ -126,18 +137,7 @@ impl Assignments {
         let runs = &mut self.runs[worker.index()];
         match runs.iter().position(|run| run.id == id) {
             Some(index) => &mut runs[index],
-            None => {
-                let none = TaskSet::NONE;
-                runs.push_mut(Run {
-                    id,
-                    wanted: none,
-                    done: none,
-                    was_relieved: false,
-                    has_input: false,
-                    cause,
-                    is_changed: false,
-                })
-            }
+            None => runs.push_mut(Run { id, cause, ..Run::default() }),
         }
     }
 }

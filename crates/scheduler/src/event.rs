@@ -1,10 +1,13 @@
 //! What goes into the [`Scheduler`](crate::Scheduler), and what comes out.
 
+use std::time::Duration;
+
 use bytes::Bytes;
-use tutti_protocol::{Hello, JobId, Order, Report, SliceId, SliceReplies, Verdict};
+use tutti_ledger::{BatchId, Change, QueueName};
+use tutti_protocol::{Hello, JobId, KeySetId, NamedKeys, Order, Report, SliceId, SliceReplies, Verdict};
 
 use crate::workers::Worker;
-use crate::{Note, Stats};
+use crate::{Note, Stats, Workload};
 
 /// One connection to a worker. The daemon numbers them, and never uses a number twice.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -18,28 +21,28 @@ pub enum Event {
     Joined { link: LinkId, hello: Hello },
     /// A connection has ended.
     Left(LinkId),
-    /// A worker has sent a report.
-    Report(LinkId, Report),
+    /// A worker has sent a report, and has written `bytes` to its link since the last one.
+    Report { link: LinkId, report: Report, bytes: u64 },
     /// An operator wants the worker of this name to finish what it has and be dismissed.
     Drain(String),
-    /// A batch was admitted and is being saved. `inputs` has one entry for each slice.
-    Offered { job: JobId, inputs: Vec<Bytes> },
-    /// The ledger holds the batch. A new leader gives one for each unpublished batch, before any other event.
-    Saved { job: JobId, id: u64 },
-    /// An offered batch was not saved after all.
+    /// The ledger has made a write. A new leader first gives all that its term has inherited, before any worker joins.
+    Ledger(Change),
+    /// Answers [`Action::OpenKeys`].
+    KeysOpened { set: KeySetId, workload: Workload },
+    /// An upload has begun, for keys that the queue saves batches under. Nothing is promised for it yet. It
+    /// replaces any open upload with the same idempotency key that began earlier, whose client must have given it up.
+    Opened { job: JobId, queue: QueueName, set: KeySetId, idempotency_key: String, began_at: Duration },
+    /// Some slices' inputs, from an upload or in answer to [`Action::Load`]. An input that comes again is ignored.
+    Inputs { job: JobId, inputs: Vec<(SliceId, Bytes)> },
+    /// An upload has ended, all its inputs have been given, and it was [admitted](crate::Scheduler::admission). The
+    /// batch is being saved.
+    Sealed { job: JobId },
+    /// An upload has broken off or was refused, or its batch was not saved after all.
     Withdrawn { job: JobId },
-    /// A saved batch must fail in its turn, however far it has got, and its workers must stop. It need not be loaded,
-    /// and an [`Action::Load`] for it needs no answer. This does nothing once [`Action::Publish`] has been asked for.
-    Rejected { job: JobId, reason: String },
-    /// Answers [`Action::Load`].
-    Loaded { job: JobId, inputs: Vec<Bytes> },
     /// Answers [`Action::Combine`].
     Combined { job: JobId, attempt: u32, verdict: Verdict },
     /// Answers [`Action::Check`], with the reason if the batch is invalid. No worker's word fails a batch.
     Checked { job: JobId, slice: Option<SliceId>, result: Result<(), String> },
-    /// Answers [`Action::Publish`], with the last id that has an outcome. That is the published batch's own id, unless
-    /// a restore has already written the outcomes of the ids that follow it.
-    Published { id: u64 },
     /// The time that [`next_tick`](crate::Scheduler::next_tick) named has come.
     Tick,
 }
@@ -52,17 +55,26 @@ pub enum Action {
     Send(LinkId, Order),
     /// Close a connection. The scheduler has already forgotten it.
     Disconnect(LinkId),
-    /// Read a saved batch and split it. Only a few are in memory at once.
-    Load { job: JobId, id: u64 },
-    /// Free what is in memory for this batch. It was withdrawn, or will be loaded again when its turn nears.
+    /// Open a set of keys that has come into service. The answer may take long, and holds up only that set's batches.
+    OpenKeys(NamedKeys),
+    /// Read a saved batch and split it. Only a few are in memory at once. An unloaded batch needs no answer.
+    Load { job: JobId, queue: QueueName, id: BatchId, set: KeySetId },
+    /// Free what is in memory for this batch, and stop its checks. It has been rejected, or its turn is far.
     Unload { job: JobId },
+    /// Drop all that is known of this batch. It has been published or withdrawn.
+    Forget { job: JobId },
     /// Combine the replies up to `round`. After a wrong reply, earlier rounds come again.
     Combine { job: JobId, id: u64, attempt: u32, round: usize, replies: Vec<SliceReplies> },
     /// On the coordinator itself, build one slice's witness and check its gates; with `None`, every slice's, and the
-    /// copies between them. The answer may take long, and does not come once the batch is published or withdrawn.
+    /// copies between them. The answer may take long, and is not needed once the batch is unloaded.
     Check { job: JobId, slice: Option<SliceId> },
-    /// Write an outcome to the ledger, and free the batch. These come in id order, each after the last is published.
-    Publish { job: JobId, id: u64, outcome: Outcome, stats: Stats },
+    /// Write an outcome to the ledger, which answers with a [`Change`]. Each queue's come in id order, one at a time.
+    /// If the ledger refuses a proof because the batch has just been cancelled, a failure follows in its place.
+    Publish(Box<Publication>),
+    /// Delete a queue's outcomes up to `last`. If that fails, a later action makes up for it.
+    Prune { queue: QueueName, last: BatchId },
+    /// End the term, for this reason, so that another coordinator or a new process takes over.
+    StepAside(String),
     /// Something for the log and for a proof's timeline.
     Note(Note),
 }
@@ -91,6 +103,39 @@ impl Outbox {
 pub enum Outcome {
     /// The proof, verified.
     Proof(Bytes),
-    /// The batch is invalid or was rejected, for this reason.
-    Failure(String),
+    /// The batch has no proof.
+    Failure(Failure),
+}
+
+/// Why a batch has no proof. It prints as the reason that clients get.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum Failure {
+    /// The coordinator's own check has found it invalid.
+    #[error("{0}")]
+    Invalid(String),
+    /// It does not start where the last proof ended.
+    #[error("{0}")]
+    BreaksChain(String),
+    /// An operator cancelled it.
+    #[error("an operator cancelled it")]
+    Cancelled,
+}
+
+/// An outcome that is to be written to the ledger.
+#[derive(Clone, Debug)]
+pub struct Publication {
+    /// The batch.
+    pub job: JobId,
+    /// Its queue.
+    pub queue: QueueName,
+    /// Its id there.
+    pub id: BatchId,
+    /// The keys that it was saved under.
+    pub set: KeySetId,
+    /// How it ended.
+    pub outcome: Outcome,
+    /// Whether it is a proof that has missed the queue's deadline.
+    pub is_late: bool,
+    /// What the workers spent on it.
+    pub stats: Stats,
 }

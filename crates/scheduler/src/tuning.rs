@@ -29,7 +29,7 @@ pub struct Tuning {
     /// How much work a worker's *recent* pace is averaged over, in task times. That pace forecasts the rest of a round.
     pub recent_pace_tasks: f32,
     /// How much work a worker's *usual* pace is averaged over, in task times. That pace forecasts the next batch, and
-    /// decides how many workers are needed.
+    /// decides how many workers the status advises.
     pub usual_pace_tasks: f32,
     /// How far each report moves a task's cost towards the cost that was observed. Costs differ between circuits and
     /// processors.
@@ -67,11 +67,12 @@ pub struct Tuning {
     pub quiet_before_keys: Duration,
     /// How many batches are proven at once. A worker that has done its part in the first goes on to the next.
     pub batches_at_once: usize,
-    /// A proof is taken to last this many times as long as perfect balance would give, when counting the workers needed.
+    /// A proof is taken to last this many times as long as perfect balance would give, in the number of workers that
+    /// the status advises, and when a queue is added. No batch is refused by it.
     pub cadence_margin: f32,
-    /// Only a proof measures the workers. So a cluster that has refused batches as too slow for this many cadences admits
-    /// one, in case its workers have got faster.
-    pub remeasure_after_cadences: u32,
+    /// Only a proof measures the workers. So an idle cluster that has refused batches as too slow for this many cadences
+    /// admits one, in case its workers have got faster.
+    pub remeasure_after_cadences: f32,
     /// A client that is refused for want of workers is told to wait for this share of the time that they have been
     /// missing. Nobody can foresee their return, but the longer they have been away, the longer they are likely to be.
     pub hint_share_of_shortage: f32,
@@ -108,7 +109,7 @@ impl Default for Tuning {
             quiet_before_keys: Duration::from_secs(3),
             batches_at_once: 2,
             cadence_margin: 1.25,
-            remeasure_after_cadences: 10,
+            remeasure_after_cadences: 0.5,
             hint_share_of_shortage: 0.125,
         }
     }

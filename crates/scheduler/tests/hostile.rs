@@ -10,8 +10,9 @@ use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
+use tutti_ledger::Tips;
 use tutti_protocol::{JobId, Report, Usage, Verdict};
-use tutti_scheduler::{Action, Agenda, Config, Event, KeyAction, LinkId, Scheduler, TaskResult};
+use tutti_scheduler::{Action, Agenda, Event, LinkId, TaskResult};
 
 const SLICES: u32 = 3;
 
@@ -25,11 +26,9 @@ fn damage<T: Serialize + DeserializeOwned>(message: T, rng: &mut ChaCha8Rng) -> 
     postcard::from_bytes(&bytes).ok()
 }
 
-/// Has a worker do one action on its keys, and one task.
+/// Has a worker tend its keys, and do one task.
 fn work(agenda: &mut Agenda<()>, reports: &mut Vec<Report>) {
-    if let Some(KeyAction::Fetch(slice)) = agenda.next_key_action() {
-        agenda.on_key_fetched(slice, reports);
-    }
+    common::tend_keys(agenda, u32::MAX, reports);
     if let Some(mut work) = agenda.next_work() {
         let task = common::table()[work.task].clone();
         assert!(work.challenges.len() >= task.challenges);
@@ -42,12 +41,13 @@ fn work(agenda: &mut Agenda<()>, reports: &mut Vec<Report>) {
 /// Returns how many rounds were combined.
 fn play(seed: u64) -> u32 {
     let rng = &mut ChaCha8Rng::seed_from_u64(seed);
-    let mut scheduler = Scheduler::new(Config::new(common::table(), SLICES, 4), 0, Duration::ZERO);
+    let mut scheduler = common::scheduler(SLICES, 4);
     let mut agendas: Vec<_> = (0..4).map(|boot| common::agenda(boot, [])).collect();
     let mut events = VecDeque::new();
     for id in 1..4 {
         let (job, inputs) = (JobId(id), vec![Bytes::from_static(b"input"); SLICES as usize]);
-        events.extend([Event::Offered { job, inputs }, Event::Saved { job, id }]);
+        events.extend(common::upload(job, inputs));
+        events.push_back(common::saved(id, common::record(job)));
     }
     let mut rounds = 0;
     for step in 0..400 {
@@ -67,7 +67,7 @@ fn play(seed: u64) -> u32 {
                     events.push_back(Event::Combined { job, attempt, verdict });
                     rounds += 1;
                 }
-                Action::Publish { id, .. } => events.push_back(Event::Published { id }),
+                Action::Publish(publication) => events.push_back(common::published(publication.id, Tips::new())),
                 _ => {}
             }
         }
@@ -79,9 +79,9 @@ fn play(seed: u64) -> u32 {
                 agenda.send_inventory(&mut reports);
             }
             work(agenda, &mut reports);
-            events.extend(reports.into_iter().filter_map(|report| Some(Event::Report(link, damage(report, rng)?))));
+            events.extend(reports.into_iter().filter_map(|report| Some(common::report(link, damage(report, rng)?))));
         }
-        scheduler.snapshot(now);
+        scheduler.snapshot(now, None);
     }
     rounds
 }

@@ -9,6 +9,7 @@ use bytes::Bytes;
 use rand::seq::{IndexedRandom, IteratorRandom};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
+use tutti_ledger::Tips;
 use tutti_protocol::*;
 use tutti_scheduler::*;
 
@@ -28,7 +29,10 @@ struct Game {
     events: Vec<Event>,
     loaded: BTreeSet<JobId>,
     ids: BTreeMap<JobId, u64>,
-    rejected: BTreeSet<JobId>,
+    cancelled: BTreeSet<JobId>,
+    /// The batches that are being saved, and the outcome that is being written.
+    offered: Vec<JobId>,
+    publishing: Option<Box<Publication>>,
     published: u64,
 }
 
@@ -38,16 +42,17 @@ fn inputs() -> Vec<Bytes> {
 
 impl Game {
     fn new(seed: u64) -> Game {
-        let config = Config::new(common::table(), SLICES, WORKERS as u32);
         let mut game = Game {
             rng: ChaCha8Rng::seed_from_u64(seed),
             now: Duration::ZERO,
-            scheduler: Scheduler::new(config, 0, Duration::ZERO),
+            scheduler: common::scheduler(SLICES, WORKERS as u32),
             workers: (0..WORKERS).map(|link| (LinkId(link), common::agenda(0, 0..SLICES))).collect(),
             events: Vec::new(),
             loaded: BTreeSet::new(),
             ids: BTreeMap::new(),
-            rejected: BTreeSet::new(),
+            cancelled: BTreeSet::new(),
+            offered: Vec::new(),
+            publishing: None,
             published: 0,
         };
         (0..game.workers.len()).for_each(|worker| game.restart(worker));
@@ -59,18 +64,19 @@ impl Game {
         match self.rng.random_range(0..200) {
             0 => self.restart(worker),
             1 => self.handle(Event::Left(self.workers[worker].0)),
-            2..8 if self.scheduler.admission().is_ok() => self.offer(),
+            2..8 if self.scheduler.admission(common::QUEUE, common::set()).is_ok() => self.offer(),
             8..14 => {
                 let lie = self.lie();
-                self.handle(Event::Report(self.workers[worker].0, lie));
+                self.handle(common::report(self.workers[worker].0, lie));
             }
             14..40 => {
                 self.now += Duration::from_millis(*[1, 1, 5, 20, 20, 300, 2000].choose(&mut self.rng).unwrap());
                 self.handle(Event::Tick);
-                self.scheduler.snapshot(self.now);
+                self.scheduler.snapshot(self.now, None);
             }
-            40 if self.rng.random_bool(0.2) => self.reject(),
+            40 if self.rng.random_bool(0.2) => self.cancel(),
             40..110 => self.work(worker),
+            110..120 => self.write_to_ledger(),
             _ if self.events.is_empty() => {}
             _ => {
                 let event = self.events.swap_remove(self.rng.random_range(0..self.events.len()));
@@ -85,35 +91,45 @@ impl Game {
         self.handle(Event::Joined { link, hello: common::hello(worker, worker / 2) });
         let mut reports = Vec::new();
         self.workers[worker].1.send_inventory(&mut reports);
-        reports.into_iter().for_each(|hello| self.handle(Event::Report(link, hello)));
+        reports.into_iter().for_each(|hello| self.handle(common::report(link, hello)));
     }
 
     fn offer(&mut self) {
         let job = JobId(self.rng.random());
         self.loaded.insert(job);
-        self.handle(Event::Offered { job, inputs: inputs() });
-        if self.rng.random_bool(0.2) {
-            return self.events.push(Event::Withdrawn { job });
-        }
-        let id = self.ids.len() as u64 + 1;
-        self.ids.insert(job, id);
-        self.events.push(Event::Saved { job, id });
+        self.offered.push(job);
+        common::upload(job, inputs()).into_iter().for_each(|event| self.handle(event));
     }
 
-    fn reject(&mut self) {
-        let is_saved = |job| !self.events.iter().any(|event| matches!(event, Event::Saved { job: j, .. } if *j == job));
-        let waiting = self.ids.iter().filter(|&(&job, &id)| id > self.published && is_saved(job));
-        if let Some((&job, _)) = waiting.choose(&mut self.rng) {
-            self.rejected.insert(job);
-            self.handle(Event::Rejected { job, reason: "rejected".into() });
+    /// Ends any one of the saves, or else the publication.
+    fn write_to_ledger(&mut self) {
+        let place = self.rng.random_range(0..=self.offered.len());
+        if place < self.offered.len() {
+            let (job, id) = (self.offered.swap_remove(place), self.ids.len() as u64 + 1);
+            if self.rng.random_bool(0.2) {
+                return self.handle(Event::Withdrawn { job });
+            }
+            self.ids.insert(job, id);
+            self.handle(common::saved(id, common::record(job)));
+        } else if let Some(publication) = self.publishing.take() {
+            let is_proof = matches!(publication.outcome, Outcome::Proof(_));
+            assert!(!is_proof || !self.cancelled.contains(&publication.job), "no failure replaced a cancelled proof");
+            self.published += 1;
+            self.handle(common::published(publication.id, Tips::new()));
+        }
+    }
+
+    fn cancel(&mut self) {
+        let waiting = self.ids.iter().filter(|&(_, &id)| id > self.published);
+        if let Some((&job, &id)) = waiting.choose(&mut self.rng) {
+            self.cancelled.insert(job);
+            self.handle(common::cancelled(id));
         }
     }
 
     fn work(&mut self, worker: usize) {
         let (agenda, mut reports) = (&mut self.workers[worker].1, Vec::new());
-        if let Some(KeyAction::Fetch(slice)) = agenda.next_key_action() {
-            agenda.on_key_fetched(slice, &mut reports);
-        }
+        common::tend_keys(agenda, SLICES, &mut reports);
         if let Some(mut work) = agenda.next_work() {
             work.state = Some(());
             let bytes = common::table()[work.task].reply_bytes;
@@ -122,6 +138,7 @@ impl Game {
                 0..3 => TaskResult::Refused,
                 3 => TaskResult::Failed,
                 4 => TaskResult::Done(vec![7; REPLY_BYTES + 1].into(), time),
+                15 => TaskResult::Crashed,
                 5..15 => TaskResult::Done(vec![8; bytes].into(), time),
                 _ => TaskResult::Done(vec![7; bytes].into(), time),
             };
@@ -133,7 +150,7 @@ impl Game {
     fn send(&mut self, worker: usize, reports: Vec<Report>) {
         for mut report in reports {
             let link = self.workers[worker].0;
-            self.events.push(Event::Report(link, report.clone()));
+            self.events.push(common::report(link, report.clone()));
             if let Report::Done(done) = &mut report
                 && self.rng.random_bool(0.2)
             {
@@ -141,7 +158,7 @@ impl Game {
                 done.task = common::table().select(|_| true).iter().choose(&mut self.rng).unwrap();
                 done.reply = vec![7; common::table()[done.task].reply_bytes].into();
                 done.busy_us = *[0, 1, 1000, u32::MAX].choose(&mut self.rng).unwrap();
-                self.events.push(Event::Report(link, report));
+                self.events.push(common::report(link, report));
             }
         }
     }
@@ -149,16 +166,24 @@ impl Game {
     fn lie(&mut self) -> Report {
         match self.rng.random_range(0..20) {
             0 => Report::Draining,
-            1..4 => Report::KeyLost(self.slice()),
-            4..12 => Report::KeyHeld(self.slice()),
+            19 => Report::Crashed(self.claim().0),
+            1..4 => Report::KeyLost(self.key()),
+            4..12 => Report::KeyHeld(self.key()),
+            12 => Report::Ability(self.set(), self.ability()),
             _ => Report::Inventory(Inventory {
                 boot: self.rng.random_range(0..3),
                 cores: self.extreme(),
-                runs_max: self.extreme(),
-                pace_us: Some(self.extreme()),
-                keys: (0..8).map(|_| self.slice()).collect(),
-                home_slices: (0..2).map(|_| self.slice()).collect(),
+                disk_bytes: u64::from(self.extreme()) << 32,
+                point_ns: self.extreme(),
+                abilities: vec![(self.set(), self.ability())],
+                keys: vec![HeldKeys {
+                    srs: self.key().srs,
+                    slices: (0..8).map(|_| self.slice()).collect(),
+                    home_slices: (0..2).map(|_| self.slice()).collect(),
+                    pace_us: Some(self.extreme()),
+                }],
                 runs: (0..3).map(|_| self.claim()).collect(),
+                early_batches: vec![(self.claim().0.job, self.set())],
                 is_draining: false,
             }),
         }
@@ -167,6 +192,22 @@ impl Game {
     fn claim(&mut self) -> (RunId, TaskSet) {
         let job = self.loaded.iter().copied().choose(&mut self.rng).unwrap_or(JobId(0));
         (RunId { job, slice: self.slice() }, (0..32).map(TaskId).filter(|_| self.rng.random()).collect())
+    }
+
+    fn set(&mut self) -> KeySetId {
+        if self.rng.random_bool(0.9) { common::set() } else { KeySetId::of(&[0; 32]) }
+    }
+
+    fn ability(&mut self) -> Ability {
+        if self.rng.random_bool(0.8) {
+            Ability::Able { runs_max: self.extreme() }
+        } else {
+            Ability::Unable("no".into())
+        }
+    }
+
+    fn key(&mut self) -> KeyId {
+        KeyId { srs: if self.rng.random_bool(0.9) { common::SRS } else { SrsId(0) }, slice: self.slice() }
     }
 
     fn slice(&mut self) -> u32 {
@@ -191,7 +232,7 @@ impl Game {
 
     /// Does what the daemon would, and checks all that the daemon counts on.
     fn handle(&mut self, event: Event) {
-        if let Event::Loaded { job, .. } = event {
+        if let Event::Inputs { job, .. } = event {
             self.loaded.insert(job);
         }
         let mut actions = Vec::new();
@@ -200,14 +241,18 @@ impl Game {
             match action {
                 Action::Send(link, order) => {
                     if let Order::Assign(assignment) = &order {
-                        assert!(!self.rejected.contains(&assignment.run.job), "work was ordered for a rejected batch");
+                        assert!(
+                            !self.cancelled.contains(&assignment.run.job),
+                            "work was ordered for a cancelled batch"
+                        );
                     }
                     let (worker, mut reports) = ((link.0 % WORKERS) as usize, Vec::new());
                     self.workers[worker].1.handle(order, &mut reports);
                     self.send(worker, reports);
                 }
-                Action::Load { job, .. } => self.events.push(Event::Loaded { job, inputs: inputs() }),
-                Action::Unload { job } => assert!(self.loaded.remove(&job)),
+                Action::Load { job, .. } => self.events.push(common::all_inputs(job, inputs())),
+                Action::Unload { job } => assert!(self.loaded.remove(&job) || self.cancelled.contains(&job)),
+                Action::Forget { job } => _ = self.loaded.remove(&job),
                 Action::Combine { job, attempt, round, replies, .. } => {
                     assert!(self.loaded.contains(&job));
                     assert!(replies.iter().flatten().all(|reply| reply.len() <= REPLY_BYTES));
@@ -219,18 +264,19 @@ impl Game {
                     let result = self.rng.random::<bool>().then_some(()).ok_or_else(String::new);
                     self.events.push(Event::Checked { job, slice, result });
                 }
-                Action::Publish { job, id, outcome, .. } => {
-                    self.published += 1;
-                    let was_loaded = self.loaded.remove(&job);
-                    if self.rejected.contains(&job) {
-                        assert_eq!(outcome, Outcome::Failure("rejected".into()));
+                Action::Publish(publication) => {
+                    let Publication { job, id, ref outcome, .. } = *publication;
+                    if self.cancelled.contains(&job) {
+                        assert_eq!(*outcome, Outcome::Failure(Failure::Cancelled));
                     } else {
-                        assert!(was_loaded);
+                        assert!(self.loaded.contains(&job));
                     }
-                    assert!(id == self.ids[&job] && id == self.published);
-                    self.events.push(Event::Published { id });
+                    assert!(id == self.ids[&job] && id == self.published + 1);
+                    let replaced = self.publishing.replace(publication);
+                    assert!(replaced.is_none_or(|replaced| matches!(replaced.outcome, Outcome::Proof(_))));
                 }
-                Action::Disconnect(_) | Action::Note(_) => {}
+                Action::StepAside(why) => panic!("the leader steps aside, since {why}"),
+                Action::OpenKeys(_) | Action::Prune { .. } | Action::Disconnect(_) | Action::Note(_) => {}
             }
         }
     }

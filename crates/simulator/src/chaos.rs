@@ -6,9 +6,9 @@ use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use tutti_protocol::TaskId;
-use tutti_scheduler::Config;
+use tutti_scheduler::{Config, Workload};
 
-use crate::{Batch, Fault, Flaw, Kind, Lie, Machines, Network, Scenario, Target, When, model};
+use crate::{Batch, Fault, Flaw, Keys, Kind, Lie, Machines, Network, Queue, Scenario, Target, When, model};
 
 impl Scenario {
     /// A small cluster in trouble. Changing how this draws changes what every seed means.
@@ -25,6 +25,7 @@ impl Scenario {
         let machines = machines(rng);
         let proof = machines.msm * 16 * slices.div_ceil(workers);
         let batches: Vec<_> = (0..rng.random_range(2..7)).map(|_| batch(rng, slices, proof)).collect();
+        let workload = Workload::even(model::tasks(pick(rng, &[false, false, true])), slices);
         let mut scenario = Scenario {
             seed,
             config: config(rng, slices, workers),
@@ -36,6 +37,8 @@ impl Scenario {
                 store_errors: pick(rng, &[0.0, 0.01, 0.1]),
                 ..Network::default()
             },
+            keys: vec![Keys { workload, ..Keys::even(slices) }],
+            queues: vec![Queue::default()],
             batches,
             faults: Vec::new(),
             defect: None,
@@ -70,14 +73,19 @@ impl Scenario {
         scenario.machines.runs_max *= pick(rng, &[1, 4]);
         scenario.config.workers_min = pick(rng, &[1, scenario.config.workers_min]);
         let spread = pick(rng, &[1.0_f32, 3.0]);
-        scenario.config.slice_costs = (0..slices).map(|_| spread.powf(rng.random_range(-1.0..=1.0))).collect();
+        scenario.keys[0].workload.slice_costs =
+            (0..slices).map(|_| spread.powf(rng.random_range(-1.0..=1.0))).collect();
 
         let proof = scenario.machines.msm * 16 * slices / workers;
         for batch in 0..scenario.batches.len() {
             let when = When { batch, after: proof.mul_f64(rng.random_range(0.0..1.2)) };
             let length = pick(rng, &[proof, proof * 10, Duration::from_secs(100)]);
             match rng.random_range(0..6) {
-                0 => scenario.batches[batch].flaw = Some(Flaw::Poison(rng.random_range(0..slices))),
+                0 => {
+                    let slice = rng.random_range(0..slices);
+                    scenario.batches[batch].flaw =
+                        Some(if slice % 2 == 0 { Flaw::Poison(slice) } else { Flaw::HangsFrom(slice) });
+                }
                 1 => scenario.faults.push((when, Fault::Cancel { batch })),
                 2 => {
                     let victims = (0..pick(rng, &[1, workers.div_ceil(3)])).map(Target::Worker);
@@ -91,9 +99,9 @@ impl Scenario {
 }
 
 const WORKER_FAULT_KINDS: u32 = 7;
-const FAULT_KINDS: u32 = 12;
+pub(crate) const FAULT_KINDS: u32 = 12;
 
-fn pick<T: Copy>(rng: &mut ChaCha8Rng, choices: &[T]) -> T {
+pub(crate) fn pick<T: Copy>(rng: &mut ChaCha8Rng, choices: &[T]) -> T {
     *choices.choose(rng).expect("there is a choice")
 }
 
@@ -111,14 +119,14 @@ fn machines(rng: &mut ChaCha8Rng) -> Machines {
 }
 
 fn config(rng: &mut ChaCha8Rng, slices: u32, workers: u32) -> Config {
-    let mut config = Config::new(model::tasks(pick(rng, &[false, false, true])), slices, workers);
+    let mut config = Config::new(workers);
     config.workers_min = (workers * 3).div_ceil(4);
     let copies = pick(rng, &[1, 2, 4]);
     // Where a worker has only one or two slices, it may hold more copies.
     let extra_copies = pick(rng, &[0, 3]);
     config.tuning.key_copies = copies + if slices <= 2 * workers { extra_copies } else { 0 };
     config.tuning.absence_max = Duration::from_secs(pick(rng, &[2, 120]));
-    config.backlog_max = pick(rng, &[1, 3, 16]);
+    config.defaults.backlog_max = pick(rng, &[1, 3, 16]);
     config.tuning.batches_at_once = pick(rng, &[1, 2, 2]);
     config
 }
@@ -129,14 +137,15 @@ fn batch(rng: &mut ChaCha8Rng, slices: u32, proof: Duration) -> Batch {
         flaw: rng.random_bool(0.15).then(|| pick(rng, &flaws)),
         waits_for_last: rng.random_bool(0.4),
         delay: pick(rng, &[Duration::ZERO, proof / 3, proof, Duration::from_secs(9)]),
+        ..Batch::default()
     }
 }
 
-fn fault(rng: &mut ChaCha8Rng, kind: u32, scenario: &Scenario, proof: Duration) -> Fault {
+pub(crate) fn fault(rng: &mut ChaCha8Rng, kind: u32, scenario: &Scenario, proof: Duration) -> Fault {
     let config = &scenario.config;
     let targets = [
         Target::Worker(rng.random_range(0..config.workers_expected)),
-        Target::Serving(rng.random_range(0..config.slices())),
+        Target::Serving(rng.random_range(0..scenario.keys[0].workload.slices())),
     ];
     let target = pick(rng, &targets);
     let longest = if rng.random_bool(0.03) { 150 } else { 20 };

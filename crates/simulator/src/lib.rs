@@ -25,16 +25,22 @@
 //! ```
 
 mod chaos;
+pub mod loads;
 mod model;
 mod referee;
+mod rollups;
 mod scenario;
 mod store;
+mod streams;
 pub mod studies;
 mod world;
 
 pub use model::{slice_cost, tasks};
-pub use referee::{BatchRecord, Record, Violation};
-pub use scenario::{Batch, Defect, Fault, Flaw, Kind, Lie, Machines, Network, Scenario, Target, When};
+pub use referee::{BatchRecord, QueueRecord, Record, Violation};
+pub use scenario::{
+    Batch, Defect, Fault, Filling, Flaw, Interruption, Keys, Kind, Lie, Machines, Network, Operation, Queue, Scenario,
+    Target, When,
+};
 
 /// Plays a scenario to its end, or to the first broken promise.
 pub fn run(scenario: &Scenario) -> Result<Record, Violation> {

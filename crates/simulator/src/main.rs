@@ -5,8 +5,9 @@ use std::time::Duration;
 
 use clap::{Args, Parser, ValueEnum};
 use rayon::prelude::*;
+use tutti_simulator::loads::{Figures, Load};
 use tutti_simulator::studies::{Setup, Trial, Trouble, quantile};
-use tutti_simulator::{Machines, Scenario, Violation, run, slice_cost};
+use tutti_simulator::{Machines, Scenario, Violation, run};
 
 /// Runs a simulated Tutti cluster.
 #[derive(Parser)]
@@ -48,6 +49,11 @@ enum Command {
         #[arg(long, default_value_t = 2)]
         warm_ups: usize,
     },
+    /// Measures the real batch, at the load of 512, 128 and 64 machines.
+    Loads {
+        #[arg(long, default_value_t = 16)]
+        seeds: u64,
+    },
     /// Compares how fast a backlog drains on 128 machines, with one batch and with two at once.
     Backlog,
     /// Measures the scheduler's own time for a proof, up to 10,000 workers.
@@ -63,6 +69,12 @@ struct Draw {
     /// Many slices for each worker, machines of several sizes, hangs, cancellations and batches that crash workers.
     #[arg(long, conflicts_with = "workers")]
     mayhem: bool,
+    /// All that, on several queues with chains, whose settings and keys change as they run.
+    #[arg(long, conflicts_with_all = ["workers", "mayhem"])]
+    rollups: bool,
+    /// Any of the three, with most batches sent while they fill, and some of those broken off and sent again.
+    #[arg(long, conflicts_with_all = ["workers", "mayhem", "rollups"])]
+    streams: bool,
 }
 
 #[derive(Clone, Copy, ValueEnum)]
@@ -90,6 +102,7 @@ fn main() -> ExitCode {
             let setup = Setup { warm_ups, ..Setup::new(slices, workers, Machines { cores, ..machines }) };
             stragglers(setup, seeds, calm)
         }
+        Command::Loads { seeds } => loads(seeds),
         Command::Backlog => backlog(),
         Command::Scale => scale(),
     };
@@ -101,6 +114,8 @@ impl Draw {
         match self.workers {
             Some(workers) => Scenario::chaos_on(seed, (workers * 7).div_ceil(8), workers),
             None if self.mayhem => Scenario::mayhem(seed),
+            None if self.rollups => Scenario::rollups(seed),
+            None if self.streams => Scenario::streams(seed),
             None => Scenario::chaos(seed),
         }
     }
@@ -127,7 +142,7 @@ fn stragglers(setup: Setup, seeds: u64, is_only_calm: bool) -> Result<(), Violat
     };
     let calm = setup.trials(Calm, seeds)?;
     let mean = |figure: &dyn Fn(&Trial) -> f64| calm.iter().map(figure).sum::<f64>() / seeds as f64;
-    let rounds = (0..5).map(|round| format!("{:.2}", mean(&|trial| trial.batch.stats.rounds_ms[round]) / 1e3));
+    let rounds = (0..5).map(|round| format!("{:.2}", mean(&|trial| trial.batch.stats.proving.rounds_ms[round]) / 1e3));
     println!(
         "Calm, median / worst: {} s, {} times balanced.\n\
          Means: rounds of {} s, {:.1}% duplicate work, {:.0} stand-ins, {:.0} bytes from the busiest worker.",
@@ -135,13 +150,36 @@ fn stragglers(setup: Setup, seeds: u64, is_only_calm: bool) -> Result<(), Violat
         spread(&calm, |trial| trial.imbalance),
         rounds.collect::<Vec<_>>().join(" + "),
         mean(&|trial| trial.duplicate * 100.0),
-        mean(&|trial| trial.batch.stats.stand_ins.into()),
+        mean(&|trial| trial.batch.stats.proving.stand_ins.into()),
         mean(&|trial| trial.batch.bytes_max as f64),
     );
     if !is_only_calm {
         let troubles = [ShortPause, LongPause, Kill, Hang, Crawl, CrawlBefore, Rack, Leader].into_iter();
         let cost = |trouble| Ok(format!("{trouble:?} {}", spread(&setup.trials(trouble, seeds)?, |it| it.slowdown)));
         println!("Times calm: {}", troubles.map(cost).collect::<Result<Vec<_>, _>>()?.join(", "));
+    }
+    Ok(())
+}
+
+fn loads(seeds: u64) -> Result<(), Violation> {
+    println!("| Load | Upload | Faults | Wait, s | Rounds, s | Balanced, s | Duplicate work | Most bytes |");
+    println!("|---|---|---|---|---|---|---|---|");
+    for load in [Load::Of512, Load::Of128, Load::Of64] {
+        for (is_streamed, has_faults) in [(false, false), (false, true), (true, false), (true, true)] {
+            let runs = (0..seeds).into_par_iter().map(|seed| load.measure(seed, is_streamed, has_faults));
+            let batches = runs.collect::<Result<Vec<_>, _>>()?.concat();
+            let mean =
+                |figure: &dyn Fn(&Figures) -> f64| batches.iter().map(figure).sum::<f64>() / batches.len() as f64;
+            println!(
+                "| {load:?} | {} | {has_faults} | {:.2} | {:.2?} | {:.2} | {:.1}% | {} |",
+                if is_streamed { "streamed" } else { "whole" },
+                mean(&|batch| batch.wait),
+                [0, 1, 2, 3, 4].map(|round| mean(&|batch| batch.rounds[round])),
+                mean(&|batch| batch.balanced),
+                mean(&|batch| batch.duplicate * 100.0),
+                batches.iter().map(|batch| batch.bytes_max).max().unwrap_or(0),
+            );
+        }
     }
     Ok(())
 }
@@ -161,7 +199,7 @@ fn backlog() -> Result<(), Violation> {
             }
             let batches = run(&scenario)?.batches.split_off(1);
             let waits = || batches.iter().map(|batch| batch.wait.as_secs_f64());
-            let least = slice_cost(&scenario.config.tasks) * f64::from(slices) * BATCHES as f64;
+            let least = scenario.keys[0].batch_msms() * BATCHES as f64;
             let duplicate = (batches.iter().map(|batch| batch.work).sum::<f64>() / least - 1.0) * 100.0;
             Ok([quantile(waits(), 1.0) / BATCHES as f64, duplicate, quantile(waits(), 0.0)])
         };

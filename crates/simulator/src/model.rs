@@ -4,23 +4,29 @@
 //! one can: a wrong commitment goes into the challenges, and shows only when the proof is verified.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use bytes::Bytes;
-use tutti_protocol::{SliceId, SliceReplies, Task, TaskId, TaskSet, TaskTable, Verdict};
+use tutti_ledger::{KeySetRecord, QueueName, StateTransition};
+use tutti_protocol::{KeySetId, Reuse, SliceId, SliceReplies, SrsId, Task, TaskId, TaskSet, TaskTable, Verdict};
 
-use crate::Flaw;
+use crate::{Flaw, Keys, Scenario};
 
 /// The task whose reply is the slice's running product.
 pub const PRODUCT: TaskId = TaskId(4);
 /// The task whose reply the combiner can check at once.
-pub const VALUES: TaskId = TaskId(13);
+pub const VALUES: TaskId = TaskId(15);
+/// The tasks that have nothing to do in a slice with no fifth power.
+pub const FIFTH_POWERS: [TaskId; 3] = [TaskId(6), TaskId(7), TaskId(8)];
 
 /// An input is a word, a byte for its [`Input`], and padding.
 const INPUT_HEAD_BYTES: usize = 9;
 
-/// The prover's tasks, with their sizes on BN254. With `plain` gates, two commitments are left out.
+/// The prover's tasks, with their sizes on BN254, and their costs for payments in slices of 2^18 rows. With `plain`
+/// gates, two commitments are left out.
 pub fn tasks(plain: bool) -> TaskTable {
-    let (witness, product, high, low) = (TaskId::WITNESS, PRODUCT, TaskId(6), TaskId(9));
+    let (witness, product) = (TaskId::WITNESS, PRODUCT);
+    let [high, wire_cosets, product_cosets, low] = [FIFTH_POWERS[0], TaskId(9), TaskId(10), TaskId(11)];
     let step = |name, round, needs: &[TaskId], cost| {
         let needs = needs.iter().copied().collect();
         Task { name, round, challenges: round, needs, needs_key: false, cost, reply_bytes: 0 }
@@ -28,28 +34,63 @@ pub fn tasks(plain: bool) -> TaskTable {
     let msm = |name, round, needs| Task { needs_key: true, reply_bytes: 32, ..step(name, round, &[needs], 1.0) };
     let high_msm = |name| Task { challenges: 0, reply_bytes: if plain { 0 } else { 32 }, ..msm(name, 2, high) };
     let tasks = vec![
-        step("witness", 0, &[], 0.5),
-        msm("a", 0, witness),
-        msm("b", 0, witness),
-        msm("c", 0, witness),
-        Task { reply_bytes: 32, ..step("product", 1, &[witness], 0.3) },
+        step("witness", 0, &[], 0.6),
+        Task { cost: 0.55, ..msm("a", 0, witness) },
+        Task { cost: 0.55, ..msm("b", 0, witness) },
+        Task { cost: 0.6, ..msm("c", 0, witness) },
+        Task { reply_bytes: 32, ..step("product", 1, &[witness], 0.21) },
         msm("z", 1, product),
-        Task { challenges: 0, ..step("quotient_high", 2, &[witness], 2.0) },
+        Task { challenges: 0, ..step("quotient_high", 2, &[witness], 1.65) },
         high_msm("h3"),
         high_msm("h4"),
-        step("quotient_low", 2, &[product, high], 2.5),
-        msm("h0", 2, low),
-        msm("h1", 2, low),
-        msm("h2", 2, low),
-        Task { reply_bytes: 512, ..step("values", 3, &[product], 0.2) },
-        Task { cost: 1.2, ..msm("opening", 4, low) },
+        Task { challenges: 0, ..step("wire_cosets", 2, &[witness], 0.25) },
+        Task { challenges: 1, ..step("product_cosets", 2, &[product], 0.25) },
+        step("quotient_low", 2, &[wire_cosets, product_cosets], 1.1),
+        msm("r1", 2, low),
+        msm("r2", 2, low),
+        msm("r3", 2, low),
+        Task { reply_bytes: 512, ..step("values", 3, &[product], 0.12) },
+        Task { cost: 1.15, ..msm("opening", 4, product) },
     ];
-    TaskTable::new(vec!["wires", "product", "quotient", "values", "opening"], tasks)
+    let quotient = if plain { low.into() } else { TaskSet::from(high) | low };
+    let reuse = Reuse { task: TaskId(16), of: quotient, cost_without: 2.0 };
+    TaskTable::new(vec!["wires", "product", "quotient", "values", "opening"], tasks).with_reuse(reuse)
 }
 
 /// The cost of all the work on one slice.
 pub fn slice_cost(table: &TaskTable) -> f64 {
     table.with_needs(table.replies()).iter().map(|task| f64::from(table[task].cost)).sum()
+}
+
+pub fn queue_name(queue: usize) -> QueueName {
+    queue.to_string().into()
+}
+
+/// What the ledger holds of the set at this place in the scenario.
+pub fn key_set_record(scenario: &Scenario, keys: usize) -> KeySetRecord {
+    let set = &scenario.keys[keys];
+    KeySetRecord {
+        name: keys.to_string(),
+        manifest: [keys as u8; 32],
+        chain: set.chain.map_or([0xff; 32], |chain| [chain; 32]),
+        srs: srs_id(set).0,
+        slices: set.workload.slices(),
+        ..KeySetRecord::default()
+    }
+}
+
+pub fn set_id(keys: usize) -> KeySetId {
+    KeySetId::of(&[keys as u8; 32])
+}
+
+/// The place in the scenario of the set with this manifest.
+pub fn keys_of(manifest: &[u8; 32]) -> usize {
+    manifest[0].into()
+}
+
+/// It takes as many bytes in a report as a real one.
+pub fn srs_id(keys: &Keys) -> SrsId {
+    SrsId(u64::MAX - u64::from(keys.srs))
 }
 
 pub fn mix(words: impl IntoIterator<Item = u64>) -> u64 {
@@ -71,42 +112,84 @@ pub fn padded(word: u64, bytes: usize) -> Vec<u8> {
     padded
 }
 
+/// The reply to [`VALUES`]: nine scalars that are the slice's own, and seven that depend only on its gates.
+pub fn values(own: u64, selectors: u64) -> Bytes {
+    [padded(own, 32).repeat(9), padded(selectors, 32).repeat(7)].concat().into()
+}
+
 /// What a slice's input does to the worker that builds its witness.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Input {
     Valid,
     Invalid,
     Fatal,
+    Endless,
 }
 
 impl Input {
     pub fn of(bytes: &[u8]) -> Input {
-        [Input::Valid, Input::Invalid, Input::Fatal][usize::from(bytes[8])]
+        [Input::Valid, Input::Invalid, Input::Fatal, Input::Endless][usize::from(bytes[8])]
     }
 }
 
-/// What is to be proven: the batch at this place in the scenario.
+/// What is to be proven: the batch at this place in the scenario, split for one set of keys.
 #[derive(Clone, Debug)]
 pub struct Statement {
     pub index: usize,
+    pub queue: usize,
+    pub keys: usize,
+    /// The chain that it belongs to, and its states.
+    pub link: Option<(u8, StateTransition)>,
     pub flaw: Option<Flaw>,
+    /// If the client will change the batch before it seals it, the first slice that will differ.
+    pub differs_from: Option<SliceId>,
     pub slices: u32,
     pub input_bytes: usize,
     pub table: Arc<TaskTable>,
 }
 
 impl Statement {
+    /// The batch as its client has it, this long after its first submission.
+    pub fn new(scenario: &Scenario, index: usize, keys: usize, age: Duration) -> Statement {
+        let (batch, set) = (&scenario.batches[index], &scenario.keys[keys]);
+        let interruption = batch.filling.and_then(|filling| filling.interruption);
+        let coming_change = interruption.filter(|it| age < it.after && it.changed_from.is_some());
+        let slices = set.workload.slices();
+        // The batch may have been written with other keys in mind, which have more slices.
+        let flaw = coming_change.map_or(batch.flaw, |change| change.first_flaw).map(|flaw| match flaw {
+            Flaw::Payment(slice) => Flaw::Payment(slice % slices),
+            Flaw::PaymentsFrom(slice) => Flaw::PaymentsFrom(slice % slices),
+            Flaw::Poison(slice) => Flaw::Poison(slice % slices),
+            Flaw::HangsFrom(slice) => Flaw::HangsFrom(slice % slices),
+            Flaw::Copy => Flaw::Copy,
+        });
+        Statement {
+            index,
+            queue: batch.queue,
+            keys,
+            link: set.chain.zip(batch.link),
+            flaw,
+            differs_from: coming_change.and_then(|change| change.changed_from),
+            slices,
+            input_bytes: ((scenario.machines.input_bytes as f64 * set.slice_size) as usize).max(INPUT_HEAD_BYTES),
+            table: set.workload.tasks.clone(),
+        }
+    }
+
     pub fn body(&self) -> Bytes {
         padded(self.index as u64, 300).into()
     }
 
-    /// Only an input's first few bytes matter, so all of them are windows on one buffer.
-    pub fn inputs(&self) -> Vec<Bytes> {
+    /// Only an input's first few bytes matter, so all of them are windows on one buffer. The last slice comes first in
+    /// it, so that no input depends on a later slice.
+    pub fn inputs(&self) -> Vec<(SliceId, Bytes)> {
         let heads =
-            (0..self.slices).flat_map(|it| self.seed(it).to_le_bytes().into_iter().chain([self.input(it) as u8]));
+            (0..self.slices).rev().flat_map(|it| self.seed(it).to_le_bytes().into_iter().chain([self.input(it) as u8]));
         let buffer: Bytes = heads.chain(std::iter::repeat_n(0, self.input_bytes)).collect();
-        (0..self.slices as usize)
-            .map(|slice| buffer.slice(INPUT_HEAD_BYTES * slice..).slice(..self.input_bytes))
+        (0..self.slices)
+            .map(|slice| {
+                (slice, buffer.slice(INPUT_HEAD_BYTES * (self.slices - 1 - slice) as usize..).slice(..self.input_bytes))
+            })
             .collect()
     }
 
@@ -152,7 +235,8 @@ impl Statement {
     }
 
     fn seed(&self, slice: SliceId) -> u64 {
-        mix([self.index as u64, slice.into()])
+        let will_change = self.differs_from.is_some_and(|first| first <= slice);
+        mix([self.index as u64, self.keys as u64, slice.into()]) ^ u64::from(will_change)
     }
 
     fn input(&self, slice: SliceId) -> Input {
@@ -160,6 +244,7 @@ impl Statement {
             Some(Flaw::Payment(bad)) if bad == slice => Input::Invalid,
             Some(Flaw::PaymentsFrom(bad)) if bad <= slice => Input::Invalid,
             Some(Flaw::Poison(bad)) if bad == slice => Input::Fatal,
+            Some(Flaw::HangsFrom(bad)) if bad <= slice => Input::Endless,
             _ => Input::Valid,
         }
     }

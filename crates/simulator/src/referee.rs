@@ -4,8 +4,9 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use bytes::Bytes;
-use tutti_protocol::JobId;
-use tutti_scheduler::{Stats, Summary};
+use tutti_ledger::Digest;
+use tutti_protocol::{JobId, RunId};
+use tutti_scheduler::{Failure, Outcome, Stats, Summary};
 
 use crate::model::Statement;
 
@@ -26,6 +27,8 @@ pub struct Violation {
 pub struct Record {
     /// In the scenario's order.
     pub batches: Vec<BatchRecord>,
+    /// In the scenario's order.
+    pub queues: Vec<QueueRecord>,
     /// How long the new cluster took until every worker had its keys.
     pub ready_after: Duration,
     /// Keys fetched until then.
@@ -36,6 +39,8 @@ pub struct Record {
     pub keys_loaded: u32,
     /// The workers that were quarantined.
     pub quarantined: BTreeSet<u32>,
+    /// How often the operator had to restart a worker that was always wrong, since the floor counted on it.
+    pub liars_restarted: u32,
     /// How often a submission was refused.
     pub refusals: u32,
     /// Terms of leadership.
@@ -46,8 +51,19 @@ pub struct Record {
     pub scheduler_time: Duration,
     /// A digest of every step, to show that a replay takes the same ones.
     pub trace: u64,
-    /// The cluster at the end.
+    /// The cluster at the end, as the first queue's clients see it.
     pub summary: Summary,
+}
+
+/// How one queue ended.
+#[derive(Clone, Debug, Default)]
+pub struct QueueRecord {
+    /// How many of its proofs came late.
+    pub deadlines_missed: u64,
+    /// The last id whose outcome has been deleted.
+    pub last_pruned: u64,
+    /// If it was added under load: whether the leader said just before that it would fit.
+    pub was_said_to_fit: Option<bool>,
 }
 
 /// What one batch did and what it cost.
@@ -57,18 +73,24 @@ pub struct BatchRecord {
     pub submitted_at: Duration,
     /// From then until its outcome was in the ledger.
     pub wait: Duration,
+    /// The keys that it was saved under.
+    pub keys: usize,
     /// Why it failed, if it did.
     pub reason: Option<String>,
     /// By slice, the MSMs that workers finished for it.
     pub msms: Vec<u32>,
+    /// How many of those were for an upload that was still open.
+    pub early_msms: u32,
+    /// How often an MSM was done again whose result a worker had found while the batch was open.
+    pub early_msms_repeated: u32,
     /// All the work done for it, in nominal MSMs.
     pub work: f64,
     /// The time that the work took, summed over all cores.
     pub busy: Duration,
     /// The retry hint of each refusal that it met.
     pub hints: Vec<Duration>,
-    /// How many workers it crashed.
-    pub deaths: u32,
+    /// How often a worker tried a poisoned input of it, or passed its limit for a witness.
+    pub crashes: u32,
     /// The most bytes that a worker wrote for it.
     pub bytes_max: usize,
     /// The most bytes that a worker wrote for it, for each slice that it served.
@@ -80,78 +102,213 @@ pub struct BatchRecord {
 /// The most that a worker may write for one slice of one proof.
 const SLICE_BYTES_MAX: usize = 4096;
 
+/// The first byte of an outcome in the ledger. A proof or a reason follows it.
+const PROOF: u8 = 0;
+const LATE_PROOF: u8 = 1;
+const INVALID: u8 = 2;
+const BREAKS_CHAIN: u8 = 3;
+const CANCELLED: u8 = 4;
+
+/// An outcome as the ledger holds it.
+pub fn encode(outcome: &Outcome, is_late: bool) -> Bytes {
+    let (kind, rest) = match outcome {
+        Outcome::Proof(proof) => (if is_late { LATE_PROOF } else { PROOF }, proof.to_vec()),
+        Outcome::Failure(Failure::Invalid(reason)) => (INVALID, reason.clone().into_bytes()),
+        Outcome::Failure(Failure::BreaksChain(reason)) => (BREAKS_CHAIN, reason.clone().into_bytes()),
+        Outcome::Failure(Failure::Cancelled) => (CANCELLED, Failure::Cancelled.to_string().into_bytes()),
+    };
+    [kind].into_iter().chain(rest).collect()
+}
+
 #[derive(Debug, Default)]
 pub struct Referee {
     pub record: Record,
     pub violation: Option<Violation>,
     pub now: Duration,
-    pub statements: Vec<Statement>,
-    /// Each job's batch.
-    pub jobs: BTreeMap<JobId, usize>,
+    /// What each job is to prove, and when it was sealed, if it has been.
+    jobs: BTreeMap<JobId, (Statement, Option<Duration>)>,
+    /// The results of the MSMs that workers have finished for open batches.
+    early_msms: BTreeSet<u64>,
     /// The workers that have given a wrong answer.
     pub liars: BTreeSet<u32>,
     /// The batches that a leader was told to cancel.
     pub cancelled: BTreeSet<usize>,
-    /// By id: the batch that it was acknowledged for, and its outcome.
-    acknowledged: BTreeMap<u64, usize>,
-    published: BTreeMap<u64, Bytes>,
+    /// Those of them that it has promised will get no proof.
+    promised_to_fail: BTreeSet<usize>,
+    queues: Vec<QueueHistory>,
     /// The batches that a coordinator has seen for itself to be invalid.
     confirmed: BTreeSet<usize>,
 }
 
+#[derive(Debug, Default)]
+struct QueueHistory {
+    /// By id: the batch that it was acknowledged for, and its outcome.
+    acknowledged: BTreeMap<u64, usize>,
+    published: BTreeMap<u64, Bytes>,
+    /// By chain: the id of its last proof, and the state that it ended at.
+    proven: BTreeMap<u8, (u64, Digest)>,
+    /// By chain: the new state that its last batch would have reached, if that failed.
+    unreached: BTreeMap<u8, Digest>,
+}
+
+impl QueueHistory {
+    /// Whether a batch may not be proven next.
+    fn breaks_chain(&self, statement: &Statement) -> bool {
+        let Some((chain, link)) = statement.link.filter(|(_, link)| !link.rewinds) else { return false };
+        match self.proven.get(&chain) {
+            Some(&(_, end)) => link.start != end,
+            None => self.unreached.get(&chain) == Some(&link.start),
+        }
+    }
+
+    fn push(&mut self, id: u64, statement: &Statement, outcome: Bytes) {
+        if let Some((chain, link)) = statement.link {
+            self.unreached.remove(&chain);
+            if matches!(outcome[0], PROOF | LATE_PROOF) {
+                self.proven.insert(chain, (id, link.end));
+            } else if link.start != link.end {
+                self.unreached.insert(chain, link.end);
+            }
+        }
+        self.published.insert(id, outcome);
+    }
+}
+
 impl Referee {
+    pub fn new(queues: usize, batches: usize) -> Referee {
+        let record = Record {
+            batches: vec![BatchRecord::default(); batches],
+            queues: vec![QueueRecord::default(); queues],
+            ..Record::default()
+        };
+        Referee { record, queues: (0..queues).map(|_| QueueHistory::default()).collect(), ..Referee::default() }
+    }
+
     pub fn require(&mut self, holds: bool, promise: &'static str, what: impl FnOnce() -> String) {
         if !holds && self.violation.is_none() {
             self.violation = Some(Violation { promise, what: what(), at: self.now });
         }
     }
 
-    pub fn acknowledged(&mut self, batch: usize, id: u64) {
-        let other = self.acknowledged.iter().find(|&(&known, &its)| (known == id) != (its == batch));
+    pub fn opened(&mut self, job: JobId, statement: Statement) {
+        let msms = &mut self.record.batches[statement.index].msms;
+        msms.resize(msms.len().max(statement.slices as usize), 0);
+        self.jobs.insert(job, (statement, None));
+    }
+
+    pub fn sealed(&mut self, job: JobId) {
+        self.jobs.get_mut(&job).expect("a job is opened first").1 = Some(self.now);
+    }
+
+    /// The leader does something that only a sealed batch may have done.
+    pub fn require_sealed(&mut self, job: JobId, what: &str) {
+        self.require(self.jobs[&job].1.is_some(), "seal", || format!("{job:?} gets {what} before its seal"));
+    }
+
+    /// A worker has finished an MSM for a slice, with this result.
+    pub fn computed_msm(&mut self, run: RunId, value: u64) {
+        let is_open = self.jobs[&run.job].1.is_none();
+        let is_repeat = if is_open { !self.early_msms.insert(value) } else { self.early_msms.contains(&value) };
+        let record = self.batch_of(run.job);
+        record.msms[run.slice as usize] += 1;
+        record.early_msms += u32::from(is_open);
+        record.early_msms_repeated += u32::from(is_repeat);
+    }
+
+    pub fn statement(&self, job: JobId) -> &Statement {
+        &self.jobs[&job].0
+    }
+
+    pub fn acknowledged(&mut self, queue: usize, batch: usize, id: u64) {
+        let other = self.queues[queue].acknowledged.iter().find(|&(&known, &its)| (known == id) != (its == batch));
         let other = other.map(|(&id, &batch)| (id, batch));
         self.require(other.is_none(), "P1", || format!("batch {batch} got id {id}, but (id, batch) was {other:?}"));
-        self.acknowledged.insert(id, batch);
+        self.queues[queue].acknowledged.insert(id, batch);
+    }
+
+    /// An operator has been told that the batch will fail.
+    pub fn promised_to_fail(&mut self, batch: usize) {
+        let record = &self.record.batches[batch];
+        let is_proven = !record.wait.is_zero() && record.reason.is_none();
+        self.require(!is_proven, "cancel", || format!("batch {batch} has a proof, and yet was cancelled"));
+        self.promised_to_fail.insert(batch);
     }
 
     /// The ledger shows this outcome.
-    pub fn published(&mut self, id: u64, batch: usize, outcome: Bytes) {
-        if let Some(earlier) = self.published.get(&id) {
+    pub fn published(&mut self, queue: usize, id: u64, job: JobId, outcome: Bytes) {
+        if let Some(earlier) = self.queues[queue].published.get(&id) {
             return self.require(*earlier == outcome, "P3", || format!("id {id} has two outcomes"));
         }
-        let next = self.published.len() as u64 + 1;
+        let (next, statement) = (self.last_published(queue) + 1, self.statement(job).clone());
         self.require(id == next, "P3", || format!("id {id} was published before {next}"));
-        let statement = self.statements[batch].clone();
-        match (outcome.strip_prefix(b"failed: "), statement.flaw) {
-            (None, flaw) => {
-                let verifies = flaw.is_none() && outcome == statement.proof(id);
-                self.require(verifies, "P2", || format!("the proof of id {id} does not verify"));
-            }
-            (Some(_), _) if self.cancelled.contains(&batch) => {}
-            (Some(reason), None) => {
-                self.require(false, "P8", || format!("valid id {id} failed: {}", String::from_utf8_lossy(reason)));
-            }
-            (Some(_), Some(_)) => {
+        self.require(statement.queue == queue, "P1", || format!("queue {queue} has another's batch as id {id}"));
+        let reason = self.judge(id, &statement, &outcome);
+        let record = &mut self.record.batches[statement.index];
+        (record.reason, record.keys, record.wait) = (reason, statement.keys, self.now - record.submitted_at);
+        self.record.queues[queue].deadlines_missed += u64::from(outcome[0] == LATE_PROOF);
+        self.queues[queue].push(id, &statement, outcome);
+    }
+
+    /// Checks that this is the outcome which the batch should have. Returns the reason, if it is a failure.
+    fn judge(&mut self, id: u64, statement: &Statement, outcome: &[u8]) -> Option<String> {
+        let (batch, breaks_chain) = (statement.index, self.queues[statement.queue].breaks_chain(statement));
+        let reason = String::from_utf8_lossy(&outcome[1..]).into_owned();
+        if outcome[0] == CANCELLED {
+            self.require(self.cancelled.contains(&batch), "cancel", || format!("nobody cancelled batch {batch}"));
+            return Some(reason);
+        }
+        let is_judged_right = breaks_chain == (outcome[0] == BREAKS_CHAIN);
+        self.require(is_judged_right, "chain", || format!("whether batch {batch} breaks the chain is {breaks_chain}"));
+        match outcome[0] {
+            BREAKS_CHAIN => {}
+            INVALID => {
+                self.require(statement.flaw.is_some(), "P8", || format!("valid id {id} failed: {reason}"));
                 self.require(self.confirmed.contains(&batch), "P8", || format!("id {id} failed on workers' word"));
             }
+            _ => {
+                let verifies = statement.flaw.is_none() && outcome[1..] == statement.proof(id);
+                self.require(verifies, "P2", || format!("the proof of id {id} does not verify"));
+                let is_cancelled = self.promised_to_fail.contains(&batch);
+                self.require(!is_cancelled, "cancel", || format!("batch {batch} was cancelled, and yet has a proof"));
+                return None;
+            }
         }
-        let record = &mut self.record.batches[batch];
-        record.reason = outcome.strip_prefix(b"failed: ").map(|reason| String::from_utf8_lossy(reason).into());
-        self.published.insert(id, outcome);
-        record.wait = self.now - record.submitted_at;
+        Some(reason)
     }
 
-    pub fn last_published(&self) -> u64 {
-        self.published.len() as u64
+    /// A leader has called an outcome late, or not. The ledger rounds the start of the wait down to a millisecond.
+    pub fn timed(&mut self, job: JobId, deadline: Option<Duration>, is_late: bool) {
+        let wait = self.now - self.jobs[&job].1.unwrap_or(self.now);
+        let is_past = |wait| deadline.is_some_and(|deadline| wait > deadline);
+        let is_right = is_late == is_past(wait) || is_late == is_past(wait + Duration::from_millis(1));
+        self.require(is_right, "deadline", || format!("after {wait:?} of {deadline:?}, being late is {is_late}"));
     }
 
-    /// The id's outcome is for `batch`, which must be the one that the client was told.
-    pub fn settled(&mut self, id: u64, batch: usize) {
-        let told = self.acknowledged.get(&id).copied();
+    /// A leader deletes a queue's outcomes up to `last`. It should `keep` the latest, and the last proof of each chain.
+    pub fn pruned(&mut self, queue: usize, last: u64, keep: Option<u64>, chains: &[u8]) {
+        let is_old = keep.is_some_and(|keep| last + keep <= self.last_published(queue));
+        self.require(is_old, "pruning", || format!("queue {queue} keeps {keep:?}, and id {last} is pruned"));
+        let mut proofs = chains.iter().filter_map(|chain| self.queues[queue].proven.get(chain));
+        let keeps_proofs = proofs.all(|&(id, _)| id > last);
+        self.require(keeps_proofs, "pruning", || format!("queue {queue} loses its last proof with id {last}"));
+    }
+
+    pub fn last_published(&self, queue: usize) -> u64 {
+        self.queues[queue].published.len() as u64
+    }
+
+    pub fn has_every_outcome(&self) -> bool {
+        self.queues.iter().map(|queue| queue.published.len()).sum::<usize>() >= self.record.batches.len()
+    }
+
+    /// The id's outcome is for `job`, whose batch must be the one that the client was told.
+    pub fn settled(&mut self, queue: usize, id: u64, job: JobId) {
+        let (told, batch) = (self.queues[queue].acknowledged.get(&id).copied(), self.statement(job).index);
         self.require(told == Some(batch), "P1", || format!("id {id} is batch {batch}, but was given to {told:?}"));
     }
 
     pub fn confirmed(&mut self, job: JobId) {
-        self.confirmed.insert(self.jobs[&job]);
+        self.confirmed.insert(self.statement(job).index);
     }
 
     pub fn quarantined(&mut self, worker: u32) {
@@ -170,6 +327,6 @@ impl Referee {
     }
 
     pub fn batch_of(&mut self, job: JobId) -> &mut BatchRecord {
-        &mut self.record.batches[self.jobs[&job]]
+        &mut self.record.batches[self.jobs[&job].0.index]
     }
 }

@@ -2,8 +2,9 @@
 
 use std::time::Duration;
 
-use tutti_protocol::{SliceId, TaskId};
-use tutti_scheduler::Config;
+use tutti_ledger::{QueueSettings, StateTransition};
+use tutti_protocol::{SliceId, TaskId, TaskSet};
+use tutti_scheduler::{Config, Workload};
 
 use crate::model;
 
@@ -20,7 +21,11 @@ pub struct Scenario {
     pub machines: Machines,
     /// The links and the store.
     pub network: Network,
-    /// What the client submits, once the cluster is ready.
+    /// The sets of keys in the key store.
+    pub keys: Vec<Keys>,
+    /// The rollups.
+    pub queues: Vec<Queue>,
+    /// What their clients submit, once the cluster is ready.
     pub batches: Vec<Batch>,
     /// What goes wrong.
     pub faults: Vec<(When, Fault)>,
@@ -31,22 +36,81 @@ pub struct Scenario {
 }
 
 impl Scenario {
-    /// `batches` valid batches, one after the other, on sound machines.
+    /// `batches` valid batches, one after the other, for one queue on sound machines.
     pub fn calm(seed: u64, slices: u32, workers: u32, machines: Machines, batches: usize) -> Scenario {
-        let batch = Batch { flaw: None, waits_for_last: true, delay: machines.msm * 10 };
-        let config = Config::new(model::tasks(false), slices, workers);
+        let batch = Batch { waits_for_last: true, delay: machines.msm * 10, ..Batch::default() };
         Scenario {
             seed,
-            config: Config { workers_min: (workers * 3).div_ceil(4), ..config },
+            config: Config { workers_min: (workers * 3).div_ceil(4), ..Config::new(workers) },
             coordinators: 1,
             machines,
             network: Network::default(),
+            keys: vec![Keys::even(slices)],
+            queues: vec![Queue::default()],
             batches: vec![batch; batches],
             faults: Vec::new(),
             defect: None,
             is_traced: false,
         }
     }
+}
+
+/// A set of keys: one circuit, and the SRS that it is proven with.
+#[derive(Clone, Debug)]
+pub struct Keys {
+    /// The work on a batch.
+    pub workload: Workload,
+    /// Sets with the same number here share their slices' keys, and must have the same `slice_size`.
+    pub srs: u8,
+    /// The time and the memory that a slice takes, where 1 is what [`Machines`] states.
+    pub slice_size: f64,
+    /// Sets with the same number here carry the same kind of state. A circuit with `None` carries none.
+    pub chain: Option<u8>,
+    /// Whether the slices that have the same empty tasks also have the same gates, and so the same selectors.
+    pub has_shared_gates: bool,
+}
+
+impl Keys {
+    /// A circuit with this many slices of equal cost, and no state.
+    pub fn even(slices: u32) -> Keys {
+        Keys {
+            workload: Workload::even(model::tasks(false), slices),
+            srs: 0,
+            slice_size: 1.0,
+            chain: None,
+            has_shared_gates: false,
+        }
+    }
+
+    /// The payment circuit, in which every fourth slice has no fifth power.
+    pub fn payments(slices: u32) -> Keys {
+        let empty = |slice| if slice % 4 == 3 { TaskSet::from_iter(model::FIFTH_POWERS) } else { TaskSet::NONE };
+        let mut keys = Keys { has_shared_gates: true, ..Keys::even(slices) };
+        keys.workload.empty_tasks = (0..slices).map(empty).collect();
+        keys
+    }
+
+    /// The nominal cost of a batch, in MSMs of the size that [`Machines`] states.
+    pub fn batch_msms(&self) -> f64 {
+        let Workload { tasks, slice_costs, empty_tasks, .. } = &self.workload;
+        let mut msms = 0.0;
+        for (&slice_cost, &empty) in slice_costs.iter().zip(empty_tasks.iter()) {
+            let to_run = tasks.with_needs(tasks.replies()) - empty;
+            msms += to_run.iter().map(|task| f64::from(tasks[task].cost * slice_cost)).sum::<f64>();
+        }
+        msms * self.slice_size
+    }
+}
+
+/// One rollup, as its operator adds it.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Queue {
+    /// Its first keys: a place in [`Scenario::keys`].
+    pub keys: usize,
+    /// Its settings.
+    pub settings: QueueSettings,
+    /// If it is not there from the start, how long after the cluster is ready it is added.
+    pub added_after: Option<Duration>,
 }
 
 /// What the workers run on.
@@ -74,9 +138,10 @@ pub struct Machines {
     pub hosts: Option<u32>,
     /// How many runs fit in a worker's memory, for each of its threads.
     pub runs_max: usize,
-    /// How long a process that has crashed keeps its connections open, as while its core is dumped.
-    /// If this is not zero, a poisoned input crashes it at once, and otherwise at the end of the witness.
+    /// How long an executor that has crashed takes to end, as while its core is dumped.
     pub crash_time: Duration,
+    /// What every witness takes beyond its cost in the table of tasks.
+    pub witness_time_extra: Duration,
     /// The kinds of machine, which the workers take in turn.
     pub kinds: &'static [Kind],
 }
@@ -98,7 +163,7 @@ impl Kind {
 impl Machines {
     /// One-core machines with slices of 2^21 rows. The slowest of 48 takes about twice the median, as measured.
     pub const REAL: Machines = Machines {
-        msm: Duration::from_millis(800),
+        msm: Duration::from_millis(965),
         fetch_msms: 4.0,
         input_bytes: 70_000,
         spread: 0.12,
@@ -110,12 +175,13 @@ impl Machines {
         hosts: None,
         runs_max: 2,
         crash_time: Duration::ZERO,
+        witness_time_extra: Duration::ZERO,
         kinds: &[Kind::ORDINARY],
     };
 
     /// The same machines with slices of 2^18 rows. Their speeds change from one batch to the next, as measured.
     pub const FINE: Machines = Machines {
-        msm: Duration::from_millis(88),
+        msm: Duration::from_millis(106),
         input_bytes: 8_500,
         noisy_spell: Duration::from_secs(10),
         runs_max: 30,
@@ -124,7 +190,7 @@ impl Machines {
 
     /// The same on hosts that are oversold. Each machine jumps between three speeds every few seconds, as measured.
     pub const RESTLESS: Machines = Machines {
-        msm: Duration::from_millis(98),
+        msm: Duration::from_millis(118),
         spread: 0.03,
         neighbours: 2,
         noisy_share: 0.37,
@@ -132,9 +198,13 @@ impl Machines {
         ..Machines::FINE
     };
 
+    /// The same, on hosts that also differ for good. The wait, its rounds, the moves and the busiest worker's bytes are
+    /// those of a real fleet of 32.
+    pub const UNEVEN: Machines = Machines { msm: Duration::from_millis(80), spread: 0.15, ..Machines::RESTLESS };
+
     /// One host with a core for each worker, and slices of 2^16 rows.
     pub const SMALL: Machines = Machines {
-        msm: Duration::from_millis(35),
+        msm: Duration::from_millis(42),
         input_bytes: 4_000,
         spread: 0.05,
         noisy_share: 0.0,
@@ -163,14 +233,52 @@ impl Default for Network {
 }
 
 /// One submission.
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Copy, Debug, Default)]
 pub struct Batch {
+    /// Its place in [`Scenario::queues`].
+    pub queue: usize,
+    /// The states that it goes between, if its circuit carries a state.
+    pub link: Option<StateTransition>,
+    /// Whether it is for the keys that its queue had before the last switch, while those still take batches.
+    pub is_for_previous_keys: bool,
     /// What is wrong with it.
     pub flaw: Option<Flaw>,
-    /// Whether `delay` counts from the last batch's outcome, or else from its submission.
+    /// Whether `delay` counts from the outcome of its queue's last batch, or else from that batch's submission.
     pub waits_for_last: bool,
     /// The pause before it.
     pub delay: Duration,
+    /// How it is sent while it fills. With `None` it is sent whole.
+    pub filling: Option<Filling>,
+}
+
+/// How a batch fills. Its slices' inputs come in order, except that the first slice's needs the whole batch.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Filling {
+    /// From its first submission to its seal.
+    pub time: Duration,
+    /// How unevenly it fills, from 0 to 1. The gap between two inputs swings by this share either way.
+    pub swing: f64,
+    /// The share of its slices whose inputs come only with the seal.
+    pub late_share: f64,
+    /// Whether its upload breaks off.
+    pub interruption: Option<Interruption>,
+}
+
+/// An upload breaks off before its seal, and the client starts it again.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Interruption {
+    /// How long after the first submission. It must be less than [`Filling::time`].
+    pub after: Duration,
+    /// How many more times it breaks off, each `after` the last. The last must be within [`Filling::time`] too.
+    pub repeats: u32,
+    /// How long the leader takes to notice that the connection is gone.
+    pub unnoticed_for: Duration,
+    /// How long the client waits before it starts again.
+    pub pause: Duration,
+    /// If the client changes the batch meanwhile, the first slice that differs. Every later one differs too.
+    pub changed_from: Option<SliceId>,
+    /// What was wrong with the batch before that change.
+    pub first_flaw: Option<Flaw>,
 }
 
 /// Why a batch is invalid.
@@ -182,8 +290,10 @@ pub enum Flaw {
     PaymentsFrom(SliceId),
     /// Each slice is valid, but a copy between two is broken.
     Copy,
-    /// This slice's input crashes whoever builds its witness.
+    /// This slice's input crashes the circuit's code.
     Poison(SliceId),
+    /// The circuit's code never ends on this slice's input, or on any later one's.
+    HangsFrom(SliceId),
 }
 
 /// A moment, counted from a batch's first submission.
@@ -238,8 +348,34 @@ pub enum Fault {
     CutLeader { length: Duration },
     /// An operator cancels the batch at this place in the scenario, if the leader has saved it.
     Cancel { batch: usize },
+    /// The same, at the moment when a leader next decides to publish that batch.
+    CancelAtPublication { batch: usize },
     /// The store's disk is full.
     FillStore { length: Duration },
+    /// A worker cannot prove with a set of keys, and says so. If `is_quiet`, it is only slow to open them.
+    Unable { target: Target, keys: usize, length: Duration, is_quiet: bool },
+    /// A set of keys is missing from the key store, so nobody can open it, or fetch its slices' keys.
+    HideKeys { keys: usize, length: Duration },
+    /// The coordinators that are standbys at present can no longer open a set of keys, though every other node can.
+    HideKeysFromStandbys { keys: usize },
+    /// An operator asks the leader, once, to change a queue. The ledger may refuse.
+    Operate { queue: usize, operation: Operation },
+}
+
+/// A change to a queue. Keys are named by their place in [`Scenario::keys`].
+#[derive(Clone, Copy, Debug)]
+#[allow(missing_docs, reason = "each variant explains its fields")]
+pub enum Operation {
+    /// Replaces its settings.
+    Set(QueueSettings),
+    /// Removes it. After `down` its name is added again, with `keys`.
+    Remove { down: Duration, keys: usize },
+    /// Puts a second set of keys into service.
+    AddKeys(usize),
+    /// Makes that set the current one.
+    SwitchKeys(usize),
+    /// Takes the set that is not the current one out of service.
+    RemoveKeys(usize),
 }
 
 /// A kind of wrong answer.

@@ -13,8 +13,8 @@ use tutti_ledger::store::{Key, MemoryStore, Store, StoreError, Transaction, only
 
 /// The key that names the leader.
 const SEAT: &str = "seat";
-/// The key that every acknowledgement and every outcome moves.
-const PROGRESS: &str = "progress";
+/// The key that every durable change moves.
+const PROGRESS: &str = "progress/revision";
 
 /// What all coordinators share.
 pub struct Disk {

@@ -1,4 +1,4 @@
-//! The experiments behind journal/balancing.md and journal/beyond-one-coordinator.md.
+//! The experiments behind journal/balancing.md and journal/inputs.md.
 
 use std::time::Duration;
 
@@ -8,7 +8,7 @@ use rand_chacha::ChaCha8Rng;
 use rayon::prelude::*;
 use tutti_scheduler::Tuning;
 
-use crate::{BatchRecord, Fault, Machines, Scenario, Target, Violation, When, run, slice_cost};
+use crate::{BatchRecord, Fault, Machines, Scenario, Target, Violation, When, run};
 
 /// What happens during the batch that is measured.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -83,7 +83,7 @@ impl Setup {
         (scenario.faults, scenario.is_traced) = (self.faults(trouble, seed, calm.wait), is_traced);
         let batch =
             if scenario.faults.is_empty() { calm.clone() } else { run(&scenario)?.batches.remove(self.warm_ups) };
-        let least = slice_cost(&scenario.config.tasks) * f64::from(self.slices);
+        let least = scenario.keys[0].batch_msms();
         let kinds = self.machines.kinds.iter().cycle().take(self.workers as usize);
         let balanced = batch.busy / kinds.map(|kind| kind.threads).sum::<u32>();
         Ok(Trial {

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use rayon::prelude::*;
-use tutti_simulator::{Defect, Machines, Scenario, run};
+use tutti_simulator::{Defect, Fault, Lie, Machines, Scenario, Target, When, run};
 
 /// Each of these once broke a promise. journal/simulator.md says how.
 const SEEDS_THAT_FAILED: [u64; 14] =
@@ -24,6 +24,19 @@ fn thousands_of_small_clusters() {
 fn clusters_with_hangs_poison_cancellations_and_mixed_machines() {
     let failures = failures((0..1500).collect(), Scenario::mayhem);
     assert!(failures.is_empty(), "`tutti-simulator replay SEED --mayhem` shows each step of {failures:#?}");
+}
+
+#[test]
+fn several_queues_with_chains_whose_keys_and_settings_change() {
+    let failures =
+        failures((0..500).chain([1504, 3613, 3669, 3723, 3913, 5807, 6282, 101_789]).collect(), Scenario::rollups);
+    assert!(failures.is_empty(), "`tutti-simulator replay SEED --rollups` shows each step of {failures:#?}");
+}
+
+#[test]
+fn batches_that_are_sent_while_they_fill() {
+    let failures = failures((0..900).chain([15851, 27152]).collect(), Scenario::streams);
+    assert!(failures.is_empty(), "`tutti-simulator replay SEED --streams` shows each step of {failures:#?}");
 }
 
 #[test]
@@ -66,6 +79,20 @@ fn a_cluster_becomes_whole_after_a_quarantine_that_began_after_the_last_outcome(
     for scenario in [Scenario::chaos(40_006_466), Scenario::mayhem(41_012_383)] {
         assert_eq!(run(&scenario).err(), None, "seed {}", scenario.seed);
     }
+}
+
+/// The floor is all three workers, so a batch is admitted only between two quarantines of the one that is always wrong.
+/// Acknowledgements are often lost, so that moment may go to a batch that is only being sent again.
+#[test]
+fn a_cluster_that_needs_a_broken_worker_refuses_batches_until_it_is_restarted() {
+    let restarts = |seed| {
+        let mut scenario = Scenario::calm(seed, 3, 3, Machines::SMALL, 10);
+        scenario.network.mischief = 0.5;
+        let lie = Fault::Lie { target: Target::Worker(0), lie: Lie::Failure, times: u32::MAX };
+        scenario.faults.push((When { batch: 0, after: Duration::ZERO }, lie));
+        run(&scenario).unwrap().liars_restarted
+    };
+    assert!((0..20).into_par_iter().map(restarts).sum::<u32>() > 0);
 }
 
 /// A worker that was cut off for 93 s then answers the orders of a batch that ended meanwhile.

@@ -5,15 +5,14 @@ mod common;
 use std::time::Duration;
 
 use common::{hang, kill, seconds, slow, wait, with};
-use tutti_simulator::{Fault, Flaw, Kind, Machines, Record, Scenario, Target, run, slice_cost};
+use tutti_simulator::{Fault, Flaw, Kind, Machines, Record, Scenario, Target, run};
 
 /// Machines that differ only as their kinds do.
 const STEADY: Machines = Machines { spread: 0.0, noisy_share: 0.0, cost_error: 1.0, ..Machines::FINE };
 
 /// The seconds that a batch would take if it were shared out perfectly over this many ordinary cores.
 fn ideal_wait(scenario: &Scenario, cores: f64) -> f64 {
-    let msms = slice_cost(&scenario.config.tasks) * f64::from(scenario.config.slices());
-    msms * scenario.machines.msm.as_secs_f64() / cores
+    scenario.keys[0].batch_msms() * scenario.machines.msm.as_secs_f64() / cores
 }
 
 fn waits(record: &Record) -> Vec<f64> {
@@ -31,22 +30,22 @@ fn fifty_hung_workers_of_512_do_not_stop_the_queue() {
 }
 
 #[test]
-fn a_batch_that_crashes_its_workers_fails_after_a_few_deaths() {
+fn a_batch_that_crashes_the_circuit_fails_after_a_few_tries() {
     for (slices, workers, machines) in [(16, 20, Machines::SMALL), (85, 12, Machines::FINE), (55, 64, Machines::REAL)] {
         for seed in 0..10 {
             let mut scenario = Scenario::calm(seed, slices, workers, machines, 3);
             scenario.batches[1].flaw = Some(Flaw::Poison(seed as u32));
             // The run itself checks that this batch fails, and that the next is proven.
             let record = run(&scenario).unwrap();
-            let (deaths, waits) = (record.batches[1].deaths, waits(&record));
-            assert!((1..=4).contains(&deaths), "{deaths} deaths with seed {seed} on {machines:?}");
+            let (crashes, waits) = (record.batches[1].crashes, waits(&record));
+            assert!((1..=4).contains(&crashes), "{crashes} crashes with seed {seed} on {machines:?}");
             assert!(waits[1] < 2.0 * waits[0], "{waits:?} with seed {seed} on {machines:?}");
         }
     }
 }
 
 #[test]
-fn a_poisoned_batch_that_waits_behind_another_kills_no_more() {
+fn a_poisoned_batch_that_waits_behind_another_gets_no_more_tries() {
     for (slices, workers) in [(8, 24), (16, 20), (30, 24), (85, 12)] {
         for (seed, crash_ms) in (0..32).zip([0, 20, 300, 5000].into_iter().cycle()) {
             let machines = Machines { crash_time: Duration::from_millis(crash_ms), spread: 0.5, ..Machines::SMALL };
@@ -55,10 +54,38 @@ fn a_poisoned_batch_that_waits_behind_another_kills_no_more() {
             scenario.batches[2].waits_for_last = false;
             scenario.batches[2].delay = machines.msm * (seed as u32 % 10);
             let record = run(&scenario).unwrap();
-            let (deaths, wait) = (record.batches[2].deaths, wait(&record, 2));
-            assert!((1..=4).contains(&deaths), "{deaths} deaths with seed {seed} on {workers} workers");
+            let (crashes, wait) = (record.batches[2].crashes, wait(&record, 2));
+            assert!((1..=4).contains(&crashes), "{crashes} crashes with seed {seed} on {workers} workers");
             assert!(wait < 25.0, "{wait} s with seed {seed} on {workers} workers");
         }
+    }
+}
+
+#[test]
+fn a_batch_that_hangs_every_witness_keeps_the_workers_from_the_next_only_briefly() {
+    for (slices, workers, machines) in [(6, 6, Machines::SMALL), (85, 12, Machines::FINE), (55, 64, Machines::REAL)] {
+        for seed in 0..10 {
+            let mut scenario = Scenario::calm(seed, slices, workers, machines, 3);
+            scenario.batches[1].flaw = Some(Flaw::HangsFrom(0));
+            let record = run(&scenario).unwrap();
+            let (crashes, waits) = (record.batches[1].crashes, waits(&record));
+            assert!(crashes <= 2 * workers, "{crashes} crashes with seed {seed} on {machines:?}");
+            assert!(
+                waits[1] < waits[0] + 5.0 && waits[2] < 1.5 * waits[0],
+                "{waits:?} with seed {seed} on {machines:?}"
+            );
+        }
+    }
+}
+
+#[test]
+fn witnesses_that_are_only_slow_are_given_longer_and_later_batches_are_not_stopped() {
+    for seconds in [3, 40] {
+        let machines = Machines { witness_time_extra: Duration::from_secs(seconds), ..Machines::SMALL };
+        // The run itself checks that every batch is proven, and that no worker is quarantined.
+        let record = run(&Scenario::calm(0, 8, 8, machines, 6)).unwrap();
+        let crashes: Vec<_> = record.batches.iter().map(|batch| batch.crashes).collect();
+        assert!(crashes[0] > 0 && crashes[1..] == [0; 5], "{crashes:?} with witnesses of {seconds} s");
     }
 }
 
@@ -98,7 +125,7 @@ fn workers_that_join_later_are_given_work() {
 /// A batch takes 10 s on the whole cluster. Half the workers go for 140 s after the first, and the second comes then.
 fn halved(cadence: f64) -> Scenario {
     let mut scenario = with(Scenario::calm(0, 112, 16, STEADY, 2), 0, 15.0, (0..8).map(|worker| kill(worker, 140.0)));
-    scenario.config.cadence = seconds(cadence);
+    scenario.config.defaults.cadence = seconds(cadence);
     scenario.batches[1].delay = seconds(20.0);
     scenario
 }
@@ -111,8 +138,18 @@ fn half_a_cluster_admits_if_it_keeps_the_cadence() {
 }
 
 #[test]
-fn half_a_cluster_refuses_with_a_growing_hint_if_it_cannot() {
-    let record = run(&halved(15.0)).unwrap();
+fn half_a_cluster_refuses_at_once_if_it_cannot_and_is_tried_again_within_a_cadence() {
+    let mut scenario = halved(15.0);
+    scenario.batches[1].delay = seconds(7.0);
+    let refused_for: Duration = run(&scenario).unwrap().batches[1].hints.iter().sum();
+    assert!(refused_for > seconds(3.0) && refused_for < seconds(15.0 - 7.0), "{refused_for:?}");
+}
+
+#[test]
+fn half_a_cluster_refuses_with_a_growing_hint_if_that_is_below_the_floor() {
+    let mut scenario = halved(15.0);
+    scenario.config.workers_min = 9;
+    let record = run(&scenario).unwrap();
     let hints = &record.batches[1].hints;
     assert!(hints.is_sorted() && hints[0] <= seconds(3.0) && hints.last() >= Some(&seconds(12.0)), "{hints:?}");
     assert!((125.0..160.0).contains(&wait(&record, 1)), "{:?}", waits(&record));
@@ -137,4 +174,17 @@ fn keys_that_cannot_be_fetched_by_some_workers_are_asked_of_others() {
     scenario.config.tuning.key_copies = 2;
     let waits = waits(&run(&scenario).unwrap());
     assert!(waits[1] < 2.0 * scenario.config.tuning.absence_max.as_secs_f64(), "{waits:?}");
+}
+
+/// As in the payment circuit, whose every fourth slice is plain, but with costs that are further apart.
+#[test]
+fn slices_of_unlike_cost_keep_the_fleet_in_balance() {
+    let mut ratios = Vec::new();
+    for seed in 0..8 {
+        let mut scenario = Scenario::calm(seed, 96, 12, Machines { runs_max: 46, ..STEADY }, 4);
+        scenario.keys[0].workload.slice_costs = [1.0, 1.0, 1.0, 0.2].repeat(24).into();
+        let waits = waits(&run(&scenario).unwrap());
+        ratios.extend(waits[1..].iter().map(|wait| wait / ideal_wait(&scenario, 12.0)));
+    }
+    assert!(ratios.iter().sum::<f64>() / (ratios.len() as f64) < 1.08, "{ratios:?}");
 }

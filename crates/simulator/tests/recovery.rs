@@ -146,7 +146,7 @@ fn a_worker_drains_at_no_cost() {
 /// Twelve batches at once, with room for six.
 fn burst() -> Scenario {
     let mut scenario = cluster(12);
-    scenario.config.backlog_max = 6;
+    scenario.config.defaults.backlog_max = 6;
     scenario.batches.iter_mut().for_each(|batch| (batch.waits_for_last, batch.delay) = (false, Duration::ZERO));
     scenario
 }
@@ -174,12 +174,20 @@ fn a_burst_never_takes_longer_than_its_batches_one_by_one() {
 /// Found on 512 machines: a new leader took what was left of the batch in hand for waste, and then helped nobody.
 #[test]
 fn a_new_leader_goes_on_helping_slow_workers() {
-    let scenario = || Scenario { coordinators: 3, ..Scenario::calm(1, 110, 128, Machines::REAL, 3) };
-    let usual = run(&scenario()).unwrap().batches[2].stats.stand_ins;
+    // The same workers are slow in every run. With noisy neighbours, their number would vary threefold by luck.
+    let machines = Machines { noisy_share: 0.0, ..Machines::REAL };
+    let mut scenario = Scenario { coordinators: 3, ..Scenario::calm(1, 110, 128, machines, 3) };
+    for worker in 0..13 {
+        let slow = Fault::Slow { target: Target::Worker(worker), factor: 1.7, length: LONG };
+        scenario.faults.push((When { batch: 2, after: Duration::ZERO }, slow));
+    }
+    let usual = run(&scenario).unwrap().batches[2].stats.proving.stand_ins;
+    assert!(usual >= 10, "{usual} stand-ins");
     for seconds in 2..=15 {
         let fault = (When { batch: 1, after: Duration::from_secs(seconds) }, Fault::KillLeader { down: LONG });
-        let record = run(&Scenario { faults: vec![fault], ..scenario() }).unwrap();
-        let helped = record.batches[2].stats.stand_ins;
+        let mut killed = scenario.clone();
+        killed.faults.push(fault);
+        let helped = run(&killed).unwrap().batches[2].stats.proving.stand_ins;
         assert!(helped * 2 > usual, "killed at {seconds} s: {helped} stand-ins, against {usual}");
     }
 }

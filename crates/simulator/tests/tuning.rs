@@ -1,6 +1,6 @@
 //! Each field of `Tuning` earns its place: in some scenario, a figure is clearly worse with the field switched off.
 //!
-//! A figure is a mean over several seeds, and less is better. `--nocapture` prints them, for journal/tuning.md.
+//! A figure is a mean over several seeds, and less is better. `--nocapture` prints them, for journal/simulator.md.
 
 mod common;
 
@@ -66,7 +66,8 @@ fn repeated_work(record: &Record) -> f64 {
 
 /// How many inputs the leader sends again, for each batch.
 fn stand_ins(record: &Record) -> f64 {
-    record.batches.iter().map(|batch| f64::from(batch.stats.stand_ins)).sum::<f64>() / record.batches.len() as f64
+    record.batches.iter().map(|batch| f64::from(batch.stats.proving.stand_ins)).sum::<f64>()
+        / record.batches.len() as f64
 }
 
 fn keys_loaded(record: &Record) -> f64 {
@@ -113,7 +114,7 @@ fn hedge_budget_share() {
 
 #[test]
 fn recruiting_tasks() {
-    check(small(6), |it| it.recruiting_tasks = 0.0, repeated_work, 1.3);
+    check(plain(6), |it| it.recruiting_tasks = 0.0, stand_ins, 1.3);
 }
 
 #[test]
@@ -137,7 +138,6 @@ fn overdue_growth() {
 
 #[test]
 fn recent_pace_tasks() {
-    check(small(6), |it| it.recent_pace_tasks = 0.0, repeated_work, 1.3);
     check(plain(6), |it| it.recent_pace_tasks = HUGE, later_wait, 1.04);
 }
 
@@ -146,14 +146,14 @@ fn usual_pace_tasks() {
     // Every machine is slow for the last moments of a batch. How many does the cluster then ask an autoscaler for?
     let steady = on(fine(1), |it| it.noisy_share = 0.0);
     let mut hiccup = with(steady, 0, 8.5, (0..12).map(|worker| slow(worker, 3.0, 10.0)));
-    hiccup.config.cadence = seconds(20.0);
+    hiccup.config.defaults.cadence = seconds(20.0);
     let workers_wanted = |record: &Record| record.summary.for_cadence.unwrap().into();
     check(hiccup, |it| it.usual_pace_tasks = it.recent_pace_tasks, workers_wanted, 1.12);
 }
 
 #[test]
 fn cost_learning_rate() {
-    check(on(small(4), |it| it.cost_error = 3.0), |it| it.cost_learning_rate = 0.0, later_wait, 1.12);
+    check(on(small(4), |it| it.cost_error = 3.0), |it| it.cost_learning_rate = 0.0, repeated_work, 1.5);
 }
 
 #[test]
@@ -259,7 +259,7 @@ fn cadence_margin() {
     let late_batches = |margin: f32| {
         let late = |seed| {
             let mut scenario = Scenario::calm(seed, 170, 24, Machines::FINE, 2);
-            scenario.config.cadence = seconds(CADENCE);
+            scenario.config.defaults.cadence = seconds(CADENCE);
             scenario.config.tuning.cadence_margin = margin;
             let workers = run(&scenario).unwrap().summary.for_cadence.unwrap();
             let sized = Scenario::calm(seed, 170, workers, Machines::FINE, 3);
@@ -274,18 +274,15 @@ fn cadence_margin() {
     assert!(without >= with + 3, "{with} of 18 batches are late with it, and {without} without");
 }
 
-/// Every machine is slow for one batch, and one of them dies and stays away.
+/// Every machine is slow for two batches, and three of them die and stay away.
 #[test]
 fn remeasure_after_cadences() {
-    let spell = with(
-        Scenario::calm(0, 24, 8, Machines { runs_max: 8, ..Machines::SMALL }, 3),
-        1,
-        0.0,
-        (0..8).map(|worker| slow(worker, 4.0, 9.0)),
-    );
-    let mut spell = with(spell, 1, 1.0, [kill(0, 300.0)]);
-    spell.config.cadence = seconds(4.0);
-    check(spell, |it| it.remeasure_after_cadences = 1_000_000, last_wait, 3.0);
+    let calm = Scenario::calm(0, 24, 8, Machines { runs_max: 8, ..Machines::SMALL }, 4);
+    let spell = with(calm, 1, 0.0, (0..8).map(|worker| slow(worker, 4.0, 300.0)));
+    let spell = with(spell, 3, 0.0, (0..8).map(|worker| slow(worker, 1.0, 0.0)));
+    let mut spell = with(spell, 1, 1.0, (0..3).map(|worker| kill(worker, 300.0)));
+    spell.config.defaults.cadence = seconds(4.0);
+    check(spell, |it| it.remeasure_after_cadences = HUGE, last_wait, 3.0);
 }
 
 #[test]

@@ -34,6 +34,8 @@ pragma solidity ^0.8.25;
 const BN254: &str = include_str!("../verifier/Bn254.sol");
 const BLS12_381: &str = include_str!("../verifier/Bls12_381.sol");
 const VERIFIER: &str = include_str!("../verifier/Verifier.sol");
+const SETTLEMENT: &str = include_str!("../Settlement.sol");
+const BLOB_SETTLEMENT: &str = include_str!("../BlobSettlement.sol");
 
 /// The source of `contract TuttiVerifier` for one key, as one file with no imports.
 ///
@@ -47,6 +49,16 @@ pub fn verifier(key: &[u8]) -> Result<String, Rejected> {
     let words: String = key.chunks(32).map(|word| format!("\n    hex\"{}\"", hex::encode(word))).collect();
     let key = format!("// The verifying key, as `GET /v1/key` gives it.\nbytes constant KEY ={words};\n");
     Ok([HEADER, &key, VERIFIER, curve].join("\n"))
+}
+
+/// The source of `contract Settlement` for the payments circuit, or of `contract BlobSettlement` if its keys have blobs,
+/// as one file with no imports.
+pub fn settlement(has_blobs: bool) -> String {
+    if !has_blobs {
+        return SETTLEMENT.to_owned();
+    }
+    let (_, after_import) = BLOB_SETTLEMENT.split_once("\"./Settlement.sol\";\n").expect("it imports that file");
+    [SETTLEMENT, after_import].concat()
 }
 
 /// The key in a verifier's source, if the rest is just what [`verifier`] writes, after any lines of comment.

@@ -28,9 +28,27 @@ struct Vector {
     receipt: Receipt,
 }
 
-fn vectors(curve: &str) -> Vectors {
-    let path = format!("{}/../../docs/protocol/vectors/{curve}.json", env!("CARGO_MANIFEST_DIR"));
+/// Another proof of the statement of the valid vector with this name, with the masks of HIDING.md.
+#[derive(Deserialize)]
+struct Masked {
+    name: String,
+    proof: String,
+}
+
+fn read<T: serde::de::DeserializeOwned>(name: &str) -> T {
+    let path = format!("{}/../../docs/protocol/vectors/{name}.json", env!("CARGO_MANIFEST_DIR"));
     serde_json::from_slice(&std::fs::read(path).unwrap()).unwrap()
+}
+
+/// The valid vectors come first without masks, and then with them.
+fn vectors(curve: &str) -> Vectors {
+    let mut vectors: Vectors = read(curve);
+    for Masked { name, proof } in read::<Vec<Masked>>(&format!("hiding-{curve}")) {
+        let unmasked = vectors.valid.iter().find(|vector| vector.name == name).unwrap();
+        let (key, receipt) = (unmasked.key.clone(), Receipt { proof, ..unmasked.receipt.clone() });
+        vectors.valid.push(Vector { name: format!("{name}, masked"), key, receipt });
+    }
+    vectors
 }
 
 fn deploy(chain: &mut Chain, key: &[u8]) -> Address {

@@ -10,11 +10,13 @@ use serde::Deserialize;
 use tutti_circom::{Circom, Files};
 use tutti_circuit::random::{self, Random};
 use tutti_circuit::{Circuit, Recipe};
-use tutti_payments::{self as payments, PaymentField, Payments, State};
+use tutti_payments::{self as payments, Blobs, PaymentField, Payments, State};
 
 #[cfg(feature = "circom")]
 use crate::circom;
-use crate::{Catalog, Circuits, CurveName, Request, Size, Traffic};
+use crate::circuits::BUILT_IN;
+use crate::shape::{self, Cut};
+use crate::{Catalog, Circuits, CurveName, Filled, Filling, Request, Traffic};
 
 /// Made-up traffic has this many accounts for each payment in a batch: a million for 40,000.
 const ACCOUNTS_PER_PAYMENT: u32 = 25;
@@ -54,12 +56,24 @@ impl<F: PaymentField> Known<F> {
         }
     }
 
-    fn generate(self, state: &Path, traffic: Traffic) -> Result<Bytes> {
+    fn generate(self, state: &Path, traffic: Traffic) -> Result<(Bytes, Option<Blobs>)> {
         match self {
-            Known::Payments(circuit) => next_payments(&circuit, state, traffic),
-            Known::Random(circuit) => Ok(circuit.generate(traffic.only_seed()?)),
+            Known::Payments(circuit) => {
+                let sealed = next_payments(&circuit, state, traffic, payments::generate_sealed)?;
+                Ok((sealed.bytes, sealed.blobs))
+            }
+            Known::Random(circuit) => Ok((circuit.generate(traffic.only_seed()?), None)),
             #[cfg(feature = "circom")]
             Known::Circom(_) => bail!("a circom circuit's witness cannot be made up; use `tutti circom pack`"),
+        }
+    }
+
+    fn generate_over_time(self, state: &Path, traffic: Traffic, filling: &Filling) -> Result<Filled> {
+        match self {
+            Known::Payments(circuit) => next_payments(&circuit, state, traffic, |state, circuit, traffic| {
+                payments::generate_over_time(state, circuit, traffic, filling.timer, |now| filling.share_by(now))
+            }),
+            other => Ok(filling.spread(&other.generate(state, traffic)?.0)),
         }
     }
 }
@@ -79,6 +93,7 @@ impl Circuits for Builtin {
         let name = request.circuit.as_deref().unwrap_or(payments::KIND);
         let sized_by_payments = request.payments.or(request.payments_per_slice).is_some();
         ensure!(name == payments::KIND || !sized_by_payments, "--payments is only for the circuit `payments`");
+        ensure!(name == payments::KIND || !request.blobs, "--blobs is only for the circuit `payments`");
         let is_random = ["random", "random-plain"].contains(&name);
         ensure!(is_random || request.rows.is_none(), "--rows is only for the circuits `random` and `random-plain`");
         #[cfg(feature = "circom")]
@@ -105,10 +120,40 @@ impl Circuits for Builtin {
         }
     }
 
+    fn is_built_in(&self, kind: &str) -> bool {
+        BUILT_IN.contains(&kind)
+    }
+
     fn generate(&self, curve: CurveName, recipe: &Recipe, state: &Path, traffic: Traffic) -> Result<Bytes> {
+        Ok(self.generate_with_blobs(curve, recipe, state, traffic)?.0)
+    }
+
+    fn generate_with_blobs(
+        &self,
+        curve: CurveName,
+        recipe: &Recipe,
+        state: &Path,
+        traffic: Traffic,
+    ) -> Result<(Bytes, Option<Blobs>)> {
         match curve {
             CurveName::Bn254 => Known::<ark_bn254::Fr>::open(recipe)?.generate(state, traffic),
             CurveName::Bls12_381 => Known::<ark_bls12_381::Fr>::open(recipe)?.generate(state, traffic),
+        }
+    }
+
+    fn generate_over_time(
+        &self,
+        curve: CurveName,
+        recipe: &Recipe,
+        state: &Path,
+        traffic: Traffic,
+        filling: &Filling,
+    ) -> Result<Filled> {
+        match curve {
+            CurveName::Bn254 => Known::<ark_bn254::Fr>::open(recipe)?.generate_over_time(state, traffic, filling),
+            CurveName::Bls12_381 => {
+                Known::<ark_bls12_381::Fr>::open(recipe)?.generate_over_time(state, traffic, filling)
+            }
         }
     }
 }
@@ -130,28 +175,47 @@ fn payments_recipe<F: PaymentField>(request: &Request) -> Result<Recipe> {
     let fits_capacity = request.slices.is_none() && request.payments.is_some();
     let slices = if fits_capacity { SLICES_MAX } else { request.slices() };
     let chain_id = request.chain_id.unwrap_or(payments::CHAIN_ID_DEFAULT);
-    let best_rows_log2 = request.payments.filter(|_| !request.has_shape()).map(|capacity| {
-        let together = request.payments_per_slice.unwrap_or(1).clamp(1, capacity.max(1));
-        let item_rows = u64::from(together) * Payments::<F>::payment_rows(chain_id) as u64;
-        let size = Size { items: capacity.div_ceil(together).into(), item_rows, own_templates: false };
-        request.best_rows_log2(size, request.rows_log2())
-    });
-    let asked = payments::Params {
+    let mut asked = payments::Params {
         per_slice: request.payments_per_slice,
         chain_id,
-        ..payments::Params::new(best_rows_log2.unwrap_or(request.rows_log2()), slices, request.payments)
+        blobs: request.blobs,
+        ..payments::Params::new(request.rows_log2(), slices, request.payments)
     };
+    let has_choice = request.fleet.is_some() || request.ceremony_header.is_some();
+    if has_choice && request.payments.is_some() && !request.has_shape() {
+        asked.rows_log2 = request.best_of(&payments_cuts::<F>(request.curve(), asked), asked.rows_log2);
+    }
     let circuit = Payments::<F>::new(asked)?;
     let slices = if fits_capacity { circuit.shape().active.next_power_of_two() } else { slices };
-    let (capacity, per_slice) = (Some(circuit.capacity()), Some(circuit.per_slice()));
-    Ok(Recipe::new(payments::KIND, &payments::Params { slices, capacity, per_slice, ..asked }))
+    let payments::Arrangement { capacity, per_slice, hash_slices, .. } = circuit.arrangement();
+    let [capacity, per_slice, hash_slices] = [capacity, per_slice, hash_slices].map(Some);
+    Ok(Recipe::new(payments::KIND, &payments::Params { slices, capacity, per_slice, hash_slices, ..asked }))
 }
 
-fn next_payments<F: PaymentField>(circuit: &Payments<F>, state_file: &Path, traffic: Traffic) -> Result<Bytes> {
+/// The circuit in slices of each size that it allows, and in as few of them as it needs.
+pub(crate) fn payments_cuts<F: PaymentField>(curve: CurveName, params: payments::Params) -> Vec<Cut> {
+    let cut = |rows_log2| {
+        let mut cut = Cut::of(curve, &Payments::<F>::new(payments::Params { rows_log2, ..params }).ok()?);
+        cut.shape.slices = cut.shape.active.next_power_of_two();
+        Some(cut)
+    };
+    let payment_rows_log2 = Payments::<F>::payment_rows(params.chain_id).ilog2();
+    (payment_rows_log2..=*shape::ROWS_LOG2.end()).filter_map(cut).collect()
+}
+
+fn next_payments<F: PaymentField, T>(
+    circuit: &Payments<F>,
+    state_file: &Path,
+    traffic: Traffic,
+    generate: impl FnOnce(&mut State<F>, &Payments<F>, payments::Traffic) -> T,
+) -> Result<T> {
     let Traffic { seed, accounts, fill, flaw } = traffic;
     let (capacity, count) = (circuit.capacity(), fill.unwrap_or(circuit.capacity()));
     ensure!(count <= capacity, "a batch holds at most {capacity} payments; lower --fill");
     ensure!(flaw.is_none_or(|(index, _)| index < count), "--flaw must name one of the {count} payments, from 0");
+    if circuit.has_blobs() {
+        Blobs::prepare();
+    }
     let accounts_default = capacity.saturating_mul(ACCOUNTS_PER_PAYMENT).max(ACCOUNTS_MIN);
     let mut state = if state_file.exists() {
         State::load(state_file)?
@@ -165,7 +229,7 @@ fn next_payments<F: PaymentField>(circuit: &Payments<F>, state_file: &Path, traf
         state_file.display()
     );
     let before = state.snapshot();
-    let batch = payments::generate(&mut state, circuit, payments::Traffic { seed, payments: Some(count), flaw });
+    let batch = generate(&mut state, circuit, payments::Traffic { seed, payments: Some(count), flaw });
     state.save(state_file, &before)?;
     Ok(batch)
 }

@@ -9,8 +9,8 @@ use tutti_coordinator::PUBLIC_INPUTS_MAX;
 use crate::{CurveName, Request, Size};
 
 /// What to say wherever someone who knows snarkjs will see it.
-pub const NO_PRIVACY_WARNING: &str =
-    "Unlike snarkjs's, these proofs hide nothing: take every private input to be public";
+pub const PRIVACY_NOTE: &str = "A receipt hides the private inputs, by an argument that nobody has audited. Batches, \
+    workers and coordinators have them in the clear";
 
 /// With no flag for the shape or the fleet, slices are as small as they can be if there are at most this many.
 const SLICES_DEFAULT_MAX: u32 = 8;
@@ -47,7 +47,7 @@ fn cut<F: PrimeField>(files: &Files, request: &Request) -> Result<Recipe> {
 }
 
 /// The smallest slices of which `slices` hold the circuit.
-pub fn smallest_rows_log2<F: PrimeField>(lowered: &Lowered<F>, slices: u32) -> u32 {
+fn smallest_rows_log2<F: PrimeField>(lowered: &Lowered<F>, slices: u32) -> u32 {
     let rows = lowered.rows().div_ceil(slices.max(1).into()).max(lowered.public_inputs().into());
     rows.next_power_of_two().ilog2().max(ROWS_LOG2_MIN)
 }
@@ -72,6 +72,6 @@ pub fn advice(recipe: &Recipe) -> Option<String> {
     let [least, most] = [hints.bytes_min(), most].map(|bytes| bytes.div_ceil(1000));
     Some(format!(
         "The circuit takes {rows} rows. A batch will be {least} to {most} KB, by how large its values are.\n\
-         {NO_PRIVACY_WARNING}."
+         {PRIVACY_NOTE}."
     ))
 }

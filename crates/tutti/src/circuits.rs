@@ -7,11 +7,19 @@ use bytes::Bytes;
 use tutti_ceremony::Header;
 use tutti_circuit::Recipe;
 use tutti_keys::{Catalog, CurveName};
+use tutti_payments::Blobs;
 
-use crate::{Fleet, Size, Traffic, shape};
+use crate::shape::Cut;
+use crate::{Filled, Filling, Fleet, Size, Traffic, shape};
 
+pub(crate) const BUILT_IN: [&str; 3] = ["payments", "random", "random-plain"];
 const SLICES_DEFAULT: u32 = 4;
 const ROWS_LOG2_DEFAULT: u32 = 16;
+
+// The headings, in `--help`, of the flags that only one kind of circuit takes.
+const RANDOM: &str = "For a random circuit";
+const PAYMENTS: &str = "For payments";
+const CIRCOM: &str = "For a circom circuit";
 
 /// The circuits that a program knows. The daemons need only the [`Catalog`]; the rest serves the other commands.
 pub trait Circuits: Catalog {
@@ -23,11 +31,41 @@ pub trait Circuits: Catalog {
         Ok(self.recipe(request)? == *recipe)
     }
 
+    /// Whether this program's own code fixes every gate of this kind of circuit, whatever a key store says. Only then
+    /// does `audit --trust` take the circuit from the store, and not from the auditor's flags.
+    fn is_built_in(&self, kind: &str) -> bool {
+        let _ = kind;
+        false
+    }
+
     /// The next batch, for `generate` and `bench`. A circuit whose batches follow on from each other keeps what it must
     /// in the file `state`, which does not exist at first.
     fn generate(&self, curve: CurveName, recipe: &Recipe, state: &Path, traffic: Traffic) -> Result<Bytes> {
         let _ = (curve, state, traffic);
         bail!("batches for the circuit `{}` cannot be made up; pack one from real inputs", recipe.kind)
+    }
+
+    /// The same batch, and its blobs if its circuit binds it to any.
+    fn generate_with_blobs(
+        &self,
+        curve: CurveName,
+        recipe: &Recipe,
+        state: &Path,
+        traffic: Traffic,
+    ) -> Result<(Bytes, Option<Blobs>)> {
+        Ok((self.generate(curve, recipe, state, traffic)?, None))
+    }
+
+    /// The same batch as its client would write it over time, for `bench --fill-time`.
+    fn generate_over_time(
+        &self,
+        curve: CurveName,
+        recipe: &Recipe,
+        state: &Path,
+        traffic: Traffic,
+        filling: &Filling,
+    ) -> Result<Filled> {
+        Ok(filling.spread(&self.generate(curve, recipe, state, traffic)?))
     }
 }
 
@@ -48,19 +86,23 @@ pub struct Request {
     #[arg(long, value_name = "K")]
     pub rows_log2: Option<u32>,
     /// The size of a random circuit in all, such as 2^30. It is rounded up to a power of two
-    #[arg(long, value_name = "COUNT", value_parser = count)]
+    #[arg(long, value_name = "COUNT", value_parser = count, help_heading = RANDOM)]
     pub rows: Option<u64>,
     /// The most payments in a batch [default: as many as fit]
-    #[arg(long, value_name = "CAPACITY")]
+    #[arg(long, value_name = "CAPACITY", help_heading = PAYMENTS)]
     pub payments: Option<u32>,
-    /// How many payments each slice takes; fuller slices mean fewer to prove
-    #[arg(long, value_name = "COUNT")]
+    /// How many payments each slice takes, unless it has only signatures; fuller slices mean fewer to prove
+    #[arg(long, value_name = "COUNT", help_heading = PAYMENTS)]
     pub payments_per_slice: Option<u32>,
     /// The chain that payments' signatures must name [default: 7]
-    #[arg(long, value_name = "ID")]
+    #[arg(long, value_name = "ID", help_heading = PAYMENTS)]
     pub chain_id: Option<u64>,
+    /// Bind each batch of payments to the EIP-4844 blobs that publish it. It needs --curve bls12-381
+    #[arg(long, help_heading = PAYMENTS)]
+    #[serde(default)]
+    pub blobs: bool,
     /// Repeat the circom circuit as a step from step_in to step_out, with room for this many in a batch
-    #[arg(long, value_name = "CAPACITY")]
+    #[arg(long, value_name = "CAPACITY", help_heading = CIRCOM)]
     pub steps: Option<u32>,
     /// The machines that will prove it, if the command was given `--workers`.
     #[arg(skip)]
@@ -91,7 +133,7 @@ impl Request {
 
     /// `--circuit`, if it is a path and not a built-in circuit's name.
     pub(crate) fn circom_path(&self) -> Option<&Path> {
-        let name = self.circuit.as_deref().filter(|name| !["payments", "random", "random-plain"].contains(name))?;
+        let name = self.circuit.as_deref().filter(|name| !BUILT_IN.contains(name))?;
         (name.contains(['.', '/']) || Path::new(name).exists()).then(|| Path::new(name))
     }
 
@@ -113,10 +155,15 @@ impl Request {
     /// The size of slice to use when no flag gives a shape: the best for the fleet, or `without_fleet` if there is
     /// none. If the ceremony's table is too small for that shape, it is the nearest size that the table serves.
     pub fn best_rows_log2(&self, size: Size, without_fleet: u32) -> u32 {
-        let best = self.fleet.map_or(without_fleet, |fleet| shape::pick(size, self.curve(), fleet));
+        self.best_of(&size.cuts(self.curve()), without_fleet)
+    }
+
+    /// [`Request::best_rows_log2`], given the circuit in each size of slice that it allows.
+    pub(crate) fn best_of(&self, cuts: &[Cut], without_fleet: u32) -> u32 {
+        let picked = self.fleet.and_then(|fleet| shape::pick(cuts, fleet));
+        let best = picked.map_or(without_fleet, |cut| cut.shape.rows_log2);
         let Some(header) = self.ceremony_header else { return best };
-        let shapes = (0..u32::BITS).filter_map(|rows_log2| size.shape(rows_log2));
-        let served = shapes.filter(|shape| header.serves(shape)).map(|shape| shape.rows_log2);
+        let served = cuts.iter().filter(|cut| header.serves(&cut.shape)).map(|cut| cut.shape.rows_log2);
         served.min_by_key(|rows_log2| rows_log2.abs_diff(best)).unwrap_or(best)
     }
 
@@ -136,6 +183,7 @@ impl Request {
             payments: self.payments.or(earlier.payments),
             payments_per_slice: self.payments_per_slice.or(earlier.payments_per_slice),
             chain_id: self.chain_id.or(earlier.chain_id),
+            blobs: self.blobs || earlier.blobs,
             steps: self.steps.or(earlier.steps),
             fleet: self.fleet.or(earlier.fleet),
             ceremony_header: self.ceremony_header.or(earlier.ceremony_header),

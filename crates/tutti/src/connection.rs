@@ -6,8 +6,8 @@ use std::time::Duration;
 use anyhow::{Context, Result, bail};
 use tutti_client::{Client, Url};
 
+use crate::description::Description;
 use crate::files;
-use crate::local::Description;
 
 #[derive(Clone, Debug, clap::Args)]
 #[group(id = "connection")]
@@ -19,6 +19,9 @@ pub struct Connection {
     /// Or the coordinators' URLs, separated by commas
     #[arg(long, value_delimiter = ',')]
     pub url: Vec<Url>,
+    /// The queue, on a fleet that serves several [default: `default`]
+    #[arg(long, value_name = "NAME")]
+    pub queue: Option<String>,
     /// The API's token, to go with --url. Other users can see a flag, so prefer --token-file or TUTTI_TOKEN
     #[arg(long)]
     token: Option<String>,
@@ -46,6 +49,10 @@ impl Connection {
         } else {
             let ca_pem = self.ca.as_deref().map(files::read).transpose()?;
             Client::new(self.url.clone(), &self.token()?, ca_pem.as_deref())?
+        };
+        let client = match &self.queue {
+            Some(queue) => client.for_queue(queue),
+            None => client,
         };
         Ok(client.with_patience(self.timeout.map_or(patience, |seconds| Duration::from_secs(seconds.into()))))
     }

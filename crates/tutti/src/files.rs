@@ -11,8 +11,24 @@ pub fn read(path: &Path) -> Result<Vec<u8>> {
     std::fs::read(path).with_context(|| format!("cannot read {}", path.display()))
 }
 
+/// A file's SHA-256, in hex. The file need not fit in memory.
+#[cfg(feature = "circom")]
+pub fn sha256(path: &Path) -> Result<String> {
+    use sha2::{Digest, Sha256};
+    let mut hasher = Sha256::new();
+    let copied = std::fs::File::open(path).and_then(|mut file| std::io::copy(&mut file, &mut hasher));
+    copied.with_context(|| format!("cannot read {}", path.display()))?;
+    Ok(hex::encode(hasher.finalize()))
+}
+
 pub fn write(path: &Path, bytes: &[u8]) -> Result<()> {
     std::fs::write(path, bytes).with_context(|| format!("cannot write {}", path.display()))
+}
+
+/// Writes a file that only its owner can read. A batch needs one, since it holds private inputs in the clear.
+pub fn write_private(path: &Path, bytes: &[u8]) -> Result<()> {
+    let write = || tutti_net::private_file::create(path)?.write_all(bytes);
+    write().with_context(|| format!("cannot write {}", path.display()))
 }
 
 pub fn create_dir(path: &Path) -> Result<()> {

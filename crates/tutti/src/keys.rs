@@ -4,21 +4,29 @@ use std::fmt;
 use std::ops::RangeInclusive;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::time::Duration;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use bytes::Bytes;
-use tutti_circuit::{Footprint, Recipe, Shape};
+use serde::Deserialize;
+use tutti_circuit::{Recipe, Shape};
 use tutti_kernels::Backend;
-use tutti_keys::{INSECURE_WARNING, KeyKind, KeySet, KeyStore, Secrecy};
+use tutti_keys::{FIRST_KEYS, INSECURE_WARNING, KeyKind, KeySet, KeyStore, Secrecy};
+use tutti_ledger::DEFAULT_QUEUE;
+use tutti_payments::Blobs;
 
-use crate::shape::{Forecast, Speed, worker_mib};
+use crate::description::Description;
+use crate::shape::{Cut, Forecast, Speed};
 use crate::words::counted;
-use crate::{Circuits, CurveName, Fleet, Request, Traffic, progress, receipt};
+use crate::{Circuits, CurveName, Filled, Filling, Fleet, Request, Traffic, progress, receipt};
 
 /// The key store, inside a cluster's folder.
 pub const KEYS: &str = "keys";
 /// Where `generate` and `bench` keep the accounts that their payments follow on from, inside a cluster's folder.
 pub const GENERATOR_STATE: &str = "generator.state";
+
+/// How long a command that can do without the cluster waits for it to say which keys a queue has.
+const LOOKUP_TIME_MAX: Duration = Duration::from_secs(3);
 
 /// The flags that say which circuit a batch is for.
 #[derive(clap::Args)]
@@ -30,24 +38,63 @@ pub struct Location {
     /// The key store, if it is not DIR/keys. No slice's key is read
     #[arg(long, value_name = "STORE")]
     pub keys: Option<String>,
+    /// The queue, on a fleet that serves several. If `tutti up` runs in DIR, that says which keys it has. Otherwise
+    /// they are DIR/keys/NAME, or --keys [default: the keys at the top of DIR/keys]
+    #[arg(long, value_name = "NAME")]
+    pub queue: Option<String>,
 }
 
 impl Location {
-    pub fn store(&self) -> String {
-        self.keys.clone().unwrap_or_else(|| self.dir.join(KEYS).display().to_string())
+    /// Where the queue's manifest is.
+    pub async fn store(&self) -> String {
+        if let Some(store) = &self.keys {
+            return store.clone();
+        }
+        let current = self.current_folder().await;
+        let top = self.dir.join(KEYS);
+        let store = match current.as_deref().or(self.other_queue()) {
+            None | Some(FIRST_KEYS) => top,
+            Some(folder) => top.join(folder),
+        };
+        store.display().to_string()
+    }
+
+    /// The folder of the named queue's current keys, if a cluster runs in `dir` and has that queue.
+    async fn current_folder(&self) -> Option<String> {
+        let name = self.queue.as_ref()?;
+        let client = Description::read(&self.dir).ok()?.client().ok()?;
+        let queues = client.with_patience(LOOKUP_TIME_MAX).queues().await.ok()?;
+        Some(queues.into_iter().find(|queue| queue.name == *name)?.keys)
+    }
+
+    pub fn generator_state(&self) -> PathBuf {
+        generator_state(&self.dir, self.queue.as_deref().unwrap_or(DEFAULT_QUEUE))
+    }
+
+    fn other_queue(&self) -> Option<&str> {
+        self.queue.as_deref().filter(|&queue| queue != DEFAULT_QUEUE)
     }
 
     pub async fn open(&self, circuits: &Arc<dyn Circuits>) -> Result<Keys> {
-        Keys::open(&self.store(), circuits).await.context("give --dir, a cluster's folder, or --keys")
+        let advice = match &self.queue {
+            Some(queue) => format!("cannot find the keys of the queue `{queue}`; check --dir, or give them as --keys"),
+            None => "give --dir, a cluster's folder, or --keys".to_owned(),
+        };
+        Keys::open(&self.store().await, circuits).await.context(advice)
     }
 
     /// `None` if no flag names any keys, and the current folder has none.
     pub async fn open_if_given(&self, circuits: &Arc<dyn Circuits>) -> Result<Option<Keys>> {
-        if self.keys.is_none() && self.dir == Path::new(".") {
+        if self.keys.is_none() && self.queue.is_none() && self.dir == Path::new(".") {
             return Ok(self.open(circuits).await.ok());
         }
         self.open(circuits).await.map(Some)
     }
+}
+
+/// Each queue's made-up payments follow on from its own last batch.
+pub fn generator_state(dir: &Path, queue: &str) -> PathBuf {
+    if queue == DEFAULT_QUEUE { dir.join(GENERATOR_STATE) } else { dir.join(format!("{queue}.{GENERATOR_STATE}")) }
 }
 
 #[derive(Clone)]
@@ -59,6 +106,12 @@ pub struct Keys {
 impl Keys {
     pub async fn open(store: &str, circuits: &Arc<dyn Circuits>) -> Result<Self> {
         Ok(Keys { set: KeySet::open(KeyStore::open(store)?).await?.into(), circuits: circuits.clone() })
+    }
+
+    /// The keys in a folder of the key store, named as the cluster names it.
+    pub async fn open_folder(store: &str, folder: &str, circuits: &Arc<dyn Circuits>) -> Result<Self> {
+        let set = KeySet::open(KeyStore::open(store)?.named(folder)?).await?;
+        Ok(Keys { set: set.into(), circuits: circuits.clone() })
     }
 
     /// Runs a setup into an empty store.
@@ -96,6 +149,13 @@ impl Keys {
         &self.set.recipe
     }
 
+    /// The circuit's parameters, if it is the payments circuit.
+    pub fn payments_params(&self) -> Result<tutti_payments::Params> {
+        let is_payments = self.recipe().kind == tutti_payments::KIND;
+        ensure!(is_payments, "the keys are for {self}; give --dir or --keys of a payments cluster");
+        Ok(Deserialize::deserialize(&self.recipe().params)?)
+    }
+
     pub fn shape(&self) -> Shape {
         self.set.manifest.shape
     }
@@ -115,17 +175,28 @@ impl Keys {
 
     /// The least memory in which a worker holds `runs` slices at once, and the most that makes it any faster.
     pub fn worker_mib(&self, runs: usize, threads: usize) -> Result<RangeInclusive<usize>> {
-        let (shape, footprint) = dimensions(self.curve(), self.recipe(), &*self.circuits)?;
-        Ok(worker_mib(self.curve(), &shape, footprint, runs, threads))
+        Ok(self.cut()?.worker_mib(runs, threads))
     }
 
     /// What to expect of these keys on a fleet whose processors are of this machine's kind.
     pub fn forecast(&self, fleet: Fleet) -> Result<Forecast> {
-        forecast(self.curve(), self.recipe(), &*self.circuits, fleet)
+        Ok(Forecast::new(self.cut()?, fleet, Speed::typical(Backend::current(), self.curve())))
+    }
+
+    pub fn cut(&self) -> Result<Cut> {
+        cut(self.curve(), self.recipe(), &*self.circuits)
     }
 
     pub fn generate(&self, state: &Path, traffic: Traffic) -> Result<Bytes> {
         self.circuits.generate(self.curve(), self.recipe(), state, traffic)
+    }
+
+    pub fn generate_with_blobs(&self, state: &Path, traffic: Traffic) -> Result<(Bytes, Option<Blobs>)> {
+        self.circuits.generate_with_blobs(self.curve(), self.recipe(), state, traffic)
+    }
+
+    pub fn generate_over_time(&self, state: &Path, traffic: Traffic, filling: &Filling) -> Result<Filled> {
+        self.circuits.generate_over_time(self.curve(), self.recipe(), state, traffic, filling)
     }
 
     /// Proves a batch in this process, with every slice in memory at once, and verifies the proof.
@@ -171,20 +242,15 @@ impl fmt::Display for Keys {
 pub fn describe(curve: CurveName, recipe: &Recipe, shape: Shape) -> String {
     let Shape { rows_log2, slices, active, .. } = shape;
     let in_use = if active < slices { format!(" ({active} in use)") } else { String::new() };
-    format!("`{}` on {curve}, in {} of 2^{rows_log2} rows{in_use}", recipe.kind, counted(slices, "slice"))
+    let blobs = if recipe.kind == tutti_payments::KIND && recipe.params["blobs"] == true { " with blobs" } else { "" };
+    format!("`{}`{blobs} on {curve}, in {} of 2^{rows_log2} rows{in_use}", recipe.kind, counted(slices, "slice"))
 }
 
-/// [`Keys::forecast`], before there are keys.
-pub fn forecast(curve: CurveName, recipe: &Recipe, circuits: &dyn Circuits, fleet: Fleet) -> Result<Forecast> {
-    let (shape, footprint) = dimensions(curve, recipe, circuits)?;
-    Ok(Forecast::new(curve, shape, footprint, fleet, Speed::typical(Backend::current(), curve)))
-}
-
-/// How a circuit is cut, and what one of its slices takes in memory.
-pub fn dimensions(curve: CurveName, recipe: &Recipe, circuits: &dyn Circuits) -> Result<(Shape, Footprint)> {
+/// How a recipe's circuit is cut.
+pub fn cut(curve: CurveName, recipe: &Recipe, circuits: &dyn Circuits) -> Result<Cut> {
     match curve {
-        CurveName::Bn254 => circuits.bn254(recipe).map(|circuit| (circuit.shape(), circuit.footprint())),
-        CurveName::Bls12_381 => circuits.bls12_381(recipe).map(|circuit| (circuit.shape(), circuit.footprint())),
+        CurveName::Bn254 => Ok(Cut::of(curve, &*circuits.bn254(recipe)?)),
+        CurveName::Bls12_381 => Ok(Cut::of(curve, &*circuits.bls12_381(recipe)?)),
     }
 }
 

@@ -34,16 +34,22 @@ mod closed_pipe;
 mod commands;
 mod connection;
 mod credentials;
+mod description;
 mod files;
+mod filling;
 mod keys;
 mod local;
 mod logs;
+mod panics;
+mod pipes;
+mod private_folder;
 mod progress;
 mod receipt;
 mod roster;
 mod secrecy;
 mod settings;
 mod shape;
+mod timing;
 mod traffic;
 mod words;
 mod work_folder;
@@ -56,15 +62,18 @@ pub use builtin::Builtin;
 pub use circuits::{Circuits, Request};
 use clap::{CommandFactory, FromArgMatches};
 use commands::{Cli, Command};
+pub use filling::Filling;
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 pub use shape::{Fleet, Size};
 pub use traffic::Traffic;
 pub use tutti_keys::{Catalog, CurveName};
+pub use tutti_payments::Filled;
 
 /// Runs the command in this process's arguments, with `circuits` as the circuits that it knows.
 pub fn main(circuits: impl Circuits + 'static) -> ExitCode {
-    if tutti_coordinator::is_check_process() {
-        tutti_coordinator::run_check_process(&circuits);
+    if tutti_executor::is_executor() {
+        panics::withhold_values();
+        tutti_executor::serve(&circuits);
     }
     closed_pipe::ends_quietly(|| {
         run(Arc::new(circuits)).unwrap_or_else(|error| {
@@ -77,9 +86,12 @@ pub fn main(circuits: impl Circuits + 'static) -> ExitCode {
 fn run(circuits: Arc<dyn Circuits>) -> Result<ExitCode> {
     local::end_with_launcher()?;
     let args: Vec<_> = std::env::args_os().collect();
-    let matches = settings::apply(Cli::command(), &args)?.get_matches_from(args);
+    let matches = settings::apply(commands::help::grouped(Cli::command()), &args)?.get_matches_from(args);
     let cli = Cli::from_arg_matches(&matches).unwrap_or_else(|error| error.exit());
     cli.logs.install()?;
+    if matches!(cli.command, Command::Coordinator(_) | Command::Worker(_)) {
+        panics::withhold_values();
+    }
     tutti_kernels::Backend::configured()?;
     allow_many_files();
     if matches!(cli.command, Command::Coordinator(_)) {

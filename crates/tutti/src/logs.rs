@@ -6,6 +6,9 @@ use anyhow::{Context, Result};
 use tracing_subscriber::filter::{LevelFilter, Targets};
 use tracing_subscriber::prelude::*;
 
+/// What the name of each of our crates starts with.
+const OWN_CRATES: &str = "tutti";
+
 #[derive(Clone, Debug, clap::Args)]
 #[group(id = "logs")]
 #[command(next_help_heading = "Logs")]
@@ -13,7 +16,8 @@ pub struct Options {
     /// Lines of text, or one JSON object a line
     #[arg(long, global = true, value_enum, value_name = "FORMAT", default_value = "text")]
     log_format: Format,
-    /// error, warn, info, debug or trace; crates can be named, as in info,tutti_client=debug
+    /// error, warn, info, debug or trace; crates can be named, as in info,tutti_client=debug. Other
+    /// crates than Tutti's go past info only if they are named, and may then log secrets
     #[arg(long, global = true, value_name = "FILTER", default_value = "info")]
     log_level: String,
 }
@@ -31,6 +35,11 @@ impl Options {
         // This library logs each retry without naming the server. Our own warnings say which store is in trouble.
         if filter.default_level() == Some(LevelFilter::INFO) && !self.log_level.contains("object_store") {
             filter = filter.with_target("object_store", LevelFilter::WARN);
+        }
+        // Libraries may dump what they send and receive, which holds batches. So they say more only if they are named.
+        if let Some(level) = filter.default_level().filter(|&level| level > LevelFilter::INFO) {
+            let named = Vec::from_iter(filter.iter().map(|(target, level)| (target.to_owned(), level)));
+            filter = Targets::new().with_default(LevelFilter::INFO).with_target(OWN_CRATES, level).with_targets(named);
         }
         let lines = tracing_subscriber::fmt::layer().with_writer(stderr);
         let lines = match self.log_format {

@@ -42,7 +42,7 @@ impl Receipt {
         Ok(tutti_solidity::verify_call(self.batch_id, &self.input_words()?, &from_hex(&self.proof)?))
     }
 
-    fn input_words(&self) -> Result<Vec<[u8; 32]>> {
+    pub fn input_words(&self) -> Result<Vec<[u8; 32]>> {
         let word = |text: &String| from_hex(text)?.try_into().map_err(|_| anyhow!("a public input is not 32 bytes"));
         self.public_inputs.iter().map(word).collect()
     }

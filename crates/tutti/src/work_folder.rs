@@ -1,12 +1,13 @@
 //! Where a ceremony's step keeps what it has done so far, so that the same command carries on after a kill.
 
-use std::fs::{DirBuilder, File};
-use std::os::unix::fs::DirBuilderExt;
-use std::path::PathBuf;
+use std::fs::File;
+use std::path::{Path, PathBuf};
 
-use anyhow::{Context, Result, bail};
+use anyhow::{Context, Result, bail, ensure};
 use tutti_ceremony::Store;
 use tutti_keys::Hash;
+
+use crate::private_folder;
 
 /// How many commands of one user may work on one ceremony at once.
 const COMMANDS_AT_ONCE_MAX: u32 = 64;
@@ -18,23 +19,31 @@ pub struct WorkFolder {
 }
 
 impl WorkFolder {
-    /// The folder that `--work` named, or else a private one in the user's cache, for this command and ceremony.
+    /// A store that several machines may share. Whoever can write there is trusted.
+    pub fn shared(location: &str) -> Result<Self> {
+        Ok(WorkFolder { store: Store::open(location)?, own: None })
+    }
+
+    /// The folder that a contributor named. Whoever could write there could choose her secrets, so it must be private.
+    pub fn private(folder: &str) -> Result<Self> {
+        ensure!(!folder.contains("://"), "--work must be a folder on this machine, since it holds unchecked results");
+        let path = private_folder::open(Path::new(folder))?;
+        Ok(WorkFolder { store: store_at(&path)?, own: None })
+    }
+
+    /// A private folder in the user's cache, for this command and ceremony.
     /// It is never inside the ceremony, whose keeper could then fake a check's results.
-    pub fn open(asked: Option<&str>, command: &str, ceremony: &str) -> Result<Self> {
-        if let Some(location) = asked {
-            return Ok(WorkFolder { store: Store::open(location)?, own: None });
-        }
+    pub fn in_cache(command: &str, ceremony: &str) -> Result<Self> {
         let cache = std::env::var_os("XDG_CACHE_HOME").filter(|dir| !dir.is_empty()).map(PathBuf::from);
         let cache = cache.or_else(|| Some(std::env::home_dir()?.join(".cache")));
         let cache = cache.context("this user has no home folder; give --work")?.join("tutti");
         let place = std::fs::canonicalize(ceremony).unwrap_or_else(|_| ceremony.into());
         let place = Hash::of(place.as_os_str().as_encoded_bytes());
         for number in 0..COMMANDS_AT_ONCE_MAX {
-            let path = cache.join(format!("{command}-{place:.16}-{number}"));
-            let folder = DirBuilder::new().recursive(true).mode(0o700).create(&path).and_then(|()| File::open(&path));
-            let folder = folder.with_context(|| format!("cannot make the folder {}; give --work", path.display()))?;
+            let path = private_folder::open(&cache.join(format!("{command}-{place:.16}-{number}")))?;
+            let folder = File::open(&path).with_context(|| format!("cannot open {}; give --work", path.display()))?;
             if folder.try_lock().is_ok() {
-                return Ok(WorkFolder { store: Store::open(&path.to_string_lossy())?, own: Some((path, folder)) });
+                return Ok(WorkFolder { store: store_at(&path)?, own: Some((path, folder)) });
             }
         }
         bail!("cannot lock a folder in {}; give --work", cache.display())
@@ -46,6 +55,11 @@ impl WorkFolder {
             let _ = std::fs::remove_dir_all(path);
         }
     }
+}
+
+fn store_at(path: &Path) -> Result<Store> {
+    let location = path.to_str().with_context(|| format!("{} is not UTF-8; give another --work", path.display()))?;
+    Ok(Store::open(location)?)
 }
 
 impl Drop for WorkFolder {

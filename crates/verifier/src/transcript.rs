@@ -35,6 +35,11 @@ impl<C: Curve> Transcript<C> {
         Transcript { state: keccak256([key.as_slice(), &id, &inputs]), curve: PhantomData }
     }
 
+    /// The hash of all that has been sent so far.
+    pub fn state(&self) -> Word {
+        self.state
+    }
+
     /// Sends `points`, which may be none, and draws the next challenge.
     pub fn after_points(&mut self, points: &[Point<C>]) -> C::Scalar {
         self.after(&encoding::points::<C>(points.iter().copied()))

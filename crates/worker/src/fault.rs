@@ -1,11 +1,10 @@
 //! Fault injection (`--misbehave`), so that tests can show that a real cluster copes with a faulty worker.
 
 use std::str::FromStr;
-use std::sync::Mutex;
 use std::time::Duration;
 
 use bytes::Bytes;
-use tutti_keys::NamedCurve;
+use parking_lot::Mutex;
 use tutti_protocol::{Done, Report, RunId, Tag, TaskId};
 use tutti_prover::Task;
 use tutti_scheduler::TaskResult;
@@ -65,7 +64,7 @@ impl FaultInjector {
 
     /// Called before each task. An error is the task's result, and the task is not run. It never returns if the fault
     /// is to hang.
-    pub fn before_task<C: NamedCurve>(&self, run: RunId, shared: &SharedAgenda<C>) -> Result<(), TaskResult> {
+    pub fn before_task(&self, run: RunId, shared: &SharedAgenda) -> Result<(), TaskResult> {
         match self.fault {
             Fault::Flip(_) | Fault::Stale(_) => Ok(()),
             Fault::Refuse => Err(TaskResult::Refused),
@@ -84,10 +83,12 @@ impl FaultInjector {
     pub fn corrupt_reply(&self, task: Task, reply: Bytes) -> Bytes {
         if self.fault == Fault::Flip(task) {
             let mut reply = reply.to_vec();
-            reply.last_mut().into_iter().for_each(|byte| *byte ^= 1);
+            if let Some(byte) = reply.last_mut() {
+                *byte ^= 1;
+            }
             reply.into()
         } else if self.fault == Fault::Stale(task) {
-            self.last_reply.lock().expect("no holder of the lock panics").replace(reply.clone()).unwrap_or(reply)
+            self.last_reply.lock().replace(reply.clone()).unwrap_or(reply)
         } else {
             reply
         }

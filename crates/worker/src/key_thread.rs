@@ -1,59 +1,65 @@
-//! The key thread: it keeps on disk the keys that the leader named, and gets the prover ready between batches.
+//! The key thread: it deletes the keys that the leader has dropped, and keeps one set's prover warm between batches.
 
-use std::time::{Duration, Instant};
+use std::time::Instant;
 
-use tracing::{debug, error, info};
-use tutti_keys::NamedCurve;
-use tutti_protocol::SliceId;
+use tracing::debug;
+use tutti_protocol::{KeyId, KeySetId, SliceId};
 use tutti_scheduler::{Agenda, KeyAction};
 
-use crate::compute::Compute;
+use crate::Worker;
 
-const RETRY_PAUSE: Duration = Duration::from_secs(2);
-
-pub(crate) fn serve<C: NamedCurve>(compute: &Compute<C>) -> ! {
+pub(crate) fn serve(worker: &Worker) -> ! {
+    let mut warm_set = None;
     loop {
-        match compute.shared.wait_for(Agenda::next_key_action) {
-            KeyAction::Delete(slice) => compute.keys.cache.remove(slice),
-            KeyAction::Fetch(slice) => fetch(compute, slice),
-            KeyAction::Prepare(slices) => prepare(compute, slices),
-            KeyAction::Precompute(slice) => precompute(compute, slice),
+        match worker.shared.wait_for(Agenda::next_key_action) {
+            KeyAction::Delete(key) => delete(worker, key),
+            KeyAction::Prepare(set, slices) => {
+                let before = warm_set.replace(set).filter(|&before| before != set);
+                if let Some(before) = before.and_then(|before| worker.open_set(before)) {
+                    before.prover.set_expected_slices(&[]);
+                }
+                prepare(worker, set, slices);
+            }
+            KeyAction::Precompute(set, slice) => precompute(worker, set, slice),
         }
     }
 }
 
-fn fetch<C: NamedCurve>(compute: &Compute<C>, slice: SliceId) {
-    let started = Instant::now();
-    if let Err(error) = compute.keys.cache.fetch::<C>(slice) {
-        error!(slice, "{error}");
-        return std::thread::sleep(RETRY_PAUSE);
+fn delete(worker: &Worker, key: KeyId) {
+    worker.cache.remove(key);
+    for set in worker.sets_of(key.srs) {
+        set.assets.remove(key.slice);
     }
-    info!(slice, ms = started.elapsed().as_millis(), "fetched a key");
-    compute.shared.update(|agenda, reports| agenda.on_key_fetched(slice, reports));
 }
 
-fn prepare<C: NamedCurve>(Compute { shared, prover, keys, .. }: &Compute<C>, mut slices: Vec<SliceId>) {
-    let started = Instant::now();
-    slices.truncate(prover.runs_max());
-    keys.pin(&slices);
-    prover.set_expected_slices(&slices);
-    shared.update(|agenda, _| agenda.set_runs_max_with_caches(prover.runs_max_with_caches()));
-    let (loaded, lost): (Vec<_>, Vec<_>) = slices.iter().partition(|&&slice| keys.get(slice).is_some());
-    shared.update(|agenda, reports| {
-        lost.into_iter().for_each(|slice| agenda.on_key_lost(slice, reports));
+fn prepare(worker: &Worker, id: KeySetId, mut slices: Vec<SliceId>) {
+    let Some(set) = worker.open_set(id) else { return };
+    let (started, srs, active) = (Instant::now(), set.named.srs, set.keys.manifest.shape.active);
+    // Another set with the same SRS may have more slices.
+    slices.retain(|&slice| slice < active);
+    slices.truncate(set.prover.runs_max());
+    worker.loaded.pin(srs, &slices);
+    let (loaded, lost): (Vec<_>, Vec<_>) = slices.iter().partition(|&&slice| set.prover.load_key(worker, slice));
+    if slices.is_empty() && set.keys.recipe.assets.hashes().is_empty() {
+        // Nearly all slices share one template, and the first and last are the likeliest not to, so take the middle
+        // one. The template's caches outlast the next call, which releases the slice.
+        set.prover.set_expected_slices(&[active / 2]);
+    }
+    set.prover.set_expected_slices(&slices);
+    worker.shared.update(|agenda, reports| {
+        for slice in lost {
+            agenda.on_key_lost(KeyId { srs, slice }, reports);
+        }
         agenda.on_prepared(loaded);
     });
-    debug!(slices = slices.len(), ms = started.elapsed().as_millis(), "prepared");
+    tutti_kernels::release_free_heap();
+    debug!(keys = set.named.name, slices = slices.len(), ms = started.elapsed().as_millis(), "prepared");
 }
 
-fn precompute<C: NamedCurve>(Compute { shared, prover, keys, .. }: &Compute<C>, slice: SliceId) {
-    let has_more = keys.get(slice).is_some_and(|key| prover.precompute(slice, &key));
-    let runs_max_with_caches = prover.runs_max_with_caches();
-    shared.update(|agenda, _| {
-        agenda.set_runs_max_with_caches(runs_max_with_caches);
-        if !has_more {
-            debug!(slice, "precomputed");
-            agenda.on_precomputed();
-        }
-    });
+fn precompute(worker: &Worker, id: KeySetId, slice: SliceId) {
+    let Some(set) = worker.open_set(id) else { return };
+    if !set.prover.precompute(worker, slice) {
+        debug!(slice, "precomputed");
+        worker.shared.update(|agenda, _| agenda.on_precomputed());
+    }
 }

@@ -1,57 +1,68 @@
-//! The keys in memory. A key stays for as long as a run uses it, or its slice has its home on this worker.
+//! The keys in memory, on any curve. A key stays for as long as a run uses it, or its slice is a home slice of the set
+//! that is kept warm. Sets with one SRS share their keys.
 
+use std::any::Any;
 use std::collections::HashMap;
-use std::sync::{Arc, Mutex, MutexGuard, Weak};
+use std::sync::{Arc, Weak};
 
+use parking_lot::Mutex;
 use tracing::warn;
-use tutti_keys::{Cache, NamedCurve};
-use tutti_protocol::SliceId;
-use tutti_prover::SliceKey;
+use tutti_protocol::{KeyId, SliceId, SrsId};
 
-pub(crate) struct LoadedKeys<C: NamedCurve> {
-    pub cache: Arc<Cache>,
-    state: Mutex<State<C>>,
+/// A slice's key. Its type depends on the curve, which its SRS fixes.
+type Key = dyn Any + Send + Sync;
+
+#[derive(Default)]
+pub(crate) struct LoadedKeys(Mutex<State>);
+
+#[derive(Default)]
+struct State {
+    in_use: HashMap<KeyId, Weak<Key>>,
+    /// The keys that stay between batches, once they are loaded.
+    pinned: HashMap<KeyId, Option<Arc<Key>>>,
 }
 
-struct State<C: NamedCurve> {
-    in_use: HashMap<SliceId, Weak<SliceKey<C>>>,
-    /// The home slices, each with its key once that is loaded.
-    pinned: HashMap<SliceId, Option<Arc<SliceKey<C>>>>,
-}
-
-impl<C: NamedCurve> LoadedKeys<C> {
-    pub fn new(cache: Arc<Cache>) -> Self {
-        LoadedKeys { cache, state: Mutex::new(State { in_use: HashMap::new(), pinned: HashMap::new() }) }
-    }
-
-    /// A slice's key, from memory or from disk. `None` if it is missing or damaged, and is now gone from the disk.
-    pub fn get(&self, slice: SliceId) -> Option<Arc<SliceKey<C>>> {
-        let in_memory = self.lock().in_use.get(&slice).and_then(Weak::upgrade);
-        let read = || self.cache.load(slice).inspect_err(|error| warn!(slice, "fetching a key again: {error}")).ok();
-        let key = in_memory.or_else(|| read().map(Arc::new))?;
-        let mut state = self.lock();
+impl LoadedKeys {
+    /// A key, from memory or else by `read`. `None` if it is missing or damaged, and is now gone from the disk.
+    pub fn get<K: Any + Send + Sync>(
+        &self,
+        id: KeyId,
+        read: impl FnOnce() -> Result<K, tutti_keys::Error>,
+    ) -> Option<Arc<K>> {
+        let in_memory = self.0.lock().in_use.get(&id).and_then(Weak::upgrade);
+        let key = match in_memory {
+            Some(key) => key,
+            None => {
+                Arc::new(read().inspect_err(|error| warn!(slice = id.slice, "fetching a key again: {error}")).ok()?)
+            }
+        };
+        let mut state = self.0.lock();
         // Another thread may have read it meanwhile.
-        let key = state.in_use.get(&slice).and_then(Weak::upgrade).unwrap_or(key);
-        state.in_use.insert(slice, Arc::downgrade(&key));
-        state.pinned.entry(slice).and_modify(|pinned| *pinned = Some(key.clone()));
-        Some(key)
+        let key = state.in_use.get(&id).and_then(Weak::upgrade).unwrap_or(key);
+        state.in_use.insert(id, Arc::downgrade(&key));
+        state.pinned.entry(id).and_modify(|pinned| *pinned = Some(key.clone()));
+        key.downcast().ok()
     }
 
     /// From now on keeps just these slices' keys between batches.
-    pub fn pin(&self, slices: &[SliceId]) {
-        let mut state = self.lock();
-        state.pinned.retain(|slice, _| slices.contains(slice));
-        slices.iter().for_each(|&slice| _ = state.pinned.entry(slice).or_default());
+    pub fn pin(&self, srs: SrsId, slices: &[SliceId]) {
+        let mut state = self.0.lock();
+        state.pinned.retain(|key, _| key.srs == srs && slices.contains(&key.slice));
+        for &slice in slices {
+            state.pinned.entry(KeyId { srs, slice }).or_default();
+        }
+    }
+
+    /// Lets go of the pinned keys of every SRS but these. Each is pinned again when it is next read.
+    pub fn release_all_but(&self, kept: &[SrsId]) {
+        for (_, key) in self.0.lock().pinned.iter_mut().filter(|(id, _)| !kept.contains(&id.srs)) {
+            *key = None;
+        }
     }
 
     /// Forgets the keys in memory, which may be corrupt, so that each is read from disk again before its next use.
     pub fn unload_all(&self) {
-        let mut state = self.lock();
-        state.in_use.clear();
-        state.pinned.values_mut().for_each(|key| *key = None);
-    }
-
-    fn lock(&self) -> MutexGuard<'_, State<C>> {
-        self.state.lock().expect("no holder of the lock panics")
+        self.0.lock().in_use.clear();
+        self.release_all_but(&[]);
     }
 }

@@ -1,25 +1,23 @@
 //! How much memory this machine gives a process, how much of that a worker takes by default, and how it is divided.
 //!
-//! The prover gets a worker's budget, less what the links take and less some *slack*. The slack is for the program's own
+//! The provers share a worker's budget, less what the links take and less some *slack*. The slack is for the program's own
 //! pages, for making test keys, and in case the prover's count is a little short.
 
 use std::fs::read_to_string;
 use std::ops::RangeInclusive;
 use std::path::Path;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result};
 use tutti_circuit::{Circuit, Footprint, Shape};
 use tutti_keys::Cache;
 use tutti_prover::{Curve, Prover};
-
-use crate::Options;
 
 /// The rest is left to the system, and to the page cache that holds the keys' files.
 const BUDGET_PERCENT: usize = 80;
 /// For the links and their buffers.
 const PROCESS_MIB: usize = 5;
 /// For the pages of the program's file, of which a worker maps about 24 MiB. The workers of one host share them.
-pub const PROGRAM_MIB: usize = 32;
+const PROGRAM_MIB: usize = 32;
 /// The part of the slack that grows with the budget. With 28 slices, a prover has passed its count by 0.9%.
 const SLACK_PERCENT: usize = 2;
 /// A small budget holds this many slices before it has any slack, so that its worker can stand in for another.
@@ -47,30 +45,33 @@ pub fn useful_mib<C: Curve>(shape: &Shape, footprint: Footprint, runs: usize, th
     least..=with_slack(*bytes.end())
 }
 
-/// The part of a budget of `memory_mib` that is the prover's.
+/// The part of a budget of `memory_mib` that one circuit's runs may fill.
 pub fn prover_bytes<C: Curve>(shape: &Shape, footprint: Footprint, threads: usize, memory_mib: usize) -> usize {
-    let bare_mib = memory_mib.saturating_sub(PROCESS_MIB);
-    let slack_mib = fixed_slack_mib(threads) + memory_mib / 100 * SLACK_PERCENT;
     let before_slack = *Prover::<C>::memory_bytes_useful(shape, footprint, RUNS_BEFORE_SLACK, threads).start();
-    let with_slack = bare_mib.saturating_sub(slack_mib).saturating_mul(1 << 20);
-    with_slack.max(before_slack).min(bare_mib.saturating_mul(1 << 20))
+    budget_bytes(threads, memory_mib)
+        .max(before_slack)
+        .min(memory_mib.saturating_sub(PROCESS_MIB).saturating_mul(1 << 20))
 }
 
-/// [`prover_bytes`] for this worker. It is an error if one slice of the circuit does not fit.
-pub(crate) fn budget_bytes<C: Curve>(
-    options: &Options,
+/// The part of `memory_mib` that all of a worker's provers share, with their keys.
+pub(crate) fn budget_bytes(threads: usize, memory_mib: usize) -> usize {
+    let slack_mib = fixed_slack_mib(threads) + memory_mib / 100 * SLACK_PERCENT;
+    memory_mib.saturating_sub(PROCESS_MIB + slack_mib).saturating_mul(1 << 20)
+}
+
+/// How many of a circuit's runs a worker holds even if they take its slack. It is an error if not even one fits.
+pub(crate) fn runs_before_slack<C: Curve>(
     circuit: &dyn Circuit<C::Scalar>,
     threads: usize,
+    memory_mib: usize,
 ) -> Result<usize> {
-    let (shape, footprint) = (circuit.shape(), circuit.footprint());
-    let needed_mib = *useful_mib::<C>(&shape, footprint, 1, threads).start();
-    let memory_mib = options.memory.map_or_else(|| default_mib(threads), Ok)?;
-    ensure!(memory_mib >= needed_mib, "a slice of this circuit needs --memory {needed_mib} or more");
-    Ok(prover_bytes::<C>(&shape, footprint, threads, memory_mib))
+    let needed_mib = |runs| *useful_mib::<C>(&circuit.shape(), circuit.footprint(), runs, threads).start();
+    let runs = (1..=RUNS_BEFORE_SLACK).rfind(|&runs| needed_mib(runs) <= memory_mib);
+    runs.with_context(|| format!("a slice of this circuit needs --memory {} or more", needed_mib(1)))
 }
 
-/// For the program, and for making a key of each of two sets at once.
-fn fixed_slack_mib(threads: usize) -> usize {
+/// The part of a budget that is for the program, and for making a test key of each of two sets at once.
+pub fn fixed_slack_mib(threads: usize) -> usize {
     PROGRAM_MIB + 2 * (Cache::TEST_KEY_TABLE_MIB + threads)
 }
 

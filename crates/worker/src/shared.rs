@@ -1,47 +1,43 @@
 //! The agenda behind a lock, for all the worker's threads, with the link to the leader that its reports go to.
 
+use std::any::Any;
 use std::collections::BTreeMap;
 use std::sync::{Arc, Condvar, Mutex, MutexGuard};
+use std::time::Duration;
 
-use tokio::sync::{Notify, mpsc, watch};
-use tracing::info;
-use tutti_keys::{FIRST_KEYS, NamedCurve};
-use tutti_protocol::{FetchedAhead, KeyPlan, NamedKeys, Order, Report, Up};
-use tutti_scheduler::{TaskResult, Work};
+use tokio::sync::{Notify, mpsc};
+use tracing::{info, warn};
+use tutti_protocol::{LedgerIdentity, Order, Report, Up};
+use tutti_scheduler::TaskResult;
 
-use crate::compute::RunState;
+use crate::ledgers::Ledgers;
 use crate::loaded::LoadedKeys;
-use crate::switch;
 use crate::usage::UsageMeter;
-use crate::watchdog::Watchdog;
 
-type Agenda<C> = tutti_scheduler::Agenda<RunState<C>>;
+/// The prover's state for one run. Its type depends on the curve.
+type RunState = Box<dyn Any + Send + Sync>;
+type Agenda = tutti_scheduler::Agenda<RunState>;
+pub(crate) type Work = tutti_scheduler::Work<RunState>;
 
 /// The queue to one coordinator. It is bounded by the agenda, which makes only so many reports for each order.
 pub(crate) type Outbox = mpsc::UnboundedSender<Up>;
 
-pub(crate) struct SharedAgenda<C: NamedCurve> {
-    pub watchdog: Watchdog,
-    /// The keys that the latest leader named, if it named any.
-    pub plan: watch::Sender<Option<KeyPlan>>,
-    /// The keys that this process proves with.
-    pub own_keys: NamedKeys,
-    state: Mutex<State<C>>,
+pub(crate) struct SharedAgenda {
+    state: Mutex<State>,
     changed: Condvar,
-    dismissed: Notify,
-    other_keys_wanted: watch::Sender<Option<String>>,
-    keys: Arc<LoadedKeys<C>>,
+    changed_for_tasks: Notify,
+    keys: Arc<LoadedKeys>,
 }
 
-struct State<C: NamedCurve> {
-    agenda: Agenda<C>,
+struct State {
+    agenda: Agenda,
     meter: UsageMeter,
     /// Each open link, by address. An epoch is forgotten with its link, so that a cluster whose ledger was replaced
     /// can start again from epoch 1.
     links: BTreeMap<String, CoordinatorLink>,
-    /// The link to the coordinator that leads in the highest epoch.
+    ledgers: Ledgers,
+    /// The link to the coordinator that leads the served ledger in the highest epoch.
     leader: Option<CoordinatorLink>,
-    fetched_ahead: Option<FetchedAhead>,
 }
 
 /// An open link to a coordinator.
@@ -49,45 +45,59 @@ struct State<C: NamedCurve> {
 pub(crate) struct CoordinatorLink {
     /// The epoch in which the coordinator says that it leads. `None` for a standby.
     pub epoch: Option<u64>,
-    /// The keys that the coordinator leads with. `None` in a cluster that has only ever had one set of keys.
-    pub plan: Option<KeyPlan>,
     pub outbox: Outbox,
 }
 
-impl<C: NamedCurve> SharedAgenda<C> {
-    pub fn new(agenda: Agenda<C>, keys: Arc<LoadedKeys<C>>, own_keys: NamedKeys) -> Self {
-        let state =
-            State { agenda, meter: UsageMeter::default(), links: BTreeMap::new(), leader: None, fetched_ahead: None };
-        SharedAgenda {
-            watchdog: Watchdog::default(),
-            plan: watch::Sender::new(None),
-            own_keys,
-            other_keys_wanted: watch::Sender::new(None),
-            state: state.into(),
-            changed: Condvar::new(),
-            dismissed: Notify::new(),
-            keys,
-        }
+impl SharedAgenda {
+    pub fn new(agenda: Agenda, keys: Arc<LoadedKeys>, coordinators: &[String]) -> Self {
+        let state = State {
+            agenda,
+            meter: UsageMeter::default(),
+            links: BTreeMap::new(),
+            ledgers: Ledgers::new(coordinators),
+            leader: None,
+        };
+        SharedAgenda { state: state.into(), changed: Condvar::new(), changed_for_tasks: Notify::new(), keys }
     }
 
     /// Changes the agenda, sends what it reports, and wakes the threads that wait for work.
-    pub fn update<T>(&self, change: impl FnOnce(&mut Agenda<C>, &mut Vec<Report>) -> T) -> T {
+    pub fn update<T>(&self, change: impl FnOnce(&mut Agenda, &mut Vec<Report>) -> T) -> T {
         let result = self.lock().update(change);
-        self.changed.notify_all();
+        self.wake_all();
         result
     }
 
     /// Gives a task back to the agenda.
-    pub fn finish(&self, work: Work<RunState<C>>, result: TaskResult) {
+    pub fn finish(&self, work: Work, result: TaskResult) {
         let mut state = self.lock();
         let mut meter = std::mem::take(&mut state.meter);
         state.update(|agenda, reports| agenda.finish(work, result, || meter.read(), reports));
         state.meter = meter;
-        self.changed.notify_all();
+        self.wake_all();
+    }
+
+    pub fn is_wanted(&self, work: &Work) -> bool {
+        self.lock().agenda.is_wanted(work)
+    }
+
+    pub fn add_executor_time(&self, time: Duration) {
+        self.lock().meter.add_executor_time(time);
+    }
+
+    /// Returns once one task has run for `seconds_max`: a thread cannot be stopped from outside, so the process must
+    /// end. It counts polls and does not read a clock, so a pause of the whole process counts as one second.
+    pub async fn until_hung(&self, seconds_max: u32) {
+        let (mut watched, mut seconds) = (None, 0);
+        while seconds < seconds_max {
+            tokio::time::sleep(Duration::from_secs(1)).await;
+            let oldest = self.lock().agenda.oldest_running();
+            seconds = if oldest.is_some() && oldest == watched { seconds + 1 } else { 0 };
+            watched = oldest;
+        }
     }
 
     /// Blocks until `next_action` finds something in the agenda for this thread to do.
-    pub fn wait_for<T>(&self, mut next_action: impl FnMut(&mut Agenda<C>) -> Option<T>) -> T {
+    pub fn wait_for<T>(&self, mut next_action: impl FnMut(&mut Agenda) -> Option<T>) -> T {
         let mut state = self.lock();
         loop {
             if let Some(action) = next_action(&mut state.agenda) {
@@ -97,15 +107,35 @@ impl<C: NamedCurve> SharedAgenda<C> {
         }
     }
 
+    /// [`Self::wait_for`], for an asynchronous task.
+    pub async fn until<T>(&self, mut next_action: impl FnMut(&mut Agenda) -> Option<T>) -> T {
+        loop {
+            let changed = self.changed_for_tasks.notified();
+            if let Some(action) = next_action(&mut self.lock().agenda) {
+                return action;
+            }
+            changed.await;
+        }
+    }
+
+    /// Records which ledger the coordinator at `address` keeps. It takes effect with the [`Self::set_link`] that follows.
+    pub fn set_ledger(&self, address: &str, ledger: LedgerIdentity) {
+        self.lock().ledgers.note_ledger(address, ledger);
+    }
+
     /// Records the new state of the link to `address`, or `None` if it has closed. Then follows the connected leader
     /// with the highest epoch, and sends it an inventory if it is new.
     pub fn set_link(&self, address: &str, link: Option<CoordinatorLink>) {
         let mut state = self.lock();
         let is_new = state.links.remove(address).is_none();
-        state.links.extend(link.map(|link| (address.to_owned(), link)));
-        let leaders = state.links.values().filter(|link| link.epoch.is_some());
+        match link {
+            Some(link) => _ = state.links.insert(address.to_owned(), link),
+            None => state.ledgers.note_closed_link(address),
+        }
+        state.report_ledger_conflicts();
+        let served = state.links.iter().filter(|(address, _)| state.ledgers.is_served(address));
+        let leaders = served.map(|(_, link)| link).filter(|link| link.epoch.is_some());
         let best = leaders.max_by_key(|link| link.epoch).cloned();
-        let best = best.filter(|leader| self.accept_plan(leader.plan.as_ref()));
         let before = std::mem::replace(&mut state.leader, best.clone());
 
         // Standbys learn from this that a leader has lost its workers, though it still holds the ledger.
@@ -115,48 +145,14 @@ impl<C: NamedCurve> SharedAgenda<C> {
                 let _ = link.outbox.send(Up::Orphaned(best.is_none()));
             }
         }
-        if let Some(CoordinatorLink { epoch: Some(epoch), outbox, .. }) = best
+        if let Some(CoordinatorLink { epoch: Some(epoch), outbox }) = best
             && before.is_none_or(|before| before.epoch != Some(epoch) || !before.outbox.same_channel(&outbox))
         {
             info!(epoch, "following a leader");
             let _ = outbox.send(Up::Follows(epoch));
-            state.fetched_ahead.iter().for_each(|fetched| drop(outbox.send(Up::FetchedAhead(fetched.clone()))));
             state.update(Agenda::send_inventory);
-            self.changed.notify_all();
+            self.wake_all();
         }
-    }
-
-    /// Returns whether a leader with this plan proves with this process's keys. If it does not, asks for a restart with
-    /// the leader's keys.
-    fn accept_plan(&self, plan: Option<&KeyPlan>) -> bool {
-        let is_ours = plan.map_or(self.own_keys.name == FIRST_KEYS, |plan| plan.proving == self.own_keys);
-        if is_ours {
-            self.plan.send_if_modified(|known| std::mem::replace(known, plan.cloned()) != *known);
-        } else {
-            self.other_keys_wanted.send_replace(Some(switch::name_in(plan)));
-        }
-        is_ours
-    }
-
-    /// Waits for a leader that proves with other keys than this process, and returns their name.
-    pub async fn other_keys_wanted(&self) -> String {
-        let name = self.other_keys_wanted.subscribe().wait_for(Option::is_some).await.map(|name| name.clone());
-        name.ok().flatten().expect("the sender is held here, and has a name")
-    }
-
-    /// Records what this worker holds of the other set of keys, and tells the leader what is new in that. A later leader
-    /// is told all of it. `None` means that the worker has stopped fetching that set.
-    pub fn set_fetched_ahead(&self, fetched: Option<FetchedAhead>) {
-        let mut state = self.lock();
-        let told = std::mem::replace(&mut state.fetched_ahead, fetched.clone());
-        let (Some(leader), Some(mut news)) = (&state.leader, fetched) else { return };
-        if told.as_ref() == Some(&news) {
-            return;
-        }
-        if let (Some(Ok(told)), Ok(slices)) = (told.map(|told| told.slices), &mut news.slices) {
-            slices.retain(|slice| told.binary_search(slice).is_err());
-        }
-        let _ = leader.outbox.send(Up::FetchedAhead(news));
     }
 
     /// Takes an order, if it came on the leader's link.
@@ -164,15 +160,12 @@ impl<C: NamedCurve> SharedAgenda<C> {
         let mut state = self.lock();
         if state.leader.as_ref().is_some_and(|leader| leader.outbox.same_channel(from)) {
             match order {
-                Order::Queue(_) if state.agenda.is_idle() => state.meter.restart(),
+                Order::Batches(_) if state.agenda.is_idle() => state.meter.restart(),
                 Order::Reset => self.keys.unload_all(),
                 _ => {}
             }
             state.update(|agenda, reports| agenda.handle(order, reports));
-            self.changed.notify_all();
-        }
-        if state.agenda.is_dismissed() {
-            self.dismissed.notify_one();
+            self.wake_all();
         }
     }
 
@@ -180,20 +173,31 @@ impl<C: NamedCurve> SharedAgenda<C> {
         self.lock().leader.is_some()
     }
 
-    pub async fn dismissed(&self) {
-        self.dismissed.notified().await;
+    fn wake_all(&self) {
+        self.changed.notify_all();
+        self.changed_for_tasks.notify_waiters();
     }
 
-    fn lock(&self) -> MutexGuard<'_, State<C>> {
+    fn lock(&self) -> MutexGuard<'_, State> {
         // A panic under the lock may have left the agenda inconsistent. Abort, or the worker would go on answering
         // probes while doing no work.
         self.state.lock().unwrap_or_else(|_| std::process::abort())
     }
 }
 
-impl<C: NamedCurve> State<C> {
+impl State {
+    fn report_ledger_conflicts(&mut self) {
+        for (coordinator, link) in &self.links {
+            let Some(news) = self.ledgers.take_news(coordinator) else { continue };
+            if let Some(conflict) = &news {
+                warn!(coordinator, ?conflict, "the coordinators may not share one ledger; see `tutti status`");
+            }
+            let _ = link.outbox.send(Up::LedgerConflict(news));
+        }
+    }
+
     /// Reports are queued under the lock, so they leave in the order in which they were made.
-    fn update<T>(&mut self, change: impl FnOnce(&mut Agenda<C>, &mut Vec<Report>) -> T) -> T {
+    fn update<T>(&mut self, change: impl FnOnce(&mut Agenda, &mut Vec<Report>) -> T) -> T {
         let mut reports = Vec::new();
         let result = change(&mut self.agenda, &mut reports);
         if let Some(leader) = &self.leader {

@@ -6,9 +6,8 @@ use std::time::Duration;
 
 use tokio::sync::mpsc;
 use tracing::{debug, error, info, warn};
-use tutti_keys::NamedCurve;
 use tutti_net::{Connector, Error, Link};
-use tutti_protocol::{Assignment, Down, Hello, Order};
+use tutti_protocol::{Assignment, Down, Hello, Order, RecentReplies, Up};
 
 use crate::shared::{CoordinatorLink, SharedAgenda};
 
@@ -17,21 +16,23 @@ use crate::shared::{CoordinatorLink, SharedAgenda};
 const REDIAL_PAUSE: Duration = Duration::from_millis(400);
 /// The pause after a failed handshake, which does cost bytes, and will fail again until an operator steps in.
 const REFUSED_PAUSE: Duration = Duration::from_secs(5);
+/// An order holds at most one slice's input. A link outlives the sets of keys, so this allows for any circuit's: no
+/// ledger takes a batch so large. A frame takes memory only as its bytes arrive.
+const FRAME_BYTES_MAX: usize = 4 << 30;
 
 pub(crate) struct Uplink {
     pub address: String,
     pub connector: Connector,
     pub hello: Hello,
-    pub frame_bytes_max: usize,
 }
 
 impl Uplink {
-    pub async fn maintain<C: NamedCurve>(self, shared: Arc<SharedAgenda<C>>) {
+    pub async fn maintain(self, shared: Arc<SharedAgenda>) {
         let coordinator = &self.address;
         let mut last_error = String::new();
         loop {
             let mut pause = REDIAL_PAUSE;
-            match tutti_net::dial(&self.connector, coordinator, &self.hello, self.frame_bytes_max).await {
+            match tutti_net::dial(&self.connector, coordinator, &self.hello, FRAME_BYTES_MAX).await {
                 Ok(link) => {
                     info!(coordinator, "connected");
                     let Err(error) = self.converse(link, &shared).await;
@@ -57,24 +58,18 @@ impl Uplink {
         }
     }
 
-    async fn converse<C: NamedCurve>(
+    async fn converse(
         &self,
         Link { mut sender, mut receiver, .. }: Link,
-        shared: &SharedAgenda<C>,
+        shared: &SharedAgenda,
     ) -> Result<Infallible, Error> {
         let (outbox, mut queue) = mpsc::unbounded_channel();
         let read = async {
             loop {
                 match receiver.receive().await? {
+                    Down::Ledger(ledger) => shared.set_ledger(&self.address, ledger),
                     Down::Leads(epoch) => {
-                        shared.set_link(
-                            &self.address,
-                            Some(CoordinatorLink { epoch, plan: None, outbox: outbox.clone() }),
-                        );
-                    }
-                    Down::LeadsWith(epoch, plan) => {
-                        let link = CoordinatorLink { epoch: Some(epoch), plan: Some(plan), outbox: outbox.clone() };
-                        shared.set_link(&self.address, Some(link));
+                        shared.set_link(&self.address, Some(CoordinatorLink { epoch, outbox: outbox.clone() }));
                     }
                     Down::Order(order) => {
                         if let Order::Assign(Assignment { run, input: Some(input), .. }) = &order {
@@ -86,10 +81,15 @@ impl Uplink {
             }
         };
         let write = async {
-            let mut messages = Vec::new();
+            let (mut messages, mut recent_replies) = (Vec::new(), RecentReplies::default());
             loop {
                 queue.recv_many(&mut messages, usize::MAX).await;
-                messages.drain(..).try_for_each(|message| sender.queue(&message))?;
+                for message in messages.drain(..) {
+                    match message {
+                        Up::Report(report) => sender.queue(&recent_replies.encode(report))?,
+                        other => sender.queue(&other)?,
+                    }
+                }
                 sender.flush().await?;
             }
         };

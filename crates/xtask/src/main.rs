@@ -6,6 +6,8 @@ mod dist;
 mod image;
 mod needs;
 mod next_release;
+mod pages;
+mod suite;
 mod tidy;
 mod tools;
 
@@ -24,16 +26,15 @@ usage: cargo xtask test [ARGS]   install what the tests need, then run them all;
        cargo xtask upgrade-test [OLD_TUTTI]
                                  upgrade a running cluster to a made-up next release, or from an earlier one's program
        cargo xtask emulated      the kernels' tests under qemu, on aarch64 and on an x86-64 with only AVX2
+       cargo xtask soundness     install Coq, check the proof of soundness, and try it on verifiers that are not sound
        cargo xtask tools         only install what the tests need
        cargo xtask lint          `tidy`, rustfmt, and clippy with and without the optional features
-       cargo xtask tidy          check that modules do not import each other in a circle
+       cargo xtask tidy          check that modules do not import each other in a circle, and that pages' commands are in sh blocks
        cargo xtask deny [CHECKS] cargo-deny's checks: advisories, bans, licenses and sources [default: all]
        cargo xtask dist          build the release archive and the Debian package, in target/dist
        cargo xtask image         build the container image, in target/dist
        cargo xtask deploy-test [chart|playbook]
                                  run the Helm chart's pods, and the Ansible playbooks, on test hosts";
-
-const KERNEL_ASSERTIONS: &str = "profile.release.package.tutti-kernels.debug-assertions=true";
 
 fn main() -> Result<()> {
     shed_package_variables()?;
@@ -46,9 +47,10 @@ fn main() -> Result<()> {
         Some(("upgrade-test", [])) => rehearse_upgrade(&sh),
         Some(("upgrade-test", [old])) => upgrade_test(&sh, &std::path::absolute(old)?, &this_release(&sh)),
         Some(("emulated", [])) => emulated(&sh),
+        Some(("soundness", [])) => soundness(&sh),
         Some(("tools", [])) => tools::install(&sh, &needs::EVERYTHING),
         Some(("lint", [])) => lint(&sh),
-        Some(("tidy", [])) => tidy::check(&sh.current_dir().join("crates")),
+        Some(("tidy", [])) => tidy(&sh),
         Some(("deny", checks)) => deny(&sh, checks),
         Some(("dist", [])) => dist::build(&sh).map(drop),
         Some(("image", [])) => image::build(&sh).map(drop),
@@ -74,20 +76,17 @@ fn shed_package_variables() -> Result<()> {
     Err(again.args(std::env::args_os().skip(1)).exec().into())
 }
 
-/// The kernels' tests loop over all the backends that the processor has. They run twice: as they ship, and with the
-/// debug assertions that check each lazy reduction against its bounds.
 fn test(sh: &Shell, args: &[String]) -> Result<()> {
     tools::install(sh, &needs::of_tests(args))?;
-    cmd!(sh, "cargo test --release --locked --no-fail-fast {args...}").run()?;
     if !args.is_empty() {
-        return Ok(());
+        return Ok(cmd!(sh, "cargo test --release --locked --no-fail-fast {args...}").run()?);
     }
-    cmd!(sh, "cargo test --release --locked --package tutti-kernels --config {KERNEL_ASSERTIONS}").run()?;
+    let next_release = suite::run(sh)?;
     faults(sh, &["--short".to_owned()])?;
     // Apart from the others, which run on the very program that users get.
     let misbehaviour = "--short --trials 0 --faults workers-refuse-renamed rack-hang rack-nearly-there poison-*";
     faults(sh, &misbehaviour.split(' ').map(String::from).collect::<Vec<_>>())?;
-    rehearse_upgrade(sh)
+    upgrade_test(sh, &this_release(sh), &next_release)
 }
 
 fn rehearse_upgrade(sh: &Shell) -> Result<()> {
@@ -121,6 +120,12 @@ fn emulated(sh: &Shell) -> Result<()> {
     Ok(())
 }
 
+/// It is no part of `test`, since Coq takes 1.5 GB.
+fn soundness(sh: &Shell) -> Result<()> {
+    tools::install(sh, &[Tool::Python, Tool::Coq])?;
+    Ok(cmd!(sh, ".venv/bin/python3 -B docs/protocol/soundness/check.py").run()?)
+}
+
 fn faults(sh: &Shell, args: &[String]) -> Result<()> {
     cmd!(sh, "cargo build --release --locked").run()?;
     Ok(cmd!(sh, ".venv/bin/python3 harness/run.py {args...}").run()?)
@@ -146,8 +151,13 @@ fn deployment_test(sh: &Shell, script: &str, releases: &[PathBuf]) -> Result<()>
     Ok(cmd!(sh, "{as_root} PATH={path} .venv/bin/python3 -B {script} {program} {releases...}").run()?)
 }
 
-fn lint(sh: &Shell) -> Result<()> {
+fn tidy(sh: &Shell) -> Result<()> {
     tidy::check(&sh.current_dir().join("crates"))?;
+    pages::check(sh)
+}
+
+fn lint(sh: &Shell) -> Result<()> {
+    tidy(sh)?;
     cmd!(sh, "cargo fmt --all --check").run()?;
     cmd!(sh, "cargo clippy --release --locked --workspace --all-targets -- --deny warnings").run()?;
     Ok(cmd!(sh, "cargo clippy --release --locked --package tutti --no-default-features -- --deny warnings").run()?)

@@ -2,8 +2,8 @@
 
 use crate::tools::Tool::{self, *};
 
-/// What the whole suite needs. The end-to-end tests, in the crate `tutti`, use all of it.
-pub const EVERYTHING: [Tool; 6] = [Python, JavaScript, Browser, Network, Etcd, Promtool];
+/// What the whole suite needs. The end-to-end tests, in the crate `tutti`, use nearly all of it.
+pub const EVERYTHING: [Tool; 8] = [Python, JavaScript, Browser, Network, Etcd, NewerEtcd, Promtool, Valgrind];
 
 /// The tools that `cargo test ARGS` needs.
 pub fn of_tests(args: &[String]) -> Vec<Tool> {
@@ -17,11 +17,11 @@ pub fn of_tests(args: &[String]) -> Vec<Tool> {
 
 fn of_package(package: &str) -> &'static [Tool] {
     match package {
-        "sequencer" => &[Etcd],
+        "sequencer" => &[JavaScript, Etcd],
         "tutti" => &EVERYTHING,
         "tutti-ceremony" => &[Python],
         "tutti-circom" => &[JavaScript],
-        "tutti-guard" => &[Network, Etcd],
+        "tutti-guard" => &[Network, Etcd, NewerEtcd],
         "tutti-ledger" => &[Etcd],
         "tutti-solidity" => &[Python, JavaScript],
         pattern if pattern.contains(['*', '?', '[', '@']) => &EVERYTHING,
@@ -51,7 +51,7 @@ mod tests {
     fn only_the_named_packages_count() {
         let cases: [(&str, &[Tool]); 7] = [
             ("-p tutti-kernels", &[]),
-            ("--package=tutti-ledger -ptutti-guard", &[Network, Etcd]),
+            ("--package=tutti-ledger -ptutti-guard", &[Network, Etcd, NewerEtcd]),
             ("--package tutti-circom -- -p tutti", &[JavaScript]),
             ("-p tutti", &EVERYTHING),
             ("-p tutti-*", &EVERYTHING),

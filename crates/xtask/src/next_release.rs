@@ -32,7 +32,11 @@ pub fn build(sh: &Shell) -> Result<PathBuf> {
     // Our own crates are optimised less, for a shorter build. The others are not built again, since they keep their
     // profile and, with the whole workspace selected, their features.
     let quick = source.packages()?.into_iter().map(|name| {
-        let level = if name == "tutti" { 0 } else { 1 }; // The command line is the largest, and proves nothing in the test.
+        let level = match name.as_str() {
+            "tutti" => 0,         // The command line is the largest, and proves nothing in the test.
+            "tutti-kernels" => 3, // Their inlined code compiles several times as slowly at level 1.
+            _ => 1,
+        };
         format!("--config=profile.release.package.{name}.opt-level={level}")
     });
     cmd!(sh, "cargo build --release --offline --workspace --bin tutti-next --target-dir {target} {quick...}").run()?;
@@ -68,6 +72,9 @@ fn changed_source(root: &Path) -> Result<Source> {
 
 impl Source {
     fn read(&mut self, root: &Path, path: &Path) -> Result<()> {
+        if path.ends_with("node_modules") {
+            return Ok(());
+        }
         if root.join(path).is_dir() {
             for entry in fs::read_dir(root.join(path))? {
                 self.read(root, &path.join(entry?.file_name()))?;

@@ -1,7 +1,7 @@
-- name: Check that batches are still admitted without rack {{ rack }}
+- name: Check that every queue still admits batches without rack {{ rack }}
   run_once: true
   vars:
-    workers: "{{ (status.stdout | from_json).workers }}"
+    workers: "{{ queue_statuses.results | map(attribute='stdout') | map('from_json') | map(attribute='workers') | max(attribute='needed') }}"
     size: "{{ racks.values() | select('equalto', rack) | list | length }}"
   ansible.builtin.assert:
     that: workers.alive - size | int >= workers.needed

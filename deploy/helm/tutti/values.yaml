@@ -14,6 +14,10 @@ keysSecret: ""
 # The last needs a certificate for every worker pod that may ever run: see docs/kubernetes.md.
 credentialsPrefix: tutti
 
+# More rollups on the same fleet: each one's name, and its flags for `tutti queue add`. Its keys are in the key store's
+# folder of that name. For example: [{ name: inkwell, cadence: 90, deadline: 60 }, { name: archive, background: true }]
+queues: []
+
 workers:
   # How many workers the cluster has when all is well. Autoscaling only adds to them.
   replicas: 512
@@ -42,7 +46,7 @@ workers:
 
 coordinators:
   replicas: 3
-  # How often a batch is expected, in seconds.
+  # How often a batch is expected, in seconds, in each queue that has no cadence of its own.
   cadence: 90
   # More names for the API's certificate, such as a load balancer's.
   apiNames: []

@@ -48,6 +48,11 @@ impl Circuits for Ours {
         Ok(Recipe::new(KIND, &(request.rows_log2(), request.slices())))
     }
 
+    /// The gates come from our code alone, so an audit can vouch for them.
+    fn is_built_in(&self, kind: &str) -> bool {
+        kind == KIND
+    }
+
     /// Only `generate` and `bench` need this. A real program would pack its real entries.
     fn generate(&self, curve: CurveName, recipe: &Recipe, state: &Path, traffic: Traffic) -> Result<Bytes> {
         let mut rng = StdRng::seed_from_u64(traffic.only_seed()?);

@@ -1,21 +1,44 @@
 //! The sequencer's files. A rollup that keeps its blocks in a database replaces this module.
 
 use std::fs::{self, File};
-use std::io::Write;
+use std::io::{ErrorKind, Read, Write};
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use anyhow::{Context, Result};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
+use tutti_payments::{Payment, PaymentField, parse_payments};
 
 const BLOCK_POLL_PERIOD: Duration = Duration::from_millis(100);
 
+#[derive(Clone)]
 pub struct Folder(PathBuf);
+
+/// A block that the mempool is still adding lines to. It closes the block by renaming the file.
+pub struct OpenBlock {
+    file: File,
+    closed_path: PathBuf,
+    /// The start of a line whose end has not been written yet.
+    unread: Vec<u8>,
+}
+
+impl OpenBlock {
+    /// The payments that are new since the last call, and whether they are the last.
+    pub fn read<F: PaymentField>(&mut self) -> Result<(Vec<Payment<F>>, bool)> {
+        // This goes first, so that nothing can be added between the read and the answer.
+        let is_closed = self.closed_path.exists();
+        self.file.read_to_end(&mut self.unread)?;
+        let lines_end = self.unread.iter().rposition(|&byte| byte == b'\n').map_or(0, |last| last + 1);
+        let end = if is_closed { self.unread.len() } else { lines_end };
+        let payments = parse_payments(self.unread.drain(..end).as_slice())?;
+        Ok((payments, is_closed))
+    }
+}
 
 impl Folder {
     pub fn create(path: PathBuf) -> Result<Self> {
-        for name in ["blocks", "receipts"] {
+        for name in ["blobs", "blocks", "padding", "receipts"] {
             fs::create_dir_all(path.join(name)).with_context(|| format!("cannot write in {}", path.display()))?;
         }
         Ok(Folder(path))
@@ -27,6 +50,18 @@ impl Folder {
 
     pub fn block(&self, block: u64) -> PathBuf {
         self.0.join(format!("blocks/{block}.json"))
+    }
+
+    pub fn open_block(&self, block: u64) -> PathBuf {
+        self.0.join(format!("blocks/{block}.open"))
+    }
+
+    pub fn padding(&self, block: u64, attempt: u64) -> PathBuf {
+        self.0.join(format!("padding/{block}.{attempt}.json"))
+    }
+
+    pub fn blobs(&self, block: u64) -> PathBuf {
+        self.0.join(format!("blobs/{block}.blobs"))
     }
 
     pub fn receipt(&self, block: u64) -> PathBuf {
@@ -48,10 +83,28 @@ impl Folder {
         Ok(file)
     }
 
-    pub async fn wait_for_block(&self, block: u64) {
+    /// Waits until a block has been started. `None` if it is already closed.
+    pub async fn wait_for_block(&self, block: u64) -> Result<Option<OpenBlock>> {
         while !self.block(block).exists() {
-            tokio::time::sleep(BLOCK_POLL_PERIOD).await;
+            match File::open(self.open_block(block)) {
+                Ok(file) => return Ok(Some(OpenBlock { file, closed_path: self.block(block), unread: Vec::new() })),
+                Err(error) if error.kind() == ErrorKind::NotFound => tokio::time::sleep(BLOCK_POLL_PERIOD).await,
+                Err(error) => return Err(error.into()),
+            }
         }
+        Ok(None)
+    }
+
+    /// Deletes the padding of the blocks up to this one, of any attempt.
+    pub fn delete_padding(&self, last_block: u64) -> Result<()> {
+        for entry in fs::read_dir(self.0.join("padding"))? {
+            let path = entry?.path();
+            let block = path.file_prefix().and_then(|name| name.to_str()?.parse::<u64>().ok());
+            if block.is_some_and(|block| block <= last_block) {
+                fs::remove_file(path)?;
+            }
+        }
+        Ok(File::open(self.0.join("padding"))?.sync_all()?)
     }
 
     /// The last goes first, so that a crash leaves no gap to hide the rest from the next call.

@@ -1,21 +1,31 @@
 //! Made-up accounts and blocks. In a real rollup, wallets sign the payments and a mempool puts them in blocks.
 
-use anyhow::{Result, ensure};
-use serde_json::{Value, json};
-use tutti_payments::{Account, CHAIN_ID_DEFAULT, Packing, Payment, State, read_payments};
+use std::fs::{self, File};
+use std::io::Write;
+use std::time::Duration;
 
-use crate::Scalar;
+use anyhow::{Result, bail, ensure};
+use serde_json::{Value, json};
+use tutti_payments::{Account, CHAIN_ID_DEFAULT, Packing, Payment, PaymentField, State, read_payments};
+
 use crate::folder::{Folder, write_json};
 
 const ACCOUNTS: u32 = 100;
 
 /// Adds blocks that follow on from those in the folder, and a genesis if it has none.
-pub fn add_blocks(folder: &Folder, blocks: u64, payments: u32, seed: u64) -> Result<()> {
-    let mut state = State::<Scalar>::for_tests(ACCOUNTS, CHAIN_ID_DEFAULT);
+pub fn add_blocks<F: PaymentField>(
+    folder: &Folder,
+    blocks: u64,
+    payments: u32,
+    seed: u64,
+    fill_time: Duration,
+) -> Result<()> {
+    let mut state = State::<F>::for_tests(ACCOUNTS, CHAIN_ID_DEFAULT);
     if folder.genesis().exists() {
         ensure!(State::load_genesis(&folder.genesis())? == state, "this folder's accounts are not made up");
     } else {
-        write_json(&folder.genesis(), &Vec::from_iter(state.accounts().iter().map(account_json)))?;
+        let accounts = Vec::from_iter(state.accounts().iter().map(account_json));
+        write_json(&folder.genesis(), &json!({ "curve": F::NAME, "accounts": accounts }))?;
     }
     let mut first = 1;
     while folder.block(first).exists() {
@@ -25,17 +35,30 @@ pub fn add_blocks(folder: &Folder, blocks: u64, payments: u32, seed: u64) -> Res
     for block in first..first + blocks {
         let payments = state.make_up_payments(seed, payments, None);
         state.pack(&payments, Packing::default())?;
-        write_json(&folder.block(block), &Vec::from_iter(payments.iter().map(payment_json)))?;
+        fill(folder, block, &payments, fill_time)?;
     }
     Ok(())
 }
 
-fn account_json(Account { key, funds }: &Account<Scalar>) -> Value {
+fn account_json<F: PaymentField>(Account { key, funds }: &Account<F>) -> Value {
     json!({ "public_key": key.map(|coordinate| coordinate.to_string()), "balance": funds.balance.to_string() })
 }
 
-fn payment_json(Payment { from, to, amount, nonce, signature }: &Payment<Scalar>) -> Value {
-    let signature =
-        json!({ "R8": signature.r8.map(|coordinate| coordinate.to_string()), "S": signature.s.to_string() });
-    json!({ "from": from, "to": to, "amount": amount.to_string(), "nonce": nonce, "signature": signature })
+/// Writes a block as a mempool does: a line at a time, and then the new name that closes it.
+fn fill<F: PaymentField>(folder: &Folder, block: u64, payments: &[Payment<F>], fill_time: Duration) -> Result<()> {
+    // If an earlier run left this block open, a sequencer may be reading it. So it is carried on, not replaced.
+    let path = folder.open_block(block);
+    let mut file = File::options().create(true).append(true).open(&path)?;
+    let Some(rest) = payments.strip_prefix(&read_payments(&path)?[..]) else {
+        bail!("block {block} is open, with other payments; stop the sequencer, and delete {}", path.display())
+    };
+    let pause = fill_time / (rest.len() as u32 + 1);
+    for payment in rest {
+        std::thread::sleep(pause);
+        file.write_all(payment.to_json_line().as_bytes())?;
+    }
+    std::thread::sleep(pause);
+    file.sync_all()?;
+    fs::rename(&path, folder.block(block))?;
+    Ok(File::open(path.parent().expect("the block is in a folder"))?.sync_all()?)
 }

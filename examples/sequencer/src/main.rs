@@ -2,40 +2,54 @@
 //!
 //! README.md says how to run it, and `sequencer.rs` how it survives crashes, failed batches and reorgs.
 
+mod filling;
 mod folder;
 mod made_up;
 mod receipt;
 mod sequencer;
 
 use std::path::PathBuf;
+use std::time::Duration;
 
-use anyhow::{Context, Result};
-use clap::{Parser, Subcommand};
+use anyhow::{Context, Result, ensure};
+use clap::{Parser, Subcommand, ValueEnum};
 use tutti_client::{Client, Url};
+use tutti_payments::{Blobs, Packing, PaymentField, Timer};
 
+use crate::filling::Settings;
 use crate::folder::Folder;
 use crate::receipt::PinnedKeys;
 use crate::sequencer::Sequencer;
-
-/// The scalar field of the cluster's curve. For BLS12-381, make it `ark_bls12_381::Fr`.
-type Scalar = ark_bn254::Fr;
 
 #[derive(Parser)]
 #[command(about)]
 struct Options {
     /// The sequencer's folder, with genesis.json and blocks/
     folder: PathBuf,
+    /// The cluster's curve
+    #[arg(long, global = true, default_value = "bn254")]
+    curve: Curve,
     #[command(subcommand)]
     command: Command,
 }
 
+#[derive(Clone, Copy, ValueEnum)]
+enum Curve {
+    Bn254,
+    #[value(name = "bls12-381")]
+    Bls12_381,
+}
+
 #[derive(Subcommand)]
 enum Command {
-    /// Get each block proven, as it appears
+    /// Get each block proven, starting while it is still open
     Run {
         /// The coordinators' URLs, separated by commas
         #[arg(long, required = true, value_delimiter = ',')]
         url: Vec<Url>,
+        /// This rollup's queue, on a fleet that serves several
+        #[arg(long, value_name = "NAME", default_value = "default")]
+        queue: String,
         /// A file with a token that may submit
         #[arg(long, value_name = "FILE")]
         token_file: PathBuf,
@@ -45,6 +59,21 @@ enum Command {
         /// A verifying key to trust. Give this twice while the cluster changes its keys
         #[arg(long, required = true, value_name = "FILE")]
         key: Vec<PathBuf>,
+        /// The keys were made with --blobs. Each block's blobs and their openings go in blobs/
+        #[arg(long)]
+        blobs: bool,
+        /// The key's payments for each slice, so that workers get the least to read
+        #[arg(long, value_name = "COUNT")]
+        payments_per_slice: Option<u32>,
+        /// The most payments that the key has room for
+        #[arg(long, value_name = "COUNT")]
+        capacity: Option<u32>,
+        /// How long a block stays open. One that falls behind is padded early, so that it waits no longer than a full one
+        #[arg(long, value_name = "SECONDS", value_parser = seconds, requires_all = ["capacity", "payments_per_slice"])]
+        fill_time: Option<Duration>,
+        /// Spread that padding over this last part of the time [default: a third of it]
+        #[arg(long, value_name = "SECONDS", value_parser = seconds, requires = "fill_time")]
+        pad_over: Option<Duration>,
         /// Exit once this block is proven
         #[arg(long, value_name = "BLOCK")]
         until: Option<u64>,
@@ -65,7 +94,14 @@ enum Command {
         /// Another seed gives other payments
         #[arg(long, default_value_t = 0)]
         seed: u64,
+        /// Keep each block open for this long, and add its payments one by one
+        #[arg(long, value_name = "SECONDS", value_parser = seconds, default_value = "0")]
+        fill_time: Duration,
     },
+}
+
+fn seconds(text: &str) -> Result<Duration> {
+    Ok(Duration::try_from_secs_f64(text.parse()?)?)
 }
 
 #[tokio::main]
@@ -73,14 +109,45 @@ async fn main() -> Result<()> {
     tracing_subscriber::fmt().with_writer(std::io::stderr).with_target(false).with_ansi(false).init();
     let options = Options::parse();
     let folder = Folder::create(options.folder)?;
-    match options.command {
-        Command::Run { url, token_file, ca, key, until } => {
+    match options.curve {
+        Curve::Bn254 => execute::<ark_bn254::Fr>(folder, options.command).await,
+        Curve::Bls12_381 => execute::<ark_bls12_381::Fr>(folder, options.command).await,
+    }
+}
+
+/// `F` is the scalar field of the cluster's curve.
+async fn execute<F: PaymentField>(folder: Folder, command: Command) -> Result<()> {
+    match command {
+        Command::Run {
+            url,
+            queue,
+            token_file,
+            ca,
+            key,
+            blobs,
+            payments_per_slice,
+            capacity,
+            fill_time,
+            pad_over,
+            until,
+        } => {
+            if blobs {
+                ensure!(F::NAME == ark_bls12_381::Fr::NAME, "--blobs needs --curve bls12-381");
+                Blobs::prepare();
+            }
             let token = std::fs::read_to_string(token_file).context("cannot read --token-file")?;
             let ca_pem = ca.map(std::fs::read).transpose().context("cannot read --ca")?;
-            let client = Client::new(url, &token, ca_pem.as_deref())?;
-            Sequencer::open(folder)?.run(&client, &PinnedKeys::read(&key)?, until.unwrap_or(u64::MAX)).await
+            let client = Client::new(url, &token, ca_pem.as_deref())?.for_queue(&queue);
+            let settings = Settings {
+                packing: Packing { unchecked: false, per_slice: payments_per_slice, capacity, blobs },
+                timer: fill_time.map(|fill_time| Timer::new(fill_time, pad_over)),
+            };
+            let keys = PinnedKeys::read(&key)?;
+            Sequencer::<F>::open(folder)?.run(&client, &keys, settings, until.unwrap_or(u64::MAX)).await
         }
-        Command::Rewind { block } => Sequencer::open(folder)?.rewind(block),
-        Command::MakeUp { blocks, payments, seed } => made_up::add_blocks(&folder, blocks, payments, seed),
+        Command::Rewind { block } => Sequencer::<F>::open(folder)?.rewind(block),
+        Command::MakeUp { blocks, payments, seed, fill_time } => {
+            made_up::add_blocks::<F>(&folder, blocks, payments, seed, fill_time)
+        }
     }
 }

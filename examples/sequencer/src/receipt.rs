@@ -11,6 +11,9 @@ pub struct Receipt {
     pub batch_id: u64,
     pub start: CheckpointWords,
     pub end: CheckpointWords,
+    /// With keys that have blobs, the point that the proof is bound to.
+    pub point: Option<[u8; 32]>,
+    public_inputs: Vec<[u8; 32]>,
     proof: Vec<u8>,
 }
 
@@ -18,13 +21,13 @@ impl Receipt {
     pub fn of(batch: &Batch) -> Result<Self> {
         let batch_id = batch.batch_id;
         let State::Published { public_inputs, proof } = &batch.state else { bail!("batch {batch_id} has no proof") };
-        let [old_root, old_hash, new_root, new_hash] = &public_inputs[..] else {
+        let word = |text: &String| from_hex(text)?.try_into().ok().context("a public input is not 32 bytes");
+        let public_inputs: Vec<[u8; 32]> = public_inputs.iter().map(word).collect::<Result<_>>()?;
+        let [old_root, old_hash, new_root, new_hash, ..] = public_inputs[..] else {
             bail!("batch {batch_id} is not a batch of payments")
         };
-        let word = |text: &str| from_hex(text)?.try_into().ok().context("a public input is not 32 bytes");
-        let start = [word(old_root)?, word(old_hash)?];
-        let end = [word(new_root)?, word(new_hash)?];
-        Ok(Receipt { batch_id, start, end, proof: from_hex(proof)? })
+        let (start, end, point) = ([old_root, old_hash], [new_root, new_hash], public_inputs.get(4).copied());
+        Ok(Receipt { batch_id, start, end, point, public_inputs, proof: from_hex(proof)? })
     }
 }
 
@@ -38,9 +41,8 @@ impl PinnedKeys {
         keys.collect::<Result<_>>().map(PinnedKeys)
     }
 
-    pub fn verify(&self, &Receipt { batch_id, start, end, ref proof }: &Receipt) -> Result<()> {
-        let public_inputs = [start, end].concat();
-        let accepts = |key: &Vec<u8>| tutti_verifier::verify_bytes(key, batch_id, &public_inputs, proof).is_ok();
+    pub fn verify(&self, Receipt { batch_id, public_inputs, proof, .. }: &Receipt) -> Result<()> {
+        let accepts = |key: &Vec<u8>| tutti_verifier::verify_bytes(key, *batch_id, public_inputs, proof).is_ok();
         ensure!(
             self.0.iter().any(accepts),
             "no trusted key accepts the proof of batch {batch_id}; if the keys were changed on purpose, add a --key"

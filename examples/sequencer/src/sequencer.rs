@@ -16,9 +16,9 @@ use anyhow::{Context, Result, ensure};
 use serde::{Deserialize, Serialize};
 use tracing::{info, warn};
 use tutti_client::{Batch, Client};
-use tutti_payments::{CheckpointWords, Packing, State, Target, UndoLog, read_payments, rewind_file};
+use tutti_payments::{CheckpointWords, PaymentField, State, Target, UndoLog, rewind_file};
 
-use crate::Scalar;
+use crate::filling::{Filling, Saved, Settings};
 use crate::folder::{Folder, read_json, write_json};
 use crate::receipt::{PinnedKeys, Receipt};
 
@@ -29,11 +29,11 @@ const FAILURES_MAX: u32 = 3;
 /// How many proven blocks a rewind can undo.
 const REWIND_BLOCKS_MAX: usize = 1000;
 
-pub struct Sequencer {
+pub struct Sequencer<F> {
     folder: Folder,
     progress: Progress,
-    /// The accounts after the last block in flight.
-    state: State<Scalar>,
+    /// The accounts after the last block in flight. While a block is filling, its packer has them.
+    state: Option<State<F>>,
     in_flight: VecDeque<InFlight>,
     _lock: File,
 }
@@ -55,43 +55,55 @@ struct Progress {
 struct InFlight {
     batch_id: u64,
     end: CheckpointWords,
+    point: Option<[u8; 32]>,
 }
 
-impl Sequencer {
+impl<F: PaymentField> Sequencer<F> {
     /// Takes up the work in `folder` at its last proof, or at its genesis.
     pub fn open(folder: Folder) -> Result<Self> {
         let lock = folder.lock()?;
         if !folder.progress().exists() {
-            let genesis = State::<Scalar>::load_genesis(&folder.genesis())?;
+            let genesis = State::<F>::load_genesis(&folder.genesis())?;
             genesis.save(&folder.state(), &genesis.snapshot())?;
             let checkpoint = genesis.checkpoint_words();
             write_json(&folder.progress(), &Progress { proven: 0, checkpoint, attempt: 0, rewinding_block: None })?;
         }
         let progress: Progress = read_json(&folder.progress())?;
-        let state = state_at(&folder, progress.checkpoint)?;
+        let state = Some(state_at(&folder, progress.checkpoint)?);
         folder.delete_receipts_after(progress.proven)?;
         Ok(Sequencer { folder, progress, state, in_flight: VecDeque::new(), _lock: lock })
     }
 
     /// Gets every block up to `last_block` proven. After an error, or a kill, open the folder and run again.
-    pub async fn run(mut self, client: &Client, keys: &PinnedKeys, last_block: u64) -> Result<()> {
+    pub async fn run(mut self, client: &Client, keys: &PinnedKeys, settings: Settings, last_block: u64) -> Result<()> {
         let mut failures = 0;
+        let mut filling = None;
         while self.progress.proven < last_block {
             let next_block = self.progress.proven + self.in_flight.len() as u64 + 1;
             let may_submit = self.in_flight.len() < IN_FLIGHT_MAX && next_block <= last_block;
+            if may_submit && let Some(state) = self.state.take() {
+                filling = Some(Box::pin(self.filling(client, settings, next_block).submit(state)));
+            }
+            // One block fills at a time, so ids come in the order of the blocks. Receipts are kept meanwhile.
             let outcome = tokio::select! {
-                () = self.folder.wait_for_block(next_block), if may_submit => None,
-                outcome = self.oldest_outcome(client), if !self.in_flight.is_empty() => Some(outcome?),
+                saved = async { filling.as_mut().expect("the branch is enabled").await }, if filling.is_some() => {
+                    let Saved { batch_id, state, point } = saved.with_context(|| format!("block {next_block}"))?;
+                    self.in_flight.push_back(InFlight { batch_id, end: state.checkpoint_words(), point });
+                    self.state = Some(state);
+                    filling = None;
+                    continue;
+                }
+                outcome = self.oldest_outcome(client), if !self.in_flight.is_empty() => outcome?,
             };
             match outcome {
-                None => self.submit(client, next_block).await.with_context(|| format!("block {next_block}"))?,
-                Some(Batch { batch_id, state: tutti_client::State::Failed { reason }, .. }) => {
+                Batch { batch_id, state: tutti_client::State::Failed { reason }, .. } => {
                     warn!(block = self.progress.proven + 1, batch_id, reason, "failed, and will be sent again");
+                    filling = None;
                     self.begin_attempt(self.progress.proven, self.progress.checkpoint)?;
                     failures += 1;
                     ensure!(failures < FAILURES_MAX, "{failures} attempts have failed, the last because {reason}");
                 }
-                Some(published) => {
+                published => {
                     self.keep_receipt(&published, keys)?;
                     failures = 0;
                 }
@@ -112,22 +124,9 @@ impl Sequencer {
         self.begin_attempt(block, checkpoint)
     }
 
-    /// Packs a block, and waits until the cluster has saved its batch. Ids then come in the order of the blocks.
-    async fn submit(&mut self, client: &Client, block: u64) -> Result<()> {
-        let payments = read_payments(&self.folder.block(block))?;
-        let before = self.state.snapshot();
-        let batch = self.state.pack(&payments, Packing::default())?;
-        self.state.save(&self.folder.state(), &before)?;
-
-        let key = format!("attempt-{}-block-{block}", self.progress.attempt);
-        let submitted = if self.progress.rewinding_block == Some(block) {
-            client.submit_rewinding(batch, &key).await?
-        } else {
-            client.submit(batch, &key).await?
-        };
-        info!(block, batch_id = submitted.batch_id, payments = payments.len(), "saved");
-        self.in_flight.push_back(InFlight { batch_id: submitted.batch_id, end: self.state.checkpoint_words() });
-        Ok(())
+    fn filling<'a>(&self, client: &'a Client, settings: Settings, block: u64) -> Filling<'a> {
+        let rewind = self.progress.rewinding_block == Some(block);
+        Filling { client, folder: self.folder.clone(), settings, block, attempt: self.progress.attempt, rewind }
     }
 
     async fn oldest_outcome(&self, client: &Client) -> Result<Batch> {
@@ -136,10 +135,11 @@ impl Sequencer {
 
     /// Saves the oldest batch's receipt, if it proves just what was packed.
     fn keep_receipt(&mut self, published: &Batch, keys: &PinnedKeys) -> Result<()> {
-        let InFlight { batch_id, end } = self.in_flight.pop_front().expect("the outcome is the oldest batch's");
+        let InFlight { batch_id, end, point } = self.in_flight.pop_front().expect("the outcome is the oldest batch's");
         let block = self.progress.proven + 1;
         let receipt = Receipt::of(published)?;
-        let is_ours = receipt.batch_id == batch_id && receipt.start == self.progress.checkpoint && receipt.end == end;
+        let is_ours = (receipt.batch_id, receipt.start, receipt.end, receipt.point)
+            == (batch_id, self.progress.checkpoint, end, point);
         ensure!(is_ours, "batch {batch_id} is proven, but not for block {block}; check that --url is your cluster");
         keys.verify(&receipt)?;
 
@@ -147,6 +147,7 @@ impl Sequencer {
         self.progress.proven = block;
         self.progress.checkpoint = end;
         write_json(&self.folder.progress(), &self.progress)?;
+        self.folder.delete_padding(block)?;
         UndoLog::of(&self.folder.state()).prune(end, REWIND_BLOCKS_MAX)?;
         info!(block, batch_id, "proven");
         Ok(())
@@ -155,7 +156,7 @@ impl Sequencer {
     /// Forgets the batches in flight, and goes on from the end of `block`, which is at `checkpoint`.
     fn begin_attempt(&mut self, block: u64, checkpoint: CheckpointWords) -> Result<()> {
         // The state goes first: if it cannot be taken back so far, the progress must stay as it is.
-        self.state = state_at(&self.folder, checkpoint)?;
+        self.state = Some(state_at(&self.folder, checkpoint)?);
         self.in_flight.clear();
         let attempt = self.progress.attempt + 1;
         self.progress = Progress { proven: block, checkpoint, attempt, rewinding_block: Some(block + 1) };
@@ -165,7 +166,7 @@ impl Sequencer {
 }
 
 /// The undo log takes the state's file to a checkpoint, from ahead of it or from behind.
-fn state_at(folder: &Folder, checkpoint: CheckpointWords) -> Result<State<Scalar>> {
+fn state_at<F: PaymentField>(folder: &Folder, checkpoint: CheckpointWords) -> Result<State<F>> {
     rewind_file(&folder.state(), Target::Checkpoint(checkpoint))?;
     Ok(State::load(&folder.state())?)
 }

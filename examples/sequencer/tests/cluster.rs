@@ -3,8 +3,10 @@
 //! Cargo gives a test only its own package's programs. So this one is `tutti` as well, when [`AS_TUTTI`] is set.
 
 use std::fs;
+use std::io::{BufRead, BufReader};
+use std::os::unix::fs::symlink;
 use std::path::{Path, PathBuf};
-use std::process::{Child, Command, ExitCode};
+use std::process::{Child, Command, ExitCode, Stdio};
 use std::thread::sleep;
 use std::time::{Duration, Instant};
 
@@ -29,9 +31,34 @@ fn main() -> ExitCode {
         a_batch_fails(&rollup);
         blocks_are_replaced(&rollup);
         the_keys_change(&rollup);
+        open_blocks_are_padded_and_survive_a_crash(&rollup);
         Ok(())
     });
-    libtest_mimic::run(&Arguments::from_args(), vec![test]).exit_code()
+    let whole_loop = Trial::test("a_stranger_rebuilds_the_settled_root", || {
+        a_stranger_rebuilds_the_settled_root();
+        Ok(())
+    });
+    libtest_mimic::run(&Arguments::from_args(), vec![test, whole_loop]).exit_code()
+}
+
+/// Runs `loop.sh` as it is.
+fn a_stranger_rebuilds_the_settled_root() {
+    let dir = tempfile::tempdir().unwrap();
+    let bin = dir.path().join("bin");
+    fs::create_dir(&bin).unwrap();
+    symlink(std::env::current_exe().unwrap(), bin.join("tutti")).unwrap();
+    symlink(env!("CARGO_BIN_EXE_sequencer"), bin.join("sequencer")).unwrap();
+    let mut script = Command::new("timeout");
+    script.arg(PATIENCE.as_secs().to_string()).arg(concat!(env!("CARGO_MANIFEST_DIR"), "/loop.sh")).arg("loop");
+    script.env("PATH", format!("{}:{}", bin.display(), std::env::var("PATH").unwrap()));
+    script.current_dir(dir.path()).env(AS_TUTTI, "1").env("XDG_CACHE_HOME", dir.path().join("cache"));
+    let said = succeeds(script);
+
+    let last_receipt = read_json(&dir.path().join("loop/rollup/receipts/3.json"));
+    let root = format!(r#""root":{}"#, last_receipt["public_inputs"][2]);
+    for line in ["payments 6, blobs 1", "payments 0, blobs 0", "payments 3, blobs 1", &root] {
+        assert!(said.contains(line), "{said}");
+    }
 }
 
 /// Blocks 1 to 5. Wherever the kills land, each block gets one batch.
@@ -106,6 +133,43 @@ fn the_keys_change(rollup: &Rollup) {
     assert!(!rollup.receipt(10).exists());
     succeeds(rollup.run_until(10, &format!("{KEY} --key keys/v2/verifying-key.hex")));
     tutti("verify --key keys/v2/verifying-key.hex rollup/receipts/10.json");
+}
+
+/// Blocks 11 and 12, which this test writes line by line, as a mempool would.
+fn open_blocks_are_padded_and_survive_a_crash(rollup: &Rollup) {
+    let path = |name: &str| rollup.dir.path().join("rollup").join(name);
+    succeeds(rollup.sequencer("make-up --blocks 1 --payments 1"));
+    succeeds(rollup.sequencer("make-up --blocks 1 --payments 2"));
+    let [one, two] = ["blocks/11.json", "blocks/12.json"].map(|name| {
+        let lines = fs::read_to_string(path(name)).unwrap();
+        fs::remove_file(path(name)).unwrap();
+        lines
+    });
+    // The timer is over at once, so the first of the two slots is padded as soon as a block is open.
+    let flags = "keys/v2/verifying-key.hex --capacity 2 --payments-per-slice 1 --fill-time 0.001";
+    let fill = |block: u64, lines: &str| {
+        fs::write(path(&format!("blocks/{block}.open")), "").unwrap();
+        let mut running = Running(rollup.run_until(block, flags).stderr(Stdio::piped()).spawn().unwrap());
+        let mut log = BufReader::new(running.0.stderr.take().unwrap()).lines();
+        assert!(log.any(|line| line.unwrap().contains("padded")));
+        fs::write(path(&format!("blocks/{block}.open")), lines).unwrap();
+        fs::rename(path(&format!("blocks/{block}.open")), path(&format!("blocks/{block}.json"))).unwrap();
+        (running, log)
+    };
+
+    // The sequencer dies before the proof. So its next run must send the same bytes, padding and all.
+    let id = rollup.status()["last_accepted"].as_u64().unwrap() + 1;
+    let (running, mut log) = fill(11, &one);
+    assert!(log.any(|line| line.unwrap().contains("saved")));
+    drop(running);
+    succeeds(rollup.run_until(11, flags));
+    assert_eq!(read_json(&rollup.receipt(11))["batch_id"], id);
+
+    // Two payments do not fit beside the padding, and neither is lost.
+    let (_running, mut log) = fill(12, &two);
+    assert!(log.any(|line| line.unwrap().contains("sent whole")));
+    eventually("block 12 is proven", || rollup.receipt(12).exists());
+    assert_eq!(read_json(&rollup.receipt(12))["batch_id"], id + 1);
 }
 
 /// A cluster, with the sequencer's folder inside its own.

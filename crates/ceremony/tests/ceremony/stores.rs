@@ -93,12 +93,14 @@ fn a_named_pipe_in_an_upload_is_not_waited_for() {
 fn a_contribution_whose_place_is_taken_is_kept_for_another() {
     let (ceremony, taken) = with_upload::<Bn254>([3, 2, 4]);
     let (before, work, free) = (taken.files(), Folder::new(), Folder::new());
-    let attempt = |draw: fn() -> Secrets<Bn254>, upload: &Folder| {
-        ceremony.open()?.contribute("Cleo".parse().unwrap(), draw, Some(upload.store()), &work.store(), &RUNNER)
-    };
-    assert!(matches!(attempt(Secrets::random, &taken), Err(Error::Occupied(_))));
+    let (opened, name) = (ceremony.open::<Bn254>().unwrap(), "Cleo".parse().unwrap());
+    let attempt =
+        |upload: &Folder| opened.contribute(name, Secrets::random, Some(upload.store()), &work.store(), &RUNNER);
+    assert!(matches!(attempt(&taken), Err(Error::Occupied(_))));
     assert_eq!(taken.files(), before);
-    attempt(|| panic!("the secrets were drawn again"), &free).unwrap();
+    assert!(matches!(attempt(&free), Err(Error::Unfinished(_))));
+    assert!(free.files().is_empty());
+    opened.resume(name, Some(free.store()), &work.store(), &RUNNER).unwrap();
     ceremony.accept::<Bn254>(&free).unwrap();
 }
 
@@ -124,7 +126,11 @@ fn a_killed_contributor_draws_new_secrets_only_if_it_had_not_finished_with_them(
                 *drawn.lock().unwrap() += 1;
                 Secrets::random()
             };
-            ceremony.open::<Bn254>()?.contribute("Cleo".parse().unwrap(), draw, None, &work.store(), runner)
+            let (opened, name) = (ceremony.open::<Bn254>()?, "Cleo".parse().unwrap());
+            match opened.contribute(name, draw, None, &work.store(), runner) {
+                Err(Error::Unfinished(_)) => opened.resume(name, None, &work.store(), runner),
+                result => result,
+            }
         };
         let killed = Runner { progress: &At(step, |_, _| std::panic::resume_unwind(Box::new("killed"))), ..RUNNER };
         assert!(std::panic::catch_unwind(std::panic::AssertUnwindSafe(|| attempt(&killed))).is_err());

@@ -27,19 +27,24 @@ pub struct Files {
 }
 
 impl Files {
-    /// `NAME.r1cs`, `NAME.sym`, and `NAME.wasm` beside them or in `NAME_js/`, where circom puts it.
-    /// `path` is the `.r1cs`, with or without that ending, or a folder that holds only one.
+    /// `NAME.r1cs`, `NAME.sym`, and `NAME.wasm` in `NAME_js/`, where circom puts it, or else beside them.
+    /// `path` is the `.r1cs`, with or without that ending, or a folder that holds only one. A path that has the ending,
+    /// or that names a file, is never taken to mean another file.
     pub fn find(path: &Path) -> Self {
-        let entries = path.read_dir().into_iter().flatten().flatten().map(|entry| entry.path());
-        let r1cs = match &entries.filter(|file| file.extension() == Some("r1cs".as_ref())).collect::<Vec<_>>()[..] {
-            [only] => only.clone(),
-            // `rollup.v2` must not be taken for `rollup.r1cs`.
-            _ if path.with_added_extension("r1cs").exists() => path.with_added_extension("r1cs"),
-            _ => path.with_extension("r1cs"),
+        let has_ending = |path: &Path| path.extension() == Some("r1cs".as_ref());
+        let r1cs = if has_ending(path) || path.is_file() {
+            path.to_owned()
+        } else {
+            let entries = path.read_dir().into_iter().flatten().flatten().map(|entry| entry.path());
+            match &entries.filter(|file| has_ending(file)).collect::<Vec<_>>()[..] {
+                [only] => only.clone(),
+                _ => path.with_added_extension("r1cs"),
+            }
         };
         let name = r1cs.file_stem().unwrap_or_default().to_string_lossy();
-        let beside = r1cs.with_extension("wasm");
-        let wasm = if beside.exists() { beside } else { r1cs.with_file_name(format!("{name}_js/{name}.wasm")) };
+        // Compiling again replaces the one in `NAME_js/`, so a stray copy beside the `.r1cs` must not hide that one.
+        let (compiled, beside) = (r1cs.with_file_name(format!("{name}_js/{name}.wasm")), r1cs.with_extension("wasm"));
+        let wasm = if beside.exists() && !compiled.exists() { beside } else { compiled };
         Files { sym: r1cs.with_extension("sym"), wasm, r1cs }
     }
 

@@ -23,6 +23,19 @@ fn asset(chunk: usize) -> String {
     format!("names-{chunk}")
 }
 
+/// The main component's signal that each of the wires from 1 to `count` is a part of, as far as the file starts with them.
+pub(crate) fn first_signals(path: &Path, count: usize) -> std::io::Result<Vec<String>> {
+    let mut signals = Vec::new();
+    for (expected, line) in (1..).zip(BufReader::new(File::open(path)?).split(b'\n').take(count)) {
+        let line = line?;
+        let name = parse(&line).filter(|&(wire, _)| wire == expected).and_then(|(_, name)| name.strip_prefix(b"main."));
+        let Some(name) = name else { break };
+        let signal = name.split(|byte| b"[.".contains(byte)).next().unwrap_or_default();
+        signals.push(String::from_utf8_lossy(signal).into_owned());
+    }
+    Ok(signals)
+}
+
 /// Passes the wires' names to `keep`, as assets. If there is no such file, there are none.
 pub(crate) fn compress(
     path: &Path,

@@ -52,9 +52,7 @@ pub(crate) enum Value<F> {
 impl<F: PrimeField> Hints<F> {
     /// The slice's input. `gather` gives the values of some wires.
     pub fn pack(&self, gather: impl FnOnce(Vec<u64>) -> Result<Vec<F>, PackError>) -> Result<Vec<u8>, PackError> {
-        let wires =
-            self.values.iter().filter_map(|value| if let Value::Wire(wire) = value { Some(*wire) } else { None });
-        let mut wires = gather(wires.collect())?.into_iter();
+        let mut wires = gather(self.wires().collect())?.into_iter();
         let mut values = Vec::with_capacity(self.values.len());
         for value in &self.values {
             values.push(match value {
@@ -73,6 +71,11 @@ impl<F: PrimeField> Hints<F> {
             }
         }
         Ok(bits.bytes)
+    }
+
+    /// The wires of the whole circuit that the slice's input is made from.
+    pub fn wires(&self) -> impl Iterator<Item = u64> {
+        self.values.iter().filter_map(|value| if let Value::Wire(wire) = value { Some(*wire) } else { None })
     }
 
     pub fn counts(&self) -> HintCounts {

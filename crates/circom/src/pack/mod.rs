@@ -6,11 +6,13 @@
 mod explain;
 pub(crate) mod hints;
 
+use std::ops::Range;
 use std::path::Path;
 
 use ark_ff::PrimeField;
 use bytes::Bytes;
 use rayon::prelude::*;
+use tutti_circuit::SliceId;
 
 use self::hints::Hints;
 use crate::encoding::load;
@@ -35,9 +37,18 @@ impl<F: PrimeField> Circom<F> {
         gather: impl Fn(Vec<u64>) -> Result<Vec<F>, PackError> + Sync,
     ) -> Result<Bytes, PackError> {
         let shape = self.params.shape;
-        let input = |slice| load::<Hints<F>>(&self.assets, &hints::asset(slice))?.pack(&gather);
-        let inputs = (0..shape.active).into_par_iter().map(input).collect::<Result<Vec<_>, _>>()?;
+        let inputs = self.pack_inputs(0..shape.active, &gather)?;
         Ok(self.header.pack(&gather((1..=shape.public_inputs.into()).collect())?, &inputs))
+    }
+
+    /// The inputs of some slices, without the public inputs.
+    pub(crate) fn pack_inputs(
+        &self,
+        slices: Range<SliceId>,
+        gather: impl Fn(Vec<u64>) -> Result<Vec<F>, PackError> + Sync,
+    ) -> Result<Vec<Vec<u8>>, PackError> {
+        let input = |slice| load::<Hints<F>>(&self.assets, &hints::asset(slice))?.pack(&gather);
+        slices.into_par_iter().map(input).collect()
     }
 
     fn check(&self, witness: &Wtns) -> Result<(), PackError> {

@@ -110,7 +110,9 @@ impl<F: PrimeField> Lowered<F> {
                 });
             }
         }
-        let template = Template { gates: gates.items, rows, variables: origins.len() as u32, labels };
+        let mut template = Template { gates: gates.items, rows, variables: origins.len() as u32, labels };
+        // The circuit's first run is its public inputs.
+        template.rewire(pieces.iter().filter(|piece| piece.place == 0).map(|piece| piece.rows.len()).sum());
         Ok(Assembled { template, named, origins, pieces: pieces.to_vec(), runs, steps: self.steps })
     }
 

@@ -7,6 +7,7 @@ mod scratch;
 #[cfg(test)]
 mod tests;
 
+use std::collections::BTreeSet;
 use std::marker::PhantomData;
 use std::sync::atomic::{AtomicU8, Ordering::Relaxed};
 
@@ -17,6 +18,7 @@ use tutti_circuit::{Footprint, Recipe, Shape, SliceId, slice_asset};
 use self::assemble::{Assembled, Piece};
 use self::link::Crossing;
 use self::scratch::Scratch;
+use crate::bn254_gadgets::gadget_with;
 use crate::circuit::FORMAT;
 use crate::encoding::encode;
 use crate::files::r1cs::R1cs;
@@ -87,9 +89,12 @@ impl<F: PrimeField> Lowered<F> {
     fn lower_body(&self, run_constraints_max: usize, lowering: &Lowering<F>) -> Result<Vec<LoweredRun>, SetupError> {
         let index = self.r1cs.index(run_constraints_max)?;
         let wires = self.steps.map_or(self.r1cs.wires, |steps| steps.slot_wires());
-        let exposed = self.steps.map_or(1..self.public_inputs() + 1, |steps| steps.slot_states());
+        let is_exposed = |wire: Wire| match self.steps {
+            Some(steps) => steps.is_exposed(wire),
+            None => (1..=self.public_inputs()).contains(&wire),
+        };
         // How many runs use each wire, counted up to two. The world outside the body counts as one.
-        let users: Vec<_> = (0..wires).map(|wire| AtomicU8::new(exposed.contains(&wire).into())).collect();
+        let users: Vec<_> = (0..wires).map(|wire| AtomicU8::new(is_exposed(wire).into())).collect();
 
         let read = |number: usize| {
             let mut builder = self.r1cs.read(&index, number)?;
@@ -122,6 +127,18 @@ impl<F: PrimeField> Lowered<F> {
 
     fn put(&self, rows: &Rows<F>) -> Result<LoweredRun, SetupError> {
         Ok(LoweredRun { extent: self.scratch.put(&encode(rows))?, rows: rows.rows.len() as u32 })
+    }
+
+    /// The gadgets of circomlib in this circuit that are valid only in BN254's field, as far as their constants show.
+    /// This reads the `.r1cs` again.
+    pub fn bn254_gadgets(&self) -> Result<BTreeSet<&'static str>, SetupError> {
+        let index = self.r1cs.index(RUN_CONSTRAINTS_MAX)?;
+        let of_run = |number: usize| -> Result<BTreeSet<_>, SetupError> {
+            let run = self.r1cs.read(&index, number)?.finish::<F>()?;
+            Ok(run.coefficients().filter_map(gadget_with).collect())
+        };
+        let by_run = (0..index.runs.len()).into_par_iter().map(of_run).collect::<Result<Vec<_>, _>>()?;
+        Ok(by_run.into_iter().flatten().collect())
     }
 
     /// How many constraints the `.r1cs` has.
@@ -177,10 +194,12 @@ impl<F: PrimeField> Lowered<F> {
             hints: finished.iter().fold(HintCounts::default(), |sum, slice| sum.plus(slice.hints)),
             footprint: Footprint {
                 own_templates: true,
+                templates: 0,
                 variables: most(|slice| slice.variables) as u32,
                 gates: most(|slice| slice.gates) as u32,
                 links: most(|slice| slice.links) as u32,
                 other_bytes: most(|slice| slice.solving_bytes),
+                rare: None,
             },
             plain_slices: (0..shape.active).filter(|&slice| finished[slice as usize].is_plain).collect(),
             source: self.source,
@@ -224,6 +243,7 @@ struct Finished {
 fn keep_step<F: PrimeField>(files: &Files, r1cs: &R1cs, capacity: u32, scratch: &Scratch) -> Result<Steps, SetupError> {
     let wasm = std::fs::read(&files.wasm).map_err(unreadable(&files.wasm))?;
     let steps = Step::<F>::new(&wasm, Limits::default())?.repeated(r1cs, capacity)?;
+    steps.check_order(&files.sym)?;
     scratch.keep(steps::WASM_ASSET.to_owned(), &wasm)?;
     Ok(steps)
 }

@@ -62,7 +62,7 @@ fn slots_allow_exactly_the_chains_of_one_step_or_more_with_their_count() {
         let expected: Statements = fitting.map(|chain| chain.map(Tiny::from).to_vec()).collect();
         for run_constraints_max in 1..=3 {
             for rows_log2 in 2..=6 {
-                let steps = Steps { capacity, state_length: 1, step_wires: step.wires };
+                let steps = Steps { capacity, state_length: 1, accumulators: 0, constants: 0, step_wires: step.wires };
                 assert_eq!(allowed(&cut(&step, Some(steps), run_constraints_max, rows_log2)), expected);
             }
         }
@@ -86,11 +86,36 @@ fn slots_of_any_step_allow_exactly_its_chains() {
                 expected.insert([&first[2..], &second[..2], &[2.into()]].concat());
             }
         }
-        let steps = Steps { capacity: 2, state_length: 2, step_wires: step.wires };
+        let steps = Steps { capacity: 2, state_length: 2, accumulators: 0, constants: 0, step_wires: step.wires };
         assert_eq!(allowed(&cut(&step, Some(steps), 1 + seed as usize % 9, 3)), expected, "{step:?}");
         true
     };
     assert!((0..100).into_par_iter().filter(|&seed| check(seed)).count() > 10);
+}
+
+/// The step's wires are `step_out`, `batch_out`, `step_in`, `batch_in` and one constant.
+#[test]
+fn a_batchs_steps_share_their_constants_and_its_accumulators_start_at_zero() {
+    let check = |seed: u64| {
+        let step = TinyR1cs::lawless(seed, 7, 5);
+        let moves = step.statements();
+        let starting = Vec::from_iter(moves.iter().filter(|first| first[3] == 0.into()));
+        if starting.is_empty() || moves.len() > 49 {
+            return false;
+        }
+        let mut expected = Statements::new();
+        for first in starting {
+            let statement = |last: &[Tiny], count: u8| vec![first[2], last[0], count.into(), first[4], last[1]];
+            expected.insert(statement(first, 1));
+            for second in moves.iter().filter(|second| second[2..] == [first[0], first[1], first[4]]) {
+                expected.insert(statement(second, 2));
+            }
+        }
+        let steps = Steps { capacity: 2, state_length: 1, accumulators: 1, constants: 1, step_wires: step.wires };
+        assert_eq!(allowed(&cut(&step, Some(steps), 1 + seed as usize % 9, 3)), expected, "{step:?}");
+        expected.iter().any(|statement| statement[2] == 2.into())
+    };
+    assert!((0..200).into_par_iter().filter(|&seed| check(seed)).count() > 3);
 }
 
 fn cut(r1cs: &TinyR1cs, steps: Option<Steps>, run_constraints_max: usize, rows_log2: u32) -> Circom<Tiny> {

@@ -7,7 +7,7 @@ use std::sync::Arc;
 
 use ark_ff::{PrimeField, serial_batch_inversion_and_mul};
 use serde::{Deserialize, Serialize};
-use tutti_circuit::{Cell, Gate, Layout, Link, Refusal, Row, Template, Variable, Witness};
+use tutti_circuit::{Cell, Gate, Layout, Link, Refusal, Row, Template, Variable, Witness, scaled};
 
 use self::bits::{BitReader, VALUE_BITS_MAX};
 use self::plan::{Action, Plan};
@@ -72,7 +72,7 @@ impl<F: PrimeField> Slice<F> {
                 Action::Solve(Cell { column, row }) => {
                     let row = self.layout.rows[row as usize];
                     let scale = scales[(3 * row.gate + column) as usize];
-                    (row.wires[column as usize], self.evaluate(row, values) * scale)
+                    (row.wires[column as usize], scaled(scale, self.evaluate(row, values)))
                 }
                 Action::Divide(cell) => self.divide(cell, values, hints)?,
                 Action::Bit { variable, roots } => {

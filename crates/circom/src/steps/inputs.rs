@@ -1,75 +1,104 @@
 //! The steps' inputs, from JSON.
 
 use std::collections::BTreeMap;
+use std::ops::Range;
 
 use ark_ff::PrimeField;
 use num_bigint::BigUint;
 use rayon::prelude::*;
-use serde::Deserialize;
 use serde_json::{Map, Value};
 
 use super::pack::at;
-use super::step::{Signals, Step};
+use super::step::{ACCUMULATORS_OUT, STATE_OUT_NAMES, Signals, Step};
 use crate::encoding::element;
 use crate::{PackError, StepError, Steps};
 
-/// What Nova-Scotia calls the state that leaves a step, and what Sonobe does.
-const STATE_OUT_NAMES: [&str; 2] = ["step_out", "ivc_output"];
 const VALUE_CHARS_SHOWN: usize = 100;
-
-#[derive(Deserialize)]
-#[serde(deny_unknown_fields)]
-struct Json {
-    #[serde(alias = "ivc_input")]
-    step_in: Value,
-    steps: Vec<Map<String, Value>>,
-}
 
 /// A step's signals, each flattened.
 type Named<F> = BTreeMap<String, Vec<F>>;
 
+/// Some consecutive steps.
 pub(super) struct Inputs<F> {
-    /// The first `step_in`.
+    /// The first one's index in its batch.
+    pub start: usize,
+    /// Its `step_in` and `batch_in`.
     pub first: Vec<F>,
-    pub signals: Signals,
-    /// At least one.
     pub steps: Vec<StepInputs<F>>,
 }
 
 pub(super) struct StepInputs<F> {
     /// In the order of the signals.
     pub private: Vec<F>,
+    /// With `batch_out`.
     step_out: Option<Vec<F>>,
 }
 
 impl<F: PrimeField> Inputs<F> {
-    pub fn parse(json: &[u8], step: &Step<F>, shape: Steps) -> Result<Self, PackError> {
-        let Json { step_in, steps } = serde_json::from_slice(json)?;
-        if !(1..=shape.capacity as usize).contains(&steps.len()) {
-            return Err(PackError::StepCount { steps: steps.len(), capacity: shape.capacity });
-        }
-        let signals = step.signals(named::<F>(0, &steps[0])?.into_keys()).map_err(at(0))?;
-        let parse = |(index, step): (usize, &Map<String, Value>)| {
-            let given = STATE_OUT_NAMES.iter().find_map(|&name| Some(state(index, name, step.get(name)?, shape)));
-            Ok(StepInputs { private: inputs(index, step, &signals)?, step_out: given.transpose()? })
+    pub fn parse(
+        start: usize,
+        first: Vec<F>,
+        steps: &[Map<String, Value>],
+        signals: &Signals,
+        shape: Steps,
+    ) -> Result<Self, PackError> {
+        let parse = |(offset, step): (usize, &Map<String, Value>)| {
+            let index = start + offset;
+            Ok(StepInputs { private: inputs(index, step, signals)?, step_out: given_out(index, step, shape)? })
         };
         let steps: Vec<_> = steps.par_iter().enumerate().map(parse).collect();
-        let steps = steps.into_iter().collect::<Result<_, PackError>>()?;
-        Ok(Inputs { first: state(0, "step_in", &step_in, shape)?, signals, steps })
+        Ok(Inputs { start, first, steps: steps.into_iter().collect::<Result<_, PackError>>()? })
+    }
+
+    /// The steps' indices in their batch.
+    pub fn range(&self) -> Range<usize> {
+        self.start..self.start + self.steps.len()
     }
 
     /// The state that a step starts from, if it is given.
     pub fn state_before(&self, index: usize) -> Option<&[F]> {
-        index.checked_sub(1).map_or(Some(&self.first), |previous| self.steps[previous].step_out.as_deref())
+        match index.checked_sub(self.start + 1) {
+            Some(previous) => self.steps[previous].step_out.as_deref(),
+            None => Some(&self.first),
+        }
     }
 }
 
-fn state<F: PrimeField>(step: usize, name: &str, value: &Value, shape: Steps) -> Result<Vec<F>, PackError> {
+/// The signals that a batch's first step names. Every other step must name the same.
+pub(super) fn signals<F: PrimeField>(first: &Map<String, Value>, step: &Step<F>) -> Result<Signals, PackError> {
+    step.signals(named::<F>(0, first)?.into_keys()).map_err(at(0))
+}
+
+/// What a step says that it ends at, if it does. It must give `batch_out` with `step_out`, if the circuit has both.
+fn given_out<F: PrimeField>(
+    index: usize,
+    step: &Map<String, Value>,
+    shape: Steps,
+) -> Result<Option<Vec<F>>, PackError> {
+    let state_name = STATE_OUT_NAMES.into_iter().find(|&name| step.contains_key(name));
+    if state_name.is_none() && !step.contains_key(ACCUMULATORS_OUT) {
+        return Ok(None);
+    }
+    let state_name = state_name.unwrap_or(STATE_OUT_NAMES[0]);
+    let mut carried = signal(index, state_name, step.get(state_name), shape.state_length)?;
+    carried.extend(signal::<F>(index, ACCUMULATORS_OUT, step.get(ACCUMULATORS_OUT), shape.accumulators)?);
+    Ok(Some(carried))
+}
+
+/// The values of one signal, of which there must be `length`. A signal that is not given has none.
+pub(super) fn signal<F: PrimeField>(
+    step: usize,
+    name: &str,
+    value: Option<&Value>,
+    length: u32,
+) -> Result<Vec<F>, PackError> {
     let mut named = Named::new();
-    flatten(step, name, value, &mut named)?;
-    let state = named.remove(name).unwrap_or_default();
-    check_length(name, shape.state_length as usize, &state).map_err(at(step))?;
-    Ok(state)
+    if let Some(value) = value {
+        flatten(step, name, value, &mut named)?;
+    }
+    let values = named.remove(name).unwrap_or_default();
+    check_length(name, length as usize, &values).map_err(at(step))?;
+    Ok(values)
 }
 
 /// A step's private inputs, in the order of `signals`.
@@ -84,9 +113,14 @@ fn inputs<F: PrimeField>(index: usize, step: &Map<String, Value>, signals: &Sign
     Ok(named.into_values().flatten().collect())
 }
 
+/// Whether this is the name of something that a step gives, and not of something that it takes.
+pub(super) fn is_output(name: &str) -> bool {
+    STATE_OUT_NAMES.contains(&name) || name == ACCUMULATORS_OUT
+}
+
 fn named<F: PrimeField>(index: usize, step: &Map<String, Value>) -> Result<Named<F>, PackError> {
     let mut named = Named::new();
-    for (name, value) in step.iter().filter(|&(name, _)| !STATE_OUT_NAMES.contains(&name.as_str())) {
+    for (name, value) in step.iter().filter(|&(name, _)| !is_output(name)) {
         flatten(index, name, value, &mut named)?;
     }
     Ok(named)

@@ -3,50 +3,98 @@
 //! A step cannot start until the one before it has ended, unless the inputs give its state. So the steps between two
 //! given states run in turn, and all else is spread over the cores: such stretches, and the reading and checking of
 //! each step's wires. The wires wait in a temporary file, since they may not fit in memory.
+//!
+//! Slices take the steps in order, so a slice's input can be written as soon as its own steps have run.
+//! Any slot after the first may be padding, so a batch that falls behind can be padded before its end.
 
 use std::ops::Range;
 use std::os::unix::fs::FileExt;
+use std::time::Duration;
 
 use ark_ff::{BigInteger, PrimeField};
 use bytes::Bytes;
 use rayon::prelude::*;
+use serde_json::{Map, Value};
+use tutti_circuit::batch::put_streamed_input;
+use tutti_circuit::{SliceId, Timer};
 
 use super::calculator::Calculation;
-use super::inputs::Inputs;
+use super::inputs::{self, Inputs};
+use super::step::{CONSTANTS, Signals};
 use super::{Step, Steps, WASM_ASSET};
 use crate::encoding::load;
 use crate::files::wtns::{WireFile, element_bytes};
+use crate::pack::hints::{self, Hints};
 use crate::run::{self, Run};
 use crate::{Circom, Limits, PackError, StepError};
 
+/// What a batch of steps is given before its first step. Values are as snarkjs takes them.
+#[derive(Clone, Debug)]
+pub struct BatchStart {
+    /// The state.
+    pub step_in: Value,
+    /// The values that all of the batch's steps share, if the circuit has any.
+    pub batch_constants: Option<Value>,
+}
+
 impl<F: PrimeField> Circom<F> {
-    /// Packs `{"step_in": [...], "steps": [{"signal": value, ...}, ...]}`, with values as snarkjs takes them, if every
-    /// step is valid. A step may give its `"step_out"`, so that the next can start without waiting for it.
-    pub fn pack_steps(&self, json: &[u8], limits: Limits) -> Result<Bytes, PackError> {
+    /// Starts a batch of steps.
+    pub fn step_packer(&self, start: &BatchStart, limits: Limits) -> Result<StepPacker<'_, F>, PackError> {
         let steps = self.params.steps.ok_or(PackError::NotSteps)?;
         let step = Step::new(&self.assets.read(WASM_ASSET)?, limits)?;
-        let inputs = Inputs::parse(json, &step, steps)?;
+        let mut first = inputs::signal(0, "step_in", Some(&start.step_in), steps.state_length)?;
+        first.resize(steps.carried() as usize, F::ZERO);
+        let constants = inputs::signal(0, CONSTANTS, start.batch_constants.as_ref(), steps.constants)?;
         let runs = (0..self.params.runs).into_par_iter().map(|number| load(&self.assets, &run::asset(number)));
-        let runs = runs.collect::<Result<_, _>>()?;
-        let wires = WireFile { file: tempfile::tempfile()?, offset: 0 };
-        let packer = Packer { circuit: self, steps, step: &step, inputs, runs, wires };
-        packer.write_wires()?;
-
-        // All the spare slots have the same values, so only the first was written.
-        let padding = steps.first_wire(packer.inputs.steps.len() as u32);
-        let written =
-            |wire: u64| wire.checked_sub(padding).map_or(wire, |n| padding + n % u64::from(steps.slot_wires()));
-        self.pack_wires(|wires| packer.wires.gather(wires.into_iter().map(written)))
+        let packer = StepPacker {
+            circuit: self,
+            steps,
+            step,
+            runs: runs.collect::<Result<_, _>>()?,
+            wires: WireFile { file: tempfile::tempfile()?, offset: 0 },
+            state: first.clone(),
+            first,
+            constants,
+            first_step: None,
+            spare_step: None,
+            count: 0,
+            slots: 0,
+            padding: Vec::new(),
+            unsent: self.header.to_vec(),
+            next_slice: 1,
+            next_slice_needs: None,
+        };
+        // Only the head's wires that do not depend on the batch's end are read before they are written again.
+        packer.write(0, &steps.head_values(&packer.first, &packer.first, &packer.constants, 1))?;
+        Ok(packer)
     }
 }
 
-struct Packer<'a, F> {
+/// Packs a batch of steps as they come. The batch is what each [`StepPacker::take`] gave, and then what
+/// [`StepPacker::finish`] gives. Its bytes do not depend on how the steps were grouped.
+pub struct StepPacker<'a, F> {
     circuit: &'a Circom<F>,
     steps: Steps,
-    step: &'a Step<F>,
-    inputs: Inputs<F>,
+    step: Step<F>,
     runs: Vec<Run<F>>,
     wires: WireFile,
+    /// The state before the first step, and after the latest, each with the accumulators.
+    first: Vec<F>,
+    state: Vec<F>,
+    constants: Vec<F>,
+    /// The signals that the first step named, and its values for them.
+    first_step: Option<(Signals, Vec<F>)>,
+    /// The wires of the step that padding runs, once there has been any.
+    spare_step: Option<Vec<F>>,
+    /// How many steps there are, and how many slots they and the padding fill.
+    count: usize,
+    slots: u32,
+    /// The runs of slots that are padding, in order. A run's slots have the same values, so only its first is written.
+    padding: Vec<Range<u32>>,
+    unsent: Vec<u8>,
+    /// The first slice whose input is not written, and how many slots that takes, once this has been looked up.
+    next_slice: SliceId,
+    next_slice_needs: Option<u64>,
 }
 
 /// A step that has run, with the state that it started from.
@@ -56,31 +104,131 @@ struct Ran<F> {
     calculation: Calculation,
 }
 
-impl<F: PrimeField> Packer<'_, F> {
-    fn write_wires(&self) -> Result<(), PackError> {
-        let Inputs { first, steps, .. } = &self.inputs;
-        let starts: Vec<_> = (0..steps.len()).filter(|&index| self.inputs.state_before(index).is_some()).collect();
-        let stretch = |k: usize| self.write_stretch(starts[k]..starts.get(k + 1).copied().unwrap_or(steps.len()));
+impl<F: PrimeField> StepPacker<'_, F> {
+    /// Runs and checks some more steps, each `{"signal": value, ...}`. A step may give its `"step_out"`, so that the next
+    /// can start without waiting for it. After an error, none of these steps is in the batch.
+    pub fn extend(&mut self, steps: &[Map<String, Value>]) -> Result<(), PackError> {
+        let count = self.count + steps.len();
+        if steps.len() > self.room() {
+            let room = self.count + self.room();
+            return Err(PackError::StepCount { steps: count, capacity: room as u32 });
+        }
+        let Some(first) = steps.first() else { return Ok(()) };
+        let signals = match &self.first_step {
+            Some((signals, _)) => signals.clone(),
+            None => inputs::signals(first, &self.step)?,
+        };
+        let inputs = Inputs::parse(self.count, self.state.clone(), steps, &signals, self.steps)?;
+        let starts: Vec<_> = inputs.range().filter(|&index| inputs.state_before(index).is_some()).collect();
+        let stretch =
+            |k: usize| self.write_stretch(&inputs, &signals, starts[k]..starts.get(k + 1).copied().unwrap_or(count));
         let ends: Vec<_> = (0..starts.len()).into_par_iter().map(stretch).collect();
         // In order, so that of several bad stretches the first is named.
-        let last = ends.into_iter().collect::<Result<Vec<_>, _>>()?.pop().expect("the first step starts a stretch");
+        self.state = ends.into_iter().collect::<Result<Vec<_>, _>>()?.pop().expect("the first step starts a stretch");
+        self.count = count;
+        self.slots += steps.len() as u32;
+        self.first_step.get_or_insert_with(|| (signals, inputs.steps[0].private.clone()));
+        Ok(())
+    }
 
-        let count = steps.len() as u32;
-        if count < self.steps.capacity {
-            // A spare slot needs some valid step, and the batch's first is one.
-            let step = self.read_wires(self.run(0, first.clone())?)?;
-            self.write(self.steps.first_wire(count), &self.steps.slot_values(step, false, &last, count))?;
+    /// Pads as far as `timer` asks, `elapsed` after the batch was opened. Call it every few tens of milliseconds.
+    pub fn pad_on_timer(&mut self, timer: Timer, elapsed: Duration) -> Result<(), PackError> {
+        self.pad_to(timer.slots_due(elapsed, self.steps.capacity, 1))
+    }
+
+    /// Adds padding until this many slots are filled, or all that the key has. Padding needs some valid step, and runs
+    /// the batch's first one again. So this does nothing until there is one.
+    pub fn pad_to(&mut self, slots: u32) -> Result<(), PackError> {
+        let end = slots.min(self.steps.capacity);
+        let Some((signals, private)) = self.first_step.as_ref().filter(|_| end > self.slots) else { return Ok(()) };
+        match self.padding.last_mut() {
+            Some(run) if run.end == self.slots => run.end = end,
+            _ => {
+                let step = match self.spare_step.take() {
+                    Some(step) => step,
+                    None => self.read_wires(self.run(0, self.first.clone(), signals, private)?)?,
+                };
+                let slot = self.steps.slot_values(step.clone(), false, &self.state, self.count as u32);
+                self.write(self.steps.first_wire(self.slots), &slot)?;
+                self.spare_step = Some(step);
+                self.padding.push(self.slots..end);
+            }
         }
-        self.write(0, &self.steps.head_values(first, &last, count))
+        self.slots = end;
+        Ok(())
+    }
+
+    /// How many more steps fit.
+    pub fn room(&self) -> usize {
+        (self.steps.capacity - self.slots) as usize
+    }
+
+    /// The next bytes of the batch: the inputs of the slices that the steps so far have filled.
+    pub fn take(&mut self) -> Result<Bytes, PackError> {
+        let start = self.next_slice;
+        while self.next_slice < self.circuit.params.shape.active {
+            let needs = match self.next_slice_needs {
+                Some(needs) => needs,
+                None => self.slots_needed(self.next_slice)?,
+            };
+            if needs > self.slots.into() {
+                self.next_slice_needs = Some(needs);
+                break;
+            }
+            self.next_slice += 1;
+            self.next_slice_needs = None;
+        }
+        for input in self.circuit.pack_inputs(start..self.next_slice, |wires| self.gather(wires))? {
+            put_streamed_input::<F>(&mut self.unsent, &[], &input);
+        }
+        Ok(std::mem::take(&mut self.unsent).into())
+    }
+
+    /// Ends the batch, and gives the rest of its bytes.
+    pub fn finish(mut self) -> Result<Bytes, PackError> {
+        let (steps, count) = (self.steps, self.count as u32);
+        if count == 0 {
+            return Err(PackError::StepCount { steps: 0, capacity: steps.capacity });
+        }
+        self.pad_to(steps.capacity)?;
+        self.write(0, &steps.head_values(&self.first, &self.state, &self.constants, count))?;
+
+        let mut unsent = std::mem::take(&mut self.unsent);
+        let gather = |wires| self.gather(wires);
+        for input in self.circuit.pack_inputs(self.next_slice..self.circuit.params.shape.active, gather)? {
+            put_streamed_input::<F>(&mut unsent, &[], &input);
+        }
+        let public_inputs = gather((1..=steps.public_inputs().into()).collect())?;
+        put_streamed_input(&mut unsent, &public_inputs, &self.circuit.pack_inputs(0..1, gather)?[0]);
+        Ok(unsent.into())
+    }
+
+    /// The values of some of the circuit's wires.
+    fn gather(&self, wires: Vec<u64>) -> Result<Vec<F>, PackError> {
+        let first_wire = |slot| self.steps.first_wire(slot);
+        let written = |wire: u64| {
+            let runs_before = self.padding.partition_point(|run| first_wire(run.end) <= wire);
+            match self.padding.get(runs_before).map(|run| first_wire(run.start)) {
+                Some(start) if start <= wire => start + (wire - start) % u64::from(self.steps.slot_wires()),
+                _ => wire,
+            }
+        };
+        self.wires.gather(wires.into_iter().map(written))
+    }
+
+    /// How many slots must be filled for a slice. It is more than any batch has if the slice must wait for the end.
+    fn slots_needed(&self, slice: SliceId) -> Result<u64, PackError> {
+        let hints: Hints<F> = load(&self.circuit.assets, &hints::asset(slice))?;
+        Ok(hints.wires().map(|wire| self.steps.slots_needed(wire).unwrap_or(u64::MAX)).max().unwrap_or(0))
     }
 
     /// Returns the state after the last of the steps.
-    fn write_stretch(&self, stretch: Range<usize>) -> Result<Vec<F>, PackError> {
-        let mut state = self.inputs.state_before(stretch.start).expect("a stretch starts from a given state").to_vec();
+    fn write_stretch(&self, inputs: &Inputs<F>, signals: &Signals, stretch: Range<usize>) -> Result<Vec<F>, PackError> {
+        let mut state = inputs.state_before(stretch.start).expect("a stretch starts from a given state").to_vec();
         let mut advance = |index: usize| {
-            let mut ran = self.run(index, state.clone())?;
-            state = ran.calculation.wires_in(1..self.steps.state_length + 1).map_err(at(index))?;
-            let is_as_given = self.inputs.state_before(index + 1).is_none_or(|given| given == state);
+            let mut ran = self.run(index, state.clone(), signals, &inputs.steps[index - inputs.start].private)?;
+            state = ran.calculation.wires_in(1..self.steps.carried() + 1).map_err(at(index))?;
+            let is_as_given = inputs.state_before(index + 1).is_none_or(|given| given == state);
             is_as_given.then_some(ran).ok_or_else(|| at(index)(StepError::OtherStepOut))
         };
         let mut has_failed = false;
@@ -90,8 +238,8 @@ impl<F: PrimeField> Packer<'_, F> {
         Ok(state)
     }
 
-    fn run(&self, index: usize, state: Vec<F>) -> Result<Ran<F>, PackError> {
-        let calculation = self.step.run(&state, &self.inputs.signals, &self.inputs.steps[index].private);
+    fn run(&self, index: usize, state: Vec<F>, signals: &Signals, private: &[F]) -> Result<Ran<F>, PackError> {
+        let calculation = self.step.run(&state, &self.constants, signals, private);
         Ok(Ran { index, state, calculation: calculation.map_err(at(index))? })
     }
 
@@ -104,9 +252,10 @@ impl<F: PrimeField> Packer<'_, F> {
         let index = ran.index;
         let state = ran.state.clone();
         let slot = self.steps.slot_values(self.read_wires(ran)?, true, &state, index as u32);
-        if slot[0] != F::ONE || slot[1 + state.len()..][..state.len()] != state {
+        let public_inputs = [&state[..], &self.constants].concat();
+        if slot[0] != F::ONE || !slot[1 + state.len()..].starts_with(&public_inputs) {
             return Err(at(index)(StepError::Failed(
-                "the wasm's wires do not start with 1, step_out and step_in".into(),
+                "the wasm's wires do not start with 1, the outputs and the public inputs".into(),
             )));
         }
         for run in &self.runs {
@@ -115,7 +264,8 @@ impl<F: PrimeField> Packer<'_, F> {
                 return Err(at(index)(StepError::Failed(self.circuit.explain(run, position))));
             }
         }
-        self.write(self.steps.first_wire(index as u32), &slot)
+        let padding_before = self.slots - self.count as u32;
+        self.write(self.steps.first_wire(index as u32 + padding_before), &slot)
     }
 
     fn write(&self, first_wire: u64, values: &[F]) -> Result<(), PackError> {

@@ -1,7 +1,9 @@
 //! Step circuits: what a batch claims, and what is refused with which words.
 
+use std::io::Write;
 use std::path::PathBuf;
-use std::sync::LazyLock;
+use std::sync::{Arc, LazyLock};
+use std::time::Duration;
 
 use ark_bn254::Fr;
 use ark_ff::{BigInteger, PrimeField};
@@ -10,8 +12,8 @@ use proptest::prelude::*;
 use rayon::prelude::*;
 use serde_json::{Value, json};
 use tempfile::TempDir;
-use tutti_circom::{Circom, Files, Limits, Lowered, PackError, SetupError};
-use tutti_circuit::{Broken, Circuit, Split, check};
+use tutti_circom::{BatchStart, Circom, Files, Filling, Limits, Lowered, PackError, SetupError};
+use tutti_circuit::{Broken, Circuit, Split, Timer, check, split_in_pieces};
 use tutti_testing::damaged;
 
 use crate::{assert_says, assert_slices_cannot_be_swapped, compiler, is_the_batchs_fault, setup};
@@ -42,6 +44,10 @@ fn split(inputs: &Value) -> Split<Fr> {
     PURSE.split(&pack(inputs).unwrap()).unwrap()
 }
 
+fn start(inputs: &Value) -> BatchStart {
+    BatchStart { step_in: inputs["step_in"].clone(), batch_constants: inputs.get("batch_constants").cloned() }
+}
+
 fn changed(mut inputs: Value, change: impl FnOnce(&mut Value)) -> Value {
     change(&mut inputs);
     inputs
@@ -68,9 +74,158 @@ fn a_batch_of_any_length_holds_and_claims_its_own_end_and_count() {
 }
 
 #[test]
+fn steps_that_come_one_at_a_time_fill_slices_early_and_make_the_same_batch() {
+    let circuit = Arc::new(setup::<Fr>(&FILES.r1cs, Some(CAPACITY), 7).unwrap());
+    for count in [1, 5, CAPACITY as usize] {
+        let inputs = inputs(100, count);
+        let mut packer = circuit.step_packer(&start(&inputs), LIMITS).unwrap();
+        let mut splitter = circuit.clone().splitter();
+        let (mut body, mut early) = (Vec::new(), 0);
+        for step in inputs["steps"].as_array().unwrap() {
+            assert!(packer.extend(&[Default::default()]).is_err(), "a bad step is refused, and leaves no trace");
+            packer.extend(&[step.as_object().unwrap().clone()]).unwrap();
+            body.extend(packer.take().unwrap());
+            early += splitter.advance(&body).unwrap().len();
+        }
+        // Only slice 0, a slice that is part full, and those after it wait for the end.
+        assert!(early + 2 >= circuit.shape().active as usize * count / CAPACITY as usize, "{early} slices were early");
+        body.extend(packer.finish().unwrap());
+        let whole = circuit.pack_steps(inputs.to_string().as_bytes(), LIMITS).unwrap();
+        assert_eq!(body, whole);
+        assert_eq!(split_in_pieces(circuit.clone().splitter(), &whole, vec![7; whole.len()]), circuit.split(&whole));
+    }
+}
+
+#[test]
+fn steps_may_follow_one_another_in_a_pipe() {
+    let inputs = inputs(100, 5);
+    let lines = format!("{{\"step_in\": [100]}}{}", format!("\n{}", inputs["steps"][0]).repeat(5));
+    for json in [lines, inputs.to_string()] {
+        let mut written = Vec::new();
+        let batch = PURSE.stream_steps(std::io::Cursor::new(json.clone()), &mut written, None, LIMITS).unwrap();
+        assert_eq!(batch, pack(&inputs).unwrap());
+        assert_eq!(batch, written);
+        assert_eq!(batch, PURSE.pack_steps(json.as_bytes(), LIMITS).unwrap());
+    }
+}
+
+#[test]
+fn padding_anywhere_after_the_first_step_fills_slices_early_and_proves_the_same() {
+    let circuit = Arc::new(setup::<Fr>(&FILES.r1cs, Some(CAPACITY), 7).unwrap());
+    let inputs = inputs(30, 3);
+    let step = [inputs["steps"][0].as_object().unwrap().clone()];
+    for slots in [[0, 1, 8], [0, 4, 5], [0, 3, 7], [5, 6, 8]] {
+        let mut packer = circuit.step_packer(&start(&inputs), LIMITS).unwrap();
+        let mut body = Vec::new();
+        for slot in slots {
+            // In two parts, as a timer would.
+            for end in [slot.max(1) - 1, slot] {
+                packer.pad_to(end).unwrap();
+                body.extend(packer.take().unwrap());
+            }
+            packer.extend(&step).unwrap();
+        }
+        packer.pad_to(8).unwrap();
+        body.extend(packer.take().unwrap());
+        let early = circuit.clone().splitter().advance(&body).unwrap().len();
+        assert!(early + 3 >= circuit.shape().active as usize, "{early} slices were early");
+        assert_says(packer.extend(&[step.clone(), step.clone()].concat()), "not 5");
+
+        body.extend(packer.finish().unwrap());
+        let split = circuit.split(&body.into()).unwrap();
+        assert_eq!(split.public_inputs, [30, 0, 3].map(Fr::from));
+        check(&*circuit, &split).unwrap();
+    }
+}
+
+/// A pipe's writer, which says each time that it gets a slice's input.
+struct Telling(std::sync::mpsc::Sender<()>, usize);
+
+impl Write for Telling {
+    fn write(&mut self, bytes: &[u8]) -> std::io::Result<usize> {
+        self.1 += bytes.len();
+        if self.1 > tutti_circuit::batch::HEADER_BYTES {
+            let _ = self.0.send(());
+        }
+        Ok(bytes.len())
+    }
+
+    fn flush(&mut self) -> std::io::Result<()> {
+        Ok(())
+    }
+}
+
+#[test]
+fn a_timer_pads_a_quiet_pipe_and_the_steps_that_it_pushes_out_are_kept() {
+    let dir = TempDir::new().unwrap();
+    let (reader, mut writer) = std::io::pipe().unwrap();
+    let (tell, told) = std::sync::mpsc::channel();
+    let step = inputs(100, 1)["steps"][0].take();
+    let line = format!("{step}\n");
+    let producer = std::thread::spawn(move || {
+        writeln!(writer, "{}", inputs(100, 1)).unwrap();
+        // One step fills no slice but slice 0, so this waits for the padding.
+        told.recv().unwrap();
+        writeln!(writer, "{step}{}{step}", changed(step.clone(), |step| step["step_out"] = json!([70]))).unwrap();
+    });
+    let timer = Some(Timer { fill_time: Duration::from_nanos(1), pad_over: Duration::from_nanos(1) });
+    let filling = Filling { timer, left_over: &dir.path().join("left-over") };
+    let batch = PURSE.stream_steps(reader, Telling(tell, 0), Some(filling), LIMITS).unwrap();
+    producer.join().unwrap();
+
+    let split = PURSE.split(&batch).unwrap();
+    assert_eq!(split.public_inputs, [100, 80, 2].map(Fr::from));
+    check(&*PURSE, &split).unwrap();
+    assert_eq!(std::fs::read_to_string(filling.left_over).unwrap(), line.repeat(2));
+}
+
+#[test]
+fn a_batch_has_constants_and_accumulators_of_its_own() {
+    let dir = TempDir::new().unwrap();
+    for (optimisation, rows_log2) in [("--O1", 4), ("--O2", 5)] {
+        let r1cs = compiler::compile("fees", "bn128", optimisation, dir.path());
+        let circuit = Arc::new(setup::<Fr>(&r1cs, Some(6), rows_log2).unwrap());
+        assert_eq!(circuit.state_length(), 1);
+        let pack = |inputs: &Value| circuit.pack_steps(inputs.to_string().as_bytes(), LIMITS);
+        let inputs = json!({"step_in": [50], "batch_constants": [3, 10], "steps": [{"amount": 1}, {"amount": 2}, {"amount": 4}]});
+        let split = circuit.split(&pack(&inputs).unwrap()).unwrap();
+        assert_eq!(split.public_inputs, [50, 57, 3, 3, 10, 21, 124].map(Fr::from));
+        check(&*circuit, &split).unwrap();
+
+        // The constants are known from the start, so they keep no slice waiting.
+        let mut packer = circuit.step_packer(&start(&inputs), LIMITS).unwrap();
+        packer.extend(&vec![inputs["steps"][0].as_object().unwrap().clone(); 5]).unwrap();
+        let mut body = packer.take().unwrap().to_vec();
+        assert!(!circuit.clone().splitter().advance(&body).unwrap().is_empty());
+        body.extend(packer.finish().unwrap());
+        check(&*circuit, &circuit.split(&body.into()).unwrap()).unwrap();
+
+        let with = |change: fn(&mut Value)| pack(&changed(inputs.clone(), change));
+        let other_rate = circuit.split(&with(|v| v["batch_constants"][0] = json!(4)).unwrap()).unwrap();
+        assert_eq!(other_rate.public_inputs, [50, 57, 3, 4, 10, 28, 124].map(Fr::from));
+        let mixed = Split { inputs: [&split.inputs[..1], &other_rate.inputs[1..]].concat(), ..split };
+        assert!(matches!(check(&*circuit, &mixed), Err(Broken::Copy { .. })));
+        let given = with(|v| v["steps"][1] = json!({"amount": 2, "step_out": [53], "batch_out": [9, 12]}));
+        assert_eq!(given.unwrap(), pack(&inputs).unwrap());
+        assert_says(with(|v| v["steps"][1]["step_out"] = json!([53])), "step 1: `batch_out` takes 2 values, not 0");
+        assert_says(with(|v| v["batch_constants"] = json!(null)), "`batch_constants` takes 2 values, not 0");
+        assert_says(with(|v| v["steps"][0]["batch_in"] = json!([0, 0])), "no private input named `batch_in`");
+    }
+}
+
+#[test]
+fn public_signals_in_another_order_are_refused() {
+    let dir = TempDir::new().unwrap();
+    let r1cs = compiler::compile("misordered", "bn128", "--O1", dir.path());
+    assert_says(setup::<Fr>(&r1cs, Some(2), 5), "in that order");
+    std::fs::remove_file(r1cs.with_extension("sym")).unwrap();
+    assert_says(setup::<Fr>(&r1cs, Some(2), 5), "compile with --sym");
+}
+
+#[test]
 fn the_count_of_steps_cannot_be_another() {
     let batch = pack(&inputs(100, 5)).unwrap();
-    let count_at = 32 + 4 + 4 * PURSE.shape().active as usize + 3 * 32 - 1;
+    let count_at = batch.len() - PURSE.split(&batch).unwrap().inputs[0].len() + 3 * 32 - 1;
     assert_eq!(batch[count_at], 5);
     for claimed in [0, 4, 6] {
         let mut forged = batch.to_vec();

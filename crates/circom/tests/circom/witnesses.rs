@@ -127,6 +127,24 @@ fn a_name_with_a_dot_finds_its_own_files() {
 }
 
 #[test]
+fn a_file_that_is_named_is_never_taken_for_another() {
+    let dir = TempDir::new().unwrap();
+    for name in ["a.r1cs", "a.r1cs.r1cs", "b", "b.r1cs", "missing.r1cs.r1cs"] {
+        std::fs::write(dir.path().join(name), "").unwrap();
+    }
+    for path in ["a.r1cs", "b", "missing.r1cs"].map(|name| dir.path().join(name)) {
+        assert_eq!(Files::find(&path).r1cs, path);
+    }
+}
+
+#[test]
+fn a_recipe_with_no_active_slice_is_no_circuit() {
+    let mut recipe = Lowered::<Fr>::new(&Files::find(&FACTORS.r1cs), None).unwrap().cut(8, None).unwrap();
+    recipe.params["shape"]["active"] = 0.into();
+    assert!(Circom::<Fr>::new(&recipe).is_err());
+}
+
+#[test]
 fn a_batch_fits_only_the_cut_that_it_was_packed_for() {
     let other = setup::<Fr>(&FACTORS.r1cs, None, 7).unwrap();
     assert!(matches!(other.split(&pack(&FACTORS.witnesses[0]).unwrap()), Err(BatchError::OtherCircuit(_))));

@@ -5,14 +5,17 @@
 //! container   header   the count of inputs, u32   each one's length, u32   the public inputs   the inputs
 //! ```
 //!
-//! Numbers are big-endian, and a field element is a word of 32 bytes, as in SPEC.md.
+//! Numbers are big-endian, and a field element is a word of 32 bytes, as in SPEC.md. A circuit whose first slices
+//! can be proven before its batch ends may use the other container, that of [`StreamSplitter`].
 
 mod encoding;
+mod stream;
 
 use ark_ff::{BigInteger, PrimeField};
 use bytes::{BufMut, Bytes};
 
 pub use self::encoding::{Reader, WORD_BYTES, Word, from_word, malformed, to_word};
+pub use self::stream::{StreamSplitter, put_streamed_input};
 use crate::{BatchError, Shape, SliceId, Split};
 
 /// The length of the header.
@@ -59,6 +62,14 @@ impl Header {
             return Ok(reader);
         };
         Err(BatchError::OtherCircuit(difference))
+    }
+
+    /// Whether a batch that is still arriving has all of its header yet. It is an error if that cannot be this one.
+    pub fn has_arrived(&self, body: &[u8]) -> Result<bool, BatchError> {
+        if body.len() < HEADER_BYTES && body.iter().zip(MAGIC).all(|(byte, expected)| byte == expected) {
+            return Ok(false);
+        }
+        self.open(body).map(|_| true)
     }
 
     /// A batch in the plain container: the public inputs, and one input for each active slice.

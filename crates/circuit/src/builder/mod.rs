@@ -32,6 +32,7 @@ const DIVISIONS_SHARED_MAX: usize = 64;
 /// ```
 pub struct Builder<F> {
     template: Template<F>,
+    public_rows: usize,
     operations: Vec<Operation<F>>,
     gate_indices: HashMap<Gate<F>, u32>,
     label: String,
@@ -47,12 +48,12 @@ impl<F: PrimeField> Builder<F> {
     /// A builder with no rows.
     pub fn new() -> Self {
         let template = Template { gates: Vec::new(), rows: Vec::new(), variables: UNUSED + 1, labels: Vec::new() };
-        Builder { template, operations: Vec::new(), gate_indices: HashMap::new(), label: String::new() }
+        Builder { template, public_rows: 0, operations: Vec::new(), gate_indices: HashMap::new(), label: String::new() }
     }
 
-    /// The rows, and the way to their values.
+    /// The rows, and the way to their values. Each row's wires are [reordered](Template::rewire) for the prover's sake.
     pub fn finish(self) -> Program<F> {
-        Program::new(self.template, self.operations)
+        Program::new(self.template, self.public_rows, self.operations)
     }
 
     /// How many rows there are so far.
@@ -83,6 +84,7 @@ impl<F: PrimeField> Builder<F> {
         assert!(self.operations.is_empty(), "public inputs come before all other rows");
         let variable = self.input();
         self.push(Gate::ZERO.qa(1), [variable, UNUSED, UNUSED]);
+        self.public_rows += 1;
         variable
     }
 
@@ -110,19 +112,11 @@ impl<F: PrimeField> Builder<F> {
         assert!(gate.qc.is_zero(), "wire C is taken by the result");
         let c = self.input();
         let row = self.push(gate.qc(-F::ONE), [a, b, c]);
-        self.operations.push(Operation::SolveC { row });
+        match self.operations.last_mut() {
+            Some(Operation::SolveC { rows }) => rows.end += 1,
+            _ => self.operations.push(Operation::SolveC { rows: row..row + 1 }),
+        }
         c
-    }
-
-    /// `qb·b + qb5·b^5 + qc·c + qk`, on wire A. One row.
-    ///
-    /// The prover pays for each distinct variable in a wire's column, so it helps to keep a variable on one wire.
-    pub fn compute_on_a(&mut self, gate: Gate<F>, b: Variable, c: Variable) -> Variable {
-        assert!([gate.qa, gate.qa5, gate.qm] == [F::ZERO; 3], "wire A is taken by the result");
-        let a = self.input();
-        let row = self.push(gate.qa(-F::ONE), [a, b, c]);
-        self.operations.push(Operation::SolveLinearA { row });
-        a
     }
 
     /// The `a` for which a plain `gate` holds: the way to divide. One row.

@@ -1,41 +1,87 @@
-//! Who may ask what: the role that each request needs, and the list of tokens as it changes.
+//! Who may ask what: the role and the queue that each request needs, and the list of tokens as it changes.
 
 use std::path::PathBuf;
 use std::time::Duration;
 
-use axum::http::{Method, Request, StatusCode, header};
+use axum::http::{HeaderMap, HeaderValue, Method, Request, StatusCode, header};
 use tokio::sync::watch;
 use tracing::{info, warn};
+use tutti_ledger::{DEFAULT_QUEUE, QueueName};
 use tutti_net::credentials::{self, Grant, TokenRole, Tokens};
 
 use crate::problem::Problem;
 
 /// How often the list is read again, so that a token is added or removed with no restart.
 const RELOAD_PERIOD: Duration = Duration::from_secs(1);
+/// On a forwarded request, names the coordinator that the client asked.
+const VIA: &str = "tutti-via";
+/// On a forwarded request, names the queue that the client's token is for, or is `*` if that is for all.
+const SCOPE: &str = "tutti-scope";
 
-/// Refuses a request that needs more than `role`, which is `None` for a caller with no valid token.
-pub(super) fn authorize(role: Option<TokenRole>, method: &Method, path: &str) -> Result<(), Problem> {
-    match (role, role_needed(method, path)) {
-        (None, Some(_)) => Err(Problem::new(
-            StatusCode::UNAUTHORIZED,
-            "send one of the cluster's tokens as `Authorization: Bearer TOKEN`",
-        )),
-        (Some(role), Some(needed)) if role < needed => {
-            let detail = format!("this token has the role `{role}`; use one with the role `{needed}`");
-            Err(Problem::new(StatusCode::FORBIDDEN, detail))
-        }
-        _ => Ok(()),
+/// Who is asking.
+#[derive(Clone, Debug)]
+pub(super) struct Caller {
+    pub role: TokenRole,
+    /// The queue that its token is for, or `None` if that is for all. An answer about the fleet leaves the others out.
+    pub scope: Option<QueueName>,
+    /// The standby that has forwarded the request, if one has.
+    pub via: Option<String>,
+}
+
+impl Caller {
+    /// The client of a request that another coordinator has checked and forwarded.
+    pub fn forwarded(headers: &HeaderMap) -> Caller {
+        // With no header, the scope is a name that no queue has.
+        let text = |name| String::from_utf8_lossy(headers.get(name).map_or(b"", HeaderValue::as_bytes));
+        let scope = (text(SCOPE) != "*").then(|| text(SCOPE).into());
+        Caller { role: TokenRole::Admin, scope, via: Some(text(VIA).into()) }
+    }
+
+    /// The headers that [`Caller::forwarded`] reads.
+    pub fn headers(&self, standby: &str) -> [(&'static str, HeaderValue); 2] {
+        let value = |text: &str| HeaderValue::from_bytes(text.as_bytes()).unwrap_or(HeaderValue::from_static(""));
+        [(VIA, value(standby)), (SCOPE, value(self.scope.as_deref().unwrap_or("*")))]
+    }
+
+    pub fn sees(&self, queue: &str) -> bool {
+        self.scope.as_deref().is_none_or(|own| own == queue)
     }
 }
 
-/// A request that may change something needs an admin, unless it is named here. So a new route is closed by default.
-fn role_needed(method: &Method, path: &str) -> Option<TokenRole> {
-    let segments: Vec<_> = path.strip_prefix("/v1")?.split('/').collect();
-    Some(match (method, &segments[..]) {
-        (&Method::GET | &Method::HEAD, _) => TokenRole::Read,
-        (&Method::POST, ["", "batches"] | ["", "batches", _, "cancel"]) => TokenRole::Submit,
-        _ => TokenRole::Admin,
+/// The queue that a path under `/v1` names, if it names one, and the segments that follow.
+pub(super) fn split_path(path: &str) -> Option<(Option<&str>, Vec<&str>)> {
+    let segments: Vec<_> = path.strip_prefix("/v1")?.split('/').skip(1).collect();
+    Some(match &segments[..] {
+        ["queues", queue, rest @ ..] => (Some(*queue), rest.to_vec()),
+        _ => (None, segments),
     })
+}
+
+/// Refuses a request that the caller may not make. `caller` is `None` if it has no valid token.
+///
+/// A request that may change something needs an admin of the whole fleet, unless it is named here. So a new route is
+/// closed by default.
+pub(super) fn authorize(caller: Option<&Caller>, method: &Method, path: &str) -> Result<(), Problem> {
+    let Some((named, segments)) = split_path(path) else { return Ok(()) };
+    let Some(caller @ Caller { role, scope, .. }) = caller else {
+        let detail = "send one of the cluster's tokens as `Authorization: Bearer TOKEN`";
+        return Err(Problem::new(StatusCode::UNAUTHORIZED, detail));
+    };
+    let is_in_scope = caller.sees(named.unwrap_or(DEFAULT_QUEUE));
+    let (needed, is_in_scope) = match (method, &segments[..]) {
+        (&Method::GET | &Method::HEAD, ["cluster" | "queues"]) if named.is_none() => (TokenRole::Read, true),
+        (&Method::GET | &Method::HEAD, _) => (TokenRole::Read, is_in_scope),
+        (&Method::POST, ["batches"] | ["batches", _, "cancel"]) => (TokenRole::Submit, is_in_scope),
+        // Adding is left to the fleet's admin, since the folder could hold another queue's keys.
+        (&Method::POST, ["keys", _, "switch" | "remove"]) => (TokenRole::Admin, is_in_scope),
+        _ => (TokenRole::Admin, scope.is_none()),
+    };
+    let detail = match scope {
+        _ if *role < needed => format!("this token has the role `{role}`; use one with the role `{needed}`"),
+        Some(own) if !is_in_scope => format!("this token is only for the queue `{own}`, under /v1/queues/{own}/"),
+        _ => return Ok(()),
+    };
+    Err(Problem::new(StatusCode::FORBIDDEN, detail))
 }
 
 /// What the token in a request grants, if it has one that is listed.
@@ -45,18 +91,18 @@ pub(super) fn grant<B>(request: &Request<B>, tokens: &Tokens) -> Option<Grant> {
 }
 
 /// Reads the tokens in the credentials now, and again whenever they change. A list that cannot be read changes nothing.
-pub(crate) fn watch_tokens(dir: PathBuf) -> Result<watch::Receiver<Tokens>, credentials::Error> {
+pub(super) fn watch_tokens(dir: PathBuf) -> Result<watch::Receiver<Tokens>, credentials::Error> {
     let (sender, receiver) = watch::channel(Tokens::load(&dir)?);
     tokio::spawn(async move {
-        let mut has_warned = !Tokens::has_list(&dir); // Old credentials have none, and that is no trouble.
+        let mut has_warned = false;
         loop {
             tokio::time::sleep(RELOAD_PERIOD).await;
             let dir = dir.clone();
-            let Ok(loaded) = tokio::task::spawn_blocking(move || Tokens::load_list(&dir)).await else { return };
+            let Ok(loaded) = tokio::task::spawn_blocking(move || Tokens::load(&dir)).await else { return };
             let has_failed = loaded.is_err();
             match loaded {
                 Ok(tokens) if tokens != *sender.borrow() => {
-                    info!(tokens = ?tokens.roles().collect::<Vec<_>>(), "the list of tokens has changed");
+                    info!(tokens = ?Vec::from_iter(tokens.grants().map(|(name, grant)| (name, grant.role, &grant.queue))), "the list of tokens has changed");
                     sender.send_replace(tokens);
                 }
                 Err(error) if !has_warned => warn!("keeping the tokens as they were: {error}"),

@@ -1,25 +1,31 @@
 //! HTTP connections: TLS, the token, and keeping strangers from costing anything.
 
-use std::sync::{Arc, Mutex};
+use std::convert::Infallible;
+use std::sync::Arc;
 use std::time::Duration;
 
+use anyhow::Context;
 use axum::Router;
 use axum::body::Body;
 use axum::http::{Request, StatusCode};
 use axum::response::{IntoResponse, Response};
 use hyper::body::Incoming;
 use hyper_util::rt::{TokioIo, TokioTimer};
+use parking_lot::Mutex;
 use tokio::io::{AsyncRead, AsyncWrite};
-use tokio::net::TcpListener;
-use tokio::sync::{Semaphore, watch};
+use tokio::sync::Semaphore;
 use tokio::time::{sleep, timeout};
-use tokio_rustls::{TlsAcceptor, rustls::ServerConfig};
+use tokio_rustls::TlsAcceptor;
 use tower::ServiceExt;
-use tutti_net::Lobby;
-use tutti_net::credentials::{TokenRole, Tokens};
+use tracing::warn;
+use tutti_net::{Lobby, credentials};
 
-use super::{access, cross_origin};
+use super::access::{self, Caller};
+use crate::node::Node;
 
+/// A coordinator that takes longer than this to start opens its port, to tell clients why. Until then the kernel refuses
+/// their connections, and they try another coordinator at once.
+const SILENT_START_MAX: Duration = Duration::from_secs(5);
 /// How long a connection may sit without a whole request's head.
 const IDLE_TIME_MAX: Duration = Duration::from_secs(120);
 const BUFFER_BYTES_MAX: usize = 256 << 10;
@@ -44,13 +50,16 @@ impl IntoResponse for HangUp {
 }
 
 /// Serves clients.
-pub(crate) async fn serve(
-    routes: Router,
-    listener: TcpListener,
-    tokens: watch::Receiver<Tokens>,
-    tls: Option<Arc<ServerConfig>>,
-) {
-    let tls = tls.map(TlsAcceptor::from);
+pub(crate) async fn serve(node: Arc<Node>, routes: Router) -> anyhow::Result<Infallible> {
+    let options = &node.options;
+    let tokens = access::watch_tokens(options.credentials.clone())?;
+    let tls = options.api_tls.then(|| credentials::api_tls(&options.credentials, options.api_names()));
+    let tls = tls.transpose()?.map(TlsAcceptor::from);
+    if tls.is_none() && !options.api.ip().is_loopback() {
+        warn!("the API is plain HTTP, so the token can be read on the network; give --api-tls");
+    }
+    let _ = timeout(SILENT_START_MAX, node.started.subscribe().wait_for(|&has_started| has_started)).await;
+    let listener = tutti_net::listen(options.api).with_context(|| format!("cannot listen on {}", options.api))?;
     let mut lobby = Lobby::new(listener, 0);
     loop {
         let (stream, _, ticket) = lobby.next().await;
@@ -58,25 +67,29 @@ pub(crate) async fn serve(
         tokio::spawn(async move {
             let _ = stream.set_nodelay(true);
             let last_grant = Mutex::new(None);
-            let last_grant = || last_grant.lock().expect("no holder of the lock panics");
-            let role_of = |request: &_| {
+            let caller_of = |request: &_| {
                 let grant = access::grant(request, &tokens.borrow());
-                *last_grant() = grant;
-                grant.inspect(|_| ticket.leave()).map(|grant| grant.role)
+                last_grant.lock().clone_from(&grant);
+                grant.inspect(|_| ticket.leave()).map(|grant| Caller {
+                    role: grant.role,
+                    scope: grant.queue,
+                    via: None,
+                })
             };
             let session = async {
                 match tls {
-                    None => speak_http(stream, routes, role_of).await,
+                    None => speak_http(stream, routes, caller_of).await,
                     Some(tls) => {
                         if let Ok(Ok(stream)) = timeout(IDLE_TIME_MAX, tls.accept(stream)).await {
-                            speak_http(stream, routes, role_of).await;
+                            speak_http(stream, routes, caller_of).await;
                         }
                     }
                 }
             };
             // A stream or a long wait must not outlive the token that opened it.
             let mut changes = tokens.clone();
-            let removed = changes.wait_for(|tokens| last_grant().is_some_and(|grant| !tokens.contains(grant)));
+            let removed =
+                changes.wait_for(|tokens| last_grant.lock().as_ref().is_some_and(|grant| !tokens.contains(grant)));
             tokio::select! {
                 _ = ticket.unless_evicted(session) => {}
                 _ = removed => {}
@@ -87,32 +100,23 @@ pub(crate) async fn serve(
 
 /// Serves another coordinator, which has checked its client's token already.
 pub(crate) async fn serve_standby(stream: impl AsyncRead + AsyncWrite + Unpin, routes: Router) {
-    speak_http(stream, routes, |_| Some(TokenRole::Admin)).await;
+    speak_http(stream, routes, |request| Some(Caller::forwarded(request.headers()))).await;
 }
 
 async fn speak_http(
     mut stream: impl AsyncRead + AsyncWrite + Unpin,
     routes: Router,
-    role_of: impl Fn(&Request<Incoming>) -> Option<TokenRole>,
+    caller_of: impl Fn(&Request<Incoming>) -> Option<Caller>,
 ) {
-    let service = hyper::service::service_fn(|request| {
-        let role = role_of(&request);
+    let service = hyper::service::service_fn(|mut request| {
+        let caller = caller_of(&request);
         let routes = routes.clone();
         async move {
-            if role.is_none() {
-                delay_stranger().await;
+            match caller {
+                Some(caller) => _ = request.extensions_mut().insert(caller),
+                None => delay_stranger().await,
             }
-            if let Some(response) = cross_origin::preflight(&request) {
-                return Ok(response);
-            }
-            let is_shared = cross_origin::is_shared(&request);
-            let Ok(mut response) = match access::authorize(role, request.method(), request.uri().path()) {
-                Ok(()) => routes.oneshot(request.map(Body::new)).await,
-                Err(problem) => Ok(problem.into_response()),
-            };
-            if is_shared {
-                cross_origin::share(&mut response);
-            }
+            let Ok(response) = routes.oneshot(request.map(Body::new)).await;
             if response.extensions().get::<HangUp>().is_some() { Err("hung up") } else { Ok(response) }
         }
     });

@@ -23,6 +23,7 @@ const FILES: &[(&str, &str, &str)] = &[
     asset!("batches.js", "text/javascript"),
     asset!("control.js", "text/javascript"),
     asset!("page.js", "text/javascript"),
+    asset!("queues.js", "text/javascript"),
     asset!("slices.js", "text/javascript"),
     asset!("summary.js", "text/javascript"),
     asset!("timeline.js", "text/javascript"),

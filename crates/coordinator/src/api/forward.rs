@@ -4,30 +4,23 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use axum::body::Body;
-use axum::extract::{Request, State};
-use axum::http::{self, HeaderValue, StatusCode};
+use axum::extract::Request;
+use axum::http::{self, StatusCode};
 use axum::middleware::Next;
 use axum::response::Response;
-use bytes::Bytes;
-use http_body_util::Full;
 use hyper_util::rt::TokioIo;
 use tokio::time::{sleep, timeout};
 use tutti_ledger::LeaderRecord;
 
+use super::call::{Answer, Call};
 use crate::leader::Leader;
 use crate::node::Node;
 use crate::problem::Problem;
 
-/// Names the coordinator that the client asked.
-pub(super) const VIA: &str = "tutti-via";
 /// How long a request waits for there to be a leader. A change of leader takes less, so clients do not notice one.
 pub(super) const LEADER_WAIT_MAX: Duration = Duration::from_secs(4);
 pub(super) const POLL_PERIOD: Duration = Duration::from_millis(100);
 const ANSWER_BYTES_MAX: usize = 64 << 20;
-
-/// Marks a request that a standby has forwarded.
-#[derive(Clone, Copy)]
-pub(super) struct Forwarded;
 
 /// Who leads, as the ledger has just said.
 pub(super) enum Route {
@@ -60,22 +53,15 @@ pub(super) fn no_leader() -> Problem {
     Problem::no_answer(
         "no leader answers; check that the coordinators can reach each other, and run `tutti ledger status`",
     )
+    .public()
 }
 
 /// Middleware for requests that only the leader can answer, have no body, and are safe to repeat.
-pub(super) async fn to_leader(
-    State(node): State<Arc<Node>>,
-    request: Request,
-    next: Next,
-) -> Result<Response, Problem> {
-    let (mut head, _) = request.into_parts();
-    let is_forwarded = head.extensions.get::<Forwarded>().is_some();
-    if !is_forwarded {
-        head.headers.remove(VIA);
-    }
+pub(super) async fn to_leader(call: Call, _: Request, next: Next) -> Answer<Response> {
+    let (node, mut head) = (&call.node, call.head.clone());
     let answer = async {
         loop {
-            match node.reads.in_turn(route(&node)).await? {
+            match node.reads.in_turn(route(node)).await? {
                 Some(Route::Here(leader)) => {
                     let epoch = leader.term.epoch();
                     head.extensions.insert(leader);
@@ -84,15 +70,15 @@ pub(super) async fn to_leader(
                         return Ok(response);
                     }
                     // A leader that was paused meanwhile may have read its successor's work, and shown it as its own.
-                    let now = node.reads.in_turn(route(&node)).await?;
+                    let now = node.reads.in_turn(route(node)).await?;
                     if matches!(now, Some(Route::Here(leader)) if leader.term.epoch() == epoch) {
                         return Ok(response);
                     }
                 }
-                _ if is_forwarded => return Err(misdirected()),
+                _ if call.caller.via.is_some() => return Err(misdirected()),
                 Some(Route::There(leader)) => {
                     let request = http::Request::builder().method(&head.method).uri(&head.uri);
-                    if let Ok(response) = ask(&node, &leader, request, Bytes::new()).await {
+                    if let Ok(response) = ask(&call, &leader, request, Body::empty()).await {
                         return Ok(response);
                     }
                 }
@@ -106,13 +92,15 @@ pub(super) async fn to_leader(
 
 /// Sends a request to `leader`, and gives up as soon as the ledger says that it has been replaced.
 pub(super) async fn ask(
-    node: &Node,
+    Call { node, caller, .. }: &Call,
     leader: &LeaderRecord,
     request: http::request::Builder,
-    body: Bytes,
+    body: Body,
 ) -> Result<Response, Unanswered> {
-    let via = HeaderValue::from_bytes(node.name.as_bytes()).unwrap_or(HeaderValue::from_static("standby"));
-    let request = request.header(VIA, via).body(Full::new(body)).map_err(|_| Unanswered::Undelivered)?;
+    let mut request = request.body(body).map_err(|_| Unanswered::Undelivered)?;
+    for (name, value) in caller.headers(&node.name) {
+        request.headers_mut().insert(name, value);
+    }
     let mut failure = Unanswered::Undelivered;
     let exchange = async {
         let stream = node.connector.connect(&leader.address).await?;

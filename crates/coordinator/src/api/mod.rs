@@ -1,74 +1,88 @@
 //! The HTTP API, as docs/openapi.yaml describes it.
 
 mod access;
+mod call;
 mod cancel;
-mod check_in;
-mod cluster;
 mod connection;
-mod cross_origin;
 mod dashboard;
 mod forward;
+mod gate;
 mod keys;
+mod metrics;
 mod outcomes;
-mod readiness;
-mod revoke;
-mod scrapes;
+mod queues;
+mod status;
 mod submit;
+mod workers;
 
 use std::sync::Arc;
+use std::time::Duration;
 
-use axum::http::{StatusCode, header};
-use axum::routing::{get, post};
-use axum::{Extension, Router, middleware};
+use axum::http::request::Parts;
+use axum::http::{HeaderValue, StatusCode, header};
+use axum::routing::{get, post, put};
+use axum::{Router, middleware};
+use tower_http::cors::{AllowOrigin, CorsLayer};
 
-pub(crate) use self::access::watch_tokens;
-pub(crate) use self::check_in::check_in;
 pub(crate) use self::connection::{serve, serve_standby};
-pub(crate) use self::readiness::routes_while_starting;
 use crate::node::Node;
 use crate::problem::Problem;
 
 const OPENAPI: &str = include_str!("../../openapi.yaml");
 
-/// Every route. The token's role has been checked before a request gets here.
 pub(crate) fn routes(node: Arc<Node>) -> Router {
-    let of_the_leader = Router::new()
-        .route("/v1/status", get(cluster::status))
-        .route("/v1/cluster", get(cluster::snapshot))
-        .route("/v1/batches/{id}/timeline", get(cluster::timeline))
-        .route("/v1/batches/{id}/cancel", post(cancel::cancel))
-        .route("/v1/workers/{name}/drain", post(cluster::drain))
-        .route("/v1/workers/{name}/revoke", post(revoke::revoke))
-        .route("/v1/keys", get(keys::list))
-        .route("/v1/keys/{name}/add", post(keys::add))
-        .route("/v1/keys/{name}/switch", post(keys::switch))
-        .route("/v1/keys/{name}/remove", post(keys::remove))
-        .route_layer(middleware::from_fn_with_state(node.clone(), forward::to_leader));
     Router::new()
-        .route("/v1/batches", post(submit::submit))
-        .route("/v1/batches/{id}", get(outcomes::batch))
-        .route("/v1/outcomes", get(outcomes::list))
-        .route("/v1/outcomes/stream", get(outcomes::stream))
-        .route("/v1/key", get(keys::verifying_key))
-        .merge(of_the_leader)
-        .merge(routes_that_need_no_ledger())
-        .route("/readyz", get(readiness::readyz))
-        .fallback(Problem::new(StatusCode::NOT_FOUND, "there is no such route; /openapi.yaml lists them"))
+        .route("/v1/cluster", get(status::snapshot))
+        .route("/v1/workers/{name}/drain", post(workers::drain))
+        .route("/v1/workers/{name}/revoke", post(workers::revoke))
+        .route("/v1/queues", get(queues::list))
+        .route("/v1/queues/{queue}", put(queues::add).patch(queues::set).delete(queues::remove))
+        // Only the leader can answer the routes above this line.
+        .route_layer(middleware::from_fn_with_state(node.clone(), forward::to_leader))
+        .merge(routes_of_a_queue("/v1", &node))
+        .merge(routes_of_a_queue("/v1/queues/{queue}", &node))
+        .merge(dashboard::routes())
+        .route("/metrics", get(metrics::metrics))
+        .route("/healthz", get("ok\n"))
+        .route("/readyz", get(gate::readyz))
+        .route("/openapi.yaml", get(([(header::CONTENT_TYPE, "application/yaml")], OPENAPI)))
+        .fallback(Problem::not_found("there is no such route; /openapi.yaml lists them"))
         .method_not_allowed_fallback(Problem::new(StatusCode::METHOD_NOT_ALLOWED, "/openapi.yaml lists the methods"))
-        .layer(middleware::map_response_with_state(node.clone(), readiness::explain))
+        // A layer covers only what is above it, and this one checks the token.
+        .layer(middleware::from_fn_with_state(node.clone(), gate::pass))
+        .layer(cross_origin_reads())
         .with_state(node)
 }
 
-/// These answer even while the coordinator is starting.
-fn routes_that_need_no_ledger() -> Router<Arc<Node>> {
-    dashboard::routes()
-        .route("/metrics", get(scrapes::metrics))
-        .route("/healthz", get("ok\n"))
-        .route("/openapi.yaml", get(([(header::CONTENT_TYPE, "application/yaml")], OPENAPI)))
+/// The routes that each queue has under its own prefix. Those directly under `/v1` are for the queue `default`.
+fn routes_of_a_queue(prefix: &str, node: &Arc<Node>) -> Router<Arc<Node>> {
+    let at = |path: &str| format!("{prefix}{path}");
+    Router::new()
+        .route(&at("/status"), get(status::status))
+        .route(&at("/batches/{id}/timeline"), get(status::timeline))
+        .route(&at("/batches/{id}/cancel"), post(cancel::cancel))
+        .route(&at("/keys"), get(keys::list))
+        .route(&at("/keys/{name}/add"), post(keys::add))
+        .route(&at("/keys/{name}/switch"), post(keys::switch))
+        .route(&at("/keys/{name}/remove"), post(keys::remove))
+        // Only the leader can answer the routes above this line.
+        .route_layer(middleware::from_fn_with_state(node.clone(), forward::to_leader))
+        .route(&at("/batches"), post(submit::submit))
+        .route(&at("/batches/{id}"), get(outcomes::batch))
+        .route(&at("/batches/{id}/receipt"), get(outcomes::receipt))
+        .route(&at("/outcomes"), get(outcomes::list))
+        .route(&at("/outcomes/stream"), get(outcomes::stream))
+        .route(&at("/key"), get(keys::verifying_key))
 }
 
-/// The routes as a standby reaches them. What it forwards goes no further.
-pub(crate) fn forwarded_routes(node: Arc<Node>) -> Router {
-    let check_in = post(check_in::answer).with_state(node.clone());
-    routes(node).route(check_in::PATH, check_in).layer(Extension(forward::Forwarded))
+/// Lets a page of any origin read `/v1`, so that a dashboard from one coordinator can go on reading from another. That
+/// is safe because a browser never adds the token by itself, as it would a cookie. The routes that need no token are
+/// not shared, or any web page could read `/metrics`.
+fn cross_origin_reads() -> CorsLayer {
+    let is_read = |_: &HeaderValue, head: &Parts| {
+        let asked_for = head.headers.get(header::ACCESS_CONTROL_REQUEST_METHOD);
+        asked_for.map_or(head.method == "GET", |method| method == "GET") && head.uri.path().starts_with("/v1/")
+    };
+    let layer = CorsLayer::new().allow_origin(AllowOrigin::predicate(is_read));
+    layer.allow_headers([header::AUTHORIZATION]).max_age(Duration::from_secs(3600))
 }

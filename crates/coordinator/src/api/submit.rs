@@ -1,5 +1,8 @@
 //! `POST /v1/batches`.
 //!
+//! The body is passed on as it comes, to the leader, and from its start to the next leader if that one is lost. Nothing
+//! is saved before its end.
+//!
 //! An answer is always true: 202 means saved, and a refusal means that this request saved nothing. If the leader is
 //! lost during the write, the upload is *in doubt*: it may or may not be saved. It is then sent to the next leader
 //! under the same idempotency key, which finds it or saves it. If no leader answers in time, the connection is closed
@@ -9,26 +12,33 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use axum::Json;
-use axum::extract::{Query, Request, State};
+use axum::body::{Body, HttpBody};
 use axum::http::{self, HeaderMap, StatusCode};
 use axum::response::{IntoResponse, Response};
+use futures::TryStreamExt;
 use serde::Deserialize;
-use tokio::time::{sleep, timeout};
+use tokio::sync::watch;
+use tokio::time::sleep;
 use tutti_api::Acknowledgement;
-use tutti_ledger::{Accepted, BatchId, Digest};
+use tutti_ledger::{Accepted, BatchId, DEFAULT_QUEUE, Digest, LeaderRecord, request_digest};
 
+use super::call::{Answer, Call};
 use super::connection::HangUp;
-use super::forward::{self, Forwarded, LEADER_WAIT_MAX, POLL_PERIOD, Route, Unanswered};
-use crate::leader::{Leader, NotSaved, Upload};
+use super::forward::{self, LEADER_WAIT_MAX, POLL_PERIOD, Route, Unanswered};
+use crate::leader::{Leader, NotSaved};
 use crate::node::Node;
 use crate::problem::Problem;
+use crate::upload::{Received, Upload};
 
 const IDEMPOTENCY_KEY: &str = "idempotency-key";
 /// Names the term for which a standby has forwarded an upload.
 const EPOCH: &str = "tutti-epoch";
+/// For how many milliseconds a standby has had the upload that it forwards.
+const AGE: &str = "tutti-age";
 const KEY_BYTES_MAX: usize = 255;
 /// How long an upload that may or may not have been saved waits for a leader that can tell.
 const DOUBT_TIME_MAX: Duration = Duration::from_secs(15);
+/// How long after its seal a forwarded upload waits for the leader's answer.
 const FORWARD_TIME_MAX: Duration = Duration::from_secs(60);
 
 #[derive(Deserialize)]
@@ -37,67 +47,97 @@ struct Options {
     rewind: bool,
 }
 
-pub(super) async fn submit(State(node): State<Arc<Node>>, request: Request) -> Response {
-    let is_forwarded = request.extensions().get::<Forwarded>().is_some();
-    let response = receive(&node, request, is_forwarded).await.into_response();
-    if !is_forwarded && !response.status().is_success() {
-        node.metrics.refused(response.status().as_u16());
+pub(super) async fn submit(call: Call, body: Body) -> Response {
+    let response = receive(&call, body).await.into_response();
+    let Call { node, caller, queue, .. } = call;
+    if caller.via.is_none() && !response.status().is_success() && node.uploads.of(&queue).is_some() {
+        node.metrics.refused(&queue, response.status().as_u16());
     }
     response
 }
 
-async fn receive(node: &Node, request: Request, is_forwarded: bool) -> Result<Response, Problem> {
-    let began = Instant::now();
-    let (head, body) = request.into_parts();
-    let key = idempotency_key(&head.headers)?;
-    let Query(Options { rewind }) = Query::try_from_uri(&head.uri)?;
-    if !node.uploads.surely_fits(&body) {
-        node.reads.in_turn(node.key_sets()).await?; // Keys for larger batches may have been added a moment ago.
+async fn receive(call @ Call { node, .. }: &Call, body: Body) -> Answer<Response> {
+    let (began, queue, length) = (began_at(call), call.queue.clone(), body.size_hint().exact());
+    // A coordinator that is shutting down waits for this token. A body of known length ends soon, so it holds one from
+    // the start. Any other takes one at its seal, below.
+    let _whole = length.map(|_| node.uploads.near_answer.token());
+    let key = idempotency_key(&call.head.headers)?;
+    let Options { rewind } = call.query()?;
+    if node.uploads.of(&queue).is_none_or(|uploads| !uploads.surely_fits(length)) {
+        // The queue, or keys for larger batches, may be a moment old.
+        node.uploads.allow_for(&node.reads.in_turn(node.ledger.queue(&queue)).await?);
     }
-    node.uploads.declared_bytes(&body)?;
+    let uploads = node.uploads.of(&queue).ok_or(tutti_ledger::Error::NoSuchQueue(queue.clone()))?;
     // An upload that repeats a saved one gets its id whatever state the cluster is in. It needs neither the leader nor
     // room in memory.
     if let Some(key) = &key
-        && let Some((id, digest)) = node.ledger.find(key).await?
+        && let Some((id, digest)) = node.ledger.find(&queue, key).await?
     {
-        return answer_repeat(id, digest, node.uploads.stream(body, |_| ()).await?);
+        return answer_repeat(&queue, id, digest, request_digest(uploads.digest(body).await?, rewind));
     }
-    let (body, digest, memory_permit) = node.uploads.read(body).await?;
+    let room = Arc::new(uploads.room_for(length).await?);
+    let (sender, received) = watch::channel(Received::default());
     let idempotency_key = key.unwrap_or_else(|| format!("tutti-{:032x}", rand::random::<u128>()));
-    let upload = Upload { idempotency_key, body, digest, rewind, began, memory_permit: memory_permit.into() };
-    if is_forwarded { save_forwarded(node, &upload, &head.headers).await } else { send_to_leader(node, &upload).await }
+    let upload = Upload { queue, idempotency_key, rewind, began, length, received, _room: room.clone() };
+    // The body is read while it is passed on. Reading never finishes, so only an answer ends the `select!`.
+    let receive = async {
+        uploads.receive(body, &room, &sender).await;
+        let _sealed = node.uploads.near_answer.token();
+        std::future::pending().await
+    };
+    tokio::select! {
+        never = receive => never,
+        answer = save_forwarded(call, &upload), if call.caller.via.is_some() => answer,
+        answer = send_to_leader(call, &upload), if call.caller.via.is_none() => answer,
+    }
 }
 
 /// Sends an upload to the leader, which may be this coordinator, and to the next leader if that one is lost.
-async fn send_to_leader(node: &Node, upload: &Upload) -> Result<Response, Problem> {
+async fn send_to_leader(call @ Call { node, .. }: &Call, upload: &Upload) -> Answer<Response> {
     // The last epoch that may have saved the upload. Only an id, or a later epoch's refusal, ends the doubt.
     let mut doubt: Option<u64> = None;
-    let mut deadline = Instant::now() + LEADER_WAIT_MAX;
+    // An open upload waits for a leader for as long as it stays open.
+    let mut deadline = None;
     loop {
         let (epoch, answer) = match forward::route(node).await {
             Ok(Some(Route::Here(leader))) => (leader.term.epoch(), save(node, &leader, upload).await),
-            Ok(Some(Route::There(leader))) => {
-                let request = http::Request::post(format!("/v1/batches?rewind={}", upload.rewind));
-                let request = request.header(IDEMPOTENCY_KEY, &upload.idempotency_key).header(EPOCH, leader.epoch);
-                let answer = timeout(FORWARD_TIME_MAX, forward::ask(node, &leader, request, upload.body.clone())).await;
-                (leader.epoch, answer.unwrap_or(Err(Unanswered::InDoubt)))
-            }
+            Ok(Some(Route::There(leader))) => (leader.epoch, pass_on(call, &leader, upload).await),
             Err(error @ tutti_ledger::Error::WentBack(_)) if doubt.is_none() => return Err(error.into()),
             _ => (0, Err(Unanswered::Undelivered)),
         };
+        let seal = upload.end().transpose()?;
         match answer {
             Ok(answer) if doubt.is_none_or(|doubt| ends_doubt(&answer, epoch > doubt)) => return Ok(answer),
-            Err(Unanswered::InDoubt) => {
+            Err(Unanswered::InDoubt) if seal.is_some() => {
                 if doubt.replace(epoch).is_none() {
-                    deadline = Instant::now() + DOUBT_TIME_MAX;
+                    deadline = Some(Instant::now() + DOUBT_TIME_MAX);
                 }
             }
-            Ok(_) | Err(Unanswered::Undelivered) => {}
+            Ok(_) | Err(_) => deadline = deadline.or(seal.map(|seal| seal.at + LEADER_WAIT_MAX)),
         }
-        if Instant::now() >= deadline {
+        if deadline.is_some_and(|deadline| Instant::now() >= deadline) {
             return doubt.map(|_| HangUp.into_response()).ok_or_else(forward::no_leader);
         }
         sleep(POLL_PERIOD).await;
+    }
+}
+
+async fn pass_on(call: &Call, leader: &LeaderRecord, upload: &Upload) -> Result<Response, Unanswered> {
+    let mut request = http::Request::post(format!("/v1/queues/{}/batches?rewind={}", upload.queue, upload.rewind));
+    request = request.header(IDEMPOTENCY_KEY, &upload.idempotency_key).header(EPOCH, leader.epoch);
+    request = request.header(AGE, upload.began.elapsed().as_millis() as u64);
+    if let Some(length) = upload.length {
+        request = request.header(http::header::CONTENT_LENGTH, length);
+    }
+    let overdue = async {
+        if upload.sealed().await.is_ok() {
+            sleep(FORWARD_TIME_MAX).await;
+        }
+    };
+    let body = Body::from_stream(upload.pieces().map_err(|_| "the upload broke off"));
+    tokio::select! {
+        answer = forward::ask(call, leader, request, body) => answer,
+        () = overdue => Err(Unanswered::InDoubt),
     }
 }
 
@@ -109,9 +149,9 @@ fn ends_doubt(answer: &Response, is_later_epoch: bool) -> bool {
 
 /// Saves an upload only in the term that the standby meant. Otherwise a delayed copy could be saved by a later term
 /// that has already refused the upload, after the client was told that nothing was saved.
-async fn save_forwarded(node: &Node, upload: &Upload, headers: &HeaderMap) -> Result<Response, Problem> {
+async fn save_forwarded(Call { node, head, .. }: &Call, upload: &Upload) -> Answer<Response> {
     match forward::route(node).await {
-        Ok(Some(Route::Here(leader))) if headers.get(EPOCH) == Some(&leader.term.epoch().into()) => {
+        Ok(Some(Route::Here(leader))) if head.headers.get(EPOCH) == Some(&leader.term.epoch().into()) => {
             Ok(save(node, &leader, upload).await.unwrap_or_else(|_| HangUp.into_response()))
         }
         _ => Err(forward::misdirected()),
@@ -120,39 +160,60 @@ async fn save_forwarded(node: &Node, upload: &Upload, headers: &HeaderMap) -> Re
 
 async fn save(node: &Node, leader: &Arc<Leader>, upload: &Upload) -> Result<Response, Unanswered> {
     // The idempotency key is looked up again here, because an earlier term could have saved it until this term began.
-    let answer = match node.ledger.find(&upload.idempotency_key).await {
-        Err(error) => Err(error.into()),
-        Ok(Some((id, digest))) => answer_repeat(id, digest, upload.digest),
-        Ok(None) => match leader.submit(upload.clone()).await {
-            Ok(Accepted::New(id) | Accepted::Repeat(id)) => Ok(acknowledge(id)),
-            Ok(Accepted::Conflict) => Err(conflict()),
-            Err(NotSaved::Refused(refused)) => Err(refused.into()),
-            Err(NotSaved::Invalid(error)) => Err(error.into()),
-            Err(NotSaved::KeysUnopened(error)) => Err(error.into()),
-            Err(NotSaved::Ledger(tutti_ledger::Error::Deposed)) => return Err(Unanswered::InDoubt),
-            Err(NotSaved::Ledger(error)) => Err(error.into()),
-        },
+    if let Some(answer) = answer_if_saved(node, upload).await.transpose() {
+        return Ok(answer.into_response());
+    }
+    let refusal: Problem = match leader.submit(upload.clone()).await {
+        Ok(Accepted::New(id) | Accepted::Repeat(id)) => return Ok(acknowledge(&upload.queue, id)),
+        Ok(Accepted::Conflict) => return Ok(conflict().into_response()),
+        Err(NotSaved::Unsealed(problem)) => return Ok(problem.into_response()),
+        Err(NotSaved::Ledger(tutti_ledger::Error::Deposed)) => return Err(Unanswered::InDoubt),
+        Err(NotSaved::Refused(problem)) => problem,
+        Err(NotSaved::Invalid(error)) => error.into(),
+        Err(NotSaved::Ledger(error)) => error.into(),
     };
-    Ok(answer.into_response())
+    // Another copy of the upload may have been saved while this one was open, and may even be what fills the backlog.
+    Ok(answer_if_saved(node, upload).await.and_then(|saved| saved.ok_or(refusal)).into_response())
 }
 
-fn idempotency_key(headers: &HeaderMap) -> Result<Option<String>, Problem> {
+/// The answer to an upload whose idempotency key has been used.
+async fn answer_if_saved(node: &Node, upload: &Upload) -> Answer<Option<Response>> {
+    let Some((id, saved)) = node.ledger.find(&upload.queue, &upload.idempotency_key).await? else { return Ok(None) };
+    answer_repeat(&upload.queue, id, saved, request_digest(upload.sealed().await?.digest, upload.rewind)).map(Some)
+}
+
+/// When the client began its upload. Of two with one idempotency key the later is the live one, in whichever order their
+/// standbys pass them on.
+fn began_at(Call { head, caller, .. }: &Call) -> Instant {
+    let now = Instant::now();
+    if caller.via.is_some()
+        && let Some(age) = head.headers.get(AGE)
+        && let Some(age_ms) = age.to_str().ok().and_then(|age| age.parse().ok())
+    {
+        return now.checked_sub(Duration::from_millis(age_ms)).unwrap_or(now);
+    }
+    now
+}
+
+fn idempotency_key(headers: &HeaderMap) -> Answer<Option<String>> {
     let Some(key) = headers.get(IDEMPOTENCY_KEY) else { return Ok(None) };
     let key = key.to_str().ok().filter(|key| (1..=KEY_BYTES_MAX).contains(&key.len()));
     let detail = || format!("an Idempotency-Key has 1 to {KEY_BYTES_MAX} printable ASCII characters");
-    key.map(|key| Some(key.to_owned())).ok_or_else(|| Problem::new(StatusCode::BAD_REQUEST, detail()))
+    key.map(|key| Some(key.to_owned())).ok_or_else(|| Problem::bad_request(detail()))
 }
 
-fn answer_repeat(id: BatchId, saved: Digest, sent: Digest) -> Result<Response, Problem> {
-    if saved == sent { Ok(acknowledge(id)) } else { Err(conflict()) }
+fn answer_repeat(queue: &str, id: BatchId, saved: Digest, sent: Digest) -> Answer<Response> {
+    if saved == sent { Ok(acknowledge(queue, id)) } else { Err(conflict()) }
 }
 
-fn acknowledge(id: BatchId) -> Response {
-    let location = [(http::header::LOCATION, format!("/v1/batches/{id}"))];
+fn acknowledge(queue: &str, id: BatchId) -> Response {
+    let prefix = if queue == DEFAULT_QUEUE { String::new() } else { format!("/queues/{queue}") };
+    let location = [(http::header::LOCATION, format!("/v1{prefix}/batches/{id}"))];
     (StatusCode::ACCEPTED, location, Json(Acknowledgement { batch_id: id })).into_response()
 }
 
 fn conflict() -> Problem {
-    let detail = "this Idempotency-Key was used for another batch; give each batch a key of its own";
+    let detail = "this Idempotency-Key was used for another batch, or with another value of rewind; \
+                  give each request a key of its own";
     Problem::new(StatusCode::UNPROCESSABLE_ENTITY, detail)
 }

@@ -1,29 +1,38 @@
 //! What a leader uses that outlives its term.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use tokio::sync::watch;
-use tutti_ledger::{BatchId, Ledger};
+use tutti_ledger::{BatchId, Ledger, QueueName};
+use tutti_scheduler::Config;
 
 use crate::keyring::Keyring;
 use crate::metrics::Metrics;
+use crate::restart::Restarts;
 
 /// The parts of a coordinator that it shares with each of its terms.
 pub(crate) struct TermContext {
     /// The coordinator's name.
     pub name: String,
-    /// How many of the latest outcomes the ledger keeps; `None` for all.
-    pub keep_outcomes: Option<u64>,
+    pub config: Config,
+    pub restarts: Restarts,
     pub keyring: Arc<Keyring>,
     pub ledger: Ledger,
-    pub metrics: Arc<Metrics>,
-    /// An id that is known to have its outcome.
-    pub published: watch::Sender<BatchId>,
+    pub metrics: Metrics,
+    /// For each queue, an id that is known to have its outcome. It wakes clients that wait, and may lag behind the
+    /// ledger.
+    pub published: watch::Sender<BTreeMap<QueueName, BatchId>>,
 }
 
 impl TermContext {
     /// Wakes the clients that wait for an outcome up to this id.
-    pub fn note_published(&self, id: BatchId) {
-        self.published.send_if_modified(|known| id > std::mem::replace(known, id.max(*known)));
+    pub fn note_published(&self, queue: &QueueName, id: BatchId) {
+        self.published.send_if_modified(|published| {
+            let known = published.entry(queue.clone()).or_default();
+            let is_news = id > *known;
+            *known = id.max(*known);
+            is_news
+        });
     }
 }

@@ -9,6 +9,7 @@ pub mod roster;
 mod segment;
 #[cfg(test)]
 mod tests;
+mod tree;
 
 use std::collections::BTreeMap;
 use std::io;
@@ -43,6 +44,18 @@ pub struct Log {
 pub async fn load(dir: &Path) -> Disk {
     let dir = dir.to_owned();
     tokio::task::spawn_blocking(move || read(&dir)).await.unwrap_or_else(|error| Disk::Damaged(error.to_string()))
+}
+
+/// Reads the whole of a stopped member's database, and says what is wrong with it, if anything surely is.
+pub async fn find_flaw(dir: &Path) -> Option<String> {
+    let path = dir.join("member/snap/db");
+    tokio::task::spawn_blocking(move || database::find_flaw(&path)).await.ok()?
+}
+
+/// Whether a stopped member's database holds a ledger that this release refuses. Its entries would all seem damaged.
+pub async fn holds_older_ledger(dir: &Path) -> bool {
+    let path = dir.join("member/snap/db");
+    tokio::task::spawn_blocking(move || database::holds_older_ledger(&path)).await.unwrap_or(false)
 }
 
 fn read(dir: &Path) -> Disk {

@@ -12,7 +12,7 @@ use tutti_ledger::etcd::messages::Status;
 use tutti_ledger::etcd::{Client, barrier};
 
 use crate::load::{Load, batch};
-use crate::rig::{Rig, until};
+use crate::rig::{QUEUE, Rig, until};
 
 /// Leaves all three down, with batch 1 on the disks of 0 and 1 only, and with a copy of 1's disk from before it.
 /// Returns the command lines of the three etcd processes.
@@ -39,7 +39,7 @@ pub async fn save(rig: &Rig, job: u64) {
 
 pub async fn assert_saved(rig: &Rig, job: u64) {
     rig.healed().await;
-    assert_eq!(rig.ledger().body(job).await, Ok(Some(batch(job).body)));
+    assert_eq!(rig.ledger().body(QUEUE, job).await, Ok(Some(batch(job).body)));
 }
 
 #[tokio::test]
@@ -54,7 +54,7 @@ async fn without_guards_an_old_disk_loses_an_acknowledged_write() {
         command.args(words).stderr(std::process::Stdio::null()).kill_on_drop(true).spawn().unwrap()
     });
     until("the two make a quorum", async || rig.working().await == [false, true, true]).await;
-    assert_eq!(rig.ledger().batch(1).await, Ok(None));
+    assert_eq!(rig.ledger().batch(QUEUE, 1).await, Ok(None));
 }
 
 async fn a_bad_disk_waits_for_the_write(spoil: fn(&Rig, usize)) {
@@ -185,8 +185,8 @@ async fn empty_disks_make_no_ledger_until_one_is_ordered_and_restored() {
     rig.says(0, "tutti ledger init").await;
     rig.stays_shut().await;
     tutti_guard::init(&rig.cluster).await.unwrap();
-    assert!(matches!(survivor.progress().await, Err(tutti_ledger::Error::WentBack(_))));
-    rig.ledger().restore(Some(&backup), 3, |_| "lost".into()).await.unwrap();
+    assert!(matches!(survivor.progress(QUEUE).await, Err(tutti_ledger::Error::WentBack(_))));
+    rig.ledger().restore(Some(&backup), &[(QUEUE.into(), 3)].into(), |_| "lost".into()).await.unwrap();
     assert_saved(&rig, 1).await;
     assert_eq!(survivor.campaign("a", "").await.accept(batch(4)).await, Ok(Accepted::New(4)));
 }
@@ -207,7 +207,7 @@ async fn a_leader_knows_that_etcd_is_full() {
             job += 1;
             match term.accept(crate::load::sized_batch(job, 1 << 20)).await {
                 Ok(_) => {}
-                Err(error) => return error == tutti_ledger::Error::Full && !term.has_room(),
+                Err(error) => return error == tutti_ledger::Error::Full && !term.has_room(QUEUE),
             }
         }
     })

@@ -6,7 +6,7 @@ use std::process::Command;
 use tutti_ledger::{Accepted, Error, Ledger};
 
 use crate::load::{Load, batch, sized_batch};
-use crate::rig::{Rig, run, until};
+use crate::rig::{QUEUE, Rig, add_queue, run, until};
 
 const INSIDE: &str = "INSIDE_NAMESPACES";
 
@@ -111,7 +111,7 @@ async fn an_old_disk_does_not_elect_a_member_that_was_cut_off() {
     rig.stays_shut().await;
     mend();
     rig.healed().await;
-    assert_eq!(ledger.body(1).await, Ok(Some(batch(1).body)));
+    assert_eq!(ledger.body(QUEUE, 1).await, Ok(Some(batch(1).body)));
 }
 
 #[tokio::test]
@@ -143,6 +143,7 @@ async fn an_embedded_ledger_outlasts_a_full_disk() {
     let Some(rig) = hosts() else { return };
     run(&format!("mount -t tmpfs -o size=64m disk {}", rig.dir.path().display()));
     let ledger = Ledger::embedded(rig.dir.path()).unwrap();
+    add_queue(&ledger).await;
     let term = ledger.campaign("a", "").await;
     assert_eq!(term.accept(batch(1)).await, Ok(Accepted::New(1)));
     let mut filler = fs::File::create(rig.dir.path().join("filler")).unwrap();
@@ -150,6 +151,6 @@ async fn an_embedded_ledger_outlasts_a_full_disk() {
     assert_eq!(term.accept(sized_batch(2, 10 << 20)).await, Err(Error::Full));
     filler.set_len(0).unwrap();
     assert_eq!(term.accept(sized_batch(2, 10 << 20)).await, Ok(Accepted::New(2)));
-    assert_eq!(ledger.body(1).await, Ok(Some(batch(1).body)));
+    assert_eq!(ledger.body(QUEUE, 1).await, Ok(Some(batch(1).body)));
     run(&format!("umount --lazy {}", rig.dir.path().display()));
 }

@@ -2,6 +2,7 @@
 //!
 //! `cargo test --release -p tutti-guard -- --ignored --nocapture NAME` runs the soak, or one of `measure`'s figures.
 
+mod bits;
 mod disks;
 mod five;
 mod hosts;
@@ -102,6 +103,52 @@ async fn a_replacement_may_have_a_new_address() {
 }
 
 #[tokio::test]
+async fn members_move_from_etcd_3_4_to_3_5_one_at_a_time() {
+    tutti_guard::find_etcd("etcd-3.5".as_ref()).expect("`cargo xtask tools` installs it");
+    let mut rig = Rig::running().await;
+    let mut load = Load::start(&rig);
+    // On 3.4, no guard may find damage even after a kill under load. That is checked below.
+    load.advances().await;
+    rig.kill_all();
+    rig.wipe(1);
+    rig.start_all();
+    rig.healed().await;
+    load.advances().await;
+
+    rig.intercept("etcd", r#"exec etcd-3.5 "$@""#);
+    for member in 0..3 {
+        rig.terminate(member);
+        rig.start(member);
+        rig.healed().await;
+        load.advances().await;
+    }
+    let damage = |rig: &Rig| {
+        let logs = String::from_iter((0..3).map(|member| std::fs::read_to_string(rig.log(member)).unwrap()));
+        Vec::from_iter(logs.lines().filter(|line| line.contains("damaged")).map(String::from))
+    };
+
+    // The guards must now read the files of a 3.5 that was killed while idle, and find nothing wrong with them.
+    load.pause().await;
+    // etcd commits its database ten times a second, and has no way to say that it has.
+    tokio::time::sleep(Duration::from_secs(1)).await;
+    rig.kill_all();
+    rig.wipe(1);
+    rig.start_all();
+    load.resume(&rig);
+    rig.healed().await;
+    load.advances().await;
+    assert_eq!(damage(&rig), Vec::<String>::new());
+
+    // The 3.5 here is 3.5.1, which can drop a write if it is killed under load. A guard must then mend that member.
+    rig.kill_all();
+    rig.wipe(1);
+    rig.start_all();
+    load.check(&rig).await;
+    let damage = damage(&rig);
+    assert!(damage.iter().all(|line| line.contains("its writes differ")), "{damage:#?}");
+}
+
+#[tokio::test]
 async fn a_paused_member_is_passed_over() {
     let rig = Rig::running().await;
     let mut load = Load::start(&rig);
@@ -138,7 +185,7 @@ async fn a_stranger_gets_nothing_and_stalls_nothing() {
     std::fs::copy(rig.dir.path().join("ledger/ca.pem"), forged.credentials.join("ledger/ca.pem")).unwrap();
     let seen = tutti_guard::status(&forged).await.unwrap();
     assert!(seen.iter().all(|member| !member.works && member.detail.contains("no guard that answers")));
-    assert!(Ledger::etcd(&forged.members, &forged.credentials).unwrap().progress().await.is_err());
+    assert!(Ledger::etcd(&forged.members, &forged.credentials).unwrap().all_progress().await.is_err());
 
     load.advances().await;
     rig.start(0);

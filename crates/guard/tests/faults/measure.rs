@@ -12,7 +12,7 @@ use tutti_ledger::{Accepted, Ledger, Options, Term};
 
 use crate::hosts::{hosts, on_host};
 use crate::load::{Load, sized_batch};
-use crate::rig::{Rig, run, signal, until};
+use crate::rig::{QUEUE, Rig, run, signal, until};
 
 const BODY_BYTES: usize = 35_000_000;
 
@@ -86,9 +86,9 @@ async fn time_saving(rig: &Rig, through: Option<usize>, options: Options, rate: 
         let (id, took) = tokio::select! { saved = save(&term) => saved, never = probe => never };
         saves.push(took);
         let start = Instant::now();
-        ledger.body(id).await.unwrap().unwrap();
+        ledger.body(QUEUE, id).await.unwrap().unwrap();
         reads.push(start.elapsed());
-        term.publish(id, "done".into()).await.unwrap();
+        term.publish(QUEUE, id, "done".into(), true, false).await.unwrap();
     }
     println!(
         "limit {rate}, {} x {} KiB to {}: save {}; read {}; small {}; {} elections",
@@ -178,7 +178,7 @@ async fn footprint() {
     let mut rig = Rig::running().await;
     let term = rig.ledger().campaign("a", "").await;
     for count in 1..=300 {
-        term.publish(save(&term).await.0, "done".into()).await.unwrap();
+        term.publish(QUEUE, save(&term).await.0, "done".into(), true, false).await.unwrap();
         if count % 25 == 0 {
             println!("{count} batches: {}", usage(&rig));
         }
@@ -192,12 +192,29 @@ async fn footprint() {
     println!("a full backlog of {}: {}", backlog.len(), usage(&rig));
     time_restart(&mut rig, &[0]).await;
     for id in backlog {
-        term.publish(id, "done".into()).await.unwrap();
+        term.publish(QUEUE, id, "done".into(), true, false).await.unwrap();
     }
     sleep(Duration::from_secs(60)).await;
     println!("60 s after it has drained: {}", usage(&rig));
     time_restart(&mut rig, &[1]).await;
     time_restart(&mut rig, &[0, 1, 2]).await;
+}
+
+/// What the guards' checks cost when there is most to check.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+#[ignore = "a measurement"]
+async fn full_backlog() {
+    let mut rig = Rig::running().await;
+    let term = rig.ledger().campaign("a", "").await;
+    let mut saves = Vec::new();
+    for _ in 0..Options::default().backlog_bytes_max / BODY_BYTES as u64 {
+        saves.push(save(&term).await.1);
+    }
+    saves.sort();
+    println!("saves: median {:.2?}, worst {:.2?}; {}", saves[saves.len() / 2], saves[saves.len() - 1], usage(&rig));
+    time_restart(&mut rig, &[0]).await;
+    time_restart(&mut rig, &[0, 1, 2]).await;
+    assert!((0..3).all(|member| !std::fs::read_to_string(rig.log(member)).unwrap().contains("damaged")));
 }
 
 async fn time_restart(rig: &mut Rig, members: &[usize]) {

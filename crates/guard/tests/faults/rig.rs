@@ -10,10 +10,12 @@ use clap::Parser;
 use tempfile::TempDir;
 use tokio::time::{Instant, sleep};
 use tutti_guard::{Cluster, Options};
-use tutti_ledger::{Ledger, credentials};
+use tutti_ledger::{KeySetRecord, Ledger, QueueChange, QueueSettings, credentials};
 
 /// Only a hang should reach this, even on a loaded machine.
 pub const PATIENCE: Duration = Duration::from_secs(180);
+/// The one queue of these tests.
+pub const QUEUE: &str = tutti_ledger::DEFAULT_QUEUE;
 const GUARD_FLAGS: &str = "GUARD_FLAGS";
 
 /// Not a test: the rig runs this program again, with this name, to get a guard in a process of its own.
@@ -36,6 +38,7 @@ pub struct Rig {
     /// Holds the credentials, disks and logs, and comes first in the guards' PATH.
     pub dir: TempDir,
     pub quota_mib: u64,
+    pub bind: Option<String>,
     /// Whether member K runs in the network namespace "hostK".
     has_namespaces: bool,
     guards: Vec<Option<Child>>,
@@ -69,12 +72,13 @@ impl Rig {
         credentials::create(dir.path()).unwrap();
         let members = members.iter().map(|member| member.parse().unwrap()).collect();
         let cluster = Cluster { members, credentials: dir.path().into() };
-        Self { cluster, dir, quota_mib: 8192, has_namespaces, guards: (0..N).map(|_| None).collect() }
+        Self { cluster, dir, quota_mib: 8192, bind: None, has_namespaces, guards: (0..N).map(|_| None).collect() }
     }
 
     pub async fn found(mut self) -> Self {
         self.start_all();
         tutti_guard::init(&self.cluster).await.unwrap();
+        add_queue(&self.ledger()).await;
         self
     }
 
@@ -89,13 +93,14 @@ impl Rig {
     /// Starts the guard, always with the same flags, unless it is running.
     pub fn start(&mut self, member: usize) {
         let members: Vec<_> = self.cluster.members.iter().map(ToString::to_string).collect();
-        let flags = format!(
+        let mut flags = format!(
             "guard\n--member={member}\n--members={}\n--credentials={}\n--data-dir={}\n--quota-mib={}",
             members.join(","),
-            self.dir.path().display(),
+            self.cluster.credentials.display(),
             self.data_dir(member).display(),
             self.quota_mib,
         );
+        flags.extend(self.bind.iter().map(|ip| format!("\n--bind={ip}")));
         let mut command = Command::new("setpriv");
         command.args(["--pdeathsig", "KILL"]);
         if self.has_namespaces {
@@ -257,4 +262,16 @@ fn is_alive(pid: u32) -> bool {
 fn copy(from: &Path, to: &Path) {
     fs::remove_dir_all(to).ok();
     assert!(Command::new("cp").args(["-a", "--sparse=always"]).args([from, to]).status().unwrap().success());
+}
+
+/// Adds [`QUEUE`] to a new ledger, and leaves the seat free.
+pub async fn add_queue(ledger: &Ledger) {
+    until("the queue is added", async || {
+        let term = ledger.campaign("founder", "").await;
+        let add = QueueChange::Add { settings: QueueSettings::default(), keys: KeySetRecord::default() };
+        let added = term.change_queue(QUEUE, add).await;
+        term.resign().await;
+        added.is_ok()
+    })
+    .await;
 }

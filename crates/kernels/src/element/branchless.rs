@@ -1,11 +1,10 @@
 //! Field arithmetic without branches.
 //!
 //! Arkworks branches on every borrow, and the processor guesses half of them wrong. A branch would also tell
-//! something of a secret.
+//! something of a secret. So every choice here goes through [`select`], which the compiler cannot turn into a branch.
 
-use std::hint::select_unpredictable;
-
-use ark_ff::{BigInt, Field, Fp, Fp2, Fp2Config, MontBackend, MontConfig};
+use ark_ff::{AdditiveGroup, BigInt, BitIteratorBE, Field, Fp, Fp2, Fp2Config, MontBackend, MontConfig};
+use cmov::Cmov;
 
 /// A prime field whose words have a bit to spare, or its quadratic extension.
 pub trait Branchless: Field {
@@ -20,6 +19,9 @@ pub trait Branchless: Field {
 
     /// `self`, or `other` if `condition` holds.
     fn or_if(self, condition: bool, other: Self) -> Self;
+
+    /// `1 / self`, or zero for zero.
+    fn inverted(self) -> Self;
 }
 
 impl<C: MontConfig<W>, const W: usize> Branchless for Fp<MontBackend<C, W>, W> {
@@ -36,6 +38,7 @@ impl<C: MontConfig<W>, const W: usize> Branchless for Fp<MontBackend<C, W>, W> {
     }
 
     /// Montgomery's product, a word of `other` at a time. The spare bit keeps each step within `W` words.
+    /// Only `self` needs to be below the modulus.
     #[inline(always)]
     fn times(self, other: Self) -> Self {
         let mut sum = [0; W];
@@ -56,6 +59,15 @@ impl<C: MontConfig<W>, const W: usize> Branchless for Fp<MontBackend<C, W>, W> {
     fn or_if(self, condition: bool, other: Self) -> Self {
         Self::new_unchecked(BigInt(select(condition, other.0.0, self.0.0)))
     }
+
+    /// By Fermat's little theorem. The exponent is public.
+    fn inverted(self) -> Self {
+        let (exponent, _) = subtract(C::MODULUS.0, BigInt::from(2u8).0);
+        BitIteratorBE::new(exponent).fold(Self::ONE, |power, bit| {
+            let square = power.times(power);
+            if bit { square.times(self) } else { square }
+        })
+    }
 }
 
 impl<C: Fp2Config<Fp: Branchless>> Branchless for Fp2<C> {
@@ -74,6 +86,13 @@ impl<C: Fp2Config<Fp: Branchless>> Branchless for Fp2<C> {
 
     fn or_if(self, condition: bool, other: Self) -> Self {
         Self::new(self.c0.or_if(condition, other.c0), self.c1.or_if(condition, other.c1))
+    }
+
+    /// The conjugate over the norm.
+    fn inverted(self) -> Self {
+        let norm = self.c0.times(self.c0).minus(C::NONRESIDUE.times(self.c1.times(self.c1)));
+        let factor = norm.inverted();
+        Self::new(self.c0.times(factor), C::Fp::ZERO.minus(self.c1).times(factor))
     }
 }
 
@@ -102,10 +121,14 @@ pub(crate) fn subtract<const W: usize>(mut a: [u64; W], b: [u64; W]) -> ([u64; W
     (a, borrow)
 }
 
+/// `a` if `first` holds, and otherwise `b`.
+///
+/// `cmov` gives the processor's conditional move, which the optimiser cannot see into. A mask or a hint would not do:
+/// LLVM has turned `select_unpredictable` into a jump on each bit of a secret.
 #[inline(always)]
 pub(crate) fn select<const W: usize>(first: bool, mut a: [u64; W], b: [u64; W]) -> [u64; W] {
     for (a, b) in a.iter_mut().zip(b) {
-        *a = select_unpredictable(first, *a, b);
+        a.cmovz(&b, first.into());
     }
     a
 }

@@ -14,7 +14,9 @@ use super::coordinate::Coordinate;
 ///
 /// A coordinate x is stored as x·2^260 mod p on BN254, and x·2^416 mod p on BLS12-381. Read as arkworks' elements,
 /// the words are the true coordinates times a power of two, the *scale*.
-pub trait Stored: SWCurveConfig<BaseField: Coordinate + PrimeField, ScalarField: FourWords> + GLVConfig {
+pub trait Stored:
+    SWCurveConfig<BaseField: Coordinate + PrimeField, ScalarField: FourWords, ZeroFlag = ()> + GLVConfig
+{
     /// x and then y. A y of zero marks the point at infinity. Those of a sum may be up to 4p.
     type Point: Pod + Send + Sync + AsRef<[Words<Self>]> + AsMut<[Words<Self>]>;
 
@@ -91,6 +93,6 @@ impl Stored for ark_bls12_381::g1::Config {
     #[inline(always)]
     fn root_scale(value: ark_bls12_381::Fq) -> ark_bls12_381::Fq {
         const ROOT: ark_bls12_381::Fq = MontFp!("65536");
-        value * ROOT
+        value.times(ROOT)
     }
 }

@@ -15,7 +15,7 @@ use super::limb::Limb;
 use super::modulus::{Modulus, power_of_two, resize};
 use super::vector::{Vector, in_lanes, unroll};
 use super::words;
-use crate::buffer::Line;
+use crate::buffer::{Line, prefetch_soon};
 use crate::element::coordinate::Coordinate;
 use crate::interface::batch::{Addition, Ahead, BATCH_LEN_MAX, Batch, LANES};
 
@@ -23,6 +23,9 @@ type Point<const W: usize> = [[u64; W]; 2];
 
 /// Vectors take turns at this many chains of products, so that none waits for the one before.
 const CHAINS: usize = 2;
+
+/// Points are fetched into the first-level cache this many vectors before they are loaded.
+const LOAD_AHEAD: usize = 2;
 
 /// A coordinate, as it is cut from its words.
 const COORDINATE: Bounds = Bounds { limb: 2001, value: 1001 };
@@ -79,7 +82,12 @@ impl<V: Vector, F: Modulus<N> + Coordinate<Words = [u64; W]>, const N: usize, co
     /// Loads the points and takes their differences. False if some y may be zero, or some coordinate is above p.
     fn load(sums: &[Point<W>], sources: &[Point<W>], additions: &[Addition], slots: &mut [Slot<V, N>]) -> bool {
         in_lanes!(V, {
+            let mut later = additions.chunks_exact(V::LANES).skip(LOAD_AHEAD);
             for (additions, slot) in additions.chunks_exact(V::LANES).zip(slots) {
+                if let Some(later) = later.next() {
+                    unroll!(lane in 0..V::LANES => prefetch_soon(sums.as_ptr().wrapping_add(later[lane].target())));
+                    unroll!(lane in 0..V::LANES => prefetch_soon(sources.as_ptr().wrapping_add(later[lane].source())));
+                }
                 let [x1, y1] = Self::load_points(|lane| &sums[additions[lane].target()]);
                 let [x2, y2] = Self::load_points(|lane| &sources[additions[lane].source()]);
                 let [p_top, one] = [Limb::constant(F::P[N - 1]), Limb::constant(1)];
@@ -213,6 +221,27 @@ impl<V: Vector, F: Modulus<N> + Coordinate<Words = [u64; W]>, const N: usize, co
                     let target = |lane: usize| start.add(additions[lane].target()).cast::<u64>();
                     words::store(target, x3.to_words::<W>());
                     words::store(|lane| target(lane).add(W), y3.to_words::<W>());
+                }
+            }
+        });
+    }
+
+    /// The curve's endomorphism, which multiplies each point's x by β.
+    pub(super) fn rotate(points: &mut [Point<W>], beta: F) {
+        let lane_one = const { resize(power_of_two(F::WORDS, (F::BITS as usize * N) as i32)) };
+        let beta = (beta * F::from_words(lane_one)).words();
+        in_lanes!(V, {
+            // SAFETY: there are `W` words.
+            let beta = unsafe { words::load::<V, W>(|_| beta.as_ptr()) };
+            let beta = Lanes::<V, F, N>::from_words(beta, 0).carry().reduce().spread();
+            for group in points.chunks_mut(V::LANES) {
+                // Spare lanes repeat the last point.
+                let (start, last) = (group.as_mut_ptr(), group.len() - 1);
+                let place = |lane: usize| start.wrapping_add(lane.min(last)).cast::<u64>();
+                // SAFETY: each place is the x of a point of the group.
+                unsafe {
+                    let x = Lanes::<V, F, N>::cut(words::load::<V, W>(|lane| place(lane)), 0).carry().reduce();
+                    words::store(place, x.times(&beta).to_words::<W>());
                 }
             }
         });

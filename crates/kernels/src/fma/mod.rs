@@ -26,14 +26,16 @@ mod words;
 use std::marker::PhantomData;
 
 use affine::Adder;
+use ark_ec::scalar_mul::glv::GLVConfig;
 use ark_ff::BigInt;
-use vector::Vector;
+use vector::{Vector, in_lanes};
 
 use crate::element::stored::Stored;
 use crate::interface::batch::{Addition, Batch};
 use crate::interface::digits::{Block, Window};
 use crate::interface::points::PointJob;
 use crate::interface::program::{Machine, Program};
+use crate::interface::split::Splitter;
 use crate::interface::transform::{Passes, Transform};
 use crate::interface::{Kernels, Recurrence};
 use crate::portable;
@@ -60,6 +62,10 @@ macro_rules! kernels {
                 Adder::<$Lanes, $curve::Fq, $limbs, $words>::SCRATCH_LINES
             }
 
+            fn rotate_points(&self, points: &mut [[[u64; $words]; 2]]) {
+                Adder::<$Lanes, $curve::Fq, $limbs, $words>::rotate(points, $curve::g1::Config::ENDO_COEFFS[0]);
+            }
+
             fn map_points(&self, job: PointJob<$curve::g1::Config>) {
                 points::run::<V, _, $limbs, $words>(job);
             }
@@ -67,6 +73,10 @@ macro_rules! kernels {
             fn recode(&self, scalars: &[$curve::Fr], bias: BigInt<4>, block: &mut Block) {
                 let done = digits::recode::<V, _>(scalars, bias, block);
                 portable::digits::recode(scalars, done, bias, block);
+            }
+
+            fn split(&self, scalars: &[$curve::Fr], splitter: &Splitter, block: &mut Block) {
+                in_lanes!(V, splitter.split(scalars, block));
             }
 
             fn list_digits(&self, window: &Window, first_source: usize, first_target: usize, list: &mut Vec<Addition>) {

@@ -74,7 +74,7 @@ where
             let mut words = [[0; W]; 8];
             let start = words.as_mut_ptr();
             // SAFETY: there are words for every lane.
-            unsafe { words::store(|lane| start.add(lane).cast(), stored.to_words::<W>()) };
+            unsafe { words::store(|lane| start.add(lane).cast(), stored.to_words_without_branch::<W>()) };
             words
         })
     }

@@ -56,21 +56,39 @@ impl<V: Vector, F: Modulus<N>, const N: usize> Lanes<V, F, N> {
     /// The words of the representative from 0 to p - 1. Takes what [`Self::reduce`] takes.
     #[inline(always)]
     pub(super) fn to_words<const W: usize>(self) -> [V; W] {
+        let rest = self.remainder();
+        // Adding zero turns a negative zero into a plain one.
+        if rest.0[N - 1].lanes.add(V::splat(0.0)).any_negative() {
+            std::hint::cold_path();
+            return rest.plus_p_if_negative().join();
+        }
+        rest.join()
+    }
+
+    /// As [`Self::to_words`], a little more slowly, for a value that comes from a secret.
+    #[inline(always)]
+    pub(super) fn to_words_without_branch<const W: usize>(self) -> [V; W] {
+        self.remainder().plus_p_if_negative().join()
+    }
+
+    /// The representative from 0 to p - 1, or rarely that less p, carried down.
+    #[inline(always)]
+    fn remainder(self) -> Self {
         // Taking off a little less than half makes the rounded quotient the floor, unless the value is just below a
         // multiple of p. Then it is one too large. An exact multiple, as zero is, comes out right.
         let (top, p_top) = (self.0[N - 1], F::P[N - 1]);
         assert!(top.size() / p_top < 1 << 10, "the quotient's error may exceed that margin");
         let lowered = top.lanes.sub(V::splat((p_top / 2 - (p_top >> 30)) as f64));
         let quotient = Self::quotient(lowered, (top.size() + p_top / 2).into());
-        let rest = self.minus_p_times(quotient, p_top).carry_down();
-        // Adding zero turns a negative zero into a plain one.
-        if rest.0[N - 1].lanes.add(V::splat(0.0)).any_negative() {
-            std::hint::cold_path();
-            let [_, minus_one_if_negative] = rest.0[N - 1].split_down(52);
-            let minus_one_if_negative = Limb::new(minus_one_if_negative.lanes, -1, 0);
-            return rest.minus_p_times(minus_one_if_negative, p_top + 2).carry_down().join();
-        }
-        rest.join()
+        self.minus_p_times(quotient, p_top).carry_down()
+    }
+
+    /// Corrects a [`Self::remainder`].
+    #[inline(always)]
+    fn plus_p_if_negative(self) -> Self {
+        let [_, minus_one_if_negative] = self.0[N - 1].split_down(52);
+        let minus_one_if_negative = Limb::new(minus_one_if_negative.lanes, -1, 0);
+        self.minus_p_times(minus_one_if_negative, F::P[N - 1] + 2).carry_down()
     }
 
     /// The same value, with every limb but the top one from 0 to 2^B - 1.

@@ -142,18 +142,6 @@ impl<F: Modulus<N>, const N: usize> Lanes<F, N> {
         self
     }
 
-    /// `self * other`, plus a loose value that costs nothing to add.
-    #[inline(always)]
-    pub(crate) fn times_plus(&self, other: &Self, addend: Self) -> Self {
-        let mut columns = Columns::before_clearing(N);
-        each!(i in 0..N => columns.sums[N + i] = addend.0[i]);
-        each!(i in 0..N => {
-            columns.add_row(i, self.0[i], other);
-            columns.clear(i);
-        });
-        columns.finish()
-    }
-
     /// Prepares a carried factor that several products will use: 20 IFMA at five limbs.
     #[inline(always)]
     pub(crate) fn share(self) -> Shared<F, N> {
@@ -191,7 +179,12 @@ impl<F: Modulus<N>, const N: usize> Mul for Lanes<F, N> {
     /// Takes rippled or carried a and b. Gives a loose a b / R, below a b / R + (1 + 2^-50) p: 4 N^2 IFMA.
     #[inline(always)]
     fn mul(self, other: Self) -> Self {
-        self.times_plus(&other, Self::ZERO)
+        let mut columns = Columns::before_clearing(N);
+        each!(i in 0..N => {
+            columns.add_row(i, self.0[i], &other);
+            columns.clear(i);
+        });
+        columns.finish()
     }
 }
 
@@ -233,14 +226,7 @@ unsafe impl<F: Copy + 'static, const N: usize> Pod for Spread<F, N> {}
 
 impl<F: Modulus<N>, const N: usize> Spread<F, N> {
     pub(crate) fn new(constant: F) -> Self {
-        let (mut rows, mut row, step) = ([[0; N]; N], constant, F::from_limbs(F::JUMP));
-        // `from_limbs` divides by R, so `step` is 2^-52 / R so far. Times R, it takes each row to the one below.
-        let step = step * F::from_limbs(F::R_SQUARED);
-        for limbs in rows.iter_mut().rev() {
-            *limbs = row.to_limbs();
-            row *= step;
-        }
-        Self(rows, PhantomData)
+        Self(F::SPREAD_FACTORS.map(|factor| constant.times_limbs(factor)), PhantomData)
     }
 
     /// Takes a rippled or carried factor. Gives a loose product below (N + 1) p: 60 IFMA at five limbs.
@@ -256,6 +242,7 @@ impl<F: Modulus<N>, const N: usize> Spread<F, N> {
 }
 
 /// The column sums of a product, of which the lowest are cleared in turn by Montgomery's reduction.
+#[derive(Clone, Copy)]
 pub(crate) struct Columns<F, const N: usize> {
     sums: [Vector; 16],
     cleared: usize,
@@ -265,8 +252,14 @@ pub(crate) struct Columns<F, const N: usize> {
 impl<F: Modulus<N>, const N: usize> Columns<F, N> {
     /// Zero, ready to be divided by 2^(52 cleared).
     #[inline(always)]
-    pub(crate) fn before_clearing(cleared: usize) -> Self {
+    pub(crate) const fn before_clearing(cleared: usize) -> Self {
         Self { sums: [Vector::ZERO; 16], cleared, field: PhantomData }
+    }
+
+    /// Gives a value to a column that is still zero.
+    #[inline(always)]
+    pub(crate) fn start_column(&mut self, at: usize, value: Vector) {
+        self.sums[at] = value;
     }
 
     /// Adds `limb * lanes` at column `at`: 2 N IFMA.

@@ -10,6 +10,7 @@ use super::field::{Columns, Spread};
 use super::modulus::{Scalar, times};
 use super::scalars::{LOADED_BOUND, SCALED_BOUND, SHRUNK_BOUND, Scalars, prefetch, with_scratch};
 use super::vector::{each, ifma};
+use crate::buffer::align_stack;
 use crate::interface::input::Input;
 use crate::interface::program::{self, Machine, Program, Sink, TILE_ROWS, Value, tiles};
 
@@ -118,6 +119,7 @@ impl<F: Scalar> Interpreter<'_, F> {
 
     ifma! {
         fn run_in(&self, scratch: &mut [Scalars<F>], rows: Range<usize>, mut sink: Sink<F>) {
+            align_stack();
             let (registers, rest) = scratch.split_at_mut(self.registers * TILE_LEN);
             let (terms, sums) = rest.split_at_mut(self.sequences.len() * LOCKSTEP);
             let (registers, terms) = (registers.as_chunks_mut().0, terms.as_chunks_mut().0);
@@ -268,6 +270,7 @@ impl<F: Scalar> Sum<F> {
     ifma! {
         #[inline(never)]
         fn run(&self, registers: &mut [Register<F>], target: usize, len: usize, streams: &[*const F]) {
+            align_stack();
             let streams = &streams[self.prefetches.start.min(streams.len())..self.prefetches.end.min(streams.len())];
             let has_constant = self.constant != [0; 5];
             for at in (0..len.min(TILE_LEN)).step_by(LOCKSTEP) {

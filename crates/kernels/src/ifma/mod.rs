@@ -4,6 +4,7 @@
 //! only [`Ifma::detect`] gives one.
 
 mod affine;
+mod assignment;
 mod digits;
 mod field;
 mod formula;
@@ -15,12 +16,15 @@ mod scan;
 mod transpose;
 mod vector;
 
+use ark_ec::scalar_mul::glv::GLVConfig;
 use ark_ff::BigInt;
 
+use crate::interface::assignment::{Assigner, Quintic};
 use crate::interface::batch::{Addition, Batch};
 use crate::interface::digits::{Block, Window};
 use crate::interface::points::PointJob;
 use crate::interface::program::{Machine, Program};
+use crate::interface::split::Splitter;
 use crate::interface::transform::{Passes, Transform};
 use crate::interface::{Kernels, Recurrence};
 use crate::portable;
@@ -47,6 +51,10 @@ macro_rules! kernels {
                 affine::scratch_lines($limbs)
             }
 
+            fn rotate_points(&self, points: &mut [[[u64; $words]; 2]]) {
+                affine::rotate::<_, $limbs, $words>(points, $curve::g1::Config::ENDO_COEFFS[0]);
+            }
+
             fn map_points(&self, job: PointJob<$curve::g1::Config>) {
                 points::run::<_, $limbs, $words>(job);
             }
@@ -54,6 +62,10 @@ macro_rules! kernels {
             fn recode(&self, scalars: &[$curve::Fr], bias: BigInt<4>, block: &mut Block) {
                 let done = digits::recode(scalars, bias, block);
                 portable::digits::recode(scalars, done, bias, block);
+            }
+
+            fn split(&self, scalars: &[$curve::Fr], splitter: &Splitter, block: &mut Block) {
+                digits::split(scalars, splitter, block);
             }
 
             fn list_digits(&self, window: &Window, first_source: usize, first_target: usize, list: &mut Vec<Addition>) {
@@ -66,6 +78,10 @@ macro_rules! kernels {
 
             fn machine<'a>(&self, program: Program<'a, $curve::Fr>) -> Box<dyn Machine<$curve::Fr> + 'a> {
                 Box::new(formula::Interpreter::new(program))
+            }
+
+            fn assigner(&self, polynomials: &[Quintic<$curve::Fr>]) -> Option<Box<dyn Assigner<$curve::Fr>>> {
+                Some(Box::new(assignment::Polynomials::new(polynomials)))
             }
 
             fn invert(&self, values: &mut [$curve::Fr]) {

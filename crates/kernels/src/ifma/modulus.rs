@@ -18,11 +18,23 @@ pub(crate) trait Modulus<const N: usize>: PrimeField {
     const JUMP: [u64; N] = power_of_two(Self::P, -(LIMB_BITS as i32));
     /// R mod p: one, in lane form.
     const R: [u64; N] = power_of_two(Self::P, (LIMB_BITS * N) as i32);
-    /// R^2 mod p: the factor that takes an integer to lane form.
-    const R_SQUARED: [u64; N] = power_of_two(Self::P, (2 * LIMB_BITS * N) as i32);
+    /// 2^(52 (i + 1)) mod p, for each limb i.
+    const SPREAD_FACTORS: [[u64; N]; N] = {
+        let (mut factors, mut i) = ([[0; N]; N], 0);
+        while i < N {
+            factors[i] = power_of_two(Self::P, (LIMB_BITS * (i + 1)) as i32);
+            i += 1;
+        }
+        factors
+    };
 
     /// The lane form of `self`, below p.
-    fn to_limbs(self) -> [u64; N];
+    fn to_limbs(self) -> [u64; N] {
+        self.times_limbs(Self::R)
+    }
+
+    /// `self` times an integer below p, as such an integer.
+    fn times_limbs(self, factor: [u64; N]) -> [u64; N];
 
     /// The element whose lane form this is. The limbs must be carried and the value below p.
     fn from_limbs(limbs: [u64; N]) -> Self;
@@ -36,9 +48,9 @@ impl<F: FourWords + Modulus<5>> Scalar for F {}
 impl<C: MontConfig<W>, const W: usize, const N: usize> Modulus<N> for Fp<MontBackend<C, W>, W> {
     const P: [u64; N] = limbs_of(&C::MODULUS.0);
 
-    fn to_limbs(self) -> [u64; N] {
-        let r = const { words_of(&<Self as Modulus<N>>::R) };
-        limbs_of(&(self * Self::new_unchecked(ark_ff::BigInt(r))).0.0)
+    #[inline]
+    fn times_limbs(self, factor: [u64; N]) -> [u64; N] {
+        limbs_of(&(self * Self::new_unchecked(ark_ff::BigInt(words_of(&factor)))).0.0)
     }
 
     fn from_limbs(limbs: [u64; N]) -> Self {

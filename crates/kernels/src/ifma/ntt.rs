@@ -10,6 +10,7 @@ use super::scalars::{
     LOADED_BOUND, SCALED_BOUND, SHRUNK_BOUND, Scalars, SpreadLanes, prefetch, prefetch_across, with_scratch,
 };
 use super::vector::ifma;
+use crate::buffer::align_stack;
 use crate::interface::transform::{Passes, STRIP_WIDTH, Strip, Transform};
 
 /// A strip's rows are too far apart for the processor to see them coming.
@@ -106,6 +107,7 @@ impl<F: Scalar> Ntt<'_, F> {
         }
 
         fn load_twisted(&self, strip: &mut Strip<F>, tile: &mut [Scalars<F>]) {
+            align_stack();
             let ratios = SpreadLanes::new(Scalars::load(eight(self.transform.twist_ratios, strip.column)));
             let mut twists = Scalars::load(eight(self.transform.twist_firsts, strip.column)).shrink();
             for (row, slot) in tile.iter_mut().enumerate() {
@@ -165,6 +167,7 @@ impl<F: Scalar> Ntt<'_, F> {
             bound: u64,
             ahead: &mut [Ahead<F>; 2],
         ) -> u64 {
+            align_stack();
             // Only the first quarter is never multiplied, so it alone carries the bound on to the next layers.
             debug_assert!(bound + SCALED_BOUND <= Scalars::<F>::FACTOR_BOUND);
             debug_assert!(values.iter().all(|value| value.is_below(bound + 1)));

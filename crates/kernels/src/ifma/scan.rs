@@ -4,6 +4,7 @@ use super::field::Spread;
 use super::modulus::Scalar;
 use super::scalars::{Scalars, prefetch, prefetch_across, with_scratch};
 use super::vector::ifma;
+use crate::buffer::align_stack;
 use crate::interface::{ROWS_PER_TASK, Recurrence, SEGMENT_ROWS};
 
 /// Inverts all values but zeros, with one inversion.
@@ -31,6 +32,7 @@ pub(crate) fn sweep<F: Scalar>(
 ifma! {
     /// A product of two values within a load's bound is within it too, so no chain needs reducing.
     fn invert_with<F: Scalar>(values: &mut [[F; 8]], products: &mut [Scalars<F>]) {
+        align_stack();
         let one = Scalars::<F>::splat(&F::R);
         let mut product = one;
         for (cells, before) in values.iter().zip(products.iter_mut()) {
@@ -64,6 +66,7 @@ ifma! {
     }
 
     fn sweep_horner<F: Scalar>(values: &mut [F; ROWS_PER_TASK], carries: &mut [F; 8], write: bool, point: F) {
+        align_stack();
         let (mut carry, point) = (Scalars::load(carries), Spread::new(point));
         for row in (0..SEGMENT_ROWS).step_by(2).rev() {
             prefetch_across(values.as_ptr().wrapping_add(row).wrapping_sub(8), SEGMENT_ROWS);

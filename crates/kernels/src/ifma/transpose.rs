@@ -4,7 +4,7 @@ use std::arch::x86_64::*;
 
 use super::vector::{Vector, each};
 
-/// Four words at any address. They are read and written as volatile, so that they keep their place in a loop.
+/// Four words at any address. They are read as volatile, so that they keep their place in a loop.
 #[derive(Clone, Copy)]
 #[repr(C, packed)]
 struct Quad(__m256i);
@@ -37,11 +37,12 @@ pub(crate) unsafe fn load_quads(from: &[*const u64; 8], offset: usize) -> [Vecto
 pub(crate) unsafe fn store_quads(to: &[*mut u64; 8], offset: usize, words: [Vector; 4]) {
     // SAFETY: read through a reference. Volatile, or the compiler splits each shuffle in two before the stores.
     let pairs = cross(words, unsafe { std::ptr::read_volatile(&QUARTERS) });
-    // SAFETY: the caller vouches for these words, and a `Quad` needs no alignment.
+    // SAFETY: the caller vouches for these words, and the stores need no alignment. They are not volatile, since the
+    // compiler would pass each `Quad` through the stack.
     unsafe {
         each!(k in 0..4 => {
-            to[k].add(offset).cast::<Quad>().write_volatile(Quad(_mm512_castsi512_si256(pairs[k].0)));
-            to[k + 4].add(offset).cast::<Quad>().write_volatile(Quad(_mm512_extracti64x4_epi64::<1>(pairs[k].0)));
+            _mm256_storeu_si256(to[k].add(offset).cast(), _mm512_castsi512_si256(pairs[k].0));
+            _mm256_storeu_si256(to[k + 4].add(offset).cast(), _mm512_extracti64x4_epi64::<1>(pairs[k].0));
         });
     }
 }

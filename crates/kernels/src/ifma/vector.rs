@@ -5,7 +5,7 @@
 //! [`ifma!`] function. A closure that is not inlined leaves that function, so prefer [`each!`].
 
 use std::arch::x86_64::*;
-use std::ops::{Add, BitAnd, BitOr, Sub};
+use std::ops::{Add, BitAnd, BitOr, BitXor, Sub};
 
 use bytemuck::{Pod, Zeroable};
 
@@ -178,3 +178,4 @@ operator!(Add, add, _mm512_add_epi64);
 operator!(Sub, sub, _mm512_sub_epi64);
 operator!(BitAnd, bitand, _mm512_and_si512);
 operator!(BitOr, bitor, _mm512_or_si512);
+operator!(BitXor, bitxor, _mm512_xor_si512);

@@ -80,7 +80,7 @@ pub struct Batch<'a, P> {
 /// What will be read after a batch. A backend prefetches it a little at a time.
 #[derive(Clone, Copy, Default)]
 pub(crate) struct Ahead<'a> {
-    /// Additions of bases.
+    /// Additions of bases. Only as many are fetched as the batch has.
     pub additions: &'a [Addition],
     pub words: &'a [u32],
 }

@@ -3,19 +3,23 @@
 //! The algorithms above this module cut their work into these jobs and share them among threads. The backends below
 //! it do one job on one thread. Neither side imports the other.
 
+pub(crate) mod assignment;
 pub(crate) mod batch;
 mod curve;
 pub(crate) mod digits;
 pub(crate) mod input;
 pub(crate) mod points;
 pub(crate) mod program;
+pub(crate) mod split;
 pub(crate) mod transform;
 
 use ark_ff::BigInt;
+use assignment::{Assigner, Quintic};
 use batch::{Addition, Batch};
 use digits::{Block, Window};
 use points::PointJob;
 use program::{Machine, Program};
+use split::Splitter;
 use transform::{Passes, Transform};
 
 use crate::element::stored::Stored;
@@ -34,11 +38,17 @@ pub trait Kernels<G: Stored>: Sync {
     /// How many cache lines of scratch [`Kernels::add_points`] needs.
     fn scratch_lines(&self) -> usize;
 
+    /// Multiplies each point by λ: the curve's endomorphism. Any words are taken for a point.
+    fn rotate_points(&self, points: &mut [G::Point]);
+
     /// Does the same to each of at most [`points::JOB_POINTS_MAX`] points.
     fn map_points(&self, job: PointJob<G>);
 
     /// Writes each scalar's representative nearest zero, plus `bias`, to a block. Zeros fill the last run.
     fn recode(&self, scalars: &[G::ScalarField], bias: BigInt<4>, block: &mut Block);
+
+    /// As [`Splitter::split`].
+    fn split(&self, scalars: &[G::ScalarField], splitter: &Splitter, block: &mut Block);
 
     /// Appends an addition for each digit d of the window that is not zero. Its source is `first_source` plus the
     /// digit's position, its target is `first_target + |d| - 1`, and it subtracts if d is negative.
@@ -49,6 +59,11 @@ pub trait Kernels<G: Stored>: Sync {
 
     /// Prepares a compiled formula for running.
     fn machine<'a>(&self, program: Program<'a, G::ScalarField>) -> Box<dyn Machine<G::ScalarField> + 'a>;
+
+    /// Prepares polynomials for assignments, if the backend does those in lanes.
+    fn assigner(&self, _polynomials: &[Quintic<G::ScalarField>]) -> Option<Box<dyn Assigner<G::ScalarField>>> {
+        None
+    }
 
     /// Replaces each of at most [`ROWS_PER_TASK`] values by its inverse. Zeros stay zero.
     fn invert(&self, values: &mut [G::ScalarField]);

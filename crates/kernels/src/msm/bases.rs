@@ -138,6 +138,8 @@ impl<G: Group> Bases<G> {
     /// # Panics
     /// If a scalar other than zero has no point.
     pub fn msm(&self, scalars: &[G::ScalarField]) -> Projective<G> {
-        msm(&self.points, self.len(), scalars, |len| plain_plan::<G>(len, rayon::current_num_threads()))
+        msm(&self.points, self.len(), scalars, |len, are_long| {
+            plain_plan::<G>(len, are_long, rayon::current_num_threads())
+        })
     }
 }

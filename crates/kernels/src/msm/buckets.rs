@@ -14,7 +14,7 @@ use ark_ec::short_weierstrass::Projective;
 use ark_ff::AdditiveGroup;
 
 use crate::Group;
-use crate::buffer::{Buffer, Line, prefetch};
+use crate::buffer::{Buffer, Line, prefetch_all};
 use crate::interface::Kernels;
 use crate::interface::batch::{Addition, Ahead, BATCH_LEN, Batch, LANES, pad};
 
@@ -172,8 +172,7 @@ impl<G: Group> Buckets<'_, G> {
         let rest = old_tags[LANES * groups.len()..].iter_mut().zip(rest);
         rest.for_each(|(old, addition)| *old = replace(&mut tags[addition.target()], tag));
 
-        let (len, mut copies) = (waiting.len(), 0);
-        let mut to_copy = [Addition::new(0, 0, false); QUEUE_LEN_MAX];
+        let len = waiting.len();
         for (run, old_tags) in old_tags.as_chunks::<64>().0[..len.div_ceil(64)].iter().enumerate().rev() {
             let taken = matches(old_tags, tag);
             let mut not_added = (taken | matches(old_tags, EMPTY)) & u64::MAX >> (64 * (run + 1)).saturating_sub(len);
@@ -183,15 +182,10 @@ impl<G: Group> Buckets<'_, G> {
                 if taken >> bit & 1 == 1 {
                     queue.push(addition);
                 } else {
-                    // A batch that is mostly copies follows one too short to have fetched all of its points.
-                    prefetch(&self.bases[addition.source()]);
-                    prefetch(&self.sums[addition.target()]);
-                    to_copy[copies] = addition;
-                    copies += 1;
+                    addition.copy::<G>(self.bases, &mut self.sums[addition.target()]);
                 }
             }
         }
-        to_copy[..copies].iter().for_each(|addition| addition.copy::<G>(self.bases, &mut self.sums[addition.target()]));
     }
 
     /// Sends a point whose bucket is taken to the bucket's open spare, or else gives a new spare to copy it to.
@@ -223,16 +217,33 @@ impl<G: Group> Buckets<'_, G> {
         pad(&mut self.lists.waiting);
         let Self { bases, sums, scratch, lists, base_groups, .. } = self;
         let (groups, ahead) = (lists.waiting.as_chunks().0, Ahead { additions: &lists.queue, words });
+        // A batch fetches for as many additions as it has, and it has lost some to copies and collisions.
+        for addition in lists.queue.iter().skip(lists.waiting.len()) {
+            prefetch_all(&bases[addition.source()]);
+            prefetch_all(&sums[addition.target()]);
+        }
         Batch { sums, bases, groups, base_groups: *base_groups, scratch, ahead }.run(self.kernels);
         lists.waiting.clear();
     }
 
-    /// Finishes every addition. Then gives, for each set of 2^bits buckets, the sum of bucket i times i + 1.
-    pub(crate) fn weighted_sums(mut self, bits: usize) -> Vec<Projective<G>> {
+    fn finish_additions(&mut self) {
         while !(self.lists.queue.is_empty() && self.lists.waiting.is_empty() && self.lists.owners.is_empty()) {
             self.advance(&[]);
         }
         self.base_groups = 0;
+    }
+
+    /// Finishes every addition, and then multiplies each bucket by λ. That does no harm to an empty one.
+    pub(crate) fn rotate(&mut self) {
+        self.finish_additions();
+        if let Some(last) = self.lists.tags.iter().rposition(|&tag| tag != EMPTY) {
+            self.kernels.rotate_points(&mut self.sums[..=last]);
+        }
+    }
+
+    /// Finishes every addition. Then gives, for each set of 2^bits buckets, the sum of bucket i times i + 1.
+    pub(crate) fn weighted_sums(mut self, bits: usize) -> Vec<Projective<G>> {
+        self.finish_additions();
         let sets = (0..self.lists.tags.len()).step_by(1 << bits);
         for level in (0..bits).rev() {
             for set in sets.clone() {

@@ -2,15 +2,30 @@
 
 use std::ops::Range;
 
+use ark_ff::BigInteger;
 use rayon::prelude::*;
 
 use super::plan::Windows;
 use crate::interface::Kernels;
 use crate::interface::batch::Addition;
 use crate::interface::digits::{BLOCK_LEN, Block, RUN_LEN, Window};
+use crate::interface::split::{HALF_BITS, Splitter};
 use crate::{Column, Scalar};
 
-/// Each scalar's representative nearest zero, plus the windows' bias. Small negative values so get few digits too.
+/// How many scalars [`are_long`] looks at.
+const SAMPLE_LEN: usize = 64;
+
+/// Whether at least a quarter of the scalars seem to be of full length. Splitting shorter ones would only cost time.
+pub(crate) fn are_long<F: Scalar>(scalars: &[F]) -> bool {
+    // An odd step does not keep to one place in a pattern whose length is a power of two.
+    let sample = scalars.iter().step_by((scalars.len() / SAMPLE_LEN) | 1);
+    let is_long =
+        |scalar: &&F| scalar.into_bigint().min((-**scalar).into_bigint()).num_bits() + 16 > F::MODULUS_BIT_SIZE;
+    4 * sample.clone().filter(is_long).count() >= sample.len()
+}
+
+/// Each scalar's representative nearest zero, or each of its halves, plus the windows' bias. Small negative values so
+/// get few digits too. The windows of the second halves are numbered after those of the first.
 pub(crate) struct Digits<F: Scalar> {
     /// The blocks. A column is only their memory, so that the two share a pool.
     memory: Column<F>,
@@ -31,8 +46,12 @@ impl<F: Scalar> Digits<F> {
     pub(crate) fn new(scalars: &[F], len: usize, windows: Windows, kernels: &'static dyn Kernels<F::Group>) -> Self {
         let (memory, scalars) = (Column::stale(scalars.len().next_multiple_of(BLOCK_LEN)), &scalars[..len]);
         let (mut digits, bias) = (Self { memory, windows, len: scalars.len(), kernels }, windows.bias());
+        let splitter = windows.is_split.then(|| Splitter::new::<F::Group>(bias));
         digits.blocks_mut().par_iter_mut().zip(scalars.par_chunks(BLOCK_LEN)).for_each(|(block, scalars)| {
-            kernels.recode(scalars, bias, block);
+            match &splitter {
+                Some(splitter) => kernels.split(scalars, splitter, block),
+                None => kernels.recode(scalars, bias, block),
+            }
         });
         digits
     }
@@ -55,7 +74,7 @@ impl<F: Scalar> Digits<F> {
     /// Lists an addition for each scalar of a run whose digit d in `window` is not zero. Its source is `first.source`
     /// plus the scalar's index, and its target `first.target + |d| - 1`.
     pub(crate) fn list(&self, run: Range<usize>, window: usize, first: Offsets, list: &mut Vec<Addition>) {
-        let (block, span) = (&self.blocks()[run.start / BLOCK_LEN], self.windows.span(window));
+        let (block, span) = (&self.blocks()[run.start / BLOCK_LEN], self.span(window));
         let row = |bit: usize| &block[bit / 32][run.start % BLOCK_LEN..][..run.len()];
         let window = Window { low: row(span.start), high: row(span.end - 1), shift: span.start % 32, bits: span.len() };
         self.kernels.list_digits(&window, first.source + run.start, first.target, list);
@@ -63,7 +82,7 @@ impl<F: Scalar> Digits<F> {
 
     /// The rows that `window` reads in a block, or nothing past the last block.
     pub(crate) fn rows(&self, block: usize, window: usize) -> &[u32] {
-        let span = self.windows.span(window);
+        let span = self.span(window);
         self.blocks().get(block).map_or(&[], |block| block[span.start / 32..span.end.div_ceil(32)].as_flattened())
     }
 
@@ -71,6 +90,12 @@ impl<F: Scalar> Digits<F> {
     pub(crate) fn wipe(mut self) {
         self.blocks_mut().par_iter_mut().for_each(|block| block.as_flattened_mut().fill(0));
         std::hint::black_box(&self);
+    }
+
+    /// The bits of a window, in a block.
+    fn span(&self, window: usize) -> Range<usize> {
+        let (first, span) = (window / self.windows.count * HALF_BITS, self.windows.span(window % self.windows.count));
+        first + span.start..first + span.end
     }
 
     fn blocks(&self) -> &[Block] {

@@ -2,7 +2,8 @@
 //!
 //! Pippenger's method: a [`plan`] cuts the scalars into windows of signed [`digits`], each point goes into the
 //! one of a window's [`buckets`] that its digit names, and all additions are done a [batch](crate::interface::batch)
-//! at a time. With [`shifted`] copies of the points, several windows share one set of buckets.
+//! at a time. With [`shifted`] copies of the points, several windows share one set of buckets. Without, two windows
+//! still can, if the scalars are [split](crate::interface::split).
 
 mod bases;
 mod buckets;
@@ -50,21 +51,22 @@ pub fn msm_thread_bytes<G: Group>(len: usize, threads: usize) -> usize {
 fn buckets_max<G: Group>(len: usize, threads: usize) -> usize {
     let even = Windows::even(G::ScalarField::MODULUS_BIT_SIZE as usize, len);
     let shifted = even.map(|windows| Plan::shifted(windows, windows.count, 1).task_buckets());
-    shifted.fold(plain_plan::<G>(len, threads).task_buckets(), usize::max)
+    let plain = [false, true].map(|may_split| plain_plan::<G>(len, may_split, threads).task_buckets());
+    shifted.chain(plain).fold(0, usize::max)
 }
 
-fn plain_plan<G: Group>(len: usize, threads: usize) -> Plan {
-    Plan::new(len, G::ScalarField::MODULUS_BIT_SIZE as usize, threads)
+fn plain_plan<G: Group>(len: usize, may_split: bool, threads: usize) -> Plan {
+    Plan::new(len, G::ScalarField::MODULUS_BIT_SIZE as usize, may_split, threads)
 }
 
 /// The sum of each point times its scalar. `points` holds as many copies of `copy_len` points as the plan reads.
 ///
-/// `plan` is given the number of scalars, without the repeated ones at their end.
+/// `plan` is given the number of scalars, without the repeated ones at their end, and whether they are long.
 fn msm<G: Group>(
     points: &[G::Point],
     copy_len: usize,
     scalars: &[G::ScalarField],
-    plan: impl FnOnce(usize) -> Plan,
+    plan: impl FnOnce(usize, bool) -> Plan,
 ) -> Projective<G> {
     // Unused rows at the end all have one scalar: zero in a wire, and the total in a running product.
     let last = scalars.last().copied().unwrap_or_default();
@@ -78,7 +80,7 @@ fn msm<G: Group>(
         }
     }
     assert!(len <= copy_len, "{len} scalars for {copy_len} points");
-    let plan = plan(len);
+    let plan = plan(len, digits::are_long(&scalars[..len]));
     let kernels = backend::kernels::<G>();
     let digits = Digits::new(scalars, len, plan.windows, kernels);
     let tasks: Vec<_> = plan.tasks.iter().map(|sets| Task::new(sets.clone(), plan.sets, &digits)).collect();

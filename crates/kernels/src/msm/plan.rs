@@ -20,6 +20,8 @@ pub(crate) struct Windows {
     /// The bits that are cut. The last window loses those past `bits`.
     padded_bits: usize,
     pub count: usize,
+    /// Whether the scalar is [split](crate::interface::split). Then the other fields are those of each half.
+    pub is_split: bool,
 }
 
 impl Windows {
@@ -29,17 +31,32 @@ impl Windows {
             bits,
             padded_bits: bits,
             count,
+            is_split: false,
         })
+    }
+
+    /// As [`Windows::all`], for the two halves of a scalar of `bits`.
+    pub(crate) fn all_split(bits: usize) -> impl Iterator<Item = Self> {
+        Self::all(bits.div_ceil(2), WINDOW_BITS_MAX).map(|windows| Self { is_split: true, ..windows })
     }
 
     /// The ways to cut `bits` into windows of one width, but for the last, that may suit `len` points.
     pub(crate) fn even(bits: usize, len: usize) -> impl Iterator<Item = Self> {
         let width_max = (len.max(1).ilog2() as usize).clamp(WINDOW_BITS_MIN + 3, WINDOW_BITS_MAX);
-        let windows =
-            move |width: usize| Self { bits, padded_bits: bits.next_multiple_of(width), count: bits.div_ceil(width) };
+        let windows = move |width: usize| Self {
+            bits,
+            padded_bits: bits.next_multiple_of(width),
+            count: bits.div_ceil(width),
+            is_split: false,
+        };
         (WINDOW_BITS_MIN..=width_max)
             .map(windows)
             .filter(|windows| windows.span(windows.count - 1).len() >= WINDOW_BITS_MIN)
+    }
+
+    /// How many digits a scalar has in each window.
+    pub(crate) fn passes(self) -> usize {
+        if self.is_split { 2 } else { 1 }
     }
 
     /// The bits of one window.
@@ -74,9 +91,10 @@ pub(crate) struct Plan {
 }
 
 impl Plan {
-    /// The plan without copies that has the fewest additions.
-    pub(crate) fn new(len: usize, bits: usize, threads: usize) -> Self {
-        let plans = Windows::all(bits, WINDOW_BITS_MAX).map(|windows| Self::shifted(windows, windows.count, threads));
+    /// The plan without copies that has the fewest additions, with whole scalars unless it `may_split` them.
+    pub(crate) fn new(len: usize, bits: usize, may_split: bool, threads: usize) -> Self {
+        let all = Windows::all(bits, WINDOW_BITS_MAX).chain(Windows::all_split(bits).filter(|_| may_split));
+        let plans = all.map(|windows| Self::shifted(windows, windows.count, threads));
         plans.min_by_key(|plan| plan.additions(len, threads)).expect("a scalar has several windows")
     }
 
@@ -93,8 +111,11 @@ impl Plan {
         let buckets = self.windows.buckets() * self.sets / self.windows.count;
         // Where sets do not share out evenly, threads help each other, and each folds one more task's buckets.
         let helpers = if self.sets.is_multiple_of(threads) { 0 } else { threads };
+        let buckets = buckets + helpers * (buckets / self.tasks.len());
         // Folding takes two additions for a bucket, and its first point is only copied, at about half the cost.
-        self.windows.count * len + 3 * (buckets + helpers * (buckets / self.tasks.len())) / 2
+        let additions = self.windows.passes() * self.windows.count * len + 3 * buckets / 2;
+        // Splitting a scalar and rotating a bucket each cost about an eighth of one.
+        if self.windows.is_split { additions + (len + buckets) / 8 } else { additions }
     }
 
     /// The buckets that the largest task fills.

@@ -78,8 +78,8 @@ impl<G: Group> ShiftedBases<G> {
     pub fn msm(&self, scalars: &[G::ScalarField]) -> Projective<G> {
         let threads = rayon::current_num_threads();
         // Each thread folds buckets of its own, so with many threads or few scalars the copies are no help.
-        let plan = |len| {
-            let plans = [Plan::shifted(self.windows, self.sets, threads), plain_plan::<G>(len, threads)];
+        let plan = |len, are_long| {
+            let plans = [Plan::shifted(self.windows, self.sets, threads), plain_plan::<G>(len, are_long, threads)];
             plans.into_iter().min_by_key(|plan| plan.additions(len, threads)).expect("there are two plans")
         };
         msm(&self.points, self.len, scalars, plan)

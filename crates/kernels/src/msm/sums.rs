@@ -1,8 +1,11 @@
 //! Sums of points that will all get the same scalar. Each costs one addition here, and saves one in every window.
 
+use std::mem::swap;
+
 use ark_ec::short_weierstrass::Affine;
 use rayon::prelude::*;
 
+use crate::buffer::prefetch_all;
 use crate::interface::batch::{Addition, Ahead, BATCH_LEN, Batch, pad, reduce, scratch};
 use crate::{Group, backend};
 
@@ -17,18 +20,29 @@ pub(super) fn of_sets<G: Group>(bases: &[G::Point], bounds: &[u32], members: &[u
         |scratch, (task, sums)| {
             let bounds = &bounds[task * SETS_PER_TASK..][..=sums.len()];
             let member = |set: usize, turn: u32| members[(bounds[set] + turn) as usize] as usize;
-            sums.iter_mut().enumerate().for_each(|(set, sum)| *sum = bases[member(set, 0)]);
-            let (mut sets, mut additions) = (Vec::from_iter(0..sums.len()), Vec::new());
-            for turn in 1.. {
+            let mut sets = Vec::from_iter(0..sums.len());
+            let mut list = |turn: u32, additions: &mut Vec<Addition>| {
                 sets.retain(|&set| bounds[set] + turn < bounds[set + 1]);
-                if sets.is_empty() {
-                    break;
-                }
                 additions.clear();
                 additions.extend(sets.iter().map(|&set| Addition::new(set, member(set, turn), false)));
-                pad(&mut additions);
-                let groups = additions.as_chunks().0;
-                Batch { sums, bases, groups, base_groups: groups.len(), scratch, ahead: Ahead::default() }.run(kernels);
+                pad(additions);
+            };
+            let (mut additions, mut next) = (Vec::new(), Vec::new());
+            list(1, &mut next);
+            for (set, sum) in sums.iter_mut().enumerate() {
+                if let Some(addition) = next.get(set) {
+                    prefetch_all(&bases[addition.source()]);
+                }
+                *sum = bases[member(set, 0)];
+            }
+            for turn in 2.. {
+                if next.is_empty() {
+                    break;
+                }
+                swap(&mut additions, &mut next);
+                list(turn, &mut next);
+                let (groups, ahead) = (additions.as_chunks().0, Ahead { additions: &next, words: &[] });
+                Batch { sums, bases, groups, base_groups: groups.len(), scratch, ahead }.run(kernels);
             }
             reduce::<G>(sums);
         },

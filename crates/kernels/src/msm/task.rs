@@ -2,6 +2,9 @@
 //!
 //! Threads differ in speed, by half where two share a core, and an MSM lasts as long as its slowest. So a task's
 //! blocks are claimed a few at a time, and a thread that is done helps with another's, in buckets of its own.
+//!
+//! Split scalars take two passes over the points. The second halves are added first, and the buckets are then multiplied
+//! by λ, so that the first halves can go into the same buckets. No base has to be multiplied.
 
 use std::ops::Range;
 use std::sync::atomic::{AtomicUsize, Ordering};
@@ -30,12 +33,13 @@ pub(super) struct Task<'a, G: Group> {
     /// How many sets the whole MSM has.
     all_sets: usize,
     digits: &'a Digits<G::ScalarField>,
-    next_block: AtomicUsize,
+    /// Counted over all passes.
+    next_claim: AtomicUsize,
 }
 
 impl<'a, G: Group> Task<'a, G> {
     pub(super) fn new(sets: Range<usize>, all_sets: usize, digits: &'a Digits<G::ScalarField>) -> Self {
-        Self { sets, all_sets, digits, next_block: AtomicUsize::new(0) }
+        Self { sets, all_sets, digits, next_claim: AtomicUsize::new(0) }
     }
 
     /// Does blocks until none is unclaimed, and gives each set's sum over those.
@@ -45,17 +49,29 @@ impl<'a, G: Group> Task<'a, G> {
         copy_len: usize,
         kernels: &'static dyn Kernels<G>,
     ) -> Vec<Projective<G>> {
-        let bits = self.digits.windows().bucket_bits();
+        let (bits, count) = (self.digits.windows().bucket_bits(), self.digits.windows().count);
         let windows = self.windows(copy_len);
         Workspace::borrow(|workspace| {
             let mut buckets = workspace.buckets::<G>(self.sets.len() << bits, bases, kernels);
-            for run in std::iter::from_fn(|| self.claim()).flat_map(|blocks| self.digits.runs(blocks, TURN_LEN)) {
-                for &(window, first) in &windows {
-                    self.digits.list(run.clone(), window, first, buckets.queue());
-                    if buckets.queue().len() > BATCH_LEN - TURN_LEN / 2 {
-                        buckets.advance(self.digits.rows(run.start / BLOCK_LEN + 1, window));
+            // The half whose digits the buckets hold: 1 for the second.
+            let mut half = 0;
+            while let Some((next_half, blocks)) = self.claim() {
+                if next_half < half {
+                    buckets.rotate();
+                }
+                half = next_half;
+                for run in self.digits.runs(blocks, TURN_LEN) {
+                    for &(window, first) in &windows {
+                        let window = half * count + window;
+                        self.digits.list(run.clone(), window, first, buckets.queue());
+                        if buckets.queue().len() > BATCH_LEN - TURN_LEN / 2 {
+                            buckets.advance(self.digits.rows(run.start / BLOCK_LEN + 1, window));
+                        }
                     }
                 }
+            }
+            if half == 1 {
+                buckets.rotate();
             }
             buckets.weighted_sums(bits)
         })
@@ -72,9 +88,11 @@ impl<'a, G: Group> Task<'a, G> {
         own.map(|window| (window, offsets(window))).collect()
     }
 
-    /// The scalars that nobody has claimed.
+    /// About how many scalars nobody has claimed, in all passes together.
     pub(super) fn left(&self) -> usize {
-        self.digits.len().saturating_sub(self.next_block.load(Ordering::Relaxed) * BLOCK_LEN)
+        let claims = self.digits.windows().passes() * self.claims_per_pass();
+        claims.saturating_sub(self.next_claim.load(Ordering::Relaxed)) * self.digits.len()
+            / self.claims_per_pass().max(1)
     }
 
     /// Whether another thread would make it end sooner.
@@ -83,8 +101,16 @@ impl<'a, G: Group> Task<'a, G> {
         self.left() * (windows.count / self.all_sets) >= POINTS_PER_BUCKET_MIN << windows.bucket_bits()
     }
 
-    fn claim(&self) -> Option<Range<usize>> {
-        let first = self.next_block.fetch_add(CLAIM_BLOCKS, Ordering::Relaxed);
-        (first * BLOCK_LEN < self.digits.len()).then_some(first..first + CLAIM_BLOCKS)
+    /// A half, which is 0 for whole scalars, and some blocks.
+    fn claim(&self) -> Option<(usize, Range<usize>)> {
+        let claim = self.next_claim.fetch_add(1, Ordering::Relaxed);
+        let pass = claim.checked_div(self.claims_per_pass())?;
+        let half = self.digits.windows().passes().checked_sub(pass + 1)?;
+        let first = claim % self.claims_per_pass() * CLAIM_BLOCKS;
+        Some((half, first..first + CLAIM_BLOCKS))
+    }
+
+    fn claims_per_pass(&self) -> usize {
+        self.digits.len().div_ceil(CLAIM_BLOCKS * BLOCK_LEN)
     }
 }

@@ -8,6 +8,7 @@ use ark_std::rand::{Rng, SeedableRng};
 use proptest::prelude::{ProptestConfig, proptest};
 
 use super::buckets::Workspace;
+use super::plan::{Plan, Windows};
 use crate::backend::HasKernels;
 use crate::element::coordinate::Coordinate;
 use crate::element::stored::{Stored, Words};
@@ -170,4 +171,35 @@ fn buckets_are_right_under_changing_skews_and_after_their_tags_wrap() {
         }
         assert_eq!(buckets.weighted_sums(BITS), [expected], "{backend}");
     }
+}
+
+/// The halves are largest where the scalar's nearest point of the lattice changes. That is at the corners of a cell,
+/// (±v₁ ± v₂) / 2, and in the middles of its sides.
+fn check_halves_at_their_largest<G: Group>() {
+    let rng = &mut StdRng::seed_from_u64(1);
+    let [n11, n12, n21, n22] = G::SCALAR_DECOMP_COEFFS.map(|(is_positive, size)| {
+        let half = G::ScalarField::from(size >> 1);
+        if is_positive { half } else { -half }
+    });
+    let mut steps = |count: i64| G::ScalarField::from(rng.gen_range(-count..=count));
+    let mut scalar =
+        |_| steps(1) * (n11 + G::LAMBDA * n12) + steps(1) * (n21 + G::LAMBDA * n22) + steps(2) + steps(2) * G::LAMBDA;
+    let scalars = Vec::from_iter((0..1100).map(&mut scalar));
+    let logarithms = Vec::from_iter((0..scalars.len()).map(|_| G::ScalarField::rand(rng)));
+    let bases = Bases::<G>::multiples_of_generator(&logarithms);
+    let expected = G::GENERATOR * scalars.iter().zip(&logarithms).map(|(a, b)| *a * b).sum::<G::ScalarField>();
+
+    for &backend in Backend::available() {
+        for windows in Windows::all_split(G::ScalarField::MODULUS_BIT_SIZE as usize) {
+            let plan = |_, _| Plan::shifted(windows, windows.count, 1);
+            let sum = backend.run(1, || super::msm::<G>(&bases.points, bases.len(), &scalars, plan));
+            assert_eq!(sum, expected, "{backend}, {windows:?}");
+        }
+    }
+}
+
+#[test]
+fn the_largest_halves_fit_in_windows_of_every_width() {
+    check_halves_at_their_largest::<Bn254>();
+    check_halves_at_their_largest::<Bls12_381>();
 }

@@ -11,6 +11,7 @@ use zeroize::Zeroizing;
 
 use crate::backend::kernels;
 use crate::element::branchless::Branchless;
+use crate::element::coordinate::Coordinate;
 use crate::element::halves::{Halves, Lattice};
 use crate::interface::points::{JOB_POINTS_MAX, PointJob};
 use crate::secret::{leaving_no_trace, power};
@@ -54,16 +55,27 @@ fn multiply<G: Group>(points: &mut [G::Point], scalars: &[G::ScalarField], latti
     let halves: Zeroizing<Vec<Halves>> = Zeroizing::new(scalars.iter().map(|&scalar| lattice.halves(scalar)).collect());
     let before = points.to_vec();
     kernels::<G>().map_points(PointJob::Multiply(points, &halves));
-    for ((point, before), scalar) in points.iter_mut().zip(&before).zip(scalars) {
-        if is_marked::<G>(point) {
-            *point = G::store(&(G::load(before) * scalar).into_affine());
+    for index in marked::<G>(points) {
+        points[index] = G::store(&(G::load(&before[index]) * scalars[index]).into_affine());
+    }
+}
+
+/// The places of the marked products. This branches on the products, which a contributor publishes. It has a frame of
+/// its own, so that the test for constant time can allow those branches and no others.
+#[inline(never)]
+fn marked<G: Group>(products: &[G::Point]) -> Vec<usize> {
+    let mut places = Vec::new();
+    for (index, product) in products.iter().enumerate() {
+        if is_marked::<G>(product) {
+            places.push(index);
         }
     }
+    places
 }
 
 /// Whether y is zero, which marks infinity, and a point that a [`PointJob`] gave up on.
 fn is_marked<G: Group>(point: &G::Point) -> bool {
-    G::split(point)[1] == G::BaseField::ZERO
+    G::split(point)[1].equals(G::BaseField::ZERO)
 }
 
 #[cfg(test)]

@@ -62,3 +62,11 @@ fn forward<G: Stored>(batch: &mut Batch<G::Point>) -> (Vec<Slot<G::BaseField>>, 
     }
     (slots, product)
 }
+
+/// The curve's endomorphism, which multiplies each point's x by β.
+pub(crate) fn rotate<G: Stored>(points: &mut [G::Point]) {
+    for point in points {
+        let x = &mut point.as_mut()[0];
+        *x = (G::BaseField::from_words(*x) * G::ENDO_COEFFS[0]).words();
+    }
+}

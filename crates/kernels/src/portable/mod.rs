@@ -15,6 +15,7 @@ use crate::interface::batch::{Addition, Batch};
 use crate::interface::digits::{Block, Window};
 use crate::interface::points::PointJob;
 use crate::interface::program::{Machine, Program};
+use crate::interface::split::Splitter;
 use crate::interface::transform::{Passes, Transform};
 use crate::interface::{Kernels, Recurrence};
 
@@ -29,12 +30,20 @@ impl<G: Stored> Kernels<G> for Portable {
         0
     }
 
+    fn rotate_points(&self, points: &mut [G::Point]) {
+        affine::rotate::<G>(points);
+    }
+
     fn map_points(&self, job: PointJob<G>) {
         points::run(job);
     }
 
     fn recode(&self, scalars: &[G::ScalarField], bias: BigInt<4>, block: &mut Block) {
         digits::recode(scalars, 0, bias, block);
+    }
+
+    fn split(&self, scalars: &[G::ScalarField], splitter: &Splitter, block: &mut Block) {
+        splitter.split(scalars, block);
     }
 
     fn list_digits(&self, window: &Window, first_source: usize, first_target: usize, list: &mut Vec<Addition>) {

@@ -1,29 +1,31 @@
 //! The backup file.
 //!
 //! ```text
-//! MAGIC, then items, each after its length (u32, little-endian), then the BLAKE3 hash of all that
-//! items: Head, every Body in the backlog, the format, the last pruned id,
-//!        then every Entry under batch/, outcome/, request/ and revoked/
+//! a title that names the format, then items, each after its length (u32, little-endian), then the BLAKE3 hash of all that
+//! items: Head; for each queue, every Body in its backlog, Queue, and every Entry of its own; every Entry under revoked/
 //! ```
 
 use std::fs::File;
-use std::io::{self, BufReader, BufWriter, Read, Seek, Write};
+use std::io::{self, BufReader, BufWriter, Read, Seek, SeekFrom, Write};
 use std::path::Path;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use super::BackupError;
-use crate::schema::Binding;
+use crate::schema::{Binding, Standing};
 use crate::store::Key;
-use crate::{BatchId, Digest};
+use crate::{BatchId, Digest, QueueName, format};
 
-const MAGIC: &[u8; 16] = b"tutti ledger 1\n\0";
+/// The title is this, the format in decimal and a newline, padded with zero bytes.
+const TITLE_START: &str = "tutti ledger ";
+const TITLE_BYTES: usize = 16;
 
 #[derive(Serialize, Deserialize)]
 pub enum Item {
-    Head { binding: Binding, epoch: u64, last_accepted: BatchId },
-    Body { id: BatchId, body: Bytes },
+    Head { binding: Binding, epoch: u64 },
+    Body { queue: QueueName, id: BatchId, body: Bytes },
+    Queue { name: QueueName, standing: Standing, is_removed: bool },
     Entry { key: Key, value: Bytes },
 }
 
@@ -33,9 +35,12 @@ pub struct Writer {
 }
 
 impl Writer {
-    pub fn create(path: &Path) -> io::Result<Self> {
-        let mut writer = Self { file: BufWriter::new(File::create(path)?), hasher: blake3::Hasher::new() };
-        writer.write(MAGIC).map(|()| writer)
+    pub fn create(path: &Path, format: u32) -> io::Result<Self> {
+        let mut writer =
+            Self { file: BufWriter::new(tutti_net::private_file::create(path)?), hasher: blake3::Hasher::new() };
+        let mut title = format!("{TITLE_START}{format}\n").into_bytes();
+        title.resize(TITLE_BYTES, 0);
+        writer.write(&title).map(|()| writer)
     }
 
     pub fn item(&mut self, item: &Item) -> io::Result<()> {
@@ -56,28 +61,46 @@ impl Writer {
 }
 
 /// The items of a file whose hash has been checked.
-pub struct Reader(io::Take<BufReader<File>>);
+pub struct Reader {
+    pub format: u32,
+    items: io::Take<BufReader<File>>,
+    items_bytes: u64,
+}
 
 impl Reader {
     pub fn open(path: &Path) -> Result<Self, BackupError> {
         let mut file = BufReader::new(File::open(path)?);
-        let (mut magic, mut hash) = ([0; MAGIC.len()], Digest::default());
+        let (mut title, mut hash) = ([0; TITLE_BYTES], Digest::default());
         let length = file.get_ref().metadata()?.len();
-        let items_bytes = length.checked_sub((magic.len() + hash.len()) as u64).ok_or(BackupError::NotABackup)?;
+        let items_bytes = length.checked_sub((title.len() + hash.len()) as u64).ok_or(BackupError::NotABackup)?;
         let found = blake3::Hasher::new().update_reader(file.by_ref().take(length - hash.len() as u64))?.finalize();
         file.read_exact(&mut hash)?;
         file.rewind()?;
-        file.read_exact(&mut magic)?;
-        (found == hash && magic == *MAGIC).then(|| Self(file.take(items_bytes))).ok_or(BackupError::NotABackup)
+        file.read_exact(&mut title)?;
+        let format = format_in(&title).filter(|_| found == hash).ok_or(BackupError::NotABackup)?;
+        format::check(format)?;
+        Ok(Self { format, items: file.take(items_bytes), items_bytes })
+    }
+
+    /// Goes back to the first item.
+    pub fn rewind(&mut self) -> io::Result<()> {
+        self.items.get_mut().seek(SeekFrom::Start(TITLE_BYTES as u64))?;
+        self.items.set_limit(self.items_bytes);
+        Ok(())
     }
 
     pub fn item(&mut self) -> Result<Option<Item>, BackupError> {
-        if self.0.limit() == 0 {
+        if self.items.limit() == 0 {
             return Ok(None);
         }
         let (mut length, mut bytes) = ([0; 4], Vec::new());
-        self.0.read_exact(&mut length)?;
-        self.0.by_ref().take(u32::from_le_bytes(length).into()).read_to_end(&mut bytes)?;
+        self.items.read_exact(&mut length)?;
+        self.items.by_ref().take(u32::from_le_bytes(length).into()).read_to_end(&mut bytes)?;
         postcard::from_bytes(&bytes).map(Some).map_err(|_| BackupError::NotABackup)
     }
+}
+
+fn format_in(title: &[u8]) -> Option<u32> {
+    let (format, _padding) = str::from_utf8(title).ok()?.strip_prefix(TITLE_START)?.split_once('\n')?;
+    format.parse().ok()
 }

@@ -22,6 +22,7 @@ macro_rules! calls {
 }
 
 calls! {
+    "KV/Range": Range => RangeAnswer;
     "KV/Txn": Txn => TxnAnswer;
     "KV/Compact": Compact => ();
     "Cluster/MemberList": MemberList => MemberListAnswer;
@@ -50,6 +51,8 @@ pub struct Txn {
     pub compare: Vec<Compare>,
     #[prost(message, repeated, tag = 2)]
     pub success: Vec<Operation>,
+    #[prost(message, repeated, tag = 3)]
+    pub failure: Vec<Operation>,
 }
 
 #[derive(Clone, Message)]
@@ -107,28 +110,56 @@ pub struct OperationAnswer {
 
 #[derive(Clone, Message)]
 pub struct Range {
-    #[prost(string, tag = 1)]
-    pub key: String,
-    #[prost(string, tag = 2)]
-    pub range_end: String,
+    #[prost(bytes = "bytes", tag = 1)]
+    pub key: Bytes,
+    #[prost(bytes = "bytes", tag = 2)]
+    pub range_end: Bytes,
     #[prost(int64, tag = 3)]
     pub limit: i64,
+    #[prost(int64, tag = 4)]
+    pub revision: i64,
     #[prost(bool, tag = 7)]
     pub serializable: bool,
+    #[prost(bool, tag = 9)]
+    pub count_only: bool,
+}
+
+impl Range {
+    /// A range from here to here holds every key.
+    pub const NO_BOUND: Bytes = Bytes::from_static(b"\0");
+
+    /// How many entries a member's own copy had at `revision`. It is an error if that has been compacted away.
+    pub fn count_all(revision: i64) -> Self {
+        let (key, range_end) = (Self::NO_BOUND, Self::NO_BOUND);
+        Self { key, range_end, limit: 0, revision, serializable: true, count_only: true }
+    }
 }
 
 #[derive(Clone, Message)]
 pub struct RangeAnswer {
     #[prost(message, repeated, tag = 2)]
     pub kvs: Vec<KeyValue>,
+    #[prost(bool, tag = 3)]
+    pub more: bool,
+    #[prost(int64, tag = 4)]
+    pub count: i64,
 }
 
+/// An entry, in an answer or in etcd's database. It has all of etcd's fields, so that it fails to decode when etcd's does.
 #[derive(Clone, Message)]
 pub struct KeyValue {
-    #[prost(string, tag = 1)]
-    pub key: String,
+    #[prost(bytes = "bytes", tag = 1)]
+    pub key: Bytes,
+    #[prost(int64, tag = 2)]
+    pub create_revision: i64,
+    #[prost(int64, tag = 3)]
+    pub mod_revision: i64,
+    #[prost(int64, tag = 4)]
+    pub version: i64,
     #[prost(bytes = "bytes", tag = 5)]
     pub value: Bytes,
+    #[prost(int64, tag = 6)]
+    pub lease: i64,
 }
 
 #[derive(Clone, Message)]

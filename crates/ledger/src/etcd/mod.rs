@@ -1,11 +1,13 @@
 //! A small client for one etcd member, shared by the etcd engine and the guard.
 
 mod address;
+mod checksum;
 pub mod messages;
 
 use std::time::Duration;
 
 pub use address::Address;
+pub use checksum::with_checksum;
 use messages::{Call, DeleteRange, Operation, Txn};
 pub use tonic::Status as CallError;
 use tonic::client::Grpc;
@@ -61,5 +63,5 @@ impl Client {
 /// one, since etcd before 3.4.42 can give a stale answer to an ordinary linearizable read after a pause.
 pub fn barrier() -> Txn {
     let nothing = DeleteRange { key: "nothing".into(), range_end: String::new() };
-    Txn { compare: Vec::new(), success: vec![Operation { delete_range: Some(nothing), ..Operation::default() }] }
+    Txn { success: vec![Operation { delete_range: Some(nothing), ..Operation::default() }], ..Txn::default() }
 }

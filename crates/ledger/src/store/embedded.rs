@@ -13,11 +13,14 @@ use bytes::Bytes;
 use redb::{Database, ReadableDatabase, ReadableTable, TableDefinition};
 use tokio::sync::Mutex;
 
+use super::overlay::Overlay;
 use super::{Key, Store, StoreError, Transaction};
 
+const FILE_NAME: &str = "ledger.redb";
 const TABLE: TableDefinition<&str, &[u8]> = TableDefinition::new("ledger");
-/// Bodies are read once or never, so a large cache would only cost memory.
-const CACHE_BYTES: usize = 16 << 20;
+/// redb does not check a page that it has cached, and a write copies a whole page. So a bit that flipped in its cache
+/// would reach the disk, in a record that the write did not touch. The kernel's cache serves as well.
+const CACHE_BYTES: usize = 0;
 /// How long a killed process may take to let go of the file. It looks dead before its last thread has ended.
 const RELEASE_TIME_MAX: Duration = Duration::from_secs(3);
 const RELEASE_POLL_PERIOD: Duration = Duration::from_millis(20);
@@ -32,12 +35,21 @@ pub struct EmbeddedStore {
 impl EmbeddedStore {
     /// Opens the store in `dir`, or creates it. Fails if another process has it open.
     pub fn open(dir: &Path) -> Result<Self, StoreError> {
-        let path = dir.join("ledger.redb");
+        let path = dir.join(FILE_NAME);
         // redb may panic on a damaged file.
         let database = catch_unwind(|| create_once_free(dir, &path))
             .unwrap_or_else(|_| Err(redb::Error::Corrupted("unreadable".into())));
         let database = database.map_err(|error| explain(&path, error))?;
         Ok(Self { path, database: Arc::new(Mutex::new(Some(database))) })
+    }
+
+    /// Reads the store in `dir` without writing to its file, which opening it would do. `None` if that cannot be done:
+    /// the file may be missing, in use or damaged.
+    pub(crate) fn read_closed(dir: &Path, keys: Range<Key>) -> Option<Vec<(Key, Bytes)>> {
+        // redb's own read-only mode refuses a file that was not closed, which is how a coordinator leaves it.
+        let overlay = Overlay::new(File::open(dir.join(FILE_NAME)).ok()?).ok()?;
+        let read = || scan(&builder().create_with_backend(overlay)?, keys, usize::MAX);
+        catch_unwind(read).ok()?.ok()
     }
 
     /// Runs `job` off the async threads. Jobs run one at a time in the order of their calls, even if a caller gives up.
@@ -61,14 +73,7 @@ impl EmbeddedStore {
 #[async_trait]
 impl Store for EmbeddedStore {
     async fn read(&self, keys: Range<Key>, limit: usize) -> Result<Vec<(Key, Bytes)>, StoreError> {
-        self.run(move |database| {
-            let table = database.begin_read()?.open_table(TABLE)?;
-            let entries = table.range(keys.start.as_str()..keys.end.as_str())?.take(limit);
-            entries
-                .map(|entry| Ok(entry.map(|(key, value)| (key.value().into(), value.value().to_vec().into()))?))
-                .collect()
-        })
-        .await
+        self.run(move |database| scan(database, keys, limit)).await
     }
 
     /// The disk's free space. Pages that are free inside the file are not counted.
@@ -79,6 +84,12 @@ impl Store for EmbeddedStore {
     async fn commit(&self, transaction: Transaction) -> Result<bool, StoreError> {
         self.run(move |database| apply(database, &transaction)).await
     }
+}
+
+fn scan(database: &impl ReadableDatabase, keys: Range<Key>, limit: usize) -> Result<Vec<(Key, Bytes)>, redb::Error> {
+    let table = database.begin_read()?.open_table(TABLE)?;
+    let entries = table.range(keys.start.as_str()..keys.end.as_str())?.take(limit);
+    entries.map(|entry| Ok(entry.map(|(key, value)| (key.value().into(), value.value().to_vec().into()))?)).collect()
 }
 
 fn apply(database: &Database, transaction: &Transaction) -> Result<bool, redb::Error> {
@@ -119,7 +130,10 @@ fn create_once_free(dir: &Path, path: &Path) -> Result<Database, redb::Error> {
 
 fn create(dir: &Path, path: &Path) -> Result<Database, redb::Error> {
     std::fs::create_dir_all(dir)?;
-    let database = if path.try_exists()? { reopen(path)? } else { builder().create(path)? };
+    let is_new = !path.try_exists()?;
+    // The file holds batches and their seeds. redb would make it readable by all.
+    tutti_net::private_file::open(path, File::options().write(true).create(true))?;
+    let database = if is_new { builder().create(path)? } else { reopen(path)? };
     apply(&database, &Transaction::default())?; // Makes the table.
     // A new file survives a power loss only once the folders that lead to it are synced too.
     for folder in dir.canonicalize()?.ancestors().filter_map(|folder| File::open(folder).ok()) {

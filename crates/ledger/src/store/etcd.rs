@@ -1,8 +1,9 @@
 //! The replicated engine: three or five etcd members.
 
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::sync::atomic::Ordering::Relaxed;
-use std::sync::atomic::{AtomicU64, AtomicUsize};
+use std::sync::atomic::{AtomicI64, AtomicU64, AtomicUsize};
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
@@ -15,8 +16,8 @@ use tokio::time::{Instant, timeout};
 
 use super::{Key, Store, StoreError, Transaction, only};
 use crate::credentials::{self, Identity};
-use crate::etcd::messages::{self, Compare, DeleteRange, Operation, Put, Status, Txn, TxnAnswer};
-use crate::etcd::{Address, CallError, Client, barrier};
+use crate::etcd::messages::{self, Compare, DeleteRange, Header, KeyValue, Operation, Put, Status, Txn, TxnAnswer};
+use crate::etcd::{Address, CallError, Client, barrier, with_checksum};
 
 const CALL_TIME_MAX: Duration = Duration::from_secs(10);
 /// How long a member whose own copy is wanted may take to show that it works.
@@ -32,6 +33,14 @@ const COPIES_MAX: usize = 20;
 ///
 /// A member that is paused or cut off does not refuse a call: it says nothing, and so does one that passed the call to
 /// such a leader. So a call that is not answered soon is sent to the next member too, and the first answer counts.
+///
+/// A member with a damaged copy may answer wrongly until its guard stops it. So an answer is *suspect* if an entry in
+/// it fails its checksum, or if the member has applied fewer writes than an earlier answer showed. The call then goes
+/// to the next member. If most members give suspect answers, the ledger itself is damaged or has gone back, and the
+/// last such answer is passed on for it to judge.
+///
+/// An entry that is missing fails no checksum. A running etcd ends when it misses one, but one that has restarted knows
+/// no better. So after each of etcd's elections, a member's reads count only once a second member has as many entries.
 pub struct EtcdStore {
     small: Lane,
     bulk: Lane,
@@ -39,6 +48,10 @@ pub struct EtcdStore {
     favourite: Arc<AtomicUsize>,
     /// The last term of etcd's in which we looked for its leader.
     raft_term: AtomicU64,
+    /// The highest revision, which is etcd's count of writes, that an answer has shown.
+    revision: AtomicI64,
+    /// The last term of etcd's in which each member, by its id, was seen to have as many entries as another.
+    vouched_for: Mutex<BTreeMap<u64, u64>>,
     /// When etcd last refused a write for lack of space.
     refused_at: Mutex<Option<Instant>>,
 }
@@ -62,21 +75,52 @@ impl EtcdStore {
             bulk: lane(1000)?,
             favourite: Arc::default(),
             raft_term: AtomicU64::default(),
+            revision: AtomicI64::default(),
+            vouched_for: Mutex::default(),
             refused_at: Mutex::default(),
         })
     }
 
-    async fn send(&self, lane: &Lane, txn: Txn) -> Result<TxnAnswer, StoreError> {
+    /// Sends a transaction that goes through etcd's log, so that its answer cannot be older than an earlier one.
+    async fn send_through_log(&self, lane: &Lane, txn: Txn) -> Result<TxnAnswer, StoreError> {
+        let known = self.revision.load(Relaxed);
+        let is_suspect =
+            |answer: &TxnAnswer| answer.header.revision < known || !stored(answer).all(KeyValue::is_intact);
+        let answer = self.send(lane, txn, is_suspect).await?;
+        if answer.header.revision < known {
+            self.revision.store(answer.header.revision, Relaxed);
+        } else {
+            self.revision.fetch_max(answer.header.revision, Relaxed);
+        }
+        Ok(answer)
+    }
+
+    async fn send(
+        &self,
+        lane: &Lane,
+        txn: Txn,
+        is_suspect: impl Fn(&TxnAnswer) -> bool,
+    ) -> Result<TxnAnswer, StoreError> {
+        let members = lane.clients.len();
         let first = self.favourite.load(Relaxed);
         let attempt = |copy: usize| {
-            let (member, txn) = ((first + copy) % lane.clients.len(), txn.clone());
+            let (member, txn) = ((first + copy) % members, txn.clone());
             async move { (member, lane.clients[member].call(txn, CALL_TIME_MAX).await) }
         };
         let mut attempts = FuturesUnordered::new();
         let mut why = String::from("no member answers");
+        let mut suspects = BTreeSet::new();
         for copy in 0..COPIES_MAX {
             attempts.push(attempt(copy));
             match timeout(lane.patience, attempts.next()).await {
+                Ok(Some((member, Ok(answer)))) if is_suspect(&answer) => {
+                    suspects.insert(member);
+                    let has_asked_all = copy + 1 >= members;
+                    if has_asked_all && suspects.len() > members / 2 {
+                        return Ok(answer);
+                    }
+                    why = format!("member {member} has a damaged copy, and no other answers");
+                }
                 Ok(Some((member, Ok(answer)))) => {
                     self.follow_leader(member != first, member, answer.header.raft_term);
                     return Ok(answer);
@@ -88,9 +132,37 @@ impl EtcdStore {
         }
         // On a slow disk every copy is late. But an election leaves a copy unanswered, so do not wait long.
         match timeout(lane.patience * 10, attempts.next()).await {
-            Ok(Some((_, Ok(answer)))) => Ok(answer),
+            Ok(Some((_, Ok(answer)))) if !is_suspect(&answer) => Ok(answer),
             _ => Err(StoreError::Unavailable(why)),
         }
+    }
+
+    fn is_vouched_for(&self, header: &Header) -> bool {
+        let terms = self.vouched_for.lock().expect("no holder of the lock panics");
+        self.replicas() == 1 || terms.get(&header.member_id) == Some(&header.raft_term)
+    }
+
+    /// Checks that the member that sent `header` had all its entries then. This learns the others' revisions too, so
+    /// if it has skipped writes, its next answer is suspect. If the check fails, the next call goes to another member.
+    async fn vouch_for(&self, header: &Header) {
+        let count = async |member: &Client| {
+            let now = member.call(barrier(), BARRIER_TIME_MAX).await?.header;
+            self.revision.fetch_max(now.revision, Relaxed);
+            let answer = member.call(messages::Range::count_all(header.revision), BARRIER_TIME_MAX).await?;
+            Ok::<_, CallError>((now.member_id, answer.count))
+        };
+        let mut answers: FuturesUnordered<_> = self.small.clients.iter().map(count).collect();
+        let mut counts = BTreeMap::new();
+        while let Some(answer) = answers.next().await {
+            counts.extend(answer.ok());
+            let own = counts.get(&header.member_id);
+            if counts.values().filter(|&count| Some(count) == own).count() > 1 {
+                let mut terms = self.vouched_for.lock().expect("no holder of the lock panics");
+                terms.insert(header.member_id, header.raft_term);
+                return;
+            }
+        }
+        self.favourite.store((self.favourite.load(Relaxed) + 1) % self.replicas(), Relaxed);
     }
 
     /// Favours the member that has just answered, and after any change asks all the members which one leads.
@@ -118,12 +190,21 @@ impl Store for EtcdStore {
     async fn read(&self, keys: Range<Key>, limit: usize) -> Result<Vec<(Key, Bytes)>, StoreError> {
         let mut txn = barrier();
         txn.success.push(range(keys, limit, false));
-        Ok(entries(self.send(&self.small, txn).await?).collect())
+        for _ in 0..=self.replicas() {
+            let answer = self.send_through_log(&self.small, txn.clone()).await?;
+            if self.is_vouched_for(&answer.header) {
+                return Ok(entries(&answer));
+            }
+            self.vouch_for(&answer.header).await;
+        }
+        Err(StoreError::Unavailable("no second member confirms the copy of the one that answers".into()))
     }
 
     async fn peek(&self, key: &str) -> Result<Option<Bytes>, StoreError> {
-        let txn = Txn { compare: Vec::new(), success: vec![range(only(key), 1, true)] };
-        Ok(entries(self.send(&self.bulk, txn).await?).next().map(|(_, value)| value))
+        let txn = Txn { success: vec![range(only(key), 1, true)], ..Txn::default() };
+        // A reader of chunks checks its body's digest, and repairs a damaged one.
+        let answer = self.send(&self.bulk, txn, |_| false).await?;
+        Ok(entries(&answer).pop().map(|(_, value)| value))
     }
 
     fn replicas(&self) -> usize {
@@ -140,8 +221,8 @@ impl Store for EtcdStore {
         let unavailable = |error: CallError| StoreError::Unavailable(format!("member {replica}: {}", error.message()));
         // Once the member has applied the barrier, its own copy is current.
         member.call(barrier(), BARRIER_TIME_MAX).await.map_err(unavailable)?;
-        let txn = Txn { compare: Vec::new(), success: vec![range(keys, limit, true)] };
-        Ok(entries(member.call(txn, CALL_TIME_MAX).await.map_err(unavailable)?).collect())
+        let txn = Txn { success: vec![range(keys, limit, true)], ..Txn::default() };
+        Ok(entries(&member.call(txn, CALL_TIME_MAX).await.map_err(unavailable)?))
     }
 
     fn free_bytes(&self) -> u64 {
@@ -151,15 +232,20 @@ impl Store for EtcdStore {
 
     async fn commit(&self, transaction: Transaction) -> Result<bool, StoreError> {
         let mut txn = barrier(); // Without a write, etcd would answer the checks like a read.
-        txn.compare.extend(transaction.checks.into_iter().map(|(key, value)| Compare::equal(key, value)));
+        for (key, value) in transaction.checks {
+            // If a check fails, the answer shows whether that is because the member's copy is damaged.
+            txn.failure.push(range(only(&key), 1, false));
+            let value = value.map(|value| with_checksum(&key, &value));
+            txn.compare.push(Compare::equal(key, value));
+        }
         txn.success.extend(transaction.deletes.into_iter().map(|keys| Operation {
             delete_range: Some(DeleteRange { key: keys.start, range_end: keys.end }),
             ..Operation::default()
         }));
-        let puts = transaction.puts.into_iter().map(|(key, value)| Put { key, value });
+        let puts = transaction.puts.into_iter().map(|(key, value)| Put { value: with_checksum(&key, &value), key });
         txn.success.extend(puts.map(|put| Operation { put: Some(put), ..Operation::default() }));
         let lane = if txn.encoded_len() > SMALL_BYTES_MAX { &self.bulk } else { &self.small };
-        let answer = self.send(lane, txn).await.map(|answer| answer.succeeded);
+        let answer = self.send_through_log(lane, txn).await.map(|answer| answer.succeeded);
         if answer == Err(StoreError::Full) {
             *self.refused_at.lock().expect("no holder of the lock panics") = Some(Instant::now());
         }
@@ -169,13 +255,17 @@ impl Store for EtcdStore {
 
 fn range(keys: Range<Key>, limit: usize, serializable: bool) -> Operation {
     let limit = limit.try_into().unwrap_or(i64::MAX);
-    let range = messages::Range { key: keys.start, range_end: keys.end, limit, serializable };
+    let (key, range_end) = (keys.start.into(), keys.end.into());
+    let range = messages::Range { key, range_end, limit, serializable, ..messages::Range::default() };
     Operation { range: Some(range), ..Operation::default() }
 }
 
-fn entries(answer: TxnAnswer) -> impl Iterator<Item = (Key, Bytes)> {
-    let ranges = answer.responses.into_iter().filter_map(|response| response.range);
-    ranges.flat_map(|range| range.kvs).map(|entry| (entry.key, entry.value))
+fn stored(answer: &TxnAnswer) -> impl Iterator<Item = &KeyValue> {
+    answer.responses.iter().filter_map(|response| response.range.as_ref()).flat_map(|range| &range.kvs)
+}
+
+fn entries(answer: &TxnAnswer) -> Vec<(Key, Bytes)> {
+    stored(answer).map(|entry| (String::from_utf8_lossy(&entry.key).into(), entry.value_without_checksum())).collect()
 }
 
 fn is_no_space(error: &CallError) -> bool {

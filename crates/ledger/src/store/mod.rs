@@ -3,6 +3,7 @@
 mod embedded;
 mod etcd;
 mod memory;
+mod overlay;
 
 use std::ops::Range;
 

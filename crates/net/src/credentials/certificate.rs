@@ -8,8 +8,7 @@ use time::OffsetDateTime;
 /// What Tutti needs to know of a certificate.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Certificate {
-    /// The one name that a worker with this certificate may go by. `None` in a certificate for a role: a coordinator's,
-    /// or the one that all workers shared before each had its own.
+    /// The one name that a worker with this certificate may go by. `None` in a coordinator's certificate.
     pub worker: Option<String>,
     /// When it stops working. That is when its authority expires, so it also tells one authority from the next.
     pub expires: OffsetDateTime,

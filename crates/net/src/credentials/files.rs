@@ -2,10 +2,10 @@
 
 use std::fs;
 use std::io::{self, Write};
-use std::os::unix::fs::OpenOptionsExt;
 use std::path::Path;
 
 use super::error::Error;
+use crate::private_file;
 
 /// Writes a file that only its owner can read, and makes its folder if need be. Whoever reads the file meanwhile, or
 /// after a crash, finds the old text or the new.
@@ -14,7 +14,7 @@ pub fn write_private(path: &Path, text: &str) -> Result<(), Error> {
         let folder = path.parent().expect("the file is in a folder");
         fs::create_dir_all(folder)?;
         let partial = path.with_added_extension("partial");
-        let mut file = fs::OpenOptions::new().write(true).create(true).truncate(true).mode(0o600).open(&partial)?;
+        let mut file = private_file::create(&partial)?;
         file.write_all(text.as_bytes())?;
         file.sync_all()?;
         fs::rename(partial, path)?;

@@ -86,7 +86,7 @@ pub fn finish(dir: &Path) -> Result<(), Error> {
         let trusted = read_text(&dir.join(authority.trust_files()[0]))?;
         trust(dir, authority, &trusted[trusted.rfind(BEGIN).unwrap_or(0)..])?;
     }
-    workers::SHARED_FILES.iter().try_for_each(|file| remove(&dir.join(file)))
+    Ok(())
 }
 
 /// Makes the first authorities, in place of any that an earlier attempt has left in `dir`.

@@ -1,11 +1,12 @@
 //! The bearer tokens that the API accepts, and the role of each.
 //!
-//! They are listed in `coordinator/tokens`, one on a line: a name, a role, and the token's BLAKE3 hash. The list holds
-//! no token itself, so reading it lets nobody in.
+//! They are listed in `coordinator/tokens`, one on a line: a name, a role, the token's BLAKE3 hash, and the queue that
+//! it is for, or `*` for all. The list holds no token itself, so reading it lets nobody in.
 
 use std::fmt;
 use std::path::Path;
 use std::str::FromStr;
+use std::sync::Arc;
 
 use super::error::Error;
 use super::files::{check_name, read, write_private};
@@ -13,6 +14,7 @@ use super::files::{check_name, read, write_private};
 const LIST: &str = "coordinator/tokens";
 /// The name under which the token in the file `token` is first listed.
 const FIRST_NAME: &str = "admin";
+const ALL_QUEUES: &str = "*";
 const TOKEN_CHARACTERS_MIN: usize = 16;
 
 /// What a token's holder may do. Each role includes those before it.
@@ -27,10 +29,12 @@ pub enum TokenRole {
 }
 
 /// One accepted token.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Grant {
     /// What its holder may do.
     pub role: TokenRole,
+    /// The one queue that it is for, or `None` if it is for all.
+    pub queue: Option<Arc<str>>,
     hash: blake3::Hash,
 }
 
@@ -39,81 +43,79 @@ pub struct Grant {
 pub struct Tokens(Vec<(String, Grant)>);
 
 impl Tokens {
-    /// Reads the list from the credentials in `dir`. Credentials that were made before tokens had roles have no list,
-    /// and then the file `token` holds the only one.
-    pub fn load(dir: &Path) -> Result<Self, Error> {
-        if Self::has_list(dir) {
-            return Self::load_list(dir);
-        }
-        Ok(Tokens(vec![(FIRST_NAME.into(), Grant::new(&admin_token(dir)?, TokenRole::Admin))]))
-    }
-
-    /// Whether the credentials in `dir` have a list, readable or not.
-    pub fn has_list(dir: &Path) -> bool {
-        !matches!(dir.join(LIST).try_exists(), Ok(false))
-    }
-
-    /// Reads the list, and never the file `token`, which may hold a token that was taken off the list.
+    /// Reads the list from the credentials in `dir`. The file `token` never stands in for it, since that may hold a
+    /// token that was taken off the list.
     ///
     /// An empty list is an error: the last admin token cannot be removed, so the file is still being copied.
-    pub fn load_list(dir: &Path) -> Result<Self, Error> {
+    pub fn load(dir: &Path) -> Result<Self, Error> {
+        let path = dir.join(LIST);
+        if matches!(path.try_exists(), Ok(false)) {
+            return Err(Error::Refused(format!(
+                "the list of tokens, {}, is missing; copy it from another machine, or begin a new one with `tutti \
+                 credentials add-token NAME --role admin --new-list`",
+                path.display()
+            )));
+        }
         let parse = |text: &str| match text.trim() {
             "" => Err("it lists no token".into()),
             text => text.lines().filter(|line| !line.trim().is_empty()).map(parse_line).collect(),
         };
-        read(&dir.join(LIST), parse).map(Tokens)
+        read(&path, parse).map(Tokens)
     }
 
     /// Writes the list in place of the one in `dir`.
     pub fn save(&self, dir: &Path) -> Result<(), Error> {
-        let lines = self.0.iter().map(|(name, Grant { role, hash })| format!("{name} {role} {hash}\n"));
+        let lines = self.0.iter().map(|(name, Grant { role, queue, hash })| {
+            format!("{name} {role} {hash} {}\n", queue.as_deref().unwrap_or(ALL_QUEUES))
+        });
         write_private(&dir.join(LIST), &lines.collect::<String>())
     }
 
-    /// Makes a token, lists it, and returns it. It cannot be recovered from the list.
-    pub fn add(&mut self, name: &str, role: TokenRole) -> Result<String, Error> {
+    /// Makes a token for one queue, or with `None` for all, lists it, and returns it. It cannot be recovered from the list.
+    pub fn add(&mut self, name: &str, role: TokenRole, queue: Option<&str>) -> Result<String, Error> {
         check_name(name)?;
         if self.0.iter().any(|(taken, _)| taken == name) {
             return Err(Error::Refused(format!("a token is named {name} already; choose another name")));
         }
         let token = hex::encode(rand::random::<[u8; 32]>());
-        self.0.push((name.into(), Grant::new(&token, role)));
+        self.0.push((name.into(), Grant { role, queue: queue.map(Arc::from), hash: blake3::hash(token.as_bytes()) }));
         Ok(token)
     }
 
-    /// Takes a token off the list, unless it is the last with the role `admin`.
+    /// Takes a token off the list, unless it is the last with the role `admin` for all queues.
     pub fn remove(&mut self, name: &str) -> Result<(), Error> {
         if self.0.iter().all(|(listed, _)| listed != name) {
             return Err(Error::Refused(format!("no token is named {name}; `tutti credentials show` lists them")));
         }
-        if self.roles().all(|(listed, role)| listed == name || role != TokenRole::Admin) {
+        let is_fleet_admin = |grant: &Grant| grant.role == TokenRole::Admin && grant.queue.is_none();
+        if self.grants().all(|(listed, grant)| listed == name || !is_fleet_admin(grant)) {
             return Err(Error::Refused(format!("{name} is the last admin token; add its successor first")));
         }
         self.0.retain(|(listed, _)| listed != name);
         Ok(())
     }
 
-    /// Each token's name and role.
-    pub fn roles(&self) -> impl Iterator<Item = (&str, TokenRole)> {
-        self.0.iter().map(|(name, grant)| (name.as_str(), grant.role))
+    /// Each token's name, and what it grants.
+    pub fn grants(&self) -> impl Iterator<Item = (&str, &Grant)> {
+        self.0.iter().map(|(name, grant)| (name.as_str(), grant))
     }
 
     /// What the holder of `token` is granted, if it is listed.
     pub fn find(&self, token: &str) -> Option<Grant> {
         let hash = blake3::hash(token.as_bytes()); // Hashes compare in constant time.
-        self.0.iter().map(|&(_, grant)| grant).find(|grant| grant.hash == hash)
+        self.0.iter().map(|(_, grant)| grant).find(|grant| grant.hash == hash).cloned()
     }
 
-    /// Whether a token that was found earlier is still listed, with the same role.
-    pub fn contains(&self, grant: Grant) -> bool {
-        self.0.iter().any(|&(_, listed)| listed == grant)
+    /// Whether a token that was found earlier is still listed, and grants the same.
+    pub fn contains(&self, grant: &Grant) -> bool {
+        self.0.iter().any(|(_, listed)| listed == grant)
     }
 }
 
 /// Lists one admin token, and then writes it to the file `token`.
 pub(super) fn create(dir: &Path) -> Result<(), Error> {
     let mut tokens = Tokens::default();
-    let token = tokens.add(FIRST_NAME, TokenRole::Admin)?;
+    let token = tokens.add(FIRST_NAME, TokenRole::Admin, None)?;
     tokens.save(dir)?;
     write_private(&dir.join("token"), &token)
 }
@@ -129,17 +131,11 @@ pub fn admin_token(dir: &Path) -> Result<String, Error> {
 }
 
 fn parse_line(line: &str) -> Result<(String, Grant), String> {
-    let [name, role, hash] = line.split_whitespace().collect::<Vec<_>>()[..] else {
-        return Err("each line must have a name, a role and a hash".into());
+    let [name, role, hash, queue] = line.split_whitespace().collect::<Vec<_>>()[..] else {
+        return Err("each line must have a name, a role, a hash and a queue".into());
     };
     let hash = hash.parse().map_err(|_| format!("the hash of {name} is not 64 hex digits"))?;
-    Ok((name.into(), Grant { role: role.parse()?, hash }))
-}
-
-impl Grant {
-    fn new(token: &str, role: TokenRole) -> Self {
-        Grant { role, hash: blake3::hash(token.as_bytes()) }
-    }
+    Ok((name.into(), Grant { role: role.parse()?, queue: (queue != ALL_QUEUES).then(|| queue.into()), hash }))
 }
 
 impl fmt::Display for TokenRole {

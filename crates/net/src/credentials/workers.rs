@@ -11,8 +11,6 @@ use crate::tls::Identity;
 
 /// On a worker's machine: its copy of `workers/NAME.pem`.
 const OWN_FILE: &str = "worker/own.pem";
-/// The certificate and key that all workers shared, in credentials that were made before each had its own.
-pub(super) const SHARED_FILES: [&str; 2] = ["worker/cert.pem", "worker/key.pem"];
 
 /// Writes `workers/NAME.pem` for each of `names`, unless the present authority has signed the one that is there.
 /// Returns how many it wrote.
@@ -20,7 +18,7 @@ pub fn issue(dir: &Path, names: &[String]) -> Result<usize, Error> {
     names.iter().try_for_each(|name| check_name(name))?;
     if !can_issue(dir) {
         return Err(Error::Refused(format!(
-            "there is no {}. Use the operator's own folder, or, if the workers share a certificate, rotate the authorities",
+            "there is no {}. Use the operator's own folder",
             dir.join(Authority::Nodes.key_file()).display()
         )));
     }
@@ -59,14 +57,11 @@ pub fn own_name(dir: &Path) -> Option<String> {
 pub fn identity(dir: &Path, name: &str) -> Result<Identity, Error> {
     let trusted = read_text(&dir.join("worker/ca.pem"))?;
     let own = dir.join(OWN_FILE);
-    let [shared_certificate, shared_key] = SHARED_FILES.map(|file| dir.join(file));
     let pem = if own.exists() {
         read_text(&own)?
     } else if can_issue(dir) {
         let issued = Authority::Nodes.signer(dir)?.certify_worker(name)?;
         issued.certificate + &issued.key
-    } else if shared_certificate.exists() {
-        read_text(&shared_certificate)? + &read_text(&shared_key)?
     } else {
         return Err(Error::Refused(format!(
             "this worker has no certificate; run `tutti credentials add-worker {name}`, and copy workers/{name}.pem to {}",

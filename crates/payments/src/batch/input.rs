@@ -2,11 +2,11 @@
 
 use std::ops::Range;
 
-use tutti_circuit::BatchError;
 use tutti_circuit::batch::{Reader, WORD_BYTES, malformed};
+use tutti_circuit::{BatchError, SliceId};
 
 use super::{Section, Sizes, read_checkpoint};
-use crate::{Checkpoint, PaymentField};
+use crate::{Checkpoint, Payment, PaymentField, Point};
 
 /// A slice's input, decoded.
 pub(crate) struct Input<F> {
@@ -14,36 +14,76 @@ pub(crate) struct Input<F> {
     pub last: Option<Checkpoint<F>>,
     /// One more than there are sections.
     pub checkpoints: Vec<Checkpoint<F>>,
-    /// Each follows on from the one before, and overlaps the slice.
+    /// In order. Each overlaps the slice, and any slots between them are padding.
     pub sections: Vec<Section<F>>,
 }
 
 impl<F: PaymentField> Input<F> {
-    pub fn read(slots: Range<u64>, input: &[u8]) -> Result<Self, BatchError> {
+    pub fn read(slice: SliceId, slots: Range<u64>, input: &[u8]) -> Result<Self, BatchError> {
         let mut reader = Reader::new(input);
-        let last = (slots.start == 0).then(|| read_checkpoint(&mut reader)).transpose()?;
+        let last = (slice == 0).then(|| read_checkpoint(&mut reader)).transpose()?;
         let (mut checkpoints, mut sections) = (vec![read_checkpoint(&mut reader)?], Vec::<Section<F>>::new());
         while !reader.rest().is_empty() {
-            let first = reader.u32()?;
-            let Sizes { payments, body_bytes, words } = Sizes::read(&mut reader)?;
-            let (body, words) = (reader.bytes(body_bytes)?, reader.bytes(words * WORD_BYTES)?);
-            let section = Section::decode(first.into(), payments, body, words).map_err(|error| match error {
-                BatchError::Malformed(why) => {
-                    let last = (u64::from(first) + u64::from(payments)).saturating_sub(1);
-                    malformed(format!("in the section of payments {first} to {last}, {why}"))
-                }
-                other => other,
-            })?;
-            let follows = match sections.last() {
-                None => section.range().contains(&slots.start),
-                Some(before) => before.range().end == section.first && section.first < slots.end,
-            };
-            if !follows {
-                return Err(malformed("a slice was given payments that are not its own"));
-            }
+            let section = read_section(&mut reader, Section::decode)?;
+            check_place(&section, sections.last(), &slots)?;
             sections.push(section);
             checkpoints.push(read_checkpoint(&mut reader)?);
         }
         Ok(Input { last, checkpoints, sections })
     }
+}
+
+/// A payment, and its sender's key.
+#[derive(Clone, Copy)]
+pub(crate) struct Sent<F> {
+    pub payment: Payment<F>,
+    pub key: Point<F>,
+}
+
+/// A plain slice's input, decoded: what each of its slots holds, or `None` for padding.
+pub(crate) fn read_plain_input<F: PaymentField>(
+    slots: Range<u64>,
+    input: &[u8],
+) -> Result<Vec<Option<Sent<F>>>, BatchError> {
+    let mut reader = Reader::new(input);
+    let mut sent = vec![None; (slots.end - slots.start) as usize];
+    let mut before = None;
+    while !reader.rest().is_empty() {
+        let section = read_section(&mut reader, Section::decode_without_multiproof)?;
+        check_place(&section, before.as_ref(), &slots)?;
+        for (slot, &payment) in section.range().zip(&section.payments).filter(|(slot, _)| slots.contains(slot)) {
+            sent[(slot - slots.start) as usize] = Some(Sent { payment, key: section.key(payment.from) });
+        }
+        before = Some(section);
+    }
+    Ok(sent)
+}
+
+fn read_section<F: PaymentField>(
+    reader: &mut Reader,
+    decode: impl Fn(u64, u32, &[u8], &mut Reader) -> Result<Section<F>, BatchError>,
+) -> Result<Section<F>, BatchError> {
+    let (first, padding_before) = (u64::from(reader.u32()?), u64::from(reader.u32()?));
+    let Sizes { payments, body_bytes, words } = Sizes::read(reader)?;
+    let (body, words) = (reader.bytes(body_bytes)?, reader.bytes(words * WORD_BYTES)?);
+    match decode(first, payments, body, &mut Reader::new(words)) {
+        Ok(section) => Ok(Section { padding_before, ..section }),
+        Err(BatchError::Malformed(why)) => {
+            let first = first.saturating_sub(padding_before);
+            let last = first + u64::from(payments) - 1;
+            Err(malformed(format!("in the section of payments {first} to {last}, {why}")))
+        }
+        Err(other) => Err(other),
+    }
+}
+
+/// A slice's sections must each come after the one `before`, and overlap its `slots`.
+fn check_place<F: PaymentField>(
+    section: &Section<F>,
+    before: Option<&Section<F>>,
+    slots: &Range<u64>,
+) -> Result<(), BatchError> {
+    let follows = before.is_none_or(|before| before.range().end <= section.first);
+    let overlaps = section.first < slots.end && slots.start < section.range().end;
+    if follows && overlaps { Ok(()) } else { Err(malformed("a slice was given payments that are not its own")) }
 }

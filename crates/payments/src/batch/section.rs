@@ -16,17 +16,23 @@ use tutti_circuit::BatchError;
 use tutti_circuit::batch::{Reader, WORD_BYTES, malformed, to_word};
 
 use crate::field::hash_all;
+use crate::record::record;
 use crate::tree::{self, Place};
 use crate::{DEPTH, Funds, Payment, PaymentField, Point, Signature};
 
-pub(super) const BODY_BYTES_PER_PAYMENT_MAX: usize = 20 + 3 * WORD_BYTES + 2 * 13;
-pub(super) const WORDS_PER_PAYMENT_MAX: usize = 3 + 2 * DEPTH;
+const PAYMENT_BYTES: usize = 20 + 3 * WORD_BYTES;
+pub(super) const BODY_BYTES_PER_PAYMENT_MAX: usize = PAYMENT_BYTES + 2 * 13;
+/// The sender's key, and the hash of the receiver's.
+pub(super) const KEY_WORDS_PER_PAYMENT_MAX: usize = 3;
+pub(super) const WORDS_PER_PAYMENT_MAX: usize = KEY_WORDS_PER_PAYMENT_MAX + 2 * DEPTH;
 
 /// The accounts and the multiproof are as they stand before the first payment.
 #[derive(Clone, Debug)]
 pub(crate) struct Section<F> {
-    /// The first payment's index in its batch.
+    /// The first payment's slot.
     pub first: u64,
+    /// How many slots before that are padding.
+    pub padding_before: u64,
     pub payments: Vec<Payment<F>>,
     /// Those that the payments name, by index. Only an invalid payment names one that is not here.
     pub accounts: BTreeMap<u32, Entry<F>>,
@@ -49,9 +55,14 @@ pub(crate) enum Owner<F> {
 }
 
 impl<F: PaymentField> Section<F> {
-    /// The payments' indices in their batch.
+    /// The payments' slots.
     pub fn range(&self) -> Range<u64> {
         self.first..self.first + self.payments.len() as u64
+    }
+
+    /// The index of the payment in one of those slots, among its batch's payments. Messages name a payment by this.
+    pub fn index(&self, slot: u64) -> u64 {
+        slot.saturating_sub(self.padding_before)
     }
 
     /// The accounts that `payments` name, and whether each one sends.
@@ -59,6 +70,14 @@ impl<F: PaymentField> Section<F> {
         let mut named: BTreeMap<_, _> = payments.iter().map(|payment| (payment.to, false)).collect();
         named.extend(payments.iter().map(|payment| (payment.from, true)));
         named
+    }
+
+    /// A sender's key, or zeros if there is no such account.
+    pub fn key(&self, sender: u32) -> Point<F> {
+        match self.accounts.get(&sender).map(|entry| entry.owner) {
+            Some(Owner::Key(key)) => key,
+            _ => [F::ZERO; 2],
+        }
     }
 
     /// The hash of each account's key.
@@ -99,8 +118,23 @@ impl<F: PaymentField> Section<F> {
         (body, words)
     }
 
-    pub(super) fn decode(first: u64, count: u32, body: &[u8], words: &[u8]) -> Result<Self, BatchError> {
-        let (mut body, mut words) = (Reader::new(body), Reader::new(words));
+    pub(super) fn decode(first: u64, count: u32, body: &[u8], words: &mut Reader) -> Result<Self, BatchError> {
+        let mut section = Self::decode_without_multiproof(first, count, body, words)?;
+        for place in tree::multiproof(section.accounts.keys().copied()) {
+            section.multiproof.push((place, words.scalar()?));
+        }
+        words.clone().finish()?;
+        Ok(section)
+    }
+
+    /// Reads only the words that are keys, or their hashes.
+    pub(super) fn decode_without_multiproof(
+        first: u64,
+        count: u32,
+        body: &[u8],
+        words: &mut Reader,
+    ) -> Result<Self, BatchError> {
+        let mut body = Reader::new(body);
         let payments = (0..count).map(|_| read_payment(&mut body)).collect::<Result<Vec<_>, _>>()?;
         let mut accounts = BTreeMap::new();
         for (index, sends) in Self::named(&payments) {
@@ -114,13 +148,19 @@ impl<F: PaymentField> Section<F> {
                 if sends { Owner::Key([words.scalar()?, words.scalar()?]) } else { Owner::KeyHash(words.scalar()?) };
             accounts.insert(index, Entry { owner, funds });
         }
-        let multiproof =
-            tree::multiproof(accounts.keys().copied()).into_iter().map(|place| Ok((place, words.scalar()?)));
-        let multiproof = multiproof.collect::<Result<_, BatchError>>()?;
         body.finish()?;
-        words.finish()?;
-        Ok(Section { first, payments, accounts, multiproof })
+        Ok(Section { first, padding_before: 0, payments, accounts, multiproof: Vec::new() })
     }
+}
+
+/// The records of a body's first `count` payments. It reads no field element, so it is cheap.
+pub(super) fn read_records(count: u32, body: &[u8]) -> Result<Vec<u128>, BatchError> {
+    let mut body = Reader::new(body);
+    let read = |_| {
+        let mut payment = Reader::new(body.bytes(PAYMENT_BYTES)?);
+        Ok(record(payment.u32()?, payment.u32()?, payment.u64()?))
+    };
+    (0..count).map(read).collect()
 }
 
 fn read_payment<F: PaymentField>(body: &mut Reader) -> Result<Payment<F>, BatchError> {

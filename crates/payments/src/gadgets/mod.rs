@@ -1,5 +1,6 @@
 //! The gates of one payment. Soundness rests on these alone.
 
+mod binding;
 mod curve;
 mod eddsa;
 mod slot;
@@ -7,7 +8,9 @@ mod slot;
 mod tests;
 
 use ark_ff::BigInteger;
-pub(crate) use slot::{Leg, Slot, SlotInputs, step};
+pub(crate) use binding::{CARRIED_COUNT, Evaluation, SHARED_PER_SLOT, binding_step};
+pub(crate) use eddsa::{SignatureInputs, Signed, signature_step};
+pub(crate) use slot::{Checked, Leg, Slot, SlotInputs, slot_step};
 use tutti_circuit::{Builder, Variable};
 
 use crate::PaymentField;

@@ -1,13 +1,13 @@
 //! A slot: the rows that take a checkpoint through one payment, or past one that is only padding.
 
-use tutti_circuit::{Builder, Gate, Step, UNUSED, Variable};
+use tutti_circuit::{BatchValues, Builder, Gate, Step, UNUSED, Variable};
 
 use super::Bits;
-use super::curve::Point;
-use super::eddsa::SignatureInputs;
+use super::eddsa::{Claim, SignatureInputs, Signed};
 use crate::payment::{domain, shifted};
 use crate::poseidon::{Input, input};
-use crate::{Checkpoint, DEPTH, PaymentField, Signature};
+use crate::record::{AMOUNT_SHIFT, TO_SHIFT};
+use crate::{Checkpoint, DEPTH, PaymentField, RECORD_MARK, Signature};
 
 /// All that a prover chooses for a slot. Numbers are field elements, since nothing but the gates limits them.
 #[derive(Clone, Copy, Debug)]
@@ -30,6 +30,12 @@ pub(crate) struct Slot<F: PaymentField> {
     pub challenge: F::BigInt,
 }
 
+impl<F: PaymentField> Slot<F> {
+    pub fn signed(&self) -> Signed<F> {
+        Signed { key: self.sender_key, signature: self.signature, challenge: self.challenge }
+    }
+}
+
 /// Where an account is.
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct Leg<F> {
@@ -43,24 +49,42 @@ pub(crate) struct SlotInputs {
     real: Variable,
     amount: Bits,
     nonce: Bits,
-    sender_key: Point,
     balance_left: Bits,
     sender: LegInputs,
     receiver_key_hash: Variable,
     receiver_word: Bits,
     receiver: LegInputs,
-    signature: SignatureInputs,
+    claim: Claim,
+    /// `None` if a plain slice checks the claim.
+    signature: Option<SignatureInputs>,
+    /// The sender, the receiver and the amount, as numbers.
+    published: [Variable; 3],
+}
+
+/// Where a slot's signature is checked.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Checked {
+    InTheSlot,
+    InAPlainSlice,
 }
 
 /// The rows of a slot. Its state is the root, then the payments hash.
-pub(crate) fn step<F: PaymentField>(chain_id: u64) -> (Step<F>, SlotInputs) {
+///
+/// It shares its signature's claim, if a plain slice checks that. With `blobs` it then shares `real`, and its record.
+pub(crate) fn slot_step<F: PaymentField>(chain_id: u64, checked: Checked, blobs: bool) -> (Step<F>, SlotInputs) {
     let mut builder = Builder::new();
-    let (inputs, after) = SlotInputs::new(&mut builder, chain_id);
-    (Step { program: builder.finish(), state_in: inputs.before.to_vec(), state_out: after.to_vec() }, inputs)
+    let (inputs, after) = SlotInputs::new(&mut builder, chain_id, checked);
+    let mut shared = if checked == Checked::InTheSlot { Vec::new() } else { inputs.claim.variables() };
+    if blobs {
+        let record = builder.labelled("record", |builder| inputs.record(builder));
+        shared.extend([inputs.real, record]);
+    }
+    let (state_in, state_out) = (inputs.before.to_vec(), after.to_vec());
+    (Step { program: builder.finish(), state_in, state_out, batch: BatchValues::default(), shared }, inputs)
 }
 
 impl SlotInputs {
-    fn new<F: PaymentField>(builder: &mut Builder<F>, chain_id: u64) -> (Self, [Variable; 2]) {
+    fn new<F: PaymentField>(builder: &mut Builder<F>, chain_id: u64, checked: Checked) -> (Self, [Variable; 2]) {
         let [root, payments_hash, real, key_x, key_y, receiver_key_hash] = [(); 6].map(|()| builder.input());
         let (amount_bits, amount) = Bits::with_number(builder, "amount of 64 bits", 64);
         let (nonce_bits, nonce) = Bits::with_number(builder, "nonce of 32 bits", 32);
@@ -93,8 +117,9 @@ impl SlotInputs {
             builder.add(accounts, rest)
         });
         let message = (sum.qk(domain::<F>(chain_id)), data, UNUSED);
-        let signature =
-            builder.labelled("signature", |builder| SignatureInputs::verify(builder, [key_x, key_y], message));
+        let claim = builder.labelled("signature", |builder| Claim::hash(builder, [key_x, key_y], message));
+        let signature = (checked == Checked::InTheSlot)
+            .then(|| builder.labelled("signature", |builder| SignatureInputs::verify(builder, claim)));
         let extended = builder.labelled("payments hash", |builder| hash(builder, input(payments_hash), input(data)));
 
         builder.labelled("real or padding", |builder| builder.assert_bit(real));
@@ -110,15 +135,25 @@ impl SlotInputs {
             real,
             amount: amount_bits,
             nonce: nonce_bits,
-            sender_key: [key_x, key_y],
             balance_left: left_bits,
             sender,
             receiver_key_hash,
             receiver_word: word_bits,
             receiver,
+            claim,
             signature,
+            published: [debit.index, credit.index, amount],
         };
         (inputs, after)
+    }
+
+    /// The payment's record, or zero for padding. Its three parts have been range-checked, so it names just one payment.
+    fn record<F: PaymentField>(&self, builder: &mut Builder<F>) -> Variable {
+        let [from, to, amount] = self.published;
+        let accounts = builder.add_scaled(from, shifted::<F>(1, TO_SHIFT), to);
+        let with_amount = Gate::ZERO.qa(1).qb(shifted::<F>(1, AMOUNT_SHIFT)).qk(RECORD_MARK);
+        let record = builder.compute(with_amount, accounts, amount);
+        builder.mul(self.real, record)
     }
 
     /// Sets the inputs among one slot's values.
@@ -127,8 +162,6 @@ impl SlotInputs {
             (self.before[0], slot.before.root),
             (self.before[1], slot.before.payments_hash),
             (self.real, slot.real),
-            (self.sender_key[0], slot.sender_key[0]),
-            (self.sender_key[1], slot.sender_key[1]),
             (self.receiver_key_hash, slot.receiver_key_hash),
         ] {
             values[variable as usize] = value;
@@ -143,7 +176,10 @@ impl SlotInputs {
         }
         self.sender.assign(values, &slot.sender);
         self.receiver.assign(values, &slot.receiver);
-        self.signature.assign(values, &slot.signature, slot.challenge);
+        match &self.signature {
+            Some(signature) => signature.assign(values, &slot.signed()),
+            None => self.claim.assign(values, &slot.signed()),
+        }
     }
 }
 

@@ -9,15 +9,15 @@ use ark_ec::twisted_edwards::{Affine, TECurveConfig};
 use ark_ec::{AffineRepr, CurveGroup};
 use ark_ff::{AdditiveGroup, BigInteger, Field, PrimeField};
 use tutti_circuit::batch::{from_word, to_word};
-use tutti_circuit::{Builder, Gate, Step, UNUSED, Witness};
+use tutti_circuit::{Builder, Gate, Row, Step, Template, UNUSED, Variable, Witness};
 
-use super::{Bits, Leg, Slot, SlotInputs, curve, step};
+use super::{Bits, Checked, Leg, Slot, SlotInputs, curve, signature_step, slot_step};
 use crate::field::{Exponent, hash};
 use crate::payment::{domain, shifted};
 use crate::signature::{challenge, multiples_of_base, reduced};
 use crate::traffic::{test_keys, test_secret};
 use crate::tree::{self, ROOT, Tree};
-use crate::{Checkpoint, DEPTH, Funds, Invalid, PaymentField, Point, Signature};
+use crate::{Checkpoint, DEPTH, Funds, Invalid, Payment, PaymentField, Point, Signature};
 
 const CHAIN_ID: u64 = 7;
 const FUNDS: [(u64, u32); 4] = [(100, 5), (u64::MAX - 10, 0), (50, u32::MAX), (u64::MAX, u32::MAX - 1)];
@@ -37,9 +37,11 @@ on_both_fields!(
     the_gates_and_the_packer_agree_on_odd_signatures,
     paths_must_be_those_of_the_root,
     padding_changes_nothing_and_excuses_nothing,
+    a_slot_shares_its_payments_record_and_padding_shares_zero,
     no_variable_can_change_alone,
     a_prover_chooses_only_the_slot_and_its_bits_are_bits,
     products_match_the_library,
+    the_two_pieces_have_the_constraints_of_the_whole,
 );
 
 struct Bench<F: PaymentField> {
@@ -50,7 +52,7 @@ struct Bench<F: PaymentField> {
 
 impl<F: PaymentField> Bench<F> {
     fn new() -> Self {
-        let (step, inputs) = step(CHAIN_ID);
+        let (step, inputs) = slot_step(CHAIN_ID, Checked::InTheSlot, true);
         Bench { step, inputs, keys: test_keys(0..FUNDS.len() as u32) }
     }
 
@@ -293,6 +295,19 @@ fn padding_changes_nothing_and_excuses_nothing<F: PaymentField>() {
     assert_eq!(bench.broken(&Slot { real: F::ZERO, ..bench.pay(0, 2, 101) }), ["no overdraft"]);
 }
 
+fn a_slot_shares_its_payments_record_and_padding_shares_zero<F: PaymentField>() {
+    let bench = Bench::<F>::new();
+    let shared = |slot: &Slot<F>| {
+        let witness = bench.solve(slot);
+        Vec::from_iter(bench.step.shared.iter().map(|&variable| witness.values[variable as usize]))
+    };
+    let slot = bench.pay(3, 2, u64::MAX - 50);
+    let record = Payment::<F> { from: 3, to: 2, amount: u64::MAX - 50, ..Payment::default() }.record();
+    assert_eq!(bench.broken(&slot), [""; 0]);
+    assert_eq!(shared(&slot), [F::ONE, F::from(record)]);
+    assert_eq!(shared(&Slot { real: F::ZERO, ..slot }), [F::ZERO; 2]);
+}
+
 fn no_variable_can_change_alone<F: PaymentField>() {
     let bench = Bench::<F>::new();
     let (template, mut witness) = (bench.step.program.template(), bench.solve(&bench.pay(0, 2, 1)));
@@ -320,18 +335,23 @@ fn a_prover_chooses_only_the_slot_and_its_bits_are_bits<F: PaymentField>() {
     };
     let (chosen, again) = (assigned(&slot, F::ZERO), assigned(&slot, F::ONE));
     let mut is_known: Vec<_> = chosen.iter().zip(again).map(|(&value, again)| value == again).collect();
+    // The challenge is assigned for a plain slice's sake. Here the rows must fix it.
+    let challenge = F::from_bigint(slot.challenge).unwrap();
+    is_known[chosen.iter().position(|&value| value == challenge).unwrap()] = false;
     let (is_chosen, witness) = (is_known.clone(), bench.solve(&slot));
 
     let mut bits = BTreeSet::new();
     for row in &template.rows {
         let (gate, [a, b, c]) = (template.gates[row.gate as usize], row.wires);
-        bits.extend((a == b && gate == Gate::ZERO.qm(1).qa(-1)).then_some(a));
+        let is_bit = [Gate::ZERO.qm(1).qa(-1), Gate::ZERO.qm(1).qb(-1)].contains(&gate);
+        bits.extend((a == b && is_bit).then_some(a));
         let reads = [[gate.qa, gate.qa5, gate.qm], [gate.qb, gate.qb5, gate.qm], [gate.qc; 3]];
         let unknown: Vec<_> =
             (0..3).filter(|&k| reads[k] != [F::ZERO; 3] && !is_known[row.wires[k] as usize]).collect();
         let (variable, slope) = match unknown[..] {
             [] => continue,
             [0] if gate.qa5 == F::ZERO => (a, gate.qa + gate.qm * witness.values[b as usize]),
+            [1] if gate.qb5 == F::ZERO => (b, gate.qb + gate.qm * witness.values[a as usize]),
             [2] => (c, gate.qc),
             _ => panic!("{row:?} leaves a choice"),
         };
@@ -373,4 +393,43 @@ fn products_match_the_library<F: PaymentField>() {
             expected.map(|p| coordinates(p.into_affine()))
         );
     }
+}
+
+/// The other tests attack the whole slot. This shows that the two pieces, with their claims tied, are the same system
+/// of equations: row for row, under one renaming of the variables.
+fn the_two_pieces_have_the_constraints_of_the_whole<F: PaymentField>() {
+    let [whole, hashes] = [Checked::InTheSlot, Checked::InAPlainSlice].map(|at| slot_step::<F>(CHAIN_ID, at, false).0);
+    let signature = signature_step::<F>().0;
+    let [all, in_hashes, in_signature] = [&whole, &hashes, &signature].map(|step| step.program.template());
+    assert!(in_signature.is_plain());
+
+    // The whole slot makes the signature's own variables, and its rows, straight after the challenge and its hash.
+    let claim = &hashes.shared;
+    let challenge = claim[claim.len() - 1];
+    assert_eq!(signature.shared, Vec::from_iter(1..=claim.len() as u32));
+    let signature_variables = in_signature.variables - 1 - claim.len() as u32;
+    let from_hashes = |variable| if variable <= challenge { variable } else { variable + signature_variables };
+    let from_signature = |variable: Variable| match variable.checked_sub(1) {
+        None => UNUSED,
+        Some(index) => claim.get(index as usize).copied().unwrap_or(challenge + variable - claim.len() as u32),
+    };
+    let mut pieces = equations(in_hashes, from_hashes);
+    let cut = 1 + in_hashes.rows.iter().position(|row| row.wires.contains(&challenge)).unwrap();
+    pieces.splice(cut..cut, equations(in_signature, from_signature));
+    assert!(pieces == equations(all, |variable| variable));
+    assert_eq!(Vec::from_iter(hashes.state_in.into_iter().map(from_hashes)), whole.state_in);
+    assert_eq!(Vec::from_iter(hashes.state_out.into_iter().map(from_hashes)), whole.state_out);
+}
+
+/// Each row as a polynomial, whatever the order of its wires: the variables of each term, and its coefficient.
+fn equations<F: PaymentField>(
+    template: &Template<F>,
+    rename: impl Fn(Variable) -> Variable,
+) -> Vec<BTreeSet<(Vec<Variable>, F)>> {
+    let equation = |row: &Row| {
+        let [a, b, c] = row.wires.map(&rename);
+        let terms = [vec![a], vec![b], vec![c], vec![a.min(b), a.max(b)], vec![a; 5], vec![b; 5], vec![]];
+        terms.into_iter().zip(template.gates[row.gate as usize].selectors()).filter(|term| term.1 != F::ZERO).collect()
+    };
+    template.rows.iter().map(equation).collect()
 }

@@ -70,14 +70,8 @@ impl<F: PrimeField, const T: usize> Poseidon<F, T> {
             let terms: Vec<_> = (0..T).map(|i| (x[first + i], linear[i], fifth[i])).filter(|t| t.0 != UNUSED).collect();
             let [(a, qa, qa5), (b, qb, qb5), ref others @ ..] = terms[..] else { unreachable!("T is at least 3") };
             let mut sum = builder.compute(Gate::ZERO.qa(qa).qa5(qa5).qb(qb).qb5(qb5).qk(*constant), a, b);
-            // Each partial sum is read on the wire that it was made on, so every column holds each variable twice.
-            for (index, &(b, qb, qb5)) in others.iter().enumerate() {
-                let term = Gate::ZERO.qb(qb).qb5(qb5);
-                sum = if index % 2 == 0 {
-                    builder.compute_on_a(term.qc(F::ONE), b, sum)
-                } else {
-                    builder.compute(term.qa(F::ONE), sum, b)
-                };
+            for &(b, qb, qb5) in others {
+                sum = builder.compute(Gate::ZERO.qa(F::ONE).qb(qb).qb5(qb5), sum, b);
             }
             x.push(sum);
         }

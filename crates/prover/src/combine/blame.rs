@@ -5,10 +5,11 @@ use std::ops::Range;
 use ark_ec::short_weierstrass::Projective;
 use ark_ec::{AdditiveGroup, CurveGroup, VariableBaseMSM};
 use tutti_protocol::SliceId;
-use tutti_verifier::Point;
 use tutti_verifier::domain::root_of_unity;
+use tutti_verifier::{Point, Weights};
 
 use super::draft::{Draft, value_of_f};
+use crate::pieces::{PARTS, weights_in_sum};
 use crate::{Curve, Task};
 
 /// The slices that fail (9), the opening check for one slice, found by bisection. Slices whose errors cancel may be
@@ -43,10 +44,11 @@ fn holds<C: Curve>(draft: &Draft<C>, slices: Range<usize>) -> bool {
 
     let fixed = (0..10).map(|k| keys.iter().map(|points| points[k]).sum());
     let wires = [Task::A, Task::B, Task::C].map(sum);
-    let quotient = [Task::H0, Task::H1, Task::H2, Task::H3, Task::H4].map(sum);
+    let quotient = PARTS.map(sum);
     let no_w = Projective::ZERO;
     let commitments: Vec<_> = fixed.chain(wires).chain([z, no_w]).chain(quotient).collect();
-    let f = msm(Projective::normalize_batch(&commitments), draft.weights.iter().take(commitments.len()).collect());
+    let weights = Weights { h: weights_in_sum(draft.shape.rows_log2, draft.weights.h), ..draft.weights };
+    let f = msm(Projective::normalize_batch(&commitments), weights.iter().take(commitments.len()).collect());
 
     let f = f - constants(replies.iter().map(|reply| value_of_f(&draft.weights, &reply.values)).collect());
     let z = z - constants(replies.iter().map(|reply| reply.values.z_next).collect());

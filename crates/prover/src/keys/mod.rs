@@ -4,7 +4,6 @@ mod coordinator;
 mod public;
 
 use std::io::{self, Read, Write};
-use std::sync::atomic::{AtomicU64, Ordering};
 
 use ark_ec::AffineRepr;
 use ark_ec::short_weierstrass::Affine;
@@ -18,7 +17,8 @@ use tutti_verifier::VerifyingKey;
 use tutti_verifier::domain::{first_and_last, root_of_unity};
 use zeroize::{Zeroize, Zeroizing};
 
-use crate::Curve;
+use crate::slice::ShiftedKey;
+use crate::{Curve, Reservation};
 
 /// `τx` and `τy`. Whoever knows either can forge proofs, so they cannot be printed or saved, and are wiped on drop.
 pub struct Secrets<C: Curve> {
@@ -79,17 +79,13 @@ impl<C: Curve> Secrets<C> {
 /// What a worker needs to commit for one slice: `[R_i(τy)·L_j(τx)]₁` for each row `j`.
 pub struct SliceKey<C: Curve> {
     pub(crate) bases: Bases<C::G1>,
-    pub(crate) id: KeyId,
+    pub(crate) shifted: ShiftedKey<C::G1>,
+    _room: Option<Reservation>,
 }
-
-/// Tells apart the keys in a process's memory, even two that were read from one file.
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub(crate) struct KeyId(u64);
 
 impl<C: Curve> From<Bases<C::G1>> for SliceKey<C> {
     fn from(bases: Bases<C::G1>) -> Self {
-        static NEXT_ID: AtomicU64 = AtomicU64::new(0);
-        SliceKey { bases, id: KeyId(NEXT_ID.fetch_add(1, Ordering::Relaxed)) }
+        SliceKey { bases, shifted: ShiftedKey::default(), _room: None }
     }
 }
 
@@ -122,6 +118,13 @@ impl<C: Curve> SliceKey<C> {
     /// The bytes that a key takes, in memory and when written.
     pub fn bytes(shape: &Shape) -> usize {
         shape.rows() * Bases::<C::G1>::POINT_BYTES
+    }
+
+    /// The same key, which holds `room` in a budget until it is dropped. [Reserve](crate::Budget::reserve) that before
+    /// reading the key.
+    #[must_use]
+    pub fn holding(self, room: Reservation) -> Self {
+        SliceKey { _room: Some(room), ..self }
     }
 
     /// Writes the key. Its bytes are the same on every machine.

@@ -1,57 +1,74 @@
 //! A worker's side of the proof.
 //!
 //! [`Prover`] holds what outlives a batch, and a [`SliceRun`] what one slice has worked out so far. The arithmetic is
-//! in [`rounds`], and what to keep within the budget is decided in [`memory`].
+//! in [`rounds`], and what they keep within the budget is in [`memory`].
 
 mod memory;
 mod rounds;
 mod run;
 
+use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
-use std::sync::{Arc, Mutex, PoisonError};
+use std::sync::atomic::Ordering;
+use std::sync::{Arc, Mutex, MutexGuard, PoisonError, Weak};
 
+pub(crate) use memory::sharing::SharedCaches;
+pub(crate) use memory::shifted::ShiftedKey;
+pub(crate) use memory::sizes::Sizes;
 pub use run::{ComputeError, SliceRun};
 use tracing::{debug_span, warn};
-use tutti_circuit::{Circuit, Footprint, NoWitness, Refusal, Shape, SliceId, Unavailable};
-use tutti_kernels::{Domain, warm_msm};
+use tutti_circuit::{Circuit, Footprint, NoWitness, Refusal, Shape, SliceId, Template, Unavailable, Witness};
+use tutti_kernels::{Column, Scalar, warm_msm};
 
-use self::memory::{MemoryPool, Sizes};
-use self::rounds::{Fixed, PreparedTemplate, Slice};
-use crate::fixed::Relabelling;
-use crate::{Curve, SliceKey, Task};
+use self::memory::loaded::{Lease, LoadedCircuit, LoadedSlice, LoadedTemplate};
+use self::rounds::Slice;
+use crate::{Budget, Curve, Reservation, SliceKey, Task};
 
-/// Computes any slice of one circuit, within a memory budget. All of a worker's threads share one.
+/// Computes any slice of one circuit, within a memory [`Budget`] that other provers may share. All of a worker's
+/// threads share one for each circuit.
 ///
 /// A task runs on the ambient rayon pool. The budget holds while the caller keeps to these rules:
-/// - At most [`Prover::runs_max`] runs are alive at once, and at most as many keys are in memory.
-/// - A key is in memory only while its slice is [expected](Prover::set_expected_slices) or has a run. Load it after
-///   [`Prover::start`], which makes room for it.
-/// - At most `threads` tasks run at once.
+/// - At most [`Prover::runs_max`] runs are alive at once, and at most as many keys are in memory. Where provers share a
+///   budget, each run counts as one in its own prover's `runs_max` of the whole.
+/// - Each key [holds](SliceKey::holding) its room in the budget.
+/// - At most as many tasks run at once as the budget has threads.
 pub struct Prover<C: Curve> {
     circuit: Arc<dyn Circuit<C::Scalar>>,
-    shape: Shape,
-    domain: Arc<Domain<C::Scalar>>,
-    memory: Arc<MemoryPool<C::Scalar>>,
-    /// Held while a template that slices share is laid out, so that threads do not each lay it out.
-    preparing: Option<Mutex<()>>,
+    loaded: Arc<LoadedCircuit<C::Scalar>>,
+    runs_max: usize,
+    slices: Mutex<Slices<C::Scalar>>,
+    /// The templates that slices share, if they do. They are kept, so that their caches stay warm while the worker has
+    /// no slice. The lock is held while one is laid out, so that threads do not each lay it out.
+    templates: Mutex<Vec<Arc<LoadedTemplate<C::Scalar>>>>,
+}
+
+/// A slice's layout stays loaded for as long as the slice is expected or has a run.
+#[derive(Default)]
+struct Slices<F: Scalar> {
+    loaded: BTreeMap<SliceId, Weak<LoadedSlice<F>>>,
+    /// `None` where the layout is not loaded.
+    expected: BTreeMap<SliceId, Option<Arc<LoadedSlice<F>>>>,
+    /// Keeps shifted keys out of the room that a usual batch takes.
+    forecast: Option<Reservation>,
 }
 
 impl<C: Curve> Prover<C> {
-    /// A prover that keeps within `budget_bytes`, keys included, on `threads` threads in all.
-    pub fn new(circuit: Arc<dyn Circuit<C::Scalar>>, budget_bytes: usize, threads: usize) -> Self {
+    /// A prover that holds all that it keeps in `budget`.
+    pub fn new(circuit: Arc<dyn Circuit<C::Scalar>>, budget: &Budget) -> Self {
         let shape = circuit.shape();
-        let footprint = circuit.footprint();
+        let sizes = Sizes::new::<C>(&shape, circuit.footprint(), budget.threads());
         Prover {
             circuit,
-            shape,
-            domain: Arc::new(Domain::new(shape.rows_log2)),
-            memory: MemoryPool::new(Sizes::new::<C>(&shape, footprint, threads), budget_bytes),
-            preparing: (!footprint.own_templates).then(Mutex::default),
+            loaded: Arc::new(LoadedCircuit::new(budget.clone(), sizes, shape)),
+            runs_max: sizes.runs_max(budget.bytes()),
+            slices: Mutex::default(),
+            templates: Mutex::default(),
         }
     }
 
     /// The range of useful memory budgets for `slices` slices on `threads` threads: from the least in which they fit,
-    /// to the one in which they also keep every cache. Beyond that, memory only helps [`Prover::precompute`].
+    /// to the one in which they also keep every cache that saves NTTs. Beyond that, memory only lets
+    /// work be done earlier, and helps [`Prover::precompute`].
     pub fn memory_bytes_useful(
         shape: &Shape,
         footprint: Footprint,
@@ -62,70 +79,135 @@ impl<C: Curve> Prover<C> {
         sizes.bytes_min(slices.max(1))..=sizes.bytes_with_all_caches(slices.max(1))
     }
 
-    /// How many runs fit in the budget with their keys, if every cache is evicted. It is at least one.
+    /// How many runs fit in the whole budget with their keys, if every cache is evicted. It is at least one.
     pub fn runs_max(&self) -> usize {
-        self.memory.runs_max()
-    }
-
-    /// How many runs fit without evicting a cache of fixed columns, given the last [`Prover::set_expected_slices`]. It
-    /// is at least one, and at least the number of expected slices.
-    pub fn runs_max_with_caches(&self) -> usize {
-        self.memory.runs_max_with_caches()
+        self.runs_max
     }
 
     /// Sets the *expected* slices: those that this worker will usually be given, which are its home slices. Only the
-    /// first [`Prover::runs_max`] count.
+    /// first [`Prover::runs_max`] count. Load their keys first, so that the room for those is not touched.
     ///
-    /// It sets their memory aside, fills the caches that fit beside them, and touches every page that their runs
-    /// will use. The first call takes about as long as five MSMs, and other threads may run tasks meanwhile. What is
-    /// warm already costs nothing.
+    /// It loads their layouts, fills the caches that fit beside their runs, and touches every page that those will
+    /// use. The first call takes about as long as five MSMs, and other threads may run tasks meanwhile. What is warm
+    /// already costs nothing.
     pub fn set_expected_slices(&self, slices: &[SliceId]) {
         let _span = debug_span!("expect", slices = slices.len()).entered();
-        let active = slices.iter().copied().filter(|&slice| slice < self.shape.active);
-        let slices: Vec<_> = active.take(self.runs_max()).collect();
-        self.memory.set_expected_slices(&slices);
-        // All layouts come first, since the plan for the caches depends on which slices share a template.
-        let load = |&slice| self.fixed(slice).inspect_err(|error| warn!(slice, "not warming: {error}")).ok();
-        let loaded: Vec<_> = slices.iter().filter_map(load).collect();
-        loaded.iter().for_each(|fixed| self.memory.fill_caches(fixed));
-        self.memory.touch_pages();
-        warm_msm::<C::G1>(self.shape.rows());
+        let LoadedCircuit { budget, sizes, shape, expected, .. } = &*self.loaded;
+        let active = slices.iter().copied().filter(|&slice| slice < shape.active);
+        let slices: Vec<_> = active.take(self.runs_max).collect();
+        expected.store(slices.len(), Ordering::Relaxed);
+        // A fast worker is given about half as many slices again as it expects.
+        let usual_bytes = sizes.batch_bytes(slices.len()) + slices.len().div_ceil(2) * sizes.stand_in_bytes();
+        let mut state = self.slices();
+        state.forecast = Some(budget.forecast(usual_bytes));
+        state.expected = slices.iter().map(|&slice| (slice, state.get(slice))).collect();
+        drop(state);
+
+        // With a lease for each, the caches get the room and the worth that they will have in a batch.
+        let load = |&slice| self.load(slice).inspect_err(|error| warn!(slice, "not warming: {error}")).ok();
+        let leases: Vec<_> = slices.iter().filter_map(load).map(Lease::new).collect();
+        leases.iter().for_each(|lease| lease.slice.fill_caches());
+        self.touch_pages(sizes.batch_columns(leases.len()));
+        warm_msm::<C::G1>(shape.rows());
     }
 
     /// Does a part of the work that makes an expected slice's MSMs faster with this key, where memory is free. Returns
     /// false once there is nothing to do.
     ///
     /// Call it when there is no task to run. A call takes less time than an MSM, and all of a key's calls about as
-    /// long as a slice. The result lasts while the slice is expected and `key` is the one that its tasks are given.
+    /// long as a slice. The result goes with `key`, and serves every circuit that uses that key.
     pub fn precompute(&self, slice: SliceId, key: &SliceKey<C>) -> bool {
         let _span = debug_span!("precompute", slice).entered();
-        key.bases.len() == self.shape.rows() && self.memory.shift_key(slice, key.id, &key.bases)
+        let state = self.slices();
+        let Some(Some(loaded)) = state.expected.get(&slice).cloned() else { return false };
+        let others = state.expected.values().flatten().filter(|other| other.fixed.id != slice);
+        let others_without_copies = others.filter(|other| !other.has_shifted_key()).count();
+        drop(state);
+        key.bases.len() == self.loaded.shape.rows() && key.shift(&loaded, others_without_copies)
     }
 
     /// Runs [`Task::Witness`]: builds a slice's witness from its input, and checks every gate.
     pub fn start(&self, slice: SliceId, input: &[u8]) -> Result<SliceRun<C>, NoWitness> {
-        let _span = debug_span!("task", slice, task = Task::Witness.name()).entered();
-        if slice >= self.shape.active {
-            return Err(Refusal(format!("the circuit has no slice {slice} to prove")).into());
-        }
-        let lease = self.memory.lease(slice);
-        let fixed = self.fixed(slice)?;
-        let witness = self.circuit.witness(slice, input)?;
-        Ok(SliceRun::new(Slice::new(fixed, witness)?, lease))
+        self.start_with(slice, || self.circuit.witness(slice, input))
     }
 
-    /// Loads the data that no batch changes, for a slice that is expected or has a lease. The memory pool keeps it for
-    /// as long as either holds.
-    fn fixed(&self, slice: SliceId) -> Result<Arc<Fixed<C::Scalar>>, Unavailable> {
-        if let Some(fixed) = self.memory.fixed(slice) {
-            return Ok(fixed);
+    /// As [`Prover::start`], with a witness that is built elsewhere. `witness` is called once there is room for it.
+    pub fn start_with<E: From<NoWitness>>(
+        &self,
+        slice: SliceId,
+        witness: impl FnOnce() -> Result<Witness<C::Scalar>, E>,
+    ) -> Result<SliceRun<C>, E> {
+        let _span = debug_span!("task", slice, task = Task::Witness.name()).entered();
+        if slice >= self.loaded.shape.active {
+            return Err(NoWitness::from(Refusal(format!("the circuit has no slice {slice} to prove"))).into());
         }
+        let lease = Lease::new(self.load(slice).map_err(NoWitness::from)?);
+        let slice = Slice::new(lease.slice.fixed.clone(), witness()?).map_err(NoWitness::from)?;
+        Ok(SliceRun::new(slice, lease))
+    }
+
+    /// Loads the data that no batch changes. If two threads load it at once, the first one wins.
+    fn load(&self, slice: SliceId) -> Result<Arc<LoadedSlice<C::Scalar>>, Unavailable> {
+        if let Some(loaded) = self.slices().get(slice) {
+            return Ok(loaded);
+        }
+        self.slices().make_room(self.runs_max);
         let layout = self.circuit.layout(slice)?;
-        let _preparing = self.preparing.as_ref().map(|lock| lock.lock().unwrap_or_else(PoisonError::into_inner));
-        let prepare = || Arc::new(PreparedTemplate::new(layout.template.clone(), self.shape.rows_log2));
-        let prepared = self.memory.prepared(&layout.template).unwrap_or_else(prepare);
-        let relabelling = Relabelling::new(&self.shape, slice, &layout, &prepared.tables);
-        let fixed = Fixed { id: slice, shape: self.shape, domain: self.domain.clone(), prepared, relabelling };
-        Ok(self.memory.keep_fixed(fixed, &layout))
+        let new = Arc::new(LoadedSlice::new(self.load_template(&layout.template), slice, &layout));
+        let mut state = self.slices();
+        let loaded = state.get(slice).unwrap_or(new);
+        state.loaded.insert(slice, Arc::downgrade(&loaded));
+        state.expected.entry(slice).and_modify(|place| *place = Some(loaded.clone()));
+        Ok(loaded)
+    }
+
+    fn load_template(&self, template: &Arc<Template<C::Scalar>>) -> Arc<LoadedTemplate<C::Scalar>> {
+        let load = || Arc::new(LoadedTemplate::new(self.loaded.clone(), template.clone()));
+        if self.loaded.sizes.footprint.own_templates {
+            return load();
+        }
+        let mut templates = self.templates.lock().unwrap_or_else(PoisonError::into_inner);
+        if let Some(loaded) = templates.iter().find(|loaded| Arc::ptr_eq(&loaded.prepared.tables.template, template)) {
+            return loaded.clone();
+        }
+        // Of those that no slice uses, only as many stay as the budget has counted on.
+        while templates.len() >= self.loaded.sizes.shared_templates()
+            && let Some(unused) = templates.iter().position(|loaded| Arc::strong_count(loaded) == 1)
+        {
+            templates.remove(unused);
+        }
+        templates.push_mut(load()).clone()
+    }
+
+    /// Takes so many more columns from the system now, as far as the budget goes. On some virtual machines the first
+    /// touch of a page costs more than an NTT over it.
+    fn touch_pages(&self, columns: usize) {
+        let LoadedCircuit { budget, sizes, .. } = &*self.loaded;
+        let wanted = budget.lasting_pool_bytes() / sizes.column_bytes(1) + columns;
+        // A column at a time, since runs that begin meanwhile may shrink the pool.
+        for count in (1..=wanted).take_while(|&count| sizes.column_bytes(count) <= budget.bytes_for_pool()) {
+            Column::<C::Scalar>::reserve(sizes.rows, count);
+        }
+    }
+
+    fn slices(&self) -> MutexGuard<'_, Slices<C::Scalar>> {
+        self.slices.lock().unwrap_or_else(PoisonError::into_inner)
+    }
+}
+
+impl<F: Scalar> Slices<F> {
+    fn get(&self, slice: SliceId) -> Option<Arc<LoadedSlice<F>>> {
+        self.loaded.get(&slice)?.upgrade()
+    }
+
+    /// Drops the layout of an expected slice that has no run, if one more would be too many.
+    fn make_room(&mut self, layouts_max: usize) {
+        self.loaded.retain(|_, loaded| loaded.strong_count() > 0);
+        let is_waiting = |place: &&mut Option<Arc<_>>| place.as_ref().is_some_and(|it| Arc::strong_count(it) == 1);
+        if self.loaded.len() >= layouts_max
+            && let Some(place) = self.expected.values_mut().find(is_waiting)
+        {
+            *place = None;
+        }
     }
 }

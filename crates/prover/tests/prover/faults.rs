@@ -46,7 +46,7 @@ fn a_wrong_point_in_any_reply_is_traced_to_its_slice<C: Curve>() {
 
 fn several_culprits_are_all_found<C: Curve>() {
     let cluster = Cluster::<C>::random(3, 8, true);
-    let wrong = [(0, Task::Opening), (1, Task::A), (4, Task::H1), (7, Task::Z)];
+    let wrong = [(0, Task::Opening), (1, Task::A), (4, Task::R2), (7, Task::Z)];
     let spoil = |slice, task, reply| if wrong.contains(&(slice, task)) { moved::<C>(reply, 1) } else { reply };
     assert_eq!(cluster.prove_with(spoil).verdict, Verdict::Suspect(vec![0, 1, 4, 7]));
 
@@ -101,7 +101,7 @@ fn an_answer_from_an_earlier_batch_is_traced() {
     let mut cluster = Cluster::<Bn254>::random(3, 4, false);
     let earlier = cluster.prove().replies;
     cluster.batch_id += 1;
-    for stale in [Task::H0, Task::Values, Task::Opening] {
+    for stale in [Task::R1, Task::Values, Task::Opening] {
         let spoil =
             |slice, task, reply| if (slice, task) == (1, stale) { earlier[1][stale as usize].clone() } else { reply };
         assert_eq!(cluster.prove_with(spoil).verdict, Verdict::Suspect(vec![1]), "{stale:?}");

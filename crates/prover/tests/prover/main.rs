@@ -2,6 +2,7 @@
 
 mod cluster;
 mod faults;
+mod hiding;
 mod pinned;
 mod runs;
 mod tasks;

@@ -10,7 +10,7 @@ use tutti_circuit::{
 };
 use tutti_kernels::Backend;
 use tutti_protocol::Verdict;
-use tutti_prover::{Bls12_381, Bn254, Curve, Prover, Secrets, SliceKey, Task};
+use tutti_prover::{Bls12_381, Bn254, Budget, Curve, Prover, Secrets, SliceKey, Task};
 
 use crate::cluster::Cluster;
 
@@ -27,7 +27,7 @@ fn backends_threads_and_budgets_give_the_same_proof<C: Curve>() {
         let useful = Prover::<C>::memory_bytes_useful(&cluster.circuit.shape(), cluster.circuit.footprint(), 2, 1);
         for (eighths, &backend) in (0..=8).zip(Backend::available().iter().cycle().skip(1)) {
             let memory = useful.start() + (useful.end() - useful.start()) * eighths / 8;
-            cluster.prover = Prover::new(cluster.circuit.clone(), memory, 1);
+            cluster.prover = Prover::new(cluster.circuit.clone(), &Budget::new(memory, 1));
             backend.run(eighths % 3 + 1, || {
                 cluster.prover.set_expected_slices(&[1]);
                 assert_eq!(cluster.prove().verdict, expected, "{backend}, {memory} bytes");
@@ -41,8 +41,8 @@ fn the_budget_bounds_the_runs() {
     let circuit = Cluster::<Bn254>::random(4, 1, false).circuit;
     for runs in 1..4 {
         let least = *Prover::<Bn254>::memory_bytes_useful(&circuit.shape(), circuit.footprint(), runs, 2).start();
-        assert_eq!(Prover::<Bn254>::new(circuit.clone(), least, 2).runs_max(), runs);
-        assert_eq!(Prover::<Bn254>::new(circuit.clone(), least - 1, 2).runs_max(), 1.max(runs - 1));
+        assert_eq!(Prover::<Bn254>::new(circuit.clone(), &Budget::new(least, 2)).runs_max(), runs);
+        assert_eq!(Prover::<Bn254>::new(circuit.clone(), &Budget::new(least - 1, 2)).runs_max(), 1.max(runs - 1));
     }
 }
 

@@ -8,7 +8,7 @@ use proptest::prelude::*;
 use tutti_circuit::random::{Params, Random};
 use tutti_kernels::Backend;
 use tutti_prover::bench::{Machine, Share};
-use tutti_prover::{Bn254, ComputeError, Prover, SliceRun, Task};
+use tutti_prover::{Bn254, Budget, ComputeError, Prover, SliceKey, SliceRun, Task};
 
 use crate::cluster::Cluster;
 
@@ -52,7 +52,10 @@ impl Known {
         let useful =
             Prover::<Bn254>::memory_bytes_useful(&circuit.shape(), circuit.footprint(), SLICES as usize, threads);
         let without_caches = useful.start() + SLACK_BYTES;
-        Prover::new(circuit.clone(), without_caches + (useful.end() - without_caches) * sixty_fourths / 64, threads)
+        Prover::new(
+            circuit.clone(),
+            &Budget::new(without_caches + (useful.end() - without_caches) * sixty_fourths / 64, threads),
+        )
     }
 
     fn start(&self, prover: &Prover<Bn254>, slice: u32) -> SliceRun<Bn254> {
@@ -141,7 +144,7 @@ fn threads_that_share_a_prover_give_the_same_replies() {
 fn copies_of_a_key_serve_only_that_key() {
     let known = &KNOWN[0];
     let prover = known.prover(1000, 1);
-    let [_, key, other_key, _] = &known.cluster.slice_keys[..] else { panic!("there are four slices") };
+    let [key, other_key] = &[1, 2].map(|slice| copy_of(&known.cluster.slice_keys[slice]));
     assert!(!prover.precompute(1, key), "the slice is not expected");
     prover.set_expected_slices(&[1]);
     for key in [other_key, key] {
@@ -149,6 +152,10 @@ fn copies_of_a_key_serve_only_that_key() {
         assert!((1..100).contains(&parts));
         let mut run = known.start(&prover, 1);
         Task::ALL.into_iter().for_each(|task| known.check(&mut run, 1, 0, task));
+        let Replies { challenges, .. } = &known.by_batch[0][1];
+        for task in Task::ALL {
+            assert_eq!(run.run(task, Some(key), challenges), run.run(task, Some(&copy_of(key)), challenges));
+        }
     }
 }
 
@@ -169,26 +176,54 @@ fn a_request_without_what_it_needs_is_an_error() {
     let cluster = &KNOWN[0].cluster;
     let run = |task| cluster.start(0).run(task, None, &[]);
     assert_eq!(run(Task::A), Err(ComputeError::MissingKey { task: Task::A }));
-    assert_eq!(run(Task::H0), Err(ComputeError::MissingChallenges { task: Task::H0, needed: 2, given: 0 }));
+    assert_eq!(run(Task::R1), Err(ComputeError::MissingChallenges { task: Task::R1, needed: 2, given: 0 }));
     assert!(cluster.prover.start(SLICES, &[]).is_err());
 }
 
+/// Workers' replies are compared when a slice is in dispute, which is just when its carries may be wrong.
 #[test]
-fn carries_that_do_not_follow_from_the_product_still_get_replies() {
+fn carries_that_do_not_follow_from_the_product_get_the_same_replies_whatever_is_cached() {
     let Known { cluster, by_batch } = &KNOWN[0];
     let mut challenges = by_batch[0][1].challenges.clone();
     challenges[1] = by_batch[0][2].challenges[1].clone();
-    let mut run = cluster.start(1);
+    let (mut run, key) = (cluster.start(1), cluster.slice_keys.get(1));
     for task in Task::ALL {
-        assert!(run.run(task, cluster.slice_keys.get(1), &challenges).is_ok());
+        assert_eq!(run.run(task, key, &challenges).unwrap(), cluster.start(1).run(task, key, &challenges).unwrap());
     }
 }
 
 #[test]
-fn runs_beyond_those_beside_the_caches_still_fit() {
-    let prover = KNOWN[0].prover(8, 1);
-    prover.set_expected_slices(&[0, 1]);
-    assert!((2..prover.runs_max()).contains(&prover.runs_max_with_caches()));
+fn an_alpha_of_zero_is_an_error() {
+    let Known { cluster, by_batch } = &KNOWN[0];
+    let mut challenges = by_batch[0][1].challenges.clone();
+    challenges[2] = vec![0; 32].into();
+    assert!(cluster.start(1).run(Task::Opening, cluster.slice_keys.get(1), &challenges).is_err());
+}
+
+#[test]
+fn circuits_with_one_key_share_its_copies() {
+    let budget = Budget::new(1 << 30, 1);
+    let provers = KNOWN.each_ref().map(|known| Prover::new(known.cluster.circuit.clone(), &budget));
+    let key = &copy_of(&KNOWN[0].cluster.slice_keys[1]);
+    let [first, second] = provers.each_ref().map(|prover| {
+        prover.set_expected_slices(&[1]);
+        (0..100).take_while(|_| prover.precompute(1, key)).count()
+    });
+    assert!(second <= 3 && first > 3, "only each wire's sums are the circuit's own");
+    for (known, prover) in KNOWN.iter().zip(&provers) {
+        let Replies { challenges, by_task } = &known.by_batch[0][1];
+        let mut run = known.start(prover, 1);
+        Task::ALL
+            .into_iter()
+            .for_each(|task| assert_eq!(run.run(task, Some(key), challenges).unwrap(), by_task[&task]));
+    }
+}
+
+/// A key without the shifted copies that other tests may have left in it.
+fn copy_of(key: &SliceKey<Bn254>) -> SliceKey<Bn254> {
+    let mut bytes = Vec::new();
+    key.write(&mut bytes).unwrap();
+    SliceKey::read(&KNOWN[0].cluster.circuit.shape(), &bytes[..]).unwrap()
 }
 
 #[test]

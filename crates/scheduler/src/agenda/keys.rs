@@ -1,32 +1,41 @@
-//! Which keys a worker has on disk, and which it should have.
+//! Which keys a worker has on disk, which it should have, and which it keeps warm.
 
 use std::collections::{BTreeSet, VecDeque};
 
-use tutti_protocol::SliceId;
+use tutti_protocol::{KeyId, KeySetId, Report, SliceId, SrsId, TaskSet};
+
+use super::Agenda;
+use super::run::Run;
 
 /// Something for the key thread to do. It should run at a low priority, so that it takes little time from proving.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum KeyAction {
-    /// Fetch or derive this key to disk, then call [`on_key_fetched`](super::Agenda::on_key_fetched). If that fails,
-    /// wait a little and ask again.
-    Fetch(SliceId),
     /// Delete this key from disk.
-    Delete(SliceId),
-    /// Get ready for a batch that brings these slices: load their keys, and warm the prover.
-    Prepare(Vec<SliceId>),
+    Delete(KeyId),
+    /// Get ready for a batch of this set that brings these slices: load their keys, and warm the prover. This replaces
+    /// what was prepared before, for any set.
+    Prepare(KeySetId, Vec<SliceId>),
     /// Do a short part of the optional work that makes this slice's tasks faster. Once there is none left, call
     /// [`on_precomputed`](super::Agenda::on_precomputed).
-    Precompute(SliceId),
+    Precompute(KeySetId, SliceId),
 }
 
+/// What a worker has of one SRS.
 #[derive(Debug, Default)]
 pub(super) struct Keys {
-    on_disk: BTreeSet<SliceId>,
+    pub on_disk: BTreeSet<SliceId>,
+    /// The most urgent first.
     to_fetch: VecDeque<SliceId>,
-    to_delete: BTreeSet<SliceId>,
+    pub home_slices: Vec<SliceId>,
+    /// Seconds of one core for a task of cost 1. A new leader takes this for the worker's usual pace.
+    pub pace: Option<f32>,
+}
+
+/// The set and the home slices that were last prepared for.
+#[derive(Debug)]
+pub(super) struct Prepared {
+    pub set: KeySetId,
     home_slices: Vec<SliceId>,
-    /// The home slices that were last prepared for.
-    prepared: Vec<SliceId>,
     /// The slices whose keys the worker has loaded and keeps in memory.
     loaded: Vec<SliceId>,
     /// How many of the `loaded` slices have finished precomputing. A batch may push the results out of memory, so the
@@ -34,90 +43,103 @@ pub(super) struct Keys {
     precomputed: usize,
 }
 
-impl Keys {
-    pub fn new(on_disk: impl IntoIterator<Item = SliceId>) -> Keys {
-        Keys { on_disk: on_disk.into_iter().collect(), ..Keys::default() }
-    }
-
-    pub fn on_orders(&mut self, fetch: Vec<SliceId>, home_slices: Vec<SliceId>) {
-        self.to_fetch = fetch.into_iter().filter(|slice| !self.on_disk.contains(slice)).collect();
-        self.home_slices = home_slices;
-    }
-
-    pub fn on_disk(&self) -> impl Iterator<Item = SliceId> {
-        self.on_disk.iter().copied()
-    }
-
-    pub fn is_on_disk(&self, slice: SliceId) -> bool {
-        self.on_disk.contains(&slice)
-    }
-
-    pub fn home_slices(&self) -> &[SliceId] {
-        &self.home_slices
-    }
-
-    pub fn next_action(&mut self, is_idle: bool) -> Option<KeyAction> {
-        if let Some(slice) = self.to_delete.pop_first() {
-            return Some(KeyAction::Delete(slice));
+impl<S> Agenda<S> {
+    /// What the key thread should do now, if anything. It keeps warm the first set that the worker can prove with.
+    pub fn next_key_action(&mut self) -> Option<KeyAction> {
+        if let Some(key) = self.to_delete.pop_first() {
+            return Some(KeyAction::Delete(key));
         }
-        if is_idle && self.prepared != self.home_slices {
-            self.prepared = self.home_slices.clone();
-            return Some(KeyAction::Prepare(self.prepared.iter().copied().filter(|&it| self.is_on_disk(it)).collect()));
-        }
-        // The key moves to the back of the list until it has been fetched, so that one that keeps failing does not hold
-        // up the rest.
-        if let Some(slice) = self.to_fetch.pop_front() {
-            self.to_fetch.push_back(slice);
-            return Some(KeyAction::Fetch(slice));
-        }
-        if !is_idle {
-            self.precomputed = 0;
+        let warm = self.key_sets.iter().flatten().find(|keys| self.is_open(keys.id()))?;
+        if !self.has_spare_time() {
+            self.prepared.as_mut()?.precomputed = 0;
             return None;
         }
-        self.loaded.get(self.precomputed).copied().map(KeyAction::Precompute)
+        let (set, keys) = (warm.id(), self.keys.entry(warm.srs).or_default());
+        let Some(prepared) = self.prepared.as_ref().filter(|it| it.set == set && it.home_slices == keys.home_slices)
+        else {
+            let held = keys.home_slices.iter().copied().filter(|slice| keys.on_disk.contains(slice)).collect();
+            let home_slices = keys.home_slices.clone();
+            self.prepared = Some(Prepared { set, home_slices, loaded: Vec::new(), precomputed: 0 });
+            return Some(KeyAction::Prepare(set, held));
+        };
+        let &slice = prepared.loaded.get(prepared.precomputed)?;
+        keys.to_fetch.is_empty().then_some(KeyAction::Precompute(set, slice))
     }
 
+    /// The keys of these slices are loaded, and stay so until the next [`KeyAction::Prepare`].
     pub fn on_prepared(&mut self, loaded: Vec<SliceId>) {
-        self.loaded = loaded;
-        self.precomputed = 0;
-    }
-
-    pub fn on_precomputed(&mut self) {
-        self.precomputed += 1;
-    }
-
-    pub fn on_fetched(&mut self, slice: SliceId) {
-        self.on_disk.insert(slice);
-        self.to_delete.remove(&slice);
-        self.to_fetch.retain(|&other| other != slice);
-    }
-
-    pub fn delete(&mut self, slice: SliceId) {
-        self.to_delete.insert(slice);
-    }
-
-    pub fn on_lost(&mut self, slice: SliceId) {
-        self.on_disk.remove(&slice);
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn precomputing_comes_last_and_only_while_idle() {
-        let mut keys = Keys::new([1]);
-        keys.on_orders(vec![2], vec![1]);
-        assert_eq!(keys.next_action(true), Some(KeyAction::Prepare(vec![1])));
-        keys.on_prepared(vec![1]);
-        assert_eq!(keys.next_action(true), Some(KeyAction::Fetch(2)));
-        keys.on_fetched(2);
-        for _batch in 0..2 {
-            assert_eq!(keys.next_action(false), None);
-            assert_eq!(keys.next_action(true), Some(KeyAction::Precompute(1)));
-            keys.on_precomputed();
-            assert_eq!(keys.next_action(true), None);
+        if let Some(prepared) = &mut self.prepared {
+            prepared.loaded = loaded;
         }
+    }
+
+    /// The slice of the last [`KeyAction::Precompute`] needs no more of it.
+    pub fn on_precomputed(&mut self) {
+        if let Some(prepared) = &mut self.prepared {
+            prepared.precomputed += 1;
+        }
+    }
+
+    /// The key of this SRS to fetch or derive now, if any. The open sets can give the keys of its first `slices` slices.
+    ///
+    /// Each SRS has a fetcher of its own, so that one whose store hangs holds up no other. It calls
+    /// [`Agenda::on_key_fetched`] once the key is on disk. If the fetch fails, it waits a little and asks again.
+    pub fn next_fetch(&mut self, srs: SrsId, slices: u32) -> Option<KeyId> {
+        let to_fetch = &mut self.keys.get_mut(&srs)?.to_fetch;
+        let slice = to_fetch.remove(to_fetch.iter().position(|&slice| slice < slices)?)?;
+        // It goes to the back until it has been fetched, so that one that keeps failing does not hold up the rest.
+        to_fetch.push_back(slice);
+        Some(KeyId { srs, slice })
+    }
+
+    /// A key is now on disk.
+    pub fn on_key_fetched(&mut self, key: KeyId, reports: &mut Vec<Report>) {
+        // Its sets may have left the service during the fetch.
+        if self.key_sets.iter().flatten().any(|keys| keys.srs == key.srs) {
+            let keys = self.keys.entry(key.srs).or_default();
+            keys.on_disk.insert(key.slice);
+            keys.to_fetch.retain(|&slice| slice != key.slice);
+            self.to_delete.remove(&key);
+            reports.push(Report::KeyHeld(key));
+        }
+    }
+
+    /// A key is no longer on disk. The leader will give its slice to others.
+    pub fn on_key_lost(&mut self, key: KeyId, reports: &mut Vec<Report>) {
+        if let Some(keys) = self.keys.get_mut(&key.srs) {
+            keys.on_disk.remove(&key.slice);
+        }
+        self.runs.iter_mut().filter(|run| run.key == key).for_each(|run| run.wanted = TaskSet::NONE);
+        reports.push(Report::KeyLost(key));
+    }
+
+    /// The slices whose keys of this SRS are on disk.
+    pub fn held_slices(&self, srs: SrsId) -> Vec<SliceId> {
+        self.keys.get(&srs).map_or(Vec::new(), |keys| keys.on_disk.iter().copied().collect())
+    }
+
+    pub(super) fn on_key_orders(
+        &mut self,
+        srs: SrsId,
+        fetch: Vec<SliceId>,
+        homes: Vec<SliceId>,
+        reports: &mut Vec<Report>,
+    ) {
+        let keys = self.keys.entry(srs).or_default();
+        let (held, missing): (Vec<_>, Vec<_>) = fetch.into_iter().partition(|slice| keys.on_disk.contains(slice));
+        keys.to_fetch = missing.into();
+        keys.home_slices = homes;
+        // The leader has no record of a key that it had no use for when the inventory came.
+        reports.extend(held.into_iter().map(|slice| Report::KeyHeld(KeyId { srs, slice })));
+    }
+
+    pub(super) fn is_on_disk(&self, key: KeyId) -> bool {
+        self.keys.get(&key.srs).is_some_and(|keys| keys.on_disk.contains(&key.slice))
+    }
+
+    /// Whether the worker is idle, or only waits for more of an open batch.
+    fn has_spare_time(&self) -> bool {
+        let is_waiting_for_seal = |run: &Run<S>| run.is_early() && run.next_task().is_none();
+        self.running.is_empty() && self.runs.iter().all(|run| !run.is_wanted() || is_waiting_for_seal(run))
     }
 }

@@ -2,34 +2,55 @@
 //!
 //! The daemon keeps one [`Agenda`] behind a lock for as long as it runs, through any number of connections and leaders.
 //! Its network task calls [`Agenda::send_inventory`] and [`Agenda::handle`]. Each compute thread loops over
-//! [`Agenda::next_work`] and [`Agenda::finish`], and the key thread over [`Agenda::next_key_action`]. A call by any of
-//! them may give the others work, so the daemon wakes them after it. Reports go to the leader in the order in which
-//! they were made, or nowhere if there is no leader.
+//! [`Agenda::next_work`] and [`Agenda::finish`], the key thread over [`Agenda::next_key_action`], and each SRS's fetcher
+//! over [`Agenda::next_fetch`]. A call by any of them may give the others work, so the daemon wakes them after it.
+//! Reports go to the leader in the order in which they were made, or nowhere if there is no leader.
 
 mod keys;
+mod memory;
 mod run;
 
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use tutti_protocol::{Assignment, Inventory, JobId, Order, Report, RunId, SliceId, Tag, TaskId, TaskTable, Usage};
+use tutti_protocol::{
+    Ability, Assignment, HeldKeys, Inventory, JobId, KeyId, KeySetId, NamedKeys, Order, Report, RunId, SrsId, Tag,
+    TaskId, TaskSet, TaskTable, Usage,
+};
 
 pub use self::keys::KeyAction;
-use self::keys::Keys;
+use self::keys::{Keys, Prepared};
+use self::memory::{Room, RunSize};
 use self::run::Run;
 use crate::Tuning;
 
-/// A worker's cores and memory.
+/// What a worker's machine has.
 #[derive(Clone, Copy, Debug)]
 pub struct Machine {
     /// Threads for proving.
     pub cores: u32,
-    /// How many runs fit in memory at once.
-    pub runs_max: usize,
-    /// How many runs fit without evicting the prover's caches. Only runs that the most urgent batch still needs may
-    /// exceed it.
-    pub runs_max_with_caches: usize,
+    /// See [`Inventory::disk_bytes`].
+    pub disk_bytes: u64,
+    /// See [`Inventory::point_ns`].
+    pub point_ns: u32,
+}
+
+/// A set of keys that the worker has opened.
+#[derive(Debug)]
+struct OpenSet {
+    srs: SrsId,
+    tasks: Arc<TaskTable>,
+    runs_max: usize,
+}
+
+/// A task that a compute thread is running.
+#[derive(Clone, Copy, Debug)]
+struct Running {
+    serial: u64,
+    cores: u32,
+    size: RunSize,
 }
 
 /// A task for a compute thread. `S` is the prover's state for one run.
@@ -37,17 +58,24 @@ pub struct Machine {
 pub struct Work<S> {
     /// The run.
     pub run: RunId,
+    /// The keys that it is proven with.
+    pub set: KeySetId,
+    /// The slice's key.
+    pub key: KeyId,
     /// The task. All that it needs has been run on `state`.
     pub task: TaskId,
+    /// The tasks that have been run on `state`.
+    pub computed: TaskSet,
     /// The slice's input.
     pub input: Bytes,
     /// The slice's challenges: at least those that the task needs.
     pub challenges: Vec<Bytes>,
     /// How many cores it may use.
     pub cores: u32,
+    /// The time that the circuit's code may take, if the task builds the witness.
+    pub witness_time_max: Duration,
     /// The prover's state for the run. It is `None` for [`TaskId::WITNESS`], and the compute thread then fills it in.
     pub state: Option<S>,
-    tag: Tag,
     /// A number that no other `Work` has. If the run is dropped and assigned again meanwhile, this result is not taken
     /// for the new run's.
     serial: u64,
@@ -60,8 +88,12 @@ pub enum TaskResult {
     Done(Bytes, Duration),
     /// The input has no valid witness.
     Refused,
+    /// The circuit's code crashed on the input, or passed a limit.
+    Crashed,
     /// The slice's key could not be read, and is no longer on disk.
     KeyLost,
+    /// The worker cannot go on with this set of keys, for this reason, as when a file of its circuit cannot be read.
+    Unable(String),
     /// The machine failed and not the batch. The leader will give its work to others for a while.
     Failed,
 }
@@ -69,37 +101,50 @@ pub enum TaskResult {
 /// What a worker has been asked for, and what it has kept. `S` is the prover's state for one run.
 #[derive(Debug)]
 pub struct Agenda<S> {
-    table: Arc<TaskTable>,
     machine: Machine,
     boot: u32,
+    /// The sets of keys that the leader has in service. `None` until a leader has named them.
+    key_sets: Option<Vec<NamedKeys>>,
+    open_sets: BTreeMap<KeySetId, OpenSet>,
+    /// The sets that the worker cannot prove with, each with the reason.
+    troubled_sets: BTreeMap<KeySetId, String>,
     /// The batches, the most urgent first.
-    queue: Vec<JobId>,
-    /// In the order in which they were first assigned, which is the order in which they are served.
+    batches: Vec<JobId>,
+    /// See [`Order::Expect`].
+    expected: Option<JobId>,
+    /// In the order in which they were first assigned, which is the order in which those of one batch are served.
     runs: Vec<Run<S>>,
-    keys: Keys,
-    /// The tasks that compute threads are running: each one's serial, and its number of cores.
-    running: Vec<(u64, u32)>,
+    keys: BTreeMap<SrsId, Keys>,
+    to_delete: BTreeSet<KeyId>,
+    prepared: Option<Prepared>,
+    running: Vec<Running>,
     serial: u64,
-    /// Seconds of one core for a task of cost 1. A new leader takes this for the worker's usual pace.
-    pace: Option<f32>,
-    problems: Vec<String>,
+    problems: Vec<(KeySetId, String)>,
     is_draining: bool,
     is_dismissed: bool,
 }
 
 impl<S> Agenda<S> {
     /// An empty agenda. `boot` is random.
-    pub fn new(table: Arc<TaskTable>, machine: Machine, boot: u32, keys: impl IntoIterator<Item = SliceId>) -> Self {
+    pub fn new(machine: Machine, boot: u32, on_disk: impl IntoIterator<Item = KeyId>) -> Self {
+        let mut keys = BTreeMap::<SrsId, Keys>::new();
+        for key in on_disk {
+            keys.entry(key.srs).or_default().on_disk.insert(key.slice);
+        }
         Agenda {
-            table,
             machine,
             boot,
-            queue: Vec::new(),
+            key_sets: None,
+            open_sets: BTreeMap::new(),
+            troubled_sets: BTreeMap::new(),
+            batches: Vec::new(),
+            expected: None,
             runs: Vec::new(),
-            keys: Keys::new(keys),
+            keys,
+            to_delete: BTreeSet::new(),
+            prepared: None,
             running: Vec::new(),
             serial: 0,
-            pace: None,
             problems: Vec::new(),
             is_draining: false,
             is_dismissed: false,
@@ -109,15 +154,27 @@ impl<S> Agenda<S> {
     /// Reports the worker's inventory to a new leader, or to the same leader on a new connection. Running tasks are not
     /// disturbed.
     pub fn send_inventory(&mut self, reports: &mut Vec<Report>) {
-        self.runs.iter_mut().for_each(Run::forget_leader);
+        self.runs.iter_mut().for_each(|run| run.leader = None);
+        self.expected = None;
+        let held_keys = |(&srs, keys): (&SrsId, &Keys)| HeldKeys {
+            srs,
+            slices: self.held_slices(srs),
+            home_slices: keys.home_slices.clone(),
+            pace_us: keys.pace.map(|seconds| (seconds * 1e6) as u32),
+        };
+        let able = self.open_sets.iter().map(|(&set, open)| (set, able(open.runs_max)));
+        let unable = self.troubled_sets.iter().map(|(&set, reason)| (set, Ability::Unable(reason.clone())));
+        let early_batches =
+            BTreeSet::from_iter(self.runs.iter().filter(|run| run.is_early()).map(|run| (run.id.job, run.set)));
         reports.push(Report::Inventory(Inventory {
             boot: self.boot,
             cores: self.machine.cores,
-            runs_max: u32::try_from(self.machine.runs_max).unwrap_or(u32::MAX),
-            pace_us: self.pace.map(|seconds| (seconds * 1e6) as u32),
-            keys: self.keys.on_disk().collect(),
-            home_slices: self.keys.home_slices().to_vec(),
+            disk_bytes: self.machine.disk_bytes,
+            point_ns: self.machine.point_ns,
+            abilities: able.chain(unable).collect(),
+            keys: self.keys.iter().filter(|(_, keys)| !keys.on_disk.is_empty()).map(held_keys).collect(),
             runs: self.runs.iter().map(|run| (run.id, run.done())).collect(),
+            early_batches: Vec::from_iter(early_batches),
             is_draining: self.is_draining,
         }));
         if !self.problems.is_empty() {
@@ -128,41 +185,47 @@ impl<S> Agenda<S> {
     /// Takes an order from the leader that was last sent an inventory.
     pub fn handle(&mut self, order: Order, reports: &mut Vec<Report>) {
         match order {
-            Order::Queue(queue) => {
-                self.runs.retain(|run| queue.contains(&run.id.job));
-                self.queue = queue;
+            Order::KeySets(sets) => self.follow_key_sets(sets),
+            Order::Batches(batches) => {
+                self.runs.retain(|run| batches.contains(&run.id.job));
+                self.batches = batches;
             }
             Order::Assign(assignment) => self.assign(assignment, reports),
             Order::Discard(id) => self.runs.retain(|run| run.id != id),
             Order::Reset => self.runs.clear(),
-            Order::Keys { fetch, home_slices } => self.keys.on_orders(fetch, home_slices),
-            Order::DropKey(slice) => {
-                self.keys.delete(slice);
-                self.on_key_lost(slice, reports);
+            Order::Keys { srs, fetch, home_slices } => self.on_key_orders(srs, fetch, home_slices, reports),
+            Order::DropKey(key) => {
+                self.to_delete.insert(key);
+                self.on_key_lost(key, reports);
             }
             Order::Probe(number) => {
-                let is_computing = !self.running.is_empty() || self.runnable().next().is_some();
+                let is_computing = !self.running.is_empty() || !self.runnable().is_empty();
                 reports.push(Report::Echo { number, is_computing });
             }
             Order::Dismiss => self.is_dismissed = true,
+            Order::Expect(job) => self.expected = job,
         }
     }
 
     /// The task that a compute thread should run now, if any. It must be given back to [`Agenda::finish`].
     pub fn next_work(&mut self) -> Option<Work<S>> {
-        let free_cores = self.machine.cores - self.running.iter().map(|&(_, cores)| cores).sum::<u32>();
-        let (index, task) =
-            self.runnable().min_by_key(|&(index, _)| self.priority(index)).filter(|_| free_cores > 0)?;
+        let free_cores = self.machine.cores - self.running.iter().map(|running| running.cores).sum::<u32>();
+        if free_cores == 0 {
+            return None;
+        }
+        let runnable = self.runnable();
+        let &(index, task) = runnable.first()?;
         // With fewer runs than cores, each task gets several threads. Rounding down to a power of two limits how many
         // sizes of thread pool the worker keeps.
-        let share = (free_cores / self.runnable().count() as u32).max(1);
+        let share = (free_cores / runnable.len() as u32).max(1);
         let cores = if share == self.machine.cores { share } else { 1 << share.ilog2() };
+        let size = self.size_of(&self.runs[index]);
         if !self.runs[index].is_in_memory() {
-            self.make_room(self.runs[index].id.job);
+            self.make_room(size);
         }
         self.serial += 1;
-        self.running.push((self.serial, cores));
-        Some(self.runs[index].start_task(task, cores, self.serial, &self.table))
+        self.running.push(Running { serial: self.serial, cores, size });
+        Some(self.runs[index].start_task(task, cores, self.serial))
     }
 
     /// Takes back a task that has ended. `usage` is called if its report should carry the process's usage.
@@ -173,22 +236,29 @@ impl<S> Agenda<S> {
         usage: impl FnOnce() -> Usage,
         reports: &mut Vec<Report>,
     ) {
-        self.running.retain(|&(serial, _)| serial != work.serial);
+        self.running.retain(|running| running.serial != work.serial);
         if result == TaskResult::KeyLost {
-            self.on_key_lost(work.run.slice, reports);
+            self.on_key_lost(work.key, reports);
         }
         let Some(index) = self.runs.iter().position(|run| run.is_running_as(work.serial)) else { return };
         match result {
             TaskResult::Done(reply, time) => {
                 let busy = time * work.cores;
-                let cost = self.table[work.task].cost;
-                let pace = self.pace.unwrap_or(busy.as_secs_f32() / cost);
+                let cost = self.runs[index].table[work.task].cost;
+                let pace = self.keys.entry(work.key.srs).or_default().pace.get_or_insert(busy.as_secs_f32() / cost);
                 let past_cost = Tuning::default().usual_pace_tasks;
-                self.pace = Some((pace * past_cost + busy.as_secs_f32()) / (past_cost + cost));
-                reports.extend(self.runs[index].finish_task(work, reply, busy, usage, &self.table));
+                *pace = (*pace * past_cost + busy.as_secs_f32()) / (past_cost + cost);
+                reports.extend(self.runs[index].finish_task(work, reply, busy, usage));
             }
             TaskResult::KeyLost => self.runs[index].evict(),
+            TaskResult::Unable(reason) => self.on_unable(work.set, reason, reports),
             TaskResult::Refused => reports.push(Report::Refused(Tag::first(self.runs.remove(index).id))),
+            TaskResult::Crashed => {
+                // The batch's other inputs may do the same, so the leader decides whether they are tried.
+                let crashed = self.runs.remove(index).id;
+                self.runs.retain(|run| run.id.job != crashed.job || run.was_built);
+                reports.push(Report::Crashed(crashed));
+            }
             TaskResult::Failed => {
                 self.runs.remove(index);
                 reports.push(Report::Failed);
@@ -196,37 +266,45 @@ impl<S> Agenda<S> {
         }
     }
 
-    /// What the key thread should do now, if anything.
-    pub fn next_key_action(&mut self) -> Option<KeyAction> {
-        self.keys.next_action(self.is_idle())
+    /// The sets of keys that are in service, once a leader has named them. The daemon must open each that is not
+    /// [open](Agenda::is_open), and may delete all that it has of any other.
+    pub fn key_sets(&self) -> Option<&[NamedKeys]> {
+        self.key_sets.as_deref()
     }
 
-    /// The keys of these slices are loaded, and stay so until the next [`KeyAction::Prepare`].
-    pub fn on_prepared(&mut self, loaded: Vec<SliceId>) {
-        self.keys.on_prepared(loaded);
+    /// Whether the worker can prove with this set.
+    pub fn is_open(&self, set: KeySetId) -> bool {
+        self.open_sets.contains_key(&set)
     }
 
-    /// The slice of the last [`KeyAction::Precompute`] needs no more of it.
-    pub fn on_precomputed(&mut self) {
-        self.keys.on_precomputed();
+    /// The worker can now prove with this set, and hold `runs_max` of its runs in memory.
+    pub fn on_opened(&mut self, set: KeySetId, tasks: Arc<TaskTable>, runs_max: usize, reports: &mut Vec<Report>) {
+        let Some(srs) = self.srs_of(set) else { return };
+        self.troubled_sets.remove(&set);
+        self.open_sets.insert(set, OpenSet { srs, tasks, runs_max });
+        // A set that is opened again has a new prover, which is not warm.
+        self.prepared.take_if(|prepared| prepared.set == set);
+        reports.push(Report::Ability(set, able(runs_max)));
     }
 
-    /// A key is now on disk.
-    pub fn on_key_fetched(&mut self, slice: SliceId, reports: &mut Vec<Report>) {
-        self.keys.on_fetched(slice);
-        reports.push(Report::KeyHeld(slice));
+    /// The worker cannot prove with this set, until it is opened again. The leader will give its slices to others.
+    pub fn on_unable(&mut self, set: KeySetId, reason: String, reports: &mut Vec<Report>) {
+        if self.srs_of(set).is_some() && self.troubled_sets.get(&set) != Some(&reason) {
+            self.open_sets.remove(&set);
+            self.runs.retain(|run| run.set != set);
+            self.troubled_sets.insert(set, reason.clone());
+            reports.push(Report::Ability(set, Ability::Unable(reason)));
+        }
     }
 
-    /// A key is no longer on disk. The leader will give its slice to others.
-    pub fn on_key_lost(&mut self, slice: SliceId, reports: &mut Vec<Report>) {
-        self.keys.on_lost(slice);
-        self.runs.iter_mut().filter(|run| run.id.slice == slice).for_each(Run::stop);
-        reports.push(Report::KeyLost(slice));
+    /// Whether the result of this running task would still be used. It is not once its run has been dropped.
+    pub fn is_wanted(&self, work: &Work<S>) -> bool {
+        self.runs.iter().any(|run| run.is_running_as(work.serial))
     }
 
-    /// Changes [`Machine::runs_max_with_caches`], which depends on what the prover has cached.
-    pub fn set_runs_max_with_caches(&mut self, runs: usize) {
-        self.machine.runs_max_with_caches = runs;
+    /// A number that names the task that has been running for longest, if any is.
+    pub fn oldest_running(&self) -> Option<u64> {
+        self.running.first().map(|running| running.serial)
     }
 
     /// Whether no batch wants anything of this worker.
@@ -234,8 +312,8 @@ impl<S> Agenda<S> {
         self.running.is_empty() && !self.runs.iter().any(Run::is_wanted)
     }
 
-    /// Reports problems for an operator to read, such as an unreachable key store.
-    pub fn set_problems(&mut self, problems: Vec<String>, reports: &mut Vec<Report>) {
+    /// Reports what is wrong with the stores of sets of keys, for an operator to read.
+    pub fn set_problems(&mut self, problems: Vec<(KeySetId, String)>, reports: &mut Vec<Report>) {
         self.problems = problems.clone();
         reports.push(Report::Problems(problems));
     }
@@ -251,73 +329,84 @@ impl<S> Agenda<S> {
         self.is_dismissed
     }
 
+    fn follow_key_sets(&mut self, sets: Vec<NamedKeys>) {
+        let is_in_service = |set: KeySetId| sets.iter().any(|keys| keys.id() == set);
+        self.open_sets.retain(|&set, _| is_in_service(set));
+        self.troubled_sets.retain(|&set, _| is_in_service(set));
+        self.runs.retain(|run| is_in_service(run.set));
+        // The daemon deletes the files of an SRS that no set uses.
+        self.keys.retain(|&srs, _| sets.iter().any(|keys| keys.srs == srs));
+        self.key_sets = Some(sets);
+    }
+
+    fn srs_of(&self, set: KeySetId) -> Option<SrsId> {
+        self.key_sets.iter().flatten().find(|keys| keys.id() == set).map(|keys| keys.srs)
+    }
+
     fn assign(&mut self, assignment: Assignment, reports: &mut Vec<Report>) {
-        let known = self.runs.iter().position(|run| run.id == assignment.run);
-        let run = match (known, &assignment.input) {
-            (Some(index), _) => &mut self.runs[index],
-            (None, Some(input)) => self.runs.push_mut(Run::new(assignment.run, input.clone())),
-            // The run was dropped when it was refused or failed, and the leader is about to hear of that.
-            (None, None) => return,
-        };
-        run.assign(assignment, &self.table, reports);
-        // The leader is about to hear that the key is lost, and will ask others.
-        if !self.keys.is_on_disk(run.id.slice) {
-            run.stop();
-        }
-    }
-
-    /// Each run that has a task which could start now, by its index.
-    ///
-    /// A later batch waits until the earlier ones want nothing more of this worker. Its tasks could fill the waits
-    /// between their rounds, but a task cannot be interrupted, and would hold up the round that follows.
-    fn runnable(&self) -> impl Iterator<Item = (usize, TaskId)> {
-        let first = self.runs.iter().filter(|run| run.is_wanted()).map(|run| self.queue_position(run)).min();
-        let is_ready =
-            move |run: &Run<S>| Some(self.queue_position(run)) == first && self.keys.is_on_disk(run.id.slice);
-        let ready = self.runs.iter().enumerate().filter(move |(_, run)| is_ready(run));
-        // A task that no round is waiting for yet may not evict another run from memory.
-        let may_evict = |run: &Run<S>| run.is_due(&self.table) && self.running.len() < self.machine.runs_max;
-        let fitting = ready.filter(move |(_, run)| !self.must_evict_for(run) || may_evict(run));
-        fitting.filter_map(|(index, run)| Some((index, run.next_task(&self.table)?)))
-    }
-
-    /// The sort key of a run; the lowest runs first. Runs that a round is waiting for come first, then those that need
-    /// evict no other run, and then the order of assignment decides.
-    fn priority(&self, index: usize) -> (bool, bool, usize) {
-        let run = &self.runs[index];
-        (!run.is_due(&self.table), self.must_evict_for(run), index)
-    }
-
-    /// Whether this run could start only by pushing another that its batch still wants out of memory.
-    fn must_evict_for(&self, newcomer: &Run<S>) -> bool {
-        let is_needed_by_same_batch =
-            |run: &&Run<S>| run.is_between_tasks() && run.is_wanted() && run.id.job == newcomer.id.job;
-        !newcomer.is_in_memory()
-            && self.running.len() + self.runs.iter().filter(is_needed_by_same_batch).count() >= self.machine.runs_max
-    }
-
-    /// Evicts runs until one more run of `job` fits in memory: first those with nothing left to compute, then those of
-    /// the least urgent batch. An evicted run keeps its replies.
-    fn make_room(&mut self, job: JobId) {
-        loop {
-            let in_memory = self.running.len() + self.runs.iter().filter(|run| run.is_between_tasks()).count();
-            let between_tasks = self.runs.iter().enumerate().filter(|(_, run)| run.is_between_tasks());
-            let Some((victim, run)) = between_tasks.max_by_key(|(_, run)| (!run.is_wanted(), self.queue_position(run)))
-            else {
-                return;
-            };
-            let is_needed_by_same_batch = run.is_wanted() && run.id.job == job;
-            if in_memory
-                < if is_needed_by_same_batch { self.machine.runs_max } else { self.machine.runs_max_with_caches }
-            {
-                return;
+        let mut known = self.runs.iter().position(|run| run.id == assignment.run);
+        if let (None, Some(earlier)) = (known, assignment.resumes) {
+            let earlier = RunId { job: earlier, ..assignment.run };
+            self.runs.retain(|run| run.id != earlier || run.can_serve(&assignment));
+            if let Some(index) = self.runs.iter().position(|run| run.id == earlier) {
+                // It goes to the back, where the leader expects a new run to be.
+                let run = self.runs.remove(index);
+                self.runs.push(run.renamed(assignment.run));
+                known = Some(self.runs.len() - 1);
             }
-            self.runs[victim].evict();
+        }
+        let run = match (known, &assignment.input, self.open_sets.get(&assignment.set)) {
+            (Some(index), ..) => &mut self.runs[index],
+            (None, Some(input), Some(OpenSet { srs, tasks, .. })) => {
+                self.runs.push_mut(Run::new(assignment.run, assignment.set, *srs, tasks.clone(), input.clone()))
+            }
+            // The set has left the service and come back, and the leader goes by a report from before that.
+            (None, _, None) if !self.troubled_sets.contains_key(&assignment.set) => {
+                return self.on_unable(assignment.set, "it is still opening them".into(), reports);
+            }
+            // The worker has dropped the run or closed its keys, and the leader is about to hear why.
+            _ => return,
+        };
+        run.assign(assignment, reports);
+        // The leader may go by a report from before the key's SRS last left the service.
+        let key = run.key;
+        if run.is_wanted() && !self.is_on_disk(key) {
+            self.on_key_lost(key, reports);
         }
     }
 
-    /// The place of a run's batch in the queue.
-    fn queue_position(&self, run: &Run<S>) -> usize {
-        self.queue.iter().position(|&job| job == run.id.job).unwrap_or(usize::MAX)
+    /// The tasks that could start now for the most urgent batch that has any, each with its run's index. Those that a
+    /// round is waiting for come first, then those that need evict no other run.
+    fn runnable(&self) -> Vec<(usize, TaskId)> {
+        let mut is_most_urgent = true;
+        for (place, &job) in self.batches.iter().enumerate() {
+            let wanted = self.runs.iter().enumerate().filter(|(_, run)| run.id.job == job && run.is_wanted());
+            let Some((_, first)) = wanted.clone().next() else { continue };
+            let room = self.room(place, self.size_of(first));
+            let mut runnable = Vec::new();
+            for (index, run) in wanted.filter(|(_, run)| self.is_on_disk(run.key)) {
+                let Some(next) = run.next_task() else { continue };
+                let room = if run.is_in_memory() { Room::Free } else { room };
+                // A run pushes out another that is still needed only if the most urgent round is waiting for it.
+                if room == Room::Free || (room == Room::ByEviction && next.is_due && is_most_urgent) {
+                    runnable.push((!next.is_due, room, index, next.task));
+                }
+            }
+            if !runnable.is_empty() || self.expected == Some(job) {
+                runnable.sort_unstable();
+                return runnable.into_iter().map(|(.., index, task)| (index, task)).collect();
+            }
+            is_most_urgent = false;
+        }
+        Vec::new()
     }
+
+    /// The place of a run's batch in the order.
+    fn place(&self, run: &Run<S>) -> usize {
+        self.batches.iter().position(|&job| job == run.id.job).unwrap_or(usize::MAX)
+    }
+}
+
+fn able(runs_max: usize) -> Ability {
+    Ability::Able { runs_max: u32::try_from(runs_max).unwrap_or(u32::MAX) }
 }

@@ -1,30 +1,36 @@
 //! A worker's part in one slice of one batch: what is asked of it, what is in memory, and the replies that it keeps.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use tutti_protocol::{Assignment, Done, Report, RunId, Tag, TaskId, TaskSet, TaskTable, Usage};
+use tutti_protocol::{Assignment, Done, KeyId, KeySetId, Report, RunId, SrsId, Tag, TaskId, TaskSet, TaskTable, Usage};
 
 use super::Work;
+use crate::next_task::{NextTask, next_task};
 
 #[derive(Debug)]
 pub(super) struct Run<S> {
     pub id: RunId,
+    pub set: KeySetId,
+    pub table: Arc<TaskTable>,
+    pub key: KeyId,
+    /// Whether its witness has ever been built here.
+    pub was_built: bool,
+    witness_ms_max: u32,
     memory: Memory<S>,
     input: Bytes,
     challenges: Vec<Bytes>,
-    /// `tags[n]` is the tag of a task that depends on the first `n` challenges.
-    tags: Vec<Tag>,
     /// The replies asked for. They stay asked for while there is no leader, so that work goes on.
-    wanted: TaskSet,
+    pub wanted: TaskSet,
     /// The tasks whose results are in `memory`.
     computed: TaskSet,
     /// The replies computed so far. They are kept until the batch is published, since a new leader will ask for them
     /// again.
     replies: BTreeMap<TaskId, Bytes>,
     /// `None` until the present leader has sent orders for this run.
-    leader: Option<LeaderView>,
+    pub leader: Option<LeaderView>,
 }
 
 /// Where the prover's state for a run is.
@@ -39,7 +45,7 @@ enum Memory<S> {
 
 /// What the present leader knows of a run.
 #[derive(Clone, Copy, Debug)]
-struct LeaderView {
+pub(super) struct LeaderView {
     generation: u32,
     /// The round that the leader is in. Reports of later rounds are held back: during a replay the leader does not have
     /// their challenges yet, and would drop them as stale.
@@ -48,13 +54,17 @@ struct LeaderView {
 }
 
 impl<S> Run<S> {
-    pub fn new(id: RunId, input: Bytes) -> Self {
+    pub fn new(id: RunId, set: KeySetId, srs: SrsId, table: Arc<TaskTable>, input: Bytes) -> Self {
         Run {
             id,
+            set,
+            table,
+            key: KeyId { srs, slice: id.slice },
+            was_built: false,
+            witness_ms_max: 0,
             memory: Memory::Empty,
             input,
             challenges: Vec::new(),
-            tags: vec![Tag::first(id)],
             wanted: TaskSet::NONE,
             computed: TaskSet::NONE,
             replies: BTreeMap::new(),
@@ -64,39 +74,46 @@ impl<S> Run<S> {
 
     /// Takes a new assignment, and at once reports each wanted reply that is already computed and that this leader has
     /// not been sent.
-    pub fn assign(&mut self, assignment: Assignment, table: &TaskTable, reports: &mut Vec<Report>) {
-        let Assignment { generation, input, challenges, tasks, .. } = assignment;
+    pub fn assign(&mut self, assignment: Assignment, reports: &mut Vec<Report>) {
+        let Assignment { generation, input, challenges, tasks, witness_ms_max, .. } = assignment;
+        self.witness_ms_max = self.witness_ms_max.max(witness_ms_max);
         let round = challenges.len();
-        self.adopt_challenges(challenges, table);
+        self.adopt_challenges(challenges);
+        let table = &self.table;
         self.wanted = tasks & table.replies();
         // A leader that sends the input knows nothing of this run.
         let same_leader = self.leader.filter(|leader| leader.generation == generation && input.is_none());
         let reported = same_leader.map_or(TaskSet::NONE, |leader| leader.reported);
         let to_send = (self.wanted & self.kept() & table.possible_with(round)) - reported;
         for task in to_send.iter() {
-            let (tag, reply) = (self.tags[table[task].challenges], self.replies[&task].clone());
+            let (tag, reply) = (self.tag(task), self.replies[&task].clone());
             reports.push(Report::Done(Done { tag, task, busy_us: 0, reply, usage: None }));
         }
         self.leader = Some(LeaderView { generation, round, reported: reported | to_send });
     }
 
-    pub fn forget_leader(&mut self) {
-        self.leader = None;
+    /// Whether it has been sent no challenge, so that all its results depend only on its keys and its input.
+    pub fn is_early(&self) -> bool {
+        self.challenges.is_empty()
+    }
+
+    /// Whether its results are those that this assignment, for the same slice of another batch, would give.
+    pub fn can_serve(&self, assignment: &Assignment) -> bool {
+        self.is_early() && self.set == assignment.set && assignment.input.as_ref() == Some(&self.input)
+    }
+
+    /// The same work, as a run of a batch that it [can serve](Run::can_serve).
+    pub fn renamed(self, id: RunId) -> Self {
+        Run { id, leader: None, ..self }
     }
 
     /// The next task to run: towards the replies that a round waits for, or else towards later ones.
-    pub fn next_task(&self, table: &TaskTable) -> Option<TaskId> {
+    pub fn next_task(&self) -> Option<NextTask> {
         if matches!(self.memory, Memory::InUse(_)) {
             return None;
         }
-        let goals = if self.is_due(table) { self.due(table) } else { self.wanted - self.kept() };
-        let to_run = (table.with_needs(goals) - self.computed) | goals;
-        (to_run & table.possible_with(self.challenges.len())).first()
-    }
-
-    /// Whether a round is waiting for this run.
-    pub fn is_due(&self, table: &TaskTable) -> bool {
-        !self.due(table).is_empty()
+        // In a replay this goes on with the last round for which it has challenges.
+        next_task(&self.table, self.challenges.len(), self.wanted - self.kept(), self.computed)
     }
 
     /// Whether it has anything left to compute, now or in a later round.
@@ -121,13 +138,26 @@ impl<S> Run<S> {
         matches!(self.memory, Memory::InUse(lent) if lent == serial)
     }
 
-    pub fn start_task(&mut self, task: TaskId, cores: u32, serial: u64, table: &TaskTable) -> Work<S> {
+    pub fn start_task(&mut self, task: TaskId, cores: u32, serial: u64) -> Work<S> {
         let state = match std::mem::replace(&mut self.memory, Memory::InUse(serial)) {
             Memory::BetweenTasks(state) => Some(state),
             _ => None,
         };
         let (input, challenges) = (self.input.clone(), self.challenges.clone());
-        Work { run: self.id, task, input, challenges, cores, state, tag: self.tags[table[task].challenges], serial }
+        let witness_time_max = Duration::from_millis(self.witness_ms_max.into());
+        Work {
+            run: self.id,
+            set: self.set,
+            key: self.key,
+            task,
+            computed: self.computed,
+            input,
+            challenges,
+            cores,
+            witness_time_max,
+            state,
+            serial,
+        }
     }
 
     /// Stores a task's result, unless its challenges have changed meanwhile. Returns a report if the leader should be
@@ -138,13 +168,16 @@ impl<S> Run<S> {
         reply: Bytes,
         busy: Duration,
         usage: impl FnOnce() -> Usage,
-        table: &TaskTable,
     ) -> Option<Report> {
-        let Work { task, tag, state, .. } = work;
+        let table = &self.table;
+        let Work { task, challenges, state, .. } = work;
+        self.was_built = true;
         self.memory = state.map_or(Memory::Empty, Memory::BetweenTasks);
-        if self.tags.get(table[task].challenges) != Some(&tag) {
+        let needed = table[task].challenges;
+        if self.challenges.get(..needed) != challenges.get(..needed) {
             return None;
         }
+        let tag = self.tag(task);
         self.computed |= task;
         if table.replies().contains(task) {
             self.replies.insert(task, reply.clone());
@@ -165,14 +198,9 @@ impl<S> Run<S> {
         self.computed = TaskSet::NONE;
     }
 
-    /// Asks nothing more of this run, until new orders come.
-    pub fn stop(&mut self) {
-        self.wanted = TaskSet::NONE;
-    }
-
-    /// The replies that a round is waiting for. In a replay that is the last round for which it has challenges.
-    fn due(&self, table: &TaskTable) -> TaskSet {
-        (self.wanted - self.kept()) & table.select(|task| task.round <= self.challenges.len())
+    fn tag(&self, task: TaskId) -> Tag {
+        let challenges = &self.challenges[..self.table[task].challenges];
+        challenges.iter().fold(Tag::first(self.id), |tag, challenge| tag.then(challenge))
     }
 
     fn kept(&self) -> TaskSet {
@@ -181,19 +209,15 @@ impl<S> Run<S> {
 
     /// Stores the challenges of an assignment. A prefix of the known ones means that the leader is replaying, and
     /// changes nothing. A challenge that differs drops every result that depended on the old one.
-    fn adopt_challenges(&mut self, challenges: Vec<Bytes>, table: &TaskTable) {
+    fn adopt_challenges(&mut self, challenges: Vec<Bytes>) {
         let common = self.challenges.iter().zip(&challenges).take_while(|(old, new)| old == new).count();
         if common == challenges.len() {
             return;
         }
-        let survivors = table.possible_with(common);
+        let survivors = self.table.possible_with(common);
         self.replies.retain(|&task, _| survivors.contains(task));
         self.computed = self.computed & survivors;
         self.leader.iter_mut().for_each(|leader| leader.reported = leader.reported & survivors);
-        self.tags.truncate(common + 1);
-        for (index, challenge) in challenges.iter().enumerate().skip(common) {
-            self.tags.push(self.tags[index].then(challenge));
-        }
         self.challenges = challenges;
     }
 }

@@ -17,10 +17,19 @@ use std::collections::{BTreeSet, BinaryHeap};
 
 use tutti_protocol::{SliceId, TaskSet};
 
-pub(crate) use self::forecast::{Availability, Forecast, Share};
+pub(crate) use self::forecast::{Availability, Forecast};
 use crate::Tuning;
+use crate::assignments::Run;
 use crate::costs::Costs;
 use crate::workers::WorkerId;
+
+/// Until a slice's witness has been built, it is tried by at most this many workers that still answer. Its input may hang
+/// the circuit's code, and each worker that tries it then loses the whole time limit.
+const UNBUILT_COPIES_MAX: usize = 3;
+
+/// A crowded host slows all its workers alike. So the crowd does not explain one that is this many times slower than the
+/// typical worker, and its tasks move at the lower price even once the budget for that is spent.
+const STRAGGLER_SLOWNESS: f32 = 2.0;
 
 /// One batch and its workers, as balancing sees them.
 pub(crate) struct View<'a> {
@@ -38,7 +47,7 @@ pub(crate) struct View<'a> {
     pub barred: Vec<(SliceId, WorkerId)>,
     /// Slices that must not be given to anybody for now.
     pub withheld: BTreeSet<SliceId>,
-    /// By slice: whether any worker has built its witness. Until then its input may crash whoever tries, so the slice
+    /// By slice: whether any worker has built its witness. Until then its input may hang the circuit's code, so the slice
     /// is not shared between workers.
     pub has_witness: Vec<bool>,
     /// How much more work may be repeated at the lower price, as a cost.
@@ -59,18 +68,14 @@ pub(crate) struct Move {
     pub repeated_cost: f32,
 }
 
-/// The moves that find a worker for every missing reply. They must be made in order.
-pub(crate) fn cover(view: View) -> Vec<Move> {
+/// The moves that find a worker for every missing reply. With `may_balance`, they are followed by those that bring the
+/// end of the round nearer. They must be made in order.
+pub(crate) fn plan(view: View, may_balance: bool) -> Vec<Move> {
     let mut planner = Planner { view, moves: Vec::new() };
     planner.cover();
-    planner.moves
-}
-
-/// The moves of [`cover`], followed by those that bring the end of the round nearer.
-pub(crate) fn balance(view: View) -> Vec<Move> {
-    let mut planner = Planner { view, moves: Vec::new() };
-    planner.cover();
-    planner.balance();
+    if may_balance {
+        planner.balance();
+    }
     planner.moves
 }
 
@@ -86,10 +91,10 @@ impl Planner<'_> {
         let mut unasked = self.view.missing.clone();
         let mut stranded = Vec::new();
         for (worker, forecast) in self.forecasts() {
-            for share in forecast.shares.iter().filter(|share| !share.wanted.is_empty()) {
-                unasked[share.slice as usize] -= share.wanted;
-                if forecast.availability == Availability::Unavailable {
-                    stranded.push((share.slice, share.wanted, Some(worker)));
+            for run in forecast.runs.iter().filter(|run| !run.wanted.is_empty()) {
+                unasked[run.id.slice as usize] -= run.wanted;
+                if !forecast.availability.is_working() {
+                    stranded.push((run.id.slice, run.wanted, Some(worker)));
                 }
             }
         }
@@ -101,7 +106,12 @@ impl Planner<'_> {
 
     /// Asks for each reply from a worker that has kept it, and for the rest from the one with the least to redo.
     fn assign(&mut self, slice: SliceId, mut tasks: TaskSet, from: Option<WorkerId>) {
-        let candidates: Vec<WorkerId> = self.candidates(slice).collect();
+        let mut candidates: Vec<WorkerId> = self.candidates(slice).collect();
+        // A worker that is called hung may have recovered, with its memory full of this very batch, which an earlier
+        // leader gave it. It can finish nothing until it is asked for that again.
+        if candidates.is_empty() && from.is_none() {
+            candidates.extend(self.holders(slice).filter(|&it| self.forecast(it).availability == Availability::Hung));
+        }
         for &to in &candidates {
             let kept = tasks & self.forecast(to).done(slice);
             if !kept.is_empty() {
@@ -123,12 +133,15 @@ impl Planner<'_> {
 
     /// Takes tasks from the worker that would end last, again and again, until no move gains enough.
     fn balance(&mut self) {
-        let is_working = |it: &Forecast| it.availability != Availability::Unavailable && !it.shares.is_empty();
+        let is_working = |it: &Forecast| it.availability.is_working() && !it.runs.is_empty();
         let working = self.forecasts().filter(|(_, forecast)| is_working(forecast));
         let mut ends: Vec<_> = working.map(|(worker, forecast)| (ordered(forecast.end()), worker)).collect();
         ends.sort_unstable();
         // With fewer than three workers there are no peers, and any gain counts.
         let typical_end = if ends.len() < 3 { 0.0 } else { self.forecast(ends[ends.len() / 2].1).end() };
+        let mut paces = Vec::from_iter(ends.iter().map(|&(_, worker)| self.forecast(worker).seconds_per_cost));
+        let Some(last) = paces.len().checked_sub(1) else { return };
+        let typical_pace = *paces.select_nth_unstable_by(last / 2, f32::total_cmp).1;
         let mut latest = BinaryHeap::from(ends);
         // No plan needs to move each task more than once. The bound keeps rounding from passing one to and fro for ever.
         let moves_max = self.moves.len() + self.view.missing.iter().flat_map(|tasks| tasks.iter()).count();
@@ -136,7 +149,7 @@ impl Planner<'_> {
             && let Some((end, worker)) = latest.pop()
         {
             let is_outdated = ordered(self.forecast(worker).end()) != end;
-            if !is_outdated && let Some(best) = self.best_move(worker, typical_end) {
+            if !is_outdated && let Some(best) = self.best_move(worker, typical_end, typical_pace) {
                 self.view.hedge_budget -= best.repeated_cost;
                 self.make(best);
                 latest.extend([worker, best.to].map(|worker| (ordered(self.forecast(worker).end()), worker)));
@@ -145,7 +158,7 @@ impl Planner<'_> {
     }
 
     /// The move that does most for a late worker, among those that gain enough to be worth making.
-    fn best_move(&self, from: WorkerId, typical_end: f32) -> Option<Move> {
+    fn best_move(&self, from: WorkerId, typical_end: f32, typical_pace: f32) -> Option<Move> {
         let (view, giver) = (&self.view, self.forecast(from));
         let end_max = giver.end() * (1.0 - view.tuning.gain_share_min);
         if end_max <= typical_end {
@@ -157,9 +170,10 @@ impl Planner<'_> {
                 && taker.due_cost.is_none()
                 && taker.free_in() < end_max
         };
+        let is_straggler = giver.seconds_per_cost > typical_pace * STRAGGLER_SLOWNESS;
         let mut best: Option<(f32, Move)> = None;
-        for share in giver.shares.iter().filter(|share| !(share.wanted & view.due).is_empty()) {
-            let slice = share.slice;
+        for run in giver.runs.iter().filter(|run| !(run.wanted & view.due).is_empty()) {
+            let slice = run.id.slice;
             for to in self.candidates(slice).filter(|&to| to != from && is_fit(self.forecast(to))) {
                 let taker = self.forecast(to);
                 // A slow worker that has the slice in memory looks quicker than a stand-in that must build it first.
@@ -169,16 +183,16 @@ impl Planner<'_> {
                 }
                 // Workers on one host may share its cores. Once the budget is spent, a move between two of them must
                 // save as much time as it wastes.
-                let is_over_budget = view.hedge_budget <= 0.0 && taker.host == giver.host;
+                let is_over_budget = view.hedge_budget <= 0.0 && taker.host == giver.host && !is_straggler;
                 let price = if is_over_budget { 1.0 } else { view.tuning.repeated_work_price };
-                for tasks in self.offers(giver, share, taker) {
+                for tasks in self.offers(giver, run, taker) {
                     let added_cost = taker.cost_of_taking(slice, tasks, view);
-                    let repeated_cost = (added_cost - giver.saving_of_giving(share, tasks, view)).max(0.0);
+                    let repeated_cost = (added_cost - giver.saving_of_giving(run, tasks, view)).max(0.0);
                     let charge = price * repeated_cost * taker.seconds_per_cost;
                     let taker_end = taker.end_after_taking(slice, tasks, view);
                     // The Euclidean norm of the two ends is least for the move that evens them out, and for the taker
                     // that would end first.
-                    let score = taker_end.hypot(giver.end_after_giving(share, tasks, view)) + charge;
+                    let score = taker_end.hypot(giver.end_after_giving(run, tasks, view)) + charge;
                     if taker_end.max(typical_end) + charge < end_max && best.is_none_or(|(least, _)| score < least) {
                         best = Some((score, Move { slice, tasks, from: Some(from), to, repeated_cost }));
                     }
@@ -189,19 +203,23 @@ impl Planner<'_> {
     }
 
     /// The sets of a slice's tasks that `taker` could be given.
-    fn offers(&self, giver: &Forecast, share: &Share, taker: &Forecast) -> Vec<TaskSet> {
+    fn offers(&self, giver: &Forecast, run: &Run, taker: &Forecast) -> Vec<TaskSet> {
         let view = &self.view;
-        if !view.has_witness[share.slice as usize] {
-            return vec![share.wanted];
+        if !view.has_witness[run.id.slice as usize] {
+            // A worker that was relieved of the slice while it was busy with another task will never begin on it.
+            let is_tried = |it: &Run| it.id.slice == run.id.slice && !(it.wanted | it.done).is_empty();
+            let is_trying = |forecast: &Forecast| forecast.runs.iter().any(is_tried);
+            let trying = self.candidates(run.id.slice).filter(|&worker| is_trying(self.forecast(worker))).count();
+            return if is_trying(taker) || trying < UNBUILT_COPIES_MAX { vec![run.wanted] } else { Vec::new() };
         }
         // The tasks of later rounds go too, unless the taker has work of its own in those rounds, and would end them
         // later than the giver would have.
-        let has_own_work = taker.shares.iter().any(|other| !(other.wanted - view.due).is_empty());
+        let has_own_work = taker.runs.iter().any(|other| !(other.wanted - view.due).is_empty());
         let is_too_much = |tasks| {
-            let cost = taker.cost_of_taking(share.slice, tasks, view);
+            let cost = taker.cost_of_taking(run.id.slice, tasks, view);
             has_own_work && taker.end_of_proof(cost, view) > giver.end_of_proof(0.0, view)
         };
-        share.cuts(view.due).map(|tasks| if is_too_much(tasks) { tasks & view.due } else { tasks }).collect()
+        run.cuts(view.due).map(|tasks| if is_too_much(tasks) { tasks & view.due } else { tasks }).collect()
     }
 
     fn make(&mut self, next: Move) {
@@ -216,11 +234,13 @@ impl Planner<'_> {
 
     /// The workers that could be given some of a slice.
     fn candidates(&self, slice: SliceId) -> impl Iterator<Item = WorkerId> {
+        self.holders(slice).filter(|&worker| self.forecast(worker).availability.is_working())
+    }
+
+    /// The workers that hold a slice's key, and are not forbidden the slice.
+    fn holders(&self, slice: SliceId) -> impl Iterator<Item = WorkerId> {
         let holders = if self.view.withheld.contains(&slice) { &[][..] } else { &self.view.holders[slice as usize] };
-        holders.iter().copied().filter(move |&worker| {
-            self.forecast(worker).availability != Availability::Unavailable
-                && !self.view.barred.contains(&(slice, worker))
-        })
+        holders.iter().copied().filter(move |&worker| !self.view.barred.contains(&(slice, worker)))
     }
 
     fn forecast(&self, worker: WorkerId) -> &Forecast {

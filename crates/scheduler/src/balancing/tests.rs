@@ -1,6 +1,6 @@
 //! Each case is a view and the plan that it should get. A task of cost 1 takes a second, unless a case says otherwise.
 
-use tutti_protocol::{Task, TaskId, TaskTable};
+use tutti_protocol::{JobId, RunId, Task, TaskId, TaskTable};
 
 use super::*;
 use crate::Config;
@@ -22,9 +22,12 @@ fn table() -> TaskTable {
     TaskTable::new(vec!["this", "next"], vec![witness, due.clone(), due.clone(), due, later])
 }
 
+fn run(slice: SliceId, done: &[u8], wanted: &[u8]) -> Run {
+    Run { id: RunId { job: JobId(0), slice }, wanted: set(wanted), done: set(done), ..Run::default() }
+}
+
 /// A worker on a host of its own, that has been given these slices and has begun none.
 fn worker(slices: &[SliceId]) -> Forecast {
-    let share = |&slice| Share { slice, wanted: set(&ALL), done: TaskSet::NONE, was_relieved: false };
     Forecast {
         availability: Availability::Available,
         host: format!("{slices:?}").into(),
@@ -32,26 +35,25 @@ fn worker(slices: &[SliceId]) -> Forecast {
         seconds_per_cost: 1.0,
         busy_for: 0.0,
         runs_max: 8,
-        shares: slices.iter().map(share).collect(),
+        runs: slices.iter().map(|&slice| run(slice, &[], &ALL)).collect(),
         due_cost: None,
     }
 }
 
 /// A worker that has one slice, and has done some of it.
 fn midway(slice: SliceId, done: &[u8], wanted: &[u8]) -> Forecast {
-    let share = Share { slice, wanted: set(wanted), done: set(done), was_relieved: false };
-    Forecast { shares: vec![share], ..worker(&[slice]) }
+    Forecast { runs: vec![run(slice, done, wanted)], ..worker(&[slice]) }
 }
 
 /// The plan, as (slice, tasks, to). Every worker holds every key, and nothing is missing but what they are asked for.
 fn plan_with(mut forecasts: Vec<Forecast>, change: impl FnOnce(&mut View)) -> Vec<(SliceId, TaskSet, u32)> {
     const SLICES: usize = 8;
-    let config = Config::new(table(), SLICES as u32, forecasts.len() as u32);
-    let costs = Costs::new(&config);
+    let config = Config::new(forecasts.len() as u32);
+    let costs = Costs::new(crate::Workload::even(table(), SLICES as u32));
     let mut missing = vec![TaskSet::NONE; SLICES];
     for forecast in &mut forecasts {
         forecast.update_due_cost(&costs, set(&DUE));
-        forecast.shares.iter().for_each(|share| missing[share.slice as usize] |= share.wanted);
+        forecast.runs.iter().for_each(|run| missing[run.id.slice as usize] |= run.wanted);
     }
     let holders = vec![(0..forecasts.len() as u32).map(WorkerId).collect(); SLICES];
     let mut view = View {
@@ -68,7 +70,7 @@ fn plan_with(mut forecasts: Vec<Forecast>, change: impl FnOnce(&mut View)) -> Ve
         forecasts,
     };
     change(&mut view);
-    balance(view).into_iter().map(|next| (next.slice, next.tasks, next.to.0)).collect()
+    super::plan(view, true).into_iter().map(|next| (next.slice, next.tasks, next.to.0)).collect()
 }
 
 fn plan(forecasts: Vec<Forecast>) -> Vec<(SliceId, TaskSet, u32)> {
@@ -106,8 +108,8 @@ fn a_late_slice_is_shared_and_the_later_rounds_go_with_its_end() {
 #[test]
 fn a_worker_with_later_rounds_of_its_own_helps_only_with_this_one() {
     let held_up = Forecast { busy_for: 3.0, ..midway(0, &[WITNESS, 1, 2], &[3, 4]) };
-    let own_slices = (1..4).flat_map(|slice| midway(slice, &[WITNESS, 1, 2, 3], &[4]).shares).collect();
-    assert_eq!(plan(vec![held_up, Forecast { shares: own_slices, ..worker(&[]) }]), [(0, set(&[3]), 1)]);
+    let own_slices = (1..4).flat_map(|slice| midway(slice, &[WITNESS, 1, 2, 3], &[4]).runs).collect();
+    assert_eq!(plan(vec![held_up, Forecast { runs: own_slices, ..worker(&[]) }]), [(0, set(&[3]), 1)]);
 }
 
 #[test]
@@ -115,6 +117,17 @@ fn a_slice_whose_witness_nobody_has_built_is_not_shared() {
     let forecasts = || vec![Forecast { seconds_per_cost: 1.5, ..worker(&[0]) }, worker(&[]), worker(&[])];
     assert!(plan(forecasts()).len() > 1);
     assert_eq!(plan_with(forecasts(), |view| view.has_witness[0] = false), [(0, set(&ALL), 1)]);
+}
+
+#[test]
+fn only_workers_that_have_begun_on_an_unbuilt_slice_count_against_its_copies() {
+    let forecasts = |done| {
+        let held_up = |wanted| Forecast { busy_for: 100.0, ..midway(0, done, wanted) };
+        vec![held_up(&ALL), held_up(&[]), held_up(&[]), worker(&[])]
+    };
+    let unbuilt = |view: &mut View| view.has_witness[0] = false;
+    assert_eq!(plan_with(forecasts(&[WITNESS]), unbuilt), []);
+    assert_eq!(plan_with(forecasts(&[]), unbuilt), [(0, set(&ALL), 3)]);
 }
 
 #[test]
@@ -161,12 +174,12 @@ fn a_kept_reply_is_asked_of_the_worker_that_kept_it() {
 #[test]
 fn some_workers_are_given_nothing_however_idle() {
     let late = || worker(&[0, 1, 2]);
-    let relieved = |slice| Share { slice, wanted: TaskSet::NONE, done: TaskSet::NONE, was_relieved: true };
+    let relieved = |slice| Run { was_relieved: true, ..run(slice, &[], &[]) };
     let idlers = [
         Forecast { availability: Availability::Draining, ..worker(&[]) },
         Forecast { availability: Availability::Unavailable, ..worker(&[]) },
         Forecast { doubts: 1, ..worker(&[]) },
-        Forecast { shares: (0..3).map(relieved).collect(), ..worker(&[]) },
+        Forecast { runs: (0..3).map(relieved).collect(), ..worker(&[]) },
     ];
     for idler in idlers {
         assert_eq!(plan(vec![late(), idler.clone()]), [], "{idler:?}");
@@ -174,4 +187,14 @@ fn some_workers_are_given_nothing_however_idle() {
     let barred = |view: &mut View| view.barred = (0..3).map(|slice| (slice, WorkerId(1))).collect();
     assert_eq!(plan_with(vec![late(), worker(&[])], barred), []);
     assert_eq!(plan_with(vec![late(), worker(&[])], |view| view.withheld = (0..3).collect()), []);
+}
+
+#[test]
+fn a_hung_worker_is_asked_for_what_nobody_else_can_take_and_only_once() {
+    let hung = |slices| Forecast { availability: Availability::Hung, ..worker(slices) };
+    let one_is_unasked = |view: &mut View| view.missing[0] = set(&ALL);
+    assert_eq!(plan_with(vec![hung(&[])], one_is_unasked), [(0, set(&ALL), 0)]);
+    assert_eq!(plan_with(vec![worker(&[]), hung(&[])], one_is_unasked), [(0, set(&ALL), 0)]);
+    assert_eq!(plan(vec![hung(&[0]), hung(&[])]), []);
+    assert_eq!(plan(vec![hung(&[0]), worker(&[])]), [(0, set(&ALL), 1)]);
 }

@@ -1,6 +1,6 @@
 //! Which of a key's holders is given its slice when a batch starts.
 //!
-//! Each worker should get slices in proportion to its speed. The other holders of an overloaded worker's slices may all
+//! Each worker should get work in proportion to its speed, and slices may differ in cost. The other holders of an overloaded worker's slices may all
 //! be busy enough already. Then each of a chain of workers passes one slice on to the next, up to one that has time for
 //! it: an augmenting path, as in bipartite matching.
 
@@ -23,17 +23,24 @@ pub(super) struct FormerHome {
 impl Placement {
     /// Finds a home for each slice that has none. With `may_even_out`, also moves slices off overloaded workers.
     pub fn choose_homes(&mut self, workers: &Workers, may_even_out: bool, tuning: &Tuning) {
-        for (home, former) in self.homes.iter_mut().zip(&mut self.former_homes) {
-            if let Some(home) = home.take_if(|home| !workers[*home].is_staying()) {
-                former.get_or_insert(FormerHome { home, absent: home });
+        for slice in 0..self.homes.len() {
+            if let Some(home) = self.homes[slice].filter(|&home| !self.is_staying(home, workers)) {
+                self.homes[slice] = None;
+                self.former_homes[slice].get_or_insert(FormerHome { home, absent: home });
             }
         }
-        let mut loads = Loads { slices: self.home_slices(), placement: self, workers };
+        let slices = self.home_slices();
+        let costs = slices.iter().map(|slices| self.cost_of(slices)).collect();
+        let mut loads = Loads { placement: self, workers, slices, costs };
         loads.assign_missing_homes();
         loads.restore_former_homes();
         if may_even_out {
             loads.even_out(tuning.home_gain_min);
         }
+    }
+
+    fn cost_of(&self, slices: &[SliceId]) -> f32 {
+        slices.iter().map(|&slice| self.costs[slice as usize]).sum()
     }
 }
 
@@ -42,13 +49,15 @@ struct Loads<'a> {
     workers: &'a Workers,
     /// By worker: the slices that start on it.
     slices: Vec<Vec<SliceId>>,
+    /// By worker: the cost of those.
+    costs: Vec<f32>,
 }
 
 impl Loads<'_> {
     fn assign_missing_homes(&mut self) {
         for slice in 0..self.placement.homes.len() as SliceId {
             if self.placement.homes[slice as usize].is_none()
-                && let Some(home) = self.least_loaded(self.staying_holders(slice))
+                && let Some(home) = self.soonest_done(self.staying_holders(slice), |_| slice)
             {
                 self.set_home(slice, home);
             }
@@ -59,7 +68,7 @@ impl Loads<'_> {
     fn restore_former_homes(&mut self) {
         for slice in 0..self.placement.homes.len() as SliceId {
             if let Some(FormerHome { home, absent }) = self.placement.former_homes[slice as usize]
-                && self.workers[absent].is_staying()
+                && self.is_staying(absent)
                 && self.staying_holders(slice).any(|holder| holder == home)
             {
                 self.placement.former_homes[slice as usize] = None;
@@ -70,12 +79,12 @@ impl Loads<'_> {
 
     /// Takes slices from the workers that would end last, for as long as that gains enough.
     fn even_out(&mut self, gain_min: f32) {
-        let mut latest: Vec<_> = self.workers.ids().filter(|&id| self.workers[id].is_staying()).collect();
-        latest.sort_by(|&a, &b| self.time(b, 0).total_cmp(&self.time(a, 0)));
+        let mut latest: Vec<_> = self.workers.ids().filter(|&id| self.is_staying(id)).collect();
+        latest.sort_by(|&a, &b| self.time(b).total_cmp(&self.time(a)));
         // Workers from which a search has failed. Later searches ask for more, and need not pass through them.
         let mut dead_ends = BTreeSet::new();
         for worker in latest {
-            while self.relieve(worker, self.time(worker, 0) / gain_min, &mut dead_ends) {}
+            while self.relieve(worker, self.time(worker) / gain_min, &mut dead_ends) {}
         }
     }
 
@@ -87,6 +96,11 @@ impl Loads<'_> {
         while let Some(giver) = givers.pop_front() {
             let mut reached = Vec::new();
             for &slice in &self.slices[giver.index()] {
+                if let Some(&(taken, _)) = takes.get(&giver)
+                    && !self.can_swap(giver, slice, taken, time_max)
+                {
+                    continue;
+                }
                 for taker in self.staying_holders(slice) {
                     if taker != start && !dead_ends.contains(&taker) && !takes.contains_key(&taker) {
                         takes.insert(taker, (slice, giver));
@@ -94,8 +108,8 @@ impl Loads<'_> {
                     }
                 }
             }
-            let last = self.least_loaded(reached.iter().copied());
-            if let Some(mut taker) = last.filter(|&taker| self.time(taker, 1) < time_max) {
+            let last = self.soonest_done(reached.iter().copied(), |taker| takes[&taker].0);
+            if let Some(mut taker) = last.filter(|&taker| self.time_with(taker, takes[&taker].0) < time_max) {
                 let cause = self.slices[start.index()].iter().find_map(|&it| self.placement.former_homes[it as usize]);
                 while let Some(&(slice, giver)) = takes.get(&taker) {
                     if let Some(FormerHome { absent, .. }) = cause {
@@ -112,26 +126,54 @@ impl Loads<'_> {
         false
     }
 
-    /// How long a worker would take over its slices and `more`, in arbitrary units. If they do not all fit in its
-    /// memory, those that take turns in it are built again for each round, which about doubles their cost.
-    fn time(&self, id: WorkerId, more: usize) -> f32 {
-        let (slices, runs_max) = (self.slices[id.index()].len() + more, self.workers[id].runs_max as usize);
-        let rebuilt = if slices > runs_max { slices + 1 - runs_max } else { 0 };
-        (slices + rebuilt) as f32 * self.workers.pace(id).usual / self.workers[id].cores as f32
+    /// Whether a worker in the middle of a chain would be no worse off for a swap, or still end before `time_max`.
+    fn can_swap(&self, id: WorkerId, given: SliceId, taken: SliceId, time_max: f32) -> bool {
+        let more = self.placement.cost_of(&[taken]) - self.placement.cost_of(&[given]);
+        more <= 0.0 || self.time_of(id, self.slices[id.index()].len(), self.costs[id.index()] + more) < time_max
     }
 
-    fn least_loaded(&self, workers: impl Iterator<Item = WorkerId>) -> Option<WorkerId> {
-        workers.min_by(|&a, &b| self.time(a, 1).total_cmp(&self.time(b, 1)))
+    /// How long a worker would take over its slices, in arbitrary units.
+    fn time(&self, id: WorkerId) -> f32 {
+        self.time_of(id, self.slices[id.index()].len(), self.costs[id.index()])
+    }
+
+    /// The same, with one slice more.
+    fn time_with(&self, id: WorkerId, slice: SliceId) -> f32 {
+        self.time_of(id, self.slices[id.index()].len() + 1, self.costs[id.index()] + self.placement.cost_of(&[slice]))
+    }
+
+    /// If a worker's slices do not all fit in its memory, those that take turns in it are built again for each round,
+    /// which about doubles their cost.
+    fn time_of(&self, id: WorkerId, slices: usize, cost: f32) -> f32 {
+        let srs = self.placement.srs;
+        let runs_max = self.workers[id].runs_max_for(srs) as usize;
+        let rebuilt = if slices > runs_max { slices + 1 - runs_max } else { 0 };
+        (cost + rebuilt as f32) * self.workers.pace(id, srs).usual / self.workers[id].cores as f32
+    }
+
+    /// The worker that would end first if each were given the slice that is `offered` to it.
+    fn soonest_done(
+        &self,
+        workers: impl Iterator<Item = WorkerId>,
+        offered: impl Fn(WorkerId) -> SliceId,
+    ) -> Option<WorkerId> {
+        workers.min_by(|&a, &b| self.time_with(a, offered(a)).total_cmp(&self.time_with(b, offered(b))))
     }
 
     fn staying_holders(&self, slice: SliceId) -> impl Iterator<Item = WorkerId> {
-        self.placement.holders[slice as usize].iter().copied().filter(|&holder| self.workers[holder].is_staying())
+        self.placement.holders[slice as usize].iter().copied().filter(|&holder| self.is_staying(holder))
+    }
+
+    fn is_staying(&self, worker: WorkerId) -> bool {
+        self.placement.is_staying(worker, self.workers)
     }
 
     fn set_home(&mut self, slice: SliceId, home: WorkerId) {
         if let Some(earlier) = self.placement.homes[slice as usize].replace(home) {
             self.slices[earlier.index()].retain(|&other| other != slice);
+            self.costs[earlier.index()] = self.placement.cost_of(&self.slices[earlier.index()]);
         }
         self.slices[home.index()].push(slice);
+        self.costs[home.index()] += self.placement.cost_of(&[slice]);
     }
 }

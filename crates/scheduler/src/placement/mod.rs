@@ -1,4 +1,4 @@
-//! Who holds which keys, and where each slice starts.
+//! Who holds which keys of one SRS, and where each slice starts.
 //!
 //! A worker can take a slice only if it has that slice's key. A key takes seconds to fetch and a moment to load, so
 //! each is kept on several workers' disks. Workers say what they hold and the leader only adds to that, so restarts and
@@ -12,20 +12,23 @@ mod tests;
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use tutti_protocol::{Inventory, Order, SliceId};
+use tutti_protocol::{HeldKeys, Order, SliceId, SrsId};
 
 use self::homes::FormerHome;
 use crate::event::Outbox;
 use crate::workers::{Health, WorkerId, Workers};
 
-#[derive(Debug)]
+#[derive(Debug, Default)]
 pub(crate) struct Placement {
+    pub srs: SrsId,
     /// By worker.
     disks: Vec<Disk>,
-    /// By slice: the workers that hold its key. This is an index of `disks`.
-    holders: Vec<Vec<WorkerId>>,
+    /// By slice: the workers that hold its key, whether or not they are alive. This is an index of `disks`.
+    pub holders: Vec<Vec<WorkerId>>,
+    /// By slice: how long it takes, where 1 is an ordinary slice.
+    costs: Vec<f32>,
     /// By slice: the holder that is given it when a batch starts.
-    homes: Vec<Option<WorkerId>>,
+    pub homes: Vec<Option<WorkerId>>,
     /// By slice: the home that it had until some worker went away, and goes back to if that worker returns.
     former_homes: Vec<Option<FormerHome>>,
     /// Whether a disk has changed since this was last cleared.
@@ -51,25 +54,39 @@ impl Disk {
 }
 
 impl Placement {
-    pub fn new(slices: u32) -> Placement {
-        let slices = slices as usize;
-        Placement {
-            disks: Vec::new(),
-            holders: vec![Vec::new(); slices],
-            homes: vec![None; slices],
-            former_homes: vec![None; slices],
-            has_changed: true,
+    /// A placement of no slices yet, for a leader that has met this many workers.
+    pub fn new(srs: SrsId, workers: usize) -> Placement {
+        let disks = std::iter::repeat_with(Disk::default).take(workers).collect();
+        Placement { srs, disks, has_changed: true, ..Placement::default() }
+    }
+
+    /// Places this many slices from now on. Circuits of one shape may differ in how many are active, and a worker can
+    /// fetch only the keys that a set in service uses.
+    pub fn resize(&mut self, slices: u32) {
+        if slices == self.slices() {
+            return;
+        }
+        self.has_changed = true;
+        self.holders.resize(slices as usize, Vec::new());
+        self.costs.resize(slices as usize, 1.0);
+        self.homes.resize(slices as usize, None);
+        self.former_homes.resize(slices as usize, None);
+        for disk in &mut self.disks {
+            disk.held.retain(|&slice| slice < slices);
+            disk.to_fetch.retain(|&slice| slice < slices);
+            disk.told = None;
         }
     }
 
-    /// By slice: the workers that hold its key, whether or not they are alive.
-    pub fn holders(&self) -> &[Vec<WorkerId>] {
-        &self.holders
+    /// Says how long each of the first slices takes, where 1 is an ordinary slice.
+    pub fn set_costs(&mut self, costs: impl IntoIterator<Item = f32>) {
+        for (known, cost) in self.costs.iter_mut().zip(costs) {
+            *known = cost;
+        }
     }
 
-    /// By slice: the worker that it starts on.
-    pub fn homes(&self) -> &[Option<WorkerId>] {
-        &self.homes
+    pub fn slices(&self) -> u32 {
+        self.holders.len() as u32
     }
 
     /// By worker: the slices that start on it.
@@ -90,11 +107,6 @@ impl Placement {
         self.disks[worker.index()].to_fetch.len() as u32
     }
 
-    /// How many live workers hold a slice's key.
-    pub fn live_copies(&self, slice: SliceId, workers: &Workers) -> usize {
-        self.holders[slice as usize].iter().filter(|&&holder| workers[holder].is_alive()).count()
-    }
-
     /// A new worker has this place in the list. Whoever had it before is forgotten.
     pub fn add_worker(&mut self, worker: WorkerId) {
         self.disks.resize_with(self.disks.len().max(worker.index() + 1), Disk::default);
@@ -108,8 +120,8 @@ impl Placement {
     }
 
     /// A worker keeps what it has, and fetches again what it has lost.
-    pub fn on_inventory(&mut self, worker: WorkerId, inventory: &Inventory) {
-        let held: BTreeSet<SliceId> = inventory.keys.iter().copied().collect();
+    pub fn on_inventory(&mut self, worker: WorkerId, inventory: &HeldKeys) {
+        let held: BTreeSet<SliceId> = inventory.slices.iter().copied().collect();
         for slice in self.held_by(worker) - &held {
             self.on_key_lost(worker, slice);
         }
@@ -148,9 +160,14 @@ impl Placement {
             let news = (disk.to_fetch.clone(), home_slices);
             if workers[id].health != Health::Gone && disk.told.as_ref() != Some(&news) {
                 let (fetch, home_slices) = disk.told.insert(news).clone();
-                out.send(&workers[id], Order::Keys { fetch, home_slices });
+                out.send(&workers[id], Order::Keys { srs: self.srs, fetch, home_slices });
             }
         }
+    }
+
+    /// Whether a worker can be counted on for later batches with these keys.
+    fn is_staying(&self, worker: WorkerId, workers: &Workers) -> bool {
+        workers[worker].is_staying() && !workers[worker].has_no_use_for(self.srs)
     }
 
     /// Returns whether the worker held the key.

@@ -8,12 +8,12 @@ use std::cmp::Reverse;
 use std::collections::BinaryHeap;
 use std::time::Duration;
 
-use tutti_protocol::{Order, SliceId};
+use tutti_protocol::{KeyId, Order, SliceId};
 
 use super::Placement;
 use crate::Config;
 use crate::event::Outbox;
-use crate::workers::{Worker, WorkerId, Workers};
+use crate::workers::{WorkerId, Workers};
 
 /// How many of the emptiest workers are looked at to find one on a new host. Without a bound, a fleet on one host
 /// would be searched in full for every copy.
@@ -34,7 +34,7 @@ impl Placement {
     ) {
         let mut replicator = Replicator::new(self, workers, config, now);
         for copies in 1..=config.tuning.key_copies {
-            for slice in 0..config.slices() {
+            for slice in 0..replicator.placement.slices() {
                 if replicator.is_short(slice, copies) && !replicator.add_copy(slice, copies == 1, out) && copies == 1 {
                     replicator.fall_back_on_draining(slice, &[]);
                 }
@@ -63,18 +63,18 @@ struct Replicator<'a> {
 
 impl<'a> Replicator<'a> {
     fn new(placement: &'a mut Placement, workers: &'a Workers, config: &'a Config, now: Duration) -> Replicator<'a> {
-        let planned_holders = vec![Vec::new(); config.slices() as usize];
+        let planned_holders = vec![Vec::new(); placement.slices() as usize];
         let mut replicator =
             Replicator { placement, workers, config, now, planned_holders, emptiest: BinaryHeap::new() };
         for id in workers.ids() {
             let disk = &mut replicator.placement.disks[id.index()];
             disk.waiting_since = (!disk.to_fetch.is_empty()).then(|| disk.waiting_since.unwrap_or(now));
-            if replicator.is_expected(&workers[id]) {
+            if replicator.is_expected(id) {
                 let disk = &replicator.placement.disks[id.index()];
                 let coming = if replicator.is_stuck(id) { &[][..] } else { &disk.to_fetch };
                 disk.held.iter().chain(coming).for_each(|&slice| replicator.planned_holders[slice as usize].push(id));
             }
-            if workers[id].is_staying() && !replicator.is_stuck(id) {
+            if replicator.is_staying(id) && !replicator.is_stuck(id) {
                 replicator.enqueue(id);
             }
         }
@@ -123,7 +123,9 @@ impl<'a> Replicator<'a> {
     /// already. The `distrusted` holders do not count.
     fn fall_back_on_draining(&mut self, slice: SliceId, distrusted: &[WorkerId]) {
         let (workers, disks) = (self.workers, &self.placement.disks);
-        let is_draining = |id: WorkerId| workers[id].is_draining && workers[id].is_alive();
+        let is_draining = |id: WorkerId| {
+            workers[id].is_draining && workers[id].is_alive() && !workers[id].has_no_use_for(self.placement.srs)
+        };
         let draining = || workers.ids().filter(|&id| is_draining(id) && !distrusted.contains(&id));
         let has_key = |id: WorkerId| {
             let disk = &disks[id.index()];
@@ -144,14 +146,14 @@ impl<'a> Replicator<'a> {
         };
         self.placement.remove_key(id, slice);
         self.planned_holders[slice as usize].retain(|&holder| holder != id);
-        out.send(&self.workers[id], Order::DropKey(slice));
+        out.send(&self.workers[id], Order::DropKey(KeyId { srs: self.placement.srs, slice }));
         true
     }
 
     /// Gives each worker more keys, the rarest first, until it holds its part of all the copies.
     fn top_up(&mut self) {
-        let expected = self.workers.iter().filter(|worker| self.is_expected(worker));
-        let cores: usize = expected.map(|worker| worker.cores as usize).sum();
+        let expected = self.workers.ids().filter(|&id| self.is_expected(id));
+        let cores: usize = expected.map(|id| self.workers[id].cores as usize).sum();
         let slices = self.planned_holders.len();
         let copies = self.config.tuning.key_copies * slices;
         let rarity = |planned_holders: &[Vec<WorkerId>], slice: SliceId| {
@@ -160,7 +162,7 @@ impl<'a> Replicator<'a> {
         };
         let mut rarest: BinaryHeap<_> =
             (0..slices as SliceId).map(|slice| rarity(&self.planned_holders, slice)).collect();
-        for id in self.workers.ids().filter(|&id| self.workers[id].is_staying()) {
+        for id in Vec::from_iter(self.workers.ids().filter(|&id| self.is_staying(id))) {
             let part = (copies * self.workers[id].cores as usize / cores).clamp(1, slices);
             let mut seen = Vec::new();
             while self.placement.disks[id.index()].len() < part
@@ -184,7 +186,11 @@ impl<'a> Replicator<'a> {
     }
 
     fn staying_planned_holders(&self, slice: SliceId) -> impl Iterator<Item = WorkerId> {
-        self.planned_holders[slice as usize].iter().copied().filter(|&holder| self.workers[holder].is_staying())
+        self.planned_holders[slice as usize].iter().copied().filter(|&holder| self.is_staying(holder))
+    }
+
+    fn is_staying(&self, id: WorkerId) -> bool {
+        self.placement.is_staying(id, self.workers)
     }
 
     /// Whether a worker has long failed to get any key, as it does with a full disk or no route to the key store.
@@ -194,13 +200,15 @@ impl<'a> Replicator<'a> {
     }
 
     fn is_full(&self, id: WorkerId) -> bool {
-        self.placement.disks[id.index()].len() >= self.config.keys_per_core_max() * self.workers[id].cores as usize
+        let keys_per_core_max = self.config.keys_per_core_max(self.placement.slices());
+        self.placement.disks[id.index()].len() >= keys_per_core_max * self.workers[id].cores as usize
     }
 
     /// Whether a worker is here to stay, or was heard from so lately that it is expected back.
-    fn is_expected(&self, worker: &Worker) -> bool {
+    fn is_expected(&self, id: WorkerId) -> bool {
+        let worker = &self.workers[id];
         let is_recent = self.now < worker.contact.heard_at + self.config.tuning.absence_max;
-        worker.is_staying() || (worker.boot.is_some() && is_recent)
+        !worker.has_no_use_for(self.placement.srs) && (worker.is_staying() || (worker.boot.is_some() && is_recent))
     }
 }
 

@@ -1,48 +1,34 @@
-//! How a batch recovers when a reply is wrong, a worker refuses a slice's input, or a worker dies while building a
-//! witness.
+//! How a batch recovers when a reply is wrong.
+//!
+//! When two workers disagree, either may be wrong, so neither is convicted at that point. Both replies are kept, other
+//! workers redo the slice, and the verified proof shows which was right.
 
 use std::collections::BTreeSet;
 use std::time::Duration;
 
 use bytes::Bytes;
-use tutti_protocol::{Done, SliceId, TaskId, TaskSet};
+use tutti_protocol::{SliceId, Tag, TaskId, TaskSet};
 
+use super::checks::Check;
 use super::{Effect, Phase, ProvingBatch};
-use crate::blame::{Check, UnusedReply};
+use crate::Note;
 use crate::workers::Author;
-use crate::{Action, Note, Outcome};
+
+/// The most that is kept of replaced and conflicting replies, for each slice of the batch, so that a worker that lies
+/// without end cannot fill the leader's memory.
+const UNUSED_REPLIES_PER_SLICE_MAX: usize = 64;
+
+/// A reply that is not in the proof.
+#[derive(Debug)]
+pub(super) struct UnusedReply {
+    author: Author,
+    slice: SliceId,
+    task: TaskId,
+    tag: Option<Tag>,
+    reply: Bytes,
+}
 
 impl ProvingBatch {
-    /// A worker says that the slice's input is invalid. While the coordinator checks, another worker tries the slice.
-    pub fn on_refusal(&mut self, slice: SliceId, author: Author) {
-        self.blame.on_refusal(slice, author);
-        self.request_check(Some(slice));
-        self.apply_check_results();
-    }
-
-    /// A slice's input has been sent to one more worker.
-    pub fn on_input_sent(&mut self, slice: SliceId, now: Duration) {
-        if !self.has_witness(slice) {
-            self.blame.on_input_sent(slice, now);
-            self.check_for_poison(slice);
-        }
-    }
-
-    /// A worker died or hung while it may have been building this slice's witness.
-    pub fn on_death(&mut self, slice: SliceId, author: Author, now: Duration) {
-        self.blame.on_death(slice, author, now);
-        self.check_for_poison(slice);
-        self.apply_check_results();
-    }
-
-    pub fn on_checked(&mut self, slice: Option<SliceId>, result: Result<(), String>, now: Duration) {
-        self.blame.set_check(slice, result.map_or_else(Check::Failed, |()| Check::Passed));
-        self.apply_check_results();
-        if self.phase == Phase::Checking {
-            self.on_inconsistent(now);
-        }
-    }
-
     /// Drops every reply from a worker that has been proven wrong, so that they are redone now, and not only after this
     /// proof has failed to verify.
     pub fn drop_replies_from(&mut self, author: Author, now: Duration) {
@@ -53,13 +39,10 @@ impl ProvingBatch {
             slice.drop_replies(given);
             dropped |= given;
         }
-        self.redo(dropped, now);
-    }
-
-    /// A second copy of a reply came in. If it differs, the proof will show which of the two was wrong.
-    pub(super) fn on_second_reply(&mut self, slice: SliceId, done: Done, author: Author) {
-        if self.slices[slice as usize].replies[done.task.index()] != done.reply {
-            self.keep_unused_reply(author, slice, done.task, done.reply);
+        let Some(round) = dropped.iter().map(|task| self.table[task].round).min() else { return };
+        self.generation += 1;
+        if round <= self.round {
+            self.open_round(round, now);
         }
     }
 
@@ -90,13 +73,13 @@ impl ProvingBatch {
                 authors.insert(author.worker);
             }
             for worker in authors {
-                self.blame.doubt(worker);
+                *self.doubts.entry(worker).or_default() += 1;
                 self.effects.push(Effect::Discard(worker, slice));
             }
             self.slices[slice as usize].drop_replies(given);
             self.note(Note::Disputed { job: self.job, slice });
             // A slice that fails a second time suggests that the batch itself is invalid, so check the whole batch.
-            if self.blame.dispute(slice) > 1 {
+            if !self.disputed.insert(slice) {
                 self.request_check(None);
             }
         }
@@ -107,7 +90,7 @@ impl ProvingBatch {
     /// The combiner has found that a copy constraint between two slices does not hold. The coordinator's check of the
     /// whole batch will say which.
     pub(super) fn on_inconsistent(&mut self, now: Duration) {
-        if self.blame.check(None) == Some(&Check::Passed) {
+        if self.checks.get(&None) == Some(&Check::Passed) {
             // The check passed the batch and the combiner did not. No reply can be trusted, so every slice is redone.
             self.dispute(&(0..self.slices.len() as SliceId).collect::<Vec<_>>(), now);
         } else {
@@ -119,7 +102,7 @@ impl ProvingBatch {
     /// Once the proof has verified, convicts each worker whose reply differs from the one in the proof, or that refused
     /// a slice.
     pub(super) fn convict_wrong_authors(&mut self) {
-        for unused in self.blame.unused_replies() {
+        for unused in &self.unused_replies {
             let (state, task) = (&self.slices[unused.slice as usize], &self.table[unused.task]);
             if unused.tag == state.tag(task) && unused.reply != state.replies[unused.task.index()] {
                 let reason = format!("its reply {} for slice {} was wrong", task.name, unused.slice);
@@ -129,47 +112,10 @@ impl ProvingBatch {
         self.convict_false_refusers(true);
     }
 
-    /// Convicts the workers that refused a slice which has passed its check, and fails the batch if a check has shown
-    /// it invalid.
-    pub(super) fn apply_check_results(&mut self) {
-        self.convict_false_refusers(false);
-        let has_reply = |slice| self.slices[slice as usize].missing != self.table.replies();
-        if let Some(reason) = self.blame.failure(has_reply) {
-            self.effects.push(Effect::Ended(Outcome::Failure(reason.into())));
+    pub(super) fn keep_unused_reply(&mut self, author: Author, slice: SliceId, task: TaskId, reply: Bytes) {
+        if self.unused_replies.len() < UNUSED_REPLIES_PER_SLICE_MAX * self.slices.len() {
+            let tag = self.slices[slice as usize].tag(&self.table[task]);
+            self.unused_replies.push(UnusedReply { author, slice, task, tag, reply });
         }
-    }
-
-    fn convict_false_refusers(&mut self, is_proven: bool) {
-        for (slice, author) in self.blame.take_false_refusals(is_proven) {
-            self.effects.push(Effect::Convict(author, format!("it refused slice {slice}, which is valid")));
-        }
-    }
-
-    /// Has the `dropped` replies asked for again. If one belongs to the present round or an earlier one, goes back to
-    /// that round.
-    fn redo(&mut self, dropped: TaskSet, now: Duration) {
-        let Some(round) = dropped.iter().map(|task| self.table[task].round).min() else { return };
-        self.generation += 1;
-        if round <= self.round {
-            self.open_round(round, now);
-        }
-    }
-
-    fn check_for_poison(&mut self, slice: SliceId) {
-        if self.blame.may_be_poison(slice) {
-            self.request_check(Some(slice));
-        }
-    }
-
-    fn request_check(&mut self, slice: Option<SliceId>) {
-        if self.blame.check(slice).is_none() {
-            self.blame.set_check(slice, Check::Pending);
-            self.effects.push(Effect::Act(Action::Check { job: self.job, slice }));
-        }
-    }
-
-    fn keep_unused_reply(&mut self, author: Author, slice: SliceId, task: TaskId, reply: Bytes) {
-        let tag = self.slices[slice as usize].tag(&self.table[task]);
-        self.blame.keep_unused_reply(UnusedReply { author, slice, task, tag, reply }, self.slices.len());
     }
 }

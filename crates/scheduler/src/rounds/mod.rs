@@ -14,40 +14,76 @@
 //!
 //! This module does not choose which worker runs a task: `balancing` does.
 
+mod checks;
+mod crashes;
 mod disputes;
 mod slice;
 
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use tutti_protocol::{Challenges, Done, JobId, RunId, SliceId, TaskSet, TaskTable, Verdict};
+use tutti_api::ProvingStats;
+use tutti_protocol::{
+    Challenges, Done, JobId, KeySetId, NamedKeys, RunId, SliceId, SrsId, TaskId, TaskSet, TaskTable, Verdict,
+};
 
+use self::checks::{Check, Complaint};
+use self::crashes::Crashes;
+use self::disputes::UnusedReply;
 pub(crate) use self::slice::SliceState;
-use crate::blame::Blame;
 use crate::workers::{Author, WorkerId};
-use crate::{Action, Note, Outcome, Stats};
+use crate::{Action, Note, Outcome, Stats, Workload};
 
-#[derive(Debug)]
+#[derive(Debug, Default)]
 pub(crate) struct ProvingBatch {
     pub job: JobId,
     pub id: Option<u64>,
+    pub set: KeySetId,
+    pub srs: SrsId,
+    pub table: Arc<TaskTable>,
     pub round: usize,
     /// Counts the times that replies were dropped. Workers send theirs again when it changes.
     pub generation: u32,
     pub slices: Vec<SliceState>,
-    pub blame: Blame,
+    /// By worker: how many disputed slices it had a part in, and how many it refused or crashed on.
+    pub doubts: BTreeMap<WorkerId, u32>,
+    /// The slices that have failed their equation.
+    pub disputed: BTreeSet<SliceId>,
+    pub crashes: Crashes,
     pub started_at: Duration,
-    /// Whether the batch's tasks have had their first assignment. A worker that is given any after that is a stand-in.
-    pub is_handed_out: bool,
+    /// Whether its tasks have been planned at all.
+    pub was_planned: bool,
+    /// Whether its upload is still going on.
+    pub is_open: bool,
     /// The work that balancing has chosen to repeat, as a cost.
     pub repeated_cost: f32,
-    pub stats: Stats,
-    /// The time of all its reported tasks, in core-milliseconds.
-    pub busy_ms: f64,
+    /// Whether, at the last plan, one of its slices could be given to no worker.
+    pub is_stranded: bool,
+    /// Whether, at the last plan, its round was forecast to end within the time of its longest task.
+    pub is_round_ending: bool,
+    /// When its tasks are next planned, unless it is one of the most urgent batches. A new round is planned at once.
+    pub plan_at: Duration,
+    /// When the inputs that have been sent for it should all have arrived.
+    pub inputs_sent_by: Duration,
+    pub stats: ProvingStats,
+    /// The cost of all its reported tasks.
+    pub work: f32,
+    /// The seconds that they took, leaving out what a task took beyond a few times its forecast, as when it was paused.
+    pub work_seconds: f32,
+    /// All the time that they took, summed over the cores.
+    pub core_time: Duration,
+    /// What each worker has written for it.
+    pub bytes_sent: BTreeMap<WorkerId, u64>,
+    /// The slices that each worker has been given tasks of.
+    pub slices_served: BTreeMap<WorkerId, BTreeSet<SliceId>>,
     /// What the scheduler must do because of this batch's changes. The scheduler empties this list after each event.
     pub effects: Vec<Effect>,
-    table: Arc<TaskTable>,
+    complaints: Vec<Complaint>,
+    /// The coordinator's own checks, by slice. `None` is the whole batch.
+    checks: BTreeMap<Option<SliceId>, Check>,
+    unused_replies: Vec<UnusedReply>,
     phase: Phase,
     /// How many slices still owe a reply in this round.
     slices_open: usize,
@@ -59,10 +95,13 @@ pub(crate) struct ProvingBatch {
     round_started_at: Duration,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 enum Phase {
+    #[default]
     Collecting,
-    Combining { since: Duration },
+    Combining {
+        since: Duration,
+    },
     Checking,
 }
 
@@ -84,27 +123,19 @@ pub(crate) enum Effect {
 }
 
 impl ProvingBatch {
-    pub fn new(job: JobId, id: Option<u64>, inputs: Vec<Bytes>, table: Arc<TaskTable>, now: Duration) -> ProvingBatch {
-        let new_slice = |(slice, input)| SliceState::new(RunId { job, slice }, input, &table);
+    pub fn new(job: JobId, id: Option<u64>, keys: &NamedKeys, workload: &Workload, now: Duration) -> ProvingBatch {
+        let table = workload.tasks.clone();
         let mut batch = ProvingBatch {
             job,
             id,
-            round: 0,
-            generation: 0,
-            slices: (0..).zip(inputs).map(new_slice).collect(),
-            blame: Blame::default(),
+            set: keys.id(),
+            srs: keys.srs,
+            slices: (0..workload.slices()).map(|slice| SliceState::new(RunId { job, slice }, &table)).collect(),
             started_at: now,
-            is_handed_out: false,
-            repeated_cost: 0.0,
-            stats: Stats { rounds_ms: vec![0.0; table.rounds().len()], ..Stats::default() },
-            busy_ms: 0.0,
-            effects: Vec::new(),
+            is_open: true,
+            stats: ProvingStats { rounds_ms: vec![0.0; table.rounds().len()], ..ProvingStats::default() },
             table,
-            phase: Phase::Collecting,
-            slices_open: 0,
-            challenges: Vec::new(),
-            attempt: 0,
-            round_started_at: now,
+            ..ProvingBatch::default()
         };
         batch.open_round(0, now);
         batch
@@ -115,19 +146,24 @@ impl ProvingBatch {
         if self.phase == Phase::Collecting { self.table.replies_of(self.round) } else { TaskSet::NONE }
     }
 
+    /// Whether it cannot end until something else has happened: a check, or the return of a key's holders.
+    pub fn is_blocked(&self) -> bool {
+        self.phase == Phase::Checking || self.is_stranded
+    }
+
     pub fn round_name(&self) -> &'static str {
         self.table.rounds()[self.round]
     }
 
-    /// Whether any worker has reported building this slice's witness.
-    pub fn has_witness(&self, slice: SliceId) -> bool {
-        self.slices[slice as usize].has_witness
+    /// How often a worker's part in this batch has been in doubt.
+    pub fn doubts_of(&self, worker: WorkerId) -> u32 {
+        self.doubts.get(&worker).copied().unwrap_or(0)
     }
 
     /// A worker has reported a task of this slice, so it has built the witness, now or under an earlier leader.
     pub fn on_witness_built(&mut self, slice: SliceId) {
         self.slices[slice as usize].has_witness = true;
-        self.blame.on_witness_built(slice);
+        self.crashes.on_built(slice);
     }
 
     /// One slice's challenges for the present round.
@@ -135,8 +171,27 @@ impl ProvingBatch {
         self.challenges[..self.round].iter().map(|all| all[slice as usize].clone()).collect()
     }
 
+    pub fn on_inputs(&mut self, inputs: Vec<(SliceId, Bytes)>) {
+        for (slice, input) in inputs {
+            self.slices[slice as usize].input.get_or_insert(input);
+        }
+    }
+
+    pub fn on_sealed(&mut self, now: Duration) {
+        assert!(self.slices.iter().all(|slice| slice.input.is_some()), "a sealed batch has every slice's input");
+        self.is_open = false;
+        self.stats.work_before_seal = self.stats.work;
+        // The time that a batch took to fill says nothing of how long a proof takes.
+        self.started_at = now;
+        self.round_started_at = now;
+        self.plan_at = now;
+    }
+
     pub fn on_saved(&mut self, id: u64, now: Duration) {
         self.id = Some(id);
+        for &slice in self.checks.keys() {
+            self.effects.push(Effect::Act(Action::Check { job: self.job, slice }));
+        }
         self.close_round(now);
     }
 
@@ -145,9 +200,15 @@ impl ProvingBatch {
         let due = self.due();
         let state = &mut self.slices[slice as usize];
         if !state.missing.contains(done.task) {
-            return self.on_second_reply(slice, done, author);
+            // If a second copy differs, the proof will show which of the two was wrong.
+            if state.replies[done.task.index()] != done.reply {
+                self.keep_unused_reply(author, slice, done.task, done.reply);
+            }
+            return;
         }
-        state.keep(done.task, done.reply, author);
+        state.replies[done.task.index()] = done.reply;
+        state.authors[done.task.index()] = author;
+        state.missing -= done.task;
         if due.contains(done.task) && (state.missing & due).is_empty() {
             self.slices_open -= 1;
             self.note(Note::SliceDone { job: self.job, slice, round: self.round_name().into(), worker: name.clone() });
@@ -157,9 +218,11 @@ impl ProvingBatch {
     }
 
     /// Adds a finished task to the batch's statistics.
-    pub fn record_work(&mut self, slice: SliceId, done: &Done) {
+    pub fn record_work(&mut self, slice: SliceId, done: &Done, cost: f32, seconds: f32) {
         let (task, state) = (&self.table[done.task], &mut self.slices[slice as usize]);
-        self.busy_ms += f64::from(done.busy_us) / 1e3;
+        self.work += cost;
+        self.work_seconds += seconds;
+        self.core_time += Duration::from_micros(done.busy_us.into());
         self.stats.work += f64::from(task.cost);
         self.stats.msms += u32::from(task.needs_key);
         if state.reported.contains(done.task) {
@@ -167,10 +230,27 @@ impl ProvingBatch {
             self.stats.msms_duplicate += u32::from(task.needs_key);
         }
         state.reported |= done.task;
+        if done.task == TaskId::WITNESS {
+            self.crashes.longest_witness = self.crashes.longest_witness.max(Duration::from_micros(done.busy_us.into()));
+        }
         if let Some(usage) = done.usage {
             self.stats.cpu_ms = self.stats.cpu_ms.saturating_add(usage.cpu_ms);
             self.stats.memory_peak_mib = self.stats.memory_peak_mib.max(usage.memory_peak_mib);
         }
+    }
+
+    /// What a batch that has ended has cost a fleet of this many cores.
+    pub fn final_stats(&self, cores: u32, now: Duration) -> Stats {
+        let mut stats = Stats { proving: self.stats.clone(), ..Stats::default() };
+        stats.proving.proving_ms = milliseconds(now.saturating_sub(self.started_at));
+        stats.proving.balanced_ms = milliseconds(self.core_time) / f64::from(cores.max(1));
+        for (id, &bytes) in &self.bytes_sent {
+            let slices = self.slices_served.get(id).map_or(1, |slices| slices.len() as u64);
+            stats.sent.bytes += bytes;
+            stats.sent.bytes_per_worker_max = stats.sent.bytes_per_worker_max.max(bytes);
+            stats.sent.bytes_per_slice_max = stats.sent.bytes_per_slice_max.max(bytes / slices);
+        }
+        stats
     }
 
     pub fn on_verdict(&mut self, attempt: u32, verdict: Verdict, now: Duration) {
@@ -200,6 +280,7 @@ impl ProvingBatch {
         self.round = round;
         self.phase = Phase::Collecting;
         self.round_started_at = now;
+        self.plan_at = now;
         let due = self.due();
         self.slices_open = self.slices.iter().filter(|slice| !(slice.missing & due).is_empty()).count();
         self.note(Note::RoundStarted { job: self.job, round: self.round_name().into() });

@@ -1,14 +1,17 @@
 //! One slice of a batch that is being proven: the replies that are in, and who gave them.
 
 use bytes::Bytes;
-use tutti_protocol::{RunId, SliceReplies, Tag, Task, TaskId, TaskSet, TaskTable};
+use tutti_protocol::{RunId, SliceReplies, Tag, Task, TaskSet, TaskTable};
 
 use crate::Cause;
 use crate::workers::Author;
 
-#[derive(Debug)]
+#[derive(Debug, Default)]
 pub(crate) struct SliceState {
-    pub input: Bytes,
+    /// `None` until that part of the upload has come.
+    pub input: Option<Bytes>,
+    /// Whether any worker has been given its tasks. One that is given any after that is a stand-in.
+    pub is_handed_out: bool,
     /// The replies that have not come, in any round.
     pub missing: TaskSet,
     /// Why the slice last needed a stand-in, if it has.
@@ -25,17 +28,14 @@ pub(crate) struct SliceState {
 }
 
 impl SliceState {
-    pub(super) fn new(id: RunId, input: Bytes, table: &TaskTable) -> SliceState {
+    pub(super) fn new(id: RunId, table: &TaskTable) -> SliceState {
         let tasks = table.tasks().len();
         SliceState {
-            input,
             missing: table.replies(),
-            stand_in: None,
-            has_witness: false,
-            reported: TaskSet::NONE,
             replies: vec![Bytes::new(); tasks],
             authors: vec![Author::default(); tasks],
             tags: vec![Tag::first(id)],
+            ..SliceState::default()
         }
     }
 
@@ -48,12 +48,6 @@ impl SliceState {
     pub(super) fn set_challenge(&mut self, round: usize, challenge: &[u8]) {
         self.tags.truncate(round + 1);
         self.tags.push(self.tags[round].then(challenge));
-    }
-
-    pub(super) fn keep(&mut self, task: TaskId, reply: Bytes, author: Author) {
-        self.replies[task.index()] = reply;
-        self.authors[task.index()] = author;
-        self.missing -= task;
     }
 
     pub(super) fn drop_replies(&mut self, tasks: TaskSet) {

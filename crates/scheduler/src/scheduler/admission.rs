@@ -2,7 +2,11 @@
 
 use std::time::Duration;
 
+use tutti_protocol::KeySetId;
+
 use super::Scheduler;
+use crate::queue::Queue;
+use crate::rounds::ProvingBatch;
 use crate::{Refused, Shortage};
 
 /// The longest `Retry-After` for a shortage of workers, so that a client learns of their return within this time.
@@ -12,9 +16,13 @@ const HINT_MAX: Duration = Duration::from_secs(30);
 /// still connecting. A refusal then says so, instead of asking for more workers.
 const CONNECTING_TIME: Duration = Duration::from_secs(10);
 
-/// The recent past, from which a refusal's `Retry-After` is estimated.
+/// For the first cadence of a shortage, this share of the needed workers is enough. Most losses are over by then, and a
+/// refusal would delay the batch, and those after it, by more than the loss does.
+const BRIEF_SHORTAGE_SHARE: f32 = 0.75;
+
+/// A queue's recent past, which says how long it has been short of workers, and what `Retry-After` to give.
 #[derive(Debug, Default)]
-pub(super) struct History {
+pub(crate) struct History {
     /// Since when there have been too few workers.
     short_since: Option<Duration>,
     /// When the last proof ended.
@@ -22,96 +30,116 @@ pub(super) struct History {
     /// How long the last few proofs took. Each is timed from its start, or from the end of the proof before it if that
     /// was later.
     proof_times: [Duration; 4],
+    /// The share of the last proof's work that was done before its seal. It is near 0 for a whole upload.
+    pub early_share: f32,
 }
 
 impl History {
-    pub fn on_tick(&mut self, is_short: bool, now: Duration) {
-        self.short_since = is_short.then(|| self.short_since.unwrap_or(now));
-    }
-
-    pub fn on_proof(&mut self, started_at: Duration, now: Duration) {
+    pub fn on_proof(&mut self, batch: &ProvingBatch, now: Duration) {
+        self.early_share = (batch.stats.work_before_seal / batch.stats.work.max(1.0)) as f32;
         self.proof_times.rotate_right(1);
-        self.proof_times[0] = now.saturating_sub(started_at.max(self.proven_at));
+        self.proof_times[0] = now.saturating_sub(batch.started_at.max(self.proven_at));
         self.proven_at = now;
     }
 }
 
 impl Scheduler {
-    /// Whether a new batch may be offered now.
-    pub fn admission(&self) -> Result<(), Refused> {
-        let (alive, needed) = (self.workers.alive(), self.workers_needed());
-        let slices = if needed == 0 { 0 } else { self.slices_unserved() };
-        let batches = self.queue.len() as u32;
-        let is_new = self.workers.len() < self.config.workers_expected as usize
-            && self.now < self.last_newcomer_at + CONNECTING_TIME;
+    /// Whether an upload that has ended may be saved in this queue now, under these keys.
+    ///
+    /// # Panics
+    /// Unless the queue is in service with these keys.
+    pub fn admission(&self, queue: &str, set: KeySetId) -> Result<(), Refused> {
+        let queue = self.queues.named(queue).expect("the caller has looked the queue up");
+        let (alive, needed) = (self.workers.able(set), self.workers_needed(queue));
+        let slices = if needed == 0 { 0 } else { self.slices_with_copies(set, 0) };
+        let batches = queue.len() as u32;
+        let are_some_to_come =
+            self.workers.len() < self.config.workers_expected as usize || self.workers.is_any_opening(set);
+        let is_new = are_some_to_come && self.now < self.last_newcomer_at.max(self.keys_changed_at) + CONNECTING_TIME;
         let (why, wait) = if is_new && (alive < needed || slices > 0) {
             (Shortage::Connecting { alive, needed }, Duration::ZERO)
-        } else if alive < needed && !self.is_time_to_remeasure() {
-            let short_for = self.now - self.history.short_since.unwrap_or(self.now);
-            let wait = short_for.mul_f32(self.config.tuning.hint_share_of_shortage).min(HINT_MAX);
-            (Shortage::Workers { alive, needed }, wait)
+        } else if alive < needed {
+            (Shortage::Workers { alive, needed }, self.wait_for_workers(queue))
         } else if slices > 0 {
-            (Shortage::Keys { slices }, self.workers.task_time())
-        } else if batches >= self.config.backlog_max {
-            (Shortage::Backlog { batches }, self.wait_for_outcome())
+            (Shortage::Keys { slices }, self.workers.task_time(self.key_sets[set].keys.srs))
+        } else if batches >= queue.settings.backlog_max {
+            (Shortage::Backlog { batches }, self.wait_for_outcome(queue))
         } else {
             return Ok(());
         };
         Err(Refused { why, retry_after: Duration::from_secs(wait.as_secs_f64().ceil().max(1.0) as u64) })
     }
 
-    /// Whether to admit one batch although the workers were measured as too slow. Only a proof measures them, so a
-    /// cluster that went on refusing would never learn that they have got faster.
-    fn is_time_to_remeasure(&self) -> bool {
-        let idle_since = self.history.short_since.unwrap_or(self.now).max(self.history.proven_at);
-        let is_old = self.now > idle_since + self.config.cadence * self.config.tuning.remeasure_after_cadences;
-        is_old && self.queue.len() == 0 && self.workers.alive() >= self.config.workers_min
-    }
-
-    /// The fewest live workers with which new batches are admitted. It is capped at the expected number, so a cluster
-    /// with all its workers admits batches even if it is too slow for its cadence. It could never measure itself again
-    /// otherwise, and the backlog's limit protects it.
-    pub(super) fn workers_needed(&self) -> u32 {
-        if self.config.workers_min == 0 {
-            return 0;
-        }
-        let measured = self.workers_for_cadence().unwrap_or(0);
-        measured.min(self.config.workers_expected).max(self.config.workers_min)
-    }
-
-    /// How many workers like the live ones it takes to prove a batch within the cadence, once that is known.
-    pub(super) fn workers_for_cadence(&self) -> Option<u32> {
-        self.workers.typical_pace()?;
-        let slices = self.config.slices() as f32;
-        let seconds = self.config.cadence.as_secs_f32() / self.config.tuning.cadence_margin;
-        let slices_in_time = |id| {
-            let (cores, runs_max) = (self.workers[id].cores as f32, self.workers[id].runs_max as f32);
-            let by_speed = seconds * cores / self.workers.pace(id).usual / (self.costs.whole_batch() / slices);
-            // Slices that do not all fit in memory take about twice as long.
-            let by_memory = by_speed.min(runs_max).max(by_speed / 2.0);
-            by_memory.min(self.config.keys_per_core_max() as f32 * cores).floor().max(1.0)
+    /// Notes which queues have too few workers.
+    pub(super) fn record_shortages(&mut self) {
+        let needed_max = self.config.workers_expected.max(self.config.workers_min);
+        let is_short = |queue: &Queue| {
+            let able = self.able_workers(queue);
+            able < needed_max && able < self.workers_needed_as_measured(queue)
         };
-        let alive = self.workers.ids().filter(|&id| self.workers[id].is_alive());
-        let mean = alive.map(slices_in_time).sum::<f32>() / self.workers.alive() as f32;
-        mean.is_finite().then(|| (slices / mean).ceil() as u32)
+        let shortages = Vec::from_iter(self.queues.iter().map(is_short));
+        for (queue, is_short) in self.queues.list.iter_mut().zip(shortages) {
+            queue.history.short_since = is_short.then(|| queue.history.short_since.unwrap_or(self.now));
+        }
     }
 
-    /// How many slices have a key that no live worker holds.
-    pub(super) fn slices_unserved(&self) -> u32 {
-        self.slices_with_copies(0)
+    /// The live workers that can prove a queue's new batches.
+    pub(super) fn able_workers(&self, queue: &Queue) -> u32 {
+        self.workers.able(queue.current_set())
     }
 
-    pub(super) fn slices_with_copies(&self, copies: usize) -> u32 {
-        let slices = 0..self.config.slices();
-        slices.filter(|&slice| self.placement.live_copies(slice, &self.workers) == copies).count() as u32
+    /// The fewest live workers with which a queue admits a new batch now.
+    pub(super) fn workers_needed(&self, queue: &Queue) -> u32 {
+        let measured = self.workers_needed_as_measured(queue);
+        if self.able_workers(queue) >= measured {
+            measured
+        } else if self.time_until_remeasuring(queue).is_zero() {
+            self.config.workers_min
+        } else if self.short_for(queue) < queue.settings.cadence {
+            self.config.workers_min.max((measured as f32 * BRIEF_SHORTAGE_SHARE).ceil() as u32)
+        } else {
+            measured
+        }
+    }
+
+    /// For how long a queue has had too few workers.
+    fn short_for(&self, queue: &Queue) -> Duration {
+        queue.history.short_since.map_or(Duration::ZERO, |since| self.now - since)
+    }
+
+    /// The least time until one batch is admitted although the workers were measured as too slow. Only a proof measures
+    /// them, so a cluster that went on refusing would never learn that they have got faster.
+    fn time_until_remeasuring(&self, queue: &Queue) -> Duration {
+        let idle_for = if queue.len() == 0 { self.now - queue.history.proven_at } else { Duration::ZERO };
+        let gap = queue.settings.cadence.mul_f32(self.config.tuning.remeasure_after_cadences);
+        gap.saturating_sub(idle_for.min(self.short_for(queue)))
+    }
+
+    /// How long a client should wait after a refusal for want of workers.
+    fn wait_for_workers(&self, queue: &Queue) -> Duration {
+        let for_return = self.short_for(queue).mul_f32(self.config.tuning.hint_share_of_shortage).min(HINT_MAX);
+        let is_below_floor = self.able_workers(queue) < self.config.workers_min;
+        if is_below_floor { for_return } else { for_return.min(self.time_until_remeasuring(queue)) }
+    }
+
+    /// How many of a set's slices have exactly this many live workers that could prove them.
+    pub(super) fn slices_with_copies(&self, set: KeySetId, copies: usize) -> u32 {
+        let is_able = Vec::from_iter(self.workers.iter().map(|worker| worker.is_alive() && worker.is_able(set)));
+        let holders = &self.key_sets.placement_of(set).holders[..self.key_sets[set].slices as usize];
+        let able_copies = holders.iter().map(|holders| holders.iter().filter(|id| is_able[id.index()]).count());
+        able_copies.filter(|&count| count == copies).count() as u32
     }
 
     /// The time until a place in the backlog is free, going by the last few proofs.
-    fn wait_for_outcome(&self) -> Duration {
-        let since = self.queue.proving().next().map_or(self.now, |batch| batch.started_at.max(self.history.proven_at));
+    fn wait_for_outcome(&self, queue: &Queue) -> Duration {
+        let history = &queue.history;
+        let since = queue
+            .proving()
+            .find(|batch| !batch.is_open)
+            .map_or(self.now, |batch| batch.started_at.max(history.proven_at));
         // Go by the quickest proof: one that stalled says little of the next, and a client that comes back too soon is
         // only refused again.
-        let quickest = self.history.proof_times.into_iter().filter(|time| !time.is_zero()).min().unwrap_or_default();
+        let quickest = history.proof_times.into_iter().filter(|time| !time.is_zero()).min().unwrap_or_default();
         (since + quickest).saturating_sub(self.now)
     }
 }

@@ -1,27 +1,31 @@
 //! The leader's pure core: events and the time go in, and actions come out.
 //!
-//! Each part of the state (the queue, the workers, the placement and the assignments) has a module of its own, and
+//! Each part of the state (the queues, the sets of keys, the workers and the assignments) has a module of its own, and
 //! knows little of the others. This module passes events among them. Its children hold the rest of [`Scheduler`]'s
 //! methods: `reports` handles workers' reports, `orders` plans and sends orders, `admission` decides whether a new
-//! batch is taken, and `status` describes the cluster.
+//! batch is taken, `capacity` counts the workers that the queues need, and `status` describes the cluster.
 
 mod admission;
+mod capacity;
 mod orders;
 mod reports;
 mod status;
 
 use std::time::Duration;
 
-use tutti_protocol::{Hello, JobId, Order, TaskSet};
+use tutti_ledger::{Change, QueueRecord};
+use tutti_protocol::{Hello, JobId, KeySetId, Order, RunId, SliceId};
 
+pub(crate) use self::admission::History;
 use crate::assignments::Assignments;
-use crate::costs::Costs;
 use crate::event::Outbox;
+use crate::key_sets::KeySets;
+use crate::leftovers::Leftovers;
 use crate::placement::Placement;
-use crate::queue::Queue;
-use crate::rounds::{Effect, ProvingBatch, milliseconds};
-use crate::workers::{Author, Health, WorkerId, Workers};
-use crate::{Action, Config, Event, LinkId, Note, Outcome, Stats};
+use crate::queue::{Queue, Queues};
+use crate::rounds::{Effect, ProvingBatch};
+use crate::workers::{Activity, Author, Health, Offence, TimeScale, WorkerId, Workers};
+use crate::{Action, Config, Event, LinkId, Note, Outcome};
 
 /// A *tick* is a timer event, on which the scheduler looks at every worker. These lower bounds on the gap between ticks
 /// keep that a small part of the leader's core, however many workers there are and however short their tasks.
@@ -37,33 +41,40 @@ const PLACING_GAP_TICKS: u32 = 100;
 /// time have its keys copied elsewhere.
 const PLACING_GAP_MAX: Duration = Duration::from_secs(20);
 
+/// How long a leader may take to open keys that workers have opened. It is long, since the next leader may do no better.
+const OPENING_TIME_MAX: Duration = Duration::from_secs(300);
+
 /// Decides everything for one term of leadership.
 #[derive(Debug)]
 pub struct Scheduler {
     config: Config,
     now: Duration,
     began_at: Duration,
-    queue: Queue,
+    queues: Queues,
+    key_sets: KeySets,
     workers: Workers,
-    placement: Placement,
     assignments: Assignments,
-    costs: Costs,
+    leftovers: Leftovers,
     out: Outbox,
 
     startup: Startup,
     /// When the latest worker that was new to this leader sent its first inventory.
     last_newcomer_at: Duration,
+    /// When a set of keys last came into service, or left it.
+    keys_changed_at: Duration,
     /// The order of the batches, as the workers were last told it.
-    queue_sent: Vec<JobId>,
+    batches_sent: Vec<JobId>,
+    /// The batch whose challenge is about to come, as the workers were last told.
+    expected_sent: Option<JobId>,
     /// Whether a batch has ended since the homes were last evened out.
     are_homes_stale: bool,
-    /// When the inputs that have been sent should all have arrived. Until then no worker is taken to be late.
+    /// When the inputs that have been sent should all have arrived.
     inputs_sent_by: Duration,
     /// When the placement was last updated.
     placed_at: Duration,
+    shortages_recorded_at: Duration,
     /// When the next tick is due.
     tick_at: Duration,
-    history: admission::History,
 }
 
 /// How far a new leader's start has come. It gives the workers time to connect and report their keys before it assigns
@@ -79,49 +90,68 @@ enum Startup {
 }
 
 impl Scheduler {
-    /// A scheduler that knows no worker and no batch yet.
-    pub fn new(config: Config, last_published: u64, now: Duration) -> Scheduler {
+    /// A scheduler that knows no worker and no queue yet. Times count from 1970, as the ledger's do.
+    pub fn new(config: Config, now: Duration) -> Scheduler {
         Scheduler {
+            config,
             now,
             began_at: now,
-            queue: Queue::new(last_published),
+            queues: Queues::default(),
+            key_sets: KeySets::default(),
             workers: Workers::default(),
-            placement: Placement::new(config.slices()),
             assignments: Assignments::default(),
-            costs: Costs::new(&config),
+            leftovers: Leftovers::default(),
             out: Outbox::default(),
             startup: Startup::Listening,
             last_newcomer_at: now,
-            queue_sent: Vec::new(),
+            keys_changed_at: now,
+            batches_sent: Vec::new(),
+            expected_sent: None,
             are_homes_stale: false,
             inputs_sent_by: now,
             placed_at: Duration::ZERO,
+            shortages_recorded_at: Duration::ZERO,
             tick_at: now,
-            history: admission::History::default(),
-            config,
         }
     }
 
     /// Takes one event, and appends what is to be done about it.
     pub fn handle(&mut self, now: Duration, event: Event, actions: &mut Vec<Action>) {
         self.now = self.now.max(now);
-        let is_tick = matches!(event, Event::Tick);
-        // Several batches are often rejected one after the other. So a rejection starts no batch, which might be the
-        // next to be rejected; the tick that follows does.
-        let is_rejection = matches!(event, Event::Rejected { .. });
+        let needs_plan = matches!(event, Event::Tick | Event::Sealed { .. });
+        let is_report = matches!(event, Event::Report { .. });
         self.dispatch(event);
 
         let mut has_new_round = self.apply_effects();
-        self.queue.advance(self.startup > Startup::Listening && !is_rejection, &self.config, self.now, &mut self.out);
-        has_new_round |= self.apply_effects();
-        self.queue.publish(&mut self.out);
-        self.send_queue();
-        if is_tick || has_new_round {
+        // Nearly all events are reports, and one that ends no round changes nothing in any queue.
+        if has_new_round || !is_report {
+            let may_start = self.startup > Startup::Listening;
+            self.queues.advance(may_start, &self.key_sets, &self.config, self.now, &mut self.out);
+            has_new_round |= self.apply_effects();
+            self.send_batches();
+        }
+        let has_plan = needs_plan || has_new_round;
+        if has_plan {
+            self.workers.time_scale = self.time_scale();
             self.plan();
             self.tick_at = self.now + self.tick_gap();
         }
         self.send_assignments();
+        // This comes last, so that a worker has its new challenge before it is free to fill the gap.
+        if has_plan {
+            self.send_expected();
+        }
         actions.append(&mut self.out.0);
+    }
+
+    /// What the ledger holds of a queue, unless there is no such queue or it has been removed.
+    pub fn queue(&self, name: &str) -> Option<&QueueRecord> {
+        self.queues.named(name).map(|queue| &queue.record)
+    }
+
+    /// Whether any queue has these keys in service.
+    pub fn is_in_service(&self, set: KeySetId) -> bool {
+        self.key_sets.get(set).is_some()
     }
 
     /// When [`Event::Tick`] is next due. Any event may bring it forward.
@@ -134,28 +164,55 @@ impl Scheduler {
         match event {
             Event::Joined { link, hello } => self.on_joined(link, &hello),
             Event::Left(link) => self.workers.id_of_link(link).into_iter().for_each(|id| self.on_left(id)),
-            Event::Report(link, report) => {
+            Event::Report { link, report, bytes } => {
                 if let Some(id) = self.workers.id_of_link(link) {
+                    self.count_bytes(id, &report, bytes);
                     self.on_report(id, report);
                 }
             }
             Event::Drain(name) => self.workers.named(&name).into_iter().for_each(|id| self.drain(id)),
-            Event::Offered { job, inputs } => self.queue.on_offered(job, inputs),
-            Event::Saved { job, id } => self.queue.on_saved(job, id, now),
-            Event::Withdrawn { job } => self.queue.on_withdrawn(job, &mut self.out),
-            Event::Rejected { job, reason } => {
-                let stats = self.queue.batch(job).map(|batch| self.final_stats(batch));
-                self.queue.on_rejected(job, reason, stats.unwrap_or_default());
+            Event::Ledger(change) => self.on_change(change),
+            Event::KeysOpened { set, workload } => self.key_sets.on_opened(set, workload),
+            Event::Opened { job, queue, set, idempotency_key, began_at } => {
+                for replaced in self.queues.expect(&queue).on_opened(job, set, idempotency_key, began_at) {
+                    self.on_withdrawn(replaced);
+                }
+            }
+            Event::Inputs { job, inputs } => {
+                self.with_queue(job, |queue, _| queue.on_inputs(job, inputs));
                 self.tick_soon();
             }
-            Event::Loaded { job, inputs } => self.queue.on_loaded(job, inputs),
+            Event::Sealed { job } => self.with_queue(job, |queue, out| queue.on_sealed(job, now, out)),
+            Event::Withdrawn { job } => self.on_withdrawn(job),
             Event::Combined { job, attempt, verdict } => {
                 self.with_batch(job, |batch| batch.on_verdict(attempt, verdict, now));
             }
             Event::Checked { job, slice, result } => self.with_batch(job, |batch| batch.on_checked(slice, result, now)),
-            Event::Published { id } => self.queue.on_published(id),
             Event::Tick => self.on_tick(),
         }
+    }
+
+    fn on_withdrawn(&mut self, job: JobId) {
+        if let Some(batch) = self.queues.batch(job).filter(|batch| batch.id.is_none()) {
+            self.leftovers.keep(job, batch.set, self.now);
+            self.assignments.take_all(job);
+            self.send_assignments();
+        }
+        self.with_queue(job, |queue, out| queue.withdraw(|other, _| other == job, out));
+    }
+
+    fn on_change(&mut self, change: Change) {
+        let may_change_keys = matches!(change, Change::Queue { .. });
+        self.queues.on_change(change, &self.config, self.now, &mut self.out);
+        if may_change_keys {
+            let before = self.key_sets.named();
+            self.key_sets.follow(&self.queues, self.workers.len(), &mut self.out);
+            if self.key_sets.named() != before {
+                self.workers.follow_key_sets(&self.key_sets.named(), &mut self.out);
+                self.keys_changed_at = self.now;
+            }
+        }
+        self.tick_soon();
     }
 
     fn on_tick(&mut self) {
@@ -165,33 +222,71 @@ impl Scheduler {
             self.workers.discount_leader_delay(delay, now);
         }
         self.workers.end_quarantines(now);
-        self.workers.update_typical_pace();
-        let is_proving = self.queue.proving().next().is_some();
-        if now >= self.inputs_sent_by {
-            let found = self.workers.detect_failures(now, is_proving, self.costs.whole_slice(), &tuning, &mut self.out);
-            found.hung.into_iter().for_each(|id| self.suspect_inputs_of_failed_worker(id));
-            found.to_disconnect.into_iter().for_each(|id| self.hang_up(id));
+        self.leftovers.drop_expired(now);
+        for placement in self.key_sets.placements.values() {
+            self.workers.update_typical_pace(placement.srs);
+        }
+        let is_proving = self.queues.proving().next().is_some();
+        let activity =
+            self.queues.proving().map(|it| if it.is_open { Activity::Filling } else { Activity::Proving }).max();
+        for silent in self.workers.detect_failures(now, activity.unwrap_or(Activity::Idle), &tuning, &mut self.out) {
+            self.hang_up(silent);
         }
 
         let has_startup_advanced = self.advance_startup();
-        let has_news = self.workers.has_changed || self.placement.has_changed;
-        let gap_min = if has_news { self.tick_gap_min() * PLACING_GAP_TICKS } else { PLACING_GAP_MAX };
+        let gap_min = if self.is_placement_stale() { self.tick_gap_min() * PLACING_GAP_TICKS } else { PLACING_GAP_MAX };
         if has_startup_advanced || self.are_homes_stale || now >= self.placed_at + gap_min {
             self.update_placement(self.are_homes_stale || !is_proving);
         }
         self.dismiss_drained();
-        self.history.on_tick(self.workers.alive() < self.workers_needed(), now);
+        // This looks at every worker for every pair of queues, and times only what lasts for seconds.
+        if now >= self.shortages_recorded_at + TICK_GAP_MAX {
+            self.shortages_recorded_at = now;
+            self.record_shortages();
+            self.check_keys_are_opened();
+        }
+    }
+
+    /// Has the leader step aside if a saved batch waits for keys that workers can open, and it cannot. That costs every
+    /// queue a change of leader, so nothing less than a promised outcome is a reason.
+    fn check_keys_are_opened(&mut self) {
+        for set in self.key_sets.list.iter_mut().filter(|set| set.costs.is_none()) {
+            let id = set.keys.id();
+            let is_awaited = self.queues.iter().any(|queue| queue.awaits_proof_with(id)) && self.workers.able(id) > 0;
+            set.awaited_since = is_awaited.then(|| set.awaited_since.unwrap_or(self.now));
+            if set.awaited_since.take_if(|since| self.now > *since + OPENING_TIME_MAX).is_some() {
+                let why = format!("workers can open the keys `{}`, and it cannot", set.keys.name);
+                self.out.push(Action::StepAside(why));
+            }
+        }
+    }
+
+    /// How long work takes in the batches that are being proven. With none, it goes by the first set of keys.
+    fn time_scale(&self) -> TimeScale {
+        let first_srs = self.key_sets.list.first().map(|set| set.keys.srs).unwrap_or_default();
+        let srs = self.queues.proving().next().map_or(first_srs, |batch| batch.srs);
+        let slice_time = |batch: &ProvingBatch| {
+            self.workers.task_time(batch.srs).mul_f32(self.key_sets.costs_in_use(batch.set).whole_slice())
+        };
+        // A worker may still be in a task of a batch that has ended.
+        let slice = self.queues.proving().map(slice_time).max().unwrap_or(self.workers.time_scale.slice);
+        TimeScale { task: self.workers.task_time(srs), slice }
+    }
+
+    fn is_placement_stale(&self) -> bool {
+        self.workers.has_changed || self.key_sets.placements.values().any(|placement| placement.has_changed)
     }
 
     /// Moves on to the next stage of the startup if it is time to, and returns whether it did.
     fn advance_startup(&mut self) -> bool {
-        let (tuning, alive) = (&self.config.tuning, self.workers.alive());
+        let tuning = &self.config.tuning;
+        let alive = self.workers.live().filter(|worker| !worker.is_starting()).count() as u32;
         let quiet = self.now.saturating_sub(self.last_newcomer_at);
         let reached = if alive >= self.config.workers_expected || (alive > 0 && quiet >= tuning.quiet_before_keys) {
             Startup::Complete
         } else if self.startup == Startup::Listening
             && quiet >= tuning.quiet_before_proving
-            && self.slices_unserved() == 0
+            && self.queues.iter().any(|queue| self.slices_with_copies(queue.current_set(), 0) == 0)
         {
             Startup::Proving
         } else {
@@ -207,16 +302,19 @@ impl Scheduler {
         if self.startup == Startup::Listening {
             return;
         }
-        if self.startup == Startup::Complete {
-            let distrusted = self.distrusted_holders();
-            self.placement.replicate_keys(&self.workers, &distrusted, &self.config, self.now, &mut self.out);
+        let distrusted =
+            Vec::from_iter(self.key_sets.placements.values().map(|placement| self.distrusted_holders(placement)));
+        for (placement, distrusted) in self.key_sets.placements.values_mut().zip(distrusted) {
+            if self.startup == Startup::Complete {
+                placement.replicate_keys(&self.workers, &distrusted, &self.config, self.now, &mut self.out);
+            }
+            placement.choose_homes(&self.workers, may_even_out, &self.config.tuning);
+            placement.send_key_orders(&self.workers, &mut self.out);
+            placement.has_changed = false;
         }
-        self.placement.choose_homes(&self.workers, may_even_out, &self.config.tuning);
-        self.placement.send_key_orders(&self.workers, &mut self.out);
         self.placed_at = self.now;
         self.are_homes_stale &= !may_even_out;
         self.workers.has_changed = false;
-        self.placement.has_changed = false;
     }
 
     /// Carries out the [`Effect`]s that the batches have queued. Returns whether a round has opened or a batch has
@@ -227,7 +325,7 @@ impl Scheduler {
             let effects = std::mem::take(&mut batch.effects);
             (!effects.is_empty()).then_some((batch.job, effects))
         };
-        while let Some((job, effects)) = { self.queue.proving_mut().find_map(take_next) } {
+        while let Some((job, effects)) = { self.queues.proving_mut().find_map(take_next) } {
             for effect in effects {
                 has_new_round |= matches!(effect, Effect::RoundOpened | Effect::Ended(_));
                 self.apply(job, effect);
@@ -248,7 +346,7 @@ impl Scheduler {
                 false
             }),
             Effect::Discard(worker, slice) => {
-                let run = tutti_protocol::RunId { job, slice };
+                let run = RunId { job, slice };
                 self.assignments.remove(worker, |other| other == run);
                 self.out.send(&self.workers[worker], Order::Discard(run));
             }
@@ -258,46 +356,54 @@ impl Scheduler {
     }
 
     fn finish(&mut self, job: JobId, outcome: Outcome) {
-        let Some(batch) = self.queue.batch(job) else { return };
+        let Some(batch) = self.queues.batch(job) else { return };
+        let (set, srs, now) = (batch.set, batch.srs, self.now);
+        let stats = batch.final_stats(self.workers.live().map(|worker| worker.cores).sum(), now);
         if matches!(outcome, Outcome::Proof(_)) {
-            self.history.on_proof(batch.started_at, self.now);
+            self.key_sets.costs_in_use_mut(set).learn_from_proof(batch);
         }
-        let stats = self.final_stats(batch);
-        self.queue.finish(job, outcome, stats);
-        self.assignments.update_job(job, |run| std::mem::take(&mut run.wanted) != TaskSet::NONE);
-        self.workers.renew_probes();
-        self.workers.age_paces(self.costs.normalise(), &self.config.tuning);
+        self.with_queue(job, |queue, out| queue.on_ended(job, outcome, stats, now, out));
+        self.assignments.take_all(job);
+        self.workers.on_batch_ended();
+        self.workers.age_paces(srs, self.key_sets.costs_in_use_mut(set).normalise(), &self.config.tuning);
         self.are_homes_stale = true;
-    }
-
-    fn final_stats(&self, batch: &ProvingBatch) -> Stats {
-        let cores: u32 = self.workers.iter().filter(|worker| worker.is_alive()).map(|worker| worker.cores).sum();
-        Stats {
-            proving_ms: milliseconds(self.now.saturating_sub(batch.started_at)),
-            balanced_ms: batch.busy_ms / f64::from(cores.max(1)),
-            ..batch.stats.clone()
-        }
     }
 
     /// Quarantines a worker that was proven wrong, unless it has restarted since, and drops all its replies.
     fn convict(&mut self, author: Author, reason: String) {
         if author == self.workers.author(author.worker) {
-            self.workers.quarantine(author.worker, reason, self.now, &self.config.tuning, &mut self.out);
-            self.assignments.remove(author.worker, |_| true);
+            self.quarantine(author.worker, Offence::WrongReply, reason);
         }
         let now = self.now;
-        self.queue.proving_mut().for_each(|batch| batch.drop_replies_from(author, now));
+        self.queues.proving_mut().for_each(|batch| batch.drop_replies_from(author, now));
         self.tick_soon();
+    }
+
+    fn quarantine(&mut self, id: WorkerId, offence: Offence, reason: String) {
+        self.workers.quarantine(id, offence, reason, self.now, &self.config.tuning, &mut self.out);
+        self.assignments.remove(id, |_| true);
+    }
+
+    /// Forgets runs that a worker has abandoned, and quarantines it if it has done that too often.
+    fn on_abandoned(&mut self, id: WorkerId, is_abandoned: impl Fn(RunId) -> bool) {
+        let runs = self.assignments.remove(id, is_abandoned);
+        let wanted = runs.iter().filter(|run| !run.wanted.is_empty()).map(|run| run.id);
+        if self.workers.count_abandoned(id, wanted) {
+            self.quarantine(id, Offence::Flapping, "it abandons its tasks again and again".into());
+            self.tick_soon();
+        }
     }
 
     fn on_joined(&mut self, link: LinkId, hello: &Hello) {
         let id = self.workers.named(&hello.name).unwrap_or_else(|| {
             let id = self.workers.add(&hello.name, self.now, self.now.saturating_sub(self.config.tuning.absence_max));
-            self.placement.add_worker(id);
+            self.workers[id].follow_key_sets(&self.key_sets.named());
+            self.key_sets.placements.values_mut().for_each(|placement| placement.add_worker(id));
             id
         });
         self.hang_up(id);
         self.workers.connect(id, link, hello);
+        self.out.send(&self.workers[id], Order::KeySets(self.key_sets.named()));
     }
 
     fn hang_up(&mut self, id: WorkerId) {
@@ -308,13 +414,11 @@ impl Scheduler {
     }
 
     fn on_left(&mut self, id: WorkerId) {
-        // A worker that has long been silent counts too: a crash can take that long, while the core is dumped.
-        self.suspect_inputs_of_failed_worker(id);
         if self.workers[id].is_alive() {
             self.out.note(Note::Gone { worker: self.workers[id].name.clone() });
         }
-        self.assignments.remove(id, |_| true);
         self.workers.disconnect(id, self.now);
+        self.on_abandoned(id, |_| true);
         self.tick_soon();
     }
 
@@ -333,9 +437,11 @@ impl Scheduler {
                 continue;
             }
             let is_staying = |other: &WorkerId| self.workers[*other].is_staying();
-            let is_held_elsewhere = |slice: &u32| self.placement.holders()[*slice as usize].iter().any(is_staying);
-            if self.placement.held_by(id).iter().all(is_held_elsewhere) || !self.workers.ids().any(|id| is_staying(&id))
-            {
+            let is_replaced = |placement: &Placement| {
+                let is_held_elsewhere = |slice: &SliceId| placement.holders[*slice as usize].iter().any(is_staying);
+                placement.held_by(id).iter().all(is_held_elsewhere)
+            };
+            if self.key_sets.placements.values().all(is_replaced) || !self.workers.ids().any(|id| is_staying(&id)) {
                 self.out.send(worker, Order::Dismiss);
                 self.workers[id].health = Health::Gone;
                 self.assignments.remove(id, |_| true);
@@ -344,12 +450,18 @@ impl Scheduler {
     }
 
     fn with_batch(&mut self, job: JobId, act: impl FnOnce(&mut ProvingBatch)) {
-        self.queue.batch_mut(job).map(act);
+        self.queues.batch_mut(job).map(act);
+    }
+
+    fn with_queue(&mut self, job: JobId, act: impl FnOnce(&mut Queue, &mut Outbox)) {
+        if let Some(queue) = self.queues.of_mut(job) {
+            act(queue, &mut self.out);
+        }
     }
 
     fn tick_gap(&self) -> Duration {
-        let busy_gap = self.workers.task_time().mul_f64(self.config.tuning.tick_gap_tasks.into());
-        let gap = if self.queue.len() == 0 { TICK_GAP_MAX } else { busy_gap };
+        let busy_gap = self.workers.time_scale.task.mul_f64(self.config.tuning.tick_gap_tasks.into());
+        let gap = if self.queues.iter().all(|queue| queue.len() + queue.open() == 0) { TICK_GAP_MAX } else { busy_gap };
         gap.min(TICK_GAP_MAX).max(self.tick_gap_min())
     }
 

@@ -3,11 +3,13 @@
 
 use std::time::Duration;
 
-use tutti_protocol::{Assignment, Order, RunId, SliceId, TaskId, TaskSet};
+use tutti_protocol::{Assignment, JobId, Order, RunId, SliceId, TaskId, TaskSet};
 
 use super::Scheduler;
 use crate::assignments::Run;
-use crate::balancing::{self, Availability, Forecast, Move, Share, View};
+use crate::balancing::{self, Availability, Forecast, Move, View};
+use crate::next_task::next_task;
+use crate::placement::Placement;
 use crate::rounds::ProvingBatch;
 use crate::workers::{Health, Running, WorkerId};
 use crate::{Cause, Note};
@@ -15,52 +17,118 @@ use crate::{Cause, Note};
 impl Scheduler {
     /// Finds a worker for every missing reply of each batch, and balances their rounds.
     pub(super) fn plan(&mut self) {
-        let is_stale = self.are_homes_stale || self.workers.has_changed || self.placement.has_changed;
-        if is_stale && self.queue.proving().any(|batch| !batch.is_handed_out) {
+        let is_stale = self.are_homes_stale || self.is_placement_stale();
+        if is_stale && self.queues.proving().any(|batch| !batch.was_planned) {
             self.update_placement(true);
         }
-        let jobs: Vec<_> = self.queue.proving().map(|batch| batch.job).collect();
-        for job in jobs {
-            let batch = self.queue.batch(job).expect("it was just listed");
-            let view = self.view(batch);
-            // While inputs are still on their way, one more would only queue behind them.
-            let moves = if self.now >= self.inputs_sent_by { balancing::balance(view) } else { balancing::cover(view) };
-            let causes: Vec<_> =
-                moves.iter().map(|next| batch.is_handed_out.then(|| self.cause(batch, next))).collect();
-            let repeated_cost: f32 = moves.iter().map(|next| next.repeated_cost).sum();
-            for (Move { slice, tasks, from, to, .. }, cause) in moves.into_iter().zip(causes) {
-                let run = RunId { job, slice };
-                if let Some(from) = from {
-                    self.assignments.take(from, run, tasks);
-                    if self.workers[from].is_responsive()
-                        && self.workers.is_overdue(from, self.now, &self.config.tuning)
-                    {
-                        self.assignments.mark_relieved(from, run);
-                    }
-                    // A worker that is new to the slice is noted later, when it is sent the input.
-                    let has_input = self.assignments.of(to).iter().any(|held| held.id == run && held.has_input);
-                    if let Some(cause) = cause.filter(|_| has_input) {
-                        self.note_stand_in(to, run, tasks, cause);
-                    }
-                }
-                self.assignments.give(to, run, tasks, cause);
-            }
-            self.with_batch(job, |batch| {
-                batch.repeated_cost += if batch.is_handed_out { repeated_cost } else { 0.0 };
-                batch.is_handed_out = true;
-            });
+        // A plan looks at every worker. So the less urgent a batch, the less often it gets one.
+        let ranked = self.queues.proving().enumerate().filter(|(rank, batch)| *rank == 0 || batch.plan_at <= self.now);
+        for (rank, job) in Vec::from_iter(ranked.map(|(rank, batch)| (rank, batch.job))) {
+            self.plan_batch(job);
+            let plan_at = self.now + self.tick_gap() * rank.saturating_sub(1) as u32;
+            self.with_batch(job, |batch| batch.plan_at = plan_at);
         }
     }
 
+    fn plan_batch(&mut self, job: JobId) {
+        self.resume_leftovers(job);
+        let batch = self.queues.batch(job).expect("only a batch that is being proven is planned");
+        let view = self.view(batch);
+        let is_stranded = self.is_stranded(batch, &view);
+        let longest_task = view.costs.longest_task() * self.workers.task_time(batch.srs).as_secs_f32();
+        let is_round_ending = batch.was_planned
+            && !batch.is_open
+            && view.withheld.is_empty()
+            && view.forecasts.iter().all(|forecast| forecast.end() < longest_task);
+        // No round waits for an open batch. And while inputs are on their way, one more would only queue behind them.
+        let may_balance = !batch.is_open && self.now >= batch.inputs_sent_by;
+        let moves = balancing::plan(view, may_balance);
+        let is_stand_in = |next: &Move| batch.slices[next.slice as usize].is_handed_out;
+        let causes: Vec<_> = moves.iter().map(|next| is_stand_in(next).then(|| self.cause(batch, next))).collect();
+        let repeated_cost: f32 = moves.iter().map(|next| next.repeated_cost).sum();
+        for (Move { slice, tasks, from, to, .. }, cause) in moves.into_iter().zip(causes) {
+            let run = RunId { job, slice };
+            if let Some(from) = from {
+                self.assignments.take(from, run, tasks);
+                if let Some(relieved) = self.assignments.find(from, run) {
+                    relieved.was_relieved |= self.workers[from].is_responsive()
+                        && self.workers.is_overdue(from, self.now, &self.config.tuning);
+                }
+                // A worker that is new to the slice is noted later, when it is sent the input.
+                let has_input = self.assignments.get(to, run).is_some_and(|held| held.has_input);
+                if let Some(cause) = cause.filter(|_| has_input) {
+                    self.note_stand_in(to, run, tasks, cause);
+                }
+            }
+            self.assignments.give(to, run, tasks, cause);
+        }
+        self.with_batch(job, |batch| {
+            batch.repeated_cost += if batch.was_planned { repeated_cost } else { 0.0 };
+            batch.was_planned = true;
+            batch.is_stranded = is_stranded;
+            batch.is_round_ending = is_round_ending;
+        });
+    }
+
+    /// Gives each new slice of a batch to the worker that has done most on that slice of an unsealed upload, if any has.
+    fn resume_leftovers(&mut self, job: JobId) {
+        let Some(batch) = self.queues.batch(job).filter(|_| self.leftovers.jobs().next().is_some()) else { return };
+        let holders = &self.key_sets.placements[&batch.srs].holders;
+        let withheld = batch.withheld_slices(self.now);
+        for (slice, state) in (0..).zip(&batch.slices) {
+            if state.input.is_none() || state.is_handed_out || withheld.contains(&slice) {
+                continue;
+            }
+            let mut kept = Vec::new();
+            for &id in &holders[slice as usize] {
+                if self.workers[id].is_responsive() && self.workers[id].is_able(batch.set) {
+                    let runs = self.assignments.of(id).iter().filter(|run| run.id.slice == slice);
+                    let left = runs.filter(|run| self.leftovers.may_serve(run.id.job, batch.set));
+                    kept.extend(left.map(|run| (run.done.iter().count(), id, run.id.job)));
+                }
+            }
+            if let Some((_, id, earlier)) = kept.into_iter().max() {
+                self.assignments.resume(id, RunId { job, slice }, state.missing, earlier);
+            }
+        }
+    }
+
+    /// Whether a reply that the batch needs can be asked of nobody for now. An invalid batch needs none for the slices
+    /// that are withheld, but it does for the earlier ones: it fails once those are known to be valid.
+    fn is_stranded(&self, batch: &ProvingBatch, view: &View) -> bool {
+        let is_able = |&id: &WorkerId| self.workers[id].is_alive() && self.workers[id].is_able(batch.set);
+        let mut unfinished = view.missing.iter().zip(view.holders).filter(|(missing, _)| !missing.is_empty());
+        let awaits_check = !view.withheld.is_empty() && !batch.has_invalid_slice();
+        awaits_check || unfinished.any(|(_, holders)| !holders.iter().any(is_able))
+    }
+
     /// Tells every worker the order of the batches, if it has changed.
-    pub(super) fn send_queue(&mut self) {
-        if self.queue.live_jobs().eq(self.queue_sent.iter().copied()) {
+    pub(super) fn send_batches(&mut self) {
+        let jobs = || self.queues.live_jobs().chain(self.leftovers.jobs());
+        if jobs().eq(self.batches_sent.iter().copied()) {
             return;
         }
-        self.queue_sent = self.queue.live_jobs().collect();
-        self.assignments.keep_only(&self.queue_sent);
+        self.batches_sent = jobs().collect();
+        self.assignments.keep_only(&self.batches_sent);
         for worker in self.workers.iter().filter(|worker| worker.health != Health::Gone) {
-            self.out.send(worker, Order::Queue(self.queue_sent.clone()));
+            self.out.send(worker, Order::Batches(self.batches_sent.clone()));
+        }
+    }
+
+    /// Tells the workers when the most urgent batch's round is about to end, if there are others to fill its gap with.
+    pub(super) fn send_expected(&mut self) {
+        let most_urgent = self.queues.proving().next().filter(|_| self.queues.proving().nth(1).is_some());
+        // A round also waits for the batch's id, and for whatever blocks the batch. Nobody can say for how long.
+        let is_ending = |batch: &&ProvingBatch| batch.is_round_ending && batch.id.is_some() && !batch.is_blocked();
+        let expected = most_urgent.filter(is_ending).map(|batch| batch.job);
+        if std::mem::replace(&mut self.expected_sent, expected) == expected {
+            return;
+        }
+        for id in self.workers.ids() {
+            if self.workers[id].health != Health::Gone {
+                self.out.send(&self.workers[id], Order::Expect(expected));
+                self.predict_running_task(id);
+            }
         }
     }
 
@@ -68,25 +136,48 @@ impl Scheduler {
     pub(super) fn send_assignments(&mut self) {
         let changes = self.assignments.drain_changes();
         for &(id, run) in &changes {
+            let RunId { job, slice } = run.id;
+            let set = self.queues.set_of(job).expect("the assignments of a batch go when the batch does");
             // If the batch is not being proven, the order only takes tasks away, and needs no input or challenges.
-            let mut assignment =
-                Assignment { run: run.id, generation: 0, input: None, challenges: Vec::new(), tasks: run.wanted };
-            if let Some(batch) = self.queue.batch(run.id.job) {
+            let mut assignment = Assignment {
+                run: run.id,
+                set,
+                generation: 0,
+                input: None,
+                resumes: run.resumes.filter(|_| !run.has_input),
+                challenges: Vec::new(),
+                tasks: run.wanted,
+                witness_ms_max: 0,
+            };
+            if let Some(batch) = self.queues.batch_mut(job) {
+                let usual_limit =
+                    self.key_sets.costs_in_use(set).witness_limit(slice, self.workers.task_time(batch.srs));
+                let limit = batch.crashes.limit(usual_limit);
+                assignment.witness_ms_max = u32::try_from(limit.as_millis()).unwrap_or(u32::MAX);
                 assignment.generation = batch.generation;
-                assignment.input = (!run.has_input).then(|| batch.slices[run.id.slice as usize].input.clone());
-                assignment.challenges = batch.challenges_of(run.id.slice);
+                assignment.input = batch.slices[slice as usize].input.clone().filter(|_| !run.has_input);
+                batch.slices[slice as usize].is_handed_out = true;
+                assignment.challenges = batch.challenges_of(slice);
+                batch.slices_served.entry(id).or_default().insert(slice);
+                if let Some(input) = &assignment.input {
+                    let seconds = input.len() as f32 / self.config.tuning.input_bytes_per_second;
+                    self.inputs_sent_by = self.inputs_sent_by.max(self.now) + Duration::from_secs_f32(seconds);
+                    batch.inputs_sent_by = self.inputs_sent_by;
+                    batch.crashes.on_input_sent(slice, limit, self.now);
+                }
             }
-            let input_bytes = assignment.input.as_ref().map_or(0, |input| input.len());
-            let sending = Duration::from_secs_f32(input_bytes as f32 / self.config.tuning.input_bytes_per_second);
-            self.inputs_sent_by = self.inputs_sent_by.max(self.now) + sending;
             self.out.send(&self.workers[id], Order::Assign(assignment));
-            if !run.has_input {
-                let now = self.now;
-                self.with_batch(run.id.job, |batch| batch.on_input_sent(run.id.slice, now));
-                run.cause.into_iter().for_each(|cause| self.note_stand_in(id, run.id, run.wanted, cause));
+            if let Some(cause) = run.cause.filter(|_| !run.has_input) {
+                self.note_stand_in(id, run.id, run.wanted, cause);
             }
         }
-        changes.into_iter().for_each(|(id, _)| self.predict_running_task(id));
+        for (id, run) in changes {
+            // The links take turns, so any of these workers may be the last to get its inputs.
+            if !run.has_input {
+                self.workers[id].inputs_sent_by = self.inputs_sent_by;
+            }
+            self.predict_running_task(id);
+        }
     }
 
     /// If no task is recorded as running on a worker, predicts the one that it will choose and starts that task's
@@ -94,101 +185,120 @@ impl Scheduler {
     pub(super) fn predict_running_task(&mut self, id: WorkerId) {
         if self.workers[id].running.is_none()
             && let Some((run, task)) = self.next_task(id)
+            && let Some(batch) = self.queues.batch(run.job)
         {
-            let runs = self.assignments.of(id).iter().filter(|run| !run.wanted.is_empty()).count();
-            let cores = (self.workers[id].cores as usize / runs).max(1) as f32;
-            let cost = self.costs.of(run.slice, task.into());
-            let since = if task == TaskId::WITNESS { self.now.max(self.inputs_sent_by) } else { self.now };
-            self.workers[id].running = Some(Running { run, task, cost, cores, since });
+            let runs = self.assignments.of_job(id, run.job).filter(|it| !it.wanted.is_empty());
+            let worker = &mut self.workers[id];
+            let cores = (worker.cores as usize / runs.count()).max(1) as f32;
+            let done = self.assignments.get(id, run).map(|it| it.done).unwrap_or_default();
+            let cost = self.key_sets.costs_in_use(batch.set).after(run.slice, task.into(), done);
+            let since = if task == TaskId::WITNESS { self.now.max(worker.inputs_sent_by) } else { self.now };
+            worker.running = Some(Running { run, task, srs: batch.srs, cost, cores, since });
         }
     }
 
-    /// The task that a worker will choose next, as its agenda does: for the first batch that wants anything of it, the
-    /// first that the round waits for, or else one that fills the wait.
+    /// The task that a worker will choose next.
     pub(super) fn next_task(&self, id: WorkerId) -> Option<(RunId, TaskId)> {
-        let table = &self.config.tasks;
-        let runs_of = |job| self.assignments.of(id).iter().filter(move |run| run.id.job == job);
-        let batch = self.queue.proving().find(|batch| runs_of(batch.job).any(|run| !run.wanted.is_empty()))?;
-        let (due, possible) = (table.replies_of(batch.round), table.possible_with(batch.round));
-        let next_towards = |run: &Run, wanted: TaskSet| {
-            let task = ((table.with_needs(wanted) - run.done) & possible).first();
-            // A reply that it has kept is on its way.
-            Some((run.id, task.or((wanted & possible).first())?))
-        };
-        let urgent = runs_of(batch.job).find_map(|run| next_towards(run, run.wanted & due));
-        urgent.or_else(|| runs_of(batch.job).find_map(|run| next_towards(run, run.wanted)))
+        // The share of its memory that the batches so far need.
+        let mut memory_needed = 0.0;
+        for batch in self.queues.proving() {
+            let wanted = self.assignments.of_job(id, batch.job).filter(|run| !run.wanted.is_empty());
+            let run_size = 1.0 / self.workers[id].runs_max(batch.set) as f32;
+            let is_most_urgent = memory_needed == 0.0;
+            memory_needed += run_size * wanted.clone().filter(|run| !run.done.is_empty()).count() as f32;
+            let has_room = is_most_urgent || memory_needed + run_size <= 1.0;
+            let is_expected = self.expected_sent == Some(batch.job) && wanted.clone().next().is_some();
+            let fitting = wanted.filter(|run| has_room || !run.done.is_empty());
+            // A wanted reply that the worker has kept counts as a task, since its report is on its way.
+            let tasks =
+                fitting.filter_map(|run| Some((run.id, next_task(&batch.table, batch.round, run.wanted, run.done)?)));
+            if let Some((run, next)) = tasks.min_by_key(|(_, next)| !next.is_due) {
+                return Some((run, next.task));
+            }
+            if is_expected {
+                return None;
+            }
+        }
+        None
     }
 
-    /// For each slice that is in doubt, the holders of its key that are in doubt too.
-    pub(super) fn distrusted_holders(&self) -> Vec<(SliceId, Vec<WorkerId>)> {
-        let of_slice = |batch: &ProvingBatch, slice: SliceId| {
-            let holders = self.placement.holders()[slice as usize].iter().copied();
-            (slice, holders.filter(|&holder| batch.blame.doubts(holder) > 0).collect())
-        };
-        let batches = self.queue.proving();
-        batches.flat_map(|batch| batch.blame.doubted_slices().map(move |slice| of_slice(batch, slice))).collect()
+    /// For each slice of a placement that is in doubt, the holders of its key that are in doubt too.
+    pub(super) fn distrusted_holders(&self, placement: &Placement) -> Vec<(SliceId, Vec<WorkerId>)> {
+        let mut distrusted = Vec::new();
+        for batch in self.queues.proving().filter(|batch| batch.srs == placement.srs) {
+            for slice in batch.doubted_slices() {
+                let holders = placement.holders[slice as usize].iter().copied();
+                distrusted.push((slice, holders.filter(|&holder| batch.doubts_of(holder) > 0).collect()));
+            }
+        }
+        distrusted
     }
 
     fn view<'a>(&'a self, batch: &ProvingBatch) -> View<'a> {
-        let refusers = batch.blame.refusals().iter().map(|&(slice, author)| (slice, author.worker));
+        let refusers = batch.refusals().map(|(slice, author)| (slice, author.worker));
+        let (costs, placement) = (self.key_sets.costs_in_use(batch.set), &self.key_sets.placements[&batch.srs]);
         View {
-            costs: &self.costs,
+            costs,
             tuning: &self.config.tuning,
             due: batch.due(),
-            missing: batch.slices.iter().map(|slice| slice.missing).collect(),
-            holders: self.placement.holders(),
-            homes: self.placement.homes(),
+            missing: batch
+                .slices
+                .iter()
+                .map(|it| if it.input.is_some() { it.missing } else { TaskSet::NONE })
+                .collect(),
+            holders: &placement.holders,
+            homes: &placement.homes,
             barred: refusers.collect(),
-            withheld: batch.blame.withheld_slices(self.now).collect(),
+            withheld: batch.withheld_slices(self.now),
             has_witness: batch.slices.iter().map(|slice| slice.has_witness).collect(),
-            hedge_budget: self.config.tuning.hedge_budget_share * self.costs.whole_batch() - batch.repeated_cost,
+            hedge_budget: self.config.tuning.hedge_budget_share * costs.whole_batch() - batch.repeated_cost,
             forecasts: self.workers.ids().map(|id| self.forecast(id, batch)).collect(),
         }
     }
 
     fn forecast(&self, id: WorkerId, batch: &ProvingBatch) -> Forecast {
         let (worker, tuning) = (&self.workers[id], &self.config.tuning);
-        let (pace, cores) = (self.workers.pace(id), worker.cores as f32);
+        let (pace, cores) = (self.workers.pace(id, batch.srs), worker.cores as f32);
         let mut forecast = Forecast {
-            availability: match worker.is_responsive() {
-                true if worker.is_draining => Availability::Draining,
-                true => Availability::Available,
-                false => Availability::Unavailable,
+            availability: match worker.health {
+                _ if worker.quarantine.is_some() || !worker.is_able(batch.set) => Availability::Unavailable,
+                Health::Responsive if worker.is_draining => Availability::Draining,
+                Health::Responsive => Availability::Available,
+                Health::Hung => Availability::Hung,
+                Health::Suspected | Health::Down | Health::Gone => Availability::Unavailable,
             },
             host: worker.host.clone(),
-            doubts: batch.blame.doubts(id),
+            doubts: batch.doubts_of(id),
             seconds_per_cost: pace.recent / cores,
             busy_for: 0.0,
-            runs_max: worker.runs_max as usize,
-            shares: Vec::new(),
+            runs_max: worker.runs_max(batch.set) as usize,
+            runs: Vec::new(),
             due_cost: None,
         };
         if let Some(running) = worker.running {
             let elapsed = self.now.saturating_sub(running.since).as_secs_f32();
-            let overdue = elapsed - running.cost * pace.recent / running.cores;
+            // The task may be for a batch with other keys, and so have another pace.
+            let task_pace = self.workers.pace(id, running.srs);
+            let overdue = elapsed - running.cost * task_pace.recent / running.cores;
             forecast.busy_for =
                 if overdue > 0.0 { overdue * tuning.overdue_growth } else { -overdue * running.cores / cores };
-            forecast.seconds_per_cost = pace.while_running(running.cost, elapsed * running.cores, tuning) / cores;
+            forecast.seconds_per_cost *=
+                task_pace.while_running(running.cost, elapsed * running.cores, tuning) / task_pace.recent;
         }
-        // A worker starts on a batch once it has done all its part in the earlier ones.
-        for earlier in self.queue.proving().take_while(|earlier| earlier.job != batch.job) {
-            for run in self.assignments.of(id).iter().filter(|run| run.id.job == earlier.job && !run.wanted.is_empty())
-            {
-                forecast.busy_for +=
-                    self.costs.remaining(run.id.slice, run.wanted, run.done) * forecast.seconds_per_cost;
-            }
+        // More urgent batches leave this one only the gaps between their rounds, which are too short to count on.
+        for earlier in self.queues.proving().take_while(|earlier| earlier.job != batch.job) {
+            let costs = self.key_sets.costs_in_use(earlier.set);
+            let runs = self.assignments.of_job(id, earlier.job);
+            let cost: f32 = runs.map(|run| costs.remaining(run.id.slice, run.wanted, run.done)).sum();
+            forecast.busy_for +=
+                cost * forecast.seconds_per_cost * self.workers.pace(id, earlier.srs).recent / pace.recent;
         }
-        for run in self.assignments.of(id).iter().filter(|run| run.id.job == batch.job) {
+        for run in self.assignments.of_job(id, batch.job) {
             let running = worker.running.filter(|running| running.run == run.id);
             let done = run.done | running.map(|running| running.task).into_iter().collect::<TaskSet>();
-            forecast.shares.push(Share {
-                slice: run.id.slice,
-                wanted: run.wanted,
-                done,
-                was_relieved: run.was_relieved,
-            });
+            forecast.runs.push(Run { done, ..*run });
         }
-        forecast.update_due_cost(&self.costs, batch.due());
+        forecast.update_due_cost(self.key_sets.costs_in_use(batch.set), batch.due());
         forecast
     }
 
@@ -196,17 +306,17 @@ impl Scheduler {
         match next.from {
             Some(from) if self.workers[from].is_responsive() => Cause::Slow,
             Some(_) => Cause::Silent,
-            None if batch.blame.doubted_slices().any(|slice| slice == next.slice) => Cause::Doubted,
+            None if batch.doubted_slices().any(|slice| slice == next.slice) => Cause::Doubted,
             None => Cause::Lost,
         }
     }
 
     fn note_stand_in(&mut self, id: WorkerId, run: RunId, tasks: TaskSet, cause: Cause) {
         let RunId { job, slice } = run;
-        let Some(batch) = self.queue.batch_mut(job) else { return };
+        let Some(batch) = self.queues.batch_mut(job) else { return };
         batch.slices[slice as usize].stand_in = Some(cause);
         batch.stats.stand_ins += 1;
-        let tasks = tasks.iter().map(|task| self.config.tasks[task].name.into()).collect();
+        let tasks = tasks.iter().map(|task| batch.table[task].name.into()).collect();
         let worker = self.workers[id].name.clone();
         self.out.note(Note::StandIn { job, slice, round: batch.round_name().into(), worker, tasks, cause });
     }

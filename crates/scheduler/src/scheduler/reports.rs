@@ -1,11 +1,12 @@
 //! What the leader does with each kind of report. A worker may be faulty, so no field of a report is trusted to be in
 //! range, and reports may come in any order.
 
-use tutti_protocol::{Done, Inventory, Order, Report, Tag, Task, TaskId};
+use tutti_protocol::{Ability, Done, HeldKeys, Inventory, JobId, KeyId, KeySetId, Order, Report, RunId, Tag, TaskSet};
 
-use super::Scheduler;
+use super::{Scheduler, Startup};
 use crate::assignments::Run;
-use crate::blame::Blame;
+use crate::costs::TIME_RATIO_MAX;
+use crate::rounds::ProvingBatch;
 use crate::workers::{Health, WorkerId};
 
 impl Scheduler {
@@ -19,13 +20,15 @@ impl Scheduler {
             Report::Echo { is_computing: true, .. } => {}
             Report::Echo { is_computing: false, .. } => self.on_idle(id),
             Report::Refused(tag) => self.on_refused(id, tag),
+            Report::Crashed(run) => self.on_crashed(id, run),
             Report::Failed => self.convict(self.workers.author(id), "its prover failed".into()),
-            Report::KeyHeld(slice) => self.placement.on_key_held(id, slice),
-            Report::KeyLost(slice) => {
-                self.placement.on_key_lost(id, slice);
-                self.assignments.remove(id, |run| run.slice == slice);
-                self.on_idle(id);
+            Report::KeyHeld(key) => {
+                if let Some(placement) = self.key_sets.placements.get_mut(&key.srs) {
+                    placement.on_key_held(id, key.slice);
+                }
             }
+            Report::KeyLost(key) => self.on_key_lost(id, key),
+            Report::Ability(set, ability) => self.on_ability(id, set, &ability),
             Report::Draining => self.drain(id),
             Report::Problems(problems) => self.workers[id].set_problems(&problems),
         }
@@ -34,44 +37,98 @@ impl Scheduler {
         }
     }
 
-    /// Replaces all that the leader has recorded about a worker's runs and keys with what its inventory says.
-    fn on_inventory(&mut self, id: WorkerId, inventory: &Inventory) {
-        if self.workers[id].boot.is_none() {
+    /// Charges what a worker has written to the batch that its task was for, unless that has ended. A report that is
+    /// about no task counts against the most urgent batch that the worker serves.
+    pub(super) fn count_bytes(&mut self, id: WorkerId, report: &Report, bytes: u64) {
+        let job = if let Report::Done(done) = report {
+            self.find_run(id, done).map(|run| run.id.job)
+        } else {
+            let served = self.queues.proving().find(|batch| batch.slices_served.contains_key(&id));
+            served.or(self.queues.proving().next()).map(|batch| batch.job)
+        };
+        if let Some(job) = job {
+            self.with_batch(job, |batch| *batch.bytes_sent.entry(id).or_default() += bytes);
+        }
+    }
+
+    fn on_key_lost(&mut self, id: WorkerId, key: KeyId) {
+        let Some(placement) = self.key_sets.placements.get_mut(&key.srs) else { return };
+        placement.on_key_lost(id, key.slice);
+        let jobs = self.jobs_with(|set| self.key_sets[set].keys.srs == key.srs);
+        self.on_abandoned(id, |run| run.slice == key.slice && jobs.contains(&run.job));
+        self.on_idle(id);
+    }
+
+    fn on_ability(&mut self, id: WorkerId, set: KeySetId, ability: &Ability) {
+        if self.workers[id].is_starting() && self.startup < Startup::Complete {
             self.last_newcomer_at = self.now;
         }
-        self.assignments.remove(id, |_| true);
+        self.workers[id].set_ability(set, ability);
+        self.workers.has_changed = true;
+        if matches!(ability, Ability::Unable(_)) {
+            let jobs = self.jobs_with(|used| used == set);
+            self.on_abandoned(id, |run| jobs.contains(&run.job));
+            self.on_idle(id);
+        }
+        self.tick_soon();
+    }
+
+    /// The batches whose keys pass a test.
+    fn jobs_with(&self, is_meant: impl Fn(KeySetId) -> bool) -> Vec<JobId> {
+        self.queues.live_jobs().filter(|&job| self.queues.set_of(job).is_some_and(&is_meant)).collect()
+    }
+
+    /// Replaces all that the leader has recorded about a worker's runs and keys with what its inventory says.
+    fn on_inventory(&mut self, id: WorkerId, inventory: &Inventory) {
+        let is_first_inventory = self.workers[id].boot.is_none();
+        if is_first_inventory {
+            self.last_newcomer_at = self.now;
+        }
+        self.on_abandoned(id, |_| true);
         self.workers.on_inventory(id, inventory, self.now);
         // An inventory is no older than the term. Later in a term, it may have been held up by a partition and have
         // outlived its sender.
         if self.now > self.began_at + self.config.tuning.down_after {
             self.workers.require_answer(id, self.now, &mut self.out);
         }
-        self.placement.on_inventory(id, inventory);
-        self.out.send(&self.workers[id], Order::Queue(self.queue_sent.clone()));
-        if self.workers[id].quarantined_until.is_some() {
+        for placement in self.key_sets.placements.values_mut() {
+            let held = inventory.keys.iter().find(|keys| keys.srs == placement.srs);
+            placement.on_inventory(id, held.unwrap_or(&HeldKeys::default()));
+        }
+        // Only an earlier leader can have had an upload that this one has never heard of.
+        for &(job, set) in inventory.early_batches.iter().filter(|_| is_first_inventory) {
+            if self.queues.set_of(job).is_none() && self.is_in_service(set) {
+                self.leftovers.keep(job, set, self.now);
+            }
+        }
+        self.send_batches();
+        self.out.send(&self.workers[id], Order::Batches(self.batches_sent.clone()));
+        if self.expected_sent.is_some() {
+            self.out.send(&self.workers[id], Order::Expect(self.expected_sent));
+        }
+        if self.workers[id].quarantine.is_some() {
             return self.out.send(&self.workers[id], Order::Reset);
         }
-        let known_tasks = self.config.tasks.select(|_| true);
         for &(run, done) in &inventory.runs {
-            if !self.queue_sent.contains(&run.job) {
-                continue;
+            if self.leftovers.jobs().any(|job| job == run.job) {
+                self.assignments.adopt(id, run, done);
             }
+            let Some(set) = self.queues.set_of(run.job).filter(|_| self.batches_sent.contains(&run.job)) else {
+                continue;
+            };
+            let has_key = self.key_sets.placement_of(set).held_by(id).contains(&run.slice);
             // A worker in doubt may have missed the order to discard a disputed slice.
-            let is_disputed = |blame: &Blame| blame.doubts(id) > 0 && blame.is_disputed(run.slice);
-            if self.queue.batch(run.job).is_some_and(|batch| is_disputed(&batch.blame)) {
+            let is_disputed = |batch: &ProvingBatch| batch.doubts_of(id) > 0 && batch.disputed.contains(&run.slice);
+            if self.queues.batch(run.job).is_some_and(is_disputed) {
                 self.out.send(&self.workers[id], Order::Discard(run));
-            } else if self.placement.held_by(id).contains(&run.slice) {
-                self.assignments.adopt(id, run, done & known_tasks);
+            } else if has_key && run.slice < self.key_sets[set].slices {
+                self.assignments.adopt(id, run, done);
             }
         }
     }
 
     fn on_done(&mut self, id: WorkerId, done: Done) {
-        let table = self.config.tasks.clone();
-        let Some(task) = table.get(done.task).filter(|task| task.reply_bytes == done.reply.len()) else {
-            return self.convict(self.workers.author(id), "it sent a reply of the wrong size".into());
-        };
-        let Some(run) = self.find_run(id, task, done.tag) else {
+        let Some(run) = self.find_run(id, &done) else {
             // The task was for a batch that has ended since, or for challenges that have changed.
             let worker = &mut self.workers[id];
             let is_repeat = worker.last_stale_report.replace((done.tag, done.task)) == Some((done.tag, done.task));
@@ -80,12 +137,21 @@ impl Scheduler {
             }
             return;
         };
+        let batch = self.queues.batch(run.id.job).expect("a report is matched only to a batch that is being proven");
+        let (srs, table) = (batch.srs, batch.table.clone());
+        let task = &table[done.task];
+        if task.reply_bytes != done.reply.len() {
+            return self.convict(self.workers.author(id), "it sent a reply of the wrong size".into());
+        }
         self.with_batch(run.id.job, |batch| batch.on_witness_built(run.id.slice));
         let is_news = !run.done.contains(done.task);
         if is_news && done.busy_us > 0 {
             self.learn_from_report(id, run, &done);
         }
-        self.assignments.complete(id, run.id, done.task.into(), task.needs | done.task);
+        if let Some(run) = self.assignments.find(id, run.id) {
+            run.wanted -= done.task;
+            run.done |= task.needs | done.task;
+        }
         // The timer of the worker's task restarts only for a task that is newly done or still wanted, so a worker
         // cannot look busy by repeating an old report.
         if is_news || run.wanted.contains(done.task) {
@@ -93,7 +159,7 @@ impl Scheduler {
             self.predict_running_task(id);
         }
         if task.reply_bytes > 0 {
-            for &holder in &self.placement.holders()[run.id.slice as usize] {
+            for &holder in &self.key_sets.placements[&srs].holders[run.id.slice as usize] {
                 self.assignments.take(holder, run.id, done.task.into());
             }
             let (author, name, now) = (self.workers.author(id), self.workers[id].name.clone(), self.now);
@@ -103,17 +169,20 @@ impl Scheduler {
 
     /// Learns the worker's pace and the task's cost from a report, and adds the work to the batch's statistics.
     fn learn_from_report(&mut self, id: WorkerId, run: Run, done: &Done) {
+        let Some(batch) = self.queues.batch(run.id.job) else { return };
         let (tuning, slice) = (&self.config.tuning, run.id.slice);
-        let cost = self.costs.of(slice, done.task.into());
+        let costs = self.key_sets.costs_in_use_mut(batch.set);
+        let cost = costs.after(slice, done.task.into(), run.done);
         let seconds = done.busy_us as f32 / 1e6;
-        let was_unmeasured = self.workers.typical_pace().is_none();
-        let time_ratio = self.workers.observe(id, cost, seconds, tuning);
-        self.costs.learn(done.task, time_ratio, tuning.cost_learning_rate);
+        let was_unmeasured = self.workers.typical_pace(batch.srs).is_none();
+        let time_ratio = self.workers.observe(id, batch.srs, cost, seconds, tuning);
+        costs.learn(slice, done.task, time_ratio, tuning.cost_learning_rate);
         if was_unmeasured {
             self.tick_soon();
         }
         self.workers[id].usage = done.usage.unwrap_or(self.workers[id].usage);
-        self.with_batch(run.id.job, |batch| batch.record_work(slice, done));
+        let seconds_unpaused = seconds * (TIME_RATIO_MAX / time_ratio).min(1.0);
+        self.with_batch(run.id.job, |batch| batch.record_work(slice, done, cost, seconds_unpaused));
     }
 
     fn on_refused(&mut self, id: WorkerId, tag: Tag) {
@@ -125,14 +194,28 @@ impl Scheduler {
         self.tick_soon();
     }
 
+    fn on_crashed(&mut self, id: WorkerId, crashed: RunId) {
+        // The worker has dropped these runs and their inputs, even if this leader has not started on that batch yet.
+        let is_dropped = |run: &&Run| run.id == crashed || (run.id.job == crashed.job && run.done.is_empty());
+        let dropped: Vec<_> = self.assignments.of(id).iter().filter(is_dropped).map(|run| run.id).collect();
+        self.assignments.remove(id, |run| dropped.contains(&run));
+        if dropped.contains(&crashed) {
+            let (author, now) = (self.workers.author(id), self.now);
+            self.with_batch(crashed.job, |batch| batch.on_crash(crashed.slice, author, now));
+        }
+        self.on_idle(id);
+        self.tick_soon();
+    }
+
     /// Handles a report which shows that the worker is not running the task that the leader predicted. If a round is
     /// waiting for that very task, its timer keeps running, so that a worker cannot escape the hard limit by saying
     /// that it is idle.
     fn on_idle(&mut self, id: WorkerId) {
-        let is_awaited = self.queue.proving().next().is_some_and(|batch| {
-            let is_due = |run: &Run| run.id.job == batch.job && !(run.wanted & batch.due()).is_empty();
-            self.assignments.of(id).iter().any(is_due)
-        });
+        let wanted =
+            |batch: &ProvingBatch| TaskSet::from_iter(self.assignments.of_job(id, batch.job).map(|run| run.wanted));
+        // The worker may have no memory for any batch but the most urgent that wants something of it.
+        let most_urgent = self.queues.proving().find(|batch| !wanted(batch).is_empty());
+        let is_awaited = most_urgent.is_some_and(|batch| !(wanted(batch) & batch.due()).is_empty());
         let running = self.workers[id].running.map(|running| (running.run, running.task));
         if !is_awaited || running != self.next_task(id) {
             self.workers[id].running = None;
@@ -142,27 +225,12 @@ impl Scheduler {
         }
     }
 
-    /// Records a death against each slice whose witness this worker may have been building when it died or hung.
-    pub(super) fn suspect_inputs_of_failed_worker(&mut self, id: WorkerId) {
-        let unbuilt = self.assignments.of(id).iter().filter(|run| !run.done.contains(TaskId::WITNESS));
-        let is_new = |run: &&Run| self.queue.batch(run.id.job).is_some_and(|batch| !batch.has_witness(run.id.slice));
-        // Its last reports may have been lost, so it may have been on any input that no other worker has survived.
-        let (new, survived): (Vec<&Run>, Vec<&Run>) = unbuilt.partition(is_new);
-        // A faulty worker may have claimed to survive an input, so the next few that this one had to build count too.
-        let next = survived.into_iter().filter(|run| !run.wanted.is_empty()).take(self.workers[id].cores as usize + 1);
-        let suspects: Vec<_> = new.into_iter().chain(next).map(|run| run.id).collect();
-        let (author, now) = (self.workers.author(id), self.now);
-        for run in suspects {
-            self.with_batch(run.job, |batch| batch.on_death(run.slice, author, now));
-        }
-    }
-
     /// The worker's run that a report is about, unless the report is stale.
-    fn find_run(&self, id: WorkerId, task: &Task, tag: Tag) -> Option<Run> {
-        let is_meant = |run: &&Run| {
-            let batch = self.queue.batch(run.id.job);
-            batch.is_some_and(|batch| batch.slices[run.id.slice as usize].tag(task) == Some(tag))
-        };
-        self.assignments.of(id).iter().find(is_meant).copied()
+    fn find_run(&self, id: WorkerId, done: &Done) -> Option<Run> {
+        self.queues.proving().find_map(|batch| {
+            let task = batch.table.get(done.task)?;
+            let mut runs = self.assignments.of_job(id, batch.job);
+            runs.find(|run| batch.slices[run.id.slice as usize].tag(task) == Some(done.tag)).copied()
+        })
     }
 }

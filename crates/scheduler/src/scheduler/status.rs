@@ -1,14 +1,16 @@
-//! What the cluster looks like from outside.
+//! What the fleet and its queues look like from outside.
 
-use std::collections::BTreeSet;
+use std::collections::BTreeMap;
 use std::time::Duration;
 
-use tutti_api::{BatchView, SliceView, Snapshot, Summary, Usage, WorkerState, WorkerView};
-use tutti_protocol::SliceId;
+use tutti_api::{BatchView, FetchProgress, SliceView, Snapshot, Summary, Usage, WorkerState, WorkerView};
+use tutti_protocol::{Ability, KeySetId, SliceId, SrsId};
 
+use super::capacity::Estimate;
 use super::{Scheduler, Startup};
+use crate::queue::Queue;
 use crate::rounds::{ProvingBatch, SliceState, milliseconds};
-use crate::workers::{Health, Worker, WorkerId};
+use crate::workers::{Health, Offence, Worker, WorkerId};
 
 /// The most workers that one problem names.
 const NAMES_MAX: usize = 10;
@@ -23,83 +25,203 @@ impl Scheduler {
         self.workers.named(name).is_some_and(|id| self.workers[id].link.is_some())
     }
 
-    /// The cluster in a few numbers.
-    pub fn summary(&self) -> Summary {
-        let alive = self.workers.ids().filter(|&id| self.workers[id].is_alive());
+    /// The fleet in a few numbers, as the clients of one queue see it. `None` if there is no such queue.
+    pub fn summary(&self, queue: &str) -> Option<Summary> {
+        let queue = self.queues.named(queue)?;
+        let set = queue.current_set();
+        let srs = self.key_sets[set].keys.srs;
         let mut summary = Summary {
-            alive: self.workers.alive(),
-            needed: self.workers_needed(),
-            for_cadence: self.workers_for_cadence(),
+            alive: self.workers.able(set),
+            needed: self.workers_needed(queue),
+            for_cadence: self.workers_for_cadence(queue),
             expected: self.config.workers_expected,
-            quarantined: self.workers.iter().filter(|worker| worker.quarantined_until.is_some()).count() as u32,
+            quarantined: self.workers.iter().filter(|worker| worker.quarantine.is_some()).count() as u32,
             ready: false,
-            keys_missing: alive.map(|id| self.placement.keys_missing(id)).sum(),
-            slices_unserved: self.slices_unserved(),
-            slices_without_stand_in: self.slices_with_copies(1),
-            backlog: self.queue.saved() as u32,
-            msm_ms: self.workers.typical_pace().map(|seconds| seconds * 1e3),
-            problems: Vec::new(),
+            keys_missing: self.workers.live_ids().map(|id| self.key_sets.placements[&srs].keys_missing(id)).sum(),
+            slices_unserved: self.slices_with_copies(set, 0),
+            slices_without_stand_in: self.slices_with_copies(set, 1),
+            backlog: queue.backlog() as u32,
+            msm_ms: self.workers.typical_pace(srs).map(|seconds| seconds * 1e3),
+            problems: [self.queue_problems(queue), self.fleet_problems()].concat(),
         };
-        let has_keys = self.startup == Startup::Complete && summary.keys_missing == 0 && summary.slices_unserved == 0;
-        summary.ready = summary.alive >= summary.expected && has_keys && !self.placement.has_changed;
-        summary.problems = self.problems(&summary);
-        summary
+        let has_keys = self.is_placed(srs) && summary.keys_missing == 0 && summary.slices_unserved == 0;
+        summary.ready = summary.alive >= summary.expected && has_keys;
+        Some(summary)
     }
 
-    /// The cluster in full.
-    pub fn snapshot(&self, now: Duration) -> Snapshot {
-        let workers = self.workers.ids().zip(self.placement.home_slices());
+    /// Every queue, the oldest first.
+    pub fn queues(&self) -> Vec<tutti_api::Queue> {
+        self.queues.iter().map(|queue| self.queue_view(queue)).collect()
+    }
+
+    /// The cluster in full, or with `only`, all but the other queues. The summary is that of the oldest queue shown.
+    pub fn snapshot(&self, now: Duration, only: Option<&str>) -> Snapshot {
+        let is_shown = |queue: &str| only.is_none_or(|name| name == queue);
+        let shown = self.queues.iter().filter(|queue| is_shown(queue.name()));
+        let oldest = shown.clone().next();
+        let srs = oldest.map(|queue| self.key_sets[queue.current_set()].keys.srs);
+        let homes =
+            srs.map_or(vec![Vec::new(); self.workers.len()], |srs| self.key_sets.placements[&srs].home_slices());
+        let mut workers = Vec::from_iter(self.workers.ids().zip(homes).map(|(id, homes)| self.worker_view(id, homes)));
+        for worker in &mut workers {
+            worker.queue.take_if(|queue| !is_shown(queue));
+        }
+        let batches = self.queues.proving().map(|batch| self.batch_view(batch, now));
         Snapshot {
-            summary: self.summary(),
-            workers: workers.map(|(id, slices)| self.worker_view(id, slices)).collect(),
-            batches: self.queue.proving().map(|batch| self.batch_view(batch, now)).collect(),
+            summary: oldest.and_then(|queue| self.summary(queue.name())).unwrap_or_default(),
+            queues: shown.map(|queue| self.queue_view(queue)).collect(),
+            workers,
+            batches: batches.filter(|batch| is_shown(&batch.queue)).collect(),
         }
     }
 
-    fn problems(&self, summary: &Summary) -> Vec<String> {
+    /// How far the workers have got with the set of keys that a queue has in service beside its current one.
+    pub fn fetch_progress(&self, queue: &str) -> Option<FetchProgress> {
+        let queue = self.queues.named(queue)?;
+        let index = queue.record.sets.alternate?.id();
+        let (name, set) = (queue.record.sets[index].name.clone(), queue.set_id(index));
+        let srs = self.key_sets[set].keys.srs;
+        let is_ready =
+            |&id: &WorkerId| self.workers[id].is_able(set) && self.key_sets.placements[&srs].keys_missing(id) == 0;
+        let workers_ready = self.workers.live_ids().filter(is_ready).count() as u32;
+        let workers_wanted = self.workers.alive().max(self.workers_needed(queue));
+        let slices_missing = self.key_sets.costs(set).map(|_| self.slices_with_copies(set, 0));
+        let ready = self.is_placed(srs) && slices_missing == Some(0) && workers_ready >= workers_wanted;
+        let problems = self.key_problems(set, &name);
+        Some(FetchProgress { name, ready, workers_ready, workers_wanted, slices_missing, problems })
+    }
+
+    /// Whether some batch waits that the live workers are enough to prove.
+    pub fn could_make_progress(&self) -> bool {
+        self.queues
+            .iter()
+            .any(|queue| queue.backlog() > 0 && self.able_workers(queue) >= self.workers_needed(queue).max(1))
+    }
+
+    fn queue_view(&self, queue: &Queue) -> tutti_api::Queue {
+        let (settings, set) = (&queue.settings, queue.current_set());
+        let demand = self.measured_demand(queue, Estimate::Enough);
+        let workers_reserved = demand.map(|demand| demand.worker_time / settings.cadence.as_secs_f32());
+        let is_serving = |&id: &WorkerId| self.queue_served_by(id).is_some_and(|served| served.name() == queue.name());
+        tutti_api::Queue {
+            name: queue.name().to_string(),
+            keys: queue.record.sets[queue.record.sets.current].name.clone(),
+            cadence_s: settings.cadence.as_secs() as u32,
+            deadline_s: settings.deadline.map(|deadline| deadline.as_secs() as u32),
+            backlog_max: settings.backlog_max,
+            keep_outcomes: settings.keep_outcomes,
+            admitting: self.admission(queue.name(), set).is_ok(),
+            backlog: queue.backlog() as u64,
+            open: queue.open() as u32,
+            last_accepted: queue.last_accepted(),
+            last_published: queue.last_published,
+            oldest_wait_ms: queue.oldest_wait(self.now).as_millis() as u64,
+            late: queue.is_late(self.now),
+            deadlines_missed: queue.deadlines_missed,
+            workers_reserved,
+            workers_busy: self.workers.live_ids().filter(is_serving).count() as u32,
+            core_seconds: queue.proving().fold(queue.core_time, |sum, batch| sum + batch.core_time).as_secs_f64(),
+            problems: self.queue_problems(queue),
+        }
+    }
+
+    /// What is wrong with one queue. It says nothing of any other, since its clients may read it.
+    fn queue_problems(&self, queue: &Queue) -> Vec<String> {
         let mut problems = Vec::new();
-        problems.extend(self.admission().err().map(|refused| format!("batches are refused: {}", refused.why)));
-        let mut name = |what: &str, is_meant: &dyn Fn(WorkerId, &Worker) -> bool| {
-            let meant = self.workers.ids().filter(|&id| is_meant(id, &self.workers[id]));
-            let names: Vec<&str> = meant.map(|id| &*self.workers[id].name).collect();
-            let (named, others) = names.split_at(names.len().min(NAMES_MAX));
-            let more = if others.is_empty() { String::new() } else { format!(" and {} more", others.len()) };
-            problems.extend((!names.is_empty()).then(|| format!("{}{more}: {what}", named.join(", "))));
-        };
-        if summary.alive < summary.expected {
-            name("not connected; restart or replace", &|_, worker| worker.link.is_none());
+        if let Err(refused) = self.admission(queue.name(), queue.current_set()) {
+            problems.push(format!("batches are refused: {}", refused.why));
         }
-        name("connected but not answering; check the machine and its network", &|_, worker| {
-            worker.health == Health::Down
-        });
-        name("hung in a task, though still answering; restart the worker", &|_, worker| worker.health == Health::Hung);
-        name("in quarantine for a wrong reply; check the machine's memory and restart the worker", &|_, worker| {
-            worker.quarantined_until.is_some()
-        });
-        name("less than a third of the usual speed; check what else runs there", &|id, worker| {
-            worker.is_alive() && self.slowness(id) > SLOWNESS_NAMED
-        });
-        let connected = self.workers.iter().filter(|worker| worker.link.is_some());
-        for problem in BTreeSet::from_iter(connected.flat_map(|worker| &worker.problems)).into_iter().take(REPORTED_MAX)
-        {
-            name(problem, &|_, worker| worker.link.is_some() && worker.problems.contains(problem));
+        if queue.is_late(self.now) {
+            let (id, seconds) = (queue.last_published + 1, queue.oldest_wait(self.now).as_secs());
+            problems.push(format!("batch {id} has waited {seconds} s: the dashboard shows which slices hold it up"));
         }
-        if let Some(needed) = summary.for_cadence.filter(|&needed| needed > summary.expected) {
-            let seconds = self.config.cadence.as_secs();
-            problems.push(format!("a batch every {seconds} s takes {needed} workers like these; start more workers"));
+        for index in queue.record.sets.in_service() {
+            problems.extend(self.key_problems(queue.set_id(index), &queue.record.sets[index].name));
+        }
+        if let Some(needed) = self.workers_for_cadence(queue).filter(|&needed| needed > self.config.workers_expected) {
+            let seconds = queue.settings.cadence.as_secs();
+            let is_oldest = self.queues.iter().all(|other| other.record.rank >= queue.record.rank);
+            let beside = if is_oldest { "" } else { ", beside the older queues," };
+            problems.push(format!(
+                "a batch every {seconds} s{beside} takes {needed} workers like these; start more workers"
+            ));
         }
         problems
     }
 
+    /// Why the leader or some workers cannot fetch a set of keys, or prove with it.
+    fn key_problems(&self, set: KeySetId, name: &str) -> Vec<String> {
+        let mut reported = Vec::new();
+        for worker in self.workers.iter().filter(|worker| worker.link.is_some()) {
+            if let Some(Ability::Unable(reason)) = worker.ability(set) {
+                reported.push((format!("cannot get ready for the keys `{name}`: {reason}"), worker));
+            }
+            let of_set = worker.problems.iter().filter(|(of, _)| *of == set);
+            reported.extend(of_set.map(|(_, problem)| (problem.clone(), worker)));
+        }
+        let mut problems = name_workers(reported);
+        if self.key_sets[set].costs.is_none() {
+            problems.push(format!("the leader has not opened the keys `{name}`; if that lasts, see its log"));
+        }
+        problems
+    }
+
+    /// What is wrong with the workers.
+    fn fleet_problems(&self) -> Vec<String> {
+        let (mut problems, expected) = (Vec::new(), self.config.workers_expected);
+        // A leader knows no names from before its term, so it can only count the workers that were gone by then.
+        let unknown = expected.saturating_sub(self.workers.len() as u32);
+        if unknown > 0 {
+            problems.push(format!(
+                "{unknown} of the {expected} expected workers have not connected to this leader; \
+                 start them, or lower the coordinators' --workers"
+            ));
+        }
+        let are_some_missing = self.workers.alive() < expected;
+        let mut found = Vec::new();
+        for (id, worker) in self.workers.ids().zip(self.workers.iter()) {
+            let of_health = match worker.health {
+                Health::Gone if are_some_missing => Some("not connected; restart or replace"),
+                Health::Down => Some("connected but not answering; check the machine and its network"),
+                Health::Hung => Some("hung in a task, though still answering; restart the worker"),
+                _ if worker.is_alive() && self.slowness(id) > SLOWNESS_NAMED => {
+                    Some("less than a third of the usual speed; check what else runs there")
+                }
+                _ => None,
+            };
+            let of_quarantine = worker.quarantine.map(|quarantine| match quarantine.offence {
+                Offence::WrongReply => {
+                    "in quarantine for a wrong reply; check the machine's memory and restart the worker"
+                }
+                Offence::Flapping => {
+                    "in quarantine for abandoning its tasks again and again; check its log and its network"
+                }
+            });
+            found.extend(of_health.into_iter().chain(of_quarantine).map(|problem| (problem.to_string(), worker)));
+        }
+        [problems, name_workers(found)].concat()
+    }
+
+    /// Whether the workers have been told all the keys of this SRS that they should fetch.
+    fn is_placed(&self, srs: SrsId) -> bool {
+        self.startup == Startup::Complete && !self.key_sets.placements[&srs].has_changed
+    }
+
+    fn queue_served_by(&self, id: WorkerId) -> Option<&Queue> {
+        self.queues.of(self.next_task(id)?.0.job)
+    }
+
+    /// A worker's time for a task over a typical worker's, with the SRS where that is least.
     fn slowness(&self, id: WorkerId) -> f32 {
-        self.workers.pace(id).usual / self.workers.task_time().as_secs_f32()
+        let with = |&srs: &SrsId| self.workers.pace(id, srs).usual / self.workers.task_time(srs).as_secs_f32();
+        self.workers[id].paces.keys().map(with).reduce(f32::min).unwrap_or(1.0)
     }
 
     fn worker_view(&self, id: WorkerId, slices: Vec<SliceId>) -> WorkerView {
         let worker = &self.workers[id];
         let state = match worker.health {
             Health::Gone => WorkerState::Gone,
-            _ if worker.quarantined_until.is_some() => WorkerState::Quarantined,
+            _ if worker.quarantine.is_some() => WorkerState::Quarantined,
             Health::Suspected | Health::Down => WorkerState::Silent,
             Health::Hung => WorkerState::Hung,
             Health::Responsive if worker.is_draining => WorkerState::Draining,
@@ -113,17 +235,19 @@ impl Scheduler {
             release: worker.release.clone(),
             cores: worker.cores,
             state,
+            queue: self.queue_served_by(id).map(|queue| queue.name().clone()),
             slices,
-            keys: self.placement.held_by(id).len() as u32,
-            keys_missing: self.placement.keys_missing(id),
+            keys: self.key_sets.placements.values().map(|placement| placement.held_by(id).len() as u32).sum(),
+            keys_missing: self.key_sets.placements.values().map(|placement| placement.keys_missing(id)).sum(),
             slowness: self.slowness(id),
             usage: Usage { cpu_ms: worker.usage.cpu_ms, memory_peak_mib: worker.usage.memory_peak_mib },
         }
     }
 
     fn batch_view(&self, batch: &ProvingBatch, now: Duration) -> BatchView {
-        let (table, due) = (&self.config.tasks, batch.due());
+        let (table, due) = (&batch.table, batch.due());
         let slice_view = |slice: &SliceState| SliceView {
+            has_input: slice.input.is_some(),
             rounds_done: slice.missing.iter().map(|task| table[task].round).fold(table.rounds().len(), usize::min)
                 as u8,
             replies: (table.replies() - slice.missing).iter().count() as u8,
@@ -132,12 +256,34 @@ impl Scheduler {
         };
         let mut slices: Vec<_> = batch.slices.iter().map(slice_view).collect();
         for id in self.workers.ids() {
-            let runs = self.assignments.of(id).iter();
-            for run in runs.filter(|run| run.id.job == batch.job && !(run.wanted & due).is_empty()) {
+            for run in self.assignments.of_job(id, batch.job).filter(|run| !(run.wanted & due).is_empty()) {
                 slices[run.id.slice as usize].workers.push(id.0);
             }
         }
         let elapsed_ms = milliseconds(now.saturating_sub(batch.started_at));
-        BatchView { job: batch.job, id: batch.id, round: batch.round_name().into(), elapsed_ms, slices }
+        let queue = self.queues.of(batch.job).map(|queue| queue.name().clone()).unwrap_or_default();
+        BatchView {
+            queue,
+            job: batch.job,
+            id: batch.id,
+            open: batch.is_open,
+            round: batch.round_name().into(),
+            elapsed_ms,
+            slices,
+        }
     }
+}
+
+/// Each different problem once, after the names of the workers that have it.
+fn name_workers(found: Vec<(String, &Worker)>) -> Vec<String> {
+    let mut by_problem = BTreeMap::<String, Vec<&str>>::new();
+    for (problem, worker) in found {
+        by_problem.entry(problem).or_default().push(&worker.name);
+    }
+    let describe = |(problem, names): (String, Vec<&str>)| {
+        let (named, others) = names.split_at(names.len().min(NAMES_MAX));
+        let more = if others.is_empty() { String::new() } else { format!(" and {} more", others.len()) };
+        format!("{}{more}: {problem}", named.join(", "))
+    };
+    by_problem.into_iter().take(REPORTED_MAX).map(describe).collect()
 }

@@ -14,7 +14,10 @@ use crate::{Note, Tuning};
 
 /// The most probes that one worker gets during one proof. Their answers take a fifth of one slice's byte budget.
 const PROBES_MAX: u32 = 28;
+/// The most of those that are used before the seal, however long an upload stays open.
+const PROBES_WHILE_FILLING_MAX: u32 = PROBES_MAX / 2;
 /// The gap between probes doubles after this many, so that [`PROBES_MAX`] of them last for a quarter of an hour.
+/// Before the seal it doubles after each, since no round waits for a worker then, and an upload may stay open for hours.
 const PROBES_PER_DOUBLING: u32 = 4;
 
 /// The shortest timeout for a probe, however short tasks are: the worker's network thread can wait this long for a
@@ -25,29 +28,39 @@ const HUNG_AFTER_MIN: Duration = Duration::from_secs(5);
 /// After this long without an answer the connection is closed, which frees what is queued on it.
 const HANG_UP_AFTER: Duration = Duration::from_secs(60);
 
+/// What the fleet is doing. Probes count against the byte budget unless it is idle.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum Activity {
+    Idle,
+    /// It has only open batches.
+    Filling,
+    Proving,
+}
+
+/// How long work takes at present. Timeouts follow it, so that they suit slices of any size.
+#[derive(Clone, Copy, Debug, Default)]
+pub(crate) struct TimeScale {
+    /// A typical worker's time for a task of cost 1, in the most urgent batch.
+    pub task: Duration,
+    /// Its time for a whole slice, in the batch with the largest. The leader may be wrong about which batch a worker is
+    /// on, so the hard limit must allow for any.
+    pub slice: Duration,
+}
+
 /// When a worker was last heard from, and what it has been asked since.
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Copy, Debug, Default)]
 pub(crate) struct Contact {
     pub heard_at: Duration,
     /// The probe that it has not answered: its number, and when it was sent.
     probe: Option<(u8, Duration)>,
     /// Probes sent during the present proof.
-    probes: u32,
+    pub(super) probes: u32,
 }
 
 impl Contact {
     pub fn new(now: Duration) -> Contact {
         Contact { heard_at: now, probe: None, probes: 0 }
     }
-}
-
-/// What [`Workers::detect_failures`] has found that the rest of the scheduler must act on.
-#[derive(Debug, Default)]
-pub(crate) struct Findings {
-    /// The workers whose tasks have just passed the hard limit.
-    pub hung: Vec<WorkerId>,
-    /// The workers that have been silent for so long that their connections should be closed.
-    pub to_disconnect: Vec<WorkerId>,
 }
 
 /// How long answers to probes take, estimated as TCP does for its retransmission timer (RFC 6298).
@@ -112,53 +125,51 @@ impl Workers {
     }
 
     /// Probes the workers that are overdue, and judges those that have not answered or have passed the hard limit.
-    /// `slice_cost` is the cost of a whole slice.
+    /// Returns those that have been silent for so long that their connections should be closed.
     pub fn detect_failures(
         &mut self,
         now: Duration,
-        is_proving: bool,
-        slice_cost: f32,
+        activity: Activity,
         tuning: &Tuning,
         out: &mut Outbox,
-    ) -> Findings {
+    ) -> Vec<WorkerId> {
         let probe_timeout = self.probe_timeout(tuning);
-        let hard_limit = self.task_time().mul_f32(slice_cost * tuning.hung_after_slices).max(HUNG_AFTER_MIN);
-        let mut found = Findings::default();
+        let hard_limit = self.time_scale.slice.mul_f32(tuning.hung_after_slices).max(HUNG_AFTER_MIN);
+        // A wrong suspicion repeats a worker's work, which is worth the risk only while a sealed batch waits for it.
+        let is_urgent = activity == Activity::Proving;
+        let mut to_disconnect = Vec::new();
         for id in self.ids() {
             let worker = &self[id];
-            if worker.health == Health::Gone {
+            // A probe would only queue behind the inputs that are on their way.
+            if worker.health == Health::Gone || now < worker.inputs_sent_by {
                 continue;
             }
             let waited = worker.contact.probe.map(|(_, sent_at)| now.saturating_sub(sent_at));
             // A worker counts as hung only once it has been heard from after the limit, since it may not be running the
             // predicted task at all. Until then it is probed.
-            let is_past_limit = |time| worker.running.is_some_and(|running| time > running.since + hard_limit);
+            // The limit follows the fleet's pace, and a small rise in it must not clear a worker that has hung.
+            let limit = if worker.health == Health::Hung { HUNG_AFTER_MIN } else { hard_limit };
+            let is_past_limit = |time| worker.running.is_some_and(|running| time > running.since + limit);
             let has_hung = is_past_limit(worker.contact.heard_at);
             let is_unheard_since_limit = is_past_limit(now) && !has_hung;
             match waited {
-                Some(waited) if waited > HANG_UP_AFTER => found.to_disconnect.push(id),
+                Some(waited) if waited > HANG_UP_AFTER => to_disconnect.push(id),
                 Some(waited) if waited > tuning.down_after.max(probe_timeout * 2) => {
                     self.set_health(id, Health::Down, out)
                 }
-                Some(waited) if waited > probe_timeout && worker.health == Health::Responsive => {
+                Some(waited) if is_urgent && waited > probe_timeout && worker.health == Health::Responsive => {
                     self.set_health(id, Health::Suspected, out);
                 }
                 Some(_) => {}
                 None => {
-                    found.hung.extend((has_hung && worker.health != Health::Hung).then_some(id));
                     self.set_health(id, if has_hung { Health::Hung } else { Health::Responsive }, out);
-                    if is_unheard_since_limit || self.needs_probe(id, now, is_proving, tuning) {
-                        self.probe(id, now, is_proving, out);
+                    if is_unheard_since_limit || self.needs_probe(id, now, activity, tuning) {
+                        self.probe(id, now, activity != Activity::Idle, out);
                     }
                 }
             }
         }
-        found
-    }
-
-    /// A proof has ended, so each worker has a new budget of probes.
-    pub fn renew_probes(&mut self) {
-        self.list.iter_mut().for_each(|worker| worker.contact.probes = 0);
+        to_disconnect
     }
 
     /// Moves the start of each task and probe forward by `delay`, for which the leader itself was stalled. Reports may
@@ -174,28 +185,32 @@ impl Workers {
     /// Whether a worker's task has outlasted its forecast by more than the usual noise.
     pub fn is_overdue(&self, id: WorkerId, now: Duration, tuning: &Tuning) -> bool {
         self[id].running.is_some_and(|running| {
-            let expected = Duration::from_secs_f32(running.cost * self.pace(id).recent / running.cores);
+            let expected = Duration::from_secs_f32(running.cost * self.pace(id, running.srs).recent / running.cores);
             now > running.since + expected.mul_f32(tuning.probe_overdue_factor) + self.probe_timeout(tuning)
         })
     }
 
     /// How long the answer to a probe is waited for.
     fn probe_timeout(&self, tuning: &Tuning) -> Duration {
-        let least = self.task_time().mul_f32(tuning.probe_timeout_tasks_min).max(PROBE_TIMEOUT_MIN);
+        let least = self.time_scale.task.mul_f32(tuning.probe_timeout_tasks_min).max(PROBE_TIMEOUT_MIN);
         self.round_trips.timeout().max(least).min(tuning.down_after)
     }
 
-    fn needs_probe(&self, id: WorkerId, now: Duration, is_proving: bool, tuning: &Tuning) -> bool {
+    fn needs_probe(&self, id: WorkerId, now: Duration, activity: Activity, tuning: &Tuning) -> bool {
         let worker = &self[id];
         let quiet = now.saturating_sub(worker.contact.heard_at);
-        if !is_proving {
+        if activity == Activity::Idle {
             return quiet > tuning.probe_gap;
         }
         // Each probe about one task waits twice as long as the one before.
         let is_unexplained = worker.running.is_some_and(|running| quiet >= now.saturating_sub(running.since) / 2);
         let is_overdue = is_unexplained && self.is_overdue(id, now, tuning);
         let probes = worker.contact.probes;
-        probes < PROBES_MAX && (is_overdue || quiet > tuning.probe_gap * (1 << (probes / PROBES_PER_DOUBLING)))
+        let (probes_max, doublings) = match activity {
+            Activity::Filling => (PROBES_WHILE_FILLING_MAX, probes),
+            _ => (PROBES_MAX, probes / PROBES_PER_DOUBLING),
+        };
+        probes < probes_max && (is_overdue || quiet > tuning.probe_gap * (1 << doublings))
     }
 
     fn probe(&mut self, id: WorkerId, now: Duration, is_counted: bool, out: &mut Outbox) {

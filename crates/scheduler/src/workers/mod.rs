@@ -1,28 +1,25 @@
 //! What the leader knows of its workers, apart from any one batch: who is there, how they are, and how fast.
 
 mod detector;
+mod flapping;
 mod speed;
 mod worker;
 
-use std::collections::HashMap;
+use std::collections::{BTreeMap, HashMap};
 use std::ops::{Index, IndexMut};
 use std::sync::Arc;
 use std::time::Duration;
 
-use tutti_protocol::{Hello, Inventory, Order};
+use tutti_protocol::{Hello, Inventory, KeySetId, NamedKeys, Order, SrsId};
 
+pub(crate) use self::detector::{Activity, TimeScale};
 use self::detector::{Contact, RoundTrips};
-pub(crate) use self::speed::Pace;
-pub(crate) use self::worker::{Health, Running, Worker};
+use self::speed::{PACE_RANGE, Pace};
+use self::worker::Quarantine;
+pub(crate) use self::worker::{Health, Offence, Running, Worker};
 use crate::event::Outbox;
 use crate::{LinkId, Note, Tuning};
 
-/// The seconds that a task of cost 1 is assumed to take until any worker has reported one. It errs on the long
-/// side, so that nobody is called late or hung on a guess.
-const PACE_UNKNOWN: f32 = 1.0;
-/// A worker's reports cannot put its pace outside this range, in seconds for a task of cost 1, so that no forecast
-/// overflows or divides by zero.
-const PACE_RANGE: (f32, f32) = (1e-6, 1e4);
 /// A quarantine is at most 32 times as long as the first, so that a machine that was mended comes back by itself.
 const QUARANTINE_DOUBLINGS_MAX: u32 = 5;
 /// The most cores that a worker's inventory is believed to have, so that one worker cannot be given the whole fleet's
@@ -52,8 +49,10 @@ pub(crate) struct Workers {
     by_name: HashMap<Arc<str>, WorkerId>,
     by_link: HashMap<LinkId, WorkerId>,
     round_trips: RoundTrips,
-    /// The median of the usual paces.
-    typical_pace: Option<f32>,
+    /// By SRS: the median of the usual paces.
+    typical_paces: BTreeMap<SrsId, f32>,
+    /// What the failure detector goes by. The scheduler keeps it up to date.
+    pub time_scale: TimeScale,
     /// Whether any worker's state has changed since this was last cleared.
     pub has_changed: bool,
 }
@@ -79,8 +78,36 @@ impl Workers {
         self.by_link.get(&link).copied()
     }
 
+    pub fn live(&self) -> impl Iterator<Item = &Worker> + Clone {
+        self.iter().filter(|worker| worker.is_alive())
+    }
+
+    pub fn live_ids(&self) -> impl Iterator<Item = WorkerId> {
+        self.ids().filter(|&id| self[id].is_alive())
+    }
+
     pub fn alive(&self) -> u32 {
-        self.iter().filter(|worker| worker.is_alive()).count() as u32
+        self.live().count() as u32
+    }
+
+    /// How many live workers can prove with a set of keys.
+    pub fn able(&self, set: KeySetId) -> u32 {
+        self.live().filter(|worker| worker.is_able(set)).count() as u32
+    }
+
+    /// Whether a connected worker has yet to say if it can prove with a set of keys.
+    pub fn is_any_opening(&self, set: KeySetId) -> bool {
+        self.iter().any(|worker| worker.link.is_some() && worker.ability(set).is_none())
+    }
+
+    /// Tells the workers which sets of keys are in service, and forgets what was known of any other.
+    pub fn follow_key_sets(&mut self, sets: &[NamedKeys], out: &mut Outbox) {
+        for worker in &mut self.list {
+            worker.follow_key_sets(sets);
+            out.send(worker, Order::KeySets(sets.to_vec()));
+        }
+        self.typical_paces.retain(|&srs, _| sets.iter().any(|keys| keys.srs == srs));
+        self.has_changed = true;
     }
 
     pub fn author(&self, id: WorkerId) -> Author {
@@ -117,8 +144,8 @@ impl Workers {
     pub fn on_inventory(&mut self, id: WorkerId, inventory: &Inventory, now: Duration) {
         let worker = &mut self[id];
         if worker.boot.replace(inventory.boot) != Some(inventory.boot) {
-            // The worker has restarted. That is how an operator would mend it, so it ends a quarantine.
-            worker.quarantined_until = None;
+            // The worker has restarted.
+            worker.quarantine.take_if(|quarantine| quarantine.offence == Offence::WrongReply);
             worker.is_draining = false;
             worker.incarnation += 1;
         }
@@ -128,9 +155,14 @@ impl Workers {
         worker.problems.clear();
         worker.is_draining |= inventory.is_draining;
         worker.cores = inventory.cores.clamp(1, CORES_MAX);
-        worker.runs_max = inventory.runs_max.max(1);
-        let told = inventory.pace_us.map(|us| Pace::steady((us as f32 / 1e6).max(PACE_RANGE.0)));
-        worker.pace = worker.pace.or(told);
+        worker.disk_bytes = inventory.disk_bytes;
+        worker.point_ns = inventory.point_ns.max(1);
+        worker.set_abilities(&inventory.abilities);
+        for keys in &inventory.keys {
+            if let Some(pace_us) = keys.pace_us.filter(|_| worker.uses(keys.srs)) {
+                worker.paces.entry(keys.srs).or_insert(Pace::steady((pace_us as f32 / 1e6).max(PACE_RANGE.0)));
+            }
+        }
         self.has_changed = true;
     }
 
@@ -145,70 +177,44 @@ impl Workers {
     }
 
     /// Takes a worker out of service for a while. The caller takes its runs away.
-    pub fn quarantine(&mut self, id: WorkerId, reason: String, now: Duration, tuning: &Tuning, out: &mut Outbox) {
+    pub fn quarantine(
+        &mut self,
+        id: WorkerId,
+        offence: Offence,
+        reason: String,
+        now: Duration,
+        tuning: &Tuning,
+        out: &mut Outbox,
+    ) {
         let worker = &mut self[id];
-        if worker.quarantined_until.is_some() {
+        if worker.quarantine.is_some() {
             return;
         }
-        let length = tuning.quarantine * (1 << worker.quarantines.min(QUARANTINE_DOUBLINGS_MAX));
-        worker.quarantines += 1;
+        let mut length = tuning.quarantine;
+        if offence == Offence::WrongReply {
+            length *= 1 << worker.convictions.min(QUARANTINE_DOUBLINGS_MAX);
+            worker.convictions += 1;
+        }
         worker.incarnation += 1;
-        worker.quarantined_until = Some(now + length);
+        worker.quarantine = Some(Quarantine { offence, until: now + length });
         worker.running = None;
         out.send(worker, Order::Reset);
         out.note(Note::Quarantined { worker: worker.name.clone(), reason, seconds: length.as_secs() });
         self.has_changed = true;
     }
 
+    /// A batch has ended. So each worker has a new budget of probes, and none has stopped the queue by flapping.
+    pub fn on_batch_ended(&mut self) {
+        for worker in &mut self.list {
+            worker.contact.probes = 0;
+            worker.abandoned.clear();
+        }
+    }
+
     pub fn end_quarantines(&mut self, now: Duration) {
         for worker in &mut self.list {
-            self.has_changed |= worker.quarantined_until.take_if(|until| *until <= now).is_some();
+            self.has_changed |= worker.quarantine.take_if(|quarantine| quarantine.until <= now).is_some();
         }
-    }
-
-    /// A worker's pace, or the typical pace if it has not been measured yet.
-    pub fn pace(&self, id: WorkerId) -> Pace {
-        self[id].pace.unwrap_or(Pace::steady(self.typical_pace.unwrap_or(PACE_UNKNOWN)))
-    }
-
-    /// The seconds that a typical worker's core takes for a task of cost 1, once that is known.
-    pub fn typical_pace(&self) -> Option<f32> {
-        self.typical_pace
-    }
-
-    /// The typical pace as a duration, or [`PACE_UNKNOWN`] before any task has been reported.
-    pub fn task_time(&self) -> Duration {
-        Duration::from_secs_f32(self.typical_pace.unwrap_or(PACE_UNKNOWN))
-    }
-
-    /// Learns from a finished task, and returns how many times longer it took than was forecast.
-    pub fn observe(&mut self, id: WorkerId, cost: f32, seconds: f32, tuning: &Tuning) -> f32 {
-        let in_range = |pace: f32| pace.clamp(PACE_RANGE.0, PACE_RANGE.1);
-        self.typical_pace.get_or_insert(in_range(seconds / cost));
-        let before = self.pace(id);
-        let after = before.after(cost, seconds, tuning);
-        self[id].pace = Some(Pace { recent: in_range(after.recent), usual: in_range(after.usual) });
-        self[id].has_worked = true;
-        seconds / (cost * before.recent)
-    }
-
-    pub fn update_typical_pace(&mut self) {
-        let alive = self.iter().filter(|worker| worker.is_alive());
-        let mut paces: Vec<f32> = alive.filter_map(|worker| Some(worker.pace?.usual)).collect();
-        if let Some(last) = paces.len().checked_sub(1) {
-            self.typical_pace = Some(*paces.select_nth_unstable_by(last / 2, f32::total_cmp).1);
-        }
-    }
-
-    /// Between batches: multiplies every pace by `scale`, and moves those of unused workers towards the typical one.
-    pub fn age_paces(&mut self, scale: f32, tuning: &Tuning) {
-        let Some(typical) = self.typical_pace else { return };
-        for worker in &mut self.list {
-            let forgiven = if std::mem::take(&mut worker.has_worked) { 0.0 } else { tuning.unused_pace_decay };
-            let aged = |pace: f32| (pace + (typical - pace) * forgiven) * scale;
-            worker.pace = worker.pace.map(|pace| Pace { recent: aged(pace.recent), usual: aged(pace.usual) });
-        }
-        self.update_typical_pace();
     }
 }
 

@@ -1,9 +1,10 @@
 //! The leader's picture of one worker.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use tutti_protocol::{RunId, Tag, TaskId, Usage};
+use tutti_protocol::{Ability, KeySetId, NamedKeys, RunId, SrsId, Tag, TaskId, Usage};
 
 use super::detector::Contact;
 use super::speed::Pace;
@@ -24,8 +25,9 @@ const PROBLEM_CHARS_MAX: usize = 300;
 /// ```
 ///
 /// Every state leads to `Gone` when the connection ends, or when the worker is dismissed.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub(crate) enum Health {
+    #[default]
     Gone,
     Responsive,
     /// A probe has timed out. The worker still counts as alive, but its tasks go to others.
@@ -36,18 +38,35 @@ pub(crate) enum Health {
     Hung,
 }
 
+/// Why a worker is in quarantine.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Offence {
+    /// It was proven wrong. A restart ends this quarantine, since that is how an operator would mend the worker.
+    WrongReply,
+    /// It abandoned a run again and again. A restart is one way to do that, and so does not end this quarantine.
+    Flapping,
+}
+
+/// A time in which a worker is given no work.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Quarantine {
+    pub offence: Offence,
+    pub until: Duration,
+}
+
 /// The task that a worker should be running, going by its orders and its reports.
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct Running {
     pub run: RunId,
     pub task: TaskId,
+    pub srs: SrsId,
     pub cost: f32,
     /// How many of the worker's cores the task runs on.
     pub cores: f32,
     pub since: Duration,
 }
 
-#[derive(Debug)]
+#[derive(Debug, Default)]
 pub(crate) struct Worker {
     pub name: Arc<str>,
     pub host: Arc<str>,
@@ -58,22 +77,30 @@ pub(crate) struct Worker {
     pub contact: Contact,
     /// Whether it wants to stop, or an operator wants it to.
     pub is_draining: bool,
-    /// Problems that the worker has reported for an operator to read, such as an unreachable key store. They decide
-    /// nothing.
-    pub problems: Vec<String>,
+    /// What the worker says is wrong with the stores of sets of keys, for an operator to read. It decides nothing.
+    pub problems: Vec<(KeySetId, String)>,
 
     /// The random number that its process chose at start.
     pub boot: Option<u32>,
     /// Counts its restarts and quarantines. Blame does not pass from one incarnation to the next.
     pub incarnation: u32,
-    pub quarantined_until: Option<Duration>,
-    pub quarantines: u32,
+    pub quarantine: Option<Quarantine>,
+    /// How many quarantines it has had for wrong replies.
+    pub convictions: u32,
+    /// How often it has abandoned each run since a batch last ended. New links and restarts do not clear this.
+    pub abandoned: BTreeMap<RunId, u32>,
 
     pub cores: u32,
-    pub runs_max: u32,
-    pub pace: Option<Pace>,
-    /// Whether it has finished a task since the last batch ended.
-    pub has_worked: bool,
+    /// See [`tutti_protocol::Inventory`] for these two.
+    pub disk_bytes: u64,
+    pub point_ns: u32,
+    /// For each set of keys in service: its SRS, and whether the worker can prove with it. That is `None` while the
+    /// worker is opening the set.
+    abilities: BTreeMap<KeySetId, (SrsId, Option<Ability>)>,
+    /// How fast it has been with each SRS that it has used. An SRS fixes the curve and the size of a slice.
+    pub paces: BTreeMap<SrsId, Pace>,
+    /// When the inputs that it has been sent should have arrived. Until then it is not taken to be late.
+    pub inputs_sent_by: Duration,
     pub running: Option<Running>,
     /// The worker's last report with a stale tag. A hung worker may repeat such a report, which must not restart its
     /// task's timer.
@@ -83,39 +110,79 @@ pub(crate) struct Worker {
 
 impl Worker {
     pub fn new(name: Arc<str>, now: Duration) -> Worker {
-        Worker {
-            name,
-            host: Arc::default(),
-            kernels: Arc::default(),
-            release: Arc::default(),
-            link: None,
-            health: Health::Gone,
-            contact: Contact::new(now),
-            is_draining: false,
-            problems: Vec::new(),
-            boot: None,
-            incarnation: 0,
-            quarantined_until: None,
-            quarantines: 0,
-            cores: 1,
-            runs_max: 1,
-            pace: None,
-            has_worked: false,
-            running: None,
-            last_stale_report: None,
-            usage: Usage::default(),
-        }
+        Worker { name, contact: Contact::new(now), cores: 1, ..Worker::default() }
     }
 
     /// Stores the problems that the worker reports, cut to a bounded size and without control characters.
-    pub fn set_problems(&mut self, problems: &[String]) {
-        let shown = |problem: &String| problem.chars().filter(|c| !c.is_control()).take(PROBLEM_CHARS_MAX).collect();
-        self.problems = problems.iter().take(PROBLEMS_MAX).map(shown).collect();
+    pub fn set_problems(&mut self, problems: &[(KeySetId, String)]) {
+        self.problems = problems.iter().take(PROBLEMS_MAX).map(|(set, problem)| (*set, fit_to_show(problem))).collect();
+    }
+
+    /// Keeps what is known about these sets of keys, and forgets all others.
+    pub fn follow_key_sets(&mut self, sets: &[NamedKeys]) {
+        let mut known = std::mem::take(&mut self.abilities);
+        for keys in sets {
+            self.abilities.insert(keys.id(), known.remove(&keys.id()).unwrap_or((keys.srs, None)));
+        }
+        self.paces.retain(|&srs, _| sets.iter().any(|keys| keys.srs == srs));
+    }
+
+    /// Replaces all that the worker has said about the sets of keys.
+    pub fn set_abilities(&mut self, abilities: &[(KeySetId, Ability)]) {
+        self.abilities.values_mut().for_each(|(_, ability)| *ability = None);
+        abilities.iter().for_each(|(set, ability)| self.set_ability(*set, ability));
+    }
+
+    pub fn set_ability(&mut self, set: KeySetId, ability: &Ability) {
+        if let Some((_, known)) = self.abilities.get_mut(&set) {
+            *known = Some(match ability {
+                Ability::Able { runs_max } => Ability::Able { runs_max: 1.max(*runs_max) },
+                Ability::Unable(reason) => Ability::Unable(fit_to_show(reason)),
+            });
+        }
+    }
+
+    /// `None` while the worker is opening the set.
+    pub fn ability(&self, set: KeySetId) -> Option<&Ability> {
+        self.abilities.get(&set)?.1.as_ref()
+    }
+
+    pub fn is_able(&self, set: KeySetId) -> bool {
+        matches!(self.ability(set), Some(Ability::Able { .. }))
+    }
+
+    /// Whether it has just started, and has not yet opened any of the sets of keys in service.
+    pub fn is_starting(&self) -> bool {
+        !self.abilities.is_empty() && self.abilities.values().all(|(_, ability)| ability.is_none())
+    }
+
+    /// Whether a set in service uses this SRS, and the worker is unable to prove with each one that does.
+    pub fn has_no_use_for(&self, srs: SrsId) -> bool {
+        self.uses(srs) && self.abilities_for(srs).all(|ability| matches!(ability, Some(Ability::Unable(_))))
+    }
+
+    /// Whether a set in service uses this SRS.
+    pub fn uses(&self, srs: SrsId) -> bool {
+        self.abilities_for(srs).next().is_some()
+    }
+
+    /// How many runs of a set fit in its memory. There is no limit until it has said.
+    pub fn runs_max(&self, set: KeySetId) -> u32 {
+        runs_max_of(self.ability(set))
+    }
+
+    /// The same, for the largest runs of any set with this SRS.
+    pub fn runs_max_for(&self, srs: SrsId) -> u32 {
+        self.abilities_for(srs).map(runs_max_of).min().unwrap_or(u32::MAX)
+    }
+
+    fn abilities_for(&self, srs: SrsId) -> impl Iterator<Item = Option<&Ability>> {
+        self.abilities.values().filter(move |(used, _)| *used == srs).map(|(_, ability)| ability.as_ref())
     }
 
     /// Whether it counts towards the workers that the cluster needs.
     pub fn is_alive(&self) -> bool {
-        matches!(self.health, Health::Responsive | Health::Suspected) && self.quarantined_until.is_none()
+        matches!(self.health, Health::Responsive | Health::Suspected) && self.quarantine.is_none()
     }
 
     /// Whether an order sent now would be acted on.
@@ -127,4 +194,12 @@ impl Worker {
     pub fn is_staying(&self) -> bool {
         self.is_alive() && !self.is_draining
     }
+}
+
+fn runs_max_of(ability: Option<&Ability>) -> u32 {
+    if let Some(&Ability::Able { runs_max }) = ability { runs_max } else { u32::MAX }
+}
+
+fn fit_to_show(text: &str) -> String {
+    text.chars().filter(|c| !c.is_control()).take(PROBLEM_CHARS_MAX).collect()
 }

@@ -3,10 +3,18 @@
 #![allow(dead_code, reason = "each test binary uses only some of this")]
 
 use std::sync::Arc;
+use std::time::Duration;
 
-use tutti_protocol::{Hello, SliceId, Task, TaskId, TaskSet, TaskTable};
-use tutti_scheduler::{Agenda, Machine};
+use bytes::Bytes;
+use tutti_ledger::{Batch, BatchId, Change, KeySetRecord, KeySets, QueueRecord, QueueSettings, Seed, Tips};
+use tutti_protocol::{
+    Hello, JobId, KeyId, KeySetId, NamedKeys, Order, Report, SliceId, SrsId, Task, TaskId, TaskSet, TaskTable,
+};
+use tutti_scheduler::{Agenda, Config, Event, LinkId, Machine, Scheduler, Workload};
 
+pub const QUEUE: &str = "rollup";
+pub const SRS: SrsId = SrsId(7);
+const MANIFEST: [u8; 32] = [1; 32];
 pub const ROUNDS: usize = 3;
 pub const REPLY_BYTES: usize = 32;
 
@@ -33,16 +41,100 @@ pub fn table() -> TaskTable {
     TaskTable::new(vec!["one", "two", "three"], [witness].into_iter().chain(others).collect())
 }
 
-pub fn agenda(boot: u32, keys: impl IntoIterator<Item = SliceId>) -> Agenda<()> {
-    Agenda::new(Arc::new(table()), Machine { cores: 1, runs_max: 2, runs_max_with_caches: 2 }, boot, keys)
+pub fn set() -> KeySetId {
+    KeySetId::of(&MANIFEST)
+}
+
+pub fn key(slice: SliceId) -> KeyId {
+    KeyId { srs: SRS, slice }
+}
+
+/// A new leader, which has opened the keys of its one queue.
+pub fn scheduler(slices: u32, workers: u32) -> Scheduler {
+    let mut scheduler = Scheduler::new(Config::new(workers), Duration::ZERO);
+    let opened = Event::KeysOpened { set: set(), workload: Workload::even(table(), slices) };
+    for event in [queue(slices, 0, Tips::new()), opened] {
+        scheduler.handle(Duration::ZERO, event, &mut Vec::new());
+    }
+    scheduler
+}
+
+/// The ledger tells of the queue.
+pub fn queue(slices: u32, last_published: BatchId, tips: Tips) -> Event {
+    let sets = KeySets::only(KeySetRecord { manifest: MANIFEST, srs: SRS.0, slices, ..KeySetRecord::default() });
+    let record =
+        QueueRecord { name: QUEUE.into(), rank: 0, settings: QueueSettings::default(), sets, is_removed: false };
+    Event::Ledger(Change::Queue { record, last_published, tips, deadlines_missed: 0 })
+}
+
+/// A whole upload, from its first byte to its seal.
+pub fn upload(job: JobId, inputs: Vec<Bytes>) -> [Event; 3] {
+    let (idempotency_key, began_at) = (job.0.to_string(), Duration::ZERO);
+    [
+        Event::Opened { job, queue: QUEUE.into(), set: set(), idempotency_key, began_at },
+        all_inputs(job, inputs),
+        Event::Sealed { job },
+    ]
+}
+
+pub fn all_inputs(job: JobId, inputs: Vec<Bytes>) -> Event {
+    Event::Inputs { job, inputs: (0..).zip(inputs).collect() }
+}
+
+/// The ledger's record of a batch.
+pub fn record(job: JobId) -> Batch {
+    let (digest, seed) = ([0; 32], Seed::insecure([0; 32]));
+    Batch {
+        job: job.0,
+        digest,
+        bytes: 0,
+        accepted_at_ms: 0,
+        sealed_at_ms: 0,
+        link: None,
+        is_cancelled: false,
+        key_set: 0,
+        seed,
+    }
+}
+
+pub fn saved(id: BatchId, batch: Batch) -> Event {
+    Event::Ledger(Change::Saved { queue: QUEUE.into(), id, batch })
+}
+
+pub fn cancelled(id: BatchId) -> Event {
+    Event::Ledger(Change::Cancelled { queue: QUEUE.into(), id })
+}
+
+pub fn published(id: BatchId, tips: Tips) -> Event {
+    Event::Ledger(Change::Published { queue: QUEUE.into(), last_published: id, tips, deadlines_missed: 0 })
+}
+
+pub fn report(link: LinkId, report: Report) -> Event {
+    Event::Report { link, report, bytes: 0 }
+}
+
+/// A worker that has opened the queue's keys, and holds those of these slices.
+pub fn agenda(boot: u32, slices: impl IntoIterator<Item = SliceId>) -> Agenda<()> {
+    let mut agenda = Agenda::new(Machine { cores: 1, disk_bytes: 0, point_ns: 1 }, boot, slices.into_iter().map(key));
+    let keys = NamedKeys { name: String::new(), manifest: MANIFEST, srs: SRS };
+    agenda.handle(Order::KeySets(vec![keys]), &mut Vec::new());
+    tend_keys(&mut agenda, 0, &mut Vec::new());
+    agenda
+}
+
+/// Has a worker open the sets of keys that it has not, and fetch one key of each.
+pub fn tend_keys(agenda: &mut Agenda<()>, slices: u32, reports: &mut Vec<Report>) {
+    agenda.next_key_action();
+    for keys in agenda.key_sets().unwrap_or_default().to_vec() {
+        if !agenda.is_open(keys.id()) {
+            agenda.on_opened(keys.id(), Arc::new(table()), 2, reports);
+        }
+        if let Some(key) = agenda.next_fetch(keys.srs, slices) {
+            agenda.on_key_fetched(key, reports);
+        }
+    }
 }
 
 pub fn hello(name: impl ToString, host: impl ToString) -> Hello {
-    Hello {
-        keys: [0; 32],
-        name: name.to_string(),
-        host: host.to_string(),
-        kernels: "portable".into(),
-        release: "1".into(),
-    }
+    Hello { name: name.to_string(), host: host.to_string(), ..Hello::default() }
 }

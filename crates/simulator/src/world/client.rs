@@ -4,13 +4,18 @@ use std::time::Duration;
 
 use rand::Rng;
 use rand::seq::IndexedRandom;
+use tutti_ledger::Error;
 use tutti_protocol::JobId;
+use tutti_scheduler::{Refused, Summary};
 
+use super::worker::Worker;
 use super::{Step, World};
+use crate::model::{self, Statement};
+use crate::{Fault, Target};
 
 const WATCH_GAP: Duration = Duration::from_millis(250);
 const RETRY_PAUSE: Duration = Duration::from_millis(300);
-const ANSWER_DEADLINE: Duration = Duration::from_secs(3);
+pub(super) const ANSWER_DEADLINE: Duration = Duration::from_secs(3);
 
 /// An idle leader must have noticed that a worker is away within this time.
 const NOTICE_MAX: Duration = Duration::from_secs(7);
@@ -26,8 +31,8 @@ pub(super) struct Client {
     pub calm_at: Duration,
     /// When the latest quarantine began.
     pub quarantined_at: Duration,
-    /// When the client last learned a batch's id.
-    told_at: Duration,
+    /// When a leader last gave out the id of a batch that the client did not know yet.
+    answered_at: Duration,
     /// By batch.
     attempts: Vec<u32>,
     is_told: Vec<bool>,
@@ -40,7 +45,7 @@ impl Client {
             is_finished: false,
             calm_at: Duration::ZERO,
             quarantined_at: Duration::ZERO,
-            told_at: Duration::ZERO,
+            answered_at: Duration::ZERO,
             attempts: vec![0; batches],
             is_told: vec![false; batches],
         }
@@ -55,26 +60,46 @@ impl World<'_> {
         if attempt == 0 {
             self.begin_batch(batch);
         }
+        self.break_off(batch, Duration::ZERO);
         // Any coordinator that believes it leads may get it.
         let is_open = |&index: &usize| {
             self.coordinators[index].leading.is_some() && self.coordinators[index].frozen_until <= self.now
         };
         let leaders: Vec<_> = (0..self.coordinators.len()).filter(is_open).collect();
         let Some(&index) = leaders.choose(&mut self.rng) else { return self.resubmit(batch, RETRY_PAUSE) };
-        match self.leading(index).scheduler.admission() {
-            Ok(()) => {
-                self.check_admission(index);
-                self.resubmit(batch, ANSWER_DEADLINE);
-                self.offer(index, batch);
-            }
-            Err(refused) => {
-                self.trace(|| format!("batch {batch} is refused: {refused}"));
-                self.referee.record.refusals += 1;
-                self.referee.record.batches[batch].hints.push(refused.retry_after);
-                self.referee.require(!refused.retry_after.is_zero(), "P6", || "a refusal has no retry hint".into());
-                self.resubmit(batch, refused.retry_after);
-            }
+        let crate::Batch { queue, is_for_previous_keys, filling, .. } = self.scenario.batches[batch];
+        let (name, scheduler) = (model::queue_name(queue), &self.leading(index).scheduler);
+        let Some(record) = scheduler.queue(&name) else { return self.resubmit(batch, RETRY_PAUSE) };
+        let previous = record.sets.taking_batches().nth(1).filter(|_| is_for_previous_keys);
+        let key_set = previous.unwrap_or(record.sets.current);
+        let keys = model::keys_of(&record.sets[key_set].manifest);
+        // A whole upload is sealed at the instant that it opens, so a refusal leaves no trace of it.
+        if filling.is_none()
+            && let Err(refused) = scheduler.admission(&name, model::set_id(keys))
+        {
+            return self.refuse(batch, refused);
         }
+        // A leader cannot split a batch until it has opened the keys.
+        if !self.leading(index).open_keys.contains(&keys) {
+            return self.resubmit(batch, RETRY_PAUSE);
+        }
+        if filling.is_none() {
+            self.check_admission(index);
+        }
+        self.open_upload(index, Statement::new(self.scenario, batch, keys, self.age_of(batch)), key_set);
+    }
+
+    pub(super) fn refuse(&mut self, batch: usize, refused: Refused) {
+        self.trace(|| format!("batch {batch} is refused: {refused}"));
+        self.referee.record.refusals += 1;
+        self.referee.record.batches[batch].hints.push(refused.retry_after);
+        self.referee.require(!refused.retry_after.is_zero(), "P6", || "a refusal has no retry hint".into());
+        self.resubmit(batch, refused.retry_after);
+    }
+
+    /// The time since a batch's first submission.
+    pub(super) fn age_of(&self, batch: usize) -> Duration {
+        self.now - self.referee.record.batches[batch].submitted_at
     }
 
     pub(super) fn resubmit(&mut self, batch: usize, delay: Duration) {
@@ -84,9 +109,10 @@ impl World<'_> {
 
     /// The acknowledgement may be lost on its way. The batch is saved all the same, and is sent again.
     pub(super) fn acknowledge(&mut self, batch: usize, id: u64) {
-        self.referee.acknowledged(batch, id);
-        if !self.rng.random_bool(self.scenario.network.mischief) && !self.client.is_told[batch] {
-            (self.client.is_told[batch], self.client.told_at) = (true, self.now);
+        self.referee.acknowledged(self.scenario.batches[batch].queue, batch, id);
+        let is_lost = self.rng.random_bool(self.scenario.network.mischief);
+        if !self.client.is_told[batch] {
+            (self.client.is_told[batch], self.client.answered_at) = (!is_lost, self.now);
         }
     }
 
@@ -95,8 +121,9 @@ impl World<'_> {
         let was_written_by_deposed = self.disk.lock().was_written_by_deposed;
         self.referee.require(!was_written_by_deposed, "P3", || "a deposed leader acknowledged or published".into());
 
-        let batches = self.scenario.batches.len();
-        let is_over = self.referee.last_published() >= batches as u64 && !self.client.is_told.contains(&false);
+        self.check_leftovers();
+        self.add_missing_queues();
+        let is_over = self.referee.has_every_outcome() && !self.client.is_told.contains(&false);
         if (!self.client.has_begun || is_over) && self.is_ready() {
             if is_over {
                 return self.finish().await;
@@ -104,28 +131,67 @@ impl World<'_> {
             self.client.has_begun = true;
             let record = &mut self.referee.record;
             (record.ready_after, record.keys_fetched_at_start) = (self.now, record.keys_fetched);
-            self.after(self.scenario.batches[0].delay, Step::Submit(0, 0));
+            self.plan_additions();
+            for queue in 0..self.scenario.queues.len() {
+                if let Some(first) = self.scenario.batches.iter().position(|batch| batch.queue == queue) {
+                    self.after(self.scenario.batches[first].delay, Step::Submit(first, 0));
+                }
+            }
         }
         // A batch that is sent again starts the workers, so a liar may begin a new quarantine even after the last
         // outcome. The time to become whole then runs from that start, but never from after the client's last answer.
-        let Client { calm_at, quarantined_at, told_at, .. } = self.client;
-        let since = if is_over { calm_at.max(quarantined_at.min(told_at)) } else { calm_at };
-        let deadline = since + STANDSTILL_MAX + self.scenario.machines.msm * 160 * self.scenario.config.slices();
+        let Client { calm_at, quarantined_at, answered_at, .. } = self.client;
+        let since =
+            if self.referee.has_every_outcome() { calm_at.max(quarantined_at.min(answered_at)) } else { calm_at };
+        let slices = self.scenario.keys.iter().map(|keys| f64::from(keys.workload.slices()) * keys.slice_size);
+        let deadline = since + STANDSTILL_MAX + self.scenario.machines.msm.mul_f64(160.0 * slices.fold(0.0, f64::max));
         let what = if is_over { "the cluster never became whole again" } else { "a batch is stuck with nothing wrong" };
-        self.referee.require(self.now < deadline, "P1", || what.into());
+        if self.now >= deadline && !self.restart_needed_liar().await {
+            let summaries = self.summaries();
+            self.referee.require(false, "P1", || format!("{what}: {summaries:?}"));
+        }
         self.after(WATCH_GAP, Step::Watch);
     }
 
+    /// A cluster whose floor counts on a worker that is always wrong must refuse batches while that one is in quarantine.
+    /// So if no saved batch is waiting, the standstill is as promised, and the operator restarts the worker, as the
+    /// status asks. Returns whether that is the case.
+    async fn restart_needed_liar(&mut self) -> bool {
+        let is_always_wrong = |worker: &Worker| {
+            worker
+                .process
+                .as_ref()
+                .is_some_and(|process| process.has_lied && matches!(process.lie, Some((_, u32::MAX))))
+        };
+        let Some(liar) = self.workers.iter().position(is_always_wrong) else { return false };
+        let is_needed = self.workers.len() <= self.scenario.config.workers_min as usize;
+        let progress = self.ledger.all_progress().await.expect("the truth can always be read");
+        let is_any_waiting = progress.iter().any(|(_, queue)| queue.last_published < queue.last_accepted);
+        let is_in_quarantine = self.summaries().first().is_some_and(|summary| summary.quarantined > 0);
+        if !is_needed || !is_in_quarantine || is_any_waiting || self.referee.has_every_outcome() {
+            return false;
+        }
+        self.referee.record.liars_restarted += 1;
+        let target = Target::Worker(liar as u32);
+        self.strike(Fault::Kill { target, down: RETRY_PAUSE, loses_disk: false, is_quiet: false });
+        true
+    }
+
     pub(super) async fn read_outcomes(&mut self) {
-        let outcomes = self.ledger.outcomes_after(self.referee.last_published(), usize::MAX).await;
-        self.referee.require(outcomes.is_ok(), "P3", || format!("the outcomes cannot be read: {outcomes:?}"));
-        for (id, outcome) in outcomes.unwrap_or_default() {
-            let batch = self.batch_with(id).await;
-            self.trace(|| format!("id {id}, batch {batch}, has its outcome"));
-            self.referee.published(id, batch, outcome);
-            self.client.calm_at = self.client.calm_at.max(self.now);
-            if let Some(next) = self.scenario.batches.get(batch + 1).filter(|next| next.waits_for_last) {
-                self.after(next.delay, Step::Submit(batch + 1, 0));
+        for (name, progress) in self.ledger.all_progress().await.expect("the truth can always be read") {
+            let queue = name.parse().expect("a queue's name is its place");
+            if progress.last_published == self.referee.last_published(queue) {
+                continue;
+            }
+            let outcomes = self.ledger.outcomes_after(&name, self.referee.last_published(queue), usize::MAX).await;
+            self.referee.require(outcomes.is_ok(), "P3", || format!("the outcomes cannot be read: {outcomes:?}"));
+            for (id, outcome) in outcomes.unwrap_or_default() {
+                let job = self.job_with(&name, id).await;
+                let batch = self.referee.statement(job).index;
+                self.trace(|| format!("id {id} of queue {queue}, batch {batch}, has its outcome"));
+                self.referee.published(queue, id, job, outcome);
+                self.client.calm_at = self.client.calm_at.max(self.now);
+                self.send_next(batch, true);
             }
         }
     }
@@ -133,12 +199,26 @@ impl World<'_> {
     fn begin_batch(&mut self, batch: usize) {
         self.referee.record.batches[batch].submitted_at = self.now;
         self.client.calm_at = self.client.calm_at.max(self.now);
+        if let Some(filling) = self.scenario.batches[batch].filling {
+            self.last(filling.time);
+            if let Some(interruption) = filling.interruption {
+                self.last(interruption.after + interruption.pause.max(interruption.unnoticed_for));
+                self.after(interruption.after, Step::Interrupt(batch, interruption));
+            }
+        }
         for &(when, fault) in self.scenario.faults.iter().filter(|(when, _)| when.batch == batch) {
             self.client.calm_at = self.client.calm_at.max(self.now + when.after);
             self.after(when.after, Step::Fault(fault));
         }
-        if let Some(next) = self.scenario.batches.get(batch + 1).filter(|next| !next.waits_for_last) {
-            self.after(next.delay, Step::Submit(batch + 1, 0));
+        self.send_next(batch, false);
+    }
+
+    /// Sets the time of the next batch of the same queue, if that counts from this moment.
+    fn send_next(&mut self, batch: usize, has_outcome: bool) {
+        let batches = &self.scenario.batches;
+        let next = (batch + 1..batches.len()).find(|&next| batches[next].queue == batches[batch].queue);
+        if let Some(next) = next.filter(|&next| batches[next].waits_for_last == has_outcome) {
+            self.after(batches[next].delay, Step::Submit(next, 0));
         }
     }
 
@@ -159,25 +239,52 @@ impl World<'_> {
             .workers
             .iter()
             .all(|worker| worker.process.as_ref().is_some_and(|process| process.runs_in_memory() == 0));
-        let leader = self.leader().filter(|_| is_clear && self.client.calm_at <= self.now);
-        leader.is_some_and(|index| {
-            self.referee.record.summary = self.leading(index).scheduler.summary();
-            self.referee.record.summary.ready
-        })
+        let summaries = if is_clear && self.client.calm_at <= self.now { self.summaries() } else { Vec::new() };
+        let Some(first) = summaries.first() else { return false };
+        self.referee.record.summary = first.clone();
+        summaries.iter().all(|summary| summary.ready)
+    }
+
+    /// What the leader, if there is one, says of each queue that should be there by now.
+    fn summaries(&mut self) -> Vec<Summary> {
+        let Some(index) = self.leader() else { return Vec::new() };
+        let is_due = |queue: &usize| self.client.has_begun || self.scenario.queues[*queue].added_after.is_none();
+        let names = Vec::from_iter((0..self.scenario.queues.len()).filter(is_due).map(model::queue_name));
+        names.iter().map(|name| self.leading(index).scheduler.summary(name).unwrap_or_default()).collect()
     }
 
     /// Reads the whole ledger once more: nothing may have changed, and each id is the batch that it was given to.
     async fn finish(&mut self) {
-        for (id, outcome) in self.ledger.outcomes_after(0, usize::MAX).await.unwrap_or_default() {
-            let batch = self.batch_with(id).await;
-            self.referee.published(id, batch, outcome);
-            self.referee.settled(id, batch);
+        for queue in 0..self.scenario.queues.len() {
+            let name = model::queue_name(queue);
+            let last_pruned = self.ledger.last_pruned(&name).await.unwrap_or_default();
+            self.referee.record.queues[queue].last_pruned = last_pruned;
+            let outcomes = self.ledger.outcomes_after(&name, last_pruned, usize::MAX).await;
+            let is_read = matches!(outcomes, Ok(_) | Err(Error::NoSuchQueue(_)));
+            self.referee.require(is_read, "P3", || format!("the outcomes cannot be read: {outcomes:?}"));
+            for (id, outcome) in outcomes.unwrap_or_default() {
+                let job = self.job_with(&name, id).await;
+                self.referee.published(queue, id, job, outcome);
+                self.referee.settled(queue, id, job);
+            }
         }
+        self.check_missed_deadlines();
         self.client.is_finished = true;
     }
 
-    async fn batch_with(&self, id: u64) -> usize {
-        let batch = self.ledger.batch(id).await.ok().flatten().expect("an id with an outcome has a batch");
-        self.referee.jobs[&JobId(batch.job)]
+    /// A leader that has heard of a queue's last outcome must count its late proofs, under all leaders.
+    fn check_missed_deadlines(&mut self) {
+        let index = self.leader().expect("a cluster that is whole has a leader");
+        for shown in self.leading(index).scheduler.queues() {
+            let queue: usize = shown.name.parse().expect("a queue's name is its place");
+            let missed = self.referee.record.queues[queue].deadlines_missed;
+            let is_right =
+                shown.deadlines_missed == missed || shown.last_published < self.referee.last_published(queue);
+            self.referee.require(is_right, "deadline", || format!("{missed} proofs were late, and {shown:?}"));
+        }
+    }
+
+    async fn job_with(&self, queue: &str, id: u64) -> JobId {
+        JobId(self.ledger.batch(queue, id).await.ok().flatten().expect("an id with an outcome has a batch").job)
     }
 }

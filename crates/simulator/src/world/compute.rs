@@ -4,76 +4,99 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use tutti_protocol::{TaskId, Usage};
+use tutti_protocol::{RunId, TaskId, Usage};
 use tutti_scheduler::{TaskResult, Work};
 
+use super::World;
 use super::worker::WorkerStep;
-use super::{Step, World};
 use crate::model::{self, Input};
-use crate::{Fault, Lie, Target};
+use crate::{Lie, Machines};
 
 /// The most work in one step, in MSMs.
 const STEP_MSMS: f64 = 0.1;
+const EMPTY_TASK_MSMS: f32 = 0.001;
 const LOAD_KEY_MSMS: f64 = 0.12;
 /// A task on `n` threads is `n` to this power times faster: 5.3 times on eight, as measured.
 const THREAD_SCALING: f64 = 0.8;
-/// How long a worker that a batch has crashed takes to be restarted.
-const RESTART_AFTER: Duration = Duration::from_secs(1);
 
 /// A task that is running.
 pub(super) struct Computing {
-    work: Work<Rc<()>>,
+    pub work: Work<Rc<()>>,
+    /// The run that it is for now. That changes if a later upload resumes it.
+    pub run: RunId,
+    /// Whether its run has been dropped since it began, so that its result is not kept.
+    pub is_dropped: bool,
     began_at: Duration,
     /// In MSMs, by its true cost.
     left: f64,
+    /// For a witness: the time that it has had of the worker's cores.
+    used: Duration,
 }
 
 impl World<'_> {
     pub(super) fn begin_task(&mut self, index: u32, mut work: Work<Rc<()>>) {
-        let task = &self.scenario.config.tasks[work.task];
-        let loaded = if task.needs_key { self.load_key(index, work.run.slice) } else { Some(false) };
+        let keys = self.keys_of(work.run.job);
+        let set = &self.scenario.keys[keys];
+        let has_its_keys = work.set == model::set_id(keys) && work.key.srs == model::srs_id(set);
+        self.referee.require(has_its_keys, "keys", || format!("worker {index} proves a batch with another's keys"));
+        let task = &set.workload.tasks[work.task];
+        let loaded = if task.needs_key { self.load_key(index, work.key) } else { Some(false) };
         let Some(is_loading) = loaded else {
             return self.with_agenda(index, |agenda, reports| {
                 agenda.finish(work, TaskResult::KeyLost, Usage::default, reports)
             });
         };
-        let runs_max = self.scenario.machines.runs_max * self.workers[index as usize].threads as usize;
         let has_state = work.state.is_some() || work.task == TaskId::WITNESS;
-        work.state.get_or_insert_with(|| self.process(index).memory.clone());
-        let fits = self.process(index).runs_in_memory() <= runs_max;
+        work.state.get_or_insert_with(|| self.process(index).memory[keys].clone());
+        let fits = self.fits_in_memory(index, None);
         self.referee.require(has_state, "P8", || format!("worker {index} computes without a witness"));
         self.referee.require(fits, "P6", || format!("worker {index} holds more than fits in its memory"));
 
-        let nominal = f64::from(task.cost * self.scenario.config.slice_costs[work.run.slice as usize]);
-        let left = nominal * self.cost_errors[work.task.index()] + if is_loading { LOAD_KEY_MSMS } else { 0.0 };
+        let slice = work.run.slice as usize;
+        let empty_tasks = set.workload.empty_tasks[slice];
+        let cost = if empty_tasks.contains(work.task) { EMPTY_TASK_MSMS } else { task.cost };
+        let cost = cost + set.workload.tasks.cost_without_reuse(work.task.into(), work.computed | empty_tasks);
+        let nominal = f64::from(cost * set.workload.slice_costs[slice]);
+        let mut left = nominal * self.cost_error(task) + if is_loading { LOAD_KEY_MSMS } else { 0.0 };
+        if work.task == TaskId::WITNESS {
+            let Machines { msm, crash_time, witness_time_extra, .. } = self.scenario.machines;
+            left = match Input::of(&work.input) {
+                Input::Valid | Input::Invalid => left + witness_time_extra.div_duration_f64(msm),
+                Input::Fatal => left + crash_time.div_duration_f64(msm),
+                Input::Endless => f64::INFINITY,
+            };
+        }
         self.referee.batch_of(work.run.job).work += nominal;
-        let (job, is_fatal) = (work.run.job, Input::of(&work.input) == Input::Fatal);
         self.computing += 1;
         self.tasks_begun += 1;
         let (number, began_at) = (self.tasks_begun, self.now);
-        self.process(index).tasks.insert(number, Computing { work, began_at, left });
-        if is_fatal && !self.scenario.machines.crash_time.is_zero() {
-            self.referee.batch_of(job).deaths += 1;
-            self.crash_slowly(index);
-        }
+        self.process(index)
+            .tasks
+            .insert(number, Computing { run: work.run, work, is_dropped: false, began_at, left, used: Duration::ZERO });
         self.begin_step(index, number);
     }
 
     /// Returns whether that was the task's last step.
     pub(super) fn end_step(&mut self, index: u32, number: u64) -> bool {
-        if self.process(index).tasks[&number].left > 0.0 {
+        let process = self.process(index);
+        let Computing { work, left, used, .. } = &process.tasks[&number];
+        // Only a witness can be stopped half way, since it is built in another process.
+        let is_overrun = work.task == TaskId::WITNESS && *used > work.witness_time_max;
+        let is_stopped = is_overrun || (work.task == TaskId::WITNESS && !process.agenda.is_wanted(work));
+        if *left > 0.0 && !is_stopped {
             self.begin_step(index, number);
             return false;
         }
-        let Computing { work, began_at, .. } = self.process(index).tasks.remove(&number).expect("it was just seen");
+        let Computing { work, run, is_dropped, began_at, .. } =
+            self.process(index).tasks.remove(&number).expect("it was just seen");
         self.computing -= 1;
         let finish = if work.task != TaskId::WITNESS {
-            TaskResult::Done(self.reply(index, &work), self.now - began_at)
-        } else if Input::of(&work.input) == Input::Fatal {
-            self.referee.batch_of(work.run.job).deaths += 1;
-            self.note_absence(index, RESTART_AFTER);
-            self.stop_worker(index, RESTART_AFTER, false);
-            return false;
+            TaskResult::Done(self.reply(index, run, &work, is_dropped), self.now - began_at)
+        } else if is_stopped || Input::of(&work.input) == Input::Fatal {
+            // A sound witness is also stopped when its batch has ended, which is no crash.
+            let is_poisoned = matches!(Input::of(&work.input), Input::Fatal | Input::Endless);
+            self.referee.batch_of(work.run.job).crashes += u32::from(is_overrun || is_poisoned);
+            TaskResult::Crashed
         } else if self.lies(index, |lie| lie == Lie::Failure) {
             TaskResult::Failed
         } else if self.lies(index, |lie| lie == Lie::Refusal) || Input::of(&work.input) == Input::Invalid {
@@ -81,43 +104,39 @@ impl World<'_> {
         } else {
             TaskResult::Done(Bytes::new(), self.now - began_at)
         };
-        if !matches!(finish, TaskResult::Done(..)) {
-            self.process(index).finished.retain(|(run, _)| *run != work.run);
+        if !is_dropped {
+            self.process(index).note_result(run, work.task, &finish);
         }
-        self.report_on(index, work.run.job, |world| {
+        self.report_on(index, run.job, |world| {
             world.with_agenda(index, |agenda, reports| agenda.finish(work, finish, Usage::default, reports));
         });
         true
     }
 
-    /// The process stops before its last reports are out, and its connection stays open for a while.
-    fn crash_slowly(&mut self, index: u32) {
-        let (target, length) = (Target::Worker(index), self.scenario.machines.crash_time);
-        let kill = Fault::Kill { target, down: RESTART_AFTER, loses_disk: false, is_quiet: false };
-        self.lose_reports(index);
-        self.strike(Fault::Pause { target, length: length + RESTART_AFTER });
-        self.after(length, Step::Fault(kill));
-    }
-
     fn begin_step(&mut self, index: u32, number: u64) {
+        let job = self.process(index).tasks[&number].work.run.job;
+        let (msm, slice_size) = (self.scenario.machines.msm, self.scenario.keys[self.keys_of(job)].slice_size);
         let computing = self.process(index).tasks.get_mut(&number).expect("a step is part of a task");
         let msms = computing.left.min(STEP_MSMS);
         computing.left -= msms;
-        let (job, cores) = (computing.work.run.job, computing.work.cores);
-        let time = self.time_for(index, msms / f64::from(cores).powf(THREAD_SCALING));
+        let cores = computing.work.cores;
+        // Waiting for a core does not count, so this leaves out what slows the worker down.
+        computing.used += msm.mul_f64(msms * slice_size);
+        let time = self.time_for(index, msms * slice_size / f64::from(cores).powf(THREAD_SCALING));
         self.referee.batch_of(job).busy += time * cores;
         self.after_for_worker(time, index, WorkerStep::Stepped(number));
     }
 
-    fn reply(&mut self, index: u32, work: &Work<Rc<()>>) -> Bytes {
-        let (run, id, task) = (work.run, work.task, &self.scenario.config.tasks[work.task]);
+    fn reply(&mut self, index: u32, run: RunId, work: &Work<Rc<()>>, is_dropped: bool) -> Bytes {
+        let id = work.task;
+        let set = &self.scenario.keys[self.keys_of(run.job)];
+        let task = &set.workload.tasks[id];
         let challenges: Vec<u64> = work.challenges[..task.challenges].iter().map(|it| model::word(it)).collect();
         let mut value = model::true_value(model::word(&work.input), id, &challenges);
         if task.needs_key {
-            self.referee.batch_of(run.job).msms[run.slice as usize] += 1;
-            let is_excused =
-                !self.referee.liars.is_empty() || self.referee.cancelled.contains(&self.referee.jobs[&run.job]);
-            let is_new = self.process(index).finished.insert((run, value)) || is_excused;
+            self.referee.computed_msm(run, value);
+            let is_excused = !self.referee.liars.is_empty();
+            let is_new = is_dropped || self.process(index).finished.insert((run, value)) || is_excused;
             self.referee.require(is_new, "P5", || format!("worker {index} computed {} of {run:?} twice", task.name));
         }
         if self.lies(index, |lie| lie == Lie::Reply(id) || (lie == Lie::Commitments && task.needs_key)) {
@@ -126,6 +145,11 @@ impl World<'_> {
         if self.lies(index, |lie| lie == Lie::Garbage(id)) {
             // Either the scheduler or the combiner must notice, depending on the length.
             return vec![0xff; task.reply_bytes + value as usize % 2].into();
+        }
+        if id == model::VALUES {
+            let kind = set.workload.empty_tasks[run.slice as usize].is_empty();
+            let selectors = if set.has_shared_gates { model::mix([kind.into(), challenges[2]]) } else { value };
+            return model::values(value, selectors);
         }
         model::padded(value, task.reply_bytes).into()
     }

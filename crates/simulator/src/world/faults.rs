@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use super::client::ANSWER_DEADLINE;
 use super::worker::{Worker, WorkerStep};
 use super::{Step, World};
 use crate::{Fault, Target};
@@ -27,7 +28,8 @@ impl World<'_> {
                 let (index, until) = (self.find(target), self.last(length));
                 raise(&mut self.workers[index as usize].hung_until, until);
             }
-            Fault::Cancel { batch } => self.leader().into_iter().for_each(|index| self.cancel(index, batch)),
+            Fault::Cancel { batch } => self.cancel(batch),
+            Fault::CancelAtPublication { batch } => _ = self.to_cancel.insert(batch),
             Fault::Cut { target, length } => {
                 let index = self.find(target);
                 let until = self.note_absence(index, length);
@@ -74,6 +76,23 @@ impl World<'_> {
             Fault::PauseLeader { length } => self.cut_leader(length, true),
             Fault::CutLeader { length } => self.cut_leader(length, false),
             Fault::FillStore { length } => self.disk.lock().full_until = self.began + self.last(length),
+            Fault::Unable { target, keys, length, is_quiet } => {
+                let (index, until) = (self.find(target), self.last(length));
+                raise(self.workers[index as usize].unable_until.entry(keys).or_default(), until);
+                if !is_quiet && self.workers[index as usize].process.is_some() {
+                    self.close_keys(index, keys);
+                }
+            }
+            Fault::HideKeys { keys, length } => {
+                let until = self.last(length);
+                raise(&mut self.hidden_until[keys], until);
+            }
+            Fault::HideKeysFromStandbys { keys } => {
+                for standby in self.coordinators.iter_mut().filter(|coordinator| coordinator.leading.is_none()) {
+                    standby.hidden_keys.insert(keys);
+                }
+            }
+            Fault::Operate { queue, operation } => self.operate(queue, operation),
         }
     }
 
@@ -91,6 +110,9 @@ impl World<'_> {
             raise(&mut self.coordinators[index].frozen_until, until);
             raise(&mut self.leading(index).idle_since, until);
             self.calendar.push(until, Step::CallWorkers);
+            if length > ANSWER_DEADLINE {
+                self.restart_uploads_to(index, ANSWER_DEADLINE);
+            }
         }
     }
 
@@ -102,7 +124,7 @@ impl World<'_> {
     }
 
     /// Notes how long a fault lasts, and returns its end.
-    fn last(&mut self, length: Duration) -> Duration {
+    pub(super) fn last(&mut self, length: Duration) -> Duration {
         raise(&mut self.client.calm_at, self.now + length);
         self.now + length
     }

@@ -4,14 +4,14 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
 use rand::Rng;
-use tutti_protocol::{Hello, JobId, Order, Report, RunId};
+use tutti_protocol::{Hello, JobId, Order, RecentReplies, Report, RunId};
 use tutti_scheduler::{Event, LinkId};
 
 use super::worker::WorkerStep;
 use super::{Step, World};
 
 /// What TLS and the length prefix add to a report.
-const FRAME_BYTES: usize = 22 + 3;
+const FRAME_BYTES: usize = 22 + 2;
 
 /// One worker's connection to one term.
 pub(super) struct Link {
@@ -23,12 +23,17 @@ pub(super) struct Link {
     pub is_greeted: bool,
     /// `None` closes the connection.
     down: VecDeque<Option<Order>>,
-    up: VecDeque<Event>,
+    /// Each with the batch that it is about, if any.
+    up: VecDeque<(Event, Option<JobId>)>,
     down_by: Duration,
     up_by: Duration,
+    /// The worker's end. It serves only to count bytes.
+    recent_replies: RecentReplies,
     /// Written since the last outcome, and the runs served since then.
     pub bytes: usize,
     pub runs: BTreeSet<RunId>,
+    /// How many of those bytes were about each batch.
+    bytes_by_job: BTreeMap<JobId, usize>,
     ended: BTreeMap<JobId, Ended>,
 }
 
@@ -40,6 +45,13 @@ struct Ended {
     /// Written for this batch since then, and how many of the runs were this batch's.
     late_bytes: usize,
     own_runs: usize,
+}
+
+impl Link {
+    /// Whether the worker has been greeted, and has had every order since.
+    pub fn is_up_to_date(&self) -> bool {
+        self.is_greeted && self.down.is_empty()
+    }
 }
 
 impl World<'_> {
@@ -65,21 +77,19 @@ impl World<'_> {
             up,
             down_by: zero,
             up_by: zero,
+            recent_replies: RecentReplies::default(),
             bytes: 0,
             runs,
+            bytes_by_job: BTreeMap::new(),
             ended,
         });
         (self.workers[worker as usize].link, self.workers[worker as usize].epoch) = (Some(link), epoch);
         let host = self.scenario.machines.hosts.map_or(worker, |hosts| worker % hosts);
-        let hello = Hello {
-            keys: [0; 32],
-            name: worker.to_string(),
-            host: host.to_string(),
-            kernels: String::new(),
-            release: String::new(),
-        };
+        let hello =
+            Hello { name: worker.to_string(), host: host.to_string(), kernels: String::new(), release: String::new() };
         self.send_up(link, Event::Joined { link: LinkId(link as u64), hello });
         self.with_agenda(worker, |agenda, reports| agenda.send_inventory(reports));
+        self.process(worker).expected = None;
     }
 
     /// The worker closes its connection, and what was still on its way is lost.
@@ -90,24 +100,26 @@ impl World<'_> {
         }
     }
 
-    pub(super) fn lose_reports(&mut self, worker: u32) {
+    fn lose_reports(&mut self, worker: u32) {
         if let Some(link) = self.workers[worker as usize].link {
-            self.links[link].up.retain(|event| matches!(event, Event::Joined { .. }));
+            self.links[link].up.retain(|(event, _)| matches!(event, Event::Joined { .. }));
         }
     }
 
     pub(super) fn report(&mut self, worker: u32, report: Report) {
         let Some(link) = self.workers[worker as usize].link else { return };
-        self.links[link].bytes += FRAME_BYTES + postcard::to_stdvec(&report).expect("reports are plain data").len();
+        let message = self.links[link].recent_replies.encode(report.clone());
+        let bytes = FRAME_BYTES + postcard::to_stdvec(&message).expect("reports are plain data").len();
+        self.links[link].bytes += bytes;
         let is_news = |report: &Report| matches!(report, Report::Done(_) | Report::Echo { .. });
         let may_wander = is_news(&report);
-        let event = Event::Report(LinkId(link as u64), report);
+        let event = Event::Report { link: LinkId(link as u64), report, bytes: bytes as u64 };
         if may_wander && self.is_mischief() {
             self.send_up(link, event.clone());
         }
         self.send_up(link, event);
         let (overtakes, queue) = (may_wander && self.is_mischief(), &mut self.links[link].up);
-        if overtakes && matches!(queue.iter().nth_back(1), Some(Event::Report(_, before)) if is_news(before)) {
+        if overtakes && matches!(queue.iter().nth_back(1), Some((Event::Report { report, .. }, _)) if is_news(report)) {
             queue.swap(queue.len() - 1, queue.len() - 2);
         }
     }
@@ -116,7 +128,8 @@ impl World<'_> {
         let mut bytes = 100;
         if let Some(Order::Assign(assignment)) = &order {
             self.links[link].runs.insert(assignment.run);
-            if !(assignment.tasks & self.scenario.config.tasks.replies_of(assignment.challenges.len())).is_empty() {
+            let table = &self.referee.statement(assignment.run.job).table;
+            if !(assignment.tasks & table.replies_of(assignment.challenges.len())).is_empty() {
                 self.serving[assignment.run.slice as usize] = self.links[link].worker;
             }
             bytes += assignment.input.as_ref().map_or(0, |input| input.len());
@@ -159,10 +172,17 @@ impl World<'_> {
         let held_until = self.coordinators[coordinator].frozen_until.max(self.workers[worker as usize].cut_until);
         if held_until > self.now {
             self.calendar.push(held_until, Step::Up(link));
-        } else if let Some(event) = self.links[link].up.pop_front()
+        } else if let Some((event, job)) = self.links[link].up.pop_front()
             && self.coordinators[coordinator].term == term
         {
-            self.links[link].is_greeted |= matches!(event, Event::Report(_, Report::Inventory(_)));
+            if let Event::Report { report, bytes, .. } = &event {
+                if matches!(report, Report::Inventory(_)) {
+                    self.links[link].is_greeted = true;
+                    self.leading(coordinator).greeted_at = self.now;
+                }
+                let about = job.filter(|_| matches!(report, Report::Done(_)));
+                self.leading(coordinator).count_bytes(about, *bytes);
+            }
             self.handle(coordinator, event);
         }
     }
@@ -171,6 +191,7 @@ impl World<'_> {
     pub(super) fn settle_bytes(&mut self, epoch: u64, job: Option<JobId>) {
         for link in self.links.iter_mut().filter(|link| link.epoch == epoch) {
             let bytes = std::mem::take(&mut link.bytes);
+            link.bytes_by_job.clear();
             match job {
                 Some(job) => {
                     self.referee.wrote(job, link.worker, bytes, link.runs.len());
@@ -183,23 +204,46 @@ impl World<'_> {
         }
     }
 
+    /// An upload will never be a batch. It takes its own bytes and runs out of each link's count, and is held to the
+    /// budget for them.
+    pub(super) fn settle_withdrawn_bytes(&mut self, epoch: u64, job: JobId) {
+        for link in self.links.iter_mut().filter(|link| link.epoch == epoch) {
+            let bytes = link.bytes_by_job.remove(&job).unwrap_or(0);
+            let runs = link.runs.extract_if(.., |run| run.job == job).count();
+            link.bytes -= bytes;
+            link.ended.insert(job, Ended { bytes: 0, runs, late_bytes: bytes, own_runs: runs });
+            self.referee.wrote(job, link.worker, bytes, runs);
+        }
+    }
+
+    /// A batch has been saved. It may be one that its leader had taken for withdrawn.
+    pub(super) fn count_bytes_as_usual(&mut self, epoch: u64, job: JobId) {
+        for link in self.links.iter_mut().filter(|link| link.epoch == epoch) {
+            link.ended.remove(&job);
+        }
+    }
+
     /// Lets a worker report on `job`. If that batch has ended, the bytes count against its budget and not the next's.
     pub(super) fn report_on(&mut self, worker: u32, job: JobId, report: impl FnOnce(&mut Self)) {
         let Some(index) = self.workers[worker as usize].link else { return report(self) };
         let before = self.links[index].bytes;
+        self.reporting_on = Some(job);
         report(self);
+        self.reporting_on = None;
         let link = &mut self.links[index];
         if let Some(ended) = link.ended.get_mut(&job) {
             ended.late_bytes += std::mem::replace(&mut link.bytes, before) - before;
             self.referee.wrote(job, worker, ended.bytes + ended.late_bytes, ended.runs);
             self.referee.wrote(job, worker, ended.late_bytes, ended.own_runs);
+        } else {
+            *link.bytes_by_job.entry(job).or_default() += link.bytes - before;
         }
     }
 
     fn send_up(&mut self, link: usize, event: Event) {
         let at = self.links[link].up_by.max(self.now + self.delay());
         self.links[link].up_by = at;
-        self.links[link].up.push_back(event);
+        self.links[link].up.push_back((event, self.reporting_on));
         self.calendar.push(at, Step::Up(link));
     }
 

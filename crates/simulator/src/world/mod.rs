@@ -3,14 +3,18 @@
 //! Workers, links and the client are plain state, moved by a queue of timed steps. The ledger is async, so its calls
 //! run as tasks on tokio's paused clock, which the queue keeps in step with its own, and come back as more steps.
 
+mod actions;
 mod client;
 mod compute;
 mod coordinator;
 mod faults;
+mod keys;
 mod links;
+mod operator;
+mod upload;
 mod worker;
 
-use std::collections::BinaryHeap;
+use std::collections::{BTreeMap, BTreeSet, BinaryHeap};
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
@@ -19,14 +23,15 @@ use rand_chacha::ChaCha8Rng;
 use tokio::sync::mpsc;
 use tokio::time::{Instant, sleep_until};
 use tutti_ledger::{Ledger, Options};
+use tutti_protocol::{JobId, Task};
 
 use self::coordinator::{Coordinator, News};
 use self::links::Link;
 use self::worker::{Worker, WorkerStep};
-use crate::model::{Statement, mix};
+use crate::model::mix;
 use crate::referee::Referee;
 use crate::store::{Disk, SharedDisk};
-use crate::{BatchRecord, Defect, Fault, Record, Scenario, Violation};
+use crate::{Defect, Fault, Interruption, Record, Scenario, Violation};
 
 /// Something that is due at a certain time.
 enum Step {
@@ -43,6 +48,8 @@ enum Step {
     StartCoordinator(usize),
     /// The client sends a batch, unless it has been acknowledged or this attempt is no longer the latest.
     Submit(usize, u32),
+    /// This batch's upload breaks off.
+    Interrupt(usize, Interruption),
     Fault(Fault),
     /// The client looks at the cluster.
     Watch,
@@ -102,7 +109,17 @@ pub struct World<'a> {
     /// The truth, read without faults or delay.
     ledger: Ledger,
     client: client::Client,
-    /// By task: its true cost over its nominal one.
+    /// By batch: the upload that its client has open.
+    uploads: BTreeMap<usize, upload::Upload>,
+    /// By queue: what its operator has in mind.
+    plans: Vec<operator::Plan>,
+    /// The batches that the operator will cancel as they are being published.
+    to_cancel: BTreeSet<usize>,
+    /// By set of keys: until when the key store lacks it.
+    hidden_until: Vec<Duration>,
+    /// The batch that a worker is reporting on at this moment.
+    reporting_on: Option<JobId>,
+    /// By kind of task: its true cost over its nominal one.
     cost_errors: Vec<f64>,
 }
 
@@ -143,40 +160,31 @@ impl<'a> World<'a> {
             unreachable_until: vec![began; scenario.coordinators],
             was_written_by_deposed: false,
         };
-        let mut referee = Referee::default();
-        for (index, batch) in scenario.batches.iter().enumerate() {
-            referee.statements.push(Statement {
-                index,
-                flaw: batch.flaw,
-                slices: config.slices(),
-                input_bytes: scenario.machines.input_bytes,
-                table: config.tasks.clone(),
-            });
-            referee
-                .record
-                .batches
-                .push(BatchRecord { msms: vec![0; config.slices() as usize], ..BatchRecord::default() });
-        }
         World {
             scenario,
             now: Duration::ZERO,
             began,
             calendar: Calendar::default(),
             post,
-            referee,
+            referee: Referee::new(scenario.queues.len(), scenario.batches.len()),
             workers: (0..config.workers_expected)
                 .map(|index| Worker::new(index, &scenario.machines, &mut rng))
                 .collect(),
             computing: 0,
             tasks_begun: 0,
-            serving: vec![0; config.slices() as usize],
+            serving: vec![0; scenario.keys.iter().map(|keys| keys.workload.slices()).max().unwrap_or(0) as usize],
             coordinators: (0..scenario.coordinators).map(|_| Coordinator::default()).collect(),
             links: Vec::new(),
             sent_by: Duration::ZERO,
             ledger: Ledger::new(disk.memory.clone(), Options::default()),
             disk: SharedDisk(Arc::new(Mutex::new(disk))),
             client: client::Client::new(scenario.batches.len()),
-            cost_errors: cost_errors(scenario, &mut rng),
+            uploads: BTreeMap::new(),
+            plans: scenario.queues.iter().map(operator::Plan::new).collect(),
+            hidden_until: vec![Duration::ZERO; scenario.keys.len()],
+            to_cancel: BTreeSet::new(),
+            reporting_on: None,
+            cost_errors: (0..16).map(|_| scenario.machines.cost_error.powf(rng.random_range(-1.0..=1.0))).collect(),
             rng,
         }
     }
@@ -202,13 +210,15 @@ impl<'a> World<'a> {
             Step::Down(link) => self.deliver_down(link),
             Step::Up(link) => self.deliver_up(link),
             Step::Coordinator(index, term, news) => {
-                if matches!(news, News::Published(_)) {
+                // The referee must see an outcome before the leader can have it pruned.
+                if matches!(news, News::Elected(_) | News::Written | News::Accepted(..) | News::Cancelled(_)) {
                     self.read_outcomes().await;
                 }
                 self.tell_coordinator(index, term, news);
             }
             Step::StartCoordinator(index) => self.start_coordinator(index),
             Step::Submit(batch, attempt) => self.submit(batch, attempt),
+            Step::Interrupt(batch, interruption) => self.interrupt(batch, interruption),
             Step::Fault(fault) => self.strike(fault),
             Step::Watch => self.watch().await,
         }
@@ -223,18 +233,21 @@ impl<'a> World<'a> {
             println!("{:11.4} {}", self.now.as_secs_f64(), what());
         }
     }
-}
 
-/// Draws how far each task's true cost is from its nominal one. The MSMs are all off by the same factor.
-fn cost_errors(scenario: &Scenario, rng: &mut ChaCha8Rng) -> Vec<f64> {
-    let errors: Vec<f64> = (0..16).map(|_| scenario.machines.cost_error.powf(rng.random_range(-1.0..=1.0))).collect();
-    let kind = |task: &tutti_protocol::Task| match task.name {
-        "witness" => 0,
-        "product" => 1,
-        "quotient_high" => 2,
-        "quotient_low" => 3,
-        "values" => 13,
-        _ => 4,
-    };
-    scenario.config.tasks.tasks().iter().map(|task| errors[kind(task)]).collect()
+    /// A task's true cost over its nominal one. The MSMs are all off by the same factor.
+    fn cost_error(&self, task: &Task) -> f64 {
+        self.cost_errors[match task.name {
+            "witness" => 0,
+            "product" => 1,
+            "quotient_high" => 2,
+            "wire_cosets" | "product_cosets" | "quotient_low" => 3,
+            "values" => 13,
+            _ => 4,
+        }]
+    }
+
+    /// The place in the scenario of the keys that a job is proven with.
+    fn keys_of(&self, job: JobId) -> usize {
+        self.referee.statement(job).keys
+    }
 }

@@ -4,20 +4,21 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::rc::Rc;
 use std::time::Duration;
 
+use bytes::Bytes;
 use rand::Rng;
 use rand_chacha::ChaCha8Rng;
-use tutti_protocol::{Order, Report, RunId, SliceId};
-use tutti_scheduler::{Agenda, KeyAction, Machine};
+use tutti_protocol::{JobId, KeyId, Order, Report, RunId, SrsId, TaskId, TaskSet};
+use tutti_scheduler::{Agenda, Machine, TaskResult};
 
 use super::compute::Computing;
 use super::{Step, World};
-use crate::{Lie, Machines};
+use crate::{Lie, Machines, model};
 
 const NOISY_FACTOR: f64 = 1.7;
-/// The share of a core that the key thread gets while the worker is proving, which is Linux's for its priority.
-const FETCH_SHARE_WHEN_BUSY: f64 = 0.1;
-/// A fetch goes in steps of this many MSMs' time.
-const FETCH_STEP_MSMS: f64 = 1.0;
+/// The room for keys on a worker's disk.
+const DISK_BYTES: u64 = 28 << 30;
+/// The points of the MSM whose time [`Machines::msm`] states, as the scheduler is told.
+pub(super) const MSM_POINTS: f64 = (1 << 18) as f64;
 
 /// How long a runnable thread waits for each other one that shares its core.
 const TIME_SLICE: Duration = Duration::from_millis(3);
@@ -27,7 +28,9 @@ pub(super) enum WorkerStep {
     /// The task with this number has come to the end of a step.
     Stepped(u64),
     /// A step of fetching this key has ended, and this much work was left before it.
-    Fetching(SliceId, f64),
+    Fetching(KeyId, f64),
+    /// It tries to open the set of keys at this place in the scenario.
+    Open(usize),
 }
 
 /// A machine, which outlives its processes.
@@ -39,7 +42,9 @@ pub(super) struct Worker {
     pub link: Option<usize>,
     pub epoch: u64,
     /// Its keys, and whether each is sound.
-    pub disk: BTreeMap<SliceId, bool>,
+    pub disk: BTreeMap<KeyId, bool>,
+    /// By set of keys: until when it cannot open it.
+    pub unable_until: BTreeMap<usize, Duration>,
     pub disk_full_until: Duration,
     pub frozen_until: Duration,
     pub cut_until: Duration,
@@ -58,22 +63,69 @@ pub(super) struct Process {
     pub agenda: Agenda<Rc<()>>,
     pub lie: Option<(Lie, u32)>,
     pub has_lied: bool,
-    /// Each run in memory holds a clone of this, so its count tells how many there are.
-    pub memory: Rc<()>,
+    /// By set of keys. Each run in memory holds a clone of its set's, so the counts tell how many there are.
+    pub memory: Vec<Rc<()>>,
     /// The keys in memory, the last one used at the back.
-    pub keys: VecDeque<SliceId>,
+    pub keys: VecDeque<KeyId>,
     /// The tasks that are running, by number.
     pub tasks: BTreeMap<u64, Computing>,
     /// The MSMs that it has finished and not been told to drop.
     pub finished: BTreeSet<(RunId, u64)>,
     /// Its last report of a finished task, which it repeats while it hangs.
     last_done: Option<Report>,
-    is_fetching: bool,
+    /// The runs that it has been given and not told to drop.
+    pub duties: BTreeMap<RunId, Duty>,
+    /// The batch whose challenge it has been told to wait for.
+    pub expected: Option<JobId>,
+    /// The SRSs whose fetchers are busy.
+    pub fetching: BTreeSet<SrsId>,
+    /// The sets of keys that it is trying to open.
+    pub opening: BTreeSet<usize>,
+}
+
+/// What the orders have asked of one run.
+#[derive(Default)]
+pub(super) struct Duty {
+    /// The wanted replies that have their challenges.
+    pub possible: TaskSet,
+    /// The tasks that it has ever finished.
+    pub delivered: TaskSet,
+    /// Its input, until it is sent a challenge.
+    early_input: Option<Bytes>,
 }
 
 impl Process {
     pub fn runs_in_memory(&self) -> usize {
-        Rc::strong_count(&self.memory) - 1
+        self.memory.iter().map(|runs| Rc::strong_count(runs) - 1).sum()
+    }
+
+    /// The worker has had a reason to drop these runs, with their replies.
+    pub fn forget(&mut self, is_dropped: impl Fn(RunId) -> bool) {
+        self.finished.retain(|&(run, _)| !is_dropped(run));
+        self.duties.retain(|&run, _| !is_dropped(run));
+        self.tasks.values_mut().for_each(|task| task.is_dropped |= is_dropped(task.run));
+    }
+
+    /// The worker should carry its work on `earlier` over to `run` if the input is the same, and otherwise drop it.
+    fn resume(&mut self, earlier: RunId, run: RunId, input: &Bytes) {
+        let Some(duty) = self.duties.remove(&earlier).filter(|duty| duty.early_input.as_ref() == Some(input)) else {
+            return self.forget(|other| other == earlier);
+        };
+        self.duties.insert(run, duty);
+        let renamed = |other| if other == earlier { run } else { other };
+        self.finished = self.finished.iter().map(|&(other, value)| (renamed(other), value)).collect();
+        self.tasks.values_mut().filter(|task| !task.is_dropped).for_each(|task| task.run = renamed(task.run));
+    }
+
+    /// A task has ended. A crash also drops each run of the batch whose witness has not been built.
+    pub fn note_result(&mut self, ended: RunId, task: TaskId, result: &TaskResult) {
+        if matches!(result, TaskResult::Done(..)) {
+            self.duties.entry(ended).or_default().delivered |= task;
+            return;
+        }
+        let unbuilt = self.duties.iter().filter(|(run, duty)| run.job == ended.job && duty.delivered.is_empty());
+        let unbuilt = Vec::from_iter(unbuilt.map(|(&run, _)| run));
+        self.forget(|run| run == ended || (*result == TaskResult::Crashed && unbuilt.contains(&run)));
     }
 }
 
@@ -96,19 +148,21 @@ impl World<'_> {
         if worker.process.is_some() {
             return;
         }
-        let runs_max = self.scenario.machines.runs_max * worker.threads as usize;
-        let machine = Machine { cores: worker.threads, runs_max, runs_max_with_caches: runs_max };
-        let table = self.scenario.config.tasks.clone();
+        let point_ns = (self.scenario.machines.msm.as_nanos() as f64 * worker.slowness / MSM_POINTS) as u32;
+        let machine = Machine { cores: worker.threads, disk_bytes: DISK_BYTES, point_ns };
         worker.process = Some(Process {
-            agenda: Agenda::new(table, machine, self.rng.random(), worker.disk.keys().copied()),
+            agenda: Agenda::new(machine, self.rng.random(), worker.disk.keys().copied()),
             lie: None,
             has_lied: false,
-            memory: Rc::default(),
+            memory: self.scenario.keys.iter().map(|_| Rc::default()).collect(),
             keys: VecDeque::new(),
             tasks: BTreeMap::new(),
             finished: BTreeSet::new(),
             last_done: None,
-            is_fetching: false,
+            duties: BTreeMap::new(),
+            expected: None,
+            fetching: BTreeSet::new(),
+            opening: BTreeSet::new(),
         });
         self.after_for_worker(Duration::ZERO, index, WorkerStep::Dial);
     }
@@ -138,7 +192,7 @@ impl World<'_> {
         let held_until = worker.frozen_until.max(match step {
             WorkerStep::Dial => worker.cut_until,
             WorkerStep::Stepped(_) => worker.hung_until,
-            WorkerStep::Fetching(..) => Duration::ZERO,
+            WorkerStep::Fetching(..) | WorkerStep::Open(_) => Duration::ZERO,
         });
         if held_until > self.now {
             return self.calendar.push(held_until, Step::Worker(index, life, step));
@@ -147,7 +201,8 @@ impl World<'_> {
             WorkerStep::Dial => self.dial(index),
             WorkerStep::Stepped(number) if self.end_step(index, number) => {}
             WorkerStep::Stepped(_) => return,
-            WorkerStep::Fetching(slice, left) => self.go_on_fetching(index, slice, left),
+            WorkerStep::Fetching(key, left) => self.go_on_fetching(index, key, left),
+            WorkerStep::Open(keys) => self.open_keys(index, keys),
         }
         self.wake(index);
     }
@@ -155,20 +210,16 @@ impl World<'_> {
     pub(super) fn obey(&mut self, index: u32, order: Order) {
         self.trace(|| format!("worker {index} <- {}", describe(&order)));
         let is_stalling = matches!(order, Order::Probe(_)) && self.now < self.workers[index as usize].hung_until;
-        let process = self.process(index);
-        process.finished.retain(|(run, _)| match &order {
-            Order::Queue(jobs) => jobs.contains(&run.job),
-            Order::Discard(discarded) => run != discarded,
-            _ => order != Order::Reset,
-        });
-        if order == Order::Reset {
-            process.keys.clear();
-        }
+        self.note_order(index, &order);
         // A hung worker does what it can to look busy.
-        if let Some(old_news) = process.last_done.clone().filter(|_| is_stalling) {
+        if let Some(old_news) = self.process(index).last_done.clone().filter(|_| is_stalling) {
             self.report(index, old_news);
         }
+        let names_keys = matches!(order, Order::KeySets(_));
         self.with_agenda(index, |agenda, reports| agenda.handle(order, reports));
+        if names_keys {
+            self.follow_key_sets(index);
+        }
         if self.process(index).agenda.is_dismissed() {
             return self.stop_worker(index, Duration::from_millis(300), false);
         }
@@ -187,6 +238,10 @@ impl World<'_> {
             if matches!(&report, Report::Done(done) if done.reply.is_empty()) {
                 self.process(index).last_done = Some(report.clone());
             }
+            if let Report::KeyLost(key) = report {
+                let duties = self.process(index).duties.iter_mut().filter(|(run, _)| run.slice == key.slice);
+                duties.for_each(|(_, duty)| duty.possible = TaskSet::NONE);
+            }
             self.report(index, report);
         }
         result
@@ -202,20 +257,20 @@ impl World<'_> {
         self.workers[index as usize].process.as_mut().expect("only a running worker acts")
     }
 
-    /// Reads a key into memory if it is not there, and returns whether it had to. `None` if the key is damaged.
-    pub(super) fn load_key(&mut self, index: u32, slice: SliceId) -> Option<bool> {
-        let worker = &mut self.workers[index as usize];
-        let keys_max = self.scenario.machines.runs_max * worker.threads as usize;
-        let keys = &mut worker.process.as_mut().expect("only a running worker acts").keys;
-        let was_loaded = keys.iter().position(|&key| key == slice).and_then(|place| keys.remove(place)).is_some();
-        if !was_loaded && worker.disk.get(&slice) != Some(&true) {
-            worker.disk.remove(&slice);
-            return None;
-        }
-        keys.push_back(slice);
-        keys.drain(..keys.len().saturating_sub(keys_max));
-        self.referee.record.keys_loaded += u32::from(!was_loaded && self.client.has_begun);
-        Some(!was_loaded)
+    /// How many runs of a set of keys fit in a worker's memory.
+    pub(super) fn runs_max(&self, index: u32, keys: usize) -> usize {
+        let usual = self.scenario.machines.runs_max * self.workers[index as usize].threads as usize;
+        ((usual as f64 / self.scenario.keys[keys].slice_size) as usize).max(1)
+    }
+
+    /// Whether the runs in a worker's memory fit there, perhaps with one more of a set of keys.
+    pub(super) fn fits_in_memory(&self, index: u32, one_more: Option<usize>) -> bool {
+        let memory = self.workers[index as usize].process.iter().flat_map(|process| &process.memory);
+        let share = |(keys, runs): (usize, &Rc<()>)| {
+            (Rc::strong_count(runs) - 1 + usize::from(one_more == Some(keys))) as f64
+                / self.runs_max(index, keys) as f64
+        };
+        memory.enumerate().map(share).sum::<f64>() < 1.0 + 1e-9
     }
 
     /// How long this much work takes one of the worker's cores now.
@@ -237,41 +292,67 @@ impl World<'_> {
         machines.msm.mul_f64(msms * factors.into_iter().product::<f64>())
     }
 
-    /// Gives the compute threads and the key thread their next chores.
-    fn wake(&mut self, index: u32) {
-        while let Some(work) = self.workers[index as usize].process.as_mut().and_then(|it| it.agenda.next_work()) {
+    /// Gives the compute threads, the key thread and the fetchers their next chores.
+    pub(super) fn wake(&mut self, index: u32) {
+        if self.workers[index as usize].process.is_none() {
+            return;
+        }
+        while let Some(work) = self.process(index).agenda.next_work() {
             self.begin_task(index, work);
         }
-        while self.workers[index as usize].process.as_ref().is_some_and(|process| !process.is_fetching)
-            && let Some(chore) = self.process(index).agenda.next_key_action()
-        {
-            match chore {
-                KeyAction::Delete(slice) => _ = self.workers[index as usize].disk.remove(&slice),
-                KeyAction::Fetch(slice) => self.go_on_fetching(index, slice, self.scenario.machines.fetch_msms),
-                KeyAction::Precompute(_) => unreachable!("a simulated worker offers no keys to precompute"),
-                KeyAction::Prepare(slices) => {
-                    for slice in slices {
-                        if self.load_key(index, slice).is_none() {
-                            self.with_agenda(index, |agenda, reports| agenda.on_key_lost(slice, reports));
-                        }
-                    }
+        self.check_idleness(index);
+        self.tend_keys(index);
+    }
+
+    /// Keeps the referee's own account of what a worker has been asked for.
+    fn note_order(&mut self, index: u32, order: &Order) {
+        let worker = &mut self.workers[index as usize];
+        let process = worker.process.as_mut().expect("only a running worker acts");
+        match order {
+            Order::Batches(jobs) => process.forget(|run| !jobs.contains(&run.job)),
+            Order::KeySets(sets) => process.forget(|run| {
+                sets.iter().all(|keys| model::keys_of(&keys.manifest) != self.referee.statement(run.job).keys)
+            }),
+            Order::Discard(discarded) => process.forget(|run| run == *discarded),
+            Order::Expect(job) => process.expected = *job,
+            Order::Reset => {
+                process.forget(|_| true);
+                process.keys.clear();
+            }
+            Order::Assign(it) => {
+                if let (Some(earlier), Some(input), false) =
+                    (it.resumes, &it.input, process.duties.contains_key(&it.run))
+                {
+                    process.resume(RunId { job: earlier, ..it.run }, it.run, input);
+                }
+                let has_input = it.input.is_some() || process.duties.contains_key(&it.run);
+                if has_input && process.agenda.is_open(it.set) {
+                    let statement = self.referee.statement(it.run.job);
+                    let srs = model::srs_id(&self.scenario.keys[statement.keys]);
+                    let has_key = worker.disk.contains_key(&KeyId { srs, slice: it.run.slice });
+                    let possible = it.tasks & statement.table.possible_with(it.challenges.len());
+                    let duty = process.duties.entry(it.run).or_default();
+                    duty.possible = if has_key { possible } else { TaskSet::NONE };
+                    duty.early_input =
+                        it.input.clone().or(duty.early_input.take()).filter(|_| it.challenges.is_empty());
                 }
             }
+            _ => {}
         }
     }
 
-    fn go_on_fetching(&mut self, index: u32, slice: SliceId, left: f64) {
-        let is_full = self.now < self.workers[index as usize].disk_full_until;
-        let left = if is_full { self.scenario.machines.fetch_msms } else { left };
-        self.process(index).is_fetching = left > 0.0;
-        if left > 0.0 {
-            let share = if self.process(index).tasks.is_empty() { 1.0 } else { FETCH_SHARE_WHEN_BUSY };
-            let time = self.time_for(index, FETCH_STEP_MSMS);
-            return self.after_for_worker(time, index, WorkerStep::Fetching(slice, left - FETCH_STEP_MSMS * share));
+    /// A worker may not stand idle while any batch wants a reply that it has the challenges and the memory for,
+    /// unless it has been told that a challenge is about to come.
+    fn check_idleness(&mut self, index: u32) {
+        let Some(process) = self.workers[index as usize].process.as_ref().filter(|it| it.tasks.is_empty()) else {
+            return;
+        };
+        if process.expected.is_some() {
+            return;
         }
-        self.workers[index as usize].disk.insert(slice, true);
-        self.referee.record.keys_fetched += 1;
-        self.with_agenda(index, |agenda, reports| agenda.on_key_fetched(slice, reports));
+        let owed = process.duties.iter().filter(|(_, duty)| !(duty.possible - duty.delivered).is_empty());
+        let run = owed.map(|(&run, _)| run).find(|run| self.fits_in_memory(index, Some(self.keys_of(run.job))));
+        self.referee.require(run.is_none(), "idleness", || format!("worker {index} is idle, and could serve {run:?}"));
     }
 
     fn crowding(&self) -> f64 {
@@ -281,7 +362,10 @@ impl World<'_> {
 
 fn describe(order: &Order) -> String {
     match order {
-        Order::Assign(it) => format!("{:?} in round {}: {:?}", it.run, it.challenges.len(), it.tasks),
+        Order::Assign(it) => {
+            let resumes = it.resumes.map_or(String::new(), |earlier| format!(", resuming {earlier:?}"));
+            format!("{:?} in round {}: {:?}{resumes}", it.run, it.challenges.len(), it.tasks)
+        }
         _ => format!("{order:?}"),
     }
 }

@@ -1,39 +1,48 @@
-//! `tutti bench`: the wait from the start of an upload to the client holding a proof.
+//! `tutti bench`: the wait from the start of an upload to the client holding a proof. For a batch that fills
+//! over time, it is the wait from the seal.
 //!
 //! Every batch is fresh, and made before the clock starts. Every proof is verified, against the batch's own public
 //! inputs. No batch is left out of the figures but the warm-ups, which are printed.
 
 pub mod faults;
+mod queue;
 pub mod report;
-mod sizing;
 pub mod trial;
+mod upload;
 mod usage;
 
+use std::collections::BTreeSet;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
 use anyhow::{Context, Result, anyhow, ensure};
 use faults::{Fault, Strike};
+use futures::future::try_join_all;
 use futures::{StreamExt, TryStreamExt, stream};
+use queue::Queue;
 use report::Report;
 use tokio::time::Instant;
 use tokio_util::sync::CancellationToken;
 use trial::{Record, Trial};
 use tutti_client::Client;
+use tutti_ledger::DEFAULT_QUEUE;
+use tutti_payments::Timer;
+use upload::Upload;
 use usage::Usage;
 
 use crate::blocking::blocking;
 use crate::connection::{Connection, PATIENTLY};
-use crate::keys::{GENERATOR_STATE, Keys};
+use crate::keys::{KEYS, Keys, generator_state};
 use crate::local::{self, Cluster, Role};
 use crate::roster::Roster;
-use crate::{Circuits, Traffic, files, logs, progress};
+use crate::words::seconds;
+use crate::{Circuits, Filling, Traffic, files, logs, progress};
 
 #[derive(clap::Args)]
 #[command(after_help = "Without --url it starts a cluster as `tutti up` does, in --dir or else a temporary folder.")]
 pub struct Options {
-    /// How many batches to time
+    /// How many batches to time, in each queue
     #[arg(long, value_name = "N", default_value_t = 10, value_parser = clap::value_parser!(u32).range(1..))]
     batches: u32,
     /// How many batches go first, one at a time, and are not counted
@@ -42,7 +51,23 @@ pub struct Options {
     /// Send a batch this often, whatever is under way; 0 makes a backlog [default: each after the last one's proof]
     #[arg(long, value_name = "SECONDS", value_parser = seconds)]
     every: Option<Duration>,
-    /// Send the first timed batch at this Unix time, to keep step with faults that other machines inject
+    /// Send to all these queues at once, and report each one's waits
+    #[arg(long, value_name = "NAME", value_delimiter = ',', conflicts_with_all = ["queue", "files"])]
+    queues: Vec<String>,
+    /// Spread the queues' batches evenly over the period of --every. Otherwise they arrive together
+    #[arg(long, requires_all = ["every", "queues"])]
+    stagger: bool,
+    /// Fill batches over this time, at an uneven rate, sending each as it fills. Their waits count from their seals
+    #[arg(long, value_name = "SECONDS", value_parser = seconds)]
+    fill_time: Option<Duration>,
+    /// With --fill-time, what the batches are in turn: `whole`, a full one sent at once, or how full one gets, in percent
+    #[arg(long, value_name = "whole|PERCENT", value_delimiter = ',', value_parser = Upload::parse)]
+    #[arg(default_value = "whole,100", requires = "fill_time")]
+    fill: Vec<Upload>,
+    /// Pad payments on a timer over this last part of --fill-time; 0 leaves all padding to the seal [default: a third]
+    #[arg(long, value_name = "SECONDS", value_parser = seconds, requires = "fill_time")]
+    pad_over: Option<Duration>,
+    /// Send or open the first timed batch at this Unix time, to keep step with faults that other machines inject
     #[arg(long, value_name = "SECONDS", value_parser = seconds, requires = "every")]
     start_at: Option<Duration>,
     /// Faults for the batches to take in turn, each at a random moment, such as calm,pause,kill
@@ -61,39 +86,29 @@ pub struct Options {
     /// A folder for the raw results: batches.jsonl, summary.json, receipts/ and timelines/
     #[arg(long, value_name = "DIR")]
     out: Option<PathBuf>,
-    /// With --url, the cluster's key store; only its manifest and verifying key are read
+    /// With --url, the top of the cluster's key store; only manifests and verifying keys are read
     #[arg(long, value_name = "STORE")]
     keys: Option<String>,
-    /// Start no cluster. Time this machine, and say how many like it the job needs on each curve: give --payments, or
-    /// --circuit random and --rows. --threads and --worker-memory stand for a smaller machine
-    #[arg(long, conflicts_with_all = ["fault", "every", "files", "workers", "slices", "rows_log2"])]
-    size: bool,
-    /// With --size, the wait to stay under while machines fail
-    #[arg(long, value_name = "SECONDS", value_parser = seconds, default_value = "60")]
-    deadline: Duration,
     #[command(flatten)]
     connection: Connection,
     #[command(flatten)]
     cluster: local::Options,
 }
 
-fn seconds(text: &str) -> Result<Duration> {
-    Ok(Duration::try_from_secs_f64(text.parse()?)?)
-}
-
 impl Options {
     pub async fn run(self, logs: &logs::Options, circuits: &Arc<dyn Circuits>) -> Result<()> {
-        if self.size {
-            let circuits = circuits.clone();
-            return blocking(move || sizing::run(&self.cluster, self.deadline, &*circuits)).await;
-        }
+        let names = self.queue_names();
+        ensure!(BTreeSet::from_iter(&names).len() == names.len(), "--queues names a queue twice");
+        ensure!(self.fault.is_empty() || names == [DEFAULT_QUEUE], "--fault works only on the queue `default`");
+        let fills_in_time = self.fill_time.zip(self.every).is_none_or(|(fill_time, every)| fill_time <= every);
+        ensure!(fills_in_time, "--fill-time must be at most --every, since one batch fills at a time");
         let scratch = tempfile::Builder::new().prefix("tutti-bench-").tempdir()?;
         let dir = self.connection.dir.as_deref().unwrap_or(scratch.path());
         if !self.connection.url.is_empty() {
             ensure!(self.fault.is_empty(), "--fault works only on a cluster that the benchmark starts; drop --url");
             let store = self.keys.as_ref().context("--url needs --keys, to make batches and to check their proofs")?;
-            let (client, keys) = (self.connection.client(PATIENTLY)?, Keys::open(store, circuits).await?);
-            return self.measure(&client, &keys, dir, None).await;
+            let queues = self.open_queues(&self.connection.client(PATIENTLY)?, store, circuits).await?;
+            return self.measure(&queues, dir, None).await;
         }
 
         let strikes_leader = self.fault.iter().any(|fault| fault.strikes_leader());
@@ -103,12 +118,12 @@ impl Options {
         let mut cluster = Cluster::start(dir, &self.cluster, logs, circuits).await?;
         eprintln!("The cluster was ready in {:.1} s.", start.elapsed().as_secs_f64());
         println!("{}\n", cluster.keys.forecast(cluster.fleet)?);
-        let (client, keys) = (cluster.client.clone(), cluster.keys.clone());
+        let queues = self.open_queues(&cluster.client, &cluster.dir.join(KEYS).to_string_lossy(), circuits).await?;
         // A client would wait for a dead coordinator for minutes.
         let watched =
             cluster.nodes(Role::Coordinator).filter(|_| !strikes_leader).map(|(_, node)| node.clone()).collect();
         let result = tokio::select! {
-            result = self.measure(&client, &keys, dir, Some(&mut cluster)) => result,
+            result = self.measure(&queues, dir, Some(&mut cluster)) => result,
             node = usage::first_to_end(watched) => Err(anyhow!("{} ended by itself; see its log", node.name)),
         };
         cluster.stop().await;
@@ -118,63 +133,124 @@ impl Options {
         result
     }
 
-    async fn measure(&self, client: &Client, keys: &Keys, dir: &Path, cluster: Option<&mut Cluster>) -> Result<()> {
-        let mut trials = self.prepare(keys, dir).await?;
-        if self.rewind || keys.warning().is_some() {
-            // Made-up batches follow on from each other, but the first need not follow the cluster's last proof.
-            let rewinding = if self.files.is_empty() { 1 } else { trials.len() };
-            trials.iter_mut().take(rewinding).for_each(|trial| trial.rewinds = true);
+    fn queue_names(&self) -> Vec<&str> {
+        if self.queues.is_empty() {
+            return vec![self.connection.queue.as_deref().unwrap_or(DEFAULT_QUEUE)];
         }
-        ensure!(trials.len() > self.warmups, "--files must hold more than the {} warm-ups", self.warmups);
-        let (warmups, trials) = trials.split_at(self.warmups);
+        self.queues.iter().map(String::as_str).collect()
+    }
+
+    async fn open_queues(&self, client: &Client, store: &str, circuits: &Arc<dyn Circuits>) -> Result<Vec<Queue>> {
+        try_join_all(self.queue_names().into_iter().map(|name| Queue::open(name, client, store, circuits))).await
+    }
+
+    async fn measure(&self, queues: &[Queue], dir: &Path, cluster: Option<&mut Cluster>) -> Result<()> {
+        let trials = self.prepare(queues, dir).await?;
         let cores = match &cluster {
             Some(cluster) => cluster.fleet.cores,
-            None => Roster::of(client).await?.cores(),
+            None => Roster::of(&queues[0].client).await?.cores(),
         };
-        let mut report = Report::new(keys, client, cores, self.out.as_deref())?;
+        let are_several = queues.len() > 1;
+        let reports = queues.iter().map(|queue| Report::new(queue, are_several, cores, self.out.as_deref()));
+        let mut reports = reports.collect::<Result<Vec<_>>>()?;
+        report::print_heading();
         let mut calm = Duration::ZERO;
-        for trial in warmups {
-            client.prefer_leader().await;
-            let record = trial.run(client, keys).await?;
-            calm = record.wait();
-            report::print(&record, cores, "warm-up");
+        for ((queue, trials), report) in queues.iter().zip(&trials).zip(&reports) {
+            for trial in &trials[..self.warmups] {
+                queue.client.prefer_leader().await;
+                let record = trial.run(&queue.client, &queue.keys).await?;
+                calm = record.wait();
+                report.show(&record, "warm-up");
+            }
         }
         if let Some(start) = self.start_at {
             let wait = start.checked_sub(SystemTime::UNIX_EPOCH.elapsed()?);
             tokio::time::sleep(wait.context("the batches were not ready by --start-at; give a later time")?).await;
         }
+        let timed = Vec::from_iter(trials.iter().map(|trials| &trials[self.warmups..]));
         match cluster {
-            Some(cluster) if !self.fault.is_empty() => self.with_faults(cluster, trials, calm, &mut report).await?,
+            Some(cluster) if !self.fault.is_empty() => {
+                self.with_faults(cluster, timed[0], calm, &mut reports[0]).await?
+            }
             cluster => {
                 let before = cluster.as_deref().map(Usage::of);
-                match self.every {
-                    Some(period) => at_a_cadence(client, keys, trials, period, &mut report).await?,
-                    None => back_to_back(client, keys, trials, &mut report).await?,
+                self.side_by_side(queues, &timed, &mut reports).await?;
+                // The kernel cannot tell one queue's work from another's.
+                if let [only] = &mut reports[..] {
+                    only.usage = cluster.zip(before).map(|(cluster, before)| Usage::of(cluster).since(before));
                 }
-                report.usage = cluster.zip(before).map(|(cluster, before)| Usage::of(cluster).since(before));
             }
         }
-        report.finish()
+        reports.iter().try_for_each(Report::finish)?;
+        if are_several { report::finish_several(&reports, self.out.as_deref()) } else { Ok(()) }
     }
 
-    async fn prepare(&self, keys: &Keys, dir: &Path) -> Result<Vec<Trial>> {
-        if !self.files.is_empty() {
-            return self.files.iter().map(|file| Trial::new(keys, files::read(file)?.into())).collect();
-        }
-        let (first, count) = (self.seed.unwrap_or_else(rand::random), self.warmups as u64 + u64::from(self.batches));
-        let bar = progress::bar(&format!("Making {count} batches from seed {first}"), count);
-        let mut trials = Vec::new();
-        for k in bar.wrap_iter(0..count) {
-            trials.push(Trial::new(
-                keys,
-                keys.generate(&dir.join(GENERATOR_STATE), Traffic::full(first.wrapping_add(k)))?,
-            )?);
-            tokio::task::yield_now().await; // Lets Ctrl-C in.
+    /// Each queue's trials, warm-ups first.
+    async fn prepare(&self, queues: &[Queue], dir: &Path) -> Result<Vec<Vec<Trial>>> {
+        let mut trials = if self.files.is_empty() {
+            self.generate(queues, dir).await?
+        } else {
+            ensure!(self.files.len() > self.warmups, "--files must hold more than the {} warm-ups", self.warmups);
+            let read = |(k, file): (usize, &PathBuf)| {
+                let (keys, body) = (&queues[0].keys, files::read(file)?.into());
+                match self.filling(k, self.seed.unwrap_or_else(rand::random).wrapping_add(k as u64)) {
+                    None => Trial::new(keys, body),
+                    Some((Upload::FULL, filling)) => Trial::filled(keys, Upload::FULL, filling.spread(&body)),
+                    Some(_) => Err(anyhow!("--files are as full as they are, so --fill takes only whole and 100")),
+                }
+            };
+            vec![self.files.iter().enumerate().map(read).collect::<Result<_>>()?]
+        };
+        for (queue, trials) in queues.iter().zip(&mut trials) {
+            let may_rewind = self.rewind || queue.keys.warning().is_some();
+            for (k, trial) in trials.iter_mut().enumerate() {
+                // Made-up batches follow on from each other, but the first need not follow the queue's last proof.
+                trial.rewinds = may_rewind && (k == 0 || !self.files.is_empty());
+                trial.next_keys = queue.next_keys.clone();
+            }
         }
         Ok(trials)
     }
 
-    /// Each fault falls at a uniform moment of the last calm wait, and is repaired before the next batch.
+    /// Makes each queue's batches on a thread of its own. No two batches have the same seed.
+    async fn generate(&self, queues: &[Queue], dir: &Path) -> Result<Vec<Vec<Trial>>> {
+        let (first, count) = (self.seed.unwrap_or_else(rand::random), self.warmups as u64 + u64::from(self.batches));
+        let total = count * queues.len() as u64;
+        let bar = progress::bar(&format!("Making {total} batches from seed {first}"), total);
+        let for_queue = async |(queue, place): (&Queue, u64)| {
+            let mut trials = Vec::new();
+            for k in 0..count {
+                let (keys, state) = (queue.keys.clone(), generator_state(dir, &queue.name));
+                let traffic = Traffic::full(first.wrapping_add(place * count + k));
+                let filling = self.filling(k as usize, traffic.seed);
+                trials.push(blocking(move || make_trial(&keys, &state, traffic, filling)).await?);
+                bar.inc(1);
+            }
+            Ok(trials)
+        };
+        try_join_all(queues.iter().zip(0..).map(for_queue)).await
+    }
+
+    /// How the `k`th batch fills, unless it is sent whole. Warm-ups are.
+    fn filling(&self, k: usize, seed: u64) -> Option<(Upload, Filling)> {
+        let timer = Timer::new(self.fill_time?, self.pad_over);
+        let upload = self.fill[k.checked_sub(self.warmups)? % self.fill.len()];
+        (upload != Upload::Whole).then(|| (upload, Filling::new(timer, seed)))
+    }
+
+    /// Sends to all the queues at once, each as if it were alone.
+    async fn side_by_side(&self, queues: &[Queue], trials: &[&[Trial]], reports: &mut [Report<'_>]) -> Result<()> {
+        let start = Instant::now();
+        let send = async |(place, report): (usize, &mut Report<'_>)| {
+            let Some(period) = self.every else { return back_to_back(&queues[place], trials[place], report).await };
+            let delay = if self.stagger { period * place as u32 / queues.len() as u32 } else { Duration::ZERO };
+            let first_seal = start + delay + self.fill_time.unwrap_or_default();
+            at_a_cadence(&queues[place], trials[place], first_seal, period, report).await
+        };
+        try_join_all(reports.iter_mut().enumerate().map(send)).await.map(drop)
+    }
+
+    /// Each fault falls at a uniform moment of the filling and the last calm wait, and is repaired before the next batch.
     async fn with_faults(
         &self,
         cluster: &mut Cluster,
@@ -187,7 +263,8 @@ impl Options {
         for (trial, &fault) in trials.iter().zip(self.fault.iter().cycle()) {
             let hang = hung.prepare(cluster, fault).await?;
             cluster.client.prefer_leader().await;
-            let mut record = run_with_fault(cluster, trial, fault, calm.mul_f64(rand::random()), last.as_ref()).await?;
+            let delay = (trial.fill_time() + calm).mul_f64(rand::random());
+            let mut record = run_with_fault(cluster, trial, fault, delay, last.as_ref()).await?;
             record.strike = record.strike.or(hang);
             last = record.strike.clone();
             calm = if last.is_none() { record.wait() } else { calm.min(record.wait()) };
@@ -199,6 +276,19 @@ impl Options {
         }
         Ok(())
     }
+}
+
+fn make_trial(keys: &Keys, state: &Path, traffic: Traffic, filling: Option<(Upload, Filling)>) -> Result<Trial> {
+    let Some((upload, filling)) = filling else { return Trial::new(keys, keys.generate(state, traffic)?) };
+    let fill = match upload {
+        Upload::Whole | Upload::FULL => None,
+        Upload::Filled { percent } => {
+            let capacity = keys.recipe().params.get("capacity").and_then(|capacity| capacity.as_u64());
+            let capacity = capacity.context("only a batch of payments can be part full; give --fill whole,100")?;
+            Some((capacity * u64::from(percent) / 100) as u32)
+        }
+    };
+    Trial::filled(keys, upload, keys.generate_over_time(state, Traffic { fill, ..traffic }, &filling)?)
 }
 
 /// Runs one trial, and injects `fault` after `delay`.
@@ -218,7 +308,8 @@ pub async fn run_with_fault(
     Ok(Record { strike, ..record? })
 }
 
-async fn back_to_back(client: &Client, keys: &Keys, trials: &[Trial], report: &mut Report<'_>) -> Result<()> {
+async fn back_to_back(queue: &Queue, trials: &[Trial], report: &mut Report<'_>) -> Result<()> {
+    let Queue { client, keys, .. } = queue;
     for trial in trials {
         client.prefer_leader().await;
         report.add(trial.run(client, keys).await?, "").await?;
@@ -226,18 +317,18 @@ async fn back_to_back(client: &Client, keys: &Keys, trials: &[Trial], report: &m
     Ok(())
 }
 
-/// Uploads go in order. One that is held up by the one before has the delay counted in its wait.
-async fn at_a_cadence(
-    client: &Client,
-    keys: &Keys,
-    trials: &[Trial],
+/// Each batch is sealed, or sent whole, a `period` after the last. Uploads go in order. One that is held up by the one before has the delay counted in its wait.
+async fn at_a_cadence<'a>(
+    queue: &Queue,
+    trials: &'a [Trial],
+    start: Instant,
     period: Duration,
     report: &mut Report<'_>,
 ) -> Result<()> {
-    let start = Instant::now();
-    let submit = async |(trial, turn): (_, u32)| {
+    let Queue { client, keys, .. } = queue;
+    let submit = async |(trial, turn): (&'a Trial, u32)| {
         let due = start + period * turn;
-        tokio::time::sleep_until(due).await;
+        tokio::time::sleep_until(due - trial.fill_time()).await;
         client.prefer_leader().await;
         Trial::submit(trial, client, due).await
     };

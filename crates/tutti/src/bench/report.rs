@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::fs::File;
 use std::io::Write;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 
 use anyhow::Result;
 use serde::Serialize;
@@ -11,7 +11,9 @@ use serde_json::json;
 use tutti_client::Client;
 
 use super::faults::Fault;
+use super::queue::Queue;
 use super::trial::Record;
+use super::upload::Upload;
 use super::usage::Usage;
 use crate::files;
 use crate::keys::Keys;
@@ -19,12 +21,15 @@ use crate::receipt::to_hex;
 
 /// With fewer waits than this, a 99th percentile is just one of the worst three.
 const P99_WAITS_MIN: usize = 300;
+const HOUR_MS: f64 = 3.6e6;
 const MIB: f64 = (1 << 20) as f64;
 
 pub struct Report<'a> {
     keys: &'a Keys,
     client: Client,
-    out: Option<(&'a Path, File)>,
+    /// The queue's name, if the benchmark has several.
+    label: Option<&'a str>,
+    out: Option<(PathBuf, File)>,
     /// The cores of all the workers.
     cores: u32,
     records: Vec<Record>,
@@ -40,22 +45,75 @@ struct Waits {
     worst_ms: f64,
 }
 
+/// The batches that were sent in one way. A wait from a seal is never put together with a whole upload's.
+#[derive(Serialize)]
+struct Kind {
+    waits: Waits,
+    waits_by_fault: BTreeMap<Fault, Waits>,
+    cpu_ms_median: f64,
+    pushed_out: u32,
+}
+
+impl Kind {
+    fn of(records: &[&Record]) -> Kind {
+        let mut by_fault = BTreeMap::<Fault, Vec<f64>>::new();
+        for record in records {
+            let fault = record.strike.as_ref().map_or(Fault::Calm, |strike| strike.fault);
+            by_fault.entry(fault).or_default().push(record.wait_ms);
+        }
+        Kind {
+            waits: Waits::of_records(records.iter().copied()),
+            waits_by_fault: by_fault.into_iter().map(|(fault, waits)| (fault, Waits::of(waits))).collect(),
+            cpu_ms_median: median(&mut Vec::from_iter(records.iter().filter_map(|record| stat(record, "/cpu_ms")))),
+            pushed_out: records.iter().map(|record| record.pushed_out).sum(),
+        }
+    }
+
+    fn print(&self, whole: Option<&Kind>) {
+        let by_fault = &self.waits_by_fault;
+        if by_fault.keys().any(|&fault| fault != Fault::Calm) {
+            by_fault.iter().for_each(|(fault, waits)| waits.print(&fault.name(), by_fault.get(&Fault::Calm)));
+        }
+        self.waits.print("wait", None);
+        if let Some(whole) = whole {
+            let (wait, cpu) = (self.waits.median_ms / whole.waits.median_ms, self.cpu_ms_median / whole.cpu_ms_median);
+            println!("              {wait:.2} times a whole upload's wait, with {cpu:.2} times its CPU (medians)");
+        }
+        if self.pushed_out > 0 {
+            println!(
+                "pushed out    {} payments in all, which came after padding had taken their room",
+                self.pushed_out
+            );
+        }
+    }
+}
+
 impl<'a> Report<'a> {
-    pub fn new(keys: &'a Keys, client: &Client, cores: u32, out: Option<&'a Path>) -> Result<Self> {
-        let open = |dir: &'a Path| -> Result<_> {
+    /// A queue that is one of several has its name on each line, and a folder of its own inside `out`.
+    pub fn new(queue: &'a Queue, is_one_of_several: bool, cores: u32, out: Option<&Path>) -> Result<Self> {
+        let Queue { name, client, keys, .. } = queue;
+        let label = is_one_of_several.then_some(name.as_str());
+        let open = |out: &Path| -> Result<_> {
+            let dir = label.map_or(out.to_owned(), |name| out.join(name));
             ["receipts", "timelines"].iter().try_for_each(|name| files::create_dir(&dir.join(name)))?;
             files::write(&dir.join("verifying-key.hex"), (to_hex(keys.verifying_key()) + "\n").as_ref())?;
-            Ok((dir, File::create(dir.join("batches.jsonl"))?))
+            let lines = File::create(dir.join("batches.jsonl"))?;
+            Ok((dir, lines))
         };
-        println!("Proving {keys}.");
+        println!("Proving {keys}{}.", label.map(|name| format!(", in the queue {name}")).unwrap_or_default());
         keys.warning().iter().for_each(|warning| println!("{warning}."));
-        print_heading();
         let client = client.clone().with_patience(crate::connection::BRIEFLY);
-        Ok(Report { keys, client, out: out.map(open).transpose()?, cores, records: Vec::new(), usage: None })
+        Ok(Report { keys, client, label, out: out.map(open).transpose()?, cores, records: Vec::new(), usage: None })
+    }
+
+    /// Prints a batch's line.
+    pub fn show(&self, record: &Record, remark: &str) {
+        let remarks = Vec::from_iter(self.label.into_iter().chain(Some(remark).filter(|text| !text.is_empty())));
+        print(record, self.cores, &remarks.join("; "));
     }
 
     pub async fn add(&mut self, record: Record, remark: &str) -> Result<()> {
-        print(&record, self.cores, remark);
+        self.show(&record, remark);
         if let Some((dir, lines)) = &mut self.out {
             let id = record.batch_id;
             writeln!(lines, "{}", serde_json::to_string(&record)?)?;
@@ -69,33 +127,60 @@ impl<'a> Report<'a> {
         Ok(())
     }
 
-    pub fn finish(self) -> Result<()> {
-        let mut by_fault = BTreeMap::<Fault, Vec<f64>>::new();
-        for record in &self.records {
-            let fault = record.strike.as_ref().map_or(Fault::Calm, |strike| strike.fault);
-            by_fault.entry(fault).or_default().push(record.wait_ms);
-        }
-        let by_fault: BTreeMap<_, _> = by_fault.into_iter().map(|(fault, waits)| (fault, Waits::of(waits))).collect();
-        let all = Waits::of(self.records.iter().map(|record| record.wait_ms).collect());
+    pub fn finish(&self) -> Result<()> {
+        let mut by_upload = BTreeMap::<Upload, Vec<&Record>>::new();
+        self.records.iter().for_each(|record| by_upload.entry(record.upload).or_default().push(record));
+        let kinds: BTreeMap<_, _> = by_upload.iter().map(|(&upload, records)| (upload, Kind::of(records))).collect();
 
-        println!("\nAll {} proofs verified, each for its batch's public inputs.\n", all.batches);
+        let of_queue = self.label.map(|name| format!(" of {name}")).unwrap_or_default();
+        println!("\nAll {} proofs{of_queue} verified, each for its batch's public inputs.\n", self.records.len());
         self.print_costs();
-        if by_fault.keys().any(|&fault| fault != Fault::Calm) {
-            by_fault.iter().for_each(|(fault, waits)| waits.print(&fault.name(), by_fault.get(&Fault::Calm)));
+        let whole = kinds.get(&Upload::Whole);
+        for (&upload, kind) in &kinds {
+            if upload != Upload::Whole || kinds.len() > 1 {
+                println!("\nThe {}:", upload.wait_name());
+            }
+            kind.print(whole.filter(|_| upload != Upload::Whole));
         }
-        all.print("wait", None);
 
-        let Some((dir, _)) = self.out else { return Ok(()) };
+        let Some((dir, _)) = &self.out else { return Ok(()) };
         let summary = json!({
             "circuit": self.keys.to_string(), "shape": self.keys.shape(), "warning": self.keys.warning(),
-            "waits": all, "waits_by_fault": by_fault, "usage": self.usage,
-            "cores": self.cores, "wait_over_balanced": median(&mut self.imbalances()),
+            "waits": whole.map(|whole| &whole.waits), "waits_by_fault": whole.map(|whole| &whole.waits_by_fault),
+            "from_the_seal": BTreeMap::from_iter(kinds.iter().filter(|&(&upload, _)| upload != Upload::Whole)),
+            "usage": self.usage,
+            "proofs_per_hour": proofs_per_hour(self.records.iter()), "cores": self.cores, "wait_over_balanced": median(&mut self.imbalances()),
         });
         files::write(&dir.join("summary.json"), &serde_json::to_vec_pretty(&summary)?)
     }
 
     fn imbalances(&self) -> Vec<f64> {
-        self.records.iter().map(|record| imbalance(record, self.cores)).collect()
+        self.whole_uploads().map(|record| imbalance(record, self.cores)).collect()
+    }
+
+    /// Only these do all their work during their wait.
+    fn whole_uploads(&self) -> impl Iterator<Item = &Record> {
+        self.records.iter().filter(|record| record.upload == Upload::Whole)
+    }
+
+    /// Only a whole upload does all its work within its wait.
+    fn print_balance(&self) {
+        let mut imbalances = self.imbalances();
+        if imbalances.is_empty() {
+            return;
+        }
+        println!(
+            "balance       the wait is {:.2} times the CPU time over {} cores (median), and at worst {:.2}",
+            median(&mut imbalances),
+            self.cores,
+            maximum(&imbalances),
+        );
+        // On a crowded host the workers do not get the cores that they count on, and only this figure allows for it.
+        let by_clock = self.whole_uploads().filter_map(|record| Some(record.wait_ms / stat(record, "/balanced_ms")?));
+        println!(
+            "              and {:.2} times the tasks' time by the clock (median)",
+            median(&mut Vec::from_iter(by_clock))
+        );
     }
 
     fn print_costs(&self) {
@@ -104,25 +189,11 @@ impl<'a> Report<'a> {
         let total = |figure| all(figure).iter().sum::<f64>();
         let (batches, slices) = (self.records.len() as f64, f64::from(self.keys.shape().active));
         let rounds: Vec<_> = (0..5).map(|round| format!("{:.0}", typical(&format!("/rounds_ms/{round}")))).collect();
-        let start = self.records[0].started_unix_ms;
-        let ends: Vec<_> = self.records.iter().map(|r| r.started_unix_ms.abs_diff(start) as f64 + r.wait_ms).collect();
 
         println!("rounds        {} ms (medians)", rounds.join(" + "));
         println!("combining     {:.0} ms of that, in the leader (median)", typical("/combining_ms"));
         println!("CPU           {:.0} ms a slice (median)", typical("/cpu_ms") / slices);
-        let mut imbalances = self.imbalances();
-        println!(
-            "balance       the wait is {:.2} times the CPU time over {} cores (median), and at worst {:.2}",
-            median(&mut imbalances),
-            self.cores,
-            maximum(&imbalances),
-        );
-        // On a crowded host the workers do not get the cores that they count on, and only this figure allows for it.
-        let by_clock = self.records.iter().filter_map(|record| Some(record.wait_ms / stat(record, "/balanced_ms")?));
-        println!(
-            "              and {:.2} times the tasks' time by the clock (median)",
-            median(&mut Vec::from_iter(by_clock))
-        );
+        self.print_balance();
         println!("memory        {:.0} MiB a worker, at most", most("/memory_peak_mib"));
         println!(
             "bytes sent    {:.0} a worker and {:.0} a slice, at most",
@@ -132,7 +203,7 @@ impl<'a> Report<'a> {
         println!("duplicate     {:.1}% of all the work", 100.0 * total("/work_duplicate") / total("/work"));
         // The repairs between faults are no part of the cluster's pace.
         if self.records.iter().all(|record| record.strike.is_none()) {
-            println!("pace          a proof every {:.3} s", maximum(&ends) / batches / 1e3);
+            println!("pace          a proof every {:.3} s", span_ms(self.records.iter()) / batches / 1e3);
         }
         if let Some(usage) = self.usage {
             println!(
@@ -149,7 +220,41 @@ impl<'a> Report<'a> {
     }
 }
 
+/// Each queue's waits, and the pace of the whole fleet.
+pub fn finish_several(reports: &[Report], out: Option<&Path>) -> Result<()> {
+    // With several kinds of upload, each queue's own summary has them all, and this one has the first.
+    let upload = reports.iter().flat_map(|report| &report.records).map(|record| record.upload).min();
+    let is_counted = |record: &&Record| Some(record.upload) == upload;
+    let waits = |report: &Report| Waits::of_records(report.records.iter().filter(is_counted));
+    let by_queue = BTreeMap::from_iter(reports.iter().filter_map(|report| Some((report.label?, waits(report)))));
+    let records = reports.iter().flat_map(|report| &report.records);
+    let (all, proofs_per_hour) = (Waits::of_records(records.clone().filter(is_counted)), proofs_per_hour(records));
+    println!("\nThe {}:", upload.unwrap_or(Upload::Whole).wait_name());
+    by_queue.iter().for_each(|(name, waits)| waits.print(name, None));
+    all.print("all queues", None);
+    println!("pace          {proofs_per_hour:.1} proofs an hour, from the first upload to the last proof");
+
+    let Some(dir) = out else { return Ok(()) };
+    let summary =
+        json!({ "upload": upload, "waits": all, "waits_by_queue": by_queue, "proofs_per_hour": proofs_per_hour });
+    files::write(&dir.join("summary.json"), &serde_json::to_vec_pretty(&summary)?)
+}
+
+fn proofs_per_hour<'a>(records: impl Iterator<Item = &'a Record> + Clone) -> f64 {
+    records.clone().count() as f64 * HOUR_MS / span_ms(records)
+}
+
+/// From the first upload to the last proof.
+fn span_ms<'a>(records: impl Iterator<Item = &'a Record> + Clone) -> f64 {
+    let start = records.clone().map(|record| record.started_unix_ms).min().unwrap_or(0);
+    records.map(|record| (record.started_unix_ms - start) as f64 + record.wait_ms).fold(f64::NAN, f64::max)
+}
+
 impl Waits {
+    fn of_records<'a>(records: impl IntoIterator<Item = &'a Record>) -> Waits {
+        Waits::of(records.into_iter().map(|record| record.wait_ms).collect())
+    }
+
     fn of(mut waits: Vec<f64>) -> Waits {
         let (batches, median_ms) = (waits.len(), median(&mut waits));
         let p99_ms = (batches >= P99_WAITS_MIN).then(|| waits[(batches * 99).div_ceil(100) - 1]);
@@ -178,7 +283,8 @@ pub fn print(record: &Record, cores: u32, remark: &str) {
     let stand_ins = (figure("/stand_ins") > 0.0).then(|| format!("stand-ins: {}", figure("/stand_ins")));
     let retries = (record.attempts > 1).then(|| format!("sent {} times, {} refused", record.attempts, record.refusals));
     let remark = (!remark.is_empty()).then(|| remark.to_owned());
-    let remarks: Vec<_> = [remark, strike, stand_ins, retries].into_iter().flatten().collect();
+    let upload = (record.upload != Upload::Whole).then(|| format!("from the seal, {}", record.upload));
+    let remarks: Vec<_> = [upload, remark, strike, stand_ins, retries].into_iter().flatten().collect();
     println!(
         "{:>5} {:>8.3} {:>9.0} {r0:>7.0} {r1:>7.0} {r2:>8.0} {r3:>7.0} {r4:>7.0} {:>7.1} {:>11.2} {:>13.0}  {}",
         record.batch_id,

@@ -6,26 +6,38 @@ use anyhow::{Context, Result, bail, ensure};
 use bytes::Bytes;
 use serde::Serialize;
 use serde_json::Value;
-use tokio::time::Instant;
+use tokio::time::{Instant, sleep_until};
 use tutti_client::{Client, State, Submitted};
 
 use super::faults::Strike;
+use super::upload::Upload;
+use crate::Filled;
 use crate::keys::Keys;
 use crate::receipt::{Receipt, to_hex};
 
 /// A batch, and the statement that its proof must have. Both are worked out before the clock starts.
 pub struct Trial {
-    body: Bytes,
+    /// Its bytes, each part with the time since the opening at which it is written. A whole upload has one part.
+    parts: Vec<(Duration, Bytes)>,
+    upload: Upload,
+    pushed_out: u32,
     public_inputs: Vec<String>,
     /// Whether it may start anywhere, and not only where the cluster's last proof ended.
     pub rewinds: bool,
+    /// Other keys that it may be proven under, if its queue changes to them meanwhile.
+    pub next_keys: Option<Keys>,
 }
 
-/// What became of a trial. Times count from when its upload was due, so refusals and retries are in them.
+/// What became of a trial. Times count from when its seal, or its whole upload, was due. So refusals and retries are in them.
 #[derive(Debug, Serialize)]
 pub struct Record {
     pub batch_id: u64,
     pub bytes: usize,
+    pub upload: Upload,
+    /// How long it was open before that.
+    pub filling_ms: f64,
+    /// How many of its payments found no room, because of padding on the timer.
+    pub pushed_out: u32,
     pub started_unix_ms: u128,
     pub saved_ms: f64,
     pub wait_ms: f64,
@@ -53,20 +65,44 @@ impl Record {
 }
 
 impl Trial {
+    /// A batch to send all at once.
     pub fn new(keys: &Keys, body: Bytes) -> Result<Self> {
-        Ok(Trial { public_inputs: keys.public_inputs(&body)?, body, rewinds: false })
+        Trial::filled(keys, Upload::Whole, Filled { parts: vec![(Duration::ZERO, body)], pushed_out: 0 })
+    }
+
+    pub fn filled(keys: &Keys, upload: Upload, Filled { parts, pushed_out }: Filled) -> Result<Self> {
+        let body = Vec::from_iter(parts.iter().map(|(_, part)| &part[..])).concat();
+        let public_inputs = keys.public_inputs(&body.into())?;
+        Ok(Trial { parts, upload, pushed_out, public_inputs, rewinds: false, next_keys: None })
+    }
+
+    /// From its opening to its seal.
+    pub fn fill_time(&self) -> Duration {
+        self.parts.last().map_or(Duration::ZERO, |&(at, _)| at)
     }
 
     pub async fn run(&self, client: &Client, keys: &Keys) -> Result<Record> {
-        self.submit(client, Instant::now()).await?.finish(client, keys).await
+        self.submit(client, Instant::now() + self.fill_time()).await?.finish(client, keys).await
     }
 
+    /// Sends it, to be sealed at `due`. Call this [`Trial::fill_time`] before that.
     pub async fn submit(&self, client: &Client, due: Instant) -> Result<Saved<'_>> {
         let key = format!("{:032x}", rand::random::<u128>());
-        let submitted = if self.rewinds {
-            client.submit_rewinding(self.body.clone(), &key).await?
-        } else {
-            client.submit(self.body.clone(), &key).await?
+        let submitted = match (self.upload, &self.parts[..]) {
+            (Upload::Whole, [(_, body)]) if self.rewinds => client.submit_rewinding(body.clone(), &key).await?,
+            (Upload::Whole, [(_, body)]) => client.submit(body.clone(), &key).await?,
+            (_, parts) => {
+                let (mut writer, upload) = client.open_batch(&key, self.rewinds);
+                let write = async {
+                    for (at, part) in parts {
+                        sleep_until(due - self.fill_time() + *at).await;
+                        writer.write(part.clone());
+                    }
+                    writer.seal();
+                    Ok(())
+                };
+                tokio::try_join!(upload, write)?.0
+            }
         };
         Ok(Saved { trial: self, due, after: due.elapsed(), submitted })
     }
@@ -85,16 +121,20 @@ impl Saved<'_> {
             State::Failed { reason } => bail!("batch {batch_id} was not proven: {reason}"),
             state => bail!("batch {batch_id} has no outcome: it is {state:?}"),
         };
-        let own_key = to_hex(&tutti_verifier::key_digest(keys.verifying_key()));
-        if let Some(key) = outcome.key.filter(|key| *key != own_key) {
-            bail!("batch {batch_id} was proven under the key {key}; give --keys the cluster's current set");
-        }
+        let digest = outcome.key.unwrap_or_default();
+        let is_named = |keys: &&Keys| to_hex(&tutti_verifier::key_digest(keys.verifying_key())) == digest;
+        let Some(keys) = std::iter::once(keys).chain(&self.trial.next_keys).find(is_named) else {
+            bail!("batch {batch_id} was proven under the key {digest}, which is not the one in the key store");
+        };
         ensure!(public_inputs == self.trial.public_inputs, "batch {batch_id} came back with other public inputs");
         let receipt = Receipt { batch_id, public_inputs, proof };
         receipt.verify(keys.verifying_key()).with_context(|| format!("the proof of batch {batch_id} is invalid"))?;
         Ok(Record {
             batch_id,
-            bytes: self.trial.body.len(),
+            bytes: self.trial.parts.iter().map(|(_, part)| part.len()).sum(),
+            upload: self.trial.upload,
+            filling_ms: self.trial.fill_time().as_secs_f64() * 1e3,
+            pushed_out: self.trial.pushed_out,
             started_unix_ms: started.as_millis(),
             saved_ms: self.after.as_secs_f64() * 1e3,
             wait_ms: wait.as_secs_f64() * 1e3,

@@ -20,10 +20,11 @@ pub struct Usage {
 impl Usage {
     pub fn of(cluster: &Cluster) -> Usage {
         let each = |role| cluster.nodes(role).filter_map(|(_, node)| Process::new(node.pid as i32).ok());
-        let peaks: Vec<_> = each(Role::Worker).filter_map(peak_bytes).collect();
+        let peaks: Vec<u64> =
+            each(Role::Worker).map(|worker| with_executors(worker).filter_map(peak_bytes).sum()).collect();
         Usage {
             workers: cluster.nodes(Role::Worker).count(),
-            worker_cpu_ms: each(Role::Worker).filter_map(cpu_ms).sum(),
+            worker_cpu_ms: each(Role::Worker).flat_map(with_executors).filter_map(cpu_ms).sum(),
             coordinator_cpu_ms: each(Role::Coordinator).filter_map(cpu_ms).sum(),
             worker_memory_bytes: peaks.iter().sum(),
             worker_peak_bytes: peaks.into_iter().max().unwrap_or(0),
@@ -42,8 +43,11 @@ impl Usage {
 
 /// Whether a thread other than the main one, which tends the sockets, is running or waiting for a core.
 pub fn is_computing(node: &Node) -> bool {
-    let threads = Process::new(node.pid as i32).and_then(|process| process.tasks()).into_iter().flatten().flatten();
-    threads.filter(|thread| thread.tid != thread.pid).any(|thread| thread.stat().is_ok_and(|stat| stat.state == 'R'))
+    let processes = Process::new(node.pid as i32).into_iter().flat_map(with_executors);
+    let threads = processes.flat_map(|process| process.tasks().into_iter().flatten().flatten().collect::<Vec<_>>());
+    threads
+        .filter(|thread| thread.tid != node.pid as i32)
+        .any(|thread| thread.stat().is_ok_and(|stat| stat.state == 'R'))
 }
 
 /// Resolves when one of `nodes` has ended.
@@ -57,9 +61,18 @@ pub async fn first_to_end(nodes: Vec<Node>) -> Node {
     }
 }
 
+/// A worker's process, and its children.
+fn with_executors(worker: Process) -> impl Iterator<Item = Process> {
+    let threads = worker.tasks().into_iter().flatten().flatten();
+    let children: Vec<u32> = threads.flat_map(|thread| thread.children().unwrap_or_default()).collect();
+    children.into_iter().filter_map(|pid| Process::new(pid as i32).ok()).chain([worker])
+}
+
 fn cpu_ms(process: Process) -> Option<f64> {
     let stat = process.stat().ok()?;
-    Some((stat.utime + stat.stime) as f64 * 1e3 / procfs::ticks_per_second() as f64)
+    Some(
+        (stat.utime + stat.stime + (stat.cutime + stat.cstime) as u64) as f64 * 1e3 / procfs::ticks_per_second() as f64,
+    )
 }
 
 /// The kernel keeps only the peak of all resident pages, so the other processes' share of them is taken off.

@@ -40,7 +40,7 @@ pub struct Options {
 
 impl Options {
     pub async fn run(self, circuits: &Arc<dyn Circuits>) -> Result<()> {
-        let store = KeyStore::open(&self.keys.store())?;
+        let store = KeyStore::open(&self.keys.store().await)?;
         let set = KeySet::open(store.clone()).await.context("give --dir, a cluster's folder, or --keys")?;
         let Some(origin) = &set.manifest.ceremony else {
             bail!("no ceremony made these keys, so there is nothing to audit them by. {}", set.manifest.kind());
@@ -64,7 +64,7 @@ impl Options {
         }
 
         // Such gates can only be compared with their source. The hash of it that the store names proves nothing.
-        let has_store_gates = self.circuit == Request::default() && !set.recipe.assets.hashes().is_empty();
+        let has_store_gates = self.circuit == Request::default() && !circuits.is_built_in(&set.recipe.kind);
         ensure!(
             !has_store_gates || self.trust.is_empty(),
             "this circuit's gates come from the key store, so no contributor can vouch for them; \
@@ -113,6 +113,8 @@ impl Options {
         if self.circuit == Request::default() {
             return Ok(set.recipe.clone());
         }
+        #[cfg(feature = "circom")]
+        show_sources(&self.circuit)?;
         let curve = set.manifest.curve;
         ensure!(self.circuit.curve.is_none_or(|asked| asked == curve), "the audit failed: the key is on {curve}");
         let shape = set.manifest.shape;
@@ -124,6 +126,25 @@ impl Options {
         };
         circuits.recipe(&self.circuit.clone().or(of_key))
     }
+}
+
+/// Prints the files that a circom circuit's gates are built from, as `sha256sum` would.
+#[cfg(feature = "circom")]
+fn show_sources(circuit: &Request) -> Result<()> {
+    let Some(path) = circuit.circom_path() else { return Ok(()) };
+    ensure!(path.is_file(), "{} is no file; an audit needs the whole name of the .r1cs", path.display());
+    let found = tutti_circom::Files::find(path);
+    let mut sources = vec![found.r1cs];
+    if circuit.steps.is_some() {
+        // The wasm says which wires are a step's state.
+        sources.push(found.wasm);
+    }
+    println!("The circuit is read from these files, each after its SHA-256:");
+    for source in sources {
+        let path = source.canonicalize().with_context(|| format!("cannot read {}", source.display()))?;
+        println!("{}  {}", files::sha256(&path)?, path.display());
+    }
+    Ok(())
 }
 
 struct Subject<'a> {

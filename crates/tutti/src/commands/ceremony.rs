@@ -71,6 +71,9 @@ struct Contribute {
     /// A private folder with room for the table, or for two if the ceremony is at a URL [default: in ~/.cache/tutti]
     #[arg(long, value_name = "DIR")]
     work: Option<String>,
+    /// If your own earlier run left a finished table in that folder, hand it in, and draw no new secrets
+    #[arg(long)]
+    resume: bool,
     /// Threads for computing [default: one for each core]
     #[arg(long)]
     threads: Option<NonZeroUsize>,
@@ -191,15 +194,21 @@ impl Contribute {
         );
         let ceremony = Ceremony::<C>::open(store)?;
         let upload = self.out.as_deref().map(Store::open).transpose()?;
-        let work = WorkFolder::open(self.work.as_deref(), "contribute", &self.place.ceremony)?;
-        ensure!(
-            work.store.folder().is_some(),
-            "--work must be a folder on this machine, since it holds unchecked results"
-        );
+        let work = match &self.work {
+            Some(folder) => WorkFolder::private(folder)?,
+            None => WorkFolder::in_cache("contribute", &self.place.ceremony)?,
+        };
         eprintln!("Contributing to a table of {}, in {}.", table_size(ceremony.chain()), work.store);
         let machines = Machines { part: None, threads: self.threads };
-        let next =
-            machines.run(|runner| ceremony.contribute(self.name, Secrets::random, upload, &work.store, runner))?;
+        let next = machines.run(|runner| {
+            match ceremony.contribute(self.name, Secrets::random, upload.clone(), &work.store, runner) {
+                Err(tutti_ceremony::Error::Unfinished(folder)) if self.resume => {
+                    eprintln!("Resuming the contribution in {folder}. No secrets are drawn.");
+                    ceremony.resume(self.name, upload, &work.store, runner)
+                }
+                result => result,
+            }
+        })?;
         work.finish();
 
         let number = next.chain().contributions().len();
@@ -223,7 +232,10 @@ impl Check {
             self.machines.part.is_none() || self.work.is_some(),
             "--part needs --work, a store that all parts share"
         );
-        let work = WorkFolder::open(self.work.as_deref(), "check", &self.place.ceremony)?;
+        let work = match &self.work {
+            Some(location) => WorkFolder::shared(location)?,
+            None => WorkFolder::in_cache("check", &self.place.ceremony)?,
+        };
         self.machines.run(|runner| check(&work.store, runner))?;
         work.finish();
         if self.machines.part.is_some() {

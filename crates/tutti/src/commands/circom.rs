@@ -1,25 +1,25 @@
 //! `tutti circom`: what a circuit needs of a cluster, and its batches.
 
+use std::io::Write;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::time::Duration;
 
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, ensure};
 use ark_ff::PrimeField;
 use bytes::Bytes;
-use tutti_circom::{Circom, Files, Limits, Lowered};
-use tutti_circuit::{Footprint, Recipe};
+use tutti_circom::{Circom, Files, Filling, Limits, Lowered};
+use tutti_circuit::{Recipe, Timer};
 
+use crate::blocking::blocking;
 use crate::circuits::curve_compiled_for;
 use crate::keys::{self, Keys};
-use crate::{Circuits, CurveName, circom, files, shape};
-
-/// `info` shows a line for each size of slice, from this many slices down to one.
-const SLICES_SHOWN_MAX: u32 = 256;
-const ROWS_LOG2_SHOWN_MAX: u32 = 22;
+use crate::words::seconds;
+use crate::{Circuits, CurveName, circom, files, pipes};
 
 #[derive(clap::Subcommand)]
 pub enum Command {
-    /// Say how many rows a circuit takes, and what shapes and memory it needs
+    /// Say how many rows a circuit takes, and whether it suits its curve
     Info {
         /// The circuit's .r1cs file
         circuit: PathBuf,
@@ -31,12 +31,24 @@ pub enum Command {
     Pack {
         #[command(flatten)]
         keys: keys::Location,
-        /// What snarkjs or circom's calculator wrote; or, for keys made with --steps, the steps' inputs in JSON
+        /// What snarkjs or circom's calculator wrote; or, for keys made with --steps, the steps' inputs in JSON.
+        /// With - steps are packed as they come on the standard input
         #[arg(value_name = "WITNESS.wtns|INPUTS.json")]
         witness: PathBuf,
-        /// Where to write the batch
+        /// Where to write the batch. With - each slice goes to the standard output as it fills
         #[arg(long, value_name = "FILE")]
         out: PathBuf,
+        /// How long the pipe of steps will stay open. A batch that falls behind is then padded before its end, so that it
+        /// waits no longer than a full one. Steps that come after that may not fit
+        #[arg(long, value_name = "SECONDS", value_parser = seconds, requires = "left_over")]
+        fill_time: Option<Duration>,
+        /// Spread that padding over this last part of the time [default: a third of it]
+        #[arg(long, value_name = "SECONDS", value_parser = seconds, requires = "fill_time")]
+        pad_over: Option<Duration>,
+        /// Write the steps from a pipe that do not fit to this file, to go first in the next batch. Otherwise they are
+        /// an error
+        #[arg(long, value_name = "FILE")]
+        left_over: Option<PathBuf>,
         /// The most wasm instructions that one step may run
         #[arg(long, value_name = "COUNT", default_value_t = Limits::default().fuel_max)]
         step_fuel: u64,
@@ -56,35 +68,67 @@ impl Command {
                     curve @ CurveName::Bls12_381 => info::<ark_bls12_381::Fr>(curve, &files, steps),
                 }
             }
-            Command::Pack { keys, witness, out, step_fuel, step_memory } => {
+            Command::Pack { keys, witness, out, fill_time, pad_over, left_over, step_fuel, step_memory } => {
+                ensure!(
+                    left_over.is_none() || witness == Path::new("-"),
+                    "--left-over is for steps from a pipe; give - as the input"
+                );
                 let keys = keys.open(circuits).await?;
-                let batch = pack(&keys, &witness, Limits { fuel_max: step_fuel, memory_mib_max: step_memory })?;
-                files::write(&out, &batch)?;
-                let public_inputs = keys.public_inputs(&batch)?;
-                println!("{}", serde_json::json!({ "bytes": batch.len(), "public_inputs": public_inputs }));
-                Ok(())
+                let limits = Limits { fuel_max: step_fuel, memory_mib_max: step_memory };
+                let timer = fill_time.map(|fill_time| Timer::new(fill_time, pad_over));
+                blocking(move || {
+                    let filling = left_over.as_deref().map(|left_over| Filling { timer, left_over });
+                    pack_to(&keys, &witness, &out, filling, limits)
+                })
+                .await
             }
         }
     }
 }
 
-/// A batch from a `.wtns` file, or from a JSON file of steps if the keys are for those.
-pub fn pack(keys: &Keys, witness: &Path, limits: Limits) -> Result<Bytes> {
+/// Writes the batch, and prints what it claims.
+fn pack_to(keys: &Keys, witness: &Path, out: &Path, filling: Option<Filling>, limits: Limits) -> Result<()> {
+    let batch = match pipes::writer(out)? {
+        Some(pipe) => pack(keys, witness, pipe, filling, limits)?,
+        None => {
+            let batch = pack(keys, witness, std::io::sink(), filling, limits)?;
+            files::write_private(out, &batch)?;
+            batch
+        }
+    };
+    let public_inputs = keys.public_inputs(&batch)?;
+    pipes::print_beside(out, &serde_json::json!({ "bytes": batch.len(), "public_inputs": public_inputs }));
+    Ok(())
+}
+
+/// A batch from a `.wtns` file, or from steps in JSON if the keys are for those. It goes to `out` too, as it is made.
+pub fn pack(keys: &Keys, witness: &Path, out: impl Write, filling: Option<Filling>, limits: Limits) -> Result<Bytes> {
     ensure!(keys.recipe().kind == tutti_circom::KIND, "these keys are for {keys}, not a circom circuit");
     match keys.curve() {
-        CurveName::Bn254 => pack_over::<ark_bn254::Fr>(keys.recipe(), witness, limits),
-        CurveName::Bls12_381 => pack_over::<ark_bls12_381::Fr>(keys.recipe(), witness, limits),
+        CurveName::Bn254 => pack_over::<ark_bn254::Fr>(keys.recipe(), witness, out, filling, limits),
+        CurveName::Bls12_381 => pack_over::<ark_bls12_381::Fr>(keys.recipe(), witness, out, filling, limits),
     }
 }
 
-fn pack_over<F: PrimeField>(recipe: &Recipe, witness: &Path, limits: Limits) -> Result<Bytes> {
+fn pack_over<F: PrimeField>(
+    recipe: &Recipe,
+    witness: &Path,
+    mut out: impl Write,
+    filling: Option<Filling>,
+    limits: Limits,
+) -> Result<Bytes> {
     let circuit = Circom::<F>::new(recipe)?;
     let is_wtns = witness.extension() == Some("wtns".as_ref());
-    if is_wtns || circuit.params().steps.is_none() {
-        Ok(circuit.pack_witness(witness)?)
+    let batch = if is_wtns || circuit.params().steps.is_none() {
+        ensure!(witness != Path::new("-"), "only steps can come from a pipe; give a .wtns file");
+        circuit.pack_witness(witness)?
+    } else if let Some(pipe) = pipes::reader(witness)? {
+        return Ok(circuit.stream_steps(pipe, out, filling, limits)?);
     } else {
-        Ok(circuit.pack_steps(&files::read(witness)?, limits)?)
-    }
+        circuit.pack_steps(&files::read(witness)?, limits)?
+    };
+    out.write_all(&batch).context("cannot write the batch")?;
+    Ok(batch)
 }
 
 fn info<F: PrimeField>(curve: CurveName, files: &Files, steps: Option<u32>) -> Result<()> {
@@ -98,17 +142,19 @@ fn info<F: PrimeField>(curve: CurveName, files: &Files, steps: Option<u32>) -> R
             println!("Room for {steps} steps takes {rows} rows.");
         }
     }
-    println!("A proof has {} public inputs. {}.\n", lowered.public_inputs(), circom::NO_PRIVACY_WARNING);
+    println!("A proof has {} public inputs. {}.\n", lowered.public_inputs(), circom::PRIVACY_NOTE);
+    println!("`tutti size` says which shape, machines and memory it needs.");
 
-    println!("--rows-log2  --slices  in use  MiB a worker");
-    let smallest = circom::smallest_rows_log2(&lowered, SLICES_SHOWN_MAX).min(ROWS_LOG2_SHOWN_MAX);
-    for rows_log2 in smallest..=circom::smallest_rows_log2(&lowered, 1).min(ROWS_LOG2_SHOWN_MAX) {
-        let shape = lowered.shape(rows_log2, None)?;
-        let footprint = Footprint { own_templates: true, ..Footprint::typical(&shape) };
-        let (least, most) = shape::worker_mib(curve, &shape, footprint, 2, 1).into_inner();
-        println!("{rows_log2:>11}  {:>8}  {:>6}  about {least} to {most}", shape.slices, shape.active);
+    if curve != CurveName::Bn254 {
+        let gadgets = Vec::from_iter(lowered.bn254_gadgets()?);
+        if !gadgets.is_empty() {
+            println!(
+                "\nWarning: this circuit is compiled for {curve}, but has the constants of circomlib's {}. Those are \
+                 valid only for BN254: here they may be insecure, or have no witness. Compile it without --prime, or \
+                 replace those gadgets.",
+                gadgets.join(" and ")
+            );
+        }
     }
-    println!("\nThe memory is for a worker's own slice and one that it stands in for; more in that range is faster.");
-    println!("`tutti setup` gives the exact figures, which also count each slice's gates and links.");
     Ok(())
 }

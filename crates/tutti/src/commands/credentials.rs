@@ -3,6 +3,7 @@
 use std::path::{Path, PathBuf};
 
 use anyhow::Result;
+use tutti_ledger::{DEFAULT_QUEUE, check_queue_name};
 use tutti_net::credentials::{Authority, TokenRole, Tokens, rotation, workers};
 
 #[derive(clap::Args)]
@@ -31,6 +32,15 @@ enum Command {
         /// read: the status, the dashboard and outcomes. submit: also submit and cancel batches. admin: everything
         #[arg(long, value_name = "read|submit|admin")]
         role: TokenRole,
+        /// The one queue that it is for [default: all for an admin, and otherwise `default`]
+        #[arg(long, value_name = "NAME")]
+        queue: Option<String>,
+        /// It is for every queue, as a token for the whole fleet's dashboard is
+        #[arg(long, conflicts_with = "queue")]
+        all_queues: bool,
+        /// Begin a new list with only this token, as when the list is lost. Every other token stops working
+        #[arg(long)]
+        new_list: bool,
     },
     /// Take a token off the list of those that the API accepts
     RemoveToken {
@@ -70,9 +80,13 @@ impl Options {
                 let made = workers::issue(dir, &names)?;
                 println!("Made {made} certificates. Copy workers/NAME.pem to that worker alone, as worker/own.pem.");
             }
-            Command::AddToken { name, role } => {
-                let mut tokens = Tokens::load(dir)?;
-                let token = tokens.add(&name, role)?;
+            Command::AddToken { name, role, queue, all_queues, new_list } => {
+                let is_for_all = all_queues || (role == TokenRole::Admin && queue.is_none());
+                let queue = queue.as_deref().unwrap_or(DEFAULT_QUEUE);
+                check_queue_name(queue).map_err(anyhow::Error::msg)?;
+                anyhow::ensure!(is_for_all || !new_list, "a new list begins with an admin's token for all queues");
+                let mut tokens = if new_list { empty_list(dir, role)? } else { Tokens::load(dir)? };
+                let token = tokens.add(&name, role, (!is_for_all).then_some(queue))?;
                 tokens.save(dir)?;
                 println!("{token}");
                 eprintln!("{COPY_TOKENS}");
@@ -111,6 +125,12 @@ impl Step {
     }
 }
 
+fn empty_list(dir: &Path, first_role: TokenRole) -> Result<Tokens> {
+    anyhow::ensure!(first_role == TokenRole::Admin, "a new list begins with a token that has --role admin");
+    tutti_net::credentials::coordinator(dir)?; // A mistyped folder must not get a list.
+    Ok(Tokens::default())
+}
+
 fn show(dir: &Path) -> Result<()> {
     for authority in Authority::ALL {
         for expires in authority.expiries(dir)? {
@@ -118,6 +138,9 @@ fn show(dir: &Path) -> Result<()> {
         }
     }
     println!("workers    {} have a certificate in workers/", workers::issued(dir)?.len());
-    Tokens::load(dir)?.roles().for_each(|(name, role)| println!("token      {role:6}  {name}"));
+    for (name, grant) in Tokens::load(dir)?.grants() {
+        let scope = grant.queue.as_ref().map_or("all queues".into(), |queue| format!("the queue `{queue}`"));
+        println!("token      {:6}  {name}, for {scope}", grant.role);
+    }
     Ok(())
 }

@@ -21,6 +21,9 @@ pub struct Options {
     /// Where to write the contract. docs/on-chain.md says how to use it
     #[arg(long, value_name = "FILE", default_value = "TuttiVerifier.sol")]
     out: PathBuf,
+    /// Also write the contract that settles batches of payments with that verifier, and with their blobs if the keys have them
+    #[arg(long, value_name = "FILE", conflicts_with = "key")]
+    settlement: Option<PathBuf>,
     /// Export an insecure test key all the same. Anyone can forge proofs that its contract accepts
     #[arg(long)]
     force: bool,
@@ -44,6 +47,11 @@ impl Options {
         );
         let source = format!("// {kind_text}.\n{}", tutti_solidity::verifier(&key)?);
         eprintln!("{kind_text}.");
+        if let Some(path) = &self.settlement {
+            let has_blobs = self.keys.open(circuits).await?.payments_params()?.blobs;
+            files::write(path, tutti_solidity::settlement(has_blobs).as_bytes())?;
+            eprintln!("Wrote {}.", path.display());
+        }
         files::write(&self.out, source.as_bytes())?;
         eprintln!("Wrote {}. Compile it with `solc --via-ir --optimize`.", self.out.display());
         Ok(())

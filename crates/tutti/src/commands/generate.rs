@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use anyhow::Result;
 
-use crate::keys::{self, GENERATOR_STATE};
+use crate::keys;
 use crate::{Circuits, Traffic, files};
 
 #[derive(clap::Args)]
@@ -14,7 +14,7 @@ pub struct Options {
     keys: keys::Location,
     #[command(flatten)]
     traffic: Traffic,
-    /// Where to write the batch
+    /// Where to write the batch. With keys that have blobs, those go to FILE.blobs, and their openings to FILE.blobs.json
     #[arg(long, value_name = "FILE")]
     out: PathBuf,
 }
@@ -22,6 +22,12 @@ pub struct Options {
 impl Options {
     pub async fn run(self, circuits: &Arc<dyn Circuits>) -> Result<()> {
         let keys = self.keys.open(circuits).await?;
-        files::write(&self.out, &keys.generate(&self.keys.dir.join(GENERATOR_STATE), self.traffic)?)
+        let (batch, blobs) = keys.generate_with_blobs(&self.keys.generator_state(), self.traffic)?;
+        if let Some(blobs) = blobs {
+            let path = self.out.with_added_extension("blobs");
+            blobs.save(&path)?;
+            blobs.save_openings(&path)?;
+        }
+        files::write_private(&self.out, &batch)
     }
 }

@@ -70,15 +70,14 @@ impl Command {
     }
 }
 
-fn print(KeySets { sets, proving, fetching }: &KeySets) {
+fn print(KeySets { sets, fetching }: &KeySets) {
     let width = sets.iter().map(|set| set.name.len()).max().unwrap_or(0);
     for KeySet { name, key, role, first_batch_id, insecure } in sets {
         let role = format!("{role:?}").to_lowercase();
         let from = first_batch_id.map(|id| format!("  from batch {id}")).unwrap_or_default();
         println!("{name:width$}  {role:8}  {key}{from}{}", if *insecure { "  INSECURE test keys" } else { "" });
     }
-    println!("\nThe workers prove with `{proving}`.");
-    fetching
-        .iter()
-        .for_each(|fetching| println!("{}: {fetching}.", if fetching.ready { "Ready" } else { "Not ready" }));
+    if let Some(fetching) = fetching {
+        println!("\n{}: {fetching}.", if fetching.ready { "Ready" } else { "Not ready" });
+    }
 }

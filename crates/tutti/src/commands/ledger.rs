@@ -5,7 +5,7 @@ use std::path::PathBuf;
 use anyhow::{Context, Result, bail, ensure};
 use tutti_coordinator::lost_in_restore;
 use tutti_guard::Cluster;
-use tutti_ledger::{Address, Ledger};
+use tutti_ledger::{Address, BatchId, DEFAULT_QUEUE, LastIds, Ledger, QueueName, Restored, check_queue_name};
 
 #[derive(clap::Args)]
 #[command(subcommand_negates_reqs = true, args_conflicts_with_subcommands = true)]
@@ -48,9 +48,10 @@ enum Command {
         /// The backup. Without one, only the ids carry on
         #[arg(long, value_name = "FILE")]
         from: Option<PathBuf>,
-        /// The last id that any client was given. No id up to it is used again, so if in doubt, go higher
-        #[arg(long, value_name = "ID")]
-        last_id: u64,
+        /// The last id that any client was given, once for each queue. A bare ID is for `default`. No id up to it is used
+        /// again, so if in doubt, go higher
+        #[arg(long, value_name = "[QUEUE=]ID", required = true, value_parser = parse_last_id)]
+        last_id: Vec<(QueueName, BatchId)>,
         #[command(flatten)]
         ledger: Location,
     },
@@ -91,7 +92,7 @@ impl Command {
                 if !quick {
                     check_copies(&ledger).await?;
                 }
-                ledger.progress().await?; // An error if the ledger is halted.
+                ledger.all_progress().await?; // An error if the ledger is halted.
             }
             Command::Repair(cluster) => {
                 let ledger = Ledger::etcd(&cluster.members, &cluster.credentials)?;
@@ -107,20 +108,45 @@ impl Command {
                 println!("The ledger works again. If it has lost writes, the coordinators will halt it and say so.");
             }
             Command::Backup { out, ledger } => {
-                let last_id = ledger.open()?.backup(&out).await?;
-                println!("{} holds the ledger up to batch {last_id}.", out.display());
+                let last_ids = ledger.open()?.backup(&out).await?;
+                if last_ids.0.is_empty() {
+                    println!("{} holds the ledger, which has no queue yet.", out.display());
+                }
+                for (queue, last_id) in last_ids.0 {
+                    println!("{} holds the ledger up to batch {last_id}{}.", out.display(), of_queue(&queue));
+                }
             }
             Command::Restore { from, last_id, ledger } => {
-                let restored = ledger.open()?.restore(from.as_deref(), last_id, lost_in_restore).await?;
-                println!("Restored. The next id is {}; {} batches await proof.", last_id + 1, restored.waiting.len());
-                if !restored.lost.is_empty() {
-                    let (first, last) = restored.lost.into_inner();
-                    println!("Batches {first} to {last} were not in the backup, and show as failed.");
+                let mut last_ids = LastIds::default();
+                for (queue, id) in last_id {
+                    ensure!(last_ids.0.insert(queue.clone(), id).is_none(), "give only one --last-id for `{queue}`");
+                }
+                for (queue, restored) in ledger.open()?.restore(from.as_deref(), &last_ids, lost_in_restore).await? {
+                    print_restored(&queue, restored);
                 }
             }
         }
         Ok(())
     }
+}
+
+fn parse_last_id(text: &str) -> Result<(QueueName, BatchId), String> {
+    let (queue, id) = text.split_once('=').unwrap_or((DEFAULT_QUEUE, text));
+    check_queue_name(queue)?;
+    Ok((queue.into(), id.parse().map_err(|_| format!("`{id}` is not a batch's id"))?))
+}
+
+fn print_restored(queue: &str, Restored { waiting, lost }: Restored) {
+    let of_queue = of_queue(queue);
+    println!("Restored. The next id{of_queue} is {}; {} batches await proof.", lost.end() + 1, waiting.len());
+    if !lost.is_empty() {
+        println!("Batches {} to {}{of_queue} were not in the backup, and show as failed.", lost.start(), lost.end());
+    }
+}
+
+/// The words that name a queue. There are none for the default one, which a cluster of one rollup never names.
+fn of_queue(queue: &str) -> String {
+    if queue == DEFAULT_QUEUE { String::new() } else { format!(" of `{queue}`") }
 }
 
 async fn status(cluster: &Cluster) -> Result<()> {

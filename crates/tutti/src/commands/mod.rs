@@ -8,13 +8,16 @@ mod credentials;
 mod demo;
 mod export_verifier;
 mod generate;
+pub mod help;
 mod keys;
 mod ledger;
 mod outcomes;
 mod payments;
 #[cfg(feature = "circom")]
 mod prove;
+mod queue;
 mod setup;
+mod size;
 mod status;
 mod submit;
 mod up;
@@ -31,7 +34,7 @@ use tutti_net::host::interruption;
 
 use crate::blocking::blocking;
 use crate::connection::{BRIEFLY, Connection, PATIENTLY};
-use crate::{Circuits, bench, logs};
+use crate::{Circuits, bench, local, logs};
 
 /// A cluster that proves a rollup's batches, and keeps its pace while machines fail.
 #[derive(clap::Parser)]
@@ -54,12 +57,18 @@ pub enum Command {
     Demo,
     /// Run a whole cluster on this machine, with insecure test keys unless its folder has keys
     Up(up::Options),
+    /// Stop a cluster that `up` started. Its folder stays, so `up` can resume it
+    Down {
+        /// The cluster's folder
+        #[arg(long, default_value = ".")]
+        dir: PathBuf,
+    },
     /// Write the next full, valid batch for a cluster's circuit
     Generate(generate::Options),
     /// Work with batches of payments
     #[command(subcommand)]
     Payments(payments::Command),
-    /// Size a circom circuit, or pack its batches
+    /// Look at a circom circuit, or pack its batches
     #[cfg(feature = "circom")]
     #[command(subcommand)]
     Circom(circom::Command),
@@ -77,6 +86,13 @@ pub enum Command {
     },
     /// Print receipts and failures in order, one JSON object a line
     Outcomes(outcomes::Options),
+    /// Wait for a batch's proof, and print only what an outsider may see: its id, public inputs and proof
+    Receipt {
+        /// The batch
+        id: u64,
+        #[command(flatten)]
+        connection: Connection,
+    },
     /// Say how a cluster is, what is wrong and what to do
     Status(status::Options),
     /// Check receipts against a verifying key
@@ -85,11 +101,16 @@ pub enum Command {
     ExportVerifier(export_verifier::Options),
     /// Time fresh batches from upload to verified proof, with or without faults
     Bench(Box<bench::Options>),
+    /// Time this machine, and say how many like it a job needs, in which shape, and what to expect
+    Size(size::Options),
     /// Make a circuit's keys and a cluster's credentials
     Setup(setup::Options),
     /// Make workers' certificates and tokens, and rotate the authorities
     Credentials(credentials::Options),
-    /// Change a running cluster's keys, for a new circuit, capacity or curve
+    /// Serve another rollup on the same fleet, or list, change or remove the queues
+    #[command(subcommand)]
+    Queue(queue::Command),
+    /// Change a running queue's keys, for a new circuit, capacity or curve
     #[command(subcommand)]
     Keys(keys::Command),
     /// Hold a setup ceremony, for keys that no single party can forge for
@@ -127,7 +148,11 @@ impl Cli {
     pub async fn run(self, circuits: Arc<dyn Circuits>) -> Result<ExitCode> {
         match self.command {
             Command::Demo => unless_interrupted(demo::run(&self.logs, &circuits)).await?,
-            Command::Up(options) => options.run(&self.logs, &circuits).await?,
+            Command::Up(options) => return options.run(&self.logs, &circuits).await,
+            Command::Down { dir } => {
+                let was_running = local::detach::stop(&dir)?;
+                eprintln!("{}", if was_running { "The cluster has stopped." } else { "The cluster was not running." });
+            }
             Command::Generate(options) => options.run(&circuits).await?,
             Command::Payments(command) => command.run(&circuits).await?,
             #[cfg(feature = "circom")]
@@ -140,12 +165,20 @@ impl Cli {
                 eprintln!("Batch {id} will never be proven. It fails in its turn.");
             }
             Command::Outcomes(options) => options.run().await?,
+            Command::Receipt { id, connection } => {
+                let Some(receipt) = connection.client(PATIENTLY)?.outcome(id).await?.into_receipt() else {
+                    bail!("batch {id} has failed, so it has no receipt; `tutti outcomes` says why");
+                };
+                println!("{}", serde_json::to_string(&receipt)?);
+            }
             Command::Status(options) => return options.run().await,
             Command::Verify(options) => return options.run(),
             Command::ExportVerifier(options) => options.run(&circuits).await?,
             Command::Bench(options) => unless_interrupted(options.run(&self.logs, &circuits)).await?,
+            Command::Size(options) => blocking(move || options.run(&*circuits)).await?,
             Command::Setup(options) => options.run(&circuits).await?,
             Command::Credentials(options) => options.run()?,
+            Command::Queue(command) => command.run().await?,
             Command::Keys(command) => command.run().await?,
             Command::Ceremony(options) => blocking(move || options.run()).await?,
             Command::Audit(options) => options.run(&circuits).await?,
@@ -192,6 +225,16 @@ async fn unless_interrupted(work: impl Future<Output = Result<()>>) -> Result<()
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn the_help_lists_every_command_once() {
+        let help = help::grouped(Cli::command()).render_help().to_string();
+        for command in Cli::command().get_subcommands() {
+            let name = command.get_name();
+            let lines = help.lines().filter(|line| line.starts_with(&format!("  {name} ")));
+            assert_eq!(lines.count(), 1, "put `{name}` in one group, in help.rs");
+        }
+    }
 
     /// clap checks this only in a debug build, and flattening two sets of flags can break it.
     #[test]

@@ -1,21 +1,25 @@
-//! `tutti payments`: from signed payments to a batch, and back to a proven state when a batch comes to nothing.
+//! `tutti payments`: from signed payments to a batch, back to a proven state when a batch comes to nothing, and from
+//! published blobs to the state.
 
 use std::path::PathBuf;
 use std::sync::Arc;
+use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
 use bytes::Bytes;
-use serde::Deserialize;
 use serde_json::json;
 use tutti_client::{Batch, State};
 use tutti_payments::{
-    CheckpointWords, KIND, PackFiles, Packed, Packing, Params, Target, UndoLog, pack_files, rewind_file,
+    Blobs, CheckpointWords, KIND, PackFiles, Packed, Packing, Sink, Source, Target, Timer, UndoLog, pack_files,
+    rebuild_files, rewind_file,
 };
 
+use crate::blocking::blocking;
 use crate::connection::{BRIEFLY, Connection, PATIENTLY};
 use crate::keys::{self, Keys};
-use crate::receipt::{from_hex, to_hex};
-use crate::{Circuits, progress};
+use crate::receipt::{Receipt, from_hex, to_hex};
+use crate::words::seconds;
+use crate::{Circuits, files, pipes, progress};
 
 #[derive(clap::Subcommand)]
 pub enum Command {
@@ -25,6 +29,10 @@ pub enum Command {
     Rewind(Rewind),
     /// Delete the undo records of batches that were proven long ago
     Prune(Prune),
+    /// Apply settled batches' blobs to a state, and print its new root and payments hash. It needs no cluster and no keys
+    Rebuild(Rebuild),
+    /// Write the commitments and openings of a proven batch's blobs again, to FILE.blobs.json
+    Open(Open),
 }
 
 impl Command {
@@ -33,6 +41,8 @@ impl Command {
             Command::Pack(pack) => pack.run(circuits).await,
             Command::Rewind(rewind) => rewind.run().await,
             Command::Prune(prune) => prune.run().await,
+            Command::Rebuild(rebuild) => blocking(move || rebuild.run()).await,
+            Command::Open(open) => blocking(move || open.run()).await,
         }
     }
 }
@@ -54,40 +64,82 @@ pub struct Pack {
     /// [default: the key's]
     #[arg(long, value_name = "COUNT")]
     payments_per_slice: Option<u32>,
-    /// The signed payments
+    /// Pack for keys that were made with --blobs, and write FILE.blobs too, or for a pipe STATE.blobs/POINT.blobs
+    /// [default: as the keys were made]
+    #[arg(long)]
+    blobs: bool,
+    /// How long the pipe of payments will stay open. A batch that falls behind is then padded before its end, so that it
+    /// waits no longer than a full one. Payments that come after that may not fit
+    #[arg(long, value_name = "SECONDS", value_parser = seconds, requires = "left_over", conflicts_with = "unchecked")]
+    fill_time: Option<Duration>,
+    /// Spread that padding over this last part of the time [default: a third of it]
+    #[arg(long, value_name = "SECONDS", value_parser = seconds, requires = "fill_time")]
+    pad_over: Option<Duration>,
+    /// Write the payments that do not fit to this file, to go first in the next batch. Otherwise they are an error
+    #[arg(long, value_name = "FILE", conflicts_with = "unchecked")]
+    left_over: Option<PathBuf>,
+    /// The signed payments. With - they are packed as they come on the standard input, until it ends
     #[arg(value_name = "PAYMENTS.json")]
     payments: PathBuf,
-    /// Where to write the batch
+    /// Where to write the batch. With - each slice goes to the standard output as it fills
     #[arg(long, value_name = "FILE")]
     out: PathBuf,
 }
 
 impl Pack {
     /// Prints what was packed, with the public inputs that its receipt must have.
-    async fn run(self, circuits: &Arc<dyn Circuits>) -> Result<()> {
-        let Pack { state, genesis, unchecked, keys, payments_per_slice, payments, out } = self;
-        let keys = if unchecked { None } else { keys.open_if_given(circuits).await? };
-        let key_per_slice = keys.as_ref().map(params).transpose()?.and_then(|params| params.per_slice);
-        let packing = Packing { unchecked, per_slice: payments_per_slice.or(key_per_slice) };
-        let files = PackFiles { state: &state, genesis: genesis.as_deref(), payments: &payments, out: &out };
-        // The very check that a coordinator makes: the capacity, the curve and the chain id.
+    async fn run(mut self, circuits: &Arc<dyn Circuits>) -> Result<()> {
+        let mut keys = self.keys.open_if_given(circuits).await?;
+        let params = keys.as_ref().map(Keys::payments_params).transpose();
+        // An unchecked batch need not suit the keys at all. It takes only its format from them.
+        let params = if self.unchecked { params.unwrap_or(None) } else { params? };
+        self.blobs |= params.is_some_and(|params| params.blobs);
+        if self.unchecked {
+            keys = None;
+        }
+        ensure!(
+            keys.is_some() || self.left_over.is_none(),
+            "--left-over needs the key's capacity: give --dir or --keys"
+        );
+        blocking(move || self.pack(keys)).await
+    }
+
+    fn pack(self, keys: Option<Keys>) -> Result<()> {
+        let params = keys.as_ref().map(Keys::payments_params).transpose()?;
+        let packing = Packing {
+            unchecked: self.unchecked,
+            per_slice: self.payments_per_slice.or(params.and_then(|params| params.per_slice)),
+            capacity: params.and_then(|params| params.capacity),
+            blobs: self.blobs,
+        };
+        let files = PackFiles {
+            state: &self.state,
+            genesis: self.genesis.as_deref(),
+            payments: pipes::reader(&self.payments)?.map_or(Source::File(&self.payments), Source::Pipe),
+            out: pipes::writer(&self.out)?.map_or(Sink::File(&self.out), Sink::Pipe),
+            left_over: self.left_over.as_deref(),
+            timer: self.fill_time.map(|fill_time| Timer::new(fill_time, self.pad_over)),
+        };
+        // The very check that a coordinator makes of the curve and the chain id.
         let admit = |batch: &Bytes| match &keys {
             Some(keys) => keys.public_inputs(batch).map(drop).map_err(|error| error.to_string()),
             None => Ok(()),
         };
-        let Packed { payments, bytes, public_inputs } = pack_files(files, packing, admit)?;
-        if keys.is_none() && !unchecked {
+        let Packed { payments, padding, left_over, bytes, public_inputs, blobs } = pack_files(files, packing, admit)?;
+        if keys.is_none() && !self.unchecked {
             eprintln!("The batch was not checked against a key's capacity: give --dir or --keys for that.");
         }
         let public_inputs: Vec<_> = public_inputs.iter().map(|word| to_hex(word)).collect();
-        println!("{}", json!({ "payments": payments, "bytes": bytes, "public_inputs": public_inputs }));
+        let mut packed = json!({
+            "payments": payments, "padding": padding, "left_over": left_over, "bytes": bytes,
+            "public_inputs": public_inputs,
+        });
+        if let Some(path) = blobs {
+            packed["blobs"] = path.display().to_string().into();
+        }
+        pipes::print_beside(&self.out, &packed);
         Ok(())
     }
-}
-
-fn params(keys: &Keys) -> Result<Params> {
-    ensure!(keys.recipe().kind == KIND, "the keys are for {keys}; give --dir or --keys of a payments cluster");
-    Ok(Params::deserialize(&keys.recipe().params)?)
 }
 
 #[derive(clap::Args)]
@@ -113,8 +165,7 @@ impl Rewind {
             (None, Some(id)) => Target::Checkpoint(end_of(&self.connection.client(BRIEFLY)?.batch(id).await?)?),
             (None, None) => self.last_proof_once_idle().await?.map_or(Target::Oldest, Target::Checkpoint),
         };
-        let [root, payments_hash] = rewind_file(&self.state, target)?.map(|word| to_hex(&word));
-        println!("{}", json!({ "root": root, "payments_hash": payments_hash }));
+        print_checkpoint(rewind_file(&self.state, target)?);
         Ok(())
     }
 
@@ -154,12 +205,60 @@ impl Prune {
     }
 }
 
+#[derive(clap::Args)]
+pub struct Rebuild {
+    /// The accounts and their tree. What each batch changes is kept in STATE.undo
+    #[arg(long)]
+    state: PathBuf,
+    /// The accounts to start a new state from
+    #[arg(long, value_name = "ACCOUNTS.json")]
+    genesis: Option<PathBuf>,
+    /// A file for each batch, in the order of settlement, with that batch's blobs one after another. With
+    /// none, the state stays as it is
+    #[arg(value_name = "FILE.blobs")]
+    batches: Vec<PathBuf>,
+}
+
+impl Rebuild {
+    fn run(self) -> Result<()> {
+        print_checkpoint(rebuild_files(&self.state, self.genesis.as_deref(), &self.batches)?);
+        Ok(())
+    }
+}
+
+#[derive(clap::Args)]
+pub struct Open {
+    /// The batch's blobs
+    #[arg(value_name = "FILE.blobs")]
+    blobs: PathBuf,
+    /// The batch's receipt
+    #[arg(value_name = "RECEIPT_FILE")]
+    receipt: PathBuf,
+}
+
+impl Open {
+    fn run(self) -> Result<()> {
+        let [_, old_hash, _, new_hash, point, _, _] = Receipt::read(&self.receipt)?.input_words()?[..] else {
+            bail!("{} is not the receipt of a batch with blobs", self.receipt.display())
+        };
+        let name = self.blobs.display();
+        let blobs = Blobs::commit(files::read(&self.blobs)?, [old_hash, new_hash]);
+        let blobs = blobs.with_context(|| format!("{name} is not one batch's blobs"))?;
+        ensure!(blobs.point() == point, "{name} is not the blobs of the batch in {}", self.receipt.display());
+        Ok(blobs.save_openings(&self.blobs)?)
+    }
+}
+
+fn print_checkpoint([root, payments_hash]: CheckpointWords) {
+    println!("{}", json!({ "payments_hash": to_hex(&payments_hash), "root": to_hex(&root) }));
+}
+
 /// Where a proof of payments ended.
 fn end_of(batch: &Batch) -> Result<CheckpointWords> {
     let State::Published { public_inputs, .. } = &batch.state else {
         bail!("batch {} has no proof; name one that is published", batch.batch_id)
     };
-    let [_, _, root, payments_hash] = &public_inputs[..] else { bail!("the cluster's circuit is not `{KIND}`") };
+    let [_, _, root, payments_hash, ..] = &public_inputs[..] else { bail!("the cluster's circuit is not `{KIND}`") };
     let word = |text: &str| from_hex(text)?.try_into().ok().context("a public input is not 32 bytes");
     Ok([word(root)?, word(payments_hash)?])
 }

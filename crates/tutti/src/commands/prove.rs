@@ -8,7 +8,7 @@ use tutti_circom::{Files, Limits};
 use tutti_keys::{KeyKind, Secrecy};
 
 use super::circom::pack;
-use crate::circom::NO_PRIVACY_WARNING;
+use crate::circom::PRIVACY_NOTE;
 use crate::keys::{KEYS, Keys};
 use crate::receipt::to_hex;
 use crate::{Circuits, Request, files, progress, secrecy};
@@ -17,7 +17,7 @@ const VERIFIER_FILE: &str = "TuttiVerifier.sol";
 const CALL_DATA_FILE: &str = "calldata.hex";
 
 #[derive(clap::Args)]
-#[command(after_help = NO_PRIVACY_WARNING)]
+#[command(after_help = PRIVACY_NOTE)]
 pub struct Options {
     /// The circuit
     #[arg(value_name = "CIRCUIT.r1cs")]
@@ -51,7 +51,8 @@ impl Options {
         let keys = self.keys(&r1cs, &dir, circuits).await?;
 
         let spinner = progress::spinner("Proving");
-        let receipt = keys.prove(self.batch_id, &pack(&keys, &self.witness, Limits::default())?).await?;
+        let receipt =
+            keys.prove(self.batch_id, &pack(&keys, &self.witness, std::io::sink(), None, Limits::default())?).await?;
         drop(spinner);
         let json = serde_json::to_string(&receipt)?;
         match &self.out {
@@ -59,7 +60,7 @@ impl Options {
             None => println!("{json}"),
         }
 
-        eprintln!("Proved and verified: {keys}.\n{}.\n{NO_PRIVACY_WARNING}.", keys.kind());
+        eprintln!("Proved and verified: {keys}.\n{}.\n{PRIVACY_NOTE}.", keys.kind());
         let shown = dir.display();
         eprintln!("\n  Check it    tutti verify --key {shown}/keys/verifying-key.hex RECEIPT");
         // As with `export-verifier`, a contract that anyone could fool is never written unasked.

@@ -7,20 +7,23 @@ use std::sync::Arc;
 
 use anyhow::{Result, ensure};
 use tutti_ceremony::{Ceremony, Part, Store, header_of};
+use tutti_kernels::Backend;
 use tutti_keys::Secrecy;
 use tutti_prover::{Bls12_381, Bn254};
 
 use super::ceremony::{Machines, PART_IS_DONE, curve_at};
+use super::size::FleetOptions;
 use crate::blocking::blocking;
 use crate::keys::{self, Keys};
-use crate::{Circuits, CurveName, Fleet, Request, credentials, secrecy};
+use crate::shape::{Forecast, Speed};
+use crate::{Circuits, CurveName, Request, credentials, secrecy};
 
 #[derive(clap::Args)]
 pub struct Options {
     /// Where to put keys/ and credentials/. `tutti up` can run on this folder
     #[arg(long, default_value = ".")]
     dir: PathBuf,
-    /// Put the keys here instead: a folder, or s3://BUCKET/PREFIX
+    /// Put the keys here instead: a folder, or s3://BUCKET/PREFIX. Those of another queue go in STORE/NAME
     #[arg(long, value_name = "STORE")]
     keys: Option<String>,
     /// Put the credentials here instead. If there are some already, they are kept
@@ -32,9 +35,6 @@ pub struct Options {
     /// Make the keys from this ceremony's table, with no secret here. If it is killed, run it again to carry on
     #[arg(long, value_name = "CEREMONY", conflicts_with = "insecure_test_keys")]
     ceremony: Option<String>,
-    /// Only say which shape the keys would have, and what to expect of it
-    #[arg(long)]
-    dry_run: bool,
     #[command(flatten, next_help_heading = "The fleet")]
     fleet: FleetOptions,
     #[command(flatten, next_help_heading = "With --ceremony")]
@@ -53,30 +53,7 @@ struct Sharing {
     setup_threads: Option<NonZeroUsize>,
 }
 
-#[derive(clap::Args)]
-struct FleetOptions {
-    /// How many machines will prove. With the circuit's size, this picks the shape
-    #[arg(long, value_name = "N", value_parser = clap::value_parser!(u32).range(1..))]
-    workers: Option<u32>,
-    /// Each worker's threads: one for each core of its machine
-    #[arg(long, value_name = "T", default_value_t = 1, value_parser = clap::value_parser!(u32).range(1..))]
-    threads: u32,
-    /// Each worker's memory budget, which is four fifths of its machine's [default: 3200 for each thread]
-    #[arg(long, value_name = "MIB")]
-    worker_memory: Option<usize>,
-}
-
-/// A worker's budget on a machine with 4 GiB for each core.
-const THREAD_MIB_DEFAULT: usize = 3200;
-
-impl FleetOptions {
-    fn fleet(&self) -> Option<Fleet> {
-        let memory_mib = self.worker_memory.unwrap_or(THREAD_MIB_DEFAULT * self.threads as usize);
-        Some(Fleet::of_machines(self.workers?, self.threads, memory_mib))
-    }
-}
-
-const NO_FLEET: &str = "Given --workers, `tutti setup` picks the shape, and says what to expect of it.";
+const NO_FLEET: &str = "Given --workers, `tutti setup` picks the shape. `tutti size` says how many a job needs.";
 
 const CURVES: &str = "\
 Which curve? It cannot be changed without new keys.
@@ -98,9 +75,7 @@ impl Options {
         }
         self.circuit.fleet = self.fleet.fleet();
         let fleet = self.circuit.fleet;
-        if self.dry_run {
-            return self.rehearse(circuits).await;
-        }
+        let speed = self.fleet.speed();
         if !is_part {
             credentials::ensure(&credentials)?;
         }
@@ -124,31 +99,15 @@ impl Options {
         println!("  verifying key  {store}/verifying-key.hex  (give it to verifiers)");
         println!("  credentials    {}  (secret; docs/operations.md says which node gets what)", credentials.display());
         match fleet {
-            Some(fleet) => println!("\n{}", keys.forecast(fleet)?),
+            Some(fleet) => {
+                let speed = speed.unwrap_or(Speed::typical(Backend::current(), keys.curve()));
+                println!("\n{}", Forecast::new(keys.cut()?, fleet, speed));
+            }
             None => {
                 let (least, most) = keys.worker_mib(2, 1)?.into_inner();
                 println!("\nA worker needs {least} MiB to hold two slices, and is fastest at those with {most}.");
                 println!("{NO_FLEET}");
             }
-        }
-        Ok(())
-    }
-
-    async fn rehearse(&self, circuits: &Arc<dyn Circuits>) -> Result<()> {
-        let curve = self.circuit.curve();
-        let recipe = keys::recipe(&self.circuit, circuits).await?;
-        let (shape, _) = keys::dimensions(curve, &recipe, &**circuits)?;
-        if let Some(header) = self.circuit.ceremony_header {
-            ensure!(
-                header.serves(&shape),
-                tutti_ceremony::Error::TooLarge { slices: shape.slices, rows_log2: shape.rows_log2, header }
-            );
-        }
-        println!("The keys would be for {}.", keys::describe(curve, &recipe, shape));
-        println!("Its flags are --curve {curve} --slices {} --rows-log2 {}.\n", shape.slices, shape.rows_log2);
-        match self.circuit.fleet {
-            Some(fleet) => println!("{}", keys::forecast(curve, &recipe, &**circuits, fleet)?),
-            None => println!("{NO_FLEET}"),
         }
         Ok(())
     }

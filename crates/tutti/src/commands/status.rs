@@ -7,13 +7,14 @@ use std::process::ExitCode;
 use anyhow::{Context, Result};
 use time::OffsetDateTime;
 use tutti_api::Credentials;
-use tutti_client::Status;
+use tutti_client::{Client, Status};
+use tutti_ledger::DEFAULT_QUEUE;
 
 use crate::connection::{BRIEFLY, Connection};
 use crate::roster::Roster;
 
 #[derive(clap::Args)]
-#[command(after_help = "Exits with 0 if the cluster admits batches, and with 1 if not.")]
+#[command(after_help = "Exits with 0 if the queue admits batches, and with 1 if not.")]
 pub struct Options {
     /// Print JSON
     #[arg(long)]
@@ -32,10 +33,10 @@ const NAMES_SHOWN_MAX: usize = 12;
 impl Options {
     pub async fn run(self) -> Result<ExitCode> {
         let client = self.connection.client(if self.wait_ready { crate::connection::PATIENTLY } else { BRIEFLY })?;
-        let mut status = client.status().await.context(UNREACHABLE)?;
+        let mut status = self.status(&client).await?;
         while self.wait_ready && !status.ready {
             tokio::time::sleep(std::time::Duration::from_millis(250)).await;
-            status = client.status().await.context(UNREACHABLE)?;
+            status = self.status(&client).await?;
         }
         let down = client.unreachable().await;
         status.problems.extend(down.iter().map(|url| format!("the coordinator at {url} does not answer: restart it")));
@@ -51,6 +52,14 @@ impl Options {
             print(&status, &kernels, &releases);
         }
         Ok(if status.admitting { ExitCode::SUCCESS } else { ExitCode::FAILURE })
+    }
+
+    async fn status(&self, client: &Client) -> Result<Status> {
+        if self.connection.queue.is_some() {
+            return client.status().await.context(UNREACHABLE);
+        }
+        let status = client.status_of_any_queue().await.context(UNREACHABLE)?;
+        status.context("the cluster answers, but has no queue for this token; `tutti queue add` adds one")
     }
 }
 
@@ -79,12 +88,25 @@ fn print(status: &Status, kernels: &BTreeMap<&str, Vec<&str>>, releases: &BTreeM
         println!("release    {release} on {}", some_of(names));
     }
     status.credentials.iter().for_each(print_credentials);
-    println!("backlog    {}\n", status.backlog);
+    if let Some(queue) = status.queues.iter().find(|queue| queue.name == status.queue && queue.open > 0) {
+        println!("open       {} still being uploaded", queue.open);
+    }
+    println!("backlog    {}", status.backlog);
+    if status.deadlines_missed > 0 {
+        println!("late       {} proofs have missed the deadline", status.deadlines_missed);
+    }
+    if status.queues.len() > 1 || status.queue != DEFAULT_QUEUE {
+        println!("\nThe lines above are for the queue `{}`.", status.queue);
+        super::queue::print_table(&status.queues);
+    }
+    println!();
     if status.problems.is_empty() {
         println!("Nothing is wrong.");
     }
     status.problems.iter().for_each(|problem| println!("! {problem}"));
-    println!("{}.", status.keys);
+    if let Some(keys) = status.keys {
+        println!("{keys}.");
+    }
 }
 
 fn print_credentials(credentials: &Credentials) {
@@ -96,10 +118,6 @@ fn print_credentials(credentials: &Credentials) {
             "rotation   under way; workers on the old authority: {}",
             some_of(&credentials.workers_on_old_authority)
         );
-    }
-    if credentials.workers_sharing_a_certificate > 0 {
-        let count = credentials.workers_sharing_a_certificate;
-        println!("shared     {count} workers share one certificate; rotate the authorities to give each its own");
     }
     if !credentials.revoked.is_empty() {
         println!("revoked    {}", some_of(&credentials.revoked));

@@ -1,16 +1,21 @@
 //! `tutti submit`: one batch in, and its id or its outcome out.
 
+use std::io::{ErrorKind, Read};
 use std::path::PathBuf;
 
 use anyhow::{Context, Result, bail};
-use tutti_client::{Error, State};
+use bytes::Bytes;
+use tutti_client::{BatchWriter, Client, Error, State, Submitted};
 
+use crate::blocking::blocking;
 use crate::connection::{Connection, PATIENTLY};
-use crate::{files, progress};
+use crate::{files, pipes, progress};
+
+const READ_BYTES_MAX: usize = 1 << 20;
 
 #[derive(clap::Args)]
 pub struct Options {
-    /// The batch
+    /// The batch. With - it is sent as it comes on the standard input, and the cluster starts on it before it ends
     file: PathBuf,
     /// Wait for the outcome, and print it: a receipt, unless the batch failed
     #[arg(long)]
@@ -27,14 +32,9 @@ pub struct Options {
 
 impl Options {
     pub async fn run(self) -> Result<()> {
-        let (client, batch) = (self.connection.client(PATIENTLY)?, files::read(&self.file)?);
-        let key = self.idempotency_key.unwrap_or_else(|| format!("{:032x}", rand::random::<u128>()));
-        client.prefer_leader().await;
-        let submitted = if self.rewind {
-            client.submit_rewinding(batch.into(), &key).await
-        } else {
-            client.submit(batch.into(), &key).await
-        };
+        let client = self.connection.client(PATIENTLY)?;
+        let key = self.idempotency_key.clone().unwrap_or_else(|| format!("{:032x}", rand::random::<u128>()));
+        let submitted = self.send(&client, &key).await?;
         let batch_id = match submitted {
             Err(error @ Error::GaveUp { .. }) => {
                 bail!("{error}. The batch may be saved; to be sure, submit it again with --idempotency-key {key}")
@@ -56,4 +56,41 @@ impl Options {
             _ => Ok(()),
         }
     }
+
+    /// The outer error is that the batch could not be read.
+    async fn send(&self, client: &Client, key: &str) -> Result<Result<Submitted, Error>> {
+        let path = self.file.clone();
+        let Some(pipe) = blocking(move || pipes::reader(&path)).await? else {
+            let batch = files::read(&self.file)?.into();
+            client.prefer_leader().await;
+            return Ok(if self.rewind {
+                client.submit_rewinding(batch, key).await
+            } else {
+                client.submit(batch, key).await
+            });
+        };
+        client.prefer_leader().await;
+        let (writer, upload) = client.open_batch(key, self.rewind);
+        let copying = tokio::task::spawn_blocking(move || copy(pipe, writer));
+        let submitted = upload.await;
+        if let Err(Error::Abandoned) = submitted {
+            copying.await?.context("cannot read the batch, so nothing was saved")?;
+        }
+        Ok(submitted)
+    }
+}
+
+/// The end of the pipe seals the batch.
+fn copy(mut pipe: impl Read, mut writer: BatchWriter) -> std::io::Result<()> {
+    let mut buffer = vec![0; READ_BYTES_MAX];
+    loop {
+        match pipe.read(&mut buffer) {
+            Ok(0) => break,
+            Ok(count) => writer.write(Bytes::copy_from_slice(&buffer[..count])),
+            Err(error) if error.kind() == ErrorKind::Interrupted => {}
+            Err(error) => return Err(error),
+        }
+    }
+    writer.seal();
+    Ok(())
 }

@@ -1,13 +1,14 @@
 //! `tutti up`: a local cluster, until it is told to stop.
 
 use std::path::PathBuf;
+use std::process::ExitCode;
 use std::sync::Arc;
 
 use anyhow::Result;
 use tokio::signal::unix::{SignalKind, signal};
 use tutti_circuit::Recipe;
 
-use crate::local::{self, Cluster, Role};
+use crate::local::{self, Cluster, Role, detach};
 use crate::words::counted;
 use crate::{Circuits, logs};
 
@@ -16,12 +17,26 @@ pub struct Options {
     /// Where the cluster keeps everything. If one has run there before, it resumes
     #[arg(long)]
     dir: PathBuf,
+    /// Return once the cluster is ready, and leave it running until `tutti down`
+    #[arg(long)]
+    detach: bool,
     #[command(flatten)]
     cluster: local::Options,
 }
 
 impl Options {
-    pub async fn run(self, logs: &logs::Options, circuits: &Arc<dyn Circuits>) -> Result<()> {
+    pub async fn run(self, logs: &logs::Options, circuits: &Arc<dyn Circuits>) -> Result<ExitCode> {
+        if self.detach {
+            if !detach::is_launcher() {
+                return detach::start_launcher().await;
+            }
+            detach::leave_session()?;
+        }
+        self.launch(logs, circuits).await?;
+        Ok(ExitCode::SUCCESS)
+    }
+
+    async fn launch(self, logs: &logs::Options, circuits: &Arc<dyn Circuits>) -> Result<()> {
         let mut interruption = std::pin::pin!(tutti_net::host::interruption()?);
         let mut child_ended = signal(SignalKind::child())?;
         let mut cluster = tokio::select! {
@@ -29,6 +44,9 @@ impl Options {
             cluster = Cluster::start(&self.dir, &self.cluster, logs, circuits) => cluster?,
         };
         self.greet(&cluster)?;
+        if self.detach {
+            detach::report_ready(&cluster.dir)?;
+        }
         loop {
             tokio::select! {
                 () = &mut interruption => break,
@@ -57,7 +75,8 @@ impl Options {
         }
         eprintln!("  Its proof   tutti submit --dir {dir} batch --wait > receipt.json");
         eprintln!("  Check it    tutti verify --key {dir}/keys/verifying-key.hex receipt.json");
-        eprintln!("\nThe nodes' logs are in {dir}/logs. Ctrl-C stops the cluster.");
+        let stop = if self.detach { format!("`tutti down --dir {dir}`") } else { "Ctrl-C".into() };
+        eprintln!("\nThe nodes' logs are in {dir}/logs. {stop} stops the cluster.");
         Ok(())
     }
 }

@@ -19,7 +19,8 @@ impl Options {
         Ok(Fleet { workers, threads, cores: cores.min(workers.saturating_mul(threads)), memory_mib })
     }
 
-    /// The same, but with no less memory than one of these keys' slices needs, and no more than a worker can use.
+    /// The same, but with no less memory than one of these keys' slices needs. A worker takes only what it
+    /// can use of its share, and the rest is there for queues with larger slices.
     pub(super) fn fleet_for(&self, workers: u32, keys: &Keys) -> Result<Fleet> {
         let fleet = self.fleet(workers)?;
         if self.worker_memory.is_some() {
@@ -31,9 +32,9 @@ impl Options {
             least * workers as usize <= machine_mib,
             "{workers} workers of {least} MiB do not fit in {machine_mib} MiB; use fewer, or smaller slices"
         );
-        let most = *keys.forecast(fleet)?.memory_mib().end();
-        // Each worker's budget counts the program in full, though this host has only one copy.
-        let share = fleet.memory_mib + tutti_worker::PROGRAM_MIB;
-        Ok(Fleet { memory_mib: share.clamp(least, most), ..fleet })
+        // Each worker's budget has slack for the program, of which this host has only one copy, and for making keys,
+        // which is brief. Taking that from a small share would cost a tenth of its speed.
+        let share = fleet.memory_mib + tutti_worker::fixed_slack_mib(fleet.threads as usize);
+        Ok(Fleet { memory_mib: share.max(least), ..fleet })
     }
 }

@@ -9,7 +9,7 @@
 //! DIR/cluster.json               there while the cluster is up
 //! ```
 
-mod description;
+pub mod detach;
 mod fleet;
 mod launch;
 mod nodes;
@@ -23,7 +23,6 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail};
-pub use description::{Description, Node, Role};
 use launch::Launch;
 pub use options::Options;
 use process::Process;
@@ -32,8 +31,9 @@ use rustix::process::Signal;
 use tutti_client::Client;
 
 use crate::credentials::{self, CREDENTIALS};
+pub use crate::description::{Description, Node, Role};
 use crate::keys::{KEYS, Keys};
-use crate::{Circuits, Fleet, files, logs, progress};
+use crate::{Circuits, Fleet, description, files, logs, progress};
 
 const READY_POLL_PERIOD: Duration = Duration::from_millis(50);
 
@@ -62,7 +62,7 @@ impl Cluster {
     ) -> Result<Self> {
         files::create_dir(&dir.join("logs"))?;
         let dir = dir.canonicalize()?;
-        let lock = File::create(dir.join("lock"))?;
+        let lock = File::create(dir.join(detach::LOCK))?;
         lock.try_lock().ok().with_context(|| format!("a cluster already runs in {}; stop it first", dir.display()))?;
         let _ = std::fs::remove_file(dir.join(description::FILE));
 
@@ -79,6 +79,7 @@ impl Cluster {
             token: tutti_net::credentials::admin_token(&credentials)?,
             ca: options.api_tls.then(|| credentials.join("api-ca.pem")),
             warning: keys.warning().map(String::from),
+            launcher_pid: Some(std::process::id()),
             processes: plan.nodes(),
         };
         let client = description.client()?;
@@ -125,9 +126,10 @@ impl Cluster {
 
     /// Why the cluster is not whole yet. It admits batches with less, but then one fault could stop it.
     async fn hindrance(&self) -> Result<Option<String>> {
-        match self.client.clone().with_patience(Duration::from_secs(1)).status().await {
-            Ok(status) if status.ready && status.admitting => {}
-            Ok(status) => return Ok(Some(status.problems.first().cloned().unwrap_or_default())),
+        match self.client.clone().with_patience(Duration::from_secs(1)).status_of_any_queue().await {
+            Ok(Some(status)) if status.ready && status.admitting => {}
+            Ok(Some(status)) => return Ok(Some(status.problems.first().cloned().unwrap_or_default())),
+            Ok(None) => {} // With no queue, there are no keys to wait for.
             Err(_) => return Ok(Some("no coordinator leads yet".into())),
         }
         if let Some(url) = self.client.unready().await.first() {

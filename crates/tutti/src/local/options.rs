@@ -15,7 +15,7 @@ pub struct Options {
     /// Threads for each worker [default: an even share of the cores]
     #[arg(long, value_name = "T", value_parser = clap::value_parser!(u32).range(1..), help_heading = "The nodes")]
     pub threads: Option<u32>,
-    /// Each worker's memory budget [default: what it can use, within a share of the machine's]
+    /// Each worker's memory budget [default: an even share of half of the machine's]
     #[arg(long, value_name = "MIB", help_heading = "The nodes")]
     pub worker_memory: Option<usize>,
     /// One, with an embedded ledger, or three or five, each with an etcd member [default: 1]

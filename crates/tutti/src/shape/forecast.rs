@@ -1,19 +1,22 @@
-//! The wait, memory and bytes to expect of one shape on one fleet.
+//! The wait, memory and bytes to expect of one shape on one fleet. journal/shape.md has the fit.
 
 use std::fmt;
 use std::ops::RangeInclusive;
 use std::time::Duration;
 
-use tutti_circuit::{Footprint, Shape};
-use tutti_kernels::Backend;
-use tutti_prover::{Bls12_381, Bn254};
+use tutti_circuit::PLAIN_SLICE_COST;
 
-use super::Fleet;
+use super::speed::SAMPLE_ROWS_LOG2;
+use super::{Cut, Fleet, Speed};
 use crate::CurveName;
 use crate::words::counted;
 
-/// The most that a machine should send for one proof.
-pub const MACHINE_BYTES_MAX: u64 = 32 << 10;
+/// The most that a machine may send for one proof.
+const MACHINE_BYTES_MAX: u64 = 64 << 10;
+/// The most in a large fleet, and in a small one unless more is clearly faster.
+pub(super) const MACHINE_BYTES_AIM: u64 = 32 << 10;
+/// The fewest workers of a large fleet.
+const LARGE_FLEET: u32 = 128;
 /// The busiest worker serves up to this many times an even share of the slices, counting those that it serves in part.
 const BUSIEST_SHARES: f64 = 1.5;
 /// Memory should hold this many times an even share, so that a worker has room for the slices of those that fail.
@@ -25,64 +28,85 @@ const COMBINING_SECONDS: f64 = 43e-6;
 /// A shorter wait is mostly what the forecast leaves out, such as round trips and writes to the ledger.
 const SECONDS_SHOWN_MIN: f64 = 1.0;
 
-/// How fast one core proves.
-#[derive(Clone, Copy, Debug)]
-pub struct Speed {
-    pub row_seconds: f64,
-}
-
-impl Speed {
-    /// A core that runs these kernels. The figures are those of docs/operations.md.
-    pub fn typical(backend: Backend, curve: CurveName) -> Speed {
-        let [bn254, bls12_381] = match backend {
-            Backend::Ifma => [7.2, 11.2],
-            Backend::Avx512 => [13.1, 22.6],
-            Backend::Avx2 => [23.4, 42.6],
-            // NEON has never been timed.
-            Backend::Portable | Backend::Neon => [59.1, 99.1],
-        };
-        let microseconds = if curve == CurveName::Bn254 { bn254 } else { bls12_381 };
-        Speed { row_seconds: microseconds / 1e6 }
-    }
-
-    /// The core that shapes are picked for, whichever this machine has.
-    pub fn reference(curve: CurveName) -> Speed {
-        Speed::typical(Backend::Ifma, curve)
-    }
-}
+/// A longer MSM has wider windows, so below the sample's size a row costs this many times as much in a slice of half
+/// the size. Above it, what the MSMs gain the NTTs lose.
+const HALF_SIZE_COST: f64 = 1.05;
+/// What a slice costs more if its templates' fixed polynomials are not cached. Spare memory goes to those first.
+const NO_FIXED_CACHES_COST: f64 = 0.25;
+/// What a slice costs more if it keeps only its witness and running product from task to task.
+const NO_RUN_CACHES_COST: f64 = 0.08;
+/// What a slice costs more if there is no room for it at all, so that it is built again for each round.
+const REBUILDING_COST: f64 = 0.5;
 
 /// What to expect of a proof while no machine fails.
 #[derive(Clone, Copy, Debug)]
 pub struct Forecast {
-    curve: CurveName,
-    pub shape: Shape,
-    footprint: Footprint,
+    pub cut: Cut,
     fleet: Fleet,
     speed: Speed,
 }
 
 impl Forecast {
-    pub fn new(curve: CurveName, shape: Shape, footprint: Footprint, fleet: Fleet, speed: Speed) -> Self {
-        Forecast { curve, shape, footprint, fleet, speed }
+    pub fn new(cut: Cut, fleet: Fleet, speed: Speed) -> Self {
+        Forecast { cut, fleet, speed }
+    }
+
+    /// A batch's work on this fleet, in the rows that a [`Speed`] is stated for.
+    pub(crate) fn rows_of_work(cut: Cut, fleet: Fleet) -> f64 {
+        Forecast::new(cut, fleet, Speed { row_seconds: 1.0 }).cpu_seconds()
     }
 
     /// From a batch's arrival to its proof.
     pub fn wait(&self) -> Duration {
         let Fleet { workers, threads, cores, .. } = self.fleet;
-        let slice_seconds = self.shape.rows() as f64 * self.speed.row_seconds;
-        let slices = f64::from(self.shape.active);
-        let balanced = slices * slice_seconds / f64::from(cores);
-        let tail = TAIL_SLICES * slice_seconds / f64::from(threads.min(cores.div_ceil(workers)));
+        let slices = f64::from(self.cut.shape.active);
+        let balanced = self.cpu_seconds() / f64::from(cores);
+        let slice_seconds = self.cpu_seconds() / slices;
+        // A lone worker waits for no other.
+        let tail_slices = if workers == 1 { 0.0 } else { TAIL_SLICES };
+        let tail = tail_slices * slice_seconds / f64::from(threads.min(cores.div_ceil(workers)));
         Duration::from_secs_f64(balanced + tail + slices * COMBINING_SECONDS)
+    }
+
+    /// What a batch takes, on all the workers together.
+    fn cpu_seconds(&self) -> f64 {
+        let Cut { shape, plain_slices, .. } = self.cut;
+        let slices = f64::from(shape.active) - f64::from(plain_slices) * f64::from(1.0 - PLAIN_SLICE_COST);
+        let size_cost = HALF_SIZE_COST.powf(SAMPLE_ROWS_LOG2.saturating_sub(shape.rows_log2).into());
+        slices * shape.rows() as f64 * self.speed.row_seconds * size_cost * self.memory_cost()
+    }
+
+    /// How many times as long a slice takes in this fleet's memory as with every cache.
+    fn memory_cost(&self) -> f64 {
+        let share = self.share().ceil() as usize;
+        let spare_mib = self.fleet.memory_mib.saturating_sub(*self.mib(share).start()) as f64;
+        let caches_mib = |slices| (self.mib(slices).end() - self.mib(slices).start()) as f64;
+
+        let footprint = self.cut.footprint;
+        let templates = if footprint.own_templates { share } else { share.min(footprint.templates as usize) };
+        let fixed_mib = caches_mib(templates.max(1));
+        let fixed_missing = missing(spare_mib, fixed_mib);
+        let runs_missing = missing(spare_mib - fixed_mib, caches_mib(share) - fixed_mib);
+        let slices_missing = missing(f64::from(self.slices_held()), self.share());
+        // The first of the fixed polynomials to be cached save the most.
+        let no_fixed_caches = NO_FIXED_CACHES_COST * fixed_missing.powi(2);
+        1.0 + no_fixed_caches + NO_RUN_CACHES_COST * runs_missing + REBUILDING_COST * slices_missing
     }
 
     /// What the busiest worker sends, with framing and TLS.
     pub fn bytes(&self) -> u64 {
-        let slice_bytes = match self.curve {
+        let slice_bytes = match self.cut.curve {
             CurveName::Bn254 => 1400,
             CurveName::Bls12_381 => 1560,
         };
-        self.slices_of(BUSIEST_SHARES) as u64 * slice_bytes
+        // If one of two workers fails, the other serves every slice.
+        let shares = if self.fleet.workers == 2 { 2.0 } else { BUSIEST_SHARES };
+        self.slices_of(shares) as u64 * slice_bytes
+    }
+
+    /// The most that a machine of this fleet may send for one proof.
+    pub fn bytes_max(&self) -> u64 {
+        if self.fleet.workers < LARGE_FLEET { MACHINE_BYTES_MAX } else { MACHINE_BYTES_AIM }
     }
 
     /// From the memory that holds a worker's share with some slack, to the most that makes the busiest worker faster.
@@ -98,38 +122,57 @@ impl Forecast {
 
     /// From the fewest such workers whose memory holds all the slices, to the most that each have one.
     pub fn workers_served(&self) -> RangeInclusive<u32> {
-        let fit = |&slices: &u32| *self.mib(slices as usize).start() <= self.fleet.memory_mib;
-        let slices_each = (1..=self.shape.active).take_while(fit).last().unwrap_or(1);
-        self.shape.active.div_ceil(slices_each)..=self.shape.active
+        let active = self.cut.shape.active;
+        active.div_ceil(self.slices_held())..=active
     }
 
     /// What is wrong with this shape on this fleet, and what to do.
     pub fn warnings(&self) -> Vec<String> {
         let (needed, given) = (*self.memory_mib().start(), self.fleet.memory_mib);
-        let memory = format!(
-            "a worker needs {needed} MiB to hold its share with some slack, and has {given}. What does not fit is \
-             worked out again in each round, so add workers or memory"
-        );
-        let bytes = format!(
-            "a worker will send more than {} KiB for a proof. More workers or larger slices would bring that down",
-            MACHINE_BYTES_MAX >> 10
-        );
-        let warnings = [(needed > given, memory), (self.bytes() > MACHINE_BYTES_MAX, bytes)];
-        warnings.into_iter().filter(|(applies, _)| *applies).map(|(_, warning)| warning).collect()
+        let mut warnings = Vec::new();
+        if needed > given {
+            warnings.push(format!(
+                "a worker needs {needed} MiB to hold its share with some slack, and has {given}. What does not fit is \
+                 worked out again in each round, so add workers or memory"
+            ));
+        }
+        if self.bytes() > self.bytes_max() {
+            warnings.push(format!(
+                "a worker will send more than {} KiB for a proof. More workers or larger slices would bring that down",
+                self.bytes_max() >> 10
+            ));
+        }
+        warnings
     }
 
     fn share(&self) -> f64 {
-        f64::from(self.shape.active) / f64::from(self.fleet.workers)
+        f64::from(self.cut.shape.active) / f64::from(self.fleet.workers)
     }
 
     /// That many even shares, in whole slices.
     fn slices_of(&self, shares: f64) -> usize {
-        ((self.share() * shares).ceil() as usize).max(2).min(self.shape.active as usize)
+        ((self.share() * shares).ceil() as usize).max(2).min(self.cut.shape.active as usize)
+    }
+
+    /// How many slices fit in a worker's memory at once, and at least one.
+    fn slices_held(&self) -> u32 {
+        let (mut held, mut too_many) = (1, self.cut.shape.active + 1);
+        while too_many - held > 1 {
+            let middle = held.midpoint(too_many);
+            if *self.mib(middle as usize).start() <= self.fleet.memory_mib { held = middle } else { too_many = middle }
+        }
+        held
     }
 
     fn mib(&self, slices: usize) -> RangeInclusive<usize> {
-        worker_mib(self.curve, &self.shape, self.footprint, slices, self.fleet.threads as usize)
+        self.cut.worker_mib(slices, self.fleet.threads as usize)
     }
+}
+
+/// The share of what is wanted that is not given.
+fn missing(given: f64, wanted: f64) -> f64 {
+    let given = given.max(0.0);
+    if given >= wanted { 0.0 } else { 1.0 - given / wanted }
 }
 
 impl fmt::Display for Forecast {
@@ -150,19 +193,5 @@ impl fmt::Display for Forecast {
         let range = if fewest < busy { format!("from {fewest} to ") } else { String::new() };
         write!(f, "  fleet    the same keys serve {range}{}", counted(busy, "such worker"))?;
         self.warnings().iter().try_for_each(|warning| write!(f, "\nwarning: {warning}."))
-    }
-}
-
-/// The least memory in which a worker holds `runs` slices at once, and the most that makes it any faster.
-pub fn worker_mib(
-    curve: CurveName,
-    shape: &Shape,
-    footprint: Footprint,
-    runs: usize,
-    threads: usize,
-) -> RangeInclusive<usize> {
-    match curve {
-        CurveName::Bn254 => tutti_worker::useful_mib::<Bn254>(shape, footprint, runs, threads),
-        CurveName::Bls12_381 => tutti_worker::useful_mib::<Bls12_381>(shape, footprint, runs, threads),
     }
 }

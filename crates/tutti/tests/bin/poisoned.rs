@@ -1,7 +1,10 @@
 //! `tutti-poisoned`, for tests only: `tutti`, with circuits whose witness code goes wrong when a batch tells it to.
 //!
-//! To poison a batch, append `POISON`, one of the letters in [`suffer`], and a slice's number as one byte. The marker
+//! To poison a batch, append `POISON`, one of the letters in [`suffer`] or `r` to refuse, and a slice's number as one byte. The marker
 //! travels with that slice's input. Keys and unmarked batches are the same as `tutti`'s.
+//!
+//! A marker may go in front of the batch instead. Then every slice but the first gets its input as soon as the batch's
+//! bytes have come, even if its upload stays open. So tests can have early work with a circuit that is tiny.
 
 use std::hint::black_box;
 use std::path::Path;
@@ -14,7 +17,9 @@ use ark_ff::PrimeField;
 use bytes::Bytes;
 use rustix::process::{Signal, getpid, kill_process};
 use tutti::{Builtin, Catalog, Circuits, CurveName, Request, Traffic};
-use tutti_circuit::{BatchError, Circuit, Layout, NoWitness, Recipe, Shape, SliceId, Split, Unavailable, Witness};
+use tutti_circuit::{
+    BatchError, Circuit, Layout, NoWitness, Recipe, Refusal, Shape, SliceId, Split, Splitter, Unavailable, Witness,
+};
 
 const MAGIC: &[u8] = b"POISON";
 const MARKER_BYTES: usize = MAGIC.len() + 2;
@@ -26,10 +31,10 @@ fn main() -> ExitCode {
     tutti::main(PoisonedCircuits)
 }
 
-fn suffer(letter: u8) {
+fn suffer(letter: u8, input: &[u8]) {
     match letter {
         b'a' => std::process::abort(),
-        b'p' => panic!("the input is poison"),
+        b'p' => panic!("the input is poison: {}", hex::encode(input)),
         b'l' => loop {
             std::hint::spin_loop();
         },
@@ -45,7 +50,7 @@ fn suffer(letter: u8) {
             let until = thread_time() + SLOW_WITNESS_TIME;
             while thread_time() < until {}
         }
-        b'w' if Path::new("slow-switch").exists() => suffer(b's'),
+        b'w' if Path::new("slow-switch").exists() => suffer(b's', input),
         _ => {}
     }
 }
@@ -59,6 +64,35 @@ fn take_marker(bytes: &[u8]) -> (&[u8], Option<(u8, u8)>) {
     match bytes.split_last_chunk::<MARKER_BYTES>() {
         Some((rest, [magic @ .., letter, slice])) if magic == MAGIC => (rest, Some((*letter, *slice))),
         _ => (bytes, None),
+    }
+}
+
+fn has_marker_in_front(batch: &[u8]) -> bool {
+    batch.len() >= MARKER_BYTES && batch.starts_with(MAGIC)
+}
+
+struct EarlySplitter<F> {
+    circuit: Arc<Poisoned<F>>,
+    has_given_inputs: bool,
+}
+
+impl<F: PrimeField> Splitter<F> for EarlySplitter<F> {
+    fn advance(&mut self, body: &[u8]) -> Result<Vec<(SliceId, Bytes)>, BatchError> {
+        if !has_marker_in_front(body) {
+            return Ok(Vec::new());
+        }
+        match self.circuit.split(&Bytes::copy_from_slice(body)) {
+            Ok(split) if !self.has_given_inputs => {
+                self.has_given_inputs = true;
+                Ok((0..).zip(split.inputs).skip(1).collect())
+            }
+            Err(error) if self.has_given_inputs || matches!(error, BatchError::OtherCircuit(_)) => Err(error),
+            _ => Ok(Vec::new()),
+        }
+    }
+
+    fn finish(self: Box<Self>, body: &Bytes) -> Result<Split<F>, BatchError> {
+        self.circuit.split(body)
     }
 }
 
@@ -90,7 +124,9 @@ impl<F: PrimeField> Circuit<F> for Poisoned<F> {
     }
 
     fn split(&self, batch: &Bytes) -> Result<Split<F>, BatchError> {
-        let (rest, marker) = take_marker(batch);
+        let front = if has_marker_in_front(batch) { MARKER_BYTES } else { 0 };
+        let batch = Bytes::from([&batch[front..], &batch[..front]].concat());
+        let (rest, marker) = take_marker(&batch);
         let mut split = self.0.split(&batch.slice_ref(rest))?;
         if let Some(input) = marker.and_then(|(_, slice)| split.inputs.get_mut(usize::from(slice))) {
             *input = [input, &batch[rest.len()..]].concat().into();
@@ -98,10 +134,16 @@ impl<F: PrimeField> Circuit<F> for Poisoned<F> {
         Ok(split)
     }
 
+    fn splitter(self: Arc<Self>) -> Box<dyn Splitter<F>> {
+        Box::new(EarlySplitter { circuit: self, has_given_inputs: false })
+    }
+
     fn witness(&self, slice: SliceId, input: &[u8]) -> Result<Witness<F>, NoWitness> {
         let (input, marker) = take_marker(input);
-        if let Some((letter, _)) = marker {
-            suffer(letter);
+        match marker {
+            Some((b'r', _)) => return Err(Refusal(format!("the input is refused: {}", hex::encode(input))).into()),
+            Some((letter, _)) => suffer(letter, input),
+            None => {}
         }
         self.0.witness(slice, input)
     }

@@ -11,6 +11,7 @@ use tokio::net::{TcpListener, TcpStream};
 use tokio_util::io::{ReaderStream, StreamReader};
 
 use crate::support::*;
+use crate::upload::Upload;
 
 const BUDGET_BYTES: usize = 4096;
 /// For all of a machine's slices, in the shape that is picked for its fleet.
@@ -50,6 +51,20 @@ async fn a_machine_keeps_to_its_byte_budget_with_circuits_256_times_apart_in_the
         assert!(sent.iter().all(|&bytes| bytes <= MACHINE_BUDGET_BYTES), "{sent:?}");
         assert!(sent.iter().sum::<usize>() >= 32 * PLAIN_REPLY_BYTES, "{sent:?}");
     }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_worker_keeps_to_its_byte_budget_while_a_batch_is_open() {
+    let mut cluster = Cluster::start_poisoned("--circuit random --slices 4 --rows-log2 8 --workers 4").await;
+    let meters = meter_workers(&mut cluster).await;
+    bytes_for_a_proof(&cluster, &meters, 1).await;
+    let upload = Upload::begin(&cluster, "coordinator-0", &cluster.generate_early(2, Poison::Harmless)).await;
+    // The simulator keeps batches open for far longer. This is enough to show anything that is sent on each tick.
+    tokio::time::sleep(Duration::from_secs(5)).await;
+    let stats = cluster.proof(upload.seal().await.id()).await.stats.unwrap();
+    let sent = Vec::from_iter(meters.iter().map(|sent| sent.load(Ordering::Relaxed)));
+    assert!(stats.sent.bytes_per_slice_max <= BUDGET_BYTES as u64, "{stats:?}");
+    assert!(sent.iter().sum::<usize>() <= 4 * BUDGET_BYTES, "{sent:?}");
 }
 
 /// Starts each worker again behind a meter of its own, and waits until the cluster is whole.

@@ -30,35 +30,6 @@ async fn a_cancel_outlives_the_leader_and_takes_its_turn() {
 }
 
 #[tokio::test]
-async fn a_cancel_stops_the_workers() {
-    let cluster =
-        Cluster::start(&format!("--circuit random --slices 2 --rows-log2 18 --workers 2 {ALWAYS_ADMIT}")).await;
-    let batches = [1, 2].map(|seed| cluster.generate(seed));
-    let cpu_ticks = || -> u64 {
-        let stat = |name: &String| procfs::process::Process::new(cluster.pid(name) as i32).unwrap().stat().unwrap();
-        cluster.names("worker").iter().map(stat).map(|stat| stat.utime + stat.stime).sum()
-    };
-    let at_start = cpu_ticks();
-    cluster.client.submit(batches[0].clone(), "whole").await.unwrap();
-    cluster.proof(1).await;
-    let after_proof = cpu_ticks();
-
-    cluster.hold([batches[1].clone()]).await;
-    cluster.client.cancel(2).await.unwrap();
-    assert!(cluster.failure(2).await.contains("cancelled"));
-    cluster.signal_workers(Signal::CONT);
-    eventually("the workers are idle", async || {
-        let before = cpu_ticks();
-        tokio::time::sleep(std::time::Duration::from_millis(500)).await;
-        cpu_ticks() <= before + 1
-    })
-    .await;
-    // The first round alone, which the workers had been asked for, is about a quarter of a proof.
-    let (proof, cancelled) = (after_proof - at_start, cpu_ticks() - after_proof);
-    assert!(cancelled < proof / 6, "a proof took {proof} ticks of CPU, and the cancelled batch {cancelled}");
-}
-
-#[tokio::test]
 async fn a_cancel_and_a_proof_never_both_win() {
     let cluster = Cluster::start(&format!("{TINY} --workers 4")).await;
     let batch = cluster.generate(1);

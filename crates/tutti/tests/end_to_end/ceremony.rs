@@ -1,7 +1,9 @@
 //! A setup ceremony from its start to a proof on the EVM, in folders and on S3, and with its processes killed.
 
+use std::fs::{Permissions, set_permissions};
 use std::io::{BufRead, BufReader, Read, Write};
 use std::net::TcpListener;
+use std::os::unix::fs::PermissionsExt;
 use std::os::unix::process::ExitStatusExt;
 use std::path::Path;
 use std::process::{Command, Stdio};
@@ -63,7 +65,7 @@ async fn from_the_start_to_the_evm(curve: &str, circuit: &str, other_circuit: &s
     fails_saying(&mut run("audit --key other/keys/verifying-key.hex"), "not the one");
 
     let cluster = Cluster::start_in(dir, "--workers 2").await;
-    assert_eq!(cluster.client.status().await.unwrap().keys, KeyKind::Ceremony { contributions: 2 });
+    assert_eq!(cluster.client.status().await.unwrap().keys, Some(KeyKind::Ceremony { contributions: 2 }));
     assert!(succeeds(&mut cluster.tutti("status")).contains("Ceremony keys"));
     cluster.prove(1).await;
     succeeds(&mut cluster.frozen_verifier("receipt-1"));
@@ -104,6 +106,46 @@ fn an_audit_tells_apart_two_capacities_with_the_same_gates() {
     fails_saying(&mut run("audit --payments-per-slice 2 --payments 3"), "was made for");
 }
 
+/// The manifest's list of assets is the key store's word too, so an empty one must not make its circuit trusted.
+#[test]
+fn no_contributor_vouches_for_a_circom_key_that_lists_no_assets() {
+    let dir = Folder::new();
+    let run = |args: &str| tutti(dir.path(), args);
+    succeeds(&mut run("ceremony new c --curve bn254 --slices 2 --rows-log2 8"));
+    let ada = fingerprint(&mut run("ceremony contribute c --name Ada"));
+    succeeds(&mut run("setup --ceremony c --circuit random --slices 2 --rows-log2 8"));
+    succeeds(&mut run(&format!("audit --trust {ada}")));
+
+    let path = dir.path().join("keys/manifest.json");
+    let mut manifest: Value = serde_json::from_slice(&std::fs::read(&path).unwrap()).unwrap();
+    assert_eq!(manifest["circuit"], "random");
+    manifest["circuit"] = json!("circom");
+    manifest["digest"] = json!(serde_json::from_value::<tutti_keys::Manifest>(manifest.clone()).unwrap().digest());
+    std::fs::write(path, manifest.to_string()).unwrap();
+    fails_saying(&mut run(&format!("audit --trust {ada}")), "give --circuit");
+}
+
+#[test]
+fn a_contributor_uses_only_a_private_folder_and_resumes_only_when_asked() {
+    let dir = Folder::new();
+    let run = |args: &str| tutti(dir.path(), args);
+    let set_mode = |name: &str, mode| set_permissions(dir.path().join(name), Permissions::from_mode(mode)).unwrap();
+    succeeds(&mut run("ceremony new c --curve bn254 --slices 2 --rows-log2 4"));
+    succeeds(&mut run("ceremony contribute c --name Ben --out taken"));
+    // This leaves a finished contribution in Ada's name in the folder, as an attacker would.
+    let contribute = |flags: &str| run(&format!("ceremony contribute c --name Ada --work shared/work {flags}"));
+    fails_saying(&mut contribute("--out taken"), "already holds");
+
+    fails_saying(&mut contribute(""), "give --resume");
+    for name in ["shared/work", "shared"] {
+        set_mode(name, 0o777);
+        fails_saying(&mut contribute("--resume"), "is not private");
+        set_mode(name, 0o700);
+    }
+    let resumed = contribute("--resume").output().unwrap();
+    assert!(resumed.status.success() && String::from_utf8_lossy(&resumed.stderr).contains("No secrets are drawn"));
+}
+
 #[test]
 fn setup_picks_a_shape_that_the_table_serves() {
     let dir = Folder::new();
@@ -112,12 +154,12 @@ fn setup_picks_a_shape_that_the_table_serves() {
     succeeds(&mut run("ceremony contribute c --name Ada"));
     // Left to itself, setup takes more slices than that for this fleet, and larger ones for no fleet.
     let circuit = "--circuit random --rows 2^14";
-    assert!(!succeeds(&mut run(&format!("setup --dry-run --curve bn254 {circuit} --workers 8"))).contains("2^12"));
-    for flags in ["--dry-run --workers 8", "--dir for-8 --workers 8", "--dir for-any"] {
-        let said = succeeds(&mut run(&format!("setup --ceremony c {circuit} {flags}")));
+    assert!(!succeeds(&mut run(&format!("size --row-time 7 --curve bn254 {circuit} --workers 8"))).contains("2^12"));
+    for command in ["size --row-time 7 --workers 8", "setup --dir for-8 --workers 8", "setup --dir for-any"] {
+        let said = succeeds(&mut run(&format!("{command} --ceremony c {circuit}")));
         assert!(said.contains("4 slices of 2^12 rows"), "{said}");
     }
-    fails_saying(&mut run("setup --ceremony c --dry-run --circuit random --rows 2^15"), "larger than the ceremony");
+    fails_saying(&mut run("size --ceremony c --workers 8 --circuit random --rows 2^15"), "larger than the ceremony");
 }
 
 #[test]

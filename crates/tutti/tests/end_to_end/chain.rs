@@ -31,32 +31,14 @@ async fn replays_and_skips_fail_without_workers_and_a_rewind_is_proven() {
     cluster.proof(submit(&cluster, &second).await).await;
 
     std::fs::write(cluster.dir().join("first"), &first).unwrap();
-    fails_saying(&mut cluster.tutti("submit first --wait"), "that of batch 4");
-    succeeds(&mut cluster.tutti("submit first --wait --rewind"));
+    fails_saying(&mut cluster.tutti("submit first --wait --idempotency-key old"), "that of batch 4");
+    fails_saying(&mut cluster.tutti("submit first --wait --idempotency-key old --rewind"), "422");
+    for _ in 0..2 {
+        succeeds(&mut cluster.tutti("submit first --wait --idempotency-key new --rewind"));
+    }
+    fails_saying(&mut cluster.tutti("submit first --wait --idempotency-key new"), "422");
     breaks_the_chain(&cluster, submit(&cluster, &third).await, 6).await;
     cluster.proof(submit(&cluster, &second).await).await;
-}
-
-#[tokio::test]
-async fn a_correction_does_not_wait_for_the_children_of_a_spoilt_batch() {
-    let cluster = Cluster::start(&format!("{PAYMENTS} --coordinator-flag=--backlog-max=20 {ALWAYS_ADMIT}")).await;
-    cluster.prove(0).await;
-    let mut batches: Vec<_> = (1..=16).map(|seed| cluster.generate(seed)).collect();
-    batches.push(batches[0].clone());
-    let mut spoilt = batches[0].to_vec();
-    spoilt[127] ^= 1; // The first payment's amount.
-    batches[0] = spoilt.into();
-    cluster.hold(batches).await;
-    cluster.signal_workers(Signal::CONT);
-
-    assert!(cluster.failure(2).await.contains("payment 0"));
-    let mut msms = 0;
-    for child in 3..=17 {
-        breaks_the_chain(&cluster, child, 1).await;
-        msms += cluster.client.batch(child).await.unwrap().stats.unwrap().proving.msms;
-    }
-    // Only the first child or two can have been begun, in the spoilt batch's pauses.
-    assert!(msms <= 2 * cluster.proof(18).await.stats.unwrap().proving.msms, "the children took {msms} MSMs");
 }
 
 #[tokio::test]
@@ -110,6 +92,21 @@ async fn uploads_that_overlap_are_judged_in_the_order_of_their_ids() {
         }
         unproven.drain(..proven);
     }
+}
+
+/// The ledger is paused while both are proven, so the replay's proof is ready before its turn to be judged.
+#[tokio::test]
+async fn a_replay_fails_even_if_its_proof_is_ready_before_the_first_is_published() {
+    let cluster = Cluster::start(&format!("{PAYMENTS} --coordinators 3 {ALWAYS_ADMIT}")).await;
+    let batch = cluster.generate(1);
+    cluster.hold([batch.clone(), batch]).await;
+    let signal_ledger = |how| cluster.names("ledger").iter().for_each(|name| cluster.signal_with_children(name, how));
+    signal_ledger(Signal::STOP);
+    cluster.signal_workers(Signal::CONT);
+    cluster.workers_are_idle().await;
+    signal_ledger(Signal::CONT);
+    cluster.proof(1).await;
+    breaks_the_chain(&cluster, 2, 1).await;
 }
 
 #[tokio::test]

@@ -319,7 +319,7 @@ async fn a_restore_in_the_middle_of_a_change_keeps_the_keys_the_chain_a_cancel_a
     proven_under(&cluster, "small", submit(6, "six").await).await;
 }
 
-/// With no batch under the new keys, the last outcome is under the old ones, though the workers have left those.
+/// With no batch under the new keys, the last outcome is under the old ones, which have left the workers' disks.
 #[tokio::test]
 async fn going_back_at_once_after_a_removal_refuses_no_batch() {
     let cluster = Cluster::start(&format!("{TINY} --workers 2")).await;
@@ -329,7 +329,7 @@ async fn going_back_at_once_after_a_removal_refuses_no_batch() {
     for step in ["add v2", "switch v2", "remove first", "add first"] {
         keys_command(&cluster, step).await;
     }
-    assert_eq!(cluster.client.key_sets().await.unwrap().proving, "v2");
+    assert_eq!(cluster.client.queues().await.unwrap()[0].keys, "v2");
 
     let batch = cluster.generate(2);
     keys_command(&cluster, "switch first").await;
@@ -360,7 +360,7 @@ async fn with_too_few_workers_a_change_of_keys_admits_no_batch() {
     assert!(!cluster.client.status().await.unwrap().admitting);
     refuses(&cluster).await;
 
-    // Now the worker dies within the term.
+    // Now a worker dies after the switch.
     cluster.restart("worker-0", &[]);
     cluster.ready().await;
     cluster.end("worker-1", Signal::KILL).await;
@@ -389,7 +389,7 @@ async fn a_worker_keeps_to_its_memory_while_it_makes_larger_keys_and_after_a_swi
     };
     let setup = "setup --curve bn254 --insecure-test-keys";
     succeeds(&mut cluster.tutti(&format!("{setup} --keys keys/large --circuit payments --rows-log2 18 --slices 1")));
-    succeeds(&mut cluster.tutti(&format!("{setup} --keys keys/small {PAYMENTS} --slices 16")));
+    succeeds(&mut cluster.tutti(&format!("{setup} --keys keys/small {PAYMENTS} --payments 18")));
     cluster.prove(1).await;
     keys_command(&cluster, "add large").await;
     eventually("the keys are made", async || cluster.client.key_sets().await.unwrap().fetching.unwrap().ready).await;
@@ -398,8 +398,22 @@ async fn a_worker_keeps_to_its_memory_while_it_makes_larger_keys_and_after_a_swi
     for step in ["remove large", "add small", "switch small"] {
         keys_command(&cluster, step).await;
     }
-    proven_under(&cluster, "small", cluster.submit(2).await).await;
+    let submitted = cluster.client.submit(generate(&cluster, "small", 2), "2").await.unwrap();
+    proven_under(&cluster, "small", submitted.batch_id).await;
     keeps_to_budget("after the switch");
+
+    // Each set's runs fill the whole budget, so they must push out the other's caches and keys.
+    let flags = "--curve bls12-381 --insecure-test-keys --circuit random --slices 8 --rows-log2 16";
+    succeeds(&mut cluster.tutti(&format!("setup --keys keys/other {flags}")));
+    for step in ["remove first", "add other"] {
+        keys_command(&cluster, step).await;
+    }
+    for (seed, keys, warm) in [(3, "other", "other"), (4, "small", "other"), (5, "other", "small")] {
+        keys_command(&cluster, &format!("switch {warm}")).await;
+        let submitted = cluster.client.submit(generate(&cluster, keys, seed), &seed.to_string()).await.unwrap();
+        proven_under(&cluster, keys, submitted.batch_id).await;
+    }
+    keeps_to_budget("with batches for a set that is not warm");
 }
 
 #[tokio::test]
@@ -433,18 +447,86 @@ async fn a_change_that_cannot_work_is_named_and_can_be_called_off() {
 }
 
 #[tokio::test]
-async fn a_worker_whose_disk_names_unknown_keys_waits_for_a_leader() {
+async fn a_worker_whose_disk_names_unknown_keys_waits_for_a_leader_and_then_deletes_them() {
     let mut cluster = Cluster::start(&format!("{TINY} --workers 1")).await;
-    // The first is "first" with one bit flipped. The second cannot even be a name.
-    for (seed, name) in [(1, "firsp"), (2, "fir/t")] {
-        cluster.end("worker-0", Signal::KILL).await;
-        cluster.end("coordinator-0", Signal::KILL).await;
-        std::fs::write(cluster.data_dir("worker-0").join("keys-in-use"), name).unwrap();
-        cluster.restart("worker-0", &[]);
-        let waits = |line: &str| line.contains(name) && line.contains("waiting for a leader");
-        eventually("the worker says why it waits", async || cluster.log("worker-0").lines().any(waits)).await;
-        cluster.restart("coordinator-0", &[]);
-        cluster.answers("coordinator-0");
-        cluster.prove(seed).await;
+    cluster.end("worker-0", Signal::KILL).await;
+    cluster.end("coordinator-0", Signal::KILL).await;
+    let data_dir = cluster.data_dir("worker-0");
+    let mut unknown = Vec::new();
+    for folder in Vec::from_iter(std::fs::read_dir(&data_dir).unwrap().map(|entry| entry.unwrap().path())) {
+        let kind = folder.file_name().unwrap().to_str().unwrap().split('-').next().unwrap();
+        std::fs::rename(&folder, unknown.push_mut(data_dir.join(format!("{kind}-0123456789abcdef")))).unwrap();
     }
+    cluster.restart("worker-0", &[]);
+    eventually("the worker waits", async || cluster.log("worker-0").contains("trying until it answers")).await;
+    assert!(unknown.len() == 2 && unknown.iter().all(|folder| folder.exists()));
+    cluster.restart("coordinator-0", &[]);
+    cluster.answers("coordinator-0");
+    cluster.prove(1).await;
+    assert!(!unknown.iter().any(|folder| folder.exists()));
+}
+
+#[tokio::test]
+async fn sets_with_one_srs_share_their_keys_and_take_turns_in_one_process() {
+    let cluster = Cluster::start(&format!("{TINY} --workers 1")).await;
+    let flags = "--curve bn254 --insecure-test-keys --circuit random-plain --slices 4 --rows-log2 8";
+    succeeds(&mut cluster.tutti(&format!("setup --keys keys/v2 {flags}")));
+    keys_command(&cluster, "add v2").await;
+    for (seed, keys) in (1..).zip(["v2", "first", "v2"]) {
+        keys_command(&cluster, &format!("switch {keys}")).await;
+        let submitted = cluster.client.submit(generate(&cluster, keys, seed), &seed.to_string()).await.unwrap();
+        proven_under(&cluster, keys, submitted.batch_id).await;
+    }
+    keys_command(&cluster, "remove first").await;
+    let id = cluster.client.submit(generate(&cluster, "v2", 4), "last").await.unwrap().batch_id;
+    proven_under(&cluster, "v2", id).await;
+    let log = cluster.log("worker-0");
+    assert_eq!(["ready to prove", "fetched a key"].map(|words| log.matches(words).count()), [2, 4], "{log}");
+}
+
+#[tokio::test]
+async fn the_next_manifest_copied_over_the_current_one_on_one_mirror_stops_no_worker() {
+    let mut cluster = Cluster::start(&format!("{TINY} --workers 2")).await;
+    let flags = "--curve bn254 --insecure-test-keys --circuit random --slices 4 --rows-log2 9";
+    succeeds(&mut cluster.tutti(&format!("setup --keys keys/v2 {flags}")));
+    let (bad, sound) = (cluster.dir().join("bad-mirror"), cluster.dir().join("keys"));
+    succeeds(std::process::Command::new("cp").arg("-r").args([&sound, &bad]));
+    let mirrors = [format!("--keys={},{}", bad.display(), sound.display())];
+    for worker in cluster.names("worker") {
+        cluster.end(&worker, Signal::KILL).await;
+        cluster.restart(&worker, &mirrors);
+    }
+    cluster.prove(1).await;
+
+    std::fs::copy(bad.join("v2/manifest.json"), bad.join("manifest.json")).unwrap();
+    keys_command(&cluster, "add v2").await;
+    keys_command(&cluster, "switch v2").await;
+    let id = cluster.client.submit(generate(&cluster, "v2", 2), "new").await.unwrap().batch_id;
+    proven_under(&cluster, "v2", id).await;
+    keys_command(&cluster, "switch first").await;
+    proven_under(&cluster, "first", cluster.submit(3).await).await;
+
+    // Workers with empty disks get past the bad mirror too.
+    for worker in cluster.names("worker") {
+        assert!(!has_ended(cluster.pid(&worker)) && !cluster.log(&worker).contains("refused: "), "{worker}");
+        cluster.end(&worker, Signal::KILL).await;
+        cluster.wipe(&worker);
+        cluster.restart(&worker, &mirrors);
+    }
+    proven_under(&cluster, "first", cluster.submit(4).await).await;
+}
+
+#[tokio::test]
+async fn a_forced_switch_to_keys_that_are_too_large_ends_no_worker_and_can_be_undone() {
+    let cluster = Cluster::start(&format!("{TINY} --workers 2 --worker-memory 100")).await;
+    let flags = "--curve bn254 --insecure-test-keys --circuit random --slices 1 --rows-log2 19";
+    succeeds(&mut cluster.tutti(&format!("setup --keys keys/huge {flags}")));
+    cluster.prove(1).await;
+
+    keys_command(&cluster, "add huge").await;
+    keys_command(&cluster, "switch huge --force").await;
+    eventually("the status says why", async || cluster.has_problem("needs --memory").await).await;
+    keys_command(&cluster, "switch first").await;
+    proven_under(&cluster, "first", cluster.submit(2).await).await;
+    assert!(!cluster.names("worker").iter().any(|worker| has_ended(cluster.pid(worker))));
 }

@@ -1,7 +1,7 @@
 //! A circom circuit, from its source to a proof on chain.
 
 #[path = "../../../circom/tests/compiler/mod.rs"]
-mod compiler;
+pub mod compiler;
 
 use std::path::Path;
 
@@ -21,7 +21,7 @@ async fn a_published_circuit_is_split_over_workers_that_fail() {
     let witness = |seed: u32| r1cs.with_extension(format!("{seed}.wtns")).display().to_string();
     let flags = format!("--circuit {} --rows-log2 15 --workers 4", r1cs.display());
     let mut cluster = Cluster::start(&flags).await;
-    assert!(std::fs::read_to_string(cluster.dir().join("up.log")).unwrap().contains("hide nothing"));
+    assert!(std::fs::read_to_string(cluster.dir().join("up.log")).unwrap().contains("nobody has audited"));
     let pack = |cluster: &Cluster, seed| {
         succeeds(&mut cluster.tutti(&format!("circom pack {} --out batch", witness(seed))));
         std::fs::read(cluster.dir().join("batch")).unwrap()
@@ -47,7 +47,7 @@ async fn a_published_circuit_is_split_over_workers_that_fail() {
 
     // One worker lies, one dies, and one finds its slices' files damaged.
     cluster.end("worker-0", Signal::KILL).await;
-    cluster.restart("worker-0", &["--misbehave=flip:H2".into()]);
+    cluster.restart("worker-0", &["--misbehave=flip:r3".into()]);
     cluster.ready().await;
     cluster.end("worker-1", Signal::KILL).await;
     let damaged = files_under(&cluster.data_dir("worker-2"), "slice-");
@@ -97,7 +97,7 @@ async fn a_running_cluster_goes_over_to_a_circom_circuit_with_its_files_fetched_
 
     // The leader checks a bad batch against the new circuit. The last byte of the first public input is changed.
     let mut batch = std::fs::read(cluster.dir().join("batch")).unwrap();
-    let slices = cluster.client.status().await.unwrap().circuit.shape.active as usize;
+    let slices = cluster.client.status().await.unwrap().circuit.unwrap().shape.active as usize;
     batch[LENGTHS_OFFSET + 4 * slices + 31] ^= 1;
     let reason = cluster.failure(cluster.client.submit(batch.into(), "bad").await.unwrap().batch_id).await;
     assert!(reason.contains("slice"), "{reason}");
@@ -113,12 +113,16 @@ fn one_command_proves_and_keeps_the_keys() {
     let read = |name: &str| std::fs::read_to_string(dir.path().join("factors.tutti").join(name)).unwrap();
 
     let output = tutti("prove factors.r1cs a.wtns").output().unwrap();
-    assert!(String::from_utf8_lossy(&output.stderr).contains("hide nothing"), "{output:?}");
+    assert!(String::from_utf8_lossy(&output.stderr).contains("nobody has audited"), "{output:?}");
     let receipt: Value = serde_json::from_slice(&output.stdout).unwrap();
     assert_eq!(receipt["public_inputs"], json!([0, 35].map(|value| format!("0x{value:064x}"))));
     let mut chain = Chain::new(SpecId::OSAKA);
     let verifier = chain.deploy(&compile(&read("TuttiVerifier.sol"), "TuttiVerifier"));
     chain.send(verifier, &unhex(&read("calldata.hex"))).unwrap();
+
+    // Each run masks its proof afresh.
+    let again: Value = serde_json::from_str(&succeeds(&mut tutti("prove factors.r1cs a.wtns"))).unwrap();
+    assert_ne!(again["proof"], receipt["proof"]);
 
     // The contract that was deployed takes the next proof too.
     succeeds(&mut tutti("prove factors.r1cs b.wtns --batch-id 2 --out receipt.json"));
@@ -134,6 +138,19 @@ fn one_command_proves_and_keeps_the_keys() {
     fails_saying(&mut tutti("prove factors.r1cs wrong.wtns"), "(main.factors[0]) * (main.factors[1]) = main.product");
     std::fs::rename(compiler::compile("poseidon", "bn128", "--O1", dir.path()), r1cs).unwrap();
     fails_saying(&mut tutti("prove factors.r1cs a.wtns"), "keys for another circuit");
+}
+
+#[test]
+fn info_warns_of_constants_that_are_for_another_field() {
+    let dir = Folder::new();
+    let info = |name: &str, prime: &str| {
+        compiler::compile(name, prime, "--O1", dir.path());
+        succeeds(&mut tutti(dir.path(), &format!("circom info {name}.r1cs")))
+    };
+    let said = info("bn254_gadgets", "bls12381");
+    assert!(said.contains("circomlib's Baby Jubjub (EdDSA, Pedersen) and MiMC and Poseidon."), "{said}");
+    assert!(!info("bn254_gadgets", "bn128").contains("circomlib"));
+    assert!(!info("factors", "bls12381").contains("circomlib"));
 }
 
 /// Keys for one circuit's gates, in a store that names another circuit as their source.
@@ -160,6 +177,23 @@ fn an_audit_does_not_take_the_stores_word_for_a_circuits_source() {
     fails_saying(&mut audit("--dir poseidon --circuit factors.r1cs"), "audit failed");
     fails_saying(&mut audit("--dir poseidon"), "give --circuit");
     assert!(succeeds(&mut run("audit --dir poseidon")).contains("not compared with the source"));
+}
+
+#[test]
+fn an_audit_reads_exactly_the_file_that_it_is_given() {
+    let dir = Folder::new();
+    let run = |args: &str| tutti(dir.path(), args);
+    succeeds(&mut run("ceremony new c --curve bn254 --slices 4 --rows-log2 8"));
+    succeeds(&mut run("ceremony contribute c --name Ada"));
+    let [_, other] = ["factors", "poseidon"].map(|name| compiler::compile(name, "bn128", "--O1", dir.path()));
+    succeeds(&mut run("setup --ceremony c --circuit poseidon.r1cs --slices 2"));
+    std::fs::copy(&other, dir.path().join("factors.r1cs.r1cs")).unwrap();
+    fails_saying(&mut run("audit --circuit factors.r1cs"), "audit failed");
+    fails_saying(&mut run("audit --circuit ./poseidon"), "is no file");
+
+    let sum = succeeds(std::process::Command::new("sha256sum").arg(other.canonicalize().unwrap()));
+    let said = succeeds(&mut run("audit --circuit poseidon.r1cs"));
+    assert!(said.contains(&sum), "{said}");
 }
 
 #[tokio::test]
@@ -207,6 +241,29 @@ async fn prove_steps(curve: &str, prime: &str, rows_log2: u32) {
 
     pack(&cluster, &json!({"step_in": [claimed[2], claimed[3]], "steps": [{"value": 5}]}));
     succeeds(&mut cluster.tutti("submit batch --wait"));
+}
+
+#[tokio::test]
+async fn steps_have_values_that_belong_to_one_batch_and_a_pipe_keeps_those_that_do_not_fit() {
+    let dir = Folder::new();
+    compiler::compile("fees", "bn128", "--O1", dir.path());
+    let cluster = Cluster::start_in(dir, "--circuit fees.r1cs --steps 2 --rows-log2 4 --workers 2").await;
+    let words = |values: [u32; 7]| json!(values.map(|value| format!("{value:#066x}")));
+
+    let piped = r#"{"step_in": [50], "batch_constants": [3, 10]} {"amount": 1} {"amount": 2} {"amount": 4}"#;
+    std::fs::write(cluster.dir().join("piped"), piped).unwrap();
+    let mut piping = cluster.tutti("circom pack - --out batch --fill-time 600 --left-over left-over");
+    succeeds(piping.stdin(std::fs::File::open(cluster.dir().join("piped")).unwrap()));
+    succeeds(&mut cluster.tutti("submit batch"));
+    cluster.proof(1).await;
+    assert_eq!(json!(receipt(&cluster, 1).public_inputs), words([50, 53, 2, 3, 10, 9, 12]));
+
+    // Only the state carries over.
+    let left_over: Value = serde_json::from_slice(&std::fs::read(cluster.dir().join("left-over")).unwrap()).unwrap();
+    pack(&cluster, &json!({"step_in": [53], "batch_constants": [5, 7], "steps": [left_over]}));
+    succeeds(&mut cluster.tutti("submit batch"));
+    cluster.proof(2).await;
+    assert_eq!(json!(receipt(&cluster, 2).public_inputs), words([53, 57, 1, 5, 7, 20, 4]));
 }
 
 /// Writes the file `batch`, and returns its public inputs.

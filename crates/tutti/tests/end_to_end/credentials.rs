@@ -48,6 +48,27 @@ async fn a_revoked_worker_stays_out_through_changes_of_leader_and_empty_disks() 
     load.finish(&cluster).await;
 }
 
+/// A leader that is asked to stop hands over at once, which is sooner than a standby's next look at the revocations.
+#[tokio::test]
+async fn a_new_leader_knows_every_revocation_from_its_first_moment() {
+    let mut cluster = Cluster::start(&format!("{TINY} --coordinators 3 --workers 1")).await;
+    for worker in ["retired-0", "retired-1", "retired-2"] {
+        cluster.names("coordinator").iter().for_each(|name| cluster.answers(name));
+        let leader = cluster.client.status().await.unwrap().leader;
+        let standby = cluster.names("coordinator").into_iter().find(|name| *name != leader).unwrap();
+        cluster.client.revoke(worker).await.unwrap();
+        cluster.end(&leader, Signal::TERM).await;
+        eventually("another coordinator leads", async || {
+            let answer = cluster.request(&standby, "GET", "/v1/status").send().await.unwrap();
+            let Ok(status) = serde_json::from_slice::<Status>(&answer.bytes().await.unwrap()) else { return false };
+            assert!(status.credentials.unwrap().revoked.contains(&worker.to_owned()));
+            true
+        })
+        .await;
+        cluster.restart(&leader, &[]);
+    }
+}
+
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn every_authority_and_a_token_are_replaced_while_batches_are_proven() {
     let mut cluster = Cluster::start(&format!("{TINY} {CLUSTER}")).await;
@@ -107,7 +128,7 @@ async fn every_authority_and_a_token_are_replaced_while_batches_are_proven() {
     assert!(said.matches("has no guard that answers").count() == 3 && !output.status.success(), "{said}");
     let etcd =
         tutti_ledger::Ledger::etcd(&[members.split(',').next().unwrap().parse().unwrap()], &cluster.dir().join("old"));
-    assert!(etcd.unwrap().progress().await.is_err());
+    assert!(etcd.unwrap().all_progress().await.is_err());
     copy(&cluster, "worker/ca.pem", "old/worker/ca.pem");
     std::fs::rename(cluster.dir().join("old/workers/worker-0.pem"), cluster.dir().join("old/worker/own.pem")).unwrap();
     let mut thief = cluster.argv("worker-0");

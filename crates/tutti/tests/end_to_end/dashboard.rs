@@ -6,6 +6,7 @@ use rustix::process::Signal;
 use tutti_api::WorkerState;
 use tutti_client::Client;
 
+use crate::queues::Queue;
 use crate::support::*;
 
 #[tokio::test]
@@ -61,6 +62,26 @@ async fn the_dashboard_shows_a_change_of_keys() {
     browse(&cluster, "newKeys", env!("CARGO_BIN_EXE_tutti")).await;
 }
 
+#[tokio::test]
+async fn the_dashboard_shows_who_is_late_and_to_a_queues_token_only_that_queue() {
+    let cluster = Cluster::start(&format!("{TINY} --workers 2 {ALWAYS_ADMIT}")).await;
+    cluster.prove(1).await;
+    cluster.prove(2).await;
+    let inkwell = Queue::add(&cluster, "inkwell", &format!("{TINY} --curve bls12-381"), "--deadline 1 --force");
+    inkwell.prove(1).await;
+    cluster.pause_workers();
+    inkwell.submit(2).await;
+    let token = succeeds(&mut cluster.tutti("credentials add-token inkwell --role read --queue inkwell"));
+    browse(&cluster, "queues", token.trim()).await;
+}
+
+#[tokio::test]
+async fn the_dashboard_shows_a_batch_filling_and_its_seal() {
+    let cluster = Cluster::start_poisoned(&format!("{TINY} --workers 2")).await;
+    std::fs::write(cluster.dir().join("batch"), cluster.generate_early(1, Poison::Harmless)).unwrap();
+    browse(&cluster, "filling", cluster.token()).await;
+}
+
 /// Pauses the live workers and submits a batch.
 async fn hold_a_batch(cluster: &Cluster, live_workers: &[String], seed: u64) {
     eventually("the workers are idle, and hold their keys", async || {
@@ -80,7 +101,7 @@ async fn count(cluster: &Cluster, state: WorkerState) -> usize {
 
 /// Runs one scenario of tests/js/dashboard.js on the first coordinator.
 async fn browse(cluster: &Cluster, scenario: &str, argument: &str) {
-    let token = succeeds(&mut cluster.tutti("credentials add-token viewer --role read --credentials credentials"));
+    let token = succeeds(&mut cluster.tutti("credentials add-token viewer --role read --all-queues"));
     for url in cluster.description["urls"].as_array().unwrap() {
         let viewer = Client::new(vec![url.as_str().unwrap().parse().unwrap()], &token, None).unwrap();
         eventually("the coordinator knows the token", async || viewer.status().await.is_ok()).await;

@@ -1,4 +1,6 @@
 //! A bit flips on the disk of one ledger member of three, while it runs.
+//!
+//! The guards are paused at first, or they would replace a damaged copy before anything else met it.
 
 use std::os::unix::fs::FileExt;
 use std::time::Duration;
@@ -6,7 +8,16 @@ use std::time::Duration;
 use rustix::process::Signal;
 use tutti_client::State;
 
+use crate::queues::Queue;
 use crate::support::*;
+use crate::tokens::ask_until_answered;
+
+/// A cluster whose etcd members run, and whose guards sleep.
+async fn unguarded_cluster() -> Cluster {
+    let cluster = Cluster::start(&format!("{TINY} --coordinators 3 {ALWAYS_ADMIT}")).await;
+    cluster.names("ledger").iter().for_each(|guard| signal(cluster.pid(guard), Signal::STOP));
+    cluster
+}
 
 /// Flips a bit in the middle of `bytes`, wherever a member's database holds them. etcd maps the file, so it sees that.
 async fn flip(cluster: &Cluster, member: usize, bytes: &[u8]) {
@@ -19,7 +30,7 @@ async fn flip(cluster: &Cluster, member: usize, bytes: &[u8]) {
     eventually("the member holds only the flipped bytes", async || {
         tokio::time::sleep(Duration::from_millis(200)).await;
         let database = std::fs::read(&path).unwrap();
-        let starts_of = |bytes| (0..database.len()).filter(|&at| database[at..].starts_with(bytes)).collect::<Vec<_>>();
+        let starts_of = |bytes: &[u8]| Vec::from_iter(memchr::memmem::find_iter(&database, bytes));
         let whole = starts_of(bytes);
         for start in &whole {
             file.write_at(&[flipped[middle]], (start + middle) as u64).unwrap();
@@ -42,7 +53,7 @@ async fn save_and_flip(cluster: &Cluster, member: usize) -> u64 {
 /// Coordinators read from etcd's leader, so one of the three rounds puts the bad copy in their way.
 #[tokio::test]
 async fn a_new_leader_proves_a_batch_from_the_good_copies() {
-    let mut cluster = Cluster::start(&format!("{TINY} --coordinators 3 {ALWAYS_ADMIT}")).await;
+    let mut cluster = unguarded_cluster().await;
     for member in 0..3 {
         let id = save_and_flip(&cluster, member).await;
         let leader = cluster.client.status().await.unwrap().leader;
@@ -57,7 +68,7 @@ async fn a_new_leader_proves_a_batch_from_the_good_copies() {
 
 #[tokio::test]
 async fn the_status_names_a_bad_copy_and_it_is_repaired() {
-    let cluster = Cluster::start(&format!("{TINY} --coordinators 3 {ALWAYS_ADMIT}")).await;
+    let cluster = unguarded_cluster().await;
     let id = save_and_flip(&cluster, 1).await;
     fails_saying(&mut cluster.ledger("status"), "member 1 has a damaged copy of the body of batch 1");
     succeeds(&mut cluster.ledger("repair"));
@@ -79,8 +90,39 @@ async fn the_status_names_a_bad_copy_and_it_is_repaired() {
 }
 
 #[tokio::test]
+async fn a_guard_that_is_awake_mends_its_copy_and_both_statuses_tell_of_it() {
+    let cluster = unguarded_cluster().await;
+    let id = save_and_flip(&cluster, 1).await;
+    cluster.names("ledger").iter().for_each(|guard| signal(cluster.pid(guard), Signal::CONT));
+    let tells = |line: &str| line.contains("ledger-1") && line.contains("replaced a damaged copy (the entry");
+    let status_tells = async || cluster.client.status().await.is_ok_and(|s| s.problems.iter().any(|line| tells(line)));
+    eventually("the cluster's status tells of it", status_tells).await;
+    eventually("the ledger's status tells of it, and succeeds", async || {
+        let status = cluster.ledger("status --quick").output().unwrap();
+        status.status.success() && String::from_utf8_lossy(&status.stdout).lines().any(tells)
+    })
+    .await;
+    cluster.signal_workers(Signal::CONT);
+    cluster.proof(id).await;
+
+    // The damaged entry's key names its queue, so a token for another queue is not shown it.
+    Queue::add(&cluster, "inkwell", &format!("{TINY} --curve bn254"), "--background");
+    let token = succeeds(&mut cluster.tutti("credentials add-token inkwell --role read --queue inkwell"));
+    for coordinator in cluster.names("coordinator") {
+        eventually("the token is known", async || {
+            let answer =
+                ask_until_answered(&cluster, &coordinator, "GET", "/v1/queues/inkwell/status", token.trim()).await;
+            let (status, text) = (answer.status(), answer.text().await.unwrap());
+            assert!(!text.contains("default"), "{text}");
+            status == 200
+        })
+        .await;
+    }
+}
+
+#[tokio::test]
 async fn with_no_good_copy_the_log_advises_a_cancel_and_that_frees_the_queue() {
-    let cluster = Cluster::start(&format!("{TINY} --coordinators 3 {ALWAYS_ADMIT}")).await;
+    let cluster = unguarded_cluster().await;
     let id = save_and_flip(&cluster, 0).await;
     let batch = std::fs::read(cluster.dir().join("batch")).unwrap();
     flip(&cluster, 1, &batch).await;

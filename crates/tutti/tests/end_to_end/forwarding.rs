@@ -11,7 +11,8 @@ async fn forward(cluster: &Cluster, epoch: u64, batch: &[u8]) -> String {
     let identity = credentials::coordinator(&cluster.dir().join("credentials")).unwrap();
     let address = cluster.flag("coordinator-0", "--listen");
     let mut stream = Connector::new(&identity).unwrap().connect(&address).await.unwrap();
-    let head = format!("POST /v1/batches HTTP/1.1\r\ntutti-epoch: {epoch}\r\ncontent-length: {}\r\n\r\n", batch.len());
+    let headers = format!("tutti-epoch: {epoch}\r\ntutti-scope: *\r\ncontent-length: {}", batch.len());
+    let head = format!("POST /v1/batches HTTP/1.1\r\n{headers}\r\n\r\n");
     stream.write_all(&[head.as_bytes(), batch].concat()).await.unwrap();
     stream.flush().await.unwrap();
     let mut start = [0; "HTTP/1.1 202".len()];

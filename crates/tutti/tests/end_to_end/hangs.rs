@@ -66,6 +66,19 @@ async fn a_new_leader_names_workers_that_repeat_a_report_of_an_ended_batch() {
 }
 
 #[tokio::test]
+async fn a_worker_whose_task_outlasts_the_hang_limit_exits_and_works_again_once_restarted() {
+    let mut cluster = Cluster::start(&format!("{TINY} --workers 1")).await;
+    cluster.end("worker-0", Signal::KILL).await;
+    cluster.restart("worker-0", &["--misbehave=hang".into(), "--hang-limit=2".into()]);
+    cluster.ready().await;
+    let id = cluster.submit(1).await;
+    eventually("the worker exits", async || has_ended(cluster.pid("worker-0"))).await;
+    assert!(cluster.log("worker-0").contains("a task has hung"));
+    cluster.restart("worker-0", &[]);
+    cluster.proof(id).await;
+}
+
+#[tokio::test]
 async fn a_worker_that_was_only_very_slow_is_no_longer_named_once_it_delivers() {
     let cluster = Cluster::start_poisoned(TINY).await;
     cluster.prove(1).await;

@@ -2,33 +2,34 @@
 
 use rustix::process::Signal;
 use serde_json::Value;
-use tutti_client::State;
 use tutti_kernels::Backend;
 
 use crate::support::*;
 
+// Each proof has masks of its own, so two cannot be compared here. The prover's tests do that, with one seed.
 #[test]
-fn every_backend_gives_the_same_proof() {
+fn every_backend_gives_the_same_key_and_a_proof_under_it() {
     let dir = Folder::new();
-    let receipt = |backend: &Backend| {
+    let key_of = |backend: &Backend| {
         let mut bench = tutti(dir.path(), &format!("bench {TINY} --seed 1 --batches 1 --threads 1 --out {backend}"));
         succeeds(bench.env("TUTTI_KERNELS", backend.name()));
-        std::fs::read_to_string(dir.path().join(backend.name()).join("receipts/2.json")).unwrap()
+        let verify = format!("verify --key {backend}/verifying-key.hex {backend}/receipts/2.json");
+        succeeds(&mut tutti(dir.path(), &verify));
+        std::fs::read_to_string(dir.path().join(backend.name()).join("verifying-key.hex")).unwrap()
     };
-    let receipts = Vec::from_iter(Backend::available().iter().map(receipt));
-    assert!(receipts.iter().all(|receipt| *receipt == receipts[0]));
+    let keys = Vec::from_iter(Backend::available().iter().map(key_of));
+    assert!(keys.iter().all(|key| *key == keys[0]));
 }
 
 #[tokio::test]
-async fn a_cluster_that_mixes_all_backends_gives_the_proof_of_one_that_does_not() {
+async fn a_cluster_that_mixes_all_backends_proves_with_no_wrong_reply() {
     for curve in ["bn254", "bls12-381"] {
-        let mixed = first_outcome(curve, Backend::available()).await;
-        assert_eq!(mixed, first_outcome(curve, &[Backend::Portable]).await);
+        prove_with(curve, Backend::available()).await;
     }
 }
 
 /// Proves a batch on a new cluster whose workers take turns at these backends. Its keys are made by the fastest.
-async fn first_outcome(curve: &str, backends: &[Backend]) -> State {
+async fn prove_with(curve: &str, backends: &[Backend]) {
     // The slices are long enough for every kernel to fill its lanes.
     let flags = format!("--circuit random --curve {curve} --slices 4 --rows-log2 13 --workers 4");
     let mut cluster = Cluster::start(&flags).await;
@@ -53,7 +54,9 @@ async fn first_outcome(curve: &str, backends: &[Backend]) -> State {
         let names_both = |line: &str| line.contains(&format!(" {backend} on ")) && line.contains(worker.as_str());
         assert!(status.lines().any(names_both), "{status}");
     }
-    cluster.prove(1).await.state
+    cluster.prove(1).await;
+    let log = cluster.log("coordinator-0");
+    assert!(!log.contains("a reply is wrong") && !log.contains("quarantined"), "{log}");
 }
 
 #[test]

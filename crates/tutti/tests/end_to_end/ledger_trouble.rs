@@ -138,11 +138,11 @@ async fn with_the_ledgers_disk_full_the_status_does_not_say_that_batches_are_adm
 #[test]
 fn an_etcd_whose_files_the_guard_cannot_read_is_refused() {
     let dir = Folder::new();
-    std::fs::write(dir.path().join("script"), "#!/bin/sh\necho 'etcd Version: 3.5.21'\n").unwrap();
+    std::fs::write(dir.path().join("script"), "#!/bin/sh\necho 'etcd Version: 3.6.4'\n").unwrap();
     // A copy is run, since another test's child may have inherited the file while it was open for writing.
     succeeds(Command::new("install").args(["script", "etcd"]).current_dir(dir.path()));
     let member = "ledger --member 0 --members a:1,b:1,c:1 --credentials . --data-dir . --etcd ./etcd";
-    fails_saying(&mut tutti(dir.path(), member), "3.5.21");
+    fails_saying(&mut tutti(dir.path(), member), "3.6.4");
     fails_saying(&mut tutti(dir.path(), "up --dir cluster --coordinators 3 --etcd ./etcd"), "only of etcd 3.4");
 }
 

@@ -211,3 +211,20 @@ async fn a_cluster_that_needs_no_workers_saves_batches_until_its_backlog_is_full
     cluster.proof(2).await;
     cluster.proof(3).await;
 }
+
+#[test]
+fn a_detached_cluster_is_ready_when_up_returns_and_gone_when_down_does() {
+    let dir = Folder::new();
+    let tutti = |args: &str| tutti(dir.path(), args);
+    fails_saying(&mut tutti("down"), "has never run");
+    fails_saying(&mut tutti("up --dir . --detach --circuit no-such"), "there is no circuit");
+    succeeds(&mut tutti(&format!("up --dir . --detach {TINY}")));
+    let description = std::fs::read(dir.path().join("cluster.json"));
+    let [status, again, down] = ["status", "up --dir . --detach", "down"].map(|args| tutti(args).output().unwrap());
+    assert!(status.status.success() && down.status.success(), "{status:?} {down:?}");
+    assert!(String::from_utf8_lossy(&again.stderr).contains("already runs") && !again.status.success(), "{again:?}");
+    let description: serde_json::Value = serde_json::from_slice(&description.unwrap()).unwrap();
+    let nodes = description["processes"].as_array().unwrap();
+    assert!(nodes.iter().all(|node| has_ended(node["pid"].as_u64().unwrap() as u32)));
+    succeeds(&mut tutti("down"));
+}

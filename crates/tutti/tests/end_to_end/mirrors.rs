@@ -16,6 +16,8 @@ enum Behaviour {
     Good,
     /// Sends a byte a second.
     Slow,
+    /// Does that for the files whose paths start like this.
+    SlowUnder(&'static str),
     /// Takes the request, and never answers.
     Hung,
     /// Flips a bit of every file.
@@ -60,7 +62,11 @@ fn serve(mut connection: TcpStream, folder: PathBuf, behaviour: &Mutex<Behaviour
     }
     write!(connection, "HTTP/1.1 200 OK\r\nconnection: close\r\ncontent-length: {}\r\n\r\n", body.len())?;
     let mut rest = body.as_slice();
-    while is(Behaviour::Slow) && rest.len() > 1 {
+    let is_slow = || match *behaviour.lock().unwrap() {
+        Behaviour::SlowUnder(start) => path.starts_with(start),
+        behaviour => behaviour == Behaviour::Slow,
+    };
+    while is_slow() && rest.len() > 1 {
         connection.write_all(rest.split_off(..1).unwrap())?;
         std::thread::sleep(Duration::from_secs(1));
     }
@@ -169,13 +175,23 @@ fn a_setup_writes_to_one_place_whose_path_may_hold_a_comma() {
     assert!(dir.path().join("one,two/keys/manifest.json").exists());
 }
 
-/// Like many buckets, this server does not say that a file is missing. It just fails to give it.
+/// A slow download is never given up, so the set `v2` never gets its manifest at first, and then never its keys.
 #[tokio::test]
-async fn a_worker_whose_disk_names_keys_that_the_store_never_gives_learns_the_right_ones() {
+async fn a_set_that_the_store_never_gives_holds_up_no_other() {
     let mut cluster = Cluster::start_in(real_keys(), "--workers 1").await;
+    succeeds(&mut cluster.tutti(&format!("setup --keys keys/v2 --curve bn254 {TINY}")));
+    cluster.client.add_keys("v2").await.unwrap();
     let server = Server::start(&cluster.dir().join("keys"), Behaviour::Good);
-    std::fs::write(cluster.data_dir("worker-0").join("keys-in-use"), "firsp").unwrap();
-    restart_workers(&mut cluster, &server.url, false).await;
-    cluster.prove(1).await;
-    assert!(cluster.log("worker-0").contains("going over to other keys"));
+    for (seed, slow) in [(1, "/v2/"), (2, "/v2/objects/")] {
+        server.behave(Behaviour::SlowUnder(slow));
+        cluster.end("worker-0", Signal::KILL).await;
+        cluster.wipe("worker-0");
+        let alone = format!("--shared-dir={}/alone-{seed}", cluster.dir().display());
+        cluster.restart("worker-0", &[format!("--keys={}", server.url), alone]);
+        cluster.prove(seed).await;
+        assert!(!cluster.client.key_sets().await.unwrap().fetching.unwrap().ready);
+    }
+    status_says(&cluster, &format!("worker-0: the key store {}/v2 is slow", server.url)).await;
+    server.behave(Behaviour::Good);
+    cluster.client.switch_keys("v2", false).await.unwrap();
 }

@@ -2,9 +2,13 @@
 
 use std::path::{Path, PathBuf};
 use std::process::Command;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
 
 use rustix::process::Signal;
 use tutti_client::State;
+use tutti_ledger::store::MemoryStore;
+use tutti_ledger::{Error, Halt, Ledger, Options};
 
 use crate::support::*;
 
@@ -16,6 +20,11 @@ fn old_copy(path: &Path) -> PathBuf {
 
 fn keep_copy(path: &Path) {
     succeeds(Command::new("cp").arg("-a").arg(path).arg(old_copy(path)));
+}
+
+fn verifying_key(cluster: &Cluster) -> Vec<u8> {
+    let text = std::fs::read_to_string(cluster.dir().join("keys/verifying-key.hex")).unwrap();
+    hex::decode(text.trim().trim_start_matches("0x")).unwrap()
 }
 
 /// A cluster that has proven batch 1. From then on only two members work, and each has a copy of its disk as it was.
@@ -65,14 +74,15 @@ async fn standbys_stop_a_forgetful_leader_from_giving_out_a_published_id_again()
     let mut cluster = cluster_with_old_copies("").await;
     cluster.prove(2).await;
     let leader = cluster.client.status().await.unwrap().leader;
-    let digest = tutti_ledger::digest(&cluster.generate(2));
-    eventually("every coordinator has seen batch 2, though nobody asked it to look", async || {
-        let read_mark =
-            |name: &String| std::fs::read(cluster.data_dir(name).join("high-water-mark")).unwrap_or_default();
-        let marks = Vec::from_iter(cluster.names("coordinator").iter().map(read_mark));
-        marks.iter().all(|mark| *mark == marks[0]) && marks[0].windows(digest.len()).any(|bytes| bytes == digest)
-    })
-    .await;
+    let key = tutti_ledger::digest(&verifying_key(&cluster));
+    for coordinator in cluster.names("coordinator") {
+        eventually("every coordinator has seen batch 2, though nobody asked it to look", async || {
+            let empty = Ledger::new(Arc::new(MemoryStore::default()), Options::default());
+            let marked = empty.with_mark_file(&cluster.data_dir(&coordinator).join("high-water-mark"), key);
+            matches!(marked.all_progress().await, Err(Error::WentBack(Halt { last_ids, .. })) if last_ids.of("default") == 2)
+        })
+        .await;
+    }
     // The leader's machine goes back too.
     cluster.end(&leader, Signal::KILL).await;
     let _ = std::fs::remove_dir_all(cluster.data_dir(&leader));
@@ -109,6 +119,39 @@ async fn a_coordinator_remembers_an_unproven_id_across_its_own_crash() {
     go_back(&mut cluster).await;
     cluster.restart(&leader, &[]);
     assert_refuses(&cluster, &leader).await;
+
+    // The message has every queue's last id, so a token for one queue is not shown it.
+    let token = succeeds(&mut cluster.tutti("credentials add-token inkwell --role submit --queue inkwell"));
+    for route in ["", "/inkwell/outcomes", "/inkwell/key", "/inkwell/batches/1"] {
+        eventually("the token is known", async || {
+            let answer =
+                cluster.request_as(token.trim(), &leader, "GET", &format!("/v1/queues{route}")).send().await.unwrap();
+            let (status, text) = (answer.status(), answer.text().await.unwrap());
+            assert!(!text.contains("last-id") && !text.contains("default"), "{route}: {text}");
+            status == 503
+        })
+        .await;
+    }
+}
+
+#[tokio::test]
+async fn coordinators_remember_a_revocation_across_their_own_crash() {
+    let mut cluster = cluster_with_old_copies("").await;
+    cluster.client.revoke("worker-0").await.unwrap();
+    for coordinator in cluster.names("coordinator") {
+        cluster.end(&coordinator, Signal::KILL).await;
+    }
+    cluster.wipe(MEMBERS[2]);
+    go_back(&mut cluster).await;
+    for coordinator in cluster.names("coordinator") {
+        cluster.restart(&coordinator, &[]);
+    }
+    eventually("the coordinators say that the ledger has gone back", async || {
+        let Ok(answer) = cluster.request("coordinator-0", "GET", "/v1/status").send().await else { return false };
+        assert_eq!(answer.status(), 503);
+        answer.text().await.unwrap_or_default().contains("repeat every revocation")
+    })
+    .await;
 }
 
 #[tokio::test]
@@ -134,4 +177,26 @@ async fn an_old_embedded_ledger_is_refused_and_a_new_one_must_be_deliberate() {
 
     std::fs::remove_dir_all(data_dir).unwrap();
     assert_eq!(Cluster::start_in(dir, "").await.prove(1).await.batch_id, 1);
+}
+
+/// A ledger that was out of reach may have gone back meanwhile. Only a coordinator that has seen more can tell, so each
+/// gives the others two seconds to halt it. A slow machine only makes the wait longer.
+#[tokio::test]
+async fn after_an_outage_of_the_ledger_no_id_is_given_out_at_once() {
+    let cluster = Cluster::start(&format!("{TINY} --coordinators 3 {ALWAYS_ADMIT}")).await;
+    let batch = cluster.generate(1);
+    let leader = cluster.client.status().await.unwrap().leader;
+    let terms_ended = || cluster.log(&leader).matches("no longer leading").count();
+    let before = terms_ended();
+    MEMBERS.iter().for_each(|member| cluster.signal_with_children(member, Signal::STOP));
+    eventually("the term has ended", async || terms_ended() > before).await;
+
+    let outage_ended = Instant::now();
+    MEMBERS.iter().for_each(|member| cluster.signal_with_children(member, Signal::CONT));
+    eventually("the batch is saved", async || {
+        let answer = cluster.request(&leader, "POST", "/v1/batches").body(batch.clone()).send().await;
+        answer.is_ok_and(|answer| answer.status() == 202)
+    })
+    .await;
+    assert!(outage_ended.elapsed() >= Duration::from_secs(2), "{:?}", outage_ended.elapsed());
 }

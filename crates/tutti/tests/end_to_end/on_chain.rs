@@ -4,8 +4,7 @@
 mod evm;
 
 use alloy_sol_types::{SolError, SolValue, sol};
-use evm::Receipt;
-pub use evm::{Chain, InvalidProof, compile, unhex};
+pub use evm::{Chain, InvalidProof, Receipt, compile, unhex};
 use revm::primitives::Address;
 pub use revm::primitives::hardfork::SpecId;
 

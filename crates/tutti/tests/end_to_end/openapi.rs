@@ -19,9 +19,14 @@ fn description() -> Value {
 fn every_route_is_described() {
     // A router cannot list its routes, so they are taken from its source.
     let source = read("crates/coordinator/src/api/mod.rs");
-    let served: BTreeSet<_> = source.split('"').filter(|text| text.starts_with("/v1/")).collect();
+    let paths_after = |call: &'static str| source.split(call).skip(1).filter_map(|rest| rest.split('"').next());
+    let mut served: BTreeSet<_> = paths_after(".route(\"").map(String::from).collect();
+    for prefix in paths_after("routes_of_a_queue(\"") {
+        served.extend(paths_after(".route(&at(\"").map(|path| format!("{prefix}{path}")));
+    }
+    served.retain(|path| path.starts_with("/v1/"));
     let description = description();
-    let described = description["paths"].as_object().unwrap().keys().map(String::as_str);
+    let described = description["paths"].as_object().unwrap().keys().cloned();
     assert_eq!(served, described.filter(|path| path.starts_with("/v1/")).collect());
 }
 
@@ -31,9 +36,11 @@ async fn every_operation_answers_as_it_is_described() {
     cluster.prove(1).await;
     let description = description();
     for (template, operations) in description["paths"].as_object().unwrap() {
-        for (method, operation) in operations.as_object().unwrap() {
-            for id in ["1", "1000", "x"] {
-                let path = template.replace("{id}", id).replace("{name}", "nobody");
+        for (method, operation) in operations.as_object().unwrap().iter().filter(|(key, _)| *key != "parameters") {
+            for (queue, id) in [("default", "1"), ("default", "1000"), ("default", "x"), ("nobody", "1"), ("-X", "1")] {
+                // The other operations need the queue, so it is removed last.
+                let queue = if method == "delete" { "nobody" } else { queue };
+                let path = template.replace("{queue}", queue).replace("{id}", id).replace("{name}", "nobody");
                 let request = cluster.request("coordinator-0", &method.to_uppercase(), &path);
                 check(&description, operation, request.send().await.unwrap()).await;
             }
@@ -41,6 +48,8 @@ async fn every_operation_answers_as_it_is_described() {
     }
     let submit = cluster.request("coordinator-0", "POST", "/v1/batches").body(cluster.generate(2));
     check(&description, &description["paths"]["/v1/batches"]["post"], submit.send().await.unwrap()).await;
+    let remove = cluster.request("coordinator-0", "DELETE", "/v1/queues/default");
+    check(&description, &description["paths"]["/v1/queues/{queue}"]["delete"], remove.send().await.unwrap()).await;
 }
 
 /// The status must be one that the operation lists, and a JSON body must be of the type given for it.

@@ -63,3 +63,34 @@ async fn the_last_proof_is_kept_behind_any_number_of_failures() {
     cluster.proof(submit(&cluster, &third).await).await;
     is_pruned_up_to(&cluster, 6).await;
 }
+
+#[tokio::test]
+async fn a_chain_outlasts_pruning_while_other_keys_are_current_and_while_its_own_are_removed() {
+    let flags = "--circuit payments --slices 1 --rows-log2 15 --workers 1 --coordinator-flag=--keep-outcomes=1";
+    let cluster = Cluster::start(&format!("{flags} --worker-memory 512")).await;
+    let run = |args: &str| succeeds(&mut cluster.tutti(args));
+    run(&format!("setup --keys keys/other --curve bn254 --insecure-test-keys {TINY}"));
+    for seed in 1..=3 {
+        run(&format!("generate --seed {seed} --out batch-{seed}"));
+    }
+    run("generate --keys keys/other --seed 1 --out unrelated");
+    let a_replay_fails = || fails_saying(&mut cluster.tutti("submit batch-2 --wait"), "that of batch 2");
+
+    for step in ["submit batch-1 --wait", "submit batch-2 --wait", "keys add other", "keys switch other"] {
+        run(step);
+    }
+    for _ in 3..=5 {
+        run("submit unrelated --wait");
+    }
+    is_pruned_up_to(&cluster, 1).await;
+    a_replay_fails();
+    assert_eq!(cluster.client.status().await.unwrap().last_pruned, 1);
+
+    // All that is left of the chain is the failed replay, which ends just where the next batch starts.
+    run("keys remove first");
+    is_pruned_up_to(&cluster, 5).await;
+    run("keys add first");
+    run("keys switch first");
+    a_replay_fails();
+    run("submit batch-3 --wait");
+}

@@ -1,5 +1,8 @@
 //! A sequencer's state: whatever becomes of a batch, it can go on from the last proof.
 
+use std::io::{Read, Write};
+use std::process::Stdio;
+
 use serde_json::Value;
 
 use crate::support::*;
@@ -63,4 +66,38 @@ async fn made_up_traffic_goes_back_to_the_last_proof() {
     cluster.generate(3);
     succeeds(&mut cluster.tutti("payments rewind --state generator.state"));
     assert_eq!(cluster.generate(2), never_sent);
+}
+
+#[tokio::test]
+async fn payments_go_down_two_pipes_and_those_that_padding_pushed_out_go_in_the_next_batch() {
+    let cluster = Cluster::start("--circuit payments --slices 2 --rows-log2 15 --workers 1").await;
+    write_payments(&cluster);
+    let through_pipes = |flags: &str, payments: &str, bytes_first: usize| {
+        let mut pack = cluster.tutti(&format!("payments pack --state state {flags} - --out -"));
+        let mut pack = pack.stdin(Stdio::piped()).stdout(Stdio::piped()).stderr(Stdio::piped()).spawn().unwrap();
+        let mut submit = cluster.tutti("submit - --wait");
+        let mut submit = submit.stdin(Stdio::piped()).stdout(Stdio::piped()).spawn().unwrap();
+        let (mut from_pack, mut to_submit) = (pack.stdout.take().unwrap(), submit.stdin.take().unwrap());
+        std::io::copy(&mut (&mut from_pack).take(bytes_first as u64), &mut to_submit).unwrap();
+        pack.stdin.take().unwrap().write_all(&std::fs::read(cluster.dir().join(payments)).unwrap()).unwrap();
+        std::io::copy(&mut from_pack, &mut to_submit).unwrap();
+        drop(to_submit);
+        let packed: Value = serde_json::from_slice(&pack.wait_with_output().unwrap().stderr).unwrap();
+        let receipt: Value = serde_json::from_slice(&submit.wait_with_output().unwrap().stdout).unwrap();
+        assert_eq!(receipt["public_inputs"], packed["public_inputs"]);
+        ["payments", "padding", "left_over"].map(|name| packed[name].as_u64().unwrap())
+    };
+    // The payments come only after the header, the first checkpoint and the padding of one of the two slots.
+    let timer = "--genesis accounts.json --fill-time 0.001 --left-over left";
+    assert_eq!(through_pipes(timer, "0-3.json", 32 + 64 + 8), [1, 1, 2]);
+    assert_eq!(through_pipes("", "left", 32 + 64), [2, 0, 0]);
+
+    let bench = "bench --token-file credentials/token --keys keys --warmups 0 --batches 3 --out out";
+    let filling = "--every 0.2 --fill-time 0.2 --fill whole,100,50";
+    let said = succeeds(&mut cluster.tutti(&format!("{bench} {filling} --url {}", cluster.url())));
+    assert!(said.contains("wait of a whole upload") && said.contains("wait from the seal, 50% full"), "{said}");
+    let summary: Value =
+        serde_json::from_slice(&std::fs::read(cluster.dir().join("out/summary.json")).unwrap()).unwrap();
+    assert_eq!(summary["waits"]["batches"], 1);
+    assert_eq!(summary["from_the_seal"]["filled to 100%"]["waits"]["batches"], 1);
 }

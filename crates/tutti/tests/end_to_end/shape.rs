@@ -5,17 +5,18 @@ use rustix::process::Signal;
 use crate::support::*;
 
 #[test]
-fn a_dry_run_says_what_the_real_batch_needs_and_makes_nothing() {
+fn sizing_says_what_the_real_batch_needs_and_makes_nothing() {
     let dir = Folder::new();
-    let dry_run = |flags: &str| succeeds(&mut tutti(dir.path(), &format!("setup --dry-run --curve bn254 {flags}")));
-    let said = dry_run("--payments 40000 --workers 512");
-    assert!(said.contains("4096 slices of 2^18 rows (3637 in use)"), "{said}");
+    let size = |flags: &str| succeeds(&mut tutti(dir.path(), &format!("size --row-time 7 --curve bn254 {flags}")));
+    let said = size("--payments 40000 --workers 512");
+    assert!(said.contains("4096 slices of 2^18 rows (3556 in use)"), "{said}");
     assert!(["wait", "memory", "bytes"].iter().all(|figure| said.contains(figure)), "{said}");
-    assert!(dry_run("--payments 40000 --workers 128").contains("2048 slices of 2^19 rows (1819 in use)"));
-    assert!(dry_run("--circuit random --rows 2^30 --workers 512").contains("4096 slices of 2^18 rows"));
-    assert!(dry_run("--circuit random --rows 1000000 --slices 4").contains("4 slices of 2^18 rows"));
-    assert!(dry_run("--payments 40000 --workers 512 --rows-log2 21").contains("(440 in use)"));
-    assert!(dry_run("--payments 40000 --workers 32").contains("add workers or memory"));
+    assert!(size("--payments 40000 --workers 128").contains("2048 slices of 2^19 rows (1779 in use)"));
+    assert!(size("--circuit random --rows 2^30 --workers 512").contains("4096 slices of 2^18 rows"));
+    assert!(size("--circuit random --rows 1000000 --slices 4").contains("4 slices of 2^18 rows"));
+    assert!(size("--payments 40000 --workers 512 --rows-log2 21").contains("(446 in use)"));
+    assert!(size("--payments 40000 --workers 64").contains("2048 slices of 2^19 rows (1779 in use)"));
+    assert!(size("--payments 40000 --workers 32").contains("add workers or memory"));
     assert_eq!(std::fs::read_dir(dir.path()).unwrap().count(), 0);
 }
 
@@ -32,12 +33,13 @@ async fn keys_that_were_picked_for_one_fleet_serve_a_quarter_of_it_and_twice_as_
 }
 
 #[test]
-fn the_benchmark_sizes_this_machine_for_a_job() {
+fn sizing_times_this_machine_and_finds_the_fewest_for_a_job() {
     let dir = Folder::new();
-    // With a deadline that any processor keeps, memory alone decides.
-    let size = "bench --size --payments 40000 --curve bn254 --threads 1 --worker-memory 3200 --deadline 100000";
-    let said = succeeds(&mut tutti(dir.path(), size));
-    let machines: u32 = said.lines().last().unwrap().split_whitespace().nth(2).unwrap().parse().unwrap();
-    assert!((100..=128).contains(&machines), "{said}");
-    fails_saying(&mut tutti(dir.path(), "bench --size"), "give --payments");
+    // With a deadline that any processor keeps, memory and bytes alone decide.
+    let said = succeeds(&mut tutti(dir.path(), "size --payments 40000 --curve bn254 --deadline 100000"));
+    assert!(said.contains("This machine has --row-time "), "{said}");
+    let (_, answer) = said.split_once("the job needs ").unwrap();
+    let machines: u32 = answer.split(' ').next().unwrap().parse().unwrap();
+    assert!((48..=64).contains(&machines) && !said.contains("warning"), "{said}");
+    fails_saying(&mut tutti(dir.path(), "size --payments 40000 --row-time 7"), "give --curve");
 }

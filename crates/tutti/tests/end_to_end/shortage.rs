@@ -46,17 +46,28 @@ async fn coordinators_that_are_cut_off_from_different_workers_do_not_take_turns(
     cluster.prove(1).await;
 }
 
-/// No core proves two such slices in a second, so the cadence takes every worker.
+/// No core proves four such slices in a second, so the cadence takes every worker. An empty queue soon admits one batch
+/// all the same, to measure the workers again.
 #[tokio::test]
 async fn with_too_few_workers_for_the_cadence_batches_are_refused_until_they_return() {
     let mut cluster =
-        Cluster::start("--circuit random --slices 2 --rows-log2 18 --workers 2 --coordinator-flag=--cadence=1").await;
+        Cluster::start("--circuit random --slices 4 --rows-log2 18 --workers 2 --coordinator-flag=--cadence=1").await;
     cluster.prove(1).await;
     cluster.end("worker-0", Signal::KILL).await;
-    eventually("batches are refused", async || !cluster.client.status().await.unwrap().admitting).await;
-    fails_saying(&mut cluster.tutti("status"), "1 alive, 2 needed");
-    cluster.generate(2);
-    fails_saying(&mut cluster.tutti("submit batch --timeout 1"), "workers");
+    eventually("the worker is missed", async || cluster.client.status().await.unwrap().workers.alive == 1).await;
+
+    let (batch, leader) = (cluster.generate(2), cluster.client.status().await.unwrap().leader);
+    let mut last_id = 1;
+    let refusal = loop {
+        let request = cluster.request(&leader, "POST", "/v1/batches").header("Idempotency-Key", last_id);
+        let answer = request.body(batch.clone()).send().await.unwrap();
+        if answer.status() != 202 {
+            break answer;
+        }
+        last_id += 1;
+    };
+    assert!(refusal.status() == 503 && refusal.headers().contains_key("Retry-After"), "{refusal:?}");
+    assert!(refusal.text().await.unwrap().contains("1 workers are alive and 2 are needed"));
     cluster.restart("worker-0", &[]);
-    assert_eq!(cluster.prove(2).await.batch_id, 2);
+    assert_eq!(cluster.prove(3).await.batch_id, last_id + 1);
 }

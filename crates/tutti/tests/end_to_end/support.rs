@@ -93,7 +93,10 @@ impl Drop for Running {
 #[repr(u8)]
 pub enum Poison {
     Abort = b'a',
+    /// With a message that quotes the slice's input.
     Panic = b'p',
+    /// With a refusal that quotes the slice's input.
+    Refuse = b'r',
     Loop = b'l',
     Deadlock = b'd',
     EatMemory = b'm',
@@ -101,16 +104,24 @@ pub enum Poison {
     Slow = b's',
     /// `Slow` while the cluster's folder has a file `slow-switch`, and harmless otherwise.
     SlowOnceSwitched = b'w',
+    Harmless = b'h',
 }
 
 /// A running `tutti up`.
 pub struct Cluster {
     pub launcher: Running,
     /// Nodes that the test has started again.
-    restarted: Vec<Running>,
+    restarted: Vec<Restarted>,
     pub description: Value,
     pub client: Client,
     dir: Folder,
+}
+
+struct Restarted {
+    name: String,
+    process: Running,
+    /// How long its log was before this start.
+    log_bytes: usize,
 }
 
 /// A cluster's folder. If the test fails, the end of each log is printed before the folder goes.
@@ -256,9 +267,13 @@ impl Cluster {
 
     /// One request to one coordinator, with the token and with no retries.
     pub fn request(&self, coordinator: &str, method: &str, path: &str) -> reqwest::RequestBuilder {
+        self.request_as(self.token(), coordinator, method, path)
+    }
+
+    pub fn request_as(&self, token: &str, coordinator: &str, method: &str, path: &str) -> reqwest::RequestBuilder {
         let http = reqwest::Client::builder().no_proxy().tls_certs_only([]).timeout(PATIENCE).build().unwrap();
         let url = format!("http://{}{path}", self.flag(coordinator, "--api"));
-        http.request(method.parse().unwrap(), url).bearer_auth(self.token())
+        http.request(method.parse().unwrap(), url).bearer_auth(token)
     }
 
     /// Has a node run this program from its next restart on.
@@ -277,15 +292,30 @@ impl Cluster {
         let mut argv = self.argv(name);
         argv.retain(|arg| changes.iter().all(|change| change.split('=').next() != arg.split('=').next()));
         let log = File::options().append(true).open(self.node(name)["log"].as_str().unwrap()).unwrap();
+        let log_bytes = self.log(name).len();
         let mut command = Command::new(&argv[0]);
         command.current_dir(self.dir());
         let child = command.args(&argv[1..]).args(changes).envs(variables.iter().copied()).stderr(log).spawn().unwrap();
         let index = self.index(name);
         self.description["processes"][index]["pid"] = child.id().into();
-        self.restarted.push(Running(child));
+        self.restarted.push(Restarted { name: name.into(), process: Running(child), log_bytes });
     }
 
+    /// Waits until the cluster is ready, with every worker that was restarted. A leader that has not yet noticed a
+    /// worker's death says that it is ready too, so the status alone does not show that.
     pub async fn ready(&self) {
+        for Restarted { name, process, log_bytes } in &self.restarted {
+            if name.starts_with("worker") && process.0.id() == self.pid(name) {
+                eventually(&format!("{name} has come back"), async || {
+                    let has_ended = has_ended(process.0.id());
+                    let log = self.log(name).split_off(*log_bytes);
+                    let is_back = log.contains("following a leader");
+                    assert!(is_back || !has_ended, "{name} did not start:\n{log}");
+                    is_back
+                })
+                .await;
+            }
+        }
         eventually("the cluster is ready", async || self.client.status().await.unwrap().ready).await;
     }
 
@@ -316,6 +346,11 @@ impl Cluster {
         self.client.submit(batch.into(), &format!("batch-{seed}")).await.unwrap().batch_id
     }
 
+    /// A batch of `tutti-poisoned` that is split before its seal, with this poison in slice 2.
+    pub fn generate_early(&self, seed: u64, poison: Poison) -> Vec<u8> {
+        [b"POISON", &[poison as u8, 2][..], &self.generate(seed)].concat()
+    }
+
     pub async fn prove(&self, seed: u64) -> Batch {
         self.proof(self.submit(seed).await).await
     }
@@ -338,6 +373,33 @@ impl Cluster {
 
     pub fn signal_workers(&self, how: Signal) {
         self.names("worker").iter().for_each(|worker| signal(self.pid(worker), how));
+    }
+
+    /// The processor time that the workers have had, in ticks.
+    fn worker_ticks(&self) -> u64 {
+        let stat = |name: &String| procfs::process::Process::new(self.pid(name) as i32).unwrap().stat().unwrap();
+        self.names("worker").iter().map(stat).map(|stat| stat.utime + stat.stime).sum()
+    }
+
+    /// Whether any worker has a thread, or an executor, that is running or waits for a core.
+    fn is_any_worker_runnable(&self) -> bool {
+        let workers = Vec::from_iter(self.names("worker").iter().map(|name| self.pid(name) as i32));
+        let is_ours = |process: &procfs::process::Process| {
+            process.stat().is_ok_and(|stat| workers.contains(&stat.pid) || workers.contains(&stat.ppid))
+        };
+        let processes = procfs::process::all_processes().unwrap().flatten().filter(is_ours);
+        let mut threads = processes.filter_map(|process| process.tasks().ok()).flatten().flatten();
+        threads.any(|thread| thread.stat().is_ok_and(|stat| stat.state == 'R'))
+    }
+
+    /// On a crowded machine a busy worker may get no processor time for a while, so its ticks alone do not show this.
+    pub async fn workers_are_idle(&self) {
+        eventually("the workers are idle", async || {
+            let before = self.worker_ticks();
+            tokio::time::sleep(Duration::from_millis(500)).await;
+            self.worker_ticks() <= before + 1 && !self.is_any_worker_runnable()
+        })
+        .await;
     }
 
     /// Pauses the workers and submits these batches.

@@ -1,6 +1,6 @@
 //! Tokens: what each role may do, and adding and removing them while the cluster runs.
 
-use reqwest::header::{AUTHORIZATION, HeaderMap};
+use rustix::process::Signal;
 
 use crate::support::*;
 
@@ -66,6 +66,30 @@ async fn a_list_that_is_being_replaced_lets_no_removed_token_in_and_shuts_no_oth
     }
 }
 
+#[tokio::test]
+async fn a_lost_list_does_not_bring_a_removed_token_back() {
+    let mut cluster = Cluster::start(TINY).await;
+    add_token(&cluster, "successor", "admin").await;
+    succeeds(&mut cluster.tutti("credentials remove-token admin"));
+    cluster.end("coordinator-0", Signal::KILL).await;
+    std::fs::remove_file(cluster.dir().join("credentials/coordinator/tokens")).unwrap();
+
+    cluster.restart("coordinator-0", &[]);
+    eventually("the coordinator has refused to start", async || {
+        let answer = cluster.request("coordinator-0", "GET", "/v1/key").send().await;
+        assert!(answer.is_err(), "{answer:?}");
+        has_ended(cluster.pid("coordinator-0"))
+    })
+    .await;
+    assert!(cluster.log("coordinator-0").contains("--new-list"));
+
+    fails_saying(&mut cluster.tutti("credentials add-token anew --role admin"), "--new-list");
+    let anew = succeeds(&mut cluster.tutti("credentials add-token anew --role admin --new-list"));
+    cluster.restart("coordinator-0", &[]);
+    until_every_coordinator_says(&cluster, anew.trim(), 200).await;
+    until_every_coordinator_says(&cluster, cluster.token(), 401).await;
+}
+
 /// Makes a token, and waits until every coordinator accepts it.
 pub async fn add_token(cluster: &Cluster, name: &str, role: &str) -> String {
     let token = succeeds(&mut cluster.tutti(&format!("credentials add-token {name} --role {role}"))).trim().to_owned();
@@ -81,17 +105,16 @@ pub async fn until_every_coordinator_says(cluster: &Cluster, token: &str, status
 }
 
 /// The first answer other than 503, which a busy machine can cause at any time.
-async fn ask_until_answered(
+pub async fn ask_until_answered(
     cluster: &Cluster,
     coordinator: &str,
     method: &str,
     path: &str,
     token: &str,
 ) -> reqwest::Response {
-    let bearer = HeaderMap::from_iter([(AUTHORIZATION, format!("Bearer {token}").parse().unwrap())]);
     let mut answer = None;
     eventually(&format!("{coordinator} answers"), async || {
-        let sent = cluster.request(coordinator, method, path).headers(bearer.clone()).send().await;
+        let sent = cluster.request_as(token, coordinator, method, path).send().await;
         answer = sent.ok().filter(|answer| answer.status() != 503);
         answer.is_some()
     })

@@ -13,6 +13,12 @@ spec:
   ingress:
     - ports: [{ port: 7700 }]
       from: {{ toJson .Values.networkPolicy.apiFrom }}
+    {{- if .Values.queues }}
+    - ports: [{ port: 7700 }]
+      from:
+        - podSelector:
+            matchLabels: {{- include "tutti.selector" (list . "queues") | nindent 14 }}
+    {{- end }}
     - ports: [{ port: 7700 }, { port: 7701 }]
       from:
         - podSelector:

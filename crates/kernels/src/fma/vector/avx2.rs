@@ -6,6 +6,7 @@ use bytemuck::{Pod, Zeroable, must_cast};
 
 use super::pair::Pair;
 use super::{Vector, intrinsics};
+use crate::buffer::align_stack;
 
 #[derive(Clone, Copy, Pod, Zeroable)]
 #[repr(transparent)]
@@ -20,6 +21,7 @@ impl<T, Work: FnOnce() -> T> WithAvx2<T> for Work {
     #[target_feature(enable = "avx2,fma")]
     #[inline(never)]
     unsafe fn with_avx2(self) -> T {
+        align_stack();
         self()
     }
 }

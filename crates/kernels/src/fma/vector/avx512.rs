@@ -6,6 +6,7 @@ use bytemuck::{Pod, Zeroable, must_cast};
 
 use super::avx2::Avx2;
 use super::{Vector, intrinsics, unroll};
+use crate::buffer::align_stack;
 
 #[derive(Clone, Copy, Pod, Zeroable)]
 #[repr(transparent)]
@@ -20,6 +21,7 @@ impl<T, Work: FnOnce() -> T> WithAvx512<T> for Work {
     #[target_feature(enable = "avx512f")]
     #[inline(never)]
     unsafe fn with_avx512(self) -> T {
+        align_stack();
         self()
     }
 }

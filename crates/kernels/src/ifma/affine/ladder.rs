@@ -10,18 +10,12 @@ use crate::ifma::modulus::{LIMB_BITS, LIMB_MASK, Modulus};
 use crate::ifma::vector::{Vector, each};
 
 /// A loose `factor`, none of whose limbs is negative, times each of the others. The products are like the factor, and
-/// below 7p if all three factors are below 8p.
-///
-/// Eight limbs leave no registers for a ladder, so they share only half of the reduction.
+/// below (N + 2) p if all three factors are below (N + 3) p.
 #[inline(always)]
 pub(super) fn pair_of_products<F: Modulus<N>, const N: usize>(
     factor: Lanes<F, N>,
     others: [&Lanes<F, N>; 2],
 ) -> [Lanes<F, N>; 2] {
-    if const { N > 5 } {
-        let shared = factor.carry().share();
-        return [shared.times(others[0]), shared.times(others[1])];
-    }
     let (mut ladder, mut first, mut second) = (Ladder::new(factor), Product::new(), Product::new());
     each!(rung in 0..N => {
         let multiple = ladder.rung();

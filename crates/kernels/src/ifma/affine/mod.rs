@@ -14,17 +14,20 @@ mod ladder;
 mod ordered;
 mod passes;
 mod points;
+mod rotate;
 mod slot;
 
 use std::arch::x86_64::*;
 
 use passes::Passes;
 use points::{Offsets, Point};
+pub(crate) use rotate::rotate;
 use slot::Slot;
 
 use super::field::Lanes;
 use super::modulus::Modulus;
 use super::vector::{Vector, ifma};
+use crate::buffer::align_stack;
 use crate::element::coordinate::Coordinate;
 use crate::interface::batch::{Addition, BATCH_LEN_MAX, Batch, LANES};
 
@@ -87,6 +90,7 @@ ifma! {
     /// Minus the inverses of sixteen lanes, for one inversion. None if any lane is zero.
     #[inline(never)]
     fn invert<F: Modulus<N> + Coordinate, const N: usize>([a, b]: [Lanes<F, N>; 2]) -> Option<[Lanes<F, N>; 2]> {
+        align_stack();
         let (a, b) = (a.carry(), b.carry());
         let (mut all, mut others) = ((a * b).carry(), Lanes::splat(&F::R));
         for bit in [1, 2, 4] {

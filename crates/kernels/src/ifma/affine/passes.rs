@@ -5,7 +5,7 @@ use std::arch::x86_64::{_MM_HINT_T0, _MM_HINT_T1, _mm_prefetch};
 use super::ordered::read;
 use super::points::{Offsets, Point, SOURCE, TARGET, lift, load, store};
 use super::slot::Slot;
-use crate::buffer::prefetch;
+use crate::buffer::{align_stack, prefetch};
 use crate::ifma::field::Lanes;
 use crate::ifma::modulus::{Modulus, times};
 use crate::ifma::vector::{Vector, each, ifma};
@@ -40,6 +40,7 @@ impl<const W: usize> Passes<'_, W> {
             &self,
             slots: &mut [Slot<F, N>],
         ) -> Option<[Lanes<F, N>; 2]> {
+            align_stack();
             let (mut products, mut lowest_y) = ([Lanes::splat(&F::R); 2], Vector::splat(!0));
             for index in 0..=slots.len() {
                 if let Some(slot) = slots.get_mut(index) {
@@ -55,7 +56,6 @@ impl<const W: usize> Passes<'_, W> {
                     lowest_y = lowest_y.min(y1.0[0]).min(y2.0[0]);
                     let subtract = bytemuck::must_cast::<_, Vector>(self.groups[index]).negative();
                     slot.prepare([x1, y1], [x2, y2.blend(!subtract, bound.get() - y2)]);
-                    self.fetch::<0>(&self.later[index]);
                 }
                 if let Some(next) = self.offsets.get(index + 1) {
                     each!(lane in 0..8 => self.prefetch_points::<_MM_HINT_T0>(&next[lane]));
@@ -77,36 +77,70 @@ impl<const W: usize> Passes<'_, W> {
             slots: &mut [Slot<F, N>],
             mut inverses: [Lanes<F, N>; 2],
         ) {
+            align_stack();
             for (block, slots) in slots.chunks_mut(BLOCK_LEN).enumerate().rev() {
                 let first = block * BLOCK_LEN;
-                let (offsets, later) = (&self.offsets[first..], &self.later[first..][..slots.len()]);
-                for (index, (slot, later)) in slots.iter_mut().zip(later).enumerate().rev() {
-                    self.fetch::<1>(later);
-                    prefetch(self.words.as_ptr().wrapping_add(self.words.len().min(16 * (first + index))));
-                    slot.multiply(&mut inverses[index % 2]);
-                }
-                for (slot, later) in slots.iter_mut().zip(later) {
-                    self.fetch::<2>(later);
-                    slot.find_x();
-                }
-                for (index, ((slot, offsets), later)) in (first..).zip(slots.iter().zip(offsets).zip(later)) {
-                    self.fetch::<3>(later);
-                    let [x, mut y] = slot.sum();
-                    // With a base, y is below 3p already.
-                    if index >= self.base_groups {
-                        y = lift(y);
-                    }
-                    // SAFETY: the caller vouches for the offsets.
-                    unsafe { store(self.sums.as_mut_ptr(), offsets, [x, y]) };
+                self.find_slopes(first, slots, &mut inverses);
+                // Five limbs are too few sums to keep the multipliers busy, so their slots go two at a time.
+                let paired = if const { N <= 5 } { slots.len() / 2 * 2 } else { 0 };
+                let (pairs, singles) = slots.split_at_mut(paired);
+                // SAFETY: the caller vouches for the offsets.
+                unsafe {
+                    self.write_sums::<F, N, 2>(first, pairs.as_chunks_mut().0);
+                    self.write_sums::<F, N, 1>(first + paired, singles.as_chunks_mut().0);
                 }
             }
         }
     }
 
-    /// Asks for a quarter of a later group's points. In one burst they would fill the processor's queues and stall it.
+    /// The first step back, for the slots from `first` on.
     #[inline(always)]
-    fn fetch<const QUARTER: usize>(&self, offsets: &Offsets) {
-        each!(lane in 0..2 => self.prefetch_points::<_MM_HINT_T1>(&offsets[2 * QUARTER + lane]));
+    fn find_slopes<F: Modulus<N>, const N: usize>(
+        &self,
+        first: usize,
+        slots: &mut [Slot<F, N>],
+        inverses: &mut [Lanes<F, N>; 2],
+    ) {
+        let later = &self.later[first..][..slots.len()];
+        for (index, (slot, later)) in slots.iter_mut().zip(later).enumerate().rev() {
+            self.fetch::<0, 3>(later);
+            prefetch(self.words.as_ptr().wrapping_add(self.words.len().min(16 * (first + index))));
+            slot.multiply(&mut inverses[index % 2]);
+        }
+    }
+
+    /// The other steps, for the slots from `first` on, `K` of them in lockstep.
+    ///
+    /// # Safety
+    /// The targets' offsets must be those of points in `sums`.
+    #[inline(always)]
+    unsafe fn write_sums<F: Modulus<N>, const N: usize, const K: usize>(
+        &mut self,
+        first: usize,
+        slots: &mut [[Slot<F, N>; K]],
+    ) {
+        let (offsets, later) = (self.offsets[first..].as_chunks::<K>().0, self.later[first..].as_chunks::<K>().0);
+        for (slots, later) in slots.iter_mut().zip(later) {
+            each!(k in 0..K => self.fetch::<3, 5>(&later[k]));
+            Slot::find_x(slots);
+        }
+        for (index, (slots, (offsets, later))) in slots.iter().zip(offsets.iter().zip(later)).enumerate() {
+            each!(k in 0..K => self.fetch::<5, 8>(&later[k]));
+            let mut y = Slot::find_y(slots);
+            // With a base, y is below 3p already.
+            if first + K * (index + 1) > self.base_groups {
+                each!(k in 0..K => y[k] = lift(y[k]));
+            }
+            // SAFETY: the caller vouches for the offsets.
+            each!(k in 0..K => unsafe { store(self.sums.as_mut_ptr(), &offsets[k], [slots[k].x(), y[k]]) });
+        }
+    }
+
+    /// Asks for the points of some lanes of a later group. In one burst they would fill the processor's queues and stall
+    /// it. The forward pass keeps those queues full by itself, so it asks for none.
+    #[inline(always)]
+    fn fetch<const FROM: usize, const TO: usize>(&self, offsets: &Offsets) {
+        each!(lane in FROM..TO => self.prefetch_points::<_MM_HINT_T1>(&offsets[lane]));
     }
 
     /// Asks for an addition's two points, taking its source for a base.

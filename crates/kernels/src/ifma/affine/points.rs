@@ -56,7 +56,7 @@ pub(super) unsafe fn store<F: Modulus<N>, const N: usize, const W: usize>(
 
 /// Joins rippled limbs into words. A limb is first shifted to the top of its lane, which drops the junk above it.
 #[inline(always)]
-fn pack<F: Modulus<N>, const N: usize, const W: usize>(value: Lanes<F, N>) -> [Vector; W] {
+pub(super) fn pack<F: Modulus<N>, const N: usize, const W: usize>(value: Lanes<F, N>) -> [Vector; W] {
     let mut words = const { [Vector::ZERO; W] };
     each!(word in 0..W => {
         let (limb, bit) = (64 * word / LIMB_BITS, 64 * word % LIMB_BITS);

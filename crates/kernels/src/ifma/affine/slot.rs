@@ -1,17 +1,19 @@
 //! Eight additions under way, and the steps that they go through.
 //!
 //! Bounds are in multiples of p. A stored coordinate is below 3.7, and that of a base below 1. A product from
-//! [`pair_of_products`] is below 7, and any other below 2.
+//! [`pair_of_products`] is below N + 2, and any other below 2.
 
 use bytemuck::{Pod, Zeroable};
 
 use super::ladder::pair_of_products;
+use super::ordered::read;
 use super::points::lift;
 use crate::ifma::field::{Columns, Lanes};
 use crate::ifma::modulus::Modulus;
 use crate::ifma::vector::each;
 
-/// The steps come in the order of the methods, and some fields change their meaning on the way.
+/// The steps come in the order of the methods, and some fields change their meaning on the way. The last steps take
+/// `K` slots in lockstep.
 #[derive(Clone, Copy)]
 #[repr(C)]
 pub(super) struct Slot<F, const N: usize> {
@@ -53,20 +55,48 @@ impl<F: Modulus<N>, const N: usize> Slot<F, N> {
 
     /// x3 = s² - (x1 - x2) - 2 x2, which is from -3.7 to 6 before it is lifted.
     #[inline(always)]
-    pub(super) fn find_x(&mut self) {
-        let mut square = Columns::before_clearing(N);
-        square.start_with_square(&self.rise.get());
-        each!(i in 0..N => square.clear(i));
-        let minus_x2 = self.x.get();
-        let x3 = lift(square.finish() + (minus_x2 + minus_x2 - self.run.get()));
-        self.x.set(x3);
-        self.run.set((x3 + minus_x2).ripple());
+    pub(super) fn find_x<const K: usize>(slots: &mut [Self; K]) {
+        let mut squares = const { [Columns::<F, N>::before_clearing(N); K] };
+        each!(k in 0..K => squares[k].start_with_square(&slots[k].rise.get()));
+        each!(i in 0..N => each!(k in 0..K => squares[k].clear(i)));
+        let mut x3 = const { [Lanes::<F, N>::ZERO; K] };
+        each!(k in 0..K => {
+            let minus_x2 = slots[k].x.get();
+            x3[k] = lift(squares[k].finish() + (minus_x2 + minus_x2 - slots[k].run.get()));
+        });
+        each!(k in 0..K => {
+            let minus_x2 = slots[k].x.get();
+            slots[k].x.set(x3[k]);
+            slots[k].run.set((x3[k] + minus_x2).ripple());
+        });
     }
 
-    /// x3 and y3, loose. y3 is less than 2 above -y2.
+    /// x3, loose.
     #[inline(always)]
-    pub(super) fn sum(&self) -> [Lanes<F, N>; 2] {
-        let y3 = self.run.get().times_plus(&self.rise.get(), self.minus_y.get());
-        [self.x.get(), y3]
+    pub(super) fn x(&self) -> Lanes<F, N> {
+        self.x.get()
+    }
+
+    /// y3, loose, and less than 2 above -y2.
+    #[inline(always)]
+    pub(super) fn find_y<const K: usize>(slots: &[Self; K]) -> [Lanes<F, N>; K] {
+        let mut products = const { [Columns::<F, N>::before_clearing(N); K] };
+        let (mut minus_slopes, mut y3) = const { ([Lanes::<F, N>::ZERO; K], [Lanes::<F, N>::ZERO; K]) };
+        each!(k in 0..K => {
+            minus_slopes[k] = slots[k].rise.get();
+            products[k].start_column(N, read(&slots[k].minus_y.0[0]));
+        });
+        each!(i in 0..N => {
+            each!(k in 0..K => {
+                // Each limb of -y2 is read just before its column is reached, which spares registers.
+                if i + 1 < N {
+                    products[k].start_column(N + i + 1, read(&slots[k].minus_y.0[i + 1]));
+                }
+                products[k].add_row(i, read(&slots[k].run.0[i]), &minus_slopes[k]);
+            });
+            each!(k in 0..K => products[k].clear(i));
+        });
+        each!(k in 0..K => y3[k] = products[k].finish());
+        y3
     }
 }

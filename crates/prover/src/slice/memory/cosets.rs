@@ -5,101 +5,157 @@ use std::sync::Arc;
 
 use tutti_kernels::Scalar;
 
-use super::{Lease, OnCosets};
+use super::at_alpha::AtAlpha;
+use super::fixed_cache::FixedCache;
+use super::loaded::LoadedSlice;
+use super::{OnCosets, worth};
+use crate::Reservation;
 use crate::slice::rounds::basis::{Coefficients, Coset, OnCoset, OnDomain};
 use crate::slice::rounds::quotient::{Cosets, FixedPolynomial, LOW_COSETS, Polynomial};
 use crate::slice::rounds::{Slice, wires};
 
 /// What one task holds while it reads polynomials on cosets.
 pub struct TaskCosets<'a, F: Scalar> {
-    lease: &'a Lease<F>,
     slice: &'a Slice<F>,
-    role: Role<'a, F>,
-    /// A and B on the lowest cosets, on their way from `QuotientHigh` to `QuotientLow`, if there is room for them.
-    wires: Option<[OnCosets<F>; 2]>,
-    /// The coefficients of polynomials that the task will ask for again, on a lower coset.
-    coefficients: BTreeMap<Polynomial, Coefficients<F>>,
-    coefficients_max: usize,
+    loaded: &'a LoadedSlice<F>,
+    z: Option<&'a OnDomain<F>>,
+    /// Set if the task reads the coset of `α`, and not those of round 3.
+    at_alpha: Option<&'a AtAlpha<F>>,
+    /// The cached fixed polynomials.
+    fixed: BTreeMap<FixedPolynomial, Arc<OnCosets<F>>>,
+    /// The run's polynomials that an earlier task left on cosets 1 to 3. Each coset is freed once it has been read.
+    pub received: BTreeMap<Polynomial, (OnCosets<F>, Reservation)>,
+    /// Those that this task leaves there for a later one.
+    pub to_leave: BTreeMap<Polynomial, (OnCosets<F>, Reservation)>,
+    /// Room for the fifth powers there, if they are to be left too.
+    pub fifth_powers_room: Option<Reservation>,
+    /// Room for the coefficients of polynomials that the task will ask for again, and those that it has.
+    coefficients: BTreeMap<Polynomial, (Option<Coefficients<F>>, Reservation)>,
 }
 
-/// Which of the quotient's two tasks is reading.
-enum Role<'a, F: Scalar> {
-    High,
-    Low { z: &'a OnDomain<F> },
+/// Something that a task would keep if there were room.
+pub enum Wish {
+    /// A polynomial's coefficients, until the task has read its last coset.
+    Coefficients(Polynomial),
+    /// A fixed polynomial on its cosets, for later runs.
+    Fixed(FixedPolynomial),
+    /// A wire on cosets 1 to 3, for a later task of this run.
+    Wire(usize),
+    /// The same for the fifth powers.
+    FifthPowers,
 }
 
-impl<F: Scalar> Lease<F> {
-    /// For `QuotientHigh`, which leaves A and B in the pool if there is room.
-    pub fn cosets_for_high<'a>(&'a self, slice: &'a Slice<F>) -> TaskCosets<'a, F> {
-        self.cosets(slice, Role::High, self.reserve_wires().then(Default::default))
-    }
-
-    /// For `QuotientLow`, which takes A and B from the pool if they are still there.
-    pub fn cosets_for_low<'a>(&'a self, slice: &'a Slice<F>, z: &'a OnDomain<F>) -> TaskCosets<'a, F> {
-        self.cosets(slice, Role::Low { z }, self.take_wires())
-    }
-
-    fn cosets<'a>(
-        &'a self,
+impl<'a, F: Scalar> TaskCosets<'a, F> {
+    pub fn new(
         slice: &'a Slice<F>,
-        role: Role<'a, F>,
-        wires: Option<[OnCosets<F>; 2]>,
-    ) -> TaskCosets<'a, F> {
-        let coefficients_max = self.pool.state().plan.coefficients_max;
-        TaskCosets { lease: self, slice, role, wires, coefficients: BTreeMap::new(), coefficients_max }
+        loaded: &'a LoadedSlice<F>,
+        z: Option<&'a OnDomain<F>>,
+        at_alpha: Option<&'a AtAlpha<F>>,
+    ) -> Self {
+        let (fixed, received, to_leave, fifth_powers_room, coefficients) = Default::default();
+        TaskCosets { slice, loaded, z, at_alpha, fixed, received, to_leave, fifth_powers_room, coefficients }
     }
-}
 
-impl<F: Scalar> Cosets<F> for TaskCosets<'_, F> {
-    fn on(&mut self, polynomial: Polynomial, coset: Coset) -> Arc<OnCoset<F>> {
-        let values = self.kept(polynomial, coset).unwrap_or_else(|| Arc::new(self.extend(polynomial, coset)));
-        assert_eq!(values.coset, coset, "cosets are asked for from the highest down");
-        if let (Role::High, Some(wires), Polynomial::Wire(wire)) = (&self.role, &mut self.wires, polynomial)
-            && coset.0 <= LOW_COSETS
-        {
-            wires[wire].insert(0, values.clone());
+    /// Takes what the caches have of the polynomials that the task will read on so many `cosets`, and says what would
+    /// help with the others, and its worth.
+    pub fn look_up(&mut self, polynomials: impl IntoIterator<Item = Polynomial>, cosets: usize) -> Vec<(Wish, f32)> {
+        let mut wishes = Vec::new();
+        for polynomial in polynomials.into_iter().filter(|polynomial| !self.received.contains_key(polynomial)) {
+            let mut interpolations = cosets;
+            if let Polynomial::Fixed(fixed) = polynomial {
+                let cache = self.cache_of(fixed);
+                if let Some(values) = cache.and_then(|cache| cache.get(fixed)) {
+                    self.fixed.insert(fixed, values);
+                    continue;
+                }
+                wishes.extend(cache.map(|cache| (Wish::Fixed(fixed), cache.worth(fixed).now())));
+                if fixed.is_linear() || fixed == FixedPolynomial::FirstRow {
+                    interpolations = 1;
+                }
+            }
+            if interpolations > 1 {
+                let worth = worth::of_coefficients(interpolations) * self.loaded.runs_per_thread();
+                wishes.push((Wish::Coefficients(polynomial), worth));
+            }
         }
-        values
+        wishes
     }
 
-    fn cached(&self, polynomial: FixedPolynomial, coset: Coset) -> Option<Arc<OnCoset<F>>> {
-        Some(self.lease.pool.cached(&self.slice.fixed, polynomial)?[coset.0 - 1].clone())
-    }
-}
-
-impl<F: Scalar> TaskCosets<'_, F> {
-    fn kept(&mut self, polynomial: Polynomial, coset: Coset) -> Option<Arc<OnCoset<F>>> {
-        match (polynomial, &self.role) {
-            (Polynomial::Wire(wire), Role::Low { .. }) => self.wires.as_mut()?.get_mut(wire)?.pop(),
-            (Polynomial::Fixed(polynomial), _) => self.cached(polynomial, coset),
-            _ => None,
+    /// Claims room for each wish, the best first.
+    pub fn claim(&mut self, mut wishes: Vec<(Wish, f32)>) {
+        wishes.sort_by(|a, b| b.1.total_cmp(&a.1));
+        for (wish, worth) in wishes {
+            let claim = |columns| self.loaded.budget().claim(self.loaded.sizes().columns(columns), worth);
+            match wish {
+                Wish::Coefficients(Polynomial::Fixed(fixed)) if self.is_cached(fixed) => {}
+                Wish::Coefficients(polynomial) => {
+                    self.coefficients.extend(claim(1).map(|room| (polynomial, (None, room))));
+                }
+                Wish::Fixed(fixed) => {
+                    if let Some(values) = self.cache_of(fixed).and_then(|cache| cache.fill(self.loaded, fixed)) {
+                        self.fixed.insert(fixed, values);
+                        self.coefficients.remove(&Polynomial::Fixed(fixed));
+                    }
+                }
+                Wish::Wire(wire) => {
+                    self.to_leave.extend(claim(LOW_COSETS).map(|room| (Polynomial::Wire(wire), (Vec::new(), room))));
+                }
+                Wish::FifthPowers => self.fifth_powers_room = claim(LOW_COSETS),
+            }
         }
     }
 
-    fn extend(&mut self, polynomial: Polynomial, coset: Coset) -> OnCoset<F> {
+    /// There is none for a polynomial that only one task will ever read.
+    fn cache_of(&self, polynomial: FixedPolynomial) -> Option<&'a FixedCache<F>> {
+        match self.at_alpha {
+            Some(_) if self.loaded.has_own(polynomial) => None,
+            Some(at_alpha) => Some(&at_alpha.cache),
+            None => Some(self.loaded.cache_of(polynomial)),
+        }
+    }
+
+    fn extend(&mut self, polynomial: Polynomial, coset: Coset<F>) -> OnCoset<F> {
         let domain = &*self.slice.fixed.domain;
         if let Polynomial::Fixed(fixed) = polynomial
             && let Some(values) = fixed.closed_form(domain, coset)
         {
             return values;
         }
-        let coefficients = self.coefficients.remove(&polynomial).unwrap_or_else(|| match (polynomial, &self.role) {
-            (Polynomial::Wire(wire), _) => wires::on_domain(self.slice, wire).interpolate(domain),
-            (Polynomial::Fixed(fixed), _) => fixed.on_domain(&self.slice.fixed).interpolate(domain),
-            (Polynomial::Product, Role::Low { z }) => z.interpolate(domain),
-            (Polynomial::Product, Role::High) => unreachable!("the high part depends on no challenge"),
-        });
+        let kept = self.coefficients.get_mut(&polynomial).and_then(|(kept, _)| kept.take());
+        let coefficients = kept.unwrap_or_else(|| coefficients(self.slice, self.z, polynomial));
         let values = coefficients.on_coset(domain, coset);
-        if coset.0 > 1 && self.coefficients.len() < self.coefficients_max {
-            self.coefficients.insert(polynomial, coefficients);
+        if let Some((kept, _)) = self.coefficients.get_mut(&polynomial).filter(|_| coset.index > 0) {
+            *kept = Some(coefficients);
         }
         values
     }
 }
 
-impl<F: Scalar> Drop for TaskCosets<'_, F> {
-    fn drop(&mut self) {
-        let is_whole = |wires: &[OnCosets<F>; 2]| wires.iter().all(|cosets| cosets.len() == LOW_COSETS);
-        self.lease.leave_wires(self.wires.take().filter(is_whole));
+impl<F: Scalar> Cosets<F> for TaskCosets<'_, F> {
+    fn on(&mut self, polynomial: Polynomial, coset: Coset<F>) -> Arc<OnCoset<F>> {
+        let kept = match polynomial {
+            Polynomial::Fixed(fixed) => self.fixed.get(&fixed).map(|values| values[coset.index].clone()),
+            _ => self.received.get_mut(&polynomial).and_then(|(values, _)| values.pop()),
+        };
+        let values = kept.unwrap_or_else(|| Arc::new(self.extend(polynomial, coset)));
+        assert_eq!(values.coset, coset, "cosets are asked for from the last to the first");
+        if let Some((to_leave, _)) = self.to_leave.get_mut(&polynomial).filter(|_| coset.index < LOW_COSETS) {
+            to_leave.insert(0, values.clone());
+        }
+        values
+    }
+
+    fn is_cached(&self, polynomial: FixedPolynomial) -> bool {
+        self.fixed.contains_key(&polynomial)
+    }
+}
+
+/// `z` is needed only if the polynomial is the running product.
+pub fn coefficients<F: Scalar>(slice: &Slice<F>, z: Option<&OnDomain<F>>, polynomial: Polynomial) -> Coefficients<F> {
+    let domain = &*slice.fixed.domain;
+    match polynomial {
+        Polynomial::Wire(wire) => wires::on_domain(slice, wire).interpolate(domain),
+        Polynomial::Fixed(fixed) => fixed.on_domain(&slice.fixed).interpolate(domain),
+        Polynomial::Product => z.expect("a task that reads z has it").interpolate(domain),
     }
 }

@@ -1,107 +1,176 @@
 //! Precomputation for fixed-base MSMs. A *shifted copy* of a key holds each of its points times a power of two, so that
-//! an MSM needs fewer windows. They are made for the expected slices' keys, where memory is free.
+//! an MSM needs fewer windows. The copies belong to the key, so every circuit that has that key uses them.
 //!
-//! The copies take as long to make as a whole slice takes to prove, so no task makes them: the worker does, a part at a
-//! time, while it has nothing else to do. For the same reason they get only memory that a usual batch leaves alone.
+//! They take as long to make as a whole slice takes to prove, so no task makes them: the worker does, a part at a time,
+//! while it has nothing else to do. For the same reason they get only memory that a usual batch leaves alone.
 
-use std::sync::Arc;
+use std::sync::{Arc, Mutex, MutexGuard, OnceLock, PoisonError, Weak};
 
-use tutti_circuit::SliceId;
-use tutti_kernels::{Bases, Scalar, Shifting};
+use ark_ec::short_weierstrass::Projective;
+use tutti_kernels::{Bases, Group, Scalar, ShiftedBases, Shifting};
 
-use super::{Lease, MemoryPool, State, plan, readers};
-use crate::keys::KeyId;
-use crate::slice::rounds::Fixed;
-use crate::slice::rounds::wires::ShiftedKey;
+use super::loaded::LoadedSlice;
+use super::worth;
+use crate::budget::{Cached, Size};
+use crate::slice::rounds::basis::OnDomain;
+use crate::slice::rounds::wires::RowSets;
+use crate::slice::rounds::{Slice, wires};
+use crate::{Curve, Reservation, SliceKey};
 
 /// A key's copies are made in this many parts, so that a part takes less time than an MSM.
 const PARTS: usize = 16;
+/// With fewer copies than this, an MSM is no faster.
+const COPIES_MIN: usize = 3;
+/// So many copies give three quarters of what any number can. Memory then saves more as sums of the wires' points.
+const COPIES_BEFORE_SUMS: usize = 5;
+/// One for each window of a large MSM.
+const COPIES_MAX: usize = 16;
 
-/// The copies of one slice's key.
-pub struct ShiftedCopies<F: Scalar> {
-    /// The loaded key that the copies were made from. They are used with no other, so a key that is read from disk
-    /// again gets new copies too.
-    key: KeyId,
-    pub bytes: usize,
-    progress: Progress<F>,
+/// A key's place for its copies.
+pub struct ShiftedKey<G: Group>(Mutex<Option<Cached<Copies<G>>>>);
+
+struct Copies<G: Group> {
+    count: usize,
+    /// `None` while a thread is making a part, and once all are made.
+    unfinished: Mutex<Option<Shifting<G>>>,
+    finished: OnceLock<ShiftedBases<G>>,
 }
 
-enum Progress<F: Scalar> {
-    /// `None` while a thread is making a part.
-    Unfinished(Option<Shifting<F::Group>>),
-    Ready(Arc<ShiftedKey<F::Group>>),
+/// A slice's place for the sums of its wires' sets of rows, in each copy of its key.
+pub struct ShiftedSets<G: Group>(Mutex<Sets<G>>);
+
+struct Sets<G: Group> {
+    /// The sums are used with no other copies, so a key that is read from disk again gets new sums too.
+    made_from: Weak<Copies<G>>,
+    by_wire: [Option<Cached<ShiftedBases<G>>>; 3],
 }
 
-impl<F: Scalar> MemoryPool<F> {
-    /// Makes the next part of an expected slice's copies. False if there is nothing to make, or no room.
-    pub fn shift_key(&self, slice: SliceId, key: KeyId, bases: &Bases<F::Group>) -> bool {
-        let Some((fixed, shifting)) = self.change(|state| state.take_unfinished(self.budget_bytes, slice, key)) else {
-            return false;
-        };
-        let progress = match shifting.advance(bases, bases.len().div_ceil(PARTS)) {
-            Ok(rows) => Progress::Ready(Arc::new(ShiftedKey::new(&fixed.prepared, rows))),
-            Err(shifting) => Progress::Unfinished(Some(shifting)),
-        };
-        // If the copies were dropped meanwhile, they stay dropped.
-        let is_waiting =
-            |copies: &&mut ShiftedCopies<F>| copies.key == key && matches!(copies.progress, Progress::Unfinished(None));
-        if let Some(copies) = self.state().copies.get_mut(&slice).filter(is_waiting) {
-            copies.progress = progress;
+impl<C: Curve> SliceKey<C> {
+    /// The commitment to the polynomial with these values.
+    pub(in crate::slice) fn commit(&self, values: &OnDomain<C::Scalar>) -> Projective<C::G1> {
+        match self.shifted.get().as_ref().and_then(|copies| copies.finished.get()) {
+            Some(shifted) => shifted.msm(values),
+            None => self.bases.msm(values),
+        }
+    }
+
+    /// The commitment to wire A, B or C: `column` 0, 1 or 2.
+    pub(in crate::slice) fn commit_wire(
+        &self,
+        slice: &Slice<C::Scalar>,
+        loaded: &LoadedSlice<C::Scalar>,
+        column: usize,
+    ) -> Projective<C::G1> {
+        let sums = self.shifted.get().and_then(|copies| loaded.shifted_sets().get(&copies, column));
+        let by_sets = wires::commit_by_sets(slice, column, &self.bases, sums.as_deref());
+        by_sets.unwrap_or_else(|| self.commit(&wires::on_domain(slice, column)))
+    }
+
+    /// Makes the next part of the key's copies, or of a slice's sums in them. False if there is nothing to make, or no
+    /// room. The room is shared with `others` more keys that lack their copies.
+    pub(in crate::slice) fn shift(&self, slice: &LoadedSlice<C::Scalar>, others: usize) -> bool {
+        let Some(copies) = self.shifted.get_or_begin(slice, others) else { return false };
+        let mut sets = lock(&slice.shifted_sets().0);
+        if !sets.is_made_from(&copies) {
+            *sets = Sets { made_from: Arc::downgrade(&copies), by_wire: Default::default() };
+        }
+        drop(sets);
+        if copies.finished.get().is_some() {
+            return (0..3).any(|column| sum_sets(slice, &copies, column, others).is_some());
+        }
+        let Some(shifting) = lock(&copies.unfinished).take() else { return false };
+        match shifting.advance(&self.bases, self.bases.len().div_ceil(PARTS)) {
+            Ok(finished) => _ = copies.finished.set(finished),
+            Err(shifting) => *lock(&copies.unfinished) = Some(shifting),
         }
         true
     }
 }
 
-impl<F: Scalar> Lease<F> {
-    /// The copies of this key, if they are ready.
-    pub fn shifted_key(&self, slice: SliceId, key: KeyId) -> Option<Arc<ShiftedKey<F::Group>>> {
-        match self.pool.state().copies.get(&slice)? {
-            ShiftedCopies { key: made_from, progress: Progress::Ready(shifted), .. } if *made_from == key => {
-                Some(shifted.clone())
-            }
-            _ => None,
+/// Makes one wire's sums, if they are missing. They leave the other keys room for their first copies.
+fn sum_sets<F: Scalar>(
+    slice: &LoadedSlice<F>,
+    copies: &Arc<Copies<F::Group>>,
+    column: usize,
+    others: usize,
+) -> Option<()> {
+    let row_sets = slice.fixed.prepared.sets[column].as_ref()?;
+    let bytes = |points: usize| points * Bases::<F::Group>::POINT_BYTES;
+    let (own_bytes, for_others) =
+        (bytes(copies.count * row_sets.count()), others * bytes(COPIES_BEFORE_SUMS * slice.sizes().rows));
+    if slice.shifted_sets().get(copies, column).is_some() || own_bytes + for_others > slice.budget().bytes_to_spare() {
+        return None;
+    }
+    let room = claim(slice, own_bytes)?;
+    let sums = room.keep(Arc::new(row_sets.sums(copies.finished.get()?)), worth::SHIFTED_KEY / 2.0);
+    let mut sets = lock(&slice.shifted_sets().0);
+    sets.is_made_from(copies).then(|| sets.by_wire[column] = Some(sums))
+}
+
+fn claim<F: Scalar>(slice: &LoadedSlice<F>, bytes: usize) -> Option<Reservation> {
+    slice.budget().claim(Size { bytes, is_pooled: false, is_lasting: true }, 0.0)
+}
+
+impl<G: Group> ShiftedKey<G> {
+    fn get(&self) -> Option<Arc<Copies<G>>> {
+        lock(&self.0).as_ref()?.get()
+    }
+
+    fn get_or_begin<F: Scalar>(&self, slice: &LoadedSlice<F>, others: usize) -> Option<Arc<Copies<G>>> {
+        let mut place = lock(&self.0);
+        if let Some(copies) = place.as_ref().and_then(Cached::get) {
+            return Some(copies);
         }
+        // A key's copies seldom fill their share of the room, and what they leave goes to the keys that come after it.
+        let points_max = slice.budget().bytes_to_spare() / (1 + others) / Bases::<G>::POINT_BYTES;
+        let rows = slice.sizes().rows;
+        let sums: usize = slice.fixed.prepared.sets.iter().flatten().map(RowSets::count).sum();
+        let count_with_sums = points_max / (rows + sums);
+        let count_max = count_with_sums.max(COPIES_BEFORE_SUMS.min(points_max / rows));
+        if count_max < COPIES_MIN {
+            return None;
+        }
+        let shifting = Shifting::new(rows, count_max.min(COPIES_MAX));
+        let count = shifting.copies();
+        let room = claim(slice, count * rows * Bases::<G>::POINT_BYTES)?;
+        let copies = Arc::new(Copies { count, unfinished: Mutex::new(Some(shifting)), finished: OnceLock::new() });
+        *place = Some(room.keep(copies.clone(), worth::SHIFTED_KEY));
+        Some(copies)
     }
 }
 
-type Unfinished<F> = (Arc<Fixed<F>>, Shifting<<F as Scalar>::Group>);
-
-impl<F: Scalar> State<F> {
-    pub(super) fn copies_bytes(&self) -> usize {
-        self.copies.values().map(|copies| copies.bytes).sum()
+impl<F: Scalar> LoadedSlice<F> {
+    /// Whether the key that this slice was last precomputed with still has its copies.
+    pub fn has_shifted_key(&self) -> bool {
+        lock(&self.shifted_sets().0).made_from.strong_count() > 0
     }
+}
 
-    /// Drops the copies of slices that are no longer expected, and as many others as the runs need the room of.
-    pub(super) fn drop_excess_copies(&mut self, budget_bytes: usize) {
-        self.copies.retain(|slice, _| self.expected.contains(slice));
-        if self.copies.is_empty() {
-            return;
-        }
-        let bytes_max = plan::bytes_for_copies(&self.sizes, budget_bytes, &self.demand(), &readers(self.loaded()));
-        while self.copies_bytes() > bytes_max {
-            self.copies.pop_last();
-        }
+impl<G: Group> ShiftedSets<G> {
+    fn get(&self, copies: &Arc<Copies<G>>, column: usize) -> Option<Arc<ShiftedBases<G>>> {
+        let sets = lock(&self.0);
+        sets.by_wire[column].as_ref().filter(|_| sets.is_made_from(copies))?.get()
     }
+}
 
-    /// Takes a slice's unfinished copies to work on, and begins them if there is room.
-    fn take_unfinished(&mut self, budget_bytes: usize, slice: SliceId, key: KeyId) -> Option<Unfinished<F>> {
-        let fixed = self.fixed.get(&slice).filter(|_| self.expected.contains(&slice))?.clone();
-        if self.copies.get(&slice).is_none_or(|copies| copies.key != key) {
-            self.copies.remove(&slice);
-            let runs = self.demand().runs.max(plan::runs_with_slack(self.expected.len()));
-            let demand = self.sizes.demand_of(runs);
-            let bytes_max = plan::bytes_for_copies(&self.sizes, budget_bytes, &demand, &readers(self.loaded()));
-            // A key's copies seldom fill their share of the room, and what they leave goes to the keys that come after
-            // it.
-            let room = bytes_max.saturating_sub(self.copies_bytes()) / (self.expected.len() - self.copies.len());
-            let copy_bytes = fixed.prepared.shifted_points() * Bases::<F::Group>::POINT_BYTES;
-            let shifting = Shifting::new(self.sizes.rows, plan::copies_within(room / copy_bytes)?);
-            let bytes = shifting.copies() * copy_bytes;
-            self.copies.insert(slice, ShiftedCopies { key, bytes, progress: Progress::Unfinished(Some(shifting)) });
-        }
-        match &mut self.copies.get_mut(&slice)?.progress {
-            Progress::Unfinished(shifting) => Some((fixed, shifting.take()?)),
-            Progress::Ready(_) => None,
-        }
+impl<G: Group> Sets<G> {
+    fn is_made_from(&self, copies: &Arc<Copies<G>>) -> bool {
+        self.made_from.as_ptr() == Arc::as_ptr(copies)
     }
+}
+
+impl<G: Group> Default for ShiftedKey<G> {
+    fn default() -> Self {
+        ShiftedKey(Mutex::new(None))
+    }
+}
+
+impl<G: Group> Default for ShiftedSets<G> {
+    fn default() -> Self {
+        ShiftedSets(Mutex::new(Sets { made_from: Weak::new(), by_wire: Default::default() }))
+    }
+}
+
+fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
+    mutex.lock().unwrap_or_else(PoisonError::into_inner)
 }

@@ -19,31 +19,35 @@ pub struct Coefficients<F: Scalar>(pub Column<F>);
 /// The values at `ω^row`.
 pub struct OnDomain<F: Scalar>(pub Column<F>);
 
-/// The values at `u^j·ω^row`, for coset `j`.
+/// The values at `shift·ω^row`.
 #[derive(Clone)]
 pub struct OnCoset<F: Scalar> {
-    pub coset: Coset,
+    pub coset: Coset<F>,
     pub values: Column<F>,
 }
 
-/// Coset `j`: the domain times `u^j`, for `j` from 1.
+/// The domain times `shift`, as one of a list of cosets.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct Coset(pub usize);
+pub struct Coset<F> {
+    pub shift: F,
+    /// Its place in the list, from 0.
+    pub index: usize,
+}
 
-impl Coset {
-    /// Cosets 1 to `count`.
-    pub fn first(count: usize) -> impl DoubleEndedIterator<Item = Coset> {
-        (1..=count).map(Coset)
+impl<F: Scalar> Coset<F> {
+    /// Cosets 1 to `count`. Coset `j` is the domain times `u^j`.
+    pub fn first(count: usize) -> Vec<Self> {
+        (0..count).map(|index| Coset { shift: F::GENERATOR.pow([index as u64 + 1]), index }).collect()
     }
 
-    /// `u^j`.
-    pub fn shift<F: Scalar>(self) -> F {
-        F::GENERATOR.pow([self.0 as u64])
+    /// Just the coset that `point` is in.
+    pub fn through(point: F) -> Vec<Self> {
+        vec![Coset { shift: point, index: 0 }]
     }
 
-    /// `t_j = u^(jT)`: the one value that `X^T` has on this coset.
-    pub fn t<F: Scalar>(self, domain: &Domain<F>) -> F {
-        self.shift::<F>().pow([domain.size() as u64])
+    /// The one value that `X^T` has on this coset.
+    pub fn t(self, domain: &Domain<F>) -> F {
+        self.shift.pow([domain.size() as u64])
     }
 }
 
@@ -52,8 +56,8 @@ impl<F: Scalar> Coefficients<F> {
         OnDomain(domain.evaluate(self))
     }
 
-    pub fn on_coset(&self, domain: &Domain<F>, coset: Coset) -> OnCoset<F> {
-        OnCoset { coset, values: domain.evaluate_coset(self, coset.shift()) }
+    pub fn on_coset(&self, domain: &Domain<F>, coset: Coset<F>) -> OnCoset<F> {
+        OnCoset { coset, values: domain.evaluate_coset(self, coset.shift) }
     }
 }
 
@@ -64,9 +68,9 @@ impl<F: Scalar> OnDomain<F> {
 }
 
 impl<F: Scalar> OnCoset<F> {
-    /// If the values are those of a polynomial of higher degree, this gives its residue modulo `X^T − t_j`.
+    /// If the values are those of a polynomial of higher degree, this gives its residue modulo `X^T − t`.
     pub fn interpolate(&self, domain: &Domain<F>) -> Coefficients<F> {
-        Coefficients(domain.interpolate_coset(self, self.coset.shift()))
+        Coefficients(domain.interpolate_coset(self, self.coset.shift))
     }
 }
 

@@ -22,7 +22,7 @@ use crate::fixed::{Relabelling, Tables};
 pub struct PreparedTemplate<F> {
     pub tables: Tables<F>,
     /// For each wire: its rows grouped by variable, if that makes its commitment cheaper.
-    sets: [Option<RowSets>; 3],
+    pub sets: [Option<RowSets>; 3],
 }
 
 /// All that is the same for one slice in every batch.

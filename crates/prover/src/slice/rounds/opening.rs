@@ -1,53 +1,32 @@
-//! Rounds 4 and 5, from values on the domain: neither takes an NTT.
+//! Rounds 4 and 5, from values on the domain.
 
-use std::sync::{Arc, OnceLock, Weak};
+use std::array;
 
-use tutti_kernels::{Column, Formula, Scalar};
+use tutti_kernels::{Formula, Scalar};
 use tutti_verifier::Challenges;
-use tutti_verifier::domain::{powers, root_of_unity, vanishing};
+use tutti_verifier::domain::{root_of_unity, vanishing};
 
 use super::basis::OnDomain;
-use super::{Fixed, PreparedTemplate, Slice, weighted_sum};
+use super::{Slice, weighted_sum};
 use crate::challenges::{AfterProduct, AfterWires, SliceChallenges};
 use crate::identity::{SliceTerms, Values, left_side};
-
-/// What rounds 4 and 5 need at `α` that is the same for all slices with one template.
-pub struct AtAlpha<F: Scalar> {
-    alpha: F,
-    prepared: Weak<PreparedTemplate<F>>,
-    /// `L_row(α)`, so that `P(α) = Σ_row P(ω^row)·L_row(α)`.
-    lagranges: Column<F>,
-    /// The template's selectors and permutation polynomials at `α`, once a slice has needed them.
-    template: OnceLock<([F; 7], [F; 3])>,
-}
-
-impl<F: Scalar> AtAlpha<F> {
-    pub fn new(fixed: &Fixed<F>, alpha: F) -> Self {
-        let lagranges = fixed.domain.lagrange_at(alpha, F::ONE);
-        AtAlpha { alpha, prepared: Arc::downgrade(&fixed.prepared), lagranges, template: OnceLock::new() }
-    }
-
-    /// Whether [`AtAlpha::new`] would give the same for these.
-    pub fn serves(&self, fixed: &Fixed<F>, alpha: F) -> bool {
-        self.alpha == alpha && self.prepared.as_ptr() == Arc::as_ptr(&fixed.prepared)
-    }
-}
+use crate::pieces;
 
 /// Round 4's 16 values. The last follows from the others by SPEC.md (3), so they need no quotient.
+///
+/// `lagranges` holds `L_row(α)`, so that `P(α) = Σ_row P(ω^row)·L_row(α)`. The template's selectors and permutation
+/// polynomials at `α` are given, since many slices share them.
 pub fn values<F: Scalar>(
     slice: &Slice<F>,
     z: &OnDomain<F>,
-    AtAlpha { lagranges, template, .. }: &AtAlpha<F>,
+    lagranges: &[F],
+    (selectors, sigmas): ([F; 7], [F; 3]),
     challenges: &SliceChallenges<F>,
 ) -> [F; 16] {
     let SliceChallenges { after_wires: AfterWires { eta, gamma }, after_product, alpha, .. } = *challenges;
     let AfterProduct { lambda, w, w_next } = after_product;
     let shape = slice.fixed.shape;
 
-    // Two threads that get here at once both compute this. Neither may block on the other, whose rayon pool might need
-    // the blocked thread.
-    let (selectors, sigmas) = template.get().copied().unwrap_or_else(|| slice.tables().evaluate(lagranges));
-    _ = template.set((selectors, sigmas));
     let sigmas = slice.fixed.relabelling.evaluate(sigmas, lagranges);
     let rows = slice.formula();
     let [a, b, c] = slice.wires(&rows);
@@ -63,19 +42,22 @@ pub fn values<F: Scalar>(
     Values { h: left / vanishing(shape.rows_log2, alpha), ..values }.into()
 }
 
-/// `Σ α^(kT)·H_k`: all that the opening needs of the quotient's pieces.
-pub fn fold<F: Scalar>(slice: &Slice<F>, pieces: &[OnDomain<F>], alpha: F) -> OnDomain<F> {
+/// `N(α^T) = (α^T − 1)·Σ α^(kT)·H_k`, which is all that the opening needs of the quotient. `parts` are the three
+/// residues, and then `H_3` and `H_4` unless the gates are plain.
+pub fn fold<'a, F: Scalar>(slice: &Slice<F>, parts: impl Iterator<Item = &'a OnDomain<F>>, alpha: F) -> OnDomain<F> {
+    let rows_log2 = slice.fixed.shape.rows_log2;
+    let t = alpha.pow([1 << rows_log2]);
+    let weights = pieces::weights_in_sum(rows_log2, array::from_fn(|k| (t - F::ONE) * t.pow([k as u64])));
     let rows = slice.formula();
-    let weights = powers(alpha.pow([slice.fixed.shape.rows() as u64]));
-    OnDomain(weighted_sum(pieces.iter().map(|piece| rows.column(piece)).zip(weights)).collect())
+    OnDomain(weighted_sum(parts.map(|part| rows.column(part)).zip(weights)).collect())
 }
 
-/// `Πx = (F − F(α)) / (X − α) + (Z − Z(ωα)) / (X − ωα)`, given the quotient as [`fold`] leaves it.
+/// `Πx = (F − F(α)) / (X − α) + (Z − Z(ωα)) / (X − ωα)`, where `folded` is `N(α^T)`.
 pub fn opening<F: Scalar>(
     slice: &Slice<F>,
     z: &OnDomain<F>,
     folded: &OnDomain<F>,
-    AtAlpha { lagranges, .. }: &AtAlpha<F>,
+    lagranges: &[F],
     challenges: &SliceChallenges<F>,
 ) -> OnDomain<F> {
     let f = linearised(slice, z, folded, challenges);
@@ -111,8 +93,7 @@ fn linearised<F: Scalar>(
     let sigmas = (0..3).map(|column| tables.sigma(&rows, column)).zip(weights.sigmas);
     let wires = slice.wires(&rows).into_iter().zip(weights.wires);
     let z = (rows.column(z), weights.z * challenges.after_product.w);
-    let quotient = (rows.column(folded), -vanishing(slice.fixed.shape.rows_log2, challenges.alpha));
-    let others = weighted_sum(sigmas.chain(wires).chain([z, quotient]));
+    let others = weighted_sum(sigmas.chain(wires).chain([z])) - rows.column(folded);
     let mut f = (rows.lookup(&by_gate, &tables.gates) + others).collect();
     for &(cell, change) in &slice.fixed.relabelling.links {
         f[cell.row as usize] += change * weights.sigmas[cell.column as usize];

@@ -10,72 +10,37 @@
 
 use std::mem::replace;
 use std::ops::Range;
-use std::sync::Arc;
 
 use ark_ec::short_weierstrass::Projective;
 use tutti_circuit::{UNUSED, Variable};
 use tutti_kernels::{Bases, Column, Group, Scalar, ShiftedBases};
 
+use super::Slice;
 use super::basis::OnDomain;
-use super::{PreparedTemplate, Slice};
 
-/// A slice's key: its points alone, or with shifted copies if those have been precomputed.
-pub enum Key<'a, G: Group> {
-    Plain(&'a Bases<G>),
-    Shifted(Arc<ShiftedKey<G>>),
-}
-
-/// A slice's key with its shifted copies, and the same for the sums of each wire's sets.
-pub struct ShiftedKey<G: Group> {
-    rows: ShiftedBases<G>,
-    sets: [Option<ShiftedBases<G>>; 3],
-}
-
-impl<G: Group> Key<'_, G> {
-    /// The commitment to the polynomial with these values.
-    pub fn commit(&self, values: &OnDomain<G::ScalarField>) -> Projective<G> {
-        match self {
-            Key::Plain(bases) => bases.msm(values),
-            Key::Shifted(shifted) => shifted.rows.msm(values),
-        }
+/// The commitment to wire A, B or C, which is `column` 0, 1 or 2, if its rows are in sets. `shifted` holds the sums of
+/// the sets' points, if those have been precomputed.
+pub fn commit_by_sets<G: Group>(
+    slice: &Slice<G::ScalarField>,
+    column: usize,
+    key: &Bases<G>,
+    shifted: Option<&ShiftedBases<G>>,
+) -> Option<Projective<G>> {
+    let of_wire @ RowSets { bounds, rows } = slice.fixed.prepared.sets[column].as_ref()?;
+    let variables = &slice.tables().variables[column];
+    // Padded to a whole column, so that its memory comes from the pool.
+    let values = |sets: Range<usize>| {
+        let starts = &bounds[sets];
+        let value = |&start: &u32| slice.witness[variables[rows[start as usize] as usize] as usize];
+        Column::from_fn(variables.len(), |set| starts.get(set).map(value).unwrap_or_default())
+    };
+    let sets = of_wire.count();
+    if let Some(shifted) = shifted {
+        return Some(shifted.msm(&values(0..sets)));
     }
-
-    /// The commitment to wire A, B or C: `column` 0, 1 or 2.
-    pub fn commit_wire(&self, slice: &Slice<G::ScalarField>, column: usize) -> Projective<G> {
-        let Some(RowSets { bounds, rows }) = &slice.fixed.prepared.sets[column] else {
-            return self.commit(&on_domain(slice, column));
-        };
-        let variables = &slice.tables().variables[column];
-        // Padded to a whole column, so that its memory comes from the pool.
-        let values = |sets: Range<usize>| {
-            let starts = &bounds[sets];
-            let value = |&start: &u32| slice.witness[variables[rows[start as usize] as usize] as usize];
-            Column::from_fn(variables.len(), |set| starts.get(set).map(value).unwrap_or_default())
-        };
-        let sets = bounds.len() - 1;
-        match self {
-            Key::Shifted(shifted) => shifted.sets[column].as_ref().expect("the wire has sets").msm(&values(0..sets)),
-            Key::Plain(bases) => {
-                // As many sets at a time as a column's memory has room for the points of.
-                let parts = (0..sets).step_by(bases.sums_max()).map(|first| first..sets.min(first + bases.sums_max()));
-                parts.map(|part| bases.sums(&bounds[part.start..=part.end], rows).msm(&values(part))).sum()
-            }
-        }
-    }
-}
-
-impl<G: Group> ShiftedKey<G> {
-    pub fn new(prepared: &PreparedTemplate<G::ScalarField>, rows: ShiftedBases<G>) -> Self {
-        let sets = prepared.sets.each_ref().map(|sets| sets.as_ref().map(|sets| rows.sums(&sets.bounds, &sets.rows)));
-        ShiftedKey { rows, sets }
-    }
-}
-
-impl<F: Scalar> PreparedTemplate<F> {
-    /// The points in one copy of a [`ShiftedKey`].
-    pub fn shifted_points(&self) -> usize {
-        self.tables.rows() + self.sets.iter().flatten().map(|sets| sets.bounds.len() - 1).sum::<usize>()
-    }
+    // As many sets at a time as a column's memory has room for the points of.
+    let parts = (0..sets).step_by(key.sums_max()).map(|first| first..sets.min(first + key.sums_max()));
+    Some(parts.map(|part| key.sums(&bounds[part.start..=part.end], rows).msm(&values(part))).sum())
 }
 
 /// One wire's values.
@@ -129,5 +94,14 @@ impl RowSets {
         }
         bounds.shrink_to_fit();
         Some(RowSets { bounds, rows })
+    }
+
+    pub fn count(&self) -> usize {
+        self.bounds.len() - 1
+    }
+
+    /// The sum of each set's points, in every shifted copy of a key.
+    pub fn sums<G: Group>(&self, key: &ShiftedBases<G>) -> ShiftedBases<G> {
+        key.sums(&self.bounds, &self.rows)
     }
 }

@@ -1,6 +1,8 @@
 //! One slice of one batch under way: what each task needs, and what is kept from one task to the next.
 
-use std::mem;
+mod quotient;
+
+use std::sync::Arc;
 
 use ark_ec::CurveGroup;
 use ark_ec::short_weierstrass::Projective;
@@ -8,40 +10,28 @@ use bytes::Bytes;
 use tracing::debug_span;
 use tutti_verifier::Rejected;
 
-use super::memory::Lease;
+use self::quotient::{Of, Quotient, residue_at_alpha};
+use super::memory::at_alpha::AtAlpha;
+use super::memory::loaded::Lease;
 use super::rounds::basis::OnDomain;
 use super::rounds::product::{Product, product};
-use super::rounds::quotient::high::{High, high};
-use super::rounds::quotient::low::low;
-use super::rounds::wires::Key;
+use super::rounds::quotient::{LOW_COSETS, Polynomial};
 use super::rounds::{Slice, opening};
-use crate::challenges::{self, AfterProduct, AfterWires, SliceChallenges};
+use crate::challenges::{self, SliceChallenges};
+use crate::pieces::PARTS;
 use crate::{Curve, SliceKey, Task, compressed};
 
-/// One slice's witness, and whatever has been worked out from it so far.
+/// One slice's witness, its running product, and whatever the budget lets it cache.
 ///
 /// Each result is kept with the challenges that it was made from, and is made again when a task brings others.
 pub struct SliceRun<C: Curve> {
     slice: Slice<C::Scalar>,
     product: Option<Product<C::Scalar>>,
     quotient: Quotient<C::Scalar>,
+    at_alpha: Option<Arc<AtAlpha<C::Scalar>>>,
     /// This field is declared last so that it is dropped last: the columns above must be freed before the lease gives
     /// up their room.
     lease: Lease<C::Scalar>,
-}
-
-/// How far a run's quotient has been computed, and how many columns of memory that takes. Each step consumes the result
-/// of the one before, so going back means starting again. To *fold* is to add up the pieces with powers of `α`.
-///
-/// ```text
-/// Missing ──QuotientHigh──▶ High ──QuotientLow──▶ Pieces ──Values or Opening──▶ Folded
-/// 0 columns                 5                     5                             1
-/// ```
-enum Quotient<F: tutti_kernels::Scalar> {
-    Missing,
-    High(High<F>),
-    Pieces { made_from: (AfterWires<F>, AfterProduct<F>), pieces: Vec<OnDomain<F>> },
-    Folded { made_from: (AfterWires<F>, AfterProduct<F>), alpha: F, sum: OnDomain<F> },
 }
 
 /// Why a task cannot be run. The fault is the caller's or the leader's, never the batch's.
@@ -58,138 +48,101 @@ pub enum ComputeError {
 
 impl<C: Curve> SliceRun<C> {
     pub(super) fn new(slice: Slice<C::Scalar>, lease: Lease<C::Scalar>) -> Self {
-        SliceRun { slice, product: None, quotient: Quotient::Missing, lease }
+        SliceRun { slice, product: None, quotient: Quotient::default(), at_alpha: None, lease }
     }
 
     /// Runs any task, after whatever it [needs](Task::needs) that is missing, and returns its reply.
     ///
     /// `key` is this slice's, if the task [needs it](Task::needs_key). `challenges` holds this slice's bytes from each
-    /// round that has ended. Those that the task does not need are ignored.
+    /// round that has ended. Those that the task does not need change no reply.
     pub fn run(&mut self, task: Task, key: Option<&SliceKey<C>>, challenges: &[Bytes]) -> Result<Bytes, ComputeError> {
         let shape = self.slice.fixed.shape;
         let _span = debug_span!("task", slice = self.slice.fixed.id, task = task.name()).entered();
         let needed = task.challenges_needed();
         let missing = ComputeError::MissingChallenges { task, needed, given: challenges.len() };
+        let is_low_due = challenges.len() >= Task::QuotientLow.challenges_needed();
         let challenges = &SliceChallenges::decode(shape.rows_log2, challenges.get(..needed).ok_or(missing)?)?;
-        let key = key.filter(|key| task.needs_key() && key.bases.len() == shape.rows());
-        let shifted = |key: &SliceKey<C>| self.lease.shifted_key(self.slice.fixed.id, key.id);
-        let key = key.map(|key| shifted(key).map_or(Key::Plain(&key.bases), Key::Shifted));
-        let key = key.ok_or(ComputeError::MissingKey { task });
+        let key = key.filter(|key| key.bases.len() == shape.rows()).ok_or(ComputeError::MissingKey { task });
+        if task.needs_key() {
+            key.clone()?;
+        }
+        if needed > 0 {
+            self.make_product(challenges);
+        }
+        let of = Of { slice: &self.slice, loaded: &self.lease.slice };
+        let product = || self.product.as_ref().expect("the product was just made");
+        let is_plain = self.slice.tables().plain;
 
         Ok(match task {
             Task::Witness => Bytes::new(),
-            Task::A => point::<C>(key?.commit_wire(&self.slice, 0)),
-            Task::B => point::<C>(key?.commit_wire(&self.slice, 1)),
-            Task::C => point::<C>(key?.commit_wire(&self.slice, 2)),
-            Task::Product => challenges::encode([self.product(challenges).total]),
-            Task::Z => point::<C>(key?.commit(&self.product(challenges).z)),
+            Task::A => point::<C>(key?.commit_wire(of.slice, of.loaded, 0)),
+            Task::B => point::<C>(key?.commit_wire(of.slice, of.loaded, 1)),
+            Task::C => point::<C>(key?.commit_wire(of.slice, of.loaded, 2)),
+            Task::Product => challenges::encode([product().total]),
+            Task::Z => point::<C>(key?.commit(&product().z)),
+            Task::QuotientHigh if is_plain => Bytes::new(),
+            Task::H3 | Task::H4 if is_plain => point::<C>(Projective::default()),
             Task::QuotientHigh => {
-                self.high_pieces();
+                self.quotient.high(of, is_low_due);
                 Bytes::new()
             }
-            Task::H3 => commit::<C>(key?, self.high_pieces().first()),
-            Task::H4 => commit::<C>(key?, self.high_pieces().last()),
+            Task::WireCosets => {
+                (0..3).for_each(|wire| self.quotient.extend(of, Polynomial::Wire(wire), None));
+                Bytes::new()
+            }
+            Task::ProductCosets => {
+                self.quotient.extend(of, Polynomial::Product, Some(&product().z));
+                Bytes::new()
+            }
             Task::QuotientLow => {
-                self.pieces(challenges);
+                self.quotient.residues(of, product(), challenges.after_product);
                 Bytes::new()
             }
-            Task::H0 => commit::<C>(key?, self.pieces(challenges).first()),
-            Task::H1 => commit::<C>(key?, self.pieces(challenges).get(1)),
-            Task::H2 => commit::<C>(key?, self.pieces(challenges).get(2)),
+            Task::R1 | Task::R2 | Task::R3 | Task::H3 | Task::H4 => {
+                let part = PARTS.iter().position(|&part| part == task).expect("these tasks commit to the parts");
+                let commitment = match part.checked_sub(LOW_COSETS) {
+                    Some(index) => key?.commit(&self.quotient.high(of, is_low_due)[index]),
+                    None => key?.commit(&self.quotient.residues(of, product(), challenges.after_product)[part]),
+                };
+                self.quotient.on_committed(of, part);
+                point::<C>(commitment)
+            }
             Task::Values => challenges::encode(self.values(challenges)),
             Task::Opening => point::<C>(key?.commit(&self.opening(challenges))),
         })
     }
 
-    fn product(&mut self, challenges: &SliceChallenges<C::Scalar>) -> &Product<C::Scalar> {
-        let after_wires = challenges.after_wires;
-        self.product.take_if(|product| product.made_from != after_wires);
-        let make = || debug_span!("product").in_scope(|| product(&self.slice, after_wires));
-        self.product.get_or_insert_with(make)
-    }
-
-    /// `H_3` and `H_4`, or nothing if the gates are plain.
-    fn high_pieces(&mut self) -> &[OnDomain<C::Scalar>] {
-        if matches!(self.quotient, Quotient::Missing | Quotient::Folded { .. })
-            && let Some(high) = self.take_high()
-        {
-            self.quotient = Quotient::High(high);
+    fn make_product(&mut self, challenges: &SliceChallenges<C::Scalar>) {
+        if self.product.as_ref().is_some_and(|product| product.made_from == challenges.after_wires) {
+            return;
         }
-        match &self.quotient {
-            Quotient::High(high) => &high.pieces,
-            Quotient::Pieces { pieces, .. } => &pieces[3..],
-            Quotient::Missing | Quotient::Folded { .. } => &[],
-        }
-    }
-
-    /// Takes the quotient's high part out of the run, or works it out. With plain gates there is none.
-    fn take_high(&mut self) -> Option<High<C::Scalar>> {
-        if let Quotient::High(high) = mem::replace(&mut self.quotient, Quotient::Missing) {
-            return Some(high);
-        }
-        self.lease.set_folded(false);
-        (!self.slice.tables().plain).then(|| {
-            let _span = debug_span!("quotient_high").entered();
-            high(&self.slice, &mut self.lease.cosets_for_high(&self.slice))
-        })
-    }
-
-    /// All the quotient's pieces, from `H_0` on.
-    fn pieces(&mut self, challenges: &SliceChallenges<C::Scalar>) -> &[OnDomain<C::Scalar>] {
-        let wanted = (challenges.after_wires, challenges.after_product);
-        if !matches!(self.quotient, Quotient::Pieces { made_from, .. } if made_from == wanted) {
-            self.product(challenges);
-            let high = self.take_high();
-            let _span = debug_span!("quotient_low").entered();
-            let mut cosets = self.lease.cosets_for_low(&self.slice, self.z());
-            let pieces = low(&self.slice, &mut cosets, high, challenges.after_wires, challenges.after_product);
-            drop(cosets);
-            self.quotient = Quotient::Pieces { made_from: wanted, pieces };
-        }
-        let Quotient::Pieces { pieces, .. } = &self.quotient else { unreachable!("the pieces were just made") };
-        pieces
+        let _span = debug_span!("product").entered();
+        self.product = None;
+        self.quotient.forget_product();
+        self.product = Some(product(&self.slice, challenges.after_wires));
     }
 
     fn values(&mut self, challenges: &SliceChallenges<C::Scalar>) -> [C::Scalar; 16] {
+        let of = Of { slice: &self.slice, loaded: &self.lease.slice };
+        let product = self.product.as_ref().expect("the product was just made");
         // The values need no quotient, but now that alpha is known, one that is here can shrink.
-        self.fold(challenges);
-        self.product(challenges);
-        let at_alpha = self.lease.at_alpha(&self.slice.fixed, challenges.alpha);
-        opening::values(&self.slice, self.z(), &at_alpha, challenges)
+        self.quotient.fold(of, challenges.after_product, challenges.alpha);
+        let at_alpha = self.at_alpha.insert(AtAlpha::shared(of.loaded, challenges.alpha));
+        let lagranges = at_alpha.lagranges(of.loaded);
+        opening::values(of.slice, &product.z, &lagranges, at_alpha.values(of.loaded, &lagranges), challenges)
     }
 
     fn opening(&mut self, challenges: &SliceChallenges<C::Scalar>) -> OnDomain<C::Scalar> {
-        let wanted = ((challenges.after_wires, challenges.after_product), challenges.alpha);
-        if !matches!(self.quotient, Quotient::Folded { made_from, alpha, .. } if (made_from, alpha) == wanted) {
-            self.pieces(challenges);
-            self.fold(challenges);
-        }
-        self.product(challenges);
-        let Quotient::Folded { sum, .. } = &self.quotient else { unreachable!("the pieces were just folded") };
-        let at_alpha = self.lease.at_alpha(&self.slice.fixed, challenges.alpha);
-        opening::opening(&self.slice, self.z(), sum, &at_alpha, challenges)
+        let of = Of { slice: &self.slice, loaded: &self.lease.slice };
+        let product = self.product.as_ref().expect("the product was just made");
+        let kept = self.quotient.fold(of, challenges.after_product, challenges.alpha);
+        // This is a run's last task, unless a round is repeated.
+        self.quotient = Quotient::default();
+        let at_alpha = self.at_alpha.insert(AtAlpha::shared(of.loaded, challenges.alpha));
+        let folded =
+            kept.unwrap_or_else(|| Arc::new(residue_at_alpha(of, product, challenges.after_product, at_alpha)));
+        opening::opening(of.slice, &product.z, &folded, &at_alpha.lagranges(of.loaded), challenges)
     }
-
-    /// Folds the quotient's pieces into one, if the run has those of these challenges.
-    fn fold(&mut self, challenges: &SliceChallenges<C::Scalar>) {
-        if let Quotient::Pieces { made_from, ref pieces } = self.quotient
-            && made_from == (challenges.after_wires, challenges.after_product)
-        {
-            let sum = opening::fold(&self.slice, pieces, challenges.alpha);
-            self.quotient = Quotient::Folded { made_from, alpha: challenges.alpha, sum };
-            self.lease.set_folded(true);
-        }
-    }
-
-    /// The running product that [`SliceRun::product`] made last.
-    fn z(&self) -> &OnDomain<C::Scalar> {
-        &self.product.as_ref().expect("the product was just made").z
-    }
-}
-
-/// The commitment to a piece of the quotient. One that plain gates lack is zero.
-fn commit<C: Curve>(key: Key<C::G1>, piece: Option<&OnDomain<C::Scalar>>) -> Bytes {
-    point::<C>(piece.map(|piece| key.commit(piece)).unwrap_or_default())
 }
 
 fn point<C: Curve>(point: Projective<C::G1>) -> Bytes {

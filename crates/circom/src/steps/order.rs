@@ -1,0 +1,35 @@
+//! Checking that a step's public signals are in the order that its slots assume.
+//!
+//! circom numbers signals as they are declared, and only its `.sym` file says which wire is which. With `step_out` and
+//! `batch_out` the other way round, every constraint would hold, and the keys would prove something else.
+
+use std::path::Path;
+
+use super::step::{ACCUMULATORS_IN, ACCUMULATORS_OUT, CONSTANTS, STATE_IN_NAMES, STATE_OUT_NAMES};
+use crate::files::sym;
+use crate::{SetupError, Steps};
+
+impl Steps {
+    /// A step with only a state has one output and one public input, so it needs no `.sym`.
+    pub(crate) fn check_order(&self, sym: &Path) -> Result<(), SetupError> {
+        if self.accumulators + self.constants == 0 {
+            return Ok(());
+        }
+        let signals: [(&[&str], u32); 5] = [
+            (&STATE_OUT_NAMES, self.state_length),
+            (&[ACCUMULATORS_OUT], self.accumulators),
+            (&STATE_IN_NAMES, self.state_length),
+            (&[ACCUMULATORS_IN], self.accumulators),
+            (&[CONSTANTS], self.constants),
+        ];
+        let expected: Vec<_> =
+            signals.into_iter().flat_map(|(names, length)| (0..length).map(move |_| names)).collect();
+        let found = sym::first_signals(sym, expected.len()).map_err(|_| SetupError::NoNames)?;
+        let matches = |(found, names): (&String, &&[&str])| names.contains(&found.as_str());
+        if found.len() == expected.len() && found.iter().zip(&expected).all(matches) {
+            Ok(())
+        } else {
+            Err(SetupError::SignalOrder)
+        }
+    }
+}

@@ -1,0 +1,66 @@
+//! Cutting a batch into its slices' inputs while it is still arriving.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use ark_ff::PrimeField;
+use bytes::Bytes;
+
+use crate::{BatchError, Circuit, SliceId, Split};
+
+/// Cuts one batch into inputs as its bytes arrive, so that slices can be proven before the batch is complete.
+///
+/// However the bytes are cut, the result is that of [`Circuit::split`], and the cost is linear in their number.
+/// Like `split`, it runs in the coordinator's own process. After an error it must not be used again.
+pub trait Splitter<F>: Send {
+    /// Reads on. `body` is all that has arrived so far, so it starts with the `body` of the call before.
+    ///
+    /// Returns each input that no later byte can change, once. That is never the input of slice 0, which holds the
+    /// public inputs. Returns an error as soon as it is sure that no batch starts with `body`.
+    fn advance(&mut self, body: &[u8]) -> Result<Vec<(SliceId, Bytes)>, BatchError>;
+
+    /// Ends the batch, which is `body`. [`Splitter::advance`] need not have seen all of it, or any.
+    ///
+    /// Returns all the inputs. Those that `advance` returned are unchanged, and are not made again.
+    fn finish(self: Box<Self>, body: &Bytes) -> Result<Split<F>, BatchError>;
+}
+
+/// The splitter of a circuit that needs its whole batch. It waits for the end, and calls [`Circuit::split`].
+pub struct AtTheEnd<C: ?Sized>(pub Arc<C>);
+
+impl<F: PrimeField, C: Circuit<F> + ?Sized> Splitter<F> for AtTheEnd<C> {
+    fn advance(&mut self, _body: &[u8]) -> Result<Vec<(SliceId, Bytes)>, BatchError> {
+        Ok(Vec::new())
+    }
+
+    fn finish(self: Box<Self>, body: &Bytes) -> Result<Split<F>, BatchError> {
+        self.0.split(body)
+    }
+}
+
+/// For testing a splitter: gives it pieces of these lengths, and then the whole of `body`.
+///
+/// # Panics
+/// If it gives an input twice, gives that of slice 0 early, or changes one or makes it again afterwards.
+pub fn split_in_pieces<F>(
+    mut splitter: Box<dyn Splitter<F>>,
+    body: &Bytes,
+    lengths: impl IntoIterator<Item = usize>,
+) -> Result<Split<F>, BatchError> {
+    let mut early = BTreeMap::new();
+    let mut end = 0;
+    for length in lengths {
+        end = body.len().min(end + length);
+        for (slice, input) in splitter.advance(&body[..end])? {
+            assert!(slice > 0, "the input of slice 0 came early");
+            assert!(early.insert(slice, input).is_none(), "the input of slice {slice} came twice");
+        }
+    }
+    let split = splitter.finish(body)?;
+    for (slice, input) in early {
+        let last = &split.inputs[slice as usize];
+        assert!(*last == input, "the input of slice {slice} changed");
+        assert!(input.is_empty() || last.as_ptr() == input.as_ptr(), "the input of slice {slice} was made again");
+    }
+    Ok(split)
+}

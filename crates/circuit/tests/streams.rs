@@ -1,0 +1,66 @@
+//! Batches that are split while they arrive.
+
+use std::sync::Arc;
+
+use ark_bn254::Fr;
+use bytes::Bytes;
+use proptest::prelude::*;
+use tutti_circuit::batch::{Header, StreamSplitter, put_streamed_input, to_word};
+use tutti_circuit::random::{Params, Random};
+use tutti_circuit::{BatchError, Circuit, Shape, Splitter, split_in_pieces};
+use tutti_testing::damaged;
+
+const INPUTS: [&[u8]; 4] = [b"zero", b"one", b"", b"three"];
+
+fn splitter() -> Box<dyn Splitter<Fr>> {
+    let shape = Shape { rows_log2: 6, slices: 4, active: 4, public_inputs: 1 };
+    Box::new(StreamSplitter::new(Header::new::<Fr>("test", &[]), shape, 200))
+}
+
+fn batch() -> Vec<u8> {
+    let mut batch = Header::new::<Fr>("test", &[]).to_vec();
+    INPUTS[1..].iter().for_each(|input| put_streamed_input::<Fr>(&mut batch, &[], input));
+    put_streamed_input(&mut batch, &[Fr::from(5)], INPUTS[0]);
+    batch
+}
+
+#[test]
+fn each_input_is_given_with_its_last_byte() {
+    let (batch, mut splitter) = (Bytes::from(batch()), splitter());
+    let mut given = Vec::new();
+    for end in 0..=batch.len() {
+        given.extend(splitter.advance(&batch[..end]).unwrap().into_iter().map(|(slice, _)| (slice, end)));
+    }
+    assert_eq!(given, [(1, 39), (2, 43), (3, 52)]);
+    let split = splitter.finish(&batch).unwrap();
+    assert_eq!(split.public_inputs, [Fr::from(5)]);
+    assert_eq!(split.inputs[0], [&to_word(Fr::from(5))[..], INPUTS[0]].concat());
+    assert_eq!(split.inputs[1..], INPUTS[1..]);
+}
+
+#[test]
+fn what_is_no_batch_is_refused_before_its_end() {
+    assert!(matches!(splitter().advance(b"{"), Err(BatchError::Malformed(_))));
+    let other = Header::new::<Fr>("other", &[]).to_vec();
+    assert!(matches!(splitter().advance(&other), Err(BatchError::OtherCircuit(_))));
+    assert!(matches!(splitter().advance(&[&batch()[..32], &[0, 0, 1, 0]].concat()), Err(BatchError::TooLarge(_))));
+    assert!(matches!(splitter().advance(&[batch(), vec![0]].concat()), Err(BatchError::Malformed(_))));
+}
+
+#[test]
+fn a_circuit_with_no_splitter_of_its_own_gives_all_at_the_end() {
+    let circuit = Arc::new(Random::<Fr>::new(Params { rows_log2: 6, slices: 4, plain: false }).unwrap());
+    let (batch, mut splitter) = (circuit.generate(1), circuit.clone().splitter());
+    assert_eq!(splitter.advance(&batch), Ok(vec![]));
+    assert_eq!(splitter.finish(&batch), circuit.split(&batch));
+}
+
+proptest! {
+    #[test]
+    fn any_cutting_gives_the_same_result(
+        body in prop_oneof![Just(Bytes::from(batch())), damaged(&batch())],
+        pieces in prop::collection::vec(0..20usize, 0..30),
+    ) {
+        prop_assert_eq!(split_in_pieces(splitter(), &body, pieces), splitter().finish(&body));
+    }
+}

@@ -1,0 +1,146 @@
+//! Open batches: a batch that is sent while it is still being written, so that the cluster can start on it.
+//!
+//! An open batch is one slow upload, and the end of its body is the *seal*. The cluster saves nothing before that. So
+//! the client keeps all that was written, and each attempt sends it from the start and then follows the writer.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use futures::channel::oneshot;
+use futures::stream::{self, FuturesUnordered, StreamExt};
+use tokio::sync::watch;
+use tokio::time::sleep;
+
+use crate::hedge::{AttemptError, Request};
+use crate::{Client, Error, Submitted};
+
+/// The pause between two questions to the coordinator that has an open batch, to see that it is still there.
+const PROBE_PERIOD: Duration = Duration::from_millis(250);
+/// How long it gets to answer before the others are asked. That is about as long as a change of leader takes.
+const SILENCE_MAX: Duration = Duration::from_secs(1);
+
+/// The writing end of an open batch. Dropping it without [`BatchWriter::seal`] abandons the batch: nothing is saved.
+pub struct BatchWriter(watch::Sender<Written>);
+
+#[derive(Default)]
+struct Written {
+    parts: Vec<Bytes>,
+    bytes: usize,
+    is_sealed: bool,
+}
+
+impl BatchWriter {
+    /// Adds the next bytes. It never waits: if no coordinator takes them now, they are sent once one does.
+    pub fn write(&mut self, part: Bytes) {
+        if !part.is_empty() {
+            self.0.send_modify(|written| {
+                written.bytes += part.len();
+                written.parts.push(part);
+            });
+        }
+    }
+
+    /// Ends the batch, so that the cluster saves it.
+    pub fn seal(self) {
+        self.0.send_modify(|written| written.is_sealed = true);
+    }
+}
+
+impl Client {
+    /// Opens a batch, to be sent as it is written. Poll or spawn the future at once, since it does the sending.
+    ///
+    /// The future ends as [`Client::submit`] does, and its patience counts from the seal. It may end before the seal
+    /// with an error, if the cluster can already tell that it will never take the batch. `rewind` is as in
+    /// [`Client::submit_rewinding`].
+    ///
+    /// ```no_run
+    /// # async fn send(client: tutti_client::Client, parts: Vec<bytes::Bytes>) -> Result<(), Box<dyn std::error::Error>> {
+    /// let (mut writer, upload) = client.open_batch("block-41", false);
+    /// let upload = tokio::spawn(upload);
+    /// for part in parts {
+    ///     writer.write(part);
+    /// }
+    /// writer.seal();
+    /// println!("saved as batch {}", upload.await??.batch_id);
+    /// # Ok(())
+    /// # }
+    /// ```
+    pub fn open_batch(
+        &self,
+        idempotency_key: &str,
+        rewind: bool,
+    ) -> (BatchWriter, impl Future<Output = Result<Submitted, Error>> + use<>) {
+        let path = self.in_queue(if rewind { "batches?rewind=true" } else { "batches" });
+        let (sender, receiver) = watch::channel(Written::default());
+        let request = Request::post_open(&path, OpenBody(receiver)).with_key(idempotency_key);
+        let client = self.clone();
+        (BatchWriter(sender), async move { client.send_batch(&request).await })
+    }
+
+    /// Returns once a coordinator has stopped answering and another has not.
+    ///
+    /// A coordinator owes an open batch no answer, so the upload itself cannot show that it is paused or cut off. It
+    /// counts as silent only if another answers a question that was asked later. So a slow link, or the loss of all
+    /// coordinators, does not make the client start again.
+    pub(crate) async fn until_silent(&self, coordinator: usize) -> AttemptError {
+        loop {
+            let another_is_ready = async {
+                sleep(SILENCE_MAX).await;
+                let others = (0..self.urls.len()).filter(|&other| other != coordinator);
+                let mut others: FuturesUnordered<_> = others.map(|other| self.until_ready(other)).collect();
+                others.next().await
+            };
+            tokio::select! {
+                biased;
+                () = self.until_ready(coordinator) => sleep(PROBE_PERIOD).await,
+                Some(()) = another_is_ready => {
+                    return AttemptError::Failed(format!("{} has stopped answering", self.urls[coordinator]));
+                }
+            }
+        }
+    }
+
+    async fn until_ready(&self, coordinator: usize) {
+        let request = Request::get("readyz");
+        while self.exchange(coordinator, &request).await.is_err() {
+            sleep(PROBE_PERIOD).await;
+        }
+    }
+}
+
+/// The reading end of an open batch.
+pub(crate) struct OpenBody(watch::Receiver<Written>);
+
+/// One attempt's claim on an open batch. Dropping it breaks that upload off.
+pub(crate) type Sending = oneshot::Sender<()>;
+
+impl OpenBody {
+    /// How many bytes have been written.
+    pub fn bytes(&self) -> usize {
+        self.0.borrow().bytes
+    }
+
+    /// Waits for the seal.
+    pub async fn sealed(&self) -> Result<(), Error> {
+        self.0.clone().wait_for(|written| written.is_sealed).await.map(drop).map_err(|_| Error::Abandoned)
+    }
+
+    /// The body from its start. Unless the batch is sealed, it ends in an error, so that no coordinator takes a part of
+    /// a batch for the whole.
+    pub fn replay(&self) -> (reqwest::Body, Sending) {
+        // After an early answer, the connection would otherwise go on sending with nobody waiting for it.
+        let (sending, dropped) = oneshot::channel();
+        let next_part =
+            async |(mut written, mut dropped, sent): (watch::Receiver<Written>, oneshot::Receiver<()>, _)| {
+                let part = tokio::select! {
+                    biased;
+                    _ = &mut dropped => return Err(Error::Abandoned),
+                    written = written.wait_for(|written| written.is_sealed || written.parts.len() > sent) => {
+                        written.map_err(|_| Error::Abandoned)?.parts.get(sent).cloned()
+                    }
+                };
+                Ok(part.map(|part: Bytes| (part, (written, dropped, sent + 1))))
+            };
+        (reqwest::Body::wrap_stream(stream::try_unfold((self.0.clone(), dropped, 0), next_part)), sending)
+    }
+}

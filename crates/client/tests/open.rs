@@ -1,0 +1,167 @@
+//! Open batches, against coordinators whose every move the test makes.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::Duration;
+
+use axum::body::{Body, BodyDataStream};
+use axum::http::{HeaderMap, StatusCode};
+use axum::routing::{get, post};
+use futures::StreamExt;
+use tokio::net::TcpListener;
+use tokio::sync::{mpsc, oneshot};
+use tutti_client::{Client, Error, Url};
+
+struct Coordinator {
+    url: Url,
+    uploads: mpsc::UnboundedReceiver<Upload>,
+    is_paused: Arc<AtomicBool>,
+}
+
+struct Upload {
+    body: BodyDataStream,
+    answer: oneshot::Sender<(u16, &'static str)>,
+}
+
+impl Coordinator {
+    async fn start() -> Self {
+        let (sender, uploads) = mpsc::unbounded_channel();
+        let submit = async move |headers: HeaderMap, body: Body| {
+            assert_eq!(headers["idempotency-key"], "key");
+            let (answer, answered) = oneshot::channel();
+            sender.send(Upload { body: body.into_data_stream(), answer }).unwrap();
+            let (status, text) = answered.await.unwrap_or((500, ""));
+            (StatusCode::from_u16(status).unwrap(), text)
+        };
+        let is_paused = Arc::new(AtomicBool::new(false));
+        let is_silent = is_paused.clone();
+        let readyz = async move || {
+            if is_silent.load(Ordering::Relaxed) {
+                std::future::pending::<()>().await;
+            }
+        };
+        let routes = axum::Router::new().route("/v1/batches", post(submit)).route("/readyz", get(readyz));
+        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let url = format!("http://{}", listener.local_addr().unwrap()).parse().unwrap();
+        tokio::spawn(axum::serve(listener, routes).into_future());
+        Coordinator { url, uploads, is_paused }
+    }
+
+    /// The next upload, which must start with `text`.
+    async fn receives(&mut self, text: &str) -> Upload {
+        let mut upload = self.uploads.recv().await.unwrap();
+        upload.goes_on_with(text).await;
+        upload
+    }
+}
+
+impl Upload {
+    async fn goes_on_with(&mut self, text: &str) {
+        let mut read = Vec::new();
+        while read.len() < text.len() {
+            read.extend(self.body.next().await.unwrap().unwrap());
+        }
+        assert_eq!(read, text.as_bytes());
+    }
+
+    async fn expect_break(mut self) {
+        assert!(self.body.next().await.unwrap().is_err());
+    }
+
+    async fn expect_seal_and_save(mut self) {
+        assert!(self.body.next().await.is_none());
+        self.answer.send((202, r#"{"batch_id": 7}"#)).unwrap();
+    }
+}
+
+fn client(coordinators: &[&Coordinator]) -> Client {
+    Client::new(coordinators.iter().map(|coordinator| coordinator.url.clone()).collect(), "token", None).unwrap()
+}
+
+#[tokio::test]
+async fn each_part_arrives_before_the_next_is_written() {
+    let mut only = Coordinator::start().await;
+    let (mut writer, upload) = client(&[&only]).open_batch("key", false);
+    let submitted = tokio::spawn(upload);
+    writer.write("one".into());
+    let mut upload = only.receives("one").await;
+    writer.write("".into());
+    writer.write("two".into());
+    upload.goes_on_with("two").await;
+    writer.seal();
+    upload.expect_seal_and_save().await;
+    let submitted = submitted.await.unwrap().unwrap();
+    assert_eq!((submitted.batch_id, submitted.attempts), (7, 1));
+}
+
+#[tokio::test]
+async fn after_a_refusal_or_a_failure_the_body_is_sent_from_its_start() {
+    let mut only = Coordinator::start().await;
+    let (mut writer, upload) = client(&[&only]).open_batch("key", false);
+    let submitted = tokio::spawn(upload);
+    let mut written = String::new();
+    for status in [503, 429, 408, 500] {
+        writer.write(status.to_string().into());
+        written += &status.to_string();
+        let Upload { mut body, answer } = only.receives(&written).await;
+        answer.send((status, "{}")).unwrap();
+        assert!(body.next().await.unwrap().is_err(), "the refused copy is broken off");
+    }
+    writer.seal();
+    only.receives(&written).await.expect_seal_and_save().await;
+    let submitted = submitted.await.unwrap().unwrap();
+    assert_eq!((submitted.attempts, submitted.refusals), (5, 2));
+}
+
+#[tokio::test]
+async fn a_paused_coordinator_loses_the_batch_before_the_seal() {
+    let (mut first, mut second) = (Coordinator::start().await, Coordinator::start().await);
+    // The move takes longer than this patience, which must not run while the batch is open.
+    let (mut writer, upload) =
+        client(&[&first, &second]).with_patience(Duration::from_millis(1)).open_batch("key", false);
+    let submitted = tokio::spawn(upload);
+    writer.write("one".into());
+    let old = first.receives("one").await;
+    first.is_paused.store(true, Ordering::Relaxed);
+    let mut new = second.receives("one").await;
+    old.expect_break().await;
+    writer.write("two".into());
+    new.goes_on_with("two").await;
+    writer.seal();
+    assert!(matches!(submitted.await.unwrap(), Err(Error::GaveUp { .. })));
+}
+
+#[tokio::test]
+async fn a_sealed_batch_with_no_answer_goes_to_another_coordinator_too() {
+    let (mut first, mut second) = (Coordinator::start().await, Coordinator::start().await);
+    let (mut writer, upload) = client(&[&first, &second]).open_batch("key", false);
+    let submitted = tokio::spawn(upload);
+    writer.write("one".into());
+    let _unanswered = first.receives("one").await;
+    writer.seal();
+    second.receives("one").await.expect_seal_and_save().await;
+    assert_eq!(submitted.await.unwrap().unwrap().batch_id, 7);
+}
+
+#[tokio::test]
+async fn a_rejection_ends_the_upload_before_the_seal() {
+    let mut only = Coordinator::start().await;
+    let (mut writer, upload) = client(&[&only]).open_batch("key", false);
+    let submitted = tokio::spawn(upload);
+    writer.write("one".into());
+    let upload = only.receives("one").await;
+    upload.answer.send((400, "no batch")).unwrap();
+    assert!(matches!(submitted.await.unwrap(), Err(Error::Rejected { status: 400, .. })));
+}
+
+#[tokio::test]
+async fn an_abandoned_batch_never_looks_sealed() {
+    let mut only = Coordinator::start().await;
+    let (mut writer, upload) = client(&[&only]).open_batch("key", false);
+    let submitted = tokio::spawn(upload);
+    writer.write("one".into());
+    let upload = only.receives("one").await;
+    drop(writer);
+    upload.expect_break().await;
+    assert!(matches!(submitted.await.unwrap(), Err(Error::Abandoned)));
+}

@@ -1,0 +1,54 @@
+//! What every route under `/v1` is given.
+
+use std::sync::Arc;
+
+use axum::Extension;
+use axum::extract::{FromRequestParts, Query, RawPathParams};
+use axum::http::request::Parts;
+use serde::de::DeserializeOwned;
+use tutti_ledger::{BatchId, DEFAULT_QUEUE, QueueName, check_queue_name};
+
+use super::access::{Caller, split_path};
+use crate::leader::Leader;
+use crate::node::Node;
+use crate::problem::Problem;
+
+pub(super) type Answer<T> = Result<T, Problem>;
+
+/// This coordinator's term, for the routes behind [`super::forward::to_leader`].
+pub(super) type Leading = Extension<Arc<Leader>>;
+
+/// A request that the caller is allowed to make.
+pub(super) struct Call {
+    pub node: Arc<Node>,
+    pub caller: Caller,
+    /// The queue that the path names, or else `default`.
+    pub queue: QueueName,
+    /// The `{id}` or the `{name}` in the route, if it has one.
+    pub item: String,
+    pub head: Parts,
+}
+
+impl FromRequestParts<Arc<Node>> for Call {
+    type Rejection = Problem;
+
+    async fn from_request_parts(head: &mut Parts, node: &Arc<Node>) -> Answer<Self> {
+        let caller = head.extensions.get().cloned().expect("a request under /v1 has a token");
+        // The name is taken from the path just as it was when the token was checked.
+        let queue: QueueName = split_path(head.uri.path()).unwrap_or_default().0.unwrap_or(DEFAULT_QUEUE).into();
+        check_queue_name(&queue).map_err(Problem::not_found)?;
+        let parameters = RawPathParams::from_request_parts(head, node).await.map_err(Problem::bad_request)?;
+        let item = parameters.iter().find(|&(key, _)| key != "queue").unwrap_or_default().1.to_owned();
+        Ok(Call { node: node.clone(), caller, queue, item, head: head.clone() })
+    }
+}
+
+impl Call {
+    pub fn batch_id(&self) -> Answer<BatchId> {
+        self.item.parse().map_err(|_| Problem::bad_request("a batch's id is a whole number"))
+    }
+
+    pub fn query<T: DeserializeOwned>(&self) -> Answer<T> {
+        Ok(Query::try_from_uri(&self.head.uri).map_err(Problem::bad_request)?.0)
+    }
+}

@@ -1,0 +1,57 @@
+//! What every request passes on its way in and out: whether it may be answered, and how much it is told of a problem.
+
+use std::sync::Arc;
+
+use axum::extract::{Request, State};
+use axum::middleware::Next;
+use axum::response::{IntoResponse, Response};
+
+use super::access::{Caller, authorize, split_path};
+use super::call::Answer;
+use crate::node::Node;
+use crate::problem::Problem;
+
+/// Middleware. Only a token for the whole fleet is told what is wrong with the cluster. Where the request knows only
+/// that the ledger or the leader was silent, that token is told why, if that is known.
+pub(super) async fn pass(State(node): State<Arc<Node>>, request: Request, next: Next) -> Response {
+    let is_operator = request.extensions().get::<Caller>().is_some_and(|caller| caller.scope.is_none());
+    let mut response = match admit(&node, &request) {
+        Ok(()) => next.run(request).await,
+        Err(problem) => problem.into_response(),
+    };
+    let Some(problem) = response.extensions_mut().remove::<Problem>().filter(|_| is_operator) else { return response };
+    let fullness = || node.ledger.is_full().then(|| tutti_ledger::Error::Full.to_string());
+    match node.ledger_outage().or_else(fullness) {
+        Some(cause) if problem.blames_ledger => Problem::unavailable(cause).public().into_response(),
+        _ => problem.public().into_response(),
+    }
+}
+
+fn admit(node: &Node, request: &Request) -> Answer<()> {
+    authorize(request.extensions().get(), request.method(), request.uri().path())?;
+    let Some((_, route)) = split_path(request.uri().path()) else { return Ok(()) };
+    // `GET /v1/key` can give the first verifying key without the ledger. It makes this check itself for any other key.
+    if route != ["key"] {
+        check_started(node)?;
+    }
+    // A coordinator whose ledger no worker serves neither gives out ids nor says what became of one, since the
+    // cluster's ids are another ledger's. It only describes itself, so that an operator can see why.
+    match node.workers.why_unserved() {
+        Some(why) if !matches!(route[..], ["status" | "cluster"]) => Err(Problem::unavailable(why)),
+        _ => Ok(()),
+    }
+}
+
+pub(super) fn check_started(node: &Node) -> Answer<()> {
+    let detail = "this coordinator is starting, and waits for its ledger or its keys; ask another, and see its log";
+    if node.has_started() { Ok(()) } else { Err(Problem::no_answer(detail).public()) }
+}
+
+/// `GET /readyz`, for a load balancer. It needs no token, so it costs the ledger nothing and gives no details.
+///
+/// Too few workers, or a full backlog, leave a coordinator ready: they are the same on all, and outcomes can be read.
+pub(super) async fn readyz(State(node): State<Arc<Node>>) -> Answer<&'static str> {
+    let detail = "this coordinator cannot use the ledger; ask another, and run `tutti status`";
+    let is_ready = node.has_started() && node.contact.is_working() && node.workers.why_unserved().is_none();
+    if is_ready { Ok("ok\n") } else { Err(Problem::unavailable(detail).public()) }
+}

@@ -1,0 +1,131 @@
+//! `GET /metrics`: the counters, and gauges that are read afresh. Those of the workers and of the backlogs come from the
+//! leader alone.
+
+use std::sync::Arc;
+use std::sync::atomic::AtomicU64;
+
+use axum::extract::State;
+use axum::http::header;
+use axum::response::IntoResponse;
+use prometheus_client::encoding::text::{encode, encode_registry};
+use prometheus_client::metrics::family::Family;
+use prometheus_client::metrics::gauge::{ConstGauge, Gauge};
+use prometheus_client::registry::Registry;
+use tutti_api::{Queue, Summary};
+use tutti_ledger::KeySets;
+
+use crate::leader::Leader;
+use crate::node::Node;
+
+/// How one queue is doing, as its leader sees it.
+struct QueueHealth {
+    queue: Queue,
+    summary: Summary,
+    are_other_keys_ready: bool,
+}
+
+/// A gauge that the leader has for each queue: its name, its help, and how to read it.
+type QueueGauge = (&'static str, &'static str, fn(&QueueHealth) -> f64);
+
+const QUEUE_GAUGES: [QueueGauge; 12] = [
+    ("admitting", "1 if the queue would take a batch now", |it| it.queue.admitting.into()),
+    ("open_batches", "Uploads that the leader is still receiving", |it| it.queue.open.into()),
+    ("backlog", "Saved batches that have no outcome yet", |it| it.queue.backlog as f64),
+    ("oldest_batch_age_seconds", "How long the oldest of them has waited since its seal", |it| {
+        (it.queue.oldest_wait_ms / 1000) as f64
+    }),
+    ("deadline_seconds", "The wait that batches should stay under; infinite for a background queue", |it| {
+        it.queue.deadline_s.map_or(f64::INFINITY, f64::from)
+    }),
+    ("workers_needed", "With fewer workers alive, the queue refuses batches", |it| it.summary.needed.into()),
+    ("workers_for_cadence", "Workers that this queue and the older ones take; 0 until measured", |it| {
+        it.summary.for_cadence.unwrap_or(0).into()
+    }),
+    ("workers_reserved", "Workers that the queue keeps busy on average", |it| {
+        it.queue.workers_reserved.unwrap_or(0.0).into()
+    }),
+    ("workers_busy", "Workers that are on the queue's batches now", |it| it.queue.workers_busy.into()),
+    ("slices_unserved", "Slices whose key no live worker holds", |it| it.summary.slices_unserved.into()),
+    ("slices_without_stand_in", "Slices whose key only one live worker holds", |it| {
+        it.summary.slices_without_stand_in.into()
+    }),
+    ("other_keys_ready", "1 if the workers hold the set of keys beside the current one", |it| {
+        it.are_other_keys_ready.into()
+    }),
+];
+
+pub(super) async fn metrics(State(node): State<Arc<Node>>) -> impl IntoResponse {
+    let text = node.scrapes.share(|| render(&node).into()).await;
+    ([(header::CONTENT_TYPE, "application/openmetrics-text; version=1.0.0; charset=utf-8")], text)
+}
+
+fn render(node: &Node) -> String {
+    let (mut gauges, leader) = (Registry::with_prefix("tutti"), node.leader());
+    gauges.register("leading", "1 if this coordinator leads", ConstGauge::new(i64::from(leader.is_some())));
+    let down = node.ledger_members.lock().iter().filter(|member| !member.works).count();
+    gauges.register("ledger_members_down", "Members of the ledger that do not work", ConstGauge::new(down as i64));
+    let expiries = node.credentials.first_expiries().map(|(it, date)| (it.label(), date.unix_timestamp() as f64));
+    let help = "When the oldest trusted certificate of each authority expires, with all that it has signed";
+    gauges.register("authority_expiry_timestamp_seconds", help, labelled("authority", expiries));
+    add_keys(&mut gauges, node);
+    add_queues(&mut gauges, &leader.as_deref().map(health).unwrap_or_default());
+
+    let mut text = String::new();
+    encode_registry(&mut text, &node.metrics.registry).expect("a String takes any text");
+    encode(&mut text, &gauges).expect("a String takes any text");
+    text
+}
+
+fn add_keys(gauges: &mut Registry, node: &Node) {
+    let queues = node.queues.borrow().clone();
+    let mut add = |name, help, read: &dyn Fn(&KeySets) -> usize| {
+        let in_service = queues.iter().filter(|queue| !queue.is_removed);
+        gauges.register(name, help, labelled("queue", in_service.map(|it| (&*it.name, read(&it.sets) as f64))));
+    };
+    add("insecure_keys", "1 if anyone can forge proofs for keys that take batches", &|sets| {
+        sets.taking_batches().any(|index| sets[index].is_insecure).into()
+    });
+    add("key_sets", "Sets of keys in service: 2 during a change of keys", &|sets| sets.in_service().count());
+    add("key_sets_unopened", "Those that this coordinator cannot open, or lead with", &|sets| {
+        sets.in_service().filter(|&index| !matches!(node.keyring.get(&sets[index]), Some(Ok(_)))).count()
+    });
+}
+
+fn add_queues(gauges: &mut Registry, queues: &[QueueHealth]) {
+    let most = |count: fn(&Summary) -> u32| queues.iter().map(|it| count(&it.summary)).max().unwrap_or(0).into();
+    let workers = [
+        ("alive", most(|summary| summary.alive)),
+        ("needed", most(|summary| summary.needed)),
+        ("expected", most(|summary| summary.expected)),
+        ("quarantined", most(|summary| summary.quarantined)),
+    ];
+    gauges.register("workers", "Workers alive, needed, expected and quarantined", labelled("state", workers));
+    for (name, help, read) in QUEUE_GAUGES {
+        gauges.register(name, help, labelled("queue", queues.iter().map(|it| (&*it.queue.name, read(it)))));
+    }
+}
+
+fn health(leader: &Leader) -> Vec<QueueHealth> {
+    let describe = |mut queue: Queue| {
+        queue.admitting &= leader.term.has_room(&queue.name);
+        let (summary, fetching) = leader.view(|it, _| (it.summary(&queue.name), it.fetch_progress(&queue.name)));
+        QueueHealth {
+            queue,
+            summary: summary.unwrap_or_default(),
+            are_other_keys_ready: fetching.is_some_and(|it| it.ready),
+        }
+    };
+    leader.view(|scheduler, _| scheduler.queues()).into_iter().map(describe).collect()
+}
+
+/// A gauge for each of a label's values.
+fn labelled<'a>(
+    label: &'static str,
+    readings: impl IntoIterator<Item = (&'a str, f64)>,
+) -> Family<[(&'static str, String); 1], Gauge<f64, AtomicU64>> {
+    let family = Family::<_, Gauge<f64, _>>::default();
+    for (value, reading) in readings {
+        family.get_or_create(&[(label, value.to_owned())]).set(reading);
+    }
+    family
+}

@@ -1,0 +1,129 @@
+//! The queues: `GET /v1/queues`, and adding, changing and removing one.
+//!
+//! A success means that the ledger has the change. A request may be repeated, and then changes nothing.
+
+use std::sync::Arc;
+
+use axum::Json;
+use axum::http::StatusCode;
+use serde::Deserialize;
+use tracing::info;
+use tutti_api::{Fit, Queue};
+use tutti_keys::FIRST_KEYS;
+use tutti_ledger::{DEFAULT_QUEUE, Error, QueueChange, QueueSettings};
+
+use super::call::{Answer, Call, Leading};
+use crate::keyring::OpenKeys;
+use crate::leader::Leader;
+use crate::node::Node;
+use crate::problem::Problem;
+
+/// What a request sets. A setting that it leaves out stays as it is, or for a new queue follows the coordinators' flag.
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+struct Wanted {
+    /// The folder of a new queue's keys, if that is not the queue's own name.
+    keys: Option<String>,
+    cadence: Option<std::num::NonZeroU32>,
+    deadline: Option<std::num::NonZeroU32>,
+    background: Option<bool>,
+    backlog_max: Option<std::num::NonZeroU32>,
+    keep_outcomes: Option<std::num::NonZeroU64>,
+    /// Only say whether the queue would fit.
+    #[serde(default)]
+    dry_run: bool,
+    /// Make the change even if the queue does not fit.
+    #[serde(default)]
+    force: bool,
+}
+
+impl Wanted {
+    fn over(&self, old: QueueSettings) -> QueueSettings {
+        QueueSettings {
+            cadence_s: self.cadence.map(u32::from).or(old.cadence_s),
+            deadline_s: self.deadline.map(u32::from).or(old.deadline_s),
+            // To give a background queue a deadline is to bring it out of the background.
+            is_background: self.background.unwrap_or(old.is_background && self.deadline.is_none()),
+            backlog_max: self.backlog_max.map(u32::from).or(old.backlog_max),
+            keep_outcomes: self.keep_outcomes.map(u64::from).or(old.keep_outcomes),
+        }
+    }
+}
+
+pub(super) async fn list(call: Call, leader: Leading) -> Json<Vec<Queue>> {
+    let mut queues = leader.view(|scheduler, _| scheduler.queues());
+    queues.retain(|queue| call.caller.sees(&queue.name));
+    Json(queues)
+}
+
+pub(super) async fn add(call: Call, leader: Leading) -> Answer<Json<Fit>> {
+    let (wanted, Call { node, queue, .. }) = (call.query::<Wanted>()?, call);
+    let own_folder = if *queue == *DEFAULT_QUEUE { FIRST_KEYS } else { &queue };
+    let keys = open_folder(&node, wanted.keys.as_deref().unwrap_or(own_folder)).await?;
+    let settings = wanted.over(QueueSettings::default());
+    let fit = leader.view(|scheduler, _| scheduler.fit(&queue, &settings, &keys.record, &keys.proof_system.workload()));
+    // A queue that is there already is no new load. The ledger says whether this request repeats the one that added it.
+    let must_fit = !wanted.force && leader.queue(&queue).is_err();
+    if !wanted.dry_run {
+        refuse_unless(fit.fits || !must_fit, fit)?;
+        change(&leader, &queue, QueueChange::Add { settings, keys: keys.record.clone() }).await?;
+    }
+    Ok(Json(fit))
+}
+
+pub(super) async fn set(call: Call, leader: Leading) -> Answer<Json<Fit>> {
+    let (wanted, Call { node, queue, .. }) = (call.query::<Wanted>()?, call);
+    if wanted.keys.is_some() {
+        return Err(Problem::bad_request("a queue's keys are changed with `tutti keys`"));
+    }
+    let _turn = leader.changing_settings.lock().await;
+    let record = leader.queue(&queue)?;
+    let keys = node.keyring.open_soon(&record.sets[record.sets.current]).await?;
+    let (settings, workload) = (wanted.over(record.settings), keys.proof_system.workload());
+    let [before, fit] = [record.settings, settings]
+        .map(|settings| leader.view(|scheduler, _| scheduler.fit(&queue, &settings, &keys.record, &workload)));
+    if !wanted.dry_run {
+        // On a fleet that is too small already, a change that asks for no more is allowed.
+        refuse_unless(fit.fits || wanted.force || fit.workers_needed <= before.workers_needed, fit)?;
+        change(&leader, &queue, QueueChange::Set(settings)).await?;
+    }
+    Ok(Json(fit))
+}
+
+pub(super) async fn remove(call: Call, leader: Leading) -> Answer<StatusCode> {
+    change(&leader, &call.queue, QueueChange::Remove).await
+}
+
+/// Opens the keys that are now in this folder of the key store.
+pub(super) async fn open_folder(node: &Node, name: &str) -> Answer<Arc<OpenKeys>> {
+    let refuse = |may_pass, why: String| match may_pass {
+        true => Problem::unavailable(why),
+        false => Problem::new(StatusCode::UNPROCESSABLE_ENTITY, why),
+    };
+    let manifest = async { node.keyring.first.store.named(name)?.manifest().await }.await;
+    let manifest =
+        manifest.map_err(|error| refuse(matches!(error, tutti_keys::Error::Unreachable { .. }), error.to_string()))?;
+    node.keyring.open(name, manifest.digest().0).await.map_err(|error| refuse(error.may_pass, error.to_string()))
+}
+
+pub(super) async fn change(leader: &Arc<Leader>, queue: &str, change: QueueChange) -> Answer<StatusCode> {
+    match leader.change_queue(queue, change).await {
+        Ok(record) => {
+            let sets = &record.sets;
+            let (keys, alternate) = (&sets[sets.current].name, sets.alternate.map(|other| &sets[other.id()].name));
+            info!(queue, keys, alternate, settings = ?record.settings, record.is_removed, "a queue has changed");
+            Ok(StatusCode::NO_CONTENT)
+        }
+        Err(error @ Error::Unchanged(_)) => Err(Problem::conflict(error)),
+        Err(Error::Deposed) => {
+            let detail = "the leader changed, so the queue may or may not have changed; ask again";
+            Err(Problem::unavailable(detail).public())
+        }
+        Err(error) => Err(error.into()),
+    }
+}
+
+fn refuse_unless(is_allowed: bool, fit: Fit) -> Answer<()> {
+    let advice = "add workers, give it a longer cadence or deadline, put it in the background, or force it";
+    if is_allowed { Ok(()) } else { Err(Problem::conflict(format!("{fit}; {advice}"))) }
+}

@@ -1,0 +1,152 @@
+//! How the cluster is doing.
+
+use std::time::Instant;
+
+use axum::Json;
+use tutti_api::{Circuit, Coordinator, LedgerMember, Queue, Shape, Snapshot, Status, Timeline, Workers};
+use tutti_guard::MemberStatus;
+use tutti_keys::Manifest;
+use tutti_ledger::{CoordinatorRecord, Error, QueueName};
+
+use super::call::{Answer, Call, Leading};
+use crate::leader::Leader;
+use crate::node::Node;
+use crate::problem::Problem;
+
+/// After this long without checking in, a coordinator counts as down.
+const SILENCE_MS_MAX: u64 = 6000;
+
+/// One queue, and the fleet as it affects that queue. Only a token for the whole fleet is told of any other problems.
+pub(super) async fn status(Call { node, caller, queue: name, .. }: Call, leader: Leading) -> Answer<Json<Status>> {
+    let record = leader.queue(&name)?;
+    let last_pruned = node.ledger.last_pruned(&name).await?;
+    let progress = node.ledger.progress(&name).await?;
+    let (summary, mut queues) = leader.view(|scheduler, _| (scheduler.summary(&name), scheduler.queues()));
+    queues.retain(|queue| caller.sees(&queue.name));
+    let own = queues.iter().find(|queue| *queue.name == *name).cloned();
+    let (mut summary, own) = summary.zip(own).ok_or(Error::NoSuchQueue(name.clone()))?;
+
+    summary.problems.extend(daemon_problems(&node, &leader, &name));
+    let mut members = node.ledger_members.lock().clone();
+    if caller.scope.is_none() {
+        summary.problems.splice(..0, node.workers.ledger_conflicts());
+        summary.problems.extend(problems_for_operators(&node, &leader, &name, &queues));
+    } else {
+        // A member's own words can name any queue's records.
+        for member in &mut members {
+            member.detail = if member.works { "works" } else { "does not work" }.into();
+        }
+    }
+    let current = &record.sets[record.sets.current];
+    let manifest = node.keyring.get(current).and_then(Result::ok).map(|keys| keys.manifest.clone());
+    Ok(Json(Status {
+        name: caller.via.unwrap_or_else(|| node.name.clone()),
+        leader: node.name.clone(),
+        epoch: leader.term.epoch(),
+        queue: own.name,
+        admitting: own.admitting && leader.term.has_room(&name),
+        deadline_ms: u64::from(own.deadline_s.unwrap_or(0)) * 1000,
+        deadlines_missed: own.deadlines_missed,
+        ready: summary.ready,
+        workers: Workers {
+            alive: summary.alive,
+            needed: summary.needed,
+            for_cadence: summary.for_cadence,
+            expected: summary.expected,
+            quarantined: summary.quarantined,
+        },
+        keys_missing: summary.keys_missing,
+        backlog: progress.last_accepted - progress.last_published,
+        last_accepted: progress.last_accepted,
+        last_published: progress.last_published,
+        last_pruned,
+        problems: summary.problems,
+        keys: manifest.as_ref().map(Manifest::kind),
+        insecure_keys: current.is_insecure,
+        credentials: Some(node.credentials.status(&node.workers)),
+        circuit: manifest.as_ref().map(circuit),
+        queues,
+        coordinators: coordinators(&node),
+        ledger: members.iter().map(ledger_member).collect(),
+    }))
+}
+
+/// What is wrong with the queues other than `shown`, with the credentials, and with the ledger's members.
+fn problems_for_operators(node: &Node, leader: &Leader, shown: &str, queues: &[Queue]) -> Vec<String> {
+    let mut problems = Vec::new();
+    for other in queues.iter().filter(|queue| queue.name != shown) {
+        let its_own = [other.problems.clone(), daemon_problems(node, leader, &other.name.as_str().into())].concat();
+        problems.extend(its_own.iter().map(|problem| format!("queue `{}`: {problem}", other.name)));
+    }
+    for (damaged, error) in leader.term.damaged_queues() {
+        problems.push(format!("queue `{damaged}`: {error}"));
+    }
+    problems.extend(node.credentials.problem());
+    let members = node.ledger_members.lock();
+    let has_slack = tutti_guard::spare_members(&members) > 0;
+    let advice = if has_slack { "the ledger can spare only one more member" } else { "stop no other ledger member" };
+    for member in members.iter().filter(|member| !member.works) {
+        problems.push(format!("{advice}: {member}"));
+    }
+    for member in members.iter().filter(|member| member.works && member.was_mended) {
+        problems.push(format!("the ledger's member {member}"));
+    }
+    problems
+}
+
+/// What is wrong with a queue that the scheduler cannot see: with its room in the ledger, its keys, or its checks.
+fn daemon_problems(node: &Node, leader: &Leader, queue: &QueueName) -> Vec<String> {
+    let mut problems = Vec::new();
+    if !leader.term.has_room(queue) {
+        problems.push(Error::Full.to_string());
+    }
+    let Ok(record) = leader.queue(queue) else { return problems };
+    for index in record.sets.in_service() {
+        match node.keyring.get(&record.sets[index]) {
+            Some(Ok(keys)) => problems.extend(keys.checker.problem().into_iter().chain(keys.store.problems())),
+            Some(Err(unopened)) => problems.push(unopened.to_string()),
+            None => {}
+        }
+    }
+    problems
+}
+
+/// Every coordinator, this one too, by name.
+fn coordinators(node: &Node) -> Vec<Coordinator> {
+    let mut records = node.other_coordinators.lock().clone();
+    records.push((node.own_record(), Instant::now()));
+    records.sort_by(|(a, _), (b, _)| a.name.cmp(&b.name));
+    let describe = |(CoordinatorRecord { name, url, release, workers_linked, .. }, heard_at): (_, Instant)| {
+        let silent_ms = heard_at.elapsed().as_millis() as u64;
+        Coordinator { name, url, release, workers_linked, up: silent_ms < SILENCE_MS_MAX, silent_ms }
+    };
+    records.into_iter().map(describe).collect()
+}
+
+fn ledger_member(member: &MemberStatus) -> LedgerMember {
+    LedgerMember {
+        address: format!("{}:{}", member.address.host, member.address.client_port),
+        release: member.release.clone(),
+        works: member.works,
+        detail: member.detail.clone(),
+    }
+}
+
+fn circuit(manifest: &Manifest) -> Circuit {
+    let tutti_circuit::Shape { rows_log2, slices, active, public_inputs } = manifest.shape;
+    Circuit {
+        kind: manifest.circuit.clone(),
+        curve: manifest.curve.to_string(),
+        params: manifest.params.clone(),
+        shape: Shape { rows_log2, slices, active, public_inputs },
+    }
+}
+
+pub(super) async fn snapshot(call: Call, leader: Leading) -> Json<Snapshot> {
+    Json(leader.view(|scheduler, now| scheduler.snapshot(now, call.caller.scope.as_deref())))
+}
+
+pub(super) async fn timeline(call: Call, leader: Leading) -> Answer<Json<Timeline>> {
+    let detail = "only the last few batches of the present leader have timelines";
+    leader.timeline(&call.queue, call.batch_id()?).map(Json).ok_or_else(|| Problem::not_found(detail))
+}

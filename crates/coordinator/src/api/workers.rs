@@ -1,0 +1,34 @@
+//! Taking a worker out of the cluster.
+
+use axum::Json;
+use axum::http::StatusCode;
+use tracing::warn;
+use tutti_api::{Draining, Revoked};
+use tutti_ledger::Error;
+use tutti_scheduler::Event;
+
+use super::call::{Answer, Call, Leading};
+use crate::problem::Problem;
+
+pub(super) async fn drain(Call { item: name, .. }: Call, leader: Leading) -> Answer<(StatusCode, Json<Draining>)> {
+    if !leader.view(|scheduler, _| scheduler.knows_worker(&name)) {
+        return Err(Problem::not_found(format!("no worker is named {name}; /v1/cluster lists them")));
+    }
+    leader.handle(Event::Drain(name.clone()));
+    Ok((StatusCode::ACCEPTED, Json(Draining { draining: name })))
+}
+
+/// 200 means that the ledger holds the revocation, and the leader has acted on it.
+pub(super) async fn revoke(Call { node, item: name, .. }: Call, leader: Leading) -> Answer<Json<Revoked>> {
+    if !tutti_net::is_name(&name) {
+        return Err(Problem::bad_request("no worker can have this name; /v1/cluster lists them"));
+    }
+    let was_connected = node.workers.contains(&name);
+    match leader.term.revoke(&name).await {
+        Err(Error::Refused(why)) => return Err(Problem::conflict(why)),
+        saved => saved?,
+    }
+    node.credentials.add_revoked([name.clone()]);
+    warn!(worker = name, "revoked");
+    Ok(Json(Revoked { revoked: name, was_connected }))
+}

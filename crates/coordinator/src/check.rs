@@ -1,0 +1,171 @@
+//! The coordinator's own check of a batch that workers have refused, or crashed on. A batch fails only if this check
+//! confirms it, so a faulty worker cannot fail a valid batch.
+//!
+//! A check builds witnesses, so it runs a circuit's code on a client's input. That code may crash, loop or eat memory,
+//! so each run of it has an executor of its own. This file decides what the way that a run ends proves.
+//!
+//! | A run ends with | Then |
+//! |---|---|
+//! | all constraints holding, or one broken | that is the answer |
+//! | a crash, or a limit passed | the batch fails if that repeats, and the last proven batch passes the same check |
+//! | anything else, such as a kill from outside | it is the machine's fault, and the check is tried again |
+//!
+//! What the circuit says of a batch can quote the witness. It goes into the batch's outcome, and never into a log or
+//! the status.
+
+use std::sync::{Arc, Weak};
+use std::time::Duration;
+
+use bytes::Bytes;
+use parking_lot::Mutex;
+use tokio::sync::Semaphore;
+use tokio_util::sync::CancellationToken;
+use tracing::{info, warn};
+use tutti_executor::{Failure, Limits, SplitBatch, SplitSummary};
+use tutti_keys::KeySet;
+use tutti_ledger::Digest;
+use tutti_protocol::SliceId;
+
+use crate::Options;
+
+/// How many checks run at once. With two, one that is slow does not hold up all the others.
+const CHILDREN_MAX: usize = 2;
+/// The most slices that the check of a whole batch works on at once.
+const THREADS_MAX: u32 = 8;
+/// How many runs in a row must crash or pass a limit before the batch is suspected of causing it.
+const CRASHES_NEEDED: usize = 2;
+/// The pause after machine trouble doubles from the first of these to the second.
+const RETRY_PAUSE_MIN: Duration = Duration::from_millis(250);
+const RETRY_PAUSE_MAX: Duration = Duration::from_secs(10);
+
+/// The default time for one slice is a base, and more for larger slices. A slice of 2^21 rows gets 158 s, where one of
+/// payments needs about half a second.
+const SECONDS_BASE: u64 = 30;
+const ROWS_PER_SECOND: u64 = 1 << 14;
+/// A saved batch has been split once already, with no limits. So this is only far above what any split needs.
+const SPLIT_TIME_MAX: Duration = Duration::from_secs(3600);
+
+pub(crate) struct Checker {
+    keys: Arc<KeySet>,
+    /// The limits for one slice.
+    seconds: u64,
+    memory_mib: u64,
+    threads: u32,
+    children: Semaphore,
+    /// The last batch that was proven here. It is the control: a check that fails on it is itself at fault.
+    control: Mutex<Option<SplitBatch>>,
+    /// Why a check is getting no answer, for the status. The pointer is weak, so the text goes when that check ends.
+    trouble: Mutex<Weak<String>>,
+}
+
+impl Checker {
+    pub fn new(options: &Options, keys: &KeySet) -> Checker {
+        let rows = keys.manifest.shape.rows() as u64;
+        let cores = std::thread::available_parallelism().map_or(1, |cores| cores.get() as u32);
+        Checker {
+            keys: Arc::new(keys.clone()),
+            seconds: options.check_time.unwrap_or(SECONDS_BASE + rows / ROWS_PER_SECOND),
+            memory_mib: options.check_memory.unwrap_or(tutti_executor::default_memory_mib(&keys.manifest.shape)),
+            threads: cores.min(THREADS_MAX).min(keys.manifest.shape.active),
+            children: Semaphore::new(CHILDREN_MAX),
+            control: Mutex::default(),
+            trouble: Mutex::default(),
+        }
+    }
+
+    /// Checks one slice, or with `None` every slice and the copies between them. An error says why the batch is
+    /// invalid. Machine trouble never fails a batch, so this tries until it has an answer or is dropped.
+    pub async fn check(&self, batch: &SplitBatch, slice: Option<SliceId>) -> Result<(), String> {
+        let mut pause = RETRY_PAUSE_MIN;
+        let mut trouble;
+        loop {
+            trouble = match self.attempt(batch, slice).await {
+                Ok(result) => return result,
+                Err(trouble) => Arc::new(trouble),
+            };
+            warn!(slice, "a check has no answer yet: {trouble}");
+            *self.trouble.lock() = Arc::downgrade(&trouble);
+            tokio::time::sleep(pause).await;
+            pause = (pause * 2).min(RETRY_PAUSE_MAX);
+        }
+    }
+
+    /// Splits a batch in a new process. An error says nothing about the batch.
+    pub async fn split_afresh(&self, body: Bytes, digest: Digest) -> Result<SplitSummary, Failure> {
+        let split = move |keys: &_, limits: Limits| tutti_executor::split(keys, body, digest, limits);
+        self.within(self.threads, SPLIT_TIME_MAX, u64::MAX, split).await
+    }
+
+    /// Remembers a batch whose proof has verified, as the control for later checks.
+    pub fn note_proven(&self, batch: SplitBatch) {
+        *self.control.lock() = Some(batch);
+    }
+
+    /// What keeps a check from its answer, in words for the status.
+    pub fn problem(&self) -> Option<String> {
+        self.trouble.lock().upgrade().map(|trouble| format!("the leader cannot check a suspect batch: {trouble}"))
+    }
+
+    /// One attempt at a check. The inner result is the check's answer. The outer error is a fault of this machine that
+    /// prevented an answer.
+    async fn attempt(&self, batch: &SplitBatch, slice: Option<SliceId>) -> Result<Result<(), String>, String> {
+        let _child = self.children.acquire().await.expect("the semaphore is never closed");
+        let mut crashes = Vec::new();
+        while crashes.len() < CRASHES_NEEDED {
+            match self.run(batch.clone(), slice).await {
+                Ok(()) => return Ok(Ok(())),
+                Err(Failure::Invalid(reason)) => return Ok(Err(reason)),
+                Err(Failure::Unavailable(trouble) | Failure::Trouble(trouble)) => return Err(trouble),
+                Err(crash) => {
+                    info!(slice, "in a check, {crash}");
+                    crashes.push(crash);
+                }
+            }
+        }
+        let control = self.control.lock().clone();
+        if let Some(control) = control
+            && let Err(failure) = self.run(control, slice).await
+        {
+            return Err(match failure {
+                Failure::Invalid(_) => "it finds fault with a proven batch; test its memory".into(),
+                Failure::Unavailable(trouble) | Failure::Trouble(trouble) => trouble,
+                crash => format!("even on a proven batch, {}", with_flag(&crash)),
+            });
+        }
+        let place = slice.map_or("on this batch".into(), |slice| format!("slice {slice}: on this input"));
+        Ok(Err(match &crashes[0] {
+            crash @ Failure::Panicked(message) => format!("{place}, {crash}: {message}"),
+            crash => format!("{place}, {}", with_flag(crash)),
+        }))
+    }
+
+    async fn run(&self, batch: SplitBatch, slice: Option<SliceId>) -> Result<(), Failure> {
+        let (threads, slices) = if slice.is_some() { (1, 1) } else { (self.threads, batch.inputs.len() as u64) };
+        let time = Duration::from_secs(self.seconds.saturating_mul(slices));
+        let check = move |keys: &_, limits: Limits| tutti_executor::check(keys, batch, slice, limits);
+        self.within(threads, time, self.memory_mib.saturating_mul(threads.into()), check).await
+    }
+
+    /// Makes one request of an executor, off the threads that do I/O. Dropping the future ends the executor.
+    async fn within<T: Send + 'static>(
+        &self,
+        threads: u32,
+        time: Duration,
+        memory_mib: u64,
+        ask: impl FnOnce(&KeySet, Limits) -> Result<T, Failure> + Send + 'static,
+    ) -> Result<T, Failure> {
+        let (keys, dropped) = (self.keys.clone(), CancellationToken::new());
+        let _cancel_on_drop = dropped.clone().drop_guard();
+        let ask = move || ask(&keys, Limits { threads, time, memory_mib, is_wanted: &|| !dropped.is_cancelled() });
+        tokio::task::spawn_blocking(ask).await.unwrap_or_else(|error| Err(Failure::Trouble(error.to_string())))
+    }
+}
+
+/// A crash in words, with the flag that sets its limit if it has passed one.
+fn with_flag(crash: &Failure) -> String {
+    match crash {
+        Failure::OutOfTime(_) => format!("{crash} (see the coordinator's --check-time)"),
+        Failure::OutOfMemory(_) => format!("{crash} (see the coordinator's --check-memory)"),
+        _ => crash.to_string(),
+    }
+}

@@ -1,0 +1,104 @@
+//! What the scheduler's actions need of one batch, from its first byte until its outcome is in the ledger.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use futures::FutureExt;
+use futures::future::{BoxFuture, Shared};
+use parking_lot::Mutex;
+use tokio::task::JoinSet;
+use tutti_api::{Intake, Moment, Note, Timeline};
+use tutti_executor::SplitBatch;
+use tutti_ledger::{Batch, BatchId, Digest, QueueName, Seed};
+use tutti_protocol::{SliceReplies, Verdict};
+use tutti_scheduler::Publication;
+
+use crate::keyring::OpenKeys;
+use crate::proof_system::{Combine, split_off_thread};
+
+/// The most notes that a timeline keeps for each slice. A proof without faults has five.
+const NOTES_PER_SLICE_MAX: usize = 16;
+const NOTES_EXTRA_MAX: usize = 1024;
+
+#[derive(Default)]
+pub(super) struct Job {
+    /// Its queue, its id and its record, once the ledger holds it.
+    pub saved: Option<(QueueName, BatchId, Batch)>,
+    /// The split batch. It is set when the upload ends, or when the batch is read back from the ledger, and is cleared
+    /// when the scheduler unloads it.
+    pub loaded: Option<Arc<Loaded>>,
+    /// The Tokio tasks that read, check or publish the batch. They are aborted when it is unloaded or forgotten.
+    pub tasks: JoinSet<()>,
+    /// How long the upload, the splitting and the saving took.
+    pub intake: Intake,
+    /// The outcome that is on its way to the ledger.
+    pub publication: Option<Box<Publication>>,
+    /// When this leader first heard of the batch. This field and those below make its timeline, which the API shows and
+    /// which decides nothing.
+    began: Duration,
+    slices: u32,
+    events: Vec<Moment>,
+}
+
+/// A whole batch in memory.
+pub(super) struct Loaded {
+    pub keys: Arc<OpenKeys>,
+    pub batch: SplitBatch,
+    /// Made at the end of round 1, since a batch is split before it has an id.
+    combiner: Mutex<Option<Combine>>,
+    /// The digest of the public inputs that a second split of the body gives. `None` if the body was damaged by then.
+    second_split: Shared<BoxFuture<'static, Option<Digest>>>,
+}
+
+impl Job {
+    pub fn new(slices: u32, now: Duration) -> Self {
+        Job { began: now, slices, ..Job::default() }
+    }
+
+    pub fn add_note(&mut self, note: &Note, now: Duration) {
+        if self.events.len() < NOTES_EXTRA_MAX + NOTES_PER_SLICE_MAX * self.slices as usize {
+            self.events.push(Moment { at_ms: self.age_ms(now), note: note.clone() });
+        }
+    }
+
+    pub fn timeline(&self, id: BatchId, ended: Option<Duration>) -> Timeline {
+        let ended_ms = ended.map(|ended| self.age_ms(ended));
+        Timeline { batch_id: id, slices: self.slices, ended_ms, events: self.events.clone() }
+    }
+
+    fn age_ms(&self, now: Duration) -> f64 {
+        now.saturating_sub(self.began).as_micros() as f64 / 1e3
+    }
+}
+
+impl Loaded {
+    /// `batch` was split from `body`, which the ledger knows by `digest`.
+    pub fn new(keys: Arc<OpenKeys>, batch: SplitBatch, body: Bytes, digest: Digest) -> Arc<Self> {
+        let proof_system = keys.proof_system.clone();
+        let splitting = split_off_thread(move || {
+            let public_inputs = proof_system.splitter().finish(&body)?.public_inputs;
+            // The body is hashed after the split, so that a bit cannot flip between the two unnoticed.
+            Ok((tutti_ledger::digest(&body) == digest).then(|| tutti_ledger::digest(public_inputs.as_flattened())))
+        });
+        let second_split = async { splitting.await.ok()? }.boxed().shared();
+        Arc::new(Loaded { keys, batch, combiner: Mutex::default(), second_split })
+    }
+
+    /// Splits the body again while the batch is being proven. An upload that is refused must not pay for that.
+    pub fn start_second_split(&self) {
+        tokio::spawn(self.second_split.clone());
+    }
+
+    /// Whether these are the public inputs of the body that the ledger has. A proof cannot show that: a circuit may leave
+    /// a public input free, as the point of a blob is, and the proof then holds for a damaged one too.
+    pub async fn has_public_inputs(&self, public_inputs: &[[u8; 32]]) -> bool {
+        self.second_split.clone().await == Some(tutti_ledger::digest(public_inputs.as_flattened()))
+    }
+
+    /// Ends a round. It blocks.
+    pub fn combine(&self, id: BatchId, seed: Seed, round: usize, replies: &[SliceReplies]) -> Verdict {
+        let new = || self.keys.proof_system.clone().combiner(&self.batch, id, seed);
+        self.combiner.lock().get_or_insert_with(new)(round, replies)
+    }
+}

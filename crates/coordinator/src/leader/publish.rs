@@ -1,0 +1,171 @@
+//! Writing an outcome to the ledger, after one last look. A leader's memory may have a bad bit, and an outcome is for ever.
+//!
+//! | Outcome | Stands if |
+//! |---|---|
+//! | a proof | it verifies against exactly the id and the public inputs that are published with it, and a second split of the body gives those |
+//! | cancelled | the batch's record in the ledger says so |
+//! | breaks the chain | the ledger's copy of the batch does not start where the ledger's outcomes have left the chain |
+//! | invalid | the ledger's copy of the batch splits into the very inputs that failed their check |
+//!
+//! The ledger's copy is compared with its digest and split in a new process, since a circuit's tables may be damaged too.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::Context;
+use tracing::{error, info, warn};
+use tutti_ledger::KeySetRecord;
+use tutti_protocol::{JobId, Order};
+use tutti_scheduler::{Failure, Outcome, Publication, why_chain_is_broken};
+use tutti_verifier::verify_bytes;
+
+use super::job::Loaded;
+use super::{Leader, State};
+use crate::outcome;
+use crate::proof_system::link;
+
+const RETRY_PAUSE: Duration = Duration::from_millis(500);
+/// How many timelines of batches with outcomes are kept.
+const TIMELINES_MAX: usize = 64;
+const SAVED_WITH_WRONG_LINK: &str = "was saved with other states than its own";
+
+/// An outcome, with what it takes to confirm it.
+struct Unconfirmed {
+    publication: Publication,
+    keys: KeySetRecord,
+    /// The batch as the combiner or the check saw it. One that was cancelled, or that breaks the chain, is not loaded.
+    loaded: Option<Arc<Loaded>>,
+}
+
+/// The outcome to publish, with a proof's public inputs. Or else what shows that this process is wrong, in words that
+/// follow "batch 7".
+type Confirmed = Result<(Outcome, Vec<[u8; 32]>), &'static str>;
+
+impl Leader {
+    /// Confirms an outcome and writes it. It tries until the scheduler has heard of the write, or has replaced the outcome.
+    pub(super) fn publish(self: &Arc<Self>, state: &mut State, mut publication: Box<Publication>) {
+        let job = state.jobs.get_mut(&publication.job).expect("a job lasts until it is forgotten");
+        let (queue, _, record) = job.saved.as_ref().expect("only a saved batch is published");
+        let keys = state.scheduler.queue(queue).expect("a queue with a batch stays").sets[record.key_set].clone();
+        let now_ms = self.now().as_millis() as u64;
+        let stats = &mut publication.stats;
+        stats.intake = job.intake;
+        stats.total_ms = now_ms.saturating_sub(record.accepted_at_ms);
+        stats.from_seal_ms = now_ms.saturating_sub(record.sealed_at_ms);
+        stats.ended_unix_ms = Some(now_ms);
+        stats.leader.clone_from(&self.context.name);
+
+        let unconfirmed = Unconfirmed { publication: (*publication).clone(), keys, loaded: job.loaded.clone() };
+        let leader = self.clone();
+        job.publication = Some(publication);
+        job.tasks.spawn(async move {
+            let Publication { queue, id, .. } = &unconfirmed.publication;
+            while let Err(error) = leader.confirm_and_write(&unconfirmed).await {
+                error!(%queue, batch = id, "cannot publish yet: {error:#}");
+                tokio::time::sleep(RETRY_PAUSE).await;
+            }
+        });
+    }
+
+    /// Drops a batch that was withdrawn, or whose outcome is now in the ledger.
+    pub(super) fn forget(&self, state: &mut State, job: JobId) {
+        let ended = state.jobs.remove(&job).expect("a job is forgotten once");
+        let Some(publication) = &ended.publication else { return };
+        let Publication { queue, id, outcome, stats, .. } = &**publication;
+        match (outcome, &ended.loaded) {
+            (Outcome::Proof(_), Some(loaded)) => {
+                info!(%queue, batch = id, ms = stats.total_ms, "published");
+                loaded.keys.checker.note_proven(loaded.batch.clone());
+            }
+            // A reason can quote the witness.
+            _ => warn!(%queue, batch = id, "failed; `tutti outcomes` says why"),
+        }
+        self.context.metrics.concluded(publication);
+        self.context.restarts.forget();
+        state.progress.on_published(job);
+        state.timelines.push_front((queue.clone(), ended.timeline(*id, Some(self.now()))));
+        state.timelines.truncate(TIMELINES_MAX);
+    }
+
+    async fn confirm_and_write(&self, unconfirmed: &Unconfirmed) -> anyhow::Result<()> {
+        let Unconfirmed { publication: Publication { queue, id, outcome, is_late, stats, .. }, keys, loaded } =
+            unconfirmed;
+        let confirmed = match (outcome, loaded) {
+            (Outcome::Proof(proof), Some(loaded)) => self.confirm_proof(unconfirmed, proof, loaded).await?,
+            (Outcome::Proof(_), None) => Err("has a proof, but is not in memory"),
+            (Outcome::Failure(failure), _) => self.confirm_failure(unconfirmed, failure).await?,
+        };
+        let (outcome, public_inputs) = match confirmed {
+            Ok(confirmed) => confirmed,
+            Err(why) => {
+                let mut state = self.lock();
+                // Workers may hold damaged inputs from this leader, which the next would blame on them.
+                for follower in state.followers.values() {
+                    follower.send(Order::Reset);
+                }
+                self.step_aside(&mut state, &format!("batch {id} of the queue `{queue}` {why}"));
+                return Ok(());
+            }
+        };
+        let json = outcome::encode(*id, &keys.verifying_key, &outcome, &public_inputs, stats);
+        match self.term.publish(queue, *id, json, matches!(outcome, Outcome::Proof(_)), *is_late).await {
+            // The scheduler hears of the cancel from the ledger, and publishes a failure instead.
+            Ok(()) | Err(tutti_ledger::Error::Cancelled) => Ok(()),
+            Err(error) => Err(error.into()),
+        }
+    }
+
+    async fn confirm_proof(
+        &self,
+        Unconfirmed { publication: Publication { queue, id, .. }, keys, .. }: &Unconfirmed,
+        proof: &bytes::Bytes,
+        loaded: &Loaded,
+    ) -> anyhow::Result<Confirmed> {
+        let batch = loaded.batch.clone();
+        if verify_bytes(&keys.verifying_key, *id, &batch.public_inputs, proof).is_err() {
+            return Ok(Err("has a receipt that does not verify"));
+        }
+        if !loaded.has_public_inputs(&batch.public_inputs).await {
+            return Ok(Err("has a receipt with other public inputs than its body's"));
+        }
+        // Later batches are judged by the states in this one's record.
+        if let Some(link) = link(batch.states(), false)
+            && self.term.correct_link(queue, *id, link).await?
+        {
+            return Ok(Err(SAVED_WITH_WRONG_LINK));
+        }
+        Ok(Ok((Outcome::Proof(proof.clone()), batch.public_inputs)))
+    }
+
+    async fn confirm_failure(&self, unconfirmed: &Unconfirmed, failure: &Failure) -> anyhow::Result<Confirmed> {
+        let Unconfirmed { publication: Publication { queue, id, .. }, keys, loaded } = unconfirmed;
+        let stands = |failure| Ok((Outcome::Failure(failure), Vec::new()));
+        let ledger = &self.context.ledger;
+        let record = ledger.batch(queue, *id).await?.context("its record is gone")?;
+        // This comes before the body is read, so that a cancel frees the queue of a batch that has no good copy.
+        if record.is_cancelled {
+            return Ok(stands(Failure::Cancelled));
+        }
+        let body = ledger.body(queue, *id).await?.context("another leader has published it")?;
+        let checker = &self.context.keyring.open_soon(keys).await?.checker;
+        let afresh = checker.split_afresh(body, record.digest).await.context("cannot split it")?;
+        let link = link(afresh.states.clone(), record.link.is_some_and(|link| link.rewinds));
+        if let Some(link) = link
+            && self.term.correct_link(queue, *id, link).await?
+        {
+            return Ok(Err(SAVED_WITH_WRONG_LINK));
+        }
+
+        if let (Failure::Invalid(_), Some(checked)) = (failure, loaded.clone()) {
+            if tokio::task::spawn_blocking(move || checked.batch.summary()).await? != afresh {
+                return Ok(Err("failed its check in memory, where it differs from the ledger's copy"));
+            }
+            return Ok(stands(failure.clone()));
+        }
+        let tip = ledger.tips(queue).await?.get(&keys.chain).copied().unwrap_or_default();
+        Ok(match link.and_then(|link| why_chain_is_broken(tip, link)) {
+            Some(why) => stands(Failure::BreaksChain(why)),
+            None => Err("was rejected for a reason that the ledger does not bear out"),
+        })
+    }
+}

@@ -1,0 +1,78 @@
+//! Bounds on what a crowd of clients can make a coordinator do. Those on uploads are in `upload::room`.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use tokio::sync::{Mutex, Semaphore};
+use tokio::time::{Instant, sleep_until, timeout};
+
+use crate::problem::Problem;
+
+const READS_AT_ONCE_MAX: usize = 16;
+const WAIT_FOR_TURN_MAX: Duration = Duration::from_secs(3);
+const READING_GAP_MIN: Duration = Duration::from_millis(100);
+
+/// Clients' reads of the ledger. Each goes through its replicated log, so a crowd of them would hold up its writes.
+pub(crate) struct Reads(Semaphore);
+
+impl Reads {
+    pub fn new() -> Self {
+        Reads(Semaphore::new(READS_AT_ONCE_MAX))
+    }
+
+    /// Runs `read` when its turn comes.
+    pub async fn in_turn<T, E: Into<Problem>>(&self, read: impl Future<Output = Result<T, E>>) -> Result<T, Problem> {
+        let Ok(Ok(_turn)) = timeout(WAIT_FOR_TURN_MAX, self.0.acquire()).await else {
+            let detail = "too many reads wait for the ledger; poll less often, or use ?wait= or the stream";
+            return Err(Problem::no_answer(detail).public());
+        };
+        read.await.map_err(Into::into)
+    }
+}
+
+/// The last reading of `/metrics`, and when it began. That route needs no token and takes the scheduler's lock, so a
+/// stranger must not set how often it runs.
+#[derive(Default)]
+pub(crate) struct Scrapes(Mutex<Option<(Instant, Bytes)>>);
+
+impl Scrapes {
+    /// A reading that began after this call did. All who wait for the next one get the same.
+    pub async fn share(&self, read: impl FnOnce() -> Bytes) -> Bytes {
+        let asked = Instant::now();
+        let mut last = self.0.lock().await;
+        match &*last {
+            Some((began, text)) if *began > asked => return text.clone(),
+            Some((began, _)) => sleep_until(*began + READING_GAP_MIN).await,
+            None => {}
+        }
+        last.insert((Instant::now(), read())).1.clone()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::cell::Cell;
+
+    use super::*;
+
+    #[tokio::test]
+    async fn only_a_few_reach_a_silent_ledger_and_the_rest_are_refused() {
+        let (reads, begun) = (Reads::new(), Cell::new(0));
+        let silent = async || {
+            begun.set(begun.get() + 1);
+            std::future::pending::<Result<(), Problem>>().await
+        };
+        let (first, ..) = futures::future::select_all((0..100).map(|_| Box::pin(reads.in_turn(silent())))).await;
+        assert!(first.is_err());
+        assert_eq!(begun.get(), READS_AT_ONCE_MAX);
+    }
+
+    #[tokio::test]
+    async fn a_crowd_shares_a_reading_and_none_is_stale() {
+        let (scrapes, readings) = (Scrapes::default(), Cell::new(0));
+        let read = || Bytes::from(readings.replace(readings.get() + 1).to_string());
+        assert_eq!(scrapes.share(read).await, "0");
+        let crowd = futures::future::join_all((0..30).map(|_| scrapes.share(read))).await;
+        assert!(crowd.iter().all(|text| text != "0") && readings.get() < 10);
+    }
+}

@@ -1,0 +1,168 @@
+//! The workers that are linked to this coordinator, whether or not it leads, and what each has said on its link.
+//!
+//! Workers are known by the names in their certificates, so one counts once however many links it opens.
+//!
+//! Coordinators that do not share one ledger know nothing of each other, so only workers can tell. They serve one of
+//! the ledgers, and a coordinator whose ledger none of them serves must not answer for the cluster.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU32, AtomicU64, Ordering::Relaxed};
+
+use parking_lot::Mutex;
+use time::OffsetDateTime;
+use tutti_protocol::LedgerConflict;
+
+/// The longest host name with a port.
+const ADDRESS_CHARACTERS_MAX: usize = 260;
+const CONFLICTS_SHOWN_MAX: usize = 3;
+
+#[derive(Default)]
+pub(crate) struct LinkedWorkers {
+    /// Each worker's open links, the oldest first.
+    by_name: Mutex<BTreeMap<String, BTreeMap<u64, Link>>>,
+    links_made: AtomicU64,
+    /// How many names there are. A leader's heartbeat reads it.
+    pub count: Arc<AtomicU32>,
+}
+
+/// What is known of one link.
+pub(crate) struct Link {
+    certificate_expires: OffsetDateTime,
+    /// Whether the worker says that it follows a leader.
+    pub is_led: bool,
+    pub conflict: Option<LedgerConflict>,
+}
+
+/// Keeps a link in the table, until it is dropped.
+pub(crate) struct Entry<'a> {
+    table: &'a LinkedWorkers,
+    worker: &'a str,
+    number: u64,
+}
+
+/// How many workers are linked, and how many of those say that they have a leader.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) struct Counts {
+    pub linked: u32,
+    pub led: u32,
+}
+
+impl LinkedWorkers {
+    pub fn add<'a>(&'a self, worker: &'a str, certificate_expires: OffsetDateTime) -> Entry<'a> {
+        let number = self.links_made.fetch_add(1, Relaxed);
+        let link = Link { certificate_expires, is_led: false, conflict: None };
+        let mut by_name = self.by_name.lock();
+        by_name.entry(worker.to_owned()).or_default().insert(number, link);
+        self.count.store(by_name.len() as u32, Relaxed);
+        Entry { table: self, worker, number }
+    }
+
+    pub fn contains(&self, worker: &str) -> bool {
+        self.by_name.lock().contains_key(worker)
+    }
+
+    pub fn counts(&self) -> Counts {
+        let by_name = self.by_name.lock();
+        let led = by_name.values().filter(|links| links.values().any(|link| link.is_led));
+        Counts { linked: by_name.len() as u32, led: led.count() as u32 }
+    }
+
+    /// The workers whose latest link showed a certificate of another authority than the one that expires at this time.
+    pub fn certified_by_other_than(&self, expires: OffsetDateTime) -> Vec<String> {
+        let by_name = self.by_name.lock();
+        let is_other = |link: &Link| link.certificate_expires != expires;
+        let others = by_name.iter().filter(|(_, links)| links.values().last().is_some_and(is_other));
+        others.map(|(name, _)| name.clone()).collect()
+    }
+
+    /// The conflicts between ledgers that workers report, in words. The commonest comes first.
+    pub fn ledger_conflicts(&self) -> Vec<String> {
+        let mut counts = BTreeMap::new();
+        for link in self.by_name.lock().values().flat_map(BTreeMap::values) {
+            if let Some(conflict) = &link.conflict {
+                *counts.entry(conflict.clone()).or_default() += 1;
+            }
+        }
+        let mut counts = Vec::from_iter(counts);
+        counts.sort_by_key(|&(_, workers)| workers);
+        counts.iter().rev().take(CONFLICTS_SHOWN_MAX).map(|(conflict, workers)| describe(conflict, *workers)).collect()
+    }
+
+    /// Why no worker serves this coordinator's ledger, if some are linked and none does. One that does is enough, so
+    /// that no worker's word can silence a coordinator that others serve.
+    pub fn why_unserved(&self) -> Option<String> {
+        let serves = |link: &Link| matches!(link.conflict, None | Some(LedgerConflict::Ignores(_)));
+        let is_served = self.by_name.lock().values().flat_map(BTreeMap::values).any(serves);
+        if is_served { None } else { self.ledger_conflicts().into_iter().next() }
+    }
+}
+
+impl Entry<'_> {
+    pub fn update(&self, change: impl FnOnce(&mut Link)) {
+        let mut by_name = self.table.by_name.lock();
+        change(by_name.get_mut(self.worker).and_then(|links| links.get_mut(&self.number)).expect("it is listed"));
+    }
+}
+
+impl Drop for Entry<'_> {
+    fn drop(&mut self) {
+        let mut by_name = self.table.by_name.lock();
+        let links = by_name.get_mut(self.worker).expect("it is listed");
+        links.remove(&self.number);
+        if links.is_empty() {
+            by_name.remove(self.worker);
+        }
+        self.table.count.store(by_name.len() as u32, Relaxed);
+    }
+}
+
+fn describe(conflict: &LedgerConflict, workers: u32) -> String {
+    let (LedgerConflict::Ignores(address) | LedgerConflict::Serves(address) | LedgerConflict::Awaits(address)) =
+        conflict;
+    // A worker chose this text, and it goes onto operators' terminals.
+    let address = String::from_iter(address.chars().filter(|c| !c.is_control()).take(ADDRESS_CHARACTERS_MAX));
+    let finding = match conflict {
+        LedgerConflict::Ignores(_) => {
+            format!("the coordinator at {address} keeps another ledger, so {workers} workers do not serve it")
+        }
+        LedgerConflict::Serves(_) => {
+            format!("{workers} of this coordinator's workers serve the ledger at {address}, which is not the one here")
+        }
+        LedgerConflict::Awaits(_) => format!(
+            "this coordinator has a ledger of its own, but {workers} of its workers dial others too. Such a worker serves \
+             none while it has not reached {address}, which may keep another ledger"
+        ),
+    };
+    format!("{finding}; give all coordinators the same --ledger, or run only one and list only that in --coordinators")
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_worker_counts_once_until_its_last_link_closes() {
+        let table = LinkedWorkers::default();
+        let mut links = Vec::from_iter((0..12).map(|_| table.add("a", OffsetDateTime::UNIX_EPOCH)));
+        links[0].update(|link| link.is_led = true);
+        while !links.is_empty() {
+            assert_eq!((table.counts(), table.count.load(Relaxed)), (Counts { linked: 1, led: 1 }, 1));
+            links.pop();
+        }
+        assert_eq!((table.counts(), table.count.load(Relaxed)), (Counts { linked: 0, led: 0 }, 0));
+    }
+
+    #[test]
+    fn a_coordinator_is_unserved_only_while_every_linked_worker_says_so() {
+        let table = LinkedWorkers::default();
+        assert_eq!(table.why_unserved(), None);
+        let [objector, server] = ["a", "b"].map(|name| table.add(name, OffsetDateTime::UNIX_EPOCH));
+        objector.update(|link| link.conflict = Some(LedgerConflict::Serves("\x1bthere".into())));
+        assert_eq!((table.why_unserved(), table.ledger_conflicts().len()), (None, 1));
+        drop(server);
+        assert!(table.why_unserved().unwrap().contains("the ledger at there"));
+        drop(objector);
+        assert_eq!((table.why_unserved(), table.ledger_conflicts().len()), (None, 0));
+    }
+}

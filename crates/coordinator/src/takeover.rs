@@ -1,0 +1,139 @@
+//! When a standby replaces a leader whose heartbeat in the ledger has not timed out. Workers dial every coordinator, and
+//! tell each one when they have no leader. Paused or dead workers say nothing, so a mere shortage deposes nobody.
+//!
+//! **The leader's process has died.** The kernel closes its connections, so its workers have no leader. A standby then
+//! dials the leader's port. If the kernel there refuses, nothing listens on it any more. Neither sign is enough alone:
+//! workers may be cut off from a live leader, and a firewall may refuse only this standby. Workers also have no leader
+//! whenever a term begins, so the first sign counts only once they have had one in this epoch. Otherwise two
+//! coordinators with a firewall between them could depose each other for ever.
+//!
+//! **The leader is cut off from the workers.** Its heartbeat goes on, and has its own count of linked workers, since
+//! some of those may not reach this standby. So leadership moves only to a coordinator with more workers, and cannot
+//! go round for ever.
+//!
+//! A leader that is paused or slow, or whose machine is gone, is replaced when its heartbeat stops.
+
+use std::io::ErrorKind;
+use std::time::Duration;
+
+use futures::FutureExt;
+use tokio::net::TcpStream;
+use tokio::time::{Instant, sleep_until, timeout_at};
+use tokio_util::task::AbortOnDropHandle;
+use tracing::info;
+use tutti_ledger::LeaderRecord;
+
+use crate::linked_workers::Counts;
+
+/// One attempt to reach the leader's port takes this long unless it is refused, which bounds how often it is dialled.
+const DIAL_TIME: Duration = Duration::from_millis(150);
+/// How long a leader must have been short of workers before it is replaced. Workers find a new leader in less.
+const SHORTAGE_TIME_MIN: Duration = Duration::from_secs(2);
+/// A leader with the workers that it needs is replaced only to gain this many. Otherwise one faulty worker could
+/// depose each leader in turn, by linking only to the standbys.
+const GAIN_MIN: u32 = 2;
+
+pub(crate) struct Takeover {
+    workers_needed: u32,
+    workers_expected: u32,
+    /// The last epoch in which most workers said that they had a leader.
+    led_epoch: Option<u64>,
+    /// Dials that epoch's leader, and tells whether it was refused.
+    dial: Option<AbortOnDropHandle<bool>>,
+    /// The epoch whose leader is short of workers, and since when.
+    shortage: Option<(u64, Instant)>,
+}
+
+impl Takeover {
+    pub fn new(workers_needed: u32, workers_expected: u32) -> Self {
+        Takeover { workers_needed, workers_expected, led_epoch: None, dial: None, shortage: None }
+    }
+
+    /// A standby calls this on each poll of the ledger, with the leader's count of workers and with its own.
+    pub fn is_due(&mut self, leader: &LeaderRecord, linked_to_leader: u32, here: Counts) -> bool {
+        let is_short = self.is_short(Counts { led: here.led.max(linked_to_leader), ..here });
+        self.shortage.take_if(|(epoch, _)| !is_short || *epoch != leader.epoch);
+        let is_cut_off =
+            is_short && self.shortage.get_or_insert((leader.epoch, Instant::now())).1.elapsed() >= SHORTAGE_TIME_MIN;
+        self.has_died(leader, here) || is_cut_off
+    }
+
+    /// Whether the leader is under a threshold that this coordinator reaches. There are three: the workers that are
+    /// needed, three quarters of those that are expected, and half of those linked to this coordinator.
+    fn is_short(&self, Counts { linked, led }: Counts) -> bool {
+        let needed = self.workers_needed;
+        let thresholds = [needed, (self.workers_expected * 3).div_ceil(4), linked.div_ceil(2)];
+        let is_under_threshold = thresholds.iter().any(|&threshold| led < threshold && threshold <= linked);
+        let is_worth_it = led < needed.max(1) || linked.saturating_sub(led) >= GAIN_MIN;
+        needed <= linked && is_under_threshold && is_worth_it
+    }
+
+    fn has_died(&mut self, leader: &LeaderRecord, Counts { linked, led }: Counts) -> bool {
+        if 2 * led > linked {
+            self.led_epoch = Some(leader.epoch);
+        }
+        let has_lost_its_workers = self.led_epoch == Some(leader.epoch) && 2 * led < linked;
+        if !has_lost_its_workers {
+            self.dial = None;
+            return false;
+        }
+        if let Some(ended) = self.dial.take_if(|dial| dial.is_finished())
+            && matches!(ended.now_or_never(), Some(Ok(true)))
+        {
+            info!(leader = leader.name, epoch = leader.epoch, "the leader's process has died");
+            return true;
+        }
+        self.dial.get_or_insert_with(|| AbortOnDropHandle::new(tokio::spawn(is_refused(leader.address.clone()))));
+        false
+    }
+}
+
+async fn is_refused(address: String) -> bool {
+    let end = Instant::now() + DIAL_TIME;
+    let dialled = timeout_at(end, TcpStream::connect(address)).await.map(|stream| stream.map(drop));
+    if matches!(dialled, Ok(Err(error)) if error.kind() == ErrorKind::ConnectionRefused) {
+        return true;
+    }
+    sleep_until(end).await;
+    false
+}
+
+#[cfg(test)]
+mod tests {
+    use tokio::net::{TcpListener, TcpSocket};
+
+    use super::*;
+
+    #[tokio::test]
+    async fn a_leader_is_dead_only_if_it_has_lost_its_workers_and_its_port_refuses() {
+        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let closed = TcpSocket::new_v4().unwrap();
+        closed.bind("127.0.0.1:0".parse().unwrap()).unwrap();
+        let [open, closed] = [listener.local_addr(), closed.local_addr()].map(|address| address.unwrap().to_string());
+        let mut takeover = Takeover::new(1, 3);
+        // Polls until an attempt to dial has ended, or none is made.
+        let mut has_died = async |address: &String, epoch, counts| {
+            let leader = LeaderRecord { name: "leader".into(), address: address.clone(), epoch };
+            assert!(!takeover.has_died(&leader, counts));
+            while takeover.dial.as_ref().is_some_and(|dial| !dial.is_finished()) {
+                tokio::time::sleep(Duration::from_millis(1)).await;
+            }
+            takeover.has_died(&leader, counts)
+        };
+        let of_three = |led| Counts { linked: 3, led };
+        assert!(!has_died(&closed, 1, Counts { linked: 0, led: 0 }).await, "no worker is linked");
+        assert!(!has_died(&closed, 1, of_three(0)).await, "its term is only beginning");
+        assert!(!has_died(&closed, 1, of_three(3)).await, "only this standby cannot reach it");
+        assert!(!has_died(&closed, 1, of_three(2)).await, "it has lost only one worker");
+        assert!(has_died(&closed, 1, of_three(1)).await);
+        assert!(!has_died(&open, 1, of_three(1)).await, "it still listens");
+        assert!(!has_died(&closed, 2, of_three(1)).await, "the next term is only beginning");
+    }
+
+    #[test]
+    fn one_worker_deposes_only_a_leader_that_lacks_the_workers_it_needs() {
+        let is_short = |led, linked| Takeover::new(1, 4).is_short(Counts { linked, led });
+        assert!(!is_short(4, 4) && !is_short(3, 4) && !is_short(2, 3));
+        assert!(is_short(2, 4) && is_short(0, 1));
+    }
+}

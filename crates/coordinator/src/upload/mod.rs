@@ -1,0 +1,81 @@
+//! A batch on its way in from a client. An upload is *open* until its body ends, which is its *seal*.
+//!
+//! One task receives the body, and any number read it from the start while it grows. So a coordinator can pass an open
+//! upload on to the leader, and to the next leader if that one is lost.
+
+mod room;
+
+use std::sync::Arc;
+use std::time::Instant;
+
+use bytes::Bytes;
+use futures::Stream;
+use tokio::sync::watch;
+use tutti_ledger::{Digest, QueueName};
+
+use self::room::Room;
+pub(crate) use self::room::Uploads;
+use crate::problem::Problem;
+
+/// The most that a reader takes at once, so that it holds the receiving task up only briefly.
+const PIECE_BYTES_MAX: usize = 1 << 20;
+
+#[derive(Clone)]
+pub(crate) struct Upload {
+    pub queue: QueueName,
+    pub idempotency_key: String,
+    /// Whether the batch may start from any state, and not only from the one where the last proof ended.
+    pub rewind: bool,
+    pub began: Instant,
+    /// The body's length, if the client has said it.
+    pub length: Option<u64>,
+    pub received: watch::Receiver<Received>,
+    /// The upload's share of the memory for uploads. A save goes on after its client hangs up, so this must live as
+    /// long as the body does.
+    pub _room: Arc<Room>,
+}
+
+/// What has come of a body so far.
+#[derive(Default)]
+pub(crate) struct Received {
+    pub bytes: Vec<u8>,
+    /// `None` while the upload is open. An error says why it will never be sealed.
+    pub end: Option<Result<Seal, Problem>>,
+}
+
+/// The end of a whole body.
+#[derive(Clone, Copy)]
+pub(crate) struct Seal {
+    pub digest: Digest,
+    pub at: Instant,
+}
+
+impl Upload {
+    /// The body from its start, as it comes. If the upload breaks off, this ends in an error, so that nobody takes it for
+    /// sealed.
+    pub fn pieces(&self) -> impl Stream<Item = Result<Bytes, Problem>> + use<> {
+        futures::stream::try_unfold((self.clone(), 0), async |(mut upload, offset)| {
+            let has_news = |received: &Received| received.end.is_some() || received.bytes.len() > offset;
+            let received = upload.received.wait_for(has_news).await.map_err(|_| Problem::upload_broke_off())?;
+            if let Some(Err(problem)) = &received.end {
+                return Err(problem.clone());
+            }
+            let end = received.bytes.len().min(offset + PIECE_BYTES_MAX);
+            let piece = Bytes::copy_from_slice(&received.bytes[offset..end]);
+            drop(received);
+            Ok((end > offset).then_some((piece, (upload, end))))
+        })
+    }
+
+    /// Waits for the end of the body.
+    pub async fn sealed(&self) -> Result<Seal, Problem> {
+        let mut received = self.received.clone();
+        let end = received.wait_for(|received| received.end.is_some()).await.ok().and_then(|it| it.end.clone());
+        end.unwrap_or_else(|| Err(Problem::upload_broke_off()))
+    }
+
+    /// How the body has ended, if it has.
+    pub fn end(&self) -> Option<Result<Seal, Problem>> {
+        self.received.borrow().end.clone()
+    }
+}

@@ -1,0 +1,212 @@
+//! Reading batches from clients, within a fixed amount of memory however many send at once. Each queue has its own, so
+//! that a flood of one refuses no upload to another.
+//!
+//! An upload may be as slow as it likes, since a sequencer sends a batch while it fills. What is bounded is how many are
+//! open, and for how long. When there is no room for another, those that have long been silent give way.
+
+use std::collections::HashMap;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use std::time::Duration;
+
+use axum::body::{Body, HttpBody};
+use axum::http::StatusCode;
+use futures::StreamExt;
+use parking_lot::Mutex;
+use tokio::sync::{Notify, OwnedSemaphorePermit, Semaphore, watch};
+use tokio::time::{Instant, sleep, sleep_until, timeout};
+use tokio_util::task::TaskTracker;
+use tutti_circuit::BatchError;
+use tutti_ledger::{Digest, QueueName, QueueRecord};
+
+use super::{Received, Seal};
+use crate::options::Options;
+use crate::problem::Problem;
+
+/// Room for this many of the largest batches, or for `ROOM_BYTES_MIN` if that is more.
+const LARGEST_AT_ONCE: usize = 4;
+const ROOM_BYTES_MIN: usize = 64 << 20;
+/// Memory for uploads is handed out in units of this size, so that tiny uploads are bounded in number too.
+const UNIT_BYTES: usize = 256 << 10;
+/// How many uploads that do not say their length may be open at once. They have room of their own, since each may turn
+/// out to be the largest batch, and may stay open for minutes.
+const UNKNOWN_LENGTHS_AT_ONCE: u32 = 4;
+const WAIT_FOR_ROOM_MAX: Duration = Duration::from_secs(2);
+/// An upload that has been silent for this long gives its room to one that has none.
+const SILENCE_BEFORE_EVICTION: Duration = Duration::from_secs(10);
+
+pub(crate) struct Uploads {
+    /// The bound that the operator has set with `--batch-max`.
+    operator_bytes_max: usize,
+    open_time_max: Duration,
+    by_queue: Mutex<HashMap<QueueName, Arc<QueueUploads>>>,
+    /// Has a token for each upload that is sealed, or that has said its length and so is probably whole.
+    pub near_answer: TaskTracker,
+}
+
+/// One queue's uploads.
+pub(crate) struct QueueUploads {
+    /// The largest bound of any circuit that the queue is known to have had. It only grows, and the room with it.
+    circuit_bytes_max: AtomicUsize,
+    operator_bytes_max: usize,
+    open_time_max: Duration,
+    of_known_length: Arc<Pool>,
+    of_unknown_length: Arc<Pool>,
+}
+
+/// Room that uploads compete for.
+struct Pool {
+    permits: Arc<Semaphore>,
+    /// Wakes the uploads that have long been silent, when another finds no room.
+    is_needed: Notify,
+}
+
+/// One upload's share of a pool.
+pub(crate) struct Room {
+    pool: Arc<Pool>,
+    _permit: OwnedSemaphorePermit,
+}
+
+impl Uploads {
+    pub fn new(options: &Options) -> Self {
+        let operator_bytes_max = options.batch_max.saturating_mul(1 << 20);
+        let open_time_max = Duration::from_secs(options.upload_time_max.into());
+        Uploads { operator_bytes_max, open_time_max, by_queue: Mutex::default(), near_answer: TaskTracker::new() }
+    }
+
+    /// Makes room for the batches of all a queue's keys. A set that was removed may still have its batch repeated.
+    pub fn allow_for(&self, queue: &QueueRecord) {
+        let new = || QueueUploads {
+            circuit_bytes_max: 0.into(),
+            operator_bytes_max: self.operator_bytes_max,
+            open_time_max: self.open_time_max,
+            of_known_length: Pool::new(room_units(0)),
+            of_unknown_length: Pool::new(UNKNOWN_LENGTHS_AT_ONCE),
+        };
+        let bytes = queue.sets.all.iter().map(|set| set.batch_bytes_max as usize).max().unwrap_or(0);
+        self.by_queue.lock().entry(queue.name.clone()).or_insert_with(|| new().into()).allow_for(bytes);
+    }
+
+    /// `None` if this coordinator has not heard of the queue.
+    pub fn of(&self, queue: &str) -> Option<Arc<QueueUploads>> {
+        self.by_queue.lock().get(queue).cloned()
+    }
+
+    /// Waits until no upload is near its answer. An open one may last for minutes, so it is left to be sent again.
+    pub async fn wait_for_answers(&self) {
+        self.near_answer.close();
+        self.near_answer.wait().await;
+    }
+}
+
+impl QueueUploads {
+    /// Whether a body says how long it is, and is within the bounds that are known so far.
+    pub fn surely_fits(&self, length: Option<u64>) -> bool {
+        length.is_some_and(|bytes| self.check_length(bytes).is_ok())
+    }
+
+    /// Waits a moment for room for a body of this length.
+    pub async fn room_for(&self, length: Option<u64>) -> Result<Room, Problem> {
+        let (pool, permits) = match length {
+            Some(bytes) => (&self.of_known_length, units(self.check_length(bytes)?)),
+            None => (&self.of_unknown_length, 1),
+        };
+        if pool.permits.available_permits() < permits as usize {
+            pool.is_needed.notify_waiters();
+        }
+        match timeout(WAIT_FOR_ROOM_MAX, pool.permits.clone().acquire_many_owned(permits)).await {
+            Ok(Ok(permit)) => Ok(Room { pool: pool.clone(), _permit: permit }),
+            _ => Err(Problem::transient(StatusCode::TOO_MANY_REQUESTS, "batch not saved: too many uploads at once")),
+        }
+    }
+
+    /// Receives a body into `received`, up to its end.
+    pub async fn receive(&self, body: Body, room: &Room, received: &watch::Sender<Received>) {
+        let length = body.size_hint().exact().unwrap_or(0);
+        received.send_modify(|received| received.bytes.reserve_exact(length as usize));
+        let mut last_chunk = Vec::new();
+        let read = self.read(body, Some(room), |chunk| {
+            // A leader takes the last byte of a stated length for the seal, so that must not reach it any sooner.
+            if (received.borrow().bytes.len() + chunk.len()) as u64 == length {
+                last_chunk.extend_from_slice(chunk);
+            } else {
+                received.send_modify(|received| received.bytes.extend_from_slice(chunk));
+            }
+        });
+        let end = read.await.map(|digest| Seal { digest, at: std::time::Instant::now() });
+        received.send_modify(|received| {
+            received.bytes.extend(last_chunk);
+            received.end = Some(end);
+        });
+    }
+
+    /// A body's digest. It keeps none of the body, and so needs no room.
+    pub async fn digest(&self, body: Body) -> Result<Digest, Problem> {
+        self.read(body, None, |_| ()).await
+    }
+
+    /// Passes a body to `keep` as it comes, and returns its digest.
+    async fn read(&self, body: Body, room: Option<&Room>, mut keep: impl FnMut(&[u8])) -> Result<Digest, Problem> {
+        self.check_length(body.size_hint().lower())?;
+        let (mut chunks, mut hasher) = (body.into_data_stream(), blake3::Hasher::new());
+        let deadline = Instant::now() + self.open_time_max;
+        let timed_out = |why: String| Problem::new(StatusCode::REQUEST_TIMEOUT, format!("batch not saved: {why}"));
+        loop {
+            let evicted = async {
+                let Some(room) = room else { return std::future::pending().await };
+                sleep(SILENCE_BEFORE_EVICTION).await;
+                room.pool.is_needed.notified().await;
+            };
+            let chunk = tokio::select! {
+                biased;
+                () = sleep_until(deadline) => {
+                    let seconds = self.open_time_max.as_secs();
+                    return Err(timed_out(format!("an upload may stay open for {seconds} s, by --upload-time-max")));
+                }
+                chunk = chunks.next() => chunk,
+                () = evicted => return Err(timed_out("the upload stalled, and another needed its room".into())),
+            };
+            let Some(chunk) = chunk else { return Ok(hasher.finalize().into()) };
+            let chunk = chunk.map_err(|_| Problem::upload_broke_off())?;
+            self.check_length(hasher.count() + chunk.len() as u64)?;
+            hasher.update(&chunk);
+            keep(&chunk);
+        }
+    }
+
+    fn allow_for(&self, bytes: usize) {
+        let before = self.circuit_bytes_max.fetch_max(bytes, Relaxed);
+        let [had, needed] = [before, bytes].map(|bytes| room_units(bytes.min(self.operator_bytes_max)));
+        self.of_known_length.permits.add_permits(needed.saturating_sub(had) as usize);
+    }
+
+    fn batch_bytes_max(&self) -> usize {
+        self.circuit_bytes_max.load(Relaxed).min(self.operator_bytes_max)
+    }
+
+    fn check_length(&self, bytes: u64) -> Result<usize, Problem> {
+        let bytes_max = self.batch_bytes_max();
+        let too_large = || {
+            if self.operator_bytes_max < self.circuit_bytes_max.load(Relaxed) {
+                let advice = format!("the batch has over {bytes_max} bytes; raise the coordinators' --batch-max");
+                return Problem::new(StatusCode::PAYLOAD_TOO_LARGE, advice);
+            }
+            BatchError::TooLarge(format!("no batch for this circuit has over {bytes_max} bytes")).into()
+        };
+        usize::try_from(bytes).ok().filter(|&bytes| bytes <= bytes_max).ok_or_else(too_large)
+    }
+}
+
+impl Pool {
+    fn new(permits: u32) -> Arc<Pool> {
+        Arc::new(Pool { permits: Semaphore::new(permits as usize).into(), is_needed: Notify::new() })
+    }
+}
+
+fn room_units(batch_bytes_max: usize) -> u32 {
+    units(batch_bytes_max.saturating_mul(LARGEST_AT_ONCE).max(ROOM_BYTES_MIN))
+}
+
+fn units(bytes: usize) -> u32 {
+    bytes.div_ceil(UNIT_BYTES).clamp(1, 1 << 24) as u32
+}

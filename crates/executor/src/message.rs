@@ -1,0 +1,90 @@
+//! What an executor and its parent say to each other. Both are the same program, so none of this is versioned.
+
+use std::collections::BTreeMap;
+use std::io::{self, Write};
+use std::time::Duration;
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+use tutti_circuit::{AssetHash, SliceId};
+use tutti_keys::CurveName;
+
+use crate::{Failure, SplitBatch, SplitSummary};
+
+/// The first argument of an executor.
+pub(crate) const COMMAND: &str = "executor";
+/// A witness is sent in pieces of this many values.
+pub(crate) const PIECE_VALUES: usize = 1 << 13;
+/// A value travels as the words that it has in memory.
+pub(crate) const VALUE_BYTES: usize = 32;
+
+/// What an executor is started for.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) enum Purpose {
+    /// Building a worker's witnesses. What the circuit prints goes to the worker's log.
+    Witnesses,
+    /// Checking a batch. It runs at a lower priority, and first compares its circuit with that of the keys.
+    Check,
+    /// Splitting a batch.
+    Split,
+}
+
+/// The parent's first message: how to build the circuit.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Setup {
+    pub purpose: Purpose,
+    pub curve: CurveName,
+    pub circuit_digest: [u8; 32],
+    pub kind: String,
+    /// JSON.
+    pub params: String,
+    pub assets: BTreeMap<String, AssetHash>,
+}
+
+/// Each later message of the parent's, but for its answers to [`Reply::NeedsAsset`].
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Request {
+    pub threads: u32,
+    pub question: Question,
+}
+
+#[derive(Serialize, Deserialize)]
+pub(crate) enum Question {
+    Split {
+        body: Bytes,
+        digest: [u8; 32],
+    },
+    Witness {
+        slice: SliceId,
+        input: Bytes,
+    },
+    /// With no slice, it asks for every slice and the copies between them. The batch has only the inputs to check.
+    Check {
+        slice: Option<SliceId>,
+        batch: SplitBatch,
+    },
+}
+
+/// From the executor.
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) enum Reply {
+    /// The circuit is built, or the batch has passed its check.
+    Done,
+    /// The circuit wants one of its files. The parent answers with a `Result<Bytes, String>`.
+    NeedsAsset(String),
+    /// This many values follow, the last one first.
+    Witness {
+        values: usize,
+        cpu_time: Duration,
+    },
+    Split(SplitSummary),
+    Failed(Failure),
+}
+
+/// Sends a message, after its length as eight bytes.
+pub(crate) fn send(mut socket: impl Write, message: &impl Serialize) -> io::Result<()> {
+    let mut frame = postcard::to_extend(message, vec![0; 8]).map_err(io::Error::other)?;
+    let length = frame.len() as u64 - 8;
+    frame[..8].copy_from_slice(&length.to_le_bytes());
+    socket.write_all(&frame)
+}

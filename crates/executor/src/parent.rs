@@ -1,0 +1,248 @@
+//! Starting an executor, asking it, and telling how it ended.
+
+use std::io::{ErrorKind, Read};
+use std::os::fd::OwnedFd;
+use std::os::unix::net::UnixStream;
+use std::os::unix::process::{CommandExt, ExitStatusExt};
+use std::process::{Child, ChildStderr, Command, ExitStatus, Stdio};
+use std::thread::JoinHandle;
+use std::time::Duration;
+
+use bytes::Bytes;
+use procfs::process::Process;
+use rustix::process::Signal;
+use serde::Serialize;
+use tutti_circuit::{Assets, MACHINE_TROUBLE_EXIT_CODE, SliceId, Witness};
+use tutti_kernels::Scalar;
+use tutti_keys::KeySet;
+
+use crate::message::{self, COMMAND, PIECE_VALUES, Purpose, Question, Reply, Request, Setup, VALUE_BYTES};
+use crate::meter::{self, Meter, POLL_PERIOD};
+use crate::{Failure, Limits};
+
+/// This very program, even if its file has since been replaced or deleted.
+const THIS_PROGRAM: &str = "/proc/self/exe";
+/// The signals that a process brings on itself. Any other came from outside.
+const CRASH_SIGNALS: [Signal; 6] = [Signal::ABORT, Signal::SEGV, Signal::BUS, Signal::ILL, Signal::FPE, Signal::TRAP];
+const OPENING_TIME_MAX: Duration = Duration::from_secs(600);
+/// An executor that takes no bytes for this long is given up.
+const SENDING_TIME_MAX: Duration = Duration::from_secs(20);
+const REPLY_BYTES_MAX: u64 = 16 << 20;
+const STDERR_BYTES_KEPT: usize = 2048;
+/// With slices this large, an executor's allocator asks for huge pages. Otherwise page faults take as long as the rest
+/// of a witness. With small slices the last huge page would be much of the process's memory.
+const HUGE_PAGES_ROWS_LOG2_MIN: u32 = 18;
+
+/// A child process that has opened one set of keys' circuit. All its methods block, and dropping it kills the process.
+pub(crate) struct Executor {
+    child: Child,
+    process: Process,
+    socket: UnixStream,
+    assets: Assets,
+    /// What opening the circuit took.
+    memory_mib: u64,
+    /// In a coordinator: the thread that keeps the end of what the child writes to stderr.
+    stderr_tail: Option<JoinHandle<String>>,
+}
+
+impl Executor {
+    /// Starts an executor, and waits until it has built the circuit, or `is_wanted` returns false. No input can be at
+    /// fault yet, so any error is [`Failure::Unavailable`].
+    ///
+    /// Linux kills the executor when the thread that calls this ends.
+    pub fn start(keys: &KeySet, purpose: Purpose, is_wanted: &dyn Fn() -> bool) -> Result<Executor, Failure> {
+        let spawned = Executor::spawn(keys, purpose);
+        let mut executor =
+            spawned.map_err(|error| Failure::Unavailable(format!("it cannot start a process: {error}")))?;
+        let setup = Setup {
+            purpose,
+            curve: keys.manifest.curve,
+            circuit_digest: keys.manifest.circuit_digest.0,
+            kind: keys.recipe.kind.clone(),
+            params: keys.recipe.params.to_string(),
+            assets: keys.recipe.assets.hashes().clone(),
+        };
+        let limits = Limits { threads: 1, time: OPENING_TIME_MAX, memory_mib: u64::MAX, is_wanted };
+        let opened = executor.exchange(&setup, &mut Meter::new(limits, 0));
+        opened.map_err(|failure| Failure::Unavailable(format!("it cannot open the circuit: {failure}")))?;
+        executor.memory_mib = meter::memory_mib(&executor.process).unwrap_or(0);
+        Ok(executor)
+    }
+
+    /// Whether the process has ended since its last answer.
+    pub fn has_ended(&mut self) -> bool {
+        !matches!(self.child.try_wait(), Ok(None))
+    }
+
+    /// The memory that the process holds now, without the program's pages, which it shares with its parent.
+    pub fn own_bytes(&self) -> usize {
+        let own_kib = self.process.status().ok().and_then(|status| status.rssanon);
+        own_kib.unwrap_or(0) as usize * 1024
+    }
+
+    pub fn ask(&mut self, question: Question, limits: Limits) -> Result<Reply, Failure> {
+        self.exchange(&Request { threads: limits.threads, question }, &mut Meter::new(limits, self.memory_mib))
+    }
+
+    pub fn witness<F: Scalar>(
+        &mut self,
+        slice: SliceId,
+        input: Bytes,
+        limits: Limits,
+    ) -> Result<(Witness<F>, Duration), Failure> {
+        let request = Request { threads: limits.threads, question: Question::Witness { slice, input } };
+        let meter = &mut Meter::new(limits, self.memory_mib);
+        let Reply::Witness { values, cpu_time } = self.exchange(&request, meter)? else { return Err(garbled()) };
+        Ok((Witness { values: self.receive_values(values, meter)? }, cpu_time))
+    }
+
+    fn spawn(keys: &KeySet, purpose: Purpose) -> anyhow::Result<Executor> {
+        let (socket, theirs) = UnixStream::pair()?;
+        socket.set_read_timeout(Some(POLL_PERIOD))?;
+        socket.set_write_timeout(Some(SENDING_TIME_MAX))?;
+        let mut command = Command::new(THIS_PROGRAM);
+        command.arg0(std::env::args_os().next().unwrap_or_default()).arg(COMMAND).stdin(OwnedFd::from(theirs));
+        if keys.manifest.shape.rows_log2 >= HUGE_PAGES_ROWS_LOG2_MIN {
+            command.env("GLIBC_TUNABLES", "glibc.malloc.hugetlb=1");
+        }
+        if purpose != Purpose::Witnesses {
+            command.stdout(Stdio::null()).stderr(Stdio::piped());
+        }
+        let child = command.spawn()?;
+        let process = Process::new(child.id() as i32)?;
+        let assets = keys.recipe.assets.clone();
+        let mut executor = Executor { child, process, socket, assets, memory_mib: 0, stderr_tail: None };
+        if let Some(stderr) = executor.child.stderr.take() {
+            executor.stderr_tail = Some(std::thread::Builder::new().spawn(|| tail_of(stderr))?);
+        }
+        Ok(executor)
+    }
+
+    /// Sends a message, and serves the circuit's files until the reply comes.
+    fn exchange(&mut self, message: &impl Serialize, meter: &mut Meter) -> Result<Reply, Failure> {
+        self.send(message)?;
+        loop {
+            match self.receive(meter)? {
+                Reply::NeedsAsset(name) => {
+                    self.send(&self.assets.read(&name).map_err(|error| error.0))?;
+                    meter.poll(&self.process, Duration::ZERO)?;
+                }
+                Reply::Failed(failure) => return Err(failure),
+                reply => return Ok(reply),
+            }
+        }
+    }
+
+    fn send(&self, message: &impl Serialize) -> Result<(), Failure> {
+        message::send(&self.socket, message).map_err(|error| Failure::Trouble(format!("its process is deaf: {error}")))
+    }
+
+    fn receive(&mut self, meter: &mut Meter) -> Result<Reply, Failure> {
+        let mut length = [0; 8];
+        self.fill(&mut length, meter)?;
+        let mut reply = vec![0; u64::from_le_bytes(length).min(REPLY_BYTES_MAX) as usize];
+        self.fill(&mut reply, meter)?;
+        postcard::from_bytes(&reply).map_err(|_| garbled())
+    }
+
+    fn receive_values<F: Scalar>(&mut self, count: usize, meter: &mut Meter) -> Result<Vec<F>, Failure> {
+        let mut values = Vec::new();
+        values.try_reserve_exact(count).map_err(|_| Failure::OutOfMemory(meter.limits.memory_mib))?;
+        tutti_kernels::advise_huge_pages(&mut values);
+        let mut buffer = vec![0; PIECE_VALUES.min(count) * VALUE_BYTES];
+        while values.len() < count {
+            let piece = &mut buffer[..PIECE_VALUES.min(count - values.len()) * VALUE_BYTES];
+            self.fill(piece, meter)?;
+            for words in piece.as_chunks::<8>().0.as_chunks::<4>().0 {
+                values.push(F::from_montgomery_words(words.map(u64::from_ne_bytes)).ok_or_else(garbled)?);
+            }
+        }
+        values.reverse();
+        Ok(values)
+    }
+
+    /// Reads until `buffer` is full, and polls the meter while nothing comes.
+    fn fill(&mut self, mut buffer: &mut [u8], meter: &mut Meter) -> Result<(), Failure> {
+        while !buffer.is_empty() {
+            match self.socket.read(buffer) {
+                Ok(count @ 1..) => buffer = &mut buffer[count..],
+                Err(error) if error.kind() == ErrorKind::WouldBlock => meter.poll(&self.process, POLL_PERIOD)?,
+                Err(error) if error.kind() == ErrorKind::Interrupted => {}
+                Ok(0) | Err(_) => return Err(self.cause_of_death(meter.limits.memory_mib)),
+            }
+        }
+        Ok(())
+    }
+
+    /// The socket has closed. A process that is already ending keeps its own status when it is killed.
+    fn cause_of_death(&mut self, memory_mib_max: u64) -> Failure {
+        let _ = self.child.kill();
+        let Ok(status) = self.child.wait() else { return garbled() };
+        let stderr_tail = self.stderr_tail.take().and_then(|thread| thread.join().ok());
+        judge_death(status, &stderr_tail.unwrap_or_default(), memory_mib_max)
+    }
+}
+
+impl Drop for Executor {
+    fn drop(&mut self) {
+        let _ = self.child.kill();
+        let _ = self.child.wait();
+    }
+}
+
+pub(crate) fn garbled() -> Failure {
+    Failure::Trouble("its process gave a garbled answer; test the machine's memory".into())
+}
+
+fn tail_of(mut stderr: ChildStderr) -> String {
+    let (mut kept, mut buffer) = (Vec::new(), [0; STDERR_BYTES_KEPT]);
+    while let Ok(count @ 1..) = stderr.read(&mut buffer) {
+        kept.extend_from_slice(&buffer[..count]);
+        kept.drain(..kept.len().saturating_sub(STDERR_BYTES_KEPT));
+    }
+    String::from_utf8_lossy(&kept).trim().to_owned()
+}
+
+fn judge_death(status: ExitStatus, stderr_tail: &str, memory_mib_max: u64) -> Failure {
+    let is_own_doing = match status.signal() {
+        Some(signal) => CRASH_SIGNALS.iter().any(|crash| crash.as_raw() == signal),
+        None => status.code() != Some(MACHINE_TROUBLE_EXIT_CODE),
+    };
+    match failed_allocation_bytes(stderr_tail) {
+        Some(bytes) if bytes >> 20 > memory_mib_max => Failure::OutOfMemory(memory_mib_max),
+        Some(_) => Failure::Trouble("its process ran out of memory before its limit; free some, or lower that".into()),
+        None if is_own_doing => Failure::Crashed(status.to_string()),
+        None => Failure::Trouble(format!(
+            "its process was killed or gave up ({status}); check the machine's memory. {stderr_tail}"
+        )),
+    }
+}
+
+/// Rust aborts when the system refuses it memory, and first says how much it asked for.
+fn failed_allocation_bytes(stderr_tail: &str) -> Option<u64> {
+    stderr_tail.rsplit_once("memory allocation of ")?.1.split_once(" bytes failed")?.0.parse().ok()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn is_blamed(wait_status: i32, stderr_tail: &str) -> bool {
+        !matches!(judge_death(ExitStatus::from_raw(wait_status), stderr_tail, 100), Failure::Trouble(_))
+    }
+
+    #[test]
+    fn only_a_death_of_its_own_making_counts_against_the_batch() {
+        let abort = Signal::ABORT.as_raw();
+        assert!(is_blamed(abort, ""));
+        assert!(is_blamed(Signal::SEGV.as_raw(), ""));
+        assert!(is_blamed(3 << 8, ""), "the circuit's code called exit");
+        assert!(is_blamed(abort, "memory allocation of 1099511627776 bytes failed"));
+
+        assert!(!is_blamed(abort, "memory allocation of 4096 bytes failed"));
+        assert!(!is_blamed(MACHINE_TROUBLE_EXIT_CODE << 8, ""));
+        for outside in [Signal::KILL, Signal::TERM, Signal::INT, Signal::HUP, Signal::XCPU] {
+            assert!(!is_blamed(outside.as_raw(), ""));
+        }
+    }
+}

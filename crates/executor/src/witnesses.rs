@@ -1,0 +1,66 @@
+//! Building a worker's witnesses.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use parking_lot::Mutex;
+use tutti_circuit::{SliceId, Witness};
+use tutti_kernels::Scalar;
+use tutti_keys::KeySet;
+use tutti_prover::{Budget, Reservation};
+
+use crate::message::Purpose;
+use crate::parent::Executor;
+use crate::{Failure, Limits};
+
+/// The executors for one set of keys: one for each witness that is built at once. The memory that each keeps between
+/// witnesses is taken out of the worker's budget.
+pub struct Witnesses {
+    keys: KeySet,
+    budget: Budget,
+    idle: Mutex<Vec<(Executor, Reservation)>>,
+}
+
+impl Witnesses {
+    /// Starts an executor from each thread of the ambient pool, so that the first batch does not wait for them. If that
+    /// fails, the batch will say why. An executor has the priority of the thread that starts it, and ends with that thread.
+    pub fn start(keys: KeySet, budget: Budget) -> Self {
+        let witnesses = Witnesses { keys, budget, idle: Mutex::default() };
+        rayon::broadcast(|_| witnesses.start_one().map(|executor| witnesses.keep(executor)));
+        witnesses
+    }
+
+    /// A slice's witness, and the processor time that it took. `F` must be the field of the keys.
+    pub fn build<F: Scalar>(
+        &self,
+        slice: SliceId,
+        input: Bytes,
+        limits: Limits,
+    ) -> Result<(Witness<F>, Duration), Failure> {
+        let (mut executor, room) = match self.take_idle() {
+            Some((executor, room)) => (executor, Some(room)),
+            None => (self.start_one()?, None),
+        };
+        let built = executor.witness(slice, input, limits);
+        drop(room);
+        if matches!(built, Ok(_) | Err(Failure::Invalid(_) | Failure::Unavailable(_))) {
+            self.keep(executor);
+        }
+        built
+    }
+
+    fn start_one(&self) -> Result<Executor, Failure> {
+        Executor::start(&self.keys, Purpose::Witnesses, &|| true)
+    }
+
+    fn take_idle(&self) -> Option<(Executor, Reservation)> {
+        let mut idle = self.idle.lock();
+        idle.retain_mut(|(executor, _)| !executor.has_ended());
+        idle.pop()
+    }
+
+    fn keep(&self, executor: Executor) {
+        let room = self.budget.reserve(executor.own_bytes());
+        self.idle.lock().push((executor, room));
+    }
+}

@@ -1,0 +1,133 @@
+//! The B+ trees of a bbolt file, read with every link and length checked.
+//!
+//! ```text
+//! a page               its number (8 bytes), kind (2), count of elements (2), further pages that it takes (4), elements
+//! a branch's element   offset of its key (4), key's length (4), child's page (8)
+//! a leaf's element     flags (4), offset of its key (4), key's length (4), value's length (4)
+//! a bucket             its root's page (8), a counter (8), and the root itself if that page is 0
+//! ```
+//!
+//! Numbers are in the machine's byte order. An offset counts from its element. Keys and values follow the elements,
+//! in order and with no gaps.
+
+use std::fs::File;
+use std::io;
+use std::os::unix::fs::FileExt;
+
+use bytes::{Buf, Bytes};
+
+use super::invalid;
+
+const HEADER_BYTES: usize = 16;
+const ELEMENT_BYTES: usize = 16;
+const BRANCH: u16 = 1;
+const LEAF: u16 = 2;
+/// A leaf holds a few values, of at most 1.5 MiB each.
+const PAGE_BYTES_MAX: u64 = 64 << 20;
+const DEPTH_MAX: usize = 32;
+
+/// A bbolt file. Damage gives an error of the kind `InvalidData`.
+pub struct Trees {
+    pub file: File,
+    pub page_bytes: u64,
+}
+
+impl Trees {
+    /// Visits the keys and values of `bucket`, in order.
+    pub fn read(&self, mut bucket: Bytes, visit: &mut impl FnMut(Bytes, Bytes) -> io::Result<()>) -> io::Result<()> {
+        if bucket.len() < HEADER_BYTES {
+            return Err(invalid("a bucket is cut short"));
+        }
+        let (root, _counter) = (bucket.get_u64_ne(), bucket.get_u64_ne());
+        let page = if root == 0 { bucket } else { self.page(root)? };
+        self.walk(&page, 0, &mut None, visit)
+    }
+
+    /// `last` is the key that was visited last.
+    fn walk(
+        &self,
+        page: &Bytes,
+        depth: usize,
+        last: &mut Option<Bytes>,
+        visit: &mut impl FnMut(Bytes, Bytes) -> io::Result<()>,
+    ) -> io::Result<()> {
+        for (index, (key, content)) in elements(page)?.into_iter().enumerate() {
+            // A search goes to a branch's first child whatever its key says.
+            let is_searched_by = index > 0 || matches!(content, Content::Value(_));
+            if is_searched_by && last.as_ref().is_some_and(|last| *last >= key) {
+                return Err(invalid("its keys are out of order"));
+            }
+            match content {
+                Content::Value(value) => {
+                    *last = Some(key.clone());
+                    visit(key, value)?;
+                }
+                Content::Child(_) if depth == DEPTH_MAX => return Err(invalid("its pages form a loop")),
+                Content::Child(number) => {
+                    let child = self.page(number)?;
+                    if is_searched_by && elements(&child)?.first().is_some_and(|(first, _)| *first < key) {
+                        return Err(invalid("its keys are out of order"));
+                    }
+                    self.walk(&child, depth + 1, last, visit)?;
+                }
+            }
+        }
+        Ok(())
+    }
+
+    fn page(&self, number: u64) -> io::Result<Bytes> {
+        let mut header = self.bytes_at(number, HEADER_BYTES as u64)?;
+        if header.get_u64_ne() != number {
+            return Err(invalid("a page is in the wrong place"));
+        }
+        header.advance(4);
+        self.bytes_at(number, (1 + u64::from(header.get_u32_ne())) * self.page_bytes)
+    }
+
+    fn bytes_at(&self, page: u64, length: u64) -> io::Result<Bytes> {
+        let start = page.saturating_mul(self.page_bytes);
+        if length > PAGE_BYTES_MAX || start.saturating_add(length) > self.file.metadata()?.len() {
+            return Err(invalid("a page lies past its end"));
+        }
+        let mut bytes = vec![0; length as usize];
+        self.file.read_exact_at(&mut bytes, start)?;
+        Ok(bytes.into())
+    }
+}
+
+/// What an element has besides its key.
+enum Content {
+    Child(u64),
+    Value(Bytes),
+}
+
+fn elements(page: &Bytes) -> io::Result<Vec<(Bytes, Content)>> {
+    let malformed = || invalid("a page is malformed");
+    let part = |start: usize, length: usize| page.get(start..start + length).ok_or_else(malformed);
+    let mut header = part(8, 4)?;
+    let (kind, count) = (header.get_u16_ne(), usize::from(header.get_u16_ne()));
+    let mut elements = Vec::new();
+    let mut key_start = HEADER_BYTES + count * ELEMENT_BYTES;
+    for start in (0..count).map(|index| HEADER_BYTES + index * ELEMENT_BYTES) {
+        let mut fields = part(start, ELEMENT_BYTES)?;
+        match kind {
+            BRANCH => {}
+            LEAF => fields.advance(4),
+            _ => return Err(malformed()),
+        }
+        let (offset, key_bytes) = (fields.get_u32_ne() as usize, fields.get_u32_ne() as usize);
+        if start + offset != key_start {
+            return Err(malformed());
+        }
+        let key = page.slice_ref(part(key_start, key_bytes)?);
+        key_start += key_bytes;
+        if kind == BRANCH {
+            elements.push((key, Content::Child(fields.get_u64_ne())));
+        } else {
+            let value = page.slice_ref(part(key_start, fields.get_u32_ne() as usize)?);
+            key_start += value.len();
+            elements.push((key, Content::Value(value)));
+        }
+    }
+    Ok(elements)
+}

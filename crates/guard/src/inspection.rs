@@ -1,0 +1,142 @@
+//! Finding a *flaw* in the copy of a running member: an entry that is damaged, or writes that differ from the others'.
+//!
+//! | The member | Its guard |
+//! |---|---|
+//! | has a damaged entry, but the same writes as the others | stops it once it could join them again |
+//! | has a damaged entry, and other writes | stops it at once, since its answers are wrong |
+//! | has other writes, and is outvoted | has the others scrubbed, and stops it if it is still outvoted by sound ones |
+//!
+//! The next session then replaces the copy. A damaged entry outweighs any vote, since etcd may have copied the damage
+//! from one member to a second.
+
+use std::cmp::Ordering;
+use std::convert::Infallible;
+use std::time::Duration;
+
+use futures::future::join_all;
+use tokio::sync::{Notify, watch};
+use tokio::time::{Instant, sleep, timeout};
+
+use crate::compare::{Depth, compare, is_outvoted};
+use crate::copies::Copies;
+use crate::peers::Peers;
+use crate::plan::Report;
+use crate::scrub::scrub;
+use crate::{rejoin, upkeep};
+
+const COMPARE_PERIOD: Duration = Duration::from_secs(1);
+const RETRY_PAUSE: Duration = Duration::from_millis(250);
+const SCRUB_REST_MIN: Duration = Duration::from_secs(2);
+const SCRUB_REST_MAX: Duration = Duration::from_secs(60);
+/// A scrub is followed by a rest this many times as long, so that scrubs take a twentieth of one core.
+const SCRUB_REST_FACTOR: u32 = 19;
+
+/// What a guard needs to inspect its member.
+pub struct Inspection<'a> {
+    pub peers: &'a Peers,
+    pub me: usize,
+    pub copies: &'a Copies,
+    pub report: &'a watch::Sender<Report>,
+    /// Ends the rest between two scrubs.
+    pub scrub_wanted: &'a Notify,
+}
+
+impl Inspection<'_> {
+    /// Returns the flaw, once etcd must stop for it.
+    pub async fn run(&self) -> String {
+        tokio::select! {
+            never = self.keep_scrubbing() => match never {},
+            flaw = self.keep_comparing() => flaw,
+        }
+    }
+
+    async fn keep_scrubbing(&self) -> Infallible {
+        loop {
+            self.report.send_modify(|report| report.scrubs.begun += 1);
+            // A member that works has applied all the writes so far.
+            if !self.peers.works(self.me).await {
+                sleep(RETRY_PAUSE).await;
+                continue;
+            }
+            let began = Instant::now();
+            let damage = match scrub(&self.peers.etcd[self.me]).await {
+                Ok(damage) => damage.describe(),
+                Err(error) => {
+                    tracing::debug!(%error, "cannot scrub this member's copy now");
+                    sleep(RETRY_PAUSE).await;
+                    continue;
+                }
+            };
+            if let Some(flaw) = damage.as_ref().filter(|_| damage != self.report.borrow().flaw) {
+                tracing::error!(flaw, "this member's copy is damaged; test this machine's disk and memory");
+            }
+            self.report.send_modify(|report| {
+                report.scrubs.ended = report.scrubs.begun;
+                report.flaw = damage;
+            });
+            let rest = (began.elapsed() * SCRUB_REST_FACTOR).clamp(SCRUB_REST_MIN, SCRUB_REST_MAX);
+            timeout(rest, self.scrub_wanted.notified()).await.ok();
+        }
+    }
+
+    async fn keep_comparing(&self) -> String {
+        // The last scrub since which this member was seen to have as many entries as the others.
+        let mut counted = 0;
+        loop {
+            sleep(COMPARE_PERIOD).await;
+            let scrubbed = self.report.borrow().scrubs.ended;
+            let depth = if scrubbed > counted { Depth::Counts } else { Depth::Revisions };
+            let comparisons = self.compare_with(self.peers.others(self.me), depth).await;
+            let differs = comparisons.iter().any(|order| order.is_ne());
+            let damage = self.report.borrow().flaw.clone();
+            match damage {
+                Some(damage) if differs || self.can_be_replaced().await => return damage,
+                Some(_) => {}
+                None if differs => {
+                    self.scrub_wanted.notify_one();
+                    if is_outvoted(&comparisons) && self.is_outvoted_by_sound_members().await {
+                        let damage = self.report.borrow().flaw.clone();
+                        return damage.unwrap_or_else(|| "its writes differ from the other members'".into());
+                    }
+                }
+                None if depth == Depth::Counts && !comparisons.is_empty() => {
+                    counted = scrubbed;
+                    self.discard_previous_copy().await;
+                }
+                None => {}
+            }
+        }
+    }
+
+    /// Leaves out those that do not answer.
+    async fn compare_with(&self, places: impl Iterator<Item = usize>, depth: Depth) -> Vec<Ordering> {
+        let etcd = &self.peers.etcd;
+        join_all(places.map(|place| compare(&etcd[self.me], &etcd[place], depth))).await.into_iter().flatten().collect()
+    }
+
+    async fn is_outvoted_by_sound_members(&self) -> bool {
+        let is_sound = async |place| matches!(self.peers.scrub(place).await, Ok(None)).then_some(place);
+        let sound = join_all(self.peers.others(self.me).map(is_sound)).await;
+        is_outvoted(&self.compare_with(sound.into_iter().flatten(), Depth::Counts).await)
+    }
+
+    /// Whether the others work, and have a better copy to give.
+    async fn can_be_replaced(&self) -> bool {
+        let reports = join_all(self.peers.others(self.me).map(|place| self.peers.report_of(place))).await;
+        if !reports.iter().flatten().any(|report| report.flaw.is_none()) {
+            return false;
+        }
+        // A new member copies from etcd's leader, so that must not be this one.
+        upkeep::hand_over(self.peers, self.me).await.ok();
+        let source = rejoin::check_source(self.peers, self.me).await;
+        source.is_ok_and(|source| source.shared_flaw.is_none())
+    }
+
+    async fn discard_previous_copy(&self) {
+        match self.copies.discard_previous().await {
+            Ok(true) => tracing::info!("the new copy is sound, so the previous one is deleted"),
+            Ok(false) => {}
+            Err(error) => tracing::warn!(%error, "cannot delete the previous copy"),
+        }
+    }
+}

@@ -1,0 +1,123 @@
+//! Reading the whole of a running member's copy, to check each entry against its checksum.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use bytes::Bytes;
+use tutti_ledger::etcd::messages::{KeyValue, Range, RangeAnswer};
+use tutti_ledger::etcd::{CallError, Client};
+
+const CALL_TIME_MAX: Duration = Duration::from_secs(10);
+/// A page of a body's chunks is then 8 MiB.
+const PAGE_ENTRIES_MAX: i64 = 64;
+/// How much of a damaged key is shown. A flipped length can make one very long.
+const KEY_BYTES_SHOWN_MAX: usize = 100;
+
+/// The damaged entries of one copy: the key of each, and a hash of its value.
+#[derive(Default)]
+pub struct Damage(BTreeSet<(Bytes, u32)>);
+
+impl Damage {
+    pub fn check(&mut self, entry: &KeyValue) {
+        if !entry.is_intact() {
+            let key = Bytes::copy_from_slice(&entry.key[..entry.key.len().min(KEY_BYTES_SHOWN_MAX)]);
+            self.0.insert((key, crc32c::crc32c(&entry.value)));
+        }
+    }
+
+    /// The damage in words, if there is any. Two copies get the same words only if they have the same damage.
+    pub fn describe(&self) -> Option<String> {
+        let (first, _) = self.0.first()?;
+        let add = |sum, (key, hash): &(Bytes, u32)| crc32c::crc32c_append(sum ^ hash, key);
+        let fingerprint = self.0.iter().fold(0, add);
+        let others = if self.0.len() > 1 { format!(", with {} more", self.0.len() - 1) } else { String::new() };
+        Some(format!("the entry {} fails its checksum{others} [{fingerprint:08x}]", first.escape_ascii()))
+    }
+}
+
+/// Checks every entry that the member had before the call, and still has.
+pub async fn scrub(etcd: &Client) -> Result<Damage, CallError> {
+    let mut damage = Damage::default();
+    let mut cursor = Some(Cursor::first());
+    while let Some(at) = cursor {
+        let page = etcd.call(at.range(), CALL_TIME_MAX).await?;
+        page.kvs.iter().for_each(|entry| damage.check(entry));
+        cursor = at.after(&page);
+    }
+    Ok(damage)
+}
+
+/// Where the next page begins.
+///
+/// etcd walks its index over the whole of a range, however few entries are asked for. So asking each time for all that
+/// is left would take quadratic time. A page is instead taken from the keys that begin as the last page's keys did.
+struct Cursor {
+    start: Vec<u8>,
+    /// How many bytes of `start` the page's keys begin with.
+    prefix_bytes: usize,
+}
+
+impl Cursor {
+    fn first() -> Self {
+        Self { start: Range::NO_BOUND.into(), prefix_bytes: 0 }
+    }
+
+    /// The first key after all that have the prefix; `None` if there is no prefix.
+    fn end(&self) -> Option<Vec<u8>> {
+        let (last, rest) = self.start[..self.prefix_bytes].split_last()?;
+        Some([rest, &[last.checked_add(1)?]].concat())
+    }
+
+    fn range(&self) -> Range {
+        let (key, range_end) = (self.start.clone().into(), self.end().map_or(Range::NO_BOUND, Bytes::from));
+        Range { key, range_end, limit: PAGE_ENTRIES_MAX, serializable: true, ..Range::default() }
+    }
+
+    /// The cursor that follows `page`; `None` if that was the last.
+    fn after(&self, page: &RangeAnswer) -> Option<Self> {
+        if !page.more {
+            let prefix_bytes = if page.kvs.is_empty() { 0 } else { self.prefix_bytes.saturating_sub(1) };
+            return Some(Self { start: self.end()?, prefix_bytes });
+        }
+        // A damaged entry's key may be anything. If the whole page is damaged, enough has been found.
+        let keys: Vec<_> = page.kvs.iter().filter(|entry| entry.is_intact()).map(|entry| &entry.key[..]).collect();
+        let (first, last) = (*keys.first()?, *keys.last()?);
+        let prefix_bytes = first.iter().zip(last).take_while(|(a, b)| a == b).count();
+        Some(Self { start: [last, b"\0"].concat(), prefix_bytes })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tutti_ledger::etcd::with_checksum;
+
+    use super::*;
+
+    #[test]
+    fn the_pages_hold_each_key_once_and_etcd_walks_few_others() {
+        let counted = (0..20_000).flat_map(|id| [format!("a/{id:016x}"), format!("a/{id:016x}/more")]);
+        let hashed = (0..20_000_u32).map(|id| format!("b/{:08x}", crc32c::crc32c(&id.to_le_bytes())));
+        let keys: BTreeSet<String> = counted.chain(hashed).chain(["A".into(), "a".into(), "z".into()]).collect();
+        let entry = |key: &String| KeyValue {
+            key: key.clone().into(),
+            value: with_checksum(key, b""),
+            version: 1,
+            ..KeyValue::default()
+        };
+        let entries: Vec<_> = keys.iter().map(entry).collect();
+
+        let (mut seen, mut walked) = (Vec::new(), 0);
+        let mut cursor = Some(Cursor::first());
+        while let Some(at) = cursor {
+            let Range { key, range_end, limit, .. } = at.range();
+            let start = entries.partition_point(|entry| entry.key < key);
+            let end = entries.partition_point(|entry| range_end == Range::NO_BOUND || entry.key < range_end);
+            let kvs: Vec<_> = entries[start..end].iter().take(limit as usize).cloned().collect();
+            walked += end - start;
+            seen.extend(kvs.iter().map(|entry| entry.key.clone()));
+            cursor = at.after(&RangeAnswer { more: kvs.len() < end - start, kvs, count: 0 });
+        }
+        assert!(seen.iter().eq(keys.iter()));
+        assert!(walked < 40 * keys.len(), "{walked}");
+    }
+}

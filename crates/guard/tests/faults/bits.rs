@@ -1,0 +1,270 @@
+//! Flipped bits in one member's database. `harness/bits.py` tries a thousand more.
+
+use std::fs;
+use std::os::unix::fs::FileExt;
+use std::path::{Path, PathBuf};
+use std::time::Duration;
+
+use tokio::time::sleep;
+use tutti_ledger::credentials::Identity;
+use tutti_ledger::etcd::messages::{MemberList, MoveLeader, Operation, Put, Status, Txn};
+use tutti_ledger::etcd::{Client, with_checksum};
+use tutti_ledger::store::{EtcdStore, Store, Transaction, only};
+
+use crate::load::Load;
+use crate::rig::{Rig, signal, until};
+
+/// An entry of the tests' own, beside the ledger's.
+const KEY: &str = "TEST/entry";
+const VALUE: &[u8] = b"a value that stays the same";
+const FLIPPED: &[u8] = b"a value that stays the samd";
+
+fn store(rig: &Rig) -> EtcdStore {
+    EtcdStore::new(&rig.cluster.members, &Identity::load(rig.dir.path()).unwrap()).unwrap()
+}
+
+async fn commit(store: &EtcdStore, write: Transaction) {
+    until("a write is applied", async || store.commit(write.clone()).await == Ok(true)).await;
+}
+
+/// A running ledger that holds the entry on all its disks.
+async fn with_entry() -> Rig {
+    let rig = Rig::running().await;
+    // etcd keeps a copy of a database as small as one entry in its memory, and would write that over a flipped bit.
+    let write = Transaction::default().put(KEY, VALUE.into()).put("TEST/ballast", vec![0; 8192].into());
+    commit(&store(&rig), write).await;
+    until("the entry is on every disk", async || (0..3).all(|member| holds(&database(&rig, member), VALUE))).await;
+    rig
+}
+
+/// Writes `key` on condition that the entry has its value, as the ledger's fenced writes do.
+async fn write_fenced(store: &EtcdStore, key: &str) {
+    commit(store, Transaction::default().check(KEY, Some(VALUE.into())).put(key, "fenced".into())).await;
+}
+
+fn database(rig: &Rig, member: usize) -> PathBuf {
+    rig.data_dir(member).join("etcd/member/snap/db")
+}
+
+fn offsets(file: &Path, bytes: &[u8]) -> Vec<usize> {
+    let all = fs::read(file).unwrap_or_default();
+    (0..all.len()).filter(|&at| all[at..].starts_with(bytes)).collect()
+}
+
+fn holds(file: &Path, bytes: &[u8]) -> bool {
+    !offsets(file, bytes).is_empty()
+}
+
+/// Overwrites `old` wherever a member's database holds it. etcd maps the file, so it sees that at once.
+async fn overwrite(rig: &Rig, member: usize, old: &[u8], new: &[u8]) {
+    let path = database(rig, member);
+    let file = fs::File::options().write(true).open(&path).unwrap();
+    // etcd moves pages as it writes, so a whole copy may appear just after the search.
+    until("the member holds only the new bytes", async || {
+        sleep(Duration::from_millis(200)).await;
+        let found = offsets(&path, old);
+        found.iter().for_each(|&at| file.write_all_at(new, at as u64).unwrap());
+        found.is_empty() && holds(&path, new)
+    })
+    .await;
+}
+
+async fn make_leader(rig: &Rig, member: usize) {
+    let (identity, deadline) = (Identity::load(rig.dir.path()).unwrap(), Duration::from_secs(3));
+    let etcd: Vec<_> = rig.cluster.members.iter().map(|member| Client::new(member, &identity).unwrap()).collect();
+    until("the member leads", async || {
+        let Ok(status) = etcd[member].call(Status {}, deadline).await else { return false };
+        for other in etcd.iter().filter(|_| !status.is_leader()) {
+            other.call(MoveLeader { target_id: status.header.member_id }, deadline).await.ok();
+        }
+        status.is_leader()
+    })
+    .await;
+}
+
+/// Checks that each member's own copy has the entry, and each of `fenced`.
+async fn assert_whole(rig: &Rig, fenced: &[&str]) {
+    rig.healed().await;
+    let store = store(rig);
+    for member in 0..3 {
+        let expected = fenced.iter().map(|&key| (key, &b"fenced"[..])).chain([(KEY, VALUE)]);
+        for (key, value) in expected {
+            let mut copy = None;
+            until("the member answers", async || {
+                copy = store.read_replica(member, only(key), 1).await.ok();
+                copy.is_some()
+            })
+            .await;
+            assert_eq!(copy.unwrap(), [(key.to_owned(), value.into())], "member {member}");
+        }
+    }
+}
+
+#[tokio::test]
+async fn a_member_that_skips_writes_is_named_and_mended_and_restarts_lose_nothing() {
+    let mut rig = with_entry().await;
+    let mut load = Load::start(&rig);
+    // While its guard sleeps, clients go round the member, though it is the one that they ask first.
+    make_leader(&rig, 0).await;
+    signal("STOP", rig.guard_pid(0));
+    overwrite(&rig, 0, VALUE, FLIPPED).await;
+    let store = store(&rig);
+    write_fenced(&store, "TEST/1").await;
+    assert_eq!(store.read(only("TEST/1"), 1).await.unwrap().len(), 1);
+    load.advances().await;
+    signal("CONT", rig.guard_pid(0));
+
+    rig.says(0, "TEST/entry fails its checksum").await;
+    for member in [2, 1, 0] {
+        rig.healed().await;
+        rig.terminate(member);
+        rig.start(member);
+    }
+    assert_whole(&rig, &["TEST/1"]).await;
+    load.check(&rig).await;
+}
+
+#[tokio::test]
+async fn a_member_whose_writes_differ_is_mended_though_its_checksums_hold() {
+    let rig = with_entry().await;
+    signal("STOP", rig.guard_pid(1));
+    overwrite(&rig, 1, &with_checksum(KEY, VALUE), &with_checksum(KEY, FLIPPED)).await;
+    let store = store(&rig);
+    let serves_it = async || store.read_replica(1, only(KEY), 1).await.is_ok_and(|copy| copy[0].1 == FLIPPED);
+    until("the member answers with the new value", serves_it).await;
+    // To a client the member's refusal looks sound, so the write goes through another.
+    make_leader(&rig, 0).await;
+    write_fenced(&self::store(&rig), "TEST/1").await;
+
+    // A new client, which asks that member first, does not take its word that the entry is missing.
+    let mut members = rig.cluster.members.clone();
+    members.swap(0, 1);
+    let newcomer = EtcdStore::new(&members, &Identity::load(rig.dir.path()).unwrap()).unwrap();
+    until("it gets an answer", async || {
+        newcomer.read(only("TEST/1"), 1).await.inspect(|found| assert_eq!(found.len(), 1)).is_ok()
+    })
+    .await;
+    signal("CONT", rig.guard_pid(1));
+    rig.says(1, "replaced a damaged copy (its writes differ").await;
+    assert_whole(&rig, &["TEST/1"]).await;
+}
+
+/// etcd itself copies its leader's database, damage and all, to a member that lags far behind.
+#[tokio::test]
+async fn two_members_with_the_same_damage_do_not_outvote_the_sound_one() {
+    let rig = with_entry().await;
+    make_leader(&rig, 2).await;
+    for member in [0, 1] {
+        signal("STOP", rig.guard_pid(member));
+        overwrite(&rig, member, VALUE, FLIPPED).await;
+    }
+    write_fenced(&store(&rig), "TEST/1").await;
+    [0, 1].into_iter().for_each(|member| signal("CONT", rig.guard_pid(member)));
+    rig.says(0, "replaced a damaged copy").await;
+    rig.says(1, "replaced a damaged copy").await;
+    assert_whole(&rig, &["TEST/1"]).await;
+}
+
+#[tokio::test]
+async fn a_restarted_member_does_not_copy_from_a_damaged_leader() {
+    let mut rig = with_entry().await;
+    make_leader(&rig, 0).await;
+    // So many writes make etcd send its database to a new member, and not its log.
+    let store = store(&rig);
+    let write = async |_| commit(&store, Transaction::default().put("TEST/filler", "".into())).await;
+    for _ in 0..60 {
+        futures::future::join_all((0..100).map(write)).await;
+    }
+    rig.kill(2);
+    signal("STOP", rig.guard_pid(0));
+    overwrite(&rig, 0, VALUE, FLIPPED).await;
+    rig.start(2);
+    until("it waits", async || fs::read_to_string(rig.log(2)).unwrap().contains("cannot be copied from")).await;
+    signal("CONT", rig.guard_pid(0));
+    rig.says(0, "replaced a damaged copy").await;
+    assert_whole(&rig, &[]).await;
+    assert!(!fs::read_to_string(rig.log(2)).unwrap().contains("copy is damaged"), "it copied the damage");
+}
+
+#[tokio::test]
+async fn after_a_stop_of_all_a_damaged_disk_is_not_started() {
+    let mut rig = with_entry().await;
+    for member in 0..3 {
+        until("the entry is on the disk", async || holds(&database(&rig, member), VALUE)).await;
+        rig.kill_all();
+        overwrite(&rig, member, KEY.as_bytes(), b"TEST/entrx").await;
+        rig.start(member);
+        rig.says(member, "has a damaged copy (the entry TEST/entrx fails").await;
+        rig.start_all();
+        assert_whole(&rig, &[]).await;
+    }
+}
+
+#[tokio::test]
+async fn a_copy_is_kept_until_a_checked_one_has_replaced_it() {
+    let mut rig = with_entry().await;
+    let previous = rig.data_dir(1).join("previous");
+    rig.hold_empty_members();
+    for attempts in 1..=2 {
+        rig.kill(1);
+        rig.start(1);
+        until("its new etcd is about to start", async || rig.held_members() >= attempts).await;
+        assert!(holds(&previous.join("first/member/snap/db"), VALUE));
+    }
+    rig.release_empty_members();
+    until("the previous copy is deleted", async || !previous.exists()).await;
+    assert_whole(&rig, &[]).await;
+}
+
+#[tokio::test]
+async fn a_fourth_guard_leaves_the_member_in_its_place_alone() {
+    let rig = Rig::running().await;
+    let etcd = Client::new(&rig.cluster.members[1], &Identity::load(rig.dir.path()).unwrap()).unwrap();
+    let ids = async || loop {
+        if let Ok(list) = etcd.call(MemberList {}, Duration::from_secs(3)).await {
+            break list.members.iter().map(|member| member.id).collect::<Vec<_>>();
+        }
+    };
+    let before = ids().await;
+    // One has the same list as member 0, on another machine. The other has its own address in the list.
+    let mut own_list = rig.cluster.members.clone();
+    own_list[0] = format!("{}:2430", own_list[0].host).parse().unwrap();
+    let elsewhere = format!("{}.255", own_list[0].host.rsplit_once('.').unwrap().0);
+    for (members, bind, complaint) in [
+        (rig.cluster.members.clone(), elsewhere, "this guard is not what answers there"),
+        (own_list.clone(), own_list[0].host.clone(), "in this one's place"),
+    ] {
+        let mut fourth = Rig::on_loopback();
+        fourth.cluster = tutti_guard::Cluster { members, ..rig.cluster.clone() };
+        fourth.bind = Some(bind);
+        fourth.start(0);
+        until("it gives way, or acts", async || {
+            assert_eq!(ids().await, before, "it has removed the member");
+            fs::read_to_string(fourth.log(0)).unwrap().contains(complaint)
+        })
+        .await;
+    }
+}
+
+#[tokio::test]
+async fn a_ledger_from_before_queues_is_refused_and_not_taken_for_a_damaged_one() {
+    let mut rig = Rig::on_loopback();
+    rig.start_all();
+    tutti_guard::init(&rig.cluster).await.unwrap();
+    // The progress of a new ledger, as those releases wrote it.
+    let progress = [&[0, 0], &tutti_ledger::digest(&[0, 0])[..8]].concat();
+    let put = Put { key: "progress".into(), value: progress.clone().into() };
+    let write = Txn { success: vec![Operation { put: Some(put), ..Operation::default() }], ..Txn::default() };
+    let etcd = Client::new(&rig.cluster.members[0], &Identity::load(rig.dir.path()).unwrap()).unwrap();
+    until("it is written", async || etcd.call(write.clone(), Duration::from_secs(3)).await.is_ok()).await;
+    until("it is on the disk", async || holds(&database(&rig, 0), &progress)).await;
+    // etcd writes its header after the entries, and a full commit has passed once a later write is there too.
+    commit(&store(&rig), Transaction::default().put(KEY, VALUE.into())).await;
+    until("a later write is on the disk", async || holds(&database(&rig, 0), VALUE)).await;
+    rig.kill_all();
+
+    let before = fs::read(database(&rig, 0)).unwrap();
+    rig.start(0);
+    until("the guard refuses it", async || fs::read_to_string(rig.log(0)).unwrap().contains("OlderFormat")).await;
+    assert!(fs::read(database(&rig, 0)).unwrap() == before);
+}

@@ -1,0 +1,46 @@
+//! What a term tells its leader about the writes that it has made.
+
+use crate::{Batch, BatchId, QueueName, QueueRecord, Tips};
+
+/// One durable write. A term reports its writes in the order in which it made them, each before its caller hears of it.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Change {
+    /// A queue was added, changed or removed.
+    Queue {
+        /// The queue as it is now.
+        record: QueueRecord,
+        /// Every id up to this one has its outcome.
+        last_published: BatchId,
+        /// Where those outcomes have left its chains.
+        tips: Tips,
+        /// How many of those outcomes came late.
+        deadlines_missed: u64,
+    },
+    /// A batch was saved.
+    Saved {
+        /// Its queue.
+        queue: QueueName,
+        /// Its id in that queue.
+        id: BatchId,
+        /// Its record. It may be cancelled already, if an earlier term saved it.
+        batch: Batch,
+    },
+    /// A batch was cancelled.
+    Cancelled {
+        /// Its queue.
+        queue: QueueName,
+        /// Its id in that queue.
+        id: BatchId,
+    },
+    /// A queue's oldest waiting batch got its outcome.
+    Published {
+        /// The queue.
+        queue: QueueName,
+        /// That batch's id, or a later one if a restore has given outcomes to the ids that follow it.
+        last_published: BatchId,
+        /// Where the outcome has left the queue's chains.
+        tips: Tips,
+        /// How many of the queue's outcomes have come late, this one included.
+        deadlines_missed: u64,
+    },
+}

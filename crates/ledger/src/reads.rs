@@ -1,0 +1,130 @@
+//! All that any coordinator may read of the queues.
+//!
+//! Each read of one queue gives [`Error::NoSuchQueue`] for a name that was never added. A removed queue can be read.
+
+use std::collections::BTreeMap;
+
+use bytes::Bytes;
+use serde::de::DeserializeOwned;
+
+use crate::schema::{self, Record, Standing, decode};
+use crate::store::{Key, only};
+use crate::{Batch, BatchId, Digest, Error, Ledger, Progress, QueueName, QueueRecord, Tips};
+
+/// A value for each queue, or why it cannot be read. One queue's damage hides nothing of another's.
+pub(crate) type ByQueue<T> = BTreeMap<QueueName, Result<T, Error>>;
+
+impl Ledger {
+    /// Every queue, by name, and the removed ones too. One whose record is damaged is left out: see
+    /// [`crate::Term::damaged_queues`].
+    pub async fn queues(&self) -> Result<Vec<QueueRecord>, Error> {
+        Ok(self.queue_records().await?.into_values().flatten().collect())
+    }
+
+    /// One queue, even if it was removed.
+    pub async fn queue(&self, queue: &str) -> Result<QueueRecord, Error> {
+        self.record(&schema::queue(queue)).await?.ok_or_else(|| Error::NoSuchQueue(queue.into()))
+    }
+
+    /// The progress of every queue, from one read. It is an error if the ledger is behind what this coordinator, or any
+    /// other, has seen of it. A queue whose progress is damaged is left out.
+    pub async fn all_progress(&self) -> Result<BTreeMap<QueueName, Progress>, Error> {
+        let standings = self.checked_standings().await?.into_iter();
+        Ok(standings.filter_map(|(queue, standing)| Some((queue, standing.ok()?.progress))).collect())
+    }
+
+    /// The queue's last id given out, and its last with an outcome, with the same check as [`Ledger::all_progress`].
+    pub async fn progress(&self, queue: &str) -> Result<Progress, Error> {
+        let standing = self.checked_standings().await?.remove(queue);
+        Ok(standing.ok_or_else(|| Error::NoSuchQueue(queue.into()))??.progress)
+    }
+
+    /// Where the queue's published outcomes have left its chains.
+    pub async fn tips(&self, queue: &str) -> Result<Tips, Error> {
+        Ok(self.standing(queue).await?.tips)
+    }
+
+    /// The batch with this id; `None` if the id was never given out, or if the batch is pruned or a restore lost it.
+    pub async fn batch(&self, queue: &str, id: BatchId) -> Result<Option<Batch>, Error> {
+        Ok(self.queue_entry::<Record>(queue, &schema::batch(queue, id)).await?.map(|record| record.batch))
+    }
+
+    /// The body, checked against its digest; `None` if there is no such batch, or its outcome is published.
+    pub async fn body(&self, queue: &str, id: BatchId) -> Result<Option<Bytes>, Error> {
+        let Some(record) = self.queue_entry::<Record>(queue, &schema::batch(queue, id)).await? else { return Ok(None) };
+        let body = self.get_chunks(queue, record).await?.filter(|body| crate::digest(body) == record.batch.digest);
+        if self.is_published(queue, id).await? {
+            return Ok(None);
+        }
+        if body.is_some() { Ok(body) } else { self.body_from_replicas(queue, id, record).await }
+    }
+
+    /// The outcome of this id, once it is published. Once it is pruned, that is an error.
+    pub async fn outcome(&self, queue: &str, id: BatchId) -> Result<Option<Bytes>, Error> {
+        let Some(before) = id.checked_sub(1) else { return self.progress(queue).await.map(|_| None) };
+        Ok(self.outcomes_after(queue, before, 1).await?.pop().map(|(_, outcome)| outcome))
+    }
+
+    /// The published outcomes after `id`, in order and with no gaps: all of them, or the first `limit`.
+    /// It is an error if the first is pruned.
+    pub async fn outcomes_after(&self, queue: &str, id: BatchId, limit: usize) -> Result<Vec<(BatchId, Bytes)>, Error> {
+        let last = self.progress(queue).await?.last_published.min(id.saturating_add(limit as u64));
+        if last <= id {
+            return Ok(Vec::new());
+        }
+        let entries = self.read_all(schema::outcome(queue, id + 1)..only(&schema::outcome(queue, last)).end).await?;
+        if entries.len() as u64 != last - id {
+            return Err(match self.last_pruned(queue).await? {
+                pruned if pruned > id => Error::Pruned(pruned),
+                _ => Error::Damaged(format!("an outcome of `{queue}` between {id} and {last} is missing")),
+            });
+        }
+        (id + 1..=last).zip(entries).map(|(id, (key, sealed))| Ok((id, schema::unseal(&key, &sealed)?))).collect()
+    }
+
+    /// The id and the [`crate::request_digest`] of the batch that was saved with this key.
+    pub async fn find(&self, queue: &str, idempotency_key: &str) -> Result<Option<(BatchId, Digest)>, Error> {
+        self.queue_entry(queue, &schema::request(queue, idempotency_key)).await
+    }
+
+    /// The value under one of a queue's keys. If there is none, this checks that there is such a queue.
+    pub(crate) async fn queue_entry<T: DeserializeOwned>(&self, queue: &str, key: &str) -> Result<Option<T>, Error> {
+        match self.record(key).await? {
+            Some(value) => Ok(Some(value)),
+            None => self.standing(queue).await.map(|_| None),
+        }
+    }
+
+    pub(crate) async fn queue_records(&self) -> Result<ByQueue<QueueRecord>, Error> {
+        Ok(by_queue(self.read_all(schema::queues()).await?))
+    }
+
+    /// Every queue's standing with no check for a rollback, for work that must go on in a halted ledger.
+    pub(crate) async fn standings(&self) -> Result<ByQueue<Standing>, Error> {
+        Ok(by_queue(self.read_all(schema::standings()).await?))
+    }
+
+    /// One queue's standing, with no check for a rollback.
+    pub(crate) async fn standing(&self, queue: &str) -> Result<Standing, Error> {
+        self.record(&schema::standing(queue)).await?.ok_or_else(|| Error::NoSuchQueue(queue.into()))
+    }
+
+    pub(crate) async fn is_published(&self, queue: &str, id: BatchId) -> Result<bool, Error> {
+        Ok(self.standing(queue).await?.progress.last_published >= id)
+    }
+
+    /// The batches that wait for an outcome.
+    pub(crate) async fn backlog(&self, queue: &str, progress: Progress) -> Result<BTreeMap<BatchId, Record>, Error> {
+        if progress.last_published >= progress.last_accepted {
+            return Ok(BTreeMap::new());
+        }
+        let first = schema::batch(queue, progress.last_published + 1);
+        let entries = self.read_all(first..only(&schema::batch(queue, progress.last_accepted)).end).await?;
+        entries.iter().map(|(key, value)| Ok((schema::id_in(key)?, decode(key, value)?))).collect()
+    }
+}
+
+/// Decodes entries whose keys end in a queue's name.
+pub(crate) fn by_queue<T: DeserializeOwned>(entries: impl IntoIterator<Item = (Key, Bytes)>) -> ByQueue<T> {
+    entries.into_iter().map(|(key, value)| (schema::last_part(&key).into(), decode(&key, &value))).collect()
+}

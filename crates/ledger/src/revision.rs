@@ -1,0 +1,74 @@
+//! The one counter that every durable change raises, by which a ledger that has gone back is noticed.
+//!
+//! A change is whatever a term writes that must not be lost: a batch, an outcome, a cancellation, a revocation, a
+//! change of a queue or its keys, or a pruning. Elections, heartbeats and the chunks of an upload are not changes. One
+//! counter serves all the queues.
+//!
+//! A count alone cannot tell a ledger that went back and then grew again. So each revision also has a digest of every
+//! change that led to it, and the ledger keeps its latest revisions for comparison.
+
+use serde::{Deserialize, Serialize};
+
+use crate::schema::{self, REVISION, encode};
+use crate::store::Transaction;
+use crate::{Digest, Error, Ledger};
+
+/// How many revisions are kept. A batch makes two or three, so at one batch every 90 s they span ten days or more.
+const REVISIONS_KEPT: u64 = 30_000;
+
+/// The state of the ledger after some change. A ledger that is new, or has just been restored, has the default.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Revision {
+    /// How many changes there have been.
+    pub number: u64,
+    /// The end of a hash chain over those changes.
+    digest: Digest,
+}
+
+impl Revision {
+    /// The revision that `change` leads to from this one. The checks count too, so it differs from term to term.
+    pub fn after(self, change: &Transaction) -> Revision {
+        let link = (self, &change.checks, &change.deletes, &change.puts);
+        Revision { number: self.number + 1, digest: crate::digest(&encode(&link)) }
+    }
+
+    /// Adds to `change` the writes that make this the ledger's revision.
+    pub fn record_in(self, change: Transaction) -> Transaction {
+        let change = change.put(REVISION, encode(&self)).put(schema::revision(self.number), encode(&self));
+        match self.number.checked_sub(REVISIONS_KEPT) {
+            // From 0, since a repair may have written a deleted revision back.
+            Some(last_dropped) => change.delete(schema::revision(0)..schema::revision(last_dropped + 1)),
+            None => change,
+        }
+    }
+}
+
+impl Ledger {
+    /// Whether the ledger, which is at `latest`, is known to have got there without passing through `earlier`. That
+    /// cannot be told of a revision that is no longer kept.
+    pub(crate) async fn has_forked_from(&self, earlier: Revision, latest: Revision) -> Result<bool, Error> {
+        if earlier.number == latest.number {
+            return Ok(earlier != latest);
+        }
+        let kept: Option<Revision> = self.record(&schema::revision(earlier.number)).await?;
+        Ok(kept.is_some_and(|kept| kept != earlier))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::store::MemoryStore;
+
+    #[test]
+    fn only_the_latest_revisions_are_kept() {
+        let store = MemoryStore::default();
+        let mut revision = Revision::default();
+        for _ in 0..REVISIONS_KEPT + 2 {
+            revision = revision.after(&Transaction::default());
+            store.apply(revision.record_in(Transaction::default()));
+        }
+        let kept = store.scan(schema::revision(0)..schema::revision(u64::MAX), usize::MAX);
+        assert_eq!((kept.len() as u64, &kept[0].0), (REVISIONS_KEPT, &schema::revision(3)));
+    }
+}

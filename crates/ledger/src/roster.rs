@@ -1,0 +1,86 @@
+//! Which coordinators there are, and when each was last up. The status shows this, and nothing is decided by it. So a
+//! coordinator writes its own record without leading, the write does not raise the ledger's revision, and backups leave
+//! the records out.
+
+use std::cmp::Reverse;
+
+use serde::{Deserialize, Serialize};
+
+use crate::schema::{self, decode, encode};
+use crate::store::{Transaction, only};
+use crate::{Error, Ledger};
+
+/// A coordinator that has been silent for this long is taken to have been removed.
+const SILENCE_MS_MAX: u64 = 24 * 3600 * 1000;
+/// Beyond this many others, those that have been silent for the longest are forgotten.
+const OTHERS_MAX: usize = 15;
+
+/// A coordinator, as it last described itself.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct CoordinatorRecord {
+    /// Its name.
+    pub name: String,
+    /// Where it serves clients.
+    pub url: String,
+    /// The release of Tutti that it runs.
+    pub release: String,
+    /// How many workers were linked to it.
+    pub workers_linked: u32,
+    /// When that was, in milliseconds since 1970 by its own clock.
+    pub at_ms: u64,
+}
+
+impl Ledger {
+    /// Writes a coordinator's record, and returns those of the others.
+    pub async fn check_in(&self, own: CoordinatorRecord) -> Result<Vec<CoordinatorRecord>, Error> {
+        let entries = self.read_all(schema::coordinators()).await?;
+        let mut others: Vec<CoordinatorRecord> =
+            entries.iter().filter_map(|(key, value)| decode(key, value).ok()).collect();
+        others.retain(|other| other.name != own.name && own.at_ms.saturating_sub(other.at_ms) < SILENCE_MS_MAX);
+        others.sort_by_key(|other| Reverse(other.at_ms));
+        others.truncate(OTHERS_MAX);
+
+        let mut write = Transaction::default().put(schema::coordinator(&own.name), encode(&own));
+        for (key, _) in &entries {
+            if others.iter().chain([&own]).all(|kept| schema::coordinator(&kept.name) != *key) {
+                write = write.delete(only(key));
+            }
+        }
+        // A ledger that is full still has the others' records to tell.
+        let _ = self.commit(&write).await;
+        Ok(others)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::Arc;
+
+    use super::*;
+    use crate::Options;
+    use crate::store::MemoryStore;
+
+    async fn check_in(ledger: &Ledger, name: &str, at_ms: u64) -> Vec<String> {
+        let own = CoordinatorRecord { name: name.into(), at_ms, ..CoordinatorRecord::default() };
+        ledger.check_in(own).await.unwrap().into_iter().map(|other| other.name).collect()
+    }
+
+    #[tokio::test]
+    async fn a_coordinator_is_known_until_it_has_been_silent_for_a_day() {
+        let ledger = Ledger::new(Arc::new(MemoryStore::default()), Options::default());
+        check_in(&ledger, "a", 0).await;
+        assert_eq!(check_in(&ledger, "b", SILENCE_MS_MAX - 1).await, ["a"]);
+        assert_eq!(check_in(&ledger, "c", SILENCE_MS_MAX).await, ["b"]);
+        assert_eq!(ledger.read_all(schema::coordinators()).await.unwrap().len(), 2);
+    }
+
+    #[tokio::test]
+    async fn a_full_roster_forgets_the_longest_silent() {
+        let ledger = Ledger::new(Arc::new(MemoryStore::default()), Options::default());
+        for k in 0..100 {
+            check_in(&ledger, &k.to_string(), k).await;
+        }
+        let others = check_in(&ledger, "own", 100).await;
+        assert_eq!((others.len(), &*others[OTHERS_MAX - 1]), (OTHERS_MAX, "85"));
+    }
+}

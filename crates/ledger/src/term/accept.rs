@@ -1,0 +1,129 @@
+//! Saving a batch: first its body, in chunks, and then one transaction that gives it an id.
+
+use bytes::Bytes;
+
+use super::uploads::Throttle;
+use super::writer::Writer;
+use crate::schema::{self, Record, Upload, encode};
+use crate::store::Transaction;
+use crate::{Batch, BatchId, Change, Digest, Error, KeySetIndex, QueueName, Seed, StateTransition};
+
+/// A batch to save.
+#[derive(Clone, Debug)]
+pub struct NewBatch {
+    /// The queue that it is for.
+    pub queue: QueueName,
+    /// See [`Batch::job`].
+    pub job: u64,
+    /// The client's name for this request, if it gave one. Each queue has its own.
+    pub idempotency_key: Option<String>,
+    /// The [`crate::digest`] of `body`.
+    pub digest: Digest,
+    /// Whether the client asked to rewind. A repeat must ask the same, even if the circuit carries no state.
+    pub rewinds: bool,
+    /// The bytes to keep until the outcome is published.
+    pub body: Bytes,
+    /// See [`Batch::accepted_at_ms`].
+    pub accepted_at_ms: u64,
+    /// See [`Batch::sealed_at_ms`].
+    pub sealed_at_ms: u64,
+    /// See [`Batch::link`].
+    pub link: Option<StateTransition>,
+    /// See [`Batch::key_set`]. A set that no longer takes batches gets [`Error::KeysChanged`].
+    pub key_set: KeySetIndex,
+    /// See [`Batch::seed`].
+    pub seed: Seed,
+}
+
+/// The result of [`crate::Term::accept`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Accepted {
+    /// It is saved, with this id.
+    New(BatchId),
+    /// The same request was saved before with the same idempotency key.
+    Repeat(BatchId),
+    /// Another body, or the same with another choice of rewinding, was saved with this idempotency key.
+    Conflict,
+}
+
+impl NewBatch {
+    fn request_digest(&self) -> Digest {
+        crate::request_digest(self.digest, self.rewinds)
+    }
+
+    fn to_batch(&self) -> Batch {
+        Batch {
+            job: self.job,
+            digest: self.digest,
+            bytes: self.body.len() as u64,
+            accepted_at_ms: self.accepted_at_ms,
+            sealed_at_ms: self.sealed_at_ms,
+            link: self.link,
+            is_cancelled: false,
+            key_set: self.key_set,
+            seed: self.seed,
+        }
+    }
+}
+
+impl Writer {
+    pub(super) async fn accept(&self, new: NewBatch) -> Result<Accepted, Error> {
+        if crate::digest(&new.body) != new.digest {
+            return Err(Error::Refused("the digest is not that of the body".into()));
+        }
+        let throttle = self.uploads().throttle(&new.queue).ok_or_else(|| self.unknown(&new.queue))?;
+        if let Some(earlier) = self.find_earlier(&new).await? {
+            return Ok(earlier);
+        }
+        let upload = self.uploads().begin(&new.queue, new.body.len() as u64)?;
+        let accepted = self.save(&new, upload, &throttle).await;
+        if !matches!(accepted, Ok(Accepted::New(_)) | Err(Error::Deposed)) {
+            self.uploads().release(&new.queue, upload);
+            self.sweep(&new.queue).await;
+        }
+        accepted
+    }
+
+    async fn save(&self, new: &NewBatch, upload: Upload, throttle: &Throttle) -> Result<Accepted, Error> {
+        let chunks = self.ledger.put_chunks(&self.fenced(), &new.queue, upload, &new.body, &throttle.chunks).await;
+        let chunks = chunks.map_err(|error| if error == Error::Deposed { self.end(error) } else { error })?;
+
+        let _turn = throttle.turn.lock().await;
+        // The same request may have been saved while this copy was uploading.
+        if let Some(earlier) = self.find_earlier(new).await? {
+            return Ok(earlier);
+        }
+        self.give_id(new, Record { batch: new.to_batch(), upload, chunks }).await.map(Accepted::New)
+    }
+
+    async fn give_id(&self, new: &NewBatch, record: Record) -> Result<BatchId, Error> {
+        let mut head = self.head.lock().await;
+        let mut queue = self.queue(&head, &new.queue)?;
+        if queue.record.is_removed {
+            return Err(Error::NoSuchQueue(new.queue.clone()));
+        }
+        if !queue.record.sets.taking_batches().any(|set| set == new.key_set) {
+            return Err(Error::KeysChanged);
+        }
+        queue.standing.progress.last_accepted += 1;
+        let id = queue.standing.progress.last_accepted;
+        queue.backlog.insert(id, record);
+        let mut writes = Transaction::default().put(schema::batch(&new.queue, id), encode(&record));
+        if let Some(key) = &new.idempotency_key {
+            writes = writes.put(schema::request(&new.queue, key), encode(&(id, new.request_digest())));
+        }
+        self.advance_queue(&mut head, &queue, writes).await?;
+        self.report(Change::Saved { queue: new.queue.clone(), id, batch: record.batch });
+        Ok(id)
+    }
+
+    /// The answer to give if a batch was already saved under this idempotency key.
+    async fn find_earlier(&self, new: &NewBatch) -> Result<Option<Accepted>, Error> {
+        let Some(key) = &new.idempotency_key else { return Ok(None) };
+        Ok(match self.ledger.record::<(BatchId, Digest)>(&schema::request(&new.queue, key)).await? {
+            Some((id, digest)) if digest == new.request_digest() => Some(Accepted::Repeat(id)),
+            Some(_) => Some(Accepted::Conflict),
+            None => None,
+        })
+    }
+}

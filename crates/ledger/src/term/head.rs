@@ -1,0 +1,99 @@
+//! A term's copy of what it may change: each queue's record, standing and backlog.
+//!
+//! Every write is made from this copy, which may lie in memory for months. So it is kept under a checksum, like a value
+//! in the store, and a bad bit in it is noticed instead of being saved.
+
+use std::collections::BTreeMap;
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+
+use crate::revision::Revision;
+use crate::schema::{Record, Standing, decode, encode};
+use crate::{BatchId, Change, Error, Ledger, QueueName, QueueRecord};
+
+pub struct Head {
+    /// The ledger's revision, which every write checks and raises. `None` before its first change.
+    pub revision: Option<Revision>,
+    queues: BTreeMap<QueueName, SealedQueue>,
+}
+
+/// All that a term knows of one queue.
+#[derive(Serialize, Deserialize)]
+pub struct Queue {
+    pub record: QueueRecord,
+    pub standing: Standing,
+    /// The batches that wait for an outcome.
+    pub backlog: BTreeMap<BatchId, Record>,
+}
+
+/// A [`Queue`] with its checksum.
+pub struct SealedQueue {
+    name: QueueName,
+    rank: u64,
+    bytes: Bytes,
+}
+
+impl Head {
+    pub fn new(revision: Option<Revision>) -> Self {
+        Self { revision, queues: BTreeMap::new() }
+    }
+
+    pub fn get(&self, name: &str) -> Result<Option<Queue>, Error> {
+        let Some(sealed) = self.queues.get(name) else { return Ok(None) };
+        decode(name, &sealed.bytes).map(Some)
+    }
+
+    pub fn put(&mut self, queue: SealedQueue) {
+        self.queues.insert(queue.name.clone(), queue);
+    }
+
+    /// The rank of the next queue to be added.
+    pub fn next_rank(&self) -> u64 {
+        self.queues.values().map(|queue| queue.rank + 1).max().unwrap_or(0)
+    }
+}
+
+impl Queue {
+    /// Reads the queues, from the oldest. Those with a damaged record are listed apart, each with its error.
+    pub async fn read_all(ledger: &Ledger) -> Result<(Vec<Queue>, BTreeMap<QueueName, Error>), Error> {
+        let (mut queues, mut damaged) = (Vec::new(), BTreeMap::new());
+        let mut standings = ledger.checked_standings().await?;
+        for (name, record) in ledger.queue_records().await? {
+            let missing = || Err(Error::Damaged(format!("the progress of `{name}` is missing")));
+            let standing = standings.remove(&name).unwrap_or_else(missing);
+            match Self::read(ledger, record, standing).await {
+                Ok(queue) => queues.push(queue),
+                Err(error @ Error::Damaged(_)) => {
+                    damaged.insert(name, error);
+                }
+                Err(error) => return Err(error),
+            }
+        }
+        queues.sort_by_key(|queue| queue.record.rank);
+        Ok((queues, damaged))
+    }
+
+    async fn read(
+        ledger: &Ledger,
+        record: Result<QueueRecord, Error>,
+        standing: Result<Standing, Error>,
+    ) -> Result<Queue, Error> {
+        let (record, standing) = (record?, standing?);
+        let backlog = ledger.backlog(&record.name, standing.progress).await?;
+        Ok(Queue { record, standing, backlog })
+    }
+
+    pub fn seal(&self) -> SealedQueue {
+        SealedQueue { name: self.record.name.clone(), rank: self.record.rank, bytes: encode(self) }
+    }
+
+    pub fn to_change(&self) -> Change {
+        Change::Queue {
+            record: self.record.clone(),
+            last_published: self.standing.progress.last_published,
+            tips: self.standing.tips.clone(),
+            deadlines_missed: self.standing.deadlines_missed,
+        }
+    }
+}

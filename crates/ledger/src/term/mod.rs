@@ -1,0 +1,190 @@
+//! One term of leadership: the only writer of queues, batches and outcomes.
+//!
+//! [`Term`] is the handle. `writer` makes one durable change at a time, from the copy in `head`, and `accept`, `outcomes` and `queues` each make
+//! one kind of change with it. `uploads` keeps count of the bodies, and `sweep` deletes those that belong to no batch.
+
+mod accept;
+mod head;
+mod outcomes;
+mod queues;
+mod sweep;
+mod uploads;
+mod writer;
+
+use std::collections::BTreeMap;
+use std::sync::atomic::AtomicU32;
+use std::sync::{Arc, Mutex};
+
+pub use accept::{Accepted, NewBatch};
+use bytes::Bytes;
+pub use outcomes::Cancellation;
+use tokio::sync::mpsc::{UnboundedReceiver, unbounded_channel};
+use tokio::task::JoinHandle;
+use tokio_util::sync::DropGuard;
+use writer::Writer;
+
+use crate::ledger::FREE_BYTES_MIN;
+use crate::schema::{SEAT, Seat, encode};
+use crate::{BatchId, Change, Error, Ledger, QueueChange, QueueName, QueueRecord, StateTransition};
+
+/// The right to write, until it is [lost](Term::lost). Dropping the last clone ends it, as a crash would.
+///
+/// Calls may overlap. Dropping a call's future does not stop its write.
+#[derive(Clone)]
+pub struct Term {
+    writer: Arc<Writer>,
+    changes: Arc<Mutex<Option<UnboundedReceiver<Change>>>>,
+    _end_on_drop: Arc<DropGuard>,
+}
+
+impl Term {
+    /// Starts the term of whoever has just written `seat`. No earlier term can write now, so what it reads stays true.
+    pub(crate) async fn begin(ledger: Ledger, epoch: u64, seat: Bytes, workers: Arc<AtomicU32>) -> Result<Self, Error> {
+        let (sender, changes) = unbounded_channel();
+        let writer = Arc::new(Writer::begin(ledger, epoch, seat, sender).await?);
+        let end_on_drop = Arc::new(writer.over.clone().drop_guard());
+        let term = Self { writer, changes: Arc::new(Mutex::new(Some(changes))), _end_on_drop: end_on_drop };
+        term.spawn(|writer| async move { Err::<(), _>(writer.end(writer.ledger.beat(&writer.seat, &workers).await)) });
+        term.spawn(|writer| async move { writer.keep_sweeping().await });
+        Ok(term)
+    }
+
+    /// Higher than that of every earlier term.
+    pub fn epoch(&self) -> u64 {
+        self.writer.epoch
+    }
+
+    /// Every change that this term makes, in order. What it inherited comes first: for each queue in service, from the
+    /// oldest, a [`Change::Queue`] and then a [`Change::Saved`] for each waiting batch. After a restore, ids may be skipped.
+    ///
+    /// The channel has no bound, so that no write waits for its reader. It grows only as fast as the store can sync.
+    ///
+    /// # Panics
+    ///
+    /// If it is called twice in one term.
+    pub fn take_changes(&self) -> UnboundedReceiver<Change> {
+        self.changes.lock().expect("no holder of the lock panics").take().expect("a term's changes have one reader")
+    }
+
+    /// The queues whose records could not be read when the term began, each with the reason. The term reports no change
+    /// for them, and answers every call about one with that error. The other queues work.
+    pub fn damaged_queues(&self) -> &BTreeMap<QueueName, Error> {
+        &self.writer.damaged
+    }
+
+    /// Whether a batch as large as this queue's last would fit, both in its share of the backlog and in the store.
+    pub fn has_room(&self, queue: &str) -> bool {
+        let ledger = &self.writer.ledger;
+        let free_bytes = ledger.store.free_bytes();
+        let uploads = self.writer.uploads();
+        uploads.has_room(queue) && free_bytes >= uploads.last_bytes(queue) + FREE_BYTES_MIN
+    }
+
+    /// Resolves once the term is known to be over.
+    pub async fn lost(&self) {
+        self.writer.over.cancelled().await;
+    }
+
+    /// Whether the term ended because its copy of a queue, in this process's memory, did not match its checksum.
+    pub fn has_bad_memory(&self) -> bool {
+        self.writer.has_bad_memory.load(std::sync::atomic::Ordering::Relaxed)
+    }
+
+    /// Ends the term, and lets a standby take over at once. A task that ends with the term may call this.
+    pub async fn resign(&self) {
+        self.writer.over.cancel();
+        let vacate = self.writer.fenced().put(SEAT, encode(&Seat::Vacant { epoch: self.epoch() }));
+        let ledger = self.writer.ledger.clone();
+        let vacating = tokio::spawn(async move {
+            if let Err(error) = ledger.commit(&vacate).await {
+                tracing::warn!(%error, "cannot give up the seat; a standby will take it");
+            }
+        });
+        let _ = vacating.await;
+    }
+
+    /// Saves a batch durably and gives it its queue's next id.
+    pub async fn accept(&self, batch: NewBatch) -> Result<Accepted, Error> {
+        self.run(|writer| async move { writer.accept(batch).await }).await
+    }
+
+    /// Publishes the outcome of the queue's oldest batch that has none, and deletes its body. The same write moves
+    /// the [tip](crate::Tip::after) of the batch's chain, and counts a missed deadline if the outcome `is_late`.
+    ///
+    /// After [`Error::Full`] or [`Error::Unavailable`], call again. Repeating a call that succeeded is harmless.
+    /// A proof for a batch that is cancelled gets [`Error::Cancelled`].
+    pub async fn publish(
+        &self,
+        queue: &str,
+        id: BatchId,
+        outcome: Bytes,
+        is_proof: bool,
+        is_late: bool,
+    ) -> Result<(), Error> {
+        let queue = QueueName::from(queue);
+        let publication = outcomes::Publication { id, outcome, is_proof, is_late };
+        self.run(|writer| async move { writer.publish(queue, publication).await }).await
+    }
+
+    /// Durably records that a batch's outcome must be a failure, in this term and all later ones. It does not read the
+    /// batch's body. Repeating the call is harmless.
+    pub async fn cancel(&self, queue: &str, id: BatchId) -> Result<Cancellation, Error> {
+        let queue = QueueName::from(queue);
+        self.run(|writer| async move { writer.cancel(queue, id).await }).await
+    }
+
+    /// Has a waiting batch's record name the states that `link` does, and says whether it named others, as it does if
+    /// memory was damaged while the batch was being saved. It writes only then, and reports no [`Change`].
+    pub async fn correct_link(&self, queue: &str, id: BatchId, link: StateTransition) -> Result<bool, Error> {
+        let queue = QueueName::from(queue);
+        self.run(|writer| async move { writer.correct_link(&queue, id, link).await }).await
+    }
+
+    /// Deletes the queue's outcomes up to `last`, but never its latest. After an error, some may have gone: call again.
+    pub async fn prune(&self, queue: &str, last: BatchId) -> Result<(), Error> {
+        let queue = QueueName::from(queue);
+        self.run(|writer| async move { writer.prune(&queue, last).await }).await
+    }
+
+    /// Adds, changes or removes a queue, and returns what it is now. Repeating a change is harmless. A change that
+    /// cannot be made gets [`Error::Unchanged`].
+    pub async fn change_queue(&self, queue: &str, change: QueueChange) -> Result<QueueRecord, Error> {
+        let queue = QueueName::from(queue);
+        self.run(|writer| async move { writer.change_queue(queue, change).await }).await
+    }
+
+    /// Durably adds a worker's name to the revoked ones. Repeating it is harmless.
+    pub async fn revoke(&self, worker: &str) -> Result<(), Error> {
+        let worker = worker.to_owned();
+        self.run(|writer| async move { writer.revoke(&worker).await }).await
+    }
+
+    /// Runs `work` in a task of its own, so that no caller can abandon a write halfway.
+    async fn run<T, F>(&self, work: impl FnOnce(Arc<Writer>) -> F) -> Result<T, Error>
+    where
+        T: Send + 'static,
+        F: Future<Output = Result<T, Error>> + Send + 'static,
+    {
+        match self.spawn(work).await {
+            Ok(answer) => answer,
+            Err(stop) => Err(self.writer.end(Error::Unavailable(stop.to_string()))),
+        }
+    }
+
+    /// Starts `work`, which runs until it or the term ends.
+    fn spawn<T, F>(&self, work: impl FnOnce(Arc<Writer>) -> F) -> JoinHandle<Result<T, Error>>
+    where
+        T: Send + 'static,
+        F: Future<Output = Result<T, Error>> + Send + 'static,
+    {
+        let over = self.writer.over.clone();
+        let work = work(self.writer.clone());
+        tokio::spawn(async move {
+            tokio::select! {
+                biased;
+                () = over.cancelled() => Err(Error::Deposed),
+                answer = work => answer,
+            }
+        })
+    }
+}

@@ -1,0 +1,108 @@
+//! What becomes of a saved batch: it may be cancelled, it gets its outcome, and in the end that may be pruned.
+
+use bytes::Bytes;
+
+use super::writer::Writer;
+use crate::schema::{self, Record, Standing, encode};
+use crate::store::Transaction;
+use crate::{BatchId, Change, Error, LastIds, Progress, QueueName, StateTransition};
+
+/// The largest outcome. Each is stored as one value, and a whole page of them must fit in one answer from the store.
+const OUTCOME_BYTES_MAX: usize = 256 << 10;
+
+/// What became of a request to cancel a batch.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Cancellation {
+    /// The batch waits for its turn, and its outcome will be a failure.
+    Recorded,
+    /// The batch has its outcome already, and keeps it.
+    HasOutcome,
+    /// The id was never given out.
+    NoSuchBatch,
+}
+
+/// The arguments of [`crate::Term::publish`].
+pub(super) struct Publication {
+    pub id: BatchId,
+    pub outcome: Bytes,
+    pub is_proof: bool,
+    pub is_late: bool,
+}
+
+impl Writer {
+    pub(super) async fn publish(&self, name: QueueName, publication: Publication) -> Result<(), Error> {
+        let Publication { id, outcome, is_proof, is_late } = publication;
+        if outcome.len() > OUTCOME_BYTES_MAX {
+            return Err(Error::Refused(format!("an outcome has at most {OUTCOME_BYTES_MAX} bytes")));
+        }
+        let mut head = self.head.lock().await;
+        let mut queue = self.queue(&head, &name)?;
+        let Progress { last_accepted, last_published } = queue.standing.progress;
+        if id <= last_published && self.ledger.outcome(&name, id).await?.as_ref() == Some(&outcome) {
+            return Ok(());
+        }
+        let Some((_, Record { batch, upload, .. })) = queue.backlog.pop_first().filter(|&(oldest, _)| oldest == id)
+        else {
+            return Err(Error::Refused(format!("batch {id} is not the oldest without an outcome")));
+        };
+        if is_proof && batch.is_cancelled {
+            return Err(Error::Cancelled);
+        }
+        // Ids between this batch and the next were lost in a restore, which wrote their outcomes.
+        let last_published = queue.backlog.keys().next().map_or(last_accepted, |next| next - 1);
+        queue.standing.progress.last_published = last_published;
+        queue.standing.deadlines_missed += u64::from(is_late);
+        let tip = queue.standing.tips.entry(queue.record.sets[batch.key_set].chain).or_default();
+        *tip = tip.after(id, batch.link, is_proof);
+
+        let writes = Transaction::default()
+            .put(schema::outcome(&name, id), schema::seal(&outcome))
+            .delete(upload.until(&name, upload.next()));
+        self.advance_queue(&mut head, &queue, writes).await?;
+        self.uploads().release(&name, upload);
+        let Standing { tips, deadlines_missed, .. } = queue.standing;
+        self.report(Change::Published { queue: name, last_published, tips, deadlines_missed });
+        Ok(())
+    }
+
+    pub(super) async fn cancel(&self, name: QueueName, id: BatchId) -> Result<Cancellation, Error> {
+        // Holding the lock orders this before or after the batch's publication, never during it.
+        let mut head = self.head.lock().await;
+        let mut queue = self.queue(&head, &name)?;
+        let Some(record) = queue.backlog.get_mut(&id) else {
+            let was_given_out = (1..=queue.standing.progress.last_accepted).contains(&id);
+            return Ok(if was_given_out { Cancellation::HasOutcome } else { Cancellation::NoSuchBatch });
+        };
+        if !record.batch.is_cancelled {
+            record.batch.is_cancelled = true;
+            let writes = Transaction::default().put(schema::batch(&name, id), encode(record));
+            self.advance_queue(&mut head, &queue, writes).await?;
+            self.report(Change::Cancelled { queue: name, id });
+        }
+        Ok(Cancellation::Recorded)
+    }
+
+    pub(super) async fn correct_link(&self, name: &str, id: BatchId, link: StateTransition) -> Result<bool, Error> {
+        let mut head = self.head.lock().await;
+        let mut queue = self.queue(&head, name)?;
+        let Some(record) = queue.backlog.get_mut(&id) else { return Ok(false) };
+        let corrected = record.batch.link.map(|saved| StateTransition { rewinds: saved.rewinds, ..link });
+        if corrected == record.batch.link {
+            return Ok(false);
+        }
+        record.batch.link = corrected;
+        let writes = Transaction::default().put(schema::batch(name, id), encode(record));
+        self.advance_queue(&mut head, &queue, writes).await?;
+        Ok(true)
+    }
+
+    pub(super) async fn prune(&self, name: &str, last: BatchId) -> Result<(), Error> {
+        loop {
+            let mut head = self.head.lock().await;
+            let last_published = self.queue(&head, name)?.standing.progress.last_published;
+            let last = last.min(last_published.saturating_sub(1));
+            let Some(step) = self.ledger.pruning_step(name, last).await? else { return Ok(()) };
+            self.advance(&mut head, step, LastIds::default()).await?;
+        }
+    }
+}

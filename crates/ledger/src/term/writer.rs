@@ -1,0 +1,148 @@
+//! Making one durable change at a time, and learning for certain whether it was made.
+
+use std::collections::BTreeMap;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::{Mutex, MutexGuard};
+
+use bytes::Bytes;
+use tokio::sync::mpsc::UnboundedSender;
+use tokio_util::sync::CancellationToken;
+
+use super::head::{Head, Queue};
+use super::uploads::Uploads;
+use crate::high_water::Mark;
+use crate::schema::{self, LastRestore, REVISION, SEAT, encode};
+use crate::store::{StoreError, Transaction};
+use crate::{Change, Error, LastIds, Ledger, QueueName};
+
+/// The state of a term that its tasks share.
+pub struct Writer {
+    pub ledger: Ledger,
+    pub epoch: u64,
+    /// The value that this term wrote under `seat`. Every write checks that it is still there.
+    pub seat: Bytes,
+    /// Locked for the whole of each change, so that the result of at most one is ever unknown.
+    pub head: tokio::sync::Mutex<Head>,
+    /// The queues that could not be read. Nothing of theirs is written or deleted.
+    pub damaged: BTreeMap<QueueName, Error>,
+    pub over: CancellationToken,
+    /// Whether the head was found not to match its checksum.
+    pub has_bad_memory: AtomicBool,
+    restore: LastRestore,
+    uploads: Mutex<Uploads>,
+    changes: UnboundedSender<Change>,
+}
+
+impl Writer {
+    /// Reads what the term inherits, and reports it to `changes`.
+    pub async fn begin(
+        ledger: Ledger,
+        epoch: u64,
+        seat: Bytes,
+        changes: UnboundedSender<Change>,
+    ) -> Result<Self, Error> {
+        let (queues, damaged) = Queue::read_all(&ledger).await?;
+        let mut head = Head::new(ledger.record(REVISION).await?);
+        // If a later term has begun meanwhile, its writes may have come between those reads, which then do not agree.
+        if ledger.get(SEAT).await?.as_ref() != Some(&seat) {
+            return Err(Error::Deposed);
+        }
+        for (queue, error) in &damaged {
+            tracing::error!(%queue, %error, "this queue is stopped; the others go on");
+        }
+        let mut uploads = Uploads::new(epoch, ledger.options);
+        for queue in queues {
+            let name = &queue.record.name;
+            head.put(queue.seal());
+            uploads.set_in_service(name, !queue.record.is_removed);
+            if !queue.record.is_removed {
+                let _ = changes.send(queue.to_change());
+            }
+            for (&id, record) in &queue.backlog {
+                uploads.inherit(name, record.upload, record.batch.bytes);
+                let _ = changes.send(Change::Saved { queue: name.clone(), id, batch: record.batch });
+            }
+        }
+        let restore = ledger.high_water.mark().restore; // Reading the queues has compared the ledger with the mark.
+        let over = CancellationToken::new();
+        let (head, uploads, has_bad_memory) = (head.into(), uploads.into(), AtomicBool::new(false));
+        Ok(Self { ledger, epoch, seat, head, damaged, over, has_bad_memory, restore, uploads, changes })
+    }
+
+    /// A copy of a queue, to change and give to [`Writer::advance_queue`].
+    pub fn queue(&self, head: &Head, name: &str) -> Result<Queue, Error> {
+        let queue = head.get(name).map_err(|_| {
+            self.has_bad_memory.store(true, Relaxed);
+            self.over.cancel();
+            Error::Deposed
+        })?;
+        queue.ok_or_else(|| self.unknown(name))
+    }
+
+    /// The error for a queue that this term does not serve.
+    pub fn unknown(&self, name: &str) -> Error {
+        self.damaged.get(name).cloned().unwrap_or_else(|| Error::NoSuchQueue(name.into()))
+    }
+
+    /// Saves the standing of `queue` together with `writes`, which must hold whatever else has changed in it.
+    pub async fn advance_queue(&self, head: &mut Head, queue: &Queue, writes: Transaction) -> Result<(), Error> {
+        let name = &queue.record.name;
+        let sealed = queue.seal();
+        let last_ids = LastIds::from([(name.clone(), queue.standing.progress.last_accepted)]);
+        self.advance(head, writes.put(schema::standing(name), encode(&queue.standing)), last_ids).await?;
+        head.put(sealed);
+        Ok(())
+    }
+
+    /// Makes a durable change, and is the only way to make one. A single transaction holds `writes` and raises the
+    /// revision. It learns for certain whether that was applied, or else ends the term.
+    ///
+    /// `writes` must have no checks of its own. `last_ids` must have any id that the change gives out.
+    pub async fn advance(&self, head: &mut Head, writes: Transaction, last_ids: LastIds) -> Result<(), Error> {
+        let unchanged = self.fenced().check(REVISION, head.revision.as_ref().map(encode));
+        let change = Transaction { checks: unchanged.checks, ..writes };
+        let revision = head.revision.unwrap_or_default().after(&change);
+        let answer = match self.ledger.commit(&revision.record_in(change)).await {
+            Err(StoreError::Unavailable(why)) => return Err(self.end(Error::Unavailable(why))),
+            answer => answer,
+        };
+        // The store may have sent the transaction more than once, and an earlier copy may have been applied though this
+        // one was not. No copy can be applied from now on. Only this transaction leads to `revision`, so reading
+        // that settles the matter.
+        let key = schema::revision(revision.number);
+        if answer != Ok(true) && self.ledger.record(&key).await.map_err(|error| self.end(error))? != Some(revision) {
+            return Err(if answer.is_err() { Error::Full } else { self.end(Error::Deposed) });
+        }
+        head.revision = Some(revision);
+        // The change is marked on this coordinator's own disk before any client hears of it.
+        let mark = Mark { restore: self.restore.clone(), revision, last_ids };
+        self.ledger.high_water.raise(&self.restore, mark).await;
+        Ok(())
+    }
+
+    /// Tells the leader of a change. Call it before unlocking the head, so that changes are reported in order.
+    pub fn report(&self, change: Change) {
+        let _ = self.changes.send(change); // The reader may have gone, at the end of the term.
+    }
+
+    pub async fn revoke(&self, worker: &str) -> Result<(), Error> {
+        let mut head = self.head.lock().await;
+        let writes = self.ledger.revocation(worker).await?;
+        self.advance(&mut head, writes, LastIds::default()).await
+    }
+
+    /// A transaction that only this term can commit.
+    pub fn fenced(&self) -> Transaction {
+        Transaction::default().check(SEAT, Some(self.seat.clone()))
+    }
+
+    pub fn end(&self, why: Error) -> Error {
+        tracing::warn!(epoch = self.epoch, %why, "the term is over");
+        self.over.cancel();
+        Error::Deposed
+    }
+
+    pub fn uploads(&self) -> MutexGuard<'_, Uploads> {
+        self.uploads.lock().expect("no holder of the lock panics")
+    }
+}

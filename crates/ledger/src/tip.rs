@@ -1,0 +1,49 @@
+//! Where a queue's outcomes have left its chain of states.
+
+use std::collections::BTreeMap;
+
+use serde::{Deserialize, Serialize};
+
+use crate::{BatchId, Digest, StateTransition};
+
+/// The end of a chain: where the outcomes so far require the next batch to start.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Tip {
+    /// Nothing: there is no batch yet, or the circuit carries no state.
+    #[default]
+    Free,
+    /// The last proof. The next batch must start where it ended.
+    Proof {
+        /// The batch that was proven.
+        id: BatchId,
+        /// The digest of the state that it ended at.
+        end: Digest,
+    },
+    /// There is no proof yet, so any start will do, except the end of this batch, which has just failed.
+    Failure {
+        /// The batch that failed.
+        id: BatchId,
+        /// The digest of the state that it would have ended at.
+        end: Digest,
+    },
+}
+
+/// The end of each of a queue's chains, by [`crate::KeySetRecord::chain`]. A chain that is not there is [`Tip::Free`].
+/// They are saved with the outcome that they follow from, so they outlast pruning.
+pub type Tips = BTreeMap<Digest, Tip>;
+
+impl Tip {
+    /// The tip once batch `id` has its outcome.
+    #[must_use]
+    pub fn after(self, id: BatchId, link: Option<StateTransition>, is_proof: bool) -> Tip {
+        match (self, link) {
+            (_, Some(link)) if is_proof => Tip::Proof { id, end: link.end },
+            (_, None) if is_proof => Tip::Free,
+            (Tip::Proof { .. }, _) => self,
+            // If a failed batch ends where it starts, a batch built on it looks the same as one that replaces it, so
+            // neither is rejected.
+            (_, Some(link)) if link.start != link.end => Tip::Failure { id, end: link.end },
+            _ => Tip::Free,
+        }
+    }
+}

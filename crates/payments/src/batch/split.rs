@@ -1,0 +1,276 @@
+//! The coordinator's side of the format: checking a batch's form as it arrives, and cutting it up with no hashing.
+
+use std::ops::Range;
+
+use bytes::{BufMut, Bytes};
+use tutti_circuit::batch::{HEADER_BYTES, Header, Reader, WORD_BYTES, Word, malformed};
+use tutti_circuit::{BatchError, SliceId, Split, Splitter};
+
+use super::section::{KEY_WORDS_PER_PAYMENT_MAX, read_records};
+use super::{CHECKPOINT_BYTES, END, PADDING, PLACE_BYTES, SIZES_BYTES, Sizes};
+use super::{binding, end_bytes, header, public_inputs, put_checkpoint, read_checkpoint};
+use crate::{Arrangement, Checkpoint, PaymentField};
+
+pub(crate) struct PaymentsSplitter<F> {
+    arrangement: Arrangement,
+    header: Header,
+    /// Where the next part starts: a section, padding, or the first checkpoint.
+    offset: usize,
+    /// How long the body must be before it is worth trying that part again.
+    wanted_bytes: usize,
+    has_ended: bool,
+    /// The batch's first checkpoint, and then the one after each section.
+    checkpoints: Vec<Checkpoint<F>>,
+    /// The slots of each section.
+    sections: Vec<Range<u64>>,
+    /// How many slots are filled, and how many of them with padding.
+    filled: u32,
+    padding: u32,
+    /// Each section between its two checkpoints, with its repeated words written out.
+    full: Pieces,
+    /// Each section without most of its multiproof, if there are plain slices.
+    plain: Pieces,
+    /// With blobs, the record in each slot that is filled, or zero for padding.
+    records: Vec<u128>,
+    /// With blobs, the point that the batch ends with.
+    point: Option<F>,
+    /// The inputs of the slices from [`Self::first_early_slice`] on, as far as they are final.
+    inputs: Vec<Bytes>,
+}
+
+impl<F: PaymentField> Splitter<F> for PaymentsSplitter<F> {
+    fn advance(&mut self, body: &[u8]) -> Result<Vec<(SliceId, Bytes)>, BatchError> {
+        self.read(body)?;
+        let given = self.inputs.len();
+        let first = self.first_early_slice() + given as SliceId;
+        self.make_final_inputs();
+        Ok((first..).zip(self.inputs[given..].iter().cloned()).collect())
+    }
+
+    fn finish(mut self: Box<Self>, body: &Bytes) -> Result<Split<F>, BatchError> {
+        self.header.open(body)?;
+        self.read(body)?;
+        if !self.has_ended {
+            return Err(malformed("it ends too soon"));
+        }
+        self.make_final_inputs();
+        let (first, last) = (self.checkpoints[0], self.checkpoints[self.sections.len()]);
+        let mut split = match self.point {
+            Some(point) => binding::split(&self.arrangement, [first, last], point, &self.records),
+            None => {
+                let mut input = Vec::new();
+                put_checkpoint(&mut input, last);
+                input.extend(self.input(0));
+                Split { public_inputs: public_inputs(first, last), inputs: vec![input.into()] }
+            }
+        };
+        split.inputs.extend(self.inputs);
+        Ok(split)
+    }
+}
+
+impl<F: PaymentField> PaymentsSplitter<F> {
+    pub fn new(arrangement: Arrangement, chain_id: u64) -> Self {
+        PaymentsSplitter {
+            arrangement,
+            header: header::<F>(chain_id, arrangement.has_blobs()),
+            offset: HEADER_BYTES,
+            wanted_bytes: 0,
+            has_ended: false,
+            checkpoints: Vec::new(),
+            sections: Vec::new(),
+            filled: 0,
+            padding: 0,
+            full: Pieces { overlap_bytes: CHECKPOINT_BYTES, ..Pieces::default() },
+            plain: Pieces::default(),
+            records: Vec::new(),
+            point: None,
+            inputs: Vec::new(),
+        }
+    }
+
+    /// The slices before this one need the batch's end: slice 0, and any other binding slices.
+    fn first_early_slice(&self) -> SliceId {
+        self.arrangement.binding_slices.max(1)
+    }
+
+    /// Reads each part that has arrived whole.
+    fn read(&mut self, body: &[u8]) -> Result<(), BatchError> {
+        if !self.header.has_arrived(body)? {
+            return Ok(());
+        }
+        while !self.has_ended && body.len() >= self.wanted_bytes {
+            let rest = &body[self.offset..];
+            let length = self.part_bytes(rest)?;
+            self.wanted_bytes = self.offset + length;
+            if let Some(part) = rest.get(..length) {
+                self.read_part(&mut Reader::new(part), body)?;
+                self.offset += length;
+            }
+        }
+        if self.has_ended && body.len() > self.offset {
+            return Err(malformed("it goes on after its end"));
+        }
+        Ok(())
+    }
+
+    /// The length of the part that `rest` starts. If `rest` is too short to tell, it is more than `rest` has.
+    fn part_bytes(&self, rest: &[u8]) -> Result<usize, BatchError> {
+        if self.checkpoints.is_empty() {
+            return Ok(CHECKPOINT_BYTES);
+        }
+        match Reader::new(rest).u32() {
+            Err(_) => return Ok(4),
+            Ok(END) => return Ok(end_bytes(self.arrangement.has_blobs())),
+            Ok(PADDING) => return Ok(8),
+            Ok(_) if rest.len() < SIZES_BYTES => return Ok(SIZES_BYTES),
+            Ok(_) => {}
+        }
+        let Sizes { payments, body_bytes, words } = Sizes::read(&mut Reader::new(rest))?;
+        self.check_room(payments)?;
+        let words_start = SIZES_BYTES + body_bytes + words.div_ceil(8);
+        let Some(repeats) = rest.get(SIZES_BYTES + body_bytes..words_start) else { return Ok(words_start) };
+        let repeated = (0..words).filter(|&index| is_repeated(repeats, index)).count();
+        Ok(words_start + repeated * 4 + (words - repeated) * WORD_BYTES + CHECKPOINT_BYTES)
+    }
+
+    fn read_part(&mut self, part: &mut Reader, body: &[u8]) -> Result<(), BatchError> {
+        if self.checkpoints.is_empty() {
+            self.checkpoints.push(read_checkpoint(part)?);
+            return Ok(());
+        }
+        match part.clone().u32()? {
+            END => {
+                part.u32()?;
+                if self.arrangement.has_blobs() {
+                    self.point = Some(part.scalar()?);
+                }
+                self.has_ended = true;
+            }
+            PADDING => {
+                part.u32()?;
+                let slots = part.u32()?;
+                if slots == 0 {
+                    return Err(malformed("it has padding of no slots"));
+                }
+                self.check_room(slots)?;
+                self.filled += slots;
+                self.padding += slots;
+            }
+            _ => self.read_section(part, body)?,
+        }
+        Ok(())
+    }
+
+    fn check_room(&self, slots: u32) -> Result<(), BatchError> {
+        let capacity = self.arrangement.capacity;
+        if slots <= capacity - self.filled {
+            return Ok(());
+        }
+        let needed = u64::from(self.filled) + u64::from(slots);
+        Err(BatchError::TooLarge(format!("it fills at least {needed} slots, and the key has room for {capacity}")))
+    }
+
+    /// Copies a section from the file's form to the inputs'.
+    fn read_section(&mut self, part: &mut Reader, body: &[u8]) -> Result<(), BatchError> {
+        let part_end = self.offset + part.rest().len();
+        let Sizes { payments, body_bytes, words } = Sizes::read(part)?;
+        let section_body = part.bytes(body_bytes)?;
+        let put_start = |piece: &mut Vec<u8>, words: usize| {
+            let numbers = [self.filled, self.padding, payments, body_bytes as u32, words as u32];
+            numbers.into_iter().for_each(|number| piece.put_u32(number));
+            piece.extend(section_body);
+        };
+
+        let words_start = CHECKPOINT_BYTES + PLACE_BYTES + SIZES_BYTES + body_bytes;
+        let mut piece = Vec::with_capacity(words_start + words * WORD_BYTES + CHECKPOINT_BYTES);
+        put_checkpoint(&mut piece, self.checkpoints[self.sections.len()]);
+        put_start(&mut piece, words);
+        let repeats = part.bytes(words.div_ceil(8))?;
+        for index in 0..words {
+            let word: &Word = if is_repeated(repeats, index) {
+                let earlier = body[..part_end - part.rest().len()].get(part.u32()? as usize..);
+                earlier
+                    .and_then(<[u8]>::first_chunk)
+                    .ok_or_else(|| malformed("it repeats a word that it has not had"))?
+            } else {
+                part.array()?
+            };
+            piece.extend(word);
+        }
+        let end = read_checkpoint(part)?;
+        put_checkpoint(&mut piece, end);
+
+        if self.arrangement.has_blobs() {
+            self.records.resize(self.filled as usize, 0);
+            self.records.extend(read_records(payments, section_body)?);
+        }
+        if self.arrangement.hash_slices > 0 {
+            let key_words = words.min(payments as usize * KEY_WORDS_PER_PAYMENT_MAX);
+            let mut plain = Vec::new();
+            put_start(&mut plain, key_words);
+            plain.extend(&piece[words_start..][..key_words * WORD_BYTES]);
+            self.plain.pieces.push(plain.into());
+        }
+        self.full.pieces.push(piece.into());
+        self.checkpoints.push(end);
+        self.sections.push(self.filled.into()..(self.filled + payments).into());
+        self.filled += payments;
+        Ok(())
+    }
+
+    /// The early slices are numbered in the order in which they fill, so the final ones are the first.
+    fn make_final_inputs(&mut self) {
+        let is_over = self.has_ended || self.filled == self.arrangement.capacity;
+        for slice in self.first_early_slice() + self.inputs.len() as SliceId..self.arrangement.active() as SliceId {
+            if !is_over && self.arrangement.payments(slice).end > self.filled.into() {
+                return;
+            }
+            let input = self.input(slice);
+            self.inputs.push(input);
+        }
+    }
+
+    /// The sections that overlap a slice.
+    fn input(&mut self, slice: SliceId) -> Bytes {
+        let slots = self.arrangement.payments(slice);
+        let from = self.sections.partition_point(|section| section.end <= slots.start);
+        let to = self.sections.partition_point(|section| section.start < slots.end);
+        if self.arrangement.is_plain(slice) {
+            self.plain.join(from..to)
+        } else if from < to {
+            self.full.join(from..to)
+        } else {
+            let mut checkpoint = Vec::new();
+            put_checkpoint(&mut checkpoint, self.checkpoints[from]);
+            checkpoint.into()
+        }
+    }
+}
+
+fn is_repeated(repeats: &[u8], word: usize) -> bool {
+    repeats[word / 8] >> (word % 8) & 1 == 1
+}
+
+/// Each section in one of the inputs' forms.
+#[derive(Default)]
+struct Pieces {
+    pieces: Vec<Bytes>,
+    /// How many bytes at the start of a piece are also the end of the one before.
+    overlap_bytes: usize,
+}
+
+impl Pieces {
+    /// The slices that lie inside one section share its bytes. So a section is copied only for the slices at its two
+    /// ends, however many it spans.
+    fn join(&self, range: Range<usize>) -> Bytes {
+        match &self.pieces[range] {
+            [] => Bytes::new(),
+            [only] => only.clone(),
+            [first, others @ ..] => {
+                let others = others.iter().map(|piece| &piece[self.overlap_bytes..]);
+                Vec::from_iter([&first[..]].into_iter().chain(others)).concat().into()
+            }
+        }
+    }
+}

@@ -1,0 +1,63 @@
+//! The packer's side of the format: writing a batch a section at a time.
+
+use std::collections::HashMap;
+
+use bytes::{BufMut, Bytes};
+use tutti_circuit::batch::to_word;
+
+use super::{END, PADDING, Section, header, put_checkpoint};
+use crate::{Checkpoint, PaymentField};
+
+pub(crate) struct Writer<F> {
+    unsent: Vec<u8>,
+    /// How many bytes came before those.
+    sent_bytes: usize,
+    /// Where each word first stands in the file.
+    offsets: HashMap<F, u32>,
+}
+
+impl<F: PaymentField> Writer<F> {
+    pub fn new(chain_id: u64, blobs: bool, first: Checkpoint<F>) -> Self {
+        let mut unsent = header::<F>(chain_id, blobs).to_vec();
+        put_checkpoint(&mut unsent, first);
+        Writer { unsent, sent_bytes: 0, offsets: HashMap::new() }
+    }
+
+    pub fn put_section(&mut self, section: &Section<F>, end: Checkpoint<F>) {
+        let file = &mut self.unsent;
+        let (body, words) = section.encode();
+        [section.payments.len(), body.len(), words.len()].into_iter().for_each(|size| file.put_u32(size as u32));
+        file.extend(body);
+        let repeats = file.len();
+        file.put_bytes(0, words.len().div_ceil(8));
+        for (index, word) in words.into_iter().enumerate() {
+            if let Some(&offset) = self.offsets.get(&word) {
+                file[repeats + index / 8] |= 1 << (index % 8);
+                file.put_u32(offset);
+            } else {
+                self.offsets.extend(u32::try_from(self.sent_bytes + file.len()).map(|offset| (word, offset)));
+                file.extend(to_word(word));
+            }
+        }
+        put_checkpoint(file, end);
+    }
+
+    pub fn put_padding(&mut self, slots: u32) {
+        self.unsent.put_u32(PADDING);
+        self.unsent.put_u32(slots);
+    }
+
+    /// A batch has a `point` if it has blobs.
+    pub fn put_end(&mut self, point: Option<F>) {
+        self.unsent.put_u32(END);
+        if let Some(point) = point {
+            self.unsent.extend(to_word(point));
+        }
+    }
+
+    /// What was written since the last call.
+    pub fn take(&mut self) -> Bytes {
+        self.sent_bytes += self.unsent.len();
+        std::mem::take(&mut self.unsent).into()
+    }
+}

@@ -1,0 +1,149 @@
+//! The sets of keys that the queues have in service: what a batch costs under each, and who holds their slices' keys.
+//!
+//! A slice's key depends on the ceremony and the shape, and not on the circuit. So all the sets that name one
+//! structured reference string (SRS) share one [`Placement`].
+
+use std::collections::BTreeMap;
+use std::ops::Index;
+use std::sync::Arc;
+use std::time::Duration;
+
+use tutti_protocol::{KeySetId, NamedKeys, SrsId, TaskSet, TaskTable};
+
+use crate::Action;
+use crate::costs::Costs;
+use crate::event::Outbox;
+use crate::placement::Placement;
+use crate::queue::Queues;
+
+/// What the scheduler must know of a set of keys to prove with it. The coordinator learns it by opening the set.
+#[derive(Clone, Debug)]
+pub struct Workload {
+    /// The work on each slice.
+    pub tasks: Arc<TaskTable>,
+    /// One entry for each slice that needs a worker: how long it takes, where 1 is an ordinary slice.
+    pub slice_costs: Arc<[f32]>,
+    /// For each of those slices, the tasks that have nothing to do in it. They are run all the same.
+    pub empty_tasks: Arc<[TaskSet]>,
+    /// The size of one slice's key on a worker's disk.
+    pub key_bytes: u64,
+    /// The size of a task of cost 1, as the points of a BN254 MSM that would take as long. It gives a first guess at
+    /// the time of a batch, until one has been measured.
+    pub msm_points: f32,
+}
+
+impl Workload {
+    /// `slices` slices of equal cost, each of 2^18 rows on BN254.
+    pub fn even(tasks: TaskTable, slices: u32) -> Workload {
+        let slice_costs = vec![1.0; slices as usize].into();
+        let empty_tasks = vec![TaskSet::NONE; slices as usize].into();
+        Workload { tasks: Arc::new(tasks), slice_costs, empty_tasks, key_bytes: 64 << 18, msm_points: (1 << 18) as f32 }
+    }
+
+    /// How many slices need a worker.
+    pub fn slices(&self) -> u32 {
+        self.slice_costs.len() as u32
+    }
+}
+
+/// A set of keys that is in service.
+#[derive(Debug)]
+pub(crate) struct KeySet {
+    pub keys: NamedKeys,
+    /// How many of its slices need a worker.
+    pub slices: u32,
+    /// `None` until the coordinator has opened the set.
+    pub costs: Option<Costs>,
+    /// Since when a saved batch has waited only for the coordinator to open it.
+    pub awaited_since: Option<Duration>,
+}
+
+#[derive(Debug, Default)]
+pub(crate) struct KeySets {
+    /// As the workers are told them: the current set of each queue with a deadline comes before the others.
+    pub list: Vec<KeySet>,
+    pub placements: BTreeMap<SrsId, Placement>,
+}
+
+impl KeySets {
+    /// Takes up the sets that the queues have in service, and drops the others.
+    pub fn follow(&mut self, queues: &Queues, workers: usize, out: &mut Outbox) {
+        let mut records = Vec::new();
+        for queue in queues.iter() {
+            let sets = &queue.record.sets;
+            let is_background = queue.settings.deadline.is_none();
+            records.extend(sets.in_service().map(|index| ((index != sets.current, is_background), &sets[index])));
+        }
+        records.sort_by_key(|&(importance, _)| importance);
+
+        let mut before = std::mem::take(&mut self.list);
+        let mut slices_by_srs = BTreeMap::<SrsId, u32>::new();
+        for (_, record) in records {
+            let keys = NamedKeys { name: record.name.clone(), manifest: record.manifest, srs: SrsId(record.srs) };
+            let most = slices_by_srs.entry(keys.srs).or_default();
+            *most = record.slices.max(*most);
+            if let Some(index) = before.iter().position(|known| known.keys.id() == keys.id()) {
+                self.list.push(KeySet { keys, ..before.remove(index) });
+            } else if self.get(keys.id()).is_none() {
+                out.push(Action::OpenKeys(keys.clone()));
+                self.list.push(KeySet { keys, slices: record.slices, costs: None, awaited_since: None });
+            }
+        }
+        self.placements.retain(|srs, _| slices_by_srs.contains_key(srs));
+        for (srs, slices) in slices_by_srs {
+            self.placements.entry(srs).or_insert_with(|| Placement::new(srs, workers)).resize(slices);
+        }
+        self.tell_placements_the_costs();
+    }
+
+    pub fn on_opened(&mut self, set: KeySetId, workload: Workload) {
+        if let Some(opened) = self.list.iter_mut().find(|it| it.keys.id() == set) {
+            opened.costs.get_or_insert(Costs::new(workload));
+            self.tell_placements_the_costs();
+        }
+    }
+
+    /// Where sets share an SRS, its slices' homes are chosen for the most important one.
+    fn tell_placements_the_costs(&mut self) {
+        for set in self.list.iter().rev() {
+            if let (Some(costs), Some(placement)) = (&set.costs, self.placements.get_mut(&set.keys.srs)) {
+                placement.set_costs((0..costs.slices()).map(|slice| costs.against_ordinary(slice)));
+            }
+        }
+    }
+
+    pub fn named(&self) -> Vec<NamedKeys> {
+        self.list.iter().map(|set| set.keys.clone()).collect()
+    }
+
+    pub fn get(&self, set: KeySetId) -> Option<&KeySet> {
+        self.list.iter().find(|it| it.keys.id() == set)
+    }
+
+    /// `None` until the coordinator has opened the set.
+    pub fn costs(&self, set: KeySetId) -> Option<&Costs> {
+        self.get(set)?.costs.as_ref()
+    }
+
+    /// The placement of a set that is in service.
+    pub fn placement_of(&self, set: KeySetId) -> &Placement {
+        &self.placements[&self[set].keys.srs]
+    }
+
+    /// The costs of a set that a batch is being proven with.
+    pub fn costs_in_use(&self, set: KeySetId) -> &Costs {
+        self.costs(set).expect("a batch starts only once its keys are open")
+    }
+
+    pub fn costs_in_use_mut(&mut self, set: KeySetId) -> &mut Costs {
+        let costs = self.list.iter_mut().find(|it| it.keys.id() == set).and_then(|it| it.costs.as_mut());
+        costs.expect("a batch starts only once its keys are open")
+    }
+}
+
+impl Index<KeySetId> for KeySets {
+    type Output = KeySet;
+    fn index(&self, set: KeySetId) -> &KeySet {
+        self.get(set).expect("a queue's keys, and a batch's, stay in service")
+    }
+}

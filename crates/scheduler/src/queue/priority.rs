@@ -1,0 +1,119 @@
+//! Which batch goes first: earliest deadline first, with a reservation for each queue, as in Linux's `SCHED_DEADLINE`.
+//!
+//! A proof uses every machine, so the fleet acts as one processor. Once in each cadence, a queue's oldest batch is given
+//! a due time, and such batches go before all others. So a queue that sends more than it reserved delays only itself.
+
+use std::time::Duration;
+
+use tutti_protocol::JobId;
+
+use super::Queue;
+use super::batch::Batch;
+use crate::key_sets::KeySets;
+
+/// A batch loses its due time once it has taken this many times the work that a batch should.
+const OVERRUN_MAX: f32 = 1.5;
+/// A batch whose tasks have taken less than this in all keeps its due time, whatever `OVERRUN_MAX` says. A tiny batch's
+/// tasks are given to many workers in turn while those are busy with long ones, and that repeated work delays nobody.
+const OVERRUN_CORE_TIME_MIN: Duration = Duration::from_secs(5);
+/// Once workers have begun on more uploads than this that were never saved, a queue's open batches go last until it
+/// saves one.
+const UPLOADS_ABANDONED_MAX: usize = 2;
+
+/// A batch's place among those of all queues. The least goes first.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) enum Urgency {
+    /// It holds its queue's reservation, and is due at this time.
+    Due(Duration),
+    /// Its upload began at this time and is still open, and no batch ahead of it in its queue lacks a due time. Its
+    /// early work is a part of the queue's next reservation.
+    Open(Duration),
+    /// It is beyond what its queue has reserved. A background batch counts as such once it has waited a cadence, so
+    /// that no flood can hold it for ever.
+    Unreserved(Turn),
+    Background(Turn),
+    /// It cannot end until something else has happened, or its upload will probably be abandoned. So what is left of
+    /// its work gets only idle workers.
+    Blocked(Turn),
+}
+
+/// Queues take turns: each one's oldest batch comes first, and of those, the one whose queue was served longest ago.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) struct Turn {
+    place_in_queue: usize,
+    last_served_at: Duration,
+}
+
+/// A queue's claim on the fleet.
+#[derive(Debug, Default)]
+pub(super) struct Reservation {
+    /// When a batch may next be given a due time.
+    renews_at: Duration,
+    holder: Option<Holder>,
+    /// When one of the queue's batches last ended.
+    pub last_served_at: Duration,
+    /// How many uploads got work and were not saved, since one last was.
+    pub uploads_abandoned: usize,
+}
+
+#[derive(Clone, Copy, Debug)]
+struct Holder {
+    job: JobId,
+    due_at: Duration,
+    /// The work that the batch had taken when it got its due time.
+    work_before: f32,
+}
+
+impl Queue {
+    /// Takes the due time from a batch that has ended or has overrun, and gives one to the oldest if a cadence has passed.
+    pub(super) fn renew_reservation(&mut self, sets: &KeySets, now: Duration) {
+        let Reservation { renews_at, holder, .. } = &mut self.reservation;
+        let (Some(deadline), Some(oldest)) =
+            (self.settings.deadline, self.batches.iter().find(|it| !it.has_ended() && !it.is_open()))
+        else {
+            *holder = None;
+            return;
+        };
+        let work = oldest.proving().map_or(0.0, |batch| batch.work);
+        let work_max = sets.costs(oldest.set).map_or(f32::MAX, |costs| costs.whole_batch() * OVERRUN_MAX);
+        let is_tiny = oldest.proving().is_none_or(|batch| batch.core_time < OVERRUN_CORE_TIME_MIN);
+        holder.take_if(|holder| holder.job != oldest.job || (work - holder.work_before > work_max && !is_tiny));
+        // An upload may yet be withdrawn, or be passed by another, and would then have used the reservation up.
+        if holder.is_none() && now >= *renews_at && oldest.saved.is_some() {
+            let start = oldest.sealed_at.unwrap_or(now).max(*renews_at);
+            *holder = Some(Holder { job: oldest.job, due_at: start + deadline, work_before: work });
+            *renews_at = now + self.settings.cadence;
+        }
+    }
+
+    /// The batches whose runs workers should keep, each with its urgency. Once batches `may_start`, one that has not
+    /// is blocked: workers may still have orders for it from an earlier leader, and its keys or its body may be missing.
+    pub(super) fn urgencies(&self, may_start: bool, now: Duration) -> impl Iterator<Item = (Urgency, JobId)> {
+        let mut unfinished = 0;
+        self.batches.iter().filter(|batch| !batch.has_failed()).filter_map(move |batch| {
+            let turn = Turn { place_in_queue: unfinished, last_served_at: self.reservation.last_served_at };
+            unfinished += usize::from(!batch.has_ended());
+            // Each change in the list goes to every worker, and most uploads of a flood are never started.
+            let may_have_runs = batch.saved.is_some() || batch.proving().is_some();
+            may_have_runs.then(|| (self.urgency(batch, turn, may_start, now), batch.job))
+        })
+    }
+
+    fn urgency(&self, batch: &Batch, turn: Turn, may_start: bool, now: Duration) -> Urgency {
+        let is_next_to_reserve = turn.place_in_queue == usize::from(self.reservation.holder.is_some());
+        let has_deadline = self.settings.deadline.is_some();
+        let has_waited_a_cadence = batch.sealed_at.is_some_and(|sealed_at| now >= sealed_at + self.settings.cadence);
+        match self.reservation.holder {
+            // It wants no more work, so its place does not matter. Keeping it first spares the workers a new order.
+            _ if batch.has_ended() => Urgency::Due(Duration::ZERO),
+            _ if batch.proving().map_or(may_start, |proving| proving.is_blocked()) => Urgency::Blocked(turn),
+            _ if batch.is_open() && self.reservation.uploads_abandoned > UPLOADS_ABANDONED_MAX => {
+                Urgency::Blocked(turn)
+            }
+            Some(holder) if holder.job == batch.job => Urgency::Due(holder.due_at),
+            _ if has_deadline && batch.is_open() && is_next_to_reserve => Urgency::Open(batch.opened_at),
+            _ if has_deadline || has_waited_a_cadence => Urgency::Unreserved(turn),
+            _ => Urgency::Background(turn),
+        }
+    }
+}

@@ -1,0 +1,113 @@
+//! All the queues that the fleet serves, and the one order in which workers serve their batches.
+
+use std::time::Duration;
+
+use tutti_ledger::Change;
+use tutti_protocol::{JobId, KeySetId};
+
+use super::Queue;
+use super::batch::Batch;
+use crate::Config;
+use crate::event::Outbox;
+use crate::key_sets::KeySets;
+use crate::rounds::ProvingBatch;
+
+#[derive(Debug, Default)]
+pub(crate) struct Queues {
+    /// The queue that was added first comes first.
+    pub list: Vec<Queue>,
+    /// The batches whose runs workers should keep, the most urgent first, each with its queue's place in `list`.
+    order: Vec<(usize, JobId)>,
+}
+
+impl Queues {
+    pub fn iter(&self) -> impl Iterator<Item = &Queue> + Clone {
+        self.list.iter()
+    }
+
+    pub fn named(&self, name: &str) -> Option<&Queue> {
+        self.list.iter().find(|queue| **queue.name() == *name)
+    }
+
+    /// The queue that a batch belongs to.
+    pub fn of(&self, job: JobId) -> Option<&Queue> {
+        self.list.iter().find(|queue| queue.batches.iter().any(|batch| batch.job == job))
+    }
+
+    /// The keys that a batch is proven with.
+    pub fn set_of(&self, job: JobId) -> Option<KeySetId> {
+        self.list.iter().flat_map(|queue| &queue.batches).find(|batch| batch.job == job).map(|batch| batch.set)
+    }
+
+    /// The batches whose runs workers should keep, the most urgent first.
+    pub fn live_jobs(&self) -> impl Iterator<Item = JobId> {
+        self.order.iter().map(|&(_, job)| job)
+    }
+
+    /// The batches being proven, the most urgent first.
+    pub fn proving(&self) -> impl Iterator<Item = &ProvingBatch> {
+        self.order.iter().filter_map(|&(queue, job)| self.list.get(queue)?.proving().find(|batch| batch.job == job))
+    }
+
+    /// The batches being proven, in no particular order.
+    pub fn proving_mut(&mut self) -> impl Iterator<Item = &mut ProvingBatch> {
+        self.list.iter_mut().flat_map(|queue| queue.batches.iter_mut().filter_map(Batch::proving_mut))
+    }
+
+    pub fn batch(&self, job: JobId) -> Option<&ProvingBatch> {
+        self.list.iter().flat_map(Queue::proving).find(|batch| batch.job == job)
+    }
+
+    pub fn batch_mut(&mut self, job: JobId) -> Option<&mut ProvingBatch> {
+        self.proving_mut().find(|batch| batch.job == job)
+    }
+
+    /// Takes a write that the ledger has made.
+    pub fn on_change(&mut self, change: Change, config: &Config, now: Duration, out: &mut Outbox) {
+        match change {
+            Change::Queue { record, last_published, tips, deadlines_missed } => {
+                let name = record.name.clone();
+                if self.named(&name).is_none() {
+                    self.list.push(Queue::new(record.clone(), config));
+                }
+                let queue = self.expect(&name);
+                queue.last_published = last_published;
+                queue.tips = tips;
+                queue.deadlines_missed = deadlines_missed;
+                queue.on_record(record, config, out);
+                queue.prune(out);
+                self.list.retain(|queue| !queue.record.is_removed);
+                self.list.sort_by_key(|queue| queue.record.rank);
+            }
+            Change::Saved { queue, id, batch } => self.expect(&queue).on_saved(id, &batch, now, out),
+            Change::Cancelled { queue, id } => self.expect(&queue).on_cancelled(id, out),
+            Change::Published { queue, last_published, tips, deadlines_missed } => {
+                let queue = self.expect(&queue);
+                queue.deadlines_missed = deadlines_missed;
+                queue.on_published(last_published, tips, out);
+            }
+        }
+    }
+
+    /// Moves every queue on as far as it can go, and puts the batches in order. With `may_start`, batches start.
+    pub fn advance(&mut self, may_start: bool, sets: &KeySets, config: &Config, now: Duration, out: &mut Outbox) {
+        let mut ranked = Vec::new();
+        for (index, queue) in self.list.iter_mut().enumerate() {
+            queue.advance(may_start, config.tuning.batches_at_once, sets, now, out);
+            queue.publish(now, out);
+            queue.renew_reservation(sets, now);
+            ranked.extend(queue.urgencies(may_start, now).map(|(urgency, job)| (urgency, index, job)));
+        }
+        ranked.sort_by_key(|&(urgency, ..)| urgency);
+        self.order = ranked.into_iter().map(|(_, index, job)| (index, job)).collect();
+    }
+
+    pub fn of_mut(&mut self, job: JobId) -> Option<&mut Queue> {
+        self.list.iter_mut().find(|queue| queue.batches.iter().any(|batch| batch.job == job))
+    }
+
+    pub fn expect(&mut self, name: &str) -> &mut Queue {
+        let queue = self.list.iter_mut().find(|queue| **queue.name() == *name);
+        queue.expect("the ledger reports a queue before any of its batches")
+    }
+}

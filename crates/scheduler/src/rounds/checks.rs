@@ -1,0 +1,147 @@
+//! Telling an invalid batch from a wrong worker. When a worker refuses a slice's input, or says that the circuit's code
+//! crashed on it, the coordinator builds that witness itself: a *check*. Only a failed check fails the batch.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use tutti_protocol::SliceId;
+
+use super::{Effect, Phase, ProvingBatch};
+use crate::workers::Author;
+use crate::{Action, Failure, Outcome};
+
+/// A worker has refused a slice, or says that the circuit's code crashed on it.
+#[derive(Clone, Copy, Debug)]
+pub(super) struct Complaint {
+    slice: SliceId,
+    author: Author,
+    is_crash: bool,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub(super) enum Check {
+    Pending,
+    Passed,
+    Failed(String),
+}
+
+impl ProvingBatch {
+    /// A worker says that the slice's input is invalid. While the coordinator checks, another worker tries the slice.
+    pub fn on_refusal(&mut self, slice: SliceId, author: Author) {
+        if self.add_complaint(Complaint { slice, author, is_crash: false }) {
+            *self.doubts.entry(author.worker).or_default() += 1;
+        }
+        self.request_check(Some(slice));
+        self.apply_check_results();
+    }
+
+    /// A worker says that the circuit's code crashed on the slice's input, or passed a limit. That convicts nobody.
+    pub fn on_crash(&mut self, slice: SliceId, author: Author, now: Duration) {
+        self.add_complaint(Complaint { slice, author, is_crash: true });
+        *self.doubts.entry(author.worker).or_default() += 1;
+        let suspect = self.crashes.on_report(slice, now);
+        self.request_check(Some(suspect));
+        self.apply_check_results();
+    }
+
+    pub fn on_checked(&mut self, slice: Option<SliceId>, result: Result<(), String>, now: Duration) {
+        if let (Some(slice), Ok(())) = (slice, &result) {
+            self.crashes.on_built(slice);
+        }
+        self.checks.insert(slice, result.map_or_else(Check::Failed, |()| Check::Passed));
+        self.apply_check_results();
+        if self.phase == Phase::Checking {
+            self.on_inconsistent(now);
+        }
+    }
+
+    /// The refused slices, each with the worker that refused it.
+    pub fn refusals(&self) -> impl Iterator<Item = (SliceId, Author)> {
+        self.complaints.iter().filter(|it| !it.is_crash).map(|it| (it.slice, it.author))
+    }
+
+    /// The slices that have been disputed or refused, and may yet be valid.
+    pub fn doubted_slices(&self) -> impl Iterator<Item = SliceId> {
+        let refused = self.refusals().map(|(slice, _)| slice);
+        self.disputed.iter().copied().chain(refused.filter(|&slice| !self.is_known_invalid(slice)))
+    }
+
+    /// The slices that no further worker may be given for now: the invalid ones, those held back after crashes, and
+    /// those of an unsaved batch that may be invalid.
+    pub fn withheld_slices(&self, now: Duration) -> BTreeSet<SliceId> {
+        let is_withheld = |&slice: &SliceId| {
+            self.is_known_invalid(slice)
+                || self.crashes.holds_back(slice, self.slices[slice as usize].has_witness, now)
+                || self.awaits_save(slice)
+        };
+        (0..self.slices.len() as SliceId).filter(is_withheld).collect()
+    }
+
+    pub fn has_invalid_slice(&self) -> bool {
+        self.checks.values().any(|check| matches!(check, Check::Failed(_)))
+    }
+
+    /// Convicts the workers that refused a slice which has passed its check, and fails the batch if a check has shown
+    /// it invalid.
+    pub(super) fn apply_check_results(&mut self) {
+        self.convict_false_refusers(false);
+        if let Some(reason) = self.failure() {
+            self.effects.push(Effect::Ended(Outcome::Failure(Failure::Invalid(reason.into()))));
+        }
+    }
+
+    /// Convicts those that refused a slice which is known to be valid: any slice, if the batch `is_proven`.
+    pub(super) fn convict_false_refusers(&mut self, is_proven: bool) {
+        let has_passed = |scope| self.checks.get(&scope) == Some(&Check::Passed);
+        let is_valid = |slice| is_proven || has_passed(None) || has_passed(Some(slice));
+        for Complaint { slice, author, .. } in self.complaints.extract_if(.., |it| !it.is_crash && is_valid(it.slice)) {
+            self.effects.push(Effect::Convict(author, format!("it refused slice {slice}, which is valid")));
+        }
+    }
+
+    /// Only a saved batch is checked, since only that can fail. The checks of any other begin once it is saved.
+    pub(super) fn request_check(&mut self, slice: Option<SliceId>) {
+        if !self.checks.contains_key(&slice) && self.id.is_some() {
+            self.effects.push(Effect::Act(Action::Check { job: self.job, slice }));
+        }
+        self.checks.entry(slice).or_insert(Check::Pending);
+    }
+
+    /// Why the batch must fail, if it must.
+    ///
+    /// One bad payment can make later slices invalid too, and the reason must name the first. So a refused slice fails
+    /// the batch only once each slice before it has a reply, or has passed a check. A slice that crashes does not wait,
+    /// since the others may be held back.
+    fn failure(&self) -> Option<&str> {
+        let has_reply = |slice| self.slices[slice as usize].missing != self.table.replies();
+        let is_valid = |slice| has_reply(slice) || self.checks.get(&Some(slice)) == Some(&Check::Passed);
+        let has_crashed = |slice| self.complaints.iter().any(|it| it.is_crash && it.slice == slice);
+        let is_decisive = |slice: SliceId| has_crashed(slice) || (0..slice).all(is_valid);
+        self.checks.iter().find_map(|(slice, check)| match check {
+            Check::Failed(reason) if slice.is_none_or(is_decisive) => Some(reason.as_str()),
+            _ => None,
+        })
+    }
+
+    fn is_known_invalid(&self, slice: SliceId) -> bool {
+        matches!(self.checks.get(&Some(slice)), Some(Check::Failed(_)))
+    }
+
+    /// Returns whether the worker had not made this complaint before.
+    fn add_complaint(&mut self, new: Complaint) -> bool {
+        let gist = |it: &Complaint| (it.slice, it.author.worker, it.is_crash);
+        let is_new = self.complaints.iter().all(|known| gist(known) != gist(&new));
+        self.complaints.extend(is_new.then_some(new));
+        is_new
+    }
+
+    /// A batch that may be invalid gets no more work until it is saved, and can be checked. But while only one worker
+    /// has complained, others may try the slices that it named. If they build them, the work goes on.
+    fn awaits_save(&self, slice: SliceId) -> bool {
+        let unchecked = if self.id.is_none() { &self.complaints[..] } else { &[] };
+        let mut standing = unchecked.iter().filter(|it| !self.slices[it.slice as usize].has_witness);
+        let Some(first) = standing.clone().next() else { return false };
+        let is_one_workers_word = standing.clone().all(|it| it.author.worker == first.author.worker);
+        !(is_one_workers_word && standing.any(|it| it.slice == slice))
+    }
+}

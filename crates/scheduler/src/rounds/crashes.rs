@@ -1,0 +1,136 @@
+//! A batch whose input may crash or hang the circuit's code: which slices to hold back, and how long a witness may take.
+//!
+//! A worker survives such a *crash*, and reports it. But each try may cost a worker the whole time limit, which other
+//! batches then wait for. So the batch is held back while the leader checks the slice.
+//!
+//! ```text
+//!         a report             another report               the check passes, or a worker builds the slice
+//!  Calm ───────────▶ Checking ────────────────▶ Holding ───────────────────────────────────────────────────▶ Calm
+//! ```
+//!
+//! One report holds nothing back, so that one faulty worker cannot make every batch wait for a check.
+
+use std::time::Duration;
+
+use tutti_protocol::SliceId;
+
+/// While a batch is held back, a worker is given the suspect slice this long after the last try must have ended. The
+/// check itself may be held up, and a valid batch must not wait for it.
+const RETRY_GAP: Duration = Duration::from_secs(30);
+/// Each further try has this many times as long, so a witness that is only slow is soon given enough.
+const LIMIT_GROWTH: u32 = 16;
+const LIMIT_MAX: Duration = Duration::from_secs(3600);
+
+#[derive(Debug, Default)]
+pub(crate) struct Crashes {
+    state: State,
+    /// How many times the limit has grown.
+    raises: u32,
+    /// The longest that a worker has reported for one of the batch's witnesses.
+    pub longest_witness: Duration,
+}
+
+#[derive(Clone, Copy, Debug, Default)]
+enum State {
+    #[default]
+    Calm,
+    Checking {
+        suspect: SliceId,
+    },
+    Holding {
+        suspect: SliceId,
+        retry_at: Duration,
+    },
+}
+
+impl Crashes {
+    /// Takes a worker's report, and returns the slice to check. That is one at a time, however many workers report.
+    pub fn on_report(&mut self, slice: SliceId, now: Duration) -> SliceId {
+        match self.state {
+            State::Checking { suspect } => {
+                self.hold(suspect, now + RETRY_GAP);
+                suspect
+            }
+            State::Holding { suspect, retry_at } if now < retry_at + RETRY_GAP => suspect,
+            State::Calm | State::Holding { .. } => {
+                self.state = State::Checking { suspect: slice };
+                slice
+            }
+        }
+    }
+
+    /// A slice's input was sent to a worker, with this limit.
+    pub fn on_input_sent(&mut self, slice: SliceId, limit: Duration, now: Duration) {
+        if matches!(self.state, State::Holding { suspect, retry_at } if suspect == slice && now >= retry_at) {
+            self.hold(slice, now + limit + RETRY_GAP);
+        }
+    }
+
+    /// A check or a worker has built this slice's witness. If it was the suspect, the batch goes on with a longer limit.
+    pub fn on_built(&mut self, slice: SliceId) {
+        if matches!(self.state, State::Checking { suspect } | State::Holding { suspect, .. } if suspect == slice) {
+            self.state = State::Calm;
+            self.raises = self.raises.max(1);
+        }
+    }
+
+    /// Whether no worker may be given this slice for now. If nobody takes up the suspect's next try, the hold lapses.
+    pub fn holds_back(&self, slice: SliceId, has_witness: bool, now: Duration) -> bool {
+        match self.state {
+            State::Calm | State::Checking { .. } => false,
+            State::Holding { suspect, retry_at } if suspect == slice => now < retry_at,
+            State::Holding { retry_at, .. } => !has_witness && now < retry_at + RETRY_GAP,
+        }
+    }
+
+    /// This batch's limit for a witness, given the usual one.
+    pub fn limit(&self, usual: Duration) -> Duration {
+        usual.saturating_mul(LIMIT_GROWTH.saturating_pow(self.raises)).min(LIMIT_MAX)
+    }
+
+    pub fn is_limit_raised(&self) -> bool {
+        self.raises > 0
+    }
+
+    fn hold(&mut self, suspect: SliceId, retry_at: Duration) {
+        self.state = State::Holding { suspect, retry_at };
+        self.raises = self.raises.saturating_add(1);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const SECOND: Duration = Duration::from_secs(1);
+
+    fn held(crashes: &Crashes, now: Duration) -> Vec<SliceId> {
+        // Only slice 0 has been built.
+        (0..3).filter(|&slice| crashes.holds_back(slice, slice == 0, now)).collect()
+    }
+
+    #[test]
+    fn the_second_report_holds_back_the_unbuilt_slices_until_the_suspect_is_built() {
+        let mut crashes = Crashes::default();
+        assert_eq!(crashes.on_report(1, SECOND), 1);
+        assert!(held(&crashes, SECOND).is_empty());
+        assert_eq!(crashes.on_report(2, SECOND), 1);
+        crashes.on_built(0);
+        assert_eq!(held(&crashes, SECOND), [1, 2]);
+        crashes.on_built(1);
+        assert!(held(&crashes, SECOND).is_empty());
+        assert_eq!(crashes.limit(SECOND), 16 * SECOND);
+    }
+
+    #[test]
+    fn without_a_check_the_suspect_is_tried_alone_for_longer_each_time_and_no_hold_lasts_for_ever() {
+        let mut crashes = Crashes::default();
+        crashes.on_report(1, Duration::ZERO);
+        crashes.on_report(1, Duration::ZERO);
+        assert_eq!(held(&crashes, RETRY_GAP), [2]);
+        crashes.on_input_sent(1, crashes.limit(SECOND), RETRY_GAP);
+        assert_eq!(held(&crashes, 2 * RETRY_GAP), [1, 2]);
+        assert_eq!(crashes.limit(SECOND), 256 * SECOND);
+        assert!(held(&crashes, 4 * RETRY_GAP).is_empty());
+    }
+}

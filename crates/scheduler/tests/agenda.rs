@@ -1,0 +1,90 @@
+//! When a worker fills a gap, and what it tells a leader that goes by old news.
+
+mod common;
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use tutti_protocol::{Ability, Assignment, JobId, KeyId, Order, Report, RunId, SliceId, SrsId, Usage};
+use tutti_scheduler::{Agenda, KeyAction, TaskResult};
+
+fn assign(job: u64, slice: SliceId) -> Order {
+    let (run, input, tasks) = (RunId { job: JobId(job), slice }, Some(Bytes::new()), common::table().replies());
+    let set = common::set();
+    Order::Assign(Assignment {
+        run,
+        set,
+        generation: 0,
+        input,
+        resumes: None,
+        challenges: Vec::new(),
+        tasks,
+        witness_ms_max: 1000,
+    })
+}
+
+fn obey(agenda: &mut Agenda<()>, orders: impl IntoIterator<Item = Order>) -> Vec<Report> {
+    let mut reports = Vec::new();
+    orders.into_iter().for_each(|order| agenda.handle(order, &mut reports));
+    reports
+}
+
+/// Runs every task that can be run, and returns how many there were.
+fn work(agenda: &mut Agenda<()>) -> usize {
+    let mut tasks = 0;
+    while let Some(mut work) = agenda.next_work() {
+        work.state = Some(());
+        agenda.finish(work, TaskResult::Done(Bytes::new(), Duration::ZERO), Usage::default, &mut Vec::new());
+        tasks += 1;
+    }
+    tasks
+}
+
+#[test]
+fn a_gap_is_filled_unless_its_challenge_is_about_to_come() {
+    let mut agenda = common::agenda(0, [0]);
+    obey(&mut agenda, [Order::Batches(vec![JobId(1), JobId(2)]), assign(1, 0)]);
+    work(&mut agenda);
+    obey(&mut agenda, [Order::Expect(Some(JobId(1))), assign(2, 0)]);
+    assert_eq!(work(&mut agenda), 0);
+    obey(&mut agenda, [Order::Expect(None)]);
+    assert!(work(&mut agenda) > 0);
+}
+
+#[test]
+fn an_order_that_counts_on_keys_from_before_they_left_the_service_is_answered() {
+    let mut agenda = common::agenda(0, [0]);
+    let sets = agenda.key_sets().unwrap().to_vec();
+    let orders = [Order::KeySets(Vec::new()), Order::KeySets(sets), Order::Batches(vec![JobId(1)]), assign(1, 0)];
+    assert!(matches!(obey(&mut agenda, orders)[..], [Report::Ability(_, Ability::Unable(_))]));
+    common::tend_keys(&mut agenda, 1, &mut Vec::new());
+    assert_eq!(obey(&mut agenda, [assign(1, 0)]), [Report::KeyLost(common::key(0))]);
+}
+
+#[test]
+fn a_key_that_cannot_be_fetched_holds_up_no_other() {
+    let (mut agenda, [one, two]) = (common::agenda(0, []), [SrsId(1), SrsId(2)]);
+    let fetch = |srs, fetch| Order::Keys { srs, fetch, home_slices: Vec::new() };
+    obey(&mut agenda, [fetch(one, vec![7, 2, 3]), fetch(two, vec![5])]);
+    assert_eq!([(); 3].map(|()| agenda.next_fetch(one, 4).unwrap().slice), [2, 3, 2]);
+    assert_eq!(agenda.next_fetch(two, 8), Some(KeyId { srs: two, slice: 5 }));
+    assert_eq!(agenda.next_fetch(two, 0), None);
+}
+
+#[test]
+fn precomputing_comes_last_and_only_while_idle() {
+    let (mut agenda, set, srs) = (common::agenda(0, [1]), common::set(), common::SRS);
+    obey(&mut agenda, [Order::Keys { srs, fetch: vec![2], home_slices: vec![1] }]);
+    assert_eq!(agenda.next_key_action(), Some(KeyAction::Prepare(set, vec![1])));
+    agenda.on_prepared(vec![1]);
+    assert_eq!(agenda.next_key_action(), None);
+    agenda.on_key_fetched(KeyId { srs, slice: 2 }, &mut Vec::new());
+    for job in 0..2 {
+        obey(&mut agenda, [Order::Batches(vec![JobId(job)]), assign(job, 1)]);
+        assert_eq!(agenda.next_key_action(), None);
+        obey(&mut agenda, [Order::Batches(Vec::new())]);
+        assert_eq!(agenda.next_key_action(), Some(KeyAction::Precompute(set, 1)));
+        agenda.on_precomputed();
+        assert_eq!(agenda.next_key_action(), None);
+    }
+}

@@ -1,0 +1,41 @@
+//! A leader that lacks some of its workers says so, even if it never knew them.
+
+mod common;
+
+use std::time::Duration;
+
+use tutti_scheduler::{Event, LinkId};
+
+const EXPECTED: u32 = 4;
+
+/// The problems of a new leader that `joined` workers have connected to, of which `reported` have sent an inventory.
+fn problems(joined: u32, reported: u32) -> Vec<String> {
+    let now = Duration::ZERO;
+    let mut scheduler = common::scheduler(1, EXPECTED);
+    for worker in 0..joined {
+        let link = LinkId(worker.into());
+        let hello = common::hello(format!("worker-{worker}"), worker);
+        scheduler.handle(now, Event::Joined { link, hello }, &mut Vec::new());
+        let mut reports = Vec::new();
+        if worker < reported {
+            common::agenda(worker, [0]).send_inventory(&mut reports);
+        }
+        for report in reports {
+            scheduler.handle(now, common::report(link, report), &mut Vec::new());
+        }
+    }
+    scheduler.summary(common::QUEUE).unwrap().problems
+}
+
+#[test]
+fn workers_that_died_before_the_term_are_counted() {
+    assert_eq!(problems(4, 4), [""; 0]);
+    let problems = problems(2, 2).concat();
+    assert!(problems.contains("2 of the 4 expected workers have not connected"), "{problems}");
+}
+
+#[test]
+fn a_worker_that_never_sends_its_inventory_is_named() {
+    let problems = problems(4, 3).concat();
+    assert!(problems.contains("worker-3: not connected"), "{problems}");
+}

@@ -1,0 +1,220 @@
+//! A leader does what its scheduler asks, and decides nothing. The referee watches each action.
+
+use std::time::Duration;
+
+use rand::Rng;
+use tutti_ledger::{BatchId, Error, QueueName};
+use tutti_protocol::{JobId, Order, RunId, Verdict};
+use tutti_scheduler::{Action, Event, Note, Outcome, Publication};
+
+use super::coordinator::{Job, News, RETRY_PAUSE};
+use super::{Step, World};
+use crate::model::{self, Statement};
+use crate::{Defect, Fault, referee};
+
+/// What combining takes for each slice, over all five rounds. About what the real combiner needs.
+const COMBINING_PER_SLICE: Duration = Duration::from_micros(60);
+
+impl World<'_> {
+    pub(super) fn act(&mut self, index: usize, action: Action) {
+        match action {
+            Action::Send(link, order) => {
+                self.check_order(index, &order);
+                self.order(link.0 as usize, Some(order));
+            }
+            Action::Disconnect(link) => self.order(link.0 as usize, None),
+            Action::OpenKeys(keys) => {
+                let keys = model::keys_of(&keys.manifest);
+                self.leading(index).open_keys.remove(&keys);
+                self.tell_after(index, Duration::ZERO, News::Open(keys));
+            }
+            Action::Load { job, queue, id, set } => {
+                let has_its_keys = set == model::set_id(self.keys_of(job));
+                self.referee.require(has_its_keys, "keys", || format!("{job:?} is split for other keys than its own"));
+                self.load(index, job, queue, id);
+            }
+            Action::Unload { job } => self.unload(index, job),
+            Action::Forget { job } => {
+                self.unload(index, job);
+                if self.leading(index).jobs.remove(&job).is_some_and(|job| job.id.is_none()) {
+                    let epoch = self.leading(index).term.epoch();
+                    self.settle_withdrawn_bytes(epoch, job);
+                }
+                // An upload whose queue is removed is forgotten. If the name is added again, it may be saved after all.
+                self.leading(index).complete.retain(|(run, _)| run.job != job);
+                self.leading(index).idle_since = self.now;
+                let now = self.now;
+                self.leading(index).forgotten_at.insert(job, now);
+            }
+            Action::Combine { job, id, attempt, round, replies } => {
+                let statement = self.loaded(index, job);
+                let verifies = self.scenario.defect != Some(Defect::NoVerification);
+                let verdict = statement.combine(id, round, &replies, verifies);
+                let is_right = !matches!(verdict, Verdict::Suspect(_)) || !self.referee.liars.is_empty();
+                self.referee.require(is_right, "stale work", || format!("nobody lied, and {job:?} is {verdict:?}"));
+                let time = COMBINING_PER_SLICE * statement.slices / statement.table.rounds().len() as u32;
+                self.tell_after(index, time, News::Event(Event::Combined { job, attempt, verdict }));
+            }
+            Action::Check { job, slice } => {
+                let statement = self.loaded(index, job);
+                let result = statement.check(slice);
+                if result.is_err() {
+                    self.referee.confirmed(job);
+                }
+                let msm = self.scenario.machines.msm.mul_f64(self.scenario.keys[statement.keys].slice_size);
+                let time = msm * if slice.is_some() { 8 } else { statement.slices } / 8;
+                self.tell_after(index, time, News::Event(Event::Checked { job, slice, result }));
+            }
+            Action::Publish(publication) => {
+                self.check_publication(index, &publication);
+                let batch = self.referee.statement(publication.job).index;
+                if self.to_cancel.remove(&batch) {
+                    // Either write may reach the ledger first.
+                    let delay = Duration::from_millis(self.rng.random_range(0..3));
+                    if delay.is_zero() {
+                        self.cancel(batch);
+                    } else {
+                        self.after(delay, Step::Fault(Fault::Cancel { batch }));
+                    }
+                }
+                self.publish(index, *publication);
+            }
+            Action::Prune { queue, last } => {
+                self.check_pruning(index, &queue, last);
+                let term = self.leading(index).term.clone();
+                self.spawn(index, async move {
+                    _ = term.prune(&queue, last).await;
+                    News::Written
+                });
+            }
+            Action::StepAside(_) => self.tell_after(index, Duration::ZERO, News::StepAside),
+            Action::Note(note) => {
+                self.trace(|| format!("coordinator {index}: {note:?}"));
+                match note {
+                    Note::Quarantined { worker, .. } => self.check_quarantine(index, worker.parse().expect("a number")),
+                    Note::SliceDone { job, slice, round, .. } => {
+                        _ = self.leading(index).complete.insert((RunId { job, slice }, round))
+                    }
+                    _ => {}
+                }
+            }
+        }
+    }
+
+    /// Opens a set of keys, as soon as the key store has it.
+    pub(super) fn open_keys_on_leader(&mut self, index: usize, keys: usize) {
+        if self.coordinators[index].hidden_keys.contains(&keys) {
+            return;
+        }
+        if self.now < self.hidden_until[keys] {
+            return self.tell_after(index, self.hidden_until[keys] - self.now, News::Open(keys));
+        }
+        self.leading(index).open_keys.insert(keys);
+        self.handle(index, Event::KeysOpened { set: model::set_id(keys), workload: self.workload(keys) });
+    }
+
+    fn load(&mut self, index: usize, job: JobId, queue: QueueName, id: BatchId) {
+        let ledger = self.ledger_of(index);
+        let call = self.spawn(index, async move {
+            loop {
+                match ledger.body(&queue, id).await {
+                    Ok(Some(body)) => return News::Body(job, body),
+                    Err(error @ (Error::Damaged(_) | Error::BodyLost(..))) => {
+                        return News::Broken("P1", error.to_string());
+                    }
+                    Ok(None) | Err(_) => tokio::time::sleep(RETRY_PAUSE).await,
+                }
+            }
+        });
+        self.job(index, job).call = Some(call);
+    }
+
+    fn unload(&mut self, index: usize, job: JobId) {
+        let job = self.job(index, job);
+        job.is_loaded = false;
+        if let Some(call) = job.call.take() {
+            call.abort();
+        }
+    }
+
+    fn publish(&mut self, index: usize, publication: Publication) {
+        let Publication { job, queue, id, outcome, is_late, stats, .. } = publication;
+        let term = self.leading(index).term.clone();
+        self.referee.batch_of(job).stats = stats;
+        if !std::mem::replace(&mut self.job(index, job).is_publishing, true) {
+            self.settle_bytes(term.epoch(), Some(job));
+        }
+        let (is_proof, outcome) = (matches!(outcome, Outcome::Proof(_)), referee::encode(&outcome, is_late));
+        let call = self.spawn(index, async move {
+            loop {
+                match term.publish(&queue, id, outcome.clone(), is_proof, is_late).await {
+                    Ok(()) | Err(Error::Cancelled) => return News::Written,
+                    Err(Error::Refused(what)) => return News::Broken("P3", what),
+                    Err(_) => tokio::time::sleep(RETRY_PAUSE).await,
+                }
+            }
+        });
+        self.job(index, job).call = Some(call);
+    }
+
+    /// A proof must be in memory, and be called late if it is. No batch is charged for reports about another.
+    fn check_publication(&mut self, index: usize, publication: &Publication) {
+        let Publication { job, ref queue, ref outcome, is_late, ref stats, .. } = *publication;
+        self.referee.require_sealed(job, "an outcome");
+        let (&mut Job { own_bytes, common_bytes, .. }, charged) = (self.job(index, job), stats.sent.bytes);
+        let is_fair = charged <= own_bytes + common_bytes;
+        self.referee.require(is_fair, "bytes", || format!("{job:?} is charged {charged} bytes for its {own_bytes}"));
+        if !matches!(outcome, Outcome::Proof(_)) {
+            return self.referee.timed(job, None, is_late);
+        }
+        let Statement { slices, table, .. } = self.loaded(index, job);
+        let replies = u64::from(slices) * table.tasks().iter().map(|task| task.reply_bytes as u64).sum::<u64>();
+        self.referee.require(charged >= replies, "bytes", || format!("{job:?} is charged less than its replies"));
+        let given = self.leading(index).scheduler.queue(queue).expect("a queue with a batch stays").settings;
+        self.referee.timed(job, self.scenario.config.settings(&given).deadline, is_late);
+    }
+
+    fn check_pruning(&mut self, index: usize, queue: &str, last: BatchId) {
+        let Some(record) = self.leading(index).scheduler.queue(queue).cloned() else { return };
+        let keep = self.scenario.config.settings(&record.settings).keep_outcomes;
+        let chain = |set| self.scenario.keys[model::keys_of(&record.sets[set].manifest)].chain;
+        let chains = Vec::from_iter(record.sets.taking_batches().filter_map(chain));
+        self.referee.pruned(queue.parse().expect("a queue's name is its place"), last, keep, &chains);
+    }
+
+    /// Unless somebody has lied, no worker is asked for a reply that the leader has.
+    fn check_order(&mut self, index: usize, order: &Order) {
+        let Order::Assign(assignment) = order else { return };
+        let (run, table) = (assignment.run, &self.scenario.keys[self.keys_of(assignment.run.job)].workload.tasks);
+        if !assignment.challenges.is_empty() {
+            self.referee.require_sealed(run.job, "a challenge");
+        }
+        let complete = &self.leading(index).complete;
+        let again =
+            assignment.tasks.iter().find(|&task| complete.contains(&(run, table.rounds()[table[task].round].into())));
+        let is_fine = again.is_none() || !self.referee.liars.is_empty();
+        self.referee.require(is_fine, "P5", || format!("{again:?} of {run:?} is asked for again"));
+    }
+
+    /// Once the leader has met a worker's new process, it may not blame that one for the last one's lies.
+    fn check_quarantine(&mut self, index: usize, worker: u32) {
+        let machine = &self.workers[worker as usize];
+        let is_met =
+            machine.link.is_some_and(|link| self.links[link].coordinator == index && self.links[link].is_greeted);
+        let is_innocent = is_met && machine.process.as_ref().is_some_and(|process| !process.has_lied);
+        self.referee.require(!is_innocent, "P8", || format!("worker {worker} is blamed for an earlier process"));
+        self.referee.quarantined(worker);
+        self.client.quarantined_at = self.now;
+    }
+
+    fn loaded(&mut self, index: usize, job: JobId) -> Statement {
+        self.referee.require_sealed(job, "the leader's own work");
+        let is_loaded = self.job(index, job).is_loaded;
+        self.referee.require(is_loaded, "P8", || format!("{job:?} is needed but not in memory"));
+        self.referee.statement(job).clone()
+    }
+
+    fn job(&mut self, index: usize, job: JobId) -> &mut Job {
+        self.leading(index).jobs.get_mut(&job).expect("a job lasts until it is forgotten")
+    }
+}

@@ -1,0 +1,175 @@
+//! One upload, from its first byte to its seal: the client sends each input when it is ready, and the leader passes it on.
+
+use std::f64::consts::TAU;
+use std::time::Duration;
+
+use rand::Rng;
+use tutti_ledger::{KeySetIndex, NewBatch, Seed};
+use tutti_protocol::{JobId, SliceId};
+use tutti_scheduler::Event;
+
+use super::client::ANSWER_DEADLINE;
+use super::coordinator::{Job, News, RETRY_PAUSE};
+use super::{Step, World};
+use crate::Interruption;
+use crate::model::{self, Statement};
+
+/// No worker may keep its work on a batch for longer than this after its leader has forgotten the batch.
+const LEFTOVER_TIME_MAX: Duration = Duration::from_secs(16);
+
+/// A client's connection to a leader, until the seal.
+#[derive(Clone, Copy)]
+pub(super) struct Upload {
+    coordinator: usize,
+    job: JobId,
+    key_set: KeySetIndex,
+    /// The first slice whose input has not been sent, leaving aside slice 0.
+    next_slice: SliceId,
+}
+
+impl World<'_> {
+    pub(super) fn open_upload(&mut self, index: usize, statement: Statement, key_set: KeySetIndex) {
+        let (job, Statement { index: batch, queue, keys, .. }) = (JobId(self.rng.random()), statement.clone());
+        self.referee.opened(job, statement);
+        self.uploads.insert(batch, Upload { coordinator: index, job, key_set, next_slice: 1 });
+        let was_streamed = self.scenario.batches[batch].filling.is_some();
+        let open_job = Job { queue, is_open: true, is_empty: true, was_streamed, ..Job::default() };
+        self.leading(index).jobs.insert(job, open_job);
+        self.trace(|| format!("coordinator {index} opens batch {batch} as {job:?}"));
+        // A client that changes its batch takes a new key for it.
+        let interruption = self.scenario.batches[batch].filling.and_then(|filling| filling.interruption);
+        let is_changed = interruption.is_some_and(|it| it.changed_from.is_some() && self.age_of(batch) >= it.after);
+        let (queue, idempotency_key) = (model::queue_name(queue), format!("{batch} {is_changed}"));
+        self.handle(index, Event::Opened { job, queue, set: model::set_id(keys), idempotency_key, began_at: self.now });
+        self.go_on_uploading(job);
+    }
+
+    /// Sends the inputs that are ready, and seals the batch if it is full.
+    pub(super) fn go_on_uploading(&mut self, job: JobId) {
+        let statement = self.referee.statement(job).clone();
+        let (batch, age) = (statement.index, self.age_of(statement.index));
+        let Some(&upload) = self.uploads.get(&batch).filter(|upload| upload.job == job) else { return };
+        let index = upload.coordinator;
+        // The scheduler drops an open batch whose queue or keys leave the service.
+        if !self.leading(index).jobs.contains_key(&job) {
+            self.break_off(batch, Duration::ZERO);
+            return self.resubmit(batch, RETRY_PAUSE);
+        }
+        if age >= self.ready_after(&statement, 0) {
+            self.uploads.remove(&batch);
+            return self.seal(upload, &statement);
+        }
+        let mut unsent = upload.next_slice..statement.slices;
+        let next_slice = unsent.find(|&slice| self.ready_after(&statement, slice) > age).unwrap_or(statement.slices);
+        if next_slice > upload.next_slice {
+            self.uploads.insert(batch, Upload { next_slice, ..upload });
+            let inputs = statement.inputs()[upload.next_slice as usize..next_slice as usize].to_vec();
+            self.begin_counting_bytes(index, job);
+            self.handle(index, Event::Inputs { job, inputs });
+        }
+        self.tell_after(index, self.ready_after(&statement, next_slice) - age, News::Upload(job));
+    }
+
+    pub(super) fn interrupt(&mut self, batch: usize, interruption: Interruption) {
+        self.trace(|| format!("batch {batch} breaks off: {interruption:?}"));
+        self.break_off(batch, interruption.unnoticed_for);
+        self.resubmit(batch, interruption.pause);
+        if interruption.repeats > 0 {
+            let next = Interruption { repeats: interruption.repeats - 1, ..interruption };
+            self.after(interruption.after, Step::Interrupt(batch, next));
+        }
+    }
+
+    /// The client gives up its open upload of a batch, if it has one.
+    pub(super) fn break_off(&mut self, batch: usize, unnoticed_for: Duration) {
+        let Some(Upload { coordinator, job, .. }) = self.uploads.remove(&batch) else { return };
+        let (term, news) = (self.coordinators[coordinator].term, News::Event(Event::Withdrawn { job }));
+        if unnoticed_for.is_zero() && self.coordinators[coordinator].leading.is_some() {
+            self.tell_coordinator(coordinator, term, news);
+        } else {
+            self.after(unnoticed_for, Step::Coordinator(coordinator, term, news));
+        }
+    }
+
+    /// A leader is lost to the clients that have uploads open with it. They start again after a delay.
+    pub(super) fn restart_uploads_to(&mut self, index: usize, delay: Duration) {
+        let lost = self.uploads.iter().filter(|(_, upload)| upload.coordinator == index);
+        for batch in Vec::from_iter(lost.map(|(&batch, _)| batch)) {
+            self.break_off(batch, delay);
+            self.resubmit(batch, delay);
+        }
+    }
+
+    /// A batch that its leader has forgotten, or never knew, must soon leave nothing on any worker that can be reached.
+    pub(super) fn check_leftovers(&mut self) {
+        for (index, worker) in self.workers.iter().enumerate() {
+            let (Some(process), Some(link)) = (&worker.process, worker.link) else { continue };
+            let coordinator = &self.coordinators[self.links[link].coordinator];
+            let Some(leading) = coordinator.leading.as_ref().filter(|_| self.links[link].is_up_to_date()) else {
+                continue;
+            };
+            let is_left_behind = |job: &JobId| {
+                let known_at = *leading.forgotten_at.get(job).unwrap_or(&Duration::ZERO);
+                let since = known_at.max(leading.greeted_at).max(coordinator.frozen_until);
+                !leading.jobs.contains_key(job) && self.now > since + LEFTOVER_TIME_MAX
+            };
+            let left = process.duties.keys().map(|run| run.job).find(is_left_behind);
+            self.referee.require(left.is_none(), "leftovers", || format!("worker {index} still holds {left:?}"));
+        }
+    }
+
+    /// Has the batch admitted, and saves it while the workers go on.
+    fn seal(&mut self, upload: Upload, statement: &Statement) {
+        let Upload { coordinator: index, job, key_set, .. } = upload;
+        let (batch, queue) = (statement.index, model::queue_name(statement.queue));
+        if let Err(refused) = self.leading(index).scheduler.admission(&queue, model::set_id(statement.keys)) {
+            self.handle(index, Event::Withdrawn { job });
+            return self.refuse(batch, refused);
+        }
+        self.resubmit(batch, ANSWER_DEADLINE);
+        self.referee.sealed(job);
+        self.begin_counting_bytes(index, job);
+        self.handle(index, Event::Inputs { job, inputs: statement.inputs() });
+        self.leading(index).jobs.entry(job).and_modify(|job| (job.is_open, job.is_loaded) = (false, true));
+        self.handle(index, Event::Sealed { job });
+        let body = statement.body();
+        let new = NewBatch {
+            queue,
+            job: job.0,
+            idempotency_key: Some(batch.to_string()),
+            digest: tutti_ledger::digest(&body),
+            rewinds: self.scenario.batches[batch].link.is_some_and(|link| link.rewinds),
+            body,
+            accepted_at_ms: self.referee.record.batches[batch].submitted_at.as_millis() as u64,
+            sealed_at_ms: self.now.as_millis() as u64,
+            link: statement.link.map(|(_, link)| link),
+            key_set,
+            seed: Seed::insecure([0; 32]),
+        };
+        let term = self.leading(index).term.clone();
+        self.spawn(index, async move { News::Accepted(job, term.accept(new).await) });
+    }
+
+    /// Inputs are about to reach a leader. What its workers wrote while it had nothing to prove counts against no batch.
+    fn begin_counting_bytes(&mut self, index: usize, job: JobId) {
+        let leading = self.leading(index);
+        let (epoch, was_idle) = (leading.term.epoch(), leading.jobs.values().all(|it| it.is_publishing || it.is_empty));
+        leading.jobs.entry(job).and_modify(|job| job.is_empty = false);
+        if was_idle {
+            self.settle_bytes(epoch, None);
+        }
+    }
+
+    /// How long after a batch's first submission a slice's input is ready.
+    fn ready_after(&self, statement: &Statement, slice: SliceId) -> Duration {
+        let Some(filling) = self.scenario.batches[statement.index].filling else { return Duration::ZERO };
+        let filled = f64::from(slice) / (f64::from(statement.slices) * (1.0 - filling.late_share));
+        if slice == 0 || filled >= 1.0 {
+            return filling.time;
+        }
+        // The traffic rises and falls twice, from a point that differs for each batch.
+        let phase = model::mix([self.scenario.seed, statement.index as u64]) as f64 / u64::MAX as f64 * TAU;
+        let swing = filling.swing * ((2.0 * TAU * filled + phase).sin() - phase.sin()) / (2.0 * TAU);
+        filling.time.mul_f64((filled + swing).clamp(0.0, 1.0))
+    }
+}

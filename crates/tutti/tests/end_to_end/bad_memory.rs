@@ -1,0 +1,107 @@
+//! A bit flips in the leader's memory. That may cost time, but it neither fails a valid batch nor stops the queue.
+
+use std::os::unix::fs::FileExt;
+
+use ark_ff::PrimeField;
+use procfs::process::{MMPermissions, Process};
+use rustix::process::Signal;
+use tutti_client::State;
+
+use crate::on_chain::unhex;
+use crate::support::*;
+
+/// Flips the lowest bit of the middle byte of `bytes`, wherever the leader's memory holds them. Returns its name.
+async fn flip_in_leader(cluster: &Cluster, bytes: &[u8]) -> String {
+    let leader = cluster.client.status().await.unwrap().leader;
+    let pid = cluster.pid(&leader);
+    signal(pid, Signal::STOP);
+    let memory = std::fs::File::options().read(true).write(true).open(format!("/proc/{pid}/mem")).unwrap();
+    let middle = bytes.len() / 2;
+    let mut copies = 0;
+    for map in Process::new(pid as i32).unwrap().smaps().unwrap() {
+        let (start, end) = map.address;
+        if !map.perms.contains(MMPermissions::WRITE) || map.extension.map.get("Rss") == Some(&0) {
+            continue;
+        }
+        let mut held = vec![0; (end - start) as usize];
+        if memory.read_exact_at(&mut held, start).is_ok() {
+            for at in memchr::memmem::find_iter(&held, bytes) {
+                memory.write_all_at(&[bytes[middle] ^ 1], start + (at + middle) as u64).unwrap();
+                copies += 1;
+            }
+        }
+    }
+    signal(pid, Signal::CONT);
+    assert!(copies > 0, "the leader does not hold these bytes");
+    leader
+}
+
+#[tokio::test]
+async fn a_bad_bit_in_a_batch_does_not_fail_it() {
+    let mut cluster = Cluster::start(&format!("{TINY} --workers 2 --coordinators 3 {ALWAYS_ADMIT}")).await;
+    // With no worker there, the inputs are still to be sent when the bit flips.
+    for worker in cluster.names("worker") {
+        cluster.end(&worker, Signal::KILL).await;
+    }
+    let id = cluster.submit(1).await;
+    let batch = std::fs::read(cluster.dir().join("batch")).unwrap();
+    flip_in_leader(&cluster, &batch[batch.len() - 64..]).await;
+    cluster.names("worker").iter().for_each(|worker| cluster.restart(worker, &[]));
+    cluster.proof(id).await;
+}
+
+/// Any point has a proof, so the verifier cannot tell that this one is not the client's.
+#[tokio::test]
+async fn a_bad_bit_in_a_free_public_input_is_not_published() {
+    let mut cluster =
+        Cluster::start(&format!("--payments 2 --curve bls12-381 --blobs --workers 2 {ALWAYS_ADMIT}")).await;
+    for worker in cluster.names("worker") {
+        cluster.end(&worker, Signal::KILL).await;
+    }
+    let id = cluster.submit(1).await;
+    let batch = std::fs::read(cluster.dir().join("batch")).unwrap();
+    let point = &batch[batch.len() - 32..];
+    flip_in_leader(&cluster, point).await;
+    cluster.names("worker").iter().for_each(|worker| cluster.restart(worker, &[]));
+    let State::Published { public_inputs, .. } = cluster.proof(id).await.state else { unreachable!() };
+    assert!(public_inputs.iter().any(|word| unhex(word) == point), "{public_inputs:?}");
+}
+
+#[tokio::test]
+async fn a_bad_bit_in_the_end_of_the_chain_does_not_fail_the_next_batch() {
+    let cluster = Cluster::start("--circuit payments --slices 1 --rows-log2 15 --workers 1 --coordinators 3").await;
+    let State::Published { public_inputs, .. } = cluster.prove(1).await.state else { unreachable!() };
+    let end_state = Vec::from_iter(public_inputs[2..].iter().flat_map(|word| unhex(word)));
+    flip_in_leader(&cluster, &tutti_ledger::digest(&end_state)).await;
+    cluster.prove(2).await;
+}
+
+/// A lone coordinator has nobody to hand over to, so these batches are proven only if it reads its keys again.
+#[tokio::test]
+async fn a_leader_with_a_bad_bit_in_its_key_reads_it_again() {
+    let cluster = Cluster::start(&format!("{TINY} --workers 2")).await;
+    let key = unhex(std::fs::read_to_string(cluster.dir().join("keys/verifying-key.hex")).unwrap().trim());
+    let in_montgomery_form = |end: usize| {
+        let coordinate = ark_bn254::Fq::from_be_bytes_mod_order(&key[end - 32..end]);
+        coordinate.0.0.map(u64::to_ne_bytes).concat()
+    };
+    // The key ends with `[τx]₂` and `[τy]₂`. With the first damaged, every slice's replies seem wrong. With the second,
+    // the proof fails though each slice passes. With the key's bytes damaged, only the receipt's last check fails.
+    let (tau_x, tau_y) = (in_montgomery_form(key.len() - 128), in_montgomery_form(key.len()));
+    for (seed, bytes) in [(1, tau_x), (2, tau_y), (3, key)] {
+        cluster.ready().await;
+        let leader = flip_in_leader(&cluster, &bytes).await;
+        cluster.prove(seed).await;
+        assert_eq!(cluster.log(&leader).matches("stepping aside").count() as u64, seed);
+    }
+}
+
+#[tokio::test]
+async fn a_leader_with_a_bad_bit_in_its_key_hands_over_once() {
+    let cluster = Cluster::start(&format!("{TINY} --workers 2 --coordinators 3")).await;
+    let key = unhex(std::fs::read_to_string(cluster.dir().join("keys/verifying-key.hex")).unwrap().trim());
+    let leader = flip_in_leader(&cluster, &key).await;
+    cluster.prove(1).await;
+    assert_eq!(cluster.log(&leader).matches("stepping aside").count(), 1);
+    cluster.answers(&leader);
+}

@@ -1,0 +1,198 @@
+//! A cluster's proofs are masked from their batches' seeds whatever fails, and nothing secret gets out beside them.
+//! docs/protocol/HIDING.md says what is secret.
+
+use std::os::unix::fs::PermissionsExt;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+
+use bytes::Bytes;
+use rustix::process::Signal;
+use serde_json::{Value, json};
+use tutti::Builtin;
+use tutti_circuit::batch::from_word;
+use tutti_keys::{KeySet, KeyStore};
+use tutti_ledger::Ledger;
+use tutti_protocol::Verdict;
+use tutti_prover::{Bn254, Budget, Combiner, Prover, Round, Seed, Task};
+
+use crate::support::*;
+
+/// A log needs no longer run of digits, in hex or in decimal, than a 64-bit number and a little slack.
+const DIGITS_MAX: usize = 24;
+
+#[tokio::test]
+async fn proofs_depend_on_their_seeds_alone_and_no_secret_gets_out() {
+    let flags = format!("{TINY} --curve bn254 --workers 4 --coordinators 3 --log-level trace {ALWAYS_ADMIT}");
+    let mut cluster = Cluster::start_poisoned(&flags).await;
+    let members: Vec<_> = cluster.flag("ledger-0", "--members").split(',').map(|text| text.parse().unwrap()).collect();
+    let ledger = Ledger::etcd(&members, &cluster.dir().join("credentials")).unwrap();
+    let mut secrets = Secrets::default();
+
+    // Batch 1 meets no fault. Batch 2 is proven by another leader than the one that drew its seed, and loses a worker.
+    cluster.prove(1).await;
+    cluster.hold([cluster.generate(2)]).await;
+    let first_leader = cluster.client.status().await.unwrap().leader;
+    cluster.end(&first_leader, Signal::KILL).await;
+    cluster.signal_workers(Signal::CONT);
+    cluster.end("worker-0", Signal::KILL).await;
+    cluster.proof(2).await;
+    cluster.restart(&first_leader, &[]);
+
+    // One worker's lie spoils a whole proof, which is then rejected. The other's is found in round 4.
+    cluster.end("worker-1", Signal::KILL).await;
+    cluster.restart("worker-0", &["--misbehave=stale:Z".into()]);
+    cluster.restart("worker-1", &["--misbehave=flip:values".into()]);
+    let mut last_id = 2;
+    eventually("both liars have been caught", async || {
+        last_id = cluster.prove(last_id + 1).await.batch_id;
+        let logs: String = cluster.names("coordinator").iter().map(|name| cluster.log(name)).collect();
+        ["worker-0", "worker-1"].iter().all(|liar| logs.contains(&format!("quarantined a worker worker={liar}")))
+    })
+    .await;
+
+    let mut seeds = Vec::new();
+    for id in 1..=last_id {
+        let seed = ledger.batch("default", id).await.unwrap().unwrap().seed;
+        assert!(!seeds.contains(&seed), "each batch has a seed of its own");
+        seeds.push(seed);
+        let (public_inputs, proof) = prove_alone(&cluster, id, &cluster.generate(id), seed, &mut secrets).await;
+        let receipt = json!({ "batch_id": id, "public_inputs": public_inputs, "proof": proof });
+        let printed = succeeds(&mut cluster.tutti(&format!("receipt {id}")));
+        assert_eq!(serde_json::from_str::<Value>(&printed).unwrap(), receipt);
+        let answer = get(&cluster, &format!("/v1/batches/{id}/receipt")).await;
+        assert_eq!(serde_json::from_str::<Value>(&answer).unwrap(), receipt);
+    }
+
+    // Of all that the cluster says, only a failure's reason may quote the witness.
+    for poison in [Poison::Refuse, Poison::Panic] {
+        last_id = cluster.submit_poisoned(last_id + 1, poison, 1).await;
+        let reason = cluster.failure(last_id).await;
+        let quoted = hex::decode(reason.rsplit(' ').next().unwrap()).expect(&reason);
+        secrets.add("a quoted input", &quoted);
+        assert!(secrets.found_in(reason.as_bytes()).is_some());
+        fails_saying(&mut cluster.tutti(&format!("receipt {last_id}")), "has no receipt");
+    }
+
+    let timelines = (1..=last_id).map(|id| format!("/v1/batches/{id}/timeline"));
+    let others = ["/metrics", "/v1/status", "/v1/cluster", &format!("/v1/batches/{last_id}/receipt")].map(String::from);
+    for path in timelines.chain(others) {
+        assert_eq!(secrets.found_in(get(&cluster, &path).await.as_bytes()), None, "{path}");
+    }
+    // The test does not know the rejected proof, nor the challenges that led to it. But they would be long numbers.
+    for node in cluster.names("") {
+        let log = cluster.log(&node);
+        assert_eq!(secrets.found_in(log.as_bytes()), None, "{node}");
+        assert_eq!(log.lines().find(|line| has_long_number(line)), None, "{node}");
+    }
+
+    succeeds(&mut cluster.ledger("backup --out backup"));
+    succeeds(&mut cluster.tutti(&format!("ledger restore --from backup --last-id {last_id} --data-dir embedded")));
+    let mut with_secrets = files_in(cluster.dir());
+    with_secrets.retain(|file| std::fs::read(file).is_ok_and(|bytes| secrets.found_in(&bytes).is_some()));
+    for place in ["backup", "embedded", "data/ledger-0"] {
+        assert!(with_secrets.iter().any(|file| file.starts_with(cluster.dir().join(place))), "{place} has seeds");
+    }
+    for file in with_secrets {
+        let mode = file.metadata().unwrap().permissions().mode();
+        assert_eq!(mode & 0o077, 0, "others can read {}", file.display());
+    }
+}
+
+/// Proves a batch in this process, with no fault. Returns its public inputs and its proof as a receipt has them, and
+/// adds to `secrets` all that was used on the way.
+async fn prove_alone(
+    cluster: &Cluster,
+    id: u64,
+    batch: &Bytes,
+    seed: Seed,
+    secrets: &mut Secrets,
+) -> (Vec<String>, String) {
+    let keys = KeySet::open(KeyStore::open(cluster.dir().join("keys").to_str().unwrap()).unwrap()).await.unwrap();
+    let (circuit, key) = (keys.circuit::<Bn254>(&Builtin).unwrap(), keys.coordinator_key::<Bn254>().await.unwrap());
+    let (split, key) = (circuit.split(batch).unwrap(), Arc::new(key));
+    let public_inputs: Vec<_> = split.public_inputs.iter().copied().map(tutti_verifier::encoding::word).collect();
+    secrets.add("a seed", seed.expose());
+    secrets.add("a batch's digest", &tutti_ledger::digest(batch));
+
+    let prover = Prover::<Bn254>::new(circuit, &Budget::new(usize::MAX, 1));
+    let mut slices = Vec::new();
+    for (slice, input) in (0..).zip(&split.inputs) {
+        secrets.add("an input's digest", &tutti_ledger::digest(input));
+        for word in input.as_chunks().0.iter().filter(|word| !public_inputs.contains(word)) {
+            secrets.add("a private input", word);
+        }
+        slices.push((prover.start(slice, input).unwrap(), keys.slice_key::<Bn254>(slice).await.unwrap(), Vec::new()));
+    }
+    let mut combiner = Combiner::new(key.clone(), id, split.public_inputs, seed);
+    let mut replies = vec![Task::no_replies(); slices.len()];
+    for round in Round::ALL {
+        for ((run, slice_key, challenges), replies) in slices.iter_mut().zip(&mut replies) {
+            for task in key.replies_of(round) {
+                replies[task as usize] = run.run(task, Some(slice_key), challenges).unwrap();
+                secrets.add("a reply", &replies[task as usize]);
+            }
+        }
+        match combiner.combine(round, &replies) {
+            Verdict::Next(challenges) => {
+                for ((.., so_far), next) in slices.iter_mut().zip(challenges) {
+                    // Later challenges hold values that the proof itself shows.
+                    if round < Round::Values {
+                        secrets.add("a challenge or a carry", &next);
+                    }
+                    so_far.push(next);
+                }
+            }
+            Verdict::Proven(proof) => {
+                let to_hex = |bytes: &[u8]| format!("0x{}", hex::encode(bytes));
+                return (public_inputs.iter().map(|word| to_hex(word)).collect(), to_hex(&proof));
+            }
+            verdict => panic!("{verdict:?}"),
+        }
+    }
+    unreachable!("the last round has no next")
+}
+
+/// The first bytes of each way to write each secret word, with what the word is.
+#[derive(Default)]
+struct Secrets(std::collections::HashMap<[u8; Secrets::PREFIX_BYTES], &'static str>);
+
+impl Secrets {
+    const PREFIX_BYTES: usize = 20;
+
+    fn add(&mut self, what: &'static str, bytes: &[u8]) {
+        // A small value, such as the first carry, would be found everywhere.
+        for word in bytes.as_chunks::<32>().0.iter().filter(|word| word[..8] != [0; 8]) {
+            let as_bytes = format!("{:?}", Bytes::copy_from_slice(word)).split_off(2);
+            let texts = [hex::encode(word), hex::encode_upper(word), format!("{word:?}").split_off(1), as_bytes];
+            let in_decimal = from_word::<ark_bn254::Fr>(word).map(|scalar| scalar.to_string());
+            for form in texts.into_iter().chain(in_decimal).map(String::into_bytes).chain([word.to_vec()]) {
+                self.0.insert(*form.first_chunk().unwrap(), what);
+            }
+        }
+    }
+
+    fn found_in(&self, bytes: &[u8]) -> Option<&'static str> {
+        // Most of etcd's files is zeros, which are quicker to skip than to look up.
+        let mut windows = bytes.array_windows().filter(|window| **window != [0; Secrets::PREFIX_BYTES]);
+        windows.find_map(|window| self.0.get(window).copied())
+    }
+}
+
+/// Whether a line has many digits in a row, or many bytes as `Debug` prints them.
+fn has_long_number(line: &str) -> bool {
+    let longest = |is_part: fn(char) -> bool| line.split(|c| !is_part(c)).map(str::len).max().unwrap_or(0);
+    longest(|c| c.is_ascii_hexdigit()) > DIGITS_MAX
+        || longest(|c| c.is_ascii_digit() || ", ".contains(c)) > 3 * DIGITS_MAX
+        || line.matches("\\x").count() > DIGITS_MAX / 4
+}
+
+/// The body of the answer, whatever its status.
+async fn get(cluster: &Cluster, path: &str) -> String {
+    let leader = cluster.client.status().await.unwrap().leader;
+    cluster.request(&leader, "GET", path).send().await.unwrap().text().await.unwrap()
+}
+
+fn files_in(dir: &Path) -> Vec<PathBuf> {
+    let entries = std::fs::read_dir(dir).unwrap().map(|entry| entry.unwrap().path());
+    entries.flat_map(|path| if path.is_dir() { files_in(&path) } else { vec![path] }).collect()
+}

@@ -1,0 +1,254 @@
+//! Several queues on one fleet, as docs/queues.md describes. The simulator tests the order in which they are served.
+
+use std::collections::BTreeSet;
+use std::process::Command;
+
+use bytes::Bytes;
+use rustix::process::Signal;
+use serde_json::Value;
+use tutti_client::{Batch, Client, State};
+use tutti_keys::{KeyStore, SliceKeys};
+
+use crate::circom::compiler;
+use crate::support::*;
+use crate::tokens::ask_until_answered;
+
+const PAYMENTS: &str = "--circuit payments --curve bn254 --slices 2 --rows-log2 15";
+
+/// A queue other than `default`, with test keys in the folder of its name.
+pub struct Queue<'a> {
+    cluster: &'a Cluster,
+    name: &'a str,
+    client: Client,
+}
+
+impl<'a> Queue<'a> {
+    /// Makes keys with the flags in `circuit`, and adds the queue with those in `settings`.
+    pub fn add(cluster: &'a Cluster, name: &'a str, circuit: &str, settings: &str) -> Self {
+        make_keys(cluster, name, circuit);
+        succeeds(&mut cluster.tutti(&format!("queue add {name} --dir . {settings}")));
+        Queue::named(cluster, name)
+    }
+
+    fn named(cluster: &'a Cluster, name: &'a str) -> Self {
+        Queue { cluster, name, client: cluster.client.clone().for_queue(name) }
+    }
+
+    fn tutti(&self, args: &str) -> Command {
+        self.cluster.tutti(&format!("{args} --dir . --queue {}", self.name))
+    }
+
+    fn generate(&self, seed: u64) -> Bytes {
+        succeeds(&mut self.tutti(&format!("generate --seed {seed} --out batch")));
+        std::fs::read(self.cluster.dir().join("batch")).unwrap().into()
+    }
+
+    pub async fn submit(&self, seed: u64) -> u64 {
+        self.client.submit(self.generate(seed), &format!("batch-{seed}")).await.unwrap().batch_id
+    }
+
+    pub async fn prove(&self, seed: u64) -> u64 {
+        self.proof(self.submit(seed).await).await
+    }
+
+    /// Waits for a batch's proof, verifies it under this queue's key, and returns its id.
+    async fn proof(&self, id: u64) -> u64 {
+        let batch = self.outcome(id).await;
+        assert!(matches!(batch.state, State::Published { .. }), "{batch:?}");
+        std::fs::write(self.cluster.dir().join("receipt"), serde_json::to_vec(&batch).unwrap()).unwrap();
+        succeeds(&mut self.cluster.tutti(&format!("verify --key keys/{}/verifying-key.hex receipt", self.name)));
+        id
+    }
+
+    async fn outcome(&self, id: u64) -> Batch {
+        tokio::time::timeout(PATIENCE, self.client.outcome(id)).await.expect("an outcome").unwrap()
+    }
+}
+
+fn make_keys(cluster: &Cluster, folder: &str, circuit: &str) {
+    succeeds(&mut cluster.tutti(&format!("setup --dir . --keys keys/{folder} --insecure-test-keys {circuit}")));
+}
+
+/// What `tutti queue list` says of one queue, or null.
+fn listed(cluster: &Cluster, name: &str) -> Value {
+    let queues: Vec<Value> = serde_json::from_str(&succeeds(&mut cluster.tutti("queue list --json"))).unwrap();
+    queues.into_iter().find(|queue| queue["name"] == name).unwrap_or_default()
+}
+
+/// The folders of slices' keys on a worker's disk.
+fn key_folders(cluster: &Cluster, worker: &str) -> BTreeSet<String> {
+    let entries = std::fs::read_dir(cluster.data_dir(worker)).unwrap();
+    let names = entries.map(|entry| entry.unwrap().file_name().into_string().unwrap());
+    names.filter(|name| name.starts_with("keys-")).collect()
+}
+
+#[tokio::test]
+async fn one_fleet_proves_on_two_curves_and_for_a_circom_circuit_and_no_node_restarts() {
+    let cluster = Cluster::start(&format!("{TINY} --workers 3")).await;
+    let r1cs = compiler::compile("poseidon", "bls12381", "--O1", cluster.dir());
+    compiler::witness(&r1cs, r#"{"step_in": [1, 2], "value": 3}"#, "witness.wtns");
+    let strong = Queue::add(&cluster, "strong", &format!("{TINY} --curve bls12-381"), "--background");
+    let hashes = Queue::add(&cluster, "hashes", "--circuit poseidon.r1cs --rows-log2 6", "--cadence 300");
+
+    let ids = (cluster.submit(1).await, strong.submit(1).await);
+    succeeds(&mut hashes.tutti("circom pack witness.wtns --out batch"));
+    succeeds(&mut hashes.tutti("submit batch --wait"));
+    assert_eq!((cluster.proof(ids.0).await.batch_id, strong.proof(ids.1).await, hashes.proof(1).await), (1, 1, 1));
+    fails_saying(&mut strong.tutti("submit batch"), "the cluster answered 4");
+
+    let bench = "bench --token-file credentials/token --keys keys --queues default,strong --batches 2 --out out";
+    let report = succeeds(&mut cluster.tutti(&format!("{bench} --every 0.1 --stagger --url {}", cluster.url())));
+    assert!(report.contains("All 2 proofs of strong verified"), "{report}");
+    assert!(cluster.dir().join("out/default/receipts/4.json").exists());
+
+    assert!(succeeds(&mut cluster.tutti("status")).contains("background"));
+    for worker in cluster.names("worker") {
+        assert_eq!(cluster.log(&worker).matches("started threads=").count(), 1, "{}", cluster.log(&worker));
+    }
+    assert_eq!(cluster.client.status().await.unwrap().epoch, 1);
+}
+
+#[tokio::test]
+async fn rollups_of_one_shape_share_their_keys_and_nothing_else() {
+    let cluster = Cluster::start(&format!("{PAYMENTS} --workers 2")).await;
+    let before = key_folders(&cluster, "worker-0");
+    let inkwell =
+        Queue::add(&cluster, "inkwell", &format!("{PAYMENTS} --chain-id 8"), "--cadence 900 --deadline 900 --force");
+
+    // The same seeds give the same idempotency keys, and each queue's batches follow on only from its own.
+    for id in [1, 2] {
+        assert_eq!(cluster.prove(id).await.batch_id, id);
+        assert_eq!(inkwell.prove(id).await, id);
+    }
+    assert_eq!((key_folders(&cluster, "worker-0"), before.len()), (before, 1));
+    assert_eq!(succeeds(&mut inkwell.tutti("submit batch --idempotency-key batch-2")).trim(), r#"{"batch_id":2}"#);
+    fails_saying(&mut inkwell.tutti("submit batch --wait"), "that of batch 2");
+    fails_saying(&mut cluster.tutti("submit batch"), "422");
+    assert_eq!(cluster.prove(3).await.batch_id, 3);
+
+    // These payments are signed for the chain id of `default`.
+    let fixtures = repository().join("crates/payments/tests/fixtures/bn254");
+    let payments: Vec<Value> = serde_json::from_slice(&std::fs::read(fixtures.join("payments.json")).unwrap()).unwrap();
+    std::fs::write(cluster.dir().join("payments.json"), serde_json::to_vec(&payments[..2]).unwrap()).unwrap();
+    let pack =
+        format!("payments pack --state state --genesis {}/accounts.json payments.json --out batch", fixtures.display());
+    fails_saying(&mut inkwell.tutti(&pack), "for another circuit");
+    succeeds(&mut Queue::named(&cluster, "default").tutti(&pack));
+}
+
+#[tokio::test]
+async fn a_queue_is_added_if_it_fits_and_removed_if_it_is_empty_and_its_ids_carry_on() {
+    let cluster = Cluster::start(&format!("{TINY} --workers 2 {ALWAYS_ADMIT}")).await;
+    make_keys(&cluster, "huge", "--circuit random --curve bn254 --slices 64 --rows-log2 16");
+    let too_much = "queue add huge --cadence 1 --deadline 1";
+    fails_saying(&mut cluster.tutti(&format!("{too_much} --dry-run")), "does not fit");
+    fails_saying(&mut cluster.tutti(too_much), "409: the queue does not fit: with it, the fleet needs");
+    succeeds(&mut cluster.tutti("queue add huge --background --dry-run"));
+    assert!(listed(&cluster, "huge").is_null());
+    fails_saying(&mut cluster.tutti("queue add nowhere"), "422");
+
+    let side = Queue::add(&cluster, "side", "--circuit random --curve bn254 --slices 2 --rows-log2 7", "");
+    succeeds(&mut cluster.tutti("queue set side --deadline 1 --force"));
+    fails_saying(&mut cluster.tutti("queue add side --backlog-max 5"), "409");
+    succeeds(&mut cluster.tutti("queue add side --backlog-max 5 --update"));
+    assert_eq!(listed(&cluster, "side")["backlog_max"], 5);
+    cluster.pause_workers();
+    side.submit(1).await;
+    side.submit(2).await;
+    succeeds(&mut side.tutti("cancel 2"));
+    fails_saying(&mut cluster.tutti("queue remove side"), "409");
+    eventually("the queue is late", async || listed(&cluster, "side")["late"] == true).await;
+    cluster.signal_workers(Signal::CONT);
+    side.proof(1).await;
+    side.outcome(2).await;
+    eventually("the miss is counted", async || listed(&cluster, "side")["deadlines_missed"] == 1).await;
+    let metrics = reqwest::get(format!("{}/metrics", cluster.url())).await.unwrap().text().await.unwrap();
+    assert!(metrics.contains("tutti_deadlines_missed_total{queue=\"side\"} 1\n"), "{metrics}");
+
+    succeeds(&mut cluster.tutti("queue remove side"));
+    fails_saying(&mut side.tutti("submit batch"), "404");
+    assert_eq!(succeeds(&mut side.tutti("outcomes")).lines().count(), 2);
+    eventually("its keys are off the disk", async || key_folders(&cluster, "worker-0").len() == 1).await;
+
+    // It comes back with other keys, in a folder of another name, and is then the only queue.
+    make_keys(&cluster, "side-2", &format!("{TINY} --curve bls12-381"));
+    succeeds(&mut cluster.tutti("queue add side --keys-folder side-2"));
+    succeeds(&mut cluster.tutti("queue remove default"));
+    let cluster = Cluster::start_in(cluster.stop(Signal::TERM).await, "").await;
+    assert!(succeeds(&mut cluster.tutti("status")).contains("the queue `side`"));
+    let side = Queue::named(&cluster, "side");
+    assert_eq!(side.submit(3).await, 3);
+    assert!(matches!(side.outcome(3).await.state, State::Published { .. }));
+}
+
+#[tokio::test]
+async fn a_queue_whose_keys_are_missing_holds_up_no_other() {
+    let cluster = Cluster::start(&format!("{TINY} --workers 2")).await;
+    succeeds(&mut cluster.tutti("setup --keys keys/bare --circuit random --curve bn254 --slices 2 --rows-log2 7"));
+    let manifest = KeyStore::open(cluster.dir().join("keys/bare").to_str().unwrap()).unwrap().manifest().await.unwrap();
+    let SliceKeys::Stored(slice_keys) = manifest.slice_keys else { panic!("real keys are stored") };
+    let [key, hidden] =
+        [format!("keys/bare/objects/{}", slice_keys[1]), "hidden".into()].map(|name| cluster.dir().join(name));
+    std::fs::rename(&key, &hidden).unwrap();
+    cluster.client.add_queue("bare", &Default::default()).await.unwrap();
+
+    let bare = Queue::named(&cluster, "bare");
+    let upload = cluster.request("coordinator-0", "POST", "/v1/queues/bare/batches").body(bare.generate(1));
+    assert_eq!(upload.send().await.unwrap().status(), 503);
+    fails_saying(&mut bare.tutti("status"), "batches are refused");
+    cluster.prove(1).await;
+    let token = succeeds(&mut cluster.tutti("credentials add-token other --role read --queue default"));
+    let ask = async || ask_until_answered(&cluster, "coordinator-0", "GET", "/v1/status", token.trim()).await;
+    eventually("the token is known", async || ask().await.status() == 200).await;
+    eventually("a worker names the store", async || listed(&cluster, "bare").to_string().contains("keys/bare")).await;
+    let status = ask().await.text().await.unwrap();
+    assert!(!status.contains("bare"), "{status}");
+
+    std::fs::rename(&hidden, &key).unwrap();
+    assert_eq!(bare.prove(1).await, 1);
+    let upload = cluster.request("coordinator-0", "POST", "/v1/queues/bare/batches").body(bare.generate(2));
+    assert_eq!(upload.send().await.unwrap().headers()["location"], "/v1/queues/bare/batches/2");
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_token_is_held_to_its_queue_on_every_coordinator_and_queues_outlive_their_leader() {
+    let cluster = Cluster::start(&format!("{TINY} --workers 2 --coordinators 3 {ALWAYS_ADMIT}")).await;
+    let inkwell = Queue::add(&cluster, "inkwell", &format!("{TINY} --curve bls12-381"), "--deadline 77");
+    let token = succeeds(&mut cluster.tutti("credentials add-token inkwell --role admin --queue inkwell"));
+    cluster.pause_workers();
+    cluster.submit(1).await;
+    inkwell.submit(1).await;
+
+    let reads = ["status", "key", "keys", "outcomes", "outcomes/stream", "batches/1", "batches/1/timeline"];
+    let writes = ["batches", "batches/1/cancel", "keys/inkwell/add"];
+    for coordinator in cluster.names("coordinator") {
+        let ask =
+            async |method, path: &str| ask_until_answered(&cluster, &coordinator, method, path, token.trim()).await;
+        eventually("the token is known", async || ask("GET", "/v1/queues/inkwell/key").await.status() == 200).await;
+        for (method, route) in reads.map(|it| ("GET", it)).into_iter().chain(writes.map(|it| ("POST", it))) {
+            for path in [format!("/v1/{route}"), format!("/v1/queues/default/{route}")] {
+                assert_eq!(ask(method, &path).await.status(), 403, "{method} {path} on {coordinator}");
+            }
+        }
+        let changes = [
+            ("DELETE", "queues/default"),
+            ("PATCH", "queues/inkwell"),
+            ("POST", "queues/inkwell/keys/first/add"),
+            ("POST", "workers/worker-0/drain"),
+        ];
+        for (method, route) in changes {
+            assert_eq!(ask(method, &format!("/v1/{route}")).await.status(), 403, "{method} {route} on {coordinator}");
+        }
+        for path in ["/v1/queues", "/v1/cluster", "/v1/queues/inkwell/status"] {
+            let text = ask("GET", path).await.text().await.unwrap();
+            assert!(text.contains("inkwell") && !text.contains("default"), "{path} on {coordinator}: {text}");
+        }
+    }
+
+    cluster.end(&cluster.client.status().await.unwrap().leader, Signal::KILL).await;
+    cluster.signal_workers(Signal::CONT);
+    cluster.proof(1).await;
+    inkwell.proof(1).await;
+    assert_eq!((inkwell.submit(1).await, inkwell.prove(2).await), (1, 2));
+    assert_eq!(inkwell.client.status().await.unwrap().deadline_ms, 77_000);
+}

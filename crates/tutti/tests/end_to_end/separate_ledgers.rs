@@ -1,0 +1,92 @@
+//! Coordinators that were started without `--ledger`, so that each keeps a ledger of its own.
+
+use std::process::Stdio;
+
+use rustix::process::Signal;
+
+use crate::support::*;
+
+const FIRST: &str = "coordinator-0";
+const WORKERS: [&str; 2] = ["worker-0", "worker-1"];
+
+/// A second coordinator beside a cluster's only one.
+struct Second {
+    _process: Running,
+    api: String,
+    listen: String,
+}
+
+impl Second {
+    fn start(cluster: &Cluster) -> Second {
+        // No other test uses this address, so the ports of the first coordinator are free on it.
+        let [api, listen] =
+            ["--api", "--listen"].map(|flag| cluster.flag(FIRST, flag).replace("127.0.0.1", "127.0.19.1"));
+        let flags =
+            "--name second --workers 2 --workers-needed 0 --keys keys --credentials credentials --data-dir second";
+        let mut command = cluster.tutti(&format!("coordinator {flags} --api {api} --listen {listen}"));
+        Second { _process: Running(command.stderr(Stdio::null()).spawn().unwrap()), api, listen }
+    }
+
+    async fn ask(&self, cluster: &Cluster, method: &str, path: &str) -> Option<(u16, String)> {
+        let http = reqwest::Client::builder().no_proxy().tls_certs_only([]).timeout(PATIENCE).build().unwrap();
+        let mut request = http.request(method.parse().unwrap(), format!("http://{}{path}", self.api));
+        if method == "POST" {
+            request = request.body(cluster.generate(9));
+        }
+        let answer = request.bearer_auth(cluster.token()).send().await.ok()?;
+        Some((answer.status().as_u16(), answer.text().await.ok()?))
+    }
+
+    /// Waits until the status says why no worker serves this coordinator. It must then give no id.
+    async fn assert_unserved(&self, cluster: &Cluster, why: &str) {
+        eventually(&format!("the second coordinator's status says `{why}`"), async || {
+            let Some((200, status)) = self.ask(cluster, "GET", "/v1/status").await else { return false };
+            assert!(status.contains(r#""alive":0"#), "{status}");
+            status.contains(why)
+        })
+        .await;
+        for (method, path) in [("POST", "/v1/batches"), ("GET", "/v1/batches/1"), ("GET", "/readyz")] {
+            assert_eq!(self.ask(cluster, method, path).await.unwrap().0, 503, "{path}");
+        }
+    }
+}
+
+#[tokio::test]
+async fn workers_serve_one_ledger_whichever_they_reach_first() {
+    let mut cluster = Cluster::start(&format!("{TINY} --workers 2")).await;
+    cluster.prove(1).await;
+    for worker in WORKERS {
+        cluster.end(worker, Signal::KILL).await;
+    }
+    let second = Second::start(&cluster);
+    let first = cluster.flag(FIRST, "--listen");
+
+    // The workers reach only the second coordinator, and list the two in different orders.
+    signal(cluster.pid(FIRST), Signal::STOP);
+    cluster.restart(WORKERS[0], &[format!("--coordinators={},{first}", second.listen)]);
+    cluster.restart(WORKERS[1], &[format!("--coordinators={first},{}", second.listen)]);
+    second.assert_unserved(&cluster, &format!("has not reached {first}")).await;
+
+    signal(cluster.pid(FIRST), Signal::CONT);
+    assert_eq!(cluster.prove(2).await.batch_id, 2);
+    eventually("the first coordinator names the second", async || cluster.has_problem(&second.listen).await).await;
+    let why = format!("2 of this coordinator's workers serve the ledger at {first}");
+    second.assert_unserved(&cluster, &why).await;
+
+    cluster.end(FIRST, Signal::KILL).await;
+    let has_noticed = |worker: &&str| cluster.log(worker).contains("disconnected");
+    eventually("the workers have lost the first coordinator", async || WORKERS.iter().all(has_noticed)).await;
+    second.assert_unserved(&cluster, &why).await;
+    cluster.restart(FIRST, &[]);
+    assert_eq!(cluster.prove(3).await.batch_id, 3);
+}
+
+#[tokio::test]
+async fn workers_serve_a_lone_coordinator_that_has_a_new_disk() {
+    let mut cluster = Cluster::start(TINY).await;
+    cluster.prove(1).await;
+    cluster.end(FIRST, Signal::KILL).await;
+    cluster.wipe(FIRST);
+    cluster.restart(FIRST, &[]);
+    assert_eq!(cluster.prove(2).await.batch_id, 1);
+}

@@ -1,0 +1,194 @@
+//! Which ledger to serve, if the coordinators do not all keep the same one.
+//!
+//! Every ledger gives out the ids 1, 2, 3 and so on. If workers served two, at once or in turn, two batches would get
+//! one id. So all workers make the same choice, whatever the order in which they list or reach the coordinators:
+//!
+//! 1. A replicated ledger comes before an embedded one, then an older one before a newer, and then a later restore of
+//!    one ledger before an earlier.
+//! 2. A coordinator that is down still counts with the ledger that it last named, so no other takes that one's place.
+//! 3. An embedded ledger is served only once every coordinator has named its own. A replicated one does not wait for
+//!    that, since its coordinators are meant to work without each other.
+//!
+//! A ledger that was replaced must not hold the workers for ever. So once any coordinator has gone over from one ledger
+//! to another, rule 2 no longer holds for the first.
+
+use std::cmp::Reverse;
+use std::collections::BTreeMap;
+
+use tutti_protocol::{LedgerConflict, LedgerIdentity};
+
+/// What the worker knows of each of its coordinators' ledgers, by the coordinator's address.
+pub(crate) struct Ledgers(BTreeMap<String, Coordinator>);
+
+#[derive(Default)]
+struct Coordinator {
+    /// The ledger that it named last.
+    ledger: Option<LedgerIdentity>,
+    /// The one that it named before that.
+    replaced: Option<LedgerIdentity>,
+    /// Whether it has named a ledger on a link that is still open.
+    is_linked: bool,
+    /// What it has been told on that link.
+    told: Option<LedgerConflict>,
+}
+
+impl Ledgers {
+    pub fn new(addresses: &[String]) -> Self {
+        Ledgers(addresses.iter().map(|address| (address.clone(), Coordinator::default())).collect())
+    }
+
+    /// Notes that the coordinator at `address` keeps `ledger`.
+    pub fn note_ledger(&mut self, address: &str, ledger: LedgerIdentity) {
+        let coordinator = self.coordinator(address);
+        if coordinator.ledger != Some(ledger) {
+            coordinator.replaced = coordinator.ledger.replace(ledger);
+        }
+        coordinator.is_linked = true;
+    }
+
+    pub fn note_closed_link(&mut self, address: &str) {
+        let coordinator = self.coordinator(address);
+        coordinator.is_linked = false;
+        coordinator.told = None;
+    }
+
+    /// Whether the worker may follow the coordinator at `address`.
+    pub fn is_served(&self, address: &str) -> bool {
+        self.0[address].is_linked && matches!(self.conflict(address), None | Some(LedgerConflict::Ignores(_)))
+    }
+
+    /// What the coordinator at `address` must be told, if that has changed since the last call.
+    pub fn take_news(&mut self, address: &str) -> Option<Option<LedgerConflict>> {
+        let conflict = self.conflict(address);
+        let told = std::mem::replace(&mut self.coordinator(address).told, conflict.clone());
+        (told != conflict).then_some(conflict)
+    }
+
+    fn conflict(&self, address: &str) -> Option<LedgerConflict> {
+        if !self.0[address].is_linked {
+            return None;
+        }
+        let rank = |ledger: LedgerIdentity| (ledger.is_embedded, ledger.id, Reverse(ledger.restore_epoch));
+        let (chosen_address, chosen) = self.candidates().min_by_key(|&(_, ledger)| rank(ledger))?;
+        let unheard = self.0.iter().find(|(_, coordinator)| coordinator.ledger.is_none());
+        if let Some((unheard, _)) = unheard
+            && chosen.is_embedded
+        {
+            return Some(LedgerConflict::Awaits(unheard.clone()));
+        }
+        // Two embedded ledgers are never the same one, even if one began as a copy of the other's file.
+        let keeps_chosen = |other: &str| {
+            if chosen.is_embedded { other == chosen_address } else { self.0[other].ledger == Some(chosen) }
+        };
+        if !keeps_chosen(address) {
+            return Some(LedgerConflict::Serves(chosen_address.into()));
+        }
+        let ignored = self.0.iter().find(|(other, coordinator)| coordinator.is_linked && !keeps_chosen(other));
+        ignored.map(|(other, _)| LedgerConflict::Ignores(other.clone()))
+    }
+
+    /// The ledgers to choose from, each with the address of a coordinator that keeps it.
+    fn candidates(&self) -> impl Iterator<Item = (&str, LedgerIdentity)> {
+        self.0.iter().filter_map(|(address, coordinator)| {
+            let ledger = coordinator.ledger?;
+            let is_replaced = self.0.values().any(|any| any.replaced == Some(ledger));
+            (coordinator.is_linked || !is_replaced).then_some((address.as_str(), ledger))
+        })
+    }
+
+    fn coordinator(&mut self, address: &str) -> &mut Coordinator {
+        self.0.get_mut(address).expect("the worker dials only the coordinators in its list")
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tutti_protocol::LedgerId;
+
+    use super::*;
+
+    const ADDRESSES: [&str; 3] = ["a", "b", "c"];
+    const ORDERS: [[usize; 3]; 6] = [[0, 1, 2], [0, 2, 1], [1, 0, 2], [1, 2, 0], [2, 0, 1], [2, 1, 0]];
+
+    fn replicated(made_ms: u64) -> LedgerIdentity {
+        LedgerIdentity { id: LedgerId { made_ms, random: 0 }, restore_epoch: 0, is_embedded: false }
+    }
+
+    fn embedded(made_ms: u64) -> LedgerIdentity {
+        LedgerIdentity { is_embedded: true, ..replicated(made_ms) }
+    }
+
+    fn linked_to(kept: [LedgerIdentity; 3]) -> Ledgers {
+        let mut ledgers = Ledgers::new(&ADDRESSES.map(String::from));
+        for (address, ledger) in ADDRESSES.into_iter().zip(kept) {
+            ledgers.note_ledger(address, ledger);
+        }
+        ledgers
+    }
+
+    fn served(ledgers: &Ledgers) -> String {
+        ADDRESSES.into_iter().filter(|address| ledgers.is_served(address)).collect()
+    }
+
+    #[test]
+    fn no_order_of_coming_and_going_has_another_ledger_served() {
+        for (kept, right) in [
+            ([embedded(2), embedded(1), embedded(3)], "b"),
+            ([embedded(1), embedded(1), embedded(1)], "a"),
+            ([embedded(1), replicated(2), replicated(2)], "bc"),
+            ([replicated(1), replicated(1), replicated(1)], "abc"),
+        ] {
+            for order in ORDERS {
+                let mut ledgers = Ledgers::new(&order.map(|k| ADDRESSES[k].into()));
+                let is_right = |ledgers: &Ledgers| served(ledgers).chars().all(|address| right.contains(address));
+                for k in order {
+                    ledgers.note_ledger(ADDRESSES[k], kept[k]);
+                    assert!(is_right(&ledgers), "{kept:?} in the order {order:?}");
+                }
+                assert_eq!(served(&ledgers), right);
+                for k in order {
+                    ledgers.note_closed_link(ADDRESSES[k]);
+                    assert!(is_right(&ledgers), "{kept:?} in the order {order:?}");
+                }
+            }
+        }
+    }
+
+    #[test]
+    fn one_coordinator_of_a_replicated_ledger_is_enough_and_is_told_nothing() {
+        let mut ledgers = Ledgers::new(&ADDRESSES.map(String::from));
+        ledgers.note_ledger("c", replicated(1));
+        assert_eq!((served(&ledgers), ledgers.take_news("c")), ("c".into(), None));
+    }
+
+    #[test]
+    fn a_restored_ledger_is_served_instead_of_its_original() {
+        let restored = LedgerIdentity { restore_epoch: 9, ..replicated(1) };
+        let mut ledgers = linked_to([replicated(1), restored, replicated(1)]);
+        assert_eq!(served(&ledgers), "b");
+        ledgers.note_closed_link("b");
+        assert_eq!(served(&ledgers), "");
+    }
+
+    #[test]
+    fn a_dead_coordinator_does_not_hold_workers_to_a_ledger_that_was_replaced() {
+        let mut ledgers = linked_to([replicated(1); 3]);
+        ledgers.note_closed_link("a");
+        ledgers.note_ledger("b", replicated(2));
+        assert_eq!(served(&ledgers), "c");
+        ledgers.note_closed_link("c");
+        assert_eq!(served(&ledgers), "b");
+    }
+
+    #[test]
+    fn a_conflict_is_told_once_on_each_link_and_so_is_its_end() {
+        let mut ledgers = linked_to([embedded(1), replicated(2), replicated(2)]);
+        let serves_b = Some(Some(LedgerConflict::Serves("b".into())));
+        assert_eq!([ledgers.take_news("a"), ledgers.take_news("a")], [serves_b.clone(), None]);
+        assert_eq!(ledgers.take_news("b"), Some(Some(LedgerConflict::Ignores("a".into()))));
+        ledgers.note_closed_link("a");
+        assert_eq!(ledgers.take_news("b"), Some(None));
+        ledgers.note_ledger("a", embedded(1));
+        assert_eq!(ledgers.take_news("a"), serves_b);
+    }
+}

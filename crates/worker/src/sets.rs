@@ -1,0 +1,173 @@
+//! Opening and closing the sets of keys that the leader names.
+//!
+//! Each set has a task and threads of its own, and so has each SRS (`fetcher`). So one whose store hangs, or whose
+//! circuit cannot be built, holds up no other.
+
+use std::collections::BTreeMap;
+use std::convert::Infallible;
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::Result;
+use tokio::task::JoinSet;
+use tracing::{error, info, warn};
+use tutti_keys::{AssetCache, Hash, INSECURE_WARNING, KeySet, KeyStore};
+use tutti_protocol::{NamedKeys, SliceId, SrsId};
+
+use crate::pools::{new_pool, run_on};
+use crate::prover::{self, SetProver};
+use crate::{RETRY_PAUSE, Worker, fetcher};
+
+/// The pause before a set is opened again doubles up to this, since every worker may be asking the key store.
+const RETRY_PAUSE_MAX: Duration = Duration::from_secs(16);
+
+/// A set of keys that the worker can prove with.
+pub(crate) struct OpenSet {
+    pub named: NamedKeys,
+    pub keys: KeySet,
+    pub assets: Arc<AssetCache>,
+    pub prover: Box<dyn SetProver>,
+}
+
+/// The tasks that serve the sets in service. A task is aborted when its `JoinSet` is dropped.
+#[derive(Default)]
+struct Tasks {
+    keepers: Vec<Keeper>,
+    fetchers: BTreeMap<SrsId, JoinSet<()>>,
+}
+
+/// The task that keeps one set open. It is replaced if the leader names another folder for the set.
+struct Keeper {
+    named: NamedKeys,
+    store: KeyStore,
+    _task: JoinSet<()>,
+}
+
+/// Follows the leader's list of the sets in service, and reports the problems of their stores.
+pub(crate) async fn follow(worker: Arc<Worker>) -> Infallible {
+    let (mut tasks, mut in_service, mut problems) = (Tasks::default(), Vec::new(), Vec::new());
+    loop {
+        let change = worker.shared.until(|agenda| agenda.key_sets().filter(|&sets| sets != in_service).map(Vec::from));
+        if let Ok(sets) = tokio::time::timeout(RETRY_PAUSE, change).await {
+            tasks.close_all_but(&worker, sets.clone()).await;
+            for named in &sets {
+                tasks.start(&worker, named);
+            }
+            in_service = sets;
+        }
+        let of_store = |keeper: &Keeper| std::iter::repeat(keeper.named.id()).zip(keeper.store.problems());
+        let latest = Vec::from_iter(tasks.keepers.iter().flat_map(of_store));
+        if latest != problems {
+            problems = latest.clone();
+            worker.shared.update(|agenda, reports| agenda.set_problems(latest, reports));
+        }
+    }
+}
+
+impl Tasks {
+    async fn close_all_but(&mut self, worker: &Arc<Worker>, sets: Vec<NamedKeys>) {
+        self.keepers.retain(|keeper| sets.contains(&keeper.named));
+        self.fetchers.retain(|&srs, _| sets.iter().any(|named| named.srs == srs));
+        let closed = Vec::from_iter(
+            worker.open_sets.lock().extract_if(.., |&set, _| sets.iter().all(|named| named.id() != set)),
+        );
+        // The aborted tasks let go of their sets meanwhile, so that no memory is freed on the network's thread.
+        tokio::task::yield_now().await;
+        let worker = worker.clone();
+        let free = move || {
+            drop(closed);
+            worker.loaded.release_all_but(&Vec::from_iter(sets.iter().map(|named| named.srs)));
+            worker.cache.keep_only(&sets);
+        };
+        tokio::task::spawn_blocking(free).await.expect("freeing does not panic");
+    }
+
+    /// Starts the tasks that a set needs, unless they are running.
+    fn start(&mut self, worker: &Arc<Worker>, named: &NamedKeys) {
+        self.fetchers
+            .entry(named.srs)
+            .or_insert_with(|| JoinSet::from_iter([fetcher::serve(worker.clone(), named.srs)]));
+        if self.keepers.iter().any(|keeper| keeper.named == *named) {
+            return;
+        }
+        // The store is opened afresh, so that it shares no threads or connections with another set's.
+        let store = KeyStore::open(&worker.options.keys).and_then(|store| store.named(&named.name));
+        match store.and_then(|store| store.with_own_copy(&worker.cache.set_dir(named))) {
+            Ok(store) => {
+                let _task = JoinSet::from_iter([keep_open(worker.clone(), named.clone(), store.clone())]);
+                self.keepers.push(Keeper { named: named.clone(), store, _task });
+            }
+            Err(error) => report_unable(worker, named, error.to_string()),
+        }
+    }
+}
+
+/// Opens a set, and opens it again whenever the worker has been unable to prove with it.
+async fn keep_open(worker: Arc<Worker>, named: NamedKeys, store: KeyStore) {
+    let mut pause = RETRY_PAUSE;
+    loop {
+        match open_and_serve(&worker, &named, &store).await {
+            Ok(()) => pause = RETRY_PAUSE,
+            Err(error) => report_unable(&worker, &named, format!("{error:#}")),
+        }
+        worker.open_sets.lock().remove(&named.id());
+        tokio::time::sleep(pause).await;
+        pause = RETRY_PAUSE_MAX.min(2 * pause);
+    }
+}
+
+fn report_unable(worker: &Worker, named: &NamedKeys, reason: String) {
+    error!(keys = named.name, "cannot open the keys: {reason}");
+    worker.shared.update(|agenda, reports| agenda.on_unable(named.id(), reason, reports));
+}
+
+/// Opens a set, and returns once the agenda has closed it.
+async fn open_and_serve(worker: &Arc<Worker>, named: &NamedKeys, store: &KeyStore) -> Result<()> {
+    let keys = KeySet::open_with_digest(store.clone(), Hash(named.manifest)).await?;
+    // The set's first executors end with these threads, which start them.
+    let pool = new_pool("keys", worker.threads, worker.options.nice)?;
+    let (for_pool, named) = (worker.clone(), named.clone());
+    let set = Arc::new(run_on(&pool, move || open(&for_pool, named, keys)).await?);
+    let (id, runs_max) = (set.named.id(), set.prover.runs_max());
+    info!(keys = set.named.name, runs_max, "ready to prove");
+    worker.open_sets.lock().insert(id, set.clone());
+    worker.shared.update(|agenda, reports| agenda.on_opened(id, set.prover.tasks(), runs_max, reports));
+
+    let fetch_assets_of_new_keys = async {
+        let mut covered = Vec::new();
+        loop {
+            let held =
+                worker.shared.until(|agenda| Some(agenda.held_slices(set.named.srs)).filter(|held| *held != covered));
+            let (held, assets) = (held.await, set.assets.clone());
+            match run_on(&pool, move || fetch_assets(&assets, &held).map(|()| held)).await {
+                Ok(held) => covered = held,
+                Err(error) => {
+                    error!(keys = set.named.name, "{error}");
+                    tokio::time::sleep(RETRY_PAUSE).await;
+                }
+            }
+        }
+    };
+    tokio::select! {
+        () = worker.shared.until(|agenda| (!agenda.is_open(id)).then_some(())) => Ok(()),
+        never = fetch_assets_of_new_keys => never,
+    }
+}
+
+/// A set is open only once the circuit's files are on disk for the keys that are held, since the leader may give the
+/// worker any of those slices.
+fn open(worker: &Worker, named: NamedKeys, mut keys: KeySet) -> Result<OpenSet> {
+    if keys.manifest.is_insecure() {
+        warn!(keys = named.name, "{INSECURE_WARNING}");
+    }
+    let held = worker.shared.update(|agenda, _| agenda.held_slices(named.srs));
+    let assets = AssetCache::open(&worker.cache.set_dir(&named), &mut keys, &held);
+    let prover = prover::open(worker, &keys)?;
+    fetch_assets(&assets, &held)?;
+    tutti_kernels::release_free_heap();
+    Ok(OpenSet { named, keys, assets, prover })
+}
+
+fn fetch_assets(assets: &AssetCache, slices: &[SliceId]) -> Result<(), tutti_keys::Error> {
+    slices.iter().try_for_each(|&slice| assets.fetch(slice))
+}

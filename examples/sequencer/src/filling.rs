@@ -1,0 +1,159 @@
+//! From one block to a saved batch. The batch is sent while the mempool is still writing the block.
+//!
+//! A block that is sent again under the same idempotency key must give the same bytes. Padding on a timer depends on
+//! when the payments came. So where it went is saved before the seal, and is put in the same places after a crash.
+
+use std::time::{Duration, Instant};
+
+use anyhow::{Result, bail};
+use serde::{Deserialize, Serialize};
+use tokio_util::task::AbortOnDropHandle;
+use tracing::{info, warn};
+use tutti_client::{BatchWriter, Client, Error, Submitted};
+use tutti_payments::{Blobs, Packer, Packing, PaymentField, State, Timer, read_payments};
+
+use crate::folder::{Folder, OpenBlock, read_json, write_json};
+
+const POLL_PERIOD: Duration = Duration::from_millis(20);
+
+/// How to pack. Change `packing` only when no batch is in flight, since the bytes depend on it.
+#[derive(Clone, Copy)]
+pub struct Settings {
+    pub packing: Packing,
+    pub timer: Option<Timer>,
+}
+
+/// One block, and how its batch is to be submitted.
+pub struct Filling<'a> {
+    pub client: &'a Client,
+    pub folder: Folder,
+    pub settings: Settings,
+    pub block: u64,
+    pub attempt: u64,
+    pub rewind: bool,
+}
+
+/// After this many payments, the batch was padded until it filled this many slots.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+struct Padding {
+    payments: usize,
+    slots: u32,
+}
+
+type Upload = AbortOnDropHandle<Result<Submitted, Error>>;
+
+/// A batch whose body has ended.
+struct Sent {
+    upload: Upload,
+    blobs: Option<Blobs>,
+}
+
+/// A batch that the cluster has saved.
+pub struct Saved<F> {
+    pub batch_id: u64,
+    /// The accounts after it.
+    pub state: State<F>,
+    /// Its blobs' point, if it has blobs.
+    pub point: Option<[u8; 32]>,
+}
+
+impl Filling<'_> {
+    /// Packs the block as it comes, and returns once the cluster has saved it.
+    pub async fn submit<F: PaymentField>(self, mut state: State<F>) -> Result<Saved<F>> {
+        let before = state.snapshot();
+        let streamed = match self.folder.wait_for_block(self.block).await? {
+            Some(open) => self.pack_open(&mut state, open).await?,
+            None => None,
+        };
+        let Sent { upload, blobs } = match streamed {
+            Some(sent) => sent,
+            None => self.pack_closed(&mut state).await?,
+        };
+        let Submitted { batch_id, attempts, .. } = upload.await??;
+        // Only now, so as not to hold the seal up. After a crash the block is packed again.
+        state.save(&self.folder.state(), &before)?;
+        if let Some(blobs) = &blobs {
+            blobs.save_openings(&self.folder.blobs(self.block))?;
+        }
+        info!(block = self.block, batch_id, attempts, "saved");
+        Ok(Saved { batch_id, state, point: blobs.as_ref().map(Blobs::point) })
+    }
+
+    /// Follows the block until it is closed, and seals its batch. `None` if padding has left the block too little room.
+    async fn pack_open<F: PaymentField>(&self, state: &mut State<F>, mut open: OpenBlock) -> Result<Option<Sent>> {
+        let (mut writer, upload) = self.open_batch();
+        let mut packer = state.packer(self.settings.packing);
+        let mut padding = Vec::new();
+        let opened = Instant::now();
+        info!(block = self.block, "open");
+        loop {
+            let (payments, is_closed) = open.read()?;
+            if payments.len() > packer.room() && !padding.is_empty() {
+                warn!(block = self.block, "its payments came too late for the timer, so it will be sent whole");
+                return Ok(None);
+            }
+            packer.extend(&payments)?;
+            if is_closed {
+                break;
+            }
+            let slots = packer.slots();
+            if let Some(timer) = self.settings.timer {
+                packer.pad_on_timer(timer, opened.elapsed());
+            }
+            if packer.slots() > slots {
+                if padding.is_empty() {
+                    info!(block = self.block, payments = packer.payments(), "behind its timer, so it is being padded");
+                }
+                padding.push(Padding { payments: packer.payments(), slots: packer.slots() });
+            }
+            writer.write(packer.take());
+            if upload.is_finished() {
+                upload.await??;
+                bail!("the cluster answered before the seal; check that --url is a Tutti coordinator's");
+            }
+            tokio::time::sleep(POLL_PERIOD).await;
+        }
+        if !padding.is_empty() {
+            write_json(&self.folder.padding(self.block, self.attempt), &padding)?;
+        }
+        let blobs = self.seal(packer, writer)?;
+        Ok(Some(Sent { upload, blobs }))
+    }
+
+    /// Packs the whole block at once, with any padding that it was sealed with before.
+    async fn pack_closed<F: PaymentField>(&self, state: &mut State<F>) -> Result<Sent> {
+        while !self.folder.block(self.block).exists() {
+            tokio::time::sleep(POLL_PERIOD).await;
+        }
+        let payments = read_payments(&self.folder.block(self.block))?;
+        let padding_file = self.folder.padding(self.block, self.attempt);
+        let padding: Vec<Padding> = if padding_file.exists() { read_json(&padding_file)? } else { Vec::new() };
+        let mut packer = state.packer(self.settings.packing);
+        for Padding { payments: count, slots } in padding {
+            packer.extend(payments.get(packer.payments()..count).unwrap_or_default())?;
+            packer.pad_to(slots);
+        }
+        packer.extend(&payments[packer.payments()..])?;
+        let (writer, upload) = self.open_batch();
+        let blobs = self.seal(packer, writer)?;
+        Ok(Sent { upload, blobs })
+    }
+
+    /// Ends the batch's body, once its blobs are saved.
+    fn seal<F: PaymentField>(&self, packer: Packer<F>, mut writer: BatchWriter) -> Result<Option<Blobs>> {
+        let sealed = packer.seal();
+        if let Some(blobs) = &sealed.blobs {
+            blobs.save(&self.folder.blobs(self.block))?;
+        }
+        writer.write(sealed.bytes);
+        writer.seal();
+        Ok(sealed.blobs)
+    }
+
+    /// The upload runs in a task of its own, so that packing does not hold it up.
+    fn open_batch(&self) -> (BatchWriter, Upload) {
+        let idempotency_key = format!("attempt-{}-block-{}", self.attempt, self.block);
+        let (writer, upload) = self.client.open_batch(&idempotency_key, self.rewind);
+        (writer, AbortOnDropHandle::new(tokio::spawn(upload)))
+    }
+}

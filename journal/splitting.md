@@ -1,158 +1,0 @@
-# Splitting any circom circuit
-
-**The problem.** The cluster split only circuits that were written as a small repeated step. Three real circuits of three
-were refused, a step larger than a slice needed a larger machine, and every node and every `pack` lowered the step again:
-104 s for a 30 s proof. Yet the protocol allows any wiring between slices. What was missing was a cut, and a way to get
-each worker its part of the witness.
-
-## The cut
-The share of variables that cross between slices of 2^18 rows, from a throwaway prototype:
-
-| | zk-email | MACI | A rollup |
-|---|---|---|---|
-| in the file's order | 34% | 17% | 20% |
-| **sorted by highest wire** | 6.0% | 0.1% | 1.9% |
-| METIS | 0.29% | 0.005% | 0.10% |
-
-circom numbers wires component by component, but writes the linear constraints last, and sorting undoes that. METIS
-leaves far fewer links, but that shrank a batch by only 1 to 32%, and the prover hardly notices links: 1.5 million of them
-cost a slice 7%. So there is no partitioner.
-
-The sorted constraints are lowered to Plonk rows in *runs* of consecutive constraints, one run to a core. Inside a run they keep the file's order. In sorted order
-the lowering removes other wires, leaves some that no single row fixes, and made the rollup's batch 26 times larger, with
-the same rows. Nothing else shows that, so the tests bound the batch's size.
-
-**Where a run ends.** Lowering cannot remove a wire that two runs share, nor follow a constant through it. The prototype found
-that runs of 2^16 cost at most 1.5% more rows, so we took those (fdfa2bc). Then our own rollup, whose signature checks
-have long chains of constants, lost 3.2%. Now a run has 2^16 to 2^17 constraints, and ends where the fewest wires cross.
-That is a count over one array, and it finds the ends of large components.
-
-| Rows | In one run | Runs of 2^16 | **Ended where few wires cross** |
-|---|---|---|---|
-| MACI | 998,359 | +1.5% | +0.04% |
-| zk-email | 2,941,637 | +0.17% | +0.15% |
-| 128 signed tree updates | 2,939,010 | +3.2% | +0.004% |
-
-Two more changes were for time. Remembering inverses, with less copying beside it, took a third off the lowering (111 s of
-CPU to 75, for all six test circuits). And a sum of 8,000 products took 7.2 s, since each try to remove a wire rewrote the
-whole sum. Leaving sums of over 1,024 terms alone made that 0.09 s, with the same rows.
-
-The prototype filled slices with whole equations, which needs a rule for a sum that is longer than a slice. We cut at any row
-instead, and let a partial sum cross like any other variable. For that, a long sum is now added up in a chain and not a
-tree, so that a cut crosses one partial sum and not a hundred.
-
-## The witness
-| What a batch could hold | The rollup's 4.6M rows | |
-|---|---|---|
-| the `.wtns` | 207 MB | 12 GB at 2^28 rows, too much for the ledger |
-| the same, packed short | 32 MB | still 1.9 GB there |
-| the circuit's inputs | small | every worker would run the whole circuit's wasm |
-| **only what the rows do not determine** | 162 KB | chosen |
-
-Setup plans each slice: solve any row with one unknown, and when none is left ask for one *hint*, a bit if possible. The
-prototype's `pack` ran the same plan. Ours does not need to: it only has to know which wires are hints, and for each division
-whether the divisor is zero, which is a comparison of one wire with a constant. So `pack` reads no rows at all.
-
-`pack` checks the R1CS itself, which the keys hold in a sixth of its bytes. Checking the rows would have been free in the
-prototype, but a row has no name that the circuit's author knows, and a wrong value in a wire that lowering removed would
-pass. Signals' names are in the keys too, at a sixteenth of the `.sym` or less. The other choice was to remember the file's
-path, which would fail on any other machine.
-
-## Steps
-A circuit that repeats one step now has that step lowered once, and its rows are repeated with the state's wires renamed.
-The cutting, the hints and `pack` are the same as for any other circuit.
-
-**What this gave up.** Workers used to run their own steps' wasm, so `pack` could skip steps whose states were given. Now
-`pack` runs them all. A step that spans slices leaves no choice, since a worker would otherwise run all of it, and we did
-not want two mechanisms. A sequencer with 2^30 rows of steps would need about an hour of CPU for each `pack`, and that is
-the case to solve if it comes up. Slices of steps also no longer share one template. In return, a worker's witness takes
-0.4 s and not 3 to 9, no node runs untrusted code, and the wasm's limits became flags of `pack`.
-
-## Is it sound?
-A missing link passes every test with an honest witness. So two tests are dishonest:
-- In a field of 7 elements, random circuits are written as `.r1cs` files and set up with runs of 1 to 30 constraints and
-  slices of 4 to 16 rows. The test joins the stored cells by the permutation alone, tries every assignment, and requires
-  exactly the R1CS's statements. The same is done for a chain of steps, with its count.
-- On MACI, zk-email and circomlib, each slice in turn is swapped for that of a second valid witness, and must break a copy.
-
-We checked the first test by breaking the setup in eight ways: no links for variables inside a run, none for a long
-cycle, none for one wire, a shared wire taken for private, a cut off by one row, a count that need not start at zero, one
-that may end there, and a switch that need not be a bit. It caught all eight.
-
-## Figures
-BN254, on a 32-core Xeon with IFMA that others kept at a load of 40 to 90, so the seconds of CPU say more than those on the
-clock. Setup and `pack` had 8 threads. `bench/circom/` has the scripts.
-
-| | Constraints | Setup without points: s; of CPU | `pack`: s; of CPU | Batch, against its `.wtns` |
-|---|---|---|---|---|
-| MACI | 1.46M | 4.4; 11 | 0.6; 0.6 | 63 KB, 1/737 |
-| zk-email | 1.57M | 5.9; 20 | 0.6 to 0.8; 1.7 | 110 KB, 1/448 |
-| 128 signed tree updates | 5.67M | 9.9; 43 | 1.3 to 1.5; 3.4 | 221 KB, 1/822 |
-| 69 tied copies of MACI, in `tmpfs` | 100.6M | 178; 758, in 2.3 GiB | 15; 44 | 4.7 MB, 1/683 |
-| 160 steps of SHA-256, with their states given | 5.06M | 12; 8 | 2.7 to 3.0, and once 11; 15 | 284 KB |
-| the same without the states | | | 14, and once 29; 15 | |
-
-Before the lowering was made faster, the 100 million took 203 s and 1,301 s of CPU. A worker starts in 0.01 s and 22 MiB
-with those keys, as with those of a small circuit, and a coordinator in 0.05 s. 23 tied copies of zk-email, 67.8M rows in 259
-slices, were proven and verified by 16 workers on that crowded host, in 111 s.
-
-One slice of 2^21 rows, on a real worker with one thread and `--memory 2048`, in seconds of CPU. The two ran side by side.
-
-| Batch | 1 | 2 | 3 | 4 | 5 | Peak |
-|---|---|---|---|---|---|---|
-| payments | 16.9 | 22.5 | 18.5 | 20.9 | 20.8 | 1,912 MiB |
-| two copies of MACI | 27.0 | 23.2 | 18.4 | 23.1 | 21.4 | 1,958 MiB |
-
-That is 1.00 to 1.11 times, but for the first batch. It probably includes the warming of caches, which a slice with a template of its
-own can only begin once it is placed. zk-email's first slice peaked at 2,021 MiB.
-
-Later we ran the two in turns on three quiet Zen 5 machines, three times on each, with ten copies of a smaller MACI. Payments
-took 9.1 to 10.8 s and MACI 9.1 to 12.2: 1.05 times on average, and 0.94 to 1.23 pair by pair, with three of the nine pairs
-over 1.1. MACI peaked at 1,943 MiB.
-
-**A worker went over its budget.** One that served both of zk-email's slices of 2^21 rows in turn peaked at 2,075 MiB of
-2,048. We guessed that the allocator kept the lists that decoding outgrows, and counted them twice, which changed nothing.
-The cause was glibc's threshold for giving a block pages of its own. That rises whenever such a block is freed, up to
-32 MiB, and from then on a slice's tables of 8 MiB come from each thread's heap, and stay there once freed. Setting
-`MALLOC_MMAP_THRESHOLD_` showed it. No count can foresee what the heaps keep, so the worker now fixes the threshold at 1 MiB.
-
-| | Before | After |
-|---|---|---|
-| That worker's peak, MiB, in 8 runs and 9 | 1,809 to **2,187**, and over 2,048 in four | 1,628 to **1,986** |
-| Its CPU for a slice, s, in 6 runs each | 12.7 to 14.2 | 12.5 to 13.8 |
-| A payments slice of 2^18 rows, ms, in 9 runs each | 1,000 to 1,117 | 984 to 1,086 |
-| … of 2^16 rows | 284 to 324 | 280 to 332, and 4% more on average |
-
-## One circuit on 32 machines
-23 copies of zk-email, tied into one circuit, are 36 million constraints and 67.8 million rows. Given `--workers 32`, setup cut them into 259
-slices of 2^18 rows. On 8 quiet Zen 5 cores it took 48 s and 1.6 GiB with test keys, and `pack` took 2.4 s to turn a `.wtns`
-of 1.1 GB into a batch of 2.6 MB. For 64 copies, 100 million constraints, lowering and cutting took 84 s, all of setup
-120 s and 3.2 GiB, and `pack` 6.8 s.
-
-Each of 32 workers had a machine with one Zen 5 core, and fetched its slices' rows from a web server. From empty disks they
-admitted batches after 12 s. The batches took turns between two witnesses. The commit is aca5470, the results are
-`tied-circom-*` in [bench/results/fleets](../bench/results/fleets), and the frozen verifier accepted every receipt.
-
-| | Wait, s |
-|---|---|
-| calm | 8.7, 7.7, 7.9 |
-| a worker killed at 12%, 30%, 70% and 93% of a calm wait | 8.4, 8.7, **8.8**, 8.1 |
-| one paused, slowed or hung | 8.8, 8.6, 9.0 |
-| two killed; the leader killed; two frozen | 9.0, 8.5, **9.2** |
-
-Setup had said to expect 17.2 s. It assumes a Xeon's speed and full-size values: here a slice took 0.8 s, and one of
-payments 1.05.
-
-**Beside snarkjs 0.7.6**, on four signed tree updates (177,000 constraints), with all cores, in turns. snarkjs's Plonk
-was too slow to time on a larger circuit. Its proofs are zero-knowledge, and ours are not.
-
-| | Setup | Three proofs, s | Their CPU, s | Memory |
-|---|---|---|---|---|
-| `tutti prove` | 2 s more | 1.9, 3.4, 2.0 | 7.9, 3.4, 7.0 | 0.2 GiB |
-| `snarkjs groth16 prove` | 22 s, after a ceremony | 6.8, 12.3, 4.5 | 34, 37, 31 | 2.9 GiB |
-| `snarkjs plonk prove` | 54 s, after a ceremony | 360, 347, 443 | 495, 462, 498 | 6.1 GiB |
-
-## Left out
-- A slice's cost is guessed only from whether it has a fifth power. Slices of bits are cheaper still.
-- A circuit whose wires are numbered without locality is cut correctly, but with many links and a large batch.
-- Asking for hints greedily is not optimal, and a run of bits is sent although its sum would give it: 0.02 bytes a row.
