@@ -13,6 +13,7 @@ use tokio::time::{Instant, sleep, timeout_at};
 use tutti_protocol::LedgerId;
 
 use crate::high_water::HighWater;
+use crate::pages::Pages;
 use crate::schema::{BINDING, Binding, FORMAT, SEAT, Seat, decode, encode};
 use crate::store::{EmbeddedStore, EtcdStore, Key, Store, StoreError, Transaction, only};
 use crate::{Address, Digest, Error, FORMAT_WRITTEN, LeaderRecord, credentials, format};
@@ -152,18 +153,21 @@ impl Ledger {
     }
 
     /// The entries in `keys`, which must not be chunks. A damaged value is taken from another replica if it can be.
-    pub(crate) async fn read_all(&self, mut keys: Range<Key>) -> Result<Vec<(Key, Bytes)>, Error> {
-        let mut entries = Vec::new();
-        loop {
-            let mut page = self.retry(|| self.store.read(keys.clone(), PAGE_ENTRIES_MAX)).await?;
-            self.replace_damaged(&mut page).await?;
-            let rest = page.get(PAGE_ENTRIES_MAX - 1).map(|(last, _)| only(last).end);
+    pub(crate) async fn read_all(&self, keys: Range<Key>) -> Result<Vec<(Key, Bytes)>, Error> {
+        let (mut pages, mut entries) = (Pages::new(keys, PAGE_ENTRIES_MAX), Vec::new());
+        while let Some(page) = self.read_page(&mut pages).await? {
             entries.extend(page);
-            match rest {
-                Some(start) if start < keys.end => keys.start = start,
-                _ => return Ok(entries),
-            }
         }
+        Ok(entries)
+    }
+
+    /// As [`Ledger::read_all`], for one page of [`PAGE_ENTRIES_MAX`]. A page may be empty, and `None` is the end.
+    pub(crate) async fn read_page(&self, pages: &mut Pages) -> Result<Option<Vec<(Key, Bytes)>>, Error> {
+        let Some(keys) = pages.range() else { return Ok(None) };
+        let mut page = self.retry(|| self.store.read(keys.clone(), PAGE_ENTRIES_MAX)).await?;
+        pages.advance(&page);
+        self.replace_damaged(&mut page).await?;
+        Ok(Some(page))
     }
 
     pub(crate) async fn commit(&self, transaction: &Transaction) -> Result<bool, StoreError> {

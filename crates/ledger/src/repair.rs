@@ -14,6 +14,7 @@ use bytes::Bytes;
 use futures::future::join_all;
 
 use crate::ledger::PAGE_ENTRIES_MAX;
+use crate::pages::Pages;
 use crate::schema::{self, Record, SEAT, Standing};
 use crate::store::{Key, Transaction, only};
 use crate::{BatchId, Error, Ledger, QueueName};
@@ -173,13 +174,14 @@ impl Ledger {
     async fn scan_replica(
         &self,
         replica: usize,
-        mut keys: Range<Key>,
+        keys: Range<Key>,
         page_entries: usize,
         mut take: impl FnMut(Entries),
     ) -> Result<(), Error> {
-        while !keys.is_empty() {
+        let mut pages = Pages::new(keys, page_entries);
+        while let Some(keys) = pages.range() {
             let page = self.retry(|| self.store.read_replica(replica, keys.clone(), page_entries)).await?;
-            keys.start = page.get(page_entries - 1).map_or(keys.end.clone(), |(last, _)| only(last).end);
+            pages.advance(&page);
             take(page);
         }
         Ok(())
