@@ -110,7 +110,7 @@ impl MarkFile {
         let folder = path.parent().ok_or(io::ErrorKind::IsADirectory)?;
         std::fs::create_dir_all(folder)?;
         let partial = path.with_added_extension("partial");
-        let mut file = File::create(&partial)?;
+        let mut file = tutti_net::private_file::create(&partial)?;
         file.write_all(&encode(&(self.key, mark)))?;
         file.sync_all()?;
         std::fs::rename(partial, &path)?;
