@@ -108,8 +108,8 @@ async fn keep_proving(term: Term) {
 #[tokio::test(start_paused = true)]
 async fn a_backup_of_a_busy_queue_has_the_tip_of_its_last_outcome() {
     let dir = tempfile::tempdir().unwrap();
-    let backup = dir.path().join("backup");
     for delay in 20..60 {
+        let backup = dir.path().join(delay.to_string());
         let ledger = open(Arc::default());
         ledger.bind([1; 32]).await.unwrap();
         tokio::spawn(keep_proving(lead(&ledger, "a", "").await));

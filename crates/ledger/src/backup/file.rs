@@ -2,45 +2,134 @@
 //!
 //! ```text
 //! a title that names the format, then items, each after its length (u32, little-endian), then the BLAKE3 hash of all that
-//! items: Head; for each queue, every Body in its backlog, Queue, and every Entry of its own; every Entry under revoked/
+//! items: Head; for each queue, every Body, every Batch from the newest, Queue, and every Request; every Revocation
 //! ```
 
-use std::fs::File;
+use std::cmp::Reverse;
+use std::fs::{self, File, TryLockError};
 use std::io::{self, BufReader, BufWriter, Read, Seek, SeekFrom, Write};
-use std::path::Path;
+use std::os::unix::fs::MetadataExt;
+use std::path::{Path, PathBuf};
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use super::BackupError;
-use crate::schema::{Binding, Standing};
-use crate::store::Key;
-use crate::{BatchId, Digest, QueueName, format};
+use crate::schema::{Binding, Record, Standing};
+use crate::{BatchId, Digest, QueueName, QueueRecord, format};
 
 /// The title is this, the format in decimal and a newline, padded with zero bytes.
 const TITLE_START: &str = "tutti ledger ";
 const TITLE_BYTES: usize = 16;
 
-#[derive(Serialize, Deserialize)]
+#[derive(Clone, Serialize, Deserialize)]
 pub enum Item {
-    Head { binding: Binding, epoch: u64 },
-    Body { queue: QueueName, id: BatchId, body: Bytes },
-    Queue { name: QueueName, standing: Standing, is_removed: bool },
-    Entry { key: Key, value: Bytes },
+    Head(Head),
+    Body {
+        queue: QueueName,
+        id: BatchId,
+        body: Bytes,
+    },
+    /// Every id that is not pruned has one. A batch that waits has no outcome, and an id that a restore lost no record.
+    Batch {
+        queue: QueueName,
+        id: BatchId,
+        record: Option<Record>,
+        outcome: Option<Bytes>,
+    },
+    Queue {
+        name: QueueName,
+        queue: SavedQueue,
+    },
+    /// An idempotency key, by its hash.
+    Request {
+        queue: QueueName,
+        hash: String,
+        id: BatchId,
+        digest: Digest,
+    },
+    Revocation {
+        worker: String,
+    },
 }
 
-pub struct Writer {
+#[derive(Clone, Copy, Default, Serialize, Deserialize)]
+pub struct Head {
+    /// `None` if the first coordinator is to bind the restored ledger.
+    pub binding: Option<Binding>,
+    /// That of the latest term.
+    pub epoch: u64,
+    /// The epoch of the ledger's last restore, and then its revision when the backup began. It rises with each change.
+    pub age: (u64, u64),
+}
+
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub struct SavedQueue {
+    /// `None` if a restore has kept ids for this name, and no queue has been added under it.
+    pub record: Option<QueueRecord>,
+    pub standing: Standing,
+    pub last_pruned: BatchId,
+}
+
+/// Where an item belongs. The items of a file are in this order.
+#[derive(PartialEq, Eq, PartialOrd, Ord)]
+pub enum Place {
+    Head,
+    Queue(QueueName, PlaceInQueue),
+    Revocation(String),
+}
+
+#[derive(PartialEq, Eq, PartialOrd, Ord)]
+pub enum PlaceInQueue {
+    Body(BatchId),
+    Batch(Reverse<BatchId>),
+    Queue,
+    Request(String),
+}
+
+impl Item {
+    pub fn place(&self) -> Place {
+        match self {
+            Item::Head(_) => Place::Head,
+            Item::Body { queue, id, .. } => Place::Queue(queue.clone(), PlaceInQueue::Body(*id)),
+            Item::Batch { queue, id, .. } => Place::Queue(queue.clone(), PlaceInQueue::Batch(Reverse(*id))),
+            Item::Queue { name, .. } => Place::Queue(name.clone(), PlaceInQueue::Queue),
+            Item::Request { queue, hash, .. } => Place::Queue(queue.clone(), PlaceInQueue::Request(hash.clone())),
+            Item::Revocation { worker } => Place::Revocation(worker.clone()),
+        }
+    }
+}
+
+/// A backup that is being written beside `path`. Only one can be at a time. It is deleted unless it is installed.
+pub struct Draft {
+    path: PathBuf,
+    partial: PathBuf,
+    /// Locked until the draft is dropped, or its process dies.
     file: BufWriter<File>,
     hasher: blake3::Hasher,
+    is_installed: bool,
 }
 
-impl Writer {
-    pub fn create(path: &Path, format: u32) -> io::Result<Self> {
-        let mut writer =
-            Self { file: BufWriter::new(tutti_net::private_file::create(path)?), hasher: blake3::Hasher::new() };
+impl Draft {
+    pub fn create(path: &Path, format: u32) -> Result<Self, BackupError> {
+        let partial = path.with_added_extension("partial");
+        let file = tutti_net::private_file::open(&partial, File::options().write(true).create(true))?;
+        match file.try_lock() {
+            Err(TryLockError::WouldBlock) => return Err(BackupError::Busy),
+            locked => locked.map_err(io::Error::from)?,
+        }
+        // Another backup may have installed this very file, and unlocked it, since it was opened.
+        let inode = file.metadata()?.ino();
+        if !fs::metadata(&partial).is_ok_and(|named| named.ino() == inode) {
+            return Err(BackupError::Busy);
+        }
+        file.set_len(0)?;
+        let (file, hasher) = (BufWriter::new(file), blake3::Hasher::new());
+        let mut draft = Self { path: path.into(), partial, file, hasher, is_installed: false };
         let mut title = format!("{TITLE_START}{format}\n").into_bytes();
         title.resize(TITLE_BYTES, 0);
-        writer.write(&title).map(|()| writer)
+        draft.write(&title)?;
+        Ok(draft)
     }
 
     pub fn item(&mut self, item: &Item) -> io::Result<()> {
@@ -54,9 +143,27 @@ impl Writer {
         self.file.write_all(bytes)
     }
 
-    pub fn finish(mut self) -> io::Result<()> {
+    /// Ends the file, and opens it to be read back.
+    pub fn finish(&mut self) -> Result<Reader, BackupError> {
         self.file.write_all(self.hasher.finalize().as_bytes())?;
-        self.file.into_inner()?.sync_all()
+        self.file.flush()?;
+        self.file.get_ref().sync_all()?;
+        Reader::open(&self.partial)
+    }
+
+    /// Puts the finished file in its place.
+    pub fn install(mut self) -> io::Result<()> {
+        fs::rename(&self.partial, &self.path)?;
+        self.is_installed = true;
+        File::open(self.path.canonicalize()?.parent().expect("a file is in a folder"))?.sync_all()
+    }
+}
+
+impl Drop for Draft {
+    fn drop(&mut self) {
+        if !self.is_installed {
+            let _ = fs::remove_file(&self.partial);
+        }
     }
 }
 

@@ -1,7 +1,9 @@
 //! A backup is one file, the same for every engine, taken while the ledger runs.
 
+mod checked;
+mod cover;
 mod file;
-mod plan;
+mod last_ids;
 mod restore;
 mod take;
 
@@ -24,6 +26,18 @@ pub enum BackupError {
     NotABackup,
     #[error("the ledger has never been used, so there is nothing to back up")]
     Unused,
+    #[error("another backup is being written to this file; wait for it, or give another --out")]
+    Busy,
+    #[error(
+        "the file is left as it was, since it holds {0}, and this backup does not. If the ledger has gone back, restore \
+         that file. Otherwise move it aside, or give another --out"
+    )]
+    FileHoldsMore(String),
+    #[error(
+        "this ledger holds {0}, which the restore would lose; back it up, and restore that file. To go on from this \
+         file all the same, restore it to a new ledger"
+    )]
+    LedgerHoldsMore(String),
     #[error("this ledger is in use; restore to a new one, before any coordinator starts on it")]
     InUse,
     #[error(

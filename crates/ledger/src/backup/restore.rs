@@ -1,6 +1,6 @@
 //! Filling a new or halted ledger from a backup's items.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
 use std::path::Path;
 use std::time::{SystemTime, UNIX_EPOCH};
@@ -8,15 +8,18 @@ use std::time::{SystemTime, UNIX_EPOCH};
 use bytes::Bytes;
 use tokio::sync::Semaphore;
 
-use super::BackupError;
-use super::file::{Item, Reader};
-use super::plan::Plan;
+use super::checked::Backup;
+use super::cover::Cover;
+use super::file::{Head, Item, Reader, SavedQueue};
+use super::{BackupError, last_ids};
 use crate::schema::{
     self, BINDING, Binding, FORMAT, HALT, LastRestore, RESTORE, REVISION, Record, SEAT, Seat, Upload, decode, encode,
 };
 use crate::store::{Key, Transaction, only};
 use crate::{BatchId, Error, Halt, LastIds, Ledger, Progress, QueueName};
 
+/// How often a restore tries for the seat. Each coordinator that knows of later ids than the last may halt the ledger anew.
+const CLAIMS_MAX: u32 = 10;
 /// etcd takes 128 operations and 1.5 MiB in a transaction.
 const PUTS_MAX: usize = 64;
 const PUTS_BYTES_MAX: usize = 512 << 10;
@@ -37,6 +40,8 @@ impl Ledger {
     /// is not in the backup may have one too, and goes on from there once it is added. Each id after the backup gets
     /// `lost_outcome(id)`, published in its turn.
     ///
+    /// A halted ledger is left as it is, unless the backup holds all that it does.
+    ///
     /// A restore that is cut short can be run again; until it ends, no coordinator can use the ledger.
     pub async fn restore(
         &self,
@@ -45,131 +50,154 @@ impl Ledger {
         lost_outcome: impl Fn(BatchId) -> Bytes,
     ) -> Result<BTreeMap<QueueName, Restored>, BackupError> {
         self.check_format().await?;
-        let mut file = backup.map(Reader::open).transpose()?;
-        let plan = Plan::new(file.as_mut(), last_ids)?;
-        let mut restore = Restore::begin(self, &plan).await?;
-        if let Some(file) = &mut file {
-            file.rewind()?;
-            while let Some(item) = file.item()? {
-                restore.add(item).await?;
-            }
+        let mut backup = match backup {
+            Some(path) => Backup::of_file(Reader::open(path)?)?,
+            None => Backup::of_items(vec![Item::Head(Head::default())])?,
+        };
+        let last_ids = last_ids::complete(last_ids, &backup)?;
+        let mut restore = Restore::begin(self, &mut backup, &last_ids).await?;
+        backup.rewind()?;
+        while let Some(item) = backup.item()? {
+            restore.add(item).await?;
         }
         let mut restored = BTreeMap::new();
-        for queue in plan.last_ids.0.keys() {
-            restored.insert(queue.clone(), restore.finish_queue(queue, &lost_outcome).await?);
+        for (name, &last_id) in &last_ids.0 {
+            let queue = backup.queues.remove(name).unwrap_or_default();
+            restored.insert(name.clone(), restore.finish_queue(name, queue, last_id, &lost_outcome).await?);
         }
-        restore.finish().await?;
+        restore.finish(&backup, last_ids).await?;
         Ok(restored)
+    }
+
+    /// Checks that this ledger may be erased for the backup, and returns its binding and its seat as they were.
+    async fn check_erasable(
+        &self,
+        backup: &mut Backup,
+        last_ids: &LastIds,
+    ) -> Result<(Option<Bytes>, Option<Bytes>), BackupError> {
+        let (binding, seat) = (self.record::<Binding>(BINDING).await?, self.get(SEAT).await?);
+        let is_bound = matches!(binding, Some(Binding::Bound { .. }));
+        if let Some(halt) = self.record::<Halt>(HALT).await? {
+            if is_bound {
+                self.check_covered_by(backup).await?;
+            }
+            if let Some((queue, seen)) = halt.last_ids.first_beyond(last_ids) {
+                return Err(BackupError::IdSeen { queue, seen });
+            }
+        } else if is_bound || (binding.is_none() && seat.is_some()) {
+            return Err(BackupError::InUse);
+        }
+        Ok((binding.as_ref().map(encode), seat))
+    }
+
+    async fn check_covered_by(&self, backup: &mut Backup) -> Result<(), BackupError> {
+        if let Some((queue, held)) = LastIds::of_standings(&self.standings().await?).first_beyond(&backup.last_ids()) {
+            return Err(BackupError::OlderBackup { queue, held });
+        }
+        let mut cover = Cover::new(backup)?;
+        let check = |item| match item {
+            Item::Revocation { .. } => Ok(()), // A restore keeps these.
+            item => cover.lack(&item)?.map_or(Ok(()), |lack| Err(BackupError::LedgerHoldsMore(lack))),
+        };
+        self.list_items(self.head().await?, check).await
     }
 }
 
 /// A restore under way. It holds the seat like a term, so that a second restore, or its own late writes, spoil nothing.
 struct Restore<'a> {
     ledger: &'a Ledger,
-    plan: &'a Plan,
     fenced: Transaction,
     epoch: u64,
     puts: Vec<(Key, Bytes)>,
     /// How many chunks each restored body took.
     chunks: BTreeMap<(QueueName, BatchId), u32>,
-    /// By queue, the ids that have a record and no outcome so far.
-    waiting: BTreeMap<QueueName, BTreeSet<BatchId>>,
+    /// By queue, the ids that have no outcome, from the newest.
+    waiting: BTreeMap<QueueName, Vec<BatchId>>,
 }
 
 impl<'a> Restore<'a> {
-    async fn begin(ledger: &'a Ledger, plan: &'a Plan) -> Result<Self, BackupError> {
+    /// Erases the ledger, and takes its seat.
+    async fn begin(ledger: &'a Ledger, backup: &mut Backup, last_ids: &LastIds) -> Result<Self, BackupError> {
         let restoring = encode(&Binding::Restoring);
-        let binding = ledger.get(BINDING).await?;
-        let seat = ledger.get(SEAT).await?;
-        let is_bound = binding.as_ref().is_some_and(|binding| *binding != restoring);
-        if let Some(halt) = ledger.record::<Halt>(HALT).await? {
-            if is_bound
-                && let Some((queue, held)) = LastIds::of_standings(&ledger.standings().await?).first_beyond(&plan.saved)
-            {
-                return Err(BackupError::OlderBackup { queue, held });
+        for _ in 0..CLAIMS_MAX {
+            let (binding, seat) = ledger.check_erasable(backup, last_ids).await?;
+            // Workers obey the highest epoch they have seen, which may be later than the backup's. No ledger goes through
+            // a term a millisecond, so the clock is above them all.
+            let now_ms = SystemTime::now().duration_since(UNIX_EPOCH).map_or(0, |now| now.as_millis() as u64);
+            let last_try = seat.as_ref().map(|seat| decode::<Seat>(SEAT, seat)).transpose()?;
+            let epoch = now_ms.max(backup.head.epoch).max(last_try.map_or(0, |seat| seat.epoch())).saturating_add(1);
+            let mine = encode(&Seat::Vacant { epoch });
+            let mut claim = Transaction::default().check(BINDING, binding).check(SEAT, seat).delete(only(FORMAT));
+            claim.deletes.extend(schema::contents());
+            let claim = claim.put(BINDING, restoring.clone()).put(SEAT, mine.clone());
+            // If only the answer was lost, the next claim takes the seat from this one.
+            if ledger.commit(&claim).await.map_err(Error::from)? {
+                let fenced = Transaction::default().check(SEAT, Some(mine)).check(BINDING, Some(restoring));
+                let (chunks, waiting) = Default::default();
+                return Ok(Self { ledger, fenced, epoch, puts: Vec::new(), chunks, waiting });
             }
-            if let Some((queue, seen)) = halt.last_ids.first_beyond(&plan.last_ids) {
-                return Err(BackupError::IdSeen { queue, seen });
-            }
-        } else if is_bound || (binding.is_none() && seat.is_some()) {
-            return Err(BackupError::InUse);
         }
-        // Workers obey the highest epoch they have seen, which may be later than the backup's. No ledger goes through
-        // a term a millisecond, so the clock is above them all.
-        let now_ms = SystemTime::now().duration_since(UNIX_EPOCH).map_or(0, |now| now.as_millis() as u64);
-        let last_try = seat.as_ref().map(|seat| decode::<Seat>(SEAT, seat)).transpose()?.map_or(0, |seat| seat.epoch());
-        let epoch = now_ms.max(plan.epoch).max(last_try).saturating_add(1);
-        let mine = encode(&Seat::Vacant { epoch });
-        let mut claim = Transaction::default().check(BINDING, binding).check(SEAT, seat).delete(only(FORMAT));
-        claim.deletes.extend(schema::contents());
-        ledger.commit(&claim.put(BINDING, restoring.clone()).put(SEAT, mine.clone())).await.map_err(Error::from)?;
-        let fenced = Transaction::default().check(SEAT, Some(mine)).check(BINDING, Some(restoring));
-        Ok(Self { ledger, plan, fenced, epoch, puts: Vec::new(), chunks: BTreeMap::new(), waiting: BTreeMap::new() })
+        Err(BackupError::InUse)
     }
 
     async fn add(&mut self, item: Item) -> Result<(), BackupError> {
         match item {
-            Item::Head { .. } | Item::Queue { .. } => Ok(()), // The plan has these.
+            Item::Head(_) | Item::Queue { .. } => {} // These are written last.
             Item::Body { queue, id, body } => {
                 let permits = Semaphore::new(self.ledger.options.chunks_in_flight);
                 let chunks = self.ledger.put_chunks(&self.fenced, &queue, self.upload(id), &body, &permits).await?;
                 self.chunks.insert((queue, id), chunks);
-                Ok(())
             }
-            Item::Entry { key, value } => self.add_entry(key, value).await,
+            Item::Batch { queue, id, record, outcome } => {
+                if let Some(record) = record {
+                    let chunks = self.chunks.remove(&(queue.clone(), id)).unwrap_or(0);
+                    let record = Record { upload: self.upload(id), chunks, ..record };
+                    self.put_record(schema::batch(&queue, id), &record).await?;
+                }
+                match outcome {
+                    Some(outcome) => self.put(schema::outcome(&queue, id), &outcome).await?,
+                    None => self.waiting.entry(queue).or_default().push(id),
+                }
+            }
+            Item::Request { queue, hash, id, digest } => {
+                self.put_record(schema::requests(&queue).start + hash.as_str(), &(id, digest)).await?;
+            }
+            Item::Revocation { worker } => self.put(schema::revocation(&worker), &[]).await?,
         }
+        Ok(())
     }
 
-    async fn add_entry(&mut self, key: Key, mut value: Bytes) -> Result<(), BackupError> {
-        let mut parts = key.split('/');
-        let (folder, queue) = (parts.next(), QueueName::from(parts.next().unwrap_or_default()));
-        match folder {
-            Some("revoked") => {}
-            _ if !self.plan.standings.contains_key(&queue) => return Err(BackupError::NotABackup),
-            Some("batch") => {
-                let (id, record) = (schema::id_in(&key)?, decode::<Record>(&key, &value)?);
-                self.waiting.entry(queue.clone()).or_default().insert(id);
-                let chunks = self.chunks.get(&(queue, id)).copied().unwrap_or(0);
-                value = encode(&Record { upload: self.upload(id), chunks, ..record });
-            }
-            Some("outcome") => {
-                self.waiting.entry(queue).or_default().remove(&schema::id_in(&key)?);
-            }
-            Some("pruned" | "queue" | "request") => {}
-            _ => return Err(BackupError::NotABackup),
-        }
-        self.put(key, value).await
-    }
-
-    /// Gives the queue's lost ids their outcomes, and writes its standing.
+    /// Gives the queue's lost ids their outcomes, and writes the queue itself.
     async fn finish_queue(
         &mut self,
-        queue: &QueueName,
+        name: &QueueName,
+        SavedQueue { record, mut standing, last_pruned }: SavedQueue,
+        last_id: BatchId,
         lost_outcome: impl Fn(BatchId) -> Bytes,
     ) -> Result<Restored, BackupError> {
-        let waiting = Vec::from_iter(self.waiting.remove(queue).unwrap_or_default());
-        if !waiting.iter().all(|&id| self.chunks.contains_key(&(queue.clone(), id))) {
-            return Err(BackupError::NotABackup);
-        }
-        let last_id = self.plan.last_ids.of(queue);
-        let lost = self.plan.saved.of(queue) + 1..=last_id;
+        let mut waiting = self.waiting.remove(name).unwrap_or_default();
+        waiting.reverse();
+        let lost = standing.progress.last_accepted + 1..=last_id;
         for id in lost.clone() {
-            self.put(schema::outcome(queue, id), schema::seal(&lost_outcome(id))).await?;
+            self.put(schema::outcome(name, id), &lost_outcome(id)).await?;
         }
-        let mut standing = self.plan.standings.get(queue).cloned().unwrap_or_default();
         let last_published = waiting.first().map_or(last_id, |first| first.saturating_sub(1));
         standing.progress = Progress { last_accepted: last_id, last_published };
-        self.put(schema::standing(queue), encode(&standing)).await?;
+        self.put_record(schema::standing(name), &standing).await?;
+        self.put_record(schema::pruned(name), &last_pruned).await?;
+        if let Some(record) = record {
+            self.put_record(schema::queue(name), &record).await?;
+        }
         Ok(Restored { waiting, lost })
     }
 
     /// Opens the ledger to coordinators.
-    async fn finish(mut self) -> Result<(), BackupError> {
+    async fn finish(mut self, backup: &Backup, last_ids: LastIds) -> Result<(), BackupError> {
         self.flush().await?;
-        let restore = encode(&LastRestore { epoch: self.epoch, last_ids: self.plan.last_ids.clone() });
-        let open = self.fenced.put(FORMAT, encode(&self.plan.format)).put(RESTORE, restore.clone());
+        let restore = encode(&LastRestore { epoch: self.epoch, last_ids });
+        let open = self.fenced.put(FORMAT, encode(&backup.format)).put(RESTORE, restore.clone());
         let open = open.delete(only(HALT)).delete(only(REVISION));
-        let open = match self.plan.binding {
+        let open = match backup.head.binding {
             Some(binding) => open.put(BINDING, encode(&binding)),
             None => open.delete(only(BINDING)),
         };
@@ -183,8 +211,12 @@ impl<'a> Restore<'a> {
         Upload { epoch: self.epoch, sequence: id }
     }
 
-    async fn put(&mut self, key: Key, value: Bytes) -> Result<(), BackupError> {
-        self.puts.push((key, value));
+    async fn put_record(&mut self, key: Key, record: &impl serde::Serialize) -> Result<(), BackupError> {
+        self.put(key, &postcard::to_stdvec(record).expect("records are plain data")).await
+    }
+
+    async fn put(&mut self, key: Key, value: &[u8]) -> Result<(), BackupError> {
+        self.puts.push((key, schema::seal(value)));
         let bytes: usize = self.puts.iter().map(|(_, value)| value.len()).sum();
         if self.puts.len() >= PUTS_MAX || bytes >= PUTS_BYTES_MAX {
             self.flush().await?;

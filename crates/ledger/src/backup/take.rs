@@ -1,129 +1,215 @@
 //! Writing a backup while the leader goes on saving, publishing and pruning.
 //!
-//! Each queue is copied as it was at one moment, except that batches which were saved during the copy may be left out.
-//! Queues promise nothing about each other, so they need not share that moment.
+//! Each queue is copied as it was at one moment, except that batches which were saved during the copy may be left out,
+//! and so may those that were pruned. Queues promise nothing about each other, so they need not share that moment.
+//!
+//! Outcomes are copied from the newest, a page at a time. So pruning, which takes the oldest, only ends the copy sooner.
 
-use std::collections::BTreeSet;
-use std::fs::File;
+use std::collections::{BTreeMap, BTreeSet};
+use std::io::ErrorKind;
+use std::ops::RangeInclusive;
 use std::path::Path;
 
 use bytes::Bytes;
 
 use super::BackupError;
-use super::file::{Item, Writer};
-use crate::schema::{self, BINDING, Binding, FORMAT, SEAT, Seat, Standing, decode, encode};
+use super::checked::Backup;
+use super::cover::Cover;
+use super::file::{Draft, Head, Item, Reader, SavedQueue};
+use crate::ledger::PAGE_ENTRIES_MAX;
+use crate::pages::Pages;
+use crate::revision::Revision;
+use crate::schema::{self, BINDING, Binding, FORMAT, LastRestore, RESTORE, REVISION, Record, SEAT, Seat, decode};
 use crate::store::{Key, only};
-use crate::{BatchId, Digest, Error, FORMAT_WRITTEN, LastIds, Ledger, QueueName, QueueRecord};
+use crate::{BatchId, Error, FORMAT_WRITTEN, LastIds, Ledger, QueueName};
 
-/// How often a queue's outcomes are read, if pruning or an operator keeps spoiling the copy.
+/// How often a queue's state is read, if pruning or an operator keeps spoiling the copy.
 const ATTEMPTS_MAX: u32 = 20;
+/// One less than a read can hold, so that it is seen to be the last of its range.
+const PAGE_IDS: u64 = PAGE_ENTRIES_MAX as u64 - 1;
 
-/// One queue's entries, which agree with its standing.
+/// Whatever takes a ledger's items, in the order of a file.
+pub trait Sink: FnMut(Item) -> Result<(), BackupError> {}
+
+impl<F: FnMut(Item) -> Result<(), BackupError>> Sink for F {}
+
+/// The records and the outcomes of some ids.
+#[derive(Default)]
+struct Page {
+    records: BTreeMap<BatchId, Record>,
+    outcomes: BTreeMap<BatchId, Bytes>,
+}
+
+/// All of a queue that can change, at one moment.
 struct Snapshot {
-    standing: Standing,
-    is_removed: bool,
-    entries: Vec<(Key, Bytes)>,
+    queue: SavedQueue,
+    waiting: BTreeMap<BatchId, Record>,
+    /// The latest outcome, which a queue always keeps.
+    latest: Page,
 }
 
 impl Ledger {
-    /// Writes a backup to `path`, which is replaced only by a whole one. Returns the last ids that it holds.
+    /// Writes a backup to `path`, and returns the last ids that it holds. A file that is there is replaced only by a whole
+    /// backup that holds all that it does.
     ///
     /// It blocks its thread on the file, so it is for a command, not a daemon.
     pub async fn backup(&self, path: &Path) -> Result<LastIds, BackupError> {
         self.check_format().await?;
-        let Some(binding @ Binding::Bound { .. }) = self.record(BINDING).await? else {
-            return Err(BackupError::Unused);
-        };
+        let head = self.head().await?;
         let format = self.record(FORMAT).await?.unwrap_or(FORMAT_WRITTEN);
-        let epoch = self.record::<Seat>(SEAT).await?.map_or(0, |seat| seat.epoch());
-        let partial = path.with_added_extension("partial");
-        let mut file = Writer::create(&partial, format)?;
-        file.item(&Item::Head { binding, epoch })?;
-        let mut last_ids = LastIds::default();
-        for queue in self.standings().await?.into_keys() {
-            let last_id = self.back_up_queue(&queue, &mut file).await?;
-            last_ids.0.insert(queue, last_id);
-        }
-        for (key, value) in self.read_all(schema::revocations()).await? {
-            file.item(&Item::Entry { key, value })?;
-        }
+        let mut draft = Draft::create(path, format)?;
+        self.list_items(head, |item| Ok(draft.item(&item)?)).await?;
         if self.record(FORMAT).await?.unwrap_or(FORMAT_WRITTEN) != format {
             return Err(Error::Unavailable("its format was raised during the backup".into()).into());
         }
-        file.finish()?;
-        std::fs::rename(partial, path)?;
-        File::open(path.canonicalize()?.parent().expect("a file is in a folder"))?.sync_all()?;
-        Ok(last_ids)
+        let now = self.head().await?;
+        if now.binding != head.binding || now.age.0 != head.age.0 || now.age < head.age {
+            return Err(Error::Unavailable("it went back, or was restored, during the backup".into()).into());
+        }
+        let mut backup = Backup::of_file(draft.finish()?)?;
+        check_replaceable(path, &mut backup)?;
+        draft.install()?;
+        Ok(backup.last_ids())
     }
 
-    /// Writes one queue's items, and returns the last id that they hold.
-    async fn back_up_queue(&self, queue: &QueueName, file: &mut Writer) -> Result<BatchId, BackupError> {
+    pub(super) async fn head(&self) -> Result<Head, BackupError> {
+        let binding @ Some(Binding::Bound { .. }) = self.record(BINDING).await? else {
+            return Err(BackupError::Unused);
+        };
+        let epoch = self.record::<Seat>(SEAT).await?.map_or(0, |seat| seat.epoch());
+        let restore: LastRestore = self.record(RESTORE).await?.unwrap_or_default();
+        let revision: Revision = self.record(REVISION).await?.unwrap_or_default();
+        Ok(Head { binding, epoch, age: (restore.epoch, revision.number) })
+    }
+
+    /// Gives `sink` all that a backup holds. It is an error if any id is not accounted for.
+    pub(super) async fn list_items(&self, head: Head, mut sink: impl Sink) -> Result<(), BackupError> {
+        sink(Item::Head(head))?;
+        // A queue that has lost its standing must fail the backup, and not be left out.
+        let mut queues = BTreeSet::from_iter(self.queue_records().await?.into_keys());
+        queues.extend(self.standings().await?.into_keys());
+        for queue in queues {
+            let last_id = self.list_queue(&queue, &mut sink).await?;
+            self.list_requests(&queue, last_id, &mut sink).await?;
+        }
+        for worker in self.revoked().await? {
+            sink(Item::Revocation { worker })?;
+        }
+        Ok(())
+    }
+
+    /// Returns the last id that the items hold.
+    async fn list_queue(&self, name: &QueueName, sink: &mut impl Sink) -> Result<BatchId, BackupError> {
         // Bodies come first: one that is gone by now has an outcome, which the snapshot then holds.
-        let progress = self.standing(queue).await?.progress;
-        for id in self.backlog(queue, progress).await?.into_keys() {
-            if let Some(body) = self.body(queue, id).await? {
-                file.item(&Item::Body { queue: queue.clone(), id, body })?;
+        let progress = self.standing(name).await?.progress;
+        for id in self.backlog(name, progress).await?.into_keys() {
+            if let Some(body) = self.body(name, id).await? {
+                sink(Item::Body { queue: name.clone(), id, body })?;
             }
         }
-        let Snapshot { standing, is_removed, entries } = self.snapshot(queue, progress.last_accepted).await?;
-        let last_id = standing.progress.last_accepted;
-        file.item(&Item::Queue { name: queue.clone(), standing, is_removed })?;
-        for (key, value) in entries {
-            schema::unseal(&key, &value)?;
-            file.item(&Item::Entry { key, value })?;
+        let Snapshot { mut queue, mut waiting, mut latest } = self.snapshot(name, progress.last_accepted).await?;
+        let progress = queue.standing.progress;
+        let mut page = Page::default();
+        for id in (queue.last_pruned + 1..=progress.last_accepted).rev() {
+            let (record, outcome) = if let Some(record) = waiting.remove(&id) {
+                (Some(record), None)
+            } else if let Some(outcome) = latest.outcomes.remove(&id) {
+                (latest.records.remove(&id), Some(outcome))
+            } else {
+                if !page.outcomes.contains_key(&id) {
+                    page = self.page(name, id.saturating_sub(PAGE_IDS - 1)..=id).await?;
+                }
+                let Some(outcome) = page.outcomes.remove(&id) else {
+                    self.check_pruned(name, id, progress.last_published).await?;
+                    queue.last_pruned = id;
+                    break;
+                };
+                (page.records.remove(&id), Some(outcome))
+            };
+            sink(Item::Batch { queue: name.clone(), id, record, outcome })?;
         }
-        for (key, value) in self.read_all(schema::requests(queue)).await? {
-            if decode::<(BatchId, Digest)>(&key, &value)?.0 <= last_id {
-                file.item(&Item::Entry { key, value })?;
-            }
-        }
-        Ok(last_id)
+        sink(Item::Queue { name: name.clone(), queue })?;
+        Ok(progress.last_accepted)
     }
 
-    async fn snapshot(&self, queue: &str, last_body: BatchId) -> Result<Snapshot, Error> {
+    /// Checks that the copy can do without an id that has neither an outcome nor a waiting batch.
+    async fn check_pruned(&self, queue: &str, id: BatchId, last_published: BatchId) -> Result<(), Error> {
+        if self.last_pruned(queue).await? < id {
+            return Err(Error::Damaged(format!("batch {id} of `{queue}`, or its outcome, is missing")));
+        }
+        if id < last_published { Ok(()) } else { Err(too_busy(queue)) }
+    }
+
+    async fn list_requests(
+        &self,
+        queue: &QueueName,
+        last_id: BatchId,
+        sink: &mut impl Sink,
+    ) -> Result<(), BackupError> {
+        let mut pages = Pages::new(schema::requests(queue), PAGE_ENTRIES_MAX);
+        while let Some(page) = self.read_page(&mut pages).await? {
+            for (key, value) in page {
+                let (id, digest) = decode(&key, &value)?;
+                if id <= last_id {
+                    sink(Item::Request { queue: queue.clone(), hash: schema::last_part(&key).into(), id, digest })?;
+                }
+            }
+        }
+        Ok(())
+    }
+
+    /// The queue as it is now, without the waiting batches after `last_body`.
+    async fn snapshot(&self, name: &str, last_body: BatchId) -> Result<Snapshot, Error> {
         for _ in 0..ATTEMPTS_MAX {
-            if let Some(snapshot) = self.try_snapshot(queue, last_body).await? {
-                return Ok(snapshot);
+            let record = self.record(&schema::queue(name)).await?;
+            // The tips follow from exactly the outcomes up to `last_published`, so the copy must end there too.
+            let mut standing = self.standing(name).await?;
+            let last_published = standing.progress.last_published;
+            standing.progress.last_accepted = last_body.max(last_published);
+            let waiting = self.backlog(name, standing.progress).await?;
+            let latest = self.page(name, last_published..=last_published).await?;
+            let last_pruned = self.last_pruned(name).await?;
+            if last_pruned <= last_published.saturating_sub(1) && record == self.record(&schema::queue(name)).await? {
+                return Ok(Snapshot { queue: SavedQueue { record, standing, last_pruned }, waiting, latest });
             }
         }
-        Err(Error::Unavailable(format!("the queue `{queue}` changes faster than it can be read")))
+        Err(too_busy(name))
     }
 
-    /// The queue as it is now, without the waiting batches after `last_body`. `None` if a change has spoiled the copy.
-    async fn try_snapshot(&self, queue: &str, last_body: BatchId) -> Result<Option<Snapshot>, Error> {
-        let record: Option<QueueRecord> = self.record(&schema::queue(queue)).await?;
-        // The tips follow from exactly the outcomes up to `last_published`, so the copy must end there too.
-        let mut standing = self.standing(queue).await?;
-        let last_published = standing.progress.last_published;
-        let last_id = last_body.max(last_published);
-        standing.progress.last_accepted = last_id;
-        let batches = self.read_all(schema::batch(queue, 0)..only(&schema::batch(queue, last_id)).end).await?;
-        let outcomes = self.read_all(schema::outcome(queue, 0)..only(&schema::outcome(queue, last_id)).end).await?;
-        let last_pruned = self.last_pruned(queue).await?;
-        let has_lost_latest = last_pruned > last_published.saturating_sub(1);
-        if has_lost_latest || record != self.record(&schema::queue(queue)).await? {
-            return Ok(None);
+    async fn page(&self, queue: &str, ids: RangeInclusive<BatchId>) -> Result<Page, Error> {
+        let keys = |key: fn(&str, BatchId) -> Key| key(queue, *ids.start())..only(&key(queue, *ids.end())).end;
+        let mut page = Page::default();
+        // Records come first, so that pruning cannot leave an outcome here without its record.
+        for (key, value) in self.read_all(keys(schema::batch)).await? {
+            page.records.insert(schema::id_in(&key)?, decode(&key, &value)?);
         }
-
-        let mut entries = vec![(schema::pruned(queue), encode(&last_pruned))];
-        entries.extend(record.as_ref().map(|record| (schema::queue(queue), encode(record))));
-        let mut waiting = BTreeSet::new();
-        for (key, value) in batches {
-            let id = schema::id_in(&key)?;
-            if id > last_published {
-                waiting.insert(id);
-            }
-            if id > last_pruned {
-                entries.push((key, value));
-            }
+        for (key, value) in self.read_all(keys(schema::outcome)).await? {
+            page.outcomes.insert(schema::id_in(&key)?, schema::unseal(&key, &value)?);
         }
-        // An outcome after `last_published` is kept only if it has no batch: an earlier restore wrote it.
-        for (key, value) in outcomes {
-            let id = schema::id_in(&key)?;
-            if id > last_pruned && !waiting.contains(&id) {
-                entries.push((key, value));
-            }
-        }
-        Ok(Some(Snapshot { standing, is_removed: record.is_some_and(|record| record.is_removed), entries }))
+        Ok(page)
     }
+}
+
+fn too_busy(queue: &str) -> Error {
+    Error::Unavailable(format!("the queue `{queue}` changes faster than it can be read"))
+}
+
+/// Checks that nothing is lost if `backup` takes the place of the file at `path`.
+fn check_replaceable(path: &Path, backup: &mut Backup) -> Result<(), BackupError> {
+    match path.metadata() {
+        Err(error) if error.kind() == ErrorKind::NotFound => return Ok(()),
+        Ok(file) if file.is_file() && file.len() == 0 => return Ok(()),
+        file => file?,
+    };
+    let mut earlier = Reader::open(path).map_err(|error| match error {
+        BackupError::File(_) => error,
+        _ => BackupError::FileHoldsMore("something that this release cannot read as a backup".into()),
+    })?;
+    let mut cover = Cover::new(backup)?;
+    while let Some(item) = earlier.item()? {
+        if let Some(lack) = cover.lack(&item)? {
+            return Err(BackupError::FileHoldsMore(lack));
+        }
+    }
+    Ok(())
 }

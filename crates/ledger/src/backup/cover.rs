@@ -1,0 +1,100 @@
+//! Checking that a backup *covers* what is about to be destroyed: an earlier file, or a halted ledger.
+//!
+//! It must hold every batch, outcome, cancel, idempotency key and revocation of the other, unless its own ledger has
+//! pruned them. The two are compared item by item, since counts say nothing once a ledger has gone back or been restored.
+
+use super::BackupError;
+use super::checked::Backup;
+use super::file::{Head, Item, Place, SavedQueue};
+use crate::schema::{Binding, Record};
+use crate::{BatchId, QueueName};
+
+/// Looks up the other's items in a backup. They must come in the order of a file.
+pub struct Cover<'a> {
+    backup: &'a mut Backup,
+    /// The backup's first item that has not been passed.
+    next: Option<Item>,
+    is_same_ledger: bool,
+    /// Whether the backup is from before the other.
+    is_earlier: bool,
+}
+
+impl<'a> Cover<'a> {
+    pub fn new(backup: &'a mut Backup) -> Result<Self, BackupError> {
+        backup.rewind()?;
+        Ok(Self { next: backup.item()?, backup, is_same_ledger: false, is_earlier: false })
+    }
+
+    /// What the backup lacks of this item, in words.
+    pub fn lack(&mut self, item: &Item) -> Result<Option<String>, BackupError> {
+        Ok(match item {
+            Item::Head(head) => self.compare_heads(head),
+            // A body goes with its batch. An id that a restore has lost goes with its queue.
+            Item::Body { .. } | Item::Batch { record: None, .. } => None,
+            Item::Batch { queue, id, .. } if self.has_pruned(queue, *id) => None,
+            Item::Batch { queue, id, record: Some(record), outcome } => {
+                let part = match self.find(item.place())? {
+                    Some(Item::Batch { record: Some(own), outcome: own_outcome, .. }) if is_same_batch(own, record) => {
+                        if outcome.is_some() && outcome != own_outcome {
+                            Some("the outcome of ")
+                        } else {
+                            (record.batch.is_cancelled && !own.batch.is_cancelled).then_some("the cancel of ")
+                        }
+                    }
+                    _ => Some(""),
+                };
+                part.map(|part| format!("{part}batch {id} of `{queue}`"))
+            }
+            Item::Queue { name, queue } => self.compare_queues(name, queue),
+            Item::Request { queue, id, digest, .. } => match self.find(item.place())? {
+                Some(Item::Request { id: own, digest: own_digest, .. }) if (own, own_digest) == (id, digest) => None,
+                _ => Some(format!("the idempotency key of batch {id} of `{queue}`")),
+            },
+            Item::Revocation { worker } => {
+                self.find(item.place())?.is_none().then(|| format!("the revocation of `{worker}`"))
+            }
+        })
+    }
+
+    fn compare_heads(&mut self, other: &Head) -> Option<String> {
+        let own = self.backup.head;
+        self.is_same_ledger = own.binding == other.binding;
+        self.is_earlier = self.is_same_ledger && own.age < other.age;
+        match (own.binding, other.binding) {
+            (Some(Binding::Bound { key: own, .. }), Some(Binding::Bound { key, .. })) if own != key => {
+                Some(format!("the records of a cluster with other keys, of digest {}", hex::encode(key)))
+            }
+            _ => None,
+        }
+    }
+
+    fn compare_queues(&self, name: &QueueName, other: &SavedQueue) -> Option<String> {
+        let none = SavedQueue::default();
+        let own = self.backup.queues.get(name).unwrap_or(&none);
+        let last_id = other.standing.progress.last_accepted;
+        if own.standing.progress.last_accepted < last_id {
+            return Some(format!("the ids of `{name}` up to {last_id}"));
+        }
+        let other = other.record.as_ref()?;
+        let Some(own) = &own.record else { return Some(format!("the queue `{name}`")) };
+        // A set that has been current is never forgotten, since old receipts need its verifying key.
+        let mut used = other.sets.all.iter().filter(|set| set.first_id.is_some());
+        let has_keys = used.all(|set| own.sets.all.iter().any(|own| own.manifest == set.manifest));
+        (!has_keys || (self.is_earlier && own != other)).then(|| format!("a change of `{name}` or of its keys"))
+    }
+
+    fn has_pruned(&self, queue: &str, id: BatchId) -> bool {
+        self.is_same_ledger && self.backup.queues.get(queue).is_some_and(|queue| id <= queue.last_pruned)
+    }
+
+    fn find(&mut self, place: Place) -> Result<Option<&Item>, BackupError> {
+        while self.next.as_ref().is_some_and(|next| next.place() < place) {
+            self.next = self.backup.item()?;
+        }
+        Ok(self.next.as_ref().filter(|next| next.place() == place))
+    }
+}
+
+fn is_same_batch(one: &Record, other: &Record) -> bool {
+    (one.batch.job, one.batch.digest) == (other.batch.job, other.batch.digest)
+}
