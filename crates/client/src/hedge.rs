@@ -6,6 +6,8 @@
 //!
 //! An open batch is with one coordinator at a time, and moves on when that one fails or falls silent. From its seal on,
 //! it is a request like any other.
+//!
+//! A rejection speaks only for its own attempt. If another may have been acted on, the error says so.
 
 use std::collections::BTreeSet;
 use std::error::Error as _;
@@ -46,6 +48,8 @@ pub(crate) struct Request {
     idempotency_key: Option<String>,
     /// How long the coordinator may hold the request open before it answers. Zero unless it is a long poll.
     long_poll_time: Duration,
+    /// Whether a coordinator's yes is a 204. Any other request's answer is known by its body.
+    has_empty_answer: bool,
 }
 
 enum Body {
@@ -61,8 +65,13 @@ pub(crate) struct Answer {
 
 /// How one attempt ended without an answer.
 pub(crate) enum AttemptError {
-    /// The request itself is wrong, and every coordinator would say so.
-    Rejected(Error),
+    /// The request itself is wrong, so asking again is of no use.
+    Rejected {
+        status: u16,
+        detail: String,
+    },
+    /// The request cannot be sent to anyone.
+    Unsent(Error),
     /// The coordinator does not accept the token for this request. Another may, since each has its own copy of the list
     /// of tokens, and so may this one once its copy is up to date.
     Denied {
@@ -78,6 +87,8 @@ pub(crate) enum AttemptError {
     },
     /// The coordinator's certificate is not one that this client can trust, and asking again will not change that.
     Untrusted(String),
+    /// No connection was made, so nothing was sent.
+    Unreachable(String),
     Failed(String),
 }
 
@@ -90,7 +101,14 @@ impl Request {
     /// show that one has failed.
     pub fn long_poll(path: &str, long_poll_time: Duration) -> Self {
         let body = Body::Whole(Bytes::new());
-        Request { method: Method::GET, path: path.into(), body, idempotency_key: None, long_poll_time }
+        Request {
+            method: Method::GET,
+            path: path.into(),
+            body,
+            idempotency_key: None,
+            long_poll_time,
+            has_empty_answer: false,
+        }
     }
 
     pub fn post_open(path: &str, body: OpenBody) -> Self {
@@ -110,12 +128,23 @@ impl Request {
         Request { idempotency_key: Some(idempotency_key.into()), ..self }
     }
 
+    pub fn with_empty_answer(self) -> Self {
+        Request { has_empty_answer: true, ..self }
+    }
+
     fn hedge_delay(&self) -> Duration {
         let bytes = match &self.body {
             Body::Whole(body) => body.len(),
             Body::Open(body) => body.bytes(),
         };
         HEDGE_DELAY + Duration::from_secs_f64(bytes as f64 / UPLOAD_BYTES_PER_S)
+    }
+
+    fn is_sealed(&self) -> bool {
+        match &self.body {
+            Body::Whole(_) => true,
+            Body::Open(body) => body.is_sealed(),
+        }
     }
 
     /// Waits until all of the body has been written.
@@ -151,6 +180,8 @@ impl Client {
         let mut attempts = 0;
         let mut refusals = 0;
         let mut last = "nothing".to_owned();
+        // Whether an attempt that has ended may have been acted on.
+        let mut is_in_doubt = false;
         loop {
             // The next attempt is the earlier of a first try at another coordinator and a retry.
             let turn = untried.peek().map(|&k| (next_turn, k));
@@ -171,6 +202,11 @@ impl Client {
                     }
                 }
                 Some((coordinator, result)) = in_flight.next() => {
+                    // A 503 may come from a leader that was deposed while it wrote.
+                    let is_unsure =
+                        matches!(result, Err(AttemptError::Failed(_) | AttemptError::Refused { everywhere: false, .. }));
+                    is_in_doubt |= is_unsure && request.is_sealed();
+                    let may_have_acted = request.method != Method::GET && (is_in_doubt || !in_flight.is_empty());
                     // A coordinator's own explanation is worth more than another's failure to connect.
                     denying.remove(&coordinator);
                     let is_most_useful_error = match result {
@@ -180,7 +216,10 @@ impl Client {
                     };
                     let (pause, detail) = match result {
                         Ok(body) => return Ok(self.prefer(request, coordinator, Answer { body, attempts, refusals })),
-                        Err(AttemptError::Rejected(error)) => return Err(error),
+                        Err(AttemptError::Rejected { status, detail }) => {
+                            return Err(Error::Rejected { status, detail, may_have_acted });
+                        }
+                        Err(AttemptError::Unsent(error)) => return Err(error),
                         Err(AttemptError::Untrusted(detail)) => {
                             untrusted += 1;
                             if untrusted == count {
@@ -193,11 +232,11 @@ impl Client {
                         Err(AttemptError::Denied { status, detail }) => {
                             denying.insert(coordinator);
                             if denying.len() + untrusted == count {
-                                return Err(Error::Rejected { status, detail });
+                                return Err(Error::Rejected { status, detail, may_have_acted });
                             }
                             (DENIED_PAUSE, format!("{status}: {detail}"))
                         }
-                        Err(AttemptError::Failed(detail)) => (RETRY_PAUSE, detail),
+                        Err(AttemptError::Unreachable(detail) | AttemptError::Failed(detail)) => (RETRY_PAUSE, detail),
                         Err(AttemptError::Refused { everywhere, retry_after, detail }) => {
                             refusals += 1;
                             if everywhere {
@@ -269,20 +308,20 @@ impl Client {
             }
         };
         let too_late = async {
-            request.sealed().await.map_err(AttemptError::Rejected)?;
+            request.sealed().await.map_err(AttemptError::Unsent)?;
             let time_max = request.long_poll_time + request.hedge_delay() * ATTEMPT_HEDGE_DELAYS_MAX;
             sleep(time_max).await;
             Err(AttemptError::Failed(format!("{} gave no answer in {} s", self.urls[coordinator], time_max.as_secs())))
         };
         tokio::select! {
             biased;
-            result = async { read(http.send().await?).await } => result,
+            result = async { read(request, http.send().await?).await } => result,
             result = too_late => result,
         }
     }
 }
 
-async fn read(mut response: Response) -> Result<Bytes, AttemptError> {
+async fn read(request: &Request, mut response: Response) -> Result<Bytes, AttemptError> {
     let mut body = Vec::new();
     while let Some(chunk) = response.chunk().await? {
         if body.len() + chunk.len() > ANSWER_BYTES_MAX {
@@ -291,7 +330,13 @@ async fn read(mut response: Response) -> Result<Bytes, AttemptError> {
         body.extend_from_slice(&chunk);
     }
     match response.status() {
-        status if status.is_success() => Ok(body.into()),
+        status if status.is_success() && request.has_empty_answer == (status == StatusCode::NO_CONTENT) => {
+            Ok(body.into())
+        }
+        status if status.is_success() || status.is_redirection() => Err(AttemptError::Rejected {
+            status: status.as_u16(),
+            detail: "that is not a Tutti coordinator's answer; check the URL, and any gateway in front of it".into(),
+        }),
         status @ (StatusCode::TOO_MANY_REQUESTS | StatusCode::SERVICE_UNAVAILABLE) => Err(AttemptError::Refused {
             everywhere: status == StatusCode::TOO_MANY_REQUESTS,
             retry_after: retry_after(&response).unwrap_or_default().clamp(RETRY_PAUSE, RETRY_AFTER_MAX),
@@ -303,7 +348,7 @@ async fn read(mut response: Response) -> Result<Bytes, AttemptError> {
         status if status.is_server_error() || status == StatusCode::REQUEST_TIMEOUT => {
             Err(AttemptError::Failed(format!("{status}: {}", detail(&body))))
         }
-        status => Err(AttemptError::Rejected(Error::Rejected { status: status.as_u16(), detail: detail(&body) })),
+        status => Err(AttemptError::Rejected { status: status.as_u16(), detail: detail(&body) }),
     }
 }
 
@@ -332,7 +377,8 @@ impl From<reqwest::Error> for AttemptError {
             Some(_) => AttemptError::Untrusted(format!(
                 "{text}; trust this cluster's api-ca.pem with --ca, and check the clock"
             )),
-            None if error.is_builder() => AttemptError::Rejected(Error::Settings(text)),
+            None if error.is_builder() => AttemptError::Unsent(Error::Settings(text)),
+            None if error.is_connect() => AttemptError::Unreachable(text),
             None => AttemptError::Failed(text),
         }
     }

@@ -40,9 +40,9 @@ pub use open::BatchWriter;
 use percent_encoding::{NON_ALPHANUMERIC, utf8_percent_encode};
 pub use queues::QueueSettings;
 pub use reqwest::Url;
-use serde::de::DeserializeOwned;
+use serde::de::{self, DeserializeOwned};
 pub use tutti_api as api;
-use tutti_api::{Acknowledgement, KeySets, Snapshot, Timeline};
+use tutti_api::{Acknowledgement, Draining, KeySets, Snapshot, Timeline};
 pub use tutti_api::{Batch, State, Status};
 
 const CONNECT_TIME_MAX: Duration = Duration::from_secs(5);
@@ -60,13 +60,18 @@ pub enum Error {
     /// The client's own settings are wrong.
     #[error("{0}")]
     Settings(String),
-    /// The cluster said no, and would say it again.
-    #[error("the cluster answered {status}: {detail}")]
+    /// The cluster said no.
+    #[error(
+        "the cluster answered {status}: {detail}{}",
+        if *may_have_acted { "; but the request was sent more than once, and may have taken effect" } else { "" }
+    )]
     Rejected {
         /// The HTTP status.
         status: u16,
         /// The cluster's explanation.
         detail: String,
+        /// Whether another attempt at this request may have been acted on. A batch may then be saved all the same.
+        may_have_acted: bool,
     },
     /// No coordinator gave an answer in time.
     #[error("no coordinator answered within {} s; the last said: {last}", patience.as_secs())]
@@ -157,9 +162,7 @@ impl Client {
     /// Makes a batch fail in its turn. Once this returns `Ok`, the batch has no proof and never will have.
     /// A batch that is published is [`Error::Rejected`] with 409.
     pub async fn cancel(&self, batch_id: u64) -> Result<(), Error> {
-        self.send_hedged(&Request::post(&self.in_queue(&format!("batches/{batch_id}/cancel")), Bytes::new()))
-            .await
-            .map(drop)
+        self.post_expecting(&self.in_queue(&format!("batches/{batch_id}/cancel")), Acknowledgement { batch_id }).await
     }
 
     /// Waits until a batch is published or failed, for as long as the cluster keeps answering.
@@ -222,8 +225,18 @@ impl Client {
     /// Asks that a worker be given no more work, so that it can be stopped at no cost.
     pub async fn drain(&self, worker: &str) -> Result<(), Error> {
         // A name may hold any character, such as the slash in rack1/host2.
-        let worker = utf8_percent_encode(worker, NON_ALPHANUMERIC);
-        self.send_hedged(&Request::post(&format!("v1/workers/{worker}/drain"), Bytes::new())).await.map(drop)
+        let path = format!("v1/workers/{}/drain", utf8_percent_encode(worker, NON_ALPHANUMERIC));
+        self.post_expecting(&path, Draining { draining: worker.into() }).await
+    }
+
+    /// A 200 alone confirms nothing: a gateway gives one with its sign-in page.
+    async fn post_expecting<T: DeserializeOwned + PartialEq>(&self, path: &str, confirmation: T) -> Result<(), Error> {
+        let answer: T = serde_json::from_slice(&self.send_hedged(&Request::post(path, Bytes::new())).await?.body)?;
+        if answer == confirmation {
+            Ok(())
+        } else {
+            Err(Error::Malformed(de::Error::custom("it confirms another request")))
+        }
     }
 
     /// Cuts a worker off, and has every coordinator refuse its name for good.
@@ -255,7 +268,8 @@ impl Client {
 
     async fn change_keys(&self, name: &str, step: &str) -> Result<(), Error> {
         let name = utf8_percent_encode(name, NON_ALPHANUMERIC);
-        self.send_hedged(&Request::post(&self.in_queue(&format!("keys/{name}/{step}")), Bytes::new())).await.map(drop)
+        let request = Request::post(&self.in_queue(&format!("keys/{name}/{step}")), Bytes::new());
+        self.send_hedged(&request.with_empty_answer()).await.map(drop)
     }
 
     /// The path of one of this client's queue's routes, such as `status`.
@@ -306,7 +320,12 @@ fn http_client(ca_pem: Option<&[u8]>) -> Result<reqwest::Client, Error> {
     // This fails only if the program has already chosen a provider, which serves as well.
     #[expect(deprecated, reason = "ring lacks post-quantum key exchange, but builds with only a C compiler")]
     let _ = rustls::crypto::ring::default_provider().install_default();
-    let builder = || reqwest::Client::builder().no_proxy().connect_timeout(CONNECT_TIME_MAX);
+    let builder = || {
+        reqwest::Client::builder()
+            .no_proxy()
+            .redirect(reqwest::redirect::Policy::none())
+            .connect_timeout(CONNECT_TIME_MAX)
+    };
     let client = match ca_pem {
         Some(pem) => reqwest::Certificate::from_pem_bundle(pem).and_then(|ca| builder().tls_certs_only(ca).build()),
         // A machine with no authorities installed can still speak plain HTTP.

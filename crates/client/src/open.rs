@@ -120,6 +120,10 @@ impl OpenBody {
         self.0.borrow().bytes
     }
 
+    pub fn is_sealed(&self) -> bool {
+        self.0.borrow().is_sealed
+    }
+
     /// Waits for the seal.
     pub async fn sealed(&self) -> Result<(), Error> {
         self.0.clone().wait_for(|written| written.is_sealed).await.map(drop).map_err(|_| Error::Abandoned)

@@ -74,7 +74,7 @@ impl Client {
 
     /// Takes a queue out of service. One that has saved batches is rejected with 409.
     pub async fn remove_queue(&self, name: &str) -> Result<(), Error> {
-        self.send_hedged(&Request::change(Method::DELETE, &path_of(name))).await.map(drop)
+        self.send_hedged(&Request::change(Method::DELETE, &path_of(name)).with_empty_answer()).await.map(drop)
     }
 
     async fn change_queue(&self, method: Method, name: &str, settings: &QueueSettings) -> Result<Fit, Error> {

@@ -71,7 +71,7 @@ async fn a_rejection_is_final_and_explained() {
     let (url, seen) =
         scripted(&[(422, r#"{"title": "Unprocessable", "status": 422, "detail": "another circuit"}"#)]).await;
     let error = client(&[&url]).submit("batch".into(), "key").await.unwrap_err();
-    assert!(matches!(error, Error::Rejected { status: 422, detail } if detail == "another circuit"));
+    assert!(matches!(error, Error::Rejected { status: 422, detail, .. } if detail == "another circuit"));
     assert_eq!(seen.lock().unwrap().len(), 1);
 }
 
@@ -120,9 +120,52 @@ async fn a_stranger_s_answer_is_an_error() {
 }
 
 #[tokio::test]
+async fn a_rejection_keeps_the_doubt_of_an_earlier_attempt() {
+    const TOO_LARGE: (u16, &str) = (413, "too large");
+    let is_in_doubt = async |first: &Url, script| {
+        let (second, _) = scripted(script).await;
+        let error = client(&[first, &second]).submit("batch".into(), "key").await.unwrap_err();
+        assert!(matches!(error, Error::Rejected { .. }), "{error}");
+        error.to_string().contains("may have taken effect")
+    };
+    let (paused, _listener) = silent().await;
+    assert!(is_in_doubt(&paused, &[TOO_LARGE]).await);
+    assert!(is_in_doubt(&scripted(&[(502, "the answer was lost")]).await.0, &[TOO_LARGE]).await);
+    assert!(is_in_doubt(&scripted(&[(503, "the leader changed"), (401, "{}")]).await.0, &[(401, "{}")]).await);
+
+    let (only, _) = scripted(&[(429, "{}"), TOO_LARGE]).await;
+    let error = client(&[&only]).submit("batch".into(), "key").await.unwrap_err();
+    assert_eq!(error.to_string(), "the cluster answered 413: too large");
+}
+
+#[tokio::test]
+async fn a_strangers_page_confirms_no_change() {
+    for script in [&[(200, "<html>")], &[(200, "")], &[(200, r#"{"batch_id": 8, "draining": "another"}"#)]] {
+        let client = client(&[&scripted(script).await.0]);
+        assert!(client.cancel(7).await.is_err());
+        assert!(client.drain("worker").await.is_err());
+        assert!(client.remove_queue("queue").await.is_err());
+        assert!(client.switch_keys("keys", false).await.is_err());
+    }
+}
+
+#[tokio::test]
+async fn no_redirect_is_followed() {
+    let (elsewhere, seen) = scripted(&[SAVED]).await;
+    let (gateway, listener) = silent().await;
+    let redirect = async move || axum::response::Redirect::to(elsewhere.as_str());
+    tokio::spawn(axum::serve(listener, axum::Router::new().fallback(redirect)).into_future());
+    assert!(matches!(client(&[&gateway]).cancel(7).await, Err(Error::Rejected { status: 303, .. })));
+    assert!(seen.lock().unwrap().is_empty());
+}
+
+#[tokio::test]
 async fn a_workers_name_reaches_its_route_whole() {
     let (url, listener) = silent().await;
-    let drain = async |axum::extract::Path(name): axum::extract::Path<String>| assert_eq!(name, "rack 1/a?#");
+    let drain = async |axum::extract::Path(name): axum::extract::Path<String>| {
+        assert_eq!(name, "rack 1/a?#");
+        axum::Json(tutti_client::api::Draining { draining: name })
+    };
     let routes = axum::Router::new().route("/v1/workers/{name}/drain", axum::routing::post(drain));
     tokio::spawn(axum::serve(listener, routes).into_future());
     client(&[&url]).drain("rack 1/a?#").await.unwrap();

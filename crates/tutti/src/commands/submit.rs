@@ -36,7 +36,7 @@ impl Options {
         let key = self.idempotency_key.clone().unwrap_or_else(|| format!("{:032x}", rand::random::<u128>()));
         let submitted = self.send(&client, &key).await?;
         let batch_id = match submitted {
-            Err(error @ Error::GaveUp { .. }) => {
+            Err(error @ (Error::GaveUp { .. } | Error::Malformed(_) | Error::Rejected { may_have_acted: true, .. })) => {
                 bail!("{error}. The batch may be saved; to be sure, submit it again with --idempotency-key {key}")
             }
             submitted => submitted?.batch_id,

@@ -9,7 +9,7 @@ use crate::support::*;
 
 async fn rejection(client: &Client, batch: impl Into<Bytes>, key: &str) -> u16 {
     match client.submit(batch.into(), key).await {
-        Err(Error::Rejected { status, detail }) if !detail.is_empty() => status,
+        Err(Error::Rejected { status, detail, .. }) if !detail.is_empty() => status,
         other => panic!("{other:?}"),
     }
 }
