@@ -111,7 +111,7 @@ paths:
         "401": { $ref: "#/components/responses/Problem" }
         "403": { $ref: "#/components/responses/Forbidden" }
         "404": { $ref: "#/components/responses/Problem", description: "The id was never given out, or there is no such queue." }
-        "409": { $ref: "#/components/responses/Problem", description: "The batch has failed, or is not proven yet." }
+        "409": { $ref: "#/components/responses/Problem", description: "The batch has failed, was lost in a restore, or is not proven yet." }
         "410": { $ref: "#/components/responses/Problem", description: "The batch's outcome has been pruned, by --keep-outcomes." }
         "503": { $ref: "#/components/responses/Retry" }
   /v1/batches/{id}/cancel:
@@ -131,7 +131,7 @@ paths:
         "401": { $ref: "#/components/responses/Problem" }
         "403": { $ref: "#/components/responses/Forbidden" }
         "404": { $ref: "#/components/responses/Problem", description: "The id was never given out, or there is no such queue." }
-        "409": { $ref: "#/components/responses/Problem", description: The batch's proof is published. }
+        "409": { $ref: "#/components/responses/Problem", description: "The batch's proof is published, or may have been before a restore lost it." }
         "410": { $ref: "#/components/responses/Problem", description: "The batch's outcome has been pruned, by --keep-outcomes." }
         "503": { $ref: "#/components/responses/Retry" }
   /v1/batches/{id}/timeline:

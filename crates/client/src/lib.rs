@@ -25,6 +25,7 @@
 //! # }
 //! ```
 
+mod follow;
 mod hedge;
 mod open;
 mod queues;
@@ -34,6 +35,7 @@ use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;
 
 use bytes::Bytes;
+pub use follow::Follower;
 use futures::{StreamExt, stream::FuturesUnordered};
 use hedge::Request;
 pub use open::BatchWriter;
@@ -80,6 +82,24 @@ pub enum Error {
         patience: Duration,
         /// The last refusal or failure.
         last: String,
+    },
+    /// The cluster cannot tell whether this batch was proven.
+    #[error(
+        "a restore of the ledger has lost batch {batch_id}, which may have been proven. A receipt that was published for \
+         it is still valid. If there is none, submit the batch again"
+    )]
+    OutcomeLost {
+        /// Its id.
+        batch_id: u64,
+    },
+    /// The cluster does not have an id that it gave out, or has another outcome for it than it had.
+    #[error(
+        "the cluster has no batch {batch_id}, or not the one that it had. If it gave that id out, its ledger has gone back \
+         or been replaced, and it may give ids out again; see docs/ledger.md"
+    )]
+    WentBack {
+        /// The id.
+        batch_id: u64,
     },
     /// An open batch's writer was dropped before it sealed the batch.
     #[error("the batch was abandoned before its seal, so nothing was saved")]
@@ -165,7 +185,8 @@ impl Client {
         self.post_expecting(&self.in_queue(&format!("batches/{batch_id}/cancel")), Acknowledgement { batch_id }).await
     }
 
-    /// Waits until a batch is published or failed, for as long as the cluster keeps answering.
+    /// Waits until a batch is published or failed, for as long as the cluster keeps answering. One that a restore
+    /// has lost is neither, so it is [`Error::OutcomeLost`].
     pub async fn outcome(&self, batch_id: u64) -> Result<Batch, Error> {
         let request = Request::long_poll(
             &self.in_queue(&format!("batches/{batch_id}?wait={}", POLL_TIME_MAX.as_secs())),
@@ -173,6 +194,9 @@ impl Client {
         );
         loop {
             let batch: Batch = serde_json::from_slice(&self.send_hedged(&request).await?.body)?;
+            if batch.lost {
+                return Err(Error::OutcomeLost { batch_id });
+            }
             if batch.state.is_final() {
                 return Ok(batch);
             }

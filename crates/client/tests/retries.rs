@@ -107,6 +107,32 @@ async fn an_outcome_comes_from_whoever_has_it() {
 }
 
 #[tokio::test]
+async fn an_outcome_that_a_restore_has_lost_is_no_failure() {
+    let (url, _) = scripted(&[(200, r#"{"batch_id": 7, "state": "failed", "reason": "", "lost": true}"#)]).await;
+    assert!(client(&[&url]).outcome(7).await.unwrap_err().to_string().contains("may have been proven"));
+}
+
+#[tokio::test]
+async fn a_follower_stops_if_its_last_outcome_is_gone_or_changed_but_not_if_it_is_pruned() {
+    const PAGE: (u16, &str) = (200, r#"[{"batch_id": 1, "state": "failed", "reason": "a"}]"#);
+    const EMPTY: (u16, &str) = (200, "[]");
+    for (script, goes_on) in [
+        (&[PAGE, EMPTY, (200, r#"{"batch_id": 1, "state": "failed", "reason": "a"}"#)], true),
+        (&[PAGE, EMPTY, (410, "{}")], true),
+        (&[PAGE, EMPTY, (404, "{}")], false),
+        (&[PAGE, EMPTY, (200, r#"{"batch_id": 1, "state": "proving"}"#)], false),
+        (&[PAGE, EMPTY, (200, r#"{"batch_id": 1, "state": "failed", "reason": "b"}"#)], false),
+    ] {
+        let mut follower = client(&[&scripted(script).await.0]).follow(0);
+        assert_eq!(follower.next_page().await.unwrap().len(), 1);
+        match follower.next_page().await {
+            Ok(page) => assert!(goes_on && page.is_empty()),
+            Err(error) => assert!(!goes_on && matches!(error, Error::WentBack { batch_id: 1 }), "{error}"),
+        }
+    }
+}
+
+#[tokio::test]
 async fn patience_ends() {
     let (paused, _listener) = silent().await;
     let error = client(&[&paused]).with_patience(Duration::from_millis(300)).status().await.unwrap_err();

@@ -10,12 +10,13 @@ use crate::problem::Problem;
 
 pub(super) async fn cancel(call: Call, leader: Leading) -> Answer<Json<Acknowledgement>> {
     let (id, Call { node, queue, .. }) = (call.batch_id()?, call);
-    let is_proven = match leader.term.cancel(&queue, id).await {
-        Ok(Cancellation::Recorded) => false,
+    let why_not = match leader.term.cancel(&queue, id).await {
+        Ok(Cancellation::Recorded) => None,
         // A batch that has failed gets 200 too, so that a repeated request gets the answer of the first.
-        Ok(Cancellation::HasOutcome) => {
-            node.ledger.outcome(&queue, id).await?.is_none_or(|json| outcome::is_proof(&json))
-        }
+        Ok(Cancellation::HasOutcome) => match node.ledger.outcome(&queue, id).await? {
+            Some(json) => outcome::why_not_cancelled(&json),
+            None => Some(outcome::LOST), // Its outcome shows only in its turn.
+        },
         Ok(Cancellation::NoSuchBatch) => {
             return Err(Problem::not_found(format!("no batch has id {id}")));
         }
@@ -25,9 +26,8 @@ pub(super) async fn cancel(call: Call, leader: Leading) -> Answer<Json<Acknowled
         }
         Err(error) => return Err(error.into()),
     };
-    if is_proven {
-        let detail = format!("batch {id} is published; to leave its proof behind, submit the next batch with rewind");
-        return Err(Problem::conflict(detail));
+    if let Some(why_not) = why_not {
+        return Err(Problem::conflict(format!("batch {id} {why_not}")));
     }
     Ok(Json(Acknowledgement { batch_id: id }))
 }

@@ -43,7 +43,11 @@ pub(super) async fn receipt(call: Call) -> Answer<Json<Receipt>> {
     let batch: Batch = serde_json::from_slice(&batch_json(&call).await?)
         .map_err(|_| tutti_ledger::Error::Damaged(format!("the outcome of batch {id} cannot be read")))?;
     // A failure's reason can quote the witness, so it is left out too.
-    let why_none = if batch.state.is_final() { "has failed" } else { "is not proven yet; ask again, with `wait`" };
+    let why_none = match batch.state.is_final() {
+        true if batch.lost => outcome::LOST,
+        true => "has failed",
+        false => "is not proven yet; ask again, with `wait`",
+    };
     batch.into_receipt().map(Json).ok_or_else(|| Problem::conflict(format!("batch {id} {why_none}")))
 }
 
@@ -70,7 +74,7 @@ async fn batch_json(call @ Call { node, queue, .. }: &Call) -> Answer<Bytes> {
         return Ok(outcome);
     }
     let state = if id == progress.last_published + 1 { api::State::Proving } else { api::State::Accepted };
-    Ok(outcome::to_json(&Batch { batch_id: id, state, key: None, stats: None }))
+    Ok(outcome::to_json(&Batch { batch_id: id, state, lost: false, key: None, stats: None }))
 }
 
 pub(super) async fn list(call: Call) -> Answer<Response> {

@@ -140,7 +140,7 @@ fn print_restored(queue: &str, Restored { waiting, lost }: Restored) {
     let of_queue = of_queue(queue);
     println!("Restored. The next id{of_queue} is {}; {} batches await proof.", lost.end() + 1, waiting.len());
     if !lost.is_empty() {
-        println!("Batches {} to {}{of_queue} were not in the backup, and show as failed.", lost.start(), lost.end());
+        println!("Batches {} to {}{of_queue} were not in the backup, and show as lost.", lost.start(), lost.end());
     }
 }
 

@@ -3,11 +3,8 @@
 use std::io::Write;
 
 use anyhow::Result;
-use tutti_client::{Client, Error};
 
 use crate::connection::{BRIEFLY, Connection, PATIENTLY};
-
-const IDLE_POLL_PERIOD: std::time::Duration = std::time::Duration::from_millis(250);
 
 #[derive(clap::Args)]
 pub struct Options {
@@ -22,28 +19,21 @@ pub struct Options {
 }
 
 impl Options {
-    pub async fn run(mut self) -> Result<()> {
+    pub async fn run(self) -> Result<()> {
         let client = self.connection.client(if self.follow { PATIENTLY } else { BRIEFLY })?;
+        let mut follower = client.follow(self.after);
         loop {
-            let outcomes = client.outcomes_after(self.after).await?;
+            let outcomes = follower.next_page().await?;
             for outcome in &outcomes {
                 if writeln!(std::io::stdout(), "{}", serde_json::to_string(outcome)?).is_err() {
                     return Ok(()); // The reader has had enough.
                 }
             }
             match outcomes.last() {
-                Some(last) => self.after = last.batch_id,
-                None if self.follow => wait_for(&client, self.after.saturating_add(1)).await?,
+                Some(_) => {}
+                None if self.follow => follower.wait().await?,
                 None => return Ok(()),
             }
         }
     }
-}
-
-async fn wait_for(client: &Client, batch_id: u64) -> Result<()> {
-    match client.outcome(batch_id).await {
-        Err(Error::Rejected { status: 404, .. }) => tokio::time::sleep(IDLE_POLL_PERIOD).await,
-        outcome => drop(outcome?),
-    }
-    Ok(())
 }

@@ -175,7 +175,7 @@ impl Rewind {
         let last = client.status().await?.last_accepted;
         if last > 0 {
             let _spinner = progress::spinner(&format!("Waiting for the outcome of batch {last}"));
-            client.outcome(last).await?;
+            client.follow(last - 1).wait().await?;
         }
         client.last_proof().await?.as_ref().map(end_of).transpose()
     }

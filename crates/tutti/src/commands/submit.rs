@@ -36,7 +36,9 @@ impl Options {
         let key = self.idempotency_key.clone().unwrap_or_else(|| format!("{:032x}", rand::random::<u128>()));
         let submitted = self.send(&client, &key).await?;
         let batch_id = match submitted {
-            Err(error @ (Error::GaveUp { .. } | Error::Malformed(_) | Error::Rejected { may_have_acted: true, .. })) => {
+            Err(
+                error @ (Error::GaveUp { .. } | Error::Malformed(_) | Error::Rejected { may_have_acted: true, .. }),
+            ) => {
                 bail!("{error}. The batch may be saved; to be sure, submit it again with --idempotency-key {key}")
             }
             submitted => submitted?.batch_id,
@@ -49,7 +51,10 @@ impl Options {
         let spinner = progress::spinner(&format!("Saved as batch {batch_id}; waiting for its proof"));
         let outcome = client.outcome(batch_id).await;
         drop(spinner);
-        let outcome = outcome.with_context(|| format!("batch {batch_id} is saved; see `tutti outcomes` later"))?;
+        let outcome = match outcome {
+            Err(error @ Error::OutcomeLost { .. }) => bail!(error),
+            outcome => outcome.with_context(|| format!("batch {batch_id} is saved; see `tutti outcomes` later"))?,
+        };
         println!("{}", serde_json::to_string(&outcome)?);
         match outcome.state {
             State::Failed { reason } => bail!("batch {batch_id} failed: {reason}"),

@@ -119,6 +119,11 @@ async fn a_restored_ledger_keeps_its_proofs_and_uses_no_id_twice() {
     let restored = Cluster::start_in(dir, TINY).await;
     assert_eq!(restored.proof(1).await.state, first.state);
     assert!(matches!(restored.client.batch(2).await.unwrap().state, State::Failed { .. }));
+    // Batch 2 was proven, so nothing may say that it was not.
+    assert_eq!(restored.client.get::<serde_json::Value>("v1/batches/2").await.unwrap()["lost"], true);
+    for command in ["receipt 2", "cancel 2"] {
+        fails_saying(&mut restored.tutti(command), "may have been proven");
+    }
     assert_eq!(restored.prove(3).await.batch_id, 3);
 }
 

@@ -1,0 +1,64 @@
+//! Reading a queue's outcomes in order, and noticing if the cluster forgets one that was read.
+
+use std::time::Duration;
+
+use crate::{Batch, Client, Error, State};
+
+/// The pause between two questions about an id that has not been given out yet.
+const IDLE_POLL_PERIOD: Duration = Duration::from_millis(250);
+
+/// A place in a queue's outcomes.
+///
+/// A cluster that has lost its ledger may give ids out again. To go on from the same id would skip their new outcomes in
+/// silence, so that is [`Error::WentBack`].
+pub struct Follower {
+    client: Client,
+    after: u64,
+    /// The outcome of `after`, once it has been seen.
+    seen: Option<State>,
+}
+
+impl Client {
+    /// Follows the outcomes after this id, which must be 0 or have been given out.
+    pub fn follow(&self, after: u64) -> Follower {
+        Follower { client: self.clone(), after, seen: None }
+    }
+}
+
+impl Follower {
+    /// The next outcomes. There may be none yet.
+    pub async fn next_page(&mut self) -> Result<Vec<Batch>, Error> {
+        let page = self.client.outcomes_after(self.after).await?;
+        // Only now, so that the page cannot be from a later ledger than the one that was checked.
+        self.check_place().await?;
+        if let Some(last) = page.last() {
+            (self.after, self.seen) = (last.batch_id, Some(last.state.clone()));
+        }
+        Ok(page)
+    }
+
+    /// Waits until there may be more.
+    pub async fn wait(&self) -> Result<(), Error> {
+        match self.client.outcome(self.after.saturating_add(1)).await {
+            Ok(_) | Err(Error::OutcomeLost { .. }) => {}
+            Err(Error::Rejected { status: 404, .. }) => tokio::time::sleep(IDLE_POLL_PERIOD).await,
+            Err(error) => return Err(error),
+        }
+        Ok(())
+    }
+
+    async fn check_place(&mut self) -> Result<(), Error> {
+        if self.after == 0 {
+            return Ok(());
+        }
+        match self.client.batch(self.after).await {
+            Ok(Batch { state, .. }) if self.seen.as_ref().is_none_or(|seen| *seen == state) => {
+                self.seen = state.is_final().then_some(state);
+                Ok(())
+            }
+            Ok(_) | Err(Error::Rejected { status: 404, .. }) => Err(Error::WentBack { batch_id: self.after }),
+            Err(Error::Rejected { status: 410, .. }) => Ok(()), // It has been pruned.
+            Err(error) => Err(error),
+        }
+    }
+}
