@@ -8,6 +8,7 @@ use std::time::Duration;
 use anyhow::{Context, Result};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
+use tracing::warn;
 use tutti_payments::{Payment, PaymentField, parse_payments};
 
 const BLOCK_POLL_PERIOD: Duration = Duration::from_millis(100);
@@ -107,11 +108,25 @@ impl Folder {
         Ok(File::open(self.0.join("padding"))?.sync_all()?)
     }
 
+    pub fn has_receipts(&self) -> Result<bool> {
+        Ok(fs::read_dir(self.0.join("receipts"))?.next().is_some())
+    }
+
+    /// Moves receipts to `abandoned/`. They may be the only copies, and it may be the progress that is wrong.
+    ///
     /// The last goes first, so that a crash leaves no gap to hide the rest from the next call.
-    pub fn delete_receipts_after(&self, block: u64) -> Result<()> {
-        let receipts: Vec<_> =
-            (block + 1..).map(|block| self.receipt(block)).take_while(|path| path.exists()).collect();
-        receipts.iter().rev().try_for_each(fs::remove_file)?;
+    pub fn abandon_receipts_after(&self, block: u64) -> Result<()> {
+        let blocks: Vec<_> = (block + 1..).take_while(|&block| self.receipt(block).exists()).collect();
+        let abandoned = self.0.join("abandoned");
+        for &block in blocks.iter().rev() {
+            fs::create_dir_all(&abandoned)?;
+            let mut names = (1..u64::MAX).map(|copy| abandoned.join(format!("{block}.{copy}.json")));
+            let name = names.find(|name| !name.exists()).expect("some name is free");
+            fs::rename(self.receipt(block), &name)?;
+            File::open(&abandoned)?.sync_all()?;
+            warn!(block, "its receipt is now {}", name.display());
+        }
+        File::open(&self.0)?.sync_all()?;
         Ok(File::open(self.0.join("receipts"))?.sync_all()?)
     }
 }

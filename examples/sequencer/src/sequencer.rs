@@ -8,6 +8,8 @@
 //! - **After a failed batch or a reorg** it begins a new *attempt*, which has idempotency keys of its own. The first
 //!   batch of an attempt asks the cluster to rewind, so it does not matter what the last attempt left there.
 //! - **The loss of a coordinator** is the client library's business, and nothing here notices it.
+//!
+//! It stops if the cluster has lost its ledger: when ids fall, or when an outcome is lost. Somebody must look then.
 
 use std::collections::VecDeque;
 use std::fs::File;
@@ -45,6 +47,9 @@ struct Progress {
     proven: u64,
     /// The root and the payments hash after that block.
     checkpoint: CheckpointWords,
+    /// The batch id of the latest receipt that was kept. A contract that has settled it takes only higher ones.
+    #[serde(default)]
+    last_batch_id: u64,
     /// How often the sequencer has gone back.
     attempt: u64,
     /// The block at which it last did so. That block's batch asks the cluster to rewind.
@@ -64,13 +69,20 @@ impl<F: PaymentField> Sequencer<F> {
         let lock = folder.lock()?;
         if !folder.progress().exists() {
             let genesis = State::<F>::load_genesis(&folder.genesis())?;
-            genesis.save(&folder.state(), &genesis.snapshot())?;
             let checkpoint = genesis.checkpoint_words();
-            write_json(&folder.progress(), &Progress { proven: 0, checkpoint, attempt: 0, rewinding_block: None })?;
+            let has_moved =
+                folder.state().exists() && State::<F>::load(&folder.state())?.checkpoint_words() != checkpoint;
+            ensure!(
+                !has_moved && !folder.has_receipts()?,
+                "progress.json is missing, but this folder has been used; put that file back, or start in a new folder"
+            );
+            genesis.save(&folder.state(), &genesis.snapshot())?;
+            let progress = Progress { proven: 0, checkpoint, last_batch_id: 0, attempt: 0, rewinding_block: None };
+            write_json(&folder.progress(), &progress)?;
         }
         let progress: Progress = read_json(&folder.progress())?;
         let state = Some(state_at(&folder, progress.checkpoint)?);
-        folder.delete_receipts_after(progress.proven)?;
+        folder.abandon_receipts_after(progress.proven)?;
         Ok(Sequencer { folder, progress, state, in_flight: VecDeque::new(), _lock: lock })
     }
 
@@ -88,6 +100,7 @@ impl<F: PaymentField> Sequencer<F> {
             let outcome = tokio::select! {
                 saved = async { filling.as_mut().expect("the branch is enabled").await }, if filling.is_some() => {
                     let Saved { batch_id, state, point } = saved.with_context(|| format!("block {next_block}"))?;
+                    self.check_id_rises(batch_id)?;
                     self.in_flight.push_back(InFlight { batch_id, end: state.checkpoint_words(), point });
                     self.state = Some(state);
                     filling = None;
@@ -129,6 +142,16 @@ impl<F: PaymentField> Sequencer<F> {
         Filling { client, folder: self.folder.clone(), settings, block, attempt: self.progress.attempt, rewind }
     }
 
+    fn check_id_rises(&self, batch_id: u64) -> Result<()> {
+        let last = self.in_flight.back().map_or(self.progress.last_batch_id, |batch| batch.batch_id);
+        ensure!(
+            batch_id > last,
+            "the cluster's ids have fallen: it gave out {batch_id} after {last}, and such a proof can never settle. Check \
+             --url and --queue. If its ledger was lost, restore that with a --last-id of at least {last}"
+        );
+        Ok(())
+    }
+
     async fn oldest_outcome(&self, client: &Client) -> Result<Batch> {
         Ok(client.outcome(self.in_flight[0].batch_id).await?)
     }
@@ -146,6 +169,7 @@ impl<F: PaymentField> Sequencer<F> {
         write_json(&self.folder.receipt(block), published)?;
         self.progress.proven = block;
         self.progress.checkpoint = end;
+        self.progress.last_batch_id = batch_id;
         write_json(&self.folder.progress(), &self.progress)?;
         self.folder.delete_padding(block)?;
         UndoLog::of(&self.folder.state()).prune(end, REWIND_BLOCKS_MAX)?;
@@ -159,9 +183,10 @@ impl<F: PaymentField> Sequencer<F> {
         self.state = Some(state_at(&self.folder, checkpoint)?);
         self.in_flight.clear();
         let attempt = self.progress.attempt + 1;
-        self.progress = Progress { proven: block, checkpoint, attempt, rewinding_block: Some(block + 1) };
+        self.progress =
+            Progress { proven: block, checkpoint, attempt, rewinding_block: Some(block + 1), ..self.progress };
         write_json(&self.folder.progress(), &self.progress)?;
-        self.folder.delete_receipts_after(block)
+        self.folder.abandon_receipts_after(block)
     }
 }
 

@@ -12,7 +12,7 @@ use std::time::{Duration, Instant};
 
 use libtest_mimic::{Arguments, Trial};
 use rustix::process::{Pid, Signal, kill_process};
-use serde_json::Value;
+use serde_json::{Value, json};
 use tempfile::TempDir;
 
 const AS_TUTTI: &str = "SEQUENCER_TEST_AS_TUTTI";
@@ -32,6 +32,8 @@ fn main() -> ExitCode {
         blocks_are_replaced(&rollup);
         the_keys_change(&rollup);
         open_blocks_are_padded_and_survive_a_crash(&rollup);
+        a_cluster_that_has_lost_its_ledger_stops_it(&rollup);
+        receipts_outlive_the_progress(&rollup);
         Ok(())
     });
     let whole_loop = Trial::test("a_stranger_rebuilds_the_settled_root", || {
@@ -170,6 +172,37 @@ fn open_blocks_are_padded_and_survive_a_crash(rollup: &Rollup) {
     assert!(log.any(|line| line.unwrap().contains("sent whole")));
     eventually("block 12 is proven", || rollup.receipt(12).exists());
     assert_eq!(read_json(&rollup.receipt(12))["batch_id"], id + 1);
+}
+
+/// Block 13 goes to a stand-in for such a cluster. First it gives out the id of block 12 again, and then a higher one.
+fn a_cluster_that_has_lost_its_ledger_stops_it(rollup: &Rollup) {
+    succeeds(rollup.sequencer("make-up --blocks 1 --payments 1"));
+    let last_id = read_json(&rollup.receipt(12))["batch_id"].as_u64().unwrap();
+    let runtime = tokio::runtime::Runtime::new().unwrap();
+    for (id, words) in [(last_id, "ids have fallen"), (last_id + 1, "may have been proven")] {
+        let answer = json!({ "batch_id": id, "state": "failed", "reason": "", "lost": true }).to_string();
+        let routes = axum::Router::new().fallback(async move |_: axum::body::Bytes| answer);
+        let listener = runtime.block_on(tokio::net::TcpListener::bind("127.0.0.1:0")).unwrap();
+        let run = format!("run --url http://{} --token-file token --key {KEY}", listener.local_addr().unwrap());
+        runtime.spawn(axum::serve(listener, routes).into_future());
+        fails_saying(rollup.sequencer(&run), words);
+    }
+}
+
+/// `progress.json` is lost, and then one from before block 12 comes back.
+fn receipts_outlive_the_progress(rollup: &Rollup) {
+    let path = |name: &str| rollup.dir.path().join("rollup").join(name);
+    let (progress, receipt) = (fs::read(path("progress.json")).unwrap(), fs::read(rollup.receipt(12)).unwrap());
+    fs::remove_file(path("progress.json")).unwrap();
+    fails_saying(rollup.sequencer("rewind 0"), "progress.json is missing");
+    assert!((1..=12).all(|block| rollup.receipt(block).exists()));
+
+    fs::write(path("progress.json"), progress).unwrap();
+    succeeds(rollup.sequencer("rewind 11"));
+    fs::remove_dir_all(path("abandoned")).unwrap();
+    fs::write(rollup.receipt(12), &receipt).unwrap();
+    succeeds(rollup.sequencer("rewind 11"));
+    assert_eq!(fs::read(path("abandoned/12.1.json")).unwrap(), receipt);
 }
 
 /// A cluster, with the sequencer's folder inside its own.
