@@ -13,14 +13,14 @@ WINDOW_BYTES = 32
 
 
 def flip_in_database(member, random):
-    """Flips one bit in one entry's value. Each kind of entry is as likely as any other. Returns the key."""
+    """Flips one bit in one entry's key or value. Each kind of entry is as likely as any other. Returns the key."""
     member.signal(signal.SIGSTOP)
     with open(member.disk / "etcd/member/snap/db", "r+b", buffering=0) as file:
         content = file.read()
         entries = database.live_entries(content)
         kind = random.choice(sorted({entry.kind for entry in entries}))
         entry = random.choice([entry for entry in entries if entry.kind == kind])
-        at = file.seek(random.choice(entry.parts["value"]))
+        at = file.seek(random.choice(entry.parts[random.choice(["key", "value"])]))
         file.write(bytes([content[at] ^ 1 << random.randrange(8)]))
     member.signal(signal.SIGCONT)
     return entry.key.decode(errors="replace")

@@ -3,10 +3,13 @@
 //! Each read of one queue gives [`Error::NoSuchQueue`] for a name that was never added. A removed queue can be read.
 
 use std::collections::BTreeMap;
+use std::ops::Range;
 
 use bytes::Bytes;
 use serde::de::DeserializeOwned;
 
+use crate::census;
+use crate::ledger::PAGE_ENTRIES_MAX;
 use crate::schema::{self, Record, Standing, decode};
 use crate::store::{Key, only};
 use crate::{Batch, BatchId, Digest, Error, Ledger, Progress, QueueName, QueueRecord, Tips};
@@ -36,7 +39,10 @@ impl Ledger {
     /// The queue's last id given out, and its last with an outcome, with the same check as [`Ledger::all_progress`].
     pub async fn progress(&self, queue: &str) -> Result<Progress, Error> {
         let standing = self.checked_standings().await?.remove(queue);
-        Ok(standing.ok_or_else(|| Error::NoSuchQueue(queue.into()))??.progress)
+        match standing {
+            Some(standing) => Ok(standing?.progress),
+            None => Ok(self.standing(queue).await?.progress),
+        }
     }
 
     /// Where the queue's published outcomes have left its chains.
@@ -106,21 +112,56 @@ impl Ledger {
 
     /// One queue's standing, with no check for a rollback.
     pub(crate) async fn standing(&self, queue: &str) -> Result<Standing, Error> {
-        self.record(&schema::standing(queue)).await?.ok_or_else(|| Error::NoSuchQueue(queue.into()))
+        let key = schema::standing(queue);
+        if let Some(standing) = self.record(&key).await? {
+            return Ok(standing);
+        }
+        self.queue(queue).await?;
+        // The queue may have been added since the first read.
+        self.record(&key).await?.ok_or_else(|| census::missing(&key))
     }
 
     pub(crate) async fn is_published(&self, queue: &str, id: BatchId) -> Result<bool, Error> {
         Ok(self.standing(queue).await?.progress.last_published >= id)
     }
 
-    /// The batches that wait for an outcome.
+    /// The batches that wait for an outcome. It is an error if one is missing, since its body would be taken for garbage.
     pub(crate) async fn backlog(&self, queue: &str, progress: Progress) -> Result<BTreeMap<BatchId, Record>, Error> {
         if progress.last_published >= progress.last_accepted {
             return Ok(BTreeMap::new());
         }
         let first = schema::batch(queue, progress.last_published + 1);
         let entries = self.read_all(first..only(&schema::batch(queue, progress.last_accepted)).end).await?;
-        entries.iter().map(|(key, value)| Ok((schema::id_in(key)?, decode(key, value)?))).collect()
+        let records = entries.iter().map(|(key, value)| Ok((schema::id_in(key)?, decode(key, value)?)));
+        let backlog: BTreeMap<BatchId, Record> = records.collect::<Result<_, Error>>()?;
+        let mut gap_start = progress.last_published + 1;
+        for gap_end in backlog.keys().copied().chain([progress.last_accepted.saturating_add(1)]) {
+            self.account_for(queue, gap_start..gap_end).await?;
+            gap_start = gap_end.saturating_add(1);
+        }
+        Ok(backlog)
+    }
+
+    /// Checks that ids which have no batch were lost in a restore, and so have outcomes, or else have been pruned.
+    async fn account_for(&self, queue: &str, ids: Range<BatchId>) -> Result<(), Error> {
+        for start in ids.clone().step_by(PAGE_ENTRIES_MAX) {
+            let end = ids.end.min(start.saturating_add(PAGE_ENTRIES_MAX as u64));
+            let outcomes = self.read_all(schema::outcome(queue, start)..schema::outcome(queue, end)).await?;
+            let outcomes = BTreeMap::from_iter(outcomes);
+            if let Some(id) = (start..end).rfind(|&id| !outcomes.contains_key(&schema::outcome(queue, id)))
+                && id > self.last_pruned(queue).await?
+            {
+                return Err(census::missing(&schema::batch(queue, id)));
+            }
+        }
+        Ok(())
+    }
+
+    /// Checks that a name with a standing and no record has only been left by a restore, and never had a batch since.
+    pub(crate) async fn check_never_added(&self, queue: &str) -> Result<(), Error> {
+        let batches = schema::batch(queue, 0)..schema::batch(queue, BatchId::MAX);
+        let has_batch = !self.retry(|| self.store.read(batches.clone(), 1)).await?.is_empty();
+        if has_batch { Err(census::missing(&schema::queue(queue))) } else { Ok(()) }
     }
 }
 

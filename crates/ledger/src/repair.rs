@@ -7,16 +7,18 @@
 //! Only values that never change are written again. A compare-and-set cannot protect the others from a newer write,
 //! since it would fail on just the replica that needs it. Their cure is to restart that member, which copies afresh.
 
+use std::collections::BTreeMap;
 use std::fmt;
 use std::ops::Range;
 
 use bytes::Bytes;
 use futures::future::join_all;
 
+use crate::census::Census;
 use crate::ledger::PAGE_ENTRIES_MAX;
 use crate::schema::{self, Record, SEAT, Standing};
 use crate::store::{Key, Transaction, only};
-use crate::{BatchId, Error, Ledger, QueueName};
+use crate::{BatchId, Error, Ledger, Progress, QueueName};
 
 type Entries = Vec<(Key, Bytes)>;
 
@@ -50,7 +52,7 @@ impl fmt::Display for Damage {
 }
 
 impl Ledger {
-    /// Reads every replica's copy of everything, and lists the damaged ones. It changes nothing.
+    /// Reads every replica's copy of everything, and lists what is damaged or missing. It changes nothing.
     pub async fn scrub(&self) -> Result<Vec<Damage>, Error> {
         match self.check_format().await {
             Ok(()) | Err(Error::Damaged(_)) => {} // The damage is listed below.
@@ -64,10 +66,21 @@ impl Ledger {
     }
 
     async fn scrub_replica(&self, replica: usize) -> Result<Vec<Item>, Error> {
-        let mut damaged = Vec::new();
+        let (mut damaged, mut census) = (Vec::new(), Census::default());
+        let expected = self.expected_progress().await?;
         for keys in schema::sealed() {
-            let note = |page: Entries| damaged.extend(unsound(&page).cloned().map(Item::Value));
+            let note = |page: Entries| {
+                damaged.extend(unsound(&page).cloned().map(Item::Value));
+                page.iter().for_each(|(key, _)| census.note(key));
+            };
             self.scan_replica(replica, keys, PAGE_ENTRIES_MAX, note).await?;
+        }
+        for (queue, progress) in expected {
+            let last_pruned = match self.record(&schema::pruned(&queue)).await {
+                Err(Error::Damaged(_)) => continue,
+                last_pruned => last_pruned?.unwrap_or(0),
+            };
+            damaged.extend(census.missing(&queue, progress, last_pruned).into_iter().map(Item::Value));
         }
         // A damaged record is on the list by now. It hides its queue's bodies only if no replica has it whole.
         for (queue, standing) in self.standings().await? {
@@ -84,6 +97,15 @@ impl Ledger {
             }
         }
         Ok(damaged)
+    }
+
+    /// How far each queue has come, or the default if that cannot be read.
+    async fn expected_progress(&self) -> Result<BTreeMap<QueueName, Progress>, Error> {
+        let added = self.queue_records().await?.into_iter().filter(|(_, record)| record.is_ok());
+        let mut expected = BTreeMap::from_iter(added.map(|(queue, _)| (queue, Progress::default())));
+        let standings = self.standings().await?.into_iter();
+        expected.extend(standings.filter_map(|(queue, standing)| Some((queue, standing.ok()?.progress))));
+        Ok(expected)
     }
 
     /// Writes an item again from a good copy, if there is one and the item never changes. A scrub shows what is left.

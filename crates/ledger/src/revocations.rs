@@ -5,7 +5,7 @@
 
 use std::collections::BTreeSet;
 
-use crate::schema::{self, seal};
+use crate::schema::{self, seal, unseal};
 use crate::store::Transaction;
 use crate::{Error, Ledger};
 
@@ -26,6 +26,7 @@ impl Ledger {
     /// Every name that has been revoked.
     pub async fn revoked(&self) -> Result<BTreeSet<String>, Error> {
         let entries = self.read_all(schema::revocations()).await?;
-        Ok(entries.iter().filter_map(|(key, _)| Some(key.split_once('/')?.1.to_owned())).collect())
+        let name_in = |key: &str| key.split_once('/').map_or(key, |(_, name)| name).to_owned();
+        entries.iter().map(|(key, value)| unseal(key, value).map(|_| name_in(key))).collect()
     }
 }

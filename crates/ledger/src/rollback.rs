@@ -34,6 +34,10 @@ impl Ledger {
         let progress_keys =
             ProgressKeys(self.read_all(OLD_PROGRESS.into()..only(REVISION).end).await?.into_iter().collect());
         format::check_entries(&progress_keys.0)?;
+        // A damaged key may be that of a halt.
+        for (key, value) in progress_keys.0.iter().filter(|&(key, _)| !schema::standings().contains(key)) {
+            schema::unseal(key, value)?;
+        }
         let is_empty = [FORMAT, REVISION].iter().all(|&key| !progress_keys.0.contains_key(key));
         let standings =
             by_queue(progress_keys.0.range(schema::standings()).map(|(key, value)| (key.clone(), value.clone())));

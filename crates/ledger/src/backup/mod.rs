@@ -1,5 +1,6 @@
 //! A backup is one file, the same for every engine, taken while the ledger runs.
 
+mod audit;
 mod file;
 mod plan;
 mod restore;

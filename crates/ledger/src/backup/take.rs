@@ -51,6 +51,7 @@ impl Ledger {
             return Err(Error::Unavailable("its format was raised during the backup".into()).into());
         }
         file.finish()?;
+        self.audit_backup(&partial).await?;
         std::fs::rename(partial, path)?;
         File::open(path.canonicalize()?.parent().expect("a file is in a folder"))?.sync_all()?;
         Ok(last_ids)

@@ -10,14 +10,14 @@ use std::time::{Duration, Instant};
 
 use async_trait::async_trait;
 use bytes::Bytes;
-use redb::{Database, ReadableDatabase, ReadableTable, TableDefinition};
+use redb::Database;
 use tokio::sync::Mutex;
 
 use super::overlay::Overlay;
+use super::table::{self, Checked};
 use super::{Key, Store, StoreError, Transaction};
 
 const FILE_NAME: &str = "ledger.redb";
-const TABLE: TableDefinition<&str, &[u8]> = TableDefinition::new("ledger");
 /// redb does not check a page that it has cached, and a write copies a whole page. So a bit that flipped in its cache
 /// would reach the disk, in a record that the write did not touch. The kernel's cache serves as well.
 const CACHE_BYTES: usize = 0;
@@ -48,14 +48,14 @@ impl EmbeddedStore {
     pub(crate) fn read_closed(dir: &Path, keys: Range<Key>) -> Option<Vec<(Key, Bytes)>> {
         // redb's own read-only mode refuses a file that was not closed, which is how a coordinator leaves it.
         let overlay = Overlay::new(File::open(dir.join(FILE_NAME)).ok()?).ok()?;
-        let read = || scan(&builder().create_with_backend(overlay)?, keys, usize::MAX);
+        let read = || table::scan_unchecked(&builder().create_with_backend(overlay)?, keys);
         catch_unwind(read).ok()?.ok()
     }
 
     /// Runs `job` off the async threads. Jobs run one at a time in the order of their calls, even if a caller gives up.
     async fn run<T: Send + 'static>(
         &self,
-        job: impl FnOnce(&Database) -> Result<T, redb::Error> + Send + 'static,
+        job: impl FnOnce(&Database) -> Checked<T> + Send + 'static,
     ) -> Result<T, StoreError> {
         let mut slot = self.database.clone().lock_owned().await;
         let path = self.path.clone();
@@ -66,14 +66,14 @@ impl EmbeddedStore {
             Ok(answer)
         });
         let answer = task.await.map_err(|panic| StoreError::Unavailable(panic.to_string()))?;
-        answer.map_err(|error| explain(&self.path, error))
+        answer.map_err(|error| explain(&self.path, error))?
     }
 }
 
 #[async_trait]
 impl Store for EmbeddedStore {
     async fn read(&self, keys: Range<Key>, limit: usize) -> Result<Vec<(Key, Bytes)>, StoreError> {
-        self.run(move |database| scan(database, keys, limit)).await
+        self.run(move |database| table::scan(database, &keys, limit)).await
     }
 
     /// The disk's free space. Pages that are free inside the file are not counted.
@@ -82,39 +82,8 @@ impl Store for EmbeddedStore {
     }
 
     async fn commit(&self, transaction: Transaction) -> Result<bool, StoreError> {
-        self.run(move |database| apply(database, &transaction)).await
+        self.run(move |database| table::apply(database, &transaction)).await
     }
-}
-
-fn scan(database: &impl ReadableDatabase, keys: Range<Key>, limit: usize) -> Result<Vec<(Key, Bytes)>, redb::Error> {
-    let table = database.begin_read()?.open_table(TABLE)?;
-    let entries = table.range(keys.start.as_str()..keys.end.as_str())?.take(limit);
-    entries.map(|entry| Ok(entry.map(|(key, value)| (key.value().into(), value.value().to_vec().into()))?)).collect()
-}
-
-fn apply(database: &Database, transaction: &Transaction) -> Result<bool, redb::Error> {
-    let mut write = database.begin_write()?;
-    // With one sync, redb takes damage to the last commit for a torn write, and silently goes back to the one before.
-    write.set_two_phase_commit(true);
-    let mut table = write.open_table(TABLE)?;
-    for (key, value) in &transaction.checks {
-        if table.get(key.as_str())?.as_ref().map(|found| found.value()) != value.as_deref() {
-            return Ok(false);
-        }
-    }
-    for keys in &transaction.deletes {
-        let entries = table.range(keys.start.as_str()..keys.end.as_str())?;
-        let doomed: Result<Vec<Key>, _> = entries.map(|entry| entry.map(|(key, _)| key.value().into())).collect();
-        for key in doomed? {
-            table.remove(key.as_str())?;
-        }
-    }
-    for (key, value) in &transaction.puts {
-        table.insert(key.as_str(), value.as_ref())?;
-    }
-    drop(table);
-    write.commit()?;
-    Ok(true)
 }
 
 fn create_once_free(dir: &Path, path: &Path) -> Result<Database, redb::Error> {
@@ -134,7 +103,7 @@ fn create(dir: &Path, path: &Path) -> Result<Database, redb::Error> {
     // The file holds batches and their seeds. redb would make it readable by all.
     tutti_net::private_file::open(path, File::options().write(true).create(true))?;
     let database = if is_new { builder().create(path)? } else { reopen(path)? };
-    apply(&database, &Transaction::default())?; // Makes the table.
+    let _ = table::apply(&database, &Transaction::default())?; // Makes the table, and meets no key.
     // A new file survives a power loss only once the folders that lead to it are synced too.
     for folder in dir.canonicalize()?.ancestors().filter_map(|folder| File::open(folder).ok()) {
         folder.sync_all().or_else(|error| match error.kind() {

@@ -4,6 +4,7 @@ mod embedded;
 mod etcd;
 mod memory;
 mod overlay;
+mod table;
 
 use std::ops::Range;
 
@@ -17,6 +18,9 @@ pub use memory::MemoryStore;
 pub type Key = String;
 
 /// A durable, linearizable map. Each call is one attempt: the ledger sets deadlines and tries again.
+///
+/// The ledger checks values, and an engine checks keys. If a bad bit has changed a key, no read gives its value under
+/// the new key, or passes over the old one in silence: it fails, or gives an empty value, which the ledger's check refuses.
 #[async_trait]
 pub trait Store: Send + Sync + 'static {
     /// The first `limit` entries in `keys`, in order, as of some moment during the call.
@@ -95,6 +99,9 @@ pub enum StoreError {
     /// The transaction may have been applied, or may be yet.
     #[error("{0}")]
     Unavailable(String),
+    /// The call has met an entry whose key is not the one that it was written under. Nothing was written.
+    #[error("{0}")]
+    Damaged(String),
 }
 
 /// The range that holds just `key`.

@@ -55,7 +55,7 @@ impl Head {
 }
 
 impl Queue {
-    /// Reads the queues, from the oldest. Those with a damaged record are listed apart, each with its error.
+    /// Reads the queues, from the oldest. Those with a damaged or missing record are listed apart, each with its error.
     pub async fn read_all(ledger: &Ledger) -> Result<(Vec<Queue>, BTreeMap<QueueName, Error>), Error> {
         let (mut queues, mut damaged) = (Vec::new(), BTreeMap::new());
         let mut standings = ledger.checked_standings().await?;
@@ -67,6 +67,13 @@ impl Queue {
                 Err(error @ Error::Damaged(_)) => {
                     damaged.insert(name, error);
                 }
+                Err(error) => return Err(error),
+            }
+        }
+        for (name, standing) in standings {
+            match ledger.check_never_added(&name).await.and(standing) {
+                Ok(_) => {}
+                Err(error @ Error::Damaged(_)) => _ = damaged.insert(name, error),
                 Err(error) => return Err(error),
             }
         }

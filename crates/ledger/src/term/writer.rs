@@ -111,7 +111,7 @@ impl Writer {
         // that settles the matter.
         let key = schema::revision(revision.number);
         if answer != Ok(true) && self.ledger.record(&key).await.map_err(|error| self.end(error))? != Some(revision) {
-            return Err(if answer.is_err() { Error::Full } else { self.end(Error::Deposed) });
+            return Err(answer.map_or_else(Error::from, |_| self.end(Error::Deposed)));
         }
         head.revision = Some(revision);
         // The change is marked on this coordinator's own disk before any client hears of it.
