@@ -21,7 +21,7 @@ use crate::pages::Pages;
 use crate::revision::Revision;
 use crate::schema::{self, BINDING, Binding, FORMAT, LastRestore, RESTORE, REVISION, Record, SEAT, Seat, decode};
 use crate::store::{Key, only};
-use crate::{BatchId, Error, FORMAT_WRITTEN, LastIds, Ledger, QueueName};
+use crate::{BatchId, Error, FORMAT_WRITTEN, LastIds, Ledger, QueueName, census};
 
 /// How often a queue's state is read, if pruning or an operator keeps spoiling the copy.
 const ATTEMPTS_MAX: u32 = 20;
@@ -108,6 +108,9 @@ impl Ledger {
             }
         }
         let Snapshot { mut queue, mut waiting, mut latest } = self.snapshot(name, progress.last_accepted).await?;
+        if queue.record.is_none() {
+            self.check_never_added(name).await?;
+        }
         let progress = queue.standing.progress;
         let mut page = Page::default();
         for id in (queue.last_pruned + 1..=progress.last_accepted).rev() {
@@ -135,7 +138,7 @@ impl Ledger {
     /// Checks that the copy can do without an id that has neither an outcome nor a waiting batch.
     async fn check_pruned(&self, queue: &str, id: BatchId, last_published: BatchId) -> Result<(), Error> {
         if self.last_pruned(queue).await? < id {
-            return Err(Error::Damaged(format!("batch {id} of `{queue}`, or its outcome, is missing")));
+            return Err(census::missing(&schema::outcome(queue, id)));
         }
         if id < last_published { Ok(()) } else { Err(too_busy(queue)) }
     }
