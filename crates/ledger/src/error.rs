@@ -27,15 +27,14 @@ pub enum Error {
         /// The ledger's format.
         found: u32,
     },
-    /// The ledger, or the backup, is from before there were queues. Nothing was written.
+    /// The ledger is from before there were queues. Nothing was written.
     #[error(
         "the ledger was written by an earlier tutti, which had no queues; this one cannot read it, and has left it as it \
          was. To move on: (1) with the earlier tutti, stop submitting, and wait until `tutti status` shows no backlog; \
-         (2) note `last_accepted` in `tutti status --json`, and keep the receipts with `tutti outcomes > FILE`; (3) stop \
-         every node, and move aside the --data-dir of each coordinator and ledger member; (4) with this tutti, run `tutti \
-         ledger restore --last-id LAST_ACCEPTED --data-dir DIR` for an embedded ledger, or start the members, and run `tutti \
-         ledger init` and then that restore with --members; (5) start the coordinators. The ids then go on rising (see \
-         docs/upgrading.md)"
+         (2) stop the coordinators, and run that tutti's `ledger backup --out FILE`, which names the last id; (3) stop \
+         every node, and move aside the --data-dir of each coordinator and ledger member; (4) with this tutti, start the \
+         members, if any, and run `tutti ledger restore --from FILE --last-id ID` with --members or --data-dir; (5) start \
+         the coordinators (see docs/upgrading.md)"
     )]
     OlderFormat,
     /// No queue has ever had this name; or, for a write, the queue is removed.

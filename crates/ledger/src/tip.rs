@@ -32,6 +32,10 @@ pub enum Tip {
 /// They are saved with the outcome that they follow from, so they outlast pruning.
 pub type Tips = BTreeMap<Digest, Tip>;
 
+/// Stands for the chain of whichever keys a queue is first added with. A ledger from before there were queues did not
+/// always name its chain.
+pub(crate) const FIRST_KEYS_CHAIN: Digest = [u8::MAX; 32];
+
 impl Tip {
     /// The tip once batch `id` has its outcome.
     #[must_use]

@@ -180,13 +180,45 @@ async fn a_ledger_from_before_queues_is_refused_and_left_as_it_was() {
         assert_eq!(fs::read(&mark).unwrap(), old["MARK"]);
     }
 
-    // The advice in the refusal works, even if the old mark is left where it was.
-    let ledger = open(&Arc::default()).with_mark_file(&mark, KEY);
-    assert!(is_refusal(ledger.restore(Some(&old_backup), &last_id(3), |_| "lost".into()).await.unwrap_err()));
+    // The ids alone can be carried on, even if the old mark is left where it was. The backup has a batch that waits.
+    let store = Arc::default();
+    let ledger = open(&store).with_mark_file(&mark, KEY);
+    let refusal = ledger.restore(Some(&old_backup), &last_id(3), |_| "lost".into()).await.unwrap_err();
+    assert!(refusal.to_string().contains("batch 3 has no outcome"), "{refusal}");
+    assert_eq!(store.scan("a".into().."z".into(), 1), []);
     ledger.restore(None, &last_id(3), |_| "lost".into()).await.unwrap();
     ledger.bind(KEY).await.unwrap();
     assert_eq!(ledger.queues().await, Ok(Vec::new()));
     assert_eq!(lead(&ledger, "a", "").await.accept(batch(1, 10, None)).await, Ok(Accepted::New(4)));
+}
+
+#[tokio::test]
+async fn a_backup_from_before_queues_carries_its_outcomes_revocations_and_chain_over() {
+    // The pinned backup gets one more entry: a proof for its batch 3.
+    let proof = Bytes::from(r#"{"batch_id":3,"state":"published"}"#);
+    let entry = (2u8, "outcome/0000000000000003", [&proof, &digest(&proof)[..8]].concat());
+    let (old, entry) = (&pinned(2)["BACKUP"], postcard::to_stdvec(&entry).unwrap());
+    let items = [&old[..old.len() - 32], &(entry.len() as u32).to_le_bytes(), &entry].concat();
+    let dir = tempfile::tempdir().unwrap();
+    let backup = dir.path().join("backup");
+    fs::write(&backup, [&items[..], &digest(&items)].concat()).unwrap();
+
+    let ledger = open(&Arc::default());
+    let restore = async |id| ledger.restore(Some(&backup), &last_id(id), |_| "lost".into()).await;
+    assert!(matches!(restore(2).await, Err(BackupError::LastId { saved: 3, .. })));
+    restore(3).await.unwrap();
+    ledger.bind([9; 32]).await.unwrap();
+    let term = ledger.campaign("a", "").await;
+    term.change_queue(QUEUE, add(KeySetRecord { chain: [8; 32], ..keys("new") })).await.unwrap();
+    assert_eq!(ledger.revoked().await, Ok(["w".into()].into()));
+    assert_eq!(ledger.tips(QUEUE).await.unwrap()[&[8; 32]], Tip::Proof { id: 3, end: LINK.end });
+    assert_eq!(ledger.outcome(QUEUE, 1).await, Err(Error::Pruned(1)));
+    assert_eq!(ledger.outcomes_after(QUEUE, 1, 9).await, Ok(vec![(2, "two".into()), (3, proof)]));
+    assert_eq!(term.accept(batch(2, 150, Some("k"))).await, Ok(Accepted::Repeat(2)));
+    assert_eq!(term.accept(batch(4, 10, None)).await, Ok(Accepted::New(4)));
+
+    assert!(ledger.backup(&backup).await.is_err(), "that file is the way back");
+    assert_eq!(ledger.backup(&dir.path().join("new")).await.unwrap(), last_id(4));
 }
 
 #[tokio::test]

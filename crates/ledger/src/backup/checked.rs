@@ -6,7 +6,7 @@ use std::{io, vec};
 use super::BackupError;
 use super::file::{Head, Item, Place, Reader, SavedQueue};
 use crate::schema::Binding;
-use crate::{BatchId, Digest, FORMAT_WRITTEN, LastIds, QueueName};
+use crate::{BatchId, Digest, FORMAT_WRITTEN, LastIds, QueueName, format};
 
 /// A backup whose items are in order, and account for every id.
 pub struct Backup {
@@ -32,6 +32,7 @@ struct Tally {
 
 impl Backup {
     pub fn of_file(file: Reader) -> Result<Self, BackupError> {
+        format::check(file.format)?;
         Self::check(file.format, Source::File(file))
     }
 

@@ -29,9 +29,13 @@ impl<'a> Cover<'a> {
     pub fn lack(&mut self, item: &Item) -> Result<Option<String>, BackupError> {
         Ok(match item {
             Item::Head(head) => self.compare_heads(head),
-            // A body goes with its batch. An id that a restore has lost goes with its queue.
-            Item::Body { .. } | Item::Batch { record: None, .. } => None,
+            Item::Body { .. } => None, // It goes with its batch.
             Item::Batch { queue, id, .. } if self.has_pruned(queue, *id) => None,
+            // The batch itself is better than the outcome that a restore gave to its id.
+            Item::Batch { queue, id, record: None, outcome } => match self.find(item.place())? {
+                Some(Item::Batch { record, outcome: own, .. }) if record.is_some() || own == outcome => None,
+                _ => Some(format!("the outcome of batch {id} of `{queue}`")),
+            },
             Item::Batch { queue, id, record: Some(record), outcome } => {
                 let part = match self.find(item.place())? {
                     Some(Item::Batch { record: Some(own), outcome: own_outcome, .. }) if is_same_batch(own, record) => {

@@ -12,11 +12,12 @@ use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 
 use bytes::Bytes;
+use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
 use super::BackupError;
 use crate::schema::{Binding, Record, Standing};
-use crate::{BatchId, Digest, QueueName, QueueRecord, format};
+use crate::{BatchId, Digest, QueueName, QueueRecord};
 
 /// The title is this, the format in decimal and a newline, padded with zero bytes.
 const TITLE_START: &str = "tutti ledger ";
@@ -30,7 +31,8 @@ pub enum Item {
         id: BatchId,
         body: Bytes,
     },
-    /// Every id that is not pruned has one. A batch that waits has no outcome, and an id that a restore lost no record.
+    /// Every id that is not pruned has one. A batch that waits has no outcome. An id that a restore lost has no
+    /// record, and nor has one from before there were queues.
     Batch {
         queue: QueueName,
         id: BatchId,
@@ -167,7 +169,7 @@ impl Drop for Draft {
     }
 }
 
-/// The items of a file whose hash has been checked.
+/// The items of a file whose hash has been checked. It may have any format.
 pub struct Reader {
     pub format: u32,
     items: io::Take<BufReader<File>>,
@@ -185,7 +187,6 @@ impl Reader {
         file.rewind()?;
         file.read_exact(&mut title)?;
         let format = format_in(&title).filter(|_| found == hash).ok_or(BackupError::NotABackup)?;
-        format::check(format)?;
         Ok(Self { format, items: file.take(items_bytes), items_bytes })
     }
 
@@ -196,7 +197,7 @@ impl Reader {
         Ok(())
     }
 
-    pub fn item(&mut self) -> Result<Option<Item>, BackupError> {
+    pub fn item<T: DeserializeOwned>(&mut self) -> Result<Option<T>, BackupError> {
         if self.items.limit() == 0 {
             return Ok(None);
         }

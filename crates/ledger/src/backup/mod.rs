@@ -1,5 +1,6 @@
 //! A backup is one file, the same for every engine, taken while the ledger runs.
 
+mod before_queues;
 mod checked;
 mod cover;
 mod file;
@@ -38,6 +39,11 @@ pub enum BackupError {
          file all the same, restore it to a new ledger"
     )]
     LedgerHoldsMore(String),
+    #[error(
+        "this backup is from an earlier tutti, which had no queues, and its batch {id} has no outcome. With that tutti, let \
+         the batch finish or cancel it, and back up again (see docs/upgrading.md)"
+    )]
+    WaitsInOlderFormat { id: BatchId },
     #[error("this ledger is in use; restore to a new one, before any coordinator starts on it")]
     InUse,
     #[error(

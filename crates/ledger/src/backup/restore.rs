@@ -11,7 +11,7 @@ use tokio::sync::Semaphore;
 use super::checked::Backup;
 use super::cover::Cover;
 use super::file::{Head, Item, Reader, SavedQueue};
-use super::{BackupError, last_ids};
+use super::{BackupError, before_queues, last_ids};
 use crate::schema::{
     self, BINDING, Binding, FORMAT, HALT, LastRestore, RESTORE, REVISION, Record, SEAT, Seat, Upload, decode, encode,
 };
@@ -50,8 +50,11 @@ impl Ledger {
         lost_outcome: impl Fn(BatchId) -> Bytes,
     ) -> Result<BTreeMap<QueueName, Restored>, BackupError> {
         self.check_format().await?;
-        let mut backup = match backup {
-            Some(path) => Backup::of_file(Reader::open(path)?)?,
+        let mut backup = match backup.map(Reader::open).transpose()? {
+            Some(file) if file.format == before_queues::TITLE_FORMAT => {
+                Backup::of_items(before_queues::convert(file, &lost_outcome)?)?
+            }
+            Some(file) => Backup::of_file(file)?,
             None => Backup::of_items(vec![Item::Head(Head::default())])?,
         };
         let last_ids = last_ids::complete(last_ids, &backup)?;

@@ -21,7 +21,7 @@ use crate::pages::Pages;
 use crate::revision::Revision;
 use crate::schema::{self, BINDING, Binding, FORMAT, LastRestore, RESTORE, REVISION, Record, SEAT, Seat, decode};
 use crate::store::{Key, only};
-use crate::{BatchId, Error, FORMAT_WRITTEN, LastIds, Ledger, QueueName, census};
+use crate::{BatchId, Error, FORMAT_WRITTEN, LastIds, Ledger, QueueName, census, format};
 
 /// How often a queue's state is read, if pruning or an operator keeps spoiling the copy.
 const ATTEMPTS_MAX: u32 = 20;
@@ -204,10 +204,11 @@ fn check_replaceable(path: &Path, backup: &mut Backup) -> Result<(), BackupError
         Ok(file) if file.is_file() && file.len() == 0 => return Ok(()),
         file => file?,
     };
-    let mut earlier = Reader::open(path).map_err(|error| match error {
-        BackupError::File(_) => error,
-        _ => BackupError::FileHoldsMore("something that this release cannot read as a backup".into()),
-    })?;
+    let mut earlier = match Reader::open(path) {
+        Ok(file) if format::check(file.format).is_ok() => file,
+        Err(error @ BackupError::File(_)) => return Err(error),
+        _ => return Err(BackupError::FileHoldsMore("a damaged backup, one of another format, or other data".into())),
+    };
     let mut cover = Cover::new(backup)?;
     while let Some(item) = earlier.item()? {
         if let Some(lack) = cover.lack(&item)? {

@@ -7,6 +7,7 @@ use super::writer::Writer;
 use crate::queue::{QUEUES_MAX, check_queue_name};
 use crate::schema::{self, Standing, encode};
 use crate::store::Transaction;
+use crate::tip::FIRST_KEYS_CHAIN;
 use crate::{Error, KeySetRecord, KeySets, QueueChange, QueueName, QueueRecord, QueueSettings};
 
 impl Writer {
@@ -41,7 +42,7 @@ impl Writer {
     ) -> Result<Queue, Error> {
         check_queue_name(&name).map_err(Error::Unchanged)?;
         let mut standings = self.ledger.standings().await?;
-        let standing = match standings.remove(&name) {
+        let mut standing = match standings.remove(&name) {
             // A restore has left ids to carry on from, under a name that its backup did not hold.
             Some(restored) => restored?,
             None if standings.len() < QUEUES_MAX => Standing::default(),
@@ -50,6 +51,9 @@ impl Writer {
                 return Err(Error::Unchanged(format!("{why}; use the name of a removed one")));
             }
         };
+        if let Some(tip) = standing.tips.remove(&FIRST_KEYS_CHAIN) {
+            standing.tips.entry(keys.chain).or_insert(tip);
+        }
         let record =
             QueueRecord { name, rank: head.next_rank(), settings, sets: KeySets::only(keys), is_removed: false };
         Ok(Queue { record, standing, backlog: BTreeMap::new() })
