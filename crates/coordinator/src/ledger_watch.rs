@@ -31,6 +31,7 @@ pub(crate) async fn start(node: &Arc<Node>) -> anyhow::Result<()> {
             // The coordinator runs, to tell its clients what is wrong. An embedded ledger's file must be free for the
             // restore, so there it is an error.
             Err(Error::WentBack(_)) if is_replicated => break,
+            Err(error @ (Error::Undeclared | Error::Restoring)) if is_replicated => warn!("{error}"),
             Err(error @ (Error::Unavailable(_) | Error::Full)) => warn!("{}", explain(node, &error)),
             Err(error) => return Err(error.into()),
         }

@@ -141,6 +141,6 @@ fn open_ledger(options: &Options) -> anyhow::Result<Ledger> {
     Ok(if options.ledger.is_empty() {
         Ledger::embedded(&options.data_dir)?
     } else {
-        Ledger::etcd(&options.ledger, &options.credentials)?
+        Ledger::etcd(&options.ledger, &options.credentials)?.awaiting_declaration()
     })
 }

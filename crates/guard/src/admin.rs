@@ -211,7 +211,7 @@ fn needs_operator(reports: &[Report]) -> bool {
 
 fn advise(reports: &[Report]) -> &'static str {
     if reports.iter().all(|report| report.state == State::Stopped(Disk::Blank)) {
-        "waits for `tutti ledger init`"
+        "waits for `tutti ledger init` if the cluster is new, and otherwise for `tutti ledger restore`"
     } else if needs_operator(reports) {
         "waits, since most of the disks are bad; put one back, or run `tutti ledger recover`, which may lose the last writes"
     } else if reports.iter().any(|report| report.state == State::Learning) {

@@ -37,6 +37,15 @@ pub enum Error {
          the coordinators (see docs/upgrading.md)"
     )]
     OlderFormat,
+    /// The store is empty, and nobody has said whether it is a new ledger or takes a lost one's place.
+    #[error(
+        "the ledger is empty. If it replaces one that was lost, run `tutti ledger restore`, so that no id is used again. \
+         Only for a new cluster, run `tutti ledger init`"
+    )]
+    Undeclared,
+    /// A restore has begun, and not ended.
+    #[error("a restore has not finished; wait for it, or run it again")]
+    Restoring,
     /// No queue has ever had this name; or, for a write, the queue is removed.
     #[error("there is no queue `{0}`; `tutti queue list` shows the queues, and `tutti queue add` adds one")]
     NoSuchQueue(QueueName),

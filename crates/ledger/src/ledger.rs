@@ -14,7 +14,7 @@ use tutti_protocol::LedgerId;
 
 use crate::high_water::HighWater;
 use crate::pages::Pages;
-use crate::schema::{BINDING, Binding, FORMAT, SEAT, Seat, decode, encode};
+use crate::schema::{BINDING, Binding, FORMAT, NEW, SEAT, Seat, decode, encode};
 use crate::store::{EmbeddedStore, EtcdStore, Key, Store, StoreError, Transaction, only};
 use crate::{Address, Digest, Error, FORMAT_WRITTEN, LeaderRecord, credentials, format};
 
@@ -66,6 +66,8 @@ pub struct Ledger {
     pub(crate) is_bound: Arc<AtomicBool>,
     pub(crate) high_water: HighWater,
     pub(crate) is_embedded: bool,
+    /// Whether an empty store is bound only once it has been [declared new](Ledger::declare_new).
+    awaits_declaration: bool,
 }
 
 impl Ledger {
@@ -78,6 +80,7 @@ impl Ledger {
             is_bound: Arc::default(),
             high_water: HighWater::default(),
             is_embedded: false,
+            awaits_declaration: false,
         }
     }
 
@@ -107,6 +110,21 @@ impl Ledger {
         Self { high_water: HighWater::open(path, key), ..self }
     }
 
+    /// Has [`Ledger::bind`] refuse an empty store until it is restored or [declared new](Ledger::declare_new). Then no
+    /// coordinator can give out id 1 between a store's creation and its restore.
+    pub fn awaiting_declaration(self) -> Self {
+        Self { awaits_declaration: true, ..self }
+    }
+
+    /// Says that an empty store is a new ledger, and not a lost one's replacement. It does nothing to any other store.
+    pub async fn declare_new(&self) -> Result<(), Error> {
+        if self.get(BINDING).await?.is_none() {
+            self.check_format().await?;
+            self.commit(&Transaction::default().check(BINDING, None).put(NEW, encode(&()))).await?;
+        }
+        Ok(())
+    }
+
     /// Ties a new ledger to a verifying key's digest, or checks that it is tied to this one and has not gone back.
     /// Call it before the rest, and again after losing contact with the store.
     pub async fn bind(&self, key: Digest) -> Result<(), Error> {
@@ -114,6 +132,9 @@ impl Ledger {
         if self.get(BINDING).await?.is_none() {
             self.all_progress().await?; // An empty store is not new if its changes are remembered.
             let format = self.get(FORMAT).await?; // A restore with no backup leaves one.
+            if self.awaits_declaration && format.is_none() && self.get(NEW).await?.is_none() {
+                return Err(Error::Undeclared);
+            }
             let binding = Binding::Bound { key, id: (self.options.new_id)() };
             let bind = Transaction::default().check(BINDING, None).put(BINDING, encode(&binding));
             let kept = format.clone().unwrap_or_else(|| encode(&FORMAT_WRITTEN));
@@ -127,7 +148,7 @@ impl Ledger {
                 Ok(())
             }
             Some(Binding::Bound { key: bound, .. }) => Err(Error::OtherKey(hex::encode(bound))),
-            Some(Binding::Restoring) | None => Err(Error::Refused("a restore has not finished; run it again".into())),
+            Some(Binding::Restoring) | None => Err(Error::Restoring),
         }
     }
 

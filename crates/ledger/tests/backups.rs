@@ -265,6 +265,23 @@ async fn a_file_that_cannot_be_restored_to_its_end_erases_nothing() {
     assert!(rig.entries() == halted);
 }
 
+#[tokio::test]
+async fn an_empty_store_is_no_ledger_until_it_is_restored_or_declared_new() {
+    for is_new in [false, true] {
+        let rig = Rig::empty();
+        let coordinator = rig.ledger().awaiting_declaration();
+        assert_eq!(coordinator.bind(KEY).await, Err(Error::Undeclared));
+        assert_eq!(rig.entries(), []);
+        if is_new {
+            rig.ledger().declare_new().await.unwrap();
+        } else {
+            rig.ledger().restore(None, &last_id(5), |_| "lost".into()).await.unwrap();
+        }
+        coordinator.bind(KEY).await.unwrap();
+        assert_eq!(rig.term().await.accept(batch(1, 10, None)).await, Ok(Accepted::New(if is_new { 1 } else { 6 })));
+    }
+}
+
 /// A ledger with this many outcomes of a kilobyte, each with a batch and an idempotency key.
 async fn aged(batches: u64) -> Rig {
     let rig = Rig::empty();

@@ -21,7 +21,8 @@ struct Member(Result<tutti_guard::Options, clap::Error>);
 
 #[derive(clap::Subcommand)]
 enum Command {
-    /// Create the ledger, once, after starting all its members. It does no harm to one that exists
+    /// Create a new cluster's ledger, after starting all its members. It does no harm to one that exists. For one that
+    /// was lost, run `restore` instead
     Init(Cluster),
     /// Say how each member is, and check its copy of the ledger. While all is well, any one member may be stopped
     Status {
@@ -43,7 +44,7 @@ enum Command {
         #[command(flatten)]
         ledger: Location,
     },
-    /// Fill a new ledger from a backup, or one that is halted because it has gone back
+    /// Make a ledger from a backup, on empty disks, or fill one that is halted because it has gone back
     Restore {
         /// The backup. Without one, only the ids carry on
         #[arg(long, value_name = "FILE")]
@@ -84,6 +85,7 @@ impl Command {
         match self {
             Command::Init(cluster) => {
                 tutti_guard::init(&cluster).await?;
+                Ledger::etcd(&cluster.members, &cluster.credentials)?.declare_new().await?;
                 status(&cluster).await?;
             }
             Command::Status { quick, cluster } => {
@@ -121,6 +123,7 @@ impl Command {
                 for (queue, id) in last_id {
                     ensure!(last_ids.0.insert(queue.clone(), id).is_none(), "give only one --last-id for `{queue}`");
                 }
+                ledger.start_empty_members().await?;
                 for (queue, restored) in ledger.open()?.restore(from.as_deref(), &last_ids, lost_in_restore).await? {
                     print_restored(&queue, restored);
                 }
@@ -169,6 +172,16 @@ async fn check_copies(ledger: &Ledger) -> Result<()> {
 }
 
 impl Location {
+    /// Has members with empty disks start their store. No coordinator uses it before it is restored, or declared new.
+    async fn start_empty_members(&self) -> Result<()> {
+        let Some(credentials) = self.credentials.clone().filter(|_| !self.members.is_empty()) else { return Ok(()) };
+        let cluster = Cluster { members: self.members.clone(), credentials };
+        if tutti_guard::outage(&tutti_guard::status(&cluster).await?).is_some() {
+            tutti_guard::init(&cluster).await?;
+        }
+        Ok(())
+    }
+
     fn open(&self) -> Result<Ledger> {
         Ok(if self.members.is_empty() {
             Ledger::embedded(self.data_dir.as_ref().context("give --members, or --data-dir")?)?

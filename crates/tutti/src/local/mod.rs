@@ -101,6 +101,7 @@ impl Cluster {
         }
         if let Some(ledger) = cluster.ledger.as_ref().filter(|_| !launch.ledger_made) {
             tutti_guard::init(ledger).await?;
+            tutti_ledger::Ledger::etcd(&ledger.members, &ledger.credentials)?.declare_new().await?;
             launch.ledger_made = true;
             launch.save(&cluster.dir)?;
         }

@@ -179,6 +179,36 @@ async fn an_old_embedded_ledger_is_refused_and_a_new_one_must_be_deliberate() {
     assert_eq!(Cluster::start_in(dir, "").await.prove(1).await.batch_id, 1);
 }
 
+#[tokio::test]
+async fn coordinators_that_remember_nothing_wait_for_the_restore_of_a_lost_ledger() {
+    let mut cluster = Cluster::start(&format!("{TINY} --coordinators 3")).await;
+    let first = cluster.prove(1).await;
+    succeeds(&mut cluster.ledger("backup --out backup"));
+    let machines = [cluster.names("coordinator"), cluster.names("ledger")].concat();
+    for node in [cluster.names("worker"), machines.clone()].concat() {
+        cluster.end(&node, Signal::KILL).await;
+    }
+    for node in &machines {
+        // A guard's etcd ends just after it, and may write until then.
+        let data_dir = cluster.data_dir(node);
+        eventually("the disk is empty", async || std::fs::remove_dir_all(&data_dir).is_ok() || !data_dir.exists())
+            .await;
+    }
+    MEMBERS.iter().for_each(|member| cluster.restart(member, &[]));
+
+    // This restore starts the members' store, and then fails.
+    fails_saying(&mut cluster.ledger("restore --from backup --last-id 0"), "goes up to 1");
+    let logged = cluster.log("coordinator-0").len();
+    cluster.restart("coordinator-0", &[]);
+    let waits = async || cluster.log("coordinator-0")[logged..].contains("If it replaces one that was lost");
+    eventually("the coordinator waits for the restore", waits).await;
+
+    succeeds(&mut cluster.ledger("restore --from backup --last-id 1"));
+    cluster.names("worker").iter().for_each(|worker| cluster.restart(worker, &[]));
+    assert_eq!(cluster.proof(1).await.state, first.state);
+    assert_eq!(cluster.prove(2).await.batch_id, 2);
+}
+
 /// A ledger that was out of reach may have gone back meanwhile. Only a coordinator that has seen more can tell, so each
 /// gives the others two seconds to halt it. A slow machine only makes the wait longer.
 #[tokio::test]
