@@ -320,6 +320,10 @@ paths:
           in: query
           description: The keys' folder inside the key store, or `first` for those at its top. By default, the queue's name.
           schema: { type: string }
+        - name: new
+          in: query
+          description: No queue of this name has ever given out an id. A restored ledger adds a name that it does not know only with this.
+          schema: { type: boolean, default: false }
         - $ref: "#/components/parameters/Cadence"
         - $ref: "#/components/parameters/Deadline"
         - $ref: "#/components/parameters/Background"
@@ -339,7 +343,7 @@ paths:
         "404": { $ref: "#/components/responses/Problem", description: No queue can have this name. }
         "409":
           $ref: "#/components/responses/Problem"
-          description: It does not fit, and `detail` gives the workers and the disk that it needs. Or it exists with other keys or settings.
+          description: It does not fit, and `detail` gives the workers and the disk that it needs. Or it exists with other keys or settings, or it needs `new`.
         "422": { $ref: "#/components/responses/Problem", description: "The folder holds no keys, or the leader cannot build their circuit." }
         "503": { $ref: "#/components/responses/Retry" }
     patch:
@@ -706,6 +710,9 @@ components:
           type:
           - string
           - 'null'
+        lost:
+          description: True if a restore of the ledger has lost this batch. Its state is then `failed`, but it may have been proven, and a receipt that was published for it is still valid. Otherwise this is absent.
+          type: boolean
         stats:
           anyOf:
           - $ref: '#/components/schemas/Stats'

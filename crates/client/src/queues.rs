@@ -29,6 +29,8 @@ pub struct QueueSettings {
     pub dry_run: bool,
     /// Make the change even if the queue does not fit.
     pub force: bool,
+    /// No queue of this name has ever given out an id. A restored ledger adds an unknown name only if it is told so.
+    pub new: bool,
 }
 
 impl QueueSettings {
@@ -40,6 +42,7 @@ impl QueueSettings {
         pairs.extend(self.background.map(|is_background| format!("background={is_background}")));
         pairs.extend(self.backlog_max.map(|batches| format!("backlog_max={batches}")));
         pairs.extend(self.keep_outcomes.map(|outcomes| format!("keep_outcomes={outcomes}")));
+        pairs.extend(self.new.then(|| "new=true".to_owned()));
         pairs.join("&")
     }
 }

@@ -35,6 +35,9 @@ struct Wanted {
     /// Make the change even if the queue does not fit.
     #[serde(default)]
     force: bool,
+    /// No queue of this name has ever given out an id.
+    #[serde(default)]
+    new: bool,
 }
 
 impl Wanted {
@@ -58,6 +61,9 @@ pub(super) async fn list(call: Call, leader: Leading) -> Json<Vec<Queue>> {
 
 pub(super) async fn add(call: Call, leader: Leading) -> Answer<Json<Fit>> {
     let (wanted, Call { node, queue, .. }) = (call.query::<Wanted>()?, call);
+    if !wanted.new {
+        check_not_forgotten(&node, &queue).await?;
+    }
     let own_folder = if *queue == *DEFAULT_QUEUE { FIRST_KEYS } else { &queue };
     let keys = open_folder(&node, wanted.keys.as_deref().unwrap_or(own_folder)).await?;
     let settings = wanted.over(QueueSettings::default());
@@ -69,6 +75,18 @@ pub(super) async fn add(call: Call, leader: Leading) -> Answer<Json<Fit>> {
         change(&leader, &queue, QueueChange::Add { settings, keys: keys.record.clone() }).await?;
     }
     Ok(Json(fit))
+}
+
+/// A restored ledger knows nothing of a queue that was added after its backup, unless it was given that queue's last id.
+async fn check_not_forgotten(node: &Node, queue: &str) -> Answer<()> {
+    if node.ledger.identity().await?.restore_epoch == 0 || node.ledger.all_progress().await?.contains_key(queue) {
+        return Ok(());
+    }
+    Err(Problem::conflict(format!(
+        "this ledger was restored, and does not know `{queue}`, whose ids would begin at 1. If no queue of that name has \
+         given out an id, add it with --new. Otherwise choose another name, or back up and restore again with --last-id \
+         {queue}=ID"
+    )))
 }
 
 pub(super) async fn set(call: Call, leader: Leading) -> Answer<Json<Fit>> {

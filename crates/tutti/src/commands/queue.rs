@@ -23,6 +23,9 @@ pub enum Command {
         /// If the queue exists, do as `set` does. This is for scripts that run again and again
         #[arg(long)]
         update: bool,
+        /// No queue of this name has ever given out an id. A ledger that was restored cannot tell that by itself
+        #[arg(long)]
+        new: bool,
         #[command(flatten)]
         change: Change,
     },
@@ -78,12 +81,12 @@ pub struct Change {
 impl Command {
     pub async fn run(self) -> Result<()> {
         match self {
-            Command::Add { keys_folder, update, change } => {
+            Command::Add { keys_folder, update, new, change } => {
                 let client = change.connection.client(PATIENTLY)?;
                 if update && client.queues().await?.iter().any(|queue| queue.name == change.name) {
                     return change.report(client.set_queue(&change.name, &change.settings()).await?);
                 }
-                let settings = QueueSettings { keys: keys_folder, ..change.settings() };
+                let settings = QueueSettings { keys: keys_folder, new, ..change.settings() };
                 change.report(client.add_queue(&change.name, &settings).await?)?;
                 if !change.dry_run {
                     wait_until_ready(&client.for_queue(&change.name)).await?;
@@ -117,6 +120,7 @@ impl Change {
             keep_outcomes: self.keep_outcomes,
             dry_run: self.dry_run,
             force: self.force,
+            new: false,
         }
     }
 

@@ -125,6 +125,11 @@ async fn a_restored_ledger_keeps_its_proofs_and_uses_no_id_twice() {
         fails_saying(&mut restored.tutti(command), "may have been proven");
     }
     assert_eq!(restored.prove(3).await.batch_id, 3);
+
+    // A queue may have been added after the backup, and have given out ids.
+    let add = "queue add later --keys-folder first --background --force";
+    fails_saying(&mut restored.tutti(add), "--last-id later=ID");
+    succeeds(&mut restored.tutti(&format!("{add} --new")));
 }
 
 /// For this long after its start, a leader takes missing workers to be on their way.
