@@ -6,10 +6,12 @@
 use std::fs::File;
 use std::io::{self, Write};
 use std::path::{Path, PathBuf};
-use std::sync::{Arc, Mutex, MutexGuard};
+use std::sync::Arc;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
+use tokio::sync::watch;
+use tokio::time::{Instant, timeout_at};
 
 use crate::revision::Revision;
 use crate::schema::{LastRestore, decode, encode};
@@ -29,9 +31,19 @@ pub struct Mark {
 
 #[derive(Clone, Default)]
 pub struct HighWater {
-    mark: Arc<Mutex<Mark>>,
-    /// Locked for the whole of a write.
-    file: Option<Arc<tokio::sync::Mutex<MarkFile>>>,
+    state: watch::Sender<State>,
+    file: Option<Arc<MarkFile>>,
+}
+
+#[derive(Default)]
+struct State {
+    mark: Mark,
+    /// How often the mark has moved.
+    moves: u64,
+    /// How many of those moves are in the file. While that is fewer, one thread is writing it.
+    moves_saved: u64,
+    /// Until when an answer waits for the last move to be saved.
+    wait_until: Option<Instant>,
 }
 
 struct MarkFile {
@@ -48,49 +60,53 @@ impl HighWater {
             tracing::warn!(path = %path.display(), %error, "cannot read the high-water mark; starting without it");
             Mark::default()
         });
-        Self { mark: Arc::new(mark.into()), file: Some(Arc::new(file.into())) }
+        Self { state: watch::Sender::new(State { mark, ..State::default() }), file: Some(Arc::new(file)) }
     }
 
     pub fn mark(&self) -> Mark {
-        self.lock().clone()
+        self.state.borrow().mark.clone()
     }
 
     /// Raises the mark to `seen`, and saves it. `judged_by` is the restore of the mark that `seen` was checked against.
     /// A queue that `seen` has no id for keeps the one that it has.
+    ///
+    /// It waits for the file even if another call has raised the mark first. Dropping its future does not stop the write.
     pub async fn raise(&self, judged_by: &LastRestore, seen: Mark) {
-        if self.merge(judged_by, seen) {
-            let _ = tokio::time::timeout(SAVE_WAIT_MAX, self.save()).await;
+        let mut needs_writer = false;
+        self.state.send_if_modified(|state| {
+            let has_moved = state.mark.merge(judged_by, seen);
+            if has_moved {
+                needs_writer = state.moves_saved == state.moves;
+                state.moves += 1;
+                state.wait_until = Some(Instant::now() + SAVE_WAIT_MAX);
+            }
+            has_moved
+        });
+        let Some(file) = self.file.clone() else { return };
+        if needs_writer {
+            let state = self.state.clone();
+            tokio::task::spawn_blocking(move || file.catch_up(&state));
+        }
+        let mut state = self.state.subscribe();
+        let State { moves, wait_until, .. } = *state.borrow();
+        if let Some(deadline) = wait_until {
+            let _ = timeout_at(deadline, state.wait_for(|state| state.moves_saved >= moves)).await;
         }
     }
+}
 
+impl Mark {
     /// Says whether the mark has moved. Reads end in any order, so `seen` may be older than the mark.
-    fn merge(&self, judged_by: &LastRestore, seen: Mark) -> bool {
-        let mut mark = self.lock();
-        let is_later = if seen.restore == mark.restore {
-            seen.revision.number > mark.revision.number
+    fn merge(&mut self, judged_by: &LastRestore, seen: Mark) -> bool {
+        let is_later = if seen.restore == self.restore {
+            seen.revision.number > self.revision.number
         } else {
-            *judged_by == mark.restore
+            *judged_by == self.restore
         };
         if is_later {
-            *mark = Mark { last_ids: seen.last_ids.raised_to(&mark.last_ids), ..seen };
+            *self = Mark { last_ids: seen.last_ids.raised_to(&self.last_ids), ..seen };
         }
         is_later
-    }
-
-    async fn save(&self) {
-        let Some(file) = self.file.clone() else { return };
-        let file = file.lock_owned().await;
-        let mark = self.mark();
-        let write = move || {
-            if let Err(error) = file.store(mark) {
-                tracing::warn!(path = %file.path.display(), %error, "cannot save the high-water mark; check that disk");
-            }
-        };
-        let _ = tokio::task::spawn_blocking(write).await;
-    }
-
-    fn lock(&self) -> MutexGuard<'_, Mark> {
-        self.mark.lock().expect("no holder of the lock panics")
     }
 }
 
@@ -102,6 +118,24 @@ impl MarkFile {
         };
         let (key, mark): (Digest, Mark) = decode("", &bytes.into()).map_err(|_| io::Error::other("it is damaged"))?;
         Ok(if key == self.key { mark } else { Mark::default() })
+    }
+
+    /// Writes the mark, and again for as long as it has moved meanwhile.
+    fn catch_up(&self, state: &watch::Sender<State>) {
+        let mut is_behind = true;
+        while is_behind {
+            let (mark, moves) = {
+                let state = state.borrow();
+                (state.mark.clone(), state.moves)
+            };
+            if let Err(error) = self.store(mark) {
+                tracing::warn!(path = %self.path.display(), %error, "cannot save the high-water mark; check that disk");
+            }
+            state.send_modify(|state| {
+                state.moves_saved = moves;
+                is_behind = moves < state.moves;
+            });
+        }
     }
 
     /// Replaces the file in one step, so that a crash leaves the old mark or the new.

@@ -124,6 +124,21 @@ async fn an_embedded_ledger_resumes_and_a_damaged_one_does_not_lie() {
     }
 }
 
+/// One bit in redb's header says which of its last two commits is the later.
+#[tokio::test(start_paused = true)]
+async fn a_cancel_that_is_lost_to_a_bad_bit_in_the_header_is_noticed() {
+    let [dir, copy] = [(); 2].map(|()| tempfile::tempdir().unwrap());
+    let mark = dir.path().join("mark");
+    let open = |dir| Ledger::embedded(dir).map(|ledger| ledger.with_mark_file(&mark, [1; 32]));
+    let ledger = open(dir.path()).unwrap();
+    fill(&ledger).await;
+    ledger.campaign("a", "").await.cancel(QUEUE, 2).await.unwrap();
+    let mut bytes = fs::read(dir.path().join("ledger.redb")).unwrap();
+    bytes[9] ^= 1;
+    fs::write(copy.path().join("ledger.redb"), bytes).unwrap();
+    assert!(async { open(copy.path())?.bind([1; 32]).await }.await.is_err());
+}
+
 #[test]
 fn an_embedded_ledger_is_waited_for_while_its_last_owner_dies() {
     let dir = tempfile::tempdir().unwrap();

@@ -3,10 +3,13 @@
 mod common;
 
 use std::path::Path;
+use std::process::Command;
 use std::sync::Arc;
+use std::time::Duration;
 
 use bytes::Bytes;
 use common::*;
+use tokio::time::{sleep, timeout};
 use tutti_ledger::store::{Key, MemoryStore, Transaction};
 use tutti_ledger::{Accepted, BackupError, Error, Ledger, Options, Progress};
 
@@ -205,4 +208,31 @@ async fn a_lost_queue_is_a_rollback_and_a_restore_must_skip_its_ids_too() {
     let term = rig.restarted().campaign("a", "").await;
     term.change_queue("other", add(keys("k"))).await.unwrap();
     assert_eq!(term.accept(batch_for("other", 3, 10, None)).await, Ok(Accepted::New(2)));
+}
+
+#[tokio::test]
+async fn a_mark_that_has_waited_for_a_slow_disk_is_still_saved() {
+    let rig = Rig::new().await;
+    let term = rig.restarted().campaign("a", "").await;
+    let is_marked = async |id| {
+        let empty = Ledger::new(Arc::new(MemoryStore::default()), Options::default());
+        let found = empty.with_mark_file(&rig.dir.path().join("mark"), KEY).all_progress().await;
+        matches!(found, Err(Error::WentBack(halt)) if halt.last_ids == last_id(id))
+    };
+    let marked = async |id| {
+        while !is_marked(id).await {
+            sleep(Duration::from_millis(10)).await;
+        }
+    };
+    marked(1).await;
+
+    // Opening a pipe blocks, as a slow disk does, until its other end is open.
+    let [pipe, moved] = ["mark.partial", "pipe"].map(|name| rig.dir.path().join(name));
+    assert!(Command::new("mkfifo").arg(&pipe).status().unwrap().success());
+    for job in 2..=3 {
+        term.accept(batch(job, 10, None)).await.unwrap();
+    }
+    std::fs::rename(pipe, &moved).unwrap();
+    let _other_end = std::fs::File::options().read(true).write(true).open(moved).unwrap();
+    timeout(Duration::from_secs(30), marked(3)).await.expect("the latest mark reaches the disk");
 }
