@@ -87,7 +87,7 @@ impl Ledger {
             format::check_entries(&entries.into_iter().collect())?;
         }
         let options = Options {
-            chunk_bytes: (4 << 20) - 4096, // redb rounds a value and its header up to a power of two.
+            chunk_bytes: 4 << 20,
             chunks_in_flight: 1,
             takeover_after: None,
             deadline: Duration::from_secs(60),

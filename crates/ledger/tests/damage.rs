@@ -119,6 +119,7 @@ async fn an_embedded_ledger_resumes_and_a_damaged_one_does_not_lie() {
         let (copy, mut bytes) = (tempfile::tempdir().unwrap(), whole.clone());
         bytes[in_use[rng.random_range(0..in_use.len())]] ^= if round == 0 { 0 } else { rng.random() };
         fs::write(copy.path().join("ledger.redb"), bytes).unwrap();
+        std::os::unix::fs::symlink(dir.path().join("bodies"), copy.path().join("bodies")).unwrap();
         let checked = async { check(&Ledger::embedded(copy.path())?).await }.await;
         assert!(round > 0 || checked.is_ok());
     }

@@ -1,4 +1,4 @@
-//! The embedded engine: one redb file.
+//! The embedded engine: one redb file, and a folder for the chunks of bodies.
 
 use std::fs::File;
 use std::io::ErrorKind;
@@ -13,9 +13,11 @@ use bytes::Bytes;
 use redb::Database;
 use tokio::sync::Mutex;
 
+use super::chunk_files::ChunkFiles;
 use super::overlay::Overlay;
 use super::table::{self, Checked};
 use super::{Key, Store, StoreError, Transaction};
+use crate::schema;
 
 const FILE_NAME: &str = "ledger.redb";
 /// redb does not check a page that it has cached, and a write copies a whole page. So a bit that flipped in its cache
@@ -25,9 +27,10 @@ const CACHE_BYTES: usize = 0;
 const RELEASE_TIME_MAX: Duration = Duration::from_secs(3);
 const RELEASE_POLL_PERIOD: Duration = Duration::from_millis(20);
 
-/// A store in one redb file, for one process. Every commit is synced before it returns.
+/// A store in one folder, for one process. Every commit is synced before it returns.
 pub struct EmbeddedStore {
     path: PathBuf,
+    chunks: ChunkFiles,
     /// `None` after a failure, when memory and disk may differ. The next call recovers from the disk.
     database: Arc<Mutex<Option<Database>>>,
 }
@@ -40,7 +43,9 @@ impl EmbeddedStore {
         let database = catch_unwind(|| create_once_free(dir, &path))
             .unwrap_or_else(|_| Err(redb::Error::Corrupted("unreadable".into())));
         let database = database.map_err(|error| explain(&path, error))?;
-        Ok(Self { path, database: Arc::new(Mutex::new(Some(database))) })
+        let chunks = ChunkFiles::open(dir).and_then(|chunks| sync_folders(dir).map(|()| chunks));
+        let chunks = chunks.map_err(|error| explain(dir, error.into()))?;
+        Ok(Self { path, chunks, database: Arc::new(Mutex::new(Some(database))) })
     }
 
     /// Reads the store in `dir` without writing to its file, which opening it would do. `None` if that cannot be done:
@@ -73,7 +78,8 @@ impl EmbeddedStore {
 #[async_trait]
 impl Store for EmbeddedStore {
     async fn read(&self, keys: Range<Key>, limit: usize) -> Result<Vec<(Key, Bytes)>, StoreError> {
-        self.run(move |database| table::scan(database, &keys, limit)).await
+        let chunks = self.chunks.clone();
+        self.run(move |database| read(database, &chunks, &keys, limit)).await
     }
 
     /// The disk's free space. Pages that are free inside the file are not counted.
@@ -82,8 +88,45 @@ impl Store for EmbeddedStore {
     }
 
     async fn commit(&self, transaction: Transaction) -> Result<bool, StoreError> {
-        self.run(move |database| table::apply(database, &transaction)).await
+        let chunks = self.chunks.clone();
+        self.run(move |database| commit(database, &chunks, transaction)).await
     }
+}
+
+fn read(database: &Database, chunks: &ChunkFiles, keys: &Range<Key>, limit: usize) -> Checked<Vec<(Key, Bytes)>> {
+    let records = if are_chunks(keys) { Ok(Vec::new()) } else { table::scan(database, keys, limit)? };
+    Ok(records.and_then(|mut entries| {
+        entries.extend(chunks.read(keys, limit).map_err(explain_for_chunk)?);
+        entries.sort_by(|(a, _), (b, _)| a.cmp(b));
+        entries.truncate(limit);
+        Ok(entries)
+    }))
+}
+
+/// The records change all at once. Chunks are put before that, and deleted after it.
+fn commit(database: &Database, chunks: &ChunkFiles, transaction: Transaction) -> Checked<bool> {
+    let Transaction { checks, deletes, puts } = transaction;
+    let holds = table::holds(database, &checks)?;
+    if holds != Ok(true) {
+        return Ok(holds);
+    }
+    let (new_chunks, records): (Vec<_>, Vec<_>) = puts.into_iter().partition(|(key, _)| schema::chunks().contains(key));
+    if let Err(error) = new_chunks.iter().try_for_each(|(key, chunk)| chunks.put(key, chunk)) {
+        return Ok(Err(explain_for_chunk(error)));
+    }
+    let changes_records = !records.is_empty() || !deletes.iter().all(are_chunks);
+    if changes_records && let Err(damage) = table::write(database, &deletes, &records)? {
+        return Ok(Err(damage));
+    }
+    if let Err(error) = deletes.iter().try_for_each(|keys| chunks.delete(keys)) {
+        tracing::warn!(%error, "cannot delete a body; the next sweep tries again");
+    }
+    Ok(Ok(true))
+}
+
+fn are_chunks(keys: &Range<Key>) -> bool {
+    let chunks = schema::chunks();
+    chunks.start <= keys.start && keys.end <= chunks.end
 }
 
 fn create_once_free(dir: &Path, path: &Path) -> Result<Database, redb::Error> {
@@ -100,18 +143,22 @@ fn create_once_free(dir: &Path, path: &Path) -> Result<Database, redb::Error> {
 fn create(dir: &Path, path: &Path) -> Result<Database, redb::Error> {
     std::fs::create_dir_all(dir)?;
     let is_new = !path.try_exists()?;
-    // The file holds batches and their seeds. redb would make it readable by all.
+    // The file holds the batches' seeds. redb would make it readable by all.
     tutti_net::private_file::open(path, File::options().write(true).create(true))?;
     let database = if is_new { builder().create(path)? } else { reopen(path)? };
-    let _ = table::apply(&database, &Transaction::default())?; // Makes the table, and meets no key.
-    // A new file survives a power loss only once the folders that lead to it are synced too.
+    let _ = table::write(&database, &[], &[])?; // Makes the table, and meets no key.
+    Ok(database)
+}
+
+/// A new file survives a power loss only once the folders that lead to it are synced too.
+fn sync_folders(dir: &Path) -> std::io::Result<()> {
     for folder in dir.canonicalize()?.ancestors().filter_map(|folder| File::open(folder).ok()) {
         folder.sync_all().or_else(|error| match error.kind() {
             ErrorKind::InvalidInput | ErrorKind::ReadOnlyFilesystem => Ok(()),
             _ => Err(error),
         })?;
     }
-    Ok(database)
+    Ok(())
 }
 
 /// Opens the file as it is on the disk. After a failed sync, the kernel's cache may hold pages that never got there.
@@ -125,6 +172,10 @@ fn builder() -> redb::Builder {
     let mut builder = Database::builder();
     builder.set_cache_size(CACHE_BYTES).set_check_integrity_on_open(true);
     builder
+}
+
+fn explain_for_chunk(error: std::io::Error) -> StoreError {
+    explain(Path::new("the file of a body"), error.into())
 }
 
 fn explain(path: &Path, error: redb::Error) -> StoreError {

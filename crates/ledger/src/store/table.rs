@@ -9,7 +9,7 @@ use std::ops::Range;
 use bytes::Bytes;
 use redb::{Database, ReadableDatabase, ReadableTable, TableDefinition};
 
-use super::{Key, StoreError, Transaction, only};
+use super::{Key, StoreError, only};
 
 const TABLE: TableDefinition<&str, &[u8]> = TableDefinition::new("ledger");
 const CHECKSUM_BYTES: usize = 4;
@@ -33,32 +33,37 @@ pub fn scan_unchecked(database: &Database, keys: Range<Key>) -> Result<Vec<(Key,
     Ok(entries)
 }
 
-/// [`super::Store::commit`].
-pub fn apply(database: &Database, transaction: &Transaction) -> Checked<bool> {
-    let mut write = database.begin_write()?;
-    // With one sync, redb takes damage to the last commit for a torn write, and silently goes back to the one before.
-    write.set_two_phase_commit(true);
-    let mut table = write.open_table(TABLE)?;
-    for (key, value) in &transaction.checks {
-        match search(&table, &only(key), 1)? {
+/// Whether each key has exactly this value, or is absent.
+pub fn holds(database: &Database, checks: &[(Key, Option<Bytes>)]) -> Checked<bool> {
+    for (key, value) in checks {
+        match scan(database, &only(key), 1)? {
             Ok(found) if found.first().map(|(_, found)| found) == value.as_ref() => {}
             found => return Ok(found.map(|_| false)),
         }
     }
+    Ok(Ok(true))
+}
+
+/// Makes all these writes, durably, or none.
+pub fn write(database: &Database, deletes: &[Range<Key>], puts: &[(Key, Bytes)]) -> Checked<()> {
+    let mut write = database.begin_write()?;
+    // With one sync, redb takes damage to the last commit for a torn write, and silently goes back to the one before.
+    write.set_two_phase_commit(true);
+    let mut table = write.open_table(TABLE)?;
     // What a put replaces is searched for too, or the new entry might be put where no later search finds it.
-    let replaced = transaction.puts.iter().map(|(key, _)| only(key));
-    for keys in transaction.deletes.iter().cloned().chain(replaced) {
+    let replaced = puts.iter().map(|(key, _)| only(key));
+    for keys in deletes.iter().cloned().chain(replaced) {
         match search(&table, &keys, usize::MAX)? {
             Ok(doomed) => doomed.iter().try_for_each(|(key, _)| table.remove(key.as_str()).map(drop))?,
             Err(damage) => return Ok(Err(damage)),
         }
     }
-    for (key, value) in &transaction.puts {
+    for (key, value) in puts {
         table.insert(key.as_str(), &*[value, &checksum(key)[..]].concat())?;
     }
     drop(table);
     write.commit()?;
-    Ok(Ok(true))
+    Ok(Ok(()))
 }
 
 fn search(

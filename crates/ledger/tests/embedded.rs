@@ -1,0 +1,51 @@
+//! The embedded ledger's files.
+
+mod common;
+
+use std::fs;
+use std::path::{Path, PathBuf};
+use std::process::Command;
+
+use common::*;
+use tutti_ledger::*;
+
+fn files_under(dir: &Path) -> Vec<PathBuf> {
+    let paths = fs::read_dir(dir).unwrap().map(|entry| entry.unwrap().path());
+    paths.flat_map(|path| if path.is_dir() { files_under(&path) } else { vec![path] }).collect()
+}
+
+/// The files as a crash would leave them.
+fn copy_of(dir: &Path) -> tempfile::TempDir {
+    let copy = tempfile::tempdir().unwrap();
+    assert!(Command::new("cp").arg("-a").arg(dir.join(".")).arg(copy.path()).status().unwrap().success());
+    copy
+}
+
+#[tokio::test]
+async fn a_bad_bit_in_a_body_costs_only_its_batch() {
+    let dir = tempfile::tempdir().unwrap();
+    let original = Ledger::embedded(dir.path()).unwrap();
+    original.bind([1; 32]).await.unwrap();
+    let term = lead(&original, "a", "").await;
+    for job in 1..=3 {
+        term.accept(batch(job, 500, None)).await.unwrap();
+    }
+    prove(&term, 1, "one".into()).await.unwrap();
+    let (dir, body) = (copy_of(dir.path()), batch(2, 500, None).body);
+    for path in files_under(dir.path()) {
+        let mut bytes = fs::read(&path).unwrap();
+        while let Some(at) = bytes.windows(body.len()).position(|window| window == body) {
+            bytes[at] ^= 1;
+        }
+        fs::write(path, bytes).unwrap();
+    }
+
+    let ledger = Ledger::embedded(dir.path()).unwrap();
+    assert_eq!(ledger.outcome(QUEUE, 1).await, Ok(Some("one".into())));
+    assert_eq!(ledger.body(QUEUE, 2).await, Err(Error::BodyLost(QUEUE.into(), 2)));
+    assert_eq!(ledger.body(QUEUE, 3).await, Ok(Some(batch(3, 500, None).body)));
+    let term = ledger.campaign("a", "").await;
+    term.cancel(QUEUE, 2).await.unwrap();
+    term.publish(QUEUE, 2, "cancelled".into(), false, false).await.unwrap();
+    assert_eq!(ledger.backup(&dir.path().join("backup")).await.unwrap(), last_id(3));
+}
