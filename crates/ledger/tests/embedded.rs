@@ -49,3 +49,18 @@ async fn a_bad_bit_in_a_body_costs_only_its_batch() {
     term.publish(QUEUE, 2, "cancelled".into(), false, false).await.unwrap();
     assert_eq!(ledger.backup(&dir.path().join("backup")).await.unwrap(), last_id(3));
 }
+
+/// redb gives a new file its length first, and its header last.
+#[tokio::test]
+async fn the_file_has_its_name_only_once_it_is_whole() {
+    let dir = tempfile::tempdir().unwrap();
+    let (path, partial) = (dir.path().join("ledger.redb"), dir.path().join("ledger.redb.partial"));
+    fs::create_dir(&partial).unwrap();
+    assert!(Ledger::embedded(dir.path()).is_err(), "the file was made in place");
+    assert!(!path.exists());
+
+    fs::remove_dir(&partial).unwrap();
+    fs::write(&partial, vec![0; 1 << 20]).unwrap(); // As a crash would leave it.
+    Ledger::embedded(dir.path()).unwrap().bind([1; 32]).await.unwrap();
+    assert!(path.exists() && !partial.exists());
+}

@@ -12,6 +12,7 @@ use async_trait::async_trait;
 use bytes::Bytes;
 use redb::Database;
 use tokio::sync::Mutex;
+use tutti_net::private_file;
 
 use super::chunk_files::ChunkFiles;
 use super::overlay::Overlay;
@@ -142,11 +143,29 @@ fn create_once_free(dir: &Path, path: &Path) -> Result<Database, redb::Error> {
 
 fn create(dir: &Path, path: &Path) -> Result<Database, redb::Error> {
     std::fs::create_dir_all(dir)?;
-    let is_new = !path.try_exists()?;
-    // The file holds the batches' seeds. redb would make it readable by all.
-    tutti_net::private_file::open(path, File::options().write(true).create(true))?;
-    let database = if is_new { builder().create(path)? } else { reopen(path)? };
-    let _ = table::write(&database, &[], &[])?; // Makes the table, and meets no key.
+    if !path.try_exists()? {
+        make_file(path)?;
+    }
+    // The file holds the batches' seeds, and a copy that was put back may be readable by all.
+    private_file::open(path, File::options().write(true))?;
+    with_table(reopen(path)?)
+}
+
+/// redb leaves a file that it cannot open if it is killed while making one, so that is done under another name.
+fn make_file(path: &Path) -> Result<(), redb::Error> {
+    let lock = private_file::create(&path.with_added_extension("lock"))?;
+    lock.lock()?;
+    if !path.try_exists()? {
+        let partial = path.with_added_extension("partial");
+        private_file::create(&partial)?;
+        drop(with_table(builder().create(&partial)?)?);
+        std::fs::rename(partial, path)?;
+    }
+    Ok(())
+}
+
+fn with_table(database: Database) -> Result<Database, redb::Error> {
+    let _ = table::write(&database, &[], &[])?; // It meets no key.
     Ok(database)
 }
 
