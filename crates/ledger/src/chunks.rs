@@ -10,7 +10,7 @@ use crate::{Error, Ledger};
 
 impl Ledger {
     /// Writes a body, each chunk under the checks of `fenced`, and returns how many chunks it took. A chunk holds
-    /// one of `permits` while it is on its way.
+    /// one of `permits` while it waits for the window that all bodies share, and while it is on its way.
     pub(crate) async fn put_chunks(
         &self,
         fenced: &Transaction,
@@ -23,6 +23,7 @@ impl Ledger {
         let chunks = u32::try_from(body.len().div_ceil(size)).map_err(|_| Error::Full)?;
         let put = |index: u32| async move {
             let _permit = permits.acquire().await.expect("the semaphore is never closed");
+            let _turn = self.chunk_window.acquire().await.expect("the semaphore is never closed");
             let start = index as usize * size;
             let chunk = body.slice(start..body.len().min(start + size));
             self.commit(&fenced.clone().put(upload.chunk(queue, index), chunk))

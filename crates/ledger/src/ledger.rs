@@ -9,6 +9,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use serde::de::DeserializeOwned;
+use tokio::sync::Semaphore;
 use tokio::time::{Instant, sleep, timeout_at};
 use tutti_protocol::LedgerId;
 
@@ -28,7 +29,7 @@ const RETRY_PAUSE: Duration = Duration::from_millis(50);
 pub struct Options {
     /// Bodies are saved in chunks of this size.
     pub chunk_bytes: usize,
-    /// How many chunks of one queue's are on their way at once. More fill the link; fewer let small writes through sooner.
+    /// How many chunks are on their way at once. More fill the link; fewer let small writes through sooner.
     pub chunks_in_flight: usize,
     /// A batch is refused if its queue's waiting bodies would pass their share of this. Queues have equal shares.
     pub backlog_bytes_max: u64,
@@ -64,6 +65,8 @@ pub struct Ledger {
     /// is new.
     pub(crate) is_bound: Arc<AtomicBool>,
     pub(crate) high_water: HighWater,
+    /// A permit for each chunk that may be on its way. With more, all would be late, and be sent again, and heartbeats too.
+    pub(crate) chunk_window: Arc<Semaphore>,
     pub(crate) is_embedded: bool,
 }
 
@@ -76,6 +79,7 @@ impl Ledger {
             last_bid: Arc::default(),
             is_bound: Arc::default(),
             high_water: HighWater::default(),
+            chunk_window: Arc::new(Semaphore::new(options.chunks_in_flight)),
             is_embedded: false,
         }
     }

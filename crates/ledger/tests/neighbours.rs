@@ -10,6 +10,7 @@ use std::time::Duration;
 use async_trait::async_trait;
 use bytes::Bytes;
 use common::*;
+use futures::future::join_all;
 use tokio::time::sleep;
 use tutti_ledger::store::{Key, MemoryStore, Store, StoreError, Transaction};
 use tutti_ledger::*;
@@ -128,4 +129,35 @@ async fn a_backup_of_a_busy_queue_has_the_tip_of_its_last_outcome() {
         assert!(restored.find(QUEUE, &last_accepted.to_string()).await.unwrap().is_some());
         assert_eq!(restored.find(QUEUE, &(last_accepted + 1).to_string()).await, Ok(None));
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_repeated_request_waits_for_the_first_and_writes_nothing() {
+    let store = Arc::<Slow>::default();
+    let term = lead(&open(store.clone()), "a", "").await;
+    sleep(CALL_TIME * 10).await; // The term's first sweep.
+    let before = store.commits.load(Relaxed);
+    let answers = join_all((0..5).map(|_| term.accept(batch(1, 2000, Some("k"))))).await;
+    assert!(answers.iter().all(|answer| matches!(answer, Ok(Accepted::New(1) | Accepted::Repeat(1)))));
+    assert_eq!(store.commits.load(Relaxed) - before, 20 + 1, "the chunks of one body, and its id");
+}
+
+#[tokio::test(start_paused = true)]
+async fn all_the_queues_together_have_one_window_of_chunks() {
+    let store = Arc::<Slow>::default();
+    let term = lead(&open(store.clone()), "a", "").await;
+    let queues = Vec::from_iter((0..20).map(|number| number.to_string()));
+    for queue in &queues {
+        term.change_queue(queue, add(keys("k"))).await.unwrap();
+    }
+    let uploads = join_all(queues.iter().map(|queue| term.accept(batch_for(queue, 1, 2000, None))));
+    let small_write = async {
+        sleep(CALL_TIME * 10).await;
+        let before = store.commits.load(Relaxed);
+        term.revoke("w").await.unwrap();
+        store.commits.load(Relaxed) - before
+    };
+    let (answers, commits) = tokio::join!(uploads, small_write);
+    assert!(answers.iter().all(Result::is_ok));
+    assert!(commits <= 6, "a small write, such as a heartbeat, waited for {commits} others");
 }

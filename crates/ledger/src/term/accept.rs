@@ -72,6 +72,10 @@ impl Writer {
             return Err(Error::Refused("the digest is not that of the body".into()));
         }
         let throttle = self.uploads().throttle(&new.queue).ok_or_else(|| self.unknown(&new.queue))?;
+        let _only_copy = match &new.idempotency_key {
+            Some(key) => Some(throttle.wait_for_earlier_copies(key).await),
+            None => None,
+        };
         if let Some(earlier) = self.find_earlier(&new).await? {
             return Ok(earlier);
         }
@@ -89,10 +93,6 @@ impl Writer {
         let chunks = chunks.map_err(|error| if error == Error::Deposed { self.end(error) } else { error })?;
 
         let _turn = throttle.turn.lock().await;
-        // The same request may have been saved while this copy was uploading.
-        if let Some(earlier) = self.find_earlier(new).await? {
-            return Ok(earlier);
-        }
         self.give_id(new, Record { batch: new.to_batch(), upload, chunks }).await.map(Accepted::New)
     }
 

@@ -5,9 +5,9 @@
 
 use std::collections::BTreeMap;
 use std::ops::Range;
-use std::sync::Arc;
+use std::sync::{Arc, Weak};
 
-use tokio::sync::{Mutex, Semaphore};
+use tokio::sync::{Mutex, OwnedMutexGuard, Semaphore};
 
 use crate::schema::Upload;
 use crate::store::Key;
@@ -35,6 +35,20 @@ pub struct Throttle {
     pub chunks: Semaphore,
     /// Held by the one upload that is asking for an id. The others wait here, and not ahead of other queues' writes.
     pub turn: Mutex<()>,
+    /// A lock for each idempotency key that is being saved.
+    requests: Mutex<BTreeMap<String, Weak<Mutex<()>>>>,
+}
+
+impl Throttle {
+    /// Waits until no other upload has this key. A client repeats a slow request, and each copy would slow the rest.
+    pub async fn wait_for_earlier_copies(&self, idempotency_key: &str) -> OwnedMutexGuard<()> {
+        let mut requests = self.requests.lock().await;
+        requests.retain(|_, lock| lock.strong_count() > 0);
+        let lock = requests.get(idempotency_key).and_then(Weak::upgrade).unwrap_or_default();
+        requests.insert(idempotency_key.into(), Arc::downgrade(&lock));
+        drop(requests);
+        lock.lock_owned().await
+    }
 }
 
 impl Uploads {
@@ -45,7 +59,7 @@ impl Uploads {
     /// Notes a queue, if it is new, and whether it takes batches.
     pub fn set_in_service(&mut self, queue: &QueueName, is_in_service: bool) {
         let chunks = Semaphore::new(self.options.chunks_in_flight);
-        let throttle = Arc::new(Throttle { chunks, turn: Mutex::default() });
+        let throttle = Arc::new(Throttle { chunks, turn: Mutex::default(), requests: Mutex::default() });
         let new = QueueUploads { live: BTreeMap::new(), last_bytes: 0, is_in_service, throttle };
         self.queues.entry(queue.clone()).or_insert(new).is_in_service = is_in_service;
     }
