@@ -68,6 +68,7 @@ mod proof_system;
 mod restart;
 mod takeover;
 mod upload;
+mod witnesses;
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -82,6 +83,7 @@ use crate::keyring::Keyring;
 use crate::node::Node;
 pub use crate::options::Options;
 pub use crate::outcome::{PUBLIC_INPUTS_MAX, lost_in_restore};
+use crate::witnesses::Witnesses;
 
 /// How long a coordinator that was asked to stop goes on with the uploads that are near their answer.
 const SHUTDOWN_TIME_MAX: Duration = Duration::from_secs(5);
@@ -105,11 +107,19 @@ pub async fn run(options: Options, catalog: Arc<dyn Catalog>) -> anyhow::Result<
     tokio::select! {
         biased;
         Err(error) = &mut serve_clients => return Err(error),
-        started = ledger_watch::start(&node) => started?,
+        started = ledger_watch::start(&node) => started.map_err(|error| advise(&node.options, error))?,
     }
+    let witnesses = Arc::new(Witnesses::new(&node.ledger, node.options.ledger.is_empty(), &identity, key).await?);
 
     let interruption = tutti_net::host::interruption()?;
-    let _links = links::start(node.clone(), Acceptor::new(&identity)?.refusing(node.credentials.revoked()))?;
+    let acceptor = Acceptor::new(&identity)?.refusing(node.credentials.revoked());
+    let _links = links::start(node.clone(), witnesses.clone(), acceptor)?;
+    tokio::select! {
+        Err(error) = &mut serve_clients => return Err(error),
+        heard = witnesses.wait_for(node.config.workers_expected) => {
+            heard.map_err(|error| advise(&node.options, error.into()))?;
+        }
+    }
     let mut campaign = tokio::spawn(node.clone().campaign());
     tokio::spawn(finish_starting(node.clone()));
     tokio::select! {
@@ -118,6 +128,8 @@ pub async fn run(options: Options, catalog: Arc<dyn Catalog>) -> anyhow::Result<
             ended?;
             return Err(node.restarts.restart()).context("cannot execute this program again; start it again");
         }
+        // The ledger's file must be free for the restore.
+        finding = witnesses.finding() => return Err(advise(&node.options, finding.into())),
         () = interruption => {}
     }
 
@@ -135,6 +147,18 @@ async fn finish_starting(node: Arc<Node>) {
     let _ = tokio::time::timeout(FIRST_QUEUE_WAIT_MAX, queues.wait_for(|queues| !queues.is_empty())).await;
     node.started.send_replace(true);
     info!(name = node.name, api = %node.options.api, listen = %node.options.listen, "serving");
+}
+
+/// Completes the advice for an embedded ledger that has gone back. Any other error stays as it is.
+fn advise(options: &Options, error: anyhow::Error) -> anyhow::Error {
+    if !matches!(error.downcast_ref(), Some(tutti_ledger::Error::WentBack(_))) {
+        return error;
+    }
+    let dir = options.data_dir.display();
+    anyhow::anyhow!(
+        "{error}. Give both commands `--data-dir {dir}`. Or, to give out old ids again on purpose, stop every worker, and \
+         delete that folder and any --mark-file"
+    )
 }
 
 fn open_ledger(options: &Options) -> anyhow::Result<Ledger> {

@@ -9,7 +9,7 @@ use std::sync::Arc;
 use anyhow::Context;
 use tokio::net::TcpListener;
 use tokio::runtime::{Builder, Handle};
-use tokio::sync::mpsc;
+use tokio::sync::{mpsc, oneshot};
 use tokio_util::sync::{CancellationToken, DropGuard};
 use tracing::{debug, warn};
 use tutti_net::{Acceptor, Caller, Error, Link, Lobby};
@@ -18,6 +18,7 @@ use tutti_scheduler::{Event, LinkId};
 
 use crate::leader::{Follower, Leader};
 use crate::node::Node;
+use crate::witnesses::Witnesses;
 
 /// A worker that has this many orders unread is cut off. One round of the largest batch gives it far fewer, and an order
 /// takes little memory of its own, since inputs are shared.
@@ -27,29 +28,35 @@ const ORDERS_MAX: usize = 1 << 16;
 const TURN_BYTES: usize = 4 << 10;
 
 /// Serves the port until the guard is dropped.
-pub(crate) fn start(node: Arc<Node>, acceptor: Acceptor) -> anyhow::Result<DropGuard> {
+pub(crate) fn start(node: Arc<Node>, witnesses: Arc<Witnesses>, acceptor: Acceptor) -> anyhow::Result<DropGuard> {
     let address = node.options.listen;
     let listener = tutti_net::listen(address).with_context(|| format!("cannot listen on {address}"))?;
     let (runtime, stop) = (Builder::new_current_thread().enable_all().build()?, CancellationToken::new());
-    let serving = stop.clone().run_until_cancelled_owned(serve(node, listener, acceptor, Handle::current()));
+    let serving = stop.clone().run_until_cancelled_owned(serve(node, witnesses, listener, acceptor, Handle::current()));
     std::thread::Builder::new().name("links".into()).spawn(move || runtime.block_on(serving))?;
     Ok(stop.drop_guard())
 }
 
-async fn serve(node: Arc<Node>, listener: TcpListener, acceptor: Acceptor, other_threads: Handle) {
+async fn serve(
+    node: Arc<Node>,
+    witnesses: Arc<Witnesses>,
+    listener: TcpListener,
+    acceptor: Acceptor,
+    other_threads: Handle,
+) {
     let routes = crate::api::routes(node.clone());
     // Every worker dials at once when a coordinator starts.
     let mut lobby = Lobby::new(listener, node.config.workers_expected as usize);
     loop {
         let (stream, peer, ticket) = lobby.next().await;
         let (node, acceptor, routes) = (node.clone(), acceptor.clone(), routes.clone());
-        let links = Handle::current();
+        let (witnesses, links) = (witnesses.clone(), Handle::current());
         // The handshake runs on the other threads, and only an authenticated worker gets a task on this one. In a flood
         // of connections, tasks would be made faster than one thread could end them.
         other_threads.spawn(async move {
             match ticket.unless_evicted(acceptor.accept(stream)).await {
                 Some(Ok(Caller::Worker(hello, link))) => {
-                    links.spawn(async move { serve_worker(&node, &hello, *link).await });
+                    links.spawn(async move { serve_worker(&node, &witnesses, &hello, *link).await });
                 }
                 Some(Ok(Caller::Coordinator(stream))) => _ = tokio::spawn(crate::api::serve_standby(stream, routes)),
                 Some(Err(Error::Refused(reason))) => warn!(%peer, "refused a worker: {reason}"),
@@ -61,14 +68,25 @@ async fn serve(node: Arc<Node>, listener: TcpListener, acceptor: Acceptor, other
 }
 
 /// Serves one worker's link until it breaks.
-async fn serve_worker(node: &Node, hello: &Hello, Link { mut sender, mut receiver, received, peer, .. }: Link) {
+async fn serve_worker(node: &Node, witnesses: &Witnesses, hello: &Hello, link: Link) {
+    let Link { mut sender, mut receiver, received, peer, .. } = link;
     let entry = node.workers.add(&hello.name, peer.expires);
     let (outbox, mut queue) = mpsc::channel(ORDERS_MAX);
     let follower = Follower { outbox, hang_up: CancellationToken::new() };
     let mut following: Option<Following> = None;
 
-    // Three loops run side by side: one tells the worker which ledger this coordinator keeps and whether it leads, one
-    // writes the queued messages, and one reads the worker's.
+    let (mark_is_checked, mark_was_checked) = oneshot::channel();
+
+    // Four loops run side by side: one gives the worker the ledger's marks to keep, one tells it which ledger this
+    // coordinator keeps and whether it leads, one writes the queued messages, and one reads the worker's.
+    let entrust = async {
+        let _ = mark_was_checked.await;
+        let mut last = None;
+        loop {
+            let mark = witnesses.next_mark(last.as_ref()).await;
+            let _ = follower.outbox.send(Down::Mark(last.insert(mark).clone())).await;
+        }
+    };
     let announce = async {
         let mut leadership = node.leadership.subscribe();
         let mut ledger_identity = node.ledger_identity.subscribe();
@@ -96,6 +114,7 @@ async fn serve_worker(node: &Node, hello: &Hello, Link { mut sender, mut receive
     };
     let read = async {
         let mut recent_replies = RecentReplies::default();
+        let mut mark_is_checked = Some(mark_is_checked);
         let deliver = |report, following: &Option<Following>| {
             if let Some(Following { leader, link }) = following {
                 leader.handle(Event::Report { link: *link, report, bytes: received.take() });
@@ -113,6 +132,11 @@ async fn serve_worker(node: &Node, hello: &Hello, Link { mut sender, mut receive
                 },
                 (Up::Orphaned(is_orphaned), _) => entry.update(|link| link.is_led = !is_orphaned),
                 (Up::LedgerConflict(conflict), _) => entry.update(|link| link.conflict = conflict),
+                (Up::Mark(mark), _) => {
+                    let done = mark_is_checked.take().ok_or_else(|| Error::Refused("it sent a second mark".into()))?;
+                    witnesses.hear(&hello.name, mark).await.map_err(|error| Error::Refused(error.to_string()))?;
+                    let _ = done.send(());
+                }
                 (Up::Follows(epoch), _) => {
                     drop(following.take());
                     received.take();
@@ -128,6 +152,7 @@ async fn serve_worker(node: &Node, hello: &Hello, Link { mut sender, mut receive
         biased;
         () = revocation => Err(Error::Refused("it is revoked".into())),
         () = follower.hang_up.cancelled() => Err(Error::Refused("the leader hung up".into())),
+        ended = entrust => ended,
         ended = announce => ended,
         ended = write => ended,
         ended = read => ended,

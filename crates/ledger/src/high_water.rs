@@ -67,6 +67,18 @@ impl HighWater {
         self.state.borrow().mark.clone()
     }
 
+    /// The first value that `find` makes of the mark, now or after it has moved.
+    pub async fn wait_for<T>(&self, find: impl Fn(&Mark) -> Option<T>) -> T {
+        let mut state = self.state.subscribe();
+        loop {
+            let found = find(&state.borrow_and_update().mark);
+            match found {
+                Some(found) => return found,
+                None => state.changed().await.expect("this holds the sender"),
+            }
+        }
+    }
+
     /// Raises the mark to `seen`, and saves it. `judged_by` is the restore of the mark that `seen` was checked against.
     /// A queue that `seen` has no id for keeps the one that it has.
     ///

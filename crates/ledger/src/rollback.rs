@@ -17,7 +17,8 @@ use crate::high_water::Mark;
 use crate::reads::{ByQueue, by_queue};
 use crate::revision::Revision;
 use crate::schema::{
-    self, BINDING, Binding, FORMAT, HALT, OLD_PROGRESS, RESTORE, REVISION, SEAT, Seat, Standing, decode, encode,
+    self, BINDING, Binding, FORMAT, HALT, LastRestore, OLD_PROGRESS, RESTORE, REVISION, SEAT, Seat, Standing, decode,
+    encode,
 };
 use crate::store::{Key, Transaction, only};
 use crate::{Error, Halt, LastIds, Ledger, format};
@@ -31,16 +32,39 @@ impl Ledger {
     pub(crate) async fn checked_standings(&self) -> Result<ByQueue<Standing>, Error> {
         // The mark is taken before the read, so a ledger that has not gone back cannot be behind it.
         let mark = self.high_water.mark();
-        let progress_keys =
-            ProgressKeys(self.read_all(OLD_PROGRESS.into()..only(REVISION).end).await?.into_iter().collect());
+        let (standings, found) = self.check_against(&mark).await?;
+        self.high_water.raise(&mark.restore, found).await;
+        Ok(standings)
+    }
+
+    /// Halts a ledger that has taken another's place, and would give out ids that the other's `mark` holds. Once it has
+    /// given out any, it is taken to be meant, or whoever kept an old mark could halt it for ever.
+    pub(crate) async fn check_successor_of(&self, mark: &Mark) -> Result<(), Error> {
+        let progress_keys = self.progress_keys().await?;
+        let restore: LastRestore = progress_keys.record(RESTORE)?.unwrap_or_default();
+        let is_unused = LastIds::of_standings(&progress_keys.standings()).first_beyond(&restore.last_ids).is_none();
+        let Some((queue, id)) = mark.last_ids.first_beyond(&restore.last_ids).filter(|_| is_unused) else {
+            return Ok(());
+        };
+        let known = progress_keys.record::<Halt>(HALT)?.map_or(restore.last_ids, |halt| halt.last_ids);
+        let why = format!("it is new, and the one before it gave out id {id} of `{queue}`");
+        Err(self.halt(&progress_keys, why, known.raised_to(&mark.last_ids)).await)
+    }
+
+    async fn progress_keys(&self) -> Result<ProgressKeys, Error> {
+        Ok(ProgressKeys(self.read_all(OLD_PROGRESS.into()..only(REVISION).end).await?.into_iter().collect()))
+    }
+
+    /// Halts the ledger if it is behind `mark`. Otherwise returns its standings, and the mark that it has reached.
+    pub(crate) async fn check_against(&self, mark: &Mark) -> Result<(ByQueue<Standing>, Mark), Error> {
+        let progress_keys = self.progress_keys().await?;
         format::check_entries(&progress_keys.0)?;
         // A damaged key may be that of a halt.
         for (key, value) in progress_keys.0.iter().filter(|&(key, _)| !schema::standings().contains(key)) {
             schema::unseal(key, value)?;
         }
         let is_empty = [FORMAT, REVISION].iter().all(|&key| !progress_keys.0.contains_key(key));
-        let standings =
-            by_queue(progress_keys.0.range(schema::standings()).map(|(key, value)| (key.clone(), value.clone())));
+        let standings = progress_keys.standings();
         let found = Mark {
             restore: progress_keys.record(RESTORE)?.unwrap_or_default(),
             revision: progress_keys.record::<Revision>(REVISION)?.unwrap_or_default(),
@@ -56,7 +80,7 @@ impl Ledger {
                 self.halt(&progress_keys, halt.why, last_ids.raised_to(&halt.last_ids)).await
             });
         }
-        if let Some(why) = shortfall(&mark, (!is_empty).then_some(&found)) {
+        if let Some(why) = shortfall(mark, (!is_empty).then_some(&found)) {
             return Err(self.halt(&progress_keys, why, last_ids).await);
         }
         if is_empty && self.is_bound.load(Relaxed) {
@@ -67,8 +91,7 @@ impl Ledger {
             let why = format!("its change {} is not the one that was saved as such", mark.revision.number);
             return Err(self.halt(&progress_keys, why, last_ids).await);
         }
-        self.high_water.raise(&mark.restore, found).await;
-        Ok(standings)
+        Ok((standings, found))
     }
 
     /// Tries to halt the ledger, and returns the error to give either way. If it fails, the next read tries again.
@@ -119,6 +142,10 @@ fn shortfall(mark: &Mark, found: Option<&Mark>) -> Option<String> {
 }
 
 impl ProgressKeys {
+    fn standings(&self) -> ByQueue<Standing> {
+        by_queue(self.0.range(schema::standings()).map(|(key, value)| (key.clone(), value.clone())))
+    }
+
     fn record<T: DeserializeOwned>(&self, key: &str) -> Result<Option<T>, Error> {
         self.0.get(key).map(|bytes| decode(key, bytes)).transpose()
     }

@@ -11,7 +11,7 @@ use bytes::Bytes;
 use common::*;
 use tokio::time::{sleep, timeout};
 use tutti_ledger::store::{Key, MemoryStore, Transaction};
-use tutti_ledger::{Accepted, BackupError, Error, Ledger, Options, Progress};
+use tutti_ledger::{Accepted, BackupError, Error, Ledger, MarkSigner, Options, Progress};
 
 const KEY: [u8; 32] = [1; 32];
 
@@ -235,4 +235,57 @@ async fn a_mark_that_has_waited_for_a_slow_disk_is_still_saved() {
     std::fs::rename(pipe, &moved).unwrap();
     let _other_end = std::fs::File::options().read(true).write(true).open(moved).unwrap();
     timeout(Duration::from_secs(30), marked(3)).await.expect("the latest mark reaches the disk");
+}
+
+const SECRET: [u8; 32] = [2; 32];
+
+async fn signer(ledger: &Ledger) -> MarkSigner {
+    ledger.bind(KEY).await.unwrap();
+    ledger.mark_signer(SECRET).await.unwrap()
+}
+
+#[tokio::test]
+async fn a_signed_mark_halts_a_ledger_that_has_gone_back_with_its_own_mark() {
+    let rig = Rig::new().await;
+    let (ledger, backup) = (rig.forgetful(), rig.dir.path().join("backup"));
+    let first = signer(&ledger).await;
+    let earlier = first.next(None).await;
+    let (later, _) = tokio::join!(first.next(Some(&earlier)), accept(&ledger, 2));
+    assert_eq!((first.check(&earlier).await, first.check(&later).await), (Ok(()), Ok(())));
+
+    rig.go_back();
+    let second = signer(&rig.forgetful()).await;
+    for at in 0..later.len() {
+        let mut forged = later.to_vec();
+        forged[at] ^= 1;
+        assert_eq!(second.check(&forged.into()).await, Ok(()));
+    }
+    assert_eq!(rig.forgetful().mark_signer([3; 32]).await.unwrap().check(&later).await, Ok(()));
+    assert_halted(second.check(&later).await, "change 3 was saved", 2);
+    assert_halted(rig.forgetful().bind(KEY).await, "change 3 was saved", 2);
+
+    rig.forgetful().backup(&backup).await.unwrap();
+    rig.restore(Some(&backup), 2).await.unwrap();
+    assert_eq!(signer(&rig.forgetful()).await.check(&later).await, Ok(()));
+}
+
+#[tokio::test]
+async fn another_ledgers_signed_mark_halts_only_one_that_has_given_out_no_id() {
+    let rig = Rig::new().await;
+    accept(&rig.forgetful(), 2).await;
+    let mark = signer(&rig.forgetful()).await.next(None).await;
+
+    rig.replace(Vec::new());
+    assert_halted(signer(&rig.forgetful()).await.check(&mark).await, "it is new", 2);
+    rig.replace(Vec::new());
+    rig.restore(None, 1).await.unwrap();
+    assert_halted(signer(&rig.forgetful()).await.check(&mark).await, "it is new", 2);
+    rig.replace(Vec::new());
+    rig.restore(None, 2).await.unwrap();
+    assert_eq!(signer(&rig.forgetful()).await.check(&mark).await, Ok(()));
+
+    rig.replace(Vec::new());
+    let deliberate = signer(&rig.forgetful()).await;
+    accept(&rig.forgetful(), 1).await;
+    assert_eq!(deliberate.check(&mark).await, Ok(()));
 }

@@ -61,6 +61,7 @@ fn from_a_coordinator() {
         (Down::Order(Order::Expect(Some(JobId(7)))), "00090107"),
         (Down::Leads(Some(4)), "010104"),
         (Down::Ledger(ledger), "0201020301"),
+        (Down::Mark(Bytes::from_static(b"m")), "03016d"),
     ]);
 }
 
@@ -100,6 +101,7 @@ fn from_a_worker() {
         (Up::LedgerConflict(Some(LedgerConflict::Ignores("a".into()))), "0301000161"),
         (Up::LedgerConflict(Some(LedgerConflict::Serves("a".into()))), "0301010161"),
         (Up::LedgerConflict(Some(LedgerConflict::Awaits("a".into()))), "0301020161"),
+        (Up::Mark(Some(Bytes::from_static(b"m"))), "0501016d"),
         (Up::Delta(delta), "0474d47b2401020172010304050607070707"),
     ]);
 }

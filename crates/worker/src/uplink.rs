@@ -4,6 +4,7 @@ use std::convert::Infallible;
 use std::sync::Arc;
 use std::time::Duration;
 
+use bytes::Bytes;
 use tokio::sync::mpsc;
 use tracing::{debug, error, info, warn};
 use tutti_net::{Connector, Error, Link};
@@ -30,12 +31,13 @@ impl Uplink {
     pub async fn maintain(self, shared: Arc<SharedAgenda>) {
         let coordinator = &self.address;
         let mut last_error = String::new();
+        let mut mark = None;
         loop {
             let mut pause = REDIAL_PAUSE;
             match tutti_net::dial(&self.connector, coordinator, &self.hello, FRAME_BYTES_MAX).await {
                 Ok(link) => {
                     info!(coordinator, "connected");
-                    let Err(error) = self.converse(link, &shared).await;
+                    let Err(error) = self.converse(link, &shared, &mut mark).await;
                     shared.set_link(coordinator, None);
                     warn!(coordinator, %error, "disconnected");
                     last_error.clear();
@@ -62,12 +64,15 @@ impl Uplink {
         &self,
         Link { mut sender, mut receiver, .. }: Link,
         shared: &SharedAgenda,
+        mark: &mut Option<Bytes>,
     ) -> Result<Infallible, Error> {
         let (outbox, mut queue) = mpsc::unbounded_channel();
+        let _ = outbox.send(Up::Mark(mark.clone()));
         let read = async {
             loop {
                 match receiver.receive().await? {
                     Down::Ledger(ledger) => shared.set_ledger(&self.address, ledger),
+                    Down::Mark(latest) => *mark = Some(latest),
                     Down::Leads(epoch) => {
                         shared.set_link(&self.address, Some(CoordinatorLink { epoch, outbox: outbox.clone() }));
                     }

@@ -1,6 +1,6 @@
 //! Coordinators that were started without `--ledger`, so that each keeps a ledger of its own.
 
-use std::process::Stdio;
+use std::process::{Command, Stdio};
 
 use rustix::process::Signal;
 
@@ -81,12 +81,53 @@ async fn workers_serve_one_ledger_whichever_they_reach_first() {
     assert_eq!(cluster.prove(3).await.batch_id, 3);
 }
 
-#[tokio::test]
-async fn workers_serve_a_lone_coordinator_that_has_a_new_disk() {
-    let mut cluster = Cluster::start(TINY).await;
-    cluster.prove(1).await;
+/// Proves a batch, and ends the coordinator once a worker must have the mark of its id: that was sent before the proof's
+/// later rounds were.
+async fn prove_and_end(cluster: &Cluster, seed: u64) -> u64 {
+    let id = cluster.prove(seed).await.batch_id;
     cluster.end(FIRST, Signal::KILL).await;
-    cluster.wipe(FIRST);
+    id
+}
+
+/// Starts the coordinator, which must end with this advice.
+async fn assert_refuses(cluster: &mut Cluster, advice: &str) {
     cluster.restart(FIRST, &[]);
-    assert_eq!(cluster.prove(2).await.batch_id, 1);
+    eventually("the coordinator has ended", async || has_ended(cluster.pid(FIRST))).await;
+    let log = cluster.log(FIRST);
+    assert!(log.lines().last().unwrap().contains(advice), "{log}");
+}
+
+#[tokio::test]
+async fn a_lone_coordinator_with_an_old_or_a_new_disk_reuses_no_id_that_a_worker_remembers() {
+    let mut cluster = Cluster::start(TINY).await;
+    let (disk, old) = (cluster.data_dir(FIRST), cluster.dir().join("old"));
+    let ledger = |cluster: &Cluster, args| succeeds(cluster.tutti(&format!("ledger {args} --data-dir")).arg(&disk));
+    prove_and_end(&cluster, 1).await;
+    succeeds(Command::new("cp").arg("-a").args([&disk, &old]));
+    cluster.restart(FIRST, &[]);
+    assert_eq!(prove_and_end(&cluster, 2).await, 2);
+
+    cluster.wipe(FIRST);
+    std::fs::rename(old, &disk).unwrap();
+    assert_refuses(&mut cluster, "--last-id 2").await;
+    ledger(&cluster, "backup --out backup");
+    ledger(&cluster, "restore --from backup --last-id 2");
+    cluster.restart(FIRST, &[]);
+    assert_eq!(prove_and_end(&cluster, 3).await, 3);
+
+    cluster.wipe(FIRST);
+    assert_refuses(&mut cluster, "--last-id 3").await;
+    ledger(&cluster, "restore --from backup --last-id 3");
+    cluster.restart(FIRST, &[]);
+    assert_eq!(prove_and_end(&cluster, 4).await, 4);
+}
+
+#[tokio::test]
+async fn workers_serve_a_lone_coordinator_that_has_a_new_disk_and_was_told_the_last_id() {
+    let mut cluster = Cluster::start(TINY).await;
+    prove_and_end(&cluster, 1).await;
+    cluster.wipe(FIRST);
+    succeeds(cluster.tutti("ledger restore --last-id 1 --data-dir").arg(cluster.data_dir(FIRST)));
+    cluster.restart(FIRST, &[]);
+    assert_eq!(cluster.prove(2).await.batch_id, 2);
 }

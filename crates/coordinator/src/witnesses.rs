@@ -1,0 +1,74 @@
+//! Workers as witnesses of an embedded ledger.
+//!
+//! A lone coordinator whose disk is old or empty has forgotten which ids it gave out, and no other coordinator can tell
+//! it. So it sends each worker its signed high-water mark, and a worker begins each link with the last that it got.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use bytes::Bytes;
+use tokio::sync::watch;
+use tutti_ledger::{Digest, Error, Ledger, MarkSigner};
+use tutti_net::credentials::Identity;
+
+/// How long a coordinator that starts waits for its workers' marks. A worker dials again about twice a second.
+const WAIT_MAX: Duration = Duration::from_secs(2);
+
+pub(crate) struct Witnesses {
+    /// `None` with a replicated ledger, whose coordinators are each other's witnesses.
+    signer: Option<MarkSigner>,
+    /// The workers whose marks have been checked.
+    heard: watch::Sender<BTreeSet<String>>,
+    /// How the ledger has gone back, if a mark has shown that.
+    finding: watch::Sender<Option<Error>>,
+}
+
+impl Witnesses {
+    /// `key` is the digest of the verifying key. A mark says nothing about the ledger of another key.
+    pub async fn new(ledger: &Ledger, is_embedded: bool, identity: &Identity, key: Digest) -> Result<Self, Error> {
+        let secret = blake3::keyed_hash(&identity.derive_secret("tutti/v1/high-water-mark"), &key).into();
+        let signer = if is_embedded { Some(ledger.mark_signer(secret).await?) } else { None };
+        Ok(Self { signer, heard: watch::Sender::default(), finding: watch::Sender::default() })
+    }
+
+    /// Checks the ledger against what a worker remembers. Until that succeeds, the worker must get no order, and no mark
+    /// in place of its own.
+    pub async fn hear(&self, worker: &str, mark: Option<Bytes>) -> Result<(), Error> {
+        let Some(signer) = &self.signer else { return Ok(()) };
+        let checked = match mark {
+            Some(mark) => signer.check(&mark).await,
+            None => Ok(()),
+        };
+        match &checked {
+            Ok(()) => {}
+            Err(finding @ Error::WentBack(_)) => _ = self.finding.send_replace(Some(finding.clone())),
+            Err(_) => return checked,
+        }
+        self.heard.send_if_modified(|heard| heard.insert(worker.to_owned()));
+        checked
+    }
+
+    /// The mark to send a worker after `last`, once there is one.
+    pub async fn next_mark(&self, last: Option<&Bytes>) -> Bytes {
+        match &self.signer {
+            Some(signer) => signer.next(last).await,
+            None => std::future::pending().await,
+        }
+    }
+
+    /// Waits until this many workers have been heard, or those that run have had their time.
+    pub async fn wait_for(&self, workers: u32) -> Result<(), Error> {
+        if self.signer.is_some() {
+            let mut heard = self.heard.subscribe();
+            let _ = tokio::time::timeout(WAIT_MAX, heard.wait_for(|heard| heard.len() >= workers as usize)).await;
+        }
+        self.finding.borrow().clone().map_or(Ok(()), Err)
+    }
+
+    /// Returns once a worker's mark has shown that the ledger has gone back.
+    pub async fn finding(&self) -> Error {
+        let mut finding = self.finding.subscribe();
+        let found = finding.wait_for(Option::is_some).await.expect("this holds the sender");
+        found.clone().expect("it was waited for")
+    }
+}
