@@ -8,6 +8,7 @@ use std::time::{Duration, Instant};
 
 use tokio::time::sleep;
 use tracing::{error, info, warn};
+use tutti_guard::MemberStatus;
 use tutti_ledger::{CoordinatorRecord, Error};
 
 use crate::node::Node;
@@ -137,7 +138,12 @@ fn last_heard_at(other: &CoordinatorRecord, known: &[(CoordinatorRecord, Instant
 async fn watch_members(node: Arc<Node>) {
     let ledger =
         tutti_guard::Cluster { members: node.options.ledger.clone(), credentials: node.options.credentials.clone() };
-    let _ = tutti_guard::watch(&ledger, MEMBERS_PERIOD, |members| *node.ledger_members.lock() = members).await;
+    let hear = |members: Vec<MemberStatus>| {
+        // One member that is over its quota stops them all. If none says, the last figure must not refuse batches for ever.
+        node.ledger.note_free_bytes(members.iter().filter_map(|member| member.free_bytes).min().unwrap_or(u64::MAX));
+        *node.ledger_members.lock() = members;
+    };
+    let _ = tutti_guard::watch(&ledger, MEMBERS_PERIOD, hear).await;
 }
 
 #[cfg(test)]

@@ -7,6 +7,7 @@ use futures::future::{join, join_all};
 use tokio::time::{sleep, timeout};
 use tutti_ledger::Address;
 use tutti_ledger::credentials::Identity;
+use tutti_ledger::etcd::messages::Status;
 
 use crate::disk::Disk;
 use crate::peers::Peers;
@@ -14,6 +15,7 @@ use crate::plan::{Order, Report, Round, State};
 use crate::{Cluster, Error, quorum};
 
 const POLL_PERIOD: Duration = Duration::from_millis(100);
+const SIZE_TIME_MAX: Duration = Duration::from_secs(2);
 const WAIT_TIME_MAX: Duration = Duration::from_secs(120);
 /// How long a member's status tells of a damaged copy that its guard has replaced.
 const REPLACEMENT_NEWS_TIME: Duration = Duration::from_secs(24 * 3600);
@@ -31,6 +33,9 @@ pub struct MemberStatus {
     pub detail: String,
     /// The release of Tutti that its guard runs; `None` if the guard does not answer.
     pub release: Option<String>,
+    /// How much more its database can take before a quarter of its quota is left; `None` if it does not answer. That
+    /// quarter is for uploads that pass the limit together: once etcd is over its quota, it takes no outcome and no leader.
+    pub free_bytes: Option<u64>,
     /// What its guard says; `None` if the guard does not answer.
     state: Option<State>,
     /// Whether it votes and can commit.
@@ -156,27 +161,32 @@ pub(crate) async fn describe(peers: &Peers) -> String {
 }
 
 async fn survey(peers: &Peers) -> Vec<MemberStatus> {
-    let answers = join_all(peers.places().map(|place| join(peers.ask(place, None), peers.works(place)))).await;
+    let answers = join_all(peers.places().map(|place| join(peers.ask(place, None), peers.works(place))));
+    let sizes = join_all(peers.etcd.iter().map(|etcd| etcd.call(Status {}, SIZE_TIME_MAX)));
+    let (answers, sizes) = join(answers, sizes).await;
     let reports: Vec<_> = answers.iter().filter_map(|(report, _)| report.as_ref().ok().cloned()).collect();
     let advice = if reports.len() == peers.members.len() {
         advise(&reports)
     } else {
         "waits for the other members to work, or for every guard to answer"
     };
-    let statuses = answers.into_iter().zip(peers.members.clone()).map(|((report, commits), address)| {
-        let state = report.as_ref().ok().map(|report| report.state.clone());
-        let release = report.as_ref().ok().map(|report| report.release.clone());
-        let works = commits && !report.as_ref().is_ok_and(|report| report.flaw.is_some());
-        let was_mended = report.as_ref().is_ok_and(|report| replacement_news(report).is_some());
-        let detail = match report {
-            Ok(report) => {
-                let (activity, news) = (activity(&report, commits, advice), replacement_news(&report));
-                format!("{}, release {}, {activity}{}", report.name, report.release, news.unwrap_or_default())
-            }
-            Err(why) => format!("has no guard that answers ({why}); run `tutti ledger` there, or on a replacement"),
-        };
-        MemberStatus { address, works, was_mended, detail, release, state, commits }
-    });
+    let statuses =
+        answers.into_iter().zip(sizes).zip(peers.members.clone()).map(|(((report, commits), size), address)| {
+            let room = report.as_ref().ok().map(|report| report.quota_bytes / 4 * 3);
+            let free_bytes = room.zip(size.ok()).map(|(room, size)| room.saturating_sub(size.db_size_in_use));
+            let state = report.as_ref().ok().map(|report| report.state.clone());
+            let release = report.as_ref().ok().map(|report| report.release.clone());
+            let works = commits && !report.as_ref().is_ok_and(|report| report.flaw.is_some());
+            let was_mended = report.as_ref().is_ok_and(|report| replacement_news(report).is_some());
+            let detail = match report {
+                Ok(report) => {
+                    let (activity, news) = (activity(&report, commits, advice), replacement_news(&report));
+                    format!("{}, release {}, {activity}{}", report.name, report.release, news.unwrap_or_default())
+                }
+                Err(why) => format!("has no guard that answers ({why}); run `tutti ledger` there, or on a replacement"),
+            };
+            MemberStatus { address, works, was_mended, detail, release, free_bytes, state, commits }
+        });
     statuses.collect()
 }
 

@@ -89,6 +89,7 @@ impl Guard {
             name,
             members,
             place: me,
+            quota_bytes: options.quota_mib << 20,
             session: 0,
             order: None,
             failures: 0,

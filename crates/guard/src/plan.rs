@@ -21,6 +21,7 @@ pub struct Report {
     pub name: String,
     pub members: Vec<Address>,
     pub place: usize,
+    pub quota_bytes: u64,
     /// Random, and new whenever etcd has stopped. The order, the failures, and a stopped disk and its flaw are fixed within it.
     pub session: u64,
     pub order: Option<Order>,
@@ -267,6 +268,7 @@ mod tests {
                 name,
                 members: addresses(N),
                 place,
+                quota_bytes: 0,
                 session: 0,
                 order,
                 failures: 0,

@@ -10,7 +10,10 @@ pub enum Error {
     #[error("this coordinator no longer leads; send the request again, with the same idempotency key")]
     Deposed,
     /// Nothing was written, for lack of room.
-    #[error("the ledger is full; wait for the backlog to drain, or free space on the ledger's disks")]
+    #[error(
+        "the ledger is full; wait for the backlog to drain. If there is none, prune with --keep-outcomes, free space on the \
+         ledger's disks, or raise its members' --quota-mib"
+    )]
     Full,
     /// The store did not answer in time. Nothing was written, and the term, if any, goes on.
     #[error("the ledger does not answer ({0}); check its disk, or ask `tutti ledger status` about its members")]

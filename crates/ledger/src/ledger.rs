@@ -20,7 +20,7 @@ use crate::{Address, Digest, Error, FORMAT_WRITTEN, LeaderRecord, credentials, f
 
 /// The most entries asked of the store at once.
 pub(crate) const PAGE_ENTRIES_MAX: usize = 256;
-/// What a store needs beyond a body's own bytes, for the batch's record and outcome and for its own index.
+/// What a store needs beyond bodies and outcomes: for records, for the seat, and for its own index.
 pub(crate) const FREE_BYTES_MIN: u64 = 256 << 10;
 const RETRY_PAUSE: Duration = Duration::from_millis(50);
 
@@ -68,6 +68,8 @@ pub struct Ledger {
     /// A permit for each chunk that may be on its way. With more, all would be late, and be sent again, and heartbeats too.
     pub(crate) chunk_window: Arc<Semaphore>,
     pub(crate) is_embedded: bool,
+    /// The last figure given to [`Ledger::note_free_bytes`], less the chunks written since.
+    pub(crate) noted_free_bytes: Arc<AtomicU64>,
 }
 
 impl Ledger {
@@ -81,6 +83,7 @@ impl Ledger {
             high_water: HighWater::default(),
             chunk_window: Arc::new(Semaphore::new(options.chunks_in_flight)),
             is_embedded: false,
+            noted_free_bytes: Arc::new(u64::MAX.into()),
         }
     }
 
@@ -136,7 +139,16 @@ impl Ledger {
 
     /// Whether the store has too little space for any batch, as far as is known without asking it.
     pub fn is_full(&self) -> bool {
-        self.store.free_bytes() < FREE_BYTES_MIN
+        self.free_bytes() < FREE_BYTES_MIN
+    }
+
+    /// Tells the ledger how much more its store can take, if the store does not know that itself. Call it often.
+    pub fn note_free_bytes(&self, bytes: u64) {
+        self.noted_free_bytes.store(bytes, Relaxed);
+    }
+
+    pub(crate) fn free_bytes(&self) -> u64 {
+        self.store.free_bytes().min(self.noted_free_bytes.load(Relaxed))
     }
 
     /// Who won the last campaign, unless it has resigned. It may have died since.

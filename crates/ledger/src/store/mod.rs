@@ -48,7 +48,7 @@ pub trait Store: Send + Sync + 'static {
         self.read(keys, limit).await
     }
 
-    /// An estimate of how much more can be stored, made without waiting. It is only ever shown, and refuses nothing.
+    /// An estimate of how much more can be stored, made without waiting. Batches are refused by it, and nothing else.
     fn free_bytes(&self) -> u64 {
         u64::MAX
     }

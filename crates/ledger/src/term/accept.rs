@@ -2,8 +2,10 @@
 
 use bytes::Bytes;
 
+use super::outcomes::OUTCOME_BYTES_MAX;
 use super::uploads::Throttle;
 use super::writer::Writer;
+use crate::ledger::FREE_BYTES_MIN;
 use crate::schema::{self, Record, Upload, encode};
 use crate::store::Transaction;
 use crate::{Batch, BatchId, Change, Digest, Error, KeySetIndex, QueueName, Seed, StateTransition};
@@ -88,11 +90,23 @@ impl Writer {
         accepted
     }
 
+    /// The store's free space, beyond what it keeps for the outcome of every live upload. `None` if it lacks even that.
+    ///
+    /// A body is freed only once its outcome is written. So a store that took batches to its last byte would never drain.
+    pub(super) fn spare_bytes(&self) -> Option<u64> {
+        let reserved_bytes = FREE_BYTES_MIN + self.uploads().count() * OUTCOME_BYTES_MAX as u64;
+        self.ledger.free_bytes().checked_sub(reserved_bytes)
+    }
+
     async fn save(&self, new: &NewBatch, upload: Upload, throttle: &Throttle) -> Result<Accepted, Error> {
+        if self.spare_bytes() < Some(new.body.len() as u64) {
+            return Err(Error::Full);
+        }
         let chunks = self.ledger.put_chunks(&self.fenced(), &new.queue, upload, &new.body, &throttle.chunks).await;
         let chunks = chunks.map_err(|error| if error == Error::Deposed { self.end(error) } else { error })?;
 
         let _turn = throttle.turn.lock().await;
+        self.spare_bytes().ok_or(Error::Full)?; // Other uploads may have taken the room meanwhile.
         self.give_id(new, Record { batch: new.to_batch(), upload, chunks }).await.map(Accepted::New)
     }
 

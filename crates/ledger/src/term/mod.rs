@@ -23,7 +23,6 @@ use tokio::task::JoinHandle;
 use tokio_util::sync::DropGuard;
 use writer::Writer;
 
-use crate::ledger::FREE_BYTES_MIN;
 use crate::schema::{SEAT, Seat, encode};
 use crate::{BatchId, Change, Error, Ledger, QueueChange, QueueName, QueueRecord, StateTransition};
 
@@ -74,10 +73,10 @@ impl Term {
 
     /// Whether a batch as large as this queue's last would fit, both in its share of the backlog and in the store.
     pub fn has_room(&self, queue: &str) -> bool {
-        let ledger = &self.writer.ledger;
-        let free_bytes = ledger.store.free_bytes();
+        let spare_bytes = self.writer.spare_bytes();
         let uploads = self.writer.uploads();
-        uploads.has_room(queue) && free_bytes >= uploads.last_bytes(queue) + FREE_BYTES_MIN
+        let needed_bytes = uploads.last_bytes(queue) + outcomes::OUTCOME_BYTES_MAX as u64;
+        uploads.has_room(queue) && spare_bytes >= Some(needed_bytes)
     }
 
     /// Resolves once the term is known to be over.

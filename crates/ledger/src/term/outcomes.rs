@@ -8,7 +8,7 @@ use crate::store::Transaction;
 use crate::{BatchId, Change, Error, LastIds, Progress, QueueName, StateTransition};
 
 /// The largest outcome. Each is stored as one value, and a whole page of them must fit in one answer from the store.
-const OUTCOME_BYTES_MAX: usize = 256 << 10;
+pub(super) const OUTCOME_BYTES_MAX: usize = 256 << 10;
 
 /// What became of a request to cancel a batch.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

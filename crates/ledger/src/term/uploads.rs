@@ -105,6 +105,11 @@ impl Uploads {
         self.queues.get(queue).is_some_and(|uploads| uploads.is_in_service && uploads.has_room(self.share_bytes()))
     }
 
+    /// How many uploads are under way or in the backlog, in all the queues.
+    pub fn count(&self) -> u64 {
+        self.queues.values().map(|uploads| uploads.live.len() as u64).sum()
+    }
+
     pub fn last_bytes(&self, queue: &str) -> u64 {
         self.queues.get(queue).map_or(0, |uploads| uploads.last_bytes)
     }
