@@ -9,6 +9,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use serde::de::DeserializeOwned;
+use tokio::sync::Semaphore;
 use tokio::time::{Instant, sleep, timeout_at};
 use tutti_protocol::LedgerId;
 
@@ -20,7 +21,7 @@ use crate::{Address, Digest, Error, FORMAT_WRITTEN, LeaderRecord, credentials, f
 
 /// The most entries asked of the store at once.
 pub(crate) const PAGE_ENTRIES_MAX: usize = 256;
-/// What a store needs beyond a body's own bytes, for the batch's record and outcome and for its own index.
+/// What a store needs beyond bodies and outcomes: for records, for the seat, and for its own index.
 pub(crate) const FREE_BYTES_MIN: u64 = 256 << 10;
 const RETRY_PAUSE: Duration = Duration::from_millis(50);
 
@@ -29,7 +30,7 @@ const RETRY_PAUSE: Duration = Duration::from_millis(50);
 pub struct Options {
     /// Bodies are saved in chunks of this size.
     pub chunk_bytes: usize,
-    /// How many chunks of one queue's are on their way at once. More fill the link; fewer let small writes through sooner.
+    /// How many chunks are on their way at once. More fill the link; fewer let small writes through sooner.
     pub chunks_in_flight: usize,
     /// A batch is refused if its queue's waiting bodies would pass their share of this. Queues have equal shares.
     pub backlog_bytes_max: u64,
@@ -65,9 +66,13 @@ pub struct Ledger {
     /// is new.
     pub(crate) is_bound: Arc<AtomicBool>,
     pub(crate) high_water: HighWater,
+    /// A permit for each chunk that may be on its way. With more, all would be late, and be sent again, and heartbeats too.
+    pub(crate) chunk_window: Arc<Semaphore>,
     pub(crate) is_embedded: bool,
     /// Whether an empty store is bound only once it has been [declared new](Ledger::declare_new).
     awaits_declaration: bool,
+    /// The last figure given to [`Ledger::note_free_bytes`], less the chunks written since.
+    pub(crate) noted_free_bytes: Arc<AtomicU64>,
 }
 
 impl Ledger {
@@ -79,8 +84,10 @@ impl Ledger {
             last_bid: Arc::default(),
             is_bound: Arc::default(),
             high_water: HighWater::default(),
+            chunk_window: Arc::new(Semaphore::new(options.chunks_in_flight)),
             is_embedded: false,
             awaits_declaration: false,
+            noted_free_bytes: Arc::new(u64::MAX.into()),
         }
     }
 
@@ -91,7 +98,7 @@ impl Ledger {
             format::check_entries(&entries.into_iter().collect())?;
         }
         let options = Options {
-            chunk_bytes: (4 << 20) - 4096, // redb rounds a value and its header up to a power of two.
+            chunk_bytes: 4 << 20,
             chunks_in_flight: 1,
             takeover_after: None,
             deadline: Duration::from_secs(60),
@@ -154,7 +161,16 @@ impl Ledger {
 
     /// Whether the store has too little space for any batch, as far as is known without asking it.
     pub fn is_full(&self) -> bool {
-        self.store.free_bytes() < FREE_BYTES_MIN
+        self.free_bytes() < FREE_BYTES_MIN
+    }
+
+    /// Tells the ledger how much more its store can take, if the store does not know that itself. Call it often.
+    pub fn note_free_bytes(&self, bytes: u64) {
+        self.noted_free_bytes.store(bytes, Relaxed);
+    }
+
+    pub(crate) fn free_bytes(&self) -> u64 {
+        self.store.free_bytes().min(self.noted_free_bytes.load(Relaxed))
     }
 
     /// Who won the last campaign, unless it has resigned. It may have died since.
