@@ -8,7 +8,8 @@ Each page of 256 was asked for with a range that went to the last key, and etcd 
 all of a queue's outcomes before it wrote the first, so that it could start again if pruning overtook it.
 
 ## Fix
-`pages.rs` ends each range near where the page will. A backup writes each page as it reads it, from the newest id, so pruning only ends
+`pages.rs` ends each range near where the page will, and the members' copies are checked at the same time.
+A backup writes each page as it reads it, from the newest id, so pruning only ends
 the copy sooner.
 
 Not changed: etcd's own memory grows with the number of keys, and idempotency keys are never pruned.

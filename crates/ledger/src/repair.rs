@@ -12,7 +12,7 @@ use std::fmt;
 use std::ops::Range;
 
 use bytes::Bytes;
-use futures::future::join_all;
+use futures::future::{join_all, try_join_all};
 
 use crate::census::Census;
 use crate::ledger::PAGE_ENTRIES_MAX;
@@ -59,11 +59,10 @@ impl Ledger {
             Ok(()) | Err(Error::Damaged(_)) => {} // The damage is listed below.
             Err(error) => return Err(error),
         }
-        let mut found = Vec::new();
-        for replica in 0..self.store.replicas() {
-            found.extend(self.scrub_replica(replica).await?.into_iter().map(|item| Damage { replica, item }));
-        }
-        Ok(found)
+        let copies = try_join_all((0..self.store.replicas()).map(|replica| self.scrub_replica(replica))).await?;
+        let damages =
+            |(replica, items): (usize, Vec<Item>)| items.into_iter().map(move |item| Damage { replica, item });
+        Ok(copies.into_iter().enumerate().flat_map(damages).collect())
     }
 
     async fn scrub_replica(&self, replica: usize) -> Result<Vec<Item>, Error> {

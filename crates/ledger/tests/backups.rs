@@ -329,7 +329,7 @@ async fn checking_and_backing_up_take_work_in_proportion_to_the_ledger() {
 #[tokio::test(start_paused = true)]
 async fn only_the_owner_can_read_a_ledger_its_mark_and_its_backup() {
     let dir = tempfile::tempdir().unwrap();
-    let [mark, backup, file] = ["mark", "backup", "ledger.redb"].map(|name| dir.path().join(name));
+    let [mark, backup] = ["mark", "backup"].map(|name| dir.path().join(name));
     // A crash may have left these, and the umask may hide a fault otherwise.
     for left in [&mark, &backup].map(|path| path.with_added_extension("partial")) {
         fs::write(&left, "").unwrap();
@@ -339,7 +339,12 @@ async fn only_the_owner_can_read_a_ledger_its_mark_and_its_backup() {
     ledger.bind(KEY).await.unwrap();
     lead(&ledger, "a", "").await.accept(batch(1, 10, None)).await.unwrap();
     ledger.backup(&backup).await.unwrap();
-    for path in [mark, backup, file] {
-        assert_eq!(fs::metadata(&path).unwrap().permissions().mode() & 0o077, 0, "{}", path.display());
+    assert!(mark.exists());
+    let mut paths = vec![dir.path().to_owned()];
+    while let Some(path) = paths.pop() {
+        match fs::read_dir(&path) {
+            Ok(entries) => paths.extend(entries.map(|entry| entry.unwrap().path())),
+            Err(_) => assert_eq!(fs::metadata(&path).unwrap().permissions().mode() & 0o077, 0, "{}", path.display()),
+        }
     }
 }
