@@ -250,6 +250,19 @@ async fn a_halted_ledger_takes_a_later_backup_of_its_own_and_no_other_ledgers() 
 }
 
 #[tokio::test]
+async fn a_halted_ledger_that_has_given_out_no_id_takes_any_backup_of_its_keys_or_none() {
+    let lost = Rig::new(KEY, 1).await;
+    lost.back_up().await.unwrap();
+    for backup in [Some(lost.file()), None] {
+        let rig = Rig::empty();
+        rig.ledger().bind(KEY).await.unwrap();
+        rig.term().await;
+        rig.halt().await;
+        rig.ledger().restore(backup.as_deref(), &last_id(2), |_| "lost".into()).await.unwrap();
+    }
+}
+
+#[tokio::test]
 async fn a_file_that_cannot_be_restored_to_its_end_erases_nothing() {
     let rig = Rig::new(KEY, 1).await;
     rig.back_up().await.unwrap();

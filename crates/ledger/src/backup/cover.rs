@@ -79,7 +79,8 @@ impl<'a> Cover<'a> {
         if own.standing.progress.last_accepted < last_id {
             return Some(format!("the ids of `{name}` up to {last_id}"));
         }
-        let other = other.record.as_ref()?;
+        // A coordinator adds a queue to any new ledger that it finds, as one with a new disk does.
+        let other = other.record.as_ref().filter(|_| self.is_same_ledger || last_id > 0)?;
         let Some(own) = &own.record else { return Some(format!("the queue `{name}`")) };
         // A set that has been current is never forgotten, since old receipts need its verifying key.
         let mut used = other.sets.all.iter().filter(|set| set.first_id.is_some());
