@@ -5,11 +5,12 @@
 //! counter serves all the queues.
 //!
 //! A count alone cannot tell a ledger that went back and then grew again. So each revision also has a digest of every
-//! change that led to it, and the ledger keeps its latest revisions for comparison.
+//! change that led to it, and the ledger keeps its latest revisions for comparison. For an older one it keeps the last
+//! count of every term.
 
 use serde::{Deserialize, Serialize};
 
-use crate::schema::{self, REVISION, encode};
+use crate::schema::{self, REVISION, SEAT, encode};
 use crate::store::Transaction;
 use crate::{Digest, Error, Ledger};
 
@@ -23,18 +24,27 @@ pub struct Revision {
     pub number: u64,
     /// The end of a hash chain over those changes.
     digest: Digest,
+    /// Stands for the seat of the term that made the last change.
+    seat: u64,
+    /// That term's id, from the digest after its first change. A ledger that has gone back uses epochs again, but not these.
+    term: u64,
 }
 
 impl Revision {
     /// The revision that `change` leads to from this one. The checks count too, so it differs from term to term.
     pub fn after(self, change: &Transaction) -> Revision {
         let link = (self, &change.checks, &change.deletes, &change.puts);
-        Revision { number: self.number + 1, digest: crate::digest(&encode(&link)) }
+        let digest = crate::digest(&encode(&link));
+        let short = |digest: Digest| u64::from_le_bytes(*digest.first_chunk().expect("a digest is longer"));
+        let seat = short(crate::digest(&encode(&change.checks.iter().find(|(key, _)| key == SEAT))));
+        let term = if seat == self.seat { self.term } else { short(digest) };
+        Revision { number: self.number + 1, digest, seat, term }
     }
 
     /// Adds to `change` the writes that make this the ledger's revision.
     pub fn record_in(self, change: Transaction) -> Transaction {
         let change = change.put(REVISION, encode(&self)).put(schema::revision(self.number), encode(&self));
+        let change = change.put(schema::term(self.term), encode(&self.number));
         match self.number.checked_sub(REVISIONS_KEPT) {
             // From 0, since a repair may have written a deleted revision back.
             Some(last_dropped) => change.delete(schema::revision(0)..schema::revision(last_dropped + 1)),
@@ -44,14 +54,18 @@ impl Revision {
 }
 
 impl Ledger {
-    /// Whether the ledger, which is at `latest`, is known to have got there without passing through `earlier`. That
-    /// cannot be told of a revision that is no longer kept.
+    /// Whether the ledger, which is at `latest`, has got there without passing through `earlier`.
     pub(crate) async fn has_forked_from(&self, earlier: Revision, latest: Revision) -> Result<bool, Error> {
         if earlier.number == latest.number {
             return Ok(earlier != latest);
         }
-        let kept: Option<Revision> = self.record(&schema::revision(earlier.number)).await?;
-        Ok(kept.is_some_and(|kept| kept != earlier))
+        if earlier == Revision::default() {
+            return Ok(false);
+        }
+        match self.record::<Revision>(&schema::revision(earlier.number)).await? {
+            Some(kept) => Ok(kept != earlier),
+            None => Ok(self.record(&schema::term(earlier.term)).await? < Some(earlier.number)),
+        }
     }
 }
 

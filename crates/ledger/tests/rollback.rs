@@ -289,3 +289,21 @@ async fn another_ledgers_signed_mark_halts_only_one_that_has_given_out_no_id() {
     accept(&rig.forgetful(), 1).await;
     assert_eq!(deliberate.check(&mark).await, Ok(()));
 }
+
+/// A ledger keeps its last 30,000 revisions.
+#[tokio::test]
+async fn a_lost_cancel_is_noticed_however_far_the_ledger_has_grown_since() {
+    for is_lost in [false, true] {
+        let rig = Rig::new().await;
+        let witness = rig.forgetful();
+        witness.campaign("a", "").await.cancel(QUEUE, 1).await.unwrap();
+        if is_lost {
+            rig.go_back();
+        }
+        let term = rig.forgetful().campaign("a", "").await;
+        for _ in 0..30_010 {
+            term.revoke("worker").await.unwrap();
+        }
+        assert_eq!(matches!(witness.progress(QUEUE).await, Err(Error::WentBack(_))), is_lost);
+    }
+}
