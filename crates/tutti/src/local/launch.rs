@@ -32,7 +32,7 @@ pub struct Launch {
 
 impl Launch {
     /// Fills in `options` from the last launch in `dir`, if there was one, and reserves the ports.
-    pub fn prepare(dir: &Path, options: &Options) -> Result<(Launch, Vec<Port>)> {
+    pub async fn prepare(dir: &Path, options: &Options) -> Result<(Launch, Vec<Port>)> {
         let earlier = match dir.join(FILE) {
             file if file.exists() => files::read_json(&file)?,
             _ => Launch {
@@ -53,15 +53,17 @@ impl Launch {
             tutti_guard::find_etcd(options.etcd.as_deref().unwrap_or("etcd".as_ref()))?;
         }
 
-        // etcd's members keep each other's addresses on disk, so theirs cannot move.
-        let reserve = |&number: &u16| match (number != 0).then(|| Port::exactly(number)) {
-            Some(Some(port)) => Ok(port),
-            Some(None) if coordinators > 1 => {
-                None.with_context(|| format!("this cluster needs port {number}; free it"))
-            }
-            _ => Port::any(),
-        };
-        let held = earlier.ports.as_flattened().iter().map(reserve).collect::<Result<Vec<_>>>()?;
+        let mut held = Vec::new();
+        for &number in earlier.ports.as_flattened() {
+            held.push(match (number, coordinators) {
+                (0, _) => Port::any()?,
+                (_, 1) => Port::exactly(number).map_or_else(Port::any, Ok)?,
+                // etcd's members keep each other's addresses on disk, so theirs cannot move.
+                _ => Port::once_released(number)
+                    .await
+                    .with_context(|| format!("this cluster needs port {number}; free it"))?,
+            });
+        }
         let workers = options.workers.or(earlier.workers);
         let fleet = workers.map(|workers| options.fleet(workers)).transpose()?;
         let launch = Launch {

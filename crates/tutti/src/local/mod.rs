@@ -66,7 +66,7 @@ impl Cluster {
         lock.try_lock().ok().with_context(|| format!("a cluster already runs in {}; stop it first", dir.display()))?;
         let _ = std::fs::remove_file(dir.join(description::FILE));
 
-        let (mut launch, ports) = Launch::prepare(&dir, options)?;
+        let (mut launch, ports) = Launch::prepare(&dir, options).await?;
         let keys = launch.keys(&dir.join(KEYS), circuits).await?;
         let credentials = dir.join(CREDENTIALS);
         credentials::ensure(&credentials)?;

@@ -2,21 +2,28 @@
 //!
 //! Asking the kernel for port 0 and passing the number on is a race: the port lies in the ephemeral range, where any of
 //! a thousand dialling workers may take it first. So ports come from below that range. To keep other launchers off,
-//! each is held by a UDP socket of the same number, which needs no lock file and ends with this process.
+//! each is held by a UDP socket of the same number, which needs no lock file and ends with this process. Where that range
+//! was widened, the kernel is kept off too, by a TCP socket that is bound to the port and never listens.
 
-use std::net::{Ipv4Addr, TcpListener, UdpSocket};
+use std::net::{Ipv4Addr, UdpSocket};
 use std::ops::Range;
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
+use tokio::net::TcpSocket;
 
 /// Above most services' ports, and below Linux's ephemeral range unless that was widened.
 const CANDIDATES: Range<u16> = 10_000..32_768;
 const DRAWS_MAX: usize = 10_000;
+/// How long the processes of a cluster that was just stopped may take to let go of their ports, on a busy machine.
+const RELEASE_TIME_MAX: Duration = Duration::from_secs(30);
+const RELEASE_POLL_PERIOD: Duration = Duration::from_millis(20);
 
 /// A TCP port on the loopback address, reserved until this is dropped.
 pub struct Port {
     pub number: u16,
-    _held: UdpSocket,
+    _against_launchers: UdpSocket,
+    _against_the_kernel: TcpSocket,
 }
 
 impl Port {
@@ -30,14 +37,31 @@ impl Port {
     }
 
     pub fn exactly(number: u16) -> Option<Port> {
-        let held = UdpSocket::bind((Ipv4Addr::LOCALHOST, number)).ok()?;
-        TcpListener::bind((Ipv4Addr::LOCALHOST, number)).ok()?;
-        Some(Port { number, _held: held })
+        let address = (Ipv4Addr::LOCALHOST, number);
+        let udp = UdpSocket::bind(address).ok()?;
+        // With this option, a node can still listen on the port. The bind fails while another process does.
+        let tcp = TcpSocket::new_v4().ok()?;
+        tcp.set_reuseaddr(true).ok()?;
+        tcp.bind(address.into()).ok()?;
+        Some(Port { number, _against_launchers: udp, _against_the_kernel: tcp })
+    }
+
+    /// A port of the last launch, whose processes may still be ending.
+    pub async fn once_released(number: u16) -> Option<Port> {
+        let began = Instant::now();
+        loop {
+            match Port::exactly(number) {
+                None if began.elapsed() < RELEASE_TIME_MAX => tokio::time::sleep(RELEASE_POLL_PERIOD).await,
+                port => return port,
+            }
+        }
     }
 }
 
 #[cfg(test)]
 mod tests {
+    use std::net::TcpListener;
+
     use super::*;
 
     #[test]
@@ -45,5 +69,22 @@ mod tests {
         let port = Port::any().unwrap();
         assert!(Port::exactly(port.number).is_none());
         TcpListener::bind((Ipv4Addr::LOCALHOST, port.number)).unwrap();
+    }
+
+    /// The kernel gives an outgoing connection only a port that a socket with no options could be bound to.
+    #[test]
+    fn a_reserved_port_is_given_to_no_other_socket_while_its_node_is_down() {
+        let port = Port::any().unwrap();
+        assert!(TcpSocket::new_v4().unwrap().bind((Ipv4Addr::LOCALHOST, port.number).into()).is_err());
+    }
+
+    #[tokio::test]
+    async fn a_port_of_the_last_launch_is_awaited() {
+        let number = Port::any().unwrap().number;
+        let ending_node = TcpListener::bind((Ipv4Addr::LOCALHOST, number)).unwrap();
+        let mut port = std::pin::pin!(Port::once_released(number));
+        assert!(futures::poll!(&mut port).is_pending());
+        drop(ending_node);
+        assert!(port.await.is_some());
     }
 }
