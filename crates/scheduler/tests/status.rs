@@ -4,7 +4,7 @@ mod common;
 
 use std::time::Duration;
 
-use tutti_scheduler::{Event, LinkId};
+use tutti_scheduler::{Action, Event, LinkId, Note};
 
 const EXPECTED: u32 = 4;
 
@@ -38,4 +38,23 @@ fn workers_that_died_before_the_term_are_counted() {
 fn a_worker_that_never_sends_its_inventory_is_named() {
     let problems = problems(4, 3).concat();
     assert!(problems.contains("worker-3: not connected"), "{problems}");
+}
+
+#[test]
+fn the_death_of_a_worker_that_was_already_silent_is_noted() {
+    let (mut scheduler, link) = (common::scheduler(1, 1), LinkId(0));
+    let mut reports = Vec::new();
+    common::agenda(0, [0]).send_inventory(&mut reports);
+    let joined = Event::Joined { link, hello: common::hello("worker", "host") };
+    for event in [joined].into_iter().chain(reports.into_iter().map(|report| common::report(link, report))) {
+        scheduler.handle(Duration::ZERO, event, &mut Vec::new());
+    }
+    let mut now = Duration::ZERO;
+    while scheduler.summary(common::QUEUE).unwrap().alive > 0 {
+        now += Duration::from_millis(10);
+        scheduler.handle(now, Event::Tick, &mut Vec::new());
+    }
+    let mut actions = Vec::new();
+    scheduler.handle(now, Event::Left(link), &mut actions);
+    assert!(actions.iter().any(|action| matches!(action, Action::Note(Note::Gone { .. }))), "{actions:?}");
 }

@@ -414,7 +414,7 @@ impl Scheduler {
     }
 
     fn on_left(&mut self, id: WorkerId) {
-        if self.workers[id].is_alive() {
+        if self.workers[id].link.is_some() {
             self.out.note(Note::Gone { worker: self.workers[id].name.clone() });
         }
         self.workers.disconnect(id, self.now);
