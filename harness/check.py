@@ -3,6 +3,7 @@
 
 import math
 import os
+import re
 import statistics
 import sys
 from collections import Counter, defaultdict
@@ -17,7 +18,7 @@ from history import History, queues_of, verify
 SHOWN_MAX = 8
 
 
-def main(path):
+def main(path, known_issue=None):
     events, violations = record.read(path), []
     for queue in queues_of(events):
         history = History(events, queue)
@@ -35,7 +36,12 @@ def main(path):
             sep="\n",
         )
     print(f"{len(violations)} violations")
-    return 1 if violations else 0
+    if known_issue is None:
+        return 1 if violations else 0
+    shown = [line for lines in by_promise.values() for line in lines]
+    if not shown:
+        print(f"VIOLATION of nothing: the known issue `{known_issue}` did not show. If it is fixed, stop expecting it")
+    return 0 if shown and all(re.search(known_issue, line) for line in shown) else 1
 
 
 def bad_proofs(history):
@@ -166,4 +172,4 @@ def tally(counts):
 
 
 if __name__ == "__main__":
-    sys.exit(main(sys.argv[1]) if len(sys.argv) == 2 else f"{__doc__}\nusage: check.py RECORD")
+    sys.exit(main(*sys.argv[1:]) if len(sys.argv) in (2, 3) else f"{__doc__}\nusage: check.py RECORD [KNOWN_ISSUE]")

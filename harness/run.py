@@ -86,9 +86,8 @@ def main():
         cluster.stop()
         shutil.rmtree(cluster.folder / "data", ignore_errors=True)
     python = ROOT / ".venv/bin/python"
-    verdict = subprocess.run(
-        [python if python.exists() else sys.executable, ROOT / "harness/check.py", out / "record.jsonl"]
-    )
+    check = [python if python.exists() else sys.executable, ROOT / "harness/check.py", out / "record.jsonl"]
+    verdict = subprocess.run(check + [options.known_issue] * bool(options.known_issue))
     if verdict.returncode or options.out:
         print(f"The record and the nodes' logs are in {out}")
     else:
@@ -99,6 +98,7 @@ def main():
 def parse():
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--short", action="store_true", help="a small cluster and a few faults, as in CI")
+    parser.add_argument("--known-issue", metavar="REGEX", help="pass only if there are violations, and all match this")
     parser.add_argument("--seed", type=int, default=1)
     parser.add_argument("--tutti", type=Path, default=ROOT / "target/release/tutti")
     parser.add_argument("--out", type=Path, help="keep the record and the logs here")

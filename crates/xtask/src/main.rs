@@ -4,6 +4,7 @@
 
 mod dist;
 mod image;
+mod known_issues;
 mod needs;
 mod next_release;
 mod pages;
@@ -29,7 +30,8 @@ usage: cargo xtask test [ARGS]   install what the tests need, then run them all;
        cargo xtask soundness     install Coq, check the proof of soundness, and try it on verifiers that are not sound
        cargo xtask tools         only install what the tests need
        cargo xtask lint          `tidy`, rustfmt, and clippy with and without the optional features
-       cargo xtask tidy          check that modules do not import each other in a circle, and that pages' commands are in sh blocks
+       cargo xtask tidy          check that modules do not import each other in a circle, that pages' commands are in sh blocks,
+                                 and that the README names each expected failure
        cargo xtask deny [CHECKS] cargo-deny's checks: advisories, bans, licenses and sources [default: all]
        cargo xtask dist          build the release archive and the Debian package, in target/dist
        cargo xtask image         build the container image, in target/dist
@@ -153,6 +155,7 @@ fn deployment_test(sh: &Shell, script: &str, releases: &[PathBuf]) -> Result<()>
 
 fn tidy(sh: &Shell) -> Result<()> {
     tidy::check(&sh.current_dir().join("crates"))?;
+    known_issues::check(sh)?;
     pages::check(sh)
 }
 
