@@ -1,5 +1,7 @@
 //! Bad input gets a clear error, and loses nothing.
 
+use std::process::Stdio;
+
 use bytes::Bytes;
 use rustix::process::Signal;
 use tutti_circuit::random::{Params, Random};
@@ -66,11 +68,12 @@ async fn with_too_few_workers_status_says_so_and_submit_waits() {
     cluster.end("worker-0", Signal::KILL).await;
     cluster.end("worker-1", Signal::KILL).await;
     eventually("batches are refused", async || !cluster.client.status().await.unwrap().admitting).await;
-    fails_saying(&mut cluster.tutti("status"), "2 alive, 3 needed");
+    fails_once_answered(&mut cluster.tutti("status"), "2 alive, 3 needed");
 
     cluster.generate(1);
-    fails_saying(&mut cluster.tutti("submit batch --timeout 1"), "workers");
-    let mut waiting = Running(cluster.tutti("submit batch").spawn().unwrap());
+    fails_once_answered(&mut cluster.tutti("submit batch --timeout 1"), "workers");
+    let mut waiting =
+        Running(cluster.tutti("submit batch").stdout(Stdio::null()).stderr(cluster.new_log("submit")).spawn().unwrap());
     cluster.restart("worker-0", &[]);
     assert!(waiting.0.wait().unwrap().success());
     cluster.proof(1).await;

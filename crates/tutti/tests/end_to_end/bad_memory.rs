@@ -100,8 +100,15 @@ async fn a_leader_with_a_bad_bit_in_its_key_reads_it_again() {
 async fn a_leader_with_a_bad_bit_in_its_key_hands_over_once() {
     let cluster = Cluster::start(&format!("{TINY} --workers 2 --coordinators 3")).await;
     let key = unhex(std::fs::read_to_string(cluster.dir().join("keys/verifying-key.hex")).unwrap().trim());
+    // On a crowded machine a standby could take over before the leader has met its bad bit. So they sleep until it has.
+    let standbys = ["coordinator-1", "coordinator-2"].map(|name| cluster.pid(name));
+    standbys.iter().for_each(|&standby| signal(standby, Signal::STOP));
+    cluster.ready().await;
     let leader = flip_in_leader(&cluster, &key).await;
-    cluster.prove(1).await;
+    let id = cluster.submit(1).await;
+    eventually("the leader meets its bad bit", async || cluster.log(&leader).contains("stepping aside")).await;
+    standbys.iter().for_each(|&standby| signal(standby, Signal::CONT));
+    cluster.proof(id).await;
     assert_eq!(cluster.log(&leader).matches("stepping aside").count(), 1);
     cluster.answers(&leader);
 }

@@ -24,7 +24,8 @@ fn fingerprint(command: &mut Command) -> String {
 /// Runs `command` against a JSON-RPC server that answers one `eth_call` from `chain`, and says whether it succeeded.
 fn with_rpc(chain: &mut Chain, mut command: Command) -> bool {
     let listener = TcpListener::bind("127.0.0.1:0").unwrap();
-    let mut client = Running(command.arg(format!("--rpc=http://{}", listener.local_addr().unwrap())).spawn().unwrap());
+    command.arg(format!("--rpc=http://{}", listener.local_addr().unwrap()));
+    let mut client = Running(command.stdout(Stdio::null()).stderr(Stdio::null()).spawn().unwrap());
     let mut connection = BufReader::new(listener.accept().unwrap().0);
     let head: Vec<_> = connection.by_ref().lines().map(Result::unwrap).take_while(|line| !line.is_empty()).collect();
     let length = head.iter().find_map(|line| line.strip_prefix("content-length: ")).unwrap().parse().unwrap();
@@ -66,7 +67,7 @@ async fn from_the_start_to_the_evm(curve: &str, circuit: &str, other_circuit: &s
 
     let cluster = Cluster::start_in(dir, "--workers 2").await;
     assert_eq!(cluster.client.status().await.unwrap().keys, Some(KeyKind::Ceremony { contributions: 2 }));
-    assert!(succeeds(&mut cluster.tutti("status")).contains("Ceremony keys"));
+    assert!(succeeds_once_answered(&mut cluster.tutti("status")).contains("Ceremony keys"));
     cluster.prove(1).await;
     succeeds(&mut cluster.frozen_verifier("receipt-1"));
 
@@ -176,8 +177,11 @@ async fn a_ceremony_on_s3_is_checked_and_finalised_by_several_processes() {
     let (dir, s3) = (Folder::new(), S3::start().await);
     let run = |args: &str| s3.tutti(dir.path(), args);
     let in_parts = |args: &str| {
-        let start = |part| Running(run(&format!("{args} --part {part}/2")).spawn().unwrap());
-        assert!([1, 2].map(start).iter_mut().all(|part| part.0.wait().unwrap().success()));
+        std::thread::scope(|scope| {
+            for mut part in [1, 2].map(|part| run(&format!("{args} --part {part}/2"))) {
+                scope.spawn(move || succeeds(&mut part));
+            }
+        });
         let last = run(args).output().unwrap();
         let said = String::from_utf8_lossy(&last.stderr);
         assert!(last.status.success() && said.contains("100% was done before"), "{said}");

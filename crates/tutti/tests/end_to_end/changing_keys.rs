@@ -430,7 +430,7 @@ async fn a_change_that_cannot_work_is_named_and_can_be_called_off() {
 
     keys_command(&cluster, "add huge").await;
     eventually("the status says why", async || cluster.has_problem("needs --memory").await).await;
-    fails_saying(&mut cluster.tutti("keys switch huge --timeout 3"), "keys `huge`");
+    fails_once_answered(&mut cluster.tutti("keys switch huge --timeout 3"), "keys `huge`");
     fails_saying(&mut cluster.tutti("keys add v2"), "tutti keys remove huge");
     keys_command(&cluster, "remove huge").await;
 

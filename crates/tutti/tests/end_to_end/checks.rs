@@ -51,7 +51,10 @@ async fn a_check_needs_neither_the_key_store_nor_the_program_on_disk() {
     let program = cluster.dir().join("program");
     succeeds(std::process::Command::new("cp").arg(env!("CARGO_BIN_EXE_tutti")).arg(&program));
     cluster.end("coordinator-0", Signal::KILL).await;
-    let coordinator = std::process::Command::new(&program).args(&cluster.argv("coordinator-0")[1..]).spawn();
+    let coordinator = std::process::Command::new(&program)
+        .args(&cluster.argv("coordinator-0")[1..])
+        .stderr(cluster.new_log("copy"))
+        .spawn();
     let _coordinator = Running(coordinator.unwrap());
     cluster.ready().await;
 

@@ -28,8 +28,15 @@ async fn payments_follow_on_and_satisfy_the_frozen_verifier() {
     let [first, second] = receipts.each_ref().map(|receipt| receipt["public_inputs"].as_array().unwrap());
     assert_eq!(first[2..], second[..2], "a batch starts where the last one ended");
     succeeds(&mut cluster.frozen_verifier("receipt"));
-    let threads = std::fs::read_dir(format!("/proc/{}/task", cluster.pid("worker-0"))).unwrap().count();
-    assert!(threads <= 6, "a worker of one thread has {threads}, too many for a thousand on a host");
+    // A thousand workers must fit on a host. Threads of the blocking pool come by a race, and go when they are idle.
+    let worker = procfs::process::Process::new(cluster.pid("worker-0") as i32).unwrap();
+    eventually("a worker of one thread has only its lasting ones", async || {
+        let threads = worker.tasks().unwrap().filter_map(|thread| thread.ok()?.stat().ok());
+        let mut names = Vec::from_iter(threads.map(|thread| thread.comm));
+        names.sort();
+        names == ["keys", "keys", "prove", "tutti"]
+    })
+    .await;
 
     let mut forged = receipts[1].clone();
     forged["batch_id"] = 3.into();

@@ -70,9 +70,9 @@ async fn a_new_leader_proves_a_batch_from_the_good_copies() {
 async fn the_status_names_a_bad_copy_and_it_is_repaired() {
     let cluster = unguarded_cluster().await;
     let id = save_and_flip(&cluster, 1).await;
-    fails_saying(&mut cluster.ledger("status"), "member 1 has a damaged copy of the body of batch 1");
+    fails_once_answered(&mut cluster.ledger("status"), "member 1 has a damaged copy of the body of batch 1");
     succeeds(&mut cluster.ledger("repair"));
-    succeeds(&mut cluster.ledger("status"));
+    succeeds_once_answered(&mut cluster.ledger("status"));
     cluster.signal_workers(Signal::CONT);
     let published = cluster.proof(id).await.state;
     let State::Published { proof, .. } = &published else { unreachable!() };
@@ -82,10 +82,10 @@ async fn the_status_names_a_bad_copy_and_it_is_repaired() {
         for member in (0..3).filter(|&member| member != good) {
             flip(&cluster, member, proof.as_bytes()).await;
         }
-        fails_saying(&mut cluster.ledger("status"), "has a damaged copy of outcome/");
+        fails_once_answered(&mut cluster.ledger("status"), "has a damaged copy of outcome/");
         assert_eq!(cluster.client.batch(id).await.unwrap().state, published);
         succeeds(&mut cluster.ledger("repair"));
-        succeeds(&mut cluster.ledger("status"));
+        succeeds_once_answered(&mut cluster.ledger("status"));
     }
 }
 

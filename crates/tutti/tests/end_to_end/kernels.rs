@@ -49,7 +49,7 @@ async fn prove_with(curve: &str, backends: &[Backend]) {
     };
     cluster.ready().await;
     eventually("each worker shows its backend and has a slice", each_serves).await;
-    let status = succeeds(&mut cluster.tutti("status --dir ."));
+    let status = succeeds_once_answered(&mut cluster.tutti("status --dir ."));
     for (worker, backend) in &workers {
         let names_both = |line: &str| line.contains(&format!(" {backend} on ")) && line.contains(worker.as_str());
         assert!(status.lines().any(names_both), "{status}");

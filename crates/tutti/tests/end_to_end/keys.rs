@@ -182,7 +182,12 @@ async fn a_worker_with_other_keys_is_told_so_and_kept_out() {
     cluster.restart("worker-0", &[format!("--keys={}/keys", other.path().display())]);
     eventually("the worker is told", async || cluster.log("worker-0").contains("--keys")).await;
     cluster.prove(1).await;
-    assert_eq!(cluster.client.status().await.unwrap().workers.alive, 3);
+    eventually("the other three are alive", async || {
+        let alive = cluster.client.status().await.unwrap().workers.alive;
+        assert!(alive <= 3, "the worker with other keys was let in");
+        alive == 3
+    })
+    .await;
 }
 
 #[tokio::test]
@@ -192,8 +197,11 @@ async fn the_api_serves_tls_under_the_cluster_s_own_authority() {
     cluster.prove(1).await;
 
     let status = |url: &str| cluster.tutti(&format!("status --url {url} --token-file credentials/token --timeout 3"));
-    succeeds(status(cluster.url()).args(["--ca", "credentials/api-ca.pem"]));
-    fails_saying(status(cluster.url()).arg("--ca").arg(other.path().join("credentials/api-ca.pem")), "certificate");
+    succeeds_once_answered(status(cluster.url()).args(["--ca", "credentials/api-ca.pem"]));
+    fails_once_answered(
+        status(cluster.url()).arg("--ca").arg(other.path().join("credentials/api-ca.pem")),
+        "certificate",
+    );
     fails_saying(&mut status(&cluster.url().replace("https", "http")), "no coordinator answered");
 }
 

@@ -98,7 +98,7 @@ async fn with_one_member_down_and_a_second_restarted_the_error_names_the_one_to_
         .await;
     };
     tokio::join!(explains("GET", "/v1/outcomes"), explains("GET", "/v1/status"), explains("POST", "/v1/batches"));
-    fails_saying(&mut cluster.ledger("status"), &advice);
+    fails_once_answered(&mut cluster.ledger("status"), &advice);
 
     cluster.wipe("ledger-0");
     cluster.restart("ledger-0", &[]);
@@ -120,7 +120,9 @@ async fn with_the_ledgers_disk_full_the_status_does_not_say_that_batches_are_adm
     let disk = cluster.data_dir("coordinator-0");
     let mut on_small_disk = unshare();
     on_small_disk.args(["sh", "-c", r#"mount -t tmpfs -o size=16m disk "$0" && exec "$@""#]).arg(&disk);
-    let coordinator = Running(on_small_disk.args(cluster.argv("coordinator-0")).spawn().unwrap());
+    let coordinator = Running(
+        on_small_disk.args(cluster.argv("coordinator-0")).stderr(cluster.new_log("small-disk")).spawn().unwrap(),
+    );
     cluster.prove(1).await;
 
     let mut filler =
@@ -128,7 +130,7 @@ async fn with_the_ledgers_disk_full_the_status_does_not_say_that_batches_are_adm
     std::io::copy(&mut std::io::repeat(0), &mut filler).unwrap_err();
     let status: Value = cluster.client.get("v1/status").await.unwrap();
     assert_eq!(status["admitting"], false);
-    fails_saying(&mut cluster.tutti("status"), "the ledger is full");
+    fails_once_answered(&mut cluster.tutti("status"), "the ledger is full");
 
     filler.set_len(0).unwrap();
     assert!(cluster.client.status().await.unwrap().admitting);

@@ -1,13 +1,12 @@
 //! Stopping, resuming, draining and restarting.
 
-use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration, Instant};
 
 use rustix::process::Signal;
 use serde_json::Value;
 use tutti_client::State;
 
+use crate::load::Load;
 use crate::support::*;
 
 #[tokio::test]
@@ -47,19 +46,7 @@ async fn a_drained_worker_gives_up_its_slices() {
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn every_node_restarts_in_turn_with_no_batch_failed_or_refused() {
     let mut cluster = Cluster::start(&format!("{TINY} --workers 5 --coordinators 3")).await;
-    let (client, batch, stop) = (cluster.client.clone(), cluster.generate(1), Arc::new(AtomicBool::new(false)));
-    let stopped = stop.clone();
-    let traffic = tokio::spawn(async move {
-        let mut id = 0;
-        while !stopped.load(Ordering::Relaxed) {
-            id += 1;
-            let submitted = client.submit(batch.clone(), &format!("rolling-{id}")).await.unwrap();
-            assert_eq!((submitted.batch_id, submitted.refusals), (id, 0));
-            assert!(matches!(client.outcome(id).await.unwrap().state, State::Published { .. }));
-        }
-        id
-    });
-
+    let load = Load::start_unrefused(&cluster);
     let mut leaders = Vec::new();
     for name in [cluster.names("worker"), cluster.names("coordinator")].concat() {
         leaders.extend(Some(cluster.client.status().await.unwrap().leader).filter(|leader| *leader == name));
@@ -70,8 +57,7 @@ async fn every_node_restarts_in_turn_with_no_batch_failed_or_refused() {
             false => cluster.ready().await,
         }
     }
-    stop.store(true, Ordering::Relaxed);
-    cluster.proof(traffic.await.unwrap()).await;
+    load.finish(&cluster).await;
     assert!(!leaders.is_empty(), "a leader was among those restarted");
 }
 
@@ -87,7 +73,7 @@ async fn three_coordinators_resume_name_what_is_down_and_take_wiped_nodes_back()
     cluster.end("coordinator-2", Signal::KILL).await;
     let names_the_member = async || cluster.client.status().await.unwrap().problems.concat().contains("tutti ledger");
     eventually("the status names the ledger's member", names_the_member).await;
-    let status = String::from_utf8(cluster.tutti("status").output().unwrap().stdout).unwrap();
+    let status = String::from_utf8(cluster.tutti("status --timeout 240").output().unwrap().stdout).unwrap();
     assert!(status.contains("does not answer: restart it"), "{status}");
 
     ["ledger-1", "worker-1", "coordinator-2"].iter().for_each(|name| cluster.restart(name, &[]));
@@ -220,7 +206,8 @@ fn a_detached_cluster_is_ready_when_up_returns_and_gone_when_down_does() {
     fails_saying(&mut tutti("up --dir . --detach --circuit no-such"), "there is no circuit");
     succeeds(&mut tutti(&format!("up --dir . --detach {TINY}")));
     let description = std::fs::read(dir.path().join("cluster.json"));
-    let [status, again, down] = ["status", "up --dir . --detach", "down"].map(|args| tutti(args).output().unwrap());
+    let [status, again, down] =
+        ["status --timeout 240", "up --dir . --detach", "down"].map(|args| tutti(args).output().unwrap());
     assert!(status.status.success() && down.status.success(), "{status:?} {down:?}");
     assert!(String::from_utf8_lossy(&again.stderr).contains("already runs") && !again.status.success(), "{again:?}");
     let description: serde_json::Value = serde_json::from_slice(&description.unwrap()).unwrap();

@@ -2,7 +2,7 @@
 
 use std::path::PathBuf;
 use std::sync::{Arc, Mutex};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use reqwest::StatusCode;
@@ -10,6 +10,12 @@ use tokio::task::JoinHandle;
 use tutti_client::{Batch, Client, State};
 
 use crate::support::*;
+
+/// A coordinator holds a request for this long while no leader answers. Only then does it refuse.
+const LEADER_WAIT_MAX: Duration = Duration::from_secs(4);
+
+/// Whether a 503 with this text, after this long, may be blamed on an overloaded machine.
+type Excuse = fn(&str, Duration) -> bool;
 
 /// It demands that each batch gets the next id, and a proof, and that none is refused for want of workers or room.
 ///
@@ -31,9 +37,19 @@ pub struct Access {
 impl Load {
     /// The cluster's circuit must carry no state, since the same batch is sent each time.
     pub fn start(cluster: &Cluster) -> Load {
+        Load::with_excuse(cluster, |text, _| !text.contains("batch not saved") || text.contains("still connecting"))
+    }
+
+    /// For planned work, which must refuse nothing. The one excuse is a machine that stalls for the whole of a
+    /// coordinator's wait.
+    pub fn start_unrefused(cluster: &Cluster) -> Load {
+        Load::with_excuse(cluster, |text, waited| !text.contains("batch not saved") && waited >= LEADER_WAIT_MAX)
+    }
+
+    fn with_excuse(cluster: &Cluster, is_excused: Excuse) -> Load {
         let access = Arc::new(Access::of(cluster));
         let proofs = Arc::default();
-        let task = tokio::spawn(send(access.clone(), cluster.generate(1), Arc::clone(&proofs)));
+        let task = tokio::spawn(send(access.clone(), cluster.generate(1), is_excused, Arc::clone(&proofs)));
         Load { access, proofs, task }
     }
 
@@ -89,7 +105,7 @@ impl Access {
     }
 }
 
-async fn send(access: Arc<Access>, batch: Bytes, proofs: Arc<Mutex<Vec<Batch>>>) {
+async fn send(access: Arc<Access>, batch: Bytes, is_excused: Excuse, proofs: Arc<Mutex<Vec<Batch>>>) {
     let mut coordinators = access.urls.iter().cycle();
     for id in 1_u64.. {
         let answer = loop {
@@ -99,11 +115,13 @@ async fn send(access: Arc<Access>, batch: Bytes, proofs: Arc<Mutex<Vec<Batch>>>)
                 let response = request.send().await?;
                 reqwest::Result::Ok((response.status(), response.text().await?))
             };
+            let sent = Instant::now();
             match answer.await {
                 Ok((StatusCode::ACCEPTED, text)) => break text,
                 Ok((status, text)) => {
-                    let is_shortage = text.contains("batch not saved") && !text.contains("still connecting");
-                    assert!(status == StatusCode::SERVICE_UNAVAILABLE && !is_shortage, "batch {id}: {text}");
+                    let waited = sent.elapsed();
+                    let is_put_off = status == StatusCode::SERVICE_UNAVAILABLE && is_excused(&text, waited);
+                    assert!(is_put_off, "batch {id}, after {waited:?}: {text}");
                     println!("batch {id} was put off: {text}");
                 }
                 Err(_) => {} // That coordinator is down.

@@ -89,7 +89,7 @@ async fn standbys_stop_a_forgetful_leader_from_giving_out_a_published_id_again()
     go_back(&mut cluster).await;
     cluster.restart(&leader, &[]);
     assert_refuses(&cluster, &leader).await;
-    fails_saying(&mut cluster.tutti("status"), "tutti ledger restore");
+    fails_once_answered(&mut cluster.tutti("status"), "tutti ledger restore");
     let says_so =
         async || cluster.ledger("status").output().unwrap().stderr.windows(9).any(|text| text == b"gone back");
     eventually("the ledger's status says that it has gone back", says_so).await;

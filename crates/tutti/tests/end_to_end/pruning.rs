@@ -36,7 +36,7 @@ async fn old_outcomes_go_under_load_while_leaders_die() {
     // One more batch may have been on its way when the load stopped.
     assert_eq!(cluster.client.outcomes_after(last - 2).await.unwrap()[0].batch_id, last - 1);
     assert_eq!(cluster.client.submit(cluster.generate(1), "load-1").await.unwrap().batch_id, 1);
-    succeeds(&mut cluster.ledger("status"));
+    succeeds_once_answered(&mut cluster.ledger("status"));
 }
 
 #[tokio::test]

@@ -101,7 +101,7 @@ async fn one_fleet_proves_on_two_curves_and_for_a_circom_circuit_and_no_node_res
     assert!(report.contains("All 2 proofs of strong verified"), "{report}");
     assert!(cluster.dir().join("out/default/receipts/4.json").exists());
 
-    assert!(succeeds(&mut cluster.tutti("status")).contains("background"));
+    assert!(succeeds_once_answered(&mut cluster.tutti("status")).contains("background"));
     for worker in cluster.names("worker") {
         assert_eq!(cluster.log(&worker).matches("started threads=").count(), 1, "{}", cluster.log(&worker));
     }
@@ -175,7 +175,7 @@ async fn a_queue_is_added_if_it_fits_and_removed_if_it_is_empty_and_its_ids_carr
     succeeds(&mut cluster.tutti("queue add side --keys-folder side-2"));
     succeeds(&mut cluster.tutti("queue remove default"));
     let cluster = Cluster::start_in(cluster.stop(Signal::TERM).await, "").await;
-    assert!(succeeds(&mut cluster.tutti("status")).contains("the queue `side`"));
+    assert!(succeeds_once_answered(&mut cluster.tutti("status")).contains("the queue `side`"));
     let side = Queue::named(&cluster, "side");
     assert_eq!(side.submit(3).await, 3);
     assert!(matches!(side.outcome(3).await.state, State::Published { .. }));
@@ -195,7 +195,7 @@ async fn a_queue_whose_keys_are_missing_holds_up_no_other() {
     let bare = Queue::named(&cluster, "bare");
     let upload = cluster.request("coordinator-0", "POST", "/v1/queues/bare/batches").body(bare.generate(1));
     assert_eq!(upload.send().await.unwrap().status(), 503);
-    fails_saying(&mut bare.tutti("status"), "batches are refused");
+    fails_once_answered(&mut bare.tutti("status"), "batches are refused");
     cluster.prove(1).await;
     let token = succeeds(&mut cluster.tutti("credentials add-token other --role read --queue default"));
     let ask = async || ask_until_answered(&cluster, "coordinator-0", "GET", "/v1/status", token.trim()).await;

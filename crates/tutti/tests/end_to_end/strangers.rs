@@ -194,9 +194,12 @@ async fn a_flood_of_idle_connections_does_not_shut_out_a_slow_caller() {
     let idlers = overflow(&api).await;
     cluster.answers("coordinator-0");
     drop(idlers);
-    let idlers = overflow(&guard).await;
-    assert!(!succeeds(&mut cluster.ledger("status")).contains("no guard"));
-    drop(idlers);
+    // The guard drops idlers after a few seconds, so each try has a flood of its own.
+    eventually("the ledger's status gets through a flood", async || {
+        let _idlers = overflow(&guard).await;
+        cluster.ledger("status").output().unwrap().status.success()
+    })
+    .await;
     let nodes = cluster.flag(&cluster.client.status().await.unwrap().leader, "--listen");
     let _idlers = overflow(&nodes).await;
     cluster.end("worker-0", Signal::KILL).await;

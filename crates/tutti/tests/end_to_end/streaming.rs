@@ -59,7 +59,7 @@ async fn work_is_done_before_the_seal_and_only_the_seal_gives_an_id() {
     for (coordinator, seed) in [(leader, 1), (standby, 2)] {
         let upload = Upload::begin(&cluster, &coordinator, &cluster.generate_early(seed, Poison::Harmless)).await;
         early_work_is_done(&cluster).await;
-        assert!(succeeds(&mut cluster.tutti("status")).contains("1 still being uploaded"));
+        assert!(succeeds_once_answered(&mut cluster.tutti("status")).contains("1 still being uploaded"));
         // A batch that begins later and ends sooner is not held up, and gets the earlier id.
         let whole = cluster.prove(seed + 10).await.batch_id;
         assert_eq!([whole, upload.seal().await.id()], [2 * seed - 1, 2 * seed]);

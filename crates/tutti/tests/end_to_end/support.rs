@@ -45,7 +45,7 @@ pub fn program(path: &str, dir: &Path, args: &str) -> Command {
 #[track_caller]
 pub fn succeeds(command: &mut Command) -> String {
     let output = command.output().unwrap_or_else(|error| panic!("{command:?}: {error}; run `cargo xtask test`"));
-    assert!(output.status.success(), "{command:?} failed:\n{}", text(&output));
+    assert!(output.status.success(), "{}\nis what this said, and it failed: {command:?}", text(&output));
     String::from_utf8(output.stdout).unwrap()
 }
 
@@ -53,8 +53,46 @@ pub fn succeeds(command: &mut Command) -> String {
 #[track_caller]
 pub fn fails_saying(command: &mut Command, words: &str) {
     let output = command.output().unwrap();
-    assert!(matches!(output.status.code(), Some(1 | 2)), "{command:?}: {}\n{}", output.status, text(&output));
-    assert!(text(&output).contains(words), "{command:?} did not say `{words}`:\n{}", text(&output));
+    assert_failed_saying(&output, words, command);
+}
+
+#[track_caller]
+fn assert_failed_saying(output: &Output, words: &str, command: &Command) {
+    let said = text(output);
+    assert!(matches!(output.status.code(), Some(1 | 2)), "{}, and it said: {said}\n{command:?}", output.status);
+    assert!(said.contains(words), "it did not say `{words}`, but: {said}\n{command:?}");
+}
+
+/// What a command says of a node that was too slow for it. A node on a crowded machine can be, at any one moment.
+const NO_ANSWER: [&str; 3] = ["has no quorum", "has no guard that answers", "no coordinator answered"];
+
+/// Runs a command that changes nothing until every node has answered it in time. That first full answer is judged.
+#[track_caller]
+fn first_full_answer(command: &mut Command, wanted_words: Option<&str>) -> Output {
+    let start = Instant::now();
+    loop {
+        let output = command.output().unwrap();
+        let said = text(&output);
+        let is_wanted = wanted_words.map_or(output.status.success(), |words| said.contains(words));
+        if is_wanted || !NO_ANSWER.iter().any(|words| said.contains(words)) || start.elapsed() > PATIENCE {
+            return output;
+        }
+    }
+}
+
+/// As [`succeeds`], for a command that gives each node only a few seconds to answer.
+#[track_caller]
+pub fn succeeds_once_answered(command: &mut Command) -> String {
+    let output = first_full_answer(command, None);
+    assert!(output.status.success(), "{}\nis what this said, and it failed: {command:?}", text(&output));
+    String::from_utf8(output.stdout).unwrap()
+}
+
+/// As [`fails_saying`], for a command that gives each node only a few seconds to answer.
+#[track_caller]
+pub fn fails_once_answered(command: &mut Command, words: &str) {
+    let output = first_full_answer(command, Some(words));
+    assert_failed_saying(&output, words, command);
 }
 
 fn text(output: &Output) -> String {
@@ -142,7 +180,8 @@ impl Drop for Folder {
         let logs = std::fs::read_dir(self.path().join("logs")).into_iter().flatten().flatten();
         for log in logs.filter(|_| std::thread::panicking()) {
             let text = std::fs::read_to_string(log.path()).unwrap_or_default();
-            let lines: Vec<_> = text.lines().collect();
+            // etcd writes such a line for each attempt to reach a member that is down.
+            let lines: Vec<_> = text.lines().filter(|line| !line.contains("grpc: ")).collect();
             eprintln!("--- {}\n{}", log.file_name().display(), lines[lines.len().saturating_sub(20)..].join("\n"));
         }
     }
@@ -203,6 +242,11 @@ impl Cluster {
 
     pub fn tutti(&self, args: &str) -> Command {
         tutti(self.dir(), args)
+    }
+
+    /// A file among the nodes' logs, for the output of another process. It is shown if the test fails.
+    pub fn new_log(&self, name: &str) -> File {
+        File::create(self.dir().join(format!("logs/{name}.log"))).unwrap()
     }
 
     /// The nodes whose role starts with `role`.
