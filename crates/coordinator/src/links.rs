@@ -16,6 +16,7 @@ use tutti_net::{Acceptor, Caller, Error, Link, Lobby};
 use tutti_protocol::{Down, Hello, RecentReplies, Up};
 use tutti_scheduler::{Event, LinkId};
 
+use crate::api::Standbys;
 use crate::leader::{Follower, Leader};
 use crate::node::Node;
 
@@ -37,12 +38,12 @@ pub(crate) fn start(node: Arc<Node>, acceptor: Acceptor) -> anyhow::Result<DropG
 }
 
 async fn serve(node: Arc<Node>, listener: TcpListener, acceptor: Acceptor, other_threads: Handle) {
-    let routes = crate::api::routes(node.clone());
+    let standbys = Standbys::new(crate::api::routes(node.clone()));
     // Every worker dials at once when a coordinator starts.
     let mut lobby = Lobby::new(listener, node.config.workers_expected as usize);
     loop {
         let (stream, peer, ticket) = lobby.next().await;
-        let (node, acceptor, routes) = (node.clone(), acceptor.clone(), routes.clone());
+        let (node, acceptor, standbys) = (node.clone(), acceptor.clone(), standbys.clone());
         let links = Handle::current();
         // The handshake runs on the other threads, and only an authenticated worker gets a task on this one. In a flood
         // of connections, tasks would be made faster than one thread could end them.
@@ -51,7 +52,7 @@ async fn serve(node: Arc<Node>, listener: TcpListener, acceptor: Acceptor, other
                 Some(Ok(Caller::Worker(hello, link))) => {
                     links.spawn(async move { serve_worker(&node, &hello, *link).await });
                 }
-                Some(Ok(Caller::Coordinator(stream))) => _ = tokio::spawn(crate::api::serve_standby(stream, routes)),
+                Some(Ok(Caller::Coordinator(stream))) => standbys.serve(stream, ticket).await,
                 Some(Err(Error::Refused(reason))) => warn!(%peer, "refused a worker: {reason}"),
                 Some(Err(error)) => debug!(%peer, %error, "turned away a stranger"),
                 None => {}

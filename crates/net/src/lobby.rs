@@ -11,15 +11,13 @@ use std::net::{IpAddr, Ipv6Addr, SocketAddr};
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::Duration;
 
-use rustix::process::{Resource, getrlimit};
 use tokio::net::{TcpListener, TcpStream};
 use tokio_util::sync::CancellationToken;
 
-/// The bounds on [`Lobby::capacity`]. The upper one is for memory: a stranger can make a connection take about 64 KiB.
-const CAPACITY_MIN: u64 = 512;
-const CAPACITY_MAX: u64 = 8192;
+/// The bound on [`Lobby::capacity`], for memory: a stranger can make a connection take about 64 KiB.
+const CAPACITY_MAX: usize = 8192;
 /// A coordinator has two lobbies, which leave it half of its open files.
-const OPEN_FILES_PER_TICKET: u64 = 4;
+const OPEN_FILES_PER_TICKET: usize = 4;
 const ACCEPT_RETRY_PAUSE: Duration = Duration::from_millis(50);
 
 /// A listener that bounds the connections of callers who are not yet known.
@@ -46,8 +44,7 @@ impl Lobby {
 
     /// How many strangers a lobby of this process holds, given its limit on open files.
     pub fn capacity() -> usize {
-        let open_files_max = getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX);
-        (open_files_max / OPEN_FILES_PER_TICKET).clamp(CAPACITY_MIN, CAPACITY_MAX) as usize
+        (crate::host::open_files_max() / OPEN_FILES_PER_TICKET).clamp(1, CAPACITY_MAX)
     }
 
     /// The next connection, with its peer's address and its ticket.

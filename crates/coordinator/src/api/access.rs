@@ -9,6 +9,7 @@ use tracing::{info, warn};
 use tutti_ledger::{DEFAULT_QUEUE, QueueName};
 use tutti_net::credentials::{self, Grant, TokenRole, Tokens};
 
+use super::shares::Place;
 use crate::problem::Problem;
 
 /// How often the list is read again, so that a token is added or removed with no restart.
@@ -29,6 +30,11 @@ pub(super) struct Caller {
 }
 
 impl Caller {
+    /// The client on a connection that has this place.
+    pub fn holding(Place { grant, .. }: &Place) -> Caller {
+        Caller { role: grant.role, scope: grant.queue.clone(), via: None }
+    }
+
     /// The client of a request that another coordinator has checked and forwarded.
     pub fn forwarded(headers: &HeaderMap) -> Caller {
         // With no header, the scope is a name that no queue has.
@@ -98,7 +104,7 @@ pub(super) fn watch_tokens(dir: PathBuf) -> Result<watch::Receiver<Tokens>, cred
         loop {
             tokio::time::sleep(RELOAD_PERIOD).await;
             let dir = dir.clone();
-            let Ok(loaded) = tokio::task::spawn_blocking(move || Tokens::load(&dir)).await else { return };
+            let Ok(loaded) = tokio::task::spawn_blocking(move || Tokens::load(&dir)).await else { continue };
             let has_failed = loaded.is_err();
             match loaded {
                 Ok(tokens) if tokens != *sender.borrow() => {

@@ -1,4 +1,7 @@
 //! HTTP connections: TLS, the token, and keeping strangers from costing anything.
+//!
+//! A connection waits in the lobby until it shows a token. From then on it counts against the last token that it has
+//! shown, and is closed when that token is removed.
 
 use std::convert::Infallible;
 use std::sync::Arc;
@@ -7,7 +10,7 @@ use std::time::Duration;
 use anyhow::Context;
 use axum::Router;
 use axum::body::Body;
-use axum::http::{Request, StatusCode};
+use axum::http::{Request, StatusCode, header};
 use axum::response::{IntoResponse, Response};
 use hyper::body::Incoming;
 use hyper_util::rt::{TokioIo, TokioTimer};
@@ -18,10 +21,14 @@ use tokio::time::{sleep, timeout};
 use tokio_rustls::TlsAcceptor;
 use tower::ServiceExt;
 use tracing::warn;
-use tutti_net::{Lobby, credentials};
+use tutti_net::credentials::{self, Tokens};
+use tutti_net::{Lobby, Ticket};
 
 use super::access::{self, Caller};
+use super::call::Answer;
+use super::shares::{self, Place, Shares};
 use crate::node::Node;
+use crate::problem::Problem;
 
 /// A coordinator that takes longer than this to start opens its port, to tell clients why. Until then the kernel refuses
 /// their connections, and they try another coordinator at once.
@@ -61,20 +68,22 @@ pub(crate) async fn serve(node: Arc<Node>, routes: Router) -> anyhow::Result<Inf
     let _ = timeout(SILENT_START_MAX, node.started.subscribe().wait_for(|&has_started| has_started)).await;
     let listener = tutti_net::listen(options.api).with_context(|| format!("cannot listen on {}", options.api))?;
     let mut lobby = Lobby::new(listener, 0);
+    let shares = Arc::new(Shares::new(shares::connections_max()));
     loop {
         let (stream, _, ticket) = lobby.next().await;
-        let (routes, tls, tokens) = (routes.clone(), tls.clone(), tokens.clone());
+        let (routes, tls, tokens, shares) = (routes.clone(), tls.clone(), tokens.clone(), shares.clone());
         tokio::spawn(async move {
             let _ = stream.set_nodelay(true);
-            let last_grant = Mutex::new(None);
+            let place = Mutex::new(None::<Place>);
             let caller_of = |request: &_| {
-                let grant = access::grant(request, &tokens.borrow());
-                last_grant.lock().clone_from(&grant);
-                grant.inspect(|_| ticket.leave()).map(|grant| Caller {
-                    role: grant.role,
-                    scope: grant.queue,
-                    via: None,
-                })
+                let Some(grant) = access::grant(request, &tokens.borrow()) else { return Ok(None) };
+                let mut place = place.lock();
+                let place = match &mut *place {
+                    Some(place) if place.grant == grant => place,
+                    other => other.insert(shares.admit(grant)?),
+                };
+                ticket.leave();
+                Ok(Some(Caller::holding(place)))
             };
             let session = async {
                 match tls {
@@ -86,35 +95,58 @@ pub(crate) async fn serve(node: Arc<Node>, routes: Router) -> anyhow::Result<Inf
                     }
                 }
             };
-            // A stream or a long wait must not outlive the token that opened it.
+            // A stream, a long wait or an upload must not outlive the token that opened it.
             let mut changes = tokens.clone();
-            let removed =
-                changes.wait_for(|tokens| last_grant.lock().as_ref().is_some_and(|grant| !tokens.contains(grant)));
+            let is_removed = |tokens: &Tokens| place.lock().as_ref().is_some_and(|it| !tokens.contains(&it.grant));
             tokio::select! {
+                biased;
+                _ = changes.wait_for(is_removed) => {}
                 _ = ticket.unless_evicted(session) => {}
-                _ = removed => {}
             }
         });
     }
 }
 
-/// Serves another coordinator, which has checked its client's token already.
-pub(crate) async fn serve_standby(stream: impl AsyncRead + AsyncWrite + Unpin, routes: Router) {
-    speak_http(stream, routes, |request| Some(Caller::forwarded(request.headers()))).await;
+/// Serves other coordinators, which have checked their clients' tokens and shares already.
+#[derive(Clone)]
+pub(crate) struct Standbys {
+    routes: Router,
+    places: Arc<Semaphore>,
 }
 
+impl Standbys {
+    pub fn new(routes: Router) -> Self {
+        Standbys { routes, places: Semaphore::new(shares::connections_max()).into() }
+    }
+
+    /// Serves one connection. If there are too many, it stays in the lobby to be refused.
+    pub async fn serve(&self, stream: impl AsyncRead + AsyncWrite + Unpin, ticket: Ticket) {
+        let place = self.places.try_acquire().inspect(|_| ticket.leave());
+        let caller_of = |request: &Request<_>| match place {
+            Ok(_) => Ok(Some(Caller::forwarded(request.headers()))),
+            Err(_) => Err(Problem::unavailable("too many requests are being passed on to the leader").public()),
+        };
+        ticket.unless_evicted(speak_http(stream, self.routes.clone(), caller_of)).await;
+    }
+}
+
+/// `caller_of` gives `None` for a stranger, and an error for a caller that may not have this connection.
 async fn speak_http(
     mut stream: impl AsyncRead + AsyncWrite + Unpin,
     routes: Router,
-    caller_of: impl Fn(&Request<Incoming>) -> Option<Caller>,
+    caller_of: impl Fn(&Request<Incoming>) -> Answer<Option<Caller>>,
 ) {
     let service = hyper::service::service_fn(|mut request| {
         let caller = caller_of(&request);
         let routes = routes.clone();
         async move {
             match caller {
-                Some(caller) => _ = request.extensions_mut().insert(caller),
-                None => delay_stranger().await,
+                Ok(Some(caller)) => _ = request.extensions_mut().insert(caller),
+                Ok(None) => delay_stranger().await,
+                Err(refusal) => {
+                    delay_stranger().await;
+                    return Ok(([(header::CONNECTION, "close")], refusal).into_response());
+                }
             }
             let Ok(response) = routes.oneshot(request.map(Body::new)).await;
             if response.extensions().get::<HangUp>().is_some() { Err("hung up") } else { Ok(response) }

@@ -11,6 +11,7 @@ mod keys;
 mod metrics;
 mod outcomes;
 mod queues;
+mod shares;
 mod status;
 mod submit;
 mod workers;
@@ -24,7 +25,7 @@ use axum::routing::{get, post, put};
 use axum::{Router, middleware};
 use tower_http::cors::{AllowOrigin, CorsLayer};
 
-pub(crate) use self::connection::{serve, serve_standby};
+pub(crate) use self::connection::{Standbys, serve};
 use crate::node::Node;
 use crate::problem::Problem;
 

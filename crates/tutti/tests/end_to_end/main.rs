@@ -42,6 +42,7 @@ mod queues;
 mod separate_ledgers;
 mod sequencer;
 mod shape;
+mod shares;
 mod shortage;
 mod strangers;
 mod streaming;

@@ -1,0 +1,100 @@
+//! Each token's share of a coordinator, so that no token's holder can take what another needs.
+//!
+//! The open files are divided like this. Each of the two lobbies has a quarter. Clients have an eighth, and so do the
+//! requests that standbys forward. The last quarter is kept for the workers, the ledger and the coordinator's own files.
+
+use std::sync::{Arc, Weak};
+
+use parking_lot::Mutex;
+use tutti_net::credentials::Grant;
+
+use crate::problem::Problem;
+
+const OPEN_FILES_PER_CONNECTION: usize = 8;
+const CONNECTIONS_MAX: usize = 8192;
+const CONNECTIONS_PER_TOKEN_MAX: usize = 1024;
+/// A token gets this many whatever the others hold, so that an operator always gets in.
+const CONNECTIONS_PER_TOKEN_MIN: usize = 4;
+
+/// The shares of the tokens that are in use.
+pub(super) struct Shares {
+    connections_max: usize,
+    by_token: Mutex<Vec<(Grant, Weak<Share>)>>,
+}
+
+/// What all the connections of one token have between them.
+#[derive(Debug, Default)]
+pub(super) struct Share {
+    /// Has a clone for each connection.
+    connections: Arc<()>,
+}
+
+/// One connection's place in a token's share.
+pub(super) struct Place {
+    pub grant: Grant,
+    pub share: Arc<Share>,
+    _counted: Arc<()>,
+}
+
+/// How many connections clients may have, and how many standbys may.
+pub(super) fn connections_max() -> usize {
+    (tutti_net::host::open_files_max() / OPEN_FILES_PER_CONNECTION).min(CONNECTIONS_MAX)
+}
+
+impl Shares {
+    pub fn new(connections_max: usize) -> Self {
+        Shares { connections_max, by_token: Mutex::default() }
+    }
+
+    /// Counts a connection against a token. A token may hold only as many as it leaves free, so each leaves room for the
+    /// next.
+    pub fn admit(&self, grant: Grant) -> Result<Place, Problem> {
+        let mut by_token = self.by_token.lock();
+        by_token.retain(|(_, share)| share.strong_count() > 0);
+        let in_use: usize = by_token.iter().filter_map(|(_, share)| share.upgrade()).map(|it| it.connections()).sum();
+        let known = by_token.iter().find(|(known, _)| *known == grant).and_then(|(_, share)| share.upgrade());
+        let share = known.unwrap_or_else(|| {
+            let share = Arc::default();
+            by_token.push((grant.clone(), Arc::downgrade(&share)));
+            share
+        });
+        let (held, free) = (share.connections(), self.connections_max.saturating_sub(in_use));
+        if held >= free.clamp(CONNECTIONS_PER_TOKEN_MIN, CONNECTIONS_PER_TOKEN_MAX) {
+            let advice = "close some, or give each client a token of its own";
+            let detail =
+                format!("this token has {held} connections to this coordinator, and may have no more; {advice}");
+            return Err(Problem::unavailable(detail).public());
+        }
+        Ok(Place { grant, _counted: share.connections.clone(), share })
+    }
+}
+
+impl Share {
+    fn connections(&self) -> usize {
+        Arc::strong_count(&self.connections) - 1
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tutti_net::credentials::{TokenRole, Tokens};
+
+    use super::*;
+
+    fn new_grant() -> Grant {
+        let mut tokens = Tokens::default();
+        let token = tokens.add("any", TokenRole::Read, None).unwrap();
+        tokens.find(&token).unwrap()
+    }
+
+    #[test]
+    fn each_token_leaves_room_for_the_next_and_a_closed_connection_frees_its_place() {
+        let shares = Shares::new(64);
+        let take_all = |grant: &Grant| Vec::from_iter((0..100).map_while(|_| shares.admit(grant.clone()).ok()));
+        let grants = [(); 6].map(|()| new_grant());
+        let held = grants.each_ref().map(take_all);
+        assert_eq!(held.each_ref().map(Vec::len), [32, 16, 8, 4, 4, 4]);
+        drop(held);
+        assert_eq!(take_all(&grants[5]).len(), 32);
+    }
+}
