@@ -5,7 +5,8 @@ info:
   summary: Batches in, proofs out.
   description: |
     Any coordinator may be asked anything. It answers from the ledger, forwards to the leader, or says 503; no answer
-    is stale. Errors are RFC 9457 problem documents whose `detail` says what to do.
+    is stale. Errors are RFC 9457 problem documents whose `detail` says what to do. A token that has used up its
+    share of a coordinator's connections or memory gets 503 there.
 
     A fleet serves one or more queues, each with its own circuit, ids, chain and idempotency keys. The routes for batches,
     outcomes, keys and status directly under `/v1` are those of the queue `default`. Every queue has the same under
@@ -159,7 +160,7 @@ paths:
         - $ref: "#/components/parameters/After"
         - name: limit
           in: query
-          description: At most 1,000 come at once. Ask again after the last, until the list is empty.
+          description: At most 1,000 come at once, and fewer once they have 8 MiB. Ask again after the last, until the list is empty.
           schema: { type: integer, minimum: 0 }
       responses: &listOutcomesResponses
         "200":
@@ -179,7 +180,7 @@ paths:
       summary: The outcomes after an id, as server-sent events, for ever
       description: >-
         Each event's `id` is its batch's, and its data an outcome. The stream ends if this coordinator has not heard from
-        the ledger for 3 s. Resume it on any coordinator.
+        the ledger for 3 s, or if its token's clients have left 64 MiB unread. Resume it on any coordinator.
       parameters: &followOutcomesParameters
         - $ref: "#/components/parameters/After"
         - name: Last-Event-ID

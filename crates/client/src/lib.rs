@@ -194,10 +194,16 @@ impl Client {
         while last > last_pruned {
             let after = last.saturating_sub(page_outcomes).max(last_pruned);
             page_outcomes = PAGE_OUTCOMES_MAX.min(2 * page_outcomes);
-            let page: Vec<Batch> =
-                self.get(&self.in_queue(&format!("outcomes?after={after}&limit={}", last - after))).await?;
-            if let Some(proof) = page.into_iter().rfind(|batch| matches!(batch.state, State::Published { .. })) {
-                return Ok(Some(proof));
+            // A page of large outcomes has fewer than were asked for.
+            let (mut read_to, mut proof) = (after, None);
+            while read_to < last {
+                let page: Vec<Batch> =
+                    self.get(&self.in_queue(&format!("outcomes?after={read_to}&limit={}", last - read_to))).await?;
+                read_to = page.last().map_or(last, |batch| batch.batch_id);
+                proof = page.into_iter().rfind(|batch| matches!(batch.state, State::Published { .. })).or(proof);
+            }
+            if proof.is_some() {
+                return Ok(proof);
             }
             last = after;
         }

@@ -1,32 +1,40 @@
-//! Bounds on what a crowd of clients can make a coordinator do. Those on uploads are in `upload::room`.
+//! Bounds on what a crowd of clients can make a coordinator do. Those on uploads are in `upload::room`, and
+//! those on one token in `api::shares`.
 
 use std::time::Duration;
 
 use bytes::Bytes;
-use tokio::sync::{Mutex, Semaphore};
+use tokio::sync::{Mutex, Semaphore, SemaphorePermit};
 use tokio::time::{Instant, sleep_until, timeout};
 
 use crate::problem::Problem;
 
-const READS_AT_ONCE_MAX: usize = 16;
+const TURNS_AT_ONCE_MAX: usize = 16;
 const WAIT_FOR_TURN_MAX: Duration = Duration::from_secs(3);
 const READING_GAP_MIN: Duration = Duration::from_millis(100);
 
-/// Clients' reads of the ledger. Each goes through its replicated log, so a crowd of them would hold up its writes.
-pub(crate) struct Reads(Semaphore);
+/// Lets a few requests at a time do something costly, in the order that they came.
+#[derive(Debug)]
+pub(crate) struct Turns(Semaphore);
 
-impl Reads {
+impl Turns {
     pub fn new() -> Self {
-        Reads(Semaphore::new(READS_AT_ONCE_MAX))
+        Turns(Semaphore::new(TURNS_AT_ONCE_MAX))
     }
 
-    /// Runs `read` when its turn comes.
-    pub async fn in_turn<T, E: Into<Problem>>(&self, read: impl Future<Output = Result<T, E>>) -> Result<T, Problem> {
-        let Ok(Ok(_turn)) = timeout(WAIT_FOR_TURN_MAX, self.0.acquire()).await else {
-            let detail = "too many reads wait for the ledger; poll less often, or use ?wait= or the stream";
+    /// Runs `work` when its turn comes, if that is soon.
+    pub async fn in_turn<T, E: Into<Problem>>(&self, work: impl Future<Output = Result<T, E>>) -> Result<T, Problem> {
+        let Ok(_turn) = timeout(WAIT_FOR_TURN_MAX, self.wait()).await else {
+            let detail =
+                "too many requests wait for the ledger or the leader; poll less often, or use ?wait= or the stream";
             return Err(Problem::no_answer(detail).public());
         };
-        read.await.map_err(Into::into)
+        work.await.map_err(Into::into)
+    }
+
+    /// Waits for a turn, however long that takes.
+    pub async fn wait(&self) -> SemaphorePermit<'_> {
+        self.0.acquire().await.expect("it is never closed")
     }
 }
 
@@ -57,14 +65,14 @@ mod tests {
 
     #[tokio::test]
     async fn only_a_few_reach_a_silent_ledger_and_the_rest_are_refused() {
-        let (reads, begun) = (Reads::new(), Cell::new(0));
+        let (reads, begun) = (Turns::new(), Cell::new(0));
         let silent = async || {
             begun.set(begun.get() + 1);
             std::future::pending::<Result<(), Problem>>().await
         };
         let (first, ..) = futures::future::select_all((0..100).map(|_| Box::pin(reads.in_turn(silent())))).await;
         assert!(first.is_err());
-        assert_eq!(begun.get(), READS_AT_ONCE_MAX);
+        assert_eq!(begun.get(), TURNS_AT_ONCE_MAX);
     }
 
     #[tokio::test]

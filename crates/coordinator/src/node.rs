@@ -16,7 +16,7 @@ use crate::credentials::Credentials;
 use crate::keyring::Keyring;
 use crate::leader::{Leader, TermContext};
 use crate::ledger_contact::LedgerContact;
-use crate::limits::{Reads, Scrapes};
+use crate::limits::{Scrapes, Turns};
 use crate::linked_workers::LinkedWorkers;
 use crate::metrics::Metrics;
 use crate::options::Options;
@@ -34,7 +34,8 @@ pub(crate) struct Node {
     pub credentials: Credentials,
     pub workers: LinkedWorkers,
     pub uploads: Uploads,
-    pub reads: Reads,
+    /// For clients' reads of the ledger. Each goes through its replicated log, so a crowd of them would hold up its writes.
+    pub reads: Turns,
     pub scrapes: Scrapes,
     /// Becomes true once this coordinator is fit to answer for the cluster.
     pub started: watch::Sender<bool>,
@@ -79,7 +80,7 @@ impl Node {
             credentials: Credentials::load(&options)?,
             workers: LinkedWorkers::default(),
             uploads: Uploads::new(&options),
-            reads: Reads::new(),
+            reads: Turns::new(),
             scrapes: Scrapes::default(),
             started: watch::Sender::default(),
             leadership: watch::Sender::default(),

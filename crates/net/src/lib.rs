@@ -30,6 +30,7 @@
 //! # Ok(()) }
 //! ```
 
+mod client_socket;
 pub mod credentials;
 mod frame;
 pub mod host;
@@ -39,6 +40,7 @@ pub mod private_file;
 mod socket;
 mod tls;
 
+pub use client_socket::ClientSocket;
 pub use frame::{Receiver, Sender};
 pub use link::{Acceptor, Caller, Connector, Link, Stream, dial, is_name};
 pub use lobby::{Lobby, Ticket};

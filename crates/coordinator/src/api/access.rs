@@ -1,6 +1,7 @@
 //! Who may ask what: the role and the queue that each request needs, and the list of tokens as it changes.
 
 use std::path::PathBuf;
+use std::sync::Arc;
 use std::time::Duration;
 
 use axum::http::{HeaderMap, HeaderValue, Method, Request, StatusCode, header};
@@ -9,7 +10,7 @@ use tracing::{info, warn};
 use tutti_ledger::{DEFAULT_QUEUE, QueueName};
 use tutti_net::credentials::{self, Grant, TokenRole, Tokens};
 
-use super::shares::Place;
+use super::shares::{Place, Share};
 use crate::problem::Problem;
 
 /// How often the list is read again, so that a token is added or removed with no restart.
@@ -27,12 +28,14 @@ pub(super) struct Caller {
     pub scope: Option<QueueName>,
     /// The standby that has forwarded the request, if one has.
     pub via: Option<String>,
+    /// Its token's share of this coordinator. A forwarded request is counted on the standby, and has one to itself here.
+    pub share: Arc<Share>,
 }
 
 impl Caller {
     /// The client on a connection that has this place.
-    pub fn holding(Place { grant, .. }: &Place) -> Caller {
-        Caller { role: grant.role, scope: grant.queue.clone(), via: None }
+    pub fn holding(Place { grant, share, .. }: &Place) -> Caller {
+        Caller { role: grant.role, scope: grant.queue.clone(), via: None, share: share.clone() }
     }
 
     /// The client of a request that another coordinator has checked and forwarded.
@@ -40,7 +43,7 @@ impl Caller {
         // With no header, the scope is a name that no queue has.
         let text = |name| String::from_utf8_lossy(headers.get(name).map_or(b"", HeaderValue::as_bytes));
         let scope = (text(SCOPE) != "*").then(|| text(SCOPE).into());
-        Caller { role: TokenRole::Admin, scope, via: Some(text(VIA).into()) }
+        Caller { role: TokenRole::Admin, scope, via: Some(text(VIA).into()), share: Arc::default() }
     }
 
     /// The headers that [`Caller::forwarded`] reads.

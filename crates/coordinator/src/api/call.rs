@@ -44,6 +44,11 @@ impl FromRequestParts<Arc<Node>> for Call {
 }
 
 impl Call {
+    /// Reads the ledger in the token's turn, and then in everybody's.
+    pub async fn read<T>(&self, read: impl Future<Output = Result<T, tutti_ledger::Error>>) -> Answer<T> {
+        self.caller.share.reads.in_turn(self.node.reads.in_turn(read)).await
+    }
+
     pub fn batch_id(&self) -> Answer<BatchId> {
         self.item.parse().map_err(|_| Problem::bad_request("a batch's id is a whole number"))
     }

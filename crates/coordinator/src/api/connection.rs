@@ -22,7 +22,7 @@ use tokio_rustls::TlsAcceptor;
 use tower::ServiceExt;
 use tracing::warn;
 use tutti_net::credentials::{self, Tokens};
-use tutti_net::{Lobby, Ticket};
+use tutti_net::{ClientSocket, Lobby, Ticket};
 
 use super::access::{self, Caller};
 use super::call::Answer;
@@ -73,7 +73,7 @@ pub(crate) async fn serve(node: Arc<Node>, routes: Router) -> anyhow::Result<Inf
         let (stream, _, ticket) = lobby.next().await;
         let (routes, tls, tokens, shares) = (routes.clone(), tls.clone(), tokens.clone(), shares.clone());
         tokio::spawn(async move {
-            let _ = stream.set_nodelay(true);
+            let stream = ClientSocket::new(stream);
             let place = Mutex::new(None::<Place>);
             let caller_of = |request: &_| {
                 let Some(grant) = access::grant(request, &tokens.borrow()) else { return Ok(None) };
@@ -154,6 +154,7 @@ async fn speak_http(
     });
     let mut http = hyper::server::conn::http1::Builder::new();
     http.timer(TokioTimer::new()).header_read_timeout(IDLE_TIME_MAX);
+    http.writev(true); // Otherwise answers are copied, and would no longer count against their token.
     http.max_header_size(HEAD_BYTES_MAX).max_buf_size(BUFFER_BYTES_MAX);
     if http.serve_connection(TokioIo::new(&mut stream), service).await.is_ok() {
         let _ = timeout(LINGER_TIME_MAX, tokio::io::copy(&mut stream, &mut tokio::io::sink())).await;

@@ -61,7 +61,7 @@ pub(super) async fn to_leader(call: Call, _: Request, next: Next) -> Answer<Resp
     let (node, mut head) = (&call.node, call.head.clone());
     let answer = async {
         loop {
-            match node.reads.in_turn(route(node)).await? {
+            match call.read(route(node)).await? {
                 Some(Route::Here(leader)) => {
                     let epoch = leader.term.epoch();
                     head.extensions.insert(leader);
@@ -70,7 +70,7 @@ pub(super) async fn to_leader(call: Call, _: Request, next: Next) -> Answer<Resp
                         return Ok(response);
                     }
                     // A leader that was paused meanwhile may have read its successor's work, and shown it as its own.
-                    let now = node.reads.in_turn(route(node)).await?;
+                    let now = call.read(route(node)).await?;
                     if matches!(now, Some(Route::Here(leader)) if leader.term.epoch() == epoch) {
                         return Ok(response);
                     }
@@ -87,7 +87,7 @@ pub(super) async fn to_leader(call: Call, _: Request, next: Next) -> Answer<Resp
             sleep(POLL_PERIOD).await;
         }
     };
-    timeout(LEADER_WAIT_MAX, answer).await.unwrap_or_else(|_| Err(no_leader()))
+    timeout(LEADER_WAIT_MAX, call.caller.share.leader.in_turn(answer)).await.unwrap_or_else(|_| Err(no_leader()))
 }
 
 /// Sends a request to `leader`, and gives up as soon as the ledger says that it has been replaced.

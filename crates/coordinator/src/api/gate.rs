@@ -2,12 +2,15 @@
 
 use std::sync::Arc;
 
+use axum::body::{Body, HttpBody};
 use axum::extract::{Request, State};
+use axum::http::Method;
 use axum::middleware::Next;
 use axum::response::{IntoResponse, Response};
 
 use super::access::{Caller, authorize, split_path};
 use super::call::Answer;
+use super::shares::Share;
 use crate::node::Node;
 use crate::problem::Problem;
 
@@ -15,9 +18,12 @@ use crate::problem::Problem;
 /// that the ledger or the leader was silent, that token is told why, if that is known.
 pub(super) async fn pass(State(node): State<Arc<Node>>, request: Request, next: Next) -> Response {
     let is_operator = request.extensions().get::<Caller>().is_some_and(|caller| caller.scope.is_none());
-    let mut response = match admit(&node, &request) {
-        Ok(()) => next.run(request).await,
-        Err(problem) => problem.into_response(),
+    // Only a read can be refused once it has been carried out. The other answers are small.
+    let reader = request.extensions().get::<Caller>().filter(|_| request.method() == Method::GET).cloned();
+    let mut response = match (admit(&node, &request), reader) {
+        (Ok(()), Some(reader)) => count_memory(next.run(request).await, &reader.share).await.into_response(),
+        (Ok(()), None) => next.run(request).await,
+        (Err(problem), _) => problem.into_response(),
     };
     let Some(problem) = response.extensions_mut().remove::<Problem>().filter(|_| is_operator) else { return response };
     let fullness = || node.ledger.is_full().then(|| tutti_ledger::Error::Full.to_string());
@@ -25,6 +31,16 @@ pub(super) async fn pass(State(node): State<Arc<Node>>, request: Request, next: 
         Some(cause) if problem.blames_ledger => Problem::unavailable(cause).public().into_response(),
         _ => problem.public().into_response(),
     }
+}
+
+/// Counts a whole answer against its token. A stream counts its own pieces.
+async fn count_memory(response: Response, share: &Share) -> Answer<Response> {
+    if response.body().size_hint().exact().is_none() {
+        return Ok(response);
+    }
+    let (head, body) = response.into_parts();
+    let answer = axum::body::to_bytes(body, usize::MAX).await.map_err(Problem::unavailable)?;
+    Ok(Response::from_parts(head, Body::from(share.hold(answer)?)))
 }
 
 fn admit(node: &Node, request: &Request) -> Answer<()> {

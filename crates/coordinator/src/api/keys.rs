@@ -13,7 +13,6 @@ use tutti_ledger::{Alternate, DEFAULT_QUEUE, KeyChange, KeySetRecord, QueueChang
 use super::call::{Answer, Call, Leading};
 use super::gate::check_started;
 use super::queues::{change, open_folder};
-use crate::node::Node;
 use crate::outcome::key_digest;
 use crate::problem::Problem;
 
@@ -35,16 +34,16 @@ pub(super) async fn verifying_key(call: Call) -> Answer<impl IntoResponse> {
     let (key, is_insecure) = if *call.queue == *DEFAULT_QUEUE && digest == Some(key_digest(&first.verifying_key)) {
         (first.verifying_key.clone(), first.is_insecure())
     } else {
-        set_in_ledger(&call.node, &call.queue, digest).await.map(|set| (set.verifying_key, set.is_insecure))?
+        set_in_ledger(&call, digest).await.map(|set| (set.verifying_key, set.is_insecure))?
     };
     let warning = is_insecure.then_some([("tutti-warning", INSECURE_WARNING)]);
     Ok((warning, format!("0x{}", hex::encode(key))))
 }
 
-async fn set_in_ledger(node: &Node, queue: &str, digest: Option<String>) -> Answer<KeySetRecord> {
+async fn set_in_ledger(call @ Call { node, queue, .. }: &Call, digest: Option<String>) -> Answer<KeySetRecord> {
     check_started(node)?;
-    node.reads.in_turn(node.ledger.progress(queue)).await?; // A ledger that has gone back may lack a change of keys.
-    let sets = node.reads.in_turn(node.ledger.queue(queue)).await?.sets;
+    call.read(node.ledger.progress(queue)).await?; // A ledger that has gone back may lack a change of keys.
+    let sets = call.read(node.ledger.queue(queue)).await?.sets;
     let set = match digest {
         Some(digest) => sets.all.iter().find(|set| key_digest(&set.verifying_key) == digest),
         None => Some(&sets[sets.current]),

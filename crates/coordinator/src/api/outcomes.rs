@@ -3,14 +3,15 @@
 use std::time::Duration;
 
 use axum::Json;
+use axum::body::Body;
 use axum::http::header;
-use axum::response::sse::{Event, KeepAlive, Sse};
 use axum::response::{IntoResponse, Response};
 use bytes::Bytes;
-use futures::{TryStreamExt, stream};
+use futures::{StreamExt, stream};
 use serde::Deserialize;
+use tokio::time::timeout;
 use tutti_api::{self as api, Batch, Receipt};
-use tutti_ledger::{BatchId, Progress};
+use tutti_ledger::BatchId;
 
 use super::call::{Answer, Call};
 use crate::node::Node;
@@ -19,6 +20,12 @@ use crate::problem::Problem;
 
 const WAIT_S_MAX: f64 = 600.0;
 const PAGE_OUTCOMES_MAX: usize = 1000;
+/// A page ends with the outcome that brings it to this size. A full page of the usual outcomes has 3 MiB.
+const PAGE_BYTES: usize = 8 << 20;
+/// Outcomes are read from the ledger this many at a time, since each may have 200 KiB.
+const READ_OUTCOMES_MAX: usize = 32;
+/// How often a stream with no news sends a comment, so that proxies keep it open.
+const KEEP_ALIVE_PERIOD: Duration = Duration::from_secs(15);
 
 #[derive(Deserialize)]
 struct Wait {
@@ -53,19 +60,19 @@ async fn batch_json(call @ Call { node, queue, .. }: &Call) -> Answer<Bytes> {
     let wait = Duration::try_from_secs_f64(wait.min(WAIT_S_MAX))
         .map_err(|_| Problem::bad_request("wait is a number of seconds, and not negative"))?;
 
-    let mut progress = read_progress(node, queue).await?;
+    let mut progress = call.read(node.ledger.progress(queue)).await?;
     if !(1..=progress.last_accepted).contains(&id) {
         let detail = format!("no batch has id {id}; the last id given out is {}", progress.last_accepted);
         return Err(Problem::not_found(detail));
     }
     if id > progress.last_published && !wait.is_zero() {
-        if let Ok(Err(silence)) = tokio::time::timeout(wait, published(node, queue, id)).await {
+        if let Ok(Err(silence)) = timeout(wait, published(node, queue, id)).await {
             return Err(silence.into());
         }
-        progress = read_progress(node, queue).await?;
+        progress = call.read(node.ledger.progress(queue)).await?;
     }
     if id <= progress.last_published
-        && let Some(outcome) = node.reads.in_turn(node.ledger.outcome(queue, id)).await?
+        && let Some(outcome) = call.read(node.ledger.outcome(queue, id)).await?
     {
         return Ok(outcome);
     }
@@ -74,38 +81,69 @@ async fn batch_json(call @ Call { node, queue, .. }: &Call) -> Answer<Bytes> {
 }
 
 pub(super) async fn list(call: Call) -> Answer<Response> {
-    let (Page { after, limit }, Call { node, queue, .. }) = (call.query()?, call);
-    let limit = limit.unwrap_or(usize::MAX).min(PAGE_OUTCOMES_MAX);
-    let outcomes = node.reads.in_turn(node.ledger.outcomes_after(&queue, after, limit)).await?;
-    let outcomes: Vec<Bytes> = outcomes.into_iter().map(|(_, outcome)| outcome).collect();
-    Ok(raw_json([b"[".as_slice(), &outcomes.join(&b','), b"]"].concat().into()))
+    let (Page { after, limit }, Call { node, caller, queue, .. }) = (call.query()?, &call);
+    let read = |after, limit| node.reads.in_turn(node.ledger.outcomes_after(queue, after, limit));
+    let page = read_page(after, limit.unwrap_or(usize::MAX).min(PAGE_OUTCOMES_MAX), read);
+    Ok(raw_json(caller.share.reads.in_turn(page).await?))
 }
 
-/// Server-sent events, each with its batch's id. The stream ends if the ledger cannot be read, and the client resumes
-/// on any coordinator with `Last-Event-ID`.
+/// A JSON array of up to `limit` outcomes, and of fewer if they are large.
+async fn read_page<F>(mut after: BatchId, mut limit: usize, read: impl Fn(BatchId, usize) -> F) -> Answer<Bytes>
+where
+    F: Future<Output = Answer<Vec<(BatchId, Bytes)>>>,
+{
+    let mut page = vec![b'['];
+    'page: loop {
+        let outcomes = read(after, limit.min(READ_OUTCOMES_MAX)).await?;
+        limit -= outcomes.len();
+        for (id, json) in &outcomes {
+            if page.len() > 1 {
+                page.push(b',');
+            }
+            page.extend_from_slice(json);
+            if page.len() >= PAGE_BYTES {
+                break 'page;
+            }
+            after = *id;
+        }
+        if outcomes.len() < READ_OUTCOMES_MAX || limit == 0 {
+            break;
+        }
+    }
+    page.push(b']');
+    Ok(page.into_boxed_slice().into())
+}
+
+/// Server-sent events, each with its batch's id. The stream ends if the ledger cannot be read, or if the token has too
+/// much that is unread. The client resumes on any coordinator with `Last-Event-ID`.
 pub(super) async fn stream(call: Call) -> Answer<Response> {
     let resumed = call.head.headers.get("last-event-id").and_then(|id| id.to_str().ok()?.parse().ok());
     let after: BatchId = resumed.unwrap_or(call.query::<Page>()?.after);
-    let Call { node, queue, .. } = call;
-    node.note_published(&queue, read_progress(&node, &queue).await?.last_published);
-    node.reads.in_turn(node.ledger.outcomes_after(&queue, after, 1)).await?; // An error if the first is pruned.
+    let Call { node, queue, .. } = &call;
+    node.note_published(queue, call.read(node.ledger.progress(queue)).await?.last_published);
+    call.read(node.ledger.outcomes_after(queue, after, 1)).await?; // An error if the first is pruned.
 
-    let pages = stream::try_unfold((node, queue, after), async |(node, queue, after)| {
-        if published(&node, &queue, after.saturating_add(1)).await.is_err() {
-            return Ok(None);
-        }
-        let page = node.ledger.outcomes_after(&queue, after, PAGE_OUTCOMES_MAX).await?;
-        let last = page.last().map_or(after, |&(id, _)| id);
-        let event =
-            |(id, json): (BatchId, Bytes)| Event::default().id(id.to_string()).data(String::from_utf8_lossy(&json));
-        let events = stream::iter(page.into_iter().map(event).map(Ok::<_, tutti_ledger::Error>));
-        Ok::<_, tutti_ledger::Error>(Some((events, (node, queue, last))))
+    let events = stream::unfold((call, after), async |(call, after)| {
+        published(&call.node, &call.queue, after.saturating_add(1)).await.ok()?;
+        let next = next_events(&call, after).await;
+        let last = next.as_ref().map_or(after, |&(_, last)| last);
+        Some((next.map(|(events, _)| events).map_err(|_| "the stream cannot go on"), (call, last)))
     });
-    Ok(Sse::new(pages.try_flatten()).keep_alive(KeepAlive::default()).into_response())
+    let kept_alive = stream::unfold(Box::pin(events), async |mut events| {
+        let next = timeout(KEEP_ALIVE_PERIOD, events.next()).await.unwrap_or(Some(Ok(":\n\n".into())));
+        Some((next?, events))
+    });
+    let headers = [(header::CONTENT_TYPE, "text/event-stream"), (header::CACHE_CONTROL, "no-cache")];
+    Ok((headers, Body::from_stream(kept_alive)).into_response())
 }
 
-async fn read_progress(node: &Node, queue: &str) -> Answer<Progress> {
-    node.reads.in_turn(node.ledger.progress(queue)).await
+/// The next few events of a stream, and the last one's id. Every stream wakes at each outcome, so they take turns.
+async fn next_events(Call { node, caller, queue, .. }: &Call, after: BatchId) -> Answer<(Bytes, BatchId)> {
+    let _turns = (caller.share.reads.wait().await, node.reads.wait().await);
+    let outcomes = node.ledger.outcomes_after(queue, after, READ_OUTCOMES_MAX).await?;
+    let event = |(id, json): &(BatchId, Bytes)| [format!("id: {id}\ndata: ").as_bytes(), json, b"\n\n"].concat();
+    let events = Vec::from_iter(outcomes.iter().map(event)).concat();
+    Ok((caller.share.hold(events.into())?, outcomes.last().map_or(after, |&(id, _)| id)))
 }
 
 /// Waits for an id's outcome, unless contact with the ledger breaks: the outcome could then come and go unnoticed.
@@ -119,4 +157,27 @@ async fn published(node: &Node, queue: &str, id: BatchId) -> Result<(), tutti_le
 
 fn raw_json(json: Bytes) -> Response {
     ([(header::CONTENT_TYPE, "application/json")], json).into_response()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// The ids in a page from a ledger of 2,000 outcomes of this size.
+    async fn ids(after: BatchId, limit: usize, outcome_bytes: usize) -> Vec<BatchId> {
+        let outcome = |id: BatchId| (id, Bytes::from(id.to_string() + &" ".repeat(outcome_bytes)));
+        let read = |after: BatchId, limit| {
+            assert!(limit * outcome_bytes < PAGE_BYTES, "one read of the ledger is larger than a page");
+            std::future::ready(Ok((after + 1..=2000).take(limit).map(outcome).collect()))
+        };
+        serde_json::from_slice(&read_page(after, limit, read).await.unwrap()).unwrap()
+    }
+
+    #[tokio::test]
+    async fn a_page_is_bounded_in_bytes_and_has_no_gaps() {
+        assert_eq!(ids(7, 1000, 3000).await, Vec::from_iter(8..=1007));
+        assert_eq!(ids(7, 1000, 200 << 10).await, Vec::from_iter(8..=48));
+        assert_eq!(ids(1936, 1000, 1).await, Vec::from_iter(1937..=2000));
+        assert!(ids(7, 0, 1).await.is_empty() && ids(2000, 9, 1).await.is_empty());
+    }
 }

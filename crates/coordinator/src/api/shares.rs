@@ -5,9 +5,12 @@
 
 use std::sync::{Arc, Weak};
 
+use bytes::Bytes;
 use parking_lot::Mutex;
+use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tutti_net::credentials::Grant;
 
+use crate::limits::Turns;
 use crate::problem::Problem;
 
 const OPEN_FILES_PER_CONNECTION: usize = 8;
@@ -15,6 +18,11 @@ const CONNECTIONS_MAX: usize = 8192;
 const CONNECTIONS_PER_TOKEN_MAX: usize = 1024;
 /// A token gets this many whatever the others hold, so that an operator always gets in.
 const CONNECTIONS_PER_TOKEN_MIN: usize = 4;
+/// The memory for one token's answers that its clients have not yet read.
+const UNREAD_BYTES_MAX: usize = 64 << 20;
+/// An answer up to this size is not counted, so a token that has used up its memory can still learn why. A connection
+/// buffers only a few.
+const SMALL_ANSWER_BYTES_MAX: usize = 8 << 10;
 
 /// The shares of the tokens that are in use.
 pub(super) struct Shares {
@@ -23,8 +31,13 @@ pub(super) struct Shares {
 }
 
 /// What all the connections of one token have between them.
-#[derive(Debug, Default)]
+#[derive(Debug)]
 pub(super) struct Share {
+    /// For reading the ledger. So however many reads a token has asked for, only a few are ahead of another token's.
+    pub reads: Turns,
+    /// For the requests that only the leader can answer. Each takes the scheduler's lock, or a connection to the leader.
+    pub leader: Turns,
+    unread_bytes: Arc<Semaphore>,
     /// Has a clone for each connection.
     connections: Arc<()>,
 }
@@ -69,7 +82,34 @@ impl Shares {
     }
 }
 
+impl Default for Share {
+    fn default() -> Self {
+        let unread_bytes = Semaphore::new(UNREAD_BYTES_MAX).into();
+        Share { reads: Turns::new(), leader: Turns::new(), unread_bytes, connections: Arc::default() }
+    }
+}
+
 impl Share {
+    /// Counts an answer against the token's memory, until it has been written or its connection is closed.
+    pub fn hold(&self, answer: Bytes) -> Result<Bytes, Problem> {
+        struct Held {
+            answer: Bytes,
+            _memory: OwnedSemaphorePermit,
+        }
+        impl AsRef<[u8]> for Held {
+            fn as_ref(&self) -> &[u8] {
+                &self.answer
+            }
+        }
+
+        if answer.len() <= SMALL_ANSWER_BYTES_MAX {
+            return Ok(answer);
+        }
+        let detail = "this token's clients have too many answers that they have not read; read those, or close them";
+        let memory = self.unread_bytes.clone().try_acquire_many_owned(answer.len().min(UNREAD_BYTES_MAX) as u32);
+        Ok(Bytes::from_owner(Held { answer, _memory: memory.map_err(|_| Problem::unavailable(detail).public())? }))
+    }
+
     fn connections(&self) -> usize {
         Arc::strong_count(&self.connections) - 1
     }
@@ -96,5 +136,15 @@ mod tests {
         assert_eq!(held.each_ref().map(Vec::len), [32, 16, 8, 4, 4, 4]);
         drop(held);
         assert_eq!(take_all(&grants[5]).len(), 32);
+    }
+
+    #[test]
+    fn unread_answers_are_bounded_in_bytes() {
+        let (share, page) = (Share::default(), Bytes::from(vec![0; UNREAD_BYTES_MAX / 8]));
+        let mut unread = Vec::from_iter((0..100).map_while(|_| share.hold(page.clone()).ok()));
+        assert_eq!(unread.len(), 8);
+        assert!(share.hold("a refusal".into()).is_ok());
+        unread.pop();
+        assert!(share.hold(page).is_ok());
     }
 }

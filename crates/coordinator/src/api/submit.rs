@@ -65,13 +65,13 @@ async fn receive(call @ Call { node, .. }: &Call, body: Body) -> Answer<Response
     let Options { rewind } = call.query()?;
     if node.uploads.of(&queue).is_none_or(|uploads| !uploads.surely_fits(length)) {
         // The queue, or keys for larger batches, may be a moment old.
-        node.uploads.allow_for(&node.reads.in_turn(node.ledger.queue(&queue)).await?);
+        node.uploads.allow_for(&call.read(node.ledger.queue(&queue)).await?);
     }
     let uploads = node.uploads.of(&queue).ok_or(tutti_ledger::Error::NoSuchQueue(queue.clone()))?;
     // An upload that repeats a saved one gets its id whatever state the cluster is in. It needs neither the leader nor
     // room in memory.
     if let Some(key) = &key
-        && let Some((id, digest)) = node.ledger.find(&queue, key).await?
+        && let Some((id, digest)) = call.read(node.ledger.find(&queue, key)).await?
     {
         return answer_repeat(&queue, id, digest, request_digest(uploads.digest(body).await?, rewind));
     }

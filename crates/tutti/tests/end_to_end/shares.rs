@@ -4,7 +4,7 @@ use std::os::unix::fs::PermissionsExt;
 
 use rustix::process::Signal;
 use tokio::io::{AsyncBufReadExt, AsyncReadExt, AsyncWriteExt, BufReader};
-use tokio::net::TcpStream;
+use tokio::net::{TcpSocket, TcpStream};
 use tokio::time::timeout;
 
 use crate::support::*;
@@ -82,4 +82,66 @@ async fn a_connection_ends_with_its_token_even_if_its_last_request_had_none() {
         sent.is_err() || matches!(connection.0.read(&mut [0; 4096]).await, Ok(0) | Err(_))
     })
     .await;
+}
+
+#[tokio::test]
+async fn answers_that_a_token_does_not_read_are_bounded_and_cost_no_other_token() {
+    /// Enough for an answer of over 2 MiB.
+    const BATCHES: u64 = 12;
+    /// Their answers have several times the memory that a token may hold.
+    const CLIENTS: usize = 128;
+    let dir = Folder::new();
+    write_circuit_with_large_receipts(dir.path());
+    let cluster = Cluster::start_in(dir, "--circuit wide.r1cs --rows-log2 12 --workers 1").await;
+    succeeds(&mut cluster.tutti("circom pack --dir . wide.wtns --out batch"));
+    let batch = bytes::Bytes::from(std::fs::read(cluster.dir().join("batch")).unwrap());
+    for id in 1..=BATCHES {
+        cluster.client.submit(batch.clone(), &id.to_string()).await.unwrap();
+    }
+    cluster.proof(BATCHES).await;
+
+    let office = add_token(&cluster, "office", "read").await;
+    let request = format!("GET /v1/outcomes HTTP/1.1\r\nauthorization: Bearer {office}\r\n\r\n");
+    let mut idlers = Vec::new();
+    loop {
+        let socket = TcpSocket::new_v4().unwrap();
+        socket.set_recv_buffer_size(4096).unwrap();
+        let mut idler = socket.connect(cluster.flag(COORDINATOR, "--api").parse().unwrap()).await.unwrap();
+        idler.write_all(request.as_bytes()).await.unwrap();
+        let mut start = [0; "HTTP/1.1 200".len()];
+        idler.read_exact(&mut start).await.unwrap();
+        if &start == b"HTTP/1.1 503" {
+            break;
+        }
+        idlers.push(idler);
+        assert!(idlers.len() < CLIENTS, "every unread answer is kept");
+    }
+    assert_eq!(cluster.client.outcomes_after(0).await.unwrap().len() as u64, BATCHES);
+    drop(idlers);
+    let ask = async || cluster.request_as(&office, COORDINATOR, "GET", "/v1/outcomes").send().await.unwrap();
+    eventually("the token has its memory back", async || ask().await.status() == 200).await;
+}
+
+/// Writes `wide.r1cs` and `wide.wtns`: x * x = y, with as many public inputs as a receipt may have.
+fn write_circuit_with_large_receipts(dir: &std::path::Path) {
+    use ark_ff::{BigInteger, PrimeField};
+
+    const PUBLIC: u32 = tutti_coordinator::PUBLIC_INPUTS_MAX;
+    const WIRES: u32 = PUBLIC + 2;
+    let numbers = |numbers: &[u32]| Vec::from_iter(numbers.iter().flat_map(|number| number.to_le_bytes()));
+    let word = |value: u32| numbers(&[value, 0, 0, 0, 0, 0, 0, 0]);
+    let file = |magic: &[u8], version, sections: &[Vec<u8>]| {
+        let mut bytes = [magic, &numbers(&[version, sections.len() as u32])].concat();
+        for (kind, section) in (1..).zip(sections) {
+            bytes.extend([&numbers(&[kind, section.len() as u32, 0])[..], section].concat());
+        }
+        bytes
+    };
+    let field = [numbers(&[32]), ark_bn254::Fr::MODULUS.to_bytes_le()].concat();
+    let header = [field.clone(), numbers(&[WIRES, 0, PUBLIC, 1, WIRES, 0, 1])].concat();
+    let constraint = [WIRES - 1, WIRES - 1, 1].map(|wire| [numbers(&[1, wire]), word(1)].concat()).concat();
+    let labels = (0..WIRES).flat_map(|wire| numbers(&[wire, 0])).collect();
+    std::fs::write(dir.join("wide.r1cs"), file(b"r1cs", 1, &[header, constraint, labels])).unwrap();
+    let values = [1, 9].into_iter().chain(1..PUBLIC).chain([3]).flat_map(word).collect();
+    std::fs::write(dir.join("wide.wtns"), file(b"wtns", 2, &[[field, numbers(&[WIRES])].concat(), values])).unwrap();
 }
