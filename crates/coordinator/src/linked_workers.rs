@@ -1,6 +1,7 @@
 //! The workers that are linked to this coordinator, whether or not it leads, and what each has said on its link.
 //!
-//! Workers are known by the names in their certificates, so one counts once however many links it opens.
+//! Workers are known by the names in their certificates, so one counts once however many links it opens. Only its
+//! latest few are kept.
 //!
 //! Coordinators that do not share one ledger know nothing of each other, so only workers can tell. They serve one of
 //! the ledgers, and a coordinator whose ledger none of them serves must not answer for the cluster.
@@ -11,11 +12,15 @@ use std::sync::atomic::{AtomicU32, AtomicU64, Ordering::Relaxed};
 
 use parking_lot::Mutex;
 use time::OffsetDateTime;
+use tokio_util::sync::CancellationToken;
 use tutti_protocol::LedgerConflict;
 
 /// The longest host name with a port.
 const ADDRESS_CHARACTERS_MAX: usize = 260;
 const CONFLICTS_SHOWN_MAX: usize = 3;
+/// More than one, since a worker may know this coordinator by two addresses. A further link replaces the oldest, which
+/// may be a dead process's.
+const LINKS_PER_WORKER_MAX: usize = 3;
 
 #[derive(Default)]
 pub(crate) struct LinkedWorkers {
@@ -29,6 +34,7 @@ pub(crate) struct LinkedWorkers {
 /// What is known of one link.
 pub(crate) struct Link {
     certificate_expires: OffsetDateTime,
+    replaced: CancellationToken,
     /// Whether the worker says that it follows a leader.
     pub is_led: bool,
     pub conflict: Option<LedgerConflict>,
@@ -39,6 +45,8 @@ pub(crate) struct Entry<'a> {
     table: &'a LinkedWorkers,
     worker: &'a str,
     number: u64,
+    /// Says that the worker has too many later links, and that this one must be closed.
+    pub replaced: CancellationToken,
 }
 
 /// How many workers are linked, and how many of those say that they have a leader.
@@ -51,11 +59,14 @@ pub(crate) struct Counts {
 impl LinkedWorkers {
     pub fn add<'a>(&'a self, worker: &'a str, certificate_expires: OffsetDateTime) -> Entry<'a> {
         let number = self.links_made.fetch_add(1, Relaxed);
-        let link = Link { certificate_expires, is_led: false, conflict: None };
+        let replaced = CancellationToken::new();
+        let link = Link { certificate_expires, replaced: replaced.clone(), is_led: false, conflict: None };
         let mut by_name = self.by_name.lock();
-        by_name.entry(worker.to_owned()).or_default().insert(number, link);
+        let links = by_name.entry(worker.to_owned()).or_default();
+        links.insert(number, link);
+        links.values().rev().skip(LINKS_PER_WORKER_MAX).for_each(|old| old.replaced.cancel());
         self.count.store(by_name.len() as u32, Relaxed);
-        Entry { table: self, worker, number }
+        Entry { table: self, worker, number, replaced }
     }
 
     pub fn contains(&self, worker: &str) -> bool {

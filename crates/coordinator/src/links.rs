@@ -128,6 +128,7 @@ async fn serve_worker(node: &Node, hello: &Hello, Link { mut sender, mut receive
         // Once a worker is revoked, nothing more is read from it or written to it.
         biased;
         () = revocation => Err(Error::Refused("it is revoked".into())),
+        () = entry.replaced.cancelled() => Err(Error::Refused("later links have its name".into())),
         () = follower.hang_up.cancelled() => Err(Error::Refused("the leader hung up".into())),
         ended = announce => ended,
         ended = write => ended,

@@ -55,6 +55,11 @@ impl<R: AsyncRead + Unpin> Receiver<R> {
         Receiver { stream, frame_bytes_max }
     }
 
+    /// Changes the bound, as when the peer has been accepted.
+    pub fn allow(&mut self, frame_bytes_max: usize) {
+        self.frame_bytes_max = frame_bytes_max;
+    }
+
     /// Reads one message. If this fails or is cancelled, the link is of no more use.
     pub async fn receive<T: DeserializeOwned>(&mut self) -> Result<T, Error> {
         let length = self.length().await?;

@@ -23,6 +23,9 @@ const CONNECT_TIME_MAX: Duration = Duration::from_secs(3);
 const HANDSHAKE_TIME_MAX: Duration = Duration::from_secs(20);
 /// The largest report: a worker's list of all that it holds.
 const UP_FRAME_BYTES_MAX: usize = 1 << 20;
+/// The largest frame from a worker that has not been accepted yet. It may be revoked, and may have a whole lobby of
+/// connections, so it must cost no more than a stranger.
+const GREETING_BYTES_MAX: usize = 4 << 10;
 const NAME_BYTES_MAX: usize = 128;
 
 /// An authenticated, encrypted stream between two nodes.
@@ -131,10 +134,12 @@ impl Acceptor {
         if is_coordinator(&stream) {
             return Ok(Caller::Coordinator(Box::new(stream)));
         }
-        let mut link = Link::new(stream, UP_FRAME_BYTES_MAX)?;
+        let mut link = Link::new(stream, GREETING_BYTES_MAX)?;
         let verdict = in_time(HANDSHAKE_TIME_MAX, self.hear_hello(&mut link)).await?;
         link.sender.send(&verdict.as_ref().map(|_| link.version)).await?;
-        verdict.map(|hello| Caller::Worker(hello, Box::new(link))).map_err(Error::Refused)
+        let hello = verdict.map_err(Error::Refused)?;
+        link.receiver.allow(UP_FRAME_BYTES_MAX);
+        Ok(Caller::Worker(hello, Box::new(link)))
     }
 
     async fn hear_hello(&self, link: &mut Link) -> Result<Result<Hello, String>, Error> {

@@ -103,6 +103,20 @@ async fn a_worker_joins_and_its_bytes_are_counted_beneath_tls() {
 }
 
 #[tokio::test]
+async fn a_worker_may_send_a_large_message_only_once_it_is_accepted() {
+    let (cluster, large) = (Cluster::new(), "x".repeat(64 << 10));
+    let (address, caller) = cluster.accept_one(Role::Coordinator);
+    let _ = dial(&cluster.connector(Role::Worker), &address, &Hello { host: large.clone(), ..hello() }, 1024).await;
+    assert!(matches!(caller.await.unwrap(), Err(Error::FrameTooLarge { .. })));
+
+    let (address, caller) = cluster.accept_one(Role::Coordinator);
+    let mut worker = dial(&cluster.connector(Role::Worker), &address, &hello(), 1024).await.unwrap();
+    let Ok(Caller::Worker(_, mut link)) = caller.await.unwrap() else { panic!("not taken for a worker") };
+    let (sent, received) = tokio::join!(worker.sender.send(&large), link.receiver.receive::<String>());
+    assert!(sent.is_ok() && received.unwrap() == large);
+}
+
+#[tokio::test]
 async fn a_coordinator_is_known_by_its_certificate() {
     let cluster = Cluster::new();
     let (address, caller) = cluster.accept_one(Role::Coordinator);

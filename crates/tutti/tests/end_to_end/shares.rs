@@ -1,4 +1,4 @@
-//! What one token can make a coordinator hold.
+//! What one token, or one worker's certificate, can make a coordinator hold.
 
 use std::os::unix::fs::PermissionsExt;
 
@@ -6,6 +6,8 @@ use rustix::process::Signal;
 use tokio::io::{AsyncBufReadExt, AsyncReadExt, AsyncWriteExt, BufReader};
 use tokio::net::{TcpSocket, TcpStream};
 use tokio::time::timeout;
+use tutti_net::{Connector, credentials};
+use tutti_protocol::{Down, Hello};
 
 use crate::support::*;
 use crate::tokens::{add_token, until_every_coordinator_says};
@@ -120,6 +122,25 @@ async fn answers_that_a_token_does_not_read_are_bounded_and_cost_no_other_token(
     drop(idlers);
     let ask = async || cluster.request_as(&office, COORDINATOR, "GET", "/v1/outcomes").send().await.unwrap();
     eventually("the token has its memory back", async || ask().await.status() == 200).await;
+}
+
+#[tokio::test]
+async fn a_workers_later_links_close_its_earlier_ones() {
+    let cluster = Cluster::start(&format!("{TINY} --workers 1")).await;
+    let identity = credentials::workers::identity(&cluster.dir().join("credentials"), "stolen").unwrap();
+    let (connector, address) = (Connector::new(&identity).unwrap(), cluster.flag(COORDINATOR, "--listen"));
+    let hello = Hello { name: "stolen".into(), host: "h".into(), kernels: "portable".into(), release: "1".into() };
+    let mut links = Vec::new();
+    for _ in 0..8 {
+        let mut link = tutti_net::dial(&connector, &address, &hello, 1 << 20).await.unwrap();
+        link.receiver.receive::<Down>().await.unwrap();
+        links.push(link);
+    }
+    for link in &mut links[..5] {
+        let closed = async { while link.receiver.receive::<Down>().await.is_ok() {} };
+        timeout(PATIENCE, closed).await.expect("an earlier link is closed");
+    }
+    cluster.prove(1).await;
 }
 
 /// Writes `wide.r1cs` and `wide.wtns`: x * x = y, with as many public inputs as a receipt may have.
