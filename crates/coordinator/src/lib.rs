@@ -68,12 +68,13 @@ mod proof_system;
 mod restart;
 mod takeover;
 mod upload;
+mod watchdog;
 
 use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::Context;
-use tracing::info;
+use tracing::{error, info};
 use tutti_keys::{Catalog, KeySet, KeyStore};
 use tutti_ledger::Ledger;
 use tutti_net::{Acceptor, Connector};
@@ -110,6 +111,7 @@ pub async fn run(options: Options, catalog: Arc<dyn Catalog>) -> anyhow::Result<
 
     let interruption = tutti_net::host::interruption()?;
     let _links = links::start(node.clone(), Acceptor::new(&identity)?.refusing(node.credentials.revoked()))?;
+    start_watchdog(node.clone())?;
     let mut campaign = tokio::spawn(node.clone().campaign());
     tokio::spawn(finish_starting(node.clone()));
     tokio::select! {
@@ -128,6 +130,19 @@ pub async fn run(options: Options, catalog: Arc<dyn Catalog>) -> anyhow::Result<
         leader.term.resign().await;
     }
     Ok(())
+}
+
+fn start_watchdog(node: Arc<Node>) -> std::io::Result<()> {
+    let watch = move || {
+        while !node.watchdog.on_poll(node.restarts.count()) {
+            std::thread::sleep(watchdog::POLL_PERIOD);
+        }
+        error!("stepping aside and restarting, since the scheduler has stopped running");
+        let error = node.restarts.restart();
+        error!(%error, "cannot execute this program again; start it again");
+        std::process::exit(1);
+    };
+    std::thread::Builder::new().name("watchdog".into()).spawn(watch).map(drop)
 }
 
 async fn finish_starting(node: Arc<Node>) {

@@ -23,6 +23,7 @@ use crate::options::Options;
 use crate::restart::Restarts;
 use crate::takeover::Takeover;
 use crate::upload::Uploads;
+use crate::watchdog::Watchdog;
 
 /// How long a coordinator that could not begin its term waits before it stands again, so that another can win.
 const YIELD_TIME: Duration = Duration::from_millis(500);
@@ -69,6 +70,7 @@ impl Node {
             name: options.name(),
             config: options.scheduling()?,
             restarts: Restarts::inherited(),
+            watchdog: Watchdog::default(),
             keyring,
             ledger,
             metrics: Metrics::new(),

@@ -39,6 +39,7 @@ mod files;
 mod filling;
 mod keys;
 mod local;
+mod log_queue;
 mod logs;
 mod panics;
 mod pipes;
@@ -75,12 +76,14 @@ pub fn main(circuits: impl Circuits + 'static) -> ExitCode {
         panics::withhold_values();
         tutti_executor::serve(&circuits);
     }
-    closed_pipe::ends_quietly(|| {
+    let code = closed_pipe::ends_quietly(|| {
         run(Arc::new(circuits)).unwrap_or_else(|error| {
-            eprintln!("error: {error:#}");
+            logs::write(format!("error: {error:#}\n").as_bytes());
             ExitCode::FAILURE
         })
-    })
+    });
+    logs::flush();
+    code
 }
 
 fn run(circuits: Arc<dyn Circuits>) -> Result<ExitCode> {
@@ -97,6 +100,9 @@ fn run(circuits: Arc<dyn Circuits>) -> Result<ExitCode> {
     if matches!(cli.command, Command::Coordinator(_)) {
         // Otherwise a flood of connections fills the heap of each of the runtime's threads in turn.
         tutti_kernels::share_one_heap_between_threads();
+    }
+    if matches!(cli.command, Command::Coordinator(_) | Command::Worker(_) | Command::Ledger(_)) {
+        logs::never_block()?;
     }
 
     let runtime = cli.command.runtime().enable_all().build()?;

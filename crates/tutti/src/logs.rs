@@ -1,13 +1,22 @@
 //! Structured logs on stderr, for people or for machines.
 
-use std::io::{IsTerminal, stderr};
+use std::io::{self, IsTerminal, Write, stderr};
+use std::sync::{Arc, OnceLock};
+use std::time::Duration;
 
 use anyhow::{Context, Result};
 use tracing_subscriber::filter::{LevelFilter, Targets};
 use tracing_subscriber::prelude::*;
 
+use crate::log_queue::LogQueue;
+
 /// What the name of each of our crates starts with.
 const OWN_CRATES: &str = "tutti";
+/// How long a node that is ending waits for its last lines to be written.
+const FLUSH_TIME_MAX: Duration = Duration::from_secs(5);
+
+/// Only a node has one.
+static QUEUE: OnceLock<Arc<LogQueue>> = OnceLock::new();
 
 #[derive(Clone, Debug, clap::Args)]
 #[group(id = "logs")]
@@ -41,7 +50,7 @@ impl Options {
             let named = Vec::from_iter(filter.iter().map(|(target, level)| (target.to_owned(), level)));
             filter = Targets::new().with_default(LevelFilter::INFO).with_target(OWN_CRATES, level).with_targets(named);
         }
-        let lines = tracing_subscriber::fmt::layer().with_writer(stderr);
+        let lines = tracing_subscriber::fmt::layer().with_writer(|| Log);
         let lines = match self.log_format {
             Format::Text => lines.with_target(false).with_ansi(stderr().is_terminal()).boxed(),
             Format::Json => lines.json().flatten_event(true).with_span_list(false).boxed(),
@@ -53,5 +62,41 @@ impl Options {
     pub fn flags(&self) -> [String; 2] {
         let format = format!("{:?}", self.log_format).to_lowercase();
         [format!("--log-format={format}"), format!("--log-level={}", self.log_level)]
+    }
+}
+
+/// From now on the log holds nothing up. Lines are dropped instead, if stderr stays blocked.
+pub fn never_block() -> io::Result<()> {
+    let queue =
+        LogQueue::start(stderr(), |lines| tracing::error!(lines, "the log was blocked, and lines were dropped"))?;
+    QUEUE.get_or_init(|| queue);
+    Ok(())
+}
+
+/// Writes whole lines to stderr.
+pub fn write(lines: &[u8]) {
+    match QUEUE.get() {
+        Some(queue) => queue.push(lines),
+        None => _ = stderr().write_all(lines),
+    }
+}
+
+/// Call it before the process ends.
+pub fn flush() {
+    if let Some(queue) = QUEUE.get() {
+        queue.flush(FLUSH_TIME_MAX);
+    }
+}
+
+struct Log;
+
+impl Write for Log {
+    fn write(&mut self, lines: &[u8]) -> io::Result<usize> {
+        write(lines);
+        Ok(lines.len())
+    }
+
+    fn flush(&mut self) -> io::Result<()> {
+        Ok(())
     }
 }

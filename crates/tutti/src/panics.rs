@@ -4,7 +4,6 @@
 //! print them to the log. If the panic fails a batch, its whole message is in that batch's reason.
 
 use std::backtrace::{Backtrace, BacktraceStatus};
-use std::io::Write;
 
 /// From now on a panic prints where it happened, and its message only if that was fixed when the program was built.
 pub fn withhold_values() {
@@ -13,11 +12,11 @@ pub fn withhold_values() {
         let message = fixed_message.unwrap_or("(the message is withheld, since it may quote a witness)");
         let place = panic.location().map(ToString::to_string).unwrap_or_default();
         let thread = std::thread::current();
-        let mut stderr = std::io::stderr().lock();
-        let _ = writeln!(stderr, "thread '{}' panicked at {place}:\n{message}", thread.name().unwrap_or("<unnamed>"));
+        let mut text = format!("thread '{}' panicked at {place}:\n{message}\n", thread.name().unwrap_or("<unnamed>"));
         let backtrace = Backtrace::capture();
         if backtrace.status() == BacktraceStatus::Captured {
-            let _ = writeln!(stderr, "{backtrace}");
+            text += &format!("{backtrace}\n");
         }
+        crate::logs::write(text.as_bytes());
     }));
 }

@@ -67,6 +67,9 @@ pub(super) fn check_started(node: &Node) -> Answer<()> {
 ///
 /// Too few workers, or a full backlog, leave a coordinator ready: they are the same on all, and outcomes can be read.
 pub(super) async fn readyz(State(node): State<Arc<Node>>) -> Answer<&'static str> {
+    if node.watchdog.is_stalled() {
+        return Err(Problem::unavailable("this coordinator is stuck, and will restart; ask another").public());
+    }
     let detail = "this coordinator cannot use the ledger; ask another, and run `tutti status`";
     let is_ready = node.has_started() && node.contact.is_working() && node.workers.why_unserved().is_none();
     if is_ready { Ok("ok\n") } else { Err(Problem::unavailable(detail).public()) }

@@ -10,6 +10,7 @@ use tutti_scheduler::Config;
 use crate::keyring::Keyring;
 use crate::metrics::Metrics;
 use crate::restart::Restarts;
+use crate::watchdog::Watchdog;
 
 /// The parts of a coordinator that it shares with each of its terms.
 pub(crate) struct TermContext {
@@ -17,6 +18,7 @@ pub(crate) struct TermContext {
     pub name: String,
     pub config: Config,
     pub restarts: Restarts,
+    pub watchdog: Watchdog,
     pub keyring: Arc<Keyring>,
     pub ledger: Ledger,
     pub metrics: Metrics,

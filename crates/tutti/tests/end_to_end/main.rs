@@ -6,6 +6,7 @@ mod bad_input;
 mod bad_memory;
 mod binding;
 mod blobs;
+mod blocked_log;
 mod bytes_sent;
 mod cancel;
 mod ceremony;
