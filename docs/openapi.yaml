@@ -802,7 +802,7 @@ components:
           description: Whether it has checked in with the ledger in the last few seconds.
           type: boolean
         url:
-          description: 'Where it serves this API: its `--api-url`.'
+          description: 'Where it serves this API: its `--api-url`. Empty unless the leader has just seen it check in.'
           type: string
         workers_linked:
           description: How many workers were connected to it. Workers connect to standbys too.

@@ -171,6 +171,7 @@ async function filling() {
 async function failover() {
   await page.goto(`${url}/#token=${token}`);
   await page.locator("#coordinators .dot.good").nth(2).waitFor();
+  await page.locator("#coordinators a").nth(2).waitFor();
   await shows("#ledger-title", "3 of 3 members work");
 
   const [coordinator, member] = argument.split(",").map(Number);

@@ -60,7 +60,7 @@ pub struct Status {
 pub struct Coordinator {
     /// Its name.
     pub name: String,
-    /// Where it serves this API: its `--api-url`.
+    /// Where it serves this API: its `--api-url`. Empty unless the leader has just seen it check in.
     pub url: String,
     /// The release of Tutti that it runs.
     pub release: String,

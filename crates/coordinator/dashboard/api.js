@@ -9,9 +9,14 @@ let currentUrl = OWN_URL;
 /** Whether the page now reads from another coordinator than the one that served it. */
 export const hasMoved = () => currentUrl !== OWN_URL;
 
+/** Goes back to the coordinator that served the page. */
+export function moveBack() {
+  currentUrl = OWN_URL;
+}
+
 /** Runs `read` on each coordinator in turn until it succeeds, starting with the one that last did. */
 export async function readFromAnyCoordinator(read, coordinators) {
-  const urls = new Set([currentUrl, ...coordinators.toSorted((a, b) => b.up - a.up).map(({ url }) => url), OWN_URL]);
+  const urls = new Set([currentUrl, ...coordinators.map(({ url }) => url).filter(Boolean), OWN_URL]);
   const first = currentUrl;
   let bestError = null;
   for (currentUrl of urls) {

@@ -1,6 +1,6 @@
 // The dashboard. It only reads the public API, and puts what it reads into the page as text, never as markup.
 
-import { get, inQueue, readFromAnyCoordinator } from "./api.js";
+import { get, inQueue, moveBack, readFromAnyCoordinator } from "./api.js";
 import { showBatches } from "./batches.js";
 import { showControl } from "./control.js";
 import { $, followPointer } from "./page.js";
@@ -19,6 +19,8 @@ const BATCHES_MAX = 60;
 const seen = { queue: null, status: null, cluster: null, keys: null, outcomes: [], chosen: null };
 /** The batch whose timeline was last asked for. */
 let timelineId = null;
+/** The coordinators that may be sent the token. */
+let coordinators = [];
 
 async function poll() {
   if (!document.hidden && $("login").hidden) await refresh().catch(showTrouble);
@@ -28,7 +30,8 @@ async function poll() {
 
 async function refresh() {
   const { queue, outcomes } = seen;
-  Object.assign(seen, await readFromAnyCoordinator(read, seen.status?.coordinators ?? []));
+  Object.assign(seen, await readFromAnyCoordinator(read, coordinators));
+  coordinators = seen.status.coordinators;
   document.querySelector("main").hidden = false;
   if (seen.queue !== queue) {
     seen.chosen = null;
@@ -93,6 +96,9 @@ if (linked.has("token")) {
 $("login").onsubmit = (event) => {
   event.preventDefault();
   sessionStorage.token = event.target.token.value.trim();
+  // The last token may have been replaced after a leak, and the coordinators that it learnt of may be a thief's.
+  coordinators = [];
+  moveBack();
   event.target.hidden = true;
 };
 $("search").oninput = () => showWorkers(seen);

@@ -10,7 +10,7 @@ use tokio::time::sleep;
 use tracing::{error, info, warn};
 use tutti_ledger::{CoordinatorRecord, Error};
 
-use crate::node::Node;
+use crate::node::{Node, OtherCoordinator};
 
 const PROGRESS_PERIOD: Duration = Duration::from_millis(250);
 const RECORDS_PERIOD: Duration = Duration::from_secs(1);
@@ -117,19 +117,21 @@ async fn check_in(node: &Node) -> Result<(), Error> {
         let own = node.own_record();
         let others = node.ledger.check_in(own.clone()).await?;
         let mut known = node.other_coordinators.lock();
-        let heard = Vec::from_iter(others.iter().map(|other| last_heard_at(other, &known, own.at_ms)));
-        *known = others.into_iter().zip(heard).collect();
+        *known = others.into_iter().map(|other| hear_of(other, &known, own.at_ms)).collect();
     }
     Ok(())
 }
 
-/// When another coordinator's record was last seen to change. Its clock may be wrong, so that serves only at first sight.
-fn last_heard_at(other: &CoordinatorRecord, known: &[(CoordinatorRecord, Instant)], now_ms: u64) -> Instant {
+/// Another coordinator is heard from when its record changes. Its clock may be wrong, so that serves only at first sight.
+fn hear_of(record: CoordinatorRecord, known: &[OtherCoordinator], now_ms: u64) -> OtherCoordinator {
     let now = Instant::now();
-    match known.iter().find(|(before, _)| before.name == other.name) {
-        Some((before, heard_at)) if before == other => *heard_at,
-        Some(_) => now,
-        None => now.checked_sub(Duration::from_millis(now_ms.saturating_sub(other.at_ms))).unwrap_or(now),
+    match known.iter().find(|before| before.record.name == record.name) {
+        Some(before) if before.record == record => before.clone(),
+        Some(_) => OtherCoordinator { record, heard_at: now, was_seen_alive: true },
+        None => {
+            let heard_at = now.checked_sub(Duration::from_millis(now_ms.saturating_sub(record.at_ms))).unwrap_or(now);
+            OtherCoordinator { record, heard_at, was_seen_alive: false }
+        }
     }
 }
 
@@ -148,8 +150,8 @@ mod tests {
     fn a_coordinator_is_heard_from_when_its_record_changes_whatever_its_clock_says() {
         let record = |at_ms| CoordinatorRecord { name: "behind".into(), at_ms, ..CoordinatorRecord::default() };
         let earlier = Instant::now();
-        let known = [(record(1_000), earlier)];
-        assert_eq!(last_heard_at(&record(1_000), &known, 1_000), earlier);
-        assert!(last_heard_at(&record(2_000), &known, 60_000) >= earlier);
+        let known = [OtherCoordinator { record: record(1_000), heard_at: earlier, was_seen_alive: false }];
+        assert_eq!(hear_of(record(1_000), &known, 1_000).heard_at, earlier);
+        assert!(hear_of(record(2_000), &known, 60_000).heard_at >= earlier);
     }
 }

@@ -51,8 +51,15 @@ pub(crate) struct Node {
     pub ledger_members: Mutex<Vec<MemberStatus>>,
     /// Every queue, and the removed ones too.
     pub queues: watch::Sender<Vec<QueueRecord>>,
-    /// Each with the time when it was last heard from.
-    pub other_coordinators: Mutex<Vec<(CoordinatorRecord, Instant)>>,
+    pub other_coordinators: Mutex<Vec<OtherCoordinator>>,
+}
+
+#[derive(Clone)]
+pub(crate) struct OtherCoordinator {
+    pub record: CoordinatorRecord,
+    pub heard_at: Instant,
+    /// Whether this process has seen the record change, so that `heard_at` does not rest on the record's own word.
+    pub was_seen_alive: bool,
 }
 
 /// A node has all that it shares with its terms, such as its name and its ledger.

@@ -10,7 +10,7 @@ use tutti_ledger::{CoordinatorRecord, Error, QueueName};
 
 use super::call::{Answer, Call, Leading};
 use crate::leader::Leader;
-use crate::node::Node;
+use crate::node::{Node, OtherCoordinator};
 use crate::problem::Problem;
 
 /// After this long without checking in, a coordinator counts as down.
@@ -112,15 +112,21 @@ fn daemon_problems(node: &Node, leader: &Leader, queue: &QueueName) -> Vec<Strin
 }
 
 /// Every coordinator, this one too, by name.
+///
+/// The dashboard sends its token to these URLs. A record outlives the credentials that wrote it, which may have been a
+/// thief's. So a URL is given only while its coordinator is seen to write, and so still has valid ones.
 fn coordinators(node: &Node) -> Vec<Coordinator> {
-    let mut records = node.other_coordinators.lock().clone();
-    records.push((node.own_record(), Instant::now()));
-    records.sort_by(|(a, _), (b, _)| a.name.cmp(&b.name));
-    let describe = |(CoordinatorRecord { name, url, release, workers_linked, .. }, heard_at): (_, Instant)| {
+    let mut all = node.other_coordinators.lock().clone();
+    all.push(OtherCoordinator { record: node.own_record(), heard_at: Instant::now(), was_seen_alive: true });
+    all.sort_by(|a, b| a.record.name.cmp(&b.record.name));
+    let describe = |OtherCoordinator { record, heard_at, was_seen_alive }| {
+        let CoordinatorRecord { name, url, release, workers_linked, .. } = record;
         let silent_ms = heard_at.elapsed().as_millis() as u64;
-        Coordinator { name, url, release, workers_linked, up: silent_ms < SILENCE_MS_MAX, silent_ms }
+        let up = silent_ms < SILENCE_MS_MAX;
+        let url = if up && was_seen_alive { url } else { String::new() };
+        Coordinator { name, url, release, workers_linked, up, silent_ms }
     };
-    records.into_iter().map(describe).collect()
+    all.into_iter().map(describe).collect()
 }
 
 fn ledger_member(member: &MemberStatus) -> LedgerMember {

@@ -1,10 +1,12 @@
 //! The dashboard, in a real browser and with a token that may only read.
 
 use std::process::Command;
+use std::time::{Duration, UNIX_EPOCH};
 
 use rustix::process::Signal;
 use tutti_api::WorkerState;
 use tutti_client::Client;
+use tutti_ledger::{CoordinatorRecord, Ledger};
 
 use crate::queues::Queue;
 use crate::support::*;
@@ -80,6 +82,24 @@ async fn the_dashboard_shows_a_batch_filling_and_its_seal() {
     let cluster = Cluster::start_poisoned(&format!("{TINY} --workers 2")).await;
     std::fs::write(cluster.dir().join("batch"), cluster.generate_early(1, Poison::Harmless)).unwrap();
     browse(&cluster, "filling", cluster.token()).await;
+}
+
+/// The dashboard sends its token to the URLs in the status. This record stands for one that stolen credentials wrote
+/// before a rotation, with a date that never grows old.
+#[tokio::test]
+async fn the_status_gives_no_url_from_a_record_that_nobody_keeps_writing() {
+    let cluster = Cluster::start(&format!("{TINY} --workers 1 --coordinators 3")).await;
+    let members = Vec::from_iter(cluster.flag("ledger-0", "--members").split(',').map(|it| it.parse().unwrap()));
+    let ledger = Ledger::etcd(&members, &cluster.dir().join("credentials")).unwrap();
+    let at_ms = (UNIX_EPOCH.elapsed().unwrap() + Duration::from_secs(3600)).as_millis() as u64;
+    let record = CoordinatorRecord { name: "thief".into(), url: "http://thief".into(), at_ms, ..Default::default() };
+    eventually("the status lists the record, and the URLs of the real coordinators", async || {
+        let _ = ledger.check_in(record.clone()).await;
+        let listed = cluster.client.status().await.unwrap().coordinators;
+        assert!(listed.iter().all(|coordinator| coordinator.url != record.url), "{listed:?}");
+        listed.len() == 4 && listed.iter().filter(|coordinator| !coordinator.url.is_empty()).count() == 3
+    })
+    .await;
 }
 
 /// Pauses the live workers and submits a batch.
