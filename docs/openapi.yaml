@@ -619,7 +619,7 @@ components:
         application/problem+json:
           schema: { $ref: "#/components/schemas/Problem" }
     Forbidden:
-      description: The token's role does not allow this, or the token is for another queue.
+      description: The token's role does not allow this, the token is for another queue, or a web page of another origin sent it.
       content:
         application/problem+json:
           schema: { $ref: "#/components/schemas/Problem" }

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use axum::body::{Body, HttpBody};
 use axum::extract::{Request, State};
-use axum::http::Method;
+use axum::http::{Method, StatusCode, header};
 use axum::middleware::Next;
 use axum::response::{IntoResponse, Response};
 
@@ -45,6 +45,7 @@ async fn count_memory(response: Response, share: &Share) -> Answer<Response> {
 
 fn admit(node: &Node, request: &Request) -> Answer<()> {
     authorize(request.extensions().get(), request.method(), request.uri().path())?;
+    check_origin(request)?;
     let Some((_, route)) = split_path(request.uri().path()) else { return Ok(()) };
     // `GET /v1/key` can give the first verifying key without the ledger. It makes this check itself for any other key.
     if route != ["key"] {
@@ -56,6 +57,17 @@ fn admit(node: &Node, request: &Request) -> Answer<()> {
         Some(why) if !matches!(route[..], ["status" | "cluster"]) => Err(Problem::unavailable(why)),
         _ => Ok(()),
     }
+}
+
+/// A page of another origin may only `GET`. A browser does not see to that: once it may send the token to a URL with
+/// `GET`, it sends it with `POST` too. But it says where the page is from.
+fn check_origin(request: &Request) -> Answer<()> {
+    let header = |name| request.headers().get(name).map(|value| value.to_str().unwrap_or_default());
+    let is_own = |origin: &str| origin.split_once("://").is_some_and(|(_, host)| Some(host) == header(header::HOST));
+    if request.method() == Method::GET || header(header::ORIGIN).is_none_or(is_own) {
+        return Ok(());
+    }
+    Err(Problem::new(StatusCode::FORBIDDEN, "a web page of another origin may only send GET"))
 }
 
 pub(super) fn check_started(node: &Node) -> Answer<()> {

@@ -90,6 +90,20 @@ async fn a_lost_list_does_not_bring_a_removed_token_back() {
     until_every_coordinator_says(&cluster, cluster.token(), 401).await;
 }
 
+#[tokio::test]
+async fn a_web_page_of_another_origin_can_only_read() {
+    let cluster = Cluster::start(&format!("{TINY} --workers 1")).await;
+    let from = async |origin: &str, method, path| {
+        cluster.request("coordinator-0", method, path).header("origin", origin).send().await.unwrap().status()
+    };
+    for origin in ["http://elsewhere", "null"] {
+        assert_eq!(from(origin, "POST", "/v1/workers/worker-0/revoke").await, 403);
+        assert_ne!(from(origin, "GET", "/v1/key").await, 403);
+    }
+    assert_ne!(from(cluster.url(), "POST", "/v1/workers/nobody/drain").await, 403);
+    assert!(cluster.client.status().await.unwrap().credentials.unwrap().revoked.is_empty());
+}
+
 /// Makes a token, and waits until every coordinator accepts it.
 pub async fn add_token(cluster: &Cluster, name: &str, role: &str) -> String {
     let token = succeeds(&mut cluster.tutti(&format!("credentials add-token {name} --role {role}"))).trim().to_owned();
