@@ -208,6 +208,27 @@ async fn a_leader_that_stops_while_an_upload_is_open_refuses_no_other() {
     cluster.proof(2).await;
 }
 
+/// The leader waits for an upload that has said its length, since that is probably whole.
+#[tokio::test]
+async fn a_leader_that_stops_while_it_waits_for_a_slow_upload_refuses_no_other() {
+    let cluster = start("--coordinators 3").await;
+    let (leader, standby) = leader_and_standby(&cluster).await;
+    let [slow, whole] = [1, 2].map(|seed| cluster.generate_early(seed, Poison::Harmless));
+    let headers = format!("authorization: Bearer {}\r\ncontent-length: {}", cluster.token(), slow.len());
+    let mut open = Upload::with_headers(&cluster, &standby, &headers).await;
+    open.write(&slow[..1]).await;
+    uploads_are_open(&cluster, 1).await;
+    signal(cluster.pid(&leader), Signal::TERM);
+    eventually("the leader is stopping", async || cluster.log(&leader).contains("stopping")).await;
+    eventually("another batch is saved", async || {
+        let request = cluster.request(&standby, "POST", "/v1/batches").header("idempotency-key", "whole");
+        let Ok(answer) = request.body(whole.clone()).send().await else { return false };
+        assert_ne!(answer.status(), 429);
+        answer.status() == 202
+    })
+    .await;
+}
+
 #[tokio::test]
 async fn a_client_streams_payments_past_a_killed_leader_and_a_paused_one() {
     let flags = "--circuit payments --slices 4 --rows-log2 15 --coordinators 3 --log-level debug";
