@@ -10,6 +10,7 @@ use tracing::{info, warn};
 use tutti_guard::MemberStatus;
 use tutti_ledger::{CoordinatorRecord, LeaderRecord, Ledger, QueueRecord};
 use tutti_net::Connector;
+use tutti_net::credentials::Tokens;
 use tutti_protocol::LedgerIdentity;
 
 use crate::credentials::Credentials;
@@ -33,6 +34,8 @@ pub(crate) struct Node {
     pub options: Options,
     pub connector: Connector,
     pub credentials: Credentials,
+    /// The list of tokens, as it was last read.
+    pub tokens: watch::Sender<Tokens>,
     pub workers: LinkedWorkers,
     pub uploads: Uploads,
     /// For clients' reads of the ledger. Each goes through its replicated log, so a crowd of them would hold up its writes.
@@ -87,6 +90,7 @@ impl Node {
             context,
             connector,
             credentials: Credentials::load(&options)?,
+            tokens: watch::Sender::new(Tokens::load(&options.credentials)?),
             workers: LinkedWorkers::default(),
             uploads: Uploads::new(&options),
             reads: Turns::new(),

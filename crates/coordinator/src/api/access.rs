@@ -1,16 +1,15 @@
 //! Who may ask what: the role and the queue that each request needs, and the list of tokens as it changes.
 
-use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
 
 use axum::http::{HeaderMap, HeaderValue, Method, Request, StatusCode, header};
-use tokio::sync::watch;
 use tracing::{info, warn};
 use tutti_ledger::{DEFAULT_QUEUE, QueueName};
-use tutti_net::credentials::{self, Grant, TokenRole, Tokens};
+use tutti_net::credentials::{Grant, TokenRole, Tokens};
 
 use super::shares::{Place, Share};
+use crate::node::Node;
 use crate::problem::Problem;
 
 /// How often the list is read again, so that a token is added or removed with no restart.
@@ -99,26 +98,22 @@ pub(super) fn grant<B>(request: &Request<B>, tokens: &Tokens) -> Option<Grant> {
     tokens.find(token).filter(|_| scheme.eq_ignore_ascii_case("bearer"))
 }
 
-/// Reads the tokens in the credentials now, and again whenever they change. A list that cannot be read changes nothing.
-pub(super) fn watch_tokens(dir: PathBuf) -> Result<watch::Receiver<Tokens>, credentials::Error> {
-    let (sender, receiver) = watch::channel(Tokens::load(&dir)?);
-    tokio::spawn(async move {
-        let mut has_warned = false;
-        loop {
-            tokio::time::sleep(RELOAD_PERIOD).await;
-            let dir = dir.clone();
-            let Ok(loaded) = tokio::task::spawn_blocking(move || Tokens::load(&dir)).await else { continue };
-            let has_failed = loaded.is_err();
-            match loaded {
-                Ok(tokens) if tokens != *sender.borrow() => {
-                    info!(tokens = ?Vec::from_iter(tokens.grants().map(|(name, grant)| (name, grant.role, &grant.queue))), "the list of tokens has changed");
-                    sender.send_replace(tokens);
-                }
-                Err(error) if !has_warned => warn!("keeping the tokens as they were: {error}"),
-                _ => {}
+/// Reads the tokens in the credentials again and again. A list that cannot be read changes nothing.
+pub(super) async fn watch_tokens(node: Arc<Node>) {
+    let mut has_warned = false;
+    loop {
+        tokio::time::sleep(RELOAD_PERIOD).await;
+        let dir = node.options.credentials.clone();
+        let Ok(loaded) = tokio::task::spawn_blocking(move || Tokens::load(&dir)).await else { continue };
+        let has_failed = loaded.is_err();
+        match loaded {
+            Ok(tokens) if tokens != *node.tokens.borrow() => {
+                info!(tokens = ?Vec::from_iter(tokens.grants().map(|(name, grant)| (name, grant.role, &grant.queue))), "the list of tokens has changed");
+                node.tokens.send_replace(tokens);
             }
-            has_warned = has_failed;
+            Err(error) if !has_warned => warn!("keeping the tokens as they were: {error}"),
+            _ => {}
         }
-    });
-    Ok(receiver)
+        has_warned = has_failed;
+    }
 }

@@ -59,7 +59,8 @@ impl IntoResponse for HangUp {
 /// Serves clients.
 pub(crate) async fn serve(node: Arc<Node>, routes: Router) -> anyhow::Result<Infallible> {
     let options = &node.options;
-    let tokens = access::watch_tokens(options.credentials.clone())?;
+    let tokens = node.tokens.subscribe();
+    tokio::spawn(access::watch_tokens(node.clone()));
     let tls = options.api_tls.then(|| credentials::api_tls(&options.credentials, options.api_names()));
     let tls = tls.transpose()?.map(TlsAcceptor::from);
     if tls.is_none() && !options.api.ip().is_loopback() {

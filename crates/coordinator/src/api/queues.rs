@@ -60,6 +60,7 @@ pub(super) async fn add(call: Call, leader: Leading) -> Answer<Json<Fit>> {
     let (wanted, Call { node, queue, .. }) = (call.query::<Wanted>()?, call);
     let own_folder = if *queue == *DEFAULT_QUEUE { FIRST_KEYS } else { &queue };
     let keys = open_folder(&node, wanted.keys.as_deref().unwrap_or(own_folder)).await?;
+    check_no_tokens_are_left(&node, &queue, &keys).await?;
     let settings = wanted.over(QueueSettings::default());
     let fit = leader.view(|scheduler, _| scheduler.fit(&queue, &settings, &keys.record, &keys.proof_system.workload()));
     // A queue that is there already is no new load. The ledger says whether this request repeats the one that added it.
@@ -92,6 +93,23 @@ pub(super) async fn set(call: Call, leader: Leading) -> Answer<Json<Fit>> {
 
 pub(super) async fn remove(call: Call, leader: Leading) -> Answer<StatusCode> {
     change(&leader, &call.queue, QueueChange::Remove).await
+}
+
+/// A removed queue's name with keys that it never had may be another tenant's, whom the old tokens must not reach.
+async fn check_no_tokens_are_left(node: &Node, queue: &str, keys: &OpenKeys) -> Answer<()> {
+    let earlier = node.ledger.queues().await?.into_iter().find(|record| *record.name == *queue && record.is_removed);
+    if earlier.is_none_or(|earlier| earlier.sets.all.iter().any(|set| set.manifest == keys.record.manifest)) {
+        return Ok(());
+    }
+    let tokens = node.tokens.borrow();
+    let left = tokens.grants().filter(|(_, grant)| grant.queue.as_deref() == Some(queue));
+    match Vec::from_iter(left.map(|(name, _)| name)).join(", ") {
+        names if names.is_empty() => Ok(()),
+        names => Err(Problem::conflict(format!(
+            "an earlier queue `{queue}` had other keys, and these tokens for it are still listed: {names}; remove them \
+             with `tutti credentials remove-token` first, or choose another name"
+        ))),
+    }
 }
 
 /// Opens the keys that are now in this folder of the key store.

@@ -11,7 +11,7 @@ use tutti_keys::{KeyStore, SliceKeys};
 
 use crate::circom::compiler;
 use crate::support::*;
-use crate::tokens::ask_until_answered;
+use crate::tokens::{ask_until_answered, until_every_coordinator_says};
 
 const PAYMENTS: &str = "--circuit payments --curve bn254 --slices 2 --rows-log2 15";
 
@@ -208,6 +208,25 @@ async fn a_queue_whose_keys_are_missing_holds_up_no_other() {
     assert_eq!(bare.prove(1).await, 1);
     let upload = cluster.request("coordinator-0", "POST", "/v1/queues/bare/batches").body(bare.generate(2));
     assert_eq!(upload.send().await.unwrap().headers()["location"], "/v1/queues/bare/batches/2");
+}
+
+#[tokio::test]
+async fn a_removed_queues_tokens_do_not_reach_a_later_queue_with_other_keys() {
+    let cluster = Cluster::start(&format!("{TINY} --workers 2")).await;
+    Queue::add(&cluster, "inkwell", &format!("{TINY} --curve bn254"), "--force");
+    let token = succeeds(&mut cluster.tutti("credentials add-token tenant --role submit --queue inkwell"));
+    let token = token.trim();
+    until_every_coordinator_says(&cluster, token, 403).await;
+    succeeds(&mut cluster.tutti("queue remove inkwell --dir ."));
+    succeeds(&mut cluster.tutti("setup --keys keys/other --circuit random --curve bn254 --slices 2 --rows-log2 7"));
+    let add = async |path| ask_until_answered(&cluster, "coordinator-0", "PUT", path, cluster.token()).await.status();
+    assert_eq!(add("/v1/queues/inkwell?force=true&keys=other").await, 409);
+    assert_eq!(add("/v1/queues/inkwell?force=true").await, 200, "its own tenant may come back");
+
+    succeeds(&mut cluster.tutti("queue remove inkwell --dir ."));
+    succeeds(&mut cluster.tutti("credentials remove-token tenant"));
+    until_every_coordinator_says(&cluster, token, 401).await;
+    assert_eq!(add("/v1/queues/inkwell?force=true&keys=other").await, 200);
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
