@@ -520,7 +520,8 @@ paths:
     get:
       operationId: getMetrics
       summary: This coordinator's metrics, for Prometheus
-      security: []
+      description: Once there is a queue other than `default`, the series that name a queue need a token for all queues.
+      security: [{}, { token: [] }]
       responses:
         "200": { description: The metrics. }
   /healthz:

@@ -84,6 +84,14 @@ tests:
           - { labels: '{alertname="TuttiNoLeader"}', value: 1 }
           - { labels: '{alertname="TuttiCoordinatorDown"}', value: 1 }
 
+  - name: a scraper that is not shown the queues is noticed
+    interval: 1m
+    input_series:
+      - { series: 'tutti_queues_withheld{job="tutti", instance="a"}', values: "0x5 1x5" }
+    promql_expr_test:
+      - { expr: 'count(ALERTS{alertname="TuttiQueuesUnwatched"})', eval_time: 4m, exp_samples: [] }
+      - { expr: 'count(ALERTS{alertname="TuttiQueuesUnwatched"})', eval_time: 9m, exp_samples: [{ labels: "{}", value: 1 }] }
+
   - name: a failed batch is noticed, for a while
     interval: 1m
     input_series:

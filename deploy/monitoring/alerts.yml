@@ -11,6 +11,13 @@ groups:
         annotations:
           summary: No coordinator leads. Check that one runs, then run `tutti ledger status`.
 
+      - alert: TuttiQueuesUnwatched
+        expr: max by (job) (tutti_queues_withheld) == 1
+        for: 1m
+        labels: { severity: page }
+        annotations:
+          summary: No alert about a queue can fire. Give Prometheus a token made with `--role read --all-queues`.
+
       - alert: TuttiBatchLate
         expr: max by (job, queue) (tutti_oldest_batch_age_seconds) > max by (job, queue) (tutti_deadline_seconds)
         labels: { severity: page }

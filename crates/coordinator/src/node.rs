@@ -41,6 +41,8 @@ pub(crate) struct Node {
     /// For clients' reads of the ledger. Each goes through its replicated log, so a crowd of them would hold up its writes.
     pub reads: Turns,
     pub scrapes: Scrapes,
+    /// Those of callers with no token for the whole fleet.
+    pub public_scrapes: Scrapes,
     /// Becomes true once this coordinator is fit to answer for the cluster.
     pub started: watch::Sender<bool>,
     /// This coordinator's own term, while it has one.
@@ -95,6 +97,7 @@ impl Node {
             uploads: Uploads::new(&options),
             reads: Turns::new(),
             scrapes: Scrapes::default(),
+            public_scrapes: Scrapes::default(),
             started: watch::Sender::default(),
             leadership: watch::Sender::default(),
             contact: LedgerContact::new(!options.ledger.is_empty()),

@@ -1,9 +1,13 @@
 //! `GET /metrics`: the counters, and gauges that are read afresh. Those of the workers and of the backlogs come from the
 //! leader alone.
+//!
+//! The route needs no token. But tenants share its port, so once there is a queue other than `default`, each queue's
+//! figures are shown only to a token for the whole fleet.
 
 use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
 
+use axum::Extension;
 use axum::extract::State;
 use axum::http::header;
 use axum::response::IntoResponse;
@@ -12,8 +16,9 @@ use prometheus_client::metrics::family::Family;
 use prometheus_client::metrics::gauge::{ConstGauge, Gauge};
 use prometheus_client::registry::Registry;
 use tutti_api::{Queue, Summary};
-use tutti_ledger::KeySets;
+use tutti_ledger::{DEFAULT_QUEUE, KeySets};
 
+use super::access::Caller;
 use crate::leader::Leader;
 use crate::node::Node;
 
@@ -54,14 +59,29 @@ const QUEUE_GAUGES: [QueueGauge; 12] = [
     }),
 ];
 
-pub(super) async fn metrics(State(node): State<Arc<Node>>) -> impl IntoResponse {
-    let text = node.scrapes.share(|| render(&node).into()).await;
+pub(super) async fn metrics(State(node): State<Arc<Node>>, caller: Option<Extension<Caller>>) -> impl IntoResponse {
+    let text = if caller.is_some_and(|caller| caller.scope.is_none()) {
+        node.scrapes.share(|| render(&node).into()).await
+    } else {
+        node.public_scrapes.share(|| withhold_queues(render(&node)).into()).await
+    };
     ([(header::CONTENT_TYPE, "application/openmetrics-text; version=1.0.0; charset=utf-8")], text)
+}
+
+/// Leaves out every series that names a queue, and says so, unless they are all of `default`.
+fn withhold_queues(text: String) -> String {
+    const LABEL: &str = "queue=\"";
+    if text.matches(LABEL).count() == text.matches(&format!("{LABEL}{DEFAULT_QUEUE}\"")).count() {
+        return text;
+    }
+    let rest = String::from_iter(text.split_inclusive('\n').filter(|line| !line.contains(LABEL)));
+    rest.replace("\ntutti_queues_withheld 0\n", "\ntutti_queues_withheld 1\n")
 }
 
 fn render(node: &Node) -> String {
     let (mut gauges, leader) = (Registry::with_prefix("tutti"), node.leader());
     gauges.register("leading", "1 if this coordinator leads", ConstGauge::new(i64::from(leader.is_some())));
+    gauges.register("queues_withheld", "1 if the queues' figures need a token for all queues", ConstGauge::new(0));
     let down = node.ledger_members.lock().iter().filter(|member| !member.works).count();
     gauges.register("ledger_members_down", "Members of the ledger that do not work", ConstGauge::new(down as i64));
     let expiries = node.credentials.first_expiries().map(|(it, date)| (it.label(), date.unix_timestamp() as f64));

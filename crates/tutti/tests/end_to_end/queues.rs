@@ -11,7 +11,7 @@ use tutti_keys::{KeyStore, SliceKeys};
 
 use crate::circom::compiler;
 use crate::support::*;
-use crate::tokens::{ask_until_answered, until_every_coordinator_says};
+use crate::tokens::{add_token, ask_until_answered, until_every_coordinator_says};
 
 const PAYMENTS: &str = "--circuit payments --curve bn254 --slices 2 --rows-log2 15";
 
@@ -162,7 +162,7 @@ async fn a_queue_is_added_if_it_fits_and_removed_if_it_is_empty_and_its_ids_carr
     side.proof(1).await;
     side.outcome(2).await;
     eventually("the miss is counted", async || listed(&cluster, "side")["deadlines_missed"] == 1).await;
-    let metrics = reqwest::get(format!("{}/metrics", cluster.url())).await.unwrap().text().await.unwrap();
+    let metrics = cluster.request("coordinator-0", "GET", "/metrics").send().await.unwrap().text().await.unwrap();
     assert!(metrics.contains("tutti_deadlines_missed_total{queue=\"side\"} 1\n"), "{metrics}");
 
     succeeds(&mut cluster.tutti("queue remove side"));
@@ -208,6 +208,21 @@ async fn a_queue_whose_keys_are_missing_holds_up_no_other() {
     assert_eq!(bare.prove(1).await, 1);
     let upload = cluster.request("coordinator-0", "POST", "/v1/queues/bare/batches").body(bare.generate(2));
     assert_eq!(upload.send().await.unwrap().headers()["location"], "/v1/queues/bare/batches/2");
+}
+
+#[tokio::test]
+async fn only_a_token_for_all_queues_finds_them_in_the_metrics() {
+    let cluster = Cluster::start(&format!("{TINY} --workers 1")).await;
+    let tenant = add_token(&cluster, "tenant", "read").await;
+    Queue::add(&cluster, "inkwell", &format!("{TINY} --curve bn254"), "--force");
+    let read = async |token| {
+        cluster.request_as(token, "coordinator-0", "GET", "/metrics").send().await.unwrap().text().await.unwrap()
+    };
+    eventually("the operator sees the queue", async || read(cluster.token()).await.contains("inkwell")).await;
+    for token in ["none", &tenant] {
+        let text = read(token).await;
+        assert!(!text.contains("inkwell") && text.contains("\ntutti_queues_withheld 1\n"), "{text}");
+    }
 }
 
 #[tokio::test]
