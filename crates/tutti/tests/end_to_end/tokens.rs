@@ -3,6 +3,7 @@
 use rustix::process::Signal;
 
 use crate::support::*;
+use crate::upload::{Upload, uploads_are_open};
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn a_token_can_do_what_its_role_allows_on_every_coordinator_until_it_is_removed() {
@@ -102,6 +103,23 @@ async fn a_web_page_of_another_origin_can_only_read() {
     }
     assert_ne!(from(cluster.url(), "POST", "/v1/workers/nobody/drain").await, 403);
     assert!(cluster.client.status().await.unwrap().credentials.unwrap().revoked.is_empty());
+}
+
+#[tokio::test]
+async fn an_upload_that_is_open_when_its_token_is_removed_saves_nothing() {
+    let cluster = Cluster::start(&format!("{TINY} --workers 1 --coordinators 3")).await;
+    let (stolen, batch) = (add_token(&cluster, "stolen", "submit").await, cluster.generate(1));
+    let mut uploads = Vec::new();
+    for coordinator in cluster.names("coordinator") {
+        let headers = format!("authorization: Bearer {stolen}\r\ntransfer-encoding: chunked");
+        let mut upload = Upload::with_headers(&cluster, &coordinator, &headers).await;
+        upload.send(&batch).await;
+        uploads.push(upload);
+    }
+    uploads_are_open(&cluster, 3).await;
+    succeeds(&mut cluster.tutti("credentials remove-token stolen"));
+    uploads_are_open(&cluster, 0).await;
+    assert_eq!(cluster.prove(2).await.batch_id, 1);
 }
 
 /// Makes a token, and waits until every coordinator accepts it.
