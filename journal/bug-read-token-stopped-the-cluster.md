@@ -20,7 +20,8 @@ A write that has stalled for 30 s closes its connection, and the kernel holds on
 ## Test
 
 `shares::answers_that_a_token_does_not_read_are_bounded_and_cost_no_other_token`, end to end. In the crates:
-`a_page_is_bounded_in_bytes_and_has_no_gaps`, `unread_answers_are_bounded_in_bytes` and
+`a_page_is_bounded_in_bytes_and_has_no_gaps`, `unread_answers_are_bounded_in_bytes`,
+`streams_take_turns_at_the_ledger_and_one_tokens_crowd_holds_up_no_other` and
 `a_slow_reader_is_served_until_it_stops`.
 
 ## Cost

@@ -14,6 +14,8 @@ use tutti_api::{self as api, Batch, Receipt};
 use tutti_ledger::BatchId;
 
 use super::call::{Answer, Call};
+use super::shares::Share;
+use crate::limits::Turns;
 use crate::node::Node;
 use crate::outcome;
 use crate::problem::Problem;
@@ -124,9 +126,11 @@ pub(super) async fn stream(call: Call) -> Answer<Response> {
     call.read(node.ledger.outcomes_after(queue, after, 1)).await?; // An error if the first is pruned.
 
     let events = stream::unfold((call, after), async |(call, after)| {
-        published(&call.node, &call.queue, after.saturating_add(1)).await.ok()?;
-        let next = next_events(&call, after).await;
-        let last = next.as_ref().map_or(after, |&(_, last)| last);
+        let Call { node, caller, queue, .. } = &call;
+        published(node, queue, after.saturating_add(1)).await.ok()?;
+        let read = node.ledger.outcomes_after(queue, after, READ_OUTCOMES_MAX);
+        let next = next_events(&caller.share, &node.reads, read).await;
+        let last = next.as_ref().ok().and_then(|&(_, last)| last).unwrap_or(after);
         Some((next.map(|(events, _)| events).map_err(|_| "the stream cannot go on"), (call, last)))
     });
     let kept_alive = stream::unfold(Box::pin(events), async |mut events| {
@@ -138,12 +142,16 @@ pub(super) async fn stream(call: Call) -> Answer<Response> {
 }
 
 /// The next few events of a stream, and the last one's id. Every stream wakes at each outcome, so they take turns.
-async fn next_events(Call { node, caller, queue, .. }: &Call, after: BatchId) -> Answer<(Bytes, BatchId)> {
-    let _turns = (caller.share.reads.wait().await, node.reads.wait().await);
-    let outcomes = node.ledger.outcomes_after(queue, after, READ_OUTCOMES_MAX).await?;
+async fn next_events(
+    share: &Share,
+    all_reads: &Turns,
+    read: impl Future<Output = Result<Vec<(BatchId, Bytes)>, tutti_ledger::Error>>,
+) -> Answer<(Bytes, Option<BatchId>)> {
+    let _turns = (share.reads.wait().await, all_reads.wait().await);
+    let outcomes = read.await?;
     let event = |(id, json): &(BatchId, Bytes)| [format!("id: {id}\ndata: ").as_bytes(), json, b"\n\n"].concat();
     let events = Vec::from_iter(outcomes.iter().map(event)).concat();
-    Ok((caller.share.hold(events.into())?, outcomes.last().map_or(after, |&(id, _)| id)))
+    Ok((share.hold(events.into())?, outcomes.last().map(|&(id, _)| id)))
 }
 
 /// Waits for an id's outcome, unless contact with the ledger breaks: the outcome could then come and go unnoticed.
@@ -161,6 +169,8 @@ fn raw_json(json: Bytes) -> Response {
 
 #[cfg(test)]
 mod tests {
+    use futures::FutureExt;
+
     use super::*;
 
     /// The ids in a page from a ledger of 2,000 outcomes of this size.
@@ -179,5 +189,26 @@ mod tests {
         assert_eq!(ids(7, 1000, 200 << 10).await, Vec::from_iter(8..=48));
         assert_eq!(ids(1936, 1000, 1).await, Vec::from_iter(1937..=2000));
         assert!(ids(7, 0, 1).await.is_empty() && ids(2000, 9, 1).await.is_empty());
+    }
+
+    #[test]
+    fn streams_take_turns_at_the_ledger_and_one_tokens_crowd_holds_up_no_other() {
+        let (crowd, other, all_reads) = (Share::default(), Share::default(), Turns::new());
+        let begun = std::cell::RefCell::new(Vec::new());
+        let read = async |stream: usize| {
+            begun.borrow_mut().push(stream);
+            std::future::pending().await
+        };
+        let stream = |k| Box::pin(next_events(if k < 100 { &crowd } else { &other }, &all_reads, read(k)));
+        let mut streams = Vec::from_iter((0..=100).map(stream));
+        for stream in &mut streams {
+            assert!(stream.now_or_never().is_none());
+        }
+        assert_eq!(begun.borrow().len(), 16);
+        streams.drain(..16); // Their clients hang up.
+        for stream in &mut streams {
+            assert!(stream.now_or_never().is_none());
+        }
+        assert!(begun.borrow().contains(&100));
     }
 }
