@@ -72,9 +72,7 @@ outcome, so that lying workers or a very slow batch cannot be kept from a proof 
 
 - A bit that flips in a batch's `rewind` or idempotency key, between the upload and the save, is saved: there is no second copy.
 - A witness that passes the check but crashes on every worker, say for want of memory there, counts as machine trouble. It waits.
-- A coordinator that has proven nothing since it started has no control. There, a limit that is set below what a valid
-  slice needs fails that batch, if a worker also casts suspicion on it. The reason names the setting.
-- Somebody on the coordinator who sends SIGABRT or SIGSEGV to two checks in a row, and spares the control, fails the batch.
+- A crash in a check [needs a control and a worker to confirm it](bug-valid-batch-failed-on-a-fresh-leader.md).
 - While a coordinator cannot run checks at all, an invalid batch waits. The status says why.
 
 ## A batch that crashes or hangs the circuit's code

@@ -7,16 +7,22 @@
 //! | A run ends with | Then |
 //! |---|---|
 //! | all constraints holding, or one broken | that is the answer |
-//! | a crash, or a limit passed | the batch fails if that repeats, and the last proven batch passes the same check |
+//! | a crash, or a limit passed | if that repeats and a control passes, the scheduler asks a worker to confirm it |
 //! | anything else, such as a kill from outside | it is the machine's fault, and the check is tried again |
+//!
+//! A *control* shows that this machine can run the check at all. It is the same slice of the last proven batch, or with
+//! no such batch, another slice of this one. Without a control that passes, a crash proves nothing.
 //!
 //! What the circuit says of a batch can quote the witness. It goes into the batch's outcome, and never into a log or
 //! the status.
 
+use std::collections::BTreeSet;
+use std::panic::AssertUnwindSafe;
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use bytes::Bytes;
+use futures::FutureExt;
 use parking_lot::Mutex;
 use tokio::sync::Semaphore;
 use tokio_util::sync::CancellationToken;
@@ -52,7 +58,7 @@ pub(crate) struct Checker {
     memory_mib: u64,
     threads: u32,
     children: Semaphore,
-    /// The last batch that was proven here. It is the control: a check that fails on it is itself at fault.
+    /// The last batch that was proven here. A check that fails on it is itself at fault.
     control: Mutex<Option<SplitBatch>>,
     /// Why a check is getting no answer, for the status. The pointer is weak, so the text goes when that check ends.
     trouble: Mutex<Weak<String>>,
@@ -75,11 +81,19 @@ impl Checker {
 
     /// Checks one slice, or with `None` every slice and the copies between them. An error says why the batch is
     /// invalid. Machine trouble never fails a batch, so this tries until it has an answer or is dropped.
-    pub async fn check(&self, batch: &SplitBatch, slice: Option<SliceId>) -> Result<(), String> {
+    ///
+    /// A crash is no answer. But `on_crash` hears of one that a control does not share, with the reason to give if the
+    /// batch fails for it.
+    pub async fn check(
+        &self,
+        batch: &SplitBatch,
+        slice: Option<SliceId>,
+        on_crash: impl Fn(SliceId, String),
+    ) -> Result<(), String> {
         let mut pause = RETRY_PAUSE_MIN;
         let mut trouble;
         loop {
-            trouble = match self.attempt(batch, slice).await {
+            trouble = match self.attempt(batch, slice, &on_crash).await {
                 Ok(result) => return result,
                 Err(trouble) => Arc::new(trouble),
             };
@@ -108,7 +122,12 @@ impl Checker {
 
     /// One attempt at a check. The inner result is the check's answer. The outer error is a fault of this machine that
     /// prevented an answer.
-    async fn attempt(&self, batch: &SplitBatch, slice: Option<SliceId>) -> Result<Result<(), String>, String> {
+    async fn attempt(
+        &self,
+        batch: &SplitBatch,
+        slice: Option<SliceId>,
+        on_crash: &impl Fn(SliceId, String),
+    ) -> Result<Result<(), String>, String> {
         let _child = self.children.acquire().await.expect("the semaphore is never closed");
         let mut crashes = Vec::new();
         while crashes.len() < CRASHES_NEEDED {
@@ -122,21 +141,38 @@ impl Checker {
                 }
             }
         }
-        let control = self.control.lock().clone();
-        if let Some(control) = control
-            && let Err(failure) = self.run(control, slice).await
-        {
-            return Err(match failure {
+        let crash = with_flag(&crashes[0]);
+        // A whole batch is checked only once workers have built every slice of it.
+        let Some(slice) = slice else { return Err(format!("on a batch that workers have built, {crash}")) };
+        self.run_control(batch, slice, &crash).await?;
+        let reason = match &crashes[0] {
+            Failure::Panicked(message) => format!("slice {slice}: on this input, {crash}: {message}"),
+            _ => format!("slice {slice}: on this input, {crash}"),
+        };
+        on_crash(slice, reason);
+        Err(format!("on slice {slice}, {crash}, and no worker has confirmed that yet"))
+    }
+
+    /// Checks a control for a slice whose check has ended in this `crash`. The error says why none has passed.
+    async fn run_control(&self, batch: &SplitBatch, slice: SliceId, crash: &str) -> Result<(), String> {
+        let proven = self.control.lock().clone();
+        if let Some(proven) = proven {
+            return self.run(proven, Some(slice)).await.map_err(|failure| match failure {
                 Failure::Invalid(_) => "it finds fault with a proven batch; test its memory".into(),
                 Failure::Unavailable(trouble) | Failure::Trouble(trouble) => trouble,
                 crash => format!("even on a proven batch, {}", with_flag(&crash)),
             });
         }
-        let place = slice.map_or("on this batch".into(), |slice| format!("slice {slice}: on this input"));
-        Ok(Err(match &crashes[0] {
-            crash @ Failure::Panicked(message) => format!("{place}, {crash}: {message}"),
-            crash => format!("{place}, {}", with_flag(crash)),
-        }))
+        let last = batch.inputs.len() as SliceId - 1;
+        for other in BTreeSet::from([0, last / 2, last]).into_iter().filter(|&other| other != slice) {
+            if self.run(batch.clone(), Some(other)).await.is_ok() {
+                return Ok(());
+            }
+        }
+        Err(format!(
+            "on slice {slice}, {crash}, and nothing has passed a check here to show that this machine is sound; \
+             submit a valid batch to compare with, or cancel this one"
+        ))
     }
 
     async fn run(&self, batch: SplitBatch, slice: Option<SliceId>) -> Result<(), Failure> {
@@ -157,7 +193,11 @@ impl Checker {
         let (keys, dropped) = (self.keys.clone(), CancellationToken::new());
         let _cancel_on_drop = dropped.clone().drop_guard();
         let ask = move || ask(&keys, Limits { threads, time, memory_mib, is_wanted: &|| !dropped.is_cancelled() });
-        tokio::task::spawn_blocking(ask).await.unwrap_or_else(|error| Err(Failure::Trouble(error.to_string())))
+        // Spawning itself panics if the system refuses a thread.
+        match AssertUnwindSafe(async { tokio::task::spawn_blocking(ask).await }).catch_unwind().await {
+            Ok(Ok(answer)) => answer,
+            _ => Err(Failure::Trouble("its thread did not start, or panicked; see the log".into())),
+        }
     }
 }
 

@@ -43,6 +43,9 @@ pub enum Event {
     Combined { job: JobId, attempt: u32, verdict: Verdict },
     /// Answers [`Action::Check`], with the reason if the batch is invalid. No worker's word fails a batch.
     Checked { job: JobId, slice: Option<SliceId>, result: Result<(), String> },
+    /// In the check of a slice, the circuit's code has crashed or passed a limit, as it does not on a control. The check
+    /// goes on. The batch fails for this `reason` if a worker confirms the crash, and none builds the slice.
+    CheckCrashed { job: JobId, slice: SliceId, reason: String },
     /// The time that [`next_tick`](crate::Scheduler::next_tick) named has come.
     Tick,
 }

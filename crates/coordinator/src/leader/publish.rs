@@ -72,13 +72,10 @@ impl Leader {
         let ended = state.jobs.remove(&job).expect("a job is forgotten once");
         let Some(publication) = &ended.publication else { return };
         let Publication { queue, id, outcome, stats, .. } = &**publication;
-        match (outcome, &ended.loaded) {
-            (Outcome::Proof(_), Some(loaded)) => {
-                info!(%queue, batch = id, ms = stats.total_ms, "published");
-                loaded.keys.checker.note_proven(loaded.batch.clone());
-            }
+        match outcome {
+            Outcome::Proof(_) => info!(%queue, batch = id, ms = stats.total_ms, "published"),
             // A reason can quote the witness.
-            _ => warn!(%queue, batch = id, "failed; `tutti outcomes` says why"),
+            Outcome::Failure(_) => warn!(%queue, batch = id, "failed; `tutti outcomes` says why"),
         }
         self.context.metrics.concluded(publication);
         self.context.restarts.forget();

@@ -1,5 +1,8 @@
 //! Telling an invalid batch from a wrong worker. When a worker refuses a slice's input, or says that the circuit's code
 //! crashed on it, the coordinator builds that witness itself: a *check*. Only a failed check fails the batch.
+//!
+//! A crash may be the fault of the coordinator's machine as well as of a worker's. So a check that crashes fails the batch
+//! only if the slice also crashes on a worker that was given ample time, and no worker has built it.
 
 use std::collections::BTreeSet;
 use std::time::Duration;
@@ -21,6 +24,8 @@ pub(super) struct Complaint {
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub(super) enum Check {
     Pending,
+    /// The circuit's code has crashed in it, and it goes on trying. This is the reason, if the batch fails for that.
+    Crashed(String),
     Passed,
     Failed(String),
 }
@@ -39,7 +44,7 @@ impl ProvingBatch {
     pub fn on_crash(&mut self, slice: SliceId, author: Author, now: Duration) {
         self.add_complaint(Complaint { slice, author, is_crash: true });
         *self.doubts.entry(author.worker).or_default() += 1;
-        let suspect = self.crashes.on_report(slice, now);
+        let suspect = self.crashes.on_report(slice, author.worker, now);
         self.request_check(Some(suspect));
         self.apply_check_results();
     }
@@ -53,6 +58,13 @@ impl ProvingBatch {
         if self.phase == Phase::Checking {
             self.on_inconsistent(now);
         }
+    }
+
+    pub fn on_check_crashed(&mut self, slice: SliceId, reason: String, now: Duration) {
+        let Some(check @ Check::Pending) = self.checks.get_mut(&Some(slice)) else { return };
+        *check = Check::Crashed(reason);
+        self.crashes.on_check_crashed(slice, now);
+        self.apply_check_results();
     }
 
     /// The refused slices, each with the worker that refused it.
@@ -117,8 +129,10 @@ impl ProvingBatch {
         let is_valid = |slice| has_reply(slice) || self.checks.get(&Some(slice)) == Some(&Check::Passed);
         let has_crashed = |slice| self.complaints.iter().any(|it| it.is_crash && it.slice == slice);
         let is_decisive = |slice: SliceId| has_crashed(slice) || (0..slice).all(is_valid);
+        let is_confirmed = |slice| self.crashes.is_confirmed(slice) && !self.slices[slice as usize].has_witness;
         self.checks.iter().find_map(|(slice, check)| match check {
             Check::Failed(reason) if slice.is_none_or(is_decisive) => Some(reason.as_str()),
+            Check::Crashed(reason) if slice.is_some_and(is_confirmed) => Some(reason.as_str()),
             _ => None,
         })
     }

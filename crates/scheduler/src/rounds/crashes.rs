@@ -10,9 +10,12 @@
 //!
 //! One report holds nothing back, so that one faulty worker cannot make every batch wait for a check.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use tutti_protocol::SliceId;
+
+use crate::workers::WorkerId;
 
 /// While a batch is held back, a worker is given the suspect slice this long after the last try must have ended. The
 /// check itself may be held up, and a valid batch must not wait for it.
@@ -26,6 +29,10 @@ pub(crate) struct Crashes {
     state: State,
     /// How many times the limit has grown.
     raises: u32,
+    /// The slices that workers were given after the limit had grown.
+    long_tries: BTreeSet<(SliceId, WorkerId)>,
+    /// The slices that have crashed in such a try.
+    confirmed: BTreeSet<SliceId>,
     /// The longest that a worker has reported for one of the batch's witnesses.
     pub longest_witness: Duration,
 }
@@ -45,7 +52,10 @@ enum State {
 
 impl Crashes {
     /// Takes a worker's report, and returns the slice to check. That is one at a time, however many workers report.
-    pub fn on_report(&mut self, slice: SliceId, now: Duration) -> SliceId {
+    pub fn on_report(&mut self, slice: SliceId, worker: WorkerId, now: Duration) -> SliceId {
+        if self.long_tries.contains(&(slice, worker)) {
+            self.confirmed.insert(slice);
+        }
         match self.state {
             State::Checking { suspect } => {
                 self.hold(suspect, now + RETRY_GAP);
@@ -60,15 +70,32 @@ impl Crashes {
     }
 
     /// A slice's input was sent to a worker, with this limit.
-    pub fn on_input_sent(&mut self, slice: SliceId, limit: Duration, now: Duration) {
+    pub fn on_input_sent(&mut self, slice: SliceId, worker: WorkerId, limit: Duration, now: Duration) {
+        if self.is_limit_raised() {
+            self.long_tries.insert((slice, worker));
+        }
         if matches!(self.state, State::Holding { suspect, retry_at } if suspect == slice && now >= retry_at) {
             self.hold(slice, now + limit + RETRY_GAP);
         }
     }
 
+    /// The check of this slice has crashed too. If it is the suspect, its first long try need wait no longer.
+    pub fn on_check_crashed(&mut self, slice: SliceId, now: Duration) {
+        let has_had_long_try = self.long_tries.iter().any(|&(tried, _)| tried == slice);
+        if self.is_suspect(slice) && !has_had_long_try {
+            self.state = State::Holding { suspect: slice, retry_at: now };
+            self.raises = self.raises.max(1);
+        }
+    }
+
+    /// Whether a slice has crashed on a worker that had a longer limit than the usual one.
+    pub fn is_confirmed(&self, slice: SliceId) -> bool {
+        self.confirmed.contains(&slice)
+    }
+
     /// A check or a worker has built this slice's witness. If it was the suspect, the batch goes on with a longer limit.
     pub fn on_built(&mut self, slice: SliceId) {
-        if matches!(self.state, State::Checking { suspect } | State::Holding { suspect, .. } if suspect == slice) {
+        if self.is_suspect(slice) {
             self.state = State::Calm;
             self.raises = self.raises.max(1);
         }
@@ -92,6 +119,10 @@ impl Crashes {
         self.raises > 0
     }
 
+    fn is_suspect(&self, slice: SliceId) -> bool {
+        matches!(self.state, State::Checking { suspect } | State::Holding { suspect, .. } if suspect == slice)
+    }
+
     fn hold(&mut self, suspect: SliceId, retry_at: Duration) {
         self.state = State::Holding { suspect, retry_at };
         self.raises = self.raises.saturating_add(1);
@@ -103,6 +134,7 @@ mod tests {
     use super::*;
 
     const SECOND: Duration = Duration::from_secs(1);
+    const WORKER: WorkerId = WorkerId(0);
 
     fn held(crashes: &Crashes, now: Duration) -> Vec<SliceId> {
         // Only slice 0 has been built.
@@ -112,9 +144,9 @@ mod tests {
     #[test]
     fn the_second_report_holds_back_the_unbuilt_slices_until_the_suspect_is_built() {
         let mut crashes = Crashes::default();
-        assert_eq!(crashes.on_report(1, SECOND), 1);
+        assert_eq!(crashes.on_report(1, WORKER, SECOND), 1);
         assert!(held(&crashes, SECOND).is_empty());
-        assert_eq!(crashes.on_report(2, SECOND), 1);
+        assert_eq!(crashes.on_report(2, WORKER, SECOND), 1);
         crashes.on_built(0);
         assert_eq!(held(&crashes, SECOND), [1, 2]);
         crashes.on_built(1);
@@ -125,10 +157,10 @@ mod tests {
     #[test]
     fn without_a_check_the_suspect_is_tried_alone_for_longer_each_time_and_no_hold_lasts_for_ever() {
         let mut crashes = Crashes::default();
-        crashes.on_report(1, Duration::ZERO);
-        crashes.on_report(1, Duration::ZERO);
+        crashes.on_report(1, WORKER, Duration::ZERO);
+        crashes.on_report(1, WORKER, Duration::ZERO);
         assert_eq!(held(&crashes, RETRY_GAP), [2]);
-        crashes.on_input_sent(1, crashes.limit(SECOND), RETRY_GAP);
+        crashes.on_input_sent(1, WORKER, crashes.limit(SECOND), RETRY_GAP);
         assert_eq!(held(&crashes, 2 * RETRY_GAP), [1, 2]);
         assert_eq!(crashes.limit(SECOND), 256 * SECOND);
         assert!(held(&crashes, 4 * RETRY_GAP).is_empty());

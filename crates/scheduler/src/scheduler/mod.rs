@@ -188,6 +188,9 @@ impl Scheduler {
                 self.with_batch(job, |batch| batch.on_verdict(attempt, verdict, now));
             }
             Event::Checked { job, slice, result } => self.with_batch(job, |batch| batch.on_checked(slice, result, now)),
+            Event::CheckCrashed { job, slice, reason } => {
+                self.with_batch(job, |batch| batch.on_check_crashed(slice, reason, now));
+            }
             Event::Tick => self.on_tick(),
         }
     }

@@ -163,7 +163,7 @@ impl Scheduler {
                     let seconds = input.len() as f32 / self.config.tuning.input_bytes_per_second;
                     self.inputs_sent_by = self.inputs_sent_by.max(self.now) + Duration::from_secs_f32(seconds);
                     batch.inputs_sent_by = self.inputs_sent_by;
-                    batch.crashes.on_input_sent(slice, limit, self.now);
+                    batch.crashes.on_input_sent(slice, id, limit, self.now);
                 }
             }
             self.out.send(&self.workers[id], Order::Assign(assignment));

@@ -2,6 +2,8 @@
 
 #![allow(dead_code, reason = "each test binary uses only some of this")]
 
+pub mod fleet;
+
 use std::sync::Arc;
 use std::time::Duration;
 

@@ -50,7 +50,6 @@ fn suffer(letter: u8, input: &[u8]) {
             let until = thread_time() + SLOW_WITNESS_TIME;
             while thread_time() < until {}
         }
-        b'w' if Path::new("slow-switch").exists() => suffer(b's', input),
         _ => {}
     }
 }

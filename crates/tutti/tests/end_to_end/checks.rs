@@ -88,15 +88,23 @@ async fn killing_or_pausing_a_check_does_not_fail_a_valid_batch() {
 #[tokio::test]
 async fn a_limit_that_even_a_proven_batch_passes_fails_nothing() {
     let mut cluster = Cluster::start_poisoned(&format!("{TINY} --coordinator-flag=--check-time=1")).await;
-    // If the first batch were slow already, a check could rightly fail it, since there is no proven one to compare with.
-    cluster.proof(cluster.submit_poisoned(1, Poison::SlowOnceSwitched, 2).await).await;
-    std::fs::write(cluster.dir().join("slow-switch"), "").unwrap();
+    cluster.proof(cluster.submit_poisoned(1, Poison::Slow, 2).await).await;
     bring_in_false_accusers(&mut cluster).await;
-    let id = cluster.submit_poisoned(2, Poison::SlowOnceSwitched, 2).await;
+    let id = cluster.submit_poisoned(2, Poison::Slow, 2).await;
     waits_with_problem(&cluster, id, "even on a proven batch").await;
     bring_back_sound_workers(&mut cluster).await;
     cluster.proof(id).await;
     eventually("the check is dropped", async || !cluster.has_problem("cannot check").await).await;
+}
+
+#[tokio::test]
+async fn a_leader_that_has_proven_nothing_fails_no_batch_on_a_check_that_no_worker_confirms() {
+    let mut cluster = Cluster::start_poisoned(&format!("{TINY} --workers 2 --coordinator-flag=--check-time=1")).await;
+    bring_in_false_accusers(&mut cluster).await;
+    let id = cluster.submit_poisoned(1, Poison::Slow, 0).await;
+    waits_with_problem(&cluster, id, "no worker has confirmed").await;
+    bring_back_sound_workers(&mut cluster).await;
+    cluster.proof(id).await;
 }
 
 #[tokio::test]

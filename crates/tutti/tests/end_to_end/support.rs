@@ -102,8 +102,6 @@ pub enum Poison {
     EatMemory = b'm',
     /// Two seconds of processor time, and then a sound witness.
     Slow = b's',
-    /// `Slow` while the cluster's folder has a file `slow-switch`, and harmless otherwise.
-    SlowOnceSwitched = b'w',
     Harmless = b'h',
 }
 

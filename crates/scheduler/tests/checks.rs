@@ -1,0 +1,53 @@
+//! Which checks the leader asks for, and what it takes for one to fail a batch.
+
+mod common;
+
+use std::time::Duration;
+
+use tutti_protocol::JobId;
+use tutti_scheduler::{Event, Failure, Outcome, TaskResult, Work};
+
+use crate::common::fleet::{Fleet, right};
+
+const JOB: JobId = JobId(1);
+const SECOND: Duration = Duration::from_secs(1);
+
+fn check_crashed() -> Event {
+    Event::CheckCrashed { job: JOB, slice: 1, reason: "it crashed".into() }
+}
+
+/// A worker for which the witness of slice 1 takes this long.
+fn needing(time: Duration) -> impl Fn(usize, &Work<()>) -> TaskResult {
+    move |_, work| if work.run.slice == 1 && work.witness_time_max < time { TaskResult::Crashed } else { right(work) }
+}
+
+#[test]
+fn a_crash_in_the_check_of_a_slice_that_workers_only_refuse_fails_nothing() {
+    let refuse = |_, work: &Work<()>| if work.run.slice == 1 { TaskResult::Refused } else { right(work) };
+    let mut fleet = Fleet::new(2, 2, JOB);
+    fleet.run(SECOND, refuse);
+    fleet.handle(check_crashed());
+    fleet.run(100 * SECOND, refuse);
+    assert_eq!(fleet.outcomes, []);
+}
+
+#[test]
+fn a_slice_that_is_too_slow_for_the_check_is_proven_if_a_worker_builds_it_with_more_time() {
+    let mut fleet = Fleet::new(2, 2, JOB);
+    fleet.run(SECOND, needing(10 * SECOND));
+    fleet.handle(check_crashed());
+    assert_eq!(fleet.outcomes, []);
+    fleet.run(SECOND, needing(10 * SECOND));
+    assert!(fleet.is_proven());
+}
+
+#[test]
+fn a_crash_in_the_check_fails_the_batch_once_a_worker_with_more_time_confirms_it() {
+    for workers in [1, 3] {
+        let mut fleet = Fleet::new(2, workers, JOB);
+        fleet.run(SECOND, needing(Duration::MAX));
+        fleet.handle(check_crashed());
+        fleet.run(SECOND, needing(Duration::MAX));
+        assert_eq!(fleet.outcomes, [Outcome::Failure(Failure::Invalid("it crashed".into()))]);
+    }
+}

@@ -1,0 +1,122 @@
+//! A leader and a few workers on a virtual clock, for tests that choose what each task and each check gives.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use bytes::Bytes;
+use tutti_ledger::Tips;
+use tutti_protocol::{JobId, Report, SliceId, SliceReplies, Usage, Verdict};
+use tutti_scheduler::{Action, Agenda, Event, LinkId, Outcome, Scheduler, Summary, TaskResult, Work};
+
+const STEP: Duration = Duration::from_millis(10);
+/// Every byte of a right reply.
+const RIGHT: u8 = 7;
+
+pub struct Fleet {
+    pub now: Duration,
+    pub outcomes: Vec<Outcome>,
+    /// Every action so far.
+    pub actions: Vec<Action>,
+    scheduler: Scheduler,
+    slices: u32,
+    agendas: Vec<Agenda<()>>,
+    events: VecDeque<Event>,
+}
+
+/// What a sound worker makes of a task.
+pub fn right(work: &Work<()>) -> TaskResult {
+    reply_of(work, RIGHT)
+}
+
+pub fn reply_of(work: &Work<()>, byte: u8) -> TaskResult {
+    TaskResult::Done(vec![byte; super::table()[work.task].reply_bytes].into(), STEP)
+}
+
+impl Fleet {
+    /// Workers that are named by their numbers and hold every key, and one saved batch.
+    pub fn new(slices: u32, workers: u32, job: JobId) -> Fleet {
+        let mut fleet = Fleet {
+            now: Duration::ZERO,
+            outcomes: Vec::new(),
+            actions: Vec::new(),
+            scheduler: super::scheduler(slices, workers),
+            slices,
+            agendas: (0..workers).map(|_| super::agenda(0, 0..slices)).collect(),
+            events: VecDeque::new(),
+        };
+        for worker in 0..workers as usize {
+            let mut reports = Vec::new();
+            fleet.agendas[worker].send_inventory(&mut reports);
+            fleet.events.push_back(Event::Joined { link: LinkId(worker as u64), hello: super::hello(worker, worker) });
+            fleet.report(worker, reports);
+        }
+        fleet.events.extend(super::upload(job, vec![Bytes::new(); slices as usize]));
+        fleet.handle(super::saved(1, super::record(job)));
+        fleet
+    }
+
+    /// Lets this much time pass. `compute` is given each task with its worker's number. No check is answered.
+    pub fn run(&mut self, time: Duration, mut compute: impl FnMut(usize, &Work<()>) -> TaskResult) {
+        let end = self.now + time;
+        while self.now < end {
+            self.now += STEP;
+            for worker in 0..self.agendas.len() {
+                let Some(mut work) = self.agendas[worker].next_work() else { continue };
+                let (result, mut reports) = (compute(worker, &work), Vec::new());
+                work.state = Some(());
+                self.agendas[worker].finish(work, result, Usage::default, &mut reports);
+                self.report(worker, reports);
+            }
+            self.handle(Event::Tick);
+        }
+    }
+
+    pub fn handle(&mut self, event: Event) {
+        self.events.push_back(event);
+        while let Some(event) = self.events.pop_front() {
+            let mut actions = Vec::new();
+            self.scheduler.handle(self.now, event, &mut actions);
+            self.actions.extend(actions.iter().cloned());
+            actions.into_iter().for_each(|action| self.act(action));
+        }
+    }
+
+    pub fn is_proven(&self) -> bool {
+        matches!(self.outcomes[..], [Outcome::Proof(_)])
+    }
+
+    pub fn summary(&self) -> Summary {
+        self.scheduler.summary(super::QUEUE).unwrap()
+    }
+
+    fn act(&mut self, action: Action) {
+        match action {
+            Action::Send(LinkId(worker), order) => {
+                let mut reports = Vec::new();
+                self.agendas[worker as usize].handle(order, &mut reports);
+                self.report(worker as usize, reports);
+            }
+            Action::Combine { job, attempt, round, replies, .. } => {
+                self.events.push_back(Event::Combined { job, attempt, verdict: self.combine(round, &replies) });
+            }
+            Action::Publish(publication) => {
+                self.events.push_back(super::published(publication.id, Tips::new()));
+                self.outcomes.push(publication.outcome);
+            }
+            _ => {}
+        }
+    }
+
+    fn combine(&self, round: usize, replies: &[SliceReplies]) -> Verdict {
+        if round + 1 < super::ROUNDS {
+            return Verdict::Next(vec![Bytes::new(); self.slices as usize]);
+        }
+        let is_wrong = |&slice: &SliceId| replies[slice as usize].iter().flatten().any(|&byte| byte != RIGHT);
+        let suspects = Vec::from_iter((0..self.slices).filter(is_wrong));
+        if suspects.is_empty() { Verdict::Proven(Bytes::new()) } else { Verdict::Suspect(suspects) }
+    }
+
+    fn report(&mut self, worker: usize, reports: Vec<Report>) {
+        self.events.extend(reports.into_iter().map(|report| super::report(LinkId(worker as u64), report)));
+    }
+}
