@@ -111,6 +111,10 @@ async fn serve_worker(node: &Node, hello: &Hello, Link { mut sender, mut receive
                     Some(report) => deliver(report, following),
                     None => return Err(Error::Refused("a reply does not match its digest".into())),
                 },
+                (Up::KnownTag(known), following) => match recent_replies.decode_tag(known) {
+                    Some(report) => deliver(report, following),
+                    None => return Err(Error::Refused("a report names a tag that was never sent".into())),
+                },
                 (Up::Orphaned(is_orphaned), _) => entry.update(|link| link.is_led = !is_orphaned),
                 (Up::LedgerConflict(conflict), _) => entry.update(|link| link.conflict = conflict),
                 (Up::Follows(epoch), _) => {

@@ -2,13 +2,14 @@
 //!
 //! A slice's values in round 4 include its selectors, which are the same for all slices that have the same gates. So each
 //! end of a link remembers the last few long replies, and a worker sends only the words that differ from one of them.
+//! They remember the last tags too, since most of a slice's tasks share theirs with an earlier one.
 
 use std::collections::VecDeque;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use crate::{Done, Report, Up};
+use crate::{Done, Report, Tag, TaskId, Up, Usage};
 
 /// Replies are compared in words of this size, which is a scalar's.
 const WORD_BYTES: usize = 32;
@@ -16,6 +17,8 @@ const WORD_BYTES: usize = 32;
 const LONG_REPLY_WORDS: std::ops::RangeInclusive<usize> = 2..=32;
 /// How many long replies each end remembers.
 const REMEMBERED_MAX: usize = 16;
+/// How many tags each end remembers: all that [`KnownTag::tag`] can name.
+const TAGS_MAX: usize = 256;
 
 /// A finished task, whose reply is given as its difference from an earlier reply on the same link.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -30,22 +33,40 @@ pub struct Delta {
     pub check: [u8; 4],
 }
 
-/// The last long replies on one link. Each end has its own, and must show it every report, in order.
+/// A [`Done`], whose tag is given by its place among the last ones on the same link.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[allow(missing_docs, reason = "the other fields are those of `Done`")]
+pub struct KnownTag {
+    /// 0 for the last tag that was new, 1 for the one before, and so on.
+    pub tag: u8,
+    pub task: TaskId,
+    pub busy_us: u32,
+    pub reply: Bytes,
+    pub usage: Option<Usage>,
+}
+
+/// The last long replies and tags on one link. Each end has its own, and must show it every report, in order.
 #[derive(Debug, Default)]
 pub struct RecentReplies {
     /// The latest first.
     replies: VecDeque<Bytes>,
+    tags: VecDeque<Tag>,
 }
 
 impl RecentReplies {
     /// For the sender: the shortest message that carries a report.
     pub fn encode(&mut self, report: Report) -> Up {
-        let delta = if let Report::Done(done) = &report { self.delta(done) } else { None };
+        let Report::Done(done) = &report else { return Up::Report(report) };
+        let shorter = self.delta(done).map(Up::Delta).or_else(|| self.known_tag(done).map(Up::KnownTag));
         self.remember(&report);
-        match delta {
-            Some(delta) => Up::Delta(delta),
-            None => Up::Report(report),
-        }
+        shorter.unwrap_or(Up::Report(report))
+    }
+
+    /// For the receiver: as [`RecentReplies::decode`], for a report that leaves its tag out.
+    pub fn decode_tag(&mut self, KnownTag { tag, task, busy_us, reply, usage }: KnownTag) -> Option<Report> {
+        let report = Report::Done(Done { tag: *self.tags.get(usize::from(tag))?, task, busy_us, reply, usage });
+        self.remember(&report);
+        Some(report)
     }
 
     /// For the receiver: the report that a delta stands for. `None` means that the two ends disagree, and that the link
@@ -67,13 +88,21 @@ impl RecentReplies {
 
     /// For the receiver: takes note of a report that came whole.
     pub fn remember(&mut self, report: &Report) {
-        if let Report::Done(Done { reply, .. }) = report
-            && reply.len().is_multiple_of(WORD_BYTES)
-            && LONG_REPLY_WORDS.contains(&(reply.len() / WORD_BYTES))
-        {
+        let Report::Done(Done { tag, reply, .. }) = report else { return };
+        if !self.tags.contains(tag) {
+            self.tags.push_front(*tag);
+            self.tags.truncate(TAGS_MAX);
+        }
+        if reply.len().is_multiple_of(WORD_BYTES) && LONG_REPLY_WORDS.contains(&(reply.len() / WORD_BYTES)) {
             self.replies.push_front(reply.clone());
             self.replies.truncate(REMEMBERED_MAX);
         }
+    }
+
+    fn known_tag(&self, done: &Done) -> Option<KnownTag> {
+        let tag = u8::try_from(self.tags.iter().position(|&tag| tag == done.tag)?).ok()?;
+        let Done { task, busy_us, reply, usage, .. } = done.clone();
+        Some(KnownTag { tag, task, busy_us, reply, usage })
     }
 
     /// The delta from the remembered reply that is most like this one, if any has a word in common with it.
@@ -104,7 +133,7 @@ fn digest(reply: &[u8]) -> [u8; 4] {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::{Tag, TaskId};
+    use crate::{JobId, RunId};
 
     /// A report whose reply has a word for each of these bytes.
     fn report(words: &[u8]) -> Report {
@@ -122,6 +151,10 @@ mod tests {
                     counts.push(delta.done.reply.len() / WORD_BYTES);
                     assert_eq!(receiver.decode(delta), Some(report(words)));
                 }
+                Up::KnownTag(known) => {
+                    counts.push(words.len());
+                    assert_eq!(receiver.decode_tag(known), Some(report(words)));
+                }
                 whole => {
                     assert_eq!(whole, Up::Report(report(words)));
                     counts.push(words.len());
@@ -136,6 +169,23 @@ mod tests {
     fn only_the_words_that_differ_from_the_nearest_reply_are_sent() {
         assert_eq!(words_sent(&[&[1, 2, 3], &[4, 5, 6], &[7], &[1, 2, 6], &[4, 5, 6], &[7]]), [3, 3, 1, 1, 0, 1]);
         assert_eq!(words_sent(&[&[1; 32], &[1; 32], &[1; 33], &[1; 33]]), [32, 0, 33, 33]);
+    }
+
+    #[test]
+    fn a_tag_is_sent_whole_only_if_it_is_new_or_long_forgotten() {
+        let (mut sender, mut receiver) = (RecentReplies::default(), RecentReplies::default());
+        let mut is_sent_whole = |slice| {
+            let tag = Tag::first(RunId { job: JobId(1), slice });
+            let report = Report::Done(Done { tag, task: TaskId(1), busy_us: 1, reply: Bytes::new(), usage: None });
+            let Up::KnownTag(known) = sender.encode(report.clone()) else {
+                receiver.remember(&report);
+                return true;
+            };
+            assert_eq!(receiver.decode_tag(known), Some(report));
+            false
+        };
+        assert!((0..=256).all(&mut is_sent_whole));
+        assert_eq!([256, 1, 0].map(is_sent_whole), [false, false, true]);
     }
 
     #[test]

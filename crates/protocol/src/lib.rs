@@ -32,7 +32,7 @@ mod version;
 
 use serde::{Deserialize, Serialize};
 
-pub use crate::delta::{Delta, RecentReplies};
+pub use crate::delta::{Delta, KnownTag, RecentReplies};
 pub use crate::keys::{KeyId, KeySetId, NamedKeys, SrsId};
 pub use crate::ledger::{LedgerConflict, LedgerId, LedgerIdentity};
 pub use crate::message::*;

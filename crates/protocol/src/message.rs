@@ -7,7 +7,8 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Delta, JobId, KeyId, KeySetId, LedgerConflict, LedgerIdentity, NamedKeys, RunId, SliceId, SrsId, TaskId, TaskSet,
+    Delta, JobId, KeyId, KeySetId, KnownTag, LedgerConflict, LedgerIdentity, NamedKeys, RunId, SliceId, SrsId, TaskId,
+    TaskSet,
 };
 
 /// A worker's first message to any coordinator. The worker's newest protocol version goes before it, in its own frame.
@@ -52,6 +53,8 @@ pub enum Up {
     LedgerConflict(Option<LedgerConflict>),
     /// A [`Report::Done`] in fewer bytes.
     Delta(Delta),
+    /// A [`Report::Done`] whose tag has lately been sent on this link.
+    KnownTag(KnownTag),
 }
 
 /// From the leader to a worker.
@@ -222,9 +225,10 @@ pub struct Usage {
 
 /// A digest of all that a reply depends on: the batch (and so its input), the slice and the challenges so far.
 ///
-/// It only has to tell a stale reply from a current one, so four bytes do. Soundness rests on the verifier.
+/// Soundness rests on the verifier, but a reply that is taken for another's gets a sound worker blamed. Eight bytes make
+/// that too unlikely to happen, and no client can help it along, since the leader draws each job's number at random.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Tag([u8; 4]);
+pub struct Tag([u8; 8]);
 
 impl Tag {
     /// The tag of the tasks that need no challenge.
@@ -238,7 +242,7 @@ impl Tag {
     }
 
     fn digest(head: &[u8], tail: &[u8]) -> Tag {
-        let [a, b, c, d, ..] = *blake3::Hasher::new().update(head).update(tail).finalize().as_bytes();
-        Tag([a, b, c, d])
+        let hash = blake3::Hasher::new().update(head).update(tail).finalize();
+        Tag(*hash.as_bytes().first_chunk().expect("a hash is longer than a tag"))
     }
 }

@@ -79,15 +79,16 @@ fn from_a_worker() {
     };
     let (tag, usage) = (Tag::first(RUN).then(b"c"), Some(Usage { cpu_ms: 3, memory_peak_mib: 4 }));
     let done = Done { tag, task: TaskId(1), busy_us: 2, reply: Bytes::from_static(b"r"), usage };
+    let known_tag = KnownTag { tag: 9, task: TaskId(1), busy_us: 2, reply: done.reply.clone(), usage };
     let delta = Delta { done: done.clone(), base: 5, kept_words: 6, check: [7; 4] };
     check(&[
         (
             Up::Report(Report::Inventory(inventory)),
             "000001020304010101010101010101000301060105010601040107ac0282040107010101010101010101",
         ),
-        (Up::Report(Report::Done(done)), "000174d47b2401020172010304"),
+        (Up::Report(Report::Done(done)), "000197836e46abc2fe1401020172010304"),
         (Up::Report(Report::Echo { number: 9, is_computing: true }), "00020901"),
-        (Up::Report(Report::Refused(Tag::first(RUN))), "0003b8c75627"),
+        (Up::Report(Report::Refused(Tag::first(RUN))), "0003b8c756275eb1b4c4"),
         (Up::Report(Report::Failed), "0004"),
         (Up::Report(Report::KeyHeld(KEY)), "00050605"),
         (Up::Report(Report::KeyLost(KEY)), "00060605"),
@@ -100,6 +101,7 @@ fn from_a_worker() {
         (Up::LedgerConflict(Some(LedgerConflict::Ignores("a".into()))), "0301000161"),
         (Up::LedgerConflict(Some(LedgerConflict::Serves("a".into()))), "0301010161"),
         (Up::LedgerConflict(Some(LedgerConflict::Awaits("a".into()))), "0301020161"),
-        (Up::Delta(delta), "0474d47b2401020172010304050607070707"),
+        (Up::Delta(delta), "0497836e46abc2fe1401020172010304050607070707"),
+        (Up::KnownTag(known_tag), "050901020172010304"),
     ]);
 }
