@@ -24,7 +24,6 @@ class Cluster:
         self.key_sets = ["first", "second"]  # The current one comes first.
         self.tenants = {}  # The clients of each queue but the first.
         self.strangers = {}  # For each queue with blobs, the one who rebuilds its state.
-        self.slices = None  # Known once the cluster answers.
         self.up_log = folder.parent / "up.log"
         with open(self.up_log, "w") as log:
             self.up = subprocess.Popen([tutti, "up", f"--dir={folder}", *flags], stdout=log, stderr=log)

@@ -30,7 +30,6 @@ SILENCE_S_PROMISED, SILENCE_S_MAX = 3, 6
 # The time that a client may take to notice that its connection has ended.
 DELIVERY_S_MAX = 0.5
 QUEUED_POISONS = 4
-ALL_LYING_S = 15
 HOLD_TRIES_MAX = 5
 TASKS = ["A", "B", "C", "Z", "R1", "R2", "R3", "H3", "H4", "Values", "Opening"]
 
@@ -242,11 +241,7 @@ def lie(how, count, dealer):
 
 
 def lie_together(dealer):
-    """Every worker repeats an earlier batch's commitment. That lie is sure to be told, and only the pairing shows it.
-
-    Only a proof that verifies convicts a liar. A liar's first reply is right, which is enough for a proof if no worker has
-    two slices. Otherwise all but a rack are made honest after a while, and the same is demanded.
-    """
+    """Every worker repeats an earlier batch's commitment. That lie is sure to be told, and only the pairing shows it."""
     clients, misbehaviour = (
         dealer.clients,
         "stale:" + dealer.random.choice(["A", "B", "C", "R1", "R2", "R3", "Opening"]),
@@ -259,11 +254,6 @@ def lie_together(dealer):
         caught = lambda: clients.status().get("workers", {}).get("quarantined")
         newest = clients.last_acknowledged
         unnoticed = lambda: clients.proofs_after(newest) > 2 * len(liars)
-        if dealer.cluster.slices > len(liars):
-            time.sleep(ALL_LYING_S)
-            honest = dealer.random.sample(liars, len(liars) - len(dealer.rack()))
-            kill(honest)
-            start(honest)
         dealer.record.demand("P2", "a liar is quarantined", lambda: caught() or unnoticed(), RECOVERY_S_MAX)
         dealer.record.write("liars", nodes=[liar.name for liar in liars], misbehave=misbehaviour, caught=bool(caught()))
         kill(liars)

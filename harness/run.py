@@ -136,7 +136,6 @@ def exercise(cluster, options):
     if dealers[0].demand_ready() and record.demand(
         "P8", "the ledger is whole", cluster.ledger_is_whole, RECOVERY_S_MAX
     ):
-        cluster.slices = options.slices or clients.status()["circuit"]["params"]["slices"]
         if any(name.startswith("keys-") for name in chosen(faults.OTHER_FAULTS | faults.OPERATIONS, cluster, options)):
             supply.slices_min = operations.make_key_sets(cluster, clients.status()["circuit"]["params"])
         clients.start(every_s=1)

@@ -69,7 +69,7 @@ pub enum Order {
     Assign(Assignment),
     /// This run's replies are in doubt: drop them, and all that they were computed from.
     Discard(RunId),
-    /// The worker was proven wrong: drop every run, and read the keys from disk again.
+    /// Drop every run, and read the keys from disk again.
     Reset,
     /// Replaces what the worker was told about the slices' keys of one SRS.
     Keys {
@@ -89,6 +89,9 @@ pub enum Order {
     /// This batch's next challenge is about to come, or no batch's is. A worker that needs that challenge starts no task
     /// of a less urgent batch meanwhile. A new connection begins with `None`.
     Expect(Option<JobId>),
+    /// The worker's memory may be damaged, and nothing says where: start the program again in place, under the same
+    /// [`Inventory::boot`].
+    Restart,
 }
 
 /// The tasks of one run that a worker is to deliver.
@@ -152,7 +155,8 @@ pub enum Report {
 /// What a worker has and what it has done: its first report to a leader.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Inventory {
-    /// A random number that is chosen when the worker's process starts, by which the leader notices a restart.
+    /// A random number that is chosen when the worker's process starts, by which the leader notices a restart. An
+    /// [`Order::Restart`] keeps it.
     pub boot: u32,
     /// How many threads it proves with.
     pub cores: u32,
@@ -227,7 +231,7 @@ pub struct Usage {
 ///
 /// Soundness rests on the verifier, but a reply that is taken for another's gets a sound worker blamed. Eight bytes make
 /// that too unlikely to happen, and no client can help it along, since the leader draws each job's number at random.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Tag([u8; 8]);
 
 impl Tag {

@@ -59,6 +59,7 @@ fn from_a_coordinator() {
         (Down::Order(Order::Probe(9)), "000709"),
         (Down::Order(Order::Dismiss), "0008"),
         (Down::Order(Order::Expect(Some(JobId(7)))), "00090107"),
+        (Down::Order(Order::Restart), "000a"),
         (Down::Leads(Some(4)), "010104"),
         (Down::Ledger(ledger), "0201020301"),
     ]);

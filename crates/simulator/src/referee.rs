@@ -91,6 +91,8 @@ pub struct BatchRecord {
     pub hints: Vec<Duration>,
     /// How often a worker tried a poisoned input of it, or passed its limit for a witness.
     pub crashes: u32,
+    /// The most often that one leader replayed its rounds.
+    pub replays: usize,
     /// The most bytes that a worker wrote for it.
     pub bytes_max: usize,
     /// The most bytes that a worker wrote for it, for each slice that it served.
@@ -101,6 +103,10 @@ pub struct BatchRecord {
 
 /// The most that a worker may write for one slice of one proof.
 const SLICE_BYTES_MAX: usize = 4096;
+
+/// How often one leader may replay a batch's rounds, for each worker that has lied. One failed try may cost two replays,
+/// since the second finds that the challenges have changed.
+const REPLAYS_PER_LIAR_MAX: usize = 8;
 
 /// The first byte of an outcome in the ledger. A proof or a reason follows it.
 const PROOF: u8 = 0;
@@ -316,10 +322,19 @@ impl Referee {
         self.record.quarantined.insert(worker);
     }
 
-    /// A worker wrote `bytes` on one link while it served `runs`. A wrong reply starts a proof again, budget and all.
-    pub fn wrote(&mut self, job: JobId, worker: u32, bytes: usize, runs: usize) {
+    /// A leader has now replayed a batch's rounds this often.
+    pub fn replayed(&mut self, job: JobId, replays: usize) {
+        let liars = self.liars.len();
+        let is_bounded = replays <= REPLAYS_PER_LIAR_MAX * liars;
+        self.require(is_bounded, "P4", || format!("{job:?} is replayed {replays} times for {liars} liars"));
+        let record = self.batch_of(job);
+        record.replays = record.replays.max(replays);
+    }
+
+    /// A worker wrote `bytes` on one link while it served `runs`, of batches that were replayed at most `replays` times.
+    pub fn wrote(&mut self, job: JobId, worker: u32, bytes: usize, runs: usize, replays: usize) {
         let per_slice = bytes / runs.max(1);
-        let is_within = per_slice <= SLICE_BYTES_MAX || !self.liars.is_empty();
+        let is_within = per_slice <= SLICE_BYTES_MAX * (1 + replays);
         self.require(is_within, "P4", || format!("worker {worker} wrote {bytes} bytes for {runs} slices"));
         let record = self.batch_of(job);
         record.bytes_per_slice_max = record.bytes_per_slice_max.max(per_slice);

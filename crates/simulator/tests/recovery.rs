@@ -102,6 +102,17 @@ fn every_kind_of_wrong_reply_is_traced_to_its_worker() {
     }
 }
 
+/// No proof can come for a minute, until the workers are restarted. The run itself bounds the replays and their bytes.
+#[test]
+fn while_every_worker_is_wrong_the_batch_waits_and_all_are_quarantined() {
+    let restart = |target| Fault::Kill { target, down: Duration::from_secs(1), loses_disk: false, is_quiet: false };
+    let lie = |target| Fault::Lie { target, lie: Lie::Commitments, times: u32::MAX };
+    let faults = (0..3).map(Target::Worker).flat_map(|it| [(Duration::ZERO, lie(it)), (2 * LONG, restart(it))]);
+    let mut scenario = Scenario::calm(1, 3, 3, Machines::SMALL, 1);
+    scenario.faults.extend(faults.map(|(after, fault)| (When { batch: 0, after }, fault)));
+    assert_eq!(run(&scenario).unwrap().quarantined, BTreeSet::from([0, 1, 2]));
+}
+
 #[test]
 fn an_invalid_batch_fails_and_nobody_is_blamed() {
     for (flaw, workers) in [Flaw::Payment(2), Flaw::Copy].into_iter().flat_map(|flaw| [(flaw, 1), (flaw, 2), (flaw, 9)])

@@ -50,6 +50,7 @@ mod memory;
 mod options;
 mod pools;
 mod prover;
+mod restart;
 mod sets;
 mod shared;
 mod speed;
@@ -60,9 +61,10 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
+use anyhow::Context;
 use parking_lot::Mutex;
 use tokio::signal::unix::{SignalKind, signal};
-use tracing::info;
+use tracing::{info, warn};
 use tutti_kernels::Backend;
 use tutti_keys::{Cache, Catalog, KeyStore};
 use tutti_net::credentials::workers;
@@ -92,6 +94,7 @@ const KEY_THREAD_NICENESS: i32 = 10;
 /// Runs a worker until it is dismissed. SIGTERM drains it first; SIGINT, or a second SIGTERM, stops it at once.
 ///
 /// It starts this same program again to build witnesses, so `main` must first ask [`tutti_executor::is_executor`].
+/// If the leader doubts its memory, it executes this program again, with the same arguments and process id.
 pub async fn run(options: Options, catalog: Arc<dyn Catalog>) -> anyhow::Result<()> {
     tutti_kernels::unmap_large_blocks_when_freed();
     let name = options.name.clone().or_else(|| workers::own_name(&options.credentials)).unwrap_or_else(host::name);
@@ -106,7 +109,8 @@ pub async fn run(options: Options, catalog: Arc<dyn Catalog>) -> anyhow::Result<
     // The store is not read until a leader names its keys, but a mistake in its address should show at the start.
     KeyStore::open(&options.keys)?;
 
-    let worker = Worker::start(options, catalog)?;
+    let boot = restart::boot();
+    let worker = Worker::start(options, catalog, boot)?;
     for address in worker.options.coordinators.clone() {
         let uplink = Uplink { address, connector: connector.clone(), hello: hello.clone() };
         tokio::spawn(uplink.maintain(worker.shared.clone()));
@@ -114,6 +118,10 @@ pub async fn run(options: Options, catalog: Arc<dyn Catalog>) -> anyhow::Result<
     let hang_limit = worker.options.hang_limit;
     tokio::select! {
         stopped = until_asked_to_stop(&worker.shared) => stopped,
+        () = worker.shared.until(|agenda| agenda.must_restart().then_some(())) => {
+            warn!("restarting, since the leader doubts this worker's replies; if this recurs, test this machine's memory");
+            Err(restart::restart(boot)).context("cannot execute this program again; start it again")
+        }
         never = sets::follow(worker.clone()) => match never {},
         () = worker.shared.until_hung(hang_limit) => anyhow::bail!(
             "a task has hung for {hang_limit} s; start the worker again, or raise --hang-limit if it was only slow"
@@ -140,7 +148,7 @@ struct Worker {
 
 impl Worker {
     /// Looks at the machine and its disk, and starts the compute threads and the key thread.
-    fn start(options: Options, catalog: Arc<dyn Catalog>) -> anyhow::Result<Arc<Worker>> {
+    fn start(options: Options, catalog: Arc<dyn Catalog>, boot: u32) -> anyhow::Result<Arc<Worker>> {
         let key_pool = new_pool("keys", options.threads.unwrap_or_default(), options.nice + KEY_THREAD_NICENESS)?;
         let threads = key_pool.current_num_threads();
         let memory_mib = options.memory.map_or_else(|| default_mib(threads), Ok)?;
@@ -149,7 +157,7 @@ impl Worker {
         info!(threads, point_ns, "started");
 
         let machine = Machine { cores: threads as u32, disk_bytes: cache.room_bytes(), point_ns };
-        let agenda = Agenda::new(machine, rand::random(), cache.held());
+        let agenda = Agenda::new(machine, boot, cache.held());
         let loaded = Arc::new(LoadedKeys::default());
         let worker = Arc::new(Worker {
             shared: Arc::new(SharedAgenda::new(agenda, loaded.clone(), &options.coordinators)),

@@ -161,7 +161,7 @@ impl SharedAgenda {
         if state.leader.as_ref().is_some_and(|leader| leader.outbox.same_channel(from)) {
             match order {
                 Order::Batches(_) if state.agenda.is_idle() => state.meter.restart(),
-                Order::Reset => self.keys.unload_all(),
+                Order::Reset | Order::Restart => self.keys.unload_all(),
                 _ => {}
             }
             state.update(|agenda, reports| agenda.handle(order, reports));

@@ -122,6 +122,7 @@ pub struct Agenda<S> {
     problems: Vec<(KeySetId, String)>,
     is_draining: bool,
     is_dismissed: bool,
+    must_restart: bool,
 }
 
 impl<S> Agenda<S> {
@@ -148,6 +149,7 @@ impl<S> Agenda<S> {
             problems: Vec::new(),
             is_draining: false,
             is_dismissed: false,
+            must_restart: false,
         }
     }
 
@@ -193,6 +195,10 @@ impl<S> Agenda<S> {
             Order::Assign(assignment) => self.assign(assignment, reports),
             Order::Discard(id) => self.runs.retain(|run| run.id != id),
             Order::Reset => self.runs.clear(),
+            Order::Restart => {
+                self.runs.clear();
+                self.must_restart = true;
+            }
             Order::Keys { srs, fetch, home_slices } => self.on_key_orders(srs, fetch, home_slices, reports),
             Order::DropKey(key) => {
                 self.to_delete.insert(key);
@@ -327,6 +333,11 @@ impl<S> Agenda<S> {
     /// Whether the worker is drained, at its own wish or an operator's, and should stop.
     pub fn is_dismissed(&self) -> bool {
         self.is_dismissed
+    }
+
+    /// Whether the leader has sent an [`Order::Restart`]. One that is draining is about to stop anyway.
+    pub fn must_restart(&self) -> bool {
+        self.must_restart && !self.is_draining
     }
 
     fn follow_key_sets(&mut self, sets: Vec<NamedKeys>) {

@@ -54,6 +54,7 @@ impl ProvingBatch {
             self.crashes.on_built(slice);
         }
         self.checks.insert(slice, result.map_or_else(Check::Failed, |()| Check::Passed));
+        self.stop_failing_authors();
         self.apply_check_results();
         if self.phase == Phase::Checking {
             self.on_inconsistent(now);

@@ -2,8 +2,12 @@
 //!
 //! When two workers disagree, either may be wrong, so neither is convicted at that point. Both replies are kept, other
 //! workers redo the slice, and the verified proof shows which was right.
+//!
+//! If every holder of a slice is wrong, no proof comes. So a slice that fails twice has the whole batch checked, and
+//! until the answer no worker tries it more than twice. If the batch is valid, the slice's authors are restarted, and
+//! kept from work for longer each time.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -17,6 +21,18 @@ use crate::workers::Author;
 /// The most that is kept of replaced and conflicting replies, for each slice of the batch, so that a worker that lies
 /// without end cannot fill the leader's memory.
 const UNUSED_REPLIES_PER_SLICE_MAX: usize = 64;
+
+/// How often one worker may try a slice and fail, while the batch may be invalid.
+const TRIES_BEFORE_CHECK_MAX: usize = 2;
+
+/// One worker's part in a slice that has failed its equation.
+#[derive(Clone, Copy, Debug)]
+pub(super) struct FailedTry {
+    author: Author,
+    slice: SliceId,
+    /// Whether the combiner found fault with this very slice, and all its replies were this worker's.
+    is_alone: bool,
+}
 
 /// A reply that is not in the proof.
 #[derive(Debug)]
@@ -61,8 +77,9 @@ impl ProvingBatch {
         self.open_round(rounds.fold(self.round, usize::min), now);
     }
 
-    /// Has these slices redone, by workers that are less in doubt than their authors if there are any.
-    pub(super) fn dispute(&mut self, slices: &[SliceId], now: Duration) {
+    /// Has these slices redone, by workers that are less in doubt than their authors if there are any. If the fault
+    /// `is_traced`, each of them is known to have a wrong reply or input.
+    pub(super) fn dispute(&mut self, slices: &[SliceId], is_traced: bool, now: Duration) {
         for &slice in slices {
             let given = self.table.replies() - self.slices[slice as usize].missing;
             let mut authors = BTreeSet::new();
@@ -70,21 +87,66 @@ impl ProvingBatch {
                 let state = &self.slices[slice as usize];
                 let author = state.authors[task.index()];
                 self.keep_unused_reply(author, slice, task, state.replies[task.index()].clone());
-                authors.insert(author.worker);
+                authors.insert(author);
             }
-            for worker in authors {
+            for worker in BTreeSet::from_iter(authors.iter().map(|author| author.worker)) {
                 *self.doubts.entry(worker).or_default() += 1;
                 self.effects.push(Effect::Discard(worker, slice));
             }
+            let is_alone = is_traced && authors.len() == 1;
+            self.failed_tries.extend(authors.into_iter().map(|author| FailedTry { author, slice, is_alone }));
             self.slices[slice as usize].drop_replies(given);
             self.note(Note::Disputed { job: self.job, slice });
             // A slice that fails a second time suggests that the batch itself is invalid, so check the whole batch.
             if !self.disputed.insert(slice) {
+                self.failed_again.insert(slice);
                 self.request_check(None);
             }
         }
+        self.stop_failing_authors();
         self.generation += 1;
         self.open_round(0, now);
+    }
+
+    /// Once the batch is known to be valid, takes the authors of each slice that has failed twice out of service.
+    ///
+    /// A leader with a bad bit finds fault with sound replies too, but those are the same each time. So an author is
+    /// convicted only if it was alone, and the slice's replies have varied. Any other is suspended.
+    pub(super) fn stop_failing_authors(&mut self) {
+        if self.checks.get(&None) != Some(&Check::Passed) {
+            return;
+        }
+        let mut tries = Vec::from_iter(self.failed_tries.extract_if(.., |it| self.failed_again.contains(&it.slice)));
+        let varied = self.slices_with_varied_replies();
+        let is_wrong = |it: &FailedTry| it.is_alone && varied.contains(&it.slice);
+        // The convictions come first, since a suspension clears a worker of what it did before.
+        tries.sort_by_key(|it| !is_wrong(it));
+        self.effects.extend(tries.iter().map(|it| match is_wrong(it) {
+            true => Effect::Convict(it.author, format!("its replies for slice {} were wrong", it.slice)),
+            false => Effect::Suspend(it.author),
+        }));
+    }
+
+    /// The workers that may not try a slice again before the batch has been checked.
+    pub fn spent_authors(&self) -> impl Iterator<Item = (SliceId, Author)> {
+        let mut counts = BTreeMap::<_, usize>::new();
+        for it in &self.failed_tries {
+            *counts.entry((it.slice, it.author)).or_default() += 1;
+        }
+        counts.into_iter().filter(|&(_, tries)| tries >= TRIES_BEFORE_CHECK_MAX).map(|(spent, _)| spent)
+    }
+
+    pub fn slice_that_keeps_failing(&self) -> Option<SliceId> {
+        self.failed_again.first().copied()
+    }
+
+    /// The slices for which one task has had two different replies under the same challenges.
+    fn slices_with_varied_replies(&self) -> BTreeSet<SliceId> {
+        let mut first_replies = HashMap::new();
+        let differs = |it: &&UnusedReply| {
+            *first_replies.entry((it.slice, it.task, it.tag)).or_insert_with(|| it.reply.clone()) != it.reply
+        };
+        self.unused_replies.iter().filter(differs).map(|it| it.slice).collect()
     }
 
     /// The combiner has found that a copy constraint between two slices does not hold. The coordinator's check of the
@@ -92,7 +154,7 @@ impl ProvingBatch {
     pub(super) fn on_inconsistent(&mut self, now: Duration) {
         if self.checks.get(&None) == Some(&Check::Passed) {
             // The check passed the batch and the combiner did not. No reply can be trusted, so every slice is redone.
-            self.dispute(&(0..self.slices.len() as SliceId).collect::<Vec<_>>(), now);
+            self.dispute(&(0..self.slices.len() as SliceId).collect::<Vec<_>>(), false, now);
         } else {
             self.phase = Phase::Checking;
             self.request_check(None);

@@ -31,7 +31,7 @@ use tutti_protocol::{
 
 use self::checks::{Check, Complaint};
 use self::crashes::Crashes;
-use self::disputes::UnusedReply;
+use self::disputes::{FailedTry, UnusedReply};
 pub(crate) use self::slice::SliceState;
 use crate::workers::{Author, WorkerId};
 use crate::{Action, Note, Outcome, Stats, Workload};
@@ -84,6 +84,10 @@ pub(crate) struct ProvingBatch {
     /// The coordinator's own checks, by slice. `None` is the whole batch.
     checks: BTreeMap<Option<SliceId>, Check>,
     unused_replies: Vec<UnusedReply>,
+    /// The failed tries whose authors have not been dealt with.
+    failed_tries: Vec<FailedTry>,
+    /// The slices that have failed their equation more than once.
+    failed_again: BTreeSet<SliceId>,
     phase: Phase,
     /// How many slices still owe a reply in this round.
     slices_open: usize,
@@ -119,6 +123,8 @@ pub(crate) enum Effect {
     Discard(WorkerId, SliceId),
     /// The worker has been proven wrong, for this reason.
     Convict(Author, String),
+    /// The worker may be wrong, and no other has shown whether it is.
+    Suspend(Author),
     Ended(Outcome),
 }
 
@@ -270,7 +276,7 @@ impl ProvingBatch {
                 self.effects.push(Effect::Ended(Outcome::Proof(proof)));
             }
             Verdict::Malformed(replies) => self.on_malformed(&replies, now),
-            Verdict::Suspect(slices) => self.dispute(&slices, now),
+            Verdict::Suspect(slices) => self.dispute(&slices, true, now),
             Verdict::Inconsistent => self.on_inconsistent(now),
         }
     }

@@ -354,6 +354,7 @@ impl Scheduler {
                 self.out.send(&self.workers[worker], Order::Discard(run));
             }
             Effect::Convict(author, reason) => self.convict(author, reason),
+            Effect::Suspend(author) => self.suspend(author),
             Effect::Ended(outcome) => self.finish(job, outcome),
         }
     }
@@ -364,6 +365,7 @@ impl Scheduler {
         let stats = batch.final_stats(self.workers.live().map(|worker| worker.cores).sum(), now);
         if matches!(outcome, Outcome::Proof(_)) {
             self.key_sets.costs_in_use_mut(set).learn_from_proof(batch);
+            self.workers.on_proof();
         }
         self.with_queue(job, |queue, out| queue.on_ended(job, outcome, stats, now, out));
         self.assignments.take_all(job);
@@ -380,6 +382,14 @@ impl Scheduler {
         let now = self.now;
         self.queues.proving_mut().for_each(|batch| batch.drop_replies_from(author, now));
         self.tick_soon();
+    }
+
+    /// Restarts a worker that may be wrong, and gives it no work for a while, unless that has been done since.
+    fn suspend(&mut self, author: Author) {
+        if author == self.workers.author(author.worker) {
+            self.quarantine(author.worker, Offence::Suspect, String::new());
+            self.tick_soon();
+        }
     }
 
     fn quarantine(&mut self, id: WorkerId, offence: Offence, reason: String) {

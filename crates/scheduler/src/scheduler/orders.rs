@@ -236,6 +236,7 @@ impl Scheduler {
 
     fn view<'a>(&'a self, batch: &ProvingBatch) -> View<'a> {
         let refusers = batch.refusals().map(|(slice, author)| (slice, author.worker));
+        let spent = batch.spent_authors().filter(|&(_, author)| author == self.workers.author(author.worker));
         let (costs, placement) = (self.key_sets.costs_in_use(batch.set), &self.key_sets.placements[&batch.srs]);
         View {
             costs,
@@ -248,7 +249,7 @@ impl Scheduler {
                 .collect(),
             holders: &placement.holders,
             homes: &placement.homes,
-            barred: refusers.collect(),
+            barred: refusers.chain(spent.map(|(slice, author)| (slice, author.worker))).collect(),
             withheld: batch.withheld_slices(self.now),
             has_witness: batch.slices.iter().map(|slice| slice.has_witness).collect(),
             hedge_budget: self.config.tuning.hedge_budget_share * costs.whole_batch() - batch.repeated_cost,

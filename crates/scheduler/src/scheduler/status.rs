@@ -35,7 +35,7 @@ impl Scheduler {
             needed: self.workers_needed(queue),
             for_cadence: self.workers_for_cadence(queue),
             expected: self.config.workers_expected,
-            quarantined: self.workers.iter().filter(|worker| worker.quarantine.is_some()).count() as u32,
+            quarantined: self.workers.iter().filter(|worker| worker.is_blamed()).count() as u32,
             ready: false,
             keys_missing: self.workers.live_ids().map(|id| self.key_sets.placements[&srs].keys_missing(id)).sum(),
             slices_unserved: self.slices_with_copies(set, 0),
@@ -135,6 +135,14 @@ impl Scheduler {
             let (id, seconds) = (queue.last_published + 1, queue.oldest_wait(self.now).as_secs());
             problems.push(format!("batch {id} has waited {seconds} s: the dashboard shows which slices hold it up"));
         }
+        for batch in queue.proving() {
+            if let Some((id, slice)) = batch.id.zip(batch.slice_that_keeps_failing()) {
+                problems.push(format!(
+                    "the replies for slice {slice} of batch {id} were wrong more than once; if that lasts, \
+                     check the workers that are named, or add sound ones"
+                ));
+            }
+        }
         for index in queue.record.sets.in_service() {
             problems.extend(self.key_problems(queue.set_id(index), &queue.record.sets[index].name));
         }
@@ -196,6 +204,9 @@ impl Scheduler {
                 Offence::Flapping => {
                     "in quarantine for abandoning its tasks again and again; check its log and its network"
                 }
+                Offence::Suspect => {
+                    "suspended, since its slices of a valid batch fail again and again; check the machine and its release"
+                }
             });
             found.extend(of_health.into_iter().chain(of_quarantine).map(|problem| (problem.to_string(), worker)));
         }
@@ -221,7 +232,7 @@ impl Scheduler {
         let worker = &self.workers[id];
         let state = match worker.health {
             Health::Gone => WorkerState::Gone,
-            _ if worker.quarantine.is_some() => WorkerState::Quarantined,
+            _ if worker.is_blamed() => WorkerState::Quarantined,
             Health::Suspected | Health::Down => WorkerState::Silent,
             Health::Hung => WorkerState::Hung,
             Health::Responsive if worker.is_draining => WorkerState::Draining,

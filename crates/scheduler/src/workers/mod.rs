@@ -22,6 +22,9 @@ use crate::{LinkId, Note, Tuning};
 
 /// A quarantine is at most 32 times as long as the first, so that a machine that was mended comes back by itself.
 const QUARANTINE_DOUBLINGS_MAX: u32 = 5;
+/// The first suspension is short, since the restart that comes with it may well mend the worker. It doubles up to 17 minutes.
+const SUSPENSION_MIN: Duration = Duration::from_secs(2);
+const SUSPENSION_DOUBLINGS_MAX: u32 = 9;
 /// The most cores that a worker's inventory is believed to have, so that one worker cannot be given the whole fleet's
 /// keys.
 const CORES_MAX: u32 = 1024;
@@ -37,7 +40,7 @@ impl WorkerId {
 }
 
 /// The sender of a reply: a worker, between one of its restarts or quarantines and the next.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) struct Author {
     pub worker: WorkerId,
     incarnation: u32,
@@ -145,7 +148,8 @@ impl Workers {
         let worker = &mut self[id];
         if worker.boot.replace(inventory.boot) != Some(inventory.boot) {
             // The worker has restarted.
-            worker.quarantine.take_if(|quarantine| quarantine.offence == Offence::WrongReply);
+            worker.quarantine.take_if(|quarantine| quarantine.offence != Offence::Flapping);
+            worker.suspensions = 0;
             worker.is_draining = false;
             worker.incarnation += 1;
         }
@@ -187,19 +191,28 @@ impl Workers {
         out: &mut Outbox,
     ) {
         let worker = &mut self[id];
-        if worker.quarantine.is_some() {
+        if worker.is_blamed() {
             return;
         }
         let mut length = tuning.quarantine;
-        if offence == Offence::WrongReply {
-            length *= 1 << worker.convictions.min(QUARANTINE_DOUBLINGS_MAX);
-            worker.convictions += 1;
+        match offence {
+            Offence::WrongReply => {
+                length *= 1 << worker.convictions.min(QUARANTINE_DOUBLINGS_MAX);
+                worker.convictions += 1;
+            }
+            Offence::Suspect => {
+                length = SUSPENSION_MIN * (1 << worker.suspensions.min(SUSPENSION_DOUBLINGS_MAX));
+                worker.suspensions += 1;
+            }
+            Offence::Flapping => {}
         }
         worker.incarnation += 1;
         worker.quarantine = Some(Quarantine { offence, until: now + length });
         worker.running = None;
-        out.send(worker, Order::Reset);
-        out.note(Note::Quarantined { worker: worker.name.clone(), reason, seconds: length.as_secs() });
+        out.send(worker, if offence == Offence::Flapping { Order::Reset } else { Order::Restart });
+        if worker.is_blamed() {
+            out.note(Note::Quarantined { worker: worker.name.clone(), reason, seconds: length.as_secs() });
+        }
         self.has_changed = true;
     }
 
@@ -208,6 +221,13 @@ impl Workers {
         for worker in &mut self.list {
             worker.contact.probes = 0;
             worker.abandoned.clear();
+        }
+    }
+
+    /// A proof has verified, so the next suspension of a worker that is back at work is a short one again.
+    pub fn on_proof(&mut self) {
+        for worker in self.list.iter_mut().filter(|worker| worker.quarantine.is_none()) {
+            worker.suspensions = 0;
         }
     }
 

@@ -45,6 +45,9 @@ pub(crate) enum Offence {
     WrongReply,
     /// It abandoned a run again and again. A restart is one way to do that, and so does not end this quarantine.
     Flapping,
+    /// It had a part in a slice of a valid batch that failed again and again. The fault may be another author's, or the
+    /// leader's, so this is shown as a *suspension*, and not as a quarantine. A restart ends it.
+    Suspect,
 }
 
 /// A time in which a worker is given no work.
@@ -87,6 +90,8 @@ pub(crate) struct Worker {
     pub quarantine: Option<Quarantine>,
     /// How many quarantines it has had for wrong replies.
     pub convictions: u32,
+    /// How many suspensions it has had since an operator restarted it, or a proof last verified.
+    pub suspensions: u32,
     /// How often it has abandoned each run since a batch last ended. New links and restarts do not clear this.
     pub abandoned: BTreeMap<RunId, u32>,
 
@@ -178,6 +183,11 @@ impl Worker {
 
     fn abilities_for(&self, srs: SrsId) -> impl Iterator<Item = Option<&Ability>> {
         self.abilities.values().filter(move |(used, _)| *used == srs).map(|(_, ability)| ability.as_ref())
+    }
+
+    /// Whether it is in quarantine for a fault that is known to be its own.
+    pub fn is_blamed(&self) -> bool {
+        self.quarantine.is_some_and(|quarantine| quarantine.offence != Offence::Suspect)
     }
 
     /// Whether it counts towards the workers that the cluster needs.

@@ -182,18 +182,24 @@ impl World<'_> {
         self.referee.pruned(queue.parse().expect("a queue's name is its place"), last, keep, &chains);
     }
 
-    /// Unless somebody has lied, no worker is asked for a reply that the leader has.
+    /// No worker is asked for a reply that the leader has, until a lie has the rounds replayed.
     fn check_order(&mut self, index: usize, order: &Order) {
         let Order::Assign(assignment) = order else { return };
         let (run, table) = (assignment.run, &self.scenario.keys[self.keys_of(assignment.run.job)].workload.tasks);
         if !assignment.challenges.is_empty() {
             self.referee.require_sealed(run.job, "a challenge");
         }
+        let job = self.job(index, run.job);
+        if assignment.generation > job.generation {
+            (job.generation, job.replays) = (assignment.generation, job.replays + 1);
+            let replays = job.replays;
+            self.referee.replayed(run.job, replays);
+            self.leading(index).complete.retain(|(other, _)| other.job != run.job);
+        }
         let complete = &self.leading(index).complete;
         let again =
             assignment.tasks.iter().find(|&task| complete.contains(&(run, table.rounds()[table[task].round].into())));
-        let is_fine = again.is_none() || !self.referee.liars.is_empty();
-        self.referee.require(is_fine, "P5", || format!("{again:?} of {run:?} is asked for again"));
+        self.referee.require(again.is_none(), "P5", || format!("{again:?} of {run:?} is asked for again"));
     }
 
     /// Once the leader has met a worker's new process, it may not blame that one for the last one's lies.

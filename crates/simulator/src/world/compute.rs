@@ -135,8 +135,12 @@ impl World<'_> {
         let mut value = model::true_value(model::word(&work.input), id, &challenges);
         if task.needs_key {
             self.referee.computed_msm(run, value);
-            let is_excused = !self.referee.liars.is_empty();
-            let is_new = is_dropped || self.process(index).finished.insert((run, value)) || is_excused;
+            let (process, needed) = (self.process(index), task.challenges);
+            let is_outdated = process
+                .duties
+                .get(&run)
+                .is_some_and(|duty| duty.challenges.get(..needed) != work.challenges.get(..needed));
+            let is_new = is_dropped || is_outdated || process.finished.insert((run, needed, value));
             self.referee.require(is_new, "P5", || format!("worker {index} computed {} of {run:?} twice", task.name));
         }
         if self.lies(index, |lie| lie == Lie::Reply(id) || (lie == Lie::Commitments && task.needs_key)) {

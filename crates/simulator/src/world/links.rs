@@ -45,6 +45,8 @@ struct Ended {
     /// Written for this batch since then, and how many of the runs were this batch's.
     late_bytes: usize,
     own_runs: usize,
+    /// The most replays of any batch that those runs were of.
+    replays: usize,
 }
 
 impl Link {
@@ -194,9 +196,10 @@ impl World<'_> {
             link.bytes_by_job.clear();
             match job {
                 Some(job) => {
-                    self.referee.wrote(job, link.worker, bytes, link.runs.len());
+                    let replays = link.runs.iter().map(|run| self.referee.batch_of(run.job).replays).max().unwrap_or(0);
+                    self.referee.wrote(job, link.worker, bytes, link.runs.len(), replays);
                     let (runs, own_runs) = (link.runs.len(), link.runs.iter().filter(|run| run.job == job).count());
-                    link.ended.insert(job, Ended { bytes, runs, late_bytes: 0, own_runs });
+                    link.ended.insert(job, Ended { bytes, runs, late_bytes: 0, own_runs, replays });
                     link.runs.retain(|run| run.job != job);
                 }
                 None => link.runs.clear(),
@@ -211,8 +214,9 @@ impl World<'_> {
             let bytes = link.bytes_by_job.remove(&job).unwrap_or(0);
             let runs = link.runs.extract_if(.., |run| run.job == job).count();
             link.bytes -= bytes;
-            link.ended.insert(job, Ended { bytes: 0, runs, late_bytes: bytes, own_runs: runs });
-            self.referee.wrote(job, link.worker, bytes, runs);
+            let replays = self.referee.batch_of(job).replays;
+            link.ended.insert(job, Ended { bytes: 0, runs, late_bytes: bytes, own_runs: runs, replays });
+            self.referee.wrote(job, link.worker, bytes, runs, replays);
         }
     }
 
@@ -233,8 +237,8 @@ impl World<'_> {
         let link = &mut self.links[index];
         if let Some(ended) = link.ended.get_mut(&job) {
             ended.late_bytes += std::mem::replace(&mut link.bytes, before) - before;
-            self.referee.wrote(job, worker, ended.bytes + ended.late_bytes, ended.runs);
-            self.referee.wrote(job, worker, ended.late_bytes, ended.own_runs);
+            self.referee.wrote(job, worker, ended.bytes + ended.late_bytes, ended.runs, ended.replays);
+            self.referee.wrote(job, worker, ended.late_bytes, ended.own_runs, ended.replays);
         } else {
             *link.bytes_by_job.entry(job).or_default() += link.bytes - before;
         }

@@ -69,8 +69,8 @@ pub(super) struct Process {
     pub keys: VecDeque<KeyId>,
     /// The tasks that are running, by number.
     pub tasks: BTreeMap<u64, Computing>,
-    /// The MSMs that it has finished and not been told to drop.
-    pub finished: BTreeSet<(RunId, u64)>,
+    /// The MSMs that it has finished and not been told to drop, each with the number of challenges that it needed.
+    pub finished: BTreeSet<(RunId, usize, u64)>,
     /// Its last report of a finished task, which it repeats while it hangs.
     last_done: Option<Report>,
     /// The runs that it has been given and not told to drop.
@@ -90,6 +90,8 @@ pub(super) struct Duty {
     pub possible: TaskSet,
     /// The tasks that it has ever finished.
     pub delivered: TaskSet,
+    /// The challenges that it has been sent, as far as they go.
+    pub challenges: Vec<Bytes>,
     /// Its input, until it is sent a challenge.
     early_input: Option<Bytes>,
 }
@@ -101,7 +103,7 @@ impl Process {
 
     /// The worker has had a reason to drop these runs, with their replies.
     pub fn forget(&mut self, is_dropped: impl Fn(RunId) -> bool) {
-        self.finished.retain(|&(run, _)| !is_dropped(run));
+        self.finished.retain(|&(run, ..)| !is_dropped(run));
         self.duties.retain(|&run, _| !is_dropped(run));
         self.tasks.values_mut().for_each(|task| task.is_dropped |= is_dropped(task.run));
     }
@@ -113,7 +115,7 @@ impl Process {
         };
         self.duties.insert(run, duty);
         let renamed = |other| if other == earlier { run } else { other };
-        self.finished = self.finished.iter().map(|&(other, value)| (renamed(other), value)).collect();
+        self.finished = self.finished.iter().map(|&(other, needed, value)| (renamed(other), needed, value)).collect();
         self.tasks.values_mut().filter(|task| !task.is_dropped).for_each(|task| task.run = renamed(task.run));
     }
 
@@ -315,7 +317,7 @@ impl World<'_> {
             }),
             Order::Discard(discarded) => process.forget(|run| run == *discarded),
             Order::Expect(job) => process.expected = *job,
-            Order::Reset => {
+            Order::Reset | Order::Restart => {
                 process.forget(|_| true);
                 process.keys.clear();
             }
@@ -335,6 +337,11 @@ impl World<'_> {
                     duty.possible = if has_key { possible } else { TaskSet::NONE };
                     duty.early_input =
                         it.input.clone().or(duty.early_input.take()).filter(|_| it.challenges.is_empty());
+                    let common = duty.challenges.iter().zip(&it.challenges).take_while(|(old, new)| old == new).count();
+                    if common < it.challenges.len() {
+                        duty.challenges.clone_from(&it.challenges);
+                        process.finished.retain(|&(run, needed, _)| run != it.run || needed <= common);
+                    }
                 }
             }
             _ => {}

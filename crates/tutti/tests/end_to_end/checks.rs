@@ -132,3 +132,18 @@ async fn busy_check(coordinator: u32) -> u32 {
     .await;
     found.unwrap().pid as u32
 }
+
+#[tokio::test]
+async fn a_lone_worker_that_is_always_wrong_is_restarted_and_named() {
+    let mut cluster = Cluster::start(&format!("{TINY} --workers 1")).await;
+    cluster.end("worker-0", Signal::KILL).await;
+    cluster.restart("worker-0", &["--misbehave=flip:values".into()]);
+    cluster.ready().await;
+    let starts = |cluster: &Cluster| cluster.log("worker-0").matches("ready to prove").count();
+    let starts_before = starts(&cluster);
+    let id = cluster.submit(1).await;
+    eventually("the worker is named", async || cluster.has_problem("worker-0: suspended").await).await;
+    eventually("it has opened its keys afresh", async || starts(&cluster) > starts_before).await;
+    bring_back_sound_workers(&mut cluster).await;
+    cluster.proof(id).await;
+}
