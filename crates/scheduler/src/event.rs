@@ -71,6 +71,8 @@ pub enum Action {
     /// On the coordinator itself, build one slice's witness and check its gates; with `None`, every slice's, and the
     /// copies between them. The answer may take long, and is not needed once the batch is unloaded.
     Check { job: JobId, slice: Option<SliceId> },
+    /// A check's answer is no longer needed. One that is on its way does no harm.
+    StopCheck { job: JobId, slice: Option<SliceId> },
     /// Write an outcome to the ledger, which answers with a [`Change`]. Each queue's come in id order, one at a time.
     /// If the ledger refuses a proof because the batch has just been cancelled, a failure follows in its place.
     Publish(Box<Publication>),

@@ -4,8 +4,8 @@ mod common;
 
 use std::time::Duration;
 
-use tutti_protocol::JobId;
-use tutti_scheduler::{Event, Failure, Outcome, TaskResult, Work};
+use tutti_protocol::{JobId, SliceId};
+use tutti_scheduler::{Action, Event, Failure, Outcome, TaskResult, Work};
 
 use crate::common::fleet::{Fleet, right};
 
@@ -50,4 +50,34 @@ fn a_crash_in_the_check_fails_the_batch_once_a_worker_with_more_time_confirms_it
         fleet.run(SECOND, needing(Duration::MAX));
         assert_eq!(fleet.outcomes, [Outcome::Failure(Failure::Invalid("it crashed".into()))]);
     }
+}
+
+/// The slices whose checks have been asked for, and not stopped.
+fn checks(fleet: &Fleet) -> Vec<Option<SliceId>> {
+    let mut checks = Vec::new();
+    for action in &fleet.actions {
+        match action {
+            Action::Check { slice, .. } => checks.push(*slice),
+            Action::StopCheck { slice, .. } => checks.retain(|other| other != slice),
+            _ => {}
+        }
+    }
+    checks
+}
+
+#[test]
+fn of_many_refused_slices_only_the_lowest_is_checked() {
+    let mut fleet = Fleet::new(64, 8, JOB);
+    fleet.run(10 * SECOND, |_, work| if work.run.slice >= 13 { TaskResult::Refused } else { right(work) });
+    assert_eq!(checks(&fleet), [Some(13)]);
+    fleet.handle(Event::Checked { job: JOB, slice: Some(13), result: Err("it is invalid".into()) });
+    assert_eq!(fleet.outcomes, [Outcome::Failure(Failure::Invalid("it is invalid".into()))]);
+}
+
+#[test]
+fn the_next_refused_slice_is_checked_once_a_lower_one_has_passed() {
+    let mut fleet = Fleet::new(4, 2, JOB);
+    fleet.run(SECOND, |_, work| if work.run.slice >= 2 { TaskResult::Refused } else { right(work) });
+    fleet.handle(Event::Checked { job: JOB, slice: Some(2), result: Ok(()) });
+    assert_eq!(checks(&fleet), [Some(2), Some(3)]);
 }

@@ -276,6 +276,7 @@ impl Game {
                     assert!(replaced.is_none_or(|replaced| matches!(replaced.outcome, Outcome::Proof(_))));
                 }
                 Action::StepAside(why) => panic!("the leader steps aside, since {why}"),
+                Action::StopCheck { .. } => {}
                 Action::OpenKeys(_) | Action::Prune { .. } | Action::Disconnect(_) | Action::Note(_) => {}
             }
         }

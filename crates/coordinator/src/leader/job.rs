@@ -1,5 +1,6 @@
 //! What the scheduler's actions need of one batch, from its first byte until its outcome is in the ledger.
 
+use std::collections::HashMap;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -7,11 +8,11 @@ use bytes::Bytes;
 use futures::FutureExt;
 use futures::future::{BoxFuture, Shared};
 use parking_lot::Mutex;
-use tokio::task::JoinSet;
+use tokio::task::{AbortHandle, JoinSet};
 use tutti_api::{Intake, Moment, Note, Timeline};
 use tutti_executor::SplitBatch;
 use tutti_ledger::{Batch, BatchId, Digest, QueueName, Seed};
-use tutti_protocol::{SliceReplies, Verdict};
+use tutti_protocol::{SliceId, SliceReplies, Verdict};
 use tutti_scheduler::Publication;
 
 use crate::keyring::OpenKeys;
@@ -30,6 +31,8 @@ pub(super) struct Job {
     pub loaded: Option<Arc<Loaded>>,
     /// The Tokio tasks that read, check or publish the batch. They are aborted when it is unloaded or forgotten.
     pub tasks: JoinSet<()>,
+    /// Those of the tasks that check a slice, or the whole batch.
+    pub checks: HashMap<Option<SliceId>, AbortHandle>,
     /// How long the upload, the splitting and the saving took.
     pub intake: Intake,
     /// The outcome that is on its way to the ledger.

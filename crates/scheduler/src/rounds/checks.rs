@@ -31,12 +31,11 @@ pub(super) enum Check {
 }
 
 impl ProvingBatch {
-    /// A worker says that the slice's input is invalid. While the coordinator checks, another worker tries the slice.
+    /// A worker says that the slice's input is invalid. Until the coordinator has checked, another worker tries the slice.
     pub fn on_refusal(&mut self, slice: SliceId, author: Author) {
         if self.add_complaint(Complaint { slice, author, is_crash: false }) {
             *self.doubts.entry(author.worker).or_default() += 1;
         }
-        self.request_check(Some(slice));
         self.apply_check_results();
     }
 
@@ -76,14 +75,16 @@ impl ProvingBatch {
     /// The slices that have been disputed or refused, and may yet be valid.
     pub fn doubted_slices(&self) -> impl Iterator<Item = SliceId> {
         let refused = self.refusals().map(|(slice, _)| slice);
-        self.disputed.iter().copied().chain(refused.filter(|&slice| !self.is_known_invalid(slice)))
+        let first_invalid = self.first_invalid_slice();
+        self.disputed.iter().copied().chain(refused.filter(move |&slice| slice < first_invalid))
     }
 
-    /// The slices that no further worker may be given for now: the invalid ones, those held back after crashes, and
-    /// those of an unsaved batch that may be invalid.
+    /// The slices that no further worker may be given for now: those from the first invalid one on, those held back after
+    /// crashes, and those of an unsaved batch that may be invalid.
     pub fn withheld_slices(&self, now: Duration) -> BTreeSet<SliceId> {
+        let first_invalid = self.first_invalid_slice();
         let is_withheld = |&slice: &SliceId| {
-            self.is_known_invalid(slice)
+            slice >= first_invalid
                 || self.crashes.holds_back(slice, self.slices[slice as usize].has_witness, now)
                 || self.awaits_save(slice)
         };
@@ -95,11 +96,39 @@ impl ProvingBatch {
     }
 
     /// Convicts the workers that refused a slice which has passed its check, and fails the batch if a check has shown
-    /// it invalid.
+    /// it invalid. Otherwise it asks for the checks that refusals still call for.
     pub(super) fn apply_check_results(&mut self) {
         self.convict_false_refusers(false);
         if let Some(reason) = self.failure() {
-            self.effects.push(Effect::Ended(Outcome::Failure(Failure::Invalid(reason.into()))));
+            let failure = Failure::Invalid(reason.into());
+            self.stop_checks(|_| true);
+            self.effects.push(Effect::Ended(Outcome::Failure(failure)));
+        } else if !self.complaints.is_empty() {
+            self.check_refused_slices();
+        }
+    }
+
+    /// One bad payment can have hundreds of slices refused, and only the first decides. So of the refused slices that
+    /// have no reply, only the lowest is checked. One that has a reply is checked at once, to convict a false refuser.
+    fn check_refused_slices(&mut self) {
+        let first_invalid = self.first_invalid_slice();
+        let refused = self.refusals().map(|(slice, _)| slice).filter(|&slice| slice < first_invalid);
+        let (answered, unanswered): (Vec<_>, Vec<_>) = refused.partition(|&slice| self.has_reply(slice));
+        let lowest = unanswered.into_iter().min();
+        if let Some(lowest) = lowest.filter(|&lowest| !self.checks.contains_key(&Some(lowest))) {
+            let has_crashed = self.complaints.iter().any(|it| it.is_crash);
+            self.stop_checks(|slice| !has_crashed && slice > Some(lowest));
+        }
+        for slice in lowest.into_iter().chain(answered) {
+            self.request_check(Some(slice));
+        }
+    }
+
+    /// Gives up those checks without an answer that pass a test.
+    pub(super) fn stop_checks(&mut self, is_needless: impl Fn(Option<SliceId>) -> bool) {
+        let is_running = |check: &Check| matches!(check, Check::Pending | Check::Crashed(_));
+        for (slice, _) in self.checks.extract_if(.., |&slice, check| is_running(check) && is_needless(slice)) {
+            self.effects.push(Effect::Act(Action::StopCheck { job: self.job, slice }));
         }
     }
 
@@ -126,8 +155,7 @@ impl ProvingBatch {
     /// the batch only once each slice before it has a reply, or has passed a check. A slice that crashes does not wait,
     /// since the others may be held back.
     fn failure(&self) -> Option<&str> {
-        let has_reply = |slice| self.slices[slice as usize].missing != self.table.replies();
-        let is_valid = |slice| has_reply(slice) || self.checks.get(&Some(slice)) == Some(&Check::Passed);
+        let is_valid = |slice| self.has_reply(slice) || self.checks.get(&Some(slice)) == Some(&Check::Passed);
         let has_crashed = |slice| self.complaints.iter().any(|it| it.is_crash && it.slice == slice);
         let is_decisive = |slice: SliceId| has_crashed(slice) || (0..slice).all(is_valid);
         let is_confirmed = |slice| self.crashes.is_confirmed(slice) && !self.slices[slice as usize].has_witness;
@@ -138,8 +166,14 @@ impl ProvingBatch {
         })
     }
 
-    fn is_known_invalid(&self, slice: SliceId) -> bool {
-        matches!(self.checks.get(&Some(slice)), Some(Check::Failed(_)))
+    fn has_reply(&self, slice: SliceId) -> bool {
+        self.slices[slice as usize].missing != self.table.replies()
+    }
+
+    /// The lowest slice that has failed its check. If none has, it is past the last.
+    fn first_invalid_slice(&self) -> SliceId {
+        let mut failed = self.checks.iter().filter(|(_, check)| matches!(check, Check::Failed(_)));
+        failed.find_map(|(&slice, _)| slice).unwrap_or(SliceId::MAX)
     }
 
     /// Returns whether the worker had not made this complaint before.

@@ -273,6 +273,7 @@ impl ProvingBatch {
             }
             Verdict::Proven(proof) => {
                 self.convict_wrong_authors();
+                self.stop_checks(|_| true);
                 self.effects.push(Effect::Ended(Outcome::Proof(proof)));
             }
             Verdict::Malformed(replies) => self.on_malformed(&replies, now),

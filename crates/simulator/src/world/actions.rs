@@ -65,6 +65,8 @@ impl World<'_> {
                 let time = msm * if slice.is_some() { 8 } else { statement.slices } / 8;
                 self.tell_after(index, time, News::Event(Event::Checked { job, slice, result }));
             }
+            // Its answer is as good as on its way.
+            Action::StopCheck { .. } => {}
             Action::Publish(publication) => {
                 self.check_publication(index, &publication);
                 let batch = self.referee.statement(publication.job).index;
