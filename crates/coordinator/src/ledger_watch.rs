@@ -23,7 +23,7 @@ const MEMBERS_PERIOD: Duration = Duration::from_secs(2);
 pub(crate) async fn start(node: &Arc<Node>) -> anyhow::Result<()> {
     let is_replicated = !node.options.ledger.is_empty();
     if is_replicated {
-        tokio::spawn(watch_members(node.clone()));
+        spawn(node, watch_members);
     }
     loop {
         match read_progress(node, true).await {
@@ -36,16 +36,21 @@ pub(crate) async fn start(node: &Arc<Node>) -> anyhow::Result<()> {
         }
         sleep(PROGRESS_PERIOD).await;
     }
-    tokio::spawn(watch_progress(node.clone()));
+    spawn(node, watch_progress);
     if let Ok(queues) = node.ledger.queues().await {
         if queues.is_empty() {
             node.keyring.open_first().await?;
         }
         node.keyring.open_any(&queues).await?;
     }
-    tokio::spawn(watch_records(node.clone()));
+    spawn(node, watch_records);
     node.contact.wait_for_rollback_checks().await;
     Ok(())
+}
+
+fn spawn<F: Future<Output = ()> + Send + 'static>(node: &Arc<Node>, watch: fn(Arc<Node>) -> F) {
+    let node = node.clone();
+    tokio::spawn(tutti_net::keep_running("watches the ledger", move || watch(node.clone())));
 }
 
 async fn watch_progress(node: Arc<Node>) {

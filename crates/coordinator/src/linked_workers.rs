@@ -29,8 +29,8 @@ pub(crate) struct LinkedWorkers {
 /// What is known of one link.
 pub(crate) struct Link {
     certificate_expires: OffsetDateTime,
-    /// Whether the worker says that it follows a leader.
-    pub is_led: bool,
+    /// The epoch of the leader that the worker says it follows.
+    pub led_in: Option<u64>,
     pub conflict: Option<LedgerConflict>,
 }
 
@@ -41,7 +41,7 @@ pub(crate) struct Entry<'a> {
     number: u64,
 }
 
-/// How many workers are linked, and how many of those say that they have a leader.
+/// How many workers are linked, and how many of those say that they follow the present leader.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) struct Counts {
     pub linked: u32,
@@ -51,7 +51,7 @@ pub(crate) struct Counts {
 impl LinkedWorkers {
     pub fn add<'a>(&'a self, worker: &'a str, certificate_expires: OffsetDateTime) -> Entry<'a> {
         let number = self.links_made.fetch_add(1, Relaxed);
-        let link = Link { certificate_expires, is_led: false, conflict: None };
+        let link = Link { certificate_expires, led_in: None, conflict: None };
         let mut by_name = self.by_name.lock();
         by_name.entry(worker.to_owned()).or_default().insert(number, link);
         self.count.store(by_name.len() as u32, Relaxed);
@@ -62,9 +62,10 @@ impl LinkedWorkers {
         self.by_name.lock().contains_key(worker)
     }
 
-    pub fn counts(&self) -> Counts {
+    /// A worker that follows a leader from before this `epoch` is not led: that leader may only be paused, with its links open.
+    pub fn counts(&self, epoch: u64) -> Counts {
         let by_name = self.by_name.lock();
-        let led = by_name.values().filter(|links| links.values().any(|link| link.is_led));
+        let led = by_name.values().filter(|links| links.values().any(|link| link.led_in >= Some(epoch)));
         Counts { linked: by_name.len() as u32, led: led.count() as u32 }
     }
 
@@ -145,12 +146,20 @@ mod tests {
     fn a_worker_counts_once_until_its_last_link_closes() {
         let table = LinkedWorkers::default();
         let mut links = Vec::from_iter((0..12).map(|_| table.add("a", OffsetDateTime::UNIX_EPOCH)));
-        links[0].update(|link| link.is_led = true);
+        links[0].update(|link| link.led_in = Some(1));
         while !links.is_empty() {
-            assert_eq!((table.counts(), table.count.load(Relaxed)), (Counts { linked: 1, led: 1 }, 1));
+            assert_eq!((table.counts(1), table.count.load(Relaxed)), (Counts { linked: 1, led: 1 }, 1));
             links.pop();
         }
-        assert_eq!((table.counts(), table.count.load(Relaxed)), (Counts { linked: 0, led: 0 }, 0));
+        assert_eq!((table.counts(1), table.count.load(Relaxed)), (Counts { linked: 0, led: 0 }, 0));
+    }
+
+    #[test]
+    fn a_worker_that_follows_an_earlier_leader_is_not_led() {
+        let table = LinkedWorkers::default();
+        let link = table.add("a", OffsetDateTime::UNIX_EPOCH);
+        link.update(|link| link.led_in = Some(4));
+        assert_eq!([3, 4, 5].map(|epoch| table.counts(epoch).led), [1, 1, 0]);
     }
 
     #[test]

@@ -4,6 +4,8 @@
 //! time waking each other. Handshakes and forwarded uploads are real work, and go to the daemon's other threads.
 
 use std::convert::Infallible;
+use std::panic::{AssertUnwindSafe, catch_unwind};
+use std::process::abort;
 use std::sync::Arc;
 
 use anyhow::Context;
@@ -32,7 +34,9 @@ pub(crate) fn start(node: Arc<Node>, acceptor: Acceptor) -> anyhow::Result<DropG
     let listener = tutti_net::listen(address).with_context(|| format!("cannot listen on {address}"))?;
     let (runtime, stop) = (Builder::new_current_thread().enable_all().build()?, CancellationToken::new());
     let serving = stop.clone().run_until_cancelled_owned(serve(node, listener, acceptor, Handle::current()));
-    std::thread::Builder::new().name("links".into()).spawn(move || runtime.block_on(serving))?;
+    // No worker could reach a coordinator without this thread, so a panic in it ends the process.
+    let run = move || catch_unwind(AssertUnwindSafe(|| runtime.block_on(serving))).unwrap_or_else(|_| abort());
+    std::thread::Builder::new().name("links".into()).spawn(run)?;
     Ok(stop.drop_guard())
 }
 
@@ -115,7 +119,7 @@ async fn serve_worker(node: &Node, hello: &Hello, Link { mut sender, mut receive
                     Some(report) => deliver(report, following),
                     None => return Err(Error::Refused("a report names a tag that was never sent".into())),
                 },
-                (Up::Orphaned(is_orphaned), _) => entry.update(|link| link.is_led = !is_orphaned),
+                (Up::LedIn(epoch), _) => entry.update(|link| link.led_in = epoch),
                 (Up::LedgerConflict(conflict), _) => entry.update(|link| link.conflict = conflict),
                 (Up::Follows(epoch), _) => {
                     drop(following.take());

@@ -108,7 +108,8 @@ impl Node {
         let address = self.options.advertised();
         loop {
             let mut takeover = Takeover::new(self.config.workers_min, self.config.workers_expected);
-            let is_due = |leader: &LeaderRecord, linked| takeover.is_due(leader, linked, self.workers.counts());
+            let is_due =
+                |leader: &LeaderRecord, linked| takeover.is_due(leader, linked, self.workers.counts(leader.epoch));
             let term = self.ledger.campaign_against(&self.name, &address, self.workers.count.clone(), is_due).await;
             self.contact.wait_for_rollback_checks().await;
             // No worker that was revoked before this term may get an order in it.
@@ -149,7 +150,7 @@ impl Node {
             name: self.name.clone(),
             url: self.options.api_url(),
             release: tutti_protocol::RELEASE.into(),
-            workers_linked: self.workers.counts().linked,
+            workers_linked: self.workers.count.load(std::sync::atomic::Ordering::Relaxed),
             at_ms: SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64,
         }
     }

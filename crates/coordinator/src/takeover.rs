@@ -1,5 +1,5 @@
 //! When a standby replaces a leader whose heartbeat in the ledger has not timed out. Workers dial every coordinator, and
-//! tell each one when they have no leader. Paused or dead workers say nothing, so a mere shortage deposes nobody.
+//! tell each one which leader they follow. Paused or dead workers say nothing, so a mere shortage deposes nobody.
 //!
 //! **The leader's process has died.** The kernel closes its connections, so its workers have no leader. A standby then
 //! dials the leader's port. If the kernel there refuses, nothing listens on it any more. Neither sign is enough alone:

@@ -38,11 +38,13 @@ mod lobby;
 pub mod private_file;
 mod socket;
 mod tls;
+mod vital;
 
 pub use frame::{Receiver, Sender};
 pub use link::{Acceptor, Caller, Connector, Link, Stream, dial, is_name};
 pub use lobby::{Lobby, Ticket};
 pub use socket::{ByteCount, listen};
+pub use vital::keep_running;
 
 /// Why a link could not be made, or has ended.
 #[derive(Debug, thiserror::Error)]

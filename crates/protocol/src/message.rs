@@ -45,9 +45,9 @@ pub enum Up {
     Report(Report),
     /// The reports from here on are for this epoch.
     Follows(u64),
-    /// Whether the worker has no link to any leader. A coordinator assumes `true` on a new link, and this is sent only
-    /// when it changes. Standbys use it to notice a leader that is cut off from the workers.
-    Orphaned(bool),
+    /// The epoch of the leader that the worker follows, on any link. A coordinator assumes `None` on a new link, and this
+    /// is sent only when it changes. Standbys use it to notice a leader that is cut off from the workers.
+    LedIn(Option<u64>),
     /// Whether the worker's coordinators may keep different ledgers. A coordinator assumes `None` on a new link, and
     /// this is sent only when it changes.
     LedgerConflict(Option<LedgerConflict>),

@@ -98,7 +98,7 @@ fn from_a_worker() {
         (Up::Report(Report::Problems(vec![(set(), "p".into())])), "00090101010101010101010170"),
         (Up::Report(Report::Crashed(RUN)), "000a07ac02"),
         (Up::Follows(4), "0104"),
-        (Up::Orphaned(true), "0201"),
+        (Up::LedIn(Some(4)), "020104"),
         (Up::LedgerConflict(Some(LedgerConflict::Ignores("a".into()))), "0301000161"),
         (Up::LedgerConflict(Some(LedgerConflict::Serves("a".into()))), "0301010161"),
         (Up::LedgerConflict(Some(LedgerConflict::Awaits("a".into()))), "0301020161"),

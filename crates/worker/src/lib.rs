@@ -68,7 +68,7 @@ use tracing::{info, warn};
 use tutti_kernels::Backend;
 use tutti_keys::{Cache, Catalog, KeyStore};
 use tutti_net::credentials::workers;
-use tutti_net::{Connector, host};
+use tutti_net::{Connector, host, keep_running};
 use tutti_protocol::{Hello, KeySetId, SrsId};
 use tutti_prover::Budget;
 use tutti_scheduler::{Agenda, Machine};
@@ -113,7 +113,8 @@ pub async fn run(options: Options, catalog: Arc<dyn Catalog>) -> anyhow::Result<
     let worker = Worker::start(options, catalog, boot)?;
     for address in worker.options.coordinators.clone() {
         let uplink = Uplink { address, connector: connector.clone(), hello: hello.clone() };
-        tokio::spawn(uplink.maintain(worker.shared.clone()));
+        let shared = worker.shared.clone();
+        tokio::spawn(keep_running("dials a coordinator", move || uplink.clone().maintain(shared.clone())));
     }
     let hang_limit = worker.options.hang_limit;
     tokio::select! {

@@ -12,6 +12,7 @@ use anyhow::Result;
 use tokio::task::JoinSet;
 use tracing::{error, info, warn};
 use tutti_keys::{AssetCache, Hash, INSECURE_WARNING, KeySet, KeyStore};
+use tutti_net::keep_running;
 use tutti_protocol::{NamedKeys, SliceId, SrsId};
 
 use crate::pools::{new_pool, run_on};
@@ -84,9 +85,9 @@ impl Tasks {
 
     /// Starts the tasks that a set needs, unless they are running.
     fn start(&mut self, worker: &Arc<Worker>, named: &NamedKeys) {
-        self.fetchers
-            .entry(named.srs)
-            .or_insert_with(|| JoinSet::from_iter([fetcher::serve(worker.clone(), named.srs)]));
+        let (for_task, srs) = (worker.clone(), named.srs);
+        let fetch = move || fetcher::serve(for_task.clone(), srs);
+        self.fetchers.entry(srs).or_insert_with(|| JoinSet::from_iter([keep_running("fetches keys", fetch)]));
         if self.keepers.iter().any(|keeper| keeper.named == *named) {
             return;
         }
@@ -94,7 +95,9 @@ impl Tasks {
         let store = KeyStore::open(&worker.options.keys).and_then(|store| store.named(&named.name));
         match store.and_then(|store| store.with_own_copy(&worker.cache.set_dir(named))) {
             Ok(store) => {
-                let _task = JoinSet::from_iter([keep_open(worker.clone(), named.clone(), store.clone())]);
+                let (worker, its_name, its_store) = (worker.clone(), named.clone(), store.clone());
+                let open = move || keep_open(worker.clone(), its_name.clone(), its_store.clone());
+                let _task = JoinSet::from_iter([keep_running("opens a set of keys", open)]);
                 self.keepers.push(Keeper { named: named.clone(), store, _task });
             }
             Err(error) => report_unable(worker, named, error.to_string()),

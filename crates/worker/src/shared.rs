@@ -139,10 +139,11 @@ impl SharedAgenda {
         let before = std::mem::replace(&mut state.leader, best.clone());
 
         // Standbys learn from this that a leader has lost its workers, though it still holds the ledger.
+        let [epoch_before, epoch] = [&before, &best].map(|leader| leader.as_ref().and_then(|leader| leader.epoch));
         for (other, link) in &state.links {
-            let was_orphaned = before.is_none() || (is_new && other == address);
-            if was_orphaned != best.is_none() {
-                let _ = link.outbox.send(Up::Orphaned(best.is_none()));
+            let told = if is_new && other == address { None } else { epoch_before };
+            if told != epoch {
+                let _ = link.outbox.send(Up::LedIn(epoch));
             }
         }
         if let Some(CoordinatorLink { epoch: Some(epoch), outbox }) = best

@@ -20,6 +20,7 @@ const REFUSED_PAUSE: Duration = Duration::from_secs(5);
 /// ledger takes a batch so large. A frame takes memory only as its bytes arrive.
 const FRAME_BYTES_MAX: usize = 4 << 30;
 
+#[derive(Clone)]
 pub(crate) struct Uplink {
     pub address: String,
     pub connector: Connector,
@@ -29,6 +30,8 @@ pub(crate) struct Uplink {
 impl Uplink {
     pub async fn maintain(self, shared: Arc<SharedAgenda>) {
         let coordinator = &self.address;
+        // An earlier task may have panicked with its link open.
+        shared.set_link(coordinator, None);
         let mut last_error = String::new();
         loop {
             let mut pause = REDIAL_PAUSE;
