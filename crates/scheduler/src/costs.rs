@@ -103,11 +103,14 @@ impl Costs {
 
     /// Scales the learned costs so that their sum is again the sum of the prover's figures, and returns the factor that
     /// every pace must now be multiplied by. Reports show only the product of a cost and a pace, so without this the
-    /// costs could rise for ever while the paces fell.
+    /// costs could rise for ever while the paces fell. Tasks that the circuit never runs learn nothing, and are left out.
     pub fn normalise(&mut self) -> f32 {
-        let nominal: f32 = self.workload.tasks.tasks().iter().map(|task| task.cost).sum();
-        let drift = self.by_task.iter().sum::<f32>() / nominal;
-        self.by_task.iter_mut().for_each(|cost| *cost /= drift);
+        let table = &self.workload.tasks;
+        let is_run = |task: &TaskId| self.slices_by_task[task.index()] > 0.0;
+        let run = TaskSet::from_iter(table.with_needs(table.replies()).iter().filter(is_run));
+        let nominal: f32 = run.iter().map(|task| table[task].cost).sum();
+        let drift = self.of_ordinary_slice(run) / nominal;
+        run.iter().for_each(|task| self.by_task[task.index()] /= drift);
         drift
     }
 
@@ -170,6 +173,20 @@ mod tests {
         costs.learn(1, HIGH, 0.0, 1.0);
         assert_eq!([0, 1].map(|slice| costs.of(slice, HIGH.into())), [2.0, EMPTY_TASK_COST]);
         assert_eq!(costs.whole_batch(), 7.0 + 5.0);
+    }
+
+    /// Every report says that its task was a little quicker than forecast.
+    #[test]
+    fn a_task_that_is_never_run_does_not_make_the_others_drift() {
+        let mut costs = costs();
+        costs = Costs::new(Workload { empty_tasks: [HIGH.into(); 2].into(), ..costs.workload });
+        for _ in 0..1000 {
+            costs.learn(0, OPENING, 0.9, 1.0);
+            costs.learn(0, TaskId::WITNESS, 0.9, 1.0);
+            costs.normalise();
+        }
+        let cost = costs.of(0, OPENING.into());
+        assert!((cost - 4.0).abs() < 0.01, "{cost}");
     }
 
     #[test]

@@ -5,7 +5,7 @@ mod common;
 use std::time::Duration;
 
 use tutti_protocol::{JobId, Order};
-use tutti_scheduler::{Action, Event, Note, Work};
+use tutti_scheduler::{Action, Event, LinkId, Note, Work};
 
 use crate::common::fleet::{Fleet, reply_of, right};
 
@@ -66,4 +66,17 @@ fn workers_that_are_all_wrong_in_their_own_ways_are_quarantined() {
     fleet.handle(BATCH_IS_VALID);
     fleet.run(SECOND, lie);
     assert_eq!((fleet.summary().quarantined, restarts(&fleet)), (2, 2));
+}
+
+#[test]
+fn with_most_workers_in_doubt_the_slices_are_still_spread_over_all() {
+    const SLICES: u32 = 16;
+    let mut fleet = Fleet::new(SLICES, 8, JOB);
+    while !fleet.actions.iter().any(|action| matches!(action, Action::Note(Note::Disputed { .. }))) {
+        fleet.run(SECOND / 100, |worker, work| if worker == 0 { right(work) } else { reply_of(work, 0) });
+    }
+    let dispute = fleet.actions.iter().position(|action| matches!(action, Action::Note(Note::Disputed { .. })));
+    let is_for_first = |action: &&Action| matches!(action, Action::Send(LinkId(0), Order::Assign(_)));
+    let given = fleet.actions[dispute.unwrap()..].iter().filter(is_for_first).count();
+    assert!(given <= SLICES as usize / 4, "the one worker that is not in doubt is given {given} slices");
 }

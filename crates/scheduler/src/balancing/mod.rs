@@ -13,7 +13,7 @@ mod forecast;
 #[cfg(test)]
 mod tests;
 
-use std::collections::{BTreeSet, BinaryHeap};
+use std::collections::{BTreeMap, BTreeSet, BinaryHeap};
 
 use tutti_protocol::{SliceId, TaskSet};
 
@@ -45,6 +45,8 @@ pub(crate) struct View<'a> {
     pub homes: &'a [Option<WorkerId>],
     /// Workers that must not be given a certain slice.
     pub barred: Vec<(SliceId, WorkerId)>,
+    /// How often each worker's part in a slice has been in doubt.
+    pub slice_doubts: &'a BTreeMap<(SliceId, WorkerId), u32>,
     /// Slices that must not be given to anybody for now.
     pub withheld: BTreeSet<SliceId>,
     /// By slice: whether any worker has built its witness. Until then its input may hang the circuit's code, so the slice
@@ -71,7 +73,7 @@ pub(crate) struct Move {
 /// The moves that find a worker for every missing reply. With `may_balance`, they are followed by those that bring the
 /// end of the round nearer. They must be made in order.
 pub(crate) fn plan(view: View, may_balance: bool) -> Vec<Move> {
-    let mut planner = Planner { view, moves: Vec::new() };
+    let mut planner = Planner { usual_doubts: usual_doubts(&view), view, moves: Vec::new() };
     planner.cover();
     if may_balance {
         planner.balance();
@@ -79,9 +81,23 @@ pub(crate) fn plan(view: View, may_balance: bool) -> Vec<Move> {
     planner.moves
 }
 
+/// The median of the working workers' doubts.
+fn usual_doubts(view: &View) -> u32 {
+    if view.slice_doubts.is_empty() {
+        return 0;
+    }
+    let working = view.forecasts.iter().filter(|forecast| forecast.availability.is_working());
+    let mut doubts = Vec::from_iter(working.map(|forecast| forecast.doubts));
+    doubts.sort_unstable();
+    doubts.get(doubts.len().saturating_sub(1) / 2).copied().unwrap_or(0)
+}
+
 /// The view as it would be after the moves so far.
 struct Planner<'a> {
     view: View<'a>,
+    /// Doubts about other slices count against a worker only beyond this. If every one did, then with most workers in
+    /// doubt, the least doubted would be given all that it holds.
+    usual_doubts: u32,
     moves: Vec<Move>,
 }
 
@@ -124,7 +140,8 @@ impl Planner<'_> {
             let cost = forecast.cost_of_taking(slice, tasks, &self.view);
             let is_away = self.view.homes[slice as usize] != Some(worker);
             let end = forecast.end_after_taking(slice, tasks, &self.view);
-            (forecast.doubts, forecast.availability, ordered(cost), is_away, ordered(end))
+            let doubts = (self.doubts_about(slice, worker), forecast.doubts.saturating_sub(self.usual_doubts));
+            (doubts, forecast.availability, ordered(cost), is_away, ordered(end))
         };
         if let Some(to) = candidates.into_iter().min_by_key(rank).filter(|_| !tasks.is_empty()) {
             self.make(Move { slice, tasks, from, to, repeated_cost: 0.0 });
@@ -166,7 +183,7 @@ impl Planner<'_> {
         }
         let is_fit = |taker: &Forecast| {
             taker.availability == Availability::Available
-                && taker.doubts <= giver.doubts
+                && taker.doubts <= giver.doubts.max(self.usual_doubts)
                 && taker.due_cost.is_none()
                 && taker.free_in() < end_max
         };
@@ -178,7 +195,7 @@ impl Planner<'_> {
                 let taker = self.forecast(to);
                 // A slow worker that has the slice in memory looks quicker than a stand-in that must build it first.
                 // If it took the slice back each time it ended a task, the stand-in would never finish building.
-                if taker.was_relieved_of(slice) {
+                if taker.was_relieved_of(slice) || self.doubts_about(slice, to) > self.doubts_about(slice, from) {
                     continue;
                 }
                 // Workers on one host may share its cores. Once the budget is spent, a move between two of them must
@@ -241,6 +258,10 @@ impl Planner<'_> {
     fn holders(&self, slice: SliceId) -> impl Iterator<Item = WorkerId> {
         let holders = if self.view.withheld.contains(&slice) { &[][..] } else { &self.view.holders[slice as usize] };
         holders.iter().copied().filter(move |&worker| !self.view.barred.contains(&(slice, worker)))
+    }
+
+    fn doubts_about(&self, slice: SliceId, worker: WorkerId) -> u32 {
+        self.view.slice_doubts.get(&(slice, worker)).copied().unwrap_or(0)
     }
 
     fn forecast(&self, worker: WorkerId) -> &Forecast {

@@ -34,7 +34,7 @@ impl ProvingBatch {
     /// A worker says that the slice's input is invalid. Until the coordinator has checked, another worker tries the slice.
     pub fn on_refusal(&mut self, slice: SliceId, author: Author) {
         if self.add_complaint(Complaint { slice, author, is_crash: false }) {
-            *self.doubts.entry(author.worker).or_default() += 1;
+            self.doubt(slice, author.worker);
         }
         self.apply_check_results();
     }
@@ -42,7 +42,7 @@ impl ProvingBatch {
     /// A worker says that the circuit's code crashed on the slice's input, or passed a limit. That convicts nobody.
     pub fn on_crash(&mut self, slice: SliceId, author: Author, now: Duration) {
         self.add_complaint(Complaint { slice, author, is_crash: true });
-        *self.doubts.entry(author.worker).or_default() += 1;
+        self.doubt(slice, author.worker);
         let suspect = self.crashes.on_report(slice, author.worker, now);
         self.request_check(Some(suspect));
         self.apply_check_results();

@@ -90,7 +90,7 @@ impl ProvingBatch {
                 authors.insert(author);
             }
             for worker in BTreeSet::from_iter(authors.iter().map(|author| author.worker)) {
-                *self.doubts.entry(worker).or_default() += 1;
+                self.doubt(slice, worker);
                 self.effects.push(Effect::Discard(worker, slice));
             }
             let is_alone = is_traced && authors.len() == 1;

@@ -49,6 +49,8 @@ pub(crate) struct ProvingBatch {
     pub slices: Vec<SliceState>,
     /// By worker: how many disputed slices it had a part in, and how many it refused or crashed on.
     pub doubts: BTreeMap<WorkerId, u32>,
+    /// The same, for each slice apart.
+    pub slice_doubts: BTreeMap<(SliceId, WorkerId), u32>,
     /// The slices that have failed their equation.
     pub disputed: BTreeSet<SliceId>,
     pub crashes: Crashes,
@@ -164,6 +166,11 @@ impl ProvingBatch {
     /// How often a worker's part in this batch has been in doubt.
     pub fn doubts_of(&self, worker: WorkerId) -> u32 {
         self.doubts.get(&worker).copied().unwrap_or(0)
+    }
+
+    fn doubt(&mut self, slice: SliceId, worker: WorkerId) {
+        *self.doubts.entry(worker).or_default() += 1;
+        *self.slice_doubts.entry((slice, worker)).or_default() += 1;
     }
 
     /// A worker has reported a task of this slice, so it has built the witness, now or under an earlier leader.

@@ -234,7 +234,7 @@ impl Scheduler {
         distrusted
     }
 
-    fn view<'a>(&'a self, batch: &ProvingBatch) -> View<'a> {
+    fn view<'a>(&'a self, batch: &'a ProvingBatch) -> View<'a> {
         let refusers = batch.refusals().map(|(slice, author)| (slice, author.worker));
         let spent = batch.spent_authors().filter(|&(_, author)| author == self.workers.author(author.worker));
         let (costs, placement) = (self.key_sets.costs_in_use(batch.set), &self.key_sets.placements[&batch.srs]);
@@ -250,6 +250,7 @@ impl Scheduler {
             holders: &placement.holders,
             homes: &placement.homes,
             barred: refusers.chain(spent.map(|(slice, author)| (slice, author.worker))).collect(),
+            slice_doubts: &batch.slice_doubts,
             withheld: batch.withheld_slices(self.now),
             has_witness: batch.slices.iter().map(|slice| slice.has_witness).collect(),
             hedge_budget: self.config.tuning.hedge_budget_share * costs.whole_batch() - batch.repeated_cost,
