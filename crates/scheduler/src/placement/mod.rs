@@ -1,7 +1,7 @@
 //! Who holds which keys of one SRS, and where each slice starts.
 //!
 //! A worker can take a slice only if it has that slice's key. A key takes seconds to fetch and a moment to load, so
-//! each is kept on several workers' disks. Workers say what they hold and the leader only adds to that, so restarts and
+//! each is kept on several workers' disks. Workers say what they hold and the leader starts from that, so restarts and
 //! new leaders move nothing.
 
 mod homes;

@@ -2,10 +2,11 @@
 //!
 //! Each slice's key should be on `key_copies` workers, on different hosts where possible. Each worker should hold a
 //! share of all the copies in proportion to its cores, or a new worker could not be given work. Copies are scattered,
-//! so that a lost worker's slices spread over many others.
+//! so that a lost worker's slices spread over many others. A worker that took more than its share while others were
+//! missing gives the surplus up once they hold it.
 
 use std::cmp::Reverse;
-use std::collections::BinaryHeap;
+use std::collections::{BTreeSet, BinaryHeap};
 use std::time::Duration;
 
 use tutti_protocol::{KeyId, Order, SliceId};
@@ -21,6 +22,10 @@ const HOSTS_TRIED_MAX: usize = 8;
 /// A slice needs a worker and a stand-in. A key with fewer copies than that on live workers is copied at once, even if
 /// its other holders are expected back.
 const LIVE_COPIES_MIN: usize = 2;
+/// A worker keeps up to this many times its share of the keys, so that small changes in the fleet delete nothing.
+const SURPLUS_FACTOR: f32 = 1.25;
+/// The most keys that a worker is told to drop at once. Each costs it a report.
+const DROPS_MAX: usize = 8;
 
 impl Placement {
     /// Decides on the keys to fetch. Each slice in `distrusted` needs a holder besides those named with it.
@@ -47,6 +52,41 @@ impl Placement {
             }
         }
         replicator.top_up();
+    }
+
+    /// Has each worker with far more than its share of the keys drop some that have copies to spare, unless `is_in_use`.
+    pub fn drop_surplus_keys(
+        &mut self,
+        workers: &Workers,
+        is_in_use: impl Fn(WorkerId, SliceId) -> bool,
+        config: &Config,
+        out: &mut Outbox,
+    ) {
+        let staying = Vec::from_iter(workers.ids().filter(|&id| self.is_staying(id, workers)));
+        let cores: u32 = staying.iter().map(|&id| workers[id].cores).sum();
+        let copies_wanted = config.tuning.key_copies;
+        let share_per_core = (copies_wanted * self.holders.len()) as f32 / cores as f32;
+        // The workers take turns, so that the first does not use up the spare copies of all the keys that others hold.
+        for id in (0..DROPS_MAX).flat_map(|_| staying.iter().copied()) {
+            let keys_max = (share_per_core * workers[id].cores as f32 * SURPLUS_FACTOR).ceil() as usize;
+            if self.held_by(id).len() <= keys_max {
+                continue;
+            }
+            let copies_elsewhere = |slice: SliceId| {
+                let holders = self.holders[slice as usize].iter().copied();
+                let others = Vec::from_iter(holders.filter(|&other| other != id && self.is_staying(other, workers)));
+                let hosts = BTreeSet::from_iter(others.iter().map(|&other| &workers[other].host));
+                let keeps_hosts = hosts.contains(&workers[id].host) || hosts.len() >= copies_wanted;
+                (others.len() >= copies_wanted && keeps_hosts).then_some((others.len(), slice))
+            };
+            let is_idle = |&slice: &SliceId| self.homes[slice as usize] != Some(id) && !is_in_use(id, slice);
+            if let Some((_, slice)) =
+                self.held_by(id).iter().copied().filter(is_idle).filter_map(copies_elsewhere).max()
+            {
+                self.remove_key(id, slice);
+                out.send(&workers[id], Order::DropKey(KeyId { srs: self.srs, slice }));
+            }
+        }
     }
 }
 

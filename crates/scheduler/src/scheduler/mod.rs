@@ -312,6 +312,10 @@ impl Scheduler {
                 placement.replicate_keys(&self.workers, &distrusted, &self.config, self.now, &mut self.out);
             }
             placement.choose_homes(&self.workers, may_even_out, &self.config.tuning);
+            if self.startup == Startup::Complete && may_even_out && distrusted.is_empty() {
+                let is_in_use = |id, slice| self.assignments.of(id).iter().any(|run| run.id.slice == slice);
+                placement.drop_surplus_keys(&self.workers, is_in_use, &self.config, &mut self.out);
+            }
             placement.send_key_orders(&self.workers, &mut self.out);
             placement.has_changed = false;
         }

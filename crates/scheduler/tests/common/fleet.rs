@@ -85,6 +85,11 @@ impl Fleet {
         matches!(self.outcomes[..], [Outcome::Proof(_)])
     }
 
+    /// How many keys each worker has on its disk.
+    pub fn keys_held(&self) -> Vec<usize> {
+        self.agendas.iter().map(|agenda| agenda.held_slices(super::SRS).len()).collect()
+    }
+
     pub fn summary(&self) -> Summary {
         self.scheduler.summary(super::QUEUE).unwrap()
     }
