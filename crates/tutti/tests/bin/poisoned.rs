@@ -1,7 +1,8 @@
 //! `tutti-poisoned`, for tests only: `tutti`, with circuits whose witness code goes wrong when a batch tells it to.
 //!
 //! To poison a batch, append `POISON`, one of the letters in [`suffer`] or `r` to refuse, and a slice's number as one byte. The marker
-//! travels with that slice's input. Keys and unmarked batches are the same as `tutti`'s.
+//! travels with that slice's input. With the number 255 it travels with every input, and the letter `x` aborts the split itself.
+//! Keys and unmarked batches are the same as `tutti`'s.
 //!
 //! A marker may go in front of the batch instead. Then every slice but the first gets its input as soon as the batch's
 //! bytes have come, even if its upload stays open. So tests can have early work with a circuit that is tiny.
@@ -23,6 +24,7 @@ use tutti_circuit::{
 
 const MAGIC: &[u8] = b"POISON";
 const MARKER_BYTES: usize = MAGIC.len() + 2;
+const EVERY_SLICE: u8 = u8::MAX;
 /// So that a test does not take the machine down, a process that has eaten this much is killed as the kernel would.
 const EATEN_MIB_MAX: usize = 1024;
 const SLOW_WITNESS_TIME: Duration = Duration::from_secs(2);
@@ -127,8 +129,14 @@ impl<F: PrimeField> Circuit<F> for Poisoned<F> {
         let batch = Bytes::from([&batch[front..], &batch[..front]].concat());
         let (rest, marker) = take_marker(&batch);
         let mut split = self.0.split(&batch.slice_ref(rest))?;
-        if let Some(input) = marker.and_then(|(_, slice)| split.inputs.get_mut(usize::from(slice))) {
-            *input = [input, &batch[rest.len()..]].concat().into();
+        let Some((letter, victim)) = marker else { return Ok(split) };
+        if letter == b'x' {
+            std::process::abort();
+        }
+        for (slice, input) in split.inputs.iter_mut().enumerate() {
+            if victim == EVERY_SLICE || slice == usize::from(victim) {
+                *input = [input, &batch[rest.len()..]].concat().into();
+            }
         }
         Ok(split)
     }

@@ -60,6 +60,29 @@ async fn a_batch_that_loops_fails() {
     fails_and_the_next_is_proven(Poison::Loop, "--check-time").await;
 }
 
+/// The leader has proven nothing, so only the batch behind the poisoned one can show that its machine is sound.
+#[tokio::test]
+async fn a_batch_that_aborts_on_every_slice_waits_for_a_control_and_fails() {
+    let cluster = Cluster::start_poisoned(FLAGS).await;
+    let id = cluster.submit_poisoned(1, Poison::Abort, u8::MAX).await;
+    eventually("the status asks for a control", async || cluster.has_problem("submit a valid batch").await).await;
+    cluster.prove(2).await;
+    assert!(cluster.failure(id).await.contains("SIGABRT"));
+    every_worker_is_back(&cluster).await;
+}
+
+#[tokio::test]
+#[should_panic(expected = "known issue: an abort in `split` ends the coordinator")]
+async fn a_batch_that_aborts_in_its_split_takes_no_coordinator_with_it() {
+    let cluster = Cluster::start_poisoned(&format!("{TINY} --workers 1")).await;
+    let batch = [&cluster.generate(1)[..], b"POISON", &[Poison::AbortInSplit as u8, 0]].concat();
+    let answer = cluster.request("coordinator-0", "POST", "/v1/batches").body(batch).send().await;
+    if answer.is_err() {
+        eventually("the coordinator has ended", async || has_ended(cluster.pid("coordinator-0"))).await;
+    }
+    assert!(!has_ended(cluster.pid("coordinator-0")), "known issue: an abort in `split` ends the coordinator");
+}
+
 #[tokio::test]
 async fn a_new_leader_fails_the_poison_that_the_last_one_left() {
     // The first leader's check never ends, so the batch is sure to outlive it.

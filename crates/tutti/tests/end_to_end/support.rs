@@ -102,6 +102,8 @@ pub enum Poison {
     EatMemory = b'm',
     /// Two seconds of processor time, and then a sound witness.
     Slow = b's',
+    /// Before any witness is built, when the batch is cut into slices.
+    AbortInSplit = b'x',
     Harmless = b'h',
 }
 
