@@ -138,7 +138,7 @@ tried alone every 30 s or more, for 16 times as long each time, and a worker tha
 ### Limits
 
 - The code grew by about 480 lines. The guessing from deaths was shorter than an executor that serves both daemons.
-- A worker whose executor always crashes is neither convicted nor named in the status. It costs each batch a check.
+- A worker whose executor always crashes is not convicted, and is named in the status only while no other builds the slice. It costs each batch a check.
 - A bit that flips in a body before it is first hashed is saved as the client's own. Only a checksum from the client could show it.
 - What an executor keeps between witnesses is reserved in its worker's memory budget, as measured after each. At first the slack
   covered that, but each set of keys has executors of its own, so many queues would have outgrown it. What the circuit's code

@@ -81,3 +81,14 @@ fn the_next_refused_slice_is_checked_once_a_lower_one_has_passed() {
     fleet.handle(Event::Checked { job: JOB, slice: Some(2), result: Ok(()) });
     assert_eq!(checks(&fleet), [Some(2), Some(3)]);
 }
+
+#[test]
+fn workers_that_cannot_build_a_slice_which_has_passed_its_check_are_named() {
+    let mut fleet = Fleet::new(2, 2, JOB);
+    fleet.run(SECOND, needing(Duration::MAX));
+    fleet.handle(Event::Checked { job: JOB, slice: Some(1), result: Ok(()) });
+    fleet.run(SECOND, needing(Duration::MAX));
+    let problems = fleet.summary().problems;
+    assert!(problems.iter().any(|problem| problem.starts_with("0, 1: cannot build")), "{problems:?}");
+    assert_eq!(fleet.outcomes, []);
+}

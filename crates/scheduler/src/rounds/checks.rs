@@ -10,7 +10,7 @@ use std::time::Duration;
 use tutti_protocol::SliceId;
 
 use super::{Effect, Phase, ProvingBatch};
-use crate::workers::Author;
+use crate::workers::{Author, WorkerId};
 use crate::{Action, Failure, Outcome};
 
 /// A worker has refused a slice, or says that the circuit's code crashed on it.
@@ -70,6 +70,16 @@ impl ProvingBatch {
     /// The refused slices, each with the worker that refused it.
     pub fn refusals(&self) -> impl Iterator<Item = (SliceId, Author)> {
         self.complaints.iter().filter(|it| !it.is_crash).map(|it| (it.slice, it.author))
+    }
+
+    /// The workers on which a slice has crashed that nobody has built, though it has passed its check.
+    pub fn workers_that_cannot_build(&self) -> BTreeSet<WorkerId> {
+        let is_stuck = |slice: SliceId| {
+            self.checks.get(&Some(slice)) == Some(&Check::Passed)
+                && self.crashes.is_confirmed(slice)
+                && !self.slices[slice as usize].has_witness
+        };
+        self.complaints.iter().filter(|it| it.is_crash && is_stuck(it.slice)).map(|it| it.author.worker).collect()
     }
 
     /// The slices that have been disputed or refused, and may yet be valid.

@@ -136,6 +136,9 @@ impl Scheduler {
             problems.push(format!("batch {id} has waited {seconds} s: the dashboard shows which slices hold it up"));
         }
         for batch in queue.proving() {
+            let problem = "cannot build a slice that the leader can; check the log and the machine's memory";
+            let unable = batch.workers_that_cannot_build().into_iter().map(|id| (problem.into(), &self.workers[id]));
+            problems.extend(name_workers(unable.collect()));
             if let Some((id, slice)) = batch.id.zip(batch.slice_that_keeps_failing()) {
                 problems.push(format!(
                     "the replies for slice {slice} of batch {id} were wrong more than once; if that lasts, \
