@@ -18,6 +18,7 @@ use tutti_net::{Acceptor, Caller, Error, Link, Lobby};
 use tutti_protocol::{Down, Hello, RecentReplies, Up};
 use tutti_scheduler::{Event, LinkId};
 
+use crate::api::Standbys;
 use crate::leader::{Follower, Leader};
 use crate::node::Node;
 
@@ -41,12 +42,12 @@ pub(crate) fn start(node: Arc<Node>, acceptor: Acceptor) -> anyhow::Result<DropG
 }
 
 async fn serve(node: Arc<Node>, listener: TcpListener, acceptor: Acceptor, other_threads: Handle) {
-    let routes = crate::api::routes(node.clone());
+    let standbys = Standbys::new(crate::api::routes(node.clone()));
     // Every worker dials at once when a coordinator starts.
     let mut lobby = Lobby::new(listener, node.config.workers_expected as usize);
     loop {
         let (stream, peer, ticket) = lobby.next().await;
-        let (node, acceptor, routes) = (node.clone(), acceptor.clone(), routes.clone());
+        let (node, acceptor, standbys) = (node.clone(), acceptor.clone(), standbys.clone());
         let links = Handle::current();
         // The handshake runs on the other threads, and only an authenticated worker gets a task on this one. In a flood
         // of connections, tasks would be made faster than one thread could end them.
@@ -55,7 +56,7 @@ async fn serve(node: Arc<Node>, listener: TcpListener, acceptor: Acceptor, other
                 Some(Ok(Caller::Worker(hello, link))) => {
                     links.spawn(async move { serve_worker(&node, &hello, *link).await });
                 }
-                Some(Ok(Caller::Coordinator(stream))) => _ = tokio::spawn(crate::api::serve_standby(stream, routes)),
+                Some(Ok(Caller::Coordinator(stream))) => standbys.serve(stream, ticket).await,
                 Some(Err(Error::Refused(reason))) => warn!(%peer, "refused a worker: {reason}"),
                 Some(Err(error)) => debug!(%peer, %error, "turned away a stranger"),
                 None => {}
@@ -135,6 +136,7 @@ async fn serve_worker(node: &Node, hello: &Hello, Link { mut sender, mut receive
         // Once a worker is revoked, nothing more is read from it or written to it.
         biased;
         () = revocation => Err(Error::Refused("it is revoked".into())),
+        () = entry.replaced.cancelled() => Err(Error::Refused("later links have its name".into())),
         () = follower.hang_up.cancelled() => Err(Error::Refused("the leader hung up".into())),
         ended = announce => ended,
         ended = write => ended,

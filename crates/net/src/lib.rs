@@ -30,6 +30,7 @@
 //! # Ok(()) }
 //! ```
 
+mod client_socket;
 pub mod credentials;
 mod frame;
 pub mod host;
@@ -40,6 +41,7 @@ mod socket;
 mod tls;
 mod vital;
 
+pub use client_socket::ClientSocket;
 pub use frame::{Receiver, Sender};
 pub use link::{Acceptor, Caller, Connector, Link, Stream, dial, is_name};
 pub use lobby::{Lobby, Ticket};
