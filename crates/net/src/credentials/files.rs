@@ -1,11 +1,24 @@
 //! Reading and writing the files of the credentials.
 
-use std::fs;
+use std::fs::{self, File, TryLockError};
 use std::io::{self, Write};
 use std::path::Path;
 
 use super::error::Error;
 use crate::private_file;
+
+/// Waits until no other command is changing the credentials in `dir`. None can until the result is dropped.
+pub fn lock(dir: &Path) -> Result<File, Error> {
+    let folder = File::open(dir).map_err(|reason| Error::Read { path: dir.into(), reason: reason.to_string() })?;
+    let locked = match folder.try_lock() {
+        Err(TryLockError::WouldBlock) => {
+            tracing::info!(dir = %dir.display(), "waiting for another command that is changing the credentials");
+            folder.lock()
+        }
+        other => other.map_err(io::Error::from),
+    };
+    locked.map(|()| folder).map_err(|source| Error::Write { path: dir.into(), source })
+}
 
 /// Writes a file that only its owner can read, and makes its folder if need be. Whoever reads the file meanwhile, or
 /// after a crash, finds the old text or the new.
@@ -18,7 +31,7 @@ pub fn write_private(path: &Path, text: &str) -> Result<(), Error> {
         file.write_all(text.as_bytes())?;
         file.sync_all()?;
         fs::rename(partial, path)?;
-        fs::File::open(folder)?.sync_all()
+        File::open(folder)?.sync_all()
     };
     write().map_err(|source| Error::Write { path: path.into(), source })
 }

@@ -13,6 +13,7 @@
 
 mod authority;
 mod certificate;
+mod creation;
 mod error;
 mod files;
 pub mod rotation;
@@ -28,17 +29,12 @@ use rustls::ServerConfig;
 pub(crate) use self::authority::COORDINATOR_NAME;
 pub use self::authority::{Authority, Issued, Signer};
 pub use self::certificate::Certificate;
+pub use self::creation::{Created, create};
 pub use self::error::Error;
 use self::files::read_text;
-pub use self::files::write_private;
+pub use self::files::{lock, write_private};
 pub use self::tokens::{Grant, TokenRole, Tokens, admin_token};
 pub use crate::tls::Identity;
-
-/// Makes a cluster's credentials in `dir`. The token is written last, so a folder with a token is complete.
-pub fn create(dir: &Path) -> Result<(), Error> {
-    rotation::found(dir)?;
-    tokens::create(dir)
-}
 
 /// A coordinator's identity, from the credentials in `dir`.
 pub fn coordinator(dir: &Path) -> Result<Identity, Error> {

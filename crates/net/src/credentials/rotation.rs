@@ -89,11 +89,8 @@ pub fn finish(dir: &Path) -> Result<(), Error> {
     Ok(())
 }
 
-/// Makes the first authorities, in place of any that an earlier attempt has left in `dir`.
+/// Makes the first authorities, in a new folder.
 pub(super) fn found(dir: &Path) -> Result<(), Error> {
-    for file in Authority::ALL.into_iter().flat_map(Authority::trust_files) {
-        remove(&dir.join(file))?;
-    }
     trust_next(dir, DAYS_DEFAULT)?;
     sign_with_next(dir)
 }

@@ -19,6 +19,7 @@ mod constant_time;
 mod credentials;
 mod crowd;
 mod dashboard;
+mod files;
 mod five_members;
 mod flipped_bits;
 mod forwarding;
