@@ -2,41 +2,117 @@
 //!
 //! `--data-dir` is `TUTTI_DATA_DIR`, or `data-dir` in the file. At the file's top a setting applies to every command
 //! that has such a flag; in a table such as `[worker]`, to that command alone.
+//!
+//! Some flags are alternatives, as `--dir` and `--url` are two ways to name a cluster. A flag overrides its
+//! alternatives from a weaker source, just as it overrides itself.
 
+use std::collections::BTreeSet;
 use std::ffi::OsString;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, bail, ensure};
+use clap::parser::ValueSource;
 use clap::{Arg, Command};
 use toml::{Table, Value};
 
+/// The flag that makes a command read no file of settings, whatever the environment names.
+pub const NO_FILE: &str = "--config=/dev/null";
+const FILE_VARIABLE: &str = "TUTTI_CONFIG";
+
+/// Where a flag is given, from the weakest to the strongest.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Source {
+    /// In this many tables of the file, one inside the other.
+    File(usize),
+    Environment,
+    CommandLine,
+}
+
 /// Adds the environment and the file that `args` or the environment name to each of `command`'s flags.
 pub fn apply(command: Command, args: &[OsString]) -> Result<Command> {
-    let command = with_environment(command);
-    match file_named(args) {
-        Some(path) => read(&path)
-            .and_then(|file| with_file(command, &file))
-            .with_context(|| format!("cannot use the settings in {}", path.display())),
-        None => Ok(command),
+    let Some(path) = file_named(args) else { return with_settings(command, args, &Table::new()) };
+    read(&path)
+        .and_then(|file| with_settings(command, args, &file))
+        .with_context(|| format!("cannot use the settings in {}", path.display()))
+}
+
+/// The environment's variables that `command` takes its settings from.
+pub fn variables(command: &Command) -> Vec<String> {
+    command.get_arguments().filter_map(Arg::get_long).map(variable).chain([FILE_VARIABLE.into()]).collect()
+}
+
+fn variable(flag: &str) -> String {
+    format!("TUTTI_{}", flag.to_uppercase().replace('-', "_"))
+}
+
+fn with_settings(command: Command, args: &[OsString], file: &Table) -> Result<Command> {
+    let overridden = overridden(&command, args, file);
+    with_file(with_environment(command, &overridden), file, &overridden)
+}
+
+/// The flags that a command would follow in place of `flag`, if it were given both. Those that are declared to
+/// conflict need not be listed.
+fn alternatives(command: &str, flag: &str) -> &'static [&'static str] {
+    match (command, flag) {
+        // Without --url it starts the cluster that these flags describe.
+        ("bench", "dir" | "circuit" | "slices" | "rows-log2" | "rows" | "payments" | "workers" | "coordinators") => {
+            &["url"]
+        }
+        ("export-verifier", "dir") => &["keys", "key"],
+        ("export-verifier", "keys" | "queue") => &["key"],
+        ("backup" | "restore", "data-dir") => &["members"],
+        (_, "dir") => &["url", "keys", "credentials"],
+        (_, "token-file") => &["token"],
+        _ => &[],
     }
 }
 
-fn with_environment(command: Command) -> Command {
-    let from_environment = |arg: Arg| match arg.get_long() {
-        Some(flag) => {
-            let variable = format!("TUTTI_{}", flag.to_uppercase().replace('-', "_"));
-            arg.env(variable).hide_env(true)
+/// The flags that must not be taken from the settings, since a stronger source gives an alternative.
+fn overridden(program: &Command, args: &[OsString], file: &Table) -> BTreeSet<String> {
+    // The settings may supply what this parse misses. Any other error comes again from the one that counts.
+    let Ok(line) = program.clone().ignore_errors(true).try_get_matches_from(args) else { return BTreeSet::new() };
+    let (mut command, mut line, mut tables) = (program, &line, vec![Some(file)]);
+    while let Some((name, inner)) = line.subcommand() {
+        let Some(subcommand) = command.find_subcommand(name) else { break };
+        (command, line) = (subcommand, inner);
+        tables.push(tables[tables.len() - 1].and_then(|table| table.get(name)?.as_table()));
+    }
+
+    let source = |arg: &Arg| {
+        let flag = arg.get_long()?;
+        let has_flag =
+            |table: &Option<&Table>| table.and_then(|table| table.get(flag)).is_some_and(|it| !it.is_table());
+        if line.value_source(arg.get_id().as_str()) == Some(ValueSource::CommandLine) {
+            Some(Source::CommandLine)
+        } else if std::env::var_os(variable(flag)).is_some() {
+            Some(Source::Environment)
+        } else {
+            tables.iter().rposition(has_flag).map(Source::File)
         }
+    };
+    let conflicts = |one: &Arg, other: &Arg| command.get_arg_conflicts_with(one).contains(&other);
+    let overrides = |strong: &Arg, weak: &Arg| {
+        let listed = alternatives(command.get_name(), strong.get_long().unwrap_or_default());
+        let is_listed = weak.get_long().is_some_and(|flag| listed.contains(&flag));
+        source(strong) > source(weak) && (is_listed || conflicts(strong, weak) || conflicts(weak, strong))
+    };
+    let overridden = command.get_arguments().filter(|weak| command.get_arguments().any(|arg| overrides(arg, weak)));
+    overridden.filter_map(Arg::get_long).map(String::from).collect()
+}
+
+fn with_environment(command: Command, overridden: &BTreeSet<String>) -> Command {
+    let from_environment = |arg: Arg| match arg.get_long().filter(|flag| !overridden.contains(*flag)).map(variable) {
+        Some(variable) => arg.env(variable).hide_env(true),
         None => arg,
     };
-    command.mut_args(from_environment).mut_subcommands(with_environment)
+    command.mut_args(from_environment).mut_subcommands(|subcommand| with_environment(subcommand, overridden))
 }
 
 /// The file decides which flags are required, so it must be found before the command line is parsed.
 fn file_named(args: &[OsString]) -> Option<PathBuf> {
     let apart = args.windows(2).find(|pair| pair[0] == "--config").map(|pair| pair[1].clone());
     let joined = || args.iter().find_map(|arg| arg.to_str()?.strip_prefix("--config=")).map(OsString::from);
-    apart.or_else(joined).or_else(|| std::env::var_os("TUTTI_CONFIG")).map(PathBuf::from)
+    apart.or_else(joined).or_else(|| std::env::var_os(FILE_VARIABLE)).map(PathBuf::from)
 }
 
 fn read(path: &Path) -> Result<Table> {
@@ -44,14 +120,17 @@ fn read(path: &Path) -> Result<Table> {
 }
 
 /// Outer settings go first, so that a command's own table overrides them.
-fn with_file(mut command: Command, table: &Table) -> Result<Command> {
+fn with_file(mut command: Command, table: &Table, overridden: &BTreeSet<String>) -> Result<Command> {
     for (flag, value) in table.iter().filter(|(_, value)| !value.is_table()) {
         ensure!(has_flag(&command, flag), "`{}` has no flag --{flag}; see its --help", command.get_name());
-        command = with_default(command, flag, &words(value).with_context(|| format!("in `{flag}`"))?);
+        let values = words(value).with_context(|| format!("in `{flag}`"))?;
+        if !overridden.contains(flag) {
+            command = with_default(command, flag, &values);
+        }
     }
     for (name, inner) in table.iter().filter_map(|(name, value)| Some((name, value.as_table()?))) {
         let subcommand = command.find_subcommand_mut(name).with_context(|| format!("[{name}] is not a command"))?;
-        *subcommand = with_file(subcommand.clone(), inner)?;
+        *subcommand = with_file(subcommand.clone(), inner, overridden)?;
     }
     Ok(command)
 }
@@ -92,7 +171,7 @@ mod tests {
             .arg(Arg::new("name").long("name").required(true))
             .arg(Arg::new("peers").long("peers").action(ArgAction::Append))
             .arg(Arg::new("quiet").long("quiet").action(ArgAction::SetTrue));
-        let command = with_file(Command::new("tutti").subcommand(worker), &file.parse()?)?;
+        let command = with_file(Command::new("tutti").subcommand(worker), &file.parse()?, &BTreeSet::new())?;
         Ok(command.try_get_matches_from(line.split(' '))?.remove_subcommand().unwrap().1)
     }
 

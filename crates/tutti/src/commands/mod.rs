@@ -236,6 +236,57 @@ mod tests {
         }
     }
 
+    /// The flags, of those in `file`, that the command on `line` gets.
+    fn flags_taken(file: &str, line: &str) -> Vec<String> {
+        let path = tempfile::NamedTempFile::new().unwrap();
+        std::fs::write(&path, file).unwrap();
+        let line = format!("tutti {line} --config={}", path.path().display());
+        let args = Vec::from_iter(line.split(' ').map(std::ffi::OsString::from));
+        let mut matches = crate::settings::apply(Cli::command(), &args).unwrap().try_get_matches_from(args).unwrap();
+        while let Some((_, inner)) = matches.remove_subcommand() {
+            matches = inner;
+        }
+        let is_taken = |(flag, value): &(&str, &str)| {
+            let values = matches.try_get_raw(&flag.replace('-', "_")).ok().flatten();
+            values.is_some_and(|mut values| values.any(|taken| taken == value.trim_matches('\'')))
+        };
+        file.lines().filter_map(|line| line.split_once(" = ")).filter(is_taken).map(|(flag, _)| flag.into()).collect()
+    }
+
+    #[test]
+    fn a_flag_overrides_its_alternatives_from_a_weaker_source() {
+        let fleet = "url = 'http://fleet/'\nkeys = 'fleet'\ncredentials = 'fleet'";
+        let ledger = "[ledger]\nmembers = 'fleet:7702'\ndata-dir = 'fleet'";
+        for (file, line, taken) in [
+            (fleet, "submit batch", &["url"][..]),
+            (fleet, "submit batch --dir sandbox", &[]),
+            (fleet, "revoke --dir=sandbox worker", &[]),
+            (fleet, "keys switch v2 --dir sandbox", &[]),
+            (fleet, "setup", &["keys", "credentials"]),
+            (fleet, "setup --dir sandbox", &[]),
+            (fleet, "export-verifier --dir sandbox", &[]),
+            (fleet, "payments pack --dir . --state state payments --out batch", &[]),
+            (fleet, "bench", &["url", "keys"]),
+            (fleet, "bench --dir sandbox", &["keys"]),
+            (fleet, "bench --workers 2", &["keys"]),
+            ("out = 'batch'\nkeys = 'fleet'", "generate --seed 1 --dir sandbox", &["out"]),
+            ("url = 'http://fleet/'\n[status]\ndir = 'sandbox'", "status", &["dir"]),
+            ("dir = 'sandbox'\n[status]\nurl = 'http://fleet/'", "status", &["dir", "url"]),
+            ("dir = 'sandbox'", "setup --keys store", &["dir"]),
+            ("token = 'stale'", "status --token-file token", &[]),
+            ("key = 'fleet.hex'", "export-verifier --keys store", &[]),
+            ("key = 'fleet.hex'", "audit --dir sandbox", &["key"]),
+            (ledger, "ledger restore --last-id 1", &["members", "data-dir"]),
+            (ledger, "ledger restore --last-id 1 --data-dir sandbox", &[]),
+            (ledger, "ledger backup --out backup --data-dir sandbox", &[]),
+            (ledger, "ledger --member 0 --credentials own --data-dir disk", &["members"]),
+            ("all-queues = true", "credentials add-token one --role read --queue one", &[]),
+            ("back = 3", "payments rewind --state state --to 1", &[]),
+        ] {
+            assert_eq!(flags_taken(file, line), taken, "{line}, with\n{file}");
+        }
+    }
+
     /// clap checks this only in a debug build, and flattening two sets of flags can break it.
     #[test]
     fn no_command_has_two_flags_of_one_name() {

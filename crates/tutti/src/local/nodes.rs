@@ -9,7 +9,7 @@ use super::launch::Launch;
 use super::{Node, Options, Role};
 use crate::credentials::CREDENTIALS;
 use crate::keys::{KEYS, Keys};
-use crate::{Fleet, logs};
+use crate::{Fleet, logs, settings};
 
 /// Files that a coordinator needs besides one socket for each worker.
 const FILES_SPARE: u64 = 128;
@@ -114,6 +114,8 @@ impl<'a> Plan<'a> {
             format!("--data-dir={}", data_dir.display()),
             format!("--credentials={}", self.dir.join(CREDENTIALS).display()),
         ];
+        // This user's settings may be those of another cluster.
+        let flags = overridden(vec![settings::NO_FILE.into()], &flags);
         Node { role, name, pid: 0, data_dir, log, argv: [&common[..], &flags, &self.logs.flags()].concat() }
     }
 

@@ -4,10 +4,12 @@ use std::fs::File;
 use std::process::Stdio;
 
 use anyhow::{Context, Result, ensure};
+use clap::Args;
 use rustix::process::{self, Pid, Signal};
 use tokio::process::{Child, Command};
 
-use super::Node;
+use super::{Node, Role};
+use crate::settings;
 
 /// Holds the launcher's pid. It is not a flag, so that anyone can run a node's argv again.
 const LAUNCHER_VARIABLE: &str = "TUTTI_LAUNCHER_PID";
@@ -25,6 +27,9 @@ impl Process {
             .args(more_flags)
             .env(LAUNCHER_VARIABLE, std::process::id().to_string())
             .process_group(0);
+        for variable in settings::variables(&flags_of(node.role)) {
+            command.env_remove(variable); // It may be meant for another cluster.
+        }
         command.stdin(Stdio::null()).stdout(log.try_clone()?).stderr(log);
         let child = command.spawn().with_context(|| format!("cannot start {}; try fewer workers", node.name))?;
         node.pid = child.id().expect("it has not been waited for");
@@ -52,6 +57,15 @@ impl Process {
 impl Drop for Process {
     fn drop(&mut self) {
         self.signal(Signal::KILL);
+    }
+}
+
+fn flags_of(role: Role) -> clap::Command {
+    let node = clap::Command::new("node");
+    match role {
+        Role::Coordinator => tutti_coordinator::Options::augment_args(node),
+        Role::Worker => tutti_worker::Options::augment_args(node),
+        Role::Ledger => tutti_guard::Options::augment_args(node),
     }
 }
 

@@ -42,6 +42,7 @@ mod pruning;
 mod queues;
 mod separate_ledgers;
 mod sequencer;
+mod settings;
 mod shape;
 mod shortage;
 mod strangers;

@@ -1,0 +1,51 @@
+//! A user whose settings name a fleet, and who runs another cluster beside it.
+
+use std::process::{Command, Stdio};
+
+use crate::support::*;
+
+/// A command fails at once if it follows any of these.
+const FLEET: &str = "
+    url = 'http://127.0.0.1:1'
+    token-file = 'missing'
+    keys = 'missing'
+    [coordinator]
+    ledger = 'no address'
+    [worker]
+    hang-limit = 'no number'
+";
+
+#[tokio::test]
+async fn a_local_cluster_and_the_commands_that_name_it_ignore_a_fleets_settings() {
+    let dir = Folder::new();
+    std::fs::write(dir.path().join("fleet.toml"), FLEET).unwrap();
+    let as_user = |mut command: Command| {
+        command.env("TUTTI_CONFIG", dir.path().join("fleet.toml"));
+        command
+    };
+    let run = |args: &str| as_user(tutti(dir.path(), args));
+
+    let mut up = run(&format!("up --dir sandbox {TINY} --workers 1 --threads 1"));
+    up.env("TUTTI_LEDGER", "no address").env("TUTTI_HANG_LIMIT", "no number");
+    let mut up = Running(up.stderr(Stdio::null()).spawn().unwrap());
+    let description = dir.path().join("sandbox/cluster.json");
+    eventually("the cluster is up", async || {
+        assert!(up.0.try_wait().unwrap().is_none(), "a node has followed the fleet's settings");
+        description.exists()
+    })
+    .await;
+
+    succeeds(&mut run("generate --dir sandbox --seed 1 --out batch"));
+    succeeds(run("submit --dir sandbox batch --wait").env("TUTTI_URL", "http://127.0.0.1:2"));
+    succeeds(run("receipt 1").env("TUTTI_DIR", "sandbox"));
+
+    let description: serde_json::Value = serde_json::from_slice(&std::fs::read(description).unwrap()).unwrap();
+    let url = description["urls"][0].as_str().unwrap();
+    succeeds(run(&format!("receipt 1 --url {url} --token-file sandbox/credentials/token")).env("TUTTI_TOKEN", "stale"));
+
+    // Whoever starts a node again by hand has the same settings. With none to read, it gets as far as its help.
+    for node in description["processes"].as_array().unwrap() {
+        let argv: Vec<String> = serde_json::from_value(node["argv"].clone()).unwrap();
+        succeeds(Command::new(&argv[0]).args(&argv[1..]).arg("--help").env("TUTTI_CONFIG", "missing.toml"));
+    }
+}
