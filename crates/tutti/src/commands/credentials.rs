@@ -4,7 +4,7 @@ use std::path::{Path, PathBuf};
 
 use anyhow::Result;
 use tutti_ledger::{DEFAULT_QUEUE, check_queue_name};
-use tutti_net::credentials::{Authority, TokenRole, Tokens, rotation, workers};
+use tutti_net::credentials::{Authority, TokenRole, Tokens, lock, rotation, workers};
 
 #[derive(clap::Args)]
 pub struct Options {
@@ -74,6 +74,8 @@ const ROLL_OUT: &str = "Copy the credentials to every machine. Then restart the 
 impl Options {
     pub fn run(self) -> Result<()> {
         let dir = &self.credentials;
+        // Each change reads files and then replaces them, so another at the same time would undo it.
+        let _lock = if matches!(self.command, Command::Show) { None } else { Some(lock(dir)?) };
         match self.command {
             Command::Show => show(dir)?,
             Command::AddWorker { names } => {
