@@ -12,8 +12,11 @@ use crate::json::{self, Settings};
 use crate::pipe::Arrivals;
 use crate::{
     BlobError, Blobs, CheckpointWords, Invalid, PackError, Packing, Payment, PaymentField, Sealed, Snapshot, State,
-    Target, Timer, UndoLog, batch,
+    StateFile, Target, Timer, UndoLog, batch,
 };
+
+/// As many as Linux follows.
+const LINKS_MAX: usize = 40;
 
 type Bn254 = ark_bn254::Fr;
 type Bls12_381 = ark_bls12_381::Fr;
@@ -89,6 +92,8 @@ pub enum FileError {
     NoState(PathBuf),
     #[error("{} already holds a state; leave out --genesis to go on from it, or name another file", .0.display())]
     StateExists(PathBuf),
+    #[error("another command is changing {}; wait until it has ended", .0.display())]
+    InUse(PathBuf),
     #[error("there is no curve `{0}`; choose bn254 or bls12-381")]
     Curve(String),
     #[error("{} has accounts on {found}, and this program is built for {expected}", .path.display())]
@@ -126,7 +131,8 @@ pub enum FileError {
     Pack(#[from] PackError),
 }
 
-/// Packs a file of payments. The curve and the chain id are those of the state, or of the genesis.
+/// Packs a file of payments. The curve and the chain id are those of the state, or of the genesis. If another command is
+/// changing the state, this waits for it.
 ///
 /// `admit` sees an empty batch from the state before anything is written, and may say why the cluster would refuse it.
 pub fn pack_files(
@@ -137,6 +143,8 @@ pub fn pack_files(
     if packing.blobs {
         Blobs::prepare();
     }
+    let state_file = StateFile::lock(files.state)?;
+    let files = PackFiles { state: state_file.path(), ..files };
     match AnyState::open(files.state, files.genesis)? {
         AnyState::Bn254(_) if packing.blobs => Err(FileError::BlobsOnBn254),
         AnyState::Bn254(state) => pack(state, files, packing, admit),
@@ -186,9 +194,16 @@ pub fn read_payments<F: PaymentField>(path: &Path) -> Result<Vec<Payment<F>>, Fi
 
 /// Takes the state in a file to `target`, by its undo log, and returns the checkpoint that it is then at.
 pub fn rewind_file(path: &Path, target: Target) -> Result<CheckpointWords, FileError> {
-    match AnyState::load(path)? {
-        AnyState::Bn254(state) => rewind(state, path, target),
-        AnyState::Bls12_381(state) => rewind(state, path, target),
+    StateFile::lock(path)?.rewind(target)
+}
+
+impl StateFile {
+    /// As [`rewind_file`].
+    pub fn rewind(&self, target: Target) -> Result<CheckpointWords, FileError> {
+        match AnyState::load(self.path())? {
+            AnyState::Bn254(state) => rewind(state, self.path(), target),
+            AnyState::Bls12_381(state) => rewind(state, self.path(), target),
+        }
     }
 }
 
@@ -219,8 +234,7 @@ fn pack<F: PaymentField>(
     };
     admit(&state.packer(packing).finish()).map_err(FileError::WouldBeRefused)?;
     if packing.blobs && matches!(out, Sink::Pipe(_)) {
-        let folder = files.state.with_added_extension("blobs");
-        fs::create_dir_all(&folder).map_err(|error| FileError::Write { path: folder, error })?;
+        create_folder(&files.state.with_added_extension("blobs"))?;
     }
     let (before, first) = (state.snapshot(), state.checkpoint());
 
@@ -319,7 +333,7 @@ impl<F: PaymentField> State<F> {
     }
 
     /// Replaces the file at `path`, once its undo log holds the way back to `before`. After a crash the file holds the
-    /// old state or the new one, whole.
+    /// old state or the new one, whole. If anything else may change that file, hold its [`StateFile`] from before the load.
     pub fn save(&self, path: &Path, before: &Snapshot) -> Result<(), FileError> {
         UndoLog::of(path).record(before, self)?;
         replace(path, &self.to_bytes())
@@ -334,16 +348,44 @@ pub(crate) fn read(path: &Path) -> Result<Vec<u8>, FileError> {
     fs::read(path).map_err(|error| FileError::Read { path: path.into(), error })
 }
 
+/// Replaces a file in one step, durably, and keeps its mode. A link to it stays a link, and a device is only written to.
 pub(crate) fn replace(path: &Path, bytes: &[u8]) -> Result<(), FileError> {
     let replace = || {
-        let folder = path.parent().filter(|folder| !folder.as_os_str().is_empty()).unwrap_or(Path::new("."));
-        let mut file = tempfile::Builder::new().make_in(folder, |path| File::create_new(path))?;
+        let old = path.metadata().ok();
+        if old.as_ref().is_some_and(|old| !old.is_file()) {
+            return fs::write(path, bytes);
+        }
+        let path = follow_links(path);
+        let mut file = tempfile::Builder::new().make_in(folder_of(&path), |path| File::create_new(path))?;
+        if let Some(old) = old {
+            let _ = file.as_file().set_permissions(old.permissions()); // Some file systems have no modes.
+        }
         file.write_all(bytes)?;
         file.as_file().sync_all()?;
-        file.persist(path)?;
-        File::open(folder)?.sync_all()
+        file.persist(&path)?;
+        File::open(folder_of(&path))?.sync_all()
     };
     replace().map_err(|error| FileError::Write { path: path.into(), error })
+}
+
+/// Makes a folder if it is missing, durably.
+pub(crate) fn create_folder(path: &Path) -> Result<(), FileError> {
+    if path.is_dir() {
+        return Ok(());
+    }
+    let made = fs::create_dir_all(path).and_then(|()| File::open(folder_of(path))?.sync_all());
+    made.map_err(|error| FileError::Write { path: path.into(), error })
+}
+
+/// Where `path` leads if it is a symbolic link, even if nothing is there yet.
+pub(crate) fn follow_links(path: &Path) -> PathBuf {
+    let targets =
+        std::iter::successors(Some(path.to_owned()), |link| Some(folder_of(link).join(link.read_link().ok()?)));
+    targets.take(1 + LINKS_MAX).last().expect("the path itself is the first")
+}
+
+fn folder_of(path: &Path) -> &Path {
+    path.parent().filter(|folder| !folder.as_os_str().is_empty()).unwrap_or(Path::new("."))
 }
 
 fn json_error(path: &Path) -> impl FnOnce(serde_json::Error) -> FileError {

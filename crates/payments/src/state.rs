@@ -15,7 +15,8 @@ use crate::field::hash_all;
 use crate::tree::{ROOT, Tree};
 use crate::{Account, Checkpoint, DEPTH, Funds, PackError, PaymentField};
 
-const MAGIC: &[u8; 8] = b"tutti/s1";
+/// What a state's file starts with.
+pub const STATE_MAGIC: &[u8; 8] = b"tutti/s1";
 const NAME_BYTES: usize = 16;
 const ACCOUNT_BYTES: usize = 2 * WORD_BYTES + 12;
 
@@ -91,8 +92,8 @@ impl<F: PaymentField> State<F> {
 
     /// How the file of a state over this field starts.
     pub(crate) fn prefix() -> Vec<u8> {
-        let mut prefix = [MAGIC, F::NAME.as_bytes()].concat();
-        prefix.resize(MAGIC.len() + NAME_BYTES, 0);
+        let mut prefix = [STATE_MAGIC, F::NAME.as_bytes()].concat();
+        prefix.resize(STATE_MAGIC.len() + NAME_BYTES, 0);
         prefix
     }
 }

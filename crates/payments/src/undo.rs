@@ -18,7 +18,7 @@ use rayon::prelude::*;
 use tutti_circuit::batch::{Reader, Word, to_word};
 
 use crate::field::hash_all;
-use crate::files::{read, replace};
+use crate::files::{create_folder, follow_links, read, replace};
 use crate::tree::{History, Write};
 use crate::{FileError, Funds, PaymentField, State};
 
@@ -50,7 +50,7 @@ pub struct UndoLog {
 impl UndoLog {
     /// The log that lies beside `state`. It need not exist.
     pub fn of(state: &Path) -> Self {
-        UndoLog { folder: state.with_added_extension("undo") }
+        UndoLog { folder: follow_links(state).with_added_extension("undo") }
     }
 
     /// Deletes the records of the batches up to the one that ended at `proven`, but for the last `keep` of them.
@@ -83,7 +83,7 @@ impl UndoLog {
             }
         }
         bytes.extend(*blake3::hash(&bytes).as_bytes());
-        fs::create_dir_all(&self.folder).map_err(|error| FileError::Write { path: self.folder.clone(), error })?;
+        create_folder(&self.folder)?;
         replace(&self.path(after), &bytes)
     }
 

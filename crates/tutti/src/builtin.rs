@@ -10,7 +10,7 @@ use serde::Deserialize;
 use tutti_circom::{Circom, Files};
 use tutti_circuit::random::{self, Random};
 use tutti_circuit::{Circuit, Recipe};
-use tutti_payments::{self as payments, Blobs, PaymentField, Payments, State};
+use tutti_payments::{self as payments, Blobs, PaymentField, Payments, State, StateFile};
 
 #[cfg(feature = "circom")]
 use crate::circom;
@@ -217,6 +217,7 @@ fn next_payments<F: PaymentField, T>(
         Blobs::prepare();
     }
     let accounts_default = capacity.saturating_mul(ACCOUNTS_PER_PAYMENT).max(ACCOUNTS_MIN);
+    let _lock = StateFile::lock(state_file)?;
     let mut state = if state_file.exists() {
         State::load(state_file)?
     } else {

@@ -1,6 +1,8 @@
 //! Whole files in and out, with errors that name them.
 
+use std::fs::{File, Permissions};
 use std::io::Write;
+use std::os::unix::fs::PermissionsExt;
 use std::path::Path;
 
 use anyhow::{Context, Result};
@@ -16,7 +18,7 @@ pub fn read(path: &Path) -> Result<Vec<u8>> {
 pub fn sha256(path: &Path) -> Result<String> {
     use sha2::{Digest, Sha256};
     let mut hasher = Sha256::new();
-    let copied = std::fs::File::open(path).and_then(|mut file| std::io::copy(&mut file, &mut hasher));
+    let copied = File::open(path).and_then(|mut file| std::io::copy(&mut file, &mut hasher));
     copied.with_context(|| format!("cannot read {}", path.display()))?;
     Ok(hex::encode(hasher.finalize()))
 }
@@ -25,10 +27,40 @@ pub fn write(path: &Path, bytes: &[u8]) -> Result<()> {
     std::fs::write(path, bytes).with_context(|| format!("cannot write {}", path.display()))
 }
 
-/// Writes a file that only its owner can read. A batch needs one, since it holds private inputs in the clear.
-pub fn write_private(path: &Path, bytes: &[u8]) -> Result<()> {
-    let write = || tutti_net::private_file::create(path)?.write_all(bytes);
-    write().with_context(|| format!("cannot write {}", path.display()))
+/// Writes a command's result, durably. After a crash or a full disk, the file is as it was.
+pub fn replace(path: &Path, bytes: &[u8]) -> Result<()> {
+    replace_with_mode(path, bytes, 0o666)
+}
+
+/// The same, for a file that only its owner can read. A batch needs one, since it holds private inputs in the clear.
+pub fn replace_private(path: &Path, bytes: &[u8]) -> Result<()> {
+    replace_with_mode(path, bytes, 0o600)
+}
+
+fn replace_with_mode(path: &Path, bytes: &[u8], mode: u32) -> Result<()> {
+    let replace = || {
+        if is_stream(path) {
+            return tutti_net::private_file::create(path)?.write_all(bytes);
+        }
+        let path = path.canonicalize().unwrap_or_else(|_| path.into()); // A link stays a link.
+        let mut file =
+            tempfile::Builder::new().permissions(Permissions::from_mode(mode)).tempfile_in(folder_of(&path))?;
+        file.write_all(bytes)?;
+        file.as_file().sync_all()?;
+        file.persist(&path)?;
+        File::open(folder_of(&path))?.sync_all()
+    };
+    replace().with_context(|| format!("cannot write {}", path.display()))
+}
+
+/// Whether `path` names a pipe, a device or an open file. Those are written to, and never replaced.
+pub fn is_stream(path: &Path) -> bool {
+    ["/dev/stdout", "/dev/stderr", "/dev/fd"].iter().any(|name| path.starts_with(name))
+        || path.metadata().is_ok_and(|found| !found.is_file())
+}
+
+pub fn folder_of(path: &Path) -> &Path {
+    path.parent().filter(|folder| !folder.as_os_str().is_empty()).unwrap_or(Path::new("."))
 }
 
 pub fn create_dir(path: &Path) -> Result<()> {
@@ -41,12 +73,5 @@ pub fn read_json<T: DeserializeOwned>(path: &Path) -> Result<T> {
 
 /// Writes a file that only its owner can read, and that a watcher sees whole or not at all.
 pub fn publish_json(path: &Path, value: &impl Serialize) -> Result<()> {
-    let publish = || -> Result<()> {
-        let mut file = tempfile::NamedTempFile::new_in(path.parent().context("it is in no folder")?)?;
-        file.write_all(&serde_json::to_vec_pretty(value)?)?;
-        file.as_file().sync_all()?;
-        file.persist(path)?;
-        Ok(())
-    };
-    publish().with_context(|| format!("cannot write {}", path.display()))
+    replace_private(path, &serde_json::to_vec_pretty(value)?)
 }

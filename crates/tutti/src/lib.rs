@@ -40,6 +40,7 @@ mod filling;
 mod keys;
 mod local;
 mod logs;
+mod outputs;
 mod panics;
 mod pipes;
 mod private_folder;

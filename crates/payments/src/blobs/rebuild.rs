@@ -8,11 +8,12 @@ use super::decode_blobs;
 use crate::field::hash;
 use crate::files::{AnyState, read, replace};
 use crate::pack::Overlay;
-use crate::{CheckpointWords, FileError, Invalid, Payment, State, UndoLog};
+use crate::{CheckpointWords, FileError, Invalid, Payment, State, StateFile, UndoLog};
 
 /// Applies each file of blobs, a batch's in each, to the state in a file, and returns the checkpoint that it is then at.
 /// Give `genesis` only if there is no state yet. After an error the state is as it was.
 pub fn rebuild_files(state: &Path, genesis: Option<&Path>, batches: &[PathBuf]) -> Result<CheckpointWords, FileError> {
+    let _lock = StateFile::lock(state)?;
     let AnyState::Bls12_381(mut rebuilt) = AnyState::open(state, genesis)? else {
         return Err(FileError::BlobsOnBn254);
     };

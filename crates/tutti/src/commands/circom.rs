@@ -15,7 +15,7 @@ use crate::blocking::blocking;
 use crate::circuits::curve_compiled_for;
 use crate::keys::{self, Keys};
 use crate::words::seconds;
-use crate::{Circuits, CurveName, circom, files, pipes};
+use crate::{Circuits, CurveName, circom, files, outputs, pipes};
 
 #[derive(clap::Subcommand)]
 pub enum Command {
@@ -73,6 +73,8 @@ impl Command {
                     left_over.is_none() || witness == Path::new("-"),
                     "--left-over is for steps from a pipe; give - as the input"
                 );
+                let written = Vec::from_iter([out.clone()].into_iter().chain(left_over.clone()));
+                outputs::check(&written, std::slice::from_ref(&witness))?;
                 let keys = keys.open(circuits).await?;
                 let limits = Limits { fuel_max: step_fuel, memory_mib_max: step_memory };
                 let timer = fill_time.map(|fill_time| Timer::new(fill_time, pad_over));
@@ -92,7 +94,7 @@ fn pack_to(keys: &Keys, witness: &Path, out: &Path, filling: Option<Filling>, li
         Some(pipe) => pack(keys, witness, pipe, filling, limits)?,
         None => {
             let batch = pack(keys, witness, std::io::sink(), filling, limits)?;
-            files::write_private(out, &batch)?;
+            files::replace_private(out, &batch)?;
             batch
         }
     };

@@ -7,7 +7,7 @@ use anyhow::{Result, ensure};
 use tutti_keys::{KeyKind, KeyStore, is_test_key};
 
 use crate::receipt::read_key;
-use crate::{Circuits, files, keys};
+use crate::{Circuits, files, keys, outputs};
 
 const UNKNOWN_KIND: &str = "Keys of unknown origin: not test keys, but only `tutti audit` can tie them to a ceremony";
 
@@ -31,6 +31,8 @@ pub struct Options {
 
 impl Options {
     pub async fn run(self, circuits: &Arc<dyn Circuits>) -> Result<()> {
+        let written = Vec::from_iter([self.out.clone()].into_iter().chain(self.settlement.clone()));
+        outputs::check(&written, self.key.as_slice())?;
         let (key, kind) = match &self.key {
             Some(file) => {
                 let key = read_key(file)?;
@@ -49,10 +51,10 @@ impl Options {
         eprintln!("{kind_text}.");
         if let Some(path) = &self.settlement {
             let has_blobs = self.keys.open(circuits).await?.payments_params()?.blobs;
-            files::write(path, tutti_solidity::settlement(has_blobs).as_bytes())?;
+            files::replace(path, tutti_solidity::settlement(has_blobs).as_bytes())?;
             eprintln!("Wrote {}.", path.display());
         }
-        files::write(&self.out, source.as_bytes())?;
+        files::replace(&self.out, source.as_bytes())?;
         eprintln!("Wrote {}. Compile it with `solc --via-ir --optimize`.", self.out.display());
         Ok(())
     }

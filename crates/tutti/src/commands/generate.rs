@@ -4,9 +4,10 @@ use std::path::PathBuf;
 use std::sync::Arc;
 
 use anyhow::Result;
+use tutti_payments::StateFile;
 
 use crate::keys;
-use crate::{Circuits, Traffic, files};
+use crate::{Circuits, Traffic, files, outputs};
 
 #[derive(clap::Args)]
 pub struct Options {
@@ -22,12 +23,15 @@ pub struct Options {
 impl Options {
     pub async fn run(self, circuits: &Arc<dyn Circuits>) -> Result<()> {
         let keys = self.keys.open(circuits).await?;
-        let (batch, blobs) = keys.generate_with_blobs(&self.keys.generator_state(), self.traffic)?;
+        let state = self.keys.generator_state();
+        let has_blobs = keys.payments_params().is_ok_and(|params| params.blobs);
+        outputs::check(&outputs::of_batch(&self.out, has_blobs), &StateFile::paths(&state))?;
+        let (batch, blobs) = keys.generate_with_blobs(&state, self.traffic)?;
         if let Some(blobs) = blobs {
             let path = self.out.with_added_extension("blobs");
             blobs.save(&path)?;
             blobs.save_openings(&path)?;
         }
-        files::write_private(&self.out, &batch)
+        files::replace_private(&self.out, &batch)
     }
 }

@@ -10,8 +10,8 @@ use bytes::Bytes;
 use serde_json::json;
 use tutti_client::{Batch, State};
 use tutti_payments::{
-    Blobs, CheckpointWords, KIND, PackFiles, Packed, Packing, Sink, Source, Target, Timer, UndoLog, pack_files,
-    rebuild_files, rewind_file,
+    Blobs, CheckpointWords, KIND, PackFiles, Packed, Packing, Sink, Source, StateFile, Target, Timer, UndoLog,
+    pack_files, rebuild_files,
 };
 
 use crate::blocking::blocking;
@@ -19,7 +19,7 @@ use crate::connection::{BRIEFLY, Connection, PATIENTLY};
 use crate::keys::{self, Keys};
 use crate::receipt::{Receipt, from_hex, to_hex};
 use crate::words::seconds;
-use crate::{Circuits, files, pipes, progress};
+use crate::{Circuits, files, outputs, pipes, progress};
 
 #[derive(clap::Subcommand)]
 pub enum Command {
@@ -101,7 +101,17 @@ impl Pack {
             keys.is_some() || self.left_over.is_none(),
             "--left-over needs the key's capacity: give --dir or --keys"
         );
+        self.check_outputs()?;
         blocking(move || self.pack(keys)).await
+    }
+
+    fn check_outputs(&self) -> Result<()> {
+        let mut written = outputs::of_batch(&self.out, self.blobs);
+        written.extend(self.left_over.clone());
+        let mut kept = StateFile::paths(&self.state);
+        kept.extend(self.genesis.clone());
+        kept.push(self.payments.clone());
+        outputs::check(&written, &kept)
     }
 
     fn pack(self, keys: Option<Keys>) -> Result<()> {
@@ -160,12 +170,15 @@ pub struct Rewind {
 impl Rewind {
     /// Prints where the next batch will start.
     async fn run(self) -> Result<()> {
+        ensure!(self.state.exists(), "there is no state at {}", self.state.display());
+        // A batch that is being packed would change what "the last batch" means, so this does not wait for it.
+        let state = StateFile::try_lock(&self.state)?;
         let target = match (self.back, self.to) {
             (Some(count), _) => Target::Back(count),
             (None, Some(id)) => Target::Checkpoint(end_of(&self.connection.client(BRIEFLY)?.batch(id).await?)?),
             (None, None) => self.last_proof_once_idle().await?.map_or(Target::Oldest, Target::Checkpoint),
         };
-        print_checkpoint(rewind_file(&self.state, target)?);
+        print_checkpoint(state.rewind(target)?);
         Ok(())
     }
 

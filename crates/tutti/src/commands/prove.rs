@@ -11,7 +11,7 @@ use super::circom::pack;
 use crate::circom::PRIVACY_NOTE;
 use crate::keys::{KEYS, Keys};
 use crate::receipt::to_hex;
-use crate::{Circuits, Request, files, progress, secrecy};
+use crate::{Circuits, Request, files, outputs, progress, secrecy};
 
 const VERIFIER_FILE: &str = "TuttiVerifier.sol";
 const CALL_DATA_FILE: &str = "calldata.hex";
@@ -48,6 +48,7 @@ impl Options {
         std::fs::File::open(&self.witness).with_context(|| format!("cannot read {}", self.witness.display()))?;
         let r1cs = Files::find(&self.r1cs).r1cs;
         let dir = self.dir.clone().unwrap_or_else(|| r1cs.with_extension("tutti"));
+        outputs::check(self.out.as_slice(), &[r1cs.clone(), self.witness.clone(), dir.join(KEYS)])?;
         let keys = self.keys(&r1cs, &dir, circuits).await?;
 
         let spinner = progress::spinner("Proving");
@@ -56,7 +57,7 @@ impl Options {
         drop(spinner);
         let json = serde_json::to_string(&receipt)?;
         match &self.out {
-            Some(out) => files::write(out, json.as_bytes())?,
+            Some(out) => files::replace(out, json.as_bytes())?,
             None => println!("{json}"),
         }
 
@@ -66,8 +67,8 @@ impl Options {
         // As with `export-verifier`, a contract that anyone could fool is never written unasked.
         if keys.kind() != KeyKind::Test {
             let source = format!("// {}.\n{}", keys.kind(), tutti_solidity::verifier(keys.verifying_key())?);
-            files::write(&dir.join(VERIFIER_FILE), source.as_bytes())?;
-            files::write(&dir.join(CALL_DATA_FILE), to_hex(&receipt.call_data()?).as_bytes())?;
+            files::replace(&dir.join(VERIFIER_FILE), source.as_bytes())?;
+            files::replace(&dir.join(CALL_DATA_FILE), to_hex(&receipt.call_data()?).as_bytes())?;
             eprintln!("  On chain    deploy {shown}/{VERIFIER_FILE}, and call it with {shown}/{CALL_DATA_FILE}");
         }
         Ok(())

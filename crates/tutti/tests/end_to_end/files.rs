@@ -2,8 +2,12 @@
 
 use std::collections::BTreeMap;
 use std::fs::{self, File};
+use std::io::{Read, Write};
+use std::os::unix::fs::{FileTypeExt, PermissionsExt, symlink};
 use std::path::{Path, PathBuf};
 use std::process::{Command, Stdio};
+
+use serde_json::Value;
 
 use crate::support::*;
 
@@ -20,6 +24,18 @@ fn contents(dir: &Path) -> BTreeMap<PathBuf, Vec<u8>> {
         }
     }
     files
+}
+
+/// A folder with the accounts, three payments in `p0` to `p2`, and a state that has had the first.
+fn folder_with_a_state() -> Folder {
+    let (dir, fixtures) = (Folder::new(), repository().join("crates/payments/tests/fixtures/bn254"));
+    fs::copy(fixtures.join("accounts.json"), dir.path().join("accounts")).unwrap();
+    let payments: Vec<Value> = serde_json::from_slice(&fs::read(fixtures.join("payments.json")).unwrap()).unwrap();
+    for (index, payment) in payments.iter().enumerate() {
+        fs::write(dir.path().join(format!("p{index}")), format!("[{payment}]")).unwrap();
+    }
+    succeeds(&mut tutti(dir.path(), "payments pack --state state --genesis accounts p0 --out batch"));
+    dir
 }
 
 /// Starts a command, and returns once it waits for a lock.
@@ -71,4 +87,79 @@ async fn changes_to_the_credentials_take_turns_and_none_undoes_another() {
     changes.iter_mut().for_each(|change| assert!(change.0.wait().unwrap().success()));
     let shown = succeeds(&mut run("show"));
     assert!(shown.contains("fresh") && !shown.contains("leaked"), "{shown}");
+}
+
+#[test]
+fn no_output_replaces_an_input_a_state_or_a_key() {
+    let dir = folder_with_a_state();
+    let run = |args: &str| tutti(dir.path(), args);
+    succeeds(&mut run("setup --curve bn254 --slices 2 --rows-log2 15 --insecure-test-keys"));
+    succeeds(&mut run("generate --seed 1 --accounts 10 --out batch"));
+    symlink("state", dir.path().join("link")).unwrap();
+    let before = contents(dir.path());
+    for args in [
+        "payments pack --state state --unchecked p1 --out state",
+        "payments pack --state state p1 --out keys/../state",
+        "payments pack --state state p1 --out link",
+        "payments pack --state state p1 --out p1",
+        "payments pack --state state p1 --out state.undo/record",
+        "payments pack --state state p1 --out generator.state",
+        "payments pack --state state p1 --out batch --left-over batch",
+        "payments pack --state state p1 --out batch --left-over state",
+        "payments pack --state state p1 --out batch --left-over p1",
+        "payments pack --state new --genesis accounts p0 --out ./new",
+        "payments pack --state new --genesis accounts p0 --out accounts",
+        "generate --seed 2 --out generator.state",
+        "generate --seed 2 --out state",
+        "generate --seed 2 --out keys/manifest.json",
+        "generate --seed 2 --out credentials/authority/nodes.key",
+        "generate --seed 2 --out credentials/coordinator/tokens",
+        "export-verifier --force --out keys/verifying-key.hex",
+        "export-verifier --force --out both.sol --settlement both.sol",
+        "circom pack p1 --out p1",
+        "prove p0 p1 --out p1",
+    ] {
+        fails_saying(&mut run(args), "would destroy");
+        assert!(contents(dir.path()) == before, "`{args}` has changed a file");
+    }
+}
+
+#[test]
+fn a_link_to_a_state_stays_a_link_and_a_socket_is_not_replaced() {
+    let dir = folder_with_a_state();
+    let (state, link) = (dir.path().join("state"), dir.path().join("link"));
+    symlink("state", &link).unwrap();
+    fs::set_permissions(&state, fs::Permissions::from_mode(0o600)).unwrap();
+    let before = fs::read(&state).unwrap();
+
+    // It stands for /dev/null, which a test must not put at risk.
+    let socket = dir.path().join("socket");
+    let _listener = std::os::unix::net::UnixListener::bind(&socket).unwrap();
+    fails_saying(&mut tutti(dir.path(), "payments pack --state link p1 --out socket"), "cannot write socket");
+    assert!(socket.metadata().unwrap().file_type().is_socket());
+
+    succeeds(&mut tutti(dir.path(), "payments pack --state link p1 --out batch"));
+    assert!(link.is_symlink() && fs::read(&state).unwrap() != before);
+    assert_eq!(state.metadata().unwrap().permissions().mode() & 0o777, 0o600);
+    succeeds(&mut tutti(dir.path(), "payments rewind --state state --back 1"));
+    assert!(fs::read(&link).unwrap() == before);
+}
+
+#[tokio::test]
+async fn packs_of_one_state_take_turns_and_no_rewind_comes_between() {
+    let dir = folder_with_a_state();
+    let run = |args: &str| tutti(dir.path(), &format!("payments {args}"));
+    let mut first = run("pack --state state - --out -");
+    let mut first = Running(first.stdin(Stdio::piped()).stdout(Stdio::piped()).stderr(Stdio::null()).spawn().unwrap());
+    let (mut payments, mut batch) = (first.0.stdin.take().unwrap(), first.0.stdout.take().unwrap());
+    // The batch's header shows that it has read the state.
+    batch.read_exact(&mut [0]).unwrap();
+
+    fails_saying(&mut run("rewind --state state --back 1"), "another command is changing state");
+    let mut second = start_and_see_it_wait(&mut run("pack --state state p2 --out batch")).await;
+    payments.write_all(&fs::read(dir.path().join("p1")).unwrap()).unwrap();
+    drop(payments);
+    batch.read_to_end(&mut Vec::new()).unwrap();
+    assert!(first.0.wait().unwrap().success() && second.0.wait().unwrap().success());
+    succeeds(&mut run("rewind --state state --back 3"));
 }

@@ -1,0 +1,53 @@
+//! A state's file, which one command at a time may change.
+
+use std::fs::{File, TryLockError};
+use std::path::{Path, PathBuf};
+
+use crate::FileError;
+use crate::files::follow_links;
+
+/// The right to change a state and its undo log, until this is dropped. The state need not exist yet.
+///
+/// The lock is on `STATE.lock`, since the state itself is replaced whenever it changes.
+pub struct StateFile {
+    path: PathBuf,
+    lock: File,
+}
+
+impl StateFile {
+    /// Waits until nobody else has the state.
+    pub fn lock(path: &Path) -> Result<Self, FileError> {
+        let file = Self::open(path)?;
+        file.lock.lock().map_err(|error| FileError::Write { path: path.into(), error })?;
+        Ok(file)
+    }
+
+    /// Fails if somebody else has the state.
+    pub fn try_lock(path: &Path) -> Result<Self, FileError> {
+        let file = Self::open(path)?;
+        match file.lock.try_lock() {
+            Ok(()) => Ok(file),
+            Err(TryLockError::WouldBlock) => Err(FileError::InUse(path.into())),
+            Err(TryLockError::Error(error)) => Err(FileError::Write { path: path.into(), error }),
+        }
+    }
+
+    /// Where the state is, after any symbolic links.
+    pub fn path(&self) -> &Path {
+        &self.path
+    }
+
+    /// The state at `path`, and the files and folders that are kept beside it.
+    pub fn paths(path: &Path) -> Vec<PathBuf> {
+        let path = follow_links(path);
+        let beside = ["lock", "undo", "blobs"].map(|extension| path.with_added_extension(extension));
+        [path].into_iter().chain(beside).collect()
+    }
+
+    fn open(path: &Path) -> Result<Self, FileError> {
+        let path = follow_links(path);
+        let lock_path = path.with_added_extension("lock");
+        let lock = File::options().create(true).append(true).open(&lock_path);
+        Ok(StateFile { path, lock: lock.map_err(|error| FileError::Write { path: lock_path, error })? })
+    }
+}

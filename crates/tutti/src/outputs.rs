@@ -1,0 +1,65 @@
+//! The files that a command is told to write. A wrong name must not destroy what cannot be made again.
+
+use std::fs::File;
+use std::io::Read;
+use std::path::{Path, PathBuf};
+
+use anyhow::{Result, bail, ensure};
+use tutti_payments::STATE_MAGIC;
+
+use crate::files;
+
+/// How much of a file is read to tell what it is. A certificate and its key fit.
+const HEAD_BYTES: u64 = 4096;
+
+/// Fails if writing `outputs` would replace another of them, any of `kept` or a file inside one, or a file that no
+/// command's output may replace. Call it before anything is changed.
+pub fn check(outputs: &[PathBuf], kept: &[PathBuf]) -> Result<()> {
+    let outputs = Vec::from_iter(outputs.iter().filter(|path| *path != Path::new("-") && !files::is_stream(path)));
+    for (index, output) in outputs.iter().enumerate() {
+        let (place, name) = (place_of(output), output.display());
+        for other in kept.iter().chain(outputs[..index].iter().copied()) {
+            let is_apart = !place.starts_with(place_of(other));
+            ensure!(
+                is_apart,
+                "writing {name} would destroy {}, so nothing was changed; name another file",
+                other.display()
+            );
+        }
+        if let Some(what) = irreplaceable(&place) {
+            bail!("writing {name} would destroy {what}, so nothing was changed; name another file");
+        }
+    }
+    Ok(())
+}
+
+/// A batch's file, and those of its blobs and their openings if it has any.
+pub fn of_batch(path: &Path, has_blobs: bool) -> Vec<PathBuf> {
+    let extensions = if has_blobs { &["blobs", "blobs.json"][..] } else { &[] };
+    [path.to_owned()].into_iter().chain(extensions.iter().map(|it| path.with_added_extension(it))).collect()
+}
+
+/// The one name of a file that has several, through links or `..`. The file need not exist.
+fn place_of(path: &Path) -> PathBuf {
+    let in_its_folder = || Some(files::folder_of(path).canonicalize().ok()?.join(path.file_name()?));
+    path.canonicalize().ok().or_else(in_its_folder).unwrap_or_else(|| path.into())
+}
+
+/// What a file is, if it is of a kind that may be the only copy.
+fn irreplaceable(path: &Path) -> Option<&'static str> {
+    let mut head = Vec::new();
+    File::open(path).ok()?.take(HEAD_BYTES).read_to_end(&mut head).ok()?;
+    if head.starts_with(STATE_MAGIC) {
+        Some("a state of payments")
+    } else if head.starts_with(b"redb") {
+        Some("a ledger")
+    } else if String::from_utf8_lossy(&head).contains("PRIVATE KEY-----") {
+        Some("a private key")
+    } else if path.ends_with("coordinator/tokens") {
+        Some("the list of tokens")
+    } else if path.ends_with("manifest.json") || path.ends_with("verifying-key.hex") {
+        Some("a part of a set of keys")
+    } else {
+        None
+    }
+}
