@@ -67,7 +67,7 @@ impl UndoLog {
     }
 
     /// Durably records how `state` differs from `before`.
-    pub(crate) fn record<F: PaymentField>(&self, before: &Snapshot, state: &State<F>) -> Result<(), FileError> {
+    pub fn record<F: PaymentField>(&self, before: &Snapshot, state: &State<F>) -> Result<(), FileError> {
         let after = state.checkpoint_words();
         if after == before.checkpoint {
             return Ok(());

@@ -10,13 +10,13 @@ use serde::Deserialize;
 use tutti_circom::{Circom, Files};
 use tutti_circuit::random::{self, Random};
 use tutti_circuit::{Circuit, Recipe};
-use tutti_payments::{self as payments, Blobs, PaymentField, Payments, State, StateFile};
+use tutti_payments::{self as payments, Blobs, PaymentField, Payments, Sealed, State, StateFile, UndoLog};
 
 #[cfg(feature = "circom")]
 use crate::circom;
 use crate::circuits::BUILT_IN;
 use crate::shape::{self, Cut};
-use crate::{Catalog, Circuits, CurveName, Filled, Filling, Request, Traffic};
+use crate::{Catalog, Circuits, CurveName, Filled, Filling, Keep, Request, Traffic};
 
 /// Made-up traffic has this many accounts for each payment in a batch: a million for 40,000.
 const ACCOUNTS_PER_PAYMENT: u32 = 25;
@@ -56,13 +56,16 @@ impl<F: PaymentField> Known<F> {
         }
     }
 
-    fn generate(self, state: &Path, traffic: Traffic) -> Result<(Bytes, Option<Blobs>)> {
+    fn generate(self, state: &Path, traffic: Traffic, keep: &mut Keep) -> Result<Bytes> {
         match self {
             Known::Payments(circuit) => {
-                let sealed = next_payments(&circuit, state, traffic, payments::generate_sealed)?;
-                Ok((sealed.bytes, sealed.blobs))
+                let keep = |sealed: &Sealed<F>| keep(&sealed.bytes, sealed.blobs.as_ref());
+                Ok(next_payments(&circuit, state, traffic, payments::generate_sealed, keep)?.bytes)
             }
-            Known::Random(circuit) => Ok((circuit.generate(traffic.only_seed()?), None)),
+            Known::Random(circuit) => {
+                let batch = circuit.generate(traffic.only_seed()?);
+                keep(&batch, None).map(|()| batch)
+            }
             #[cfg(feature = "circom")]
             Known::Circom(_) => bail!("a circom circuit's witness cannot be made up; use `tutti circom pack`"),
         }
@@ -70,10 +73,13 @@ impl<F: PaymentField> Known<F> {
 
     fn generate_over_time(self, state: &Path, traffic: Traffic, filling: &Filling) -> Result<Filled> {
         match self {
-            Known::Payments(circuit) => next_payments(&circuit, state, traffic, |state, circuit, traffic| {
-                payments::generate_over_time(state, circuit, traffic, filling.timer, |now| filling.share_by(now))
-            }),
-            other => Ok(filling.spread(&other.generate(state, traffic)?.0)),
+            Known::Payments(circuit) => {
+                let generate = |state: &mut State<F>, circuit: &Payments<F>, traffic| {
+                    payments::generate_over_time(state, circuit, traffic, filling.timer, |now| filling.share_by(now))
+                };
+                next_payments(&circuit, state, traffic, generate, |_| Ok(()))
+            }
+            other => Ok(filling.spread(&other.generate(state, traffic, &mut |_, _| Ok(()))?)),
         }
     }
 }
@@ -125,20 +131,18 @@ impl Circuits for Builtin {
     }
 
     fn generate(&self, curve: CurveName, recipe: &Recipe, state: &Path, traffic: Traffic) -> Result<Bytes> {
-        Ok(self.generate_with_blobs(curve, recipe, state, traffic)?.0)
+        generate(curve, recipe, state, traffic, &mut |_, _| Ok(()))
     }
 
-    fn generate_with_blobs(
+    fn generate_and_keep(
         &self,
         curve: CurveName,
         recipe: &Recipe,
         state: &Path,
         traffic: Traffic,
-    ) -> Result<(Bytes, Option<Blobs>)> {
-        match curve {
-            CurveName::Bn254 => Known::<ark_bn254::Fr>::open(recipe)?.generate(state, traffic),
-            CurveName::Bls12_381 => Known::<ark_bls12_381::Fr>::open(recipe)?.generate(state, traffic),
-        }
+        keep: &mut Keep,
+    ) -> Result<()> {
+        generate(curve, recipe, state, traffic, keep).map(drop)
     }
 
     fn generate_over_time(
@@ -155,6 +159,13 @@ impl Circuits for Builtin {
                 Known::<ark_bls12_381::Fr>::open(recipe)?.generate_over_time(state, traffic, filling)
             }
         }
+    }
+}
+
+fn generate(curve: CurveName, recipe: &Recipe, state: &Path, traffic: Traffic, keep: &mut Keep) -> Result<Bytes> {
+    match curve {
+        CurveName::Bn254 => Known::<ark_bn254::Fr>::open(recipe)?.generate(state, traffic, keep),
+        CurveName::Bls12_381 => Known::<ark_bls12_381::Fr>::open(recipe)?.generate(state, traffic, keep),
     }
 }
 
@@ -208,6 +219,7 @@ fn next_payments<F: PaymentField, T>(
     state_file: &Path,
     traffic: Traffic,
     generate: impl FnOnce(&mut State<F>, &Payments<F>, payments::Traffic) -> T,
+    keep: impl FnOnce(&T) -> Result<()>,
 ) -> Result<T> {
     let Traffic { seed, accounts, fill, flaw } = traffic;
     let (capacity, count) = (circuit.capacity(), fill.unwrap_or(circuit.capacity()));
@@ -231,6 +243,9 @@ fn next_payments<F: PaymentField, T>(
     );
     let before = state.snapshot();
     let batch = generate(&mut state, circuit, payments::Traffic { seed, payments: Some(count), flaw });
-    state.save(state_file, &before)?;
+    // The record goes first, so that the state can be taken to the end of any batch that was kept.
+    UndoLog::of(state_file).record(&before, &state)?;
+    keep(&batch)?;
+    state.save(state_file, &state.snapshot())?;
     Ok(batch)
 }

@@ -10,7 +10,7 @@ use tutti_keys::{Catalog, CurveName};
 use tutti_payments::Blobs;
 
 use crate::shape::Cut;
-use crate::{Filled, Filling, Fleet, Size, Traffic, shape};
+use crate::{Filled, Filling, Fleet, Size, Traffic, files, shape};
 
 pub(crate) const BUILT_IN: [&str; 3] = ["payments", "random", "random-plain"];
 const SLICES_DEFAULT: u32 = 4;
@@ -20,6 +20,9 @@ const ROWS_LOG2_DEFAULT: u32 = 16;
 const RANDOM: &str = "For a random circuit";
 const PAYMENTS: &str = "For payments";
 const CIRCOM: &str = "For a circom circuit";
+
+/// Saves a batch, and its blobs if it has any.
+pub type Keep<'a> = dyn FnMut(&Bytes, Option<&Blobs>) -> Result<()> + 'a;
 
 /// The circuits that a program knows. The daemons need only the [`Catalog`]; the rest serves the other commands.
 pub trait Circuits: Catalog {
@@ -45,15 +48,23 @@ pub trait Circuits: Catalog {
         bail!("batches for the circuit `{}` cannot be made up; pack one from real inputs", recipe.kind)
     }
 
-    /// The same batch, and its blobs if its circuit binds it to any.
-    fn generate_with_blobs(
+    /// Hands the same batch to `keep`, with its blobs if its circuit binds it to any. The state moves on only once
+    /// `keep` has succeeded. For that, this gives [`Circuits::generate`] a copy of the state.
+    fn generate_and_keep(
         &self,
         curve: CurveName,
         recipe: &Recipe,
         state: &Path,
         traffic: Traffic,
-    ) -> Result<(Bytes, Option<Blobs>)> {
-        Ok((self.generate(curve, recipe, state, traffic)?, None))
+        keep: &mut Keep,
+    ) -> Result<()> {
+        let scratch = tempfile::tempdir()?;
+        let next = scratch.path().join("state");
+        if state.exists() {
+            files::write(&next, &files::read(state)?)?;
+        }
+        keep(&self.generate(curve, recipe, &next, traffic)?, None)?;
+        if next.exists() { files::replace(state, &files::read(&next)?) } else { Ok(()) }
     }
 
     /// The same batch as its client would write it over time, for `bench --fill-time`.

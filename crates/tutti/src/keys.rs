@@ -13,12 +13,11 @@ use tutti_circuit::{Recipe, Shape};
 use tutti_kernels::Backend;
 use tutti_keys::{FIRST_KEYS, INSECURE_WARNING, KeyKind, KeySet, KeyStore, Secrecy};
 use tutti_ledger::DEFAULT_QUEUE;
-use tutti_payments::Blobs;
 
 use crate::description::Description;
 use crate::shape::{Cut, Forecast, Speed};
 use crate::words::counted;
-use crate::{Circuits, CurveName, Filled, Filling, Fleet, Request, Traffic, progress, receipt};
+use crate::{Circuits, CurveName, Filled, Filling, Fleet, Keep, Request, Traffic, progress, receipt};
 
 /// The key store, inside a cluster's folder.
 pub const KEYS: &str = "keys";
@@ -191,8 +190,8 @@ impl Keys {
         self.circuits.generate(self.curve(), self.recipe(), state, traffic)
     }
 
-    pub fn generate_with_blobs(&self, state: &Path, traffic: Traffic) -> Result<(Bytes, Option<Blobs>)> {
-        self.circuits.generate_with_blobs(self.curve(), self.recipe(), state, traffic)
+    pub fn generate_and_keep(&self, state: &Path, traffic: Traffic, keep: &mut Keep) -> Result<()> {
+        self.circuits.generate_and_keep(self.curve(), self.recipe(), state, traffic, keep)
     }
 
     pub fn generate_over_time(&self, state: &Path, traffic: Traffic, filling: &Filling) -> Result<Filled> {

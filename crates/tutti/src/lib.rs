@@ -60,7 +60,7 @@ use std::sync::Arc;
 
 use anyhow::Result;
 pub use builtin::Builtin;
-pub use circuits::{Circuits, Request};
+pub use circuits::{Circuits, Keep, Request};
 use clap::{CommandFactory, FromArgMatches};
 use commands::{Cli, Command};
 pub use filling::Filling;

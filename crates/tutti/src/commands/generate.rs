@@ -26,12 +26,13 @@ impl Options {
         let state = self.keys.generator_state();
         let has_blobs = keys.payments_params().is_ok_and(|params| params.blobs);
         outputs::check(&outputs::of_batch(&self.out, has_blobs), &StateFile::paths(&state))?;
-        let (batch, blobs) = keys.generate_with_blobs(&state, self.traffic)?;
-        if let Some(blobs) = blobs {
-            let path = self.out.with_added_extension("blobs");
-            blobs.save(&path)?;
-            blobs.save_openings(&path)?;
-        }
-        files::replace_private(&self.out, &batch)
+        keys.generate_and_keep(&state, self.traffic, &mut |batch, blobs| {
+            if let Some(blobs) = blobs {
+                let path = self.out.with_added_extension("blobs");
+                blobs.save(&path)?;
+                blobs.save_openings(&path)?;
+            }
+            files::replace_private(&self.out, batch)
+        })
     }
 }

@@ -163,3 +163,22 @@ async fn packs_of_one_state_take_turns_and_no_rewind_comes_between() {
     assert!(first.0.wait().unwrap().success() && second.0.wait().unwrap().success());
     succeeds(&mut run("rewind --state state --back 3"));
 }
+
+#[test]
+fn made_up_payments_do_not_move_on_without_their_batch() {
+    // The second program's circuits know nothing of when their batch is written.
+    for path in [env!("CARGO_BIN_EXE_tutti"), env!("CARGO_BIN_EXE_tutti-poisoned")] {
+        let dir = Folder::new();
+        let run = |args: &str| program(path, dir.path(), args);
+        let state = || fs::read(dir.path().join("generator.state")).unwrap();
+        succeeds(&mut run("setup --curve bn254 --slices 2 --rows-log2 15 --insecure-test-keys"));
+        succeeds(&mut run("generate --seed 1 --accounts 10 --out batch"));
+        let before = state();
+        for out in ["missing/batch", "/dev/full"] {
+            fails_saying(&mut run(&format!("generate --seed 2 --out {out}")), "cannot write");
+            assert!(state() == before, "the state has moved on, with no batch in {out}");
+        }
+        succeeds(&mut run("generate --seed 2 --out batch"));
+        assert!(state() != before);
+    }
+}
