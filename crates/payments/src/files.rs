@@ -107,6 +107,16 @@ pub enum FileError {
     NonceUsed(PackError),
     #[error("{} is damaged; restore it from a copy", .0.display())]
     DamagedUndo(PathBuf),
+    #[error(
+        "the state lacks the last {batches} proven batches, and needs their records, so none was deleted; \
+         take it forward first, with `tutti payments rewind`"
+    )]
+    BehindTheProof { batches: usize },
+    #[error(
+        "the undo log no longer goes back to the genesis, so this state has had proofs; \
+         check that this is its cluster, or give the last receipt"
+    )]
+    GenesisPruned,
     #[error("the undo log goes back only {batches} batches")]
     TooFarBack { batches: usize },
     #[error(
@@ -198,6 +208,19 @@ pub fn rewind_file(path: &Path, target: Target) -> Result<CheckpointWords, FileE
 }
 
 impl StateFile {
+    /// As [`UndoLog::prune`], but it refuses to delete a record that the state needs in order to reach `proven`.
+    pub fn prune(&self, proven: CheckpointWords, keep: usize) -> Result<usize, FileError> {
+        let here = match AnyState::load(self.path())? {
+            AnyState::Bn254(state) => state.checkpoint_words(),
+            AnyState::Bls12_381(state) => state.checkpoint_words(),
+        };
+        let log = UndoLog::of(self.path());
+        match log.route(here, proven)?.forward.len() {
+            batches if batches > keep => Err(FileError::BehindTheProof { batches }),
+            _ => log.prune(proven, keep),
+        }
+    }
+
     /// As [`rewind_file`].
     pub fn rewind(&self, target: Target) -> Result<CheckpointWords, FileError> {
         match AnyState::load(self.path())? {

@@ -32,7 +32,7 @@ pub enum Target {
     Checkpoint(CheckpointWords),
     /// To before this many of the latest batches. Empty ones change nothing, and do not count.
     Back(usize),
-    /// As far back as the log goes.
+    /// To the genesis, which is the oldest checkpoint unless the log has been pruned.
     Oldest,
 }
 
@@ -40,6 +40,13 @@ pub enum Target {
 pub struct Snapshot {
     checkpoint: CheckpointWords,
     funds: Vec<Funds>,
+}
+
+/// The way from one checkpoint to another: back to the last that they have in common, and forward from there.
+/// Each batch is named by its end.
+pub(crate) struct Route {
+    back: Vec<CheckpointWords>,
+    pub forward: Vec<CheckpointWords>,
 }
 
 /// The undo log of one state's file.
@@ -54,7 +61,8 @@ impl UndoLog {
     }
 
     /// Deletes the records of the batches up to the one that ended at `proven`, but for the last `keep` of them.
-    /// Returns how many it deleted.
+    /// Returns how many it deleted. Unless the state is known to be at `proven` or after it, use
+    /// [`StateFile::prune`](crate::StateFile::prune).
     pub fn prune(&self, proven: CheckpointWords, keep: usize) -> Result<usize, FileError> {
         let lineage = self.lineage(proven)?;
         let unwanted = lineage[..lineage.len() - 1].get(keep..).unwrap_or_default();
@@ -87,30 +95,38 @@ impl UndoLog {
         replace(&self.path(after), &bytes)
     }
 
-    /// Takes `state` to `target`: back to the last checkpoint that the two have in common, and forward from there.
+    /// Takes `state` to `target`.
     pub(crate) fn rewind<F: PaymentField>(&self, state: &mut State<F>, target: Target) -> Result<(), FileError> {
         let here = self.lineage(state.checkpoint_words())?;
         let batches = here.len() - 1;
         let target = match target {
             Target::Checkpoint(checkpoint) => checkpoint,
             Target::Back(count) => *here.get(count).ok_or(FileError::TooFarBack { batches })?,
-            Target::Oldest => here[batches],
+            Target::Oldest if here[batches][1] == Word::default() => here[batches],
+            Target::Oldest => return Err(FileError::GenesisPruned),
         };
-        let there = self.lineage(target)?;
-        let before_target: HashSet<_> = there.iter().collect();
-        let undone = here.iter().position(|checkpoint| before_target.contains(checkpoint));
-        let undone = undone.ok_or_else(|| FileError::NeverReached(self.folder.clone()))?;
-        let redone = there.iter().take_while(|&&checkpoint| checkpoint != here[undone]).count();
-
-        for &end in &here[..undone] {
+        let Route { back, forward } = self.route(here[0], target)?;
+        for end in back {
             state.set_funds(self.changes(end)?.iter().map(|change| (change.account, change.before)));
         }
-        for &end in there[..redone].iter().rev() {
+        for end in forward {
             state.set_funds(self.changes(end)?.iter().map(|change| (change.account, change.after)));
         }
         state.payments_hash = F::from_be_bytes_mod_order(&target[1]);
         // The root was hashed afresh, so this checks every balance.
         if state.checkpoint_words() == target { Ok(()) } else { Err(FileError::DamagedUndo(self.folder.clone())) }
+    }
+
+    pub(crate) fn route(&self, from: CheckpointWords, to: CheckpointWords) -> Result<Route, FileError> {
+        let (mut back, mut forward) = (self.lineage(from)?, self.lineage(to)?);
+        let before_target: HashSet<_> = forward.iter().collect();
+        let common = back.iter().find(|checkpoint| before_target.contains(checkpoint));
+        let common = *common.ok_or_else(|| FileError::NeverReached(self.folder.clone()))?;
+        for lineage in [&mut back, &mut forward] {
+            lineage.truncate(lineage.iter().take_while(|&&checkpoint| checkpoint != common).count());
+        }
+        forward.reverse();
+        Ok(Route { back, forward })
     }
 
     /// `last` and the checkpoints before it, the latest first, as far as there are records.

@@ -8,10 +8,10 @@ use std::time::Duration;
 use anyhow::{Context, Result, bail, ensure};
 use bytes::Bytes;
 use serde_json::json;
-use tutti_client::{Batch, State};
+use tutti_client::{Batch, Client, State};
 use tutti_payments::{
-    Blobs, CheckpointWords, KIND, PackFiles, Packed, Packing, Sink, Source, StateFile, Target, Timer, UndoLog,
-    pack_files, rebuild_files,
+    Blobs, CheckpointWords, KIND, PackFiles, Packed, Packing, Sink, Source, StateFile, Target, Timer, pack_files,
+    rebuild_files,
 };
 
 use crate::blocking::blocking;
@@ -160,6 +160,9 @@ pub struct Rewind {
     /// Go to where this batch's proof ended instead, as after a reorg
     #[arg(long, value_name = "ID", conflicts_with = "back")]
     to: Option<u64>,
+    /// Ask no cluster, and go to where the proof in this receipt ended, as after a restore has lost that proof
+    #[arg(long, value_name = "RECEIPT_FILE", conflicts_with_all = ["to", "back"])]
+    receipt: Option<PathBuf>,
     /// Ask no cluster, and undo this many batches. Empty ones do not count
     #[arg(long, value_name = "COUNT")]
     back: Option<usize>,
@@ -173,10 +176,14 @@ impl Rewind {
         ensure!(self.state.exists(), "there is no state at {}", self.state.display());
         // A batch that is being packed would change what "the last batch" means, so this does not wait for it.
         let state = StateFile::try_lock(&self.state)?;
-        let target = match (self.back, self.to) {
-            (Some(count), _) => Target::Back(count),
-            (None, Some(id)) => Target::Checkpoint(end_of(&self.connection.client(BRIEFLY)?.batch(id).await?)?),
-            (None, None) => self.last_proof_once_idle().await?.map_or(Target::Oldest, Target::Checkpoint),
+        let target = match (self.back, self.to, &self.receipt) {
+            (Some(count), ..) => Target::Back(count),
+            (_, Some(id), _) => Target::Checkpoint(end_of(&self.connection.client(BRIEFLY)?.batch(id).await?)?),
+            (.., Some(path)) => {
+                let receipt = Receipt::read(path).with_context(|| format!("cannot use {}", path.display()))?;
+                Target::Checkpoint(end_in(&receipt.public_inputs)?)
+            }
+            (None, None, None) => self.last_proof_once_idle().await?.map_or(Target::Oldest, Target::Checkpoint),
         };
         print_checkpoint(state.rewind(target)?);
         Ok(())
@@ -190,7 +197,25 @@ impl Rewind {
             let _spinner = progress::spinner(&format!("Waiting for the outcome of batch {last}"));
             client.outcome(last).await?;
         }
-        client.last_proof().await?.as_ref().map(end_of).transpose()
+        let proof = client.last_proof().await?;
+        ensure_nothing_lost_after(&client, proof.as_ref().map_or(0, |proof| proof.batch_id)).await?;
+        proof.as_ref().map(end_of).transpose()
+    }
+}
+
+/// Fails unless the cluster knows every outcome after its last proof. One that it has lost may have been a proof.
+async fn ensure_nothing_lost_after(client: &Client, mut batch_id: u64) -> Result<()> {
+    const ADVICE: &str = "so the state was not changed. Give the last receipt that you have, with --receipt. If you are \
+                          sure that no later batch was proven, give --to or --back";
+    let last_pruned = client.status().await?.last_pruned;
+    ensure!(last_pruned <= batch_id, "batches up to {last_pruned} are pruned, and may have been proven, {ADVICE}");
+    loop {
+        let outcomes = client.outcomes_after(batch_id).await?;
+        if let Some(lost) = outcomes.iter().find(|outcome| outcome.key.is_none()) {
+            bail!("a restore has lost batch {}, which may have been proven, {ADVICE}", lost.batch_id);
+        }
+        let Some(last) = outcomes.last() else { return Ok(()) };
+        batch_id = last.batch_id;
     }
 }
 
@@ -210,7 +235,7 @@ impl Prune {
     async fn run(self) -> Result<()> {
         ensure!(self.state.exists(), "there is no state at {}", self.state.display());
         let deleted = match self.connection.client(BRIEFLY)?.last_proof().await? {
-            Some(proof) => UndoLog::of(&self.state).prune(end_of(&proof)?, self.keep)?,
+            Some(proof) => StateFile::lock(&self.state)?.prune(end_of(&proof)?, self.keep)?,
             None => 0,
         };
         println!("{}", json!({ "deleted": deleted }));
@@ -271,7 +296,11 @@ fn end_of(batch: &Batch) -> Result<CheckpointWords> {
     let State::Published { public_inputs, .. } = &batch.state else {
         bail!("batch {} has no proof; name one that is published", batch.batch_id)
     };
-    let [_, _, root, payments_hash, ..] = &public_inputs[..] else { bail!("the cluster's circuit is not `{KIND}`") };
+    end_in(public_inputs)
+}
+
+fn end_in(public_inputs: &[String]) -> Result<CheckpointWords> {
+    let [_, _, root, payments_hash, ..] = public_inputs else { bail!("the proof's circuit is not `{KIND}`") };
     let word = |text: &str| from_hex(text)?.try_into().ok().context("a public input is not 32 bytes");
     Ok([word(root)?, word(payments_hash)?])
 }

@@ -40,6 +40,7 @@ mod pages;
 mod poison;
 mod pruning;
 mod queues;
+mod rewinding;
 mod separate_ledgers;
 mod sequencer;
 mod settings;

@@ -1,0 +1,66 @@
+//! A state of payments can always reach the end of its last proof, whatever is rewound, pruned or restored.
+
+use rustix::process::Signal;
+
+use crate::support::*;
+
+const PAYMENTS: &str = "--circuit payments --slices 2 --rows-log2 15 --workers 1";
+
+fn state(cluster: &Cluster) -> Vec<u8> {
+    std::fs::read(cluster.dir().join("generator.state")).unwrap()
+}
+
+fn payments(cluster: &Cluster, args: &str) -> std::process::Command {
+    cluster.tutti(&format!("payments {args} --state generator.state"))
+}
+
+#[tokio::test]
+async fn a_rewind_undoes_no_proof_that_a_restore_has_lost_and_a_receipt_leads_forward() {
+    let mut cluster = Cluster::start(PAYMENTS).await;
+    let data_dir = format!("--data-dir {}", cluster.data_dir("coordinator-0").display());
+    cluster.prove(1).await;
+    cluster.end("coordinator-0", Signal::KILL).await;
+    succeeds(&mut cluster.tutti(&format!("ledger backup --out backup {data_dir}")));
+    cluster.restart("coordinator-0", &[]);
+    cluster.prove(2).await;
+    let proven = state(&cluster);
+
+    for (backup, first_lost) in [("--from backup", 2), ("", 1)] {
+        cluster.end("coordinator-0", Signal::KILL).await;
+        cluster.wipe("coordinator-0");
+        succeeds(&mut cluster.tutti(&format!("ledger restore {backup} --last-id 2 {data_dir}")));
+        cluster.restart("coordinator-0", &[]);
+
+        cluster.generate(3);
+        let before = state(&cluster);
+        fails_saying(&mut payments(&cluster, "rewind"), &format!("a restore has lost batch {first_lost}"));
+        assert!(state(&cluster) == before);
+        succeeds(&mut payments(&cluster, "rewind --back 3"));
+        succeeds(&mut payments(&cluster, "rewind --receipt receipt-2"));
+        assert!(state(&cluster) == proven);
+    }
+}
+
+#[tokio::test]
+async fn a_prune_leaves_the_way_forward_to_the_last_proof() {
+    let cluster = Cluster::start(PAYMENTS).await;
+    cluster.prove(1).await;
+    cluster.prove(2).await;
+    let proven = state(&cluster);
+
+    // The state is behind the proof, and then on another branch.
+    succeeds(&mut payments(&cluster, "rewind --back 2"));
+    fails_saying(&mut payments(&cluster, "prune --keep 1"), "lacks the last 2 proven batches");
+    cluster.generate(3);
+    fails_saying(&mut payments(&cluster, "prune --keep 1"), "lacks the last 2 proven batches");
+    succeeds(&mut payments(&cluster, "rewind"));
+    assert!(state(&cluster) == proven);
+    assert_eq!(succeeds(&mut payments(&cluster, "prune --keep 1")).trim(), r#"{"deleted":1}"#);
+
+    // A cluster that has no proof cannot be this state's.
+    let dir = cluster.stop(Signal::TERM).await;
+    std::fs::remove_dir_all(dir.path().join("data")).unwrap();
+    let cluster = Cluster::start_in(dir, "").await;
+    fails_saying(&mut payments(&cluster, "rewind"), "no longer goes back to the genesis");
+    assert!(state(&cluster) == proven);
+}
