@@ -2,8 +2,10 @@
 //!
 //! `println!` panics then. The usual cure is to restore SIGPIPE, but that would also kill a daemon whose log reader
 //! restarts, and would skip the destructors that stop a local cluster. So the panic is silenced, and unwinds as usual.
+//! Any other failure to print, such as a full disk, is reported as an error.
 
 use std::any::Any;
+use std::io::Write;
 use std::panic::{self, AssertUnwindSafe};
 use std::process::ExitCode;
 
@@ -14,21 +16,26 @@ const EXIT_CODE: u8 = 128 + 13;
 pub fn ends_quietly(command: impl FnOnce() -> ExitCode) -> ExitCode {
     let report = panic::take_hook();
     panic::set_hook(Box::new(move |panic| {
-        if !is_closed_pipe(panic.payload()) {
+        if failed_print(panic.payload()).is_none() {
             report(panic);
         }
     }));
-    match panic::catch_unwind(AssertUnwindSafe(command)) {
-        Ok(code) => code,
-        Err(payload) if is_closed_pipe(&*payload) => EXIT_CODE.into(),
-        Err(payload) => panic::resume_unwind(payload),
+    let payload = match panic::catch_unwind(AssertUnwindSafe(command)) {
+        Ok(code) => return code,
+        Err(payload) => payload,
+    };
+    let closed_pipe = std::io::Error::from(rustix::io::Errno::PIPE).to_string();
+    match failed_print(&*payload) {
+        Some(message) if message.ends_with(&closed_pipe) => EXIT_CODE.into(),
+        Some(message) => {
+            let _ = writeln!(std::io::stderr(), "error: {message}");
+            ExitCode::FAILURE
+        }
+        None => panic::resume_unwind(payload),
     }
 }
 
 /// The standard library's message is all that tells this panic from another. An end-to-end test pins it.
-fn is_closed_pipe(payload: &(dyn Any + Send)) -> bool {
-    let cause = std::io::Error::from(rustix::io::Errno::PIPE).to_string();
-    payload
-        .downcast_ref::<String>()
-        .is_some_and(|text| text.starts_with("failed printing to") && text.ends_with(&cause))
+fn failed_print(payload: &(dyn Any + Send)) -> Option<&String> {
+    payload.downcast_ref::<String>().filter(|text| text.starts_with("failed printing to"))
 }

@@ -1,13 +1,16 @@
 //! `tutti outcomes`: the ordered record, to read or to follow.
 
-use std::io::Write;
+use std::fs::File;
+use std::io::{ErrorKind, Write, stdout};
+use std::os::fd::AsFd;
 
-use anyhow::Result;
+use anyhow::{Context, Result};
 use tutti_client::{Client, Error};
 
 use crate::connection::{BRIEFLY, Connection, PATIENTLY};
 
 const IDLE_POLL_PERIOD: std::time::Duration = std::time::Duration::from_millis(250);
+const CANNOT_WRITE: &str = "cannot write the outcomes, so this copy is not whole";
 
 #[derive(clap::Args)]
 pub struct Options {
@@ -27,17 +30,24 @@ impl Options {
         loop {
             let outcomes = client.outcomes_after(self.after).await?;
             for outcome in &outcomes {
-                if writeln!(std::io::stdout(), "{}", serde_json::to_string(outcome)?).is_err() {
-                    return Ok(()); // The reader has had enough.
+                match writeln!(stdout(), "{}", serde_json::to_string(outcome)?) {
+                    Err(error) if error.kind() == ErrorKind::BrokenPipe => return Ok(()), // The reader has had enough.
+                    written => written.context(CANNOT_WRITE)?,
                 }
             }
             match outcomes.last() {
                 Some(last) => self.after = last.batch_id,
                 None if self.follow => wait_for(&client, self.after.saturating_add(1)).await?,
-                None => return Ok(()),
+                None => return sync_output().context(CANNOT_WRITE),
             }
         }
     }
+}
+
+/// The copy may be the only one after a prune, and some file systems report a full disk only now.
+fn sync_output() -> std::io::Result<()> {
+    let output = File::from(stdout().as_fd().try_clone_to_owned()?);
+    if output.metadata()?.is_file() { output.sync_all() } else { Ok(()) }
 }
 
 async fn wait_for(client: &Client, batch_id: u64) -> Result<()> {

@@ -1,4 +1,4 @@
-//! Output that nobody reads any more.
+//! Output that nobody reads any more, or that finds no room.
 
 use std::process::{Command, Stdio};
 
@@ -33,4 +33,27 @@ async fn commands_end_quietly_and_daemons_carry_on() {
         unheard.push(Running(daemon.unwrap()));
     }
     cluster.prove(2).await;
+}
+
+#[tokio::test]
+async fn commands_fail_if_their_answer_meets_a_full_disk() {
+    let cluster = Cluster::start(&format!("{TINY} --workers 1")).await;
+    cluster.prove(1).await;
+    for args in [
+        "outcomes",
+        "outcomes --follow",
+        "receipt 1",
+        "submit batch",
+        "status --json",
+        "keys list",
+        "queue list",
+        "credentials add-token unseen --role read",
+        "verify --key keys/verifying-key.hex receipt-1",
+        "completions bash",
+    ] {
+        let full_disk = std::fs::File::options().write(true).open("/dev/full").unwrap();
+        fails_saying(cluster.tutti(args).stdout(full_disk), "No space left on device");
+    }
+    succeeds(cluster.tutti("outcomes").stdout(closed_pipe()));
+    succeeds(cluster.tutti("outcomes").stdout(std::fs::File::create(cluster.dir().join("copy")).unwrap()));
 }
