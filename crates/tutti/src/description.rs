@@ -9,6 +9,8 @@ use tutti_client::Client;
 use crate::files;
 
 pub const FILE: &str = "cluster.json";
+/// It stays when the cluster stops, and so shows that `tutti up` has run in a folder.
+pub const LAUNCH_FILE: &str = "launch.json";
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Description {

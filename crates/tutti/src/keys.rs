@@ -14,7 +14,7 @@ use tutti_kernels::Backend;
 use tutti_keys::{FIRST_KEYS, INSECURE_WARNING, KeyKind, KeySet, KeyStore, Secrecy};
 use tutti_ledger::DEFAULT_QUEUE;
 
-use crate::description::Description;
+use crate::description::{Description, LAUNCH_FILE};
 use crate::shape::{Cut, Forecast, Speed};
 use crate::words::counted;
 use crate::{Circuits, CurveName, Filled, Filling, Fleet, Keep, Request, Traffic, progress, receipt};
@@ -24,8 +24,8 @@ pub const KEYS: &str = "keys";
 /// Where `generate` and `bench` keep the accounts that their payments follow on from, inside a cluster's folder.
 pub const GENERATOR_STATE: &str = "generator.state";
 
-/// How long a command that can do without the cluster waits for it to say which keys a queue has.
-const LOOKUP_TIME_MAX: Duration = Duration::from_secs(3);
+/// How long a command waits for the cluster to say which keys a queue has. It outlasts a change of leader.
+const LOOKUP_TIME_MAX: Duration = Duration::from_secs(60);
 
 /// The flags that say which circuit a batch is for.
 #[derive(clap::Args)]
@@ -34,36 +34,45 @@ pub struct Location {
     /// The cluster's folder, from `tutti up` or `tutti setup`
     #[arg(long, default_value = ".")]
     pub dir: PathBuf,
-    /// The key store, if it is not DIR/keys. No slice's key is read
+    /// The keys, if they are not in DIR/keys. No slice's key is read
     #[arg(long, value_name = "STORE")]
     pub keys: Option<String>,
-    /// The queue, on a fleet that serves several. If `tutti up` runs in DIR, that says which keys it has. Otherwise
-    /// they are DIR/keys/NAME, or --keys [default: the keys at the top of DIR/keys]
+    /// The queue, on a fleet that serves several. If DIR is that of a `tutti up`, that says which keys it has now.
+    /// Otherwise they are DIR/keys/NAME, or --keys [default: `default`, whose first keys are at the top of DIR/keys]
     #[arg(long, value_name = "NAME")]
     pub queue: Option<String>,
 }
 
 impl Location {
-    /// Where the queue's manifest is.
-    pub async fn store(&self) -> String {
+    /// Where the manifest of the queue's current keys is.
+    pub async fn store(&self) -> Result<String> {
         if let Some(store) = &self.keys {
-            return store.clone();
+            return Ok(store.clone());
         }
-        let current = self.current_folder().await;
+        let current = self.current_folder().await?;
         let top = self.dir.join(KEYS);
         let store = match current.as_deref().or(self.other_queue()) {
             None | Some(FIRST_KEYS) => top,
             Some(folder) => top.join(folder),
         };
-        store.display().to_string()
+        Ok(store.display().to_string())
     }
 
-    /// The folder of the named queue's current keys, if a cluster runs in `dir` and has that queue.
-    async fn current_folder(&self) -> Option<String> {
-        let name = self.queue.as_ref()?;
-        let client = Description::read(&self.dir).ok()?.client().ok()?;
-        let queues = client.with_patience(LOOKUP_TIME_MAX).queues().await.ok()?;
-        Some(queues.into_iter().find(|queue| queue.name == *name)?.keys)
+    /// The folder of the queue's current keys, if `dir` is that of a cluster with several sets, and with that queue.
+    async fn current_folder(&self) -> Result<Option<String>> {
+        let mut folders = self.dir.join(KEYS).read_dir().into_iter().flatten().flatten();
+        let has_several_sets = folders.any(|folder| folder.path().join("manifest.json").exists());
+        if !has_several_sets || !self.dir.join(LAUNCH_FILE).exists() {
+            return Ok(None);
+        }
+        let ask =
+            async || anyhow::Ok(Description::read(&self.dir)?.client()?.with_patience(LOOKUP_TIME_MAX).queues().await?);
+        let queues = ask().await.with_context(|| {
+            let dir = self.dir.display();
+            format!("{dir} has several sets of keys, and only its cluster knows which is in service; start it, or give --keys")
+        })?;
+        let name = self.queue.as_deref().unwrap_or(DEFAULT_QUEUE);
+        Ok(queues.into_iter().find(|queue| queue.name == name).map(|queue| queue.keys))
     }
 
     pub fn generator_state(&self) -> PathBuf {
@@ -79,13 +88,13 @@ impl Location {
             Some(queue) => format!("cannot find the keys of the queue `{queue}`; check --dir, or give them as --keys"),
             None => "give --dir, a cluster's folder, or --keys".to_owned(),
         };
-        Keys::open(&self.store().await, circuits).await.context(advice)
+        Keys::open(&self.store().await?, circuits).await.context(advice)
     }
 
     /// `None` if no flag names any keys, and the current folder has none.
     pub async fn open_if_given(&self, circuits: &Arc<dyn Circuits>) -> Result<Option<Keys>> {
         if self.keys.is_none() && self.queue.is_none() && self.dir == Path::new(".") {
-            return Ok(self.open(circuits).await.ok());
+            return Ok(Keys::open(&self.store().await?, circuits).await.ok());
         }
         self.open(circuits).await.map(Some)
     }

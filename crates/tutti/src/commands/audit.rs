@@ -40,7 +40,7 @@ pub struct Options {
 
 impl Options {
     pub async fn run(self, circuits: &Arc<dyn Circuits>) -> Result<()> {
-        let store = KeyStore::open(&self.keys.store().await)?;
+        let store = KeyStore::open(&self.keys.store().await?)?;
         let set = KeySet::open(store.clone()).await.context("give --dir, a cluster's folder, or --keys")?;
         let Some(origin) = &set.manifest.ceremony else {
             bail!("no ceremony made these keys, so there is nothing to audit them by. {}", set.manifest.kind());

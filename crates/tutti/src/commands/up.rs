@@ -8,6 +8,7 @@ use anyhow::Result;
 use tokio::signal::unix::{SignalKind, signal};
 use tutti_circuit::Recipe;
 
+use crate::keys::{Keys, Location};
 use crate::local::{self, Cluster, Role, detach};
 use crate::words::counted;
 use crate::{Circuits, logs};
@@ -43,7 +44,16 @@ impl Options {
             () = &mut interruption => return Ok(()),
             cluster = Cluster::start(&self.dir, &self.cluster, logs, circuits) => cluster?,
         };
-        self.greet(&cluster)?;
+        tokio::select! {
+            () = &mut interruption => {
+                cluster.stop().await;
+                return Ok(());
+            }
+            keys = self.keys_in_service(circuits) => match keys {
+                Ok((store, keys)) => self.greet(&cluster, &store, &keys)?,
+                Err(error) => eprintln!("\nReady, but the keys that are in service cannot be shown: {error:#}"),
+            },
+        }
         if self.detach {
             detach::report_ready(&cluster.dir)?;
         }
@@ -59,22 +69,29 @@ impl Options {
         Ok(())
     }
 
-    fn greet(&self, cluster: &Cluster) -> Result<()> {
+    /// The default queue's current keys, and where they are.
+    async fn keys_in_service(&self, circuits: &Arc<dyn Circuits>) -> Result<(String, Keys)> {
+        let store = Location { dir: self.dir.clone(), keys: None, queue: None }.store().await?;
+        let keys = Keys::open(&store, circuits).await?;
+        Ok((store, keys))
+    }
+
+    fn greet(&self, cluster: &Cluster, store: &str, keys: &Keys) -> Result<()> {
         let (dir, description) = (self.dir.display(), &cluster.description);
         let workers = counted(cluster.nodes(Role::Worker).count(), "worker");
         let coordinators = counted(description.urls.len(), "coordinator");
-        eprintln!("\nReady: {workers} and {coordinators} prove {}.", cluster.keys);
-        description.warning.iter().for_each(|warning| eprintln!("{warning}."));
+        eprintln!("\nReady: {workers} and {coordinators} prove {keys}.");
+        keys.warning().iter().for_each(|warning| eprintln!("{warning}."));
         #[cfg(feature = "circom")]
-        crate::circom::advice(cluster.keys.recipe()).iter().for_each(|advice| eprintln!("{advice}"));
-        eprintln!("\n{}", cluster.keys.forecast(cluster.fleet)?);
+        crate::circom::advice(keys.recipe()).iter().for_each(|advice| eprintln!("{advice}"));
+        eprintln!("\n{}", keys.forecast(cluster.fleet)?);
         eprintln!("\n  Dashboard   {}/#token={}", description.urls[0], description.token);
-        match packed_from(cluster.keys.recipe()) {
+        match packed_from(keys.recipe()) {
             Some(input) => eprintln!("  A batch     tutti circom pack --dir {dir} {input} --out batch"),
             None => eprintln!("  A batch     tutti generate --dir {dir} --seed 1 --out batch"),
         }
         eprintln!("  Its proof   tutti submit --dir {dir} batch --wait > receipt.json");
-        eprintln!("  Check it    tutti verify --key {dir}/keys/verifying-key.hex receipt.json");
+        eprintln!("  Check it    tutti verify --key {store}/verifying-key.hex receipt.json");
         let stop = if self.detach { format!("`tutti down --dir {dir}`") } else { "Ctrl-C".into() };
         eprintln!("\nThe nodes' logs are in {dir}/logs. {stop} stops the cluster.");
         Ok(())

@@ -10,10 +10,10 @@ use tutti_ledger::Address;
 
 use super::Options;
 use super::ports::Port;
+use crate::description::LAUNCH_FILE;
 use crate::keys::Keys;
 use crate::{Circuits, Request, files};
 
-const FILE: &str = "launch.json";
 /// A coordinator's two, and the three of the ledger member beside it.
 const PORTS_PER_COORDINATOR: usize = 5;
 
@@ -33,7 +33,7 @@ pub struct Launch {
 impl Launch {
     /// Fills in `options` from the last launch in `dir`, if there was one, and reserves the ports.
     pub fn prepare(dir: &Path, options: &Options) -> Result<(Launch, Vec<Port>)> {
-        let earlier = match dir.join(FILE) {
+        let earlier = match dir.join(LAUNCH_FILE) {
             file if file.exists() => files::read_json(&file)?,
             _ => Launch {
                 circuit: Request::default(),
@@ -100,6 +100,6 @@ impl Launch {
     }
 
     pub fn save(&self, dir: &Path) -> Result<()> {
-        files::publish_json(&dir.join(FILE), self)
+        files::publish_json(&dir.join(LAUNCH_FILE), self)
     }
 }

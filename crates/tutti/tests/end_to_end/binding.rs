@@ -11,11 +11,12 @@ async fn a_queue_changes_to_blobs_and_its_chain_ignores_each_batchs_own_values()
     let cluster = Cluster::start(&format!("{PAYMENTS} --workers 2 {ALWAYS_ADMIT}")).await;
     let said = succeeds(&mut cluster.tutti(&format!("setup --keys keys/v2 {PAYMENTS} --blobs")));
     assert!(said.contains("`payments` with blobs"), "{said}");
+    let without_a_point = cluster.generate(1);
     succeeds(&mut cluster.tutti("keys add v2"));
     succeeds(&mut cluster.tutti("keys switch v2"));
 
     // A batch without a point fits only the old keys.
-    cluster.prove(1).await;
+    cluster.proof(cluster.client.submit(without_a_point, "old").await.unwrap().batch_id).await;
     let mut points = Vec::new();
     for (id, payments) in [(2, 3), (3, 0), (4, 1)] {
         let generate = format!("generate --dir . --keys keys/v2 --seed {id} --fill {payments} --out batch");

@@ -319,6 +319,30 @@ async fn a_restore_in_the_middle_of_a_change_keeps_the_keys_the_chain_a_cancel_a
     proven_under(&cluster, "small", submit(6, "six").await).await;
 }
 
+#[tokio::test]
+async fn a_clusters_folder_means_the_keys_that_are_in_service() {
+    let cluster = Cluster::start(&format!("{TINY} --workers 1")).await;
+    let flags = "--curve bn254 --insecure-test-keys --circuit random --slices 2 --rows-log2 9";
+    succeeds(&mut cluster.tutti(&format!("setup --keys keys/v2 {flags}")));
+    assert_eq!(cluster.generate(1), generate(&cluster, "first", 1));
+    for step in ["add v2", "switch v2", "remove first"] {
+        keys_command(&cluster, step).await;
+    }
+    assert_eq!(cluster.generate(1), generate(&cluster, "v2", 1));
+    let [by_folder, by_name] = ["--dir .", "--keys keys/v2"].map(|keys| {
+        succeeds(&mut cluster.tutti(&format!("export-verifier {keys} --force --out contract")));
+        std::fs::read_to_string(cluster.dir().join("contract")).unwrap()
+    });
+    assert!(by_folder == by_name);
+
+    let dir = cluster.stop(Signal::TERM).await;
+    fails_saying(&mut tutti(dir.path(), "export-verifier --dir . --force"), "which is in service");
+    let cluster = Cluster::start_in(dir, "").await;
+    let greeting = || std::fs::read_to_string(cluster.dir().join("up.log")).unwrap();
+    eventually("`up` has said how to check a receipt", async || greeting().contains("stops the cluster")).await;
+    assert!(greeting().contains("--key ./keys/v2/verifying-key.hex"), "{}", greeting());
+}
+
 /// With no batch under the new keys, the last outcome is under the old ones, which have left the workers' disks.
 #[tokio::test]
 async fn going_back_at_once_after_a_removal_refuses_no_batch() {
@@ -331,7 +355,7 @@ async fn going_back_at_once_after_a_removal_refuses_no_batch() {
     }
     assert_eq!(cluster.client.queues().await.unwrap()[0].keys, "v2");
 
-    let batch = cluster.generate(2);
+    let batch = generate(&cluster, "first", 2);
     keys_command(&cluster, "switch first").await;
     let submitted = cluster.client.submit(batch, "back").await.unwrap();
     assert_eq!(submitted.refusals, 0);
