@@ -54,7 +54,11 @@ impl Connection {
             Some(queue) => client.for_queue(queue),
             None => client,
         };
-        Ok(client.with_patience(self.timeout.map_or(patience, |seconds| Duration::from_secs(seconds.into()))))
+        Ok(client.with_patience(self.timeout().unwrap_or(patience)))
+    }
+
+    pub fn timeout(&self) -> Option<Duration> {
+        self.timeout.map(|seconds| Duration::from_secs(seconds.into()))
     }
 
     fn token(&self) -> Result<String> {

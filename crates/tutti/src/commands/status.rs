@@ -3,8 +3,9 @@
 use std::borrow::Borrow;
 use std::collections::BTreeMap;
 use std::process::ExitCode;
+use std::time::{Duration, Instant};
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use time::OffsetDateTime;
 use tutti_api::Credentials;
 use tutti_client::{Client, Status};
@@ -19,13 +20,14 @@ pub struct Options {
     /// Print JSON
     #[arg(long)]
     json: bool,
-    /// First wait until every worker is connected and holds its keys
+    /// First wait until every worker is connected and holds its keys, or fail after --timeout if that is given
     #[arg(long)]
     wait_ready: bool,
     #[command(flatten)]
     connection: Connection,
 }
 
+const READY_POLL_PERIOD: Duration = Duration::from_millis(250);
 const UNREACHABLE: &str = "cannot get the status";
 /// The most nodes that are named on one line. The JSON has them all.
 const NAMES_SHOWN_MAX: usize = 12;
@@ -33,10 +35,19 @@ const NAMES_SHOWN_MAX: usize = 12;
 impl Options {
     pub async fn run(self) -> Result<ExitCode> {
         let client = self.connection.client(if self.wait_ready { crate::connection::PATIENTLY } else { BRIEFLY })?;
+        let started = Instant::now();
+        let time_left = || self.connection.timeout().map(|timeout| timeout.saturating_sub(started.elapsed()));
         let mut status = self.status(&client).await?;
         while self.wait_ready && !status.ready {
-            tokio::time::sleep(std::time::Duration::from_millis(250)).await;
-            status = self.status(&client).await?;
+            tokio::time::sleep(READY_POLL_PERIOD).await;
+            status = match time_left() {
+                Some(Duration::ZERO) => break,
+                Some(left) => match tokio::time::timeout(left, self.status(&client)).await {
+                    Ok(status) => status?,
+                    Err(_) => break,
+                },
+                None => self.status(&client).await?,
+            };
         }
         let down = client.unreachable().await;
         status.problems.extend(down.iter().map(|url| format!("the coordinator at {url} does not answer: restart it")));
@@ -51,6 +62,7 @@ impl Options {
         } else {
             print(&status, &kernels, &releases);
         }
+        ensure!(status.ready || !self.wait_ready, "the cluster was not ready within --timeout");
         Ok(if status.admitting { ExitCode::SUCCESS } else { ExitCode::FAILURE })
     }
 

@@ -61,6 +61,17 @@ async fn a_cluster_is_found_by_folder_by_url_by_the_environment_or_by_a_file() {
 }
 
 #[tokio::test]
+async fn a_wait_for_readiness_ends_at_its_timeout() {
+    let cluster = Cluster::start(&format!("{TINY} --workers 1 {ALWAYS_ADMIT}")).await;
+    cluster.end("worker-0", rustix::process::Signal::KILL).await;
+    eventually("the leader has noticed", async || !cluster.client.status().await.unwrap().ready).await;
+    let mut status = cluster.tutti("status --wait-ready --timeout 1");
+    let mut status = Running(status.stdout(Stdio::null()).stderr(Stdio::null()).spawn().unwrap());
+    eventually("the wait has ended", async || status.0.try_wait().unwrap().is_some()).await;
+    assert_eq!(status.0.wait().unwrap().code(), Some(1));
+}
+
+#[tokio::test]
 async fn outcomes_are_followed_from_an_id() {
     let cluster = Cluster::start(TINY).await;
     cluster.prove(1).await;
