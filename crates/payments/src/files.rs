@@ -281,15 +281,17 @@ fn pack<F: PaymentField>(
 
     // Payments from a pipe cannot be read again. So before the batch is sealed, those that are not in it are saved, and
     // so are its blobs, and the record that can take the state to its end. The state and the openings would hold the seal up.
-    if let Some(path) = left_over_file {
-        replace(path, String::from_iter(left_over.iter().map(Payment::to_json_line)).as_bytes())?;
-    }
     if let Some((path, blobs)) = &blobs {
         blobs.save(path)?;
     }
     UndoLog::of(files.state).record(&before, &state)?;
-    out.write(&mut batch, &end)?;
-    out.close(&batch)?;
+    let seal = || out.write(&mut batch, &end).and_then(|()| out.close(&batch));
+    match left_over_file {
+        Some(path) => {
+            replace_and_seal(path, String::from_iter(left_over.iter().map(Payment::to_json_line)).as_bytes(), seal)?
+        }
+        None => seal()?,
+    }
     if !packing.unchecked {
         replace(files.state, &state.to_bytes()).map_err(|error| FileError::StateBehind { error: error.into() })?;
     }
@@ -300,6 +302,14 @@ fn pack<F: PaymentField>(
     }
     let blobs = blobs.map(|(path, _)| path);
     Ok(Packed { payments, padding, left_over: left_over.len(), bytes: batch.len(), public_inputs, blobs })
+}
+
+/// Replaces the file of left-over payments and then seals the batch. If that fails, the file gets back what it had,
+/// since those payments are then in no batch.
+fn replace_and_seal(path: &Path, bytes: &[u8], seal: impl FnOnce() -> Result<(), FileError>) -> Result<(), FileError> {
+    let earlier = if path.is_file() { read(path)? } else { Vec::new() };
+    replace(path, bytes)?;
+    seal().or_else(|error| replace(path, &earlier).and(Err(error)))
 }
 
 fn explain(error: PackError) -> FileError {

@@ -203,3 +203,37 @@ fn a_pipe_of_lines_or_of_a_list_is_packed_as_it_comes_and_loses_no_payment() {
         assert_eq!(State::load(&path).unwrap(), state);
     }
 }
+
+#[test]
+fn a_batch_that_cannot_be_sealed_leaves_the_last_ones_left_over_payments_in_their_file() {
+    let lines = Vec::from_iter(genesis().make_up_payments(1, 5, None).iter().map(Payment::to_json_line));
+    let folder = tempfile::tempdir().unwrap();
+    let [state, left_over] = ["state", "left-over"].map(|name| folder.path().join(name));
+    genesis().save(&state, &genesis().snapshot()).unwrap();
+    std::fs::write(&left_over, &lines[0]).unwrap();
+
+    /// A reader that goes away just before the seal, which is when the file is replaced.
+    struct GoneAtTheSeal(std::path::PathBuf, String);
+    impl Write for GoneAtTheSeal {
+        fn write(&mut self, bytes: &[u8]) -> std::io::Result<usize> {
+            let is_sealing = std::fs::read_to_string(&self.0)? != self.1;
+            if is_sealing { Err(std::io::ErrorKind::BrokenPipe.into()) } else { Ok(bytes.len()) }
+        }
+
+        fn flush(&mut self) -> std::io::Result<()> {
+            Ok(())
+        }
+    }
+    let files = PackFiles {
+        state: &state,
+        genesis: None,
+        payments: Source::Pipe(Box::new(std::io::Cursor::new(lines.concat()))),
+        out: Sink::Pipe(Box::new(GoneAtTheSeal(left_over.clone(), lines[0].clone()))),
+        left_over: Some(&left_over),
+        timer: None,
+    };
+    let packing = Packing { unchecked: false, per_slice: Some(2), capacity: Some(4), blobs: false };
+    assert!(matches!(pack_files(files, packing, |_| Ok(())), Err(FileError::Pipe(_))));
+    assert_eq!(std::fs::read_to_string(&left_over).unwrap(), lines[0]);
+    assert_eq!(State::load(&state).unwrap(), genesis());
+}

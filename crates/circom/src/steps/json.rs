@@ -104,10 +104,11 @@ impl<F: PrimeField> Circom<F> {
                 }
             }
         }
-        if let Some(Filling { left_over: path, .. }) = filling {
-            save(path, left_over).map_err(|error| PackError::LeftOver { path: path.into(), error })?;
+        let end = packer.finish()?;
+        match filling {
+            Some(Filling { left_over: path, .. }) => save_and_seal(path, left_over, || write(end))?,
+            None => write(end)?,
         }
-        write(packer.finish()?)?;
         Ok(batch.into())
     }
 }
@@ -115,12 +116,31 @@ impl<F: PrimeField> Circom<F> {
 /// Steps from a pipe cannot be read again, so this replaces the file in one step, and syncs it. Only its owner may read
 /// it, since it has private inputs. A step's `batch_out` is of no use in another batch, so none keeps its outputs.
 fn save(path: &Path, steps: Vec<StepJson>) -> std::io::Result<()> {
+    let line = |mut step: StepJson| {
+        step.retain(|name, _| !is_output(name));
+        format!("{}\n", Value::Object(step))
+    };
+    replace(path, String::from_iter(steps.into_iter().map(line)).as_bytes())
+}
+
+/// Saves the steps that are left over, and then seals the batch. If that fails, the file gets back what it had, since
+/// those steps are then in no batch.
+fn save_and_seal(
+    path: &Path,
+    steps: Vec<StepJson>,
+    seal: impl FnOnce() -> Result<(), PackError>,
+) -> Result<(), PackError> {
+    let failed = |error| PackError::LeftOver { path: path.into(), error };
+    let earlier = if path.is_file() { std::fs::read(path).map_err(failed)? } else { Vec::new() };
+    save(path, steps).map_err(failed)?;
+    seal().or_else(|error| replace(path, &earlier).map_err(failed).and(Err(error)))
+}
+
+fn replace(path: &Path, bytes: &[u8]) -> std::io::Result<()> {
+    let path = &path.canonicalize().unwrap_or_else(|_| path.into()); // A link stays a link.
     let folder = path.parent().filter(|folder| *folder != Path::new("")).unwrap_or(Path::new("."));
     let mut file = tempfile::NamedTempFile::new_in(folder)?;
-    for mut step in steps {
-        step.retain(|name, _| !is_output(name));
-        file.write_all(format!("{}\n", Value::Object(step)).as_bytes())?;
-    }
+    file.write_all(bytes)?;
     file.as_file().sync_all()?;
     file.persist(path)?;
     std::fs::File::open(folder)?.sync_all()

@@ -180,6 +180,30 @@ fn a_timer_pads_a_quiet_pipe_and_the_steps_that_it_pushes_out_are_kept() {
 }
 
 #[test]
+fn a_batch_that_cannot_be_sealed_leaves_the_last_ones_left_over_steps_in_their_file() {
+    const EARLIER: &str = "{\"amount\":1}\n";
+    /// A reader that goes away just before the seal, which is when the file is replaced.
+    struct GoneAtTheSeal<'a>(&'a std::path::Path);
+    impl Write for GoneAtTheSeal<'_> {
+        fn write(&mut self, bytes: &[u8]) -> std::io::Result<usize> {
+            let is_sealing = std::fs::read_to_string(self.0)? != EARLIER;
+            if is_sealing { Err(std::io::ErrorKind::BrokenPipe.into()) } else { Ok(bytes.len()) }
+        }
+
+        fn flush(&mut self) -> std::io::Result<()> {
+            Ok(())
+        }
+    }
+    let dir = TempDir::new().unwrap();
+    let left_over = &dir.path().join("left-over");
+    std::fs::write(left_over, EARLIER).unwrap();
+    let steps = std::io::Cursor::new(inputs(100, 1).to_string());
+    let packed = PURSE.stream_steps(steps, GoneAtTheSeal(left_over), Some(Filling { timer: None, left_over }), LIMITS);
+    assert!(packed.unwrap_err().to_string().contains("broken pipe"));
+    assert_eq!(std::fs::read_to_string(left_over).unwrap(), EARLIER);
+}
+
+#[test]
 fn a_batch_has_constants_and_accumulators_of_its_own() {
     let dir = TempDir::new().unwrap();
     for (optimisation, rows_log2) in [("--O1", 4), ("--O2", 5)] {

@@ -1,0 +1,14 @@
+# A pack that failed at its seal lost the last batch's left-over payments
+
+**How it showed.** In `(cat left-over; mempool) | tutti payments pack --left-over left-over … | tutti submit -`, `submit` went away just
+before the seal. `pack` failed and left the state as it was, but the file had been replaced. The payments that it had held
+were in no batch and in no file. `circom pack` did the same with steps.
+
+**Cause.** The file must be written before the seal, and was not put back when the seal failed.
+
+**Fix.** It is put back. The documents' pipelines now also keep each batch's input with `tee`, as their text always asked: a batch can
+be refused or fail after its seal, and `pack` keeps no payments.
+
+**Test.** `a_batch_that_cannot_be_sealed_leaves_the_last_ones_left_over_payments_in_their_file`, and its twin for steps.
+
+**Cost.** None.
