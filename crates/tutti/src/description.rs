@@ -59,6 +59,16 @@ impl Description {
         files::read_json(&path)
     }
 
+    /// Deletes the description that a killed launcher has left in `dir`, but no other file of that name.
+    pub fn remove_stale(dir: &Path) -> Result<()> {
+        let path = dir.join(FILE);
+        if path.exists() {
+            files::read_json::<Description>(&path).context("move that file away, or use another --dir")?;
+            std::fs::remove_file(&path).with_context(|| format!("cannot delete {}", path.display()))?;
+        }
+        Ok(())
+    }
+
     pub fn client(&self) -> Result<Client> {
         let urls = self.urls.iter().map(|url| url.parse()).collect::<Result<_, _>>().context("a URL is malformed")?;
         let ca_pem = self.ca.as_deref().map(files::read).transpose()?;

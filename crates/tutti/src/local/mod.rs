@@ -62,9 +62,9 @@ impl Cluster {
     ) -> Result<Self> {
         files::create_dir(&dir.join("logs"))?;
         let dir = dir.canonicalize()?;
-        let lock = File::create(dir.join(detach::LOCK))?;
+        let lock = File::options().create(true).append(true).open(dir.join(detach::LOCK))?;
         lock.try_lock().ok().with_context(|| format!("a cluster already runs in {}; stop it first", dir.display()))?;
-        let _ = std::fs::remove_file(dir.join(description::FILE));
+        Description::remove_stale(&dir)?;
 
         let (mut launch, ports) = Launch::prepare(&dir, options)?;
         let keys = launch.keys(&dir.join(KEYS), circuits).await?;

@@ -182,3 +182,15 @@ fn made_up_payments_do_not_move_on_without_their_batch() {
         assert!(state() != before);
     }
 }
+
+#[test]
+fn a_cluster_does_not_start_over_a_users_files() {
+    let dir = Folder::new();
+    for name in ["lock", "cluster.json"] {
+        fs::write(dir.path().join(name), "{}").unwrap();
+    }
+    let before = contents(dir.path());
+    // It starts its cluster as `up` does, and ends by itself.
+    fails_saying(&mut tutti(dir.path(), &format!("bench --dir . {TINY} --batches 1")), "move that file away");
+    assert!(contents(dir.path()) == before);
+}
