@@ -8,7 +8,8 @@ the same state and both succeeded, and the state kept only one's payments.
 
 **Fix.** `outputs.rs` refuses, before anything is changed, an output that is an input, another output, a state, an embedded ledger, a private
 key, the list of tokens, or a set of keys' manifest or verifying key. `pack`, `generate`, `circom pack`, `prove` and `export-verifier` use it, and
-all replace their outputs in one step. A link is followed, a state keeps its mode, and a device is written to and not replaced.
+all replace their outputs in one step. `pack` also puts no batch in place of JSON, and left-over payments only in place of payments.
+A link is followed, a state keeps its mode, and a device is written to and not replaced.
 `StateFile` locks `STATE.lock`: `pack`, `generate` and `rebuild` wait for it, and `rewind` refuses, since the batch that it waited for would
 change what it undoes.
 

@@ -94,6 +94,8 @@ pub enum FileError {
     StateExists(PathBuf),
     #[error("another command is changing {}; wait until it has ended", .0.display())]
     InUse(PathBuf),
+    #[error("writing {} would destroy something other than left-over payments; name another file", .0.display())]
+    NotLeftOver(PathBuf),
     #[error("there is no curve `{0}`; choose bn254 or bls12-381")]
     Curve(String),
     #[error("{} has accounts on {found}, and this program is built for {expected}", .path.display())]
@@ -247,6 +249,9 @@ fn pack<F: PaymentField>(
     admit: impl FnOnce(&Bytes) -> Result<(), String>,
 ) -> Result<Packed, FileError> {
     let PackFiles { payments, mut out, left_over: left_over_file, timer, .. } = files;
+    if let Some(path) = left_over_file.filter(|path| path.is_file()) {
+        json::parse_payments::<F>(&read(path)?).map_err(|_| FileError::NotLeftOver(path.into()))?;
+    }
     let (arrivals, packing): (Box<dyn Iterator<Item = _>>, _) = match payments {
         Source::File(path) => {
             let payments = read_payments(path)?;

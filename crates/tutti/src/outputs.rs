@@ -39,6 +39,13 @@ pub fn of_batch(path: &Path, has_blobs: bool) -> Vec<PathBuf> {
     [path.to_owned()].into_iter().chain(extensions.iter().map(|it| path.with_added_extension(it))).collect()
 }
 
+/// The start of a file, or nothing if it cannot be read.
+pub fn head(path: &Path) -> Vec<u8> {
+    let mut head = Vec::new();
+    let _ = File::open(path).and_then(|file| file.take(HEAD_BYTES).read_to_end(&mut head));
+    head
+}
+
 /// The one name of a file that has several, through links or `..`. The file need not exist.
 fn place_of(path: &Path) -> PathBuf {
     let in_its_folder = || Some(files::folder_of(path).canonicalize().ok()?.join(path.file_name()?));
@@ -47,9 +54,10 @@ fn place_of(path: &Path) -> PathBuf {
 
 /// What a file is, if it is of a kind that may be the only copy.
 fn irreplaceable(path: &Path) -> Option<&'static str> {
-    let mut head = Vec::new();
-    File::open(path).ok()?.take(HEAD_BYTES).read_to_end(&mut head).ok()?;
-    if head.starts_with(STATE_MAGIC) {
+    let head = head(path);
+    if head.is_empty() {
+        None
+    } else if head.starts_with(STATE_MAGIC) {
         Some("a state of payments")
     } else if head.starts_with(b"redb") {
         Some("a ledger")

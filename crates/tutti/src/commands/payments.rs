@@ -111,7 +111,12 @@ impl Pack {
         let mut kept = StateFile::paths(&self.state);
         kept.extend(self.genesis.clone());
         kept.push(self.payments.clone());
-        outputs::check(&written, &kept)
+        outputs::check(&written, &kept)?;
+        // It may be the genesis, or another batch's payments.
+        let is_json =
+            !files::is_stream(&self.out) && matches!(outputs::head(&self.out).trim_ascii_start(), [b'[' | b'{', ..]);
+        ensure!(!is_json, "writing {} would destroy JSON, which is no batch; name another file", self.out.display());
+        Ok(())
     }
 
     fn pack(self, keys: Option<Keys>) -> Result<()> {
