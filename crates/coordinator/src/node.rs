@@ -10,19 +10,21 @@ use tracing::{info, warn};
 use tutti_guard::MemberStatus;
 use tutti_ledger::{CoordinatorRecord, LeaderRecord, Ledger, QueueRecord};
 use tutti_net::Connector;
+use tutti_net::credentials::Tokens;
 use tutti_protocol::LedgerIdentity;
 
 use crate::credentials::Credentials;
 use crate::keyring::Keyring;
 use crate::leader::{Leader, TermContext};
 use crate::ledger_contact::LedgerContact;
-use crate::limits::{Reads, Scrapes};
+use crate::limits::{Scrapes, Turns};
 use crate::linked_workers::LinkedWorkers;
 use crate::metrics::Metrics;
 use crate::options::Options;
 use crate::restart::Restarts;
 use crate::takeover::Takeover;
 use crate::upload::Uploads;
+use crate::watchdog::Watchdog;
 
 /// How long a coordinator that could not begin its term waits before it stands again, so that another can win.
 const YIELD_TIME: Duration = Duration::from_millis(500);
@@ -32,10 +34,15 @@ pub(crate) struct Node {
     pub options: Options,
     pub connector: Connector,
     pub credentials: Credentials,
+    /// The list of tokens, as it was last read.
+    pub tokens: watch::Sender<Tokens>,
     pub workers: LinkedWorkers,
     pub uploads: Uploads,
-    pub reads: Reads,
+    /// For clients' reads of the ledger. Each goes through its replicated log, so a crowd of them would hold up its writes.
+    pub reads: Turns,
     pub scrapes: Scrapes,
+    /// Those of callers with no token for the whole fleet.
+    pub public_scrapes: Scrapes,
     /// Becomes true once this coordinator is fit to answer for the cluster.
     pub started: watch::Sender<bool>,
     /// This coordinator's own term, while it has one.
@@ -49,8 +56,15 @@ pub(crate) struct Node {
     pub ledger_members: Mutex<Vec<MemberStatus>>,
     /// Every queue, and the removed ones too.
     pub queues: watch::Sender<Vec<QueueRecord>>,
-    /// Each with the time when it was last heard from.
-    pub other_coordinators: Mutex<Vec<(CoordinatorRecord, Instant)>>,
+    pub other_coordinators: Mutex<Vec<OtherCoordinator>>,
+}
+
+#[derive(Clone)]
+pub(crate) struct OtherCoordinator {
+    pub record: CoordinatorRecord,
+    pub heard_at: Instant,
+    /// Whether this process has seen the record change, so that `heard_at` does not rest on the record's own word.
+    pub was_seen_alive: bool,
 }
 
 /// A node has all that it shares with its terms, such as its name and its ledger.
@@ -68,6 +82,7 @@ impl Node {
             name: options.name(),
             config: options.scheduling()?,
             restarts: Restarts::inherited(),
+            watchdog: Watchdog::default(),
             keyring,
             ledger,
             metrics: Metrics::new(),
@@ -77,10 +92,12 @@ impl Node {
             context,
             connector,
             credentials: Credentials::load(&options)?,
+            tokens: watch::Sender::new(Tokens::load(&options.credentials)?),
             workers: LinkedWorkers::default(),
             uploads: Uploads::new(&options),
-            reads: Reads::new(),
+            reads: Turns::new(),
             scrapes: Scrapes::default(),
+            public_scrapes: Scrapes::default(),
             started: watch::Sender::default(),
             leadership: watch::Sender::default(),
             contact: LedgerContact::new(!options.ledger.is_empty()),

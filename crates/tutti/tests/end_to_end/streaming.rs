@@ -59,7 +59,7 @@ async fn work_is_done_before_the_seal_and_only_the_seal_gives_an_id() {
     for (coordinator, seed) in [(leader, 1), (standby, 2)] {
         let upload = Upload::begin(&cluster, &coordinator, &cluster.generate_early(seed, Poison::Harmless)).await;
         early_work_is_done(&cluster).await;
-        assert!(succeeds(&mut cluster.tutti("status")).contains("1 still being uploaded"));
+        assert!(succeeds_once_answered(&mut cluster.tutti("status")).contains("1 still being uploaded"));
         // A batch that begins later and ends sooner is not held up, and gets the earlier id.
         let whole = cluster.prove(seed + 10).await.batch_id;
         assert_eq!([whole, upload.seal().await.id()], [2 * seed - 1, 2 * seed]);
@@ -206,6 +206,27 @@ async fn a_leader_that_stops_while_an_upload_is_open_refuses_no_other() {
     assert_eq!(answer.status(), 202);
     assert_eq!(open.seal().await.id(), 2);
     cluster.proof(2).await;
+}
+
+/// The leader waits for an upload that has said its length, since that is probably whole.
+#[tokio::test]
+async fn a_leader_that_stops_while_it_waits_for_a_slow_upload_refuses_no_other() {
+    let cluster = start("--coordinators 3").await;
+    let (leader, standby) = leader_and_standby(&cluster).await;
+    let [slow, whole] = [1, 2].map(|seed| cluster.generate_early(seed, Poison::Harmless));
+    let headers = format!("authorization: Bearer {}\r\ncontent-length: {}", cluster.token(), slow.len());
+    let mut open = Upload::with_headers(&cluster, &standby, &headers).await;
+    open.write(&slow[..1]).await;
+    uploads_are_open(&cluster, 1).await;
+    signal(cluster.pid(&leader), Signal::TERM);
+    eventually("the leader is stopping", async || cluster.log(&leader).contains("stopping")).await;
+    eventually("another batch is saved", async || {
+        let request = cluster.request(&standby, "POST", "/v1/batches").header("idempotency-key", "whole");
+        let Ok(answer) = request.body(whole.clone()).send().await else { return false };
+        assert_ne!(answer.status(), 429);
+        answer.status() == 202
+    })
+    .await;
 }
 
 #[tokio::test]
