@@ -12,8 +12,11 @@ use crate::json::{self, Settings};
 use crate::pipe::Arrivals;
 use crate::{
     BlobError, Blobs, CheckpointWords, Invalid, PackError, Packing, Payment, PaymentField, Sealed, Snapshot, State,
-    Target, Timer, UndoLog, batch,
+    StateFile, Target, Timer, UndoLog, batch,
 };
+
+/// As many as Linux follows.
+const LINKS_MAX: usize = 40;
 
 type Bn254 = ark_bn254::Fr;
 type Bls12_381 = ark_bls12_381::Fr;
@@ -89,6 +92,10 @@ pub enum FileError {
     NoState(PathBuf),
     #[error("{} already holds a state; leave out --genesis to go on from it, or name another file", .0.display())]
     StateExists(PathBuf),
+    #[error("another command is changing {}; wait until it has ended", .0.display())]
+    InUse(PathBuf),
+    #[error("writing {} would destroy something other than left-over payments; name another file", .0.display())]
+    NotLeftOver(PathBuf),
     #[error("there is no curve `{0}`; choose bn254 or bls12-381")]
     Curve(String),
     #[error("{} has accounts on {found}, and this program is built for {expected}", .path.display())]
@@ -102,6 +109,16 @@ pub enum FileError {
     NonceUsed(PackError),
     #[error("{} is damaged; restore it from a copy", .0.display())]
     DamagedUndo(PathBuf),
+    #[error(
+        "the state lacks the last {batches} proven batches, and needs their records, so none was deleted; \
+         take it forward first, with `tutti payments rewind`"
+    )]
+    BehindTheProof { batches: usize },
+    #[error(
+        "the undo log no longer goes back to the genesis, so this state has had proofs; \
+         check that this is its cluster, or give the last receipt"
+    )]
+    GenesisPruned,
     #[error("the undo log goes back only {batches} batches")]
     TooFarBack { batches: usize },
     #[error(
@@ -126,7 +143,8 @@ pub enum FileError {
     Pack(#[from] PackError),
 }
 
-/// Packs a file of payments. The curve and the chain id are those of the state, or of the genesis.
+/// Packs a file of payments. The curve and the chain id are those of the state, or of the genesis. If another command is
+/// changing the state, this waits for it.
 ///
 /// `admit` sees an empty batch from the state before anything is written, and may say why the cluster would refuse it.
 pub fn pack_files(
@@ -137,6 +155,8 @@ pub fn pack_files(
     if packing.blobs {
         Blobs::prepare();
     }
+    let state_file = StateFile::lock(files.state)?;
+    let files = PackFiles { state: state_file.path(), ..files };
     match AnyState::open(files.state, files.genesis)? {
         AnyState::Bn254(_) if packing.blobs => Err(FileError::BlobsOnBn254),
         AnyState::Bn254(state) => pack(state, files, packing, admit),
@@ -186,9 +206,29 @@ pub fn read_payments<F: PaymentField>(path: &Path) -> Result<Vec<Payment<F>>, Fi
 
 /// Takes the state in a file to `target`, by its undo log, and returns the checkpoint that it is then at.
 pub fn rewind_file(path: &Path, target: Target) -> Result<CheckpointWords, FileError> {
-    match AnyState::load(path)? {
-        AnyState::Bn254(state) => rewind(state, path, target),
-        AnyState::Bls12_381(state) => rewind(state, path, target),
+    StateFile::lock(path)?.rewind(target)
+}
+
+impl StateFile {
+    /// As [`UndoLog::prune`], but it refuses to delete a record that the state needs in order to reach `proven`.
+    pub fn prune(&self, proven: CheckpointWords, keep: usize) -> Result<usize, FileError> {
+        let here = match AnyState::load(self.path())? {
+            AnyState::Bn254(state) => state.checkpoint_words(),
+            AnyState::Bls12_381(state) => state.checkpoint_words(),
+        };
+        let log = UndoLog::of(self.path());
+        match log.route(here, proven)?.forward.len() {
+            batches if batches > keep => Err(FileError::BehindTheProof { batches }),
+            _ => log.prune(proven, keep),
+        }
+    }
+
+    /// As [`rewind_file`].
+    pub fn rewind(&self, target: Target) -> Result<CheckpointWords, FileError> {
+        match AnyState::load(self.path())? {
+            AnyState::Bn254(state) => rewind(state, self.path(), target),
+            AnyState::Bls12_381(state) => rewind(state, self.path(), target),
+        }
     }
 }
 
@@ -209,6 +249,9 @@ fn pack<F: PaymentField>(
     admit: impl FnOnce(&Bytes) -> Result<(), String>,
 ) -> Result<Packed, FileError> {
     let PackFiles { payments, mut out, left_over: left_over_file, timer, .. } = files;
+    if let Some(path) = left_over_file.filter(|path| path.is_file()) {
+        json::parse_payments::<F>(&read(path)?).map_err(|_| FileError::NotLeftOver(path.into()))?;
+    }
     let (arrivals, packing): (Box<dyn Iterator<Item = _>>, _) = match payments {
         Source::File(path) => {
             let payments = read_payments(path)?;
@@ -219,8 +262,7 @@ fn pack<F: PaymentField>(
     };
     admit(&state.packer(packing).finish()).map_err(FileError::WouldBeRefused)?;
     if packing.blobs && matches!(out, Sink::Pipe(_)) {
-        let folder = files.state.with_added_extension("blobs");
-        fs::create_dir_all(&folder).map_err(|error| FileError::Write { path: folder, error })?;
+        create_folder(&files.state.with_added_extension("blobs"))?;
     }
     let (before, first) = (state.snapshot(), state.checkpoint());
 
@@ -244,15 +286,17 @@ fn pack<F: PaymentField>(
 
     // Payments from a pipe cannot be read again. So before the batch is sealed, those that are not in it are saved, and
     // so are its blobs, and the record that can take the state to its end. The state and the openings would hold the seal up.
-    if let Some(path) = left_over_file {
-        replace(path, String::from_iter(left_over.iter().map(Payment::to_json_line)).as_bytes())?;
-    }
     if let Some((path, blobs)) = &blobs {
         blobs.save(path)?;
     }
     UndoLog::of(files.state).record(&before, &state)?;
-    out.write(&mut batch, &end)?;
-    out.close(&batch)?;
+    let seal = || out.write(&mut batch, &end).and_then(|()| out.close(&batch));
+    match left_over_file {
+        Some(path) => {
+            replace_and_seal(path, String::from_iter(left_over.iter().map(Payment::to_json_line)).as_bytes(), seal)?
+        }
+        None => seal()?,
+    }
     if !packing.unchecked {
         replace(files.state, &state.to_bytes()).map_err(|error| FileError::StateBehind { error: error.into() })?;
     }
@@ -263,6 +307,14 @@ fn pack<F: PaymentField>(
     }
     let blobs = blobs.map(|(path, _)| path);
     Ok(Packed { payments, padding, left_over: left_over.len(), bytes: batch.len(), public_inputs, blobs })
+}
+
+/// Replaces the file of left-over payments and then seals the batch. If that fails, the file gets back what it had,
+/// since those payments are then in no batch.
+fn replace_and_seal(path: &Path, bytes: &[u8], seal: impl FnOnce() -> Result<(), FileError>) -> Result<(), FileError> {
+    let earlier = if path.is_file() { read(path)? } else { Vec::new() };
+    replace(path, bytes)?;
+    seal().or_else(|error| replace(path, &earlier).and(Err(error)))
 }
 
 fn explain(error: PackError) -> FileError {
@@ -319,7 +371,7 @@ impl<F: PaymentField> State<F> {
     }
 
     /// Replaces the file at `path`, once its undo log holds the way back to `before`. After a crash the file holds the
-    /// old state or the new one, whole.
+    /// old state or the new one, whole. If anything else may change that file, hold its [`StateFile`] from before the load.
     pub fn save(&self, path: &Path, before: &Snapshot) -> Result<(), FileError> {
         UndoLog::of(path).record(before, self)?;
         replace(path, &self.to_bytes())
@@ -334,16 +386,44 @@ pub(crate) fn read(path: &Path) -> Result<Vec<u8>, FileError> {
     fs::read(path).map_err(|error| FileError::Read { path: path.into(), error })
 }
 
+/// Replaces a file in one step, durably, and keeps its mode. A link to it stays a link, and a device is only written to.
 pub(crate) fn replace(path: &Path, bytes: &[u8]) -> Result<(), FileError> {
     let replace = || {
-        let folder = path.parent().filter(|folder| !folder.as_os_str().is_empty()).unwrap_or(Path::new("."));
-        let mut file = tempfile::Builder::new().make_in(folder, |path| File::create_new(path))?;
+        let old = path.metadata().ok();
+        if old.as_ref().is_some_and(|old| !old.is_file()) {
+            return fs::write(path, bytes);
+        }
+        let path = follow_links(path);
+        let mut file = tempfile::Builder::new().make_in(folder_of(&path), |path| File::create_new(path))?;
+        if let Some(old) = old {
+            let _ = file.as_file().set_permissions(old.permissions()); // Some file systems have no modes.
+        }
         file.write_all(bytes)?;
         file.as_file().sync_all()?;
-        file.persist(path)?;
-        File::open(folder)?.sync_all()
+        file.persist(&path)?;
+        File::open(folder_of(&path))?.sync_all()
     };
     replace().map_err(|error| FileError::Write { path: path.into(), error })
+}
+
+/// Makes a folder if it is missing, durably.
+pub(crate) fn create_folder(path: &Path) -> Result<(), FileError> {
+    if path.is_dir() {
+        return Ok(());
+    }
+    let made = fs::create_dir_all(path).and_then(|()| File::open(folder_of(path))?.sync_all());
+    made.map_err(|error| FileError::Write { path: path.into(), error })
+}
+
+/// Where `path` leads if it is a symbolic link, even if nothing is there yet.
+pub(crate) fn follow_links(path: &Path) -> PathBuf {
+    let targets =
+        std::iter::successors(Some(path.to_owned()), |link| Some(folder_of(link).join(link.read_link().ok()?)));
+    targets.take(1 + LINKS_MAX).last().expect("the path itself is the first")
+}
+
+fn folder_of(path: &Path) -> &Path {
+    path.parent().filter(|folder| !folder.as_os_str().is_empty()).unwrap_or(Path::new("."))
 }
 
 fn json_error(path: &Path) -> impl FnOnce(serde_json::Error) -> FileError {
