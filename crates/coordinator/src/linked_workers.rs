@@ -35,8 +35,8 @@ pub(crate) struct LinkedWorkers {
 pub(crate) struct Link {
     certificate_expires: OffsetDateTime,
     replaced: CancellationToken,
-    /// Whether the worker says that it follows a leader.
-    pub is_led: bool,
+    /// The epoch of the leader that the worker says it follows.
+    pub led_in: Option<u64>,
     pub conflict: Option<LedgerConflict>,
 }
 
@@ -49,7 +49,7 @@ pub(crate) struct Entry<'a> {
     pub replaced: CancellationToken,
 }
 
-/// How many workers are linked, and how many of those say that they have a leader.
+/// How many workers are linked, and how many of those say that they follow the present leader.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) struct Counts {
     pub linked: u32,
@@ -60,7 +60,7 @@ impl LinkedWorkers {
     pub fn add<'a>(&'a self, worker: &'a str, certificate_expires: OffsetDateTime) -> Entry<'a> {
         let number = self.links_made.fetch_add(1, Relaxed);
         let replaced = CancellationToken::new();
-        let link = Link { certificate_expires, replaced: replaced.clone(), is_led: false, conflict: None };
+        let link = Link { certificate_expires, replaced: replaced.clone(), led_in: None, conflict: None };
         let mut by_name = self.by_name.lock();
         let links = by_name.entry(worker.to_owned()).or_default();
         links.insert(number, link);
@@ -73,9 +73,10 @@ impl LinkedWorkers {
         self.by_name.lock().contains_key(worker)
     }
 
-    pub fn counts(&self) -> Counts {
+    /// A worker that follows a leader from before this `epoch` is not led: that leader may only be paused, with its links open.
+    pub fn counts(&self, epoch: u64) -> Counts {
         let by_name = self.by_name.lock();
-        let led = by_name.values().filter(|links| links.values().any(|link| link.is_led));
+        let led = by_name.values().filter(|links| links.values().any(|link| link.led_in >= Some(epoch)));
         Counts { linked: by_name.len() as u32, led: led.count() as u32 }
     }
 
@@ -156,12 +157,20 @@ mod tests {
     fn a_worker_counts_once_until_its_last_link_closes() {
         let table = LinkedWorkers::default();
         let mut links = Vec::from_iter((0..12).map(|_| table.add("a", OffsetDateTime::UNIX_EPOCH)));
-        links[0].update(|link| link.is_led = true);
+        links[0].update(|link| link.led_in = Some(1));
         while !links.is_empty() {
-            assert_eq!((table.counts(), table.count.load(Relaxed)), (Counts { linked: 1, led: 1 }, 1));
+            assert_eq!((table.counts(1), table.count.load(Relaxed)), (Counts { linked: 1, led: 1 }, 1));
             links.pop();
         }
-        assert_eq!((table.counts(), table.count.load(Relaxed)), (Counts { linked: 0, led: 0 }, 0));
+        assert_eq!((table.counts(1), table.count.load(Relaxed)), (Counts { linked: 0, led: 0 }, 0));
+    }
+
+    #[test]
+    fn a_worker_that_follows_an_earlier_leader_is_not_led() {
+        let table = LinkedWorkers::default();
+        let link = table.add("a", OffsetDateTime::UNIX_EPOCH);
+        link.update(|link| link.led_in = Some(4));
+        assert_eq!([3, 4, 5].map(|epoch| table.counts(epoch).led), [1, 1, 0]);
     }
 
     #[test]

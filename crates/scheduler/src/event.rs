@@ -43,6 +43,9 @@ pub enum Event {
     Combined { job: JobId, attempt: u32, verdict: Verdict },
     /// Answers [`Action::Check`], with the reason if the batch is invalid. No worker's word fails a batch.
     Checked { job: JobId, slice: Option<SliceId>, result: Result<(), String> },
+    /// In the check of a slice, the circuit's code has crashed or passed a limit, as it does not on a control. The check
+    /// goes on. The batch fails for this `reason` if a worker confirms the crash, and none builds the slice.
+    CheckCrashed { job: JobId, slice: SliceId, reason: String },
     /// The time that [`next_tick`](crate::Scheduler::next_tick) named has come.
     Tick,
 }
@@ -68,6 +71,8 @@ pub enum Action {
     /// On the coordinator itself, build one slice's witness and check its gates; with `None`, every slice's, and the
     /// copies between them. The answer may take long, and is not needed once the batch is unloaded.
     Check { job: JobId, slice: Option<SliceId> },
+    /// A check's answer is no longer needed. One that is on its way does no harm.
+    StopCheck { job: JobId, slice: Option<SliceId> },
     /// Write an outcome to the ledger, which answers with a [`Change`]. Each queue's come in id order, one at a time.
     /// If the ledger refuses a proof because the batch has just been cancelled, a failure follows in its place.
     Publish(Box<Publication>),

@@ -188,6 +188,9 @@ impl Scheduler {
                 self.with_batch(job, |batch| batch.on_verdict(attempt, verdict, now));
             }
             Event::Checked { job, slice, result } => self.with_batch(job, |batch| batch.on_checked(slice, result, now)),
+            Event::CheckCrashed { job, slice, reason } => {
+                self.with_batch(job, |batch| batch.on_check_crashed(slice, reason, now));
+            }
             Event::Tick => self.on_tick(),
         }
     }
@@ -309,6 +312,10 @@ impl Scheduler {
                 placement.replicate_keys(&self.workers, &distrusted, &self.config, self.now, &mut self.out);
             }
             placement.choose_homes(&self.workers, may_even_out, &self.config.tuning);
+            if self.startup == Startup::Complete && may_even_out && distrusted.is_empty() {
+                let is_in_use = |id, slice| self.assignments.of(id).iter().any(|run| run.id.slice == slice);
+                placement.drop_surplus_keys(&self.workers, is_in_use, &self.config, &mut self.out);
+            }
             placement.send_key_orders(&self.workers, &mut self.out);
             placement.has_changed = false;
         }
@@ -351,6 +358,7 @@ impl Scheduler {
                 self.out.send(&self.workers[worker], Order::Discard(run));
             }
             Effect::Convict(author, reason) => self.convict(author, reason),
+            Effect::Suspend(author) => self.suspend(author),
             Effect::Ended(outcome) => self.finish(job, outcome),
         }
     }
@@ -361,6 +369,7 @@ impl Scheduler {
         let stats = batch.final_stats(self.workers.live().map(|worker| worker.cores).sum(), now);
         if matches!(outcome, Outcome::Proof(_)) {
             self.key_sets.costs_in_use_mut(set).learn_from_proof(batch);
+            self.workers.on_proof();
         }
         self.with_queue(job, |queue, out| queue.on_ended(job, outcome, stats, now, out));
         self.assignments.take_all(job);
@@ -377,6 +386,14 @@ impl Scheduler {
         let now = self.now;
         self.queues.proving_mut().for_each(|batch| batch.drop_replies_from(author, now));
         self.tick_soon();
+    }
+
+    /// Restarts a worker that may be wrong, and gives it no work for a while, unless that has been done since.
+    fn suspend(&mut self, author: Author) {
+        if author == self.workers.author(author.worker) {
+            self.quarantine(author.worker, Offence::Suspect, String::new());
+            self.tick_soon();
+        }
     }
 
     fn quarantine(&mut self, id: WorkerId, offence: Offence, reason: String) {
