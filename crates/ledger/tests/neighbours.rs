@@ -161,3 +161,16 @@ async fn all_the_queues_together_have_one_window_of_chunks() {
     assert!(answers.iter().all(Result::is_ok));
     assert!(commits <= 6, "a small write, such as a heartbeat, waited for {commits} others");
 }
+
+#[tokio::test(start_paused = true)]
+async fn repeated_requests_do_not_pile_up_behind_a_store_that_is_silent() {
+    let store = Arc::<Slow>::default();
+    let term = lead(&open(store.clone()), "a", "").await;
+    let stall = store.disk.lock().await;
+    let began = tokio::time::Instant::now();
+    let answers = join_all((0..10).map(|_| term.accept(batch(1, 100, Some("k"))))).await;
+    assert!(answers.iter().all(|answer| matches!(answer, Err(Error::Unavailable(_)))));
+    assert!(began.elapsed() < Options::default().deadline * 3, "one write, and one sweep");
+    drop(stall);
+    assert_eq!(term.accept(batch(1, 100, Some("k"))).await, Ok(Accepted::New(1)));
+}

@@ -74,15 +74,23 @@ impl Writer {
             return Err(Error::Refused("the digest is not that of the body".into()));
         }
         let throttle = self.uploads().throttle(&new.queue).ok_or_else(|| self.unknown(&new.queue))?;
-        let _only_copy = match &new.idempotency_key {
-            Some(key) => Some(throttle.wait_for_earlier_copies(key).await),
-            None => None,
-        };
-        if let Some(earlier) = self.find_earlier(&new).await? {
+        let Some(key) = &new.idempotency_key else { return self.accept_alone(&new, &throttle).await };
+        let mut silence = throttle.wait_for_earlier_copies(key).await;
+        // If each copy that has waited took its own deadline to fail, they would pile up for as long as the store is silent.
+        if let Some(error) = &*silence {
+            return Err(error.clone());
+        }
+        let accepted = self.accept_alone(&new, &throttle).await;
+        *silence = accepted.clone().err().filter(|error| matches!(error, Error::Unavailable(_)));
+        accepted
+    }
+
+    async fn accept_alone(&self, new: &NewBatch, throttle: &Throttle) -> Result<Accepted, Error> {
+        if let Some(earlier) = self.find_earlier(new).await? {
             return Ok(earlier);
         }
         let upload = self.uploads().begin(&new.queue, new.body.len() as u64)?;
-        let accepted = self.save(&new, upload, &throttle).await;
+        let accepted = self.save(new, upload, throttle).await;
         if !matches!(accepted, Ok(Accepted::New(_)) | Err(Error::Deposed)) {
             self.uploads().release(&new.queue, upload);
             self.sweep(&new.queue).await;

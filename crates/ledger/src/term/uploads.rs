@@ -35,13 +35,13 @@ pub struct Throttle {
     pub chunks: Semaphore,
     /// Held by the one upload that is asking for an id. The others wait here, and not ahead of other queues' writes.
     pub turn: Mutex<()>,
-    /// A lock for each idempotency key that is being saved.
-    requests: Mutex<BTreeMap<String, Weak<Mutex<()>>>>,
+    /// A lock for each idempotency key that is being saved. It holds the error, once the store has not answered a copy.
+    requests: Mutex<BTreeMap<String, Weak<Mutex<Option<Error>>>>>,
 }
 
 impl Throttle {
     /// Waits until no other upload has this key. A client repeats a slow request, and each copy would slow the rest.
-    pub async fn wait_for_earlier_copies(&self, idempotency_key: &str) -> OwnedMutexGuard<()> {
+    pub async fn wait_for_earlier_copies(&self, idempotency_key: &str) -> OwnedMutexGuard<Option<Error>> {
         let mut requests = self.requests.lock().await;
         requests.retain(|_, lock| lock.strong_count() > 0);
         let lock = requests.get(idempotency_key).and_then(Weak::upgrade).unwrap_or_default();
