@@ -94,7 +94,9 @@ async fn assert_refuses(cluster: &mut Cluster, advice: &str) {
     cluster.restart(FIRST, &[]);
     eventually("the coordinator has ended", async || has_ended(cluster.pid(FIRST))).await;
     let log = cluster.log(FIRST);
-    assert!(log.lines().last().unwrap().contains(advice), "{log}");
+    // Another thread may log a line while the process ends.
+    let error = log.lines().rfind(|line| line.starts_with("error: "));
+    assert!(error.is_some_and(|error| error.contains(advice)), "{log}");
 }
 
 #[tokio::test]
