@@ -176,6 +176,8 @@ fn open_blocks_are_padded_and_survive_a_crash(rollup: &Rollup) {
 
 /// Block 13 goes to a stand-in for such a cluster. First it gives out the id of block 12 again, and then a higher one.
 fn a_cluster_that_has_lost_its_ledger_stops_it(rollup: &Rollup) {
+    // The last run may have been killed between the receipt of block 12 and the progress.
+    succeeds(rollup.run_until(12, "keys/v2/verifying-key.hex --capacity 2 --payments-per-slice 1"));
     succeeds(rollup.sequencer("make-up --blocks 1 --payments 1"));
     let last_id = read_json(&rollup.receipt(12))["batch_id"].as_u64().unwrap();
     let runtime = tokio::runtime::Runtime::new().unwrap();
