@@ -11,7 +11,7 @@ use tutti_keys::{KeyStore, SliceKeys};
 
 use crate::circom::compiler;
 use crate::support::*;
-use crate::tokens::ask_until_answered;
+use crate::tokens::{add_token, ask_until_answered, until_every_coordinator_says};
 
 const PAYMENTS: &str = "--circuit payments --curve bn254 --slices 2 --rows-log2 15";
 
@@ -101,7 +101,7 @@ async fn one_fleet_proves_on_two_curves_and_for_a_circom_circuit_and_no_node_res
     assert!(report.contains("All 2 proofs of strong verified"), "{report}");
     assert!(cluster.dir().join("out/default/receipts/4.json").exists());
 
-    assert!(succeeds(&mut cluster.tutti("status")).contains("background"));
+    assert!(succeeds_once_answered(&mut cluster.tutti("status")).contains("background"));
     for worker in cluster.names("worker") {
         assert_eq!(cluster.log(&worker).matches("started threads=").count(), 1, "{}", cluster.log(&worker));
     }
@@ -162,7 +162,7 @@ async fn a_queue_is_added_if_it_fits_and_removed_if_it_is_empty_and_its_ids_carr
     side.proof(1).await;
     side.outcome(2).await;
     eventually("the miss is counted", async || listed(&cluster, "side")["deadlines_missed"] == 1).await;
-    let metrics = reqwest::get(format!("{}/metrics", cluster.url())).await.unwrap().text().await.unwrap();
+    let metrics = cluster.request("coordinator-0", "GET", "/metrics").send().await.unwrap().text().await.unwrap();
     assert!(metrics.contains("tutti_deadlines_missed_total{queue=\"side\"} 1\n"), "{metrics}");
 
     succeeds(&mut cluster.tutti("queue remove side"));
@@ -175,7 +175,7 @@ async fn a_queue_is_added_if_it_fits_and_removed_if_it_is_empty_and_its_ids_carr
     succeeds(&mut cluster.tutti("queue add side --keys-folder side-2"));
     succeeds(&mut cluster.tutti("queue remove default"));
     let cluster = Cluster::start_in(cluster.stop(Signal::TERM).await, "").await;
-    assert!(succeeds(&mut cluster.tutti("status")).contains("the queue `side`"));
+    assert!(succeeds_once_answered(&mut cluster.tutti("status")).contains("the queue `side`"));
     let side = Queue::named(&cluster, "side");
     assert_eq!(side.submit(3).await, 3);
     assert!(matches!(side.outcome(3).await.state, State::Published { .. }));
@@ -195,7 +195,7 @@ async fn a_queue_whose_keys_are_missing_holds_up_no_other() {
     let bare = Queue::named(&cluster, "bare");
     let upload = cluster.request("coordinator-0", "POST", "/v1/queues/bare/batches").body(bare.generate(1));
     assert_eq!(upload.send().await.unwrap().status(), 503);
-    fails_saying(&mut bare.tutti("status"), "batches are refused");
+    fails_once_answered(&mut bare.tutti("status"), "batches are refused");
     cluster.prove(1).await;
     let token = succeeds(&mut cluster.tutti("credentials add-token other --role read --queue default"));
     let ask = async || ask_until_answered(&cluster, "coordinator-0", "GET", "/v1/status", token.trim()).await;
@@ -208,6 +208,40 @@ async fn a_queue_whose_keys_are_missing_holds_up_no_other() {
     assert_eq!(bare.prove(1).await, 1);
     let upload = cluster.request("coordinator-0", "POST", "/v1/queues/bare/batches").body(bare.generate(2));
     assert_eq!(upload.send().await.unwrap().headers()["location"], "/v1/queues/bare/batches/2");
+}
+
+#[tokio::test]
+async fn only_a_token_for_all_queues_finds_them_in_the_metrics() {
+    let cluster = Cluster::start(&format!("{TINY} --workers 1")).await;
+    let tenant = add_token(&cluster, "tenant", "read").await;
+    Queue::add(&cluster, "inkwell", &format!("{TINY} --curve bn254"), "--force");
+    let read = async |token| {
+        cluster.request_as(token, "coordinator-0", "GET", "/metrics").send().await.unwrap().text().await.unwrap()
+    };
+    eventually("the operator sees the queue", async || read(cluster.token()).await.contains("inkwell")).await;
+    for token in ["none", &tenant] {
+        let text = read(token).await;
+        assert!(!text.contains("inkwell") && text.contains("\ntutti_queues_withheld 1\n"), "{text}");
+    }
+}
+
+#[tokio::test]
+async fn a_removed_queues_tokens_do_not_reach_a_later_queue_with_other_keys() {
+    let cluster = Cluster::start(&format!("{TINY} --workers 2")).await;
+    Queue::add(&cluster, "inkwell", &format!("{TINY} --curve bn254"), "--force");
+    let token = succeeds(&mut cluster.tutti("credentials add-token tenant --role submit --queue inkwell"));
+    let token = token.trim();
+    until_every_coordinator_says(&cluster, token, 403).await;
+    succeeds(&mut cluster.tutti("queue remove inkwell --dir ."));
+    succeeds(&mut cluster.tutti("setup --keys keys/other --circuit random --curve bn254 --slices 2 --rows-log2 7"));
+    let add = async |path| ask_until_answered(&cluster, "coordinator-0", "PUT", path, cluster.token()).await.status();
+    assert_eq!(add("/v1/queues/inkwell?force=true&keys=other").await, 409);
+    assert_eq!(add("/v1/queues/inkwell?force=true").await, 200, "its own tenant may come back");
+
+    succeeds(&mut cluster.tutti("queue remove inkwell --dir ."));
+    succeeds(&mut cluster.tutti("credentials remove-token tenant"));
+    until_every_coordinator_says(&cluster, token, 401).await;
+    assert_eq!(add("/v1/queues/inkwell?force=true&keys=other").await, 200);
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
