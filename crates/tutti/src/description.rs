@@ -9,6 +9,8 @@ use tutti_client::Client;
 use crate::files;
 
 pub const FILE: &str = "cluster.json";
+/// It stays when the cluster stops, and so shows that `tutti up` has run in a folder.
+pub const LAUNCH_FILE: &str = "launch.json";
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Description {
@@ -55,6 +57,16 @@ impl Description {
             dir.display()
         );
         files::read_json(&path)
+    }
+
+    /// Deletes the description that a killed launcher has left in `dir`, but no other file of that name.
+    pub fn remove_stale(dir: &Path) -> Result<()> {
+        let path = dir.join(FILE);
+        if path.exists() {
+            files::read_json::<Description>(&path).context("move that file away, or use another --dir")?;
+            std::fs::remove_file(&path).with_context(|| format!("cannot delete {}", path.display()))?;
+        }
+        Ok(())
     }
 
     pub fn client(&self) -> Result<Client> {

@@ -41,6 +41,7 @@ mod keys;
 mod local;
 mod log_queue;
 mod logs;
+mod outputs;
 mod panics;
 mod pipes;
 mod private_folder;
@@ -60,7 +61,7 @@ use std::sync::Arc;
 
 use anyhow::Result;
 pub use builtin::Builtin;
-pub use circuits::{Circuits, Request};
+pub use circuits::{Circuits, Keep, Request};
 use clap::{CommandFactory, FromArgMatches};
 use commands::{Cli, Command};
 pub use filling::Filling;

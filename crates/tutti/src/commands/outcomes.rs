@@ -1,10 +1,14 @@
 //! `tutti outcomes`: the ordered record, to read or to follow.
 
-use std::io::Write;
+use std::fs::File;
+use std::io::{ErrorKind, Write, stdout};
+use std::os::fd::AsFd;
 
-use anyhow::Result;
+use anyhow::{Context, Result};
 
 use crate::connection::{BRIEFLY, Connection, PATIENTLY};
+
+const CANNOT_WRITE: &str = "cannot write the outcomes, so this copy is not whole";
 
 #[derive(clap::Args)]
 pub struct Options {
@@ -25,15 +29,22 @@ impl Options {
         loop {
             let outcomes = follower.next_page().await?;
             for outcome in &outcomes {
-                if writeln!(std::io::stdout(), "{}", serde_json::to_string(outcome)?).is_err() {
-                    return Ok(()); // The reader has had enough.
+                match writeln!(stdout(), "{}", serde_json::to_string(outcome)?) {
+                    Err(error) if error.kind() == ErrorKind::BrokenPipe => return Ok(()), // The reader has had enough.
+                    written => written.context(CANNOT_WRITE)?,
                 }
             }
             match outcomes.last() {
                 Some(_) => {}
                 None if self.follow => follower.wait().await?,
-                None => return Ok(()),
+                None => return sync_output().context(CANNOT_WRITE),
             }
         }
     }
+}
+
+/// The copy may be the only one after a prune, and some file systems report a full disk only now.
+fn sync_output() -> std::io::Result<()> {
+    let output = File::from(stdout().as_fd().try_clone_to_owned()?);
+    if output.metadata()?.is_file() { output.sync_all() } else { Ok(()) }
 }

@@ -8,10 +8,10 @@ use std::time::Duration;
 use anyhow::{Context, Result, bail, ensure};
 use bytes::Bytes;
 use serde_json::json;
-use tutti_client::{Batch, State};
+use tutti_client::{Batch, Client, State};
 use tutti_payments::{
-    Blobs, CheckpointWords, KIND, PackFiles, Packed, Packing, Sink, Source, Target, Timer, UndoLog, pack_files,
-    rebuild_files, rewind_file,
+    Blobs, CheckpointWords, KIND, PackFiles, Packed, Packing, Sink, Source, StateFile, Target, Timer, pack_files,
+    rebuild_files,
 };
 
 use crate::blocking::blocking;
@@ -19,7 +19,7 @@ use crate::connection::{BRIEFLY, Connection, PATIENTLY};
 use crate::keys::{self, Keys};
 use crate::receipt::{Receipt, from_hex, to_hex};
 use crate::words::seconds;
-use crate::{Circuits, files, pipes, progress};
+use crate::{Circuits, files, outputs, pipes, progress};
 
 #[derive(clap::Subcommand)]
 pub enum Command {
@@ -101,7 +101,22 @@ impl Pack {
             keys.is_some() || self.left_over.is_none(),
             "--left-over needs the key's capacity: give --dir or --keys"
         );
+        self.check_outputs()?;
         blocking(move || self.pack(keys)).await
+    }
+
+    fn check_outputs(&self) -> Result<()> {
+        let mut written = outputs::of_batch(&self.out, self.blobs);
+        written.extend(self.left_over.clone());
+        let mut kept = StateFile::paths(&self.state);
+        kept.extend(self.genesis.clone());
+        kept.push(self.payments.clone());
+        outputs::check(&written, &kept)?;
+        // It may be the genesis, or another batch's payments.
+        let is_json =
+            !files::is_stream(&self.out) && matches!(outputs::head(&self.out).trim_ascii_start(), [b'[' | b'{', ..]);
+        ensure!(!is_json, "writing {} would destroy JSON, which is no batch; name another file", self.out.display());
+        Ok(())
     }
 
     fn pack(self, keys: Option<Keys>) -> Result<()> {
@@ -150,6 +165,9 @@ pub struct Rewind {
     /// Go to where this batch's proof ended instead, as after a reorg
     #[arg(long, value_name = "ID", conflicts_with = "back")]
     to: Option<u64>,
+    /// Ask no cluster, and go to where the proof in this receipt ended, as after a restore has lost that proof
+    #[arg(long, value_name = "RECEIPT_FILE", conflicts_with_all = ["to", "back"])]
+    receipt: Option<PathBuf>,
     /// Ask no cluster, and undo this many batches. Empty ones do not count
     #[arg(long, value_name = "COUNT")]
     back: Option<usize>,
@@ -160,12 +178,19 @@ pub struct Rewind {
 impl Rewind {
     /// Prints where the next batch will start.
     async fn run(self) -> Result<()> {
-        let target = match (self.back, self.to) {
-            (Some(count), _) => Target::Back(count),
-            (None, Some(id)) => Target::Checkpoint(end_of(&self.connection.client(BRIEFLY)?.batch(id).await?)?),
-            (None, None) => self.last_proof_once_idle().await?.map_or(Target::Oldest, Target::Checkpoint),
+        ensure!(self.state.exists(), "there is no state at {}", self.state.display());
+        // A batch that is being packed would change what "the last batch" means, so this does not wait for it.
+        let state = StateFile::try_lock(&self.state)?;
+        let target = match (self.back, self.to, &self.receipt) {
+            (Some(count), ..) => Target::Back(count),
+            (_, Some(id), _) => Target::Checkpoint(end_of(&self.connection.client(BRIEFLY)?.batch(id).await?)?),
+            (.., Some(path)) => {
+                let receipt = Receipt::read(path).with_context(|| format!("cannot use {}", path.display()))?;
+                Target::Checkpoint(end_in(&receipt.public_inputs)?)
+            }
+            (None, None, None) => self.last_proof_once_idle().await?.map_or(Target::Oldest, Target::Checkpoint),
         };
-        print_checkpoint(rewind_file(&self.state, target)?);
+        print_checkpoint(state.rewind(target)?);
         Ok(())
     }
 
@@ -177,7 +202,25 @@ impl Rewind {
             let _spinner = progress::spinner(&format!("Waiting for the outcome of batch {last}"));
             client.follow(last - 1).wait().await?;
         }
-        client.last_proof().await?.as_ref().map(end_of).transpose()
+        let proof = client.last_proof().await?;
+        ensure_nothing_lost_after(&client, proof.as_ref().map_or(0, |proof| proof.batch_id)).await?;
+        proof.as_ref().map(end_of).transpose()
+    }
+}
+
+/// Fails unless the cluster knows every outcome after its last proof. One that it has lost may have been a proof.
+async fn ensure_nothing_lost_after(client: &Client, mut batch_id: u64) -> Result<()> {
+    const ADVICE: &str = "so the state was not changed. Give the last receipt that you have, with --receipt. If you are \
+                          sure that no later batch was proven, give --to or --back";
+    let last_pruned = client.status().await?.last_pruned;
+    ensure!(last_pruned <= batch_id, "batches up to {last_pruned} are pruned, and may have been proven, {ADVICE}");
+    loop {
+        let outcomes = client.outcomes_after(batch_id).await?;
+        if let Some(lost) = outcomes.iter().find(|outcome| outcome.key.is_none()) {
+            bail!("a restore has lost batch {}, which may have been proven, {ADVICE}", lost.batch_id);
+        }
+        let Some(last) = outcomes.last() else { return Ok(()) };
+        batch_id = last.batch_id;
     }
 }
 
@@ -197,7 +240,7 @@ impl Prune {
     async fn run(self) -> Result<()> {
         ensure!(self.state.exists(), "there is no state at {}", self.state.display());
         let deleted = match self.connection.client(BRIEFLY)?.last_proof().await? {
-            Some(proof) => UndoLog::of(&self.state).prune(end_of(&proof)?, self.keep)?,
+            Some(proof) => StateFile::lock(&self.state)?.prune(end_of(&proof)?, self.keep)?,
             None => 0,
         };
         println!("{}", json!({ "deleted": deleted }));
@@ -258,7 +301,11 @@ fn end_of(batch: &Batch) -> Result<CheckpointWords> {
     let State::Published { public_inputs, .. } = &batch.state else {
         bail!("batch {} has no proof; name one that is published", batch.batch_id)
     };
-    let [_, _, root, payments_hash, ..] = &public_inputs[..] else { bail!("the cluster's circuit is not `{KIND}`") };
+    end_in(public_inputs)
+}
+
+fn end_in(public_inputs: &[String]) -> Result<CheckpointWords> {
+    let [_, _, root, payments_hash, ..] = public_inputs else { bail!("the proof's circuit is not `{KIND}`") };
     let word = |text: &str| from_hex(text)?.try_into().ok().context("a public input is not 32 bytes");
     Ok([word(root)?, word(payments_hash)?])
 }

@@ -91,15 +91,23 @@ async fn killing_or_pausing_a_check_does_not_fail_a_valid_batch() {
 #[tokio::test]
 async fn a_limit_that_even_a_proven_batch_passes_fails_nothing() {
     let mut cluster = Cluster::start_poisoned(&format!("{TINY} --coordinator-flag=--check-time=1")).await;
-    // If the first batch were slow already, a check could rightly fail it, since there is no proven one to compare with.
-    cluster.proof(cluster.submit_poisoned(1, Poison::SlowOnceSwitched, 2).await).await;
-    std::fs::write(cluster.dir().join("slow-switch"), "").unwrap();
+    cluster.proof(cluster.submit_poisoned(1, Poison::Slow, 2).await).await;
     bring_in_false_accusers(&mut cluster).await;
-    let id = cluster.submit_poisoned(2, Poison::SlowOnceSwitched, 2).await;
+    let id = cluster.submit_poisoned(2, Poison::Slow, 2).await;
     waits_with_problem(&cluster, id, "even on a proven batch").await;
     bring_back_sound_workers(&mut cluster).await;
     cluster.proof(id).await;
     eventually("the check is dropped", async || !cluster.has_problem("cannot check").await).await;
+}
+
+#[tokio::test]
+async fn a_leader_that_has_proven_nothing_fails_no_batch_on_a_check_that_no_worker_confirms() {
+    let mut cluster = Cluster::start_poisoned(&format!("{TINY} --workers 2 --coordinator-flag=--check-time=1")).await;
+    bring_in_false_accusers(&mut cluster).await;
+    let id = cluster.submit_poisoned(1, Poison::Slow, 0).await;
+    waits_with_problem(&cluster, id, "no worker has confirmed").await;
+    bring_back_sound_workers(&mut cluster).await;
+    cluster.proof(id).await;
 }
 
 #[tokio::test]
@@ -126,4 +134,19 @@ async fn busy_check(coordinator: u32) -> u32 {
     })
     .await;
     found.unwrap().pid as u32
+}
+
+#[tokio::test]
+async fn a_lone_worker_that_is_always_wrong_is_restarted_and_named() {
+    let mut cluster = Cluster::start(&format!("{TINY} --workers 1")).await;
+    cluster.end("worker-0", Signal::KILL).await;
+    cluster.restart("worker-0", &["--misbehave=flip:values".into()]);
+    cluster.ready().await;
+    let starts = |cluster: &Cluster| cluster.log("worker-0").matches("ready to prove").count();
+    let starts_before = starts(&cluster);
+    let id = cluster.submit(1).await;
+    eventually("the worker is named", async || cluster.has_problem("worker-0: suspended").await).await;
+    eventually("it has opened its keys afresh", async || starts(&cluster) > starts_before).await;
+    bring_back_sound_workers(&mut cluster).await;
+    cluster.proof(id).await;
 }

@@ -1,0 +1,94 @@
+//! Which checks the leader asks for, and what it takes for one to fail a batch.
+
+mod common;
+
+use std::time::Duration;
+
+use tutti_protocol::{JobId, SliceId};
+use tutti_scheduler::{Action, Event, Failure, Outcome, TaskResult, Work};
+
+use crate::common::fleet::{Fleet, right};
+
+const JOB: JobId = JobId(1);
+const SECOND: Duration = Duration::from_secs(1);
+
+fn check_crashed() -> Event {
+    Event::CheckCrashed { job: JOB, slice: 1, reason: "it crashed".into() }
+}
+
+/// A worker for which the witness of slice 1 takes this long.
+fn needing(time: Duration) -> impl Fn(usize, &Work<()>) -> TaskResult {
+    move |_, work| if work.run.slice == 1 && work.witness_time_max < time { TaskResult::Crashed } else { right(work) }
+}
+
+#[test]
+fn a_crash_in_the_check_of_a_slice_that_workers_only_refuse_fails_nothing() {
+    let refuse = |_, work: &Work<()>| if work.run.slice == 1 { TaskResult::Refused } else { right(work) };
+    let mut fleet = Fleet::new(2, 2, JOB);
+    fleet.run(SECOND, refuse);
+    fleet.handle(check_crashed());
+    fleet.run(100 * SECOND, refuse);
+    assert_eq!(fleet.outcomes, []);
+}
+
+#[test]
+fn a_slice_that_is_too_slow_for_the_check_is_proven_if_a_worker_builds_it_with_more_time() {
+    let mut fleet = Fleet::new(2, 2, JOB);
+    fleet.run(SECOND, needing(10 * SECOND));
+    fleet.handle(check_crashed());
+    assert_eq!(fleet.outcomes, []);
+    fleet.run(SECOND, needing(10 * SECOND));
+    assert!(fleet.is_proven());
+}
+
+#[test]
+fn a_crash_in_the_check_fails_the_batch_once_a_worker_with_more_time_confirms_it() {
+    for workers in [1, 3] {
+        let mut fleet = Fleet::new(2, workers, JOB);
+        fleet.run(SECOND, needing(Duration::MAX));
+        fleet.handle(check_crashed());
+        fleet.run(SECOND, needing(Duration::MAX));
+        assert_eq!(fleet.outcomes, [Outcome::Failure(Failure::Invalid("it crashed".into()))]);
+    }
+}
+
+/// The slices whose checks have been asked for, and not stopped.
+fn checks(fleet: &Fleet) -> Vec<Option<SliceId>> {
+    let mut checks = Vec::new();
+    for action in &fleet.actions {
+        match action {
+            Action::Check { slice, .. } => checks.push(*slice),
+            Action::StopCheck { slice, .. } => checks.retain(|other| other != slice),
+            _ => {}
+        }
+    }
+    checks
+}
+
+#[test]
+fn of_many_refused_slices_only_the_lowest_is_checked() {
+    let mut fleet = Fleet::new(64, 8, JOB);
+    fleet.run(10 * SECOND, |_, work| if work.run.slice >= 13 { TaskResult::Refused } else { right(work) });
+    assert_eq!(checks(&fleet), [Some(13)]);
+    fleet.handle(Event::Checked { job: JOB, slice: Some(13), result: Err("it is invalid".into()) });
+    assert_eq!(fleet.outcomes, [Outcome::Failure(Failure::Invalid("it is invalid".into()))]);
+}
+
+#[test]
+fn the_next_refused_slice_is_checked_once_a_lower_one_has_passed() {
+    let mut fleet = Fleet::new(4, 2, JOB);
+    fleet.run(SECOND, |_, work| if work.run.slice >= 2 { TaskResult::Refused } else { right(work) });
+    fleet.handle(Event::Checked { job: JOB, slice: Some(2), result: Ok(()) });
+    assert_eq!(checks(&fleet), [Some(2), Some(3)]);
+}
+
+#[test]
+fn workers_that_cannot_build_a_slice_which_has_passed_its_check_are_named() {
+    let mut fleet = Fleet::new(2, 2, JOB);
+    fleet.run(SECOND, needing(Duration::MAX));
+    fleet.handle(Event::Checked { job: JOB, slice: Some(1), result: Ok(()) });
+    fleet.run(SECOND, needing(Duration::MAX));
+    let problems = fleet.summary().problems;
+    assert!(problems.iter().any(|problem| problem.starts_with("0, 1: cannot build")), "{problems:?}");
+    assert_eq!(fleet.outcomes, []);
+}
