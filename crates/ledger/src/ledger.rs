@@ -23,6 +23,7 @@ use crate::{Address, Digest, Error, FORMAT_WRITTEN, LeaderRecord, credentials, f
 pub(crate) const PAGE_ENTRIES_MAX: usize = 256;
 /// What a store needs beyond bodies and outcomes: for records, for the seat, and for its own index.
 pub(crate) const FREE_BYTES_MIN: u64 = 256 << 10;
+const NEW_STORE_DEADLINE: Duration = Duration::from_secs(120);
 const RETRY_PAUSE: Duration = Duration::from_millis(50);
 
 /// Sizes and times. None of them bears on safety.
@@ -125,9 +126,11 @@ impl Ledger {
 
     /// Says that an empty store is a new ledger, and not a lost one's replacement. It does nothing to any other store.
     pub async fn declare_new(&self) -> Result<(), Error> {
-        if self.get(BINDING).await?.is_none() {
-            self.check_format().await?;
-            self.commit(&Transaction::default().check(BINDING, None).put(NEW, encode(&()))).await?;
+        // The store has only just been made, and may still be busy with that.
+        let patient = Self { options: Options { deadline: NEW_STORE_DEADLINE, ..self.options }, ..self.clone() };
+        if patient.get(BINDING).await?.is_none() {
+            patient.check_format().await?;
+            patient.commit(&Transaction::default().check(BINDING, None).put(NEW, encode(&()))).await?;
         }
         Ok(())
     }

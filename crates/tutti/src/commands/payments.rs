@@ -216,7 +216,7 @@ async fn ensure_nothing_lost_after(client: &Client, mut batch_id: u64) -> Result
     ensure!(last_pruned <= batch_id, "batches up to {last_pruned} are pruned, and may have been proven, {ADVICE}");
     loop {
         let outcomes = client.outcomes_after(batch_id).await?;
-        if let Some(lost) = outcomes.iter().find(|outcome| outcome.key.is_none()) {
+        if let Some(lost) = outcomes.iter().find(|outcome| outcome.lost) {
             bail!("a restore has lost batch {}, which may have been proven, {ADVICE}", lost.batch_id);
         }
         let Some(last) = outcomes.last() else { return Ok(()) };
