@@ -36,8 +36,8 @@ const GAIN_MIN: u32 = 2;
 pub(crate) struct Takeover {
     workers_needed: u32,
     workers_expected: u32,
-    /// The last epoch in which most workers said that they had a leader.
-    led_epoch: Option<u64>,
+    /// The last epoch in which most workers said that they had a leader, and the most that said so.
+    most_led: Option<(u64, u32)>,
     /// Dials that epoch's leader, and tells whether it was refused.
     dial: Option<AbortOnDropHandle<bool>>,
     /// The epoch whose leader is short of workers, and since when.
@@ -46,7 +46,7 @@ pub(crate) struct Takeover {
 
 impl Takeover {
     pub fn new(workers_needed: u32, workers_expected: u32) -> Self {
-        Takeover { workers_needed, workers_expected, led_epoch: None, dial: None, shortage: None }
+        Takeover { workers_needed, workers_expected, most_led: None, dial: None, shortage: None }
     }
 
     /// A standby calls this on each poll of the ledger, with the leader's count of workers and with its own.
@@ -70,9 +70,12 @@ impl Takeover {
 
     fn has_died(&mut self, leader: &LeaderRecord, Counts { linked, led }: Counts) -> bool {
         if 2 * led > linked {
-            self.led_epoch = Some(leader.epoch);
+            let before = self.most_led.filter(|&(epoch, _)| epoch == leader.epoch);
+            self.most_led = before.max(Some((leader.epoch, led)));
         }
-        let has_lost_its_workers = self.led_epoch == Some(leader.epoch) && 2 * led < linked;
+        // A worker that has only just linked here has no leader yet either, and that is no loss.
+        let has_lost_its_workers =
+            self.most_led.is_some_and(|(epoch, most)| epoch == leader.epoch && 2 * led < most.min(linked));
         if !has_lost_its_workers {
             self.dial = None;
             return false;
@@ -123,6 +126,8 @@ mod tests {
         let of_three = |led| Counts { linked: 3, led };
         assert!(!has_died(&closed, 1, Counts { linked: 0, led: 0 }).await, "no worker is linked");
         assert!(!has_died(&closed, 1, of_three(0)).await, "its term is only beginning");
+        assert!(!has_died(&closed, 1, Counts { linked: 1, led: 1 }).await, "its first worker has it");
+        assert!(!has_died(&closed, 1, of_three(1)).await, "the others have only just linked");
         assert!(!has_died(&closed, 1, of_three(3)).await, "only this standby cannot reach it");
         assert!(!has_died(&closed, 1, of_three(2)).await, "it has lost only one worker");
         assert!(has_died(&closed, 1, of_three(1)).await);
