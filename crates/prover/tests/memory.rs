@@ -51,10 +51,14 @@ const CASES: [Case; 13] = [
     Case { check: check_circuits_in_turn, ..case(90, 2, 1, false, 0) },
 ];
 
+/// The templates of circuits that have no run stay in memory, and the next circuit's `runs_max` does not count them.
+const IDLE_CIRCUITS: Case = Case { check: check_beside_idle_circuits, ..case(90, 1, 1, false, 7) };
+const OVER_BUDGET: &str = "the peak is over the budget";
+
 #[test]
 fn more_runs_than_expected_keep_to_the_budget() {
     if let Ok(index) = std::env::var(CASE) {
-        let case = CASES[index.parse::<usize>().unwrap()];
+        let case = *CASES.get(index.parse::<usize>().unwrap()).unwrap_or(&IDLE_CIRCUITS);
         tutti_kernels::unmap_large_blocks_when_freed();
         let before_kib = status_kib("RssAnon");
         Backend::current().run(1, || (case.check)(case, &Budget::new(case.budget_mib << 20, case.threads)));
@@ -62,13 +66,26 @@ fn more_runs_than_expected_keep_to_the_budget() {
         println!("{peak_kib} KiB at the peak");
         // `Unshared` holds one more template, to copy from.
         let excused_kib = if case.own_templates { (16 << ROWS_LOG2) / 1024 } else { 0 };
-        return assert!(peak_kib - excused_kib <= case.budget_mib << 10);
+        return assert!(peak_kib - excused_kib <= case.budget_mib << 10, "{OVER_BUDGET}");
     }
     for (index, case) in CASES.iter().enumerate() {
-        let mut program = std::process::Command::new(std::env::current_exe().unwrap());
-        let output = program.arg("more_runs_than_expected").env(CASE, index.to_string()).output().unwrap();
+        let output = check_in_a_process(index);
         assert!(output.status.success(), "{case:?}: {}", String::from_utf8_lossy(&output.stdout));
     }
+}
+
+#[test]
+#[should_panic(expected = "known issue: idle circuits")]
+fn runs_beside_idle_circuits_keep_to_the_budget() {
+    let output = check_in_a_process(CASES.len());
+    let said = String::from_utf8_lossy(&output.stdout);
+    assert!(!said.contains(OVER_BUDGET), "known issue: idle circuits push a worker over its budget");
+    assert!(output.status.success(), "{said}");
+}
+
+fn check_in_a_process(index: usize) -> std::process::Output {
+    let mut program = std::process::Command::new(std::env::current_exe().unwrap());
+    program.arg("more_runs_than_expected").env(CASE, index.to_string()).output().unwrap()
 }
 
 /// The budget allows for whatever a thread says that it takes, so only this notices if that grows.
@@ -97,6 +114,17 @@ fn check_circuits_in_turn(case: Case, budget: &Budget) {
     let first = run_batches::<Bn254>(case, budget, ROWS_LOG2 - 1);
     let second = run_batches::<Bls12_381>(case, budget, ROWS_LOG2);
     let _all = (first, second, run_batches::<Bn254>(case, budget, ROWS_LOG2 - 1));
+}
+
+fn check_beside_idle_circuits(case: Case, budget: &Budget) {
+    let idle = |_| {
+        let random = Random::new(Params { rows_log2: ROWS_LOG2, slices: 8, plain: false }).unwrap();
+        let prover = Prover::<Bn254>::new(Arc::new(random), budget);
+        prover.set_expected_slices(&[0]);
+        prover
+    };
+    let _idle = Vec::from_iter((0..6).map(idle));
+    run_batches::<Bn254>(case, budget, ROWS_LOG2);
 }
 
 /// Runs a batch of the expected slices, and then one of as many slices as fit, task by task.
