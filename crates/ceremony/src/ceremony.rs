@@ -11,6 +11,10 @@ use crate::{Chain, Curve, Error, Header, Invalid, Runner, Store};
 const CURVE: &str = "curve";
 const CHAIN: &str = "chain";
 const TABLES: &str = "tables";
+/// Follows a table's name, for the folder in which its files arrive.
+const INCOMING: &str = ".incoming";
+/// So much of a table's digest is in its name.
+const DIGEST_DIGITS: usize = 32;
 
 /// So many keep the names of the chain's files in order, and bound what a hostile store can make us read.
 pub(crate) const CONTRIBUTIONS_MAX: usize = 99_999;
@@ -48,7 +52,7 @@ impl<C: Curve> Ceremony<C> {
             return Err(Error::Occupied(store.to_string()));
         }
         let ceremony = Ceremony { store, chain: Chain::new(header) };
-        ceremony.write_chain()?;
+        ceremony.for_each_file(Store::create)?;
         Ok(ceremony)
     }
 
@@ -81,54 +85,84 @@ impl<C: Curve> Ceremony<C> {
 
     /// Makes this ceremony what its store holds: copies the checked table there, and then the records that it lacks.
     /// Until the last record is in, the store's ceremony is as it was. A second call carries on where the first ended.
+    ///
+    /// Any number of processes may be saving the same table. So a failure deletes only the folder that the files arrive
+    /// in, and a table's own folder stays until the store's chain has passed it.
     pub(crate) fn save(&self, checked: &Checked<C>, runner: &Runner) -> Result<(), Error> {
+        self.for_each_file(Store::admits)?;
         let tables = self.store.within(TABLES);
-        let folder = tables.within(self.table_name());
+        let (folder, incoming) = (tables.within(self.table_name()), tables.within(self.table_name() + INCOMING));
         let sizes = checked.table.sizes();
-        let copy = Step { title: "Saving the table", outputs: &folder, sizes, job: &|file| checked.bytes(file) };
-        let saved = runner.run(&copy).and_then(|()| checked.table.index.write(&folder));
-        let saved = saved.and_then(|()| self.write_chain());
-        match saved {
-            Ok(()) => {
-                // A table with a higher number may be on its way in.
-                let is_spent = |name: &String| *name != self.table_name() && *name < self.table_prefix(1);
-                let names = tables.list().unwrap_or_default();
-                names.iter().filter(|name| is_spent(name)).for_each(|name| tables.within(name).discard());
-            }
-            // The store may have taken the record, and its answer been lost.
-            Err(Error::Store { .. }) => {}
-            Err(_) if self.is_saved() => return Ok(()),
-            Err(_) => folder.discard(),
+        let copy = Step { title: "Saving the table", outputs: &incoming, sizes, job: &|file| checked.bytes(file) };
+        let saved = runner.run(&copy).and_then(|()| self.move_in(checked, &incoming, &folder, runner));
+        let saved = saved.and_then(|()| self.for_each_file(Store::create));
+        // After a store's error, the next run carries on with the files that have arrived.
+        if !matches!(saved, Err(Error::Store { .. })) {
+            incoming.discard();
         }
-        saved
+        let Err(error) = saved else {
+            let names = tables.list().unwrap_or_default();
+            names.iter().filter(|name| self.has_passed(name)).for_each(|name| tables.within(name).discard());
+            return Ok(());
+        };
+        let Ok(now) = Self::open(self.store.clone()) else { return Err(error) };
+        if now.has_passed(&self.table_name()) {
+            folder.discard();
+        }
+        // Another process may have saved the same contribution, or another.
+        if now.chain.as_bytes().starts_with(self.chain.as_bytes()) {
+            return Ok(());
+        }
+        self.for_each_file(Store::admits).and(Err(error))
     }
 
-    /// Whether the store's chain may hold this one, which another process can have saved. Its table must then stay.
-    fn is_saved(&self) -> bool {
-        Self::open(self.store.clone()).is_ok_and(|now| now.chain.as_bytes().starts_with(self.chain.as_bytes()))
+    /// Moves a table's files to their own folder, and reads them back from there.
+    fn move_in(&self, checked: &Checked<C>, incoming: &Store, folder: &Store, runner: &Runner) -> Result<(), Error> {
+        let files = &checked.table.files;
+        let numbers = Vec::from_iter(0..files.len());
+        runner.for_each(&numbers, |number| match incoming.move_file(&files[number].name, folder) {
+            // Another process may have moved it.
+            Err(Error::Missing(_)) => Ok(()),
+            moved => moved,
+        })?;
+        checked.table.index.write(folder)?;
+        let copy = Table::open(folder.clone(), &self.chain);
+        let read = copy.and_then(|copy| checked.compare(&copy, &numbers, "Reading the table back", runner));
+        read.map_err(|error| match error {
+            // The copy is at fault, and not the contribution.
+            Error::Missing(_) | Error::Invalid { .. } => {
+                Error::Store { place: folder.to_string(), source: error.into() }
+            }
+            error => error,
+        })
     }
 
-    fn write_chain(&self) -> Result<(), Error> {
+    /// Offers the curve's file and then each of the chain's to `accepts`, which says whether the store takes it.
+    fn for_each_file(&self, accepts: impl Fn(&Store, &str, &[u8]) -> Result<bool, Error>) -> Result<(), Error> {
         let occupied = || Error::Occupied(self.store.to_string());
-        if !self.store.create(CURVE, curve_file(C::CURVE_NAME).as_bytes())? {
+        if !accepts(&self.store, CURVE, curve_file(C::CURVE_NAME).as_bytes())? {
             return Err(occupied());
         }
         let files = self.store.within(CHAIN);
         for (number, entry) in self.chain.entries().enumerate() {
-            if !files.create(&numbered(number), entry)? {
+            if !accepts(&files, &numbered(number), entry)? {
                 return Err(if number == 0 { occupied() } else { Error::Overtaken(self.store.to_string()) });
             }
         }
         Ok(())
     }
 
+    /// Whether this names the folder of a table that no chain which begins as this one does can end with.
+    fn has_passed(&self, name: &str) -> bool {
+        let Some((number, digest)) = name.strip_suffix(INCOMING).unwrap_or(name).split_once('-') else { return false };
+        let is_digest = digest.len() == DIGEST_DIGITS && digest.bytes().all(|byte| byte.is_ascii_hexdigit());
+        let is_passed = (1..=self.chain.contributions().len()).any(|passed| numbered(passed) == number);
+        is_digest && is_passed && name != self.table_name()
+    }
+
     /// The digest keeps apart the tables of two contributions that follow the same record.
     fn table_name(&self) -> String {
         let last = self.chain.contributions().last().expect("only a contribution has a table");
-        format!("{}-{:.32}", self.table_prefix(0), last.table)
-    }
-
-    fn table_prefix(&self, later: usize) -> String {
-        numbered(self.chain.contributions().len() + later)
+        format!("{}-{:.DIGEST_DIGITS$}", numbered(self.chain.contributions().len()), last.table)
     }
 }

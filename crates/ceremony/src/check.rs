@@ -4,8 +4,11 @@
 //! has read them. That implies the sum over all strips, needs no randomness shared between machines, and names the
 //! file at fault. The half in τy needs only each strip's first point, which the jobs leave behind.
 
+use std::sync::atomic::{AtomicBool, Ordering};
+
 use ark_ec::AffineRepr;
 use ark_ff::Field;
+use bytes::Bytes;
 use tutti_kernels::{Bases, Formula};
 use tutti_verifier::Point;
 use tutti_verifier::domain::powers;
@@ -20,7 +23,9 @@ const CHECKSUM_BYTES: usize = size_of::<tutti_keys::Hash>();
 impl<C: Curve> Ceremony<C> {
     /// Checks the last contribution's table. `work` keeps what a killed run had done, so only this side may write to it.
     pub fn check(&self, work: &Store, runner: &Runner) -> Result<(), Error> {
-        check(self.table()?, &self.chain, work, runner, |_| Ok(()))
+        check(self.table()?, &self.chain, work, runner, |checked| {
+            checked.compare(&checked.table, &checked.noted, "Reading the files that had passed before", runner)
+        })
     }
 
     /// Checks an upload, and if it passes, makes it this ceremony's last contribution. If it does not, nothing changes.
@@ -39,17 +44,30 @@ impl<C: Curve> Ceremony<C> {
 pub(crate) struct Checked<C: Curve> {
     pub table: Table<C>,
     checksums: Vec<tutti_keys::Hash>,
+    /// The files that another run has checked. They may have changed since, or have been another store's.
+    noted: Vec<usize>,
 }
 
 impl<C: Curve> Checked<C> {
     /// A file's bytes, if they are still those that were checked. An upload's owner can change it at any time.
     pub fn bytes(&self, number: usize) -> Result<Vec<u8>, Error> {
-        let file = &self.table.files[number];
-        let bytes = self.table.bytes(file)?;
-        if tutti_keys::Hash::of(&bytes) != self.checksums[number] {
-            return Err(self.table.invalid(file, Invalid::Changed));
+        self.bytes_in(&self.table, number).map(Vec::from)
+    }
+
+    /// Reads these files of a table, which must have the bytes that were checked.
+    pub fn compare(&self, table: &Table<C>, numbers: &[usize], title: &str, runner: &Runner) -> Result<(), Error> {
+        let units = |number: usize| table.files[number].points() as u64;
+        if !numbers.is_empty() {
+            runner.progress.begin(title, numbers.iter().copied().map(units).sum(), 0);
         }
-        Ok(bytes.into())
+        runner.for_each(numbers, |number| self.bytes_in(table, number).map(|_| runner.progress.advance(units(number))))
+    }
+
+    fn bytes_in(&self, table: &Table<C>, number: usize) -> Result<Bytes, Error> {
+        let file = &table.files[number];
+        let bytes = table.bytes(file)?;
+        let is_same = tutti_keys::Hash::of(&bytes) == self.checksums[number];
+        is_same.then_some(bytes).ok_or_else(|| table.invalid(file, Invalid::Changed))
     }
 }
 
@@ -62,12 +80,18 @@ pub(crate) fn check<C: Curve>(
     then: impl FnOnce(&Checked<C>) -> Result<(), Error>,
 ) -> Result<(), Error> {
     let outputs = work.within(format_args!("check-{:.32}", chain.state()));
-    let job = |number: usize| check_file(&table, &table.files[number]);
+    let is_read = Vec::from_iter(table.files.iter().map(|_| AtomicBool::new(false)));
+    let job = |number: usize| {
+        is_read[number].store(true, Ordering::Relaxed);
+        check_file(&table, &table.files[number])
+    };
     let done = runner.run(&Step { title: "Checking the table", outputs: &outputs, sizes: table.sizes(), job: &job });
     if runner.part.is_some() {
         return done;
     }
-    let result = done.and_then(|()| runner.install(|| gather(table, &outputs))).and_then(|checked| then(&checked));
+    let noted = Vec::from_iter((0..is_read.len()).filter(|&number| !is_read[number].load(Ordering::Relaxed)));
+    let checksums = done.and_then(|()| runner.install(|| gather(&table, &outputs)));
+    let result = checksums.and_then(|checksums| then(&Checked { table, checksums, noted }));
     // After a verdict the next check starts afresh, since the files may have changed by then.
     if !matches!(result, Err(Error::Store { .. })) {
         outputs.discard();
@@ -84,7 +108,8 @@ fn check_file<C: Curve>(table: &Table<C>, file: &File) -> Result<Vec<u8>, Error>
     Ok([checksum.0.as_slice(), &column(&points, file.width, 0).compress()].concat())
 }
 
-fn gather<C: Curve>(table: Table<C>, outputs: &Store) -> Result<Checked<C>, Error> {
+/// Finishes the check from the jobs' outputs, and gives each file's checksum.
+fn gather<C: Curve>(table: &Table<C>, outputs: &Store) -> Result<Vec<tutti_keys::Hash>, Error> {
     let mut checksums = Vec::new();
     let mut firsts = Vec::new();
     for file in &table.files {
@@ -95,7 +120,7 @@ fn gather<C: Curve>(table: Table<C>, outputs: &Store) -> Result<Checked<C>, Erro
     }
     let firsts = Bases::decompress(&firsts).map_err(|bad| Invalid::from(bad).at(outputs))?;
     check_steps_in_y::<C>(&firsts, table.index.g2).map_err(|reason| reason.at(&table.store))?;
-    Ok(Checked { table, checksums })
+    Ok(checksums)
 }
 
 /// The first half of (10), for strips of n = `width` points that lie end to end. With `S_i = Σ_j ρ^j·P_ij`,

@@ -16,12 +16,14 @@
 //! tables/N-DIGEST/hashes    the keccak256 of each strip of contribution N's table
 //! tables/N-DIGEST/g2        its three points of G2
 //! tables/N-DIGEST/00000, …  its strips, compressed
+//! tables/N-DIGEST.incoming  those that are on their way in
 //! ```
 //!
 //! Invariants:
 //! - A [`Chain`] exists only once each of its records is checked.
 //! - Creating a record's file is the one write that changes a ceremony. It comes after the table's files, and it fails
 //!   if the file exists, so of two contributions that follow the same record just one gets in.
+//! - A table is read back before its record is made, and is deleted only once the chain has passed it.
 //! - Every byte that is read from a store may be hostile. It gives an [`Error`], never a panic.
 //!
 //! All functions block, and must not be called from an async task. This crate knows nothing of clusters or terminals.

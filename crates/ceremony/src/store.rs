@@ -9,7 +9,7 @@ use std::sync::{Arc, LazyLock};
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
 use object_store::path::Path;
-use object_store::{GetOptions, ObjectStore, ObjectStoreExt, PutMode};
+use object_store::{GetOptions, GetResult, GetResultPayload, ObjectStore, ObjectStoreExt, PutMode};
 use tokio::runtime::Runtime;
 
 use crate::{Error, Invalid};
@@ -59,7 +59,7 @@ impl Store {
             if !lengths.iter().any(|&length| length as u64 == actual) {
                 return Err(Invalid::Length { expected: lengths[0], actual }.at(self.describe(name)));
             }
-            self.whole(name, actual as usize, file.bytes().await)
+            self.whole(name, actual as usize, file).await
         })
     }
 
@@ -81,7 +81,7 @@ impl Store {
         let read = async |(name, range): (String, Range<usize>)| {
             let options = GetOptions::new().with_range(Some(range.start as u64..range.end as u64));
             let file = self.objects.get_opts(&self.path(&name), options).await;
-            self.whole(&name, range.len(), file.map_err(|error| self.error(&name, error))?.bytes().await)
+            self.whole(&name, range.len(), file.map_err(|error| self.error(&name, error))?).await
         };
         let parts = stream::iter(ranges).map(read).buffered(READS_AT_ONCE_MAX);
         block_on(parts.try_fold(Vec::new(), async |mut bytes, part| {
@@ -101,12 +101,29 @@ impl Store {
         match block_on(self.objects.put_opts(&self.path(name), bytes.to_vec().into(), PutMode::Create.into())) {
             Ok(_) => Ok(true),
             // The file may be our own, from an attempt whose answer was lost.
-            Err(object_store::Error::AlreadyExists { .. }) => match self.read(name, bytes.len()) {
-                Err(Error::Invalid { .. }) => Ok(false),
-                found => Ok(found? == bytes),
-            },
+            Err(object_store::Error::AlreadyExists { .. }) => self.holds(name, bytes),
             Err(error) => Err(self.error(name, error)),
         }
+    }
+
+    /// What [`Store::create`] would say now. This writes nothing.
+    pub(crate) fn admits(&self, name: &str, bytes: &[u8]) -> Result<bool, Error> {
+        match self.holds(name, bytes) {
+            Err(Error::Missing(_)) => Ok(true),
+            found => found,
+        }
+    }
+
+    fn holds(&self, name: &str, bytes: &[u8]) -> Result<bool, Error> {
+        match self.read(name, bytes.len()) {
+            Err(Error::Invalid { .. }) => Ok(false),
+            found => Ok(found? == bytes),
+        }
+    }
+
+    /// Moves a file to another folder of the same store, in place of any of that name.
+    pub(crate) fn move_file(&self, name: &str, to: &Store) -> Result<(), Error> {
+        block_on(self.objects.rename(&self.path(name), &to.path(name))).map_err(|error| self.error(name, error))
     }
 
     pub(crate) fn has(&self, name: &str) -> Result<bool, Error> {
@@ -136,13 +153,31 @@ impl Store {
         }
     }
 
+    /// Deletes this folder, if it is empty.
+    pub(crate) fn discard_if_empty(&self) {
+        if let Some(folder) = self.folder() {
+            let _ = std::fs::remove_dir(folder);
+        }
+    }
+
     /// Deletes one file, if it can.
     pub(crate) fn discard_file(&self, name: &str) {
         let _ = block_on(self.objects.delete(&self.path(name)));
     }
 
-    fn whole(&self, name: &str, expected: usize, read: object_store::Result<Bytes>) -> Result<Bytes, Error> {
-        let bytes = read.map_err(|error| self.error(name, error))?;
+    /// A server can send more than it has announced, so this stops reading once it has too much.
+    async fn whole(&self, name: &str, expected: usize, file: GetResult) -> Result<Bytes, Error> {
+        let read = async {
+            let GetResultPayload::Stream(mut chunks) = file.payload else { return file.bytes().await };
+            let mut bytes = Vec::with_capacity(expected);
+            while bytes.len() <= expected
+                && let Some(chunk) = chunks.try_next().await?
+            {
+                bytes.extend_from_slice(&chunk);
+            }
+            Ok(bytes.into())
+        };
+        let bytes = read.await.map_err(|error| self.error(name, error))?;
         let wrong_length = Invalid::Length { expected, actual: bytes.len() as u64 };
         if bytes.len() == expected { Ok(bytes) } else { Err(wrong_length.at(self.describe(name))) }
     }

@@ -1,5 +1,8 @@
 //! A ceremony's files under damage, races and interruptions.
 
+use std::num::NonZeroUsize;
+use std::panic::{AssertUnwindSafe, catch_unwind};
+use std::path::PathBuf;
 use std::sync::Mutex;
 
 use proptest::prelude::*;
@@ -133,7 +136,7 @@ fn a_killed_contributor_draws_new_secrets_only_if_it_had_not_finished_with_them(
             }
         };
         let killed = Runner { progress: &At(step, |_, _| std::panic::resume_unwind(Box::new("killed"))), ..RUNNER };
-        assert!(std::panic::catch_unwind(std::panic::AssertUnwindSafe(|| attempt(&killed))).is_err());
+        assert!(catch_unwind(AssertUnwindSafe(|| attempt(&killed))).is_err());
         assert_eq!(ceremony.files(), before);
         attempt(&RUNNER).unwrap();
         assert_eq!(*drawn.lock().unwrap(), draws, "{step}");
@@ -153,4 +156,120 @@ fn a_check_in_parts_leaves_the_last_run_only_what_they_missed() {
     let progress = At("Checking", |total, done| assert_eq!(total - done, 1 << 16));
     organiser.accept(&next, &work.store(), &Runner { progress: &progress, ..RUNNER }).unwrap();
     assert!(ceremony.files() == upload.files() && work.files().is_empty());
+}
+
+/// Does something once, when the first unit of a step's work is done.
+struct During<F>(&'static str, Mutex<(bool, Option<F>)>);
+
+fn during<F: FnOnce()>(step: &'static str, action: F) -> During<F> {
+    During(step, Mutex::new((false, Some(action))))
+}
+
+impl<F: FnOnce() + Send> Progress for During<F> {
+    fn begin(&self, title: &str, _: u64, _: u64) {
+        self.1.lock().unwrap().0 = title.starts_with(self.0);
+    }
+
+    fn advance(&self, _: u64) {
+        if let (true, action) = &mut *self.1.lock().unwrap()
+            && let Some(action) = action.take()
+        {
+            action();
+        }
+    }
+}
+
+fn on_one_thread(progress: &dyn Progress) -> Runner<'_> {
+    Runner { threads: NonZeroUsize::MIN, part: None, progress }
+}
+
+fn accept_with(ceremony: &Folder, upload: &Folder, runner: &Runner) -> Result<(), Error> {
+    ceremony.open::<Bn254>()?.accept(&upload.open()?, &Folder::new().store(), runner)
+}
+
+/// The files that hold a table's strips, in order.
+fn strip_files(folder: &Folder) -> Vec<(PathBuf, Vec<u8>)> {
+    let holds_strips =
+        |name: &PathBuf| name.starts_with("tables") && !name.ends_with("g2") && !name.ends_with("hashes");
+    folder.files().into_iter().filter(|(name, _)| holds_strips(name)).collect()
+}
+
+#[test]
+fn a_late_upload_with_the_accepted_one_s_table_leaves_that_table() {
+    let (ceremony, slow, quick) = (started::<Bn254>([3, 2, 4]), Folder::new(), Folder::new());
+    ceremony.contribute::<Bn254>("Ada", Secrets::random(), None).unwrap();
+    for (name, upload) in [("Eve", &slow), ("Eve again", &quick)] {
+        ceremony.contribute::<Bn254>(name, known([5, 6, 7, 8].map(Into::into)), Some(upload)).unwrap();
+    }
+    let overtake = At("Checking", |_, _| ceremony.accept::<Bn254>(&quick).unwrap());
+    assert!(matches!(accept_with(&ceremony, &slow, &on_one_thread(&overtake)), Err(Error::Overtaken(_))));
+    assert!(ceremony.files() == quick.files());
+}
+
+#[test]
+fn an_accept_that_fails_beside_another_leaves_a_whole_table() {
+    let (ceremony, upload) = with_upload::<Bn254>([3, 2, 4]);
+    let (last, good) = strip_files(&upload).pop().unwrap();
+    let second_accept = during("Saving", || {
+        let spoil = At("Saving", |_, _| upload.write(&last, &vec![1; good.len()]));
+        assert!(accept_with(&ceremony, &upload, &on_one_thread(&spoil)).is_err());
+        upload.write(&last, &good);
+    });
+    let first_accept = accept_with(&ceremony, &upload, &on_one_thread(&second_accept));
+    ceremony.check::<Bn254>().unwrap();
+    if first_accept.is_err() {
+        ceremony.accept::<Bn254>(&upload).unwrap();
+    }
+    assert!(ceremony.files() == upload.files());
+}
+
+#[test]
+fn a_copy_that_was_damaged_after_a_kill_never_replaces_the_table() {
+    let (ceremony, upload) = with_upload::<Bn254>([3, 2, 4]);
+    let before = ceremony.files();
+    let kill = during("Saving", || std::panic::resume_unwind(Box::new("killed")));
+    assert!(catch_unwind(AssertUnwindSafe(|| accept_with(&ceremony, &upload, &on_one_thread(&kill)))).is_err());
+    let (copied, mut bytes) = ceremony.files().into_iter().find(|(name, _)| !before.contains_key(name)).unwrap();
+    bytes[64] ^= 0x80;
+    ceremony.write(copied, &bytes);
+
+    assert!(ceremony.accept::<Bn254>(&upload).is_err());
+    ceremony.check::<Bn254>().unwrap();
+    ceremony.accept::<Bn254>(&upload).unwrap();
+    assert!(ceremony.files() == upload.files());
+}
+
+#[test]
+fn an_accept_deletes_nothing_but_tables() {
+    let (ceremony, upload) = with_upload::<Bn254>([3, 2, 4]);
+    ceremony.write("tables/00001-backup/00000", b"the organiser's own");
+    ceremony.accept::<Bn254>(&upload).unwrap();
+    assert!(ceremony.path().join("tables/00001-backup/00000").exists());
+}
+
+#[test]
+fn an_upload_into_another_ceremony_leaves_that_one_as_it_was() {
+    let ((ceremony, _), other) = (with_upload::<Bn254>([3, 2, 4]), started::<Bn254>([3, 2, 5]));
+    let before = other.files();
+    let (opened, name) = (ceremony.open::<Bn254>().unwrap(), "Cleo".parse().unwrap());
+    let result = opened.contribute(name, Secrets::random, Some(other.store()), &Folder::new().store(), &RUNNER);
+    assert!(matches!(result, Err(Error::Occupied(_))));
+    assert!(other.files() == before);
+}
+
+#[test]
+fn a_check_believes_no_note_about_a_file_that_has_changed_since() {
+    let (ceremony, _) = with_upload::<Bn254>([3, 2, 4]);
+    let (name, good) = strip_files(&ceremony).remove(0);
+    for bad in [Some(vec![1; good.len()]), Some(b"This is no table.".to_vec()), None] {
+        let (opened, work) = (ceremony.open::<Bn254>().unwrap(), Folder::new());
+        opened.check(&work.store(), &Runner { part: Some("1/1".parse().unwrap()), ..RUNNER }).unwrap();
+        match bad {
+            Some(bytes) => ceremony.write(&name, &bytes),
+            None => std::fs::remove_file(ceremony.path().join(&name)).unwrap(),
+        }
+        assert!(opened.check(&work.store(), &RUNNER).is_err());
+        ceremony.write(&name, &good);
+        opened.check(&work.store(), &RUNNER).unwrap();
+    }
 }
