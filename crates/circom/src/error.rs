@@ -9,9 +9,9 @@ use tutti_circuit::{ShapeError, Unavailable};
 #[derive(Debug, thiserror::Error)]
 #[allow(missing_docs, reason = "the messages say it all")]
 pub enum SetupError {
-    #[error("cannot read {}: {error}; give the .r1cs that `circom --r1cs` wrote, with --wasm for steps", .path.display())]
+    #[error("cannot read {}: {error}; give the .r1cs that `circom --r1cs` wrote, with --wasm and --sym for steps", .path.display())]
     Read { path: PathBuf, error: io::Error },
-    #[error("cannot use a temporary file: {0}; set TMPDIR to a folder with room for the .r1cs")]
+    #[error("cannot use a temporary file: {0}; set TMPDIR to a folder with room for a few copies of the .r1cs")]
     Scratch(#[from] io::Error),
     #[error("the .r1cs file is damaged: {0}; compile the circuit again")]
     R1cs(&'static str),
@@ -32,7 +32,12 @@ pub enum SetupError {
          batch_constants[m], and the output batch_out[k]"
     )]
     NotAStep { outputs: u32, public_inputs: u32, step_in: u32 },
-    #[error("a step with batch_in or batch_constants needs its .sym file beside its .r1cs; compile with --sym")]
+    #[error(
+        "this step's `{0}` is a private input, so a prover could give it any value; name it in \
+         `component main {{public [...]}}`, in place of the other input that is there"
+    )]
+    PrivateInput(&'static str),
+    #[error("a step needs its .sym file beside its .r1cs; compile with --sym")]
     NoNames,
     #[error(
         "this step's public signals are not step_out, batch_out, step_in, batch_in and batch_constants; \
@@ -62,6 +67,8 @@ pub enum StepError {
     UnknownSignal(String),
     #[error("`{name}` takes {expected} values, not {actual}")]
     SignalLength { name: String, expected: usize, actual: usize },
+    #[error("`{0}` is no field of that bus, or is given twice")]
+    UnknownField(String),
     #[error("the circuit takes {expected} private input values, not {actual}; give every input signal")]
     InputCount { expected: usize, actual: usize },
     #[error("{0}")]

@@ -9,9 +9,9 @@ use rayon::prelude::*;
 use serde_json::{Map, Value};
 
 use super::pack::at;
-use super::step::{ACCUMULATORS_OUT, STATE_OUT_NAMES, Signals, Step};
+use super::step::{ACCUMULATORS_OUT, NAME_CHARS_SHOWN, STATE_OUT_NAMES, Signals, Step};
 use crate::encoding::element;
-use crate::{PackError, StepError, Steps};
+use crate::{PackError, StepError};
 
 const VALUE_CHARS_SHOWN: usize = 100;
 
@@ -40,11 +40,11 @@ impl<F: PrimeField> Inputs<F> {
         first: Vec<F>,
         steps: &[Map<String, Value>],
         signals: &Signals,
-        shape: Steps,
+        circuit: &Step<F>,
     ) -> Result<Self, PackError> {
         let parse = |(offset, step): (usize, &Map<String, Value>)| {
             let index = start + offset;
-            Ok(StepInputs { private: inputs(index, step, signals)?, step_out: given_out(index, step, shape)? })
+            Ok(StepInputs { private: inputs(index, step, signals)?, step_out: given_out(index, step, circuit)? })
         };
         let steps: Vec<_> = steps.par_iter().enumerate().map(parse).collect();
         Ok(Inputs { start, first, steps: steps.into_iter().collect::<Result<_, PackError>>()? })
@@ -73,31 +73,47 @@ pub(super) fn signals<F: PrimeField>(first: &Map<String, Value>, step: &Step<F>)
 fn given_out<F: PrimeField>(
     index: usize,
     step: &Map<String, Value>,
-    shape: Steps,
+    circuit: &Step<F>,
 ) -> Result<Option<Vec<F>>, PackError> {
     let state_name = STATE_OUT_NAMES.into_iter().find(|&name| step.contains_key(name));
     if state_name.is_none() && !step.contains_key(ACCUMULATORS_OUT) {
         return Ok(None);
     }
     let state_name = state_name.unwrap_or(STATE_OUT_NAMES[0]);
-    let mut carried = signal(index, state_name, step.get(state_name), shape.state_length)?;
-    carried.extend(signal::<F>(index, ACCUMULATORS_OUT, step.get(ACCUMULATORS_OUT), shape.accumulators)?);
+    let [state, accumulators, _] = circuit.public_signals();
+    let mut carried = signal(index, state_name, step.get(state_name), state, circuit)?;
+    carried.extend(signal(index, ACCUMULATORS_OUT, step.get(ACCUMULATORS_OUT), accumulators, circuit)?);
     Ok(Some(carried))
 }
 
-/// The values of one signal, of which there must be `length`. A signal that is not given has none.
+/// The values of a signal that has the form of this one of the [public inputs](Step::public_signals). A signal that is
+/// not given has none.
 pub(super) fn signal<F: PrimeField>(
     step: usize,
     name: &str,
     value: Option<&Value>,
-    length: u32,
+    (input, places): (&str, Range<u32>),
+    circuit: &Step<F>,
 ) -> Result<Vec<F>, PackError> {
     let mut named = Named::new();
     if let Some(value) = value {
         flatten(step, name, value, &mut named)?;
     }
-    let values = named.remove(name).unwrap_or_default();
-    check_length(name, length as usize, &values).map_err(at(step))?;
+    // A bus's fields go in the order in which they are declared, which only the circuit knows.
+    let mut by_place = BTreeMap::new();
+    for (field, values) in named {
+        let unknown = || at(step)(StepError::UnknownField(field.chars().take(NAME_CHARS_SHOWN).collect()));
+        let own_places = match &field[name.len()..] {
+            "" => places.clone(),
+            path => circuit.places(&format!("{input}{path}")).map_err(at(step))?.ok_or_else(unknown)?,
+        };
+        check_length(&field, own_places.len(), &values).map_err(at(step))?;
+        if !own_places.zip(values).all(|(place, value)| by_place.insert(place, value).is_none()) {
+            return Err(unknown());
+        }
+    }
+    let values = Vec::from_iter(by_place.into_values());
+    check_length(name, places.len(), &values).map_err(at(step))?;
     Ok(values)
 }
 

@@ -1,7 +1,8 @@
 //! Checking that a step's public signals are in the order that its slots assume.
 //!
-//! circom numbers signals as they are declared, and only its `.sym` file says which wire is which. With `step_out` and
-//! `batch_out` the other way round, every constraint would hold, and the keys would prove something else.
+//! circom numbers signals as they are declared, and only its `.sym` file says which output is which. With `step_out` and
+//! `batch_out` the other way round, or another output in place of either, every constraint would hold, and the keys
+//! would prove something else.
 
 use std::path::Path;
 
@@ -10,11 +11,7 @@ use crate::files::sym;
 use crate::{SetupError, Steps};
 
 impl Steps {
-    /// A step with only a state has one output and one public input, so it needs no `.sym`.
     pub(crate) fn check_order(&self, sym: &Path) -> Result<(), SetupError> {
-        if self.accumulators + self.constants == 0 {
-            return Ok(());
-        }
         let signals: [(&[&str], u32); 5] = [
             (&STATE_OUT_NAMES, self.state_length),
             (&[ACCUMULATORS_OUT], self.accumulators),

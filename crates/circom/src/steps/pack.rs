@@ -42,9 +42,10 @@ impl<F: PrimeField> Circom<F> {
     pub fn step_packer(&self, start: &BatchStart, limits: Limits) -> Result<StepPacker<'_, F>, PackError> {
         let steps = self.params.steps.ok_or(PackError::NotSteps)?;
         let step = Step::new(&self.assets.read(WASM_ASSET)?, limits)?;
-        let mut first = inputs::signal(0, "step_in", Some(&start.step_in), steps.state_length)?;
+        let [state, _, constants] = step.public_signals();
+        let mut first = inputs::signal(0, "step_in", Some(&start.step_in), state, &step)?;
         first.resize(steps.carried() as usize, F::ZERO);
-        let constants = inputs::signal(0, CONSTANTS, start.batch_constants.as_ref(), steps.constants)?;
+        let constants = inputs::signal(0, CONSTANTS, start.batch_constants.as_ref(), constants, &step)?;
         let runs = (0..self.params.runs).into_par_iter().map(|number| load(&self.assets, &run::asset(number)));
         let packer = StepPacker {
             circuit: self,
@@ -118,7 +119,7 @@ impl<F: PrimeField> StepPacker<'_, F> {
             Some((signals, _)) => signals.clone(),
             None => inputs::signals(first, &self.step)?,
         };
-        let inputs = Inputs::parse(self.count, self.state.clone(), steps, &signals, self.steps)?;
+        let inputs = Inputs::parse(self.count, self.state.clone(), steps, &signals, &self.step)?;
         let starts: Vec<_> = inputs.range().filter(|&index| inputs.state_before(index).is_some()).collect();
         let stretch =
             |k: usize| self.write_stretch(&inputs, &signals, starts[k]..starts.get(k + 1).copied().unwrap_or(count));

@@ -1,6 +1,9 @@
 //! A step's witness calculator, with the names of its signals.
 
+use std::collections::BTreeMap;
 use std::marker::PhantomData;
+use std::ops::Range;
+use std::sync::Mutex;
 
 use ark_ff::PrimeField;
 
@@ -15,7 +18,7 @@ pub(super) const STATE_OUT_NAMES: [&str; 2] = ["step_out", "ivc_output"];
 pub(super) const ACCUMULATORS_OUT: &str = "batch_out";
 pub(super) const ACCUMULATORS_IN: &str = "batch_in";
 pub(super) const CONSTANTS: &str = "batch_constants";
-const NAME_CHARS_SHOWN: usize = 80;
+pub(super) const NAME_CHARS_SHOWN: usize = 80;
 
 /// A step circuit, ready to run.
 pub(crate) struct Step<F> {
@@ -26,6 +29,8 @@ pub(crate) struct Step<F> {
     constants: u32,
     private_inputs: usize,
     wires: u32,
+    /// What [`Step::places`] has found so far.
+    known_places: Mutex<BTreeMap<String, Range<u32>>>,
     field: PhantomData<F>,
 }
 
@@ -60,6 +65,7 @@ impl<F: PrimeField> Step<F> {
             constants,
             private_inputs,
             wires,
+            known_places: Mutex::default(),
             field: PhantomData,
         })
     }
@@ -76,8 +82,56 @@ impl<F: PrimeField> Step<F> {
         } else if capacity == 0 {
             Err(SetupError::NoSteps)
         } else {
+            self.check_public_inputs()?;
             Ok(Steps { capacity, state_length, accumulators, constants, step_wires: wires })
         }
+    }
+
+    /// The slots chain whichever inputs are public. If those were others of the same lengths, the state would be free.
+    fn check_public_inputs(&self) -> Result<(), SetupError> {
+        for (name, places) in self.public_signals().into_iter().filter(|(_, places)| !places.is_empty()) {
+            match self.places(name).map_err(SetupError::Start)? {
+                None => return Err(SetupError::PrivateInput(name)),
+                Some(found) if found != places => return Err(SetupError::SignalOrder),
+                Some(_) => {}
+            }
+        }
+        Ok(())
+    }
+
+    /// The state, the accumulators and the constants, each with the places that it must have among the public inputs.
+    pub(super) fn public_signals(&self) -> [(&'static str, Range<u32>); 3] {
+        let carried = self.state_length + self.accumulators;
+        [
+            (self.state_in, 0..self.state_length),
+            (ACCUMULATORS_IN, self.state_length..carried),
+            (CONSTANTS, carried..carried + self.constants),
+        ]
+    }
+
+    /// Where an input signal, or a field of one that is a bus, is among the public inputs. `None` if it is not.
+    ///
+    /// The wasm does not say. So this gives the signal's first value a mark, and looks for the wire that has it.
+    pub(super) fn places(&self, name: &str) -> Result<Option<Range<u32>>, StepError> {
+        if let Some(places) = self.known_places.lock().expect("no holder panics").get(name) {
+            return Ok(Some(places.clone()));
+        }
+        let mut probe = self.calculator.start()?;
+        let length = probe.signal_length(name)?;
+        let carried = self.state_length + self.accumulators;
+        // Setting a step's only input would run it, and it may refuse the mark.
+        let first = if length == 0 {
+            None
+        } else if probe.inputs()? == 1 {
+            Some(0)
+        } else {
+            probe.set(name, &[-F::ONE])?;
+            let public_inputs = probe.wires_in::<F>(1 + carried..1 + 2 * carried + self.constants)?;
+            (0..).zip(public_inputs).find(|&(_, value)| value == -F::ONE).map(|(place, _)| place)
+        };
+        let places = first.map(|first: u32| first..first.saturating_add(length));
+        self.known_places.lock().expect("no holder panics").extend(places.clone().map(|places| (name.into(), places)));
+        Ok(places)
     }
 
     /// Looks up the private input signals by name, and checks that none is missing.

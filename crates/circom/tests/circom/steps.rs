@@ -223,6 +223,64 @@ fn public_signals_in_another_order_are_refused() {
 }
 
 #[test]
+fn a_step_whose_state_is_private_is_refused() {
+    let dir = TempDir::new().unwrap();
+    // In the second, the public input has the other name that a state may have.
+    for changes in [&[][..], &[("fee", "ivc_input")]] {
+        let r1cs = compiler::compile_changed("private_state", changes, dir.path());
+        assert_says(setup::<Fr>(&r1cs, Some(2), 5), "`step_in` is a private input");
+    }
+}
+
+#[test]
+fn private_constants_or_accumulators_are_refused_whatever_an_old_sym_file_says() {
+    let dir = TempDir::new().unwrap();
+    let old_sym = std::fs::read(compiler::compile("fees", "bn128", "--O1", dir.path()).with_extension("sym")).unwrap();
+    for (private, public) in [("batch_constants", "batch_in, other]"), ("batch_in", "other, batch_constants]")] {
+        let declaration = format!("signal input {private}[2];");
+        let with_other = format!("{declaration} signal input other[2];");
+        let changes = [(&*declaration, &*with_other), ("batch_in, batch_constants]", public)];
+        let r1cs = compiler::compile_changed("fees", &changes, dir.path());
+        std::fs::write(r1cs.with_extension("sym"), &old_sym).unwrap();
+        assert_says(setup::<Fr>(&r1cs, Some(2), 5), &format!("`{private}` is a private input"));
+    }
+}
+
+#[test]
+fn a_step_whose_output_is_not_its_step_out_is_refused() {
+    let dir = TempDir::new().unwrap();
+    let other_output = "signal step_out[1]; signal output paid <== fee[0] * step_in[0];";
+    let changes = [("public [fee]", "public [step_in]"), ("signal output step_out[1];", other_output)];
+    let r1cs = compiler::compile_changed("private_state", &changes, dir.path());
+    assert_says(setup::<Fr>(&r1cs, Some(2), 5), "public signals are not step_out");
+    std::fs::remove_file(r1cs.with_extension("sym")).unwrap();
+    assert_says(setup::<Fr>(&r1cs, Some(2), 5), "compile with --sym");
+}
+
+#[test]
+fn a_state_that_is_a_bus_may_be_given_as_an_object() {
+    let dir = TempDir::new().unwrap();
+    let circuit = setup::<Fr>(&compiler::compile("bus_state", "bn128", "--O1", dir.path()), Some(2), 6).unwrap();
+    let pack = |inputs: &Value| circuit.pack_steps(inputs.to_string().as_bytes(), LIMITS);
+    let steps = json!([{"factor": 10}, {"factor": 2}]);
+    let flat = pack(&json!({"step_in": [1, 2, 3, 4, 5, 6], "batch_constants": [7, 8, 9], "steps": steps})).unwrap();
+
+    let point = |y: u32, x: [u32; 2]| json!({"x": x, "y": y});
+    let (step_in, constants) = ([point(1, [2, 3]), point(4, [5, 6])], point(7, [8, 9]));
+    let mut inputs = json!({"step_in": step_in, "batch_constants": constants, "steps": steps});
+    assert_eq!(pack(&inputs).unwrap(), flat);
+    inputs["steps"][0]["step_out"] = json!([point(10, [2, 3]), point(40, [5, 6])]);
+    inputs["steps"][0]["batch_out"] = constants;
+    assert_eq!(pack(&inputs).unwrap(), flat);
+
+    let with = |change: fn(&mut Value)| pack(&changed(inputs.clone(), change));
+    assert_says(with(|v| v["step_in"][1] = json!({"y": 4})), "`step_in` takes 6 values, not 4");
+    assert_says(with(|v| v["step_in"][1]["x"] = json!([5])), "`step_in[1].x` takes 2 values, not 1");
+    assert_says(with(|v| v["step_in"][1]["z"] = json!(0)), "`step_in[1].z` is no field");
+    assert_says(with(|v| v["steps"][0]["step_out"][0]["y"] = json!(11)), "step 0: its step_out is not the one");
+}
+
+#[test]
 fn the_count_of_steps_cannot_be_another() {
     let batch = pack(&inputs(100, 5)).unwrap();
     let count_at = batch.len() - PURSE.split(&batch).unwrap().inputs[0].len() + 3 * 32 - 1;

@@ -9,10 +9,22 @@ const REPOSITORY: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../..");
 
 /// Compiles a circuit in `tests/circuits` into `dir`, and returns the path of its `.r1cs`.
 pub fn compile(name: &str, prime: &str, optimisation: &str, dir: &Path) -> PathBuf {
-    let source = format!("crates/circom/tests/circuits/{name}.circom");
-    let options = ["--r1cs", "--wasm", "--sym", optimisation, "--prime", prime, "-l", "tests/js/node_modules"];
-    node(&[&["tests/js/node_modules/circom2/cli.js", &source, "-o", dir.to_str().unwrap()], &options[..]].concat());
+    compile_file(&format!("crates/circom/tests/circuits/{name}.circom"), prime, optimisation, dir);
     dir.join(format!("{name}.r1cs"))
+}
+
+/// [`compile`], for a circuit with each of these changes made to its source.
+pub fn compile_changed(name: &str, changes: &[(&str, &str)], dir: &Path) -> PathBuf {
+    let source = std::fs::read_to_string(format!("{REPOSITORY}/crates/circom/tests/circuits/{name}.circom")).unwrap();
+    let changed = dir.join(format!("{name}.circom"));
+    std::fs::write(&changed, changes.iter().fold(source, |source, (from, to)| source.replace(from, to))).unwrap();
+    compile_file(changed.to_str().unwrap(), "bn128", "--O1", dir);
+    changed.with_extension("r1cs")
+}
+
+fn compile_file(source: &str, prime: &str, optimisation: &str, dir: &Path) {
+    let options = ["--r1cs", "--wasm", "--sym", optimisation, "--prime", prime, "-l", "tests/js/node_modules"];
+    node(&[&["tests/js/node_modules/circom2/cli.js", source, "-o", dir.to_str().unwrap()], &options[..]].concat());
 }
 
 /// Has snarkjs compute a witness from some JSON inputs, into the file `name` beside the `.r1cs`.
