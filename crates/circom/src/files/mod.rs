@@ -15,7 +15,7 @@ use ark_ff::PrimeField;
 use self::r1cs::R1cs;
 use crate::SetupError;
 
-/// Where a compiled circuit is. Only the `.r1cs` must exist, and for steps the `.wasm`.
+/// Where a compiled circuit is. Only the `.r1cs` must exist, and for steps the `.wasm` and the `.sym`.
 #[derive(Clone, Debug)]
 pub struct Files {
     /// The constraints.
@@ -58,12 +58,17 @@ impl Files {
 
     /// The hash of the `.r1cs`, and of the `.wasm` if it is to be repeated in steps, in hex.
     pub fn digest(&self, has_steps: bool) -> Result<String, SetupError> {
-        let mut hasher = blake3::Hasher::new_derive_key("tutti/v1/circom");
+        let mut hasher = source_hasher();
         for path in [Some(&self.r1cs), has_steps.then_some(&self.wasm)].into_iter().flatten() {
             File::open(path).and_then(|file| hasher.update_reader(file)).map_err(unreadable(path))?;
         }
         Ok(hasher.finalize().to_string())
     }
+}
+
+/// What makes [`Files::digest`].
+pub(crate) fn source_hasher() -> blake3::Hasher {
+    blake3::Hasher::new_derive_key("tutti/v1/circom")
 }
 
 pub(crate) fn unreadable(path: &Path) -> impl Fn(io::Error) -> SetupError {

@@ -1,7 +1,7 @@
 //! circom's `.r1cs` file, read in runs of constraints that belong together.
 
 use std::fs::File;
-use std::io::{self, BufReader, Read, Seek, SeekFrom};
+use std::io::{self, BufReader, Read, Seek, SeekFrom, Write};
 use std::path::{Path, PathBuf};
 
 use ark_ff::{BigInteger, PrimeField};
@@ -45,7 +45,24 @@ impl R1cs {
     /// Reads the header. Every count is checked against the bytes that follow it, so memory is bounded by the file's
     /// length.
     pub fn open<F: PrimeField>(path: &Path) -> Result<Self, SetupError> {
-        let file = File::open(path).map_err(unreadable(path))?;
+        Self::in_file::<F>(File::open(path).map_err(unreadable(path))?, path)
+    }
+
+    /// Reads from a private copy from now on, so that compiling the circuit again changes nothing. `hasher` gets exactly
+    /// the bytes of that copy.
+    pub fn into_copy<F: PrimeField>(self, hasher: &mut blake3::Hasher) -> Result<Self, SetupError> {
+        let mut copy = tempfile::tempfile()?;
+        let mut original = &self.file;
+        original.rewind().map_err(unreadable(&self.path))?;
+        let mut buffer = vec![0; 1 << 20];
+        while let length @ 1.. = original.read(&mut buffer).map_err(unreadable(&self.path))? {
+            hasher.update(&buffer[..length]);
+            copy.write_all(&buffer[..length])?;
+        }
+        Self::in_file::<F>(copy, &self.path)
+    }
+
+    fn in_file<F: PrimeField>(file: File, path: &Path) -> Result<Self, SetupError> {
         let length = file.metadata().map_err(unreadable(path))?.len();
         let [header, body, labels] = three_sections(&file, length)?;
         let header = Extent { bytes: header.bytes.min(HEADER_BYTES_MAX), ..header };

@@ -22,7 +22,7 @@ use crate::bn254_gadgets::gadget_with;
 use crate::circuit::FORMAT;
 use crate::encoding::encode;
 use crate::files::r1cs::R1cs;
-use crate::files::{Extent, sym, unreadable};
+use crate::files::{Extent, source_hasher, sym, unreadable};
 use crate::lower::{Lowering, Rows};
 use crate::run::{self, Run, RunBuilder};
 use crate::slice::Slice;
@@ -37,6 +37,7 @@ const RUN_CONSTRAINTS_MAX: usize = 1 << 17;
 /// A circuit as rows, not yet cut into slices.
 pub struct Lowered<F> {
     scratch: Scratch,
+    /// The [digest](Files::digest) of the very bytes that were lowered.
     source: String,
     r1cs: R1cs,
     steps: Option<Steps>,
@@ -57,10 +58,12 @@ struct LoweredRun {
 impl<F: PrimeField> Lowered<F> {
     /// Lowers a circuit. With `steps`, it is a step, and a batch has room for that many.
     pub fn new(files: &Files, steps: Option<u32>) -> Result<Self, SetupError> {
-        let r1cs = R1cs::open::<F>(&files.r1cs)?;
+        let mut source = source_hasher();
+        let r1cs = R1cs::open::<F>(&files.r1cs)?.into_copy::<F>(&mut source)?;
         let scratch = Scratch::new()?;
-        let steps = steps.map(|capacity| keep_step::<F>(files, &r1cs, capacity, &scratch)).transpose()?;
-        Self::lower(files, r1cs, steps, scratch, RUN_CONSTRAINTS_MAX)
+        let steps = steps.map(|capacity| keep_step::<F>(files, &r1cs, capacity, &scratch, &mut source)).transpose()?;
+        let lowered = Self::lower(files, r1cs, steps, scratch, RUN_CONSTRAINTS_MAX)?;
+        Ok(Lowered { source: source.finalize().to_string(), ..lowered })
     }
 
     fn lower(
@@ -75,12 +78,8 @@ impl<F: PrimeField> Lowered<F> {
             Lowered { scratch, source: String::new(), r1cs, steps, head: vec![], body: vec![], field: PhantomData };
 
         let keep_names = || sym::compress(&files.sym, |name, bytes| lowered.scratch.keep(name, bytes).map(drop));
-        let (body, (source, names)) = rayon::join(
-            || lowered.lower_body(run_constraints_max, &lowering),
-            || rayon::join(|| files.digest(steps.is_some()), keep_names),
-        );
+        let (body, names) = rayon::join(|| lowered.lower_body(run_constraints_max, &lowering), keep_names);
         names?;
-        lowered.source = source?;
         lowered.body = body?;
         lowered.head = lowered.lower_head(&lowering)?;
         Ok(lowered)
@@ -239,11 +238,18 @@ struct Finished {
     is_plain: bool,
 }
 
-/// Checks that the files are a step's, and keeps its wasm.
-fn keep_step<F: PrimeField>(files: &Files, r1cs: &R1cs, capacity: u32, scratch: &Scratch) -> Result<Steps, SetupError> {
+/// Checks that the files are a step's, and keeps its wasm, which it adds to the hash of the `source`.
+fn keep_step<F: PrimeField>(
+    files: &Files,
+    r1cs: &R1cs,
+    capacity: u32,
+    scratch: &Scratch,
+    source: &mut blake3::Hasher,
+) -> Result<Steps, SetupError> {
     let wasm = std::fs::read(&files.wasm).map_err(unreadable(&files.wasm))?;
     let steps = Step::<F>::new(&wasm, Limits::default())?.repeated(r1cs, capacity)?;
     steps.check_order(&files.sym)?;
+    source.update(&wasm);
     scratch.keep(steps::WASM_ASSET.to_owned(), &wasm)?;
     Ok(steps)
 }

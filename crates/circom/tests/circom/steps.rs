@@ -281,6 +281,26 @@ fn a_state_that_is_a_bus_may_be_given_as_an_object() {
 }
 
 #[test]
+fn a_circuit_that_is_compiled_again_during_setup_keeps_its_own_hash() {
+    let dir = TempDir::new().unwrap();
+    let files = Files { r1cs: dir.path().join("r1cs"), wasm: dir.path().join("wasm"), sym: FILES.sym.clone() };
+    std::fs::copy(&FILES.r1cs, &files.r1cs).unwrap();
+    assert!(std::process::Command::new("mkfifo").arg(&files.wasm).status().unwrap().success());
+    // Setup opens the wasm after the .r1cs, and waits there until the pipe is closed.
+    let Files { r1cs, wasm, .. } = files.clone();
+    std::thread::spawn(move || {
+        let mut pipe = std::fs::File::create(&wasm).unwrap();
+        for path in [&r1cs, &wasm] {
+            std::fs::remove_file(path).unwrap();
+            std::fs::write(path, "another circuit").unwrap();
+        }
+        pipe.write_all(&std::fs::read(&FILES.wasm).unwrap()).unwrap();
+    });
+    let recipe = Lowered::<Fr>::new(&files, Some(2)).unwrap().cut(8, None).unwrap();
+    assert_eq!(tutti_circom::Params::of(&recipe).unwrap().source, FILES.digest(true).unwrap());
+}
+
+#[test]
 fn the_count_of_steps_cannot_be_another() {
     let batch = pack(&inputs(100, 5)).unwrap();
     let count_at = batch.len() - PURSE.split(&batch).unwrap().inputs[0].len() + 3 * 32 - 1;
