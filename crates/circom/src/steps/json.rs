@@ -12,6 +12,7 @@ use serde_json::{Deserializer, Map, Value};
 use tutti_circuit::Timer;
 
 use super::inputs::is_output;
+use super::step::STATE_IN_NAMES;
 use crate::{BatchStart, Circom, Limits, PackError};
 
 /// How many steps may have been read and not yet run.
@@ -68,6 +69,9 @@ impl<F: PrimeField> Circom<F> {
         limits: Limits,
     ) -> Result<Bytes, PackError> {
         self.params.steps.ok_or(PackError::NotSteps)?;
+        if let Some(Filling { left_over: path, .. }) = filling {
+            check_replaceable(path).map_err(|error| PackError::LeftOver { path: path.into(), error })?;
+        }
         let opened = Instant::now();
         let mut json = BufReader::new(json);
         let Opening { step_in, batch_constants, mut steps } =
@@ -110,6 +114,19 @@ impl<F: PrimeField> Circom<F> {
         write(packer.finish()?)?;
         Ok(batch.into())
     }
+}
+
+/// Fails if there is a file here that [`save`] cannot have written.
+fn check_replaceable(path: &Path) -> std::io::Result<()> {
+    let is_step = |line: &[u8]| {
+        serde_json::from_slice::<StepJson>(line)
+            .is_ok_and(|step| !STATE_IN_NAMES.iter().any(|&name| step.contains_key(name)))
+    };
+    let holds_steps = match std::fs::metadata(path) {
+        Err(error) if error.kind() == std::io::ErrorKind::NotFound => true,
+        found => found?.is_file() && std::fs::read(path)?.split_inclusive(|&byte| byte == b'\n').all(is_step),
+    };
+    holds_steps.then_some(()).ok_or_else(|| std::io::Error::other("it holds something else; name another file"))
 }
 
 /// Steps from a pipe cannot be read again, so this replaces the file in one step, and syncs it. Only its owner may read

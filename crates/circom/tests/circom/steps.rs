@@ -301,6 +301,19 @@ fn a_circuit_that_is_compiled_again_during_setup_keeps_its_own_hash() {
 }
 
 #[test]
+fn left_over_steps_replace_no_other_kind_of_file() {
+    let dir = TempDir::new().unwrap();
+    let (filling, json) = (Filling { timer: None, left_over: &dir.path().join("file") }, inputs(100, 1).to_string());
+    let replaces = |text: &str| {
+        std::fs::write(filling.left_over, text).unwrap();
+        let packed = PURSE.stream_steps(std::io::Cursor::new(json.clone()), Vec::new(), Some(filling), LIMITS);
+        assert_eq!(std::fs::read_to_string(filling.left_over).unwrap(), if packed.is_ok() { "" } else { text });
+        packed.is_ok()
+    };
+    assert_eq!([&json, "0x1234\n", "{\"spin\": 3}\n"].map(replaces), [false, false, true]);
+}
+
+#[test]
 fn the_count_of_steps_cannot_be_another() {
     let batch = pack(&inputs(100, 5)).unwrap();
     let count_at = batch.len() - PURSE.split(&batch).unwrap().inputs[0].len() + 3 * 32 - 1;
