@@ -12,7 +12,7 @@ use parking_lot::Mutex;
 use tokio::runtime::Handle;
 use tokio_util::task::AbortOnDropHandle;
 use tracing::{error, warn};
-use tutti_keys::{Catalog, FIRST_KEYS, Hash, INSECURE_WARNING, KeySet, KeyStore, Manifest};
+use tutti_keys::{Catalog, FIRST_KEYS, Hash, INSECURE_WARNING, KeySet, KeyStore, Manifest, SliceFiles, is_test_key};
 use tutti_ledger::{Digest, KeySetRecord, QueueRecord};
 use tutti_protocol::KeySetId;
 
@@ -26,6 +26,8 @@ const REQUEST_WAIT_MAX: Duration = Duration::from_secs(20);
 pub(crate) struct Keyring {
     /// The keys at the top of the store, which the queue `default` starts with. The ledger is tied to them for ever.
     pub first: KeySet,
+    /// By their verifying key, since the ledger vouches for no more of that manifest than this.
+    pub first_is_insecure: bool,
     options: Options,
     catalog: Arc<dyn Catalog>,
     /// By the name, and the digest of the manifest.
@@ -55,11 +57,13 @@ pub(crate) struct OpenKeys {
     pub proof_system: Arc<dyn ProofSystem>,
     pub checker: Checker,
     _store_watch: AbortOnDropHandle<()>,
+    _slice_copying: AbortOnDropHandle<()>,
 }
 
 impl Keyring {
     pub fn new(options: &Options, first: KeySet, catalog: Arc<dyn Catalog>) -> Arc<Self> {
-        Arc::new(Keyring { first, options: options.clone(), catalog, sets: Mutex::default() })
+        let first_is_insecure = is_test_key(&first.manifest.verifying_key);
+        Arc::new(Keyring { first, first_is_insecure, options: options.clone(), catalog, sets: Mutex::default() })
     }
 
     /// Starts to open a set, unless it is open or that is under way. The result need not be awaited.
@@ -109,6 +113,10 @@ impl Keyring {
 
     pub fn close_unused(&self, queues: &[QueueRecord]) {
         self.sets.lock().retain(|(_, manifest), _| sets_in_service(queues).any(|set| set.manifest == *manifest));
+        let in_service = Vec::from_iter(sets_in_service(queues).map(|set| Hash(set.manifest)));
+        let data_dir = self.options.data_dir.clone();
+        let _only_frees_space =
+            std::thread::Builder::new().spawn(move || SliceFiles::keep_only(&data_dir, &in_service));
     }
 
     /// A failure is logged, unless it is the same as the last one.
@@ -126,13 +134,14 @@ impl Keyring {
     }
 
     async fn read(&self, name: String, manifest: Digest) -> anyhow::Result<Arc<OpenKeys>> {
-        let keys = match name.as_str() {
+        let mut keys = match name.as_str() {
             FIRST_KEYS if self.first.manifest.digest().0 == manifest => self.first.clone(),
             _ => KeySet::open_named(&self.first.store, &name, Hash(manifest)).await?,
         };
         if keys.manifest.is_insecure() {
             warn!(keys = name, "{INSECURE_WARNING}");
         }
+        let slice_files = SliceFiles::open(&self.options.data_dir, &mut keys);
         let proof_system = proof_system::open(&keys, &*self.catalog).await?;
         let state =
             format!("{} on {}, of {} values", keys.manifest.circuit, keys.manifest.curve, proof_system.state_length());
@@ -151,7 +160,8 @@ impl Keyring {
             record,
             checker: Checker::new(&self.options, &keys),
             proof_system,
-            _store_watch: AbortOnDropHandle::new(tokio::spawn(keys.store.clone().watch(Hash(manifest)))),
+            _store_watch: AbortOnDropHandle::new(tokio::spawn(keys.store.clone().watch(keys.manifest.clone()))),
+            _slice_copying: AbortOnDropHandle::new(tokio::spawn(slice_files.keep_complete())),
             manifest: keys.manifest,
             store: keys.store,
         }))

@@ -38,7 +38,11 @@ fn read_within(time_max: Duration, store: &KeyStore, name: &str, hash: Hash) -> 
         runtime.shutdown_background();
         Ok(read.map_err(|_| anyhow::anyhow!("the key store did not give it within {time_max:?}"))??)
     };
-    let read = std::thread::scope(|scope| std::thread::Builder::new().spawn_scoped(scope, read)?.join().unwrap());
+    // A runtime panics when it is refused a thread. That is the machine's trouble, and must not look like the circuit's.
+    let read = std::thread::scope(|scope| {
+        let thread = std::thread::Builder::new().spawn_scoped(scope, read)?;
+        thread.join().unwrap_or_else(|_| Err(anyhow::anyhow!("the thread that read it has panicked")))
+    });
     read.map_err(|error| Unavailable(format!("cannot read the circuit's file `{name}`: {error:#}")))
 }
 

@@ -20,6 +20,11 @@ pub enum Error {
     Mirrored(String),
     #[error("{0} already holds keys; they may be in use, so choose another place for new ones")]
     Occupied(String),
+    #[error(
+        "{0} is the verifying key of another setup; choose another place, or delete that file if no setup is running \
+         there and no verifier depends on it"
+    )]
+    OtherVerifyingKey(String),
     #[error("the key file {file} is damaged: {reason}; put back a good copy")]
     Damaged { file: String, reason: String },
     #[error(

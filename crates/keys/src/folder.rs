@@ -1,11 +1,11 @@
-//! Reading the files of a mirror that is a folder.
+//! Reading the files of a mirror that is a folder, and writing a node's own copies.
 //!
 //! A read from a file system blocks a thread, and cannot be called off. On a network mount that hangs, each read that is
 //! given up on would leave one more thread behind. So a mirror has only a few, and further reads wait for one of them.
 
 use std::fs::{self, File};
-use std::io::{self, Read};
-use std::path::PathBuf;
+use std::io::{self, Read, Write};
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use bytes::Bytes;
@@ -46,9 +46,29 @@ impl Readers {
                 let _permit = permit;
                 call()
             };
-            tokio::task::spawn_blocking(counted).await?
+            on_own_thread(counted).await
         }
     }
+}
+
+/// Runs a blocking call. Unlike a runtime's pool of threads, this gives an error and no panic when it is refused one.
+pub(crate) async fn on_own_thread<T: Send + 'static>(
+    call: impl FnOnce() -> io::Result<T> + Send + 'static,
+) -> io::Result<T> {
+    let (sender, result) = tokio::sync::oneshot::channel();
+    std::thread::Builder::new().spawn(move || drop(sender.send(call())))?;
+    result.await.map_err(io::Error::other)?
+}
+
+/// Writes one of a node's own copies. It appears whole, and survives a power cut.
+pub(crate) fn write(path: &Path, bytes: &[u8]) -> io::Result<()> {
+    let folder = path.parent().expect("a copy is in a folder");
+    fs::create_dir_all(folder)?;
+    let mut file = tempfile::NamedTempFile::new_in(folder)?;
+    file.write_all(bytes)?;
+    file.as_file().sync_all()?;
+    file.persist(path)?;
+    File::open(folder)?.sync_all()
 }
 
 fn open(path: PathBuf) -> io::Result<File> {

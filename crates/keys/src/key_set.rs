@@ -73,7 +73,7 @@ impl KeySet {
             }
             SliceKeys::Stored(hashes) => {
                 let hash = *hashes.get(slice as usize).ok_or_else(|| Error::Missing(format!("slice {slice}'s key")))?;
-                SliceKey::read(shape, &self.store.object(hash).await?[..])
+                SliceKey::read(shape, &self.store.object_within(hash, SliceKey::<C>::bytes(shape)).await?[..])
                     .map_err(|error| Error::damaged(self.store.describe(&object_name(hash)), error))
             }
         }

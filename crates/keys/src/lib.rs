@@ -10,7 +10,8 @@
 //!
 //! Everything is checked against its hash each time that it is read, from the store or from a cache. Slices' fixed
 //! columns are not stored at all: a worker builds them from the recipe. Nor are test keys' slices, which each worker
-//! derives from a public seed. Secrets are never written.
+//! derives from a public seed. Secrets are never written. A mirror may hang, or send
+//! anything: every read is bounded, and no setup replaces a manifest or a verifying key.
 //!
 //! This crate knows nothing of rounds, scheduling or links.
 //!
@@ -57,10 +58,12 @@ mod error;
 mod folder;
 mod hash;
 mod key_set;
+mod location;
 mod manifest;
 mod mirrors;
 mod publish;
 mod setup;
+mod slice_files;
 mod store;
 
 pub use assets::AssetCache;
@@ -69,8 +72,10 @@ pub use catalog::{Catalog, CurveName, NamedCurve};
 pub use error::Error;
 pub use hash::Hash;
 pub use key_set::KeySet;
+pub use location::{install_tls, open_object_store};
 pub use manifest::{CeremonyOrigin, Manifest, SliceKeys};
 pub use publish::NewKeys;
 pub use setup::{Secrecy, is_test_key, setup};
-pub use store::{FIRST_KEYS, KeyStore, install_tls, open_object_store};
+pub use slice_files::SliceFiles;
+pub use store::{FIRST_KEYS, KeyStore};
 pub use tutti_api::{INSECURE_WARNING, KeyKind};

@@ -12,6 +12,11 @@ use crate::{CurveName, Error, Hash};
 pub(crate) const FILE: &str = "manifest.json";
 pub(crate) const VERIFYING_KEY_FILE: &str = "verifying-key.hex";
 const FORMAT: u64 = 2;
+/// A manifest has under 100 bytes for each slice, and under 300 if each has files of its own.
+pub(crate) const BYTES_MAX: usize = 32 << 20;
+/// A parsed value takes up to 100 bytes of memory, and a list or an object up to 1 KB, however short its text is.
+const VALUES_MAX: usize = 1 << 19;
+const LISTS_AND_OBJECTS_MAX: usize = 1 << 15;
 
 /// What a set of keys is for, and where its parts are.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -108,6 +113,10 @@ impl Manifest {
     }
 
     pub(crate) fn from_json(json: &[u8], name: &str) -> Result<Self, Error> {
+        let count = |marks: &[u8]| json.iter().filter(|byte| marks.contains(byte)).count();
+        if json.len() > BYTES_MAX || count(b",") > VALUES_MAX || count(b"[{") > LISTS_AND_OBJECTS_MAX {
+            return Err(Error::damaged(name, "it has too many values for a manifest"));
+        }
         let json: serde_json::Value = serde_json::from_slice(json).map_err(|error| Error::damaged(name, error))?;
         if let Some(found) = json["format"].as_u64().filter(|&found| found != FORMAT) {
             return Err(Error::Format { found, expected: FORMAT });

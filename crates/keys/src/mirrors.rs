@@ -24,6 +24,8 @@ use crate::{Error, open_object_store};
 const TICK: Duration = Duration::from_secs(2);
 /// A download that brings less in a tick is slow. At that pace a key of 2^21 rows takes half a minute.
 const TICK_BYTES_MIN: usize = 8 << 20;
+/// A download that has lasted so many ticks is slow at any pace, since what it brings may be of no use.
+const TICKS_MAX: u32 = 15;
 /// A mirror that no other has beaten is called slow only after so many slow ticks, since the reader may be what is slow.
 const SLOW_TICKS_MAX: u32 = 3;
 /// A download that brings nothing for this long has failed.
@@ -56,35 +58,54 @@ impl fmt::Display for Trouble {
 #[derive(Clone)]
 pub(crate) struct Mirror {
     pub location: String,
-    pub objects: Arc<dyn ObjectStore>,
-    root: Path,
-    /// `None` unless the mirror is a folder.
-    readers: Option<Readers>,
+    source: Source,
     trouble: Arc<Mutex<Option<(Trouble, Instant)>>>,
 }
 
+#[derive(Clone)]
+enum Source {
+    Folder(Readers),
+    /// A server, and the path that the location names in it.
+    Url(Arc<dyn ObjectStore>, Path),
+}
+
 impl Mirror {
+    /// This touches neither a file system nor a network, since either may hang.
     pub fn open(location: &str) -> Result<Self, Error> {
-        let (objects, root) = open_object_store(location)?;
-        let readers = (!location.contains("://")).then(Readers::new);
-        Ok(Mirror { location: location.trim_end_matches('/').into(), objects, root, readers, trouble: Arc::default() })
+        let source = if location.contains("://") {
+            open_object_store(location).map(|(objects, root)| Source::Url(objects, root))?
+        } else if location.is_empty() {
+            return Err(Error::Location { location: "\"\"".into(), reason: "it is empty".into() });
+        } else {
+            Source::Folder(Readers::new())
+        };
+        Ok(Mirror { location: location.trim_end_matches('/').into(), source, trouble: Arc::default() })
     }
 
     /// The mirror of a folder inside this one.
     pub fn inside(&self, name: &str) -> Result<Self, Error> {
-        Ok(Mirror { readers: self.readers.clone(), ..Mirror::open(&self.describe(name))? })
+        let inner = Mirror::open(&self.describe(name))?;
+        Ok(match self.source {
+            Source::Folder(_) => Mirror { source: self.source.clone(), ..inner },
+            Source::Url(..) => inner,
+        })
     }
 
     /// The same mirror, with connections of its own.
     pub fn reopen(&self) -> Result<Self, Error> {
-        if self.readers.is_some() {
-            return Ok(self.clone());
+        match self.source {
+            Source::Folder(_) => Ok(self.clone()),
+            Source::Url(..) => Ok(Mirror { trouble: self.trouble.clone(), ..Mirror::open(&self.location)? }),
         }
-        Ok(Mirror { trouble: self.trouble.clone(), ..Mirror::open(&self.location)? })
     }
 
-    pub fn path(&self, name: &str) -> Path {
-        self.root.parts().chain(Path::from(name).parts()).collect()
+    /// The store through which a file is written, and the file's path in it.
+    pub fn for_writing(&self, name: &str) -> Result<(Arc<dyn ObjectStore>, Path), Error> {
+        let (objects, root) = match &self.source {
+            Source::Folder(_) => open_object_store(&self.describe(""))?,
+            Source::Url(objects, root) => (objects.clone(), root.clone()),
+        };
+        Ok((objects, path_in(&root, name)))
     }
 
     pub fn describe(&self, name: &str) -> String {
@@ -102,6 +123,10 @@ impl Mirror {
     }
 }
 
+fn path_in(root: &Path, name: &str) -> Path {
+    root.parts().chain(Path::from(name).parts()).collect()
+}
+
 /// A file on its way from one mirror.
 pub(crate) struct Download {
     /// Where it comes from.
@@ -114,12 +139,13 @@ pub(crate) struct Download {
 impl Download {
     fn start(mirror: &Mirror, name: &str, bytes_max: usize) -> Self {
         let place = mirror.describe(name);
-        let chunks = if let Some(readers) = &mirror.readers {
-            readers.clone().read(place.clone().into()).boxed()
-        } else {
-            let (objects, path) = (mirror.objects.clone(), mirror.path(name));
-            let file = futures::stream::once(async move { objects.get(&path).await.map(|file| file.into_stream()) });
-            file.try_flatten().map_err(io::Error::from).boxed()
+        let chunks = match &mirror.source {
+            Source::Folder(readers) => readers.clone().read(place.clone().into()).boxed(),
+            Source::Url(objects, root) => {
+                let (objects, path) = (objects.clone(), path_in(root, name));
+                let file = async move { objects.get(&path).await.map(|file| file.into_stream()) };
+                futures::stream::once(file).try_flatten().map_err(io::Error::from).boxed()
+            }
         };
         Download { place, chunks, received: Arc::default(), bytes_max }
     }
@@ -144,11 +170,11 @@ impl Download {
 
     /// All the bytes, unchecked.
     pub async fn whole(&mut self) -> Result<Bytes, Error> {
-        let mut chunks = Vec::new();
+        let mut bytes = Vec::new();
         while let Some(chunk) = self.next().await? {
-            chunks.push(chunk);
+            bytes.extend_from_slice(&chunk);
         }
-        Ok(chunks.concat().into())
+        Ok(bytes.into())
     }
 }
 
@@ -157,6 +183,7 @@ struct Attempt<'a> {
     mirror: &'a Mirror,
     received: Arc<AtomicUsize>,
     received_by_last_tick: usize,
+    ticks: u32,
     slow_ticks: u32,
     has_failed: bool,
 }
@@ -164,7 +191,8 @@ struct Attempt<'a> {
 impl Attempt<'_> {
     fn tick(&mut self) {
         let received = self.received.load(Ordering::Relaxed);
-        let is_slow = received - self.received_by_last_tick < TICK_BYTES_MIN;
+        self.ticks += 1;
+        let is_slow = received - self.received_by_last_tick < TICK_BYTES_MIN || self.ticks > TICKS_MAX;
         self.received_by_last_tick = received;
         self.slow_ticks = if is_slow { self.slow_ticks + 1 } else { 0 };
         if self.slow_ticks >= SLOW_TICKS_MAX {
@@ -202,7 +230,14 @@ pub(crate) async fn read<'a, T, Taking: Future<Output = Result<T, Error>>>(
             let download = Download::start(mirror, name, bytes_max);
             let received = download.received.clone();
             let (index, taking) = (attempts.len(), take(download));
-            attempts.push(Attempt { mirror, received, received_by_last_tick: 0, slow_ticks: 0, has_failed: false });
+            attempts.push(Attempt {
+                mirror,
+                received,
+                received_by_last_tick: 0,
+                ticks: 0,
+                slow_ticks: 0,
+                has_failed: false,
+            });
             under_way.push(async move { (index, taking.await) });
             ticks.reset();
         }
@@ -226,7 +261,9 @@ pub(crate) async fn read<'a, T, Taking: Future<Output = Result<T, Error>>>(
             Some((index, Err(error))) => {
                 let trouble = match error {
                     Error::Unreachable { .. } => Trouble::Down,
-                    Error::Missing(_) | Error::Damaged { .. } | Error::Replaced(_) => Trouble::Corrupt,
+                    Error::Missing(_) | Error::Damaged { .. } | Error::Replaced(_) | Error::Format { .. } => {
+                        Trouble::Corrupt
+                    }
                     _ => return Err(error),
                 };
                 attempts[index].has_failed = true;

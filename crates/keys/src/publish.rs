@@ -32,7 +32,17 @@ impl KeyStore {
         }
     }
 
-    /// Writes all that is left, and the manifest last, so that a setup which is cut short leaves no keys.
+    /// Fails if there is a verifying key here, which keys from new secrets could not have.
+    pub(crate) async fn ensure_no_verifying_key(&self) -> Result<(), Error> {
+        match self.verifying_key().await {
+            Err(Error::Missing(_)) => Ok(()),
+            Err(error @ Error::Unreachable { .. }) => Err(error),
+            _ => Err(Error::OtherVerifyingKey(self.describe(manifest::VERIFYING_KEY_FILE))),
+        }
+    }
+
+    /// Writes all that is left, and the manifest last, so that a setup which is cut short leaves no keys. It
+    /// replaces neither a manifest nor a verifying key, so of several setups in one place only one can succeed.
     pub async fn publish<C: NamedCurve>(&self, keys: NewKeys<'_, C>) -> Result<Manifest, Error> {
         let NewKeys { recipe, circuit_digest, coordinator_key, slice_keys, ceremony } = keys;
         let mut assets = BTreeMap::new();
@@ -51,10 +61,17 @@ impl KeyStore {
             slice_keys,
             ceremony,
         };
-        // A setup can take hours, and another may have finished here since it began.
+        let json = manifest.to_json();
+        Manifest::from_json(&json, &self.describe(manifest::FILE))?;
+        // A setup can take hours, and another may have finished here since it began, or be finishing now.
         self.ensure_vacant().await?;
-        self.put(manifest::VERIFYING_KEY_FILE, format!("0x{}\n", hex::encode(&manifest.verifying_key)).into()).await?;
-        self.put(manifest::FILE, manifest.to_json().into()).await?;
+        let verifying_key = format!("0x{}\n", hex::encode(&manifest.verifying_key));
+        if !self.create(manifest::VERIFYING_KEY_FILE, verifying_key.into()).await? {
+            return Err(Error::OtherVerifyingKey(self.describe(manifest::VERIFYING_KEY_FILE)));
+        }
+        if !self.create(manifest::FILE, json.into()).await? {
+            return Err(Error::Occupied(self.describe("")));
+        }
         Ok(manifest)
     }
 }

@@ -32,6 +32,9 @@ pub async fn setup(
     mut progress: impl FnMut(u32, u32),
 ) -> Result<Manifest, Error> {
     store.ensure_vacant().await?;
+    if secrecy == Secrecy::Real {
+        store.ensure_no_verifying_key().await?;
+    }
     match curve {
         CurveName::Bn254 => generate::<Bn254>(store, recipe, catalog, secrecy, &mut progress).await,
         CurveName::Bls12_381 => generate::<Bls12_381>(store, recipe, catalog, secrecy, &mut progress).await,

@@ -1,27 +1,24 @@
 //! Where keys are kept: a folder, an HTTP server or an S3 bucket, or several of them that hold the same files.
 
-use std::path::PathBuf;
-use std::sync::Arc;
+use std::path::Path;
 use std::time::Duration;
 
 use bytes::Bytes;
-use object_store::local::LocalFileSystem;
-use object_store::path::Path;
-use object_store::{ObjectStore, ObjectStoreExt};
+use object_store::PutMode;
 use tracing::warn;
-use url::Url;
 
 use crate::mirrors::{self, Download, Mirror};
-use crate::{Error, Hash, Manifest, manifest};
+use crate::{Error, Hash, Manifest, folder, manifest};
 
 /// Anything larger is a slice's key, and is streamed.
 const FILE_BYTES_MAX: usize = 2 << 30;
-/// A manifest has 80 bytes for each slice, and twice that if each has a file of its own.
-const MANIFEST_BYTES_MAX: usize = 256 << 20;
-/// A key at 2^21 rows is 128 MiB, and hundreds of workers may be fetching theirs from one server.
-const REQUEST_TIME_MAX: &str = "1h";
+/// The most that a node holds of an object whose length it does not know, before that has passed its hash.
+const UNCHECKED_BYTES_MAX: usize = 64 << 20;
+const VERIFYING_KEY_BYTES_MAX: usize = 64 << 10;
 const MIRRORS_MAX: usize = 16;
 const WATCH_PAUSE: Duration = Duration::from_secs(10);
+/// The longest wait for a file system to say whether a folder exists.
+const LOOKUP_TIME_MAX: Duration = Duration::from_secs(2);
 
 /// The name of the set of keys at the top of a store. Any other set is named by its folder.
 pub const FIRST_KEYS: &str = "first";
@@ -39,13 +36,9 @@ pub struct KeyStore {
 
 impl KeyStore {
     /// The store in a folder, or at an `http://`, `https://` or `s3://` URL. S3 is configured by the `AWS_` variables.
-    /// Several locations with commas between them are mirrors.
+    /// Several locations with commas between them are mirrors. None of them need answer yet.
     pub fn open(location: &str) -> Result<Self, Error> {
-        // A folder that exists may have commas in its own path.
-        let holds_every_comma = |folder: &std::path::Path| !location[folder.as_os_str().len()..].contains(',');
-        let is_one_folder =
-            std::path::Path::new(location).ancestors().any(|folder| holds_every_comma(folder) && folder.is_dir());
-        let locations = if is_one_folder { vec![location] } else { location.split(',').collect() };
+        let locations = if is_one_folder(location) { vec![location] } else { location.split(',').collect() };
         if locations.len() > MIRRORS_MAX {
             return Err(Error::Location { location: location.into(), reason: format!("over {MIRRORS_MAX} mirrors") });
         }
@@ -55,7 +48,7 @@ impl KeyStore {
 
     /// Keeps a copy of the manifest and of each [shared object](KeyStore::shared_object) under a node's `data_dir`, so
     /// that the node can start again while the store is down.
-    pub fn with_own_copy(self, data_dir: &std::path::Path) -> Result<Self, Error> {
+    pub fn with_own_copy(self, data_dir: &Path) -> Result<Self, Error> {
         let folder = data_dir.join(format!("store-{:.16}", Hash::of(self.location.as_bytes())));
         Ok(KeyStore { own_copy: Some(Mirror::open(&folder.to_string_lossy())?), ..self })
     }
@@ -101,14 +94,17 @@ impl KeyStore {
 
     /// Asks each mirror for its manifest now and then, for ever, so that [`KeyStore::problems`] knows of one that is
     /// down or has other keys.
-    pub async fn watch(self, manifest_digest: Hash) {
+    pub async fn watch(self, manifest: Manifest) {
+        // Room for the same manifest with other white space.
+        let (bytes_max, manifest_digest) = (2 * manifest.to_json().len(), manifest.digest());
+        drop(manifest);
         let take = async |mut download: Download| {
             let manifest = Manifest::from_json(&download.whole().await?, &download.place)?;
             let is_ours = manifest.digest() == manifest_digest;
             is_ours.then_some(()).ok_or_else(|| Error::damaged(download.place, "it is for other keys"))
         };
         let watch = async |mirror| loop {
-            let _noted_in_the_mirror = mirrors::read([mirror], manifest::FILE, MANIFEST_BYTES_MAX, take).await;
+            let _noted_in_the_mirror = mirrors::read([mirror], manifest::FILE, bytes_max, take).await;
             tokio::time::sleep(WATCH_PAUSE).await;
         };
         futures::future::join_all(self.mirrors.iter().map(watch)).await;
@@ -120,36 +116,41 @@ impl KeyStore {
     }
 
     /// The manifest, or [`Error::Missing`] if no setup has finished here. No hash names it, so the mirrors are asked in
-    /// their own order, and the node's own copy last.
+    /// their own order. But a node keeps to the one that it had while any mirror has that, or none gives a manifest.
     pub async fn manifest(&self) -> Result<Manifest, Error> {
-        self.read_manifest(None).await
+        let own = self.own_manifest(manifest::FILE, None).await;
+        let manifest = match (read_manifest(&self.mirrors, manifest::FILE, None).await, own) {
+            (Ok(given), Some(own)) if given != own => {
+                read_manifest(&self.mirrors, manifest::FILE, Some(own.digest())).await.unwrap_or(given)
+            }
+            (Err(error), Some(own)) => {
+                warn!("{error}; this node goes on with the manifest that it had");
+                own
+            }
+            (given, _) => given?,
+        };
+        for name in [&own_manifest_name(manifest.digest()), manifest::FILE] {
+            self.keep(name, || manifest.to_json().into()).await;
+        }
+        Ok(manifest)
     }
 
     /// The manifest with this digest, from the node's own copy or else from whichever mirror has it.
     pub async fn manifest_with_digest(&self, digest: Hash) -> Result<Manifest, Error> {
-        self.read_manifest(Some(digest)).await
+        let own_name = own_manifest_name(digest);
+        if let Some(own) = self.own_manifest(&own_name, Some(digest)).await {
+            return Ok(own);
+        }
+        let manifest = match self.own_manifest(manifest::FILE, Some(digest)).await {
+            Some(own) => own,
+            None => read_manifest(&self.mirrors, manifest::FILE, Some(digest)).await?,
+        };
+        self.keep(&own_name, || manifest.to_json().into()).await;
+        Ok(manifest)
     }
 
-    async fn read_manifest(&self, digest: Option<Hash>) -> Result<Manifest, Error> {
-        let copy =
-            self.own_copy.as_ref().filter(|copy| std::fs::exists(copy.describe(manifest::FILE)).unwrap_or(false));
-        let take = async |mut download: Download| {
-            let json = download.whole().await?;
-            let manifest = Manifest::from_json(&json, &download.place)?;
-            if digest.is_some_and(|digest| digest != manifest.digest()) {
-                return Err(Error::Replaced(download.place));
-            }
-            Ok((manifest, json, download.place))
-        };
-        let (first, last) = if digest.is_some() { (copy, None) } else { (None, copy) };
-        let mirrors = first.into_iter().chain(&self.mirrors).chain(last);
-        let (manifest, json, place) = mirrors::read(mirrors, manifest::FILE, MANIFEST_BYTES_MAX, take).await?;
-        if copy.is_none_or(|copy| copy.describe(manifest::FILE) != place) {
-            self.keep(manifest::FILE, json).await;
-        } else if digest.is_none() {
-            warn!("the key store gave no manifest, so this node goes on with the one that it had");
-        }
-        Ok(manifest)
+    async fn own_manifest(&self, name: &str, digest: Option<Hash>) -> Option<Manifest> {
+        read_manifest(std::slice::from_ref(self.own_copy.as_ref()?), name, digest).await.ok()
     }
 
     /// The copy of the verifying key that verifiers are given. No hash covers it.
@@ -159,24 +160,36 @@ impl KeyStore {
             let key = text.trim_ascii().strip_prefix(b"0x").and_then(|digits| hex::decode(digits).ok());
             key.ok_or_else(|| Error::damaged(download.place, "it is not 0x and hex"))
         };
-        mirrors::read(&self.mirrors, manifest::VERIFYING_KEY_FILE, MANIFEST_BYTES_MAX, take).await
+        mirrors::read(&self.mirrors, manifest::VERIFYING_KEY_FILE, VERIFYING_KEY_BYTES_MAX, take).await
     }
 
-    /// A whole object, checked.
+    /// A whole object, checked. A long one is read twice: for its length, and then for its bytes.
     pub async fn object(&self, hash: Hash) -> Result<Bytes, Error> {
-        self.read_object(hash, FILE_BYTES_MAX, |download| checked(download, hash)).await
+        match self.read_object(hash, FILE_BYTES_MAX, |download| checked(download, hash, UNCHECKED_BYTES_MAX)).await? {
+            Checked::Held(bytes) => Ok(bytes),
+            Checked::TooLong(length) => self.object_within(hash, length).await,
+        }
+    }
+
+    /// [`KeyStore::object`], for one whose length is known.
+    pub async fn object_within(&self, hash: Hash, bytes_max: usize) -> Result<Bytes, Error> {
+        let take = async |mut download: Download| {
+            let bytes = download.whole().await?;
+            (Hash::of(&bytes) == hash).then_some(bytes).ok_or_else(|| Error::wrong_hash(download.place))
+        };
+        self.read_object(hash, bytes_max, take).await
     }
 
     /// [`KeyStore::object`], for one that belongs to no slice. It comes from the node's own copy if it can.
     pub(crate) async fn shared_object(&self, hash: Hash) -> Result<Bytes, Error> {
-        let name = object_name(hash);
-        if let Some(copy) = &self.own_copy
-            && let Ok(bytes) = mirrors::read([copy], &name, FILE_BYTES_MAX, |download| checked(download, hash)).await
-        {
-            return Ok(bytes);
+        if let Some(copy) = &self.own_copy {
+            let copy = KeyStore { location: copy.location.clone(), mirrors: vec![copy.clone()], own_copy: None };
+            if let Ok(bytes) = copy.object(hash).await {
+                return Ok(bytes);
+            }
         }
         let bytes = self.object(hash).await?;
-        self.keep(&name, bytes.clone()).await;
+        self.keep(&object_name(hash), || bytes.clone()).await;
         Ok(bytes)
     }
 
@@ -196,11 +209,29 @@ impl KeyStore {
     /// Writes an object, and returns its name.
     pub async fn put_object(&self, bytes: Bytes) -> Result<Hash, Error> {
         let hash = Hash::of(&bytes);
-        self.put(&object_name(hash), bytes).await.map(|()| hash)
+        self.put(&object_name(hash), bytes, PutMode::Overwrite).await.map(|_| hash)
     }
 
-    pub(crate) async fn put(&self, name: &str, bytes: Bytes) -> Result<(), Error> {
-        put(self.only_mirror()?, name, bytes).await
+    /// Writes a file unless there is one of that name, and says whether the file now has these bytes.
+    pub(crate) async fn create(&self, name: &str, bytes: Bytes) -> Result<bool, Error> {
+        if self.put(name, bytes.clone(), PutMode::Create).await? {
+            return Ok(true);
+        }
+        // The file may be our own, from a run that was cut short or an attempt whose answer was lost.
+        match mirrors::read(&self.mirrors, name, bytes.len(), async |mut file: Download| file.whole().await).await {
+            Err(Error::Damaged { .. }) => Ok(false),
+            found => Ok(found? == bytes),
+        }
+    }
+
+    /// Says whether it has written the file.
+    async fn put(&self, name: &str, bytes: Bytes, mode: PutMode) -> Result<bool, Error> {
+        let (objects, path) = self.only_mirror()?.for_writing(name)?;
+        match objects.put_opts(&path, bytes.into(), mode.into()).await {
+            Ok(_) => Ok(true),
+            Err(object_store::Error::AlreadyExists { .. }) => Ok(false),
+            Err(error) => Err(Error::Unreachable { place: self.describe(name), reason: error.to_string() }),
+        }
     }
 
     /// The one place that a setup writes to.
@@ -216,66 +247,70 @@ impl KeyStore {
     }
 
     /// The copy only helps later, so writing it may fail.
-    async fn keep(&self, name: &str, bytes: Bytes) {
+    async fn keep(&self, name: &str, bytes: impl FnOnce() -> Bytes) {
         if let Some(copy) = &self.own_copy {
-            let _ = put(copy, name, bytes).await;
+            let (path, bytes) = (copy.describe(name), bytes());
+            let _ = folder::on_own_thread(move || folder::write(path.as_ref(), &bytes)).await;
         }
     }
+}
+
+/// Whether the commas in a location belong to the path of a folder that exists. A mirror's file system may hang, so this
+/// asks none if it can tell without, and never waits long.
+fn is_one_folder(location: &str) -> bool {
+    if location.split(',').skip(1).all(|part| part.starts_with('/') || part.contains("://")) {
+        return !location.contains(',');
+    }
+    let (location, (sender, answer)) = (location.to_owned(), std::sync::mpsc::channel());
+    let _left_behind_if_it_hangs = std::thread::Builder::new().spawn(move || {
+        let holds_every_comma = |folder: &Path| !location[folder.as_os_str().len()..].contains(',');
+        sender.send(Path::new(&location).ancestors().any(|folder| holds_every_comma(folder) && folder.is_dir()))
+    });
+    answer.recv_timeout(LOOKUP_TIME_MAX).unwrap_or(false)
+}
+
+/// A node's copy under this name is never replaced by another manifest.
+fn own_manifest_name(digest: Hash) -> String {
+    format!("manifest-{digest}.json")
+}
+
+async fn read_manifest(mirrors: &[Mirror], name: &str, digest: Option<Hash>) -> Result<Manifest, Error> {
+    let take = async |mut download: Download| {
+        let manifest = Manifest::from_json(&download.whole().await?, &download.place)?;
+        let is_wanted = digest.is_none_or(|digest| digest == manifest.digest());
+        is_wanted.then_some(manifest).ok_or(Error::Replaced(download.place))
+    };
+    mirrors::read(mirrors, name, manifest::BYTES_MAX, take).await
 }
 
 fn locations(mirrors: &[Mirror]) -> String {
     Vec::from_iter(mirrors.iter().map(|mirror| mirror.location.as_str())).join(",")
 }
 
-async fn checked(mut download: Download, hash: Hash) -> Result<Bytes, Error> {
-    let bytes = download.whole().await?;
-    (Hash::of(&bytes) == hash).then_some(bytes).ok_or_else(|| Error::wrong_hash(download.place))
+/// An object that has passed its hash.
+enum Checked {
+    Held(Bytes),
+    /// Only its length is known.
+    TooLong(usize),
 }
 
-async fn put(mirror: &Mirror, name: &str, bytes: Bytes) -> Result<(), Error> {
-    let written = mirror.objects.put(&mirror.path(name), bytes.into()).await;
-    written.map(drop).map_err(|error| Error::Unreachable { place: mirror.describe(name), reason: error.to_string() })
+async fn checked(mut download: Download, hash: Hash, held_bytes_max: usize) -> Result<Checked, Error> {
+    let (mut hasher, mut length, mut held) = (blake3::Hasher::new(), 0, Vec::new());
+    while let Some(chunk) = download.next().await? {
+        hasher.update(&chunk);
+        length += chunk.len();
+        if length <= held_bytes_max {
+            held.extend_from_slice(&chunk);
+        } else {
+            held = Vec::new();
+        }
+    }
+    if hasher.finalize() != hash.0 {
+        return Err(Error::wrong_hash(download.place));
+    }
+    Ok(if held.len() == length { Checked::Held(held.into()) } else { Checked::TooLong(length) })
 }
 
 pub(crate) fn object_name(hash: Hash) -> String {
     format!("objects/{hash}")
-}
-
-/// The store behind a folder or a URL, and the path that the location names in it.
-pub fn open_object_store(location: &str) -> Result<(Arc<dyn ObjectStore>, Path), Error> {
-    let opened = if location.contains("://") { open_url(location) } else { open_folder(location) };
-    opened.map_err(|reason| Error::Location { location: location.into(), reason: reason.to_string() })
-}
-
-/// Lets HTTP clients use TLS. They ask for the process's default provider, and ring is the only one linked.
-pub fn install_tls() {
-    #[allow(deprecated, reason = "ring has no post-quantum key exchange, which public keys do not need")]
-    let _already_installed = rustls::crypto::ring::default_provider().install_default();
-}
-
-fn open_folder(folder: &str) -> anyhow::Result<(Arc<dyn ObjectStore>, Path)> {
-    let folder = resolve(&std::path::absolute(folder)?);
-    // A real setup cannot be repeated, so what it writes must survive a power cut.
-    Ok((Arc::new(LocalFileSystem::new().with_fsync(true)), Path::from_absolute_path(folder)?))
-}
-
-/// Resolves `..`, which a store's paths may not hold, and symbolic links. The last parts of the path need not exist.
-fn resolve(path: &std::path::Path) -> PathBuf {
-    path.canonicalize().unwrap_or_else(|_| match (path.parent(), path.file_name()) {
-        (Some(parent), Some(name)) => resolve(parent).join(name),
-        _ => path.to_owned(),
-    })
-}
-
-fn open_url(url: &str) -> anyhow::Result<(Arc<dyn ObjectStore>, Path)> {
-    anyhow::ensure!(
-        cfg!(feature = "s3") || !url.starts_with("s3://"),
-        "this program was built without the feature `s3`"
-    );
-    install_tls();
-    // Plain HTTP is as safe as the manifest is: objects are checked by hash, and nodes compare manifests over TLS.
-    let options = [("allow_http", "true"), ("timeout", REQUEST_TIME_MAX)].map(|(k, v)| (k.to_owned(), v.to_owned()));
-    let aws = std::env::vars().filter(|(name, _)| name.starts_with("AWS_")).map(|(k, v)| (k.to_lowercase(), v));
-    let (objects, root) = object_store::parse_url_opts(&Url::parse(url)?, options.into_iter().chain(aws))?;
-    Ok((objects.into(), root))
 }

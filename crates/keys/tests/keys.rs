@@ -1,6 +1,8 @@
 //! Keys from setup to a worker's memory, and damage at each stop on the way.
 
 use std::fs;
+use std::io::{BufRead, BufReader, Write};
+use std::net::TcpListener;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
@@ -9,9 +11,11 @@ use tempfile::TempDir;
 use tokio::runtime::Runtime;
 use tutti_circuit::random::{Params, Random};
 use tutti_circuit::{Assets, Circuit, Recipe, slice_asset};
-use tutti_keys::{AssetCache, Cache, Catalog, CurveName, Error, KeySet, KeyStore, Manifest, Secrecy, SliceKeys, setup};
+use tutti_keys::{
+    AssetCache, Cache, Catalog, CurveName, Error, KeySet, KeyStore, Manifest, NewKeys, Secrecy, SliceKeys, setup,
+};
 use tutti_protocol::{KeyId, NamedKeys};
-use tutti_prover::Bn254;
+use tutti_prover::{Bn254, CoordinatorKey, Secrets};
 
 /// Builds `random`, or with `true` its plain twin, whatever the recipe says.
 struct Only(bool);
@@ -44,6 +48,10 @@ impl Keys {
 
     fn open(&self) -> Result<KeySet, Error> {
         self.runtime.block_on(KeySet::open(KeyStore::open(self.dir.path().join("store").to_str().unwrap())?))
+    }
+
+    fn manifest_file(&self) -> PathBuf {
+        self.dir.path().join("store/manifest.json")
     }
 
     fn cache(&self) -> Cache {
@@ -304,4 +312,113 @@ fn the_manifest_and_the_cache_are_pinned() {
     let manifest = blake3::hash(&fs::read(keys.dir.path().join("store/manifest.json")).unwrap()).to_hex();
     let pinned = "worker/keys-aebc13d8731d2a8d/1.49634396783e1bcbf14c4c9e5bb7358a0057ec7df5bb9f5de0cc7010f1cfa353";
     assert_eq!([name, &manifest[..8]], [pinned, "da0b3030"], "see \"Changing a format\" in CONTRIBUTING.md");
+}
+
+#[test]
+fn of_setups_that_end_at_once_only_one_leaves_keys() {
+    let (runtime, dir) = (Runtime::new().unwrap(), tempfile::tempdir().unwrap());
+    let store = KeyStore::open(dir.path().to_str().unwrap()).unwrap();
+    let recipe = Recipe::new("random", &());
+    let circuit = Only(false).bn254(&recipe).unwrap();
+    let keys = [(); 8].map(|()| CoordinatorKey::<Bn254>::generate(&Secrets::random(), &*circuit).unwrap());
+    let publish = |coordinator_key| {
+        let slice_keys = SliceKeys::Stored(Vec::new());
+        store.publish(NewKeys { recipe: &recipe, circuit_digest: [0; 32], coordinator_key, slice_keys, ceremony: None })
+    };
+    let results = runtime.block_on(futures::future::join_all(keys.iter().map(publish)));
+    let [manifest] = &Vec::from_iter(results.into_iter().flatten())[..] else { panic!("not just one has succeeded") };
+    assert_eq!(runtime.block_on(store.manifest()).unwrap(), *manifest);
+    assert_eq!(runtime.block_on(store.verifying_key()).unwrap(), manifest.verifying_key);
+}
+
+#[test]
+fn setup_never_overwrites_a_verifying_key_and_may_finish_its_own() {
+    for (first, second, finishes) in [
+        (Secrecy::Real, Secrecy::Real, false),
+        (Secrecy::Real, Secrecy::TestSeed, false),
+        (Secrecy::TestSeed, Secrecy::TestSeed, true),
+    ] {
+        let keys = Keys::new(first);
+        fs::remove_file(keys.manifest_file()).unwrap();
+        assert_eq!(keys.runtime.block_on(set_up(&keys.dir.path().join("store"), second)).is_ok(), finishes);
+        assert_eq!(keys.runtime.block_on(keys.set.store.verifying_key()).unwrap(), keys.manifest.verifying_key);
+    }
+}
+
+#[test]
+fn a_mirror_with_another_format_is_named_and_passed_over() {
+    let [flipped, sound] = [(); 2].map(|()| Keys::new(Secrecy::TestSeed));
+    let json = fs::read_to_string(flipped.manifest_file()).unwrap();
+    fs::write(flipped.manifest_file(), json.replace("\"format\": 2", "\"format\": 3")).unwrap();
+    let store = mirrored([&flipped, &sound]);
+    assert_eq!(sound.runtime.block_on(store.manifest()).unwrap(), sound.manifest);
+    assert!(matches!(&store.problems()[..], [problem] if problem.contains(flipped.dir.path().to_str().unwrap())));
+    assert!(matches!(flipped.open(), Err(Error::Format { found: 3, .. })));
+}
+
+#[test]
+fn a_manifest_that_would_fill_the_memory_is_not_parsed() {
+    let keys = Keys::new(Secrecy::TestSeed);
+    for (value, count) in [("{\"a\":0},", 1 << 17), ("0,", 1 << 21)] {
+        fs::write(keys.manifest_file(), format!("[{}0]", value.repeat(count))).unwrap();
+        assert!(keys.open().is_err_and(|error| error.to_string().contains("too many values")));
+    }
+}
+
+#[test]
+fn a_node_keeps_to_its_keys_when_one_mirror_has_others() {
+    let [changing, sound] = [(); 2].map(|()| Keys::new(Secrecy::TestSeed));
+    let other = Keys::new(Secrecy::Real);
+    let start = || {
+        let store = mirrored([&changing, &sound]).with_own_copy(&sound.dir.path().join("node")).unwrap();
+        sound.runtime.block_on(store.manifest()).unwrap()
+    };
+    assert_eq!(start(), sound.manifest);
+    fs::copy(other.manifest_file(), changing.manifest_file()).unwrap();
+    assert_eq!(start(), sound.manifest);
+    fs::copy(other.manifest_file(), sound.manifest_file()).unwrap();
+    assert_eq!(start(), other.manifest);
+}
+
+#[test]
+fn a_forged_manifest_does_not_take_the_place_of_a_node_s_own_copy() {
+    let [keys, forged] = [(); 2].map(|()| Keys::new(Secrecy::Real));
+    let store = keys.set.store.clone().with_own_copy(&keys.dir.path().join("node")).unwrap();
+    keys.runtime.block_on(store.manifest()).unwrap();
+    fs::copy(forged.manifest_file(), keys.manifest_file()).unwrap();
+    keys.runtime.block_on(store.manifest()).unwrap();
+    assert_eq!(keys.runtime.block_on(store.manifest_with_digest(keys.manifest.digest())).unwrap(), keys.manifest);
+}
+
+#[test]
+fn an_error_page_is_not_read_to_its_end() {
+    const PAGE_MIB: usize = 256;
+    let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+    let store = KeyStore::open(&format!("http://{}", listener.local_addr().unwrap())).unwrap();
+    let server = std::thread::spawn(move || {
+        let (mut socket, _) = listener.accept().unwrap();
+        BufReader::new(&socket).lines().map(Result::unwrap).take_while(|line| !line.is_empty()).for_each(drop);
+        socket.write_all(b"HTTP/1.1 403 Forbidden\r\n\r\n").unwrap();
+        (0..PAGE_MIB).take_while(|_| socket.write_all(&vec![b'x'; 1 << 20]).is_ok()).count()
+    });
+    assert!(matches!(Runtime::new().unwrap().block_on(store.manifest()), Err(Error::Unreachable { .. })));
+    assert!(server.join().unwrap() < PAGE_MIB);
+}
+
+#[test]
+fn a_runtime_that_is_refused_a_thread_does_not_panic_in_a_read() {
+    let keys = Keys::new(Secrecy::TestSeed);
+    // No thread can have such a stack.
+    let runtime =
+        tokio::runtime::Builder::new_current_thread().enable_all().thread_stack_size(1 << 60).build().unwrap();
+    let store = keys.set.store.clone().with_own_copy(&keys.dir.path().join("node")).unwrap();
+    assert_eq!(runtime.block_on(store.manifest()).unwrap(), keys.manifest);
+}
+
+#[test]
+fn an_object_that_is_too_long_to_hold_unchecked_is_still_read() {
+    let keys = Keys::new(Secrecy::TestSeed);
+    let bytes = bytes::Bytes::from(vec![7; (64 << 20) + 1]);
+    let hash = keys.runtime.block_on(keys.set.store.put_object(bytes.clone())).unwrap();
+    assert!(keys.runtime.block_on(keys.set.store.object(hash)).unwrap() == bytes);
 }

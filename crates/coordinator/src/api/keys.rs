@@ -33,7 +33,7 @@ pub(super) async fn verifying_key(call: Call) -> Answer<impl IntoResponse> {
     let Which { digest } = call.query()?;
     let first = &call.node.keyring.first.manifest;
     let (key, is_insecure) = if *call.queue == *DEFAULT_QUEUE && digest == Some(key_digest(&first.verifying_key)) {
-        (first.verifying_key.clone(), first.is_insecure())
+        (first.verifying_key.clone(), call.node.keyring.first_is_insecure)
     } else {
         set_in_ledger(&call.node, &call.queue, digest).await.map(|set| (set.verifying_key, set.is_insecure))?
     };

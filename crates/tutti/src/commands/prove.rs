@@ -79,7 +79,11 @@ impl Options {
         let request = Request { circuit, steps: self.steps, rows_log2: self.rows_log2, ..Request::default() };
         let store = dir.join(KEYS);
         let location = store.to_str().context("the folder's name is not UTF-8")?;
-        if !store.join("manifest.json").exists() {
+        let has_keys = || store.join("manifest.json").exists();
+        // Of several first proofs at once, one makes the keys and the others wait for them. Where the file cannot be
+        // locked, the key store refuses all but one set.
+        let _turn = std::fs::File::open(r1cs).ok().filter(|circuit| !has_keys() && circuit.lock().is_ok());
+        if !has_keys() {
             if !secrecy::protect_memory()?.is_kept_from_swap {
                 eprintln!("warning: {}.", secrecy::SWAP_ADVICE);
             }

@@ -78,6 +78,31 @@ async fn stand_ins_hold_their_slices_and_a_missing_file_fails_no_batch() {
 }
 
 #[tokio::test]
+async fn an_invalid_batch_fails_while_the_key_store_is_down() {
+    let dir = Folder::new();
+    let r1cs = compiler::compile("factors", "bn128", "--O1", dir.path());
+    compiler::witness(&r1cs, r#"{"product": 35, "factors": [5, 7]}"#, "witness.wtns");
+    let cluster = Cluster::start_in(dir, "--circuit factors.r1cs --workers 1").await;
+    succeeds(&mut cluster.tutti("circom pack witness.wtns --out batch"));
+    succeeds(&mut cluster.tutti("submit batch --wait"));
+    let manifest = std::fs::read(cluster.dir().join("keys/manifest.json")).unwrap();
+    let manifest: Value = serde_json::from_slice(&manifest).unwrap();
+    let slices = manifest["shape"]["active"].as_u64().unwrap() as usize;
+    let has_copy = |slice| {
+        let hash = manifest["assets"][format!("slice-{slice}")].as_str().unwrap();
+        let copies = cluster.data_dir("coordinator-0").join("circuit-files");
+        copies.join(manifest["digest"].as_str().unwrap()).join(hash).exists()
+    };
+    eventually("the coordinator has the slices' files", async || (0..slices).all(has_copy)).await;
+    std::fs::rename(cluster.dir().join("keys/objects"), cluster.dir().join("hidden")).unwrap();
+
+    let mut batch = std::fs::read(cluster.dir().join("batch")).unwrap();
+    batch[LENGTHS_OFFSET + 4 * slices + 31] ^= 1;
+    let reason = cluster.failure(cluster.client.submit(batch.into(), "bad").await.unwrap().batch_id).await;
+    assert!(reason.contains("slice"), "{reason}");
+}
+
+#[tokio::test]
 async fn a_running_cluster_goes_over_to_a_circom_circuit_with_its_files_fetched_ahead() {
     let cluster = Cluster::start(&format!("{TINY} --workers 2 --worker-memory 256")).await;
     let r1cs = compiler::compile("poseidon", "bls12381", "--O1", cluster.dir());

@@ -1,0 +1,115 @@
+//! A coordinator's copies of the files that slices have to themselves, as a circom circuit's do. A check of a suspect
+//! batch reads them, so without the copies an invalid batch would hold its queue while the key store is down.
+//!
+//! ```text
+//! circuit-files/MANIFEST/HASH
+//! ```
+
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::time::Duration;
+use std::{fs, io};
+
+use bytes::Bytes;
+use tracing::warn;
+use tutti_circuit::{AssetHash, AssetSource, Assets, Unavailable, is_slice_asset};
+
+use crate::cache::entries;
+use crate::{Error, Hash, KeySet, KeyStore, folder};
+
+const FOLDER: &str = "circuit-files";
+/// How often the copies that are missing are fetched.
+const FETCH_PAUSE: Duration = Duration::from_secs(10);
+/// The disk may hold a ledger too. So a set's copies stop where they would leave less than this many times their size.
+const FREE_BYTES_PER_BYTE_KEPT: u64 = 3;
+
+/// The copies for one set of keys.
+pub struct SliceFiles {
+    dir: PathBuf,
+    stored: Assets,
+    store: KeyStore,
+}
+
+impl SliceFiles {
+    /// Has the set's circuit read its files from the copies under `data_dir`, as far as there are any.
+    pub fn open(data_dir: &Path, keys: &mut KeySet) -> Arc<Self> {
+        let dir = data_dir.join(FOLDER).join(keys.manifest.digest().to_string());
+        let files = Arc::new(SliceFiles { dir, stored: keys.recipe.assets.clone(), store: keys.store.clone() });
+        keys.recipe.assets = Assets::new(files.stored.hashes().clone(), files.clone());
+        files
+    }
+
+    /// Deletes the copies of all sets but those whose manifests have these digests, as far as it can. This blocks.
+    pub fn keep_only(data_dir: &Path, manifests: &[Hash]) {
+        for path in entries(&data_dir.join(FOLDER)) {
+            let name = path.file_name().and_then(|name| name.to_str());
+            let manifest = name.and_then(|name| hex::FromHex::from_hex(name).ok()).map(Hash);
+            if manifest.is_some_and(|manifest| !manifests.contains(&manifest)) {
+                let _ = fs::remove_dir_all(path);
+            }
+        }
+    }
+
+    /// Calls [`SliceFiles::fetch_missing`] now and then, for ever.
+    pub async fn keep_complete(self: Arc<Self>) {
+        let mut had_trouble = false;
+        loop {
+            let trouble = self.fetch_missing().await.err();
+            if let Some(error) = trouble.as_ref().filter(|_| !had_trouble) {
+                warn!("checks depend on the key store, until this node has a copy of each slice's file: {error}");
+            }
+            had_trouble = trouble.is_some();
+            tokio::time::sleep(FETCH_PAUSE).await;
+        }
+    }
+
+    /// Copies each file that has no copy yet. One that the store lacks does not keep the others from being copied.
+    pub async fn fetch_missing(&self) -> Result<(), Error> {
+        let slices = self.stored.hashes().iter().filter(|(name, _)| is_slice_asset(name));
+        let missing = Vec::from_iter(slices.map(|(_, &hash)| Hash(hash)).filter(|&hash| !self.path(hash).exists()));
+        if missing.is_empty() {
+            return Ok(());
+        }
+        let disk_error = |source| Error::Cache { path: self.dir.clone(), source };
+        fs::create_dir_all(&self.dir).map_err(disk_error)?;
+        let mut kept_bytes = entries(&self.dir).map(|path| path.metadata().map_or(0, |file| file.len())).sum();
+        let mut result = Ok(());
+        for hash in missing {
+            match self.store.object(hash).await {
+                Ok(bytes) => {
+                    let path = self.path(hash);
+                    kept_bytes += bytes.len() as u64;
+                    self.check_room(kept_bytes, bytes.len() as u64).map_err(disk_error)?;
+                    folder::on_own_thread(move || folder::write(&path, &bytes)).await.map_err(disk_error)?;
+                }
+                Err(error @ Error::Unreachable { .. }) => return Err(error),
+                Err(error) => result = Err(error),
+            }
+        }
+        result
+    }
+
+    /// Whether the copies may take `total_bytes`, of which `new_bytes` are not written yet.
+    fn check_room(&self, total_bytes: u64, new_bytes: u64) -> io::Result<()> {
+        let disk = rustix::fs::statvfs(&self.dir)?;
+        let has_room = disk.f_bavail * disk.f_frsize >= new_bytes + FREE_BYTES_PER_BYTE_KEPT * total_bytes;
+        has_room.then_some(()).ok_or_else(|| io::ErrorKind::StorageFull.into())
+    }
+
+    fn path(&self, hash: Hash) -> PathBuf {
+        self.dir.join(hash.to_string())
+    }
+}
+
+impl AssetSource for SliceFiles {
+    fn read(&self, name: &str, hash: &AssetHash) -> Result<Bytes, Unavailable> {
+        let path = self.path(Hash(*hash));
+        if let Ok(bytes) = fs::read(&path) {
+            if Hash::of(&bytes).0 == *hash {
+                return Ok(bytes.into());
+            }
+            let _ = fs::remove_file(path);
+        }
+        self.stored.read(name)
+    }
+}
