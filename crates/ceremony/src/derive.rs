@@ -72,7 +72,8 @@ impl<C: Curve> Ceremony<C> {
             slice_keys: SliceKeys::Stored(slice_keys),
             ceremony: Some(ceremony),
         }))?;
-        all_work.discard();
+        work.discard();
+        all_work.discard_if_empty();
         Ok(Some(manifest))
     }
 }
@@ -141,13 +142,14 @@ impl<C: Curve> Deriving<'_, C> {
         challenges: &Challenges<C::Scalar>,
         along: &Store,
     ) -> Result<Vec<u8>, Error> {
-        let bytes = block_on(self.keys.object(hash)).inspect_err(|error| {
+        let shape = self.circuit.circuit.shape();
+        let bytes = block_on(self.keys.object_within(hash, SliceKey::<C>::bytes(&shape))).inspect_err(|error| {
             if matches!(error, tutti_keys::Error::Missing(_) | tutti_keys::Error::Damaged { .. }) {
                 // The next run then makes the key again.
                 along.discard_file(&numbered(slice as usize));
             }
         })?;
-        let key = SliceKey::<C>::read(&self.circuit.circuit.shape(), bytes.as_ref());
+        let key = SliceKey::<C>::read(&shape, bytes.as_ref());
         let key = key.map_err(|_| Invalid::WrongSliceKey(slice).at(along))?;
         drop(bytes);
         let part = FixedColumns::new(self.circuit.circuit, slice)?.open(&key, &challenges.weights, challenges.alpha);

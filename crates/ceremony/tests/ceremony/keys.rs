@@ -186,3 +186,12 @@ fn a_damaged_table_gives_no_keys_and_a_mended_one_does() {
     let manifest = make_keys::<Bn254>(&ceremony, &keys, &circuit, &RUNNER).unwrap().unwrap();
     assert_are_the_secrets_keys::<Bn254>(&manifest, &keys, &*circuit);
 }
+
+#[test]
+fn a_setup_deletes_only_its_own_work() {
+    let (ceremony, keys) = (ceremony::<Bn254>([5, 1, 6]), Folder::new());
+    keys.write("work/notes", b"somebody's own");
+    make_keys::<Bn254>(&ceremony, &keys, &circuit(5, 2, 2, |_| ()), &RUNNER).unwrap().unwrap();
+    let left = Vec::from_iter(keys.files().into_keys().filter(|name| name.starts_with("work")));
+    assert_eq!(left, [std::path::Path::new("work/notes")]);
+}
