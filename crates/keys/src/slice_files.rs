@@ -20,6 +20,8 @@ use crate::{Error, Hash, KeySet, KeyStore, folder};
 const FOLDER: &str = "circuit-files";
 /// How often the copies that are missing are fetched.
 const FETCH_PAUSE: Duration = Duration::from_secs(10);
+/// Instead, once a file has been downloaded only to find no room.
+const FULL_DISK_PAUSE: Duration = Duration::from_secs(600);
 /// The disk may hold a ledger too. So a set's copies stop where they would leave less than this many times their size.
 const FREE_BYTES_PER_BYTE_KEPT: u64 = 3;
 
@@ -59,7 +61,8 @@ impl SliceFiles {
                 warn!("checks depend on the key store, until this node has a copy of each slice's file: {error}");
             }
             had_trouble = trouble.is_some();
-            tokio::time::sleep(FETCH_PAUSE).await;
+            let is_the_disks = matches!(trouble, Some(Error::Cache { .. }));
+            tokio::time::sleep(if is_the_disks { FULL_DISK_PAUSE } else { FETCH_PAUSE }).await;
         }
     }
 
