@@ -63,6 +63,7 @@ mod manifest;
 mod mirrors;
 mod publish;
 mod setup;
+mod single_party;
 mod slice_files;
 mod store;
 

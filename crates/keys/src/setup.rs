@@ -2,10 +2,14 @@
 
 use std::sync::Arc;
 
+use ark_ec::short_weierstrass::SWCurveConfig;
+use bytes::Bytes;
 use tutti_circuit::Recipe;
-use tutti_prover::{Bls12_381, Bn254, CoordinatorKey, Secrets, SliceKey};
+use tutti_kernels::Branchless;
+use tutti_prover::{Bls12_381, Bn254, CoordinatorKey, FixedColumns, Secrets, SliceKey};
 use tutti_verifier::VerifyingKey;
 
+use crate::single_party::SingleParty;
 use crate::{Catalog, CurveName, Error, KeyStore, Manifest, NamedCurve, NewKeys, SliceKeys};
 
 const TEST_SEED: &str = "tutti/v1/insecure test keys";
@@ -14,7 +18,8 @@ const TEST_SEED: &str = "tutti/v1/insecure test keys";
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Secrecy {
     /// The system's randomness. They stay in this process's memory, and the two scalars are wiped at the end.
-    /// Values derived from them may stay in the kernels' scratch memory until the process exits.
+    /// Values derived from them may stay on its stacks until the process exits. The setup's time does
+    /// not depend on them.
     Real,
     /// A public seed, so that each worker can derive its own keys. Anyone can forge proofs.
     TestSeed,
@@ -49,7 +54,7 @@ pub fn is_test_key(verifying_key: &[u8]) -> bool {
     on::<Bn254>(verifying_key) || on::<Bls12_381>(verifying_key)
 }
 
-async fn generate<C: NamedCurve>(
+async fn generate<C: NamedCurve<G2: SWCurveConfig<BaseField: Branchless, ZeroFlag = ()>>>(
     store: &KeyStore,
     recipe: &Recipe,
     catalog: &dyn Catalog,
@@ -58,41 +63,41 @@ async fn generate<C: NamedCurve>(
 ) -> Result<Manifest, Error> {
     let circuit = C::circuit(catalog, recipe).map_err(Error::Circuit)?;
     let shape = circuit.shape();
-    let secrets = Arc::new(match secrecy {
-        Secrecy::Real => Secrets::<C>::random(),
-        Secrecy::TestSeed => Secrets::from_seed(TEST_SEED.as_bytes()),
-    });
+    let circuit_digest = compute(&circuit, |circuit| tutti_circuit::digest(&**circuit)).await?;
 
-    let (key, circuit_digest) = compute(&secrets, move |secrets| {
-        Ok::<_, Error>((CoordinatorKey::generate(secrets, &*circuit)?, tutti_circuit::digest(&*circuit)?))
-    })
-    .await?;
-
-    let slice_keys = if secrecy == Secrecy::Real {
-        let mut hashes = Vec::new();
+    let (key, slice_keys) = if secrecy == Secrecy::Real {
+        let secrets = compute(&shape, |&shape| Arc::new(SingleParty::<C>::new(shape))).await;
+        let (mut hashes, mut commitments) = (Vec::new(), Vec::new());
         for slice in 0..shape.active {
-            let bytes = compute(&secrets, move |secrets| {
-                let mut bytes = Vec::with_capacity(SliceKey::<C>::bytes(&shape));
-                SliceKey::generate_into(secrets, &shape, slice, usize::MAX, &mut bytes).expect("a Vec takes any bytes");
-                bytes
+            let bytes = compute(&secrets, move |secrets| Bytes::from(secrets.slice_key(slice))).await;
+            hashes.push(store.put_object(bytes.clone()).await?);
+            let commit = compute(&circuit, move |circuit| {
+                let key = SliceKey::<C>::read(&shape, &bytes[..]).expect("it has a point for each row");
+                drop(bytes);
+                FixedColumns::new(&**circuit, slice).map(|columns| columns.commit(&key))
             });
-            hashes.push(store.put_object(bytes.await.into()).await?);
+            commitments.push(commit.await?);
             progress(slice + 1, shape.active);
         }
-        SliceKeys::Stored(hashes)
+        let key = move |secrets: &Arc<SingleParty<C>>| {
+            CoordinatorKey::from_commitments(&shape, &commitments, &secrets.public_powers())
+        };
+        (compute(&secrets, key).await, SliceKeys::Stored(hashes))
     } else {
-        SliceKeys::InsecureTestSeed(TEST_SEED.into())
+        let secrets = Secrets::<C>::from_seed(TEST_SEED.as_bytes());
+        let key = compute(&circuit, move |circuit| CoordinatorKey::generate(&secrets, &**circuit)).await?;
+        (key, SliceKeys::InsecureTestSeed(TEST_SEED.into()))
     };
 
     store.publish(NewKeys { recipe, circuit_digest, coordinator_key: &key, slice_keys, ceremony: None }).await
 }
 
 /// Runs `work` off the threads that do I/O.
-async fn compute<C: NamedCurve, T: Send + 'static>(
-    secrets: &Arc<Secrets<C>>,
-    work: impl FnOnce(&Secrets<C>) -> T + Send + 'static,
+async fn compute<Input: Clone + Send + 'static, T: Send + 'static>(
+    input: &Input,
+    work: impl FnOnce(&Input) -> T + Send + 'static,
 ) -> T {
-    let secrets = secrets.clone();
-    let done = tokio::task::spawn_blocking(move || work(&secrets)).await;
+    let input = input.clone();
+    let done = tokio::task::spawn_blocking(move || work(&input)).await;
     done.unwrap_or_else(|error| std::panic::resume_unwind(error.into_panic()))
 }

@@ -16,3 +16,8 @@ ssize_t getrandom(void *buffer, size_t length, unsigned flags) {
     }
     return drawn;
 }
+
+// Takes the place of each function of the program's that has `declassify` in its name. Its bytes are public from here on.
+void I_REPLACE_SONAME_FNNAME_ZZ(NONE, ZadeclassifyZa)(void *bytes, size_t length) {
+    VALGRIND_MAKE_MEM_DEFINED(bytes, length);
+}
