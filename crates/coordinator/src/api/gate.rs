@@ -2,12 +2,15 @@
 
 use std::sync::Arc;
 
+use axum::body::{Body, HttpBody};
 use axum::extract::{Request, State};
+use axum::http::{Method, StatusCode, header};
 use axum::middleware::Next;
 use axum::response::{IntoResponse, Response};
 
 use super::access::{Caller, authorize, split_path};
 use super::call::Answer;
+use super::shares::Share;
 use crate::node::Node;
 use crate::problem::Problem;
 
@@ -15,9 +18,12 @@ use crate::problem::Problem;
 /// that the ledger or the leader was silent, that token is told why, if that is known.
 pub(super) async fn pass(State(node): State<Arc<Node>>, request: Request, next: Next) -> Response {
     let is_operator = request.extensions().get::<Caller>().is_some_and(|caller| caller.scope.is_none());
-    let mut response = match admit(&node, &request) {
-        Ok(()) => next.run(request).await,
-        Err(problem) => problem.into_response(),
+    // Only a read can be refused once it has been carried out. The other answers are small.
+    let reader = request.extensions().get::<Caller>().filter(|_| request.method() == Method::GET).cloned();
+    let mut response = match (admit(&node, &request), reader) {
+        (Ok(()), Some(reader)) => count_memory(next.run(request).await, &reader.share).await.into_response(),
+        (Ok(()), None) => next.run(request).await,
+        (Err(problem), _) => problem.into_response(),
     };
     let Some(problem) = response.extensions_mut().remove::<Problem>().filter(|_| is_operator) else { return response };
     let fullness = || node.ledger.is_full().then(|| tutti_ledger::Error::Full.to_string());
@@ -27,8 +33,19 @@ pub(super) async fn pass(State(node): State<Arc<Node>>, request: Request, next: 
     }
 }
 
+/// Counts a whole answer against its token. A stream counts its own pieces.
+async fn count_memory(response: Response, share: &Share) -> Answer<Response> {
+    if response.body().size_hint().exact().is_none() {
+        return Ok(response);
+    }
+    let (head, body) = response.into_parts();
+    let answer = axum::body::to_bytes(body, usize::MAX).await.map_err(Problem::unavailable)?;
+    Ok(Response::from_parts(head, Body::from(share.hold(answer)?)))
+}
+
 fn admit(node: &Node, request: &Request) -> Answer<()> {
     authorize(request.extensions().get(), request.method(), request.uri().path())?;
+    check_origin(request)?;
     let Some((_, route)) = split_path(request.uri().path()) else { return Ok(()) };
     // `GET /v1/key` can give the first verifying key without the ledger. It makes this check itself for any other key.
     if route != ["key"] {
@@ -42,6 +59,17 @@ fn admit(node: &Node, request: &Request) -> Answer<()> {
     }
 }
 
+/// A page of another origin may only `GET`. A browser does not see to that: once it may send the token to a URL with
+/// `GET`, it sends it with `POST` too. But it says where the page is from.
+fn check_origin(request: &Request) -> Answer<()> {
+    let header = |name| request.headers().get(name).map(|value| value.to_str().unwrap_or_default());
+    let is_own = |origin: &str| origin.split_once("://").is_some_and(|(_, host)| Some(host) == header(header::HOST));
+    if request.method() == Method::GET || header(header::ORIGIN).is_none_or(is_own) {
+        return Ok(());
+    }
+    Err(Problem::new(StatusCode::FORBIDDEN, "a web page of another origin may only send GET"))
+}
+
 pub(super) fn check_started(node: &Node) -> Answer<()> {
     let detail = "this coordinator is starting, and waits for its ledger or its keys; ask another, and see its log";
     if node.has_started() { Ok(()) } else { Err(Problem::no_answer(detail).public()) }
@@ -51,6 +79,9 @@ pub(super) fn check_started(node: &Node) -> Answer<()> {
 ///
 /// Too few workers, or a full backlog, leave a coordinator ready: they are the same on all, and outcomes can be read.
 pub(super) async fn readyz(State(node): State<Arc<Node>>) -> Answer<&'static str> {
+    if node.watchdog.is_stalled() {
+        return Err(Problem::unavailable("this coordinator is stuck, and will restart; ask another").public());
+    }
     let detail = "this coordinator cannot use the ledger; ask another, and run `tutti status`";
     let is_ready = node.has_started() && node.contact.is_working() && node.workers.why_unserved().is_none();
     if is_ready { Ok("ok\n") } else { Err(Problem::unavailable(detail).public()) }
