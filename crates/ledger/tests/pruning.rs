@@ -7,7 +7,7 @@ use std::sync::Arc;
 
 use common::*;
 use tutti_ledger::store::MemoryStore;
-use tutti_ledger::{Accepted, Cancellation, Error, Ledger, Options, Term};
+use tutti_ledger::{Accepted, Cancellation, Error, Ledger, Options, QueueChange, QueueSettings, Term};
 
 const KEY: [u8; 32] = [1; 32];
 
@@ -88,4 +88,17 @@ async fn a_backup_of_a_pruned_ledger_restores() {
     assert_eq!(restored.outcome(QUEUE, 3).await, Err(Error::Pruned(3)));
     assert_eq!(restored.outcome(QUEUE, 4).await, Ok(Some("4".into())));
     assert_eq!(restored.campaign("a", "").await.accept(batch(1, 10, Some("1"))).await, Ok(Accepted::Repeat(1)));
+}
+
+/// The leader works out what may go from its own memory, where a bit may have flipped.
+#[tokio::test]
+#[should_panic(expected = "known issue: outcomes that must be kept")]
+async fn outcomes_that_the_queue_keeps_do_not_go_on_the_leaders_word() {
+    let (_, ledger, term) = new_ledger().await;
+    let settings = QueueSettings { keep_outcomes: Some(6), ..QueueSettings::default() };
+    term.change_queue(QUEUE, QueueChange::Set(settings)).await.unwrap();
+    publish(&term, 1..=7).await;
+    let _ = term.prune(QUEUE, 7 - (6 ^ 4)).await;
+    let last_pruned = ledger.last_pruned(QUEUE).await.unwrap();
+    assert!(last_pruned <= 1, "known issue: outcomes that must be kept are pruned, up to {last_pruned}");
 }
