@@ -1,5 +1,6 @@
-//! A bit flips in the leader's memory. That may cost time, but it neither fails a valid batch nor stops the queue.
+//! A bit flips in a coordinator's memory. That may cost time, but it neither fails a valid batch nor stops the queue.
 
+use std::collections::BTreeMap;
 use std::os::unix::fs::FileExt;
 
 use ark_ff::PrimeField;
@@ -9,11 +10,18 @@ use tutti_client::State;
 
 use crate::on_chain::unhex;
 use crate::support::*;
+use crate::upload::{Upload, uploads_are_open};
 
-/// Flips the lowest bit of the middle byte of `bytes`, wherever the leader's memory holds them. Returns its name.
+/// Flips a bit of `bytes` in the leader's memory, and returns its name.
 async fn flip_in_leader(cluster: &Cluster, bytes: &[u8]) -> String {
     let leader = cluster.client.status().await.unwrap().leader;
-    let pid = cluster.pid(&leader);
+    flip_in(cluster, &leader, bytes);
+    leader
+}
+
+/// Flips the lowest bit of the middle byte of `bytes`, wherever a node's memory holds them.
+fn flip_in(cluster: &Cluster, node: &str, bytes: &[u8]) {
+    let pid = cluster.pid(node);
     signal(pid, Signal::STOP);
     let memory = std::fs::File::options().read(true).write(true).open(format!("/proc/{pid}/mem")).unwrap();
     let middle = bytes.len() / 2;
@@ -32,8 +40,7 @@ async fn flip_in_leader(cluster: &Cluster, bytes: &[u8]) -> String {
         }
     }
     signal(pid, Signal::CONT);
-    assert!(copies > 0, "the leader does not hold these bytes");
-    leader
+    assert!(copies > 0, "{node} does not hold these bytes");
 }
 
 #[tokio::test]
@@ -104,4 +111,83 @@ async fn a_leader_with_a_bad_bit_in_its_key_hands_over_once() {
     cluster.prove(1).await;
     assert_eq!(cluster.log(&leader).matches("stepping aside").count(), 1);
     cluster.answers(&leader);
+}
+
+/// Each coordinator has an upload, so one passes its copy on to the next leader, whichever leads before and after.
+#[tokio::test]
+#[should_panic(expected = "known issue: a standby's damaged upload")]
+async fn a_bad_bit_in_a_standbys_copy_of_an_open_upload_is_not_saved() {
+    let circuit = "--circuit payments --slices 2 --rows-log2 15";
+    let cluster = Cluster::start(&format!("{circuit} --workers 1 --coordinators 3 {ALWAYS_ADMIT}")).await;
+    let (batch, mut uploads) = (cluster.generate(1), BTreeMap::new());
+    for name in cluster.names("coordinator") {
+        let token = cluster.token();
+        let headers = format!("authorization: Bearer {token}\r\nidempotency-key: {name}\r\ntransfer-encoding: chunked");
+        let mut upload = Upload::with_headers(&cluster, &name, &headers).await;
+        upload.send(&batch).await;
+        uploads.insert(name, upload);
+    }
+    eventually("each body has come through to the leader", async || {
+        let batches = cluster.client.snapshot().await.unwrap().batches;
+        batches.iter().filter(|batch| batch.slices.iter().any(|slice| slice.has_input)).count() == 3
+    })
+    .await;
+    let signature = &batch[140..172];
+    uploads.keys().for_each(|name| flip_in(&cluster, name, signature));
+    let leader = cluster.client.status().await.unwrap().leader;
+    cluster.end(&leader, Signal::KILL).await;
+    uploads.remove(&leader);
+    uploads_are_open(&cluster, 2).await;
+    let keys = Vec::from_iter(uploads.keys().cloned());
+    futures::future::join_all(uploads.into_values().map(Upload::seal)).await;
+
+    // If a damaged body was saved under a key, the true one now gets 422.
+    for key in keys {
+        let again = cluster.client.submit(batch.clone(), &key).await;
+        let is_conflict = matches!(again, Err(tutti_client::Error::Rejected { status: 422, .. }));
+        assert!(!is_conflict, "known issue: a standby's damaged upload is saved and acknowledged");
+        again.unwrap();
+    }
+}
+
+#[tokio::test]
+#[should_panic(expected = "known issue: a damaged circuit refuses")]
+async fn a_bad_bit_in_the_leaders_circuit_is_not_blamed_on_a_batch() {
+    let chain_id = 0x1122_3344_5566_7788_u64;
+    let circuit = format!("--circuit payments --slices 1 --rows-log2 15 --chain-id {chain_id}");
+    let cluster = Cluster::start(&format!("{circuit} --workers 1")).await;
+    cluster.prove(1).await;
+    flip_in_leader(&cluster, &chain_id.to_ne_bytes()).await;
+    let submitted = cluster.client.submit(cluster.generate(2), "second").await;
+    let is_blamed = matches!(submitted, Err(tutti_client::Error::Rejected { status: 422, .. }));
+    assert!(!is_blamed, "known issue: a damaged circuit refuses every valid batch, and its leader stays");
+    cluster.proof(submitted.unwrap().batch_id).await;
+}
+
+#[tokio::test]
+#[should_panic(expected = "known issue: a damaged mark halts")]
+async fn a_bad_bit_in_a_standbys_mark_does_not_halt_the_ledger() {
+    let cluster = Cluster::start(&format!("{TINY} --workers 1 --coordinators 3")).await;
+    cluster.prove(1).await;
+    let leader = cluster.client.status().await.unwrap().leader;
+    let standby = cluster.names("coordinator").into_iter().find(|name| *name != leader).unwrap();
+    // A mark has the revision's number, its digest, and then the last ids. Adding the queue, saving the batch and
+    // publishing it make three revisions.
+    let last_digest = || {
+        let mark = std::fs::read(cluster.data_dir(&standby).join("high-water-mark")).ok()?;
+        let end = memchr::memmem::rfind(&mark, b"\x01\x07default\x01")?;
+        (mark[end - 33] == 3).then(|| mark[end - 32..end].to_vec())
+    };
+    eventually("the standby has the last revision", async || last_digest().is_some()).await;
+    flip_in(&cluster, &standby, &last_digest().unwrap());
+
+    // Each read compares the ledger with the mark.
+    eventually("the standby answers again", async || {
+        let Ok(read) = cluster.request(&standby, "GET", "/v1/batches/1").send().await else { return false };
+        let (status, text) = (read.status(), read.text().await.unwrap_or_default());
+        assert!(!text.contains("has gone back"), "known issue: a damaged mark halts a sound ledger");
+        status == 200
+    })
+    .await;
+    cluster.prove(2).await;
 }
