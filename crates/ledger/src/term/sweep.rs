@@ -35,3 +35,46 @@ impl Writer {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use std::sync::Arc;
+
+    use bytes::Bytes;
+
+    use crate::schema::Upload;
+    use crate::store::MemoryStore;
+    use crate::{KeySetRecord, Ledger, NewBatch, Options, QueueChange, QueueSettings, Seed};
+
+    #[tokio::test]
+    #[should_panic(expected = "known issue: a saved body is swept")]
+    async fn a_bad_bit_in_the_list_of_live_uploads_costs_no_saved_body() {
+        let options = Options { takeover_after: None, ..Options::default() };
+        let ledger = Ledger::new(Arc::new(MemoryStore::default()), options);
+        let term = ledger.campaign("leader", "").await;
+        let add = QueueChange::Add { settings: QueueSettings::default(), keys: KeySetRecord::default() };
+        term.change_queue("queue", add).await.unwrap();
+        let body = Bytes::from_static(b"the only copy");
+        let batch = NewBatch {
+            queue: "queue".into(),
+            job: 1,
+            idempotency_key: None,
+            digest: crate::digest(&body),
+            rewinds: false,
+            body: body.clone(),
+            accepted_at_ms: 0,
+            sealed_at_ms: 0,
+            link: None,
+            key_set: 0,
+            seed: Seed::random(),
+        };
+        term.accept(batch).await.unwrap();
+        assert_eq!(ledger.body("queue", 1).await, Ok(Some(body.clone())));
+
+        let saved = Upload { epoch: term.epoch(), sequence: 0 };
+        term.writer.uploads().release("queue", saved);
+        term.writer.uploads().inherit("queue", Upload { sequence: saved.sequence ^ 2, ..saved }, body.len() as u64);
+        term.writer.sweep("queue").await;
+        assert!(ledger.body("queue", 1).await == Ok(Some(body)), "known issue: a saved body is swept");
+    }
+}
