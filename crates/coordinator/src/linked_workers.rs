@@ -1,6 +1,7 @@
 //! The workers that are linked to this coordinator, whether or not it leads, and what each has said on its link.
 //!
-//! Workers are known by the names in their certificates, so one counts once however many links it opens.
+//! Workers are known by the names in their certificates, so one counts once however many links it opens. Only its
+//! latest few are kept.
 //!
 //! Coordinators that do not share one ledger know nothing of each other, so only workers can tell. They serve one of
 //! the ledgers, and a coordinator whose ledger none of them serves must not answer for the cluster.
@@ -11,11 +12,15 @@ use std::sync::atomic::{AtomicU32, AtomicU64, Ordering::Relaxed};
 
 use parking_lot::Mutex;
 use time::OffsetDateTime;
+use tokio_util::sync::CancellationToken;
 use tutti_protocol::LedgerConflict;
 
 /// The longest host name with a port.
 const ADDRESS_CHARACTERS_MAX: usize = 260;
 const CONFLICTS_SHOWN_MAX: usize = 3;
+/// More than one, since a worker may know this coordinator by two addresses. A further link replaces the oldest, which
+/// may be a dead process's.
+const LINKS_PER_WORKER_MAX: usize = 3;
 
 #[derive(Default)]
 pub(crate) struct LinkedWorkers {
@@ -29,8 +34,9 @@ pub(crate) struct LinkedWorkers {
 /// What is known of one link.
 pub(crate) struct Link {
     certificate_expires: OffsetDateTime,
-    /// Whether the worker says that it follows a leader.
-    pub is_led: bool,
+    replaced: CancellationToken,
+    /// The epoch of the leader that the worker says it follows.
+    pub led_in: Option<u64>,
     pub conflict: Option<LedgerConflict>,
 }
 
@@ -39,9 +45,11 @@ pub(crate) struct Entry<'a> {
     table: &'a LinkedWorkers,
     worker: &'a str,
     number: u64,
+    /// Says that the worker has too many later links, and that this one must be closed.
+    pub replaced: CancellationToken,
 }
 
-/// How many workers are linked, and how many of those say that they have a leader.
+/// How many workers are linked, and how many of those say that they follow the present leader.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) struct Counts {
     pub linked: u32,
@@ -51,20 +59,24 @@ pub(crate) struct Counts {
 impl LinkedWorkers {
     pub fn add<'a>(&'a self, worker: &'a str, certificate_expires: OffsetDateTime) -> Entry<'a> {
         let number = self.links_made.fetch_add(1, Relaxed);
-        let link = Link { certificate_expires, is_led: false, conflict: None };
+        let replaced = CancellationToken::new();
+        let link = Link { certificate_expires, replaced: replaced.clone(), led_in: None, conflict: None };
         let mut by_name = self.by_name.lock();
-        by_name.entry(worker.to_owned()).or_default().insert(number, link);
+        let links = by_name.entry(worker.to_owned()).or_default();
+        links.insert(number, link);
+        links.values().rev().skip(LINKS_PER_WORKER_MAX).for_each(|old| old.replaced.cancel());
         self.count.store(by_name.len() as u32, Relaxed);
-        Entry { table: self, worker, number }
+        Entry { table: self, worker, number, replaced }
     }
 
     pub fn contains(&self, worker: &str) -> bool {
         self.by_name.lock().contains_key(worker)
     }
 
-    pub fn counts(&self) -> Counts {
+    /// A worker that follows a leader from before this `epoch` is not led: that leader may only be paused, with its links open.
+    pub fn counts(&self, epoch: u64) -> Counts {
         let by_name = self.by_name.lock();
-        let led = by_name.values().filter(|links| links.values().any(|link| link.is_led));
+        let led = by_name.values().filter(|links| links.values().any(|link| link.led_in >= Some(epoch)));
         Counts { linked: by_name.len() as u32, led: led.count() as u32 }
     }
 
@@ -145,12 +157,20 @@ mod tests {
     fn a_worker_counts_once_until_its_last_link_closes() {
         let table = LinkedWorkers::default();
         let mut links = Vec::from_iter((0..12).map(|_| table.add("a", OffsetDateTime::UNIX_EPOCH)));
-        links[0].update(|link| link.is_led = true);
+        links[0].update(|link| link.led_in = Some(1));
         while !links.is_empty() {
-            assert_eq!((table.counts(), table.count.load(Relaxed)), (Counts { linked: 1, led: 1 }, 1));
+            assert_eq!((table.counts(1), table.count.load(Relaxed)), (Counts { linked: 1, led: 1 }, 1));
             links.pop();
         }
-        assert_eq!((table.counts(), table.count.load(Relaxed)), (Counts { linked: 0, led: 0 }, 0));
+        assert_eq!((table.counts(1), table.count.load(Relaxed)), (Counts { linked: 0, led: 0 }, 0));
+    }
+
+    #[test]
+    fn a_worker_that_follows_an_earlier_leader_is_not_led() {
+        let table = LinkedWorkers::default();
+        let link = table.add("a", OffsetDateTime::UNIX_EPOCH);
+        link.update(|link| link.led_in = Some(4));
+        assert_eq!([3, 4, 5].map(|epoch| table.counts(epoch).led), [1, 1, 0]);
     }
 
     #[test]

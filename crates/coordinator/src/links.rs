@@ -4,6 +4,8 @@
 //! time waking each other. Handshakes and forwarded uploads are real work, and go to the daemon's other threads.
 
 use std::convert::Infallible;
+use std::panic::{AssertUnwindSafe, catch_unwind};
+use std::process::abort;
 use std::sync::Arc;
 
 use anyhow::Context;
@@ -16,6 +18,7 @@ use tutti_net::{Acceptor, Caller, Error, Link, Lobby};
 use tutti_protocol::{Down, Hello, RecentReplies, Up};
 use tutti_scheduler::{Event, LinkId};
 
+use crate::api::Standbys;
 use crate::leader::{Follower, Leader};
 use crate::node::Node;
 
@@ -32,17 +35,19 @@ pub(crate) fn start(node: Arc<Node>, acceptor: Acceptor) -> anyhow::Result<DropG
     let listener = tutti_net::listen(address).with_context(|| format!("cannot listen on {address}"))?;
     let (runtime, stop) = (Builder::new_current_thread().enable_all().build()?, CancellationToken::new());
     let serving = stop.clone().run_until_cancelled_owned(serve(node, listener, acceptor, Handle::current()));
-    std::thread::Builder::new().name("links".into()).spawn(move || runtime.block_on(serving))?;
+    // No worker could reach a coordinator without this thread, so a panic in it ends the process.
+    let run = move || catch_unwind(AssertUnwindSafe(|| runtime.block_on(serving))).unwrap_or_else(|_| abort());
+    std::thread::Builder::new().name("links".into()).spawn(run)?;
     Ok(stop.drop_guard())
 }
 
 async fn serve(node: Arc<Node>, listener: TcpListener, acceptor: Acceptor, other_threads: Handle) {
-    let routes = crate::api::routes(node.clone());
+    let standbys = Standbys::new(crate::api::routes(node.clone()));
     // Every worker dials at once when a coordinator starts.
     let mut lobby = Lobby::new(listener, node.config.workers_expected as usize);
     loop {
         let (stream, peer, ticket) = lobby.next().await;
-        let (node, acceptor, routes) = (node.clone(), acceptor.clone(), routes.clone());
+        let (node, acceptor, standbys) = (node.clone(), acceptor.clone(), standbys.clone());
         let links = Handle::current();
         // The handshake runs on the other threads, and only an authenticated worker gets a task on this one. In a flood
         // of connections, tasks would be made faster than one thread could end them.
@@ -51,7 +56,7 @@ async fn serve(node: Arc<Node>, listener: TcpListener, acceptor: Acceptor, other
                 Some(Ok(Caller::Worker(hello, link))) => {
                     links.spawn(async move { serve_worker(&node, &hello, *link).await });
                 }
-                Some(Ok(Caller::Coordinator(stream))) => _ = tokio::spawn(crate::api::serve_standby(stream, routes)),
+                Some(Ok(Caller::Coordinator(stream))) => standbys.serve(stream, ticket).await,
                 Some(Err(Error::Refused(reason))) => warn!(%peer, "refused a worker: {reason}"),
                 Some(Err(error)) => debug!(%peer, %error, "turned away a stranger"),
                 None => {}
@@ -111,7 +116,11 @@ async fn serve_worker(node: &Node, hello: &Hello, Link { mut sender, mut receive
                     Some(report) => deliver(report, following),
                     None => return Err(Error::Refused("a reply does not match its digest".into())),
                 },
-                (Up::Orphaned(is_orphaned), _) => entry.update(|link| link.is_led = !is_orphaned),
+                (Up::KnownTag(known), following) => match recent_replies.decode_tag(known) {
+                    Some(report) => deliver(report, following),
+                    None => return Err(Error::Refused("a report names a tag that was never sent".into())),
+                },
+                (Up::LedIn(epoch), _) => entry.update(|link| link.led_in = epoch),
                 (Up::LedgerConflict(conflict), _) => entry.update(|link| link.conflict = conflict),
                 (Up::Follows(epoch), _) => {
                     drop(following.take());
@@ -127,6 +136,7 @@ async fn serve_worker(node: &Node, hello: &Hello, Link { mut sender, mut receive
         // Once a worker is revoked, nothing more is read from it or written to it.
         biased;
         () = revocation => Err(Error::Refused("it is revoked".into())),
+        () = entry.replaced.cancelled() => Err(Error::Refused("later links have its name".into())),
         () = follower.hang_up.cancelled() => Err(Error::Refused("the leader hung up".into())),
         ended = announce => ended,
         ended = write => ended,

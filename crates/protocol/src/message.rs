@@ -7,7 +7,8 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Delta, JobId, KeyId, KeySetId, LedgerConflict, LedgerIdentity, NamedKeys, RunId, SliceId, SrsId, TaskId, TaskSet,
+    Delta, JobId, KeyId, KeySetId, KnownTag, LedgerConflict, LedgerIdentity, NamedKeys, RunId, SliceId, SrsId, TaskId,
+    TaskSet,
 };
 
 /// A worker's first message to any coordinator. The worker's newest protocol version goes before it, in its own frame.
@@ -44,14 +45,16 @@ pub enum Up {
     Report(Report),
     /// The reports from here on are for this epoch.
     Follows(u64),
-    /// Whether the worker has no link to any leader. A coordinator assumes `true` on a new link, and this is sent only
-    /// when it changes. Standbys use it to notice a leader that is cut off from the workers.
-    Orphaned(bool),
+    /// The epoch of the leader that the worker follows, on any link. A coordinator assumes `None` on a new link, and this
+    /// is sent only when it changes. Standbys use it to notice a leader that is cut off from the workers.
+    LedIn(Option<u64>),
     /// Whether the worker's coordinators may keep different ledgers. A coordinator assumes `None` on a new link, and
     /// this is sent only when it changes.
     LedgerConflict(Option<LedgerConflict>),
     /// A [`Report::Done`] in fewer bytes.
     Delta(Delta),
+    /// A [`Report::Done`] whose tag has lately been sent on this link.
+    KnownTag(KnownTag),
 }
 
 /// From the leader to a worker.
@@ -66,7 +69,7 @@ pub enum Order {
     Assign(Assignment),
     /// This run's replies are in doubt: drop them, and all that they were computed from.
     Discard(RunId),
-    /// The worker was proven wrong: drop every run, and read the keys from disk again.
+    /// Drop every run, and read the keys from disk again.
     Reset,
     /// Replaces what the worker was told about the slices' keys of one SRS.
     Keys {
@@ -86,6 +89,9 @@ pub enum Order {
     /// This batch's next challenge is about to come, or no batch's is. A worker that needs that challenge starts no task
     /// of a less urgent batch meanwhile. A new connection begins with `None`.
     Expect(Option<JobId>),
+    /// The worker's memory may be damaged, and nothing says where: start the program again in place, under the same
+    /// [`Inventory::boot`].
+    Restart,
 }
 
 /// The tasks of one run that a worker is to deliver.
@@ -149,7 +155,8 @@ pub enum Report {
 /// What a worker has and what it has done: its first report to a leader.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Inventory {
-    /// A random number that is chosen when the worker's process starts, by which the leader notices a restart.
+    /// A random number that is chosen when the worker's process starts, by which the leader notices a restart. An
+    /// [`Order::Restart`] keeps it.
     pub boot: u32,
     /// How many threads it proves with.
     pub cores: u32,
@@ -222,9 +229,10 @@ pub struct Usage {
 
 /// A digest of all that a reply depends on: the batch (and so its input), the slice and the challenges so far.
 ///
-/// It only has to tell a stale reply from a current one, so four bytes do. Soundness rests on the verifier.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Tag([u8; 4]);
+/// Soundness rests on the verifier, but a reply that is taken for another's gets a sound worker blamed. Eight bytes make
+/// that too unlikely to happen, and no client can help it along, since the leader draws each job's number at random.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Tag([u8; 8]);
 
 impl Tag {
     /// The tag of the tasks that need no challenge.
@@ -238,7 +246,7 @@ impl Tag {
     }
 
     fn digest(head: &[u8], tail: &[u8]) -> Tag {
-        let [a, b, c, d, ..] = *blake3::Hasher::new().update(head).update(tail).finalize().as_bytes();
-        Tag([a, b, c, d])
+        let hash = blake3::Hasher::new().update(head).update(tail).finalize();
+        Tag(*hash.as_bytes().first_chunk().expect("a hash is longer than a tag"))
     }
 }

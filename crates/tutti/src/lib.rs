@@ -39,7 +39,9 @@ mod files;
 mod filling;
 mod keys;
 mod local;
+mod log_queue;
 mod logs;
+mod outputs;
 mod panics;
 mod pipes;
 mod private_folder;
@@ -59,7 +61,7 @@ use std::sync::Arc;
 
 use anyhow::Result;
 pub use builtin::Builtin;
-pub use circuits::{Circuits, Request};
+pub use circuits::{Circuits, Keep, Request};
 use clap::{CommandFactory, FromArgMatches};
 use commands::{Cli, Command};
 pub use filling::Filling;
@@ -75,12 +77,14 @@ pub fn main(circuits: impl Circuits + 'static) -> ExitCode {
         panics::withhold_values();
         tutti_executor::serve(&circuits);
     }
-    closed_pipe::ends_quietly(|| {
+    let code = closed_pipe::ends_quietly(|| {
         run(Arc::new(circuits)).unwrap_or_else(|error| {
-            eprintln!("error: {error:#}");
+            logs::write(format!("error: {error:#}\n").as_bytes());
             ExitCode::FAILURE
         })
-    })
+    });
+    logs::flush();
+    code
 }
 
 fn run(circuits: Arc<dyn Circuits>) -> Result<ExitCode> {
@@ -97,6 +101,9 @@ fn run(circuits: Arc<dyn Circuits>) -> Result<ExitCode> {
     if matches!(cli.command, Command::Coordinator(_)) {
         // Otherwise a flood of connections fills the heap of each of the runtime's threads in turn.
         tutti_kernels::share_one_heap_between_threads();
+    }
+    if matches!(cli.command, Command::Coordinator(_) | Command::Worker(_) | Command::Ledger(_)) {
+        logs::never_block()?;
     }
 
     let runtime = cli.command.runtime().enable_all().build()?;

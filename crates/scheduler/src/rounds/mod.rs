@@ -31,7 +31,7 @@ use tutti_protocol::{
 
 use self::checks::{Check, Complaint};
 use self::crashes::Crashes;
-use self::disputes::UnusedReply;
+use self::disputes::{FailedTry, UnusedReply};
 pub(crate) use self::slice::SliceState;
 use crate::workers::{Author, WorkerId};
 use crate::{Action, Note, Outcome, Stats, Workload};
@@ -49,6 +49,8 @@ pub(crate) struct ProvingBatch {
     pub slices: Vec<SliceState>,
     /// By worker: how many disputed slices it had a part in, and how many it refused or crashed on.
     pub doubts: BTreeMap<WorkerId, u32>,
+    /// The same, for each slice apart.
+    pub slice_doubts: BTreeMap<(SliceId, WorkerId), u32>,
     /// The slices that have failed their equation.
     pub disputed: BTreeSet<SliceId>,
     pub crashes: Crashes,
@@ -84,6 +86,10 @@ pub(crate) struct ProvingBatch {
     /// The coordinator's own checks, by slice. `None` is the whole batch.
     checks: BTreeMap<Option<SliceId>, Check>,
     unused_replies: Vec<UnusedReply>,
+    /// The failed tries whose authors have not been dealt with.
+    failed_tries: Vec<FailedTry>,
+    /// The slices that have failed their equation more than once.
+    failed_again: BTreeSet<SliceId>,
     phase: Phase,
     /// How many slices still owe a reply in this round.
     slices_open: usize,
@@ -119,6 +125,8 @@ pub(crate) enum Effect {
     Discard(WorkerId, SliceId),
     /// The worker has been proven wrong, for this reason.
     Convict(Author, String),
+    /// The worker may be wrong, and no other has shown whether it is.
+    Suspend(Author),
     Ended(Outcome),
 }
 
@@ -158,6 +166,11 @@ impl ProvingBatch {
     /// How often a worker's part in this batch has been in doubt.
     pub fn doubts_of(&self, worker: WorkerId) -> u32 {
         self.doubts.get(&worker).copied().unwrap_or(0)
+    }
+
+    fn doubt(&mut self, slice: SliceId, worker: WorkerId) {
+        *self.doubts.entry(worker).or_default() += 1;
+        *self.slice_doubts.entry((slice, worker)).or_default() += 1;
     }
 
     /// A worker has reported a task of this slice, so it has built the witness, now or under an earlier leader.
@@ -267,10 +280,11 @@ impl ProvingBatch {
             }
             Verdict::Proven(proof) => {
                 self.convict_wrong_authors();
+                self.stop_checks(|_| true);
                 self.effects.push(Effect::Ended(Outcome::Proof(proof)));
             }
             Verdict::Malformed(replies) => self.on_malformed(&replies, now),
-            Verdict::Suspect(slices) => self.dispute(&slices, now),
+            Verdict::Suspect(slices) => self.dispute(&slices, true, now),
             Verdict::Inconsistent => self.on_inconsistent(now),
         }
     }
