@@ -289,7 +289,7 @@ impl Guard {
                 upkeep::hand_over(peers, *me).await.ok();
                 Err(Error::Flaw(flaw))
             }
-            never = upkeep::keep(&self.peers.etcd[self.me], self.options.quota_mib << 20) => match never {},
+            never = upkeep::keep(peers, *me, self.options.quota_mib << 20) => match never {},
         }
     }
 

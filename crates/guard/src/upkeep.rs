@@ -3,8 +3,9 @@
 use std::convert::Infallible;
 use std::time::Duration;
 
-use futures::StreamExt;
+use futures::future::{join, join_all};
 use futures::stream::FuturesUnordered;
+use futures::{FutureExt, StreamExt};
 use tokio::time::{sleep, timeout};
 use tutti_ledger::etcd::messages::{Alarm, Compact, Defragment, Member, MemberList, MoveLeader, Status};
 use tutti_ledger::etcd::{CallError, Client};
@@ -13,28 +14,70 @@ use crate::peers::Peers;
 
 const PERIOD: Duration = Duration::from_secs(1);
 const CALL_TIME_MAX: Duration = Duration::from_secs(10);
+/// After this the guard asks again whether a compaction is done. A million keys take about 12 s.
+const COMPACTION_TIME_MAX: Duration = Duration::from_secs(600);
 /// Defragmenting stops the member while it copies what is in use. So it waits for a large file with little in it.
 const DEFRAGMENT_BYTES_MIN: u64 = 512 << 20;
 const DEFRAGMENT_IN_USE_BYTES_MAX: u64 = 32 << 20;
 
-/// Looks after `etcd` for ever.
-pub async fn keep(etcd: &Client, quota_bytes: u64) -> Infallible {
+/// Looks after the member at `me` for ever.
+pub async fn keep(peers: &Peers, me: usize, quota_bytes: u64) -> Infallible {
     let mut compacted = 0;
-    loop {
-        sleep(PERIOD).await;
-        if let Err(error) = tidy(etcd, quota_bytes, &mut compacted).await {
-            tracing::debug!(%error, "cannot tidy etcd now");
+    let compacting = async {
+        loop {
+            sleep(PERIOD).await;
+            if let Err(error) = compact(peers, me, &mut compacted).await {
+                tracing::debug!(%error, "cannot compact etcd now");
+            }
         }
+    };
+    let tidying = async {
+        loop {
+            sleep(PERIOD).await;
+            if let Err(error) = tidy(&peers.etcd[me], quota_bytes).await {
+                tracing::debug!(%error, "cannot tidy etcd now");
+            }
+        }
+    };
+    tokio::select! {
+        never = compacting => never,
+        never = tidying => never,
     }
 }
 
-async fn tidy(etcd: &Client, quota_bytes: u64, compacted: &mut i64) -> Result<(), CallError> {
+/// The ledger never reads the past, so deleted bodies can go at once. Compaction is replicated: one member asks.
+///
+/// Each compaction walks every key, and each member queues them without limit. One that has a queue frees a body only
+/// when it has worked through it. So the next is asked for only when all the members that work are done.
+async fn compact(peers: &Peers, me: usize, compacted: &mut i64) -> Result<(), CallError> {
+    let etcd = &peers.etcd[me];
     let status = etcd.call(Status {}, CALL_TIME_MAX).await?;
-    // The ledger never reads the past, so deleted bodies can go at once. Compaction is replicated: one member asks.
-    if status.is_leader() && status.header.revision > *compacted {
-        *compacted = status.header.revision;
-        etcd.call(Compact { revision: *compacted }, CALL_TIME_MAX).await?;
+    if !status.is_leader() || status.header.revision <= *compacted {
+        return Ok(());
     }
+    let other_is_done = async |place| {
+        let stops_working = async { while sleep(PERIOD).then(|()| peers.works(place)).await {} };
+        tokio::select! {
+            _ = finish_compactions(&peers.etcd[place]) => {}
+            () = stops_working => {}
+        }
+    };
+    join(finish_compactions(etcd), join_all(peers.others(me).map(other_is_done))).await.0?;
+    *compacted = etcd.call(Status {}, CALL_TIME_MAX).await?.header.revision;
+    etcd.call(Compact { revision: *compacted, physical: false }, CALL_TIME_MAX).await
+}
+
+/// Waits until a member has done all the compactions so far, whoever asked for them. etcd refuses to compact a revision
+/// a second time, but with `physical` it says so only then.
+async fn finish_compactions(etcd: &Client) -> Result<(), CallError> {
+    match etcd.call(Compact { revision: 1, physical: true }, COMPACTION_TIME_MAX).await {
+        Err(error) if error.message().ends_with("required revision has been compacted") => Ok(()),
+        answer => answer,
+    }
+}
+
+async fn tidy(etcd: &Client, quota_bytes: u64) -> Result<(), CallError> {
+    let status = etcd.call(Status {}, CALL_TIME_MAX).await?;
     let is_alarmed = status.errors.iter().any(|error| error.contains("NOSPACE"));
     let roomy_bytes = quota_bytes / 4 * 3;
     let is_hollow = status.db_size > DEFRAGMENT_BYTES_MIN && status.db_size_in_use < DEFRAGMENT_IN_USE_BYTES_MAX;

@@ -9,6 +9,7 @@ mod hosts;
 mod load;
 mod measure;
 mod rig;
+mod upkeep;
 
 use std::time::Duration;
 

@@ -10,6 +10,7 @@ use clap::Parser;
 use tempfile::TempDir;
 use tokio::time::{Instant, sleep};
 use tutti_guard::{Cluster, Options};
+use tutti_ledger::etcd::Client;
 use tutti_ledger::{KeySetRecord, Ledger, QueueChange, QueueSettings, credentials};
 
 /// Only a hang should reach this, even on a loaded machine.
@@ -84,6 +85,10 @@ impl Rig {
 
     pub fn ledger(&self) -> Ledger {
         Ledger::etcd(&self.cluster.members, self.dir.path()).unwrap()
+    }
+
+    pub fn etcd(&self, member: usize) -> Client {
+        Client::new(&self.cluster.members[member], &credentials::Identity::load(self.dir.path()).unwrap()).unwrap()
     }
 
     pub fn data_dir(&self, member: usize) -> PathBuf {

@@ -182,6 +182,9 @@ pub struct DeleteRange {
 pub struct Compact {
     #[prost(int64, tag = 1)]
     pub revision: i64,
+    /// Answer only once this member has done the work, and that of every compaction before.
+    #[prost(bool, tag = 2)]
+    pub physical: bool,
 }
 
 #[derive(Clone, Message)]

@@ -1,0 +1,51 @@
+//! Keeping the database small.
+
+use std::time::Duration;
+
+use tokio::time::Instant;
+use tutti_ledger::etcd::messages::{Operation, Put, Range, Txn};
+use tutti_ledger::etcd::with_checksum;
+
+use crate::rig::{Rig, until};
+
+const CALL_TIME_MAX: Duration = Duration::from_secs(10);
+
+/// Writes these keys, and returns etcd's revision.
+async fn write(rig: &Rig, keys: impl Iterator<Item = String>) -> i64 {
+    let put =
+        |key: String| Operation { put: Some(Put { value: with_checksum(&key, b""), key }), ..Operation::default() };
+    let (etcd, txn) = (rig.etcd(0), Txn { success: keys.map(put).collect(), ..Txn::default() });
+    let mut revision = None;
+    until("the keys are written", async || {
+        revision = etcd.call(txn.clone(), CALL_TIME_MAX).await.ok().map(|answer| answer.header.revision);
+        revision.is_some()
+    })
+    .await;
+    revision.unwrap()
+}
+
+/// Whether etcd has been asked to compact beyond `revision`. It says so at once, long before the work is done.
+async fn is_compacted(rig: &Rig, revision: i64) -> bool {
+    let answer = rig.etcd(0).call(Range::count_all(revision), CALL_TIME_MAX).await;
+    answer.is_err_and(|error| error.message().contains("has been compacted"))
+}
+
+#[tokio::test]
+async fn a_compaction_is_asked_for_only_when_the_last_is_done() {
+    let mut rig = Rig::on_loopback();
+    // etcd rests 10 ms after each batch of a compaction. With one key to a batch, 300 keys take 3 s or more.
+    rig.intercept("etcd", r#"case $* in *--pre-vote*) set -- "$@" --experimental-compaction-batch-limit=1;; esac"#);
+    rig.start_all();
+    tutti_guard::init(&rig.cluster).await.unwrap();
+    for page in 0..3 {
+        write(&rig, (0..100).map(|key| format!("TEST/{page}/{key}"))).await;
+    }
+
+    // A compaction that passes a write was asked for after that write began.
+    let began = Instant::now();
+    for _ in 0..3 {
+        let revision = write(&rig, ["TEST/new".into()].into_iter()).await;
+        until("the write before is compacted", async || is_compacted(&rig, revision - 1).await).await;
+    }
+    assert!(began.elapsed() >= Duration::from_secs(6), "three were asked for before two could be done");
+}
