@@ -170,8 +170,10 @@ async fn survey(peers: &Peers) -> Vec<MemberStatus> {
         let was_mended = report.as_ref().is_ok_and(|report| replacement_news(report).is_some());
         let detail = match report {
             Ok(report) => {
-                let (activity, news) = (activity(&report, commits, advice), replacement_news(&report));
-                format!("{}, release {}, {activity}{}", report.name, report.release, news.unwrap_or_default())
+                let activity = activity(&report, commits, advice);
+                let news =
+                    String::from_iter([replacement_news(&report), set_aside_news(&report)].into_iter().flatten());
+                format!("{}, release {}, {activity}{news}", report.name, report.release)
             }
             Err(why) => format!("has no guard that answers ({why}); run `tutti ledger` there, or on a replacement"),
         };
@@ -202,6 +204,11 @@ fn replacement_news(report: &Report) -> Option<String> {
     let advice = "test that machine's disk and memory, and restart its guard to clear this";
     (age_s < REPLACEMENT_NEWS_TIME.as_secs())
         .then(|| format!("; {} min ago it replaced a damaged copy ({flaw}), so {advice}", age_s / 60))
+}
+
+fn set_aside_news(report: &Report) -> Option<String> {
+    let advice = "which may hold changes that the ledger lacks; see docs/ledger.md before you delete any";
+    (report.set_aside > 0).then(|| format!("; it keeps earlier copies in set-aside/ ({}), {advice}", report.set_aside))
 }
 
 /// Whether all the members have stopped, and none will start without an order.

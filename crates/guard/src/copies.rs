@@ -1,19 +1,27 @@
-//! The copies of the ledger in a member's data folder. None is deleted until a checked one has replaced it.
+//! The copies of the ledger in a member's data folder. None is deleted until a checked one is known to have all that it has.
 //!
 //! ```text
 //! etcd/                   the copy in use
 //! etcd/flaw               why the guard stopped using it, if it has
-//! previous/first/         the copy from before a rejoin, until the new one has been checked
-//! previous/latest/        the one after that, if the member had to rejoin again before the check
-//! set-aside/              a copy that was replaced with no quorum to say that it was not needed; only an operator deletes it
+//! previous/N/             the copies that were in use before, from 1, until the new one has been checked
+//! set-aside/N/            those that may hold a change which the ledger lacks; only an operator deletes them
+//! discarded/              a copy that is being deleted
 //! ```
+//!
+//! That the other members work shows nothing: they may have old disks. So the ledger must have passed the last
+//! [`Milestone`](tutti_ledger::Milestone) in a copy's database, and the last in its log.
 
 use std::io;
 use std::path::{Path, PathBuf};
 
-use tokio::fs;
+use tokio::fs::{self, File};
+use tutti_ledger::Ledger;
 
+use crate::Error;
 use crate::disk::{self, Disk};
+
+const PREVIOUS: &str = "previous";
+const SET_ASIDE: &str = "set-aside";
 
 pub struct Copies {
     data_dir: PathBuf,
@@ -49,38 +57,84 @@ impl Copies {
         unless_missing(fs::remove_file(self.flaw_file()).await)
     }
 
-    /// Makes room for a new copy, from members that have been checked and hold every write.
+    /// Makes room for a new copy.
     pub async fn keep_as_previous(&self) -> io::Result<()> {
-        let first = self.previous().join("first");
-        self.move_to(&if has_log(&first) { self.previous().join("latest") } else { first }).await
-    }
-
-    /// Deletes the previous copies, and says whether there were any. The copy in use must have passed its checks.
-    pub async fn discard_previous(&self) -> io::Result<bool> {
-        let exists = fs::try_exists(self.previous()).await?;
-        if exists {
-            wipe(&self.previous().join("first")).await?;
-            wipe(&self.previous()).await?;
+        let copy = self.in_use();
+        if fs::try_exists(copy.join("member/wal")).await?
+            || disk::milestones(&copy).await.is_none_or(|all| !all.is_empty())
+        {
+            self.move_into(PREVIOUS, &copy).await
+        } else {
+            unless_missing(fs::remove_dir_all(copy).await) // What an etcd left that ended before it had made its log.
         }
-        Ok(exists)
     }
 
-    /// Makes room for a new copy when there is no quorum.
-    pub async fn set_aside(&self) -> io::Result<()> {
-        self.move_to(&self.data_dir.join("set-aside")).await
-    }
-
-    async fn move_to(&self, target: &Path) -> io::Result<()> {
-        if !has_log(&self.in_use()) {
-            return wipe(&self.in_use()).await;
+    /// Deletes the previous copies that `ledger` covers, and sets the others aside. The copy in use must have passed its checks.
+    pub async fn settle_previous(&self, ledger: &Ledger) -> Result<(), Error> {
+        for (_, copy) in self.list(PREVIOUS).await? {
+            if is_covered(&copy, ledger).await? {
+                self.discard(&copy).await?;
+                tracing::info!("the new copy is sound and lacks nothing, so the previous one is deleted");
+            } else {
+                self.move_into(SET_ASIDE, &copy).await?;
+                tracing::warn!(
+                    "the previous copy may hold changes that the ledger lacks, so it is kept in {SET_ASIDE}/"
+                );
+            }
         }
-        wipe(target).await?;
-        fs::create_dir_all(target).await?;
-        fs::rename(self.in_use(), target).await
+        fs::remove_dir(self.data_dir.join(PREVIOUS)).await.ok();
+        Ok(unless_missing(fs::remove_dir_all(self.discarded()).await)?)
     }
 
-    fn previous(&self) -> PathBuf {
-        self.data_dir.join("previous")
+    /// Deletes the previous copies that `ledger` covers, but for the first, so that failed rejoins do not fill the disk.
+    /// The other members must have passed their checks.
+    pub async fn thin_previous(&self, ledger: &Ledger) -> Result<(), Error> {
+        for (_, copy) in self.list(PREVIOUS).await?.into_iter().skip(1) {
+            if is_covered(&copy, ledger).await? {
+                self.discard(&copy).await?;
+            }
+        }
+        Ok(())
+    }
+
+    pub async fn count_set_aside(&self) -> usize {
+        self.list(SET_ASIDE).await.map_or(0, |copies| copies.len())
+    }
+
+    /// The copies in a folder, with their numbers, in order.
+    async fn list(&self, folder: &str) -> io::Result<Vec<(u64, PathBuf)>> {
+        let mut copies = Vec::new();
+        let mut entries = match fs::read_dir(self.data_dir.join(folder)).await {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(copies),
+            entries => entries?,
+        };
+        while let Some(entry) = entries.next_entry().await? {
+            let number = entry.file_name().to_str().and_then(|name| name.parse().ok());
+            copies.extend(number.map(|number| (number, entry.path())));
+        }
+        copies.sort();
+        Ok(copies)
+    }
+
+    /// Gives `copy` the next number in a folder.
+    async fn move_into(&self, folder: &str, copy: &Path) -> io::Result<()> {
+        let number = self.list(folder).await?.last().map_or(0, |(last, _)| *last).saturating_add(1);
+        let folder = self.data_dir.join(folder);
+        fs::create_dir_all(&folder).await?;
+        fs::rename(copy, folder.join(number.to_string())).await?;
+        sync(&folder).await?;
+        sync(&self.data_dir).await
+    }
+
+    /// Renames the copy first, so that half of one is never taken for a whole.
+    async fn discard(&self, copy: &Path) -> io::Result<()> {
+        unless_missing(fs::remove_dir_all(self.discarded()).await)?;
+        fs::rename(copy, self.discarded()).await?;
+        fs::remove_dir_all(self.discarded()).await
+    }
+
+    fn discarded(&self) -> PathBuf {
+        self.data_dir.join("discarded")
     }
 
     fn flaw_file(&self) -> PathBuf {
@@ -88,14 +142,15 @@ impl Copies {
     }
 }
 
-fn has_log(copy: &Path) -> bool {
-    copy.join("member/wal").exists()
+async fn is_covered(copy: &Path, ledger: &Ledger) -> Result<bool, Error> {
+    match disk::milestones(copy).await {
+        Some(milestones) => ledger.has_passed(&milestones).await.map_err(Error::Ledger),
+        None => Ok(false),
+    }
 }
 
-/// Deletes a copy. The log goes first, so that it cannot outlive the database that it describes.
-async fn wipe(copy: &Path) -> io::Result<()> {
-    unless_missing(fs::remove_dir_all(copy.join("member/wal")).await)?;
-    unless_missing(fs::remove_dir_all(copy).await)
+async fn sync(path: &Path) -> io::Result<()> {
+    File::open(path).await?.sync_all().await
 }
 
 fn unless_missing(result: io::Result<()>) -> io::Result<()> {

@@ -8,7 +8,9 @@ use std::time::{Duration, SystemTime};
 use tokio::process::Child;
 use tokio::sync::{Notify, watch};
 use tokio::time::{Instant, sleep};
+use tutti_ledger::Ledger;
 use tutti_ledger::credentials::Identity;
+use tutti_ledger::store::EtcdStore;
 use tutti_protocol::RELEASE;
 
 use crate::copies::Copies;
@@ -66,6 +68,8 @@ struct Guard {
     identity: Identity,
     peers: Peers,
     copies: Copies,
+    /// Only read, to see whether it has all that a previous copy has.
+    ledger: Ledger,
     report: watch::Sender<Report>,
     order: watch::Sender<Option<(Order, Instant)>>,
     scrub_wanted: Notify,
@@ -84,6 +88,7 @@ impl Guard {
         process::find_etcd(&options.etcd)?;
         let identity = Identity::for_member(&options.cluster.credentials, host)?;
         let peers = Peers::new(members.clone(), &identity)?;
+        let ledger = Ledger::new(Arc::new(EtcdStore::new(&members, &identity)?), tutti_ledger::Options::default());
         let (name, state) = (options.name.clone(), State::Looking);
         let report = Report {
             name,
@@ -98,10 +103,11 @@ impl Guard {
             flaw: None,
             scrubs: Scrubs::default(),
             replaced: None,
+            set_aside: 0,
         };
         let copies = Copies::new(&options.data_dir);
         let (report, order) = (watch::Sender::new(report), watch::Sender::new(None));
-        Ok(Self { options, me, identity, peers, copies, report, order, scrub_wanted: Notify::new() })
+        Ok(Self { options, me, identity, peers, copies, ledger, report, order, scrub_wanted: Notify::new() })
     }
 
     fn answer(&self, request: Request) -> Report {
@@ -148,7 +154,10 @@ impl Guard {
         if let Some(flaw) = &flaw {
             tracing::error!(flaw, "this member's disk holds a damaged copy; test this machine's disk and memory");
         }
-        self.report.send_modify(|report| (report.state, report.flaw) = (State::Stopped(disk), flaw));
+        let set_aside = self.copies.count_set_aside().await;
+        self.report.send_modify(|report| {
+            (report.state, report.flaw, report.set_aside) = (State::Stopped(disk), flaw, set_aside);
+        });
         let way_in = tokio::select! {
             clearance = self.wait_for_others() => WayIn::Rejoin(clearance),
             round = self.wait_for_round() => WayIn::Round(round?),
@@ -215,6 +224,11 @@ impl Guard {
         let id = rejoin::enrol(&self.peers, self.me, clearance).await?;
         self.copies.keep_as_previous().await?;
         self.note_replacement();
+        if clearance.source.shared_flaw.is_none()
+            && let Err(error) = self.copies.thin_previous(&self.ledger).await
+        {
+            tracing::warn!(%error, "cannot delete the copies of earlier attempts");
+        }
         let dir = self.copies.in_use();
         let etcd = etcd.insert(process::spawn(&self.options, &self.identity, &Birth::join_all(&self.options))?);
         tokio::select! {
@@ -248,7 +262,7 @@ impl Guard {
     /// each other member to say its version. So two that start together with empty disks wait for each other for ever.
     async fn start_blank(&self, round: &Round, urls: &[String], etcd: &mut Option<Child>) -> Result<Infallible, Error> {
         self.report.send_modify(|report| report.state = State::Learning);
-        self.copies.set_aside().await?;
+        self.copies.keep_as_previous().await?;
         self.note_replacement();
         // etcd ends if it cannot get the list of members, and its partner may need a while to read its log.
         sleep(Duration::from_secs(1) * self.backoff()).await;
@@ -280,8 +294,8 @@ impl Guard {
     }
 
     async fn tend(&self, etcd: &mut Child) -> Result<Infallible, Error> {
-        let Self { peers, me, copies, report, scrub_wanted, .. } = self;
-        let inspection = Inspection { peers, me: *me, copies, report, scrub_wanted };
+        let Self { peers, me, copies, ledger, report, scrub_wanted, .. } = self;
+        let inspection = Inspection { peers, me: *me, copies, ledger, report, scrub_wanted };
         tokio::select! {
             status = etcd.wait() => Err(Error::Exited(status?)),
             flaw = inspection.run() => {

@@ -16,6 +16,7 @@ use std::time::Duration;
 use futures::future::join_all;
 use tokio::sync::{Notify, watch};
 use tokio::time::{Instant, sleep, timeout};
+use tutti_ledger::Ledger;
 
 use crate::compare::{Depth, compare, is_outvoted};
 use crate::copies::Copies;
@@ -36,6 +37,7 @@ pub struct Inspection<'a> {
     pub peers: &'a Peers,
     pub me: usize,
     pub copies: &'a Copies,
+    pub ledger: &'a Ledger,
     pub report: &'a watch::Sender<Report>,
     /// Ends the rest between two scrubs.
     pub scrub_wanted: &'a Notify,
@@ -101,7 +103,7 @@ impl Inspection<'_> {
                 }
                 None if depth == Depth::Counts && !comparisons.is_empty() => {
                     counted = scrubbed;
-                    self.discard_previous_copy().await;
+                    self.settle_previous_copies().await;
                 }
                 None => {}
             }
@@ -132,11 +134,11 @@ impl Inspection<'_> {
         source.is_ok_and(|source| source.shared_flaw.is_none())
     }
 
-    async fn discard_previous_copy(&self) {
-        match self.copies.discard_previous().await {
-            Ok(true) => tracing::info!("the new copy is sound, so the previous one is deleted"),
-            Ok(false) => {}
-            Err(error) => tracing::warn!(%error, "cannot delete the previous copy"),
+    async fn settle_previous_copies(&self) {
+        if let Err(error) = self.copies.settle_previous(self.ledger).await {
+            tracing::warn!(%error, "cannot tell yet whether the previous copy is needed");
         }
+        let set_aside = self.copies.count_set_aside().await;
+        self.report.send_modify(|report| report.set_aside = set_aside);
     }
 }

@@ -9,12 +9,13 @@
 //!
 //! etcd does not check its database either. So the guard checks its member's copy before etcd starts (`disk`) and all
 //! the while that it runs (`inspection`), and a copy with a *flaw* is one more kind of bad disk. A member copies only from
-//! one that has just been checked, and keeps its previous copy until the new one has been checked too (`copies`).
+//! one that has just been checked, and keeps its previous copy until the new one has been checked too, and is known to
+//! lack none of its changes (`copies`).
 //!
 //! With at most one bad disk of three at a time, or two of five, no acknowledged write is lost. etcd's
 //! files are read but never edited. A cluster is made only by [`init`], never inferred from empty disks.
 //!
-//! The guard knows nothing of what the ledger stores, but that each entry ends in a checksum.
+//! The guard knows nothing of what the ledger stores, but that each entry ends in a checksum, and that some are milestones.
 //!
 //! # Example
 //!

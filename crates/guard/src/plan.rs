@@ -34,6 +34,8 @@ pub struct Report {
     pub scrubs: Scrubs,
     /// The last flaw for which it gave up a copy, and when, in seconds since 1970.
     pub replaced: Option<(String, u64)>,
+    /// How many copies it keeps that may hold a change which the ledger lacks.
+    pub set_aside: usize,
 }
 
 /// A guard numbers its scrubs from 1 in each session.
@@ -276,6 +278,7 @@ mod tests {
                 flaw: None,
                 scrubs: Scrubs::default(),
                 replaced: None,
+                set_aside: 0,
             }
         })
     }
@@ -388,7 +391,7 @@ mod tests {
         reports[2].replaced = Some(("why".into(), 3));
         let requests = [Request::Report, Request::Order(Order::Create), Request::Scrub];
         let bytes = postcard::to_stdvec(&(reports, states, requests, Start::Founder)).unwrap();
-        assert_eq!(crc32c::crc32c(&bytes), 248884864);
+        assert_eq!(crc32c::crc32c(&bytes), 1400510048);
     }
 
     #[test]

@@ -29,10 +29,11 @@ const POLL_PERIOD: Duration = Duration::from_millis(200);
 
 /// Shows that a guard has checked that it may swap its member for a new one.
 pub struct Clearance {
-    /// A quorum of the other members. They work, and have stored the whole log, so our disk is not needed.
+    /// A quorum of the other members. They work without us, though they may lack what our disk holds.
     working: Vec<usize>,
     /// Whatever etcd has in our place.
     ours: Vec<Member>,
+    pub source: Source,
 }
 
 /// The member that a new one would copy from has been checked.
@@ -43,7 +44,7 @@ pub struct Source {
 
 /// Checks that the cluster can do without the member at `me`, whose etcd must be stopped, and that no other is out.
 pub async fn clear(peers: &Peers, me: usize) -> Result<Clearance, Error> {
-    check_source(peers, me).await?;
+    let source = check_source(peers, me).await?;
     // That may have taken long, so see afresh who works.
     let working = working_quorum(peers, me).await?;
     let etcd = &peers.etcd[working[0]];
@@ -70,7 +71,7 @@ pub async fn clear(peers: &Peers, me: usize) -> Result<Clearance, Error> {
     {
         turn.take(etcd, &theirs, voter.id).await?;
     }
-    Ok(Clearance { working, ours })
+    Ok(Clearance { working, ours, source })
 }
 
 /// Has etcd's leader and a quorum of the members other than `me` scrubbed, and compares them.

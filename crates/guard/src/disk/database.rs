@@ -7,6 +7,7 @@ use std::path::Path;
 
 use bytes::{Buf, Bytes};
 use prost::Message;
+use tutti_ledger::Milestone;
 use tutti_ledger::etcd::messages::KeyValue;
 
 use super::invalid;
@@ -20,6 +21,8 @@ const MAGIC_OFFSET: u64 = 16;
 const HEADER_OFFSETS: [u64; 4] = [0, 4 << 10, 16 << 10, 64 << 10];
 /// From the mark to the end of the header's hash.
 const HEADER_BYTES: usize = 64;
+/// A new database has four pages. It grows before it takes an entry.
+const EMPTY_BYTES_MAX: u64 = 16 << 10;
 /// The bucket that holds etcd's entries, each under the revision that wrote it.
 const ENTRIES: &str = "key";
 /// A revision is two numbers with a `_` between them. One more byte marks a deletion.
@@ -43,10 +46,25 @@ pub fn is_ruined(path: &Path) -> bool {
 /// What is wrong with the database at `path`, in which etcd would start all the same. In doubt, nothing is.
 pub fn find_flaw(path: &Path) -> Option<String> {
     let (trees, buckets) = open(path)?;
-    match check_entries(&trees, buckets) {
+    match check_entries(&trees, buckets, |_| {}) {
         Ok(damage) => damage.describe(),
         Err(error) if error.kind() == io::ErrorKind::InvalidData => Some(format!("in etcd's database, {error}")),
         Err(_) => None,
+    }
+}
+
+/// The last milestone that was written to the database at `path`. Any damage is an error, since it may hide one.
+pub fn last_milestone(path: &Path) -> io::Result<Option<Milestone>> {
+    if !path.try_exists()? || path.metadata()?.len() <= EMPTY_BYTES_MAX {
+        return Ok(None);
+    }
+    let (trees, buckets) = open(path).ok_or_else(|| invalid("it has no header"))?;
+    let mut last = None;
+    let note =
+        |entry: &KeyValue| last = Milestone::of_entry(&entry.key, &entry.value_without_checksum()).or(last.take());
+    match check_entries(&trees, buckets, note)?.describe() {
+        Some(flaw) => Err(invalid(&flaw)),
+        None => Ok(last),
     }
 }
 
@@ -73,7 +91,8 @@ fn open(path: &Path) -> Option<(Trees, Bytes)> {
     Some((Trees { file, page_bytes: header.page_bytes }, header.buckets))
 }
 
-fn check_entries(trees: &Trees, buckets: Bytes) -> io::Result<Damage> {
+/// Also visits the entries, in the order in which they were written.
+fn check_entries(trees: &Trees, buckets: Bytes, mut visit: impl FnMut(&KeyValue)) -> io::Result<Damage> {
     let mut damage = Damage::default();
     // etcd goes on counting from the last record's revision. The order of the keys vouches for the others.
     let mut is_last_revision_right = true;
@@ -82,6 +101,7 @@ fn check_entries(trees: &Trees, buckets: Bytes) -> io::Result<Damage> {
         match revision.len().checked_sub(REVISION_BYTES) {
             Some(0) => {
                 damage.check(&entry);
+                visit(&entry);
                 is_last_revision_right = revision.get_i64() == entry.mod_revision;
             }
             Some(1) => is_last_revision_right = true,

@@ -2,6 +2,7 @@
 
 use bytes::Bytes;
 use prost::Message;
+use tutti_ledger::etcd::messages::Txn;
 
 /// `walpb.Record`
 #[derive(Message)]
@@ -52,6 +53,13 @@ pub struct Entry {
 
 impl Entry {
     pub const CONF_CHANGE: i32 = 1;
+}
+
+/// `etcdserverpb.InternalRaftRequest`, which is what any other entry holds.
+#[derive(Message)]
+pub struct Request {
+    #[prost(message, optional, tag = 6)]
+    pub txn: Option<Txn>,
 }
 
 /// `raftpb.ConfChange`

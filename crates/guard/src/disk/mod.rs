@@ -15,10 +15,12 @@ use std::collections::BTreeMap;
 use std::io;
 use std::path::{Path, PathBuf};
 
-use format::{ConfChange, Entry, HardState, Metadata, Record, SnapshotFile, SnapshotMark};
+use format::{ConfChange, Entry, HardState, Metadata, Record, Request, SnapshotFile, SnapshotMark};
 use prost::Message;
 use roster::{Members, Roster};
 use serde::{Deserialize, Serialize};
+use tutti_ledger::Milestone;
+use tutti_ledger::etcd::messages::KeyValue;
 
 /// What a guard finds in its data folder.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -58,17 +60,32 @@ pub async fn holds_older_ledger(dir: &Path) -> bool {
     tokio::task::spawn_blocking(move || database::holds_older_ledger(&path)).await.unwrap_or(false)
 }
 
+/// The last milestones in a copy that is not in use: its database's, and its log's, which may be further on. `None` if
+/// damage may hide a later one.
+pub async fn milestones(dir: &Path) -> Option<Vec<Milestone>> {
+    let dir = dir.join("member");
+    let read = move || {
+        let has_log = dir.join("wal").try_exists().ok()?;
+        let in_log = if has_log { replay(&dir).ok()?.milestones.into_values().next_back() } else { None };
+        match database::last_milestone(&dir.join("snap/db")) {
+            Ok(in_database) => Some(in_database.into_iter().chain(in_log).collect()),
+            Err(_) => in_log.map(|milestone| vec![milestone]),
+        }
+    };
+    tokio::task::spawn_blocking(read).await.ok()?
+}
+
 fn read(dir: &Path) -> Disk {
     let dir = dir.join("member");
     match dir.join("wal").try_exists() {
         Ok(false) => Disk::Blank,
         // Its log must not count: if that were the best, every round would pick an etcd that cannot start.
         _ if database::is_ruined(&dir.join("snap/db")) => Disk::Damaged("etcd's database has no header".into()),
-        _ => read_log(&dir).map_or_else(|error| Disk::Damaged(error.to_string()), Disk::Holds),
+        _ => replay(&dir).and_then(Replay::finish).map_or_else(|error| Disk::Damaged(error.to_string()), Disk::Holds),
     }
 }
 
-fn read_log(dir: &Path) -> io::Result<Log> {
+fn replay(dir: &Path) -> io::Result<Replay> {
     let segments = files(&dir.join("wal"), "wal")?;
     // A crash can leave a snapshot that the log does not vouch for. etcd then takes the one before, or none.
     let snapshots = files(&dir.join("snap"), "snap")?.into_iter().rev().filter_map(|(_, path)| Base::read(&path).ok());
@@ -76,8 +93,8 @@ fn read_log(dir: &Path) -> io::Result<Log> {
         let Some(first) = segments.iter().rposition(|&(first_index, _)| first_index <= base.index) else { continue };
         let mut replay = Replay::new(base);
         segment::read_all(segments[first..].iter().map(|(_, path)| path), |record| replay.add(record))?;
-        if let Some(log) = replay.finish()? {
-            return Ok(log);
+        if replay.is_base_marked && replay.commit >= replay.base.index {
+            return Ok(replay);
         }
     }
     Err(invalid("no snapshot matches the log"))
@@ -123,12 +140,22 @@ struct Replay {
     end: (u64, u64),
     /// The changes of membership after the base, by index.
     changes: BTreeMap<u64, ConfChange>,
+    /// The milestones after the base, by index. A transaction's are here even if its conditions did not hold.
+    milestones: BTreeMap<u64, Milestone>,
 }
 
 impl Replay {
     fn new(base: Base) -> Self {
         let end = (base.term, base.index);
-        Self { base, is_base_marked: false, member_id: 0, commit: 0, end, changes: BTreeMap::new() }
+        Self {
+            base,
+            is_base_marked: false,
+            member_id: 0,
+            commit: 0,
+            end,
+            changes: BTreeMap::new(),
+            milestones: BTreeMap::new(),
+        }
     }
 
     fn add(&mut self, record: Record) -> io::Result<()> {
@@ -150,17 +177,17 @@ impl Replay {
         if entry.index > self.base.index {
             self.end = (entry.term, entry.index);
             self.changes.split_off(&entry.index);
+            self.milestones.split_off(&entry.index);
             if entry.kind == Entry::CONF_CHANGE {
                 self.changes.insert(entry.index, ConfChange::decode(entry.data)?);
+            } else if let Ok(request) = Request::decode(entry.data) {
+                self.milestones.extend(milestone(&request).map(|milestone| (entry.index, milestone)));
             }
         }
         Ok(())
     }
 
-    fn finish(self) -> io::Result<Option<Log>> {
-        if !self.is_base_marked || self.commit < self.base.index {
-            return Ok(None);
-        }
+    fn finish(self) -> io::Result<Log> {
         let (mut committed, mut at_end) = (self.base.roster.clone(), self.base.roster);
         for (index, change) in &self.changes {
             at_end.apply(change)?;
@@ -169,8 +196,15 @@ impl Replay {
             }
         }
         let (members, members_at_end) = (committed.members, at_end.members);
-        Ok(Some(Log { member_id: self.member_id, end: self.end, members, members_at_end }))
+        Ok(Log { member_id: self.member_id, end: self.end, members, members_at_end })
     }
+}
+
+fn milestone(request: &Request) -> Option<Milestone> {
+    request.txn.as_ref()?.success.iter().filter_map(|operation| operation.put.as_ref()).find_map(|put| {
+        let entry = KeyValue { value: put.value.clone(), ..KeyValue::default() };
+        Milestone::of_entry(put.key.as_bytes(), &entry.value_without_checksum())
+    })
 }
 
 fn invalid(why: &str) -> io::Error {

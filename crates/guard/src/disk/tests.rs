@@ -5,6 +5,8 @@ use std::fs;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use serde_json::json;
+use tutti_ledger::etcd::barrier;
+use tutti_ledger::etcd::messages::{Operation, Put};
 
 use super::*;
 
@@ -31,6 +33,14 @@ impl Segment {
 
     fn write(self, term: u64, index: u64) -> Self {
         self.with(Record::ENTRY, Entry { kind: 0, term, index, data: "a write".into() })
+    }
+
+    fn put(self, term: u64, index: u64, key: &str) -> Self {
+        let mut txn = barrier();
+        txn.success
+            .push(Operation { put: Some(Put { key: key.into(), value: "a value".into() }), ..Operation::default() });
+        let data = Request { txn: Some(txn) }.encode_to_vec().into();
+        self.with(Record::ENTRY, Entry { kind: 0, term, index, data })
     }
 
     fn change(self, term: u64, index: u64, kind: i32, member_id: u64) -> Self {
@@ -62,13 +72,17 @@ fn snapshot() -> Vec<u8> {
 }
 
 fn disk(segment: &[u8], snapshot: &[u8]) -> Disk {
+    read(folder(segment, snapshot).path())
+}
+
+fn folder(segment: &[u8], snapshot: &[u8]) -> tempfile::TempDir {
     let dir = tempfile::tempdir().unwrap();
     let snapshot = SnapshotFile { crc: crc32c::crc32c(snapshot), data: snapshot.to_vec().into() }.encode_to_vec();
     for (path, bytes) in [("member/wal/0-0.wal", segment), ("member/snap/4-32.snap", &snapshot)] {
         let path = dir.path().join(path);
         fs::create_dir_all(path.parent().unwrap()).and_then(|()| fs::write(path, bytes)).unwrap();
     }
-    read(dir.path())
+    dir
 }
 
 #[track_caller]
@@ -85,6 +99,19 @@ fn a_change_counts_once_committed_and_not_if_overwritten_or_refused() {
     check(&removing.bytes(), (2, 5), &[1, 2, 3], &[1, 2]);
     check(&removing.clone().write(3, 4).bytes(), (3, 4), &[1, 2, 3], &[1, 2, 3]);
     check(&removing.change(2, 6, ConfChange::ADD_LEARNER, 3).commit(6).bytes(), (2, 6), &[1, 2], &[1, 2]);
+}
+
+#[tokio::test]
+async fn a_milestone_counts_before_the_database_has_it_and_damage_may_hide_one() {
+    let count = async |segment: &Segment, database: &[u8]| {
+        let dir = folder(&segment.bytes(), &snapshot());
+        fs::write(dir.path().join("member/snap/db"), database).unwrap();
+        milestones(dir.path()).await.map(|milestones| milestones.len())
+    };
+    let restored = Segment::founded().put(2, 4, "progress/restore");
+    assert_eq!(count(&restored, &[]).await, Some(1));
+    assert_eq!(count(&restored.write(3, 4), &[]).await, Some(0));
+    assert_eq!(count(&Segment::founded(), &[0x5a; 1 << 16]).await, None);
 }
 
 #[test]

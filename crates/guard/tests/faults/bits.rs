@@ -209,7 +209,7 @@ async fn a_copy_is_kept_until_a_checked_one_has_replaced_it() {
         rig.kill(1);
         rig.start(1);
         until("its new etcd is about to start", async || rig.held_members() >= attempts).await;
-        assert!(holds(&previous.join("first/member/snap/db"), VALUE));
+        assert!(holds(&previous.join("1/member/snap/db"), VALUE));
     }
     rig.release_empty_members();
     until("the previous copy is deleted", async || !previous.exists()).await;

@@ -1,0 +1,83 @@
+//! A guard deletes no copy that holds more than the ledger.
+
+use std::fs;
+use std::path::Path;
+
+use crate::disks::{assert_saved, save};
+use crate::load::batch;
+use crate::rig::{QUEUE, Rig, until};
+
+/// Whether any file in a folder holds the body of this job.
+fn holds_body(folder: &Path, job: u64) -> bool {
+    let pattern = String::from_iter(batch(job).body[..64].iter().map(|byte| format!("\\x{byte:02x}")));
+    let mut grep = std::process::Command::new("grep");
+    grep.env("LC_ALL", "C").args(["-rqaP", &pattern]).arg(folder).status().unwrap().success()
+}
+
+/// Restarts a member, and waits until its guard has dealt with its previous copy.
+async fn restart(rig: &mut Rig, member: usize) {
+    rig.kill(member);
+    rig.start(member);
+    rig.healed().await;
+    until("its previous copy is settled", async || !rig.data_dir(member).join("previous").exists()).await;
+}
+
+/// The ledger goes back and then grows again, with no coordinator that remembers enough to halt it.
+#[tokio::test]
+async fn a_disk_that_holds_more_than_the_running_members_is_kept_and_can_be_gone_on_from() {
+    const LOST: u64 = 0x0123_4567_89ab_cdef;
+    let mut rig = Rig::running().await;
+    rig.kill_all();
+    (0..2).for_each(|member| rig.keep_copy(member));
+    rig.start_all();
+    rig.healed().await;
+    save(&rig, LOST).await;
+    let has_it = async || rig.etcd(2).call(tutti_ledger::etcd::barrier(), crate::rig::PATIENCE).await.is_ok();
+    until("the third member has applied it", has_it).await;
+    rig.kill_all();
+    let (third, good) = (rig.data_dir(2), rig.dir.path().join("good"));
+    fs::rename(&third, &good).unwrap();
+    (0..2).for_each(|member| rig.put_back_copy(member));
+    rig.start_all();
+    rig.healed().await;
+    for job in 1..=3 {
+        save(&rig, job).await;
+    }
+
+    rig.kill(2);
+    rig.wipe(2);
+    fs::rename(&good, &third).unwrap();
+    for _ in 0..2 {
+        restart(&mut rig, 2).await;
+        assert!(holds_body(&third, LOST), "the only copy of a saved batch is gone");
+    }
+    rig.says(2, "set-aside/").await;
+
+    // What docs/ledger.md says to do with it.
+    rig.kill_all();
+    (0..2).for_each(|member| rig.wipe(member));
+    fs::remove_dir_all(third.join("etcd")).unwrap();
+    let mut kept = fs::read_dir(third.join("set-aside")).unwrap().map(|entry| entry.unwrap().path());
+    fs::rename(kept.find(|copy| holds_body(copy, LOST)).unwrap(), third.join("etcd")).unwrap();
+    rig.start_all();
+    rig.says(0, "tutti ledger recover").await;
+    tutti_guard::recover(&rig.cluster).await.unwrap();
+    assert_eq!(rig.ledger().body(QUEUE, 1).await, Ok(Some(batch(LOST).body)));
+}
+
+#[tokio::test]
+async fn a_copy_whose_changes_the_ledger_has_is_deleted() {
+    let mut rig = Rig::running().await;
+    let set_aside = rig.data_dir(1).join("set-aside");
+    let mut job = 0;
+    // If a save is tried twice, the log may end in the try that failed. The guard then cannot tell, and keeps the copy.
+    until("a restart leaves no copy behind", async || {
+        job += 1;
+        fs::remove_dir_all(&set_aside).ok();
+        save(&rig, job).await;
+        restart(&mut rig, 1).await;
+        !set_aside.exists()
+    })
+    .await;
+    assert_saved(&rig, 1).await;
+}

@@ -1,0 +1,49 @@
+//! Whether the ledger has all that some other copy of it has, so that a guard may delete that copy.
+//!
+//! Counts cannot show it: the heartbeats of a ledger that has gone back soon carry it past any number. A [`Revision`]
+//! can, since its digest covers every change before it.
+
+use bytes::Bytes;
+
+use crate::revision::Revision;
+use crate::schema::{self, HALT, RESTORE, REVISION, decode};
+use crate::{Error, Ledger};
+
+/// A point in a ledger's history. A ledger that has passed it has had every change up to there.
+#[derive(Clone, Debug)]
+pub struct Milestone(Kind);
+
+#[derive(Clone, Debug)]
+enum Kind {
+    Change(Revision),
+    /// The record of a restore, after which the revisions begin again.
+    Restore(Bytes),
+}
+
+impl Milestone {
+    /// The milestone that a write of this entry marks, if any. Every change and every restore writes one.
+    pub fn of_entry(key: &[u8], value: &Bytes) -> Option<Self> {
+        match str::from_utf8(key) {
+            Ok(REVISION) => decode(REVISION, value).ok().map(Kind::Change).map(Self),
+            Ok(RESTORE) => Some(Self(Kind::Restore(value.clone()))),
+            _ => None,
+        }
+    }
+}
+
+impl Ledger {
+    /// Whether the ledger is known to have passed all these milestones, and is not halted. That is not known of a
+    /// revision that is no longer kept.
+    pub async fn has_passed(&self, milestones: &[Milestone]) -> Result<bool, Error> {
+        for Milestone(kind) in milestones {
+            let has_passed = match kind {
+                Kind::Change(revision) => self.record(&schema::revision(revision.number)).await? == Some(*revision),
+                Kind::Restore(record) => self.get(RESTORE).await?.as_ref() == Some(record),
+            };
+            if !has_passed {
+                return Ok(false);
+            }
+        }
+        Ok(self.get(HALT).await?.is_none())
+    }
+}
