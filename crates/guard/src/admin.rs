@@ -220,7 +220,9 @@ fn advise(reports: &[Report]) -> &'static str {
     if reports.iter().all(|report| report.state == State::Stopped(Disk::Blank)) {
         "waits for `tutti ledger init`"
     } else if needs_operator(reports) {
-        "waits, since most of the disks are bad; put one back, or run `tutti ledger recover`, which may lose the last writes"
+        "waits, since no disk that can lead is sure to hold the last writes. To lose nothing, put each member's own latest \
+         disk back. If there is none to put back, run `tutti ledger recover`: it goes on without any writes that only lost, \
+         old or damaged disks and a joining member hold, and deletes no copy of them"
     } else if reports.iter().any(|report| report.state == State::Learning) {
         "waits for another member to catch up"
     } else {

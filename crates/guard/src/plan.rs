@@ -6,7 +6,11 @@
 //! starts only on seeing every pledge.
 //! A guard leaves a round only by stopping etcd and beginning a new session, so two rounds never overlap.
 
+#[cfg(test)]
+mod model;
+
 use std::cmp::Reverse;
+use std::collections::BTreeSet;
 
 use serde::{Deserialize, Serialize};
 use tutti_ledger::Address;
@@ -125,6 +129,17 @@ impl Report {
     fn surely_votes_in(&self, log: &Log) -> bool {
         self.votes_in(&log.members) && self.votes_in(&log.members_at_end)
     }
+
+    fn can_lead(&self) -> bool {
+        self.log().is_some_and(Log::can_lead)
+    }
+
+    /// Of the members that are safe to start beside `first`, prefer one that has not been failing to start, and that
+    /// knows it is a voter.
+    fn fitness(&self, first: Option<&Log>) -> impl Ord + use<> {
+        let is_sure = self.log().into_iter().chain(first).all(|log| self.surely_votes_in(log));
+        (Reverse(self.failures), is_sure, self.log().map(|log| log.end), self.place)
+    }
 }
 
 impl Round {
@@ -173,57 +188,62 @@ fn resume_beside_flaws(reports: &[Report]) -> Option<Vec<Start>> {
     };
     let is_complete =
         |report: &&Report| report.log().is_some_and(|log| log.end == view.end || was_needed_for_each_write(log));
-    let first =
-        reports.iter().filter(is_complete).find(|report| report.flaw.is_none() && report.surely_votes_in(view))?;
-    start_quorum(&without_flawed_disks(reports), first, &[])
+    let is_fit = |report: &&Report| report.flaw.is_none() && report.can_lead() && report.surely_votes_in(view);
+    let first = reports.iter().filter(is_complete).find(is_fit)?;
+    start_quorum(&without_flawed_disks(reports), first, &[], |_| true)
 }
 
 /// Starts the best voter's disk beside empty ones, whatever writes it lacks.
 fn recover(reports: &[Report]) -> Option<Vec<Start>> {
-    let voters = reports.iter().filter(|report| report.log().is_some_and(|log| report.votes_in(&log.members)));
-    start_quorum(reports, best(voters)?, &[])
+    start_quorum(reports, best(reports.iter().filter(|report| report.can_lead()))?, &[], |_| true)
 }
 
-/// Starts the best voter's disk, with enough other voters' to make a quorum.
+/// Starts a voter's disk that has every acknowledged write, with enough other voters to make a quorum.
 fn resume(reports: &[Report]) -> Option<Vec<Start>> {
-    let quorum = quorum(reports.len());
-    let view = best(reports.iter())?.log()?;
+    let mut candidates: Vec<_> = reports.iter().filter(|report| report.can_lead()).collect();
+    candidates.sort_by_key(|report| Reverse(report.fitness(report.log())));
+    candidates.into_iter().find_map(|first| resume_from(reports, first))
+}
+
+fn resume_from(reports: &[Report], first: &Report) -> Option<Vec<Start>> {
+    let (log, quorum) = (first.log()?, quorum(reports.len()));
     // A change at the end of the log may have taken effect, so whoever votes on either side of it may hold a write.
-    let voters =
-        reports.iter().filter(|report| report.votes_in(&view.members) || report.votes_in(&view.members_at_end));
-    // Any voter is a safe partner. Prefer one that knows it is a voter, and that has not been failing to start.
-    let fitness = |report: &Report| {
-        let is_sure = report.log().is_some_and(|own| report.surely_votes_in(own) && report.surely_votes_in(view));
-        (is_sure, Reverse(report.failures), report.log().map(|log| log.end))
-    };
-    let first = voters.clone().max_by_key(|report| (report.log().map(|log| log.end), fitness(report)))?;
-    // etcd holds its election among the voters that it knows to be committed. One whose promotion is not is no use in it.
-    let electorate = &first.log()?.members;
-    if !first.votes_in(electorate) {
+    let members = log.members.iter().chain(&log.members_at_end);
+    let voters: BTreeSet<_> = members.filter(|(_, member)| member.votes).map(|(&id, _)| id).collect();
+    let logs = || reports.iter().filter_map(Report::log);
+    let lost = voters.iter().filter(|&&id| logs().all(|other| other.member_id != id)).count();
+    // A learner has counted towards a write only if its own log holds its promotion.
+    let mut rivals =
+        logs().filter(|other| other.can_lead() || (voters.contains(&other.member_id) && other.votes_at_end()));
+    if lost > reports.len() - quorum || rivals.any(|other| other.end > log.end) {
         return None;
     }
-    let mut partners: Vec<_> =
-        voters.filter(|report| report.place != first.place && report.votes_in(electorate)).collect();
-    partners.sort_by_key(|report| Reverse((fitness(report), report.place)));
+    // etcd holds its election among the voters that it knows to be committed.
+    let elects = |report: &Report| report.votes_in(&log.members);
+    let mut partners: Vec<_> = reports.iter().filter(|report| report.place != first.place && elects(report)).collect();
+    partners.sort_by_key(|report| Reverse(report.fitness(Some(log))));
     partners.truncate(quorum - 1);
-    // A learner cannot be a partner, but its disk is not a bad one. So if it makes up a quorum of good disks, no
-    // acknowledged write is lost, and an empty disk may take the place of a voter's.
-    let is_member = |report: &&Report| report.log().is_some_and(|log| view.members_at_end.contains_key(&log.member_id));
-    let has_few_bad_disks = first.log()?.end == view.end && reports.iter().filter(is_member).count() >= quorum;
-    (partners.len() == quorum - 1 || has_few_bad_disks).then(|| start_quorum(reports, first, &partners))?
+    start_quorum(reports, first, &partners, |report| !elects(report))
 }
 
 /// Starts `first` and `partners` from their disks. If they are no quorum, empty disks take the places of other voters:
-/// those with the least to lose.
-fn start_quorum(reports: &[Report], first: &Report, partners: &[&Report]) -> Option<Vec<Start>> {
+/// of those that may be replaced, the ones with the least to lose.
+fn start_quorum(
+    reports: &[Report],
+    first: &Report,
+    partners: &[&Report],
+    may_be_replaced: impl Fn(&Report) -> bool,
+) -> Option<Vec<Start>> {
     let log = first.log()?;
     let mut starts = vec![Start::No; reports.len()];
     for report in partners.iter().chain([&first]) {
         starts[report.place] = Start::FromDisk;
     }
     let is_free = |report: &&Report| starts[report.place] == Start::No && report.has_voters_place(&log.members);
-    let mut free: Vec<_> = reports.iter().filter(is_free).collect();
-    free.sort_by_key(|report| (!report.has_voters_place(&log.members_at_end), report.log().map(|log| log.end)));
+    let mut free: Vec<_> = reports.iter().filter(is_free).filter(|report| may_be_replaced(report)).collect();
+    free.sort_by_key(|report| {
+        (report.failures, !report.has_voters_place(&log.members_at_end), report.log().map(|log| log.end))
+    });
     for report in free.get(..quorum(reports.len()) - 1 - partners.len())? {
         starts[report.place] = Start::Blank(log.members.values().map(|member| member.peer_url.clone()).collect());
     }
@@ -242,8 +262,9 @@ mod tests {
     use super::*;
     use crate::disk::roster::Member;
 
-    fn addresses(count: usize) -> Vec<Address> {
-        ('a'..).take(count).map(|host| format!("{host}:1").parse().unwrap()).collect()
+    pub(super) fn addresses(count: usize) -> Vec<Address> {
+        let address = |host: char| Address { host: host.into(), client_port: 1, peer_port: 2, guard_port: 3 };
+        ('a'..).take(count).map(address).collect()
     }
 
     /// One letter a place: V for a voter, L for a learner, and - for none. A member's id is its place.
@@ -264,23 +285,26 @@ mod tests {
                 }),
                 _ => Disk::Blank,
             };
-            let (name, state) = (String::new(), State::Stopped(disk));
-            Report {
-                name,
-                members: addresses(N),
-                place,
-                session: 0,
-                order,
-                failures: 0,
-                state,
-                pledge: None,
-                release: String::new(),
-                flaw: None,
-                scrubs: Scrubs::default(),
-                replaced: None,
-                set_aside: 0,
-            }
+            Report { order, ..stopped(N, place, disk) }
         })
+    }
+
+    pub(super) fn stopped(members: usize, place: usize, disk: Disk) -> Report {
+        Report {
+            name: String::new(),
+            members: addresses(members),
+            place,
+            session: 0,
+            order: None,
+            failures: 0,
+            state: State::Stopped(disk),
+            pledge: None,
+            release: String::new(),
+            flaw: None,
+            scrubs: Scrubs::default(),
+            replaced: None,
+            set_aside: 0,
+        }
     }
 
     #[track_caller]
@@ -332,9 +356,13 @@ mod tests {
     #[test]
     fn one_bad_disk_needs_no_operator_but_two_do() {
         check(["9 VVL VVL", "", "8 VVL VVL"], None, "DB-");
-        check(["3 VVL VVL", "", "8 VVL VVL"], None, "none");
-        check(["9 VVL VVL", "", ""], None, "none");
-        check(["9 VVL VVL", "", ""], Some(Order::Recover), "DB-");
+        // While only two vote, each write is on both. So the learner's disk does not count, whatever it holds.
+        check(["3 VVL VVL", "", "8 VVL VVL"], None, "DB-");
+        check(["9 VVL VVL", "", ""], None, "DB-");
+        for voters in ["9 VVV VVV", "9 VVL VVV"] {
+            check([voters, "", ""], None, "none");
+            check([voters, "", ""], Some(Order::Recover), "DB-");
+        }
         check(["", "", ""], Some(Order::Recover), "none");
     }
 
@@ -354,6 +382,7 @@ mod tests {
     fn a_voters_disk_goes_bad_while_a_learner_is_being_promoted() {
         let [promoting, learning] = ["9 VVL VVV", "8 VVL VVL"];
         check(["", promoting, promoting], None, "BD-");
+        check(["", promoting, "10 VVL VVV"], None, "none"); // Entry 10 may be a write that the first and the third stored.
         check_with_flaws([learning, promoting, promoting], ["a", "", ""], None, "BD-");
         check_with_flaws([promoting, learning, promoting], ["a", "", ""], None, "BD-");
         // The promotion may have been committed, and then a write on the first and the third alone.
@@ -367,7 +396,8 @@ mod tests {
         check(["", old, newest, "", old], None, "-DD-D");
         let learning = "9 VVVVL VVVVL";
         check([learning, "", "", learning, learning], None, "DB-D-");
-        check([learning, "", "", learning, ""], None, "none");
+        check([learning, "", "", learning, ""], None, "DB-D-");
+        check([learning, "", "", "", learning], None, "none");
         check([newest, "", "", "", old], None, "none");
         check([newest, "", "", "", old], Some(Order::Recover), "DBB--");
         check([""; 5], Some(Order::Create), "FFFFF");

@@ -42,6 +42,17 @@ pub struct Log {
     pub members_at_end: Members,
 }
 
+impl Log {
+    /// Whether etcd would stand for election. A learner does not until it knows that its promotion is committed.
+    pub fn can_lead(&self) -> bool {
+        self.members.get(&self.member_id).is_some_and(|member| member.votes)
+    }
+
+    pub fn votes_at_end(&self) -> bool {
+        self.members_at_end.get(&self.member_id).is_some_and(|member| member.votes)
+    }
+}
+
 /// Reads etcd's data folder. While etcd runs, the answer may be out of date, or `Damaged` by a file that has moved.
 pub async fn load(dir: &Path) -> Disk {
     let dir = dir.to_owned();

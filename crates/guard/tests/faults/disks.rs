@@ -127,7 +127,7 @@ async fn one_member_at_a_time_comes_back_with_any_disk_under_load() {
 }
 
 #[tokio::test]
-async fn a_voter_destroyed_while_another_rejoins_takes_a_command_and_loses_nothing() {
+async fn a_voter_destroyed_while_another_rejoins_needs_no_command_and_loses_nothing() {
     let mut rig = Rig::running().await;
     assert!(matches!(tutti_guard::recover(&rig.cluster).await, Err(Error::Works)));
     let mut load = Load::start(&rig);
@@ -143,9 +143,6 @@ async fn a_voter_destroyed_while_another_rejoins_takes_a_command_and_loses_nothi
     rig.wipe(1);
     fs::remove_file(rig.data_dir(2)).unwrap();
     rig.start_all();
-    rig.says(0, "tutti ledger recover").await;
-    rig.stays_shut().await;
-    tutti_guard::recover(&rig.cluster).await.unwrap();
     load.check(&rig).await;
 }
 
