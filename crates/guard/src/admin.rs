@@ -171,8 +171,9 @@ async fn survey(peers: &Peers) -> Vec<MemberStatus> {
         let detail = match report {
             Ok(report) => {
                 let activity = activity(&report, commits, advice);
-                let news =
-                    String::from_iter([replacement_news(&report), set_aside_news(&report)].into_iter().flatten());
+                let news = String::from_iter(
+                    [trouble_news(&report), replacement_news(&report), set_aside_news(&report)].into_iter().flatten(),
+                );
                 format!("{}, release {}, {activity}{news}", report.name, report.release)
             }
             Err(why) => format!("has no guard that answers ({why}); run `tutti ledger` there, or on a replacement"),
@@ -204,6 +205,11 @@ fn replacement_news(report: &Report) -> Option<String> {
     let advice = "test that machine's disk and memory, and restart its guard to clear this";
     (age_s < REPLACEMENT_NEWS_TIME.as_secs())
         .then(|| format!("; {} min ago it replaced a damaged copy ({flaw}), so {advice}", age_s / 60))
+}
+
+fn trouble_news(report: &Report) -> Option<String> {
+    let advice = "so free some space there, or mend what its log names; do not empty its disk while the ledger waits";
+    report.trouble.as_ref().map(|trouble| format!("; its last start failed ({trouble}), {advice}"))
 }
 
 fn set_aside_news(report: &Report) -> Option<String> {

@@ -97,6 +97,7 @@ impl Guard {
             session: 0,
             order: None,
             failures: 0,
+            trouble: None,
             state,
             pledge: None,
             release: RELEASE.into(),
@@ -138,7 +139,11 @@ impl Guard {
                 _ = orders.changed() => Error::StartOver("an operator gave an order"),
             };
             tracing::warn!(%why, "starting over");
-            self.report.send_modify(|report| report.state = State::Looking);
+            let trouble =
+                matches!(why, Error::Exited(_) | Error::Disk(_) | Error::Credentials(_)).then(|| why.to_string());
+            self.report.send_modify(|report| {
+                (report.state, report.trouble) = (State::Looking, trouble.or(report.trouble.take()))
+            });
             if let Some(mut etcd) = etcd {
                 etcd.kill().await.ok();
             }
@@ -314,7 +319,7 @@ impl Guard {
             sleep(PROBE_PERIOD).await;
             if self.peers.works(self.me).await {
                 worked = Instant::now();
-                self.report.send_modify(|report| (report.failures, report.order) = (0, None));
+                self.report.send_modify(|report| (report.failures, report.trouble, report.order) = (0, None, None));
                 self.order.send_if_modified(|order| {
                     *order = None;
                     false // This is no new order, so the session goes on.

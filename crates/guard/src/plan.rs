@@ -4,6 +4,7 @@
 //! that member in it, none can lead without its vote, and so without the write. The rest must stay down, or they and a
 //! forgetful member could elect one of their own. So a round takes two steps: each guard pledges itself to it, and one
 //! starts only on seeing every pledge.
+//! A log that lacks only the best one's last heartbeats will do in its place, so a member that cannot start is passed over.
 //! A guard leaves a round only by stopping etcd and beginning a new session, so two rounds never overlap.
 
 #[cfg(test)]
@@ -30,6 +31,8 @@ pub struct Report {
     pub order: Option<Order>,
     /// How often etcd has been started since it last worked.
     pub failures: u32,
+    /// Why its etcd has ended or could not be started, if that has happened since it last worked.
+    pub trouble: Option<String>,
     pub state: State,
     pub pledge: Option<Round>,
     pub release: String,
@@ -215,15 +218,19 @@ fn resume_from(reports: &[Report], first: &Report) -> Option<Vec<Start>> {
     // A learner has counted towards a write only if its own log holds its promotion.
     let mut rivals =
         logs().filter(|other| other.can_lead() || (voters.contains(&other.member_id) && other.votes_at_end()));
-    if lost > reports.len() - quorum || rivals.any(|other| other.end > log.end) {
+    if lost > reports.len() - quorum || !rivals.all(|other| log.covers(other)) {
         return None;
     }
     // etcd holds its election among the voters that it knows to be committed.
     let elects = |report: &Report| report.votes_in(&log.members);
-    let mut partners: Vec<_> = reports.iter().filter(|report| report.place != first.place && elects(report)).collect();
+    // One with a longer log would not vote for the first.
+    let is_partner =
+        |report: &&Report| report.place != first.place && report.log().is_some_and(|own| own.end <= log.end);
+    let mut partners: Vec<_> = reports.iter().filter(is_partner).filter(|report| elects(report)).collect();
     partners.sort_by_key(|report| Reverse(report.fitness(Some(log))));
     partners.truncate(quorum - 1);
-    start_quorum(reports, first, &partners, |report| !elects(report))
+    // A partner may know that a member has been removed, and would refuse an empty one in its name.
+    start_quorum(reports, first, &partners, |report| !elects(report) && report.has_voters_place(&log.members_at_end))
 }
 
 /// Starts `first` and `partners` from their disks. If they are no quorum, empty disks take the places of other voters:
@@ -279,7 +286,8 @@ mod tests {
             let disk = match disks[place].split(' ').collect::<Vec<_>>()[..] {
                 [index, committed, at_end] => Disk::Holds(Log {
                     member_id: place as u64,
-                    end: (1, index.parse().unwrap()),
+                    end: (2, index.parse().unwrap()),
+                    last_write: index.parse().unwrap(),
                     members: members(committed),
                     members_at_end: members(at_end),
                 }),
@@ -297,6 +305,7 @@ mod tests {
             session: 0,
             order: None,
             failures: 0,
+            trouble: None,
             state: State::Stopped(disk),
             pledge: None,
             release: String::new(),
@@ -351,6 +360,29 @@ mod tests {
         let mut reports = reports(["9 VVV VVV"; 3], None);
         reports[2].failures = 1;
         assert_eq!(Round::plan(&reports).unwrap().starts[2], Start::No);
+    }
+
+    #[test]
+    fn whichever_member_cannot_start_is_passed_over_if_only_it_has_the_last_heartbeats() {
+        let goes_on_without = |broken: usize, last_write: u64, longest_term: u64| {
+            let mut reports = reports(["9 VVV VVV", "8 VVV VVV", "7 VVV VVV"], None);
+            for report in &mut reports {
+                let State::Stopped(Disk::Holds(log)) = &mut report.state else { unreachable!() };
+                log.last_write = log.last_write.min(last_write);
+                log.end.0 = if report.place == 0 { longest_term } else { log.end.0 };
+            }
+            (0..5).any(|_| {
+                let starts = Round::plan(&reports).unwrap().starts;
+                assert!(!starts.iter().any(|start| matches!(start, Start::Blank(_))), "a sound disk is replaced");
+                reports.iter_mut().for_each(|report| report.failures += u32::from(starts[report.place] != Start::No));
+                starts[broken] == Start::No
+            })
+        };
+        for last_write in [5, 8] {
+            assert!((0..3).all(|broken| goes_on_without(broken, last_write, 2)));
+        }
+        assert!(!goes_on_without(0, 9, 2));
+        assert!(!goes_on_without(0, 5, 3));
     }
 
     #[test]
@@ -417,11 +449,12 @@ mod tests {
         reports[0].pledge = Round::plan(&reports);
         let states = [State::Looking, State::Stopped(Disk::Damaged("why".into())), State::Learning, State::Voting];
         reports[1].flaw = Some("why".into());
+        reports[1].trouble = Some("why".into());
         reports[1].scrubs = Scrubs { begun: 2, ended: 1 };
         reports[2].replaced = Some(("why".into(), 3));
         let requests = [Request::Report, Request::Order(Order::Create), Request::Scrub];
         let bytes = postcard::to_stdvec(&(reports, states, requests, Start::Founder)).unwrap();
-        assert_eq!(crc32c::crc32c(&bytes), 1400510048);
+        assert_eq!(crc32c::crc32c(&bytes), 1115854179);
     }
 
     #[test]

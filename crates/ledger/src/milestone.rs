@@ -1,4 +1,4 @@
-//! Whether the ledger has all that some other copy of it has, so that a guard may delete that copy.
+//! Whether the ledger has all that some other copy of it has, so that a guard may delete that copy or pass it over.
 //!
 //! Counts cannot show it: the heartbeats of a ledger that has gone back soon carry it past any number. A [`Revision`]
 //! can, since its digest covers every change before it.
@@ -6,7 +6,7 @@
 use bytes::Bytes;
 
 use crate::revision::Revision;
-use crate::schema::{self, HALT, RESTORE, REVISION, decode};
+use crate::schema::{self, BEAT, HALT, RESTORE, REVISION, decode};
 use crate::{Error, Ledger};
 
 /// A point in a ledger's history. A ledger that has passed it has had every change up to there.
@@ -46,4 +46,9 @@ impl Ledger {
         }
         Ok(self.get(HALT).await?.is_none())
     }
+}
+
+/// Whether the entry under `key` only shows that a coordinator lives. Nobody is promised such a write.
+pub fn is_heartbeat(key: &str) -> bool {
+    key == BEAT || schema::coordinators().contains(&key.to_owned())
 }

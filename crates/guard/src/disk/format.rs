@@ -2,7 +2,7 @@
 
 use bytes::Bytes;
 use prost::Message;
-use tutti_ledger::etcd::messages::Txn;
+use tutti_ledger::etcd::messages::{Compact, Txn};
 
 /// `walpb.Record`
 #[derive(Message)]
@@ -60,6 +60,8 @@ impl Entry {
 pub struct Request {
     #[prost(message, optional, tag = 6)]
     pub txn: Option<Txn>,
+    #[prost(message, optional, tag = 7)]
+    pub compaction: Option<Compact>,
 }
 
 /// `raftpb.ConfChange`

@@ -11,7 +11,7 @@ mod segment;
 mod tests;
 mod tree;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::path::{Path, PathBuf};
 
@@ -19,8 +19,9 @@ use format::{ConfChange, Entry, HardState, Metadata, Record, Request, SnapshotFi
 use prost::Message;
 use roster::{Members, Roster};
 use serde::{Deserialize, Serialize};
-use tutti_ledger::Milestone;
-use tutti_ledger::etcd::messages::KeyValue;
+use tutti_ledger::etcd::barrier;
+use tutti_ledger::etcd::messages::{KeyValue, Operation};
+use tutti_ledger::{Milestone, is_heartbeat};
 
 /// What a guard finds in its data folder.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -36,6 +37,8 @@ pub struct Log {
     pub member_id: u64,
     /// The term and index of the last entry. Raft compares logs by this.
     pub end: (u64, u64),
+    /// The index after which the log holds only heartbeats, reads and compactions.
+    pub last_write: u64,
     /// The members as far as this disk knows the log to be committed. etcd would start with these.
     pub members: Members,
     /// The members if the whole log is committed. That is at most one change more.
@@ -46,6 +49,12 @@ impl Log {
     /// Whether etcd would stand for election. A learner does not until it knows that its promotion is committed.
     pub fn can_lead(&self) -> bool {
         self.members.get(&self.member_id).is_some_and(|member| member.votes)
+    }
+
+    /// Whether this log holds every write of `other`'s that may have been acknowledged. Of two logs that end in the same
+    /// term, the shorter is the start of the longer.
+    pub fn covers(&self, other: &Log) -> bool {
+        self.end >= other.end || (self.end.0 == other.end.0 && self.end.1 >= other.last_write)
     }
 
     pub fn votes_at_end(&self) -> bool {
@@ -153,6 +162,8 @@ struct Replay {
     changes: BTreeMap<u64, ConfChange>,
     /// The milestones after the base, by index. A transaction's are here even if its conditions did not hold.
     milestones: BTreeMap<u64, Milestone>,
+    /// The indexes after the base of all entries but heartbeats, reads and compactions.
+    writes: BTreeSet<u64>,
 }
 
 impl Replay {
@@ -166,6 +177,7 @@ impl Replay {
             end,
             changes: BTreeMap::new(),
             milestones: BTreeMap::new(),
+            writes: BTreeSet::new(),
         }
     }
 
@@ -189,10 +201,15 @@ impl Replay {
             self.end = (entry.term, entry.index);
             self.changes.split_off(&entry.index);
             self.milestones.split_off(&entry.index);
+            self.writes.split_off(&entry.index);
+            self.writes.insert(entry.index);
             if entry.kind == Entry::CONF_CHANGE {
                 self.changes.insert(entry.index, ConfChange::decode(entry.data)?);
             } else if let Ok(request) = Request::decode(entry.data) {
                 self.milestones.extend(milestone(&request).map(|milestone| (entry.index, milestone)));
+                if is_idle(&request) {
+                    self.writes.remove(&entry.index);
+                }
             }
         }
         Ok(())
@@ -207,7 +224,8 @@ impl Replay {
             }
         }
         let (members, members_at_end) = (committed.members, at_end.members);
-        Ok(Log { member_id: self.member_id, end: self.end, members, members_at_end })
+        let last_write = self.writes.last().copied().unwrap_or(self.base.index);
+        Ok(Log { member_id: self.member_id, end: self.end, last_write, members, members_at_end })
     }
 }
 
@@ -216,6 +234,19 @@ fn milestone(request: &Request) -> Option<Milestone> {
         let entry = KeyValue { value: put.value.clone(), ..KeyValue::default() };
         Milestone::of_entry(put.key.as_bytes(), &entry.value_without_checksum())
     })
+}
+
+/// Whether a request is sure to change nothing but heartbeats.
+fn is_idle(request: &Request) -> bool {
+    let barrier_key = barrier().success.pop().and_then(|operation| operation.delete_range).map(|delete| delete.key);
+    let is_idle = |operation: &Operation| match (&operation.range, &operation.put, &operation.delete_range) {
+        (Some(_), None, None) => true,
+        (None, Some(put), None) => is_heartbeat(&put.key),
+        (None, None, Some(delete)) => delete.range_end.is_empty() && Some(&delete.key) == barrier_key.as_ref(),
+        _ => false,
+    };
+    request.compaction.is_some()
+        || request.txn.as_ref().is_some_and(|txn| txn.success.iter().chain(&txn.failure).all(is_idle))
 }
 
 fn invalid(why: &str) -> io::Error {

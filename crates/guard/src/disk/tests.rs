@@ -39,7 +39,7 @@ impl Segment {
         let mut txn = barrier();
         txn.success
             .push(Operation { put: Some(Put { key: key.into(), value: "a value".into() }), ..Operation::default() });
-        let data = Request { txn: Some(txn) }.encode_to_vec().into();
+        let data = Request { txn: Some(txn), compaction: None }.encode_to_vec().into();
         self.with(Record::ENTRY, Entry { kind: 0, term, index, data })
     }
 
@@ -112,6 +112,19 @@ async fn a_milestone_counts_before_the_database_has_it_and_damage_may_hide_one()
     assert_eq!(count(&restored, &[]).await, Some(1));
     assert_eq!(count(&restored.write(3, 4), &[]).await, Some(0));
     assert_eq!(count(&Segment::founded(), &[0x5a; 1 << 16]).await, None);
+}
+
+#[test]
+fn heartbeats_are_not_writes() {
+    let last_write = |segment: &Segment| match disk(&segment.bytes(), &snapshot()) {
+        Disk::Holds(log) => log.last_write,
+        other => panic!("{other:?}"),
+    };
+    let idle = Segment::founded().put(2, 4, "seat").put(2, 5, "seat/beat").put(2, 6, "coordinator/a");
+    assert_eq!(last_write(&idle), 4);
+    assert_eq!(last_write(&idle.clone().write(2, 7)), 7);
+    assert_eq!(last_write(&idle.clone().change(2, 7, ConfChange::REMOVE, 3)), 7);
+    assert_eq!(last_write(&idle.put(3, 4, "seat/beat")), 3);
 }
 
 #[test]

@@ -105,6 +105,11 @@ impl Node {
         Disk::Holds(Log {
             member_id: self.id,
             end: self.end(),
+            last_write: self
+                .log
+                .iter()
+                .rposition(|(_, step)| *step != Step::Heartbeat)
+                .map_or(0, |last| last as u64 + 1),
             members: members(&self.log[..self.commit]),
             members_at_end: members(&self.log),
         })
@@ -223,7 +228,7 @@ fn judge(reports: &[Report], disks: &[Option<Node>], acknowledged: &[Entry]) -> 
     let parts = || round.starts.iter().zip(disks).enumerate();
     let from_disk = parts().filter(|(_, (start, _))| **start == Start::FromDisk);
     let mut started: Vec<_> = from_disk.map(|(_, (_, node))| node.clone().expect("a bad disk is started")).collect();
-    let first = started.iter().max_by_key(|node| (node.can_lead(size), node.end())).unwrap();
+    let first = started.iter().max_by_key(|node| (node.can_lead(size), node.end(), node.commit)).unwrap();
     let electorate = voters(size, &first.log[..first.commit]);
     for (place, _) in parts().filter(|(_, (start, _))| matches!(start, Start::Blank(_))) {
         started.extend(electorate.iter().find(|&&id| place_of(id) == place).map(|&id| Node::empty(id)));

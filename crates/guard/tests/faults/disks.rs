@@ -94,21 +94,43 @@ async fn a_member_with_a_ruined_database_is_not_tried_for_ever() {
 async fn a_ruined_database_beside_the_longest_log_is_not_tried_for_ever() {
     let mut rig = Rig::running().await;
     save(&rig, 1).await;
+    let leader = stop_the_leader_last(&mut rig).await;
+    fs::write(rig.data_dir(leader).join("etcd/member/snap/db"), vec![0x5a; 1 << 16]).unwrap();
+    rig.start_all();
+    assert_saved(&rig, 1).await;
+}
+
+#[tokio::test]
+async fn a_member_that_cannot_start_is_passed_over_though_its_log_is_the_longest() {
+    let mut rig = Rig::running().await;
+    save(&rig, 1).await;
+    let leader = stop_the_leader_last(&mut rig).await;
+    // As on a full disk, that member's etcd ends at once, and no reading of its files shows why.
+    rig.intercept("etcd", &format!("case $* in *{}/*) exit 1;; esac", rig.data_dir(leader).display()));
+    rig.start_all();
+    rig.says(leader, "its last start failed").await;
+    until("the other two serve the batch", async || rig.ledger().body(QUEUE, 1).await == Ok(Some(batch(1).body))).await;
+    fs::remove_file(rig.dir.path().join("etcd")).unwrap();
+    assert_saved(&rig, 1).await;
+}
+
+/// Leaves all three down, and returns the place of the one with the longest log.
+async fn stop_the_leader_last(rig: &mut Rig) -> usize {
     let identity = Identity::load(rig.dir.path()).unwrap();
     let etcd = [0, 1, 2].map(|member| Client::new(&rig.cluster.members[member], &identity).unwrap());
     let mut leader = 0;
-    until("a member leads", async || {
+    until("a member leads, and the others have its log", async || {
         leader = (leader + 1) % 3;
-        etcd[leader].call(Status {}, Duration::from_secs(3)).await.is_ok_and(|status| status.is_leader())
+        let leads =
+            async || etcd[leader].call(Status {}, Duration::from_secs(3)).await.is_ok_and(|status| status.is_leader());
+        leads().await && !rig.working().await.contains(&false) && leads().await
     })
     .await;
     // Left alone, the leader adds an entry to its log that no other member has.
     (1..3).for_each(|step| rig.kill((leader + step) % 3));
     assert!(etcd[leader].call(barrier(), Duration::from_secs(1)).await.is_err());
     rig.kill_all();
-    fs::write(rig.data_dir(leader).join("etcd/member/snap/db"), vec![0x5a; 1 << 16]).unwrap();
-    rig.start_all();
-    assert_saved(&rig, 1).await;
+    leader
 }
 
 #[tokio::test]
