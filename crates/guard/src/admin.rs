@@ -10,7 +10,8 @@ use tutti_ledger::credentials::Identity;
 
 use crate::disk::Disk;
 use crate::peers::Peers;
-use crate::plan::{Order, Report, Round, State};
+use crate::plan::{History, Order, Report, Round, State};
+use crate::recovery::Recovery;
 use crate::{Cluster, Error, quorum};
 
 const POLL_PERIOD: Duration = Duration::from_millis(100);
@@ -67,7 +68,7 @@ pub async fn recover(cluster: &Cluster) -> Result<(), Error> {
     if works().await.contains(&true) {
         return Err(Error::Works);
     }
-    if peers.reports().await.is_none() {
+    if peers.reports().await.is_none_or(|reports| have_all_stopped(&reports) && !can_recover(&reports)) {
         return Err(Error::NotWorking(describe(&peers).await));
     }
     give(&peers, Order::Recover).await;
@@ -163,6 +164,8 @@ async fn survey(peers: &Peers) -> Vec<MemberStatus> {
     } else {
         "waits for the other members to work, or for every guard to answer"
     };
+    // While a member runs, the stopped ones do not show what the ledger is.
+    let history = History::of(&reports).filter(|_| reports.len() == peers.members.len() && have_all_stopped(&reports));
     let statuses = answers.into_iter().zip(peers.members.clone()).map(|((report, commits), address)| {
         let state = report.as_ref().ok().map(|report| report.state.clone());
         let release = report.as_ref().ok().map(|report| report.release.clone());
@@ -170,7 +173,8 @@ async fn survey(peers: &Peers) -> Vec<MemberStatus> {
         let was_mended = report.as_ref().is_ok_and(|report| replacement_news(report).is_some());
         let detail = match report {
             Ok(report) => {
-                let activity = activity(&report, commits, advice);
+                let objection = history.and_then(|history| history.objection(&reports, &report));
+                let activity = activity(&report, commits, objection, advice);
                 let news = String::from_iter(
                     [trouble_news(&report), replacement_news(&report), set_aside_news(&report)].into_iter().flatten(),
                 );
@@ -183,7 +187,10 @@ async fn survey(peers: &Peers) -> Vec<MemberStatus> {
     statuses.collect()
 }
 
-fn activity(report: &Report, commits: bool, advice: &str) -> String {
+fn activity(report: &Report, commits: bool, objection: Option<String>, advice: &str) -> String {
+    if let Some(disk) = objection {
+        return format!("has {disk}, and {advice}");
+    }
     if let Some(flaw) = &report.flaw {
         let next = if commits { "runs until the others have a better one to give" } else { advice };
         return format!("has a damaged copy ({flaw}), and {next}");
@@ -195,7 +202,13 @@ fn activity(report: &Report, commits: bool, advice: &str) -> String {
         State::Looking => "is starting; if that lasts, see its log".into(),
         State::Stopped(Disk::Blank) => format!("has an empty disk, and {advice}"),
         State::Stopped(Disk::Damaged(why)) => format!("has a damaged disk ({why}), and {advice}"),
-        State::Stopped(Disk::Holds(log)) => format!("has a log up to entry {}, and {advice}", log.end.1),
+        State::Stopped(Disk::Holds(log)) => {
+            let recovery = match report.recovery {
+                Recovery { number: 0, .. } => String::new(),
+                Recovery { number, tag } => format!(" after recovery {number}-{tag:x}"),
+            };
+            format!("has a log up to entry {} of ledger {:x}{recovery}, and {advice}", log.end.1, log.cluster_id)
+        }
     }
 }
 
@@ -219,12 +232,28 @@ fn set_aside_news(report: &Report) -> Option<String> {
 
 /// Whether all the members have stopped, and none will start without an order.
 fn needs_operator(reports: &[Report]) -> bool {
-    reports.iter().all(|report| matches!(report.state, State::Stopped(_))) && Round::plan(reports).is_none()
+    have_all_stopped(reports) && Round::plan(reports).is_none()
+}
+
+fn have_all_stopped(reports: &[Report]) -> bool {
+    reports.iter().all(|report| matches!(report.state, State::Stopped(_)))
+}
+
+fn can_recover(reports: &[Report]) -> bool {
+    let ordered = reports.iter().map(|report| Report { order: Some(Order::Recover), ..report.clone() });
+    Round::plan(&Vec::from_iter(ordered)).is_some()
 }
 
 fn advise(reports: &[Report]) -> &'static str {
     if reports.iter().all(|report| report.state == State::Stopped(Disk::Blank)) {
         "waits for `tutti ledger init`"
+    } else if needs_operator(reports) && !can_recover(reports) {
+        "waits, since the disks show no one ledger to go on from. Put each member's own latest disk back, and move aside \
+         the data folder of any that is of another ledger or recovery. If none can be used, move them all aside, and restore \
+         a backup"
+    } else if needs_operator(reports) && History::of(reports).is_some_and(|history| history.is_disowned(reports)) {
+        "waits, since most disks are from before the last recovery. To keep what was saved since, put the later disks \
+         back, or else run `tutti ledger recover`. To undo that recovery, move aside each data folder that follows it"
     } else if needs_operator(reports) {
         "waits, since no disk that can lead is sure to hold the last writes. To lose nothing, put each member's own latest \
          disk back. If there is none to put back, run `tutti ledger recover`: it goes on without any writes that only lost, \

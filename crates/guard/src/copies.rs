@@ -3,6 +3,7 @@
 //! ```text
 //! etcd/                   the copy in use
 //! etcd/flaw               why the guard stopped using it, if it has
+//! etcd/recovery           the recovery that it follows, if there has been one
 //! previous/N/             the copies that were in use before, from 1, until the new one has been checked
 //! set-aside/N/            those that may hold a change which the ledger lacks; only an operator deletes them
 //! discarded/              a copy that is being deleted
@@ -14,11 +15,12 @@
 use std::io;
 use std::path::{Path, PathBuf};
 
-use tokio::fs::{self, File};
+use tokio::fs::{self, DirBuilder, File};
 use tutti_ledger::Ledger;
 
 use crate::Error;
 use crate::disk::{self, Disk};
+use crate::recovery::Recovery;
 
 const PREVIOUS: &str = "previous";
 const SET_ASIDE: &str = "set-aside";
@@ -37,14 +39,38 @@ impl Copies {
         self.data_dir.join("etcd")
     }
 
-    /// What the copy in use holds, and its flaw. etcd must be stopped.
-    pub async fn examine(&self) -> (Disk, Option<String>) {
+    /// What the copy in use holds, the recovery that it follows, and its flaw. etcd must be stopped.
+    pub async fn examine(&self) -> (Disk, Recovery, Option<String>) {
         let disk = disk::load(&self.in_use()).await;
         if !matches!(disk, Disk::Holds(_)) {
-            return (disk, None);
+            return (disk, Recovery::default(), None);
         }
+        let Some(recovery) = self.recovery().await else {
+            return (Disk::Damaged("the file etcd/recovery cannot be read".into()), Recovery::default(), None);
+        };
         let noted = fs::read_to_string(self.flaw_file()).await.ok();
-        (disk, disk::find_flaw(&self.in_use()).await.or(noted))
+        (disk, recovery, disk::find_flaw(&self.in_use()).await.or(noted))
+    }
+
+    async fn recovery(&self) -> Option<Recovery> {
+        match fs::read_to_string(self.recovery_file()).await {
+            Ok(line) => Recovery::decode(&line),
+            Err(error) => (error.kind() == io::ErrorKind::NotFound).then(Recovery::default),
+        }
+    }
+
+    /// Saves the recovery that the copy in use follows, or will. That must come before its etcd starts.
+    pub async fn follow(&self, recovery: Recovery) -> io::Result<()> {
+        if self.recovery().await == Some(recovery) {
+            return Ok(());
+        }
+        DirBuilder::new().recursive(true).mode(0o700).create(self.in_use()).await?;
+        let new = self.recovery_file().with_extension("new");
+        fs::write(&new, recovery.encode()).await?;
+        sync(&new).await?;
+        fs::rename(new, self.recovery_file()).await?;
+        sync(&self.in_use()).await?;
+        sync(&self.data_dir).await
     }
 
     /// Notes a flaw for the sessions to come. That a member's writes differ cannot be seen from its disk alone.
@@ -135,6 +161,10 @@ impl Copies {
 
     fn discarded(&self) -> PathBuf {
         self.data_dir.join("discarded")
+    }
+
+    fn recovery_file(&self) -> PathBuf {
+        self.in_use().join("recovery")
     }
 
     fn flaw_file(&self) -> PathBuf {

@@ -19,6 +19,7 @@ use crate::inspection::Inspection;
 use crate::peers::{self, Peers};
 use crate::plan::{Order, Report, Request, Round, Scrubs, Start, State};
 use crate::process::{self, Birth};
+use crate::recovery::Recovery;
 use crate::rejoin::Clearance;
 use crate::{Error, Options, admin, quorum, rejoin, upkeep};
 
@@ -99,6 +100,7 @@ impl Guard {
             failures: 0,
             trouble: None,
             state,
+            recovery: Recovery::default(),
             pledge: None,
             release: RELEASE.into(),
             flaw: None,
@@ -155,13 +157,14 @@ impl Guard {
         process::check_stopped(&self.options)?;
         process::find_etcd(&self.options.etcd)?; // A guard that could not start its etcd must take no part in a round.
         self.wait_until_reachable().await;
-        let (disk, flaw) = self.copies.examine().await;
+        let (disk, recovery, flaw) = self.copies.examine().await;
         if let Some(flaw) = &flaw {
             tracing::error!(flaw, "this member's disk holds a damaged copy; test this machine's disk and memory");
         }
         let set_aside = self.copies.count_set_aside().await;
         self.report.send_modify(|report| {
             (report.state, report.flaw, report.set_aside) = (State::Stopped(disk), flaw, set_aside);
+            report.recovery = recovery;
         });
         let way_in = tokio::select! {
             clearance = self.wait_for_others() => WayIn::Rejoin(clearance),
@@ -234,6 +237,7 @@ impl Guard {
         {
             tracing::warn!(%error, "cannot delete the copies of earlier attempts");
         }
+        self.follow(clearance.source.recovery).await?;
         let dir = self.copies.in_use();
         let etcd = etcd.insert(process::spawn(&self.options, &self.identity, &Birth::join_all(&self.options))?);
         tokio::select! {
@@ -249,9 +253,14 @@ impl Guard {
     async fn take_part(&self, round: &Round, etcd: &mut Option<Child>) -> Result<Infallible, Error> {
         tracing::info!(plan = ?round.starts, "all the guards agree; starting");
         let birth = match &round.starts[self.me] {
-            Start::Founder => Birth::Found(round.sessions[0]),
+            Start::Founder => {
+                self.copies.keep_as_previous().await?;
+                self.follow(round.recovery).await?;
+                Birth::Found(round.sessions[0])
+            }
             Start::FromDisk => {
                 self.copies.forget_flaw().await?;
+                self.follow(round.recovery).await?;
                 Birth::Join(vec![self.options.address().peer_url()]) // Fails if the disk has gone.
             }
             Start::Blank(urls) => return self.start_blank(round, urls, etcd).await,
@@ -269,6 +278,7 @@ impl Guard {
         self.report.send_modify(|report| report.state = State::Learning);
         self.copies.keep_as_previous().await?;
         self.note_replacement();
+        self.follow(round.recovery).await?;
         // etcd ends if it cannot get the list of members, and its partner may need a while to read its log.
         sleep(Duration::from_secs(1) * self.backoff()).await;
         for place in (0..self.me).filter(|&place| matches!(round.starts[place], Start::Blank(_))) {
@@ -286,6 +296,12 @@ impl Guard {
         }
         self.report.send_modify(|report| report.state = State::Voting);
         self.tend(etcd).await
+    }
+
+    async fn follow(&self, recovery: Recovery) -> Result<(), Error> {
+        self.copies.follow(recovery).await?;
+        self.report.send_modify(|report| report.recovery = recovery);
+        Ok(())
     }
 
     /// The copy that had a flaw is out of use now. An operator should still hear of it, to test the machine.

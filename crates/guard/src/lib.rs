@@ -12,6 +12,8 @@
 //! one that has just been checked, and keeps its previous copy until the new one has been checked too, and is known to
 //! lack none of its changes (`copies`).
 //!
+//! So is a disk of another ledger, of another member, or from before a [`recover`] (`recovery`).
+//!
 //! With at most one bad disk of three at a time, or two of five, no acknowledged write is lost. etcd's
 //! files are read but never edited. A cluster is made only by [`init`], never inferred from empty disks.
 //!
@@ -50,6 +52,7 @@ mod options;
 mod peers;
 mod plan;
 mod process;
+mod recovery;
 mod rejoin;
 mod scrub;
 mod turn;

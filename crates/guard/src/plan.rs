@@ -19,6 +19,7 @@ use tutti_ledger::Address;
 use crate::disk::roster::Members;
 use crate::disk::{Disk, Log};
 use crate::quorum;
+use crate::recovery::Recovery;
 
 /// What a guard says of itself.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -34,6 +35,8 @@ pub struct Report {
     /// Why its etcd has ended or could not be started, if that has happened since it last worked.
     pub trouble: Option<String>,
     pub state: State,
+    /// The recovery that its copy follows.
+    pub recovery: Recovery,
     pub pledge: Option<Round>,
     pub release: String,
     /// What is wrong with its copy of the ledger: found on the disk while etcd is stopped, and by a scrub while it runs.
@@ -83,6 +86,8 @@ pub enum State {
 pub struct Round {
     pub sessions: Vec<u64>,
     pub starts: Vec<Start>,
+    /// The recovery that those who start will follow.
+    pub recovery: Recovery,
 }
 
 /// One member's part in a round.
@@ -133,6 +138,10 @@ impl Report {
         self.votes_in(&log.members) && self.votes_in(&log.members_at_end)
     }
 
+    fn as_damaged(&self, why: String) -> Self {
+        Self { state: State::Stopped(Disk::Damaged(why)), ..self.clone() }
+    }
+
     fn can_lead(&self) -> bool {
         self.log().is_some_and(Log::can_lead)
     }
@@ -149,18 +158,89 @@ impl Round {
     /// The round for members that have all stopped; `None` if one still runs, or an operator must decide.
     pub fn plan(reports: &[Report]) -> Option<Self> {
         let is_ordered = |order| reports.iter().all(|report| report.order == Some(order));
-        let starts = if !reports.iter().all(|report| matches!(report.state, State::Stopped(_))) {
+        let sessions = Report::sessions(reports);
+        if !reports.iter().all(|report| matches!(report.state, State::Stopped(_))) {
             return None;
-        } else if is_ordered(Order::Create) && reports.iter().all(|report| report.state == State::Stopped(Disk::Blank))
-        {
-            vec![Start::Founder; reports.len()]
-        } else if is_ordered(Order::Recover) {
-            recover(&without_flawed_disks(reports)).or_else(|| recover(reports))?
+        }
+        if is_ordered(Order::Create) && reports.iter().all(|report| report.state == State::Stopped(Disk::Blank)) {
+            return Some(Self { sessions, starts: vec![Start::Founder; reports.len()], recovery: Recovery::default() });
+        }
+        let history = History::of(reports)?;
+        let usable = history.usable(reports);
+        let sound = without_flawed_disks(&usable);
+        if is_ordered(Order::Recover) {
+            let starts = recover(&sound).or_else(|| recover(&usable))?;
+            let tag = sessions.iter().fold(0, |tag, session| tag ^ session);
+            Some(Self { sessions, starts, recovery: Recovery { number: history.recovery.number.checked_add(1)?, tag } })
+        } else if history.is_disowned(reports) {
+            None
         } else {
-            resume(&without_flawed_disks(reports)).or_else(|| resume_beside_flaws(reports))?
-        };
-        Some(Self { sessions: Report::sessions(reports), starts })
+            let starts = resume(&sound).or_else(|| resume_beside_flaws(&usable))?;
+            Some(Self { sessions, starts, recovery: history.recovery })
+        }
     }
+}
+
+/// The ledger and the recovery to go on with. Logs can be compared only within one history.
+#[derive(Clone, Copy)]
+pub struct History {
+    cluster_id: u64,
+    recovery: Recovery,
+}
+
+impl History {
+    /// `None` if no disk has a log, or the disks leave it in doubt.
+    ///
+    /// Ledgers have no order, so of several it is the one on most disks. Recoveries do: the latest may be on one disk alone.
+    pub fn of(reports: &[Report]) -> Option<Self> {
+        let placed = reports.iter().filter(|report| other_owner(reports, report).is_none());
+        let disks: Vec<_> = placed.filter_map(|report| Some((report.log()?.cluster_id, report.recovery))).collect();
+        let count = |cluster_id| disks.iter().filter(|&&(id, _)| id == cluster_id).count();
+        let cluster_id =
+            disks.iter().map(|&(id, _)| id).find(|&id| count(id) >= quorum(reports.len()).min(disks.len()))?;
+        let recoveries = || disks.iter().filter(|&&(id, _)| id == cluster_id).map(|&(_, recovery)| recovery);
+        let recovery = recoveries().max_by_key(|recovery| recovery.number)?;
+        recoveries()
+            .all(|other| other == recovery || other.number < recovery.number)
+            .then_some(Self { cluster_id, recovery })
+    }
+
+    /// Why the log of `report` is of no use in this history, if it is not.
+    pub fn objection(self, reports: &[Report], report: &Report) -> Option<String> {
+        if report.log()?.cluster_id != self.cluster_id {
+            Some("the disk of another ledger".into())
+        } else if let Some(owner) = other_owner(reports, report) {
+            Some(format!("the disk of member {owner}"))
+        } else {
+            (report.recovery != self.recovery).then(|| "a disk from before the last recovery".into())
+        }
+    }
+
+    /// The reports, with each disk that is of no use counted as damaged.
+    fn usable(self, reports: &[Report]) -> Vec<Report> {
+        let judge = |report| match self.objection(reports, report) {
+            Some(why) => Report::as_damaged(report, why),
+            None => report.clone(),
+        };
+        reports.iter().map(judge).collect()
+    }
+
+    /// Whether most disks are from before the recovery. An operator may have put them back, to undo it.
+    pub fn is_disowned(self, reports: &[Report]) -> bool {
+        let is_earlier = |report: &&Report| {
+            report.log().is_some_and(|log| log.cluster_id == self.cluster_id) && report.recovery != self.recovery
+        };
+        reports.iter().filter(is_earlier).count() >= quorum(reports.len())
+    }
+}
+
+/// The place of the member whose disk `report` has, if that is another. A young log does not yet name its own member.
+fn other_owner(reports: &[Report], report: &Report) -> Option<usize> {
+    let own = report.log()?;
+    let others = reports.iter().filter_map(Report::log).filter(|log| log.cluster_id == own.cluster_id);
+    let mut lists = [own].into_iter().chain(others).flat_map(|log| [&log.members_at_end, &log.members]);
+    let url = &lists.find_map(|members| members.get(&own.member_id))?.peer_url;
+    report.members.iter().position(|address| address.peer_url() == *url).filter(|&place| place != report.place)
 }
 
 /// The reports, with each disk that has a flaw counted as damaged. A flaw that every disk has is in what was written,
@@ -171,9 +251,7 @@ fn without_flawed_disks(reports: &[Report]) -> Vec<Report> {
         logs().count() >= quorum(reports.len()) && logs().all(|report| report.flaw.as_ref() == Some(flaw))
     };
     let judge = |report: &Report| match &report.flaw {
-        Some(flaw) if !is_everywhere(flaw) => {
-            Report { state: State::Stopped(Disk::Damaged(flaw.clone())), ..report.clone() }
-        }
+        Some(flaw) if !is_everywhere(flaw) => report.as_damaged(flaw.clone()),
         _ => report.clone(),
     };
     reports.iter().map(judge).collect()
@@ -285,6 +363,7 @@ mod tests {
         std::array::from_fn(|place| {
             let disk = match disks[place].split(' ').collect::<Vec<_>>()[..] {
                 [index, committed, at_end] => Disk::Holds(Log {
+                    cluster_id: 1,
                     member_id: place as u64,
                     end: (2, index.parse().unwrap()),
                     last_write: index.parse().unwrap(),
@@ -307,6 +386,7 @@ mod tests {
             failures: 0,
             trouble: None,
             state: State::Stopped(disk),
+            recovery: Recovery::default(),
             pledge: None,
             release: String::new(),
             flaw: None,
@@ -327,17 +407,18 @@ mod tests {
         for (report, flaw) in reports.iter_mut().zip(flaws) {
             report.flaw = (!flaw.is_empty()).then(|| flaw.into());
         }
+        assert_eq!(letters(&reports), expected);
+    }
+
+    /// The plan, with one letter for each member.
+    fn letters(reports: &[Report]) -> String {
         let letter = |start| match start {
             Start::No => '-',
             Start::Founder => 'F',
             Start::FromDisk => 'D',
             Start::Blank(_) => 'B',
         };
-        let round = Round::plan(&reports);
-        assert_eq!(
-            round.map_or("none".into(), |round| String::from_iter(round.starts.into_iter().map(letter))),
-            expected
-        );
+        Round::plan(reports).map_or("none".into(), |round| round.starts.into_iter().map(letter).collect())
     }
 
     #[test]
@@ -422,6 +503,42 @@ mod tests {
     }
 
     #[test]
+    fn a_disk_of_another_history_or_member_is_a_bad_one_however_long_its_log() {
+        let check = |spoil: &dyn Fn(&mut [Report; 3]), expected: [&str; 2]| {
+            for (order, expected) in [None, Some(Order::Recover)].into_iter().zip(expected) {
+                let mut reports = reports(["99 VVV VVV", "9 VVV VVV", "8 VVV VVV"], order);
+                spoil(&mut reports);
+                assert_eq!(letters(&reports), expected);
+            }
+        };
+        fn log(report: &mut Report) -> &mut Log {
+            let State::Stopped(Disk::Holds(log)) = &mut report.state else { unreachable!() };
+            log
+        }
+        let follow = |reports: &mut [Report; 3], recoveries: [(u64, u64); 3]| {
+            reports
+                .iter_mut()
+                .zip(recoveries)
+                .for_each(|(report, (number, tag))| report.recovery = Recovery { number, tag });
+        };
+        check(&|reports| log(&mut reports[0]).cluster_id = 2, ["-DD", "BD-"]);
+        check(&|reports| log(&mut reports[0]).member_id = 1, ["-DD", "BD-"]);
+        check(&|reports| follow(reports, [(0, 0), (1, 5), (1, 5)]), ["-DD", "BD-"]);
+        // The second came back old, so only the third has what was written since the recovery.
+        check(&|reports| follow(reports, [(0, 0), (0, 0), (1, 5)]), ["none", "B-D"]);
+        check(&|reports| follow(reports, [(1, 6), (1, 5), (1, 5)]), ["none", "none"]);
+        check(&|reports| (0..3).for_each(|place| log(&mut reports[place]).cluster_id = place as u64), ["none", "none"]);
+        check(
+            &|reports| (0..2).for_each(|place| log(&mut reports[place]).member_id = 1 - place as u64),
+            ["none", "B-D"],
+        );
+
+        let mut reports = reports(["9 VVV VVV", "", ""], Some(Order::Recover));
+        reports[0].recovery.number = 4;
+        assert_eq!(Round::plan(&reports).unwrap().recovery.number, 5);
+    }
+
+    #[test]
     fn of_five_just_three_start_and_two_bad_disks_need_no_operator() {
         let [old, new, newest] = ["3 VVVVV VVVVV", "8 VVVVV VVVVV", "9 VVVVV VVVVV"];
         check([old, newest, new, old, new], None, "-DD-D");
@@ -450,11 +567,12 @@ mod tests {
         let states = [State::Looking, State::Stopped(Disk::Damaged("why".into())), State::Learning, State::Voting];
         reports[1].flaw = Some("why".into());
         reports[1].trouble = Some("why".into());
+        reports[2].recovery = Recovery { number: 4, tag: 5 };
         reports[1].scrubs = Scrubs { begun: 2, ended: 1 };
         reports[2].replaced = Some(("why".into(), 3));
         let requests = [Request::Report, Request::Order(Order::Create), Request::Scrub];
         let bytes = postcard::to_stdvec(&(reports, states, requests, Start::Founder)).unwrap();
-        assert_eq!(crc32c::crc32c(&bytes), 1115854179);
+        assert_eq!(crc32c::crc32c(&bytes), 2761871584);
     }
 
     #[test]

@@ -21,6 +21,8 @@ use tutti_ledger::etcd::messages::{
 use crate::compare::{Depth, compare};
 use crate::disk::{self, Disk};
 use crate::peers::Peers;
+use crate::plan::State;
+use crate::recovery::Recovery;
 use crate::turn::Turn;
 use crate::{Error, quorum};
 
@@ -40,6 +42,7 @@ pub struct Clearance {
 pub struct Source {
     /// Its flaw, if it has one. All the other members then have the same, so no better copy is to be had.
     pub shared_flaw: Option<String>,
+    pub recovery: Recovery,
 }
 
 /// Checks that the cluster can do without the member at `me`, whose etcd must be stopped, and that no other is out.
@@ -94,7 +97,9 @@ pub async fn check_source(peers: &Peers, me: usize) -> Result<Source, Error> {
             return Err(unfit(format!("its writes differ from member {place}'s")));
         }
     }
-    Ok(Source { shared_flaw: flaw })
+    let report = peers.report_of(leader).await.ok().filter(|report| report.state == State::Voting);
+    let recovery = report.ok_or_else(|| unfit("it has just stopped".into()))?.recovery;
+    Ok(Source { shared_flaw: flaw, recovery })
 }
 
 /// The place of etcd's leader, as the member at `asked` knows it.

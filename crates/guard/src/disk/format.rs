@@ -29,6 +29,8 @@ impl Record {
 pub struct Metadata {
     #[prost(uint64, tag = 1)]
     pub member_id: u64,
+    #[prost(uint64, tag = 2)]
+    pub cluster_id: u64,
 }
 
 /// `raftpb.HardState`

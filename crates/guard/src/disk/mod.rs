@@ -34,6 +34,8 @@ pub enum Disk {
 /// Enough of a member's log to tell whether it should start, and with whom.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Log {
+    /// New with each `tutti ledger init`.
+    pub cluster_id: u64,
     pub member_id: u64,
     /// The term and index of the last entry. Raft compares logs by this.
     pub end: (u64, u64),
@@ -155,7 +157,7 @@ impl Base {
 struct Replay {
     base: Base,
     is_base_marked: bool,
-    member_id: u64,
+    metadata: Metadata,
     commit: u64,
     end: (u64, u64),
     /// The changes of membership after the base, by index.
@@ -172,7 +174,7 @@ impl Replay {
         Self {
             base,
             is_base_marked: false,
-            member_id: 0,
+            metadata: Metadata::default(),
             commit: 0,
             end,
             changes: BTreeMap::new(),
@@ -183,7 +185,7 @@ impl Replay {
 
     fn add(&mut self, record: Record) -> io::Result<()> {
         match record.kind {
-            Record::METADATA => self.member_id = Metadata::decode(record.data)?.member_id,
+            Record::METADATA => self.metadata = Metadata::decode(record.data)?,
             Record::STATE => self.commit = HardState::decode(record.data)?.commit,
             Record::SNAPSHOT => {
                 let mark = SnapshotMark::decode(record.data)?;
@@ -225,7 +227,8 @@ impl Replay {
         }
         let (members, members_at_end) = (committed.members, at_end.members);
         let last_write = self.writes.last().copied().unwrap_or(self.base.index);
-        Ok(Log { member_id: self.member_id, end: self.end, last_write, members, members_at_end })
+        let Metadata { cluster_id, member_id } = self.metadata;
+        Ok(Log { cluster_id, member_id, end: self.end, last_write, members, members_at_end })
     }
 }
 

@@ -17,7 +17,8 @@ struct Segment(Vec<(i64, Vec<u8>)>);
 impl Segment {
     /// Member 1's log, in which 1, 2 and 3 have founded a cluster.
     fn founded() -> Self {
-        let empty = Self(Vec::new()).with(Record::CRC, ()).with(Record::METADATA, Metadata { member_id: 1 });
+        let empty =
+            Self(Vec::new()).with(Record::CRC, ()).with(Record::METADATA, Metadata { member_id: 1, cluster_id: 7 });
         let marked = empty.with(Record::SNAPSHOT, SnapshotMark { index: 0, term: 0 });
         (1..=3).fold(marked, |segment, id| segment.change(1, id, ConfChange::ADD, id)).commit(3)
     }
@@ -89,7 +90,7 @@ fn folder(segment: &[u8], snapshot: &[u8]) -> tempfile::TempDir {
 fn check(segment: &[u8], end: (u64, u64), members: &[u64], members_at_end: &[u64]) {
     let Disk::Holds(log) = disk(segment, &snapshot()) else { panic!("no log") };
     let ids = |members: Members| members.into_keys().collect::<Vec<_>>();
-    assert_eq!((log.member_id, log.end), (1, end));
+    assert_eq!((log.cluster_id, log.member_id, log.end), (7, 1, end));
     assert_eq!([ids(log.members), ids(log.members_at_end)], [members, members_at_end]);
 }
 

@@ -103,6 +103,7 @@ impl Node {
             roles(size, log).into_iter().map(member).collect()
         };
         Disk::Holds(Log {
+            cluster_id: 1,
             member_id: self.id,
             end: self.end(),
             last_write: self
@@ -291,7 +292,7 @@ fn in_every_state_of_three_members_with_a_bad_disk_a_leader_is_elected_and_has_e
 
 /// There are too many states to visit with elections, or with five members. So these are walks through them.
 #[test]
-fn with_elections_and_failed_starts_and_five_members_the_same_holds() {
+fn with_elections_failed_starts_foreign_disks_and_five_members_the_same_holds() {
     let mut rng = ChaCha8Rng::seed_from_u64(1);
     for size in [3, 5].repeat(150) {
         let places = [(); 2].map(|()| rng.random_range(0..size as u64));
@@ -303,7 +304,11 @@ fn with_elections_and_failed_starts_and_five_members_the_same_holds() {
             let Some(world) = next.choose(&mut rng).cloned() else { continue };
             for _ in 0..3 {
                 let (disks, reports) = stop_and_spoil(&world, &past, &mut rng);
-                judge_within_allowance(&reports, &disks, world.acknowledged());
+                if disks.iter().flatten().count() >= quorum(size) {
+                    judge_within_allowance(&reports, &disks, world.acknowledged());
+                } else {
+                    judge(&reports, &disks, world.acknowledged()); // Too few logs may be left to tell the ledger by.
+                }
             }
             past.push(world);
         }
@@ -313,14 +318,28 @@ fn with_elections_and_failed_starts_and_five_members_the_same_holds() {
 /// The disks that can be used, and the guards' reports, once as many disks as are allowed have gone bad.
 fn stop_and_spoil(world: &World, past: &[World], rng: &mut impl Rng) -> (Vec<Option<Node>>, Vec<Report>) {
     let size = world.disks.len();
-    let mut disks = world.disks.clone();
+    let (mut disks, mut reports) = (world.disks.clone(), reports(&world.disks));
+    reports.iter_mut().for_each(|report| report.recovery.number = 1);
+    let sound = reports.clone();
     for _ in 0..size / 2 {
         let place = rng.random_range(0..size);
-        disks[place] = past.choose(rng).unwrap().disks[place].clone().filter(|_| rng.random());
+        let (report, old) = (&mut reports[place], past.choose(rng).unwrap().disks[place].clone());
+        let old_disk = old.as_ref().map_or(Disk::Blank, |node| node.disk(size));
+        // Another history's log may be at any term.
+        let foreign = |cluster_id| match old_disk.clone() {
+            Disk::Holds(log) => State::Stopped(Disk::Holds(Log { cluster_id, end: (99, log.end.1), ..log })),
+            blank => State::Stopped(blank),
+        };
+        (*report, disks[place]) = (sound[place].clone(), None);
+        match rng.random_range(0..8) {
+            0 => report.flaw = Some(format!("flaw {place}")),
+            1 => report.state = foreign(2),
+            2 => (report.state, report.recovery.number) = (foreign(1), 0),
+            3 => report.state = sound[(place + 1) % size].state.clone(),
+            4 | 5 => report.state = State::Stopped(Disk::Blank),
+            _ => (report.state, disks[place]) = (State::Stopped(old_disk), old),
+        }
     }
-    let mut reports = reports(&disks);
-    for report in &mut reports {
-        report.failures = rng.random_range(0..3);
-    }
+    reports.iter_mut().for_each(|report| report.failures = rng.random_range(0..3));
     (disks, reports)
 }

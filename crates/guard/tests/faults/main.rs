@@ -6,6 +6,7 @@ mod bits;
 mod copies;
 mod disks;
 mod five;
+mod histories;
 mod hosts;
 mod load;
 mod measure;
