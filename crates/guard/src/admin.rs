@@ -44,13 +44,12 @@ impl fmt::Display for MemberStatus {
     }
 }
 
-/// Makes the ledger, if all the disks are empty, and waits until all the members work.
+/// Makes the ledger, if all the disks are empty or hold only an `init` that was cut short, and waits until all the members work.
 pub async fn init(cluster: &Cluster) -> Result<(), Error> {
     let peers = connect(cluster)?;
-    let is_blank = |report: &Report| report.state == State::Stopped(Disk::Blank);
     wait(&peers, async {
         while !join_all(peers.places().map(|place| peers.works(place))).await.iter().all(|&works| works) {
-            if peers.reports().await.is_some_and(|reports| reports.iter().all(is_blank)) {
+            if peers.reports().await.is_some_and(|reports| reports.iter().all(Report::is_unused)) {
                 give(&peers, Order::Create).await;
             }
             sleep(POLL_PERIOD).await;
@@ -245,7 +244,7 @@ fn can_recover(reports: &[Report]) -> bool {
 }
 
 fn advise(reports: &[Report]) -> &'static str {
-    if reports.iter().all(|report| report.state == State::Stopped(Disk::Blank)) {
+    if reports.iter().all(Report::is_unused) {
         "waits for `tutti ledger init`"
     } else if needs_operator(reports) && !can_recover(reports) {
         "waits, since the disks show no one ledger to go on from. Put each member's own latest disk back, and move aside \

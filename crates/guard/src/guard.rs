@@ -115,7 +115,7 @@ impl Guard {
 
     fn answer(&self, request: Request) -> Report {
         let report = self.report.borrow().clone();
-        let applies = |order| order == Order::Recover || report.state == State::Stopped(Disk::Blank);
+        let applies = |order| order == Order::Recover || report.is_unused();
         match request {
             Request::Order(order) if applies(order) && report.order != Some(order) => {
                 self.order.send_replace(Some((order, Instant::now())));

@@ -138,6 +138,12 @@ impl Report {
         self.votes_in(&log.members) && self.votes_in(&log.members_at_end)
     }
 
+    /// Whether it has stopped, with nothing on its disk that a leader has written. An `init` that is cut short leaves
+    /// logs with just the list of members, in term 1.
+    pub fn is_unused(&self) -> bool {
+        self.state == State::Stopped(Disk::Blank) || self.log().is_some_and(|log| log.end.0 <= 1)
+    }
+
     fn as_damaged(&self, why: String) -> Self {
         Self { state: State::Stopped(Disk::Damaged(why)), ..self.clone() }
     }
@@ -162,8 +168,9 @@ impl Round {
         if !reports.iter().all(|report| matches!(report.state, State::Stopped(_))) {
             return None;
         }
-        if is_ordered(Order::Create) && reports.iter().all(|report| report.state == State::Stopped(Disk::Blank)) {
-            return Some(Self { sessions, starts: vec![Start::Founder; reports.len()], recovery: Recovery::default() });
+        if reports.iter().all(Report::is_unused) {
+            let starts = vec![Start::Founder; reports.len()];
+            return is_ordered(Order::Create).then_some(Self { sessions, starts, recovery: Recovery::default() });
         }
         let history = History::of(reports)?;
         let usable = history.usable(reports);

@@ -211,6 +211,22 @@ async fn empty_disks_make_no_ledger_until_one_is_ordered_and_restored() {
 }
 
 #[tokio::test]
+async fn an_init_that_was_cut_short_can_be_run_again() {
+    let mut rig = Rig::on_loopback();
+    rig.intercept("etcd", "case $* in */data-[12]/*) exec sleep 1000;; esac");
+    rig.start_all();
+    let log = rig.data_dir(0).join("etcd/member/wal");
+    tokio::select! {
+        ended = tutti_guard::init(&rig.cluster) => panic!("{ended:?}"),
+        () = until("one member has made its log", async || log.exists()) => {}
+    }
+    rig.kill_all();
+    fs::remove_file(rig.dir.path().join("etcd")).unwrap();
+    rig.start_all();
+    tutti_guard::init(&rig.cluster).await.unwrap();
+}
+
+#[tokio::test]
 async fn a_leader_knows_that_etcd_is_full() {
     let mut rig = Rig::on_loopback();
     rig.quota_mib = 16;
