@@ -14,6 +14,7 @@ use tutti_ledger::store::EtcdStore;
 use tutti_protocol::RELEASE;
 
 use crate::copies::Copies;
+use crate::detour::{self, Detour};
 use crate::disk::{self, Disk};
 use crate::inspection::Inspection;
 use crate::peers::{self, Peers};
@@ -87,7 +88,7 @@ impl Guard {
         let (members, me) = (options.cluster.addresses()?, options.member);
         let host = &members.get(me).ok_or(Error::Members)?.host;
         process::find_etcd(&options.etcd)?;
-        let identity = Identity::for_member(&options.cluster.credentials, host)?;
+        let identity = Identity::for_member(&options.cluster.credentials, &[host])?;
         let peers = Peers::new(members.clone(), &identity)?;
         let ledger = Ledger::new(Arc::new(EtcdStore::new(&members, &identity)?), tutti_ledger::Options::default());
         let (name, state) = (options.name.clone(), State::Looking);
@@ -142,7 +143,8 @@ impl Guard {
             };
             tracing::warn!(%why, "starting over");
             let trouble =
-                matches!(why, Error::Exited(_) | Error::Disk(_) | Error::Credentials(_)).then(|| why.to_string());
+                matches!(why, Error::Exited(_) | Error::Disk(_) | Error::Credentials(_) | Error::PlaceTaken(_))
+                    .then(|| why.to_string());
             self.report.send_modify(|report| {
                 (report.state, report.trouble) = (State::Looking, trouble.or(report.trouble.take()))
             });
@@ -239,7 +241,7 @@ impl Guard {
         }
         self.follow(clearance.source.recovery).await?;
         let dir = self.copies.in_use();
-        let etcd = etcd.insert(process::spawn(&self.options, &self.identity, &Birth::join_all(&self.options))?);
+        let etcd = etcd.insert(self.spawn(&Birth::join_all(&self.options), &Detour::default())?);
         tokio::select! {
             status = etcd.wait() => return Err(Error::Exited(status?)),
             () = rejoin::promote(&self.peers, clearance, id, &dir) => {}
@@ -252,6 +254,7 @@ impl Guard {
     /// Rule 2: starts as the round says. A new cluster is founded this way too.
     async fn take_part(&self, round: &Round, etcd: &mut Option<Child>) -> Result<Infallible, Error> {
         tracing::info!(plan = ?round.starts, "all the guards agree; starting");
+        let detour = Detour::open(&self.peers.members, self.me, round).await?;
         let birth = match &round.starts[self.me] {
             Start::Founder => {
                 self.copies.keep_as_previous().await?;
@@ -261,20 +264,41 @@ impl Guard {
             Start::FromDisk => {
                 self.copies.forget_flaw().await?;
                 self.follow(round.recovery).await?;
-                Birth::Join(vec![self.options.address().peer_url()]) // Fails if the disk has gone.
+                // This fails if the disk has gone.
+                Birth::Join(vec![detour.old_url.clone().unwrap_or_else(|| self.options.address().peer_url())])
             }
-            Start::Blank(urls) => return self.start_blank(round, urls, etcd).await,
+            Start::Blank(urls) => return self.start_blank(round, urls, &detour, etcd).await,
             Start::No => unreachable!("a guard with no part goes on waiting"),
         };
         self.report.send_modify(|report| report.state = State::Voting);
-        self.tend(etcd.insert(process::spawn(&self.options, &self.identity, &birth)?)).await
+        let announce = async {
+            // etcd drops a change of members while another is under way, so just one guard asks.
+            if round.starts.iter().position(|start| *start == Start::FromDisk) == Some(self.me) {
+                detour::announce(&self.peers, self.me, &round.moves).await;
+            }
+            std::future::pending().await
+        };
+        tokio::select! {
+            ended = self.tend(etcd.insert(self.spawn(&birth, &detour)?)) => ended,
+            never = announce => never,
+        }
+    }
+
+    fn spawn(&self, birth: &Birth, detour: &Detour) -> Result<Child, Error> {
+        process::spawn(&self.options, &self.identity, birth, detour)
     }
 
     /// Takes up a voter's place with an empty disk, after the members before us that do the same.
     ///
     /// Until an etcd has made its log, it accepts connections but answers nothing, and it waits with no time limit for
     /// each other member to say its version. So two that start together with empty disks wait for each other for ever.
-    async fn start_blank(&self, round: &Round, urls: &[String], etcd: &mut Option<Child>) -> Result<Infallible, Error> {
+    async fn start_blank(
+        &self,
+        round: &Round,
+        urls: &[String],
+        detour: &Detour,
+        etcd: &mut Option<Child>,
+    ) -> Result<Infallible, Error> {
         self.report.send_modify(|report| report.state = State::Learning);
         self.copies.keep_as_previous().await?;
         self.note_replacement();
@@ -287,7 +311,7 @@ impl Guard {
                 sleep(POLL_PERIOD).await;
             }
         }
-        let etcd = etcd.insert(process::spawn(&self.options, &self.identity, &Birth::Join(urls.to_vec()))?);
+        let etcd = etcd.insert(self.spawn(&Birth::Join(urls.to_vec()), detour)?);
         while disk::load(&self.copies.in_use()).await == Disk::Blank {
             if let Some(status) = etcd.try_wait()? {
                 return Err(Error::Exited(status));

@@ -44,6 +44,7 @@
 mod admin;
 mod compare;
 mod copies;
+mod detour;
 mod disk;
 mod error;
 mod guard;

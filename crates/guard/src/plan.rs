@@ -11,7 +11,7 @@
 mod model;
 
 use std::cmp::Reverse;
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
 use tutti_ledger::Address;
@@ -88,6 +88,15 @@ pub struct Round {
     pub starts: Vec<Start>,
     /// The recovery that those who start will follow.
     pub recovery: Recovery,
+    pub moves: Vec<Move>,
+}
+
+/// A voter that etcd knows by an address which is no longer in `--members`.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Move {
+    pub id: u64,
+    pub old_url: String,
+    pub place: usize,
 }
 
 /// One member's part in a round.
@@ -122,10 +131,8 @@ impl Report {
         self.state == State::Voting || is_chosen
     }
 
-    /// Whether `members` has a voter at this guard's address.
-    fn has_voters_place(&self, members: &Members) -> bool {
-        let url = self.members.get(self.place).map(Address::peer_url).unwrap_or_default();
-        members.values().any(|member| member.votes && member.peer_url == url)
+    fn peer_url(&self) -> String {
+        self.members.get(self.place).map(Address::peer_url).unwrap_or_default()
     }
 
     /// Whether its disk is that of a voter in `members`.
@@ -164,26 +171,25 @@ impl Round {
     /// The round for members that have all stopped; `None` if one still runs, or an operator must decide.
     pub fn plan(reports: &[Report]) -> Option<Self> {
         let is_ordered = |order| reports.iter().all(|report| report.order == Some(order));
-        let sessions = Report::sessions(reports);
         if !reports.iter().all(|report| matches!(report.state, State::Stopped(_))) {
             return None;
         }
         if reports.iter().all(Report::is_unused) {
-            let starts = vec![Start::Founder; reports.len()];
-            return is_ordered(Order::Create).then_some(Self { sessions, starts, recovery: Recovery::default() });
+            let (sessions, starts) = (Report::sessions(reports), vec![Start::Founder; reports.len()]);
+            let founding = Self { sessions, starts, recovery: Recovery::default(), moves: Vec::new() };
+            return is_ordered(Order::Create).then_some(founding);
         }
         let history = History::of(reports)?;
         let usable = history.usable(reports);
         let sound = without_flawed_disks(&usable);
         if is_ordered(Order::Recover) {
-            let starts = recover(&sound).or_else(|| recover(&usable))?;
-            let tag = sessions.iter().fold(0, |tag, session| tag ^ session);
-            Some(Self { sessions, starts, recovery: Recovery { number: history.recovery.number.checked_add(1)?, tag } })
+            let round = recover(&sound).or_else(|| recover(&usable))?;
+            let tag = round.sessions.iter().fold(0, |tag, session| tag ^ session);
+            Some(Self { recovery: Recovery { number: round.recovery.number.checked_add(1)?, tag }, ..round })
         } else if history.is_disowned(reports) {
             None
         } else {
-            let starts = resume(&sound).or_else(|| resume_beside_flaws(&usable))?;
-            Some(Self { sessions, starts, recovery: history.recovery })
+            resume(&sound).or_else(|| resume_beside_flaws(&usable))
         }
     }
 }
@@ -265,7 +271,7 @@ fn without_flawed_disks(reports: &[Report]) -> Vec<Report> {
 }
 
 /// With too few sound voters, one may still go on, if the logs beside the flaws show that it lacks no write.
-fn resume_beside_flaws(reports: &[Report]) -> Option<Vec<Start>> {
+fn resume_beside_flaws(reports: &[Report]) -> Option<Round> {
     resume(reports)?;
     let view = best(reports.iter())?.log()?;
     // While only a quorum votes, as during a rejoin, no write is acknowledged until every voter has it.
@@ -278,22 +284,22 @@ fn resume_beside_flaws(reports: &[Report]) -> Option<Vec<Start>> {
         |report: &&Report| report.log().is_some_and(|log| log.end == view.end || was_needed_for_each_write(log));
     let is_fit = |report: &&Report| report.flaw.is_none() && report.can_lead() && report.surely_votes_in(view);
     let first = reports.iter().filter(is_complete).find(is_fit)?;
-    start_quorum(&without_flawed_disks(reports), first, &[], |_| true)
+    start_quorum(&without_flawed_disks(reports), first, &[], |_, _| true)
 }
 
 /// Starts the best voter's disk beside empty ones, whatever writes it lacks.
-fn recover(reports: &[Report]) -> Option<Vec<Start>> {
-    start_quorum(reports, best(reports.iter().filter(|report| report.can_lead()))?, &[], |_| true)
+fn recover(reports: &[Report]) -> Option<Round> {
+    start_quorum(reports, best(reports.iter().filter(|report| report.can_lead()))?, &[], |_, _| true)
 }
 
 /// Starts a voter's disk that has every acknowledged write, with enough other voters to make a quorum.
-fn resume(reports: &[Report]) -> Option<Vec<Start>> {
+fn resume(reports: &[Report]) -> Option<Round> {
     let mut candidates: Vec<_> = reports.iter().filter(|report| report.can_lead()).collect();
     candidates.sort_by_key(|report| Reverse(report.fitness(report.log())));
     candidates.into_iter().find_map(|first| resume_from(reports, first))
 }
 
-fn resume_from(reports: &[Report], first: &Report) -> Option<Vec<Start>> {
+fn resume_from(reports: &[Report], first: &Report) -> Option<Round> {
     let (log, quorum) = (first.log()?, quorum(reports.len()));
     // A change at the end of the log may have taken effect, so whoever votes on either side of it may hold a write.
     let members = log.members.iter().chain(&log.members_at_end);
@@ -315,7 +321,7 @@ fn resume_from(reports: &[Report], first: &Report) -> Option<Vec<Start>> {
     partners.sort_by_key(|report| Reverse(report.fitness(Some(log))));
     partners.truncate(quorum - 1);
     // A partner may know that a member has been removed, and would refuse an empty one in its name.
-    start_quorum(reports, first, &partners, |report| !elects(report) && report.has_voters_place(&log.members_at_end))
+    start_quorum(reports, first, &partners, |report, id| !elects(report) && log.members_at_end.contains_key(&id))
 }
 
 /// Starts `first` and `partners` from their disks. If they are no quorum, empty disks take the places of other voters:
@@ -324,22 +330,49 @@ fn start_quorum(
     reports: &[Report],
     first: &Report,
     partners: &[&Report],
-    may_be_replaced: impl Fn(&Report) -> bool,
-) -> Option<Vec<Start>> {
+    may_be_replaced: impl Fn(&Report, u64) -> bool,
+) -> Option<Round> {
     let log = first.log()?;
     let mut starts = vec![Start::No; reports.len()];
     for report in partners.iter().chain([&first]) {
         starts[report.place] = Start::FromDisk;
     }
-    let is_free = |report: &&Report| starts[report.place] == Start::No && report.has_voters_place(&log.members);
-    let mut free: Vec<_> = reports.iter().filter(is_free).filter(|report| may_be_replaced(report)).collect();
-    free.sort_by_key(|report| {
-        (report.failures, !report.has_voters_place(&log.members_at_end), report.log().map(|log| log.end))
+    let places = place_voters(reports, log);
+    let voters = places.iter().map(|(&place, &id)| (&reports[place], id));
+    let mut free: Vec<_> =
+        voters.filter(|&(report, id)| starts[report.place] == Start::No && may_be_replaced(report, id)).collect();
+    free.sort_by_key(|(report, id)| {
+        (!log.members_at_end.contains_key(id), report.failures, report.log().map(|log| log.end))
     });
-    for report in free.get(..quorum(reports.len()) - 1 - partners.len())? {
+    for (report, _) in free.get(..quorum(reports.len()) - 1 - partners.len())? {
         starts[report.place] = Start::Blank(log.members.values().map(|member| member.peer_url.clone()).collect());
     }
-    Some(starts)
+    let voters = places.into_iter().map(|(place, id)| Move { id, old_url: log.members[&id].peer_url.clone(), place });
+    let moves = voters.filter(|voter| reports[voter.place].peer_url() != voter.old_url).collect();
+    Some(Round { sessions: Report::sessions(reports), starts, recovery: first.recovery, moves })
+}
+
+/// The id of each of the committed voters in `log`, by its place. That is the one with its address, or else a place
+/// with a new address: the one that has its disk, or any.
+fn place_voters(reports: &[Report], log: &Log) -> BTreeMap<usize, u64> {
+    let id_at = |report: &Report| {
+        let mut members = log.members.iter().chain(&log.members_at_end);
+        members.find(|(_, member)| member.peer_url == report.peer_url()).map(|(&id, _)| id)
+    };
+    let mut places: BTreeMap<_, _> = reports.iter().filter_map(|report| Some((report.place, id_at(report)?))).collect();
+    let voters = || log.members.iter().filter(|(_, member)| member.votes).map(|(&id, _)| id);
+    for needs_its_disk in [true, false] {
+        for id in voters() {
+            let has_its_disk = |report: &Report| report.log().is_some_and(|own| own.member_id == id);
+            let mut free = reports.iter().filter(|report| !places.contains_key(&report.place));
+            let found = free.find(|report| !needs_its_disk || has_its_disk(report));
+            if let Some(report) = found.filter(|_| places.values().all(|&placed| placed != id)) {
+                places.insert(report.place, id);
+            }
+        }
+    }
+    places.retain(|_, id| voters().any(|voter| voter == *id));
+    places
 }
 
 fn best<'a>(reports: impl Iterator<Item = &'a Report>) -> Option<&'a Report> {
@@ -546,6 +579,21 @@ mod tests {
     }
 
     #[test]
+    fn a_voter_moves_to_a_new_address_with_its_disk_or_without() {
+        let moves = |disks, order, moved: &[usize]| {
+            let mut reports = reports::<3>(disks, order);
+            for (report, &place) in (0..3).flat_map(|report| moved.iter().map(move |place| (report, place))) {
+                reports[report].members[place].peer_port = 9;
+            }
+            let moves = Round::plan(&reports).unwrap().moves;
+            (letters(&reports), Vec::from_iter(moves.iter().map(|voter| (voter.id, voter.place))))
+        };
+        assert_eq!(moves(["", "", "9 VVV VVV"], Some(Order::Recover), &[0, 1]), ("B-D".into(), vec![(0, 0), (1, 1)]));
+        assert_eq!(moves(["9 VVL VVL", "", ""], None, &[1]), ("DB-".into(), vec![(1, 1)]));
+        assert_eq!(moves(["", "9 -VV -VV", "9 -VV -VV"], None, &[0, 1]), ("-DD".into(), vec![(1, 1)]));
+    }
+
+    #[test]
     fn of_five_just_three_start_and_two_bad_disks_need_no_operator() {
         let [old, new, newest] = ["3 VVVVV VVVVV", "8 VVVVV VVVVV", "9 VVVVV VVVVV"];
         check([old, newest, new, old, new], None, "-DD-D");
@@ -570,7 +618,8 @@ mod tests {
     #[test]
     fn the_messages_are_pinned() {
         let mut reports = reports(["9 VVL VVV", "", "8 VVL VVL"], Some(Order::Recover));
-        reports[0].pledge = Round::plan(&reports);
+        let moves = vec![Move { id: 6, old_url: "old".into(), place: 1 }];
+        reports[0].pledge = Round::plan(&reports).map(|round| Round { moves, ..round });
         let states = [State::Looking, State::Stopped(Disk::Damaged("why".into())), State::Learning, State::Voting];
         reports[1].flaw = Some("why".into());
         reports[1].trouble = Some("why".into());
@@ -579,7 +628,7 @@ mod tests {
         reports[2].replaced = Some(("why".into(), 3));
         let requests = [Request::Report, Request::Order(Order::Create), Request::Scrub];
         let bytes = postcard::to_stdvec(&(reports, states, requests, Start::Founder)).unwrap();
-        assert_eq!(crc32c::crc32c(&bytes), 2761871584);
+        assert_eq!(crc32c::crc32c(&bytes), 2834898970);
     }
 
     #[test]

@@ -10,6 +10,7 @@ use tutti_ledger::Address;
 use tutti_ledger::credentials::Identity;
 
 use crate::copies::Copies;
+use crate::detour::{Detour, authority};
 use crate::{Error, Options};
 
 const FIXED_FLAGS: [&str; 14] = [
@@ -96,34 +97,43 @@ impl Birth {
 }
 
 /// Starts etcd. It is killed when the handle is dropped, or when the calling thread ends.
-pub fn spawn(options: &Options, identity: &Identity, birth: &Birth) -> Result<Child, Error> {
+pub fn spawn(options: &Options, identity: &Identity, birth: &Birth, detour: &Detour) -> Result<Child, Error> {
     find_etcd(&options.etcd)?; // The package may have been upgraded while the guard waited.
     let tls = options.data_dir.join("tls");
-    identity.save(&tls)?;
+    match detour.old_host() {
+        Some(old) => Identity::for_member(&options.cluster.credentials, &[&options.address().host, old])?.save(&tls)?,
+        None => identity.save(&tls)?,
+    }
     let mut command = Command::from(tied_to_us(&options.etcd));
-    command.args(FIXED_FLAGS).args(flags(options, birth));
+    command.args(FIXED_FLAGS).args(flags(options, birth, detour));
     command.arg("--data-dir").arg(Copies::new(&options.data_dir).in_use());
     for (flag, file) in [("trusted-ca-file", "ca.pem"), ("cert-file", "cert.pem"), ("key-file", "key.pem")] {
         command.arg(format!("--{flag}")).arg(tls.join(file)).arg(format!("--peer-{flag}")).arg(tls.join(file));
     }
     // etcd takes flags from ETCD_* variables, and proxies from others.
     command.env_clear().envs(std::env::var_os("PATH").map(|path| ("PATH", path))).env("GOMEMLIMIT", "1GiB");
+    if let Some(proxy) = detour.proxy {
+        let direct: Vec<_> =
+            options.cluster.members.iter().map(|member| authority(&member.peer_url()).to_owned()).collect();
+        command.env("HTTPS_PROXY", format!("http://{proxy}")).env("NO_PROXY", direct.join(","));
+    }
     Ok(command.stdin(Stdio::null()).kill_on_drop(true).spawn()?)
 }
 
-fn flags(options: &Options, birth: &Birth) -> [String; 9] {
+fn flags(options: &Options, birth: &Birth, detour: &Detour) -> [String; 9] {
     let me = options.address();
     let listen = |port| format!("https://{}", SocketAddr::new(options.listen_ip(), port));
     let (state, token, urls) = match birth {
         Birth::Found(token) => ("new", *token, options.cluster.members.iter().map(Address::peer_url).collect()),
         Birth::Join(urls) => ("existing", 0, urls.clone()),
     };
-    let name = |url: &str| url.trim_start_matches("https://").to_owned();
-    let members: Vec<_> = urls.iter().map(|url| format!("{}={url}", name(url))).collect();
+    let is_covered = |old: &SocketAddr| options.listen_ip().is_unspecified() && old.port() == me.peer_port;
+    let old_listen = detour.old_loopback_address().filter(|old| !is_covered(old)).map(|old| format!(",https://{old}"));
+    let members: Vec<_> = urls.iter().map(|url| format!("{}={url}", authority(url))).collect();
     [
-        format!("--name={}", name(&me.peer_url())),
+        format!("--name={}", authority(detour.old_url.as_ref().unwrap_or(&me.peer_url()))),
         format!("--listen-client-urls={}", listen(me.client_port)),
-        format!("--listen-peer-urls={}", listen(me.peer_port)),
+        format!("--listen-peer-urls={}{}", listen(me.peer_port), old_listen.unwrap_or_default()),
         format!("--advertise-client-urls={}", me.client_url()),
         format!("--initial-advertise-peer-urls={}", me.peer_url()),
         format!("--initial-cluster={}", members.join(",")),

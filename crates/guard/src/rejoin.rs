@@ -111,7 +111,7 @@ async fn leader(peers: &Peers, asked: usize) -> Result<usize, Error> {
 }
 
 /// Whether anything takes connections at a peer URL.
-async fn is_listening(url: &str) -> bool {
+pub async fn is_listening(url: &str) -> bool {
     matches!(timeout(CALL_TIME_MAX, TcpStream::connect(url.trim_start_matches("https://"))).await, Ok(Ok(_)))
 }
 

@@ -45,10 +45,10 @@ impl Identity {
         Ok(Self { authority: read(dir, "ca.pem")?, certificate: read(dir, "cert.pem")?, key: read(dir, "key.pem")? })
     }
 
-    /// A new identity for the member on `host`, from the credentials in `dir`.
-    pub fn for_member(dir: &Path, host: &str) -> Result<Self, Error> {
+    /// A new identity for the member that is known as `hosts`, from the credentials in `dir`.
+    pub fn for_member(dir: &Path, hosts: &[&str]) -> Result<Self, Error> {
         let purposes = vec![ExtendedKeyUsagePurpose::ClientAuth, ExtendedKeyUsagePurpose::ServerAuth];
-        let names = vec![MEMBER_NAME.into(), host.into()];
+        let names = [MEMBER_NAME].iter().chain(hosts).map(|&name| name.into()).collect();
         let Issued { certificate, key } = Authority::Ledger.signer(dir)?.certify_hosts(names, purposes)?;
         Ok(Self { authority: read(dir, "ca.pem")?, certificate, key })
     }

@@ -81,6 +81,7 @@ pub struct ConfChange {
 impl ConfChange {
     pub const ADD: i32 = 0;
     pub const REMOVE: i32 = 1;
+    pub const UPDATE: i32 = 2;
     pub const ADD_LEARNER: i32 = 3;
 }
 

@@ -55,6 +55,12 @@ impl Roster {
                     self.members.entry(id).or_insert(new);
                 }
             }
+            ConfChange::UPDATE => {
+                let url = member(&serde_json::from_slice(&change.context)?).peer_url;
+                if self.members.values().all(|member| member.peer_url != url) {
+                    self.members.entry(id).and_modify(|member| member.peer_url = url);
+                }
+            }
             _ => {}
         }
         Ok(())

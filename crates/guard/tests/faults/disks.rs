@@ -5,11 +5,12 @@ use std::fs;
 use std::os::unix::ffi::OsStrExt;
 use std::time::Duration;
 
+use futures::future::join_all;
 use tutti_guard::Error;
-use tutti_ledger::Accepted;
 use tutti_ledger::credentials::Identity;
 use tutti_ledger::etcd::messages::Status;
 use tutti_ledger::etcd::{Client, barrier};
+use tutti_ledger::{Accepted, Address};
 
 use crate::load::{Load, batch};
 use crate::rig::{QUEUE, Rig, until};
@@ -166,6 +167,38 @@ async fn a_voter_destroyed_while_another_rejoins_needs_no_command_and_loses_noth
     fs::remove_file(rig.data_dir(2)).unwrap();
     rig.start_all();
     load.check(&rig).await;
+}
+
+#[tokio::test]
+async fn a_recovery_works_when_both_replacements_have_new_addresses() {
+    let replace =
+        |old: &Address| Address { client_port: old.client_port + 5, peer_port: old.peer_port + 5, ..old.clone() };
+    recover_at_new_addresses(Rig::running().await, replace).await;
+}
+
+/// Loses the first two members, and replaces each at the address that `replace` gives for its old one.
+pub async fn recover_at_new_addresses(mut rig: Rig, replace: impl Fn(&Address) -> Address) {
+    save(&rig, 1).await;
+    // Once the survivor has a snapshot, it must reach an empty member to send it that. A log can be fetched.
+    let (etcd, snapshots) = (rig.etcd(2), rig.data_dir(2).join("etcd/member/snap"));
+    until("the survivor has a snapshot", async || {
+        join_all((0..50).map(|_| etcd.call(barrier(), Duration::from_secs(3)))).await;
+        fs::read_dir(&snapshots).unwrap().any(|file| file.unwrap().path().extension() == Some("snap".as_ref()))
+    })
+    .await;
+    rig.healed().await;
+    rig.kill_all();
+    for member in 0..2 {
+        rig.wipe(member);
+        rig.cluster.members[member] = replace(&rig.cluster.members[member]);
+    }
+    rig.start_all();
+    rig.says(0, "tutti ledger recover").await;
+    tutti_guard::recover(&rig.cluster).await.unwrap();
+    assert_saved(&rig, 1).await;
+    rig.kill_all();
+    rig.start_all();
+    assert_saved(&rig, 1).await;
 }
 
 #[tokio::test]

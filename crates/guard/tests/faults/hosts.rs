@@ -3,8 +3,9 @@
 use std::fs;
 use std::process::Command;
 
-use tutti_ledger::{Accepted, Error, Ledger};
+use tutti_ledger::{Accepted, Address, Error, Ledger};
 
+use crate::disks::recover_at_new_addresses;
 use crate::load::{Load, batch, sized_batch};
 use crate::rig::{QUEUE, Rig, add_queue, run, until};
 
@@ -112,6 +113,18 @@ async fn an_old_disk_does_not_elect_a_member_that_was_cut_off() {
     mend();
     rig.healed().await;
     assert_eq!(ledger.body(QUEUE, 1).await, Ok(Some(batch(1).body)));
+}
+
+#[tokio::test]
+async fn a_recovery_works_when_both_replacements_are_other_hosts() {
+    let Some(rig) = hosts() else { return };
+    let replace = |old: &Address| {
+        let host = (0..3).find(|&host| address(host) == old.host).unwrap();
+        on_host(host, "ip address flush dev eth");
+        on_host(host, &format!("ip address add {}/24 dev eth", address(host + 10)));
+        Address { host: address(host + 10), ..old.clone() }
+    };
+    recover_at_new_addresses(rig.found().await, replace).await;
 }
 
 #[tokio::test]

@@ -28,6 +28,7 @@ calls! {
     "Cluster/MemberList": MemberList => MemberListAnswer;
     "Cluster/MemberAdd": MemberAdd => MemberAddAnswer;
     "Cluster/MemberRemove": MemberRemove => ();
+    "Cluster/MemberUpdate": MemberUpdate => ();
     "Cluster/MemberPromote": MemberPromote => ();
     "Maintenance/Status": Status => StatusAnswer;
     "Maintenance/Alarm": Alarm => AlarmAnswer;
@@ -224,6 +225,14 @@ pub struct MemberAddAnswer {
 pub struct MemberRemove {
     #[prost(uint64, tag = 1)]
     pub id: u64,
+}
+
+#[derive(Clone, Message)]
+pub struct MemberUpdate {
+    #[prost(uint64, tag = 1)]
+    pub id: u64,
+    #[prost(string, repeated, tag = 2)]
+    pub peer_urls: Vec<String>,
 }
 
 #[derive(Clone, Message)]
