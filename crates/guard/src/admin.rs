@@ -175,7 +175,9 @@ async fn survey(peers: &Peers) -> Vec<MemberStatus> {
                 let objection = history.and_then(|history| history.objection(&reports, &report));
                 let activity = activity(&report, commits, objection, advice);
                 let news = String::from_iter(
-                    [trouble_news(&report), replacement_news(&report), set_aside_news(&report)].into_iter().flatten(),
+                    [trouble_news(&report), replacement_news(&report), earlier_copies_news(&report)]
+                        .into_iter()
+                        .flatten(),
                 );
                 format!("{}, release {}, {activity}{news}", report.name, report.release)
             }
@@ -224,9 +226,10 @@ fn trouble_news(report: &Report) -> Option<String> {
     report.trouble.as_ref().map(|trouble| format!("; its last start failed ({trouble}), {advice}"))
 }
 
-fn set_aside_news(report: &Report) -> Option<String> {
+fn earlier_copies_news(report: &Report) -> Option<String> {
     let advice = "which may hold changes that the ledger lacks; see docs/ledger.md before you delete any";
-    (report.set_aside > 0).then(|| format!("; it keeps earlier copies in set-aside/ ({}), {advice}", report.set_aside))
+    (report.earlier_copies > 0)
+        .then(|| format!("; it keeps earlier copies in previous/ or set-aside/ ({}), {advice}", report.earlier_copies))
 }
 
 /// Whether all the members have stopped, and none will start without an order.

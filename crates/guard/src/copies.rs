@@ -89,6 +89,10 @@ impl Copies {
         if fs::try_exists(copy.join("member/wal")).await?
             || disk::milestones(&copy).await.is_none_or(|all| !all.is_empty())
         {
+            // etcd keeps an empty segment of 64 MB ready for its log, under one of these names.
+            for name in ["0.tmp", "1.tmp"] {
+                fs::remove_file(copy.join("member/wal").join(name)).await.ok();
+            }
             self.move_into(PREVIOUS, &copy).await
         } else {
             unless_missing(fs::remove_dir_all(copy).await) // What an etcd left that ended before it had made its log.
@@ -123,8 +127,9 @@ impl Copies {
         Ok(())
     }
 
-    pub async fn count_set_aside(&self) -> usize {
-        self.list(SET_ASIDE).await.map_or(0, |copies| copies.len())
+    pub async fn count_earlier(&self) -> usize {
+        let count = async |folder| self.list(folder).await.map_or(0, |copies| copies.len());
+        count(PREVIOUS).await + count(SET_ASIDE).await
     }
 
     /// The copies in a folder, with their numbers, in order.

@@ -107,7 +107,7 @@ impl Guard {
             flaw: None,
             scrubs: Scrubs::default(),
             replaced: None,
-            set_aside: 0,
+            earlier_copies: 0,
         };
         let copies = Copies::new(&options.data_dir);
         let (report, order) = (watch::Sender::new(report), watch::Sender::new(None));
@@ -163,9 +163,9 @@ impl Guard {
         if let Some(flaw) = &flaw {
             tracing::error!(flaw, "this member's disk holds a damaged copy; test this machine's disk and memory");
         }
-        let set_aside = self.copies.count_set_aside().await;
+        let earlier_copies = self.copies.count_earlier().await;
         self.report.send_modify(|report| {
-            (report.state, report.flaw, report.set_aside) = (State::Stopped(disk), flaw, set_aside);
+            (report.state, report.flaw, report.earlier_copies) = (State::Stopped(disk), flaw, earlier_copies);
             report.recovery = recovery;
         });
         let way_in = tokio::select! {

@@ -138,7 +138,7 @@ impl Inspection<'_> {
         if let Err(error) = self.copies.settle_previous(self.ledger).await {
             tracing::warn!(%error, "cannot tell yet whether the previous copy is needed");
         }
-        let set_aside = self.copies.count_set_aside().await;
-        self.report.send_modify(|report| report.set_aside = set_aside);
+        let earlier_copies = self.copies.count_earlier().await;
+        self.report.send_modify(|report| report.earlier_copies = earlier_copies);
     }
 }

@@ -45,7 +45,7 @@ pub struct Report {
     /// The last flaw for which it gave up a copy, and when, in seconds since 1970.
     pub replaced: Option<(String, u64)>,
     /// How many copies it keeps that may hold a change which the ledger lacks.
-    pub set_aside: usize,
+    pub earlier_copies: usize,
 }
 
 /// A guard numbers its scrubs from 1 in each session.
@@ -432,7 +432,7 @@ mod tests {
             flaw: None,
             scrubs: Scrubs::default(),
             replaced: None,
-            set_aside: 0,
+            earlier_copies: 0,
         }
     }
 

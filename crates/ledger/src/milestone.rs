@@ -29,6 +29,14 @@ impl Milestone {
             _ => None,
         }
     }
+
+    /// The further of this and one that follows it in a log. A late copy of a write may follow a later change.
+    pub fn or_further(self, next: Self) -> Self {
+        match (&self.0, &next.0) {
+            (Kind::Change(ours), Kind::Change(theirs)) if ours.number > theirs.number => self,
+            _ => next,
+        }
+    }
 }
 
 impl Ledger {
@@ -51,4 +59,36 @@ impl Ledger {
 /// Whether the entry under `key` only shows that a coordinator lives. Nobody is promised such a write.
 pub fn is_heartbeat(key: &str) -> bool {
     key == BEAT || schema::coordinators().contains(&key.to_owned())
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::Arc;
+
+    use super::*;
+    use crate::schema::encode;
+    use crate::store::{MemoryStore, Transaction};
+    use crate::{Halt, LastIds, Options};
+
+    #[tokio::test]
+    async fn a_ledger_has_passed_only_its_own_changes_and_none_while_it_is_halted() {
+        let store = Arc::new(MemoryStore::default());
+        let ledger = Ledger::new(store.clone(), Options::default());
+        let change = |key: &str| Transaction::default().put(key, Bytes::new());
+        let first = Revision::default().after(&change("a"));
+        let [second, fork] = ["b", "c"].map(|key| first.after(&change(key)));
+        let has_passed = async |log: &[Revision]| {
+            let milestones = log.iter().map(|&revision| Milestone(Kind::Change(revision)));
+            ledger.has_passed(&Vec::from_iter(milestones.reduce(Milestone::or_further))).await.unwrap()
+        };
+
+        store.apply(first.record_in(Transaction::default()));
+        assert!(!has_passed(&[first, second, first]).await);
+        store.apply(second.record_in(Transaction::default()));
+        assert!(has_passed(&[first]).await && has_passed(&[second]).await && !has_passed(&[fork]).await);
+        store.apply(
+            Transaction::default().put(HALT, encode(&Halt { why: String::new(), last_ids: LastIds::default() })),
+        );
+        assert!(!has_passed(&[first]).await);
+    }
 }

@@ -88,7 +88,8 @@ pub async fn milestones(dir: &Path) -> Option<Vec<Milestone>> {
     let dir = dir.join("member");
     let read = move || {
         let has_log = dir.join("wal").try_exists().ok()?;
-        let in_log = if has_log { replay(&dir).ok()?.milestones.into_values().next_back() } else { None };
+        let in_log =
+            if has_log { replay(&dir).ok()?.milestones.into_values().reduce(Milestone::or_further) } else { None };
         match database::last_milestone(&dir.join("snap/db")) {
             Ok(in_database) => Some(in_database.into_iter().chain(in_log).collect()),
             Err(_) => in_log.map(|milestone| vec![milestone]),
