@@ -195,6 +195,25 @@ async fn a_stranger_gets_nothing_and_stalls_nothing() {
     load.check(&rig).await;
 }
 
+#[tokio::test]
+#[should_panic(expected = "known issue: silent connections shut a new client out of etcd")]
+async fn silent_connections_do_not_shut_a_new_client_out() {
+    let rig = Rig::on_loopback();
+    // etcd keeps 150 of its open files for itself, so this leaves room for 100 clients.
+    rig.intercept("etcd", "ulimit -n 250");
+    let rig = rig.found().await;
+    let member = &rig.cluster.members[0];
+    let mut idlers = Vec::new();
+    for _ in 0..120 {
+        idlers.push(TcpStream::connect((member.host.as_str(), member.client_port)).await.unwrap());
+    }
+    let mut is_answered = false;
+    for _ in 0..2 {
+        is_answered |= rig.etcd(0).call(tutti_ledger::etcd::barrier(), Duration::from_secs(3)).await.is_ok();
+    }
+    assert!(is_answered, "known issue: silent connections shut a new client out of etcd");
+}
+
 #[test]
 fn a_missing_etcd_says_how_to_install_it() {
     let error = tutti_guard::find_etcd("/no/such/etcd".as_ref()).unwrap_err().to_string();
