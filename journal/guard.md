@@ -55,7 +55,8 @@ membership from the log, both as far as it is committed and to its end. `plan.rs
   partner, but the best log must start. Its test passed while the three logs were equal. On a loaded machine it failed in 2
   runs of 2, since the ruined member had one entry more. Giving up on a member after some failed starts would be unsafe: a
   full disk fails too, and may hold the last good copy of a write. So the guard now calls a disk damaged if both headers of
-  its database are gone, which is certain. Damage deeper in that file still needs an operator, if the log is the best.
+  its database are gone, which is certain. Damage deeper in that file is now found by reading all of it, and a member that fails for another
+  reason is [passed over if only it has the last heartbeats](bug-full-disk-keeps-the-ledger-down.md).
 
 ## Figures
 
