@@ -72,9 +72,7 @@ outcome, so that lying workers or a very slow batch cannot be kept from a proof 
 
 - A bit that flips in a batch's `rewind` or idempotency key, between the upload and the save, is saved: there is no second copy.
 - A witness that passes the check but crashes on every worker, say for want of memory there, counts as machine trouble. It waits.
-- A coordinator that has proven nothing since it started has no control. There, a limit that is set below what a valid
-  slice needs fails that batch, if a worker also casts suspicion on it. The reason names the setting.
-- Somebody on the coordinator who sends SIGABRT or SIGSEGV to two checks in a row, and spares the control, fails the batch.
+- A crash in a check [needs a control and a worker to confirm it](bug-valid-batch-failed-on-a-fresh-leader.md).
 - While a coordinator cannot run checks at all, an invalid batch waits. The status says why.
 
 ## A batch that crashes or hangs the circuit's code
@@ -140,7 +138,7 @@ tried alone every 30 s or more, for 16 times as long each time, and a worker tha
 ### Limits
 
 - The code grew by about 480 lines. The guessing from deaths was shorter than an executor that serves both daemons.
-- A worker whose executor always crashes is neither convicted nor named in the status. It costs each batch a check.
+- A worker whose executor always crashes is not convicted, and is named in the status only while no other builds the slice. It costs each batch a check.
 - A bit that flips in a body before it is first hashed is saved as the client's own. Only a checksum from the client could show it.
 - What an executor keeps between witnesses is reserved in its worker's memory budget, as measured after each. At first the slack
   covered that, but each set of keys has executors of its own, so many queues would have outgrown it. What the circuit's code

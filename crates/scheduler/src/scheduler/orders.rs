@@ -163,7 +163,7 @@ impl Scheduler {
                     let seconds = input.len() as f32 / self.config.tuning.input_bytes_per_second;
                     self.inputs_sent_by = self.inputs_sent_by.max(self.now) + Duration::from_secs_f32(seconds);
                     batch.inputs_sent_by = self.inputs_sent_by;
-                    batch.crashes.on_input_sent(slice, limit, self.now);
+                    batch.crashes.on_input_sent(slice, id, limit, self.now);
                 }
             }
             self.out.send(&self.workers[id], Order::Assign(assignment));
@@ -234,8 +234,9 @@ impl Scheduler {
         distrusted
     }
 
-    fn view<'a>(&'a self, batch: &ProvingBatch) -> View<'a> {
+    fn view<'a>(&'a self, batch: &'a ProvingBatch) -> View<'a> {
         let refusers = batch.refusals().map(|(slice, author)| (slice, author.worker));
+        let spent = batch.spent_authors().filter(|&(_, author)| author == self.workers.author(author.worker));
         let (costs, placement) = (self.key_sets.costs_in_use(batch.set), &self.key_sets.placements[&batch.srs]);
         View {
             costs,
@@ -248,7 +249,8 @@ impl Scheduler {
                 .collect(),
             holders: &placement.holders,
             homes: &placement.homes,
-            barred: refusers.collect(),
+            barred: refusers.chain(spent.map(|(slice, author)| (slice, author.worker))).collect(),
+            slice_doubts: &batch.slice_doubts,
             withheld: batch.withheld_slices(self.now),
             has_witness: batch.slices.iter().map(|slice| slice.has_witness).collect(),
             hedge_budget: self.config.tuning.hedge_budget_share * costs.whole_batch() - batch.repeated_cost,

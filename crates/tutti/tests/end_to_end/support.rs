@@ -140,8 +140,8 @@ pub enum Poison {
     EatMemory = b'm',
     /// Two seconds of processor time, and then a sound witness.
     Slow = b's',
-    /// `Slow` while the cluster's folder has a file `slow-switch`, and harmless otherwise.
-    SlowOnceSwitched = b'w',
+    /// Before any witness is built, when the batch is cut into slices.
+    AbortInSplit = b'x',
     Harmless = b'h',
 }
 
