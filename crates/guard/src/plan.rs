@@ -27,6 +27,7 @@ pub struct Report {
     pub name: String,
     pub members: Vec<Address>,
     pub place: usize,
+    pub quota_bytes: u64,
     /// Random, and new whenever etcd has stopped. The order, the failures, and a stopped disk and its flaw are fixed within it.
     pub session: u64,
     pub order: Option<Order>,
@@ -421,6 +422,7 @@ mod tests {
             name: String::new(),
             members: addresses(members),
             place,
+            quota_bytes: 0,
             session: 0,
             order: None,
             failures: 0,

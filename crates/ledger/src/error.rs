@@ -10,7 +10,10 @@ pub enum Error {
     #[error("this coordinator no longer leads; send the request again, with the same idempotency key")]
     Deposed,
     /// Nothing was written, for lack of room.
-    #[error("the ledger is full; wait for the backlog to drain, or free space on the ledger's disks")]
+    #[error(
+        "the ledger is full; wait for the backlog to drain. If there is none, prune with --keep-outcomes, free space on the \
+         ledger's disks, or raise its members' --quota-mib"
+    )]
     Full,
     /// The store did not answer in time. Nothing was written, and the term, if any, goes on.
     #[error("the ledger does not answer ({0}); check its disk, or ask `tutti ledger status` about its members")]
@@ -27,17 +30,25 @@ pub enum Error {
         /// The ledger's format.
         found: u32,
     },
-    /// The ledger, or the backup, is from before there were queues. Nothing was written.
+    /// The ledger is from before there were queues. Nothing was written.
     #[error(
         "the ledger was written by an earlier tutti, which had no queues; this one cannot read it, and has left it as it \
          was. To move on: (1) with the earlier tutti, stop submitting, and wait until `tutti status` shows no backlog; \
-         (2) note `last_accepted` in `tutti status --json`, and keep the receipts with `tutti outcomes > FILE`; (3) stop \
-         every node, and move aside the --data-dir of each coordinator and ledger member; (4) with this tutti, run `tutti \
-         ledger restore --last-id LAST_ACCEPTED --data-dir DIR` for an embedded ledger, or start the members, and run `tutti \
-         ledger init` and then that restore with --members; (5) start the coordinators. The ids then go on rising (see \
-         docs/upgrading.md)"
+         (2) stop the coordinators, and run that tutti's `ledger backup --out FILE`, which names the last id; (3) stop \
+         every node, and move aside the --data-dir of each coordinator and ledger member; (4) with this tutti, start the \
+         members, if any, and run `tutti ledger restore --from FILE --last-id ID` with --members or --data-dir; (5) start \
+         the coordinators (see docs/upgrading.md)"
     )]
     OlderFormat,
+    /// The store is empty, and nobody has said whether it is a new ledger or takes a lost one's place.
+    #[error(
+        "the ledger is empty. If it replaces one that was lost, run `tutti ledger restore`, so that no id is used again. \
+         Only for a new cluster, run `tutti ledger init`"
+    )]
+    Undeclared,
+    /// A restore has begun, and not ended.
+    #[error("a restore has not finished; wait for it, or run it again")]
+    Restoring,
     /// No queue has ever had this name; or, for a write, the queue is removed.
     #[error("there is no queue `{0}`; `tutti queue list` shows the queues, and `tutti queue add` adds one")]
     NoSuchQueue(QueueName),
@@ -84,6 +95,7 @@ impl From<StoreError> for Error {
         match error {
             StoreError::Full => Self::Full,
             StoreError::Unavailable(why) => Self::Unavailable(why),
+            StoreError::Damaged(why) => Self::Damaged(why),
         }
     }
 }

@@ -9,17 +9,19 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use serde::de::DeserializeOwned;
+use tokio::sync::Semaphore;
 use tokio::time::{Instant, sleep, timeout_at};
 use tutti_protocol::LedgerId;
 
 use crate::high_water::HighWater;
-use crate::schema::{BINDING, Binding, FORMAT, SEAT, Seat, decode, encode};
+use crate::pages::Pages;
+use crate::schema::{BINDING, Binding, FORMAT, NEW, SEAT, Seat, decode, encode};
 use crate::store::{EmbeddedStore, EtcdStore, Key, Store, StoreError, Transaction, only};
 use crate::{Address, Digest, Error, FORMAT_WRITTEN, LeaderRecord, credentials, format};
 
 /// The most entries asked of the store at once.
 pub(crate) const PAGE_ENTRIES_MAX: usize = 256;
-/// What a store needs beyond a body's own bytes, for the batch's record and outcome and for its own index.
+/// What a store needs beyond bodies and outcomes: for records, for the seat, and for its own index.
 pub(crate) const FREE_BYTES_MIN: u64 = 256 << 10;
 const RETRY_PAUSE: Duration = Duration::from_millis(50);
 
@@ -28,7 +30,7 @@ const RETRY_PAUSE: Duration = Duration::from_millis(50);
 pub struct Options {
     /// Bodies are saved in chunks of this size.
     pub chunk_bytes: usize,
-    /// How many chunks of one queue's are on their way at once. More fill the link; fewer let small writes through sooner.
+    /// How many chunks are on their way at once. More fill the link; fewer let small writes through sooner.
     pub chunks_in_flight: usize,
     /// A batch is refused if its queue's waiting bodies would pass their share of this. Queues have equal shares.
     pub backlog_bytes_max: u64,
@@ -64,7 +66,13 @@ pub struct Ledger {
     /// is new.
     pub(crate) is_bound: Arc<AtomicBool>,
     pub(crate) high_water: HighWater,
+    /// A permit for each chunk that may be on its way. With more, all would be late, and be sent again, and heartbeats too.
+    pub(crate) chunk_window: Arc<Semaphore>,
     pub(crate) is_embedded: bool,
+    /// Whether an empty store is bound only once it has been [declared new](Ledger::declare_new).
+    awaits_declaration: bool,
+    /// The last figure given to [`Ledger::note_free_bytes`], less the chunks written since.
+    pub(crate) noted_free_bytes: Arc<AtomicU64>,
 }
 
 impl Ledger {
@@ -76,7 +84,10 @@ impl Ledger {
             last_bid: Arc::default(),
             is_bound: Arc::default(),
             high_water: HighWater::default(),
+            chunk_window: Arc::new(Semaphore::new(options.chunks_in_flight)),
             is_embedded: false,
+            awaits_declaration: false,
+            noted_free_bytes: Arc::new(u64::MAX.into()),
         }
     }
 
@@ -87,7 +98,7 @@ impl Ledger {
             format::check_entries(&entries.into_iter().collect())?;
         }
         let options = Options {
-            chunk_bytes: (4 << 20) - 4096, // redb rounds a value and its header up to a power of two.
+            chunk_bytes: 4 << 20,
             chunks_in_flight: 1,
             takeover_after: None,
             deadline: Duration::from_secs(60),
@@ -106,6 +117,21 @@ impl Ledger {
         Self { high_water: HighWater::open(path, key), ..self }
     }
 
+    /// Has [`Ledger::bind`] refuse an empty store until it is restored or [declared new](Ledger::declare_new). Then no
+    /// coordinator can give out id 1 between a store's creation and its restore.
+    pub fn awaiting_declaration(self) -> Self {
+        Self { awaits_declaration: true, ..self }
+    }
+
+    /// Says that an empty store is a new ledger, and not a lost one's replacement. It does nothing to any other store.
+    pub async fn declare_new(&self) -> Result<(), Error> {
+        if self.get(BINDING).await?.is_none() {
+            self.check_format().await?;
+            self.commit(&Transaction::default().check(BINDING, None).put(NEW, encode(&()))).await?;
+        }
+        Ok(())
+    }
+
     /// Ties a new ledger to a verifying key's digest, or checks that it is tied to this one and has not gone back.
     /// Call it before the rest, and again after losing contact with the store.
     pub async fn bind(&self, key: Digest) -> Result<(), Error> {
@@ -113,6 +139,9 @@ impl Ledger {
         if self.get(BINDING).await?.is_none() {
             self.all_progress().await?; // An empty store is not new if its changes are remembered.
             let format = self.get(FORMAT).await?; // A restore with no backup leaves one.
+            if self.awaits_declaration && format.is_none() && self.get(NEW).await?.is_none() {
+                return Err(Error::Undeclared);
+            }
             let binding = Binding::Bound { key, id: (self.options.new_id)() };
             let bind = Transaction::default().check(BINDING, None).put(BINDING, encode(&binding));
             let kept = format.clone().unwrap_or_else(|| encode(&FORMAT_WRITTEN));
@@ -126,13 +155,22 @@ impl Ledger {
                 Ok(())
             }
             Some(Binding::Bound { key: bound, .. }) => Err(Error::OtherKey(hex::encode(bound))),
-            Some(Binding::Restoring) | None => Err(Error::Refused("a restore has not finished; run it again".into())),
+            Some(Binding::Restoring) | None => Err(Error::Restoring),
         }
     }
 
     /// Whether the store has too little space for any batch, as far as is known without asking it.
     pub fn is_full(&self) -> bool {
-        self.store.free_bytes() < FREE_BYTES_MIN
+        self.free_bytes() < FREE_BYTES_MIN
+    }
+
+    /// Tells the ledger how much more its store can take, if the store does not know that itself. Call it often.
+    pub fn note_free_bytes(&self, bytes: u64) {
+        self.noted_free_bytes.store(bytes, Relaxed);
+    }
+
+    pub(crate) fn free_bytes(&self) -> u64 {
+        self.store.free_bytes().min(self.noted_free_bytes.load(Relaxed))
     }
 
     /// Who won the last campaign, unless it has resigned. It may have died since.
@@ -152,18 +190,21 @@ impl Ledger {
     }
 
     /// The entries in `keys`, which must not be chunks. A damaged value is taken from another replica if it can be.
-    pub(crate) async fn read_all(&self, mut keys: Range<Key>) -> Result<Vec<(Key, Bytes)>, Error> {
-        let mut entries = Vec::new();
-        loop {
-            let mut page = self.retry(|| self.store.read(keys.clone(), PAGE_ENTRIES_MAX)).await?;
-            self.replace_damaged(&mut page).await?;
-            let rest = page.get(PAGE_ENTRIES_MAX - 1).map(|(last, _)| only(last).end);
+    pub(crate) async fn read_all(&self, keys: Range<Key>) -> Result<Vec<(Key, Bytes)>, Error> {
+        let (mut pages, mut entries) = (Pages::new(keys, PAGE_ENTRIES_MAX), Vec::new());
+        while let Some(page) = self.read_page(&mut pages).await? {
             entries.extend(page);
-            match rest {
-                Some(start) if start < keys.end => keys.start = start,
-                _ => return Ok(entries),
-            }
         }
+        Ok(entries)
+    }
+
+    /// As [`Ledger::read_all`], for one page of [`PAGE_ENTRIES_MAX`]. A page may be empty, and `None` is the end.
+    pub(crate) async fn read_page(&self, pages: &mut Pages) -> Result<Option<Vec<(Key, Bytes)>>, Error> {
+        let Some(keys) = pages.range() else { return Ok(None) };
+        let mut page = self.retry(|| self.store.read(keys.clone(), PAGE_ENTRIES_MAX)).await?;
+        pages.advance(&page);
+        self.replace_damaged(&mut page).await?;
+        Ok(Some(page))
     }
 
     pub(crate) async fn commit(&self, transaction: &Transaction) -> Result<bool, StoreError> {

@@ -62,6 +62,7 @@ fn from_a_coordinator() {
         (Down::Order(Order::Restart), "000a"),
         (Down::Leads(Some(4)), "010104"),
         (Down::Ledger(ledger), "0201020301"),
+        (Down::Mark(Bytes::from_static(b"m")), "03016d"),
     ]);
 }
 
@@ -104,5 +105,6 @@ fn from_a_worker() {
         (Up::LedgerConflict(Some(LedgerConflict::Awaits("a".into()))), "0301020161"),
         (Up::Delta(delta), "0497836e46abc2fe1401020172010304050607070707"),
         (Up::KnownTag(known_tag), "050901020172010304"),
+        (Up::Mark(Some(Bytes::from_static(b"m"))), "0601016d"),
     ]);
 }

@@ -1,4 +1,4 @@
-//! The embedded engine: one redb file.
+//! The embedded engine: one redb file, and a folder for the chunks of bodies.
 
 use std::fs::File;
 use std::io::ErrorKind;
@@ -10,14 +10,17 @@ use std::time::{Duration, Instant};
 
 use async_trait::async_trait;
 use bytes::Bytes;
-use redb::{Database, ReadableDatabase, ReadableTable, TableDefinition};
+use redb::Database;
 use tokio::sync::Mutex;
+use tutti_net::private_file;
 
+use super::chunk_files::ChunkFiles;
 use super::overlay::Overlay;
+use super::table::{self, Checked};
 use super::{Key, Store, StoreError, Transaction};
+use crate::schema;
 
 const FILE_NAME: &str = "ledger.redb";
-const TABLE: TableDefinition<&str, &[u8]> = TableDefinition::new("ledger");
 /// redb does not check a page that it has cached, and a write copies a whole page. So a bit that flipped in its cache
 /// would reach the disk, in a record that the write did not touch. The kernel's cache serves as well.
 const CACHE_BYTES: usize = 0;
@@ -25,9 +28,10 @@ const CACHE_BYTES: usize = 0;
 const RELEASE_TIME_MAX: Duration = Duration::from_secs(3);
 const RELEASE_POLL_PERIOD: Duration = Duration::from_millis(20);
 
-/// A store in one redb file, for one process. Every commit is synced before it returns.
+/// A store in one folder, for one process. Every commit is synced before it returns.
 pub struct EmbeddedStore {
     path: PathBuf,
+    chunks: ChunkFiles,
     /// `None` after a failure, when memory and disk may differ. The next call recovers from the disk.
     database: Arc<Mutex<Option<Database>>>,
 }
@@ -40,7 +44,9 @@ impl EmbeddedStore {
         let database = catch_unwind(|| create_once_free(dir, &path))
             .unwrap_or_else(|_| Err(redb::Error::Corrupted("unreadable".into())));
         let database = database.map_err(|error| explain(&path, error))?;
-        Ok(Self { path, database: Arc::new(Mutex::new(Some(database))) })
+        let chunks = ChunkFiles::open(dir).and_then(|chunks| sync_folders(dir).map(|()| chunks));
+        let chunks = chunks.map_err(|error| explain(dir, error.into()))?;
+        Ok(Self { path, chunks, database: Arc::new(Mutex::new(Some(database))) })
     }
 
     /// Reads the store in `dir` without writing to its file, which opening it would do. `None` if that cannot be done:
@@ -48,14 +54,14 @@ impl EmbeddedStore {
     pub(crate) fn read_closed(dir: &Path, keys: Range<Key>) -> Option<Vec<(Key, Bytes)>> {
         // redb's own read-only mode refuses a file that was not closed, which is how a coordinator leaves it.
         let overlay = Overlay::new(File::open(dir.join(FILE_NAME)).ok()?).ok()?;
-        let read = || scan(&builder().create_with_backend(overlay)?, keys, usize::MAX);
+        let read = || table::scan_unchecked(&builder().create_with_backend(overlay)?, keys);
         catch_unwind(read).ok()?.ok()
     }
 
     /// Runs `job` off the async threads. Jobs run one at a time in the order of their calls, even if a caller gives up.
     async fn run<T: Send + 'static>(
         &self,
-        job: impl FnOnce(&Database) -> Result<T, redb::Error> + Send + 'static,
+        job: impl FnOnce(&Database) -> Checked<T> + Send + 'static,
     ) -> Result<T, StoreError> {
         let mut slot = self.database.clone().lock_owned().await;
         let path = self.path.clone();
@@ -66,14 +72,15 @@ impl EmbeddedStore {
             Ok(answer)
         });
         let answer = task.await.map_err(|panic| StoreError::Unavailable(panic.to_string()))?;
-        answer.map_err(|error| explain(&self.path, error))
+        answer.map_err(|error| explain(&self.path, error))?
     }
 }
 
 #[async_trait]
 impl Store for EmbeddedStore {
     async fn read(&self, keys: Range<Key>, limit: usize) -> Result<Vec<(Key, Bytes)>, StoreError> {
-        self.run(move |database| scan(database, keys, limit)).await
+        let chunks = self.chunks.clone();
+        self.run(move |database| read(database, &chunks, &keys, limit)).await
     }
 
     /// The disk's free space. Pages that are free inside the file are not counted.
@@ -82,39 +89,45 @@ impl Store for EmbeddedStore {
     }
 
     async fn commit(&self, transaction: Transaction) -> Result<bool, StoreError> {
-        self.run(move |database| apply(database, &transaction)).await
+        let chunks = self.chunks.clone();
+        self.run(move |database| commit(database, &chunks, transaction)).await
     }
 }
 
-fn scan(database: &impl ReadableDatabase, keys: Range<Key>, limit: usize) -> Result<Vec<(Key, Bytes)>, redb::Error> {
-    let table = database.begin_read()?.open_table(TABLE)?;
-    let entries = table.range(keys.start.as_str()..keys.end.as_str())?.take(limit);
-    entries.map(|entry| Ok(entry.map(|(key, value)| (key.value().into(), value.value().to_vec().into()))?)).collect()
+fn read(database: &Database, chunks: &ChunkFiles, keys: &Range<Key>, limit: usize) -> Checked<Vec<(Key, Bytes)>> {
+    let records = if are_chunks(keys) { Ok(Vec::new()) } else { table::scan(database, keys, limit)? };
+    Ok(records.and_then(|mut entries| {
+        entries.extend(chunks.read(keys, limit).map_err(explain_for_chunk)?);
+        entries.sort_by(|(a, _), (b, _)| a.cmp(b));
+        entries.truncate(limit);
+        Ok(entries)
+    }))
 }
 
-fn apply(database: &Database, transaction: &Transaction) -> Result<bool, redb::Error> {
-    let mut write = database.begin_write()?;
-    // With one sync, redb takes damage to the last commit for a torn write, and silently goes back to the one before.
-    write.set_two_phase_commit(true);
-    let mut table = write.open_table(TABLE)?;
-    for (key, value) in &transaction.checks {
-        if table.get(key.as_str())?.as_ref().map(|found| found.value()) != value.as_deref() {
-            return Ok(false);
-        }
+/// The records change all at once. Chunks are put before that, and deleted after it.
+fn commit(database: &Database, chunks: &ChunkFiles, transaction: Transaction) -> Checked<bool> {
+    let Transaction { checks, deletes, puts } = transaction;
+    let holds = table::holds(database, &checks)?;
+    if holds != Ok(true) {
+        return Ok(holds);
     }
-    for keys in &transaction.deletes {
-        let entries = table.range(keys.start.as_str()..keys.end.as_str())?;
-        let doomed: Result<Vec<Key>, _> = entries.map(|entry| entry.map(|(key, _)| key.value().into())).collect();
-        for key in doomed? {
-            table.remove(key.as_str())?;
-        }
+    let (new_chunks, records): (Vec<_>, Vec<_>) = puts.into_iter().partition(|(key, _)| schema::chunks().contains(key));
+    if let Err(error) = new_chunks.iter().try_for_each(|(key, chunk)| chunks.put(key, chunk)) {
+        return Ok(Err(explain_for_chunk(error)));
     }
-    for (key, value) in &transaction.puts {
-        table.insert(key.as_str(), value.as_ref())?;
+    let changes_records = !records.is_empty() || !deletes.iter().all(are_chunks);
+    if changes_records && let Err(damage) = table::write(database, &deletes, &records)? {
+        return Ok(Err(damage));
     }
-    drop(table);
-    write.commit()?;
-    Ok(true)
+    if let Err(error) = deletes.iter().try_for_each(|keys| chunks.delete(keys)) {
+        tracing::warn!(%error, "cannot delete a body; the next sweep tries again");
+    }
+    Ok(Ok(true))
+}
+
+fn are_chunks(keys: &Range<Key>) -> bool {
+    let chunks = schema::chunks();
+    chunks.start <= keys.start && keys.end <= chunks.end
 }
 
 fn create_once_free(dir: &Path, path: &Path) -> Result<Database, redb::Error> {
@@ -130,19 +143,41 @@ fn create_once_free(dir: &Path, path: &Path) -> Result<Database, redb::Error> {
 
 fn create(dir: &Path, path: &Path) -> Result<Database, redb::Error> {
     std::fs::create_dir_all(dir)?;
-    let is_new = !path.try_exists()?;
-    // The file holds batches and their seeds. redb would make it readable by all.
-    tutti_net::private_file::open(path, File::options().write(true).create(true))?;
-    let database = if is_new { builder().create(path)? } else { reopen(path)? };
-    apply(&database, &Transaction::default())?; // Makes the table.
-    // A new file survives a power loss only once the folders that lead to it are synced too.
+    if !path.try_exists()? {
+        make_file(path)?;
+    }
+    // The file holds the batches' seeds, and a copy that was put back may be readable by all.
+    private_file::open(path, File::options().write(true))?;
+    with_table(reopen(path)?)
+}
+
+/// redb leaves a file that it cannot open if it is killed while making one, so that is done under another name.
+fn make_file(path: &Path) -> Result<(), redb::Error> {
+    let lock = private_file::create(&path.with_added_extension("lock"))?;
+    lock.lock()?;
+    if !path.try_exists()? {
+        let partial = path.with_added_extension("partial");
+        private_file::create(&partial)?;
+        drop(with_table(builder().create(&partial)?)?);
+        std::fs::rename(partial, path)?;
+    }
+    Ok(())
+}
+
+fn with_table(database: Database) -> Result<Database, redb::Error> {
+    let _ = table::write(&database, &[], &[])?; // It meets no key.
+    Ok(database)
+}
+
+/// A new file survives a power loss only once the folders that lead to it are synced too.
+fn sync_folders(dir: &Path) -> std::io::Result<()> {
     for folder in dir.canonicalize()?.ancestors().filter_map(|folder| File::open(folder).ok()) {
         folder.sync_all().or_else(|error| match error.kind() {
             ErrorKind::InvalidInput | ErrorKind::ReadOnlyFilesystem => Ok(()),
             _ => Err(error),
         })?;
     }
-    Ok(database)
+    Ok(())
 }
 
 /// Opens the file as it is on the disk. After a failed sync, the kernel's cache may hold pages that never got there.
@@ -156,6 +191,10 @@ fn builder() -> redb::Builder {
     let mut builder = Database::builder();
     builder.set_cache_size(CACHE_BYTES).set_check_integrity_on_open(true);
     builder
+}
+
+fn explain_for_chunk(error: std::io::Error) -> StoreError {
+    explain(Path::new("the file of a body"), error.into())
 }
 
 fn explain(path: &Path, error: redb::Error) -> StoreError {

@@ -200,7 +200,7 @@ impl Rewind {
         let last = client.status().await?.last_accepted;
         if last > 0 {
             let _spinner = progress::spinner(&format!("Waiting for the outcome of batch {last}"));
-            client.outcome(last).await?;
+            client.follow(last - 1).wait().await?;
         }
         let proof = client.last_proof().await?;
         ensure_nothing_lost_after(&client, proof.as_ref().map_or(0, |proof| proof.batch_id)).await?;
