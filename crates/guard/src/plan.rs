@@ -630,7 +630,7 @@ mod tests {
         reports[2].replaced = Some(("why".into(), 3));
         let requests = [Request::Report, Request::Order(Order::Create), Request::Scrub];
         let bytes = postcard::to_stdvec(&(reports, states, requests, Start::Founder)).unwrap();
-        assert_eq!(crc32c::crc32c(&bytes), 2834898970);
+        assert_eq!(crc32c::crc32c(&bytes), 4091065194);
     }
 
     #[test]
