@@ -2,6 +2,7 @@
 
 use bytes::Bytes;
 use prost::Message;
+use tutti_ledger::etcd::messages::{Compact, Txn};
 
 /// `walpb.Record`
 #[derive(Message)]
@@ -28,6 +29,8 @@ impl Record {
 pub struct Metadata {
     #[prost(uint64, tag = 1)]
     pub member_id: u64,
+    #[prost(uint64, tag = 2)]
+    pub cluster_id: u64,
 }
 
 /// `raftpb.HardState`
@@ -54,6 +57,15 @@ impl Entry {
     pub const CONF_CHANGE: i32 = 1;
 }
 
+/// `etcdserverpb.InternalRaftRequest`, which is what any other entry holds.
+#[derive(Message)]
+pub struct Request {
+    #[prost(message, optional, tag = 6)]
+    pub txn: Option<Txn>,
+    #[prost(message, optional, tag = 7)]
+    pub compaction: Option<Compact>,
+}
+
 /// `raftpb.ConfChange`
 #[derive(Message)]
 pub struct ConfChange {
@@ -69,6 +81,7 @@ pub struct ConfChange {
 impl ConfChange {
     pub const ADD: i32 = 0;
     pub const REMOVE: i32 = 1;
+    pub const UPDATE: i32 = 2;
     pub const ADD_LEARNER: i32 = 3;
 }
 

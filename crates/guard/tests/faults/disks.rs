@@ -5,11 +5,12 @@ use std::fs;
 use std::os::unix::ffi::OsStrExt;
 use std::time::Duration;
 
+use futures::future::join_all;
 use tutti_guard::Error;
-use tutti_ledger::Accepted;
 use tutti_ledger::credentials::Identity;
 use tutti_ledger::etcd::messages::Status;
 use tutti_ledger::etcd::{Client, barrier};
+use tutti_ledger::{Accepted, Address};
 
 use crate::load::{Load, batch};
 use crate::rig::{QUEUE, Rig, until};
@@ -94,21 +95,43 @@ async fn a_member_with_a_ruined_database_is_not_tried_for_ever() {
 async fn a_ruined_database_beside_the_longest_log_is_not_tried_for_ever() {
     let mut rig = Rig::running().await;
     save(&rig, 1).await;
+    let leader = stop_the_leader_last(&mut rig).await;
+    fs::write(rig.data_dir(leader).join("etcd/member/snap/db"), vec![0x5a; 1 << 16]).unwrap();
+    rig.start_all();
+    assert_saved(&rig, 1).await;
+}
+
+#[tokio::test]
+async fn a_member_that_cannot_start_is_passed_over_though_its_log_is_the_longest() {
+    let mut rig = Rig::running().await;
+    save(&rig, 1).await;
+    let leader = stop_the_leader_last(&mut rig).await;
+    // As on a full disk, that member's etcd ends at once, and no reading of its files shows why.
+    rig.intercept("etcd", &format!("case $* in *{}/*) exit 1;; esac", rig.data_dir(leader).display()));
+    rig.start_all();
+    rig.says(leader, "its last start failed").await;
+    until("the other two serve the batch", async || rig.ledger().body(QUEUE, 1).await == Ok(Some(batch(1).body))).await;
+    fs::remove_file(rig.dir.path().join("etcd")).unwrap();
+    assert_saved(&rig, 1).await;
+}
+
+/// Leaves all three down, and returns the place of the one with the longest log.
+async fn stop_the_leader_last(rig: &mut Rig) -> usize {
     let identity = Identity::load(rig.dir.path()).unwrap();
     let etcd = [0, 1, 2].map(|member| Client::new(&rig.cluster.members[member], &identity).unwrap());
     let mut leader = 0;
-    until("a member leads", async || {
+    until("a member leads, and the others have its log", async || {
         leader = (leader + 1) % 3;
-        etcd[leader].call(Status {}, Duration::from_secs(3)).await.is_ok_and(|status| status.is_leader())
+        let leads =
+            async || etcd[leader].call(Status {}, Duration::from_secs(3)).await.is_ok_and(|status| status.is_leader());
+        leads().await && !rig.working().await.contains(&false) && leads().await
     })
     .await;
     // Left alone, the leader adds an entry to its log that no other member has.
     (1..3).for_each(|step| rig.kill((leader + step) % 3));
     assert!(etcd[leader].call(barrier(), Duration::from_secs(1)).await.is_err());
     rig.kill_all();
-    fs::write(rig.data_dir(leader).join("etcd/member/snap/db"), vec![0x5a; 1 << 16]).unwrap();
-    rig.start_all();
-    assert_saved(&rig, 1).await;
+    leader
 }
 
 #[tokio::test]
@@ -127,7 +150,7 @@ async fn one_member_at_a_time_comes_back_with_any_disk_under_load() {
 }
 
 #[tokio::test]
-async fn a_voter_destroyed_while_another_rejoins_takes_a_command_and_loses_nothing() {
+async fn a_voter_destroyed_while_another_rejoins_needs_no_command_and_loses_nothing() {
     let mut rig = Rig::running().await;
     assert!(matches!(tutti_guard::recover(&rig.cluster).await, Err(Error::Works)));
     let mut load = Load::start(&rig);
@@ -143,10 +166,39 @@ async fn a_voter_destroyed_while_another_rejoins_takes_a_command_and_loses_nothi
     rig.wipe(1);
     fs::remove_file(rig.data_dir(2)).unwrap();
     rig.start_all();
-    rig.says(0, "tutti ledger recover").await;
-    rig.stays_shut().await;
-    tutti_guard::recover(&rig.cluster).await.unwrap();
     load.check(&rig).await;
+}
+
+#[tokio::test]
+async fn a_recovery_works_when_both_replacements_have_new_addresses() {
+    let replace =
+        |old: &Address| Address { client_port: old.client_port + 5, peer_port: old.peer_port + 5, ..old.clone() };
+    recover_at_new_addresses(Rig::running().await, replace).await;
+}
+
+/// Loses the first two members, and replaces each at the address that `replace` gives for its old one.
+pub async fn recover_at_new_addresses(mut rig: Rig, replace: impl Fn(&Address) -> Address) {
+    save(&rig, 1).await;
+    // Once the survivor has a snapshot, it must reach an empty member to send it that. A log can be fetched.
+    let (etcd, snapshots) = (rig.etcd(2), rig.data_dir(2).join("etcd/member/snap"));
+    until("the survivor has a snapshot", async || {
+        join_all((0..50).map(|_| etcd.call(barrier(), Duration::from_secs(3)))).await;
+        fs::read_dir(&snapshots).unwrap().any(|file| file.unwrap().path().extension() == Some("snap".as_ref()))
+    })
+    .await;
+    rig.healed().await;
+    rig.kill_all();
+    for member in 0..2 {
+        rig.wipe(member);
+        rig.cluster.members[member] = replace(&rig.cluster.members[member]);
+    }
+    rig.start_all();
+    rig.says(0, "tutti ledger recover").await;
+    tutti_guard::recover(&rig.cluster).await.unwrap();
+    assert_saved(&rig, 1).await;
+    rig.kill_all();
+    rig.start_all();
+    assert_saved(&rig, 1).await;
 }
 
 #[tokio::test]
@@ -189,6 +241,22 @@ async fn empty_disks_make_no_ledger_until_one_is_ordered_and_restored() {
     rig.ledger().restore(Some(&backup), &[(QUEUE.into(), 3)].into(), |_| "lost".into()).await.unwrap();
     assert_saved(&rig, 1).await;
     assert_eq!(survivor.campaign("a", "").await.accept(batch(4)).await, Ok(Accepted::New(4)));
+}
+
+#[tokio::test]
+async fn an_init_that_was_cut_short_can_be_run_again() {
+    let mut rig = Rig::on_loopback();
+    rig.intercept("etcd", "case $* in */data-[12]/*) exec sleep 1000;; esac");
+    rig.start_all();
+    let log = rig.data_dir(0).join("etcd/member/wal");
+    tokio::select! {
+        ended = tutti_guard::init(&rig.cluster) => panic!("{ended:?}"),
+        () = until("one member has made its log", async || log.exists()) => {}
+    }
+    rig.kill_all();
+    fs::remove_file(rig.dir.path().join("etcd")).unwrap();
+    rig.start_all();
+    tutti_guard::init(&rig.cluster).await.unwrap();
 }
 
 #[tokio::test]
