@@ -81,6 +81,18 @@ struct State {
     threads_bytes: usize,
     /// The bytes that a usual batch takes, for each prover that expects one.
     forecasts: BTreeMap<u64, usize>,
+    provers: BTreeMap<u64, Needs>,
+}
+
+/// What one prover needs of a budget that it shares.
+#[derive(Clone, Copy)]
+pub(crate) struct Needs {
+    /// What stays in memory while it has no run.
+    pub idle_bytes: usize,
+    /// What each thread keeps for it. A thread keeps only the most that any prover has needed.
+    pub thread_bytes: usize,
+    /// The least budget for one run, if it were alone.
+    pub bytes_min: usize,
 }
 
 #[derive(Default)]
@@ -106,6 +118,26 @@ impl Budget {
     /// dropped, until this is false.
     pub fn is_exceeded(&self) -> bool {
         self.shortfall(&self.state(), 0) > 0
+    }
+
+    /// The least budget in which any one of the provers could have a run, while the others are idle.
+    pub fn bytes_min(&self) -> usize {
+        let state = self.state();
+        let beside_others = |(&id, needs): (_, &Needs)| needs.bytes_min + state.bytes_of_others(id, self.threads);
+        state.provers.iter().map(beside_others).max().unwrap_or(0)
+    }
+
+    /// Counts a prover among those that share the budget, for as long as the reservation lives. It holds no memory.
+    pub(crate) fn join(&self, needs: Needs) -> Reservation {
+        let mut state = self.state();
+        let id = state.insert(Item::default());
+        state.provers.insert(id, needs);
+        Reservation { budget: self.clone(), id }
+    }
+
+    /// What the other provers take even while they are idle. `prover` is from [`Budget::join`].
+    pub(crate) fn bytes_of_others(&self, prover: &Reservation) -> usize {
+        self.state().bytes_of_others(prover.id, self.threads)
     }
 
     pub(crate) fn bytes(&self) -> usize {
@@ -259,6 +291,14 @@ impl State {
             *self.runs_by_task_bytes.entry(task_bytes).or_default() -= 1;
         }
         self.forecasts.remove(&id);
+        self.provers.remove(&id);
+    }
+
+    fn bytes_of_others(&self, prover: u64, threads: usize) -> usize {
+        let (all, own) = (self.provers.values(), self.provers[&prover]);
+        let idle_bytes: usize = all.clone().map(|needs| needs.idle_bytes).sum();
+        let thread_bytes = all.map(|needs| needs.thread_bytes).fold(0, usize::max);
+        idle_bytes - own.idle_bytes + threads * (thread_bytes - own.thread_bytes)
     }
 
     /// What the largest tasks that can run at once work in.
@@ -420,6 +460,17 @@ mod tests {
         let caches = [shared(2.0), shared(3.0), 1.0.into()].map(|worth| cache(&budget, worth).unwrap());
         let _key = budget.reserve(2 * UNIT.bytes + SLACK_BYTES);
         assert_eq!(kept(&caches), [false, true, true]);
+    }
+
+    #[test]
+    fn a_prover_leaves_room_for_the_others_until_they_have_gone() {
+        let budget = budget_of(0, 2);
+        let large = budget.join(Needs { idle_bytes: 100, thread_bytes: 10, bytes_min: 1000 });
+        let small = budget.join(Needs { idle_bytes: 30, thread_bytes: 3, bytes_min: 300 });
+        assert_eq!([&large, &small].map(|prover| budget.bytes_of_others(prover)), [30, 114]);
+        assert_eq!(budget.bytes_min(), 1030);
+        drop(large);
+        assert_eq!((budget.bytes_of_others(&small), budget.bytes_min()), (0, 300));
     }
 
     #[test]

@@ -51,9 +51,8 @@ const CASES: [Case; 13] = [
     Case { check: check_circuits_in_turn, ..case(90, 2, 1, false, 0) },
 ];
 
-/// The templates of circuits that have no run stay in memory, and the next circuit's `runs_max` does not count them.
+/// The templates of circuits that have no run stay in memory, so the next circuit's `runs_max` must count them.
 const IDLE_CIRCUITS: Case = Case { check: check_beside_idle_circuits, ..case(90, 1, 1, false, 7) };
-const OVER_BUDGET: &str = "the peak is over the budget";
 
 #[test]
 fn more_runs_than_expected_keep_to_the_budget() {
@@ -66,7 +65,7 @@ fn more_runs_than_expected_keep_to_the_budget() {
         println!("{peak_kib} KiB at the peak");
         // `Unshared` holds one more template, to copy from.
         let excused_kib = if case.own_templates { (16 << ROWS_LOG2) / 1024 } else { 0 };
-        return assert!(peak_kib - excused_kib <= case.budget_mib << 10, "{OVER_BUDGET}");
+        return assert!(peak_kib - excused_kib <= case.budget_mib << 10, "the peak is over the budget");
     }
     for (index, case) in CASES.iter().enumerate() {
         let output = check_in_a_process(index);
@@ -75,12 +74,23 @@ fn more_runs_than_expected_keep_to_the_budget() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: idle circuits")]
 fn runs_beside_idle_circuits_keep_to_the_budget() {
     let output = check_in_a_process(CASES.len());
-    let said = String::from_utf8_lossy(&output.stdout);
-    assert!(!said.contains(OVER_BUDGET), "known issue: idle circuits push a worker over its budget");
-    assert!(output.status.success(), "{said}");
+    assert!(output.status.success(), "{}", String::from_utf8_lossy(&output.stdout));
+}
+
+#[test]
+fn an_idle_circuit_gives_up_the_templates_that_are_its_slices_own() {
+    let budget = Budget::new(16 << 20, 1);
+    let random = Random::new(Params { rows_log2: 12, slices: 8, plain: false }).unwrap();
+    let idle = Prover::<Bn254>::new(Arc::new(Unshared(random)), &budget);
+    idle.set_expected_slices(&[0, 1, 2, 3]);
+    let mut keys = Vec::new();
+    while !budget.is_exceeded() {
+        keys.push(budget.reserve(1 << 19));
+    }
+    idle.unload_waiting();
+    assert!(!budget.is_exceeded());
 }
 
 fn check_in_a_process(index: usize) -> std::process::Output {

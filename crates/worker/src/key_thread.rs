@@ -37,7 +37,7 @@ fn prepare(worker: &Worker, id: KeySetId, mut slices: Vec<SliceId>) {
     let (started, srs, active) = (Instant::now(), set.named.srs, set.keys.manifest.shape.active);
     // Another set with the same SRS may have more slices.
     slices.retain(|&slice| slice < active);
-    slices.truncate(set.prover.runs_max());
+    slices.truncate(set.prover.runs_max(worker));
     worker.loaded.pin(srs, &slices);
     let (loaded, lost): (Vec<_>, Vec<_>) = slices.iter().partition(|&&slice| set.prover.load_key(worker, slice));
     if slices.is_empty() && set.keys.recipe.assets.hashes().is_empty() {

@@ -7,10 +7,10 @@ use std::fs::read_to_string;
 use std::ops::RangeInclusive;
 use std::path::Path;
 
-use anyhow::{Context, Result};
-use tutti_circuit::{Circuit, Footprint, Shape};
+use anyhow::{Context, Result, ensure};
+use tutti_circuit::{Footprint, Shape};
 use tutti_keys::Cache;
-use tutti_prover::{Curve, Prover};
+use tutti_prover::{Budget, Curve, Prover};
 
 /// The rest is left to the system, and to the page cache that holds the keys' files.
 const BUDGET_PERCENT: usize = 80;
@@ -59,13 +59,21 @@ pub(crate) fn budget_bytes(threads: usize, memory_mib: usize) -> usize {
     memory_mib.saturating_sub(PROCESS_MIB + slack_mib).saturating_mul(1 << 20)
 }
 
+/// It is an error unless each of the budget's provers can have a run while the others are idle.
+pub(crate) fn check_shared(budget: &Budget, memory_mib: usize) -> Result<()> {
+    let needed_mib = budget.bytes_min().div_ceil(1 << 20) + PROCESS_MIB;
+    ensure!(needed_mib <= memory_mib, "together with the other sets of keys, these need --memory {needed_mib} or more");
+    Ok(())
+}
+
 /// How many of a circuit's runs a worker holds even if they take its slack. It is an error if not even one fits.
 pub(crate) fn runs_before_slack<C: Curve>(
-    circuit: &dyn Circuit<C::Scalar>,
+    shape: &Shape,
+    footprint: Footprint,
     threads: usize,
     memory_mib: usize,
 ) -> Result<usize> {
-    let needed_mib = |runs| *useful_mib::<C>(&circuit.shape(), circuit.footprint(), runs, threads).start();
+    let needed_mib = |runs| *useful_mib::<C>(shape, footprint, runs, threads).start();
     let runs = (1..=RUNS_BEFORE_SLACK).rfind(|&runs| needed_mib(runs) <= memory_mib);
     runs.with_context(|| format!("a slice of this circuit needs --memory {} or more", needed_mib(1)))
 }

@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use tracing::{error, warn};
+use tutti_circuit::Footprint;
 use tutti_executor::{Failure, Limits, Witnesses};
 use tutti_keys::{CurveName, KeySet, Manifest, NamedCurve};
 use tutti_protocol::{KeyId, RunId, SliceId, TaskTable};
@@ -17,7 +18,8 @@ use crate::{Worker, memory};
 pub(crate) trait SetProver: Send + Sync {
     /// The full table. If the circuit has no fifth powers, the leader never asks for `h3` and `h4`.
     fn tasks(&self) -> Arc<TaskTable>;
-    fn runs_max(&self) -> usize;
+    fn runs_max(&self, worker: &Worker) -> usize;
+    fn unload_waiting(&self);
     fn set_expected_slices(&self, slices: &[SliceId]);
     fn precompute(&self, worker: &Worker, slice: SliceId) -> bool;
     /// Reads a slice's key into memory. Returns false if it is missing or damaged.
@@ -36,7 +38,7 @@ pub(crate) fn open(worker: &Worker, keys: &KeySet) -> anyhow::Result<Box<dyn Set
 
 struct ProverOn<C: NamedCurve> {
     prover: Prover<C>,
-    runs_max: usize,
+    footprint: Footprint,
     manifest: Manifest,
     witnesses: Witnesses,
     /// The memory that the circuit's code may take for one witness.
@@ -53,12 +55,19 @@ impl<C: NamedCurve> ProverOn<C> {
     fn open(worker: &Worker, keys: &KeySet) -> anyhow::Result<Self> {
         // The memory is checked first, since checking the circuit builds gates that may not fit.
         let unchecked = keys.circuit::<C>(&*worker.catalog)?;
-        let runs_before_slack = memory::runs_before_slack::<C>(&*unchecked, worker.threads, worker.memory_mib)?;
-        let prover = Prover::new(keys.check::<C>(unchecked)?, &worker.budget);
-        let runs_max = prover.runs_max().max(runs_before_slack);
+        let footprint = unchecked.footprint();
+        memory::runs_before_slack::<C>(&unchecked.shape(), footprint, worker.threads, worker.memory_mib)?;
+        let circuit = keys.check::<C>(unchecked)?;
+        let prover = {
+            // In turn, or two sets that do not fit together could each be refused because of the other.
+            let _turn = worker.open_sets.lock();
+            let prover = Prover::new(circuit, &worker.budget);
+            memory::check_shared(&worker.budget, worker.memory_mib)?;
+            prover
+        };
         let witnesses = Witnesses::start(keys.clone(), worker.budget.clone());
         let witness_mib_max = tutti_executor::default_memory_mib(&keys.manifest.shape).max(worker.memory_mib as u64);
-        Ok(ProverOn { prover, runs_max, manifest: keys.manifest.clone(), witnesses, witness_mib_max })
+        Ok(ProverOn { prover, footprint, manifest: keys.manifest.clone(), witnesses, witness_mib_max })
     }
 
     fn key(&self, worker: &Worker, slice: SliceId) -> Option<Arc<SliceKey<C>>> {
@@ -102,8 +111,14 @@ impl<C: NamedCurve> SetProver for ProverOn<C> {
         Arc::new(Task::table::<C>(false))
     }
 
-    fn runs_max(&self) -> usize {
-        self.runs_max
+    fn runs_max(&self, worker: &Worker) -> usize {
+        let left_mib = worker.memory_mib.saturating_sub(self.prover.bytes_of_others().div_ceil(1 << 20));
+        let runs = memory::runs_before_slack::<C>(&self.manifest.shape, self.footprint, worker.threads, left_mib);
+        self.prover.runs_max().max(runs.unwrap_or(1))
+    }
+
+    fn unload_waiting(&self) {
+        self.prover.unload_waiting();
     }
 
     fn set_expected_slices(&self, slices: &[SliceId]) {
@@ -129,8 +144,9 @@ impl<C: NamedCurve> SetProver for ProverOn<C> {
             state.key = Some(self.key(worker, slice).ok_or(TaskResult::KeyLost)?);
         }
         if worker.budget.is_exceeded() {
-            // Every cache has gone, and the runs still need the room of the keys that are kept warm.
+            // Every cache has gone, and the runs still need the room of the keys and layouts that are kept warm.
             worker.loaded.release_all_but(&[]);
+            worker.open_sets.lock().values().for_each(|set| set.prover.unload_waiting());
         }
         state.run.run(task, state.key.as_deref(), &work.challenges).map_err(|error| {
             error!(job = job.0, slice, task = task.name(), %error, "cannot run a task");

@@ -56,6 +56,7 @@ pub(crate) async fn follow(worker: Arc<Worker>) -> Infallible {
             }
             in_service = sets;
         }
+        recount_runs(&worker);
         let of_store = |keeper: &Keeper| std::iter::repeat(keeper.named.id()).zip(keeper.store.problems());
         let latest = Vec::from_iter(tasks.keepers.iter().flat_map(of_store));
         if latest != problems {
@@ -119,6 +120,16 @@ async fn keep_open(worker: Arc<Worker>, named: NamedKeys, store: KeyStore) {
     }
 }
 
+/// Each open set takes some memory even while it is idle, so the room for runs changes as sets come and go.
+fn recount_runs(worker: &Worker) {
+    let counts = Vec::from_iter(worker.open_sets.lock().iter().map(|(&id, set)| (id, set.prover.runs_max(worker))));
+    worker.shared.update(|agenda, reports| {
+        for (id, runs_max) in counts {
+            agenda.set_runs_max(id, runs_max, reports);
+        }
+    });
+}
+
 fn report_unable(worker: &Worker, named: &NamedKeys, reason: String) {
     error!(keys = named.name, "cannot open the keys: {reason}");
     worker.shared.update(|agenda, reports| agenda.on_unable(named.id(), reason, reports));
@@ -131,10 +142,11 @@ async fn open_and_serve(worker: &Arc<Worker>, named: &NamedKeys, store: &KeyStor
     let pool = new_pool("keys", worker.threads, worker.options.nice)?;
     let (for_pool, named) = (worker.clone(), named.clone());
     let set = Arc::new(run_on(&pool, move || open(&for_pool, named, keys)).await?);
-    let (id, runs_max) = (set.named.id(), set.prover.runs_max());
+    let (id, runs_max) = (set.named.id(), set.prover.runs_max(worker));
     info!(keys = set.named.name, runs_max, "ready to prove");
     worker.open_sets.lock().insert(id, set.clone());
     worker.shared.update(|agenda, reports| agenda.on_opened(id, set.prover.tasks(), runs_max, reports));
+    recount_runs(worker);
 
     let fetch_assets_of_new_keys = async {
         let mut covered = Vec::new();

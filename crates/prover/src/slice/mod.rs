@@ -30,12 +30,14 @@ use crate::{Budget, Curve, Reservation, SliceKey, Task};
 /// A task runs on the ambient rayon pool. The budget holds while the caller keeps to these rules:
 /// - At most [`Prover::runs_max`] runs are alive at once, and at most as many keys are in memory. Where provers share a
 ///   budget, each run counts as one in its own prover's `runs_max` of the whole.
+/// - Once the budget [is exceeded](Budget::is_exceeded), each prover that shares it [unloads](Prover::unload_waiting).
 /// - Each key [holds](SliceKey::holding) its room in the budget.
 /// - At most as many tasks run at once as the budget has threads.
 pub struct Prover<C: Curve> {
     circuit: Arc<dyn Circuit<C::Scalar>>,
     loaded: Arc<LoadedCircuit<C::Scalar>>,
-    runs_max: usize,
+    /// Has the other provers in the budget leave room for this one's templates.
+    share: Reservation,
     slices: Mutex<Slices<C::Scalar>>,
     /// The templates that slices share, if they do. They are kept, so that their caches stay warm while the worker has
     /// no slice. The lock is held while one is laid out, so that threads do not each lay it out.
@@ -60,7 +62,7 @@ impl<C: Curve> Prover<C> {
         Prover {
             circuit,
             loaded: Arc::new(LoadedCircuit::new(budget.clone(), sizes, shape)),
-            runs_max: sizes.runs_max(budget.bytes()),
+            share: budget.join(sizes.needs()),
             slices: Mutex::default(),
             templates: Mutex::default(),
         }
@@ -79,9 +81,23 @@ impl<C: Curve> Prover<C> {
         sizes.bytes_min(slices.max(1))..=sizes.bytes_with_all_caches(slices.max(1))
     }
 
-    /// How many runs fit in the whole budget with their keys, if every cache is evicted. It is at least one.
+    /// How many runs fit in the budget with their keys, if every cache is evicted and the other provers are idle. It is
+    /// at least one, and changes as those come and go.
     pub fn runs_max(&self) -> usize {
-        self.runs_max
+        self.loaded.sizes.runs_max(self.loaded.budget.bytes().saturating_sub(self.bytes_of_others()))
+    }
+
+    /// What the other provers in the budget take even while they are idle.
+    pub fn bytes_of_others(&self) -> usize {
+        self.loaded.budget.bytes_of_others(&self.share)
+    }
+
+    /// Drops the layouts of the expected slices that have no run, if each has a template of its own. No other prover's
+    /// `runs_max` counts those.
+    pub fn unload_waiting(&self) {
+        if self.loaded.sizes.footprint.own_templates {
+            self.slices().expected.values_mut().filter(is_waiting).for_each(|place| *place = None);
+        }
     }
 
     /// Sets the *expected* slices: those that this worker will usually be given, which are its home slices. Only the
@@ -94,7 +110,7 @@ impl<C: Curve> Prover<C> {
         let _span = debug_span!("expect", slices = slices.len()).entered();
         let LoadedCircuit { budget, sizes, shape, expected, .. } = &*self.loaded;
         let active = slices.iter().copied().filter(|&slice| slice < shape.active);
-        let slices: Vec<_> = active.take(self.runs_max).collect();
+        let slices: Vec<_> = active.take(self.runs_max()).collect();
         expected.store(slices.len(), Ordering::Relaxed);
         // A fast worker is given about half as many slices again as it expects.
         let usual_bytes = sizes.batch_bytes(slices.len()) + slices.len().div_ceil(2) * sizes.stand_in_bytes();
@@ -151,7 +167,8 @@ impl<C: Curve> Prover<C> {
         if let Some(loaded) = self.slices().get(slice) {
             return Ok(loaded);
         }
-        self.slices().make_room(self.runs_max);
+        let layouts_max = self.runs_max();
+        self.slices().make_room(layouts_max);
         let layout = self.circuit.layout(slice)?;
         let new = Arc::new(LoadedSlice::new(self.load_template(&layout.template), slice, &layout));
         let mut state = self.slices();
@@ -203,11 +220,15 @@ impl<F: Scalar> Slices<F> {
     /// Drops the layout of an expected slice that has no run, if one more would be too many.
     fn make_room(&mut self, layouts_max: usize) {
         self.loaded.retain(|_, loaded| loaded.strong_count() > 0);
-        let is_waiting = |place: &&mut Option<Arc<_>>| place.as_ref().is_some_and(|it| Arc::strong_count(it) == 1);
         if self.loaded.len() >= layouts_max
             && let Some(place) = self.expected.values_mut().find(is_waiting)
         {
             *place = None;
         }
     }
+}
+
+/// Whether an expected slice's layout is loaded, and has no run.
+fn is_waiting<T>(place: &&mut Option<Arc<T>>) -> bool {
+    place.as_ref().is_some_and(|loaded| Arc::strong_count(loaded) == 1)
 }

@@ -293,6 +293,15 @@ impl<S> Agenda<S> {
         reports.push(Report::Ability(set, able(runs_max)));
     }
 
+    /// An open set has room for this many runs now, since others have been opened or closed.
+    pub fn set_runs_max(&mut self, set: KeySetId, runs_max: usize, reports: &mut Vec<Report>) {
+        if let Some(open) = self.open_sets.get_mut(&set).filter(|open| open.runs_max != runs_max) {
+            open.runs_max = runs_max;
+            self.prepared.take_if(|prepared| prepared.set == set);
+            reports.push(Report::Ability(set, able(runs_max)));
+        }
+    }
+
     /// The worker cannot prove with this set, until it is opened again. The leader will give its slices to others.
     pub fn on_unable(&mut self, set: KeySetId, reason: String, reports: &mut Vec<Report>) {
         if self.srs_of(set).is_some() && self.troubled_sets.get(&set) != Some(&reason) {

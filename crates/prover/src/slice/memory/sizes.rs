@@ -3,7 +3,7 @@
 use tutti_circuit::{Footprint, Shape};
 use tutti_kernels::msm_thread_bytes;
 
-use crate::budget::{OVERHEAD_BYTES, SLACK_BYTES, Size};
+use crate::budget::{Needs, OVERHEAD_BYTES, SLACK_BYTES, Size};
 use crate::slice::rounds::quotient::LOW_COSETS;
 use crate::{Curve, SliceKey};
 
@@ -70,6 +70,13 @@ impl Sizes {
         let of_slice = self.key_bytes + self.links_bytes(self.footprint.links as usize) + self.run_bytes();
         let tasks = self.tasks(slices) * (self.task_bytes() + self.column_bytes(RESULT_COLUMNS));
         slices * of_slice + templates + tasks + self.threads * self.thread_bytes + OVERHEAD_BYTES
+    }
+
+    /// What a prover needs of a budget that it shares. While it is idle it keeps the templates that slices share.
+    pub(crate) fn needs(&self) -> Needs {
+        let templates = if self.footprint.own_templates { 0 } else { self.shared_templates() };
+        let idle_bytes = templates * self.template_bytes(self.footprint.gates as usize);
+        Needs { idle_bytes, thread_bytes: self.thread_bytes, bytes_min: self.bytes_min(1) }
     }
 
     /// The budget in which `slices` runs also keep every cache that saves them NTTs.
