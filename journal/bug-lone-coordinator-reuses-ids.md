@@ -15,9 +15,9 @@ that is behind it is halted, and the coordinator ends, with the commands to run.
 A worker gets no order before its mark is checked.
 
 A worker could halt everything by claiming a high id. So marks are signed, with a secret that comes from the coordinator's
-credentials, and name their ledger. Another ledger's mark halts only one that has given out no id.
+credentials, and name their ledger.
 
-The lost batches stay lost, since they had one copy. Workers keep the mark only in memory, so that stopping them is all that it takes to start again on purpose.
+The lost batches stay lost, since they had one copy. [A second fix](bug-workers-forget-a-lone-coordinators-mark.md) covers workers that restart or come late, and rotations.
 
 ## Test
 

@@ -99,6 +99,7 @@ const FIRST_QUEUE_WAIT_MAX: Duration = Duration::from_secs(5);
 pub async fn run(options: Options, catalog: Arc<dyn Catalog>) -> anyhow::Result<()> {
     tutti_net::host::restore_process_name();
     let identity = tutti_net::credentials::coordinator(&options.credentials)?;
+    let mark_secret = tutti_net::credentials::mark_secret::read(&options.credentials)?;
     let keys = KeySet::open(KeyStore::open(&options.keys)?.with_own_copy(&options.data_dir)?).await?;
     let key = tutti_ledger::digest(&keys.manifest.verifying_key);
     let ledger = open_ledger(&options)?.with_mark_file(&options.mark_file(), key);
@@ -110,17 +111,18 @@ pub async fn run(options: Options, catalog: Arc<dyn Catalog>) -> anyhow::Result<
         Err(error) = &mut serve_clients => return Err(error),
         started = ledger_watch::start(&node) => started.map_err(|error| advise(&node.options, error))?,
     }
-    let witnesses = Arc::new(Witnesses::new(&node.ledger, node.options.ledger.is_empty(), &identity, key).await?);
+    let witnesses = Arc::new(Witnesses::new(&node.ledger, node.options.ledger.is_empty(), mark_secret, key).await?);
 
     let interruption = tutti_net::host::interruption()?;
     let acceptor = Acceptor::new(&identity)?.refusing(node.credentials.revoked());
     let _links = links::start(node.clone(), witnesses.clone(), acceptor)?;
     tokio::select! {
         Err(error) = &mut serve_clients => return Err(error),
-        heard = witnesses.wait_for(node.config.workers_expected) => {
+        heard = witnesses.wait_for(node.config.workers_expected, witnesses::START_WAIT_MAX) => {
             heard.map_err(|error| advise(&node.options, error.into()))?;
         }
     }
+    tokio::spawn(allow_ids(node.clone(), witnesses.clone()));
     start_watchdog(node.clone())?;
     let mut campaign = tokio::spawn(node.clone().campaign());
     tokio::spawn(finish_starting(node.clone()));
@@ -157,6 +159,11 @@ fn start_watchdog(node: Arc<Node>) -> std::io::Result<()> {
     std::thread::Builder::new().name("watchdog".into()).spawn(watch).map(drop)
 }
 
+async fn allow_ids(node: Arc<Node>, witnesses: Arc<Witnesses>) {
+    let heard = witnesses.wait_for(node.config.workers_expected, witnesses::ID_WAIT_MAX).await;
+    node.may_give_ids.send_replace(heard.is_ok());
+}
+
 async fn finish_starting(node: Arc<Node>) {
     let mut queues = node.queues.subscribe();
     let _ = tokio::time::timeout(FIRST_QUEUE_WAIT_MAX, queues.wait_for(|queues| !queues.is_empty())).await;
@@ -171,8 +178,8 @@ fn advise(options: &Options, error: anyhow::Error) -> anyhow::Error {
     }
     let dir = options.data_dir.display();
     anyhow::anyhow!(
-        "{error}. Give both commands `--data-dir {dir}`. Or, to give out old ids again on purpose, stop every worker, and \
-         delete that folder and any --mark-file"
+        "{error}. Give both commands `--data-dir {dir}`. Or, to give out old ids again on purpose, run `tutti credentials \
+         disown-marks`, and delete that folder and any --mark-file"
     )
 }
 

@@ -87,6 +87,7 @@ impl Node {
             ledger,
             metrics: Metrics::new(),
             published: watch::Sender::default(),
+            may_give_ids: watch::Sender::default(),
         });
         Ok(Node {
             context,

@@ -9,10 +9,12 @@ use std::time::Duration;
 use bytes::Bytes;
 use tokio::sync::watch;
 use tutti_ledger::{Digest, Error, Ledger, MarkSigner};
-use tutti_net::credentials::Identity;
 
 /// How long a coordinator that starts waits for its workers' marks. A worker dials again about twice a second.
-const WAIT_MAX: Duration = Duration::from_secs(2);
+pub(crate) const START_WAIT_MAX: Duration = Duration::from_secs(2);
+/// How much longer a new id waits for them. Any worker that can be reached has dialled by then, even one that first took
+/// 8 s to give its old link up, and 3 s more for a call that got no answer.
+pub(crate) const ID_WAIT_MAX: Duration = Duration::from_secs(13);
 
 pub(crate) struct Witnesses {
     /// `None` with a replicated ledger, whose coordinators are each other's witnesses.
@@ -25,8 +27,8 @@ pub(crate) struct Witnesses {
 
 impl Witnesses {
     /// `key` is the digest of the verifying key. A mark says nothing about the ledger of another key.
-    pub async fn new(ledger: &Ledger, is_embedded: bool, identity: &Identity, key: Digest) -> Result<Self, Error> {
-        let secret = blake3::keyed_hash(&identity.derive_secret("tutti/v1/high-water-mark"), &key).into();
+    pub async fn new(ledger: &Ledger, is_embedded: bool, secret: Digest, key: Digest) -> Result<Self, Error> {
+        let secret = blake3::keyed_hash(&secret, &key).into();
         let signer = if is_embedded { Some(ledger.mark_signer(secret).await?) } else { None };
         Ok(Self { signer, heard: watch::Sender::default(), finding: watch::Sender::default() })
     }
@@ -56,11 +58,11 @@ impl Witnesses {
         }
     }
 
-    /// Waits until this many workers have been heard, or those that run have had their time.
-    pub async fn wait_for(&self, workers: u32) -> Result<(), Error> {
+    /// Waits until this many workers have been heard, or the time is up.
+    pub async fn wait_for(&self, workers: u32, time_max: Duration) -> Result<(), Error> {
         if self.signer.is_some() {
             let mut heard = self.heard.subscribe();
-            let _ = tokio::time::timeout(WAIT_MAX, heard.wait_for(|heard| heard.len() >= workers as usize)).await;
+            let _ = tokio::time::timeout(time_max, heard.wait_for(|heard| heard.len() >= workers as usize)).await;
         }
         self.finding.borrow().clone().map_or(Ok(()), Err)
     }

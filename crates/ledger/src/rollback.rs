@@ -37,18 +37,23 @@ impl Ledger {
         Ok(standings)
     }
 
-    /// Halts a ledger that has taken another's place, and would give out ids that the other's `mark` holds. Once it has
-    /// given out any, it is taken to be meant, or whoever kept an old mark could halt it for ever.
-    pub(crate) async fn check_successor_of(&self, mark: &Mark) -> Result<(), Error> {
+    /// Halts a ledger that has taken another's place, and has not skipped the ids that the other's `mark` holds.
+    ///
+    /// A ledger that is in use does not yield to a newer one, which a second coordinator may have begun by mistake,
+    /// unless that one was restored to take its place.
+    pub(crate) async fn check_successor_of(&self, mark: &Mark, is_of_older: bool) -> Result<(), Error> {
         let progress_keys = self.progress_keys().await?;
         let restore: LastRestore = progress_keys.record(RESTORE)?.unwrap_or_default();
-        let is_unused = LastIds::of_standings(&progress_keys.standings()).first_beyond(&restore.last_ids).is_none();
-        let Some((queue, id)) = mark.last_ids.first_beyond(&restore.last_ids).filter(|_| is_unused) else {
+        let held = LastIds::of_standings(&progress_keys.standings());
+        let is_unused = held.first_beyond(&restore.last_ids).is_none();
+        let was_replaced = mark.restore.epoch > restore.epoch && mark.last_ids.first_beyond(&held).is_some();
+        let must_yield = is_of_older || is_unused || was_replaced;
+        let Some((queue, id)) = mark.last_ids.first_beyond(&restore.last_ids).filter(|_| must_yield) else {
             return Ok(());
         };
         let known = progress_keys.record::<Halt>(HALT)?.map_or(restore.last_ids, |halt| halt.last_ids);
-        let why = format!("it is new, and the one before it gave out id {id} of `{queue}`");
-        Err(self.halt(&progress_keys, why, known.raised_to(&mark.last_ids)).await)
+        let why = format!("it is new here, and the one before it gave out id {id} of `{queue}`");
+        Err(self.halt(&progress_keys, why, known.raised_to(&held).raised_to(&mark.last_ids)).await)
     }
 
     async fn progress_keys(&self) -> Result<ProgressKeys, Error> {

@@ -35,7 +35,7 @@ impl MarkSigner {
     pub async fn check(&self, signed: &Bytes) -> Result<(), Error> {
         match self.verify(signed) {
             Some((id, mark)) if id == self.id => self.ledger.check_against(&mark).await.map(drop),
-            Some((_, mark)) => self.ledger.check_successor_of(&mark).await,
+            Some((id, mark)) => self.ledger.check_successor_of(&mark, id.made_ms <= self.id.made_ms).await,
             None => Ok(()),
         }
     }

@@ -270,7 +270,7 @@ async fn a_signed_mark_halts_a_ledger_that_has_gone_back_with_its_own_mark() {
 }
 
 #[tokio::test]
-async fn another_ledgers_signed_mark_halts_only_one_that_has_given_out_no_id() {
+async fn an_earlier_ledgers_signed_mark_halts_one_that_has_not_skipped_its_ids() {
     let rig = Rig::new().await;
     accept(&rig.forgetful(), 2).await;
     let mark = signer(&rig.forgetful()).await.next(None).await;
@@ -285,9 +285,35 @@ async fn another_ledgers_signed_mark_halts_only_one_that_has_given_out_no_id() {
     assert_eq!(signer(&rig.forgetful()).await.check(&mark).await, Ok(()));
 
     rig.replace(Vec::new());
-    let deliberate = signer(&rig.forgetful()).await;
-    accept(&rig.forgetful(), 1).await;
-    assert_eq!(deliberate.check(&mark).await, Ok(()));
+    let too_soon = signer(&rig.forgetful()).await;
+    for job in 1..=3 {
+        accept(&rig.forgetful(), job).await;
+    }
+    assert_halted(too_soon.check(&mark).await, "it is new", 3);
+}
+
+#[tokio::test]
+async fn a_ledger_in_use_yields_to_a_newer_one_only_if_that_was_restored_and_went_further() {
+    let (first, newer) = (Rig::new().await, Rig::new().await);
+    accept(&first.forgetful(), 2).await;
+    let in_use = signer(&first.forgetful()).await;
+    sleep(Duration::from_millis(2)).await; // A ledger's age is in milliseconds.
+
+    newer.replace(Vec::new());
+    let by_mistake = newer.forgetful();
+    let its_signer = signer(&by_mistake).await;
+    for job in 1..=3 {
+        accept(&by_mistake, job).await;
+    }
+    assert_eq!(in_use.check(&its_signer.next(None).await).await, Ok(()));
+
+    let mark_after_restore = async |last_id| {
+        newer.replace(Vec::new());
+        newer.restore(None, last_id).await.unwrap();
+        signer(&newer.forgetful()).await.next(None).await
+    };
+    assert_eq!(in_use.check(&mark_after_restore(2).await).await, Ok(()));
+    assert_halted(in_use.check(&mark_after_restore(3).await).await, "gave out id 3", 3);
 }
 
 /// A ledger keeps its last 30,000 revisions.

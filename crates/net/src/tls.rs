@@ -25,11 +25,6 @@ impl Identity {
         Ok(Identity { roots: roots.into(), certificate: decode(certificate)?, key: decode(key)? })
     }
 
-    /// A secret that only holders of this identity's key can make. Each `purpose` gives another.
-    pub fn derive_secret(&self, purpose: &str) -> [u8; 32] {
-        blake3::derive_key(purpose, self.key.secret_der())
-    }
-
     /// The settings for the end that dials.
     pub fn client_config(&self) -> Result<ClientConfig, rustls::Error> {
         ClientConfig::builder_with_provider(provider())

@@ -8,7 +8,7 @@
 //!
 //! A worker proves with any number of sets of keys, on both curves at once (`prover`), within one budget (`memory`).
 //!
-//! A worker saves nothing that matters: with an empty disk it fetches its keys again.
+//! A worker's disk is safe to lose: it fetches its keys again, and is sent a lone coordinator's mark again (`marks`).
 //!
 //! This crate knows nothing of coordinators' insides or batch ids. Of ledgers it knows only which one each coordinator
 //! keeps, so that it serves no more than one (`ledgers`).
@@ -46,6 +46,7 @@ mod fetcher;
 mod key_thread;
 mod ledgers;
 mod loaded;
+mod marks;
 mod memory;
 mod options;
 mod pools;
@@ -112,7 +113,8 @@ pub async fn run(options: Options, catalog: Arc<dyn Catalog>) -> anyhow::Result<
     let boot = restart::boot();
     let worker = Worker::start(options, catalog, boot)?;
     for address in worker.options.coordinators.clone() {
-        let uplink = Uplink { address, connector: connector.clone(), hello: hello.clone() };
+        let mark = marks::keep(&worker.options.data_dir, &address, &worker.options.coordinators);
+        let uplink = Uplink { address, connector: connector.clone(), hello: hello.clone(), mark };
         let shared = worker.shared.clone();
         tokio::spawn(keep_running("dials a coordinator", move || uplink.clone().maintain(shared.clone())));
     }

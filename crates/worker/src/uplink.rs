@@ -4,12 +4,12 @@ use std::convert::Infallible;
 use std::sync::Arc;
 use std::time::Duration;
 
-use bytes::Bytes;
 use tokio::sync::mpsc;
 use tracing::{debug, error, info, warn};
 use tutti_net::{Connector, Error, Link};
 use tutti_protocol::{Assignment, Down, Hello, Order, RecentReplies, Up};
 
+use crate::marks::KeptMark;
 use crate::shared::{CoordinatorLink, SharedAgenda};
 
 /// The pause before dialling again. A connection that the kernel refuses costs nothing of the byte budget, so this is
@@ -26,6 +26,7 @@ pub(crate) struct Uplink {
     pub address: String,
     pub connector: Connector,
     pub hello: Hello,
+    pub mark: KeptMark,
 }
 
 impl Uplink {
@@ -34,13 +35,12 @@ impl Uplink {
         // An earlier task may have panicked with its link open.
         shared.set_link(coordinator, None);
         let mut last_error = String::new();
-        let mut mark = None;
         loop {
             let mut pause = REDIAL_PAUSE;
             match tutti_net::dial(&self.connector, coordinator, &self.hello, FRAME_BYTES_MAX).await {
                 Ok(link) => {
                     info!(coordinator, "connected");
-                    let Err(error) = self.converse(link, &shared, &mut mark).await;
+                    let Err(error) = self.converse(link, &shared).await;
                     shared.set_link(coordinator, None);
                     warn!(coordinator, %error, "disconnected");
                     last_error.clear();
@@ -67,15 +67,14 @@ impl Uplink {
         &self,
         Link { mut sender, mut receiver, .. }: Link,
         shared: &SharedAgenda,
-        mark: &mut Option<Bytes>,
     ) -> Result<Infallible, Error> {
         let (outbox, mut queue) = mpsc::unbounded_channel();
-        let _ = outbox.send(Up::Mark(mark.clone()));
+        let _ = outbox.send(Up::Mark(self.mark.borrow().clone()));
         let read = async {
             loop {
                 match receiver.receive().await? {
                     Down::Ledger(ledger) => shared.set_ledger(&self.address, ledger),
-                    Down::Mark(latest) => *mark = Some(latest),
+                    Down::Mark(latest) => _ = self.mark.send_replace(Some(latest)),
                     Down::Leads(epoch) => {
                         shared.set_link(&self.address, Some(CoordinatorLink { epoch, outbox: outbox.clone() }));
                     }

@@ -1,6 +1,7 @@
 //! Coordinators that were started without `--ledger`, so that each keeps a ledger of its own.
 
 use std::process::{Command, Stdio};
+use std::time::{Duration, Instant};
 
 use rustix::process::Signal;
 
@@ -92,6 +93,10 @@ async fn prove_and_end(cluster: &Cluster, seed: u64) -> u64 {
 /// Starts the coordinator, which must end with this advice.
 async fn assert_refuses(cluster: &mut Cluster, advice: &str) {
     cluster.restart(FIRST, &[]);
+    assert_ends(cluster, advice).await;
+}
+
+async fn assert_ends(cluster: &Cluster, advice: &str) {
     eventually("the coordinator has ended", async || has_ended(cluster.pid(FIRST))).await;
     let log = cluster.log(FIRST);
     // Another thread may log a line while the process ends.
@@ -122,6 +127,52 @@ async fn a_lone_coordinator_with_an_old_or_a_new_disk_reuses_no_id_that_a_worker
     ledger(&cluster, "restore --from backup --last-id 3");
     cluster.restart(FIRST, &[]);
     assert_eq!(prove_and_end(&cluster, 4).await, 4);
+}
+
+#[tokio::test]
+async fn ids_are_remembered_through_a_restart_of_every_node_and_a_rotation_until_the_marks_are_disowned() {
+    let mut cluster = Cluster::start(&format!("{TINY} --workers 2")).await;
+    cluster.prove(1).await;
+    // A mark has each queue's name and then its last id.
+    let has_saved_mark = |worker: &&str| {
+        let files = cluster.data_dir(worker).join("marks").read_dir().into_iter().flatten().flatten();
+        let files = files.filter(|file| file.path().extension().is_some_and(|extension| extension == "mark"));
+        files.flat_map(|file| std::fs::read(file.path())).any(|mark| mark.windows(8).any(|at| at == b"default\x01"))
+    };
+    eventually("the workers have saved the mark", async || WORKERS.iter().all(has_saved_mark)).await;
+    for node in [FIRST, WORKERS[0], WORKERS[1]] {
+        cluster.end(node, Signal::KILL).await;
+    }
+    for step in ["begin", "switch", "finish"] {
+        succeeds(&mut cluster.tutti(&format!("credentials rotate {step}")));
+    }
+    cluster.wipe(FIRST);
+    WORKERS.iter().for_each(|worker| cluster.restart(worker, &[]));
+    assert_refuses(&mut cluster, "--last-id 1").await;
+    assert!(cluster.log(FIRST).contains("`tutti credentials disown-marks`"));
+
+    succeeds(&mut cluster.tutti("credentials disown-marks"));
+    cluster.wipe(FIRST);
+    cluster.restart(FIRST, &[]);
+    assert_eq!(cluster.prove(2).await.batch_id, 1);
+}
+
+#[tokio::test]
+async fn a_lone_coordinator_that_needs_no_worker_gives_no_id_before_they_have_had_time_to_dial() {
+    let mut cluster = Cluster::start(&format!("{TINY} --workers 2 {ALWAYS_ADMIT}")).await;
+    prove_and_end(&cluster, 1).await;
+    cluster.signal_workers(Signal::STOP);
+    cluster.wipe(FIRST);
+    let (batch, began, log_bytes) = (cluster.generate(2), Instant::now(), cluster.log(FIRST).len());
+    cluster.restart(FIRST, &[]);
+    let is_held = async || cluster.log(FIRST)[log_bytes..].contains("a batch waits for the workers");
+    tokio::select! {
+        () = eventually("the batch is held", is_held) => {}
+        // On a slow machine, the workers' time may be up before the batch comes.
+        _ = cluster.client.submit(batch, "batch-2") => assert!(began.elapsed() >= Duration::from_secs(15)),
+    }
+    cluster.signal_workers(Signal::CONT);
+    assert_ends(&cluster, "--last-id 1").await;
 }
 
 #[tokio::test]
