@@ -78,18 +78,23 @@ async fn receive(call @ Call { node, .. }: &Call, body: Body) -> Answer<Response
     let room = Arc::new(uploads.room_for(length).await?);
     let (sender, received) = watch::channel(Received::default());
     let idempotency_key = key.unwrap_or_else(|| format!("tutti-{:032x}", rand::random::<u128>()));
-    let upload = Upload { queue, idempotency_key, rewind, began, length, received, _room: room.clone() };
+    let upload = Upload::new(queue, idempotency_key, rewind, began, length, received, room.clone());
     // The body is read while it is passed on. Reading never finishes, so only an answer ends the `select!`.
     let receive = async {
         uploads.receive(body, &room, &sender).await;
         let _sealed = node.uploads.near_answer.token();
         std::future::pending().await
     };
-    tokio::select! {
+    let answer = tokio::select! {
         never = receive => never,
         answer = save_forwarded(call, &upload), if call.caller.via.is_some() => answer,
         answer = send_to_leader(call, &upload), if call.caller.via.is_none() => answer,
+    }?;
+    // A client takes such a refusal as final, and it may have come before the seal, where the copy is checked.
+    if answer.status().is_client_error() && answer.status() != StatusCode::TOO_MANY_REQUESTS {
+        upload.check_intact()?;
     }
+    Ok(answer)
 }
 
 /// Sends an upload to the leader, which may be this coordinator, and to the next leader if that one is lost.
@@ -134,11 +139,18 @@ async fn pass_on(call: &Call, leader: &LeaderRecord, upload: &Upload) -> Result<
             sleep(FORWARD_TIME_MAX).await;
         }
     };
-    let body = Body::from_stream(upload.pieces().map_err(|_| "the upload broke off"));
-    tokio::select! {
+    let (break_off, broke_off) = watch::channel(None);
+    let body = Body::from_stream(upload.pieces().map_err(move |problem| {
+        break_off.send_replace(Some(problem));
+        "the upload broke off"
+    }));
+    let answer = tokio::select! {
         answer = forward::ask(call, leader, request, body) => answer,
         () = overdue => Err(Unanswered::InDoubt),
-    }
+    };
+    // If the body ended in an error, the leader has seen no seal, and so has saved nothing.
+    let problem = broke_off.borrow().clone();
+    problem.map_or(answer, |problem| Ok(problem.into_response()))
 }
 
 /// Whether an answer settles if an earlier attempt saved the upload. A success does. So does a refusal by a later term,

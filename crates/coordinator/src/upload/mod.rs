@@ -2,6 +2,8 @@
 //!
 //! One task receives the body, and any number read it from the start while it grows. So a coordinator can pass an open
 //! upload on to the leader, and to the next leader if that one is lost.
+//!
+//! An upload may lie in memory for minutes, and nothing else holds it. So a copy with a bad bit never reaches its seal.
 
 mod room;
 
@@ -32,13 +34,17 @@ pub(crate) struct Upload {
     pub received: watch::Receiver<Received>,
     /// The upload's share of the memory for uploads. A save goes on after its client hangs up, so this must live as
     /// long as the body does.
-    pub _room: Arc<Room>,
+    _room: Arc<Room>,
+    /// The [`checksum`] of the queue, the key and `rewind`.
+    checksum: Digest,
 }
 
 /// What has come of a body so far.
 #[derive(Default)]
 pub(crate) struct Received {
     pub bytes: Vec<u8>,
+    /// The digest that `bytes` had as they came. `None` until the first have.
+    pub digest: Option<Digest>,
     /// `None` while the upload is open. An error says why it will never be sealed.
     pub end: Option<Result<Seal, Problem>>,
 }
@@ -51,20 +57,53 @@ pub(crate) struct Seal {
 }
 
 impl Upload {
-    /// The body from its start, as it comes. If the upload breaks off, this ends in an error, so that nobody takes it for
-    /// sealed.
+    pub fn new(
+        queue: QueueName,
+        idempotency_key: String,
+        rewind: bool,
+        began: Instant,
+        length: Option<u64>,
+        received: watch::Receiver<Received>,
+        room: Arc<Room>,
+    ) -> Self {
+        let checksum = checksum(&queue, &idempotency_key, rewind);
+        Upload { queue, idempotency_key, rewind, began, length, received, _room: room, checksum }
+    }
+
+    /// The body from its start, as it comes. If the upload breaks off or is damaged, this ends in an error instead of
+    /// the last piece, so that nobody takes it for sealed.
     pub fn pieces(&self) -> impl Stream<Item = Result<Bytes, Problem>> + use<> {
-        futures::stream::try_unfold((self.clone(), 0), async |(mut upload, offset)| {
-            let has_news = |received: &Received| received.end.is_some() || received.bytes.len() > offset;
-            let received = upload.received.wait_for(has_news).await.map_err(|_| Problem::upload_broke_off())?;
-            if let Some(Err(problem)) = &received.end {
-                return Err(problem.clone());
-            }
-            let end = received.bytes.len().min(offset + PIECE_BYTES_MAX);
-            let piece = Bytes::copy_from_slice(&received.bytes[offset..end]);
-            drop(received);
-            Ok((end > offset).then_some((piece, (upload, end))))
-        })
+        futures::stream::try_unfold(
+            (self.clone(), Box::new(blake3::Hasher::new())),
+            async |(mut upload, mut hasher)| {
+                let offset = hasher.count() as usize;
+                let has_news = |received: &Received| received.end.is_some() || received.bytes.len() > offset;
+                let received = upload.received.wait_for(has_news).await.map_err(|_| Problem::upload_broke_off())?;
+                if let Some(Err(problem)) = &received.end {
+                    return Err(problem.clone());
+                }
+                let end = received.bytes.len().min(offset + PIECE_BYTES_MAX);
+                let piece = Bytes::copy_from_slice(&received.bytes[offset..end]);
+                let seal = received.end.clone().and_then(Result::ok).filter(|_| end == received.bytes.len());
+                drop(received);
+                hasher.update(&piece);
+                if seal.is_some_and(|seal| hasher.finalize() != seal.digest || !upload.has_intact_head()) {
+                    return Err(damaged());
+                }
+                Ok((end > offset).then_some((piece, (upload, hasher))))
+            },
+        )
+    }
+
+    /// Checks that all that has come so far is still as it came.
+    pub fn check_intact(&self) -> Result<(), Problem> {
+        let received = self.received.borrow();
+        let has_intact_body = received.digest.is_none_or(|digest| tutti_ledger::digest(&received.bytes) == digest);
+        if has_intact_body && self.has_intact_head() { Ok(()) } else { Err(damaged()) }
+    }
+
+    fn has_intact_head(&self) -> bool {
+        checksum(&self.queue, &self.idempotency_key, self.rewind) == self.checksum
     }
 
     /// Waits for the end of the body.
@@ -78,4 +117,13 @@ impl Upload {
     pub fn end(&self) -> Option<Result<Seal, Problem>> {
         self.received.borrow().end.clone()
     }
+}
+
+fn checksum(queue: &str, idempotency_key: &str, rewind: bool) -> Digest {
+    tutti_ledger::digest(format!("{queue} {rewind} {idempotency_key}").as_bytes())
+}
+
+fn damaged() -> Problem {
+    tracing::error!("an upload was damaged in memory; if this recurs, test this machine's memory");
+    Problem::unavailable("batch not saved: it was damaged in a coordinator's memory; send it again").public()
 }

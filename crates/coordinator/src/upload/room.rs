@@ -124,29 +124,39 @@ impl QueueUploads {
     pub async fn receive(&self, body: Body, room: &Room, received: &watch::Sender<Received>) {
         let length = body.size_hint().exact().unwrap_or(0);
         received.send_modify(|received| received.bytes.reserve_exact(length as usize));
-        let mut last_chunk = Vec::new();
-        let read = self.read(body, Some(room), |chunk| {
+        let (mut last_chunk, mut digest) = (Vec::new(), None);
+        let read = self.read(body, Some(room), |chunk, hasher| {
+            digest = Some(hasher.finalize().into());
             // A leader takes the last byte of a stated length for the seal, so that must not reach it any sooner.
             if (received.borrow().bytes.len() + chunk.len()) as u64 == length {
                 last_chunk.extend_from_slice(chunk);
             } else {
-                received.send_modify(|received| received.bytes.extend_from_slice(chunk));
+                received.send_modify(|received| {
+                    received.bytes.extend_from_slice(chunk);
+                    received.digest = digest;
+                });
             }
         });
         let end = read.await.map(|digest| Seal { digest, at: std::time::Instant::now() });
         received.send_modify(|received| {
             received.bytes.extend(last_chunk);
+            received.digest = digest;
             received.end = Some(end);
         });
     }
 
     /// A body's digest. It keeps none of the body, and so needs no room.
     pub async fn digest(&self, body: Body) -> Result<Digest, Problem> {
-        self.read(body, None, |_| ()).await
+        self.read(body, None, |_, _| ()).await
     }
 
-    /// Passes a body to `keep` as it comes, and returns its digest.
-    async fn read(&self, body: Body, room: Option<&Room>, mut keep: impl FnMut(&[u8])) -> Result<Digest, Problem> {
+    /// Passes a body to `keep` as it comes, with the hash of all that has come, and returns its digest.
+    async fn read(
+        &self,
+        body: Body,
+        room: Option<&Room>,
+        mut keep: impl FnMut(&[u8], &blake3::Hasher),
+    ) -> Result<Digest, Problem> {
         self.check_length(body.size_hint().lower())?;
         let (mut chunks, mut hasher) = (body.into_data_stream(), blake3::Hasher::new());
         let deadline = Instant::now() + self.open_time_max;
@@ -170,7 +180,7 @@ impl QueueUploads {
             let chunk = chunk.map_err(|_| Problem::upload_broke_off())?;
             self.check_length(hasher.count() + chunk.len() as u64)?;
             hasher.update(&chunk);
-            keep(&chunk);
+            keep(&chunk, &hasher);
         }
     }
 

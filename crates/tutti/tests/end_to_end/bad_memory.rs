@@ -122,7 +122,6 @@ async fn a_leader_with_a_bad_bit_in_its_key_hands_over_once() {
 
 /// Each coordinator has an upload, so one passes its copy on to the next leader, whichever leads before and after.
 #[tokio::test]
-#[should_panic(expected = "known issue: a standby's damaged upload")]
 async fn a_bad_bit_in_a_standbys_copy_of_an_open_upload_is_not_saved() {
     let circuit = "--circuit payments --slices 2 --rows-log2 15";
     let cluster = Cluster::start(&format!("{circuit} --workers 1 --coordinators 3 {ALWAYS_ADMIT}")).await;
@@ -152,7 +151,7 @@ async fn a_bad_bit_in_a_standbys_copy_of_an_open_upload_is_not_saved() {
     for key in keys {
         let again = cluster.client.submit(batch.clone(), &key).await;
         let is_conflict = matches!(again, Err(tutti_client::Error::Rejected { status: 422, .. }));
-        assert!(!is_conflict, "known issue: a standby's damaged upload is saved and acknowledged");
+        assert!(!is_conflict, "a standby's damaged upload is saved and acknowledged");
         again.unwrap();
     }
 }
