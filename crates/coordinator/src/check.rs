@@ -27,7 +27,7 @@ use parking_lot::Mutex;
 use tokio::sync::Semaphore;
 use tokio_util::sync::CancellationToken;
 use tracing::{info, warn};
-use tutti_executor::{Failure, Limits, SplitBatch, SplitSummary};
+use tutti_executor::{Failure, Limits, SplitBatch, SplitSummary, SplitterCalls};
 use tutti_keys::KeySet;
 use tutti_ledger::Digest;
 use tutti_protocol::SliceId;
@@ -58,6 +58,8 @@ pub(crate) struct Checker {
     memory_mib: u64,
     threads: u32,
     children: Semaphore,
+    /// Apart from `children`, so that a flood of refused uploads holds up no check.
+    refusals: Semaphore,
     /// The last batch that was proven here. A check that fails on it is itself at fault.
     control: Mutex<Option<SplitBatch>>,
     /// Why a check is getting no answer, for the status. The pointer is weak, so the text goes when that check ends.
@@ -74,6 +76,7 @@ impl Checker {
             memory_mib: options.check_memory.unwrap_or(tutti_executor::default_memory_mib(&keys.manifest.shape)),
             threads: cores.min(THREADS_MAX).min(keys.manifest.shape.active),
             children: Semaphore::new(CHILDREN_MAX),
+            refusals: Semaphore::new(CHILDREN_MAX),
             control: Mutex::default(),
             trouble: Mutex::default(),
         }
@@ -108,6 +111,13 @@ impl Checker {
     pub async fn split_afresh(&self, body: Bytes, digest: Digest) -> Result<SplitSummary, Failure> {
         let split = move |keys: &_, limits: Limits| tutti_executor::split(keys, body, digest, limits);
         self.within(self.threads, SPLIT_TIME_MAX, u64::MAX, split).await
+    }
+
+    /// Whether a new process also refuses a body that this one's splitter has refused. If not, this one is damaged.
+    pub async fn refuses_afresh(&self, body: Bytes, calls: SplitterCalls) -> Result<bool, Failure> {
+        let _child = self.refusals.acquire().await.expect("the semaphore is never closed");
+        let replay = move |keys: &_, limits: Limits| tutti_executor::refuses(keys, body, calls, limits);
+        self.within(self.threads, SPLIT_TIME_MAX, u64::MAX, replay).await
     }
 
     /// Remembers a batch whose proof has verified, as the control for later checks.

@@ -21,7 +21,7 @@ use tutti_keys::{Catalog, CurveName, NamedCurve};
 use tutti_prover::{Bls12_381, Bn254};
 
 use crate::message::{COMMAND, PIECE_VALUES, Purpose, Question, Reply, Request, Setup, VALUE_BYTES, send};
-use crate::{Failure, SplitBatch};
+use crate::{Failure, SplitBatch, splitter};
 
 /// Lets a coordinator and its ledger member go before a check on a busy machine.
 const CHECK_NICENESS: i32 = 5;
@@ -79,7 +79,7 @@ fn answer_all<C: NamedCurve>(
     loop {
         let Request { threads, question } = receive(&parent.0.lock())?;
         let pool = (threads > 1).then(|| ThreadPoolBuilder::new().num_threads(threads as usize).build()).transpose()?;
-        let answer = || answer(&*circuit, question);
+        let answer = || answer(&circuit, question);
         let answered = catch_unwind(AssertUnwindSafe(|| match &pool {
             Some(pool) => pool.install(answer),
             None => answer(),
@@ -117,7 +117,8 @@ fn open<C: NamedCurve>(
 }
 
 /// The reply, and the values that follow it.
-fn answer<F: PrimeField>(circuit: &dyn Circuit<F>, question: Question) -> Result<(Reply, Vec<F>), Failure> {
+fn answer<F: PrimeField>(shared: &Arc<dyn Circuit<F>>, question: Question) -> Result<(Reply, Vec<F>), Failure> {
+    let circuit = &**shared;
     let unavailable = |why: &str| Failure::Unavailable(why.into());
     match question {
         Question::Split { body, digest } if blake3::hash(&body) != digest => {
@@ -127,6 +128,10 @@ fn answer<F: PrimeField>(circuit: &dyn Circuit<F>, question: Question) -> Result
             // The error's own text may quote the batch, and must not reach a log.
             let split = circuit.split(&body).map_err(|_| unavailable("the circuit cannot split the batch"))?;
             Ok((Reply::Split(SplitBatch::new(circuit, split).summary()), Vec::new()))
+        }
+        Question::Replay { body, calls } => {
+            calls.replay(splitter(shared.clone()), &body).map_err(|error| Failure::Invalid(error.to_string()))?;
+            Ok((Reply::Done, Vec::new()))
         }
         Question::Witness { slice, input } => {
             let began = cpu_time::ProcessTime::now();

@@ -13,6 +13,7 @@ mod message;
 mod meter;
 mod parent;
 mod split_batch;
+mod splitting;
 mod witnesses;
 
 use std::time::Duration;
@@ -21,6 +22,7 @@ use bytes::Bytes;
 pub use child::{is_executor, serve};
 use serde::{Deserialize, Serialize};
 pub use split_batch::{SplitBatch, SplitSummary};
+pub use splitting::{BatchSplitter, SplitterCalls, splitter};
 use tutti_circuit::{NoWitness, Shape, SliceId};
 use tutti_keys::KeySet;
 pub use witnesses::Witnesses;
@@ -45,6 +47,16 @@ pub fn split(keys: &KeySet, body: Bytes, digest: [u8; 32], limits: Limits) -> Re
     match Executor::start(keys, Purpose::Split, limits.is_wanted)?.ask(Question::Split { body, digest }, limits)? {
         Reply::Split(summary) => Ok(summary),
         _ => Err(garbled()),
+    }
+}
+
+/// Whether a splitter in a new executor refuses a body too, when it gets the same calls as one in this process that has.
+pub fn refuses(keys: &KeySet, body: Bytes, calls: SplitterCalls, limits: Limits) -> Result<bool, Failure> {
+    match Executor::start(keys, Purpose::Split, limits.is_wanted)?.ask(Question::Replay { body, calls }, limits) {
+        Ok(Reply::Done) => Ok(false),
+        Ok(_) => Err(garbled()),
+        Err(Failure::Invalid(_) | Failure::Panicked(_)) => Ok(true),
+        Err(trouble) => Err(trouble),
     }
 }
 

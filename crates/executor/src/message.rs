@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 use tutti_circuit::{AssetHash, SliceId};
 use tutti_keys::CurveName;
 
-use crate::{Failure, SplitBatch, SplitSummary};
+use crate::{Failure, SplitBatch, SplitSummary, SplitterCalls};
 
 /// The first argument of an executor.
 pub(crate) const COMMAND: &str = "executor";
@@ -53,6 +53,11 @@ pub(crate) enum Question {
     Split {
         body: Bytes,
         digest: [u8; 32],
+    },
+    /// Makes these calls of a new splitter.
+    Replay {
+        body: Bytes,
+        calls: SplitterCalls,
     },
     Witness {
         slice: SliceId,

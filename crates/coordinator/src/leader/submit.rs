@@ -7,16 +7,16 @@ use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use futures::TryStreamExt;
-use tracing::info;
+use tracing::{info, warn};
 use tutti_api::Intake;
 use tutti_circuit::BatchError;
-use tutti_executor::SplitBatch;
-use tutti_ledger::{Accepted, Error, KeySetIndex, KeySets, NewBatch, Seed};
+use tutti_executor::{SplitBatch, SplitterCalls};
+use tutti_ledger::{Accepted, Error, KeySetIndex, KeySetRecord, KeySets, NewBatch, Seed};
 use tutti_protocol::JobId;
 use tutti_scheduler::{Event, Shortage};
 
 use super::job::{Job, Loaded};
-use super::{Leader, State};
+use super::{Leader, SPLITTER_IS_DAMAGED, State};
 use crate::keyring::OpenKeys;
 use crate::problem::Problem;
 use crate::proof_system::{link, split_off_thread};
@@ -64,10 +64,11 @@ impl Leader {
     /// the set that it came nearest to fitting, or else of the current one.
     async fn submit_to_first_fit(self: &Arc<Self>, upload: &Upload) -> Result<Accepted, NotSaved> {
         let sets = self.queue(&upload.queue).map_err(NotSaved::Ledger)?.sets;
-        let mut errors = Vec::new();
+        let (mut errors, mut refusals) = (Vec::new(), Vec::new());
         for key_set in sets.taking_batches() {
             let job = JobId(rand::random());
-            let saved = Attempt { leader: self, upload, job, sets: &sets, key_set }.run().await;
+            let mut calls = SplitterCalls::default();
+            let saved = Attempt { leader: self, upload, job, sets: &sets, key_set }.run(&mut calls).await;
             // After `Deposed` the batch may have been saved after all, and the next term would then prove it.
             if !matches!(saved, Ok(Accepted::New(_)) | Err(NotSaved::Ledger(Error::Deposed))) {
                 self.handle(Event::Withdrawn { job });
@@ -76,6 +77,10 @@ impl Leader {
                 Err(NotSaved::Invalid(error)) => errors.push(error),
                 saved => return saved,
             }
+            refusals.push((key_set, calls));
+        }
+        for (key_set, calls) in refusals {
+            self.confirm_refusal(upload, &sets[key_set], calls).await.map_err(NotSaved::Refused)?;
         }
         let error = errors.into_iter().min_by_key(|error| match error {
             BatchError::Malformed(_) => 0,
@@ -84,15 +89,29 @@ impl Leader {
         });
         Err(NotSaved::Invalid(error.expect("the current set takes batches")))
     }
+
+    /// A client takes the circuit's refusal as final, and this process's copy of the circuit may have a bad bit.
+    async fn confirm_refusal(&self, upload: &Upload, set: &KeySetRecord, calls: SplitterCalls) -> Result<(), Problem> {
+        let keys = self.context.keyring.open_soon(set).await?;
+        let length = calls.advances.last().copied().unwrap_or(0);
+        let body = Bytes::copy_from_slice(&upload.received.borrow().bytes[..length]);
+        match keys.checker.refuses_afresh(body, calls).await {
+            Ok(true) => return Ok(()),
+            Ok(false) => self.step_aside(&mut self.lock(), SPLITTER_IS_DAMAGED),
+            Err(trouble) => warn!(queue = %upload.queue, "cannot confirm the refusal of a batch: {trouble}"),
+        }
+        Err(Problem::unavailable("batch not saved: the leader cannot tell whether it is well formed; send it again")
+            .public())
+    }
 }
 
 impl Attempt<'_> {
-    async fn run(&self) -> Result<Accepted, NotSaved> {
+    async fn run(&self, calls: &mut SplitterCalls) -> Result<Accepted, NotSaved> {
         let Attempt { leader, upload, job, sets, key_set } = *self;
         let keys = leader.context.keyring.open_soon(&sets[key_set]).await;
         let keys = keys.map_err(|error| NotSaved::Refused(error.into()))?;
         self.open(&keys)?;
-        let (seal, body, batch) = self.split_as_it_comes(&keys).await?;
+        let (seal, body, batch) = self.split_as_it_comes(&keys, calls).await?;
         let (upload_ms, split_ms) = (Some(ms(seal.at - upload.began)), Some(ms(seal.at.elapsed())));
         let link = link(batch.states(), upload.rewind);
         self.seal(Loaded::new(keys, batch, body.clone(), seal.digest), Intake { upload_ms, split_ms, save_ms: None })
@@ -132,8 +151,12 @@ impl Attempt<'_> {
         Ok(())
     }
 
-    /// Gives the scheduler each slice's input as soon as it is whole.
-    async fn split_as_it_comes(&self, keys: &OpenKeys) -> Result<(Seal, Bytes, SplitBatch), NotSaved> {
+    /// Gives the scheduler each slice's input as soon as it is whole. It notes the splitter's `calls`.
+    async fn split_as_it_comes(
+        &self,
+        keys: &OpenKeys,
+        calls: &mut SplitterCalls,
+    ) -> Result<(Seal, Bytes, SplitBatch), NotSaved> {
         let Attempt { leader, upload, job, .. } = *self;
         let mut body = Vec::with_capacity(upload.length.unwrap_or(0) as usize);
         let proof_system = keys.proof_system.clone();
@@ -146,6 +169,7 @@ impl Attempt<'_> {
             };
             let Some(piece) = piece else { break };
             body.extend_from_slice(&piece);
+            calls.advances.push(body.len());
             let advance = split_off_thread(move || Ok((splitter.advance(&body)?, splitter, body)));
             let inputs;
             (inputs, splitter, body) = advance.await.map_err(NotSaved::Invalid)?;
@@ -154,6 +178,7 @@ impl Attempt<'_> {
             }
         }
         let (seal, body) = (upload.sealed().await.map_err(NotSaved::Unsealed)?, Bytes::from(body));
+        calls.has_finished = true;
         split_off_thread(move || Ok((seal, body.clone(), splitter.finish(&body)?))).await.map_err(NotSaved::Invalid)
     }
 

@@ -157,7 +157,6 @@ async fn a_bad_bit_in_a_standbys_copy_of_an_open_upload_is_not_saved() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "known issue: a damaged circuit refuses")]
 async fn a_bad_bit_in_the_leaders_circuit_is_not_blamed_on_a_batch() {
     let chain_id = 0x1122_3344_5566_7788_u64;
     let circuit = format!("--circuit payments --slices 1 --rows-log2 15 --chain-id {chain_id}");
@@ -166,7 +165,7 @@ async fn a_bad_bit_in_the_leaders_circuit_is_not_blamed_on_a_batch() {
     flip_in_leader(&cluster, &chain_id.to_ne_bytes()).await;
     let submitted = cluster.client.submit(cluster.generate(2), "second").await;
     let is_blamed = matches!(submitted, Err(tutti_client::Error::Rejected { status: 422, .. }));
-    assert!(!is_blamed, "known issue: a damaged circuit refuses every valid batch, and its leader stays");
+    assert!(!is_blamed, "a damaged circuit refuses every valid batch, and its leader stays");
     cluster.proof(submitted.unwrap().batch_id).await;
 }
 
