@@ -27,7 +27,7 @@ impl Restarts {
         self.0.load(Relaxed)
     }
 
-    /// An outcome has been published, so this process works.
+    /// Every queue that waited has had an outcome, so this process works.
     pub fn forget(&self) {
         self.0.store(0, Relaxed);
     }

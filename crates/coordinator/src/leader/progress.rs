@@ -1,11 +1,12 @@
 //! Noticing that a leader gets nowhere, so that it steps aside. This module does no I/O.
 //!
 //! The fault may lie elsewhere, with workers that lie or a batch that is very slow. So each limit doubles with each restart
-//! that has brought no outcome, and stepping aside can never be what keeps a batch from its proof.
+//! that has left a waiting queue with no outcome, and stepping aside can never be what keeps a batch from its proof.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 use std::time::Duration;
 
+use tutti_ledger::QueueName;
 use tutti_protocol::{JobId, Verdict};
 
 pub(super) const POLL_PERIOD: Duration = Duration::from_secs(1);
@@ -23,6 +24,10 @@ pub(super) struct ProgressWatch {
     disputes: HashMap<JobId, u32>,
     /// For how long nothing has moved, though something could have. It counts polls, so a paused machine adds nothing.
     standstill: Duration,
+    /// The same for each queue, so that a busy one hides no other. Time in which it gives way to others does not count.
+    queue_standstills: HashMap<QueueName, Duration>,
+    /// The queues that had batches waiting when the term began, and have had no outcome since.
+    inherited: HashSet<QueueName>,
 }
 
 impl ProgressWatch {
@@ -33,7 +38,18 @@ impl ProgressWatch {
             standstill_max: STANDSTILL_MIN.max(usual_batch_time * STANDSTILL_FACTOR) * (1 << restarts),
             disputes: HashMap::new(),
             standstill: Duration::ZERO,
+            queue_standstills: HashMap::new(),
+            inherited: HashSet::new(),
         }
+    }
+
+    pub fn inherit(&mut self, waiting: HashSet<QueueName>) {
+        self.inherited = waiting;
+    }
+
+    /// Until it has, the last restart may have been for a queue that is still stuck, and the limits must go on doubling.
+    pub fn has_served_every_inherited_queue(&self) -> bool {
+        self.inherited.is_empty()
     }
 
     pub fn on_found_valid(&mut self, job: JobId) {
@@ -49,21 +65,36 @@ impl ProgressWatch {
             .then(|| format!("it found the replies for a valid batch wrong {disputes} times"))
     }
 
-    /// Call it every [`POLL_PERIOD`]. It says why the leader should step aside, if it should.
-    pub fn on_poll(&mut self, could_move: bool) -> Option<String> {
+    /// Call it every [`POLL_PERIOD`], with the queues that could move and give way to no other. It says why the leader
+    /// should step aside, if it should.
+    pub fn on_poll(&mut self, could_move: bool, unhindered: &[QueueName]) -> Option<String> {
+        let limit = self.standstill_max;
         if could_move {
             self.standstill += POLL_PERIOD;
         }
-        (self.standstill > self.standstill_max).then(|| format!("no batch has moved for {:?}", self.standstill_max))
+        if self.standstill > limit {
+            return Some(format!("no batch has moved for {limit:?}"));
+        }
+        unhindered.iter().find_map(|queue| {
+            let standstill = self.queue_standstills.entry(queue.clone()).or_default();
+            *standstill += POLL_PERIOD;
+            (*standstill > limit).then(|| format!("no batch of the queue `{queue}` has moved for {limit:?}"))
+        })
     }
 
-    pub fn on_slice_done(&mut self) {
+    /// `saved_in` is the batch's queue, if the batch is saved.
+    pub fn on_slice_done(&mut self, saved_in: Option<&str>) {
         self.standstill = Duration::ZERO;
+        if let Some(queue) = saved_in {
+            self.queue_standstills.remove(queue);
+        }
     }
 
-    pub fn on_published(&mut self, job: JobId) {
+    pub fn on_published(&mut self, queue: &str, job: JobId) {
         self.disputes.remove(&job);
         self.standstill = Duration::ZERO;
+        self.queue_standstills.remove(queue);
+        self.inherited.remove(queue);
     }
 }
 
@@ -72,18 +103,34 @@ mod tests {
     use super::*;
 
     fn polls_until_it_steps_aside(watch: &mut ProgressWatch) -> usize {
-        std::iter::repeat_with(|| watch.on_poll(true)).take_while(Option::is_none).count()
+        std::iter::repeat_with(|| watch.on_poll(true, &[])).take_while(Option::is_none).count()
     }
 
     #[test]
     fn a_standstill_counts_only_while_a_batch_could_move_and_each_restart_doubles_its_limit() {
         for (restarts, seconds) in [(0, 450), (2, 1800)] {
             let mut watch = ProgressWatch::new(Duration::from_secs(90), restarts);
-            assert!((0..10_000).all(|_| watch.on_poll(false).is_none()));
+            assert!((0..10_000).all(|_| watch.on_poll(false, &[]).is_none()));
             assert_eq!(polls_until_it_steps_aside(&mut watch), seconds);
-            watch.on_slice_done();
+            watch.on_slice_done(None);
             assert_eq!(polls_until_it_steps_aside(&mut watch), seconds);
         }
+    }
+
+    #[test]
+    fn a_busy_queue_hides_no_standstill_of_another_and_does_not_stop_its_limit_from_doubling() {
+        let [busy, stuck] = ["busy", "stuck"].map(QueueName::from);
+        let mut watch = ProgressWatch::new(Duration::from_secs(90), 0);
+        watch.inherit([busy.clone(), stuck.clone()].into());
+        let mut poll = |unhindered: &[QueueName]| {
+            watch.on_published(&busy, JobId(1));
+            watch.on_poll(true, unhindered)
+        };
+        assert!((0..10_000).all(|_| poll(std::slice::from_ref(&busy)).is_none()), "it only gives way");
+        assert_eq!((0..10_000).position(|_| poll(&[busy.clone(), stuck.clone()]).is_some()), Some(450));
+        assert!(!watch.has_served_every_inherited_queue());
+        watch.on_published(&stuck, JobId(2));
+        assert!(watch.has_served_every_inherited_queue());
     }
 
     #[test]

@@ -78,8 +78,10 @@ impl Leader {
             Outcome::Failure(_) => warn!(%queue, batch = id, "failed; `tutti outcomes` says why"),
         }
         self.context.metrics.concluded(publication);
-        self.context.restarts.forget();
-        state.progress.on_published(job);
+        state.progress.on_published(queue, job);
+        if state.progress.has_served_every_inherited_queue() {
+            self.context.restarts.forget();
+        }
         state.timelines.push_front((queue.clone(), ended.timeline(*id, Some(self.now()))));
         state.timelines.truncate(TIMELINES_MAX);
     }

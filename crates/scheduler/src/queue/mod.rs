@@ -94,6 +94,11 @@ impl Queue {
         self.batches.iter().any(|batch| batch.set == set && batch.saved.is_some() && !batch.has_ended())
     }
 
+    /// The batch whose outcome is next.
+    pub fn oldest(&self) -> Option<JobId> {
+        self.batches.first().map(|batch| batch.job)
+    }
+
     pub fn last_accepted(&self) -> BatchId {
         self.batches.iter().rev().find_map(Batch::id).unwrap_or(self.last_published)
     }

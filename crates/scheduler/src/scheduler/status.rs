@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use tutti_api::{BatchView, FetchProgress, SliceView, Snapshot, Summary, Usage, WorkerState, WorkerView};
+use tutti_ledger::QueueName;
 use tutti_protocol::{Ability, KeySetId, SliceId, SrsId};
 
 use super::capacity::Estimate;
@@ -93,9 +94,19 @@ impl Scheduler {
 
     /// Whether some batch waits that the live workers are enough to prove.
     pub fn could_make_progress(&self) -> bool {
-        self.queues
-            .iter()
-            .any(|queue| queue.backlog() > 0 && self.able_workers(queue) >= self.workers_needed(queue).max(1))
+        self.queues.iter().any(|queue| self.could_move(queue))
+    }
+
+    /// The queues that could make progress, but for those whose oldest batch wants workers that a more urgent one has.
+    pub fn unhindered_queues(&self) -> Vec<QueueName> {
+        let wanting_workers = Vec::from_iter(self.queues.proving().filter(|it| !it.is_blocked()).map(|it| it.job));
+        let gives_way = |queue: &Queue| wanting_workers.iter().skip(1).any(|&job| queue.oldest() == Some(job));
+        let unhindered = self.queues.iter().filter(|queue| self.could_move(queue) && !gives_way(queue));
+        unhindered.map(|queue| queue.name().clone()).collect()
+    }
+
+    fn could_move(&self, queue: &Queue) -> bool {
+        queue.backlog() > 0 && self.able_workers(queue) >= self.workers_needed(queue).max(1)
     }
 
     fn queue_view(&self, queue: &Queue) -> tutti_api::Queue {
