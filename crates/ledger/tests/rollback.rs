@@ -3,12 +3,15 @@
 mod common;
 
 use std::path::Path;
+use std::process::Command;
 use std::sync::Arc;
+use std::time::Duration;
 
 use bytes::Bytes;
 use common::*;
+use tokio::time::{sleep, timeout};
 use tutti_ledger::store::{Key, MemoryStore, Transaction};
-use tutti_ledger::{Accepted, BackupError, Error, Ledger, Options, Progress};
+use tutti_ledger::{Accepted, BackupError, Error, Ledger, MarkSigner, Options, Progress};
 
 const KEY: [u8; 32] = [1; 32];
 
@@ -205,4 +208,102 @@ async fn a_lost_queue_is_a_rollback_and_a_restore_must_skip_its_ids_too() {
     let term = rig.restarted().campaign("a", "").await;
     term.change_queue("other", add(keys("k"))).await.unwrap();
     assert_eq!(term.accept(batch_for("other", 3, 10, None)).await, Ok(Accepted::New(2)));
+}
+
+#[tokio::test]
+async fn a_mark_that_has_waited_for_a_slow_disk_is_still_saved() {
+    let rig = Rig::new().await;
+    let term = rig.restarted().campaign("a", "").await;
+    let is_marked = async |id| {
+        let empty = Ledger::new(Arc::new(MemoryStore::default()), Options::default());
+        let found = empty.with_mark_file(&rig.dir.path().join("mark"), KEY).all_progress().await;
+        matches!(found, Err(Error::WentBack(halt)) if halt.last_ids == last_id(id))
+    };
+    let marked = async |id| {
+        while !is_marked(id).await {
+            sleep(Duration::from_millis(10)).await;
+        }
+    };
+    marked(1).await;
+
+    // Opening a pipe blocks, as a slow disk does, until its other end is open.
+    let [pipe, moved] = ["mark.partial", "pipe"].map(|name| rig.dir.path().join(name));
+    assert!(Command::new("mkfifo").arg(&pipe).status().unwrap().success());
+    for job in 2..=3 {
+        term.accept(batch(job, 10, None)).await.unwrap();
+    }
+    std::fs::rename(pipe, &moved).unwrap();
+    let _other_end = std::fs::File::options().read(true).write(true).open(moved).unwrap();
+    timeout(Duration::from_secs(30), marked(3)).await.expect("the latest mark reaches the disk");
+}
+
+const SECRET: [u8; 32] = [2; 32];
+
+async fn signer(ledger: &Ledger) -> MarkSigner {
+    ledger.bind(KEY).await.unwrap();
+    ledger.mark_signer(SECRET).await.unwrap()
+}
+
+#[tokio::test]
+async fn a_signed_mark_halts_a_ledger_that_has_gone_back_with_its_own_mark() {
+    let rig = Rig::new().await;
+    let (ledger, backup) = (rig.forgetful(), rig.dir.path().join("backup"));
+    let first = signer(&ledger).await;
+    let earlier = first.next(None).await;
+    let (later, _) = tokio::join!(first.next(Some(&earlier)), accept(&ledger, 2));
+    assert_eq!((first.check(&earlier).await, first.check(&later).await), (Ok(()), Ok(())));
+
+    rig.go_back();
+    let second = signer(&rig.forgetful()).await;
+    for at in 0..later.len() {
+        let mut forged = later.to_vec();
+        forged[at] ^= 1;
+        assert_eq!(second.check(&forged.into()).await, Ok(()));
+    }
+    assert_eq!(rig.forgetful().mark_signer([3; 32]).await.unwrap().check(&later).await, Ok(()));
+    assert_halted(second.check(&later).await, "change 3 was saved", 2);
+    assert_halted(rig.forgetful().bind(KEY).await, "change 3 was saved", 2);
+
+    rig.forgetful().backup(&backup).await.unwrap();
+    rig.restore(Some(&backup), 2).await.unwrap();
+    assert_eq!(signer(&rig.forgetful()).await.check(&later).await, Ok(()));
+}
+
+#[tokio::test]
+async fn another_ledgers_signed_mark_halts_only_one_that_has_given_out_no_id() {
+    let rig = Rig::new().await;
+    accept(&rig.forgetful(), 2).await;
+    let mark = signer(&rig.forgetful()).await.next(None).await;
+
+    rig.replace(Vec::new());
+    assert_halted(signer(&rig.forgetful()).await.check(&mark).await, "it is new", 2);
+    rig.replace(Vec::new());
+    rig.restore(None, 1).await.unwrap();
+    assert_halted(signer(&rig.forgetful()).await.check(&mark).await, "it is new", 2);
+    rig.replace(Vec::new());
+    rig.restore(None, 2).await.unwrap();
+    assert_eq!(signer(&rig.forgetful()).await.check(&mark).await, Ok(()));
+
+    rig.replace(Vec::new());
+    let deliberate = signer(&rig.forgetful()).await;
+    accept(&rig.forgetful(), 1).await;
+    assert_eq!(deliberate.check(&mark).await, Ok(()));
+}
+
+/// A ledger keeps its last 30,000 revisions.
+#[tokio::test]
+async fn a_lost_cancel_is_noticed_however_far_the_ledger_has_grown_since() {
+    for is_lost in [false, true] {
+        let rig = Rig::new().await;
+        let witness = rig.forgetful();
+        witness.campaign("a", "").await.cancel(QUEUE, 1).await.unwrap();
+        if is_lost {
+            rig.go_back();
+        }
+        let term = rig.forgetful().campaign("a", "").await;
+        for _ in 0..30_010 {
+            term.revoke("worker").await.unwrap();
+        }
+        assert_eq!(matches!(witness.progress(QUEUE).await, Err(Error::WentBack(_))), is_lost);
+    }
 }

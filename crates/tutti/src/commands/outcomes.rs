@@ -5,11 +5,9 @@ use std::io::{ErrorKind, Write, stdout};
 use std::os::fd::AsFd;
 
 use anyhow::{Context, Result};
-use tutti_client::{Client, Error};
 
 use crate::connection::{BRIEFLY, Connection, PATIENTLY};
 
-const IDLE_POLL_PERIOD: std::time::Duration = std::time::Duration::from_millis(250);
 const CANNOT_WRITE: &str = "cannot write the outcomes, so this copy is not whole";
 
 #[derive(clap::Args)]
@@ -25,10 +23,11 @@ pub struct Options {
 }
 
 impl Options {
-    pub async fn run(mut self) -> Result<()> {
+    pub async fn run(self) -> Result<()> {
         let client = self.connection.client(if self.follow { PATIENTLY } else { BRIEFLY })?;
+        let mut follower = client.follow(self.after);
         loop {
-            let outcomes = client.outcomes_after(self.after).await?;
+            let outcomes = follower.next_page().await?;
             for outcome in &outcomes {
                 match writeln!(stdout(), "{}", serde_json::to_string(outcome)?) {
                     Err(error) if error.kind() == ErrorKind::BrokenPipe => return Ok(()), // The reader has had enough.
@@ -36,8 +35,8 @@ impl Options {
                 }
             }
             match outcomes.last() {
-                Some(last) => self.after = last.batch_id,
-                None if self.follow => wait_for(&client, self.after.saturating_add(1)).await?,
+                Some(_) => {}
+                None if self.follow => follower.wait().await?,
                 None => return sync_output().context(CANNOT_WRITE),
             }
         }
@@ -48,12 +47,4 @@ impl Options {
 fn sync_output() -> std::io::Result<()> {
     let output = File::from(stdout().as_fd().try_clone_to_owned()?);
     if output.metadata()?.is_file() { output.sync_all() } else { Ok(()) }
-}
-
-async fn wait_for(client: &Client, batch_id: u64) -> Result<()> {
-    match client.outcome(batch_id).await {
-        Err(Error::Rejected { status: 404, .. }) => tokio::time::sleep(IDLE_POLL_PERIOD).await,
-        outcome => drop(outcome?),
-    }
-    Ok(())
 }
