@@ -37,6 +37,16 @@ pub type Tips = BTreeMap<Digest, Tip>;
 pub(crate) const FIRST_KEYS_CHAIN: Digest = [u8::MAX; 32];
 
 impl Tip {
+    /// Whether a batch that goes between these states may be proven next.
+    pub fn admits(self, link: StateTransition) -> bool {
+        match self {
+            _ if link.rewinds => true,
+            Tip::Free => true,
+            Tip::Proof { end, .. } => link.start == end,
+            Tip::Failure { end, .. } => link.start != end,
+        }
+    }
+
     /// The tip once batch `id` has its outcome.
     #[must_use]
     pub fn after(self, id: BatchId, link: Option<StateTransition>, is_proof: bool) -> Tip {

@@ -211,3 +211,19 @@ async fn a_restore_needs_the_last_id_of_each_queue_in_service() {
     term.publish("busy", 1, "proof".into(), true, false).await.unwrap();
     assert!(matches!(changes(&term).last(), Some(Change::Published { last_published: 3, .. })));
 }
+
+/// The leader judges the chain from its own memory, where a bit may have flipped.
+#[tokio::test]
+async fn a_replay_is_not_published_on_the_leaders_word() {
+    let ledger = new_ledger();
+    let term = lead(&ledger, "a", "").await;
+    for job in 1..=2 {
+        term.accept(NewBatch { link: Some(link(0, 1)), ..batch(job, 10, None) }).await.unwrap();
+    }
+    prove(&term, 1, "proof".into()).await.unwrap();
+    let replayed = prove(&term, 2, "proof of a replay".into()).await;
+    assert_eq!(replayed, Err(Error::Deposed));
+    assert!(term.bad_memory().is_some());
+    assert_eq!(ledger.outcome(QUEUE, 2).await, Ok(None));
+    ledger.campaign("b", "").await.publish(QUEUE, 2, "failure".into(), false, false).await.unwrap();
+}

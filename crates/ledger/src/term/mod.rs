@@ -84,9 +84,9 @@ impl Term {
         self.writer.over.cancelled().await;
     }
 
-    /// Whether the term ended because its copy of a queue, in this process's memory, did not match its checksum.
-    pub fn has_bad_memory(&self) -> bool {
-        self.writer.has_bad_memory.load(std::sync::atomic::Ordering::Relaxed)
+    /// If the term ended because this process's memory is damaged, what showed that.
+    pub fn bad_memory(&self) -> Option<&'static str> {
+        self.writer.bad_memory.get().copied()
     }
 
     /// Ends the term, and lets a standby take over at once. A task that ends with the term may call this.
@@ -111,7 +111,8 @@ impl Term {
     /// the [tip](crate::Tip::after) of the batch's chain, and counts a missed deadline if the outcome `is_late`.
     ///
     /// After [`Error::Full`] or [`Error::Unavailable`], call again. Repeating a call that succeeded is harmless.
-    /// A proof for a batch that is cancelled gets [`Error::Cancelled`].
+    /// A proof for a batch that is cancelled gets [`Error::Cancelled`]. One that its chain does not
+    /// [admit](crate::Tip::admits) ends the term, since only a leader with [bad memory](Term::bad_memory) asks for that.
     pub async fn publish(
         &self,
         queue: &str,

@@ -53,6 +53,9 @@ impl Writer {
         queue.standing.progress.last_published = last_published;
         queue.standing.deadlines_missed += u64::from(is_late);
         let tip = queue.standing.tips.entry(queue.record.sets[batch.key_set].chain).or_default();
+        if is_proof && batch.link.is_some_and(|link| !tip.admits(link)) {
+            return Err(self.distrust_memory("a proof that was to be published breaks its chain"));
+        }
         *tip = tip.after(id, batch.link, is_proof);
 
         let writes = Transaction::default()

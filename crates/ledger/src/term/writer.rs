@@ -1,8 +1,7 @@
 //! Making one durable change at a time, and learning for certain whether it was made.
 
 use std::collections::BTreeMap;
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
-use std::sync::{Mutex, MutexGuard};
+use std::sync::{Mutex, MutexGuard, OnceLock};
 
 use bytes::Bytes;
 use tokio::sync::mpsc::UnboundedSender;
@@ -26,8 +25,8 @@ pub struct Writer {
     /// The queues that could not be read. Nothing of theirs is written or deleted.
     pub damaged: BTreeMap<QueueName, Error>,
     pub over: CancellationToken,
-    /// Whether the head was found not to match its checksum.
-    pub has_bad_memory: AtomicBool,
+    /// What has shown that this process's memory is damaged, if anything has.
+    pub bad_memory: OnceLock<&'static str>,
     restore: LastRestore,
     uploads: Mutex<Uploads>,
     changes: UnboundedSender<Change>,
@@ -65,18 +64,22 @@ impl Writer {
         }
         let restore = ledger.high_water.mark().restore; // Reading the queues has compared the ledger with the mark.
         let over = CancellationToken::new();
-        let (head, uploads, has_bad_memory) = (head.into(), uploads.into(), AtomicBool::new(false));
-        Ok(Self { ledger, epoch, seat, head, damaged, over, has_bad_memory, restore, uploads, changes })
+        let (head, uploads, bad_memory) = (head.into(), uploads.into(), OnceLock::new());
+        Ok(Self { ledger, epoch, seat, head, damaged, over, bad_memory, restore, uploads, changes })
     }
 
     /// A copy of a queue, to change and give to [`Writer::advance_queue`].
     pub fn queue(&self, head: &Head, name: &str) -> Result<Queue, Error> {
-        let queue = head.get(name).map_err(|_| {
-            self.has_bad_memory.store(true, Relaxed);
-            self.over.cancel();
-            Error::Deposed
-        })?;
+        let queue =
+            head.get(name).map_err(|_| self.distrust_memory("its copy of a queue does not match its checksum"))?;
         queue.ok_or_else(|| self.unknown(name))
+    }
+
+    /// Ends the term, because something shows that this process's memory is damaged.
+    pub fn distrust_memory(&self, why: &'static str) -> Error {
+        let _ = self.bad_memory.set(why);
+        self.over.cancel();
+        Error::Deposed
     }
 
     /// The error for a queue that this term does not serve.

@@ -5,15 +5,15 @@ use tutti_ledger::{StateTransition, Tip};
 /// Why a batch may not follow this end of the chain, if it may not.
 pub fn why_chain_is_broken(tip: Tip, link: StateTransition) -> Option<String> {
     match tip {
-        _ if link.rewinds => None,
-        Tip::Proof { id, end } if link.start != end => Some(format!(
+        _ if tip.admits(link) => None,
+        Tip::Proof { id, .. } => Some(format!(
             "it does not start where the last proof, that of batch {id}, ended; \
              pack it again from there, or submit it with rewind if the chain has gone back"
         )),
-        Tip::Failure { id, end } if link.start == end => Some(format!(
+        Tip::Failure { id, .. } => Some(format!(
             "it starts where batch {id} would have ended, and that batch failed; \
              pack it again from the first state, since there is no proof yet"
         )),
-        _ => None,
+        Tip::Free => None,
     }
 }
