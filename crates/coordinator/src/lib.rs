@@ -100,7 +100,8 @@ pub async fn run(options: Options, catalog: Arc<dyn Catalog>) -> anyhow::Result<
     let identity = tutti_net::credentials::coordinator(&options.credentials)?;
     let keys = KeySet::open(KeyStore::open(&options.keys)?.with_own_copy(&options.data_dir)?).await?;
     let key = tutti_ledger::digest(&keys.manifest.verifying_key);
-    let ledger = open_ledger(&options)?.with_mark_file(&options.mark_file(), key);
+    let ledger =
+        open_ledger(&options)?.with_mark_file(&options.mark_file(), key).keeping_outcomes(options.keep_outcomes);
     let keyring = Keyring::new(&options, keys, catalog);
     let node = Arc::new(Node::new(options, keyring, ledger, Connector::new(&identity)?)?);
     let mut serve_clients = Box::pin(api::serve(node.clone(), api::routes(node.clone())));

@@ -16,6 +16,7 @@ use tutti_protocol::LedgerId;
 use crate::high_water::HighWater;
 use crate::pages::Pages;
 use crate::schema::{BINDING, Binding, FORMAT, NEW, SEAT, Seat, decode, encode};
+use crate::sealed::Sealed;
 use crate::store::{EmbeddedStore, EtcdStore, Key, Store, StoreError, Transaction, only};
 use crate::{Address, Digest, Error, FORMAT_WRITTEN, LeaderRecord, credentials, format};
 
@@ -69,6 +70,8 @@ pub struct Ledger {
     /// A permit for each chunk that may be on its way. With more, all would be late, and be sent again, and heartbeats too.
     pub(crate) chunk_window: Arc<Semaphore>,
     pub(crate) is_embedded: bool,
+    /// See [`Ledger::keeping_outcomes`].
+    pub(crate) keep_outcomes: Sealed<Option<u64>>,
     /// Whether an empty store is bound only once it has been [declared new](Ledger::declare_new).
     awaits_declaration: bool,
     /// The last figure given to [`Ledger::note_free_bytes`], less the chunks written since.
@@ -86,6 +89,7 @@ impl Ledger {
             high_water: HighWater::default(),
             chunk_window: Arc::new(Semaphore::new(options.chunks_in_flight)),
             is_embedded: false,
+            keep_outcomes: Sealed::new(&Some(1)),
             awaits_declaration: false,
             noted_free_bytes: Arc::new(u64::MAX.into()),
         }
@@ -115,6 +119,12 @@ impl Ledger {
     /// Keeps this handle's high-water mark in a file too, and starts from the one that is there for this verifying key.
     pub fn with_mark_file(self, path: &Path, key: Digest) -> Self {
         Self { high_water: HighWater::open(path, key), ..self }
+    }
+
+    /// Sets how many outcomes [pruning](crate::Term::prune) must leave in a queue that has no setting of its own. `None`
+    /// is all of them. Without this call it is one.
+    pub fn keeping_outcomes(self, count: Option<u64>) -> Self {
+        Self { keep_outcomes: Sealed::new(&count), ..self }
     }
 
     /// Has [`Ledger::bind`] refuse an empty store until it is restored or [declared new](Ledger::declare_new). Then no

@@ -7,7 +7,7 @@ use std::sync::Arc;
 
 use common::*;
 use tutti_ledger::store::MemoryStore;
-use tutti_ledger::{Accepted, Cancellation, Error, Ledger, Options, Term};
+use tutti_ledger::{Accepted, Cancellation, Error, Ledger, Options, QueueChange, QueueSettings, Term};
 
 const KEY: [u8; 32] = [1; 32];
 
@@ -88,4 +88,25 @@ async fn a_backup_of_a_pruned_ledger_restores() {
     assert_eq!(restored.outcome(QUEUE, 3).await, Err(Error::Pruned(3)));
     assert_eq!(restored.outcome(QUEUE, 4).await, Ok(Some("4".into())));
     assert_eq!(restored.campaign("a", "").await.accept(batch(1, 10, Some("1"))).await, Ok(Accepted::Repeat(1)));
+}
+
+/// The leader works out what may go from its own memory, where a bit may have flipped.
+#[tokio::test]
+async fn outcomes_that_the_queue_keeps_do_not_go_on_the_leaders_word() {
+    let (_, ledger, term) = new_ledger().await;
+    let settings = QueueSettings { keep_outcomes: Some(6), ..QueueSettings::default() };
+    term.change_queue(QUEUE, QueueChange::Set(settings)).await.unwrap();
+    publish(&term, 1..=7).await;
+    term.prune(QUEUE, 7 - (6 ^ 4)).await.unwrap();
+    assert_eq!(ledger.last_pruned(QUEUE).await, Ok(1));
+}
+
+#[tokio::test]
+async fn a_queue_with_no_setting_keeps_as_many_outcomes_as_the_coordinator_was_told() {
+    for (keep, last_pruned) in [(None, 0), (Some(4), 3)] {
+        let (store, ledger, term) = new_ledger().await;
+        publish(&term, 1..=7).await;
+        open(&store).keeping_outcomes(keep).campaign("b", "").await.prune(QUEUE, 6).await.unwrap();
+        assert_eq!(ledger.last_pruned(QUEUE).await, Ok(last_pruned));
+    }
 }

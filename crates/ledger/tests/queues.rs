@@ -157,6 +157,10 @@ async fn each_chain_keeps_its_tip_when_its_last_proof_is_pruned() {
         term.publish(QUEUE, id, "outcome".into(), is_proof, false).await.unwrap();
     }
     term.prune(QUEUE, 3).await.unwrap();
+    assert_eq!(ledger.last_pruned(QUEUE).await, Ok(0), "the first keys' chain may go on");
+    term.change_queue(QUEUE, QueueChange::Keys(KeyChange::Remove("first".into()))).await.unwrap();
+    term.prune(QUEUE, 3).await.unwrap();
+    assert_eq!(ledger.last_pruned(QUEUE).await, Ok(2));
     let tips = [(CHAIN, Tip::Proof { id: 1, end: [1; 32] }), ([5; 32], Tip::Failure { id: 3, end: [3; 32] })];
     assert_eq!(ledger.tips(QUEUE).await, Ok(tips.into()));
 }

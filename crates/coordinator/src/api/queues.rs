@@ -95,7 +95,9 @@ pub(super) async fn set(call: Call, leader: Leading) -> Answer<Json<Fit>> {
         return Err(Problem::bad_request("a queue's keys are changed with `tutti keys`"));
     }
     let _turn = leader.changing_settings.lock().await;
-    let record = leader.queue(&queue)?;
+    leader.queue(&queue)?;
+    // The settings that stay are written back, so they come from the ledger: the scheduler's copy has no checksum.
+    let record = node.ledger.queue(&queue).await?;
     let keys = node.keyring.open_soon(&record.sets[record.sets.current]).await?;
     let (settings, workload) = (wanted.over(record.settings), keys.proof_system.workload());
     let [before, fit] = [record.settings, settings]

@@ -140,7 +140,8 @@ impl Term {
         self.run(|writer| async move { writer.correct_link(&queue, id, link).await }).await
     }
 
-    /// Deletes the queue's outcomes up to `last`, but never its latest. After an error, some may have gone: call again.
+    /// Deletes the queue's outcomes up to `last`, but never those that its settings keep, nor its latest, nor the last
+    /// proof of a chain that may go on. After an error, some may have gone: call again.
     pub async fn prune(&self, queue: &str, last: BatchId) -> Result<(), Error> {
         let queue = QueueName::from(queue);
         self.run(|writer| async move { writer.prune(&queue, last).await }).await

@@ -2,10 +2,11 @@
 
 use bytes::Bytes;
 
+use super::head::Queue;
 use super::writer::Writer;
 use crate::schema::{self, Record, Standing, encode};
 use crate::store::Transaction;
-use crate::{BatchId, Change, Error, LastIds, Progress, QueueName, StateTransition};
+use crate::{BatchId, Change, Error, LastIds, Progress, QueueName, StateTransition, Tip};
 
 /// The largest outcome. Each is stored as one value, and a whole page of them must fit in one answer from the store.
 pub(super) const OUTCOME_BYTES_MAX: usize = 256 << 10;
@@ -102,10 +103,23 @@ impl Writer {
     pub(super) async fn prune(&self, name: &str, last: BatchId) -> Result<(), Error> {
         loop {
             let mut head = self.head.lock().await;
-            let last_published = self.queue(&head, name)?.standing.progress.last_published;
-            let last = last.min(last_published.saturating_sub(1));
+            let last = last.min(self.last_prunable(&self.queue(&head, name)?)?);
             let Some(step) = self.ledger.pruning_step(name, last).await? else { return Ok(()) };
             self.advance(&mut head, step, LastIds::default()).await?;
         }
+    }
+
+    /// The last id whose outcome the queue need not keep. Unlike the leader's figure, it rests only on checksummed values.
+    fn last_prunable(&self, Queue { record, standing, .. }: &Queue) -> Result<BatchId, Error> {
+        let default = self.ledger.keep_outcomes.get();
+        let default = default.ok_or_else(|| self.distrust_memory("its --keep-outcomes does not match its checksum"))?;
+        let Some(keep) = record.settings.keep_outcomes.or(default) else { return Ok(0) };
+        let mut last = standing.progress.last_published.saturating_sub(keep.max(1));
+        for set in record.sets.taking_batches() {
+            if let Some(Tip::Proof { id, .. }) = standing.tips.get(&record.sets[set].chain) {
+                last = last.min(id - 1);
+            }
+        }
+        Ok(last)
     }
 }

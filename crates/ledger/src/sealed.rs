@@ -1,0 +1,27 @@
+//! Keeping a value in memory under a checksum, for one that lies there long and then decides something for good.
+
+use std::marker::PhantomData;
+
+use bytes::Bytes;
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+
+use crate::schema::{decode, encode};
+
+/// A value with its checksum, like one in the store.
+#[derive(Clone, PartialEq, Eq)]
+pub struct Sealed<T> {
+    bytes: Bytes,
+    value: PhantomData<T>,
+}
+
+impl<T: Serialize + DeserializeOwned> Sealed<T> {
+    pub fn new(value: &T) -> Self {
+        Self { bytes: encode(value), value: PhantomData }
+    }
+
+    /// `None` if it has been damaged.
+    pub fn get(&self) -> Option<T> {
+        decode("", &self.bytes).ok()
+    }
+}
