@@ -1,7 +1,8 @@
 //! A coordinator's high-water mark: the furthest that it has seen the ledger get. `rollback` compares the two.
 //!
 //! The mark is kept in memory and, if a file is given, on disk. It is only a cross-check on the ledger, so a file that
-//! is lost, damaged or cannot be written causes a warning and stops nothing.
+//! is lost, damaged or cannot be written causes a warning and stops nothing. A bad bit in the copy in memory
+//! would halt a sound ledger, so that copy has a checksum, and the file takes its place if it is damaged.
 
 use std::fs::File;
 use std::io::{self, Write};
@@ -15,6 +16,7 @@ use tokio::time::{Instant, timeout_at};
 
 use crate::revision::Revision;
 use crate::schema::{LastRestore, decode, encode};
+use crate::sealed::Sealed;
 use crate::{Digest, LastIds};
 
 /// How long an answer waits for the mark to reach the disk. A slower write goes on behind it.
@@ -37,7 +39,7 @@ pub struct HighWater {
 
 #[derive(Default)]
 struct State {
-    mark: Mark,
+    mark: Sealed<Mark>,
     /// How often the mark has moved.
     moves: u64,
     /// How many of those moves are in the file. While that is fewer, one thread is writing it.
@@ -56,22 +58,19 @@ impl HighWater {
     /// The mark that `path` holds for this verifying key, or else a blank one.
     pub fn open(path: &Path, key: Digest) -> Self {
         let file = MarkFile { path: path.into(), key };
-        let mark = file.load().unwrap_or_else(|error| {
-            tracing::warn!(path = %path.display(), %error, "cannot read the high-water mark; starting without it");
-            Mark::default()
-        });
+        let mark = Sealed::new(&file.load_or_blank());
         Self { state: watch::Sender::new(State { mark, ..State::default() }), file: Some(Arc::new(file)) }
     }
 
     pub fn mark(&self) -> Mark {
-        self.state.borrow().mark.clone()
+        self.state.borrow().mark(self.file.as_deref())
     }
 
     /// The first value that `find` makes of the mark, now or after it has moved.
     pub async fn wait_for<T>(&self, find: impl Fn(&Mark) -> Option<T>) -> T {
         let mut state = self.state.subscribe();
         loop {
-            let found = find(&state.borrow_and_update().mark);
+            let found = find(&state.borrow_and_update().mark(self.file.as_deref()));
             match found {
                 Some(found) => return found,
                 None => state.changed().await.expect("this holds the sender"),
@@ -86,8 +85,10 @@ impl HighWater {
     pub async fn raise(&self, judged_by: &LastRestore, seen: Mark) {
         let mut needs_writer = false;
         self.state.send_if_modified(|state| {
-            let has_moved = state.mark.merge(judged_by, seen);
+            let mut mark = state.mark(self.file.as_deref());
+            let has_moved = mark.merge(judged_by, seen) || state.mark.get().is_none();
             if has_moved {
+                state.mark = Sealed::new(&mark);
                 needs_writer = state.moves_saved == state.moves;
                 state.moves += 1;
                 state.wait_until = Some(Instant::now() + SAVE_WAIT_MAX);
@@ -107,6 +108,17 @@ impl HighWater {
     }
 }
 
+impl State {
+    fn mark(&self, file: Option<&MarkFile>) -> Mark {
+        self.mark.get().unwrap_or_else(|| {
+            tracing::error!(
+                "the high-water mark in memory is damaged, so its file is read; test this machine's memory"
+            );
+            file.map(MarkFile::load_or_blank).unwrap_or_default()
+        })
+    }
+}
+
 impl Mark {
     /// Says whether the mark has moved. Reads end in any order, so `seen` may be older than the mark.
     fn merge(&mut self, judged_by: &LastRestore, seen: Mark) -> bool {
@@ -123,6 +135,13 @@ impl Mark {
 }
 
 impl MarkFile {
+    fn load_or_blank(&self) -> Mark {
+        self.load().unwrap_or_else(|error| {
+            tracing::warn!(path = %self.path.display(), %error, "cannot read the high-water mark; starting without it");
+            Mark::default()
+        })
+    }
+
     fn load(&self) -> io::Result<Mark> {
         let bytes = match std::fs::read(&self.path) {
             Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(Mark::default()),
@@ -138,7 +157,7 @@ impl MarkFile {
         while is_behind {
             let (mark, moves) = {
                 let state = state.borrow();
-                (state.mark.clone(), state.moves)
+                (state.mark(Some(self)), state.moves)
             };
             if let Err(error) = self.store(mark) {
                 tracing::warn!(path = %self.path.display(), %error, "cannot save the high-water mark; check that disk");
@@ -161,5 +180,33 @@ impl MarkFile {
         file.sync_all()?;
         std::fs::rename(partial, &path)?;
         File::open(folder)?.sync_all()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::store::{MemoryStore, Transaction};
+    use crate::{Error, Ledger, Options};
+
+    // With the clock paused, each write waits for the mark's file, however slow the disk is.
+    #[tokio::test(start_paused = true)]
+    async fn a_bad_bit_in_the_mark_halts_no_sound_ledger_and_hides_no_rollback() {
+        let (dir, store) = (tempfile::tempdir().unwrap(), Arc::<MemoryStore>::default());
+        let ledger = Ledger::new(store.clone(), Options::default()).with_mark_file(&dir.path().join("mark"), [1; 32]);
+        ledger.bind([1; 32]).await.unwrap();
+        let term = ledger.campaign("a", "").await;
+        term.revoke("first").await.unwrap();
+        let earlier = store.scan("progress".into().."q".into(), usize::MAX);
+        term.revoke("second").await.unwrap();
+        let flip = |byte| ledger.high_water.state.send_modify(|state| state.mark.flip_a_bit_in(byte));
+
+        for byte in 0..encode(&ledger.high_water.mark()).len() {
+            flip(byte);
+            ledger.all_progress().await.unwrap();
+        }
+        flip(2);
+        store.apply(Transaction { puts: earlier, ..Transaction::default() });
+        assert!(matches!(ledger.all_progress().await, Err(Error::WentBack(_))));
     }
 }

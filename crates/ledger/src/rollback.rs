@@ -20,6 +20,7 @@ use crate::schema::{
     self, BINDING, Binding, FORMAT, HALT, LastRestore, OLD_PROGRESS, RESTORE, REVISION, SEAT, Seat, Standing, decode,
     encode,
 };
+use crate::sealed::Sealed;
 use crate::store::{Key, Transaction, only};
 use crate::{Error, Halt, LastIds, Ledger, format};
 
@@ -57,7 +58,14 @@ impl Ledger {
 
     /// Halts the ledger if it is behind `mark`. Otherwise returns its standings, and the mark that it has reached.
     pub(crate) async fn check_against(&self, mark: &Mark) -> Result<(ByQueue<Standing>, Mark), Error> {
+        // A read may take seconds, and a halt is for good. So the mark must be the same after each as it was before.
+        let before = Sealed::new(mark);
+        let check_mark = || match Sealed::new(mark) == before {
+            true => Ok(()),
+            false => Err(Error::Unavailable("a bit has flipped in this coordinator's memory".into())),
+        };
         let progress_keys = self.progress_keys().await?;
+        check_mark()?;
         format::check_entries(&progress_keys.0)?;
         // A damaged key may be that of a halt.
         for (key, value) in progress_keys.0.iter().filter(|&(key, _)| !schema::standings().contains(key)) {
@@ -88,6 +96,7 @@ impl Ledger {
         }
         // A ledger may have gone back and then grown again, under coordinators that remembered nothing.
         if found.restore == mark.restore && self.has_forked_from(mark.revision, found.revision).await? {
+            check_mark()?;
             let why = format!("its change {} is not the one that was saved as such", mark.revision.number);
             return Err(self.halt(&progress_keys, why, last_ids).await);
         }

@@ -24,4 +24,17 @@ impl<T: Serialize + DeserializeOwned> Sealed<T> {
     pub fn get(&self) -> Option<T> {
         decode("", &self.bytes).ok()
     }
+
+    #[cfg(test)]
+    pub fn flip_a_bit_in(&mut self, byte: usize) {
+        let mut bytes = self.bytes.to_vec();
+        bytes[byte] ^= 1;
+        self.bytes = bytes.into();
+    }
+}
+
+impl<T: Serialize + DeserializeOwned + Default> Default for Sealed<T> {
+    fn default() -> Self {
+        Self::new(&T::default())
+    }
 }
