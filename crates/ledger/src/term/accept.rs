@@ -81,7 +81,7 @@ impl Writer {
         if let Some(earlier) = self.find_earlier(&new).await? {
             return Ok(earlier);
         }
-        let upload = self.uploads().begin(&new.queue, new.body.len() as u64)?;
+        let upload = self.intact_uploads()?.begin(&new.queue, new.body.len() as u64)?;
         let accepted = self.save(&new, upload, &throttle).await;
         if !matches!(accepted, Ok(Accepted::New(_)) | Err(Error::Deposed)) {
             self.uploads().release(&new.queue, upload);

@@ -27,7 +27,7 @@ impl Writer {
 
     /// Deletes one queue's chunks that belong to no batch. If that fails, a later sweep does it.
     pub(super) async fn sweep(&self, queue: &str) {
-        let garbage = self.uploads().garbage(queue);
+        let Ok(garbage) = self.intact_uploads().map(|uploads| uploads.garbage(queue)) else { return };
         for deletes in garbage.chunks(DELETES_MAX) {
             if self.ledger.commit(&Transaction { deletes: deletes.to_vec(), ..self.fenced() }).await != Ok(true) {
                 break;

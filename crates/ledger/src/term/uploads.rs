@@ -2,6 +2,8 @@
 //!
 //! An upload that is not live never becomes so: its name is not used again, and an earlier term can commit nothing.
 //! So deleting [`Uploads::garbage`] is safe however late the deletion arrives.
+//!
+//! A bad bit in the name of an upload would have a saved body deleted or overwritten. So the names have a checksum.
 
 use std::collections::BTreeMap;
 use std::ops::Range;
@@ -9,7 +11,7 @@ use std::sync::{Arc, Weak};
 
 use tokio::sync::{Mutex, OwnedMutexGuard, Semaphore};
 
-use crate::schema::Upload;
+use crate::schema::{Upload, encode};
 use crate::store::Key;
 use crate::{Error, Options, QueueName};
 
@@ -17,7 +19,22 @@ use crate::{Error, Options, QueueName};
 pub struct Uploads {
     queues: BTreeMap<QueueName, QueueUploads>,
     next: Upload,
+    /// Covers `next` and each live upload.
+    checksum: Checksum,
     options: Options,
+}
+
+/// The exclusive or of the hashes of a set's members. It follows each change without reading the other members, so it
+/// never comes to cover a damaged one.
+#[derive(Default, PartialEq, Eq)]
+struct Checksum(u64);
+
+impl Checksum {
+    /// Adds or removes an upload. The one that is yet to begin has no queue.
+    fn toggle(&mut self, queue: Option<&str>, upload: Upload) {
+        let hash = crate::digest(&encode(&(queue, upload)));
+        self.0 ^= u64::from_le_bytes(*hash.first_chunk().expect("a digest is longer"));
+    }
 }
 
 struct QueueUploads {
@@ -53,7 +70,19 @@ impl Throttle {
 
 impl Uploads {
     pub fn new(epoch: u64, options: Options) -> Self {
-        Self { queues: BTreeMap::new(), next: Upload { epoch, sequence: 0 }, options }
+        let (next, mut checksum) = (Upload { epoch, sequence: 0 }, Checksum::default());
+        checksum.toggle(None, next);
+        Self { queues: BTreeMap::new(), next, checksum, options }
+    }
+
+    /// Whether the names match their checksum. Ask before [`Uploads::begin`] or [`Uploads::garbage`].
+    pub fn is_intact(&self) -> bool {
+        let mut checksum = Checksum::default();
+        checksum.toggle(None, self.next);
+        for (queue, uploads) in &self.queues {
+            uploads.live.keys().for_each(|&upload| checksum.toggle(Some(queue), upload));
+        }
+        checksum == self.checksum
     }
 
     /// Notes a queue, if it is new, and whether it takes batches.
@@ -84,19 +113,22 @@ impl Uploads {
         let upload = self.next;
         self.next = upload.next();
         uploads.live.insert(upload, bytes);
+        self.checksum.toggle(None, upload);
+        self.checksum.toggle(None, self.next);
+        self.checksum.toggle(Some(queue), upload);
         Ok(upload)
     }
 
     /// Keeps a body that an earlier term saved.
     pub fn inherit(&mut self, queue: &str, upload: Upload, bytes: u64) {
-        if let Some(uploads) = self.queues.get_mut(queue) {
-            uploads.live.insert(upload, bytes);
+        if self.queues.get_mut(queue).is_some_and(|uploads| uploads.live.insert(upload, bytes).is_none()) {
+            self.checksum.toggle(Some(queue), upload);
         }
     }
 
     pub fn release(&mut self, queue: &str, upload: Upload) {
-        if let Some(uploads) = self.queues.get_mut(queue) {
-            uploads.live.remove(&upload);
+        if self.queues.get_mut(queue).is_some_and(|uploads| uploads.live.remove(&upload).is_some()) {
+            self.checksum.toggle(Some(queue), upload);
         }
     }
 
@@ -134,5 +166,71 @@ impl QueueUploads {
     fn has_room(&self, share_bytes: u64) -> bool {
         let bytes = self.live.values().fold(self.last_bytes, |sum, &more| sum.saturating_add(more));
         self.live.is_empty() || bytes <= share_bytes
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::store::MemoryStore;
+    use crate::{KeySetRecord, Ledger, NewBatch, QueueChange, QueueSettings, Seed, Term, digest};
+
+    fn batch(body: &'static str) -> NewBatch {
+        NewBatch {
+            queue: "q".into(),
+            job: 0,
+            idempotency_key: None,
+            digest: digest(body.as_bytes()),
+            rewinds: false,
+            body: body.into(),
+            accepted_at_ms: 0,
+            sealed_at_ms: 0,
+            link: None,
+            key_set: 0,
+            seed: Seed::insecure([0; 32]),
+        }
+    }
+
+    async fn with_a_saved_batch() -> (Ledger, Term) {
+        let ledger = Ledger::new(Arc::<MemoryStore>::default(), Options::default());
+        ledger.bind([1; 32]).await.unwrap();
+        let keys = KeySetRecord {
+            name: "first".into(),
+            manifest: [2; 32],
+            verifying_key: "key".into(),
+            is_insecure: true,
+            batch_bytes_max: 9,
+            chain: [3; 32],
+            srs: 4,
+            slices: 1,
+            first_id: None,
+        };
+        let term = ledger.campaign("a", "").await;
+        term.change_queue("q", QueueChange::Add { settings: QueueSettings::default(), keys }).await.unwrap();
+        term.accept(batch("saved")).await.unwrap();
+        (ledger, term)
+    }
+
+    #[tokio::test]
+    async fn a_bad_bit_in_the_name_of_a_live_upload_deletes_no_body() {
+        let (ledger, term) = with_a_saved_batch().await;
+        {
+            let mut uploads = term.writer.uploads();
+            let live = &mut uploads.queues.get_mut("q").unwrap().live;
+            let (upload, bytes) = live.pop_first().unwrap();
+            live.insert(Upload { sequence: upload.sequence ^ 2, ..upload }, bytes);
+        }
+        term.writer.sweep("q").await;
+        assert_eq!(ledger.body("q", 1).await, Ok(Some("saved".into())));
+        assert!(term.bad_memory().is_some());
+    }
+
+    #[tokio::test]
+    async fn a_bad_bit_in_the_name_of_the_next_upload_overwrites_no_body() {
+        let (ledger, term) = with_a_saved_batch().await;
+        term.writer.uploads().next.sequence ^= 1;
+        let _ = term.accept(batch("other")).await;
+        assert_eq!(ledger.body("q", 1).await, Ok(Some("saved".into())));
+        assert!(term.bad_memory().is_some());
     }
 }

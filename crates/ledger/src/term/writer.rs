@@ -145,6 +145,12 @@ impl Writer {
         Error::Deposed
     }
 
+    /// The uploads, for a caller that will write or delete chunks on their word.
+    pub fn intact_uploads(&self) -> Result<MutexGuard<'_, Uploads>, Error> {
+        let uploads = Some(self.uploads()).filter(|uploads| uploads.is_intact());
+        uploads.ok_or_else(|| self.distrust_memory("its list of saved bodies does not match its checksum"))
+    }
+
     pub fn uploads(&self) -> MutexGuard<'_, Uploads> {
         self.uploads.lock().expect("no holder of the lock panics")
     }
