@@ -170,7 +170,6 @@ async fn a_bad_bit_in_the_leaders_circuit_is_not_blamed_on_a_batch() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "known issue: a damaged mark halts")]
 async fn a_bad_bit_in_a_standbys_mark_does_not_halt_the_ledger() {
     let cluster = Cluster::start(&format!("{TINY} --workers 1 --coordinators 3")).await;
     cluster.prove(1).await;
@@ -190,7 +189,7 @@ async fn a_bad_bit_in_a_standbys_mark_does_not_halt_the_ledger() {
     eventually("the standby answers again", async || {
         let Ok(read) = cluster.request(&standby, "GET", "/v1/batches/1").send().await else { return false };
         let (status, text) = (read.status(), read.text().await.unwrap_or_default());
-        assert!(!text.contains("has gone back"), "known issue: a damaged mark halts a sound ledger");
+        assert!(!text.contains("has gone back"), "a damaged mark halts a sound ledger");
         status == 200
     })
     .await;
