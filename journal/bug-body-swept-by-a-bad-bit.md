@@ -14,8 +14,11 @@ Every chunk that is not on that list is garbage, and the list had no checksum.
 The names have a checksum, which is compared before each sweep and before each upload begins. If it does not match, the
 term ends and the leader restarts.
 
+A sweep also sees that every batch of the checksummed backlog is on the list.
+
 ## Test
 
+`a_bad_bit_in_the_list_of_live_uploads_costs_no_saved_body`, in `crates/ledger/src/term/sweep.rs`. Also
 `a_bad_bit_in_the_name_of_a_live_upload_deletes_no_body` and
 `a_bad_bit_in_the_name_of_the_next_upload_overwrites_no_body`, in `crates/ledger/src/term/uploads.rs`.
 

@@ -1,12 +1,13 @@
 //! Deleting the chunks that belong to no batch.
 
+use std::ops::Range;
 use std::time::Duration;
 
 use tokio::time::sleep;
 
 use super::writer::Writer;
 use crate::Error;
-use crate::store::Transaction;
+use crate::store::{Key, Transaction};
 
 /// The most ranges deleted in one transaction. etcd allows 128 operations.
 const DELETES_MAX: usize = 64;
@@ -27,12 +28,23 @@ impl Writer {
 
     /// Deletes one queue's chunks that belong to no batch. If that fails, a later sweep does it.
     pub(super) async fn sweep(&self, queue: &str) {
-        let Ok(garbage) = self.intact_uploads().map(|uploads| uploads.garbage(queue)) else { return };
+        let Ok(garbage) = self.garbage(queue).await else { return };
         for deletes in garbage.chunks(DELETES_MAX) {
             if self.ledger.commit(&Transaction { deletes: deletes.to_vec(), ..self.fenced() }).await != Ok(true) {
                 break;
             }
         }
+    }
+
+    /// A deletion is for good, so the list of live uploads must agree with the backlog, as well as with its checksum.
+    async fn garbage(&self, queue: &str) -> Result<Vec<Range<Key>>, Error> {
+        let head = self.head.lock().await;
+        let backlog = self.queue(&head, queue)?.backlog;
+        let uploads = self.intact_uploads()?;
+        if !backlog.values().all(|record| uploads.is_live(queue, record.upload)) {
+            return Err(self.distrust_memory("its list of saved bodies lacks one"));
+        }
+        Ok(uploads.garbage(queue))
     }
 }
 
@@ -47,7 +59,6 @@ mod tests {
     use crate::{KeySetRecord, Ledger, NewBatch, Options, QueueChange, QueueSettings, Seed};
 
     #[tokio::test]
-    #[should_panic(expected = "known issue: a saved body is swept")]
     async fn a_bad_bit_in_the_list_of_live_uploads_costs_no_saved_body() {
         let options = Options { takeover_after: None, ..Options::default() };
         let ledger = Ledger::new(Arc::new(MemoryStore::default()), options);
@@ -75,6 +86,6 @@ mod tests {
         term.writer.uploads().release("queue", saved);
         term.writer.uploads().inherit("queue", Upload { sequence: saved.sequence ^ 2, ..saved }, body.len() as u64);
         term.writer.sweep("queue").await;
-        assert!(ledger.body("queue", 1).await == Ok(Some(body)), "known issue: a saved body is swept");
+        assert!(ledger.body("queue", 1).await == Ok(Some(body)), "a saved body is swept");
     }
 }

@@ -132,6 +132,10 @@ impl Uploads {
         }
     }
 
+    pub fn is_live(&self, queue: &str, upload: Upload) -> bool {
+        self.queues.get(queue).is_some_and(|uploads| uploads.live.contains_key(&upload))
+    }
+
     /// Whether the queue takes batches, and has room for a body like its last.
     pub fn has_room(&self, queue: &str) -> bool {
         self.queues.get(queue).is_some_and(|uploads| uploads.is_in_service && uploads.has_room(self.share_bytes()))
