@@ -19,7 +19,8 @@ every queue that was waiting has had an outcome, so a queue that no leader can s
 ## Test
 
 `a_busy_queue_hides_no_standstill_of_another_and_does_not_stop_its_limit_from_doubling`, in
-`crates/coordinator/src/leader/progress.rs`.
+`crates/coordinator/src/leader/progress.rs`, and
+`a_bad_bit_in_the_leaders_circuit_holds_no_saved_batch`, end to end.
 
 ## Cost
 

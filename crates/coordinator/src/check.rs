@@ -53,6 +53,8 @@ const SPLIT_TIME_MAX: Duration = Duration::from_secs(3600);
 
 pub(crate) struct Checker {
     keys: Arc<KeySet>,
+    /// The [`recipe_digest`] of `keys` when they were opened.
+    recipe: Digest,
     /// The limits for one slice.
     seconds: u64,
     memory_mib: u64,
@@ -72,6 +74,7 @@ impl Checker {
         let cores = std::thread::available_parallelism().map_or(1, |cores| cores.get() as u32);
         Checker {
             keys: Arc::new(keys.clone()),
+            recipe: recipe_digest(keys),
             seconds: options.check_time.unwrap_or(SECONDS_BASE + rows / ROWS_PER_SECOND),
             memory_mib: options.check_memory.unwrap_or(tutti_executor::default_memory_mib(&keys.manifest.shape)),
             threads: cores.min(THREADS_MAX).min(keys.manifest.shape.active),
@@ -116,6 +119,10 @@ impl Checker {
     /// Whether a new process also refuses a body that this one's splitter has refused. If not, this one is damaged.
     pub async fn refuses_afresh(&self, body: Bytes, calls: SplitterCalls) -> Result<bool, Failure> {
         let _child = self.refusals.acquire().await.expect("the semaphore is never closed");
+        // A new process builds its circuit from this one's recipe, and would share a bad bit in that.
+        if recipe_digest(&self.keys) != self.recipe {
+            return Ok(false);
+        }
         let replay = move |keys: &_, limits: Limits| tutti_executor::refuses(keys, body, calls, limits);
         self.within(self.threads, SPLIT_TIME_MAX, u64::MAX, replay).await
     }
@@ -209,6 +216,10 @@ impl Checker {
             _ => Err(Failure::Trouble("its thread did not start, or panicked; see the log".into())),
         }
     }
+}
+
+fn recipe_digest(KeySet { recipe, .. }: &KeySet) -> Digest {
+    tutti_ledger::digest(format!("{} {} {:?}", recipe.kind, recipe.params, recipe.assets.hashes()).as_bytes())
 }
 
 /// A crash in words, with the flag that sets its limit if it has passed one.

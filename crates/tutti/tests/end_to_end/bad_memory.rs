@@ -169,18 +169,32 @@ async fn a_bad_bit_in_the_leaders_circuit_is_not_blamed_on_a_batch() {
     cluster.proof(submitted.unwrap().batch_id).await;
 }
 
+/// Only the first few of the waiting batches are in memory. The last must be split again when its turn comes.
+#[tokio::test]
+async fn a_bad_bit_in_the_leaders_circuit_holds_no_saved_batch() {
+    let chain_id = 0x1122_3344_5566_7788_u64;
+    let circuit = format!("--circuit payments --slices 1 --rows-log2 15 --chain-id {chain_id}");
+    let mut cluster = Cluster::start(&format!("{circuit} --workers 1 {ALWAYS_ADMIT}")).await;
+    cluster.end("worker-0", Signal::KILL).await;
+    for seed in 1..=5 {
+        cluster.submit(seed).await;
+    }
+    flip_in_leader(&cluster, &chain_id.to_ne_bytes()).await;
+    cluster.restart("worker-0", &[]);
+    cluster.proof(5).await;
+}
+
 #[tokio::test]
 async fn a_bad_bit_in_a_standbys_mark_does_not_halt_the_ledger() {
     let cluster = Cluster::start(&format!("{TINY} --workers 1 --coordinators 3")).await;
     cluster.prove(1).await;
     let leader = cluster.client.status().await.unwrap().leader;
     let standby = cluster.names("coordinator").into_iter().find(|name| *name != leader).unwrap();
-    // A mark has the revision's number, its digest, and then the last ids. Adding the queue, saving the batch and
-    // publishing it make three revisions.
+    // After the key's digest and two bytes for no restore, a mark has the revision's number and its digest. Adding the
+    // queue, saving the batch and publishing it make three revisions.
     let last_digest = || {
         let mark = std::fs::read(cluster.data_dir(&standby).join("high-water-mark")).ok()?;
-        let end = memchr::memmem::rfind(&mark, b"\x01\x07default\x01")?;
-        (mark[end - 33] == 3).then(|| mark[end - 32..end].to_vec())
+        (mark[32..35] == [0, 0, 3]).then(|| mark[35..67].to_vec())
     };
     eventually("the standby has the last revision", async || last_digest().is_some()).await;
     flip_in(&cluster, &standby, &last_digest().unwrap());
