@@ -11,7 +11,8 @@ use tutti_ledger::etcd::messages::Status;
 
 use crate::disk::Disk;
 use crate::peers::Peers;
-use crate::plan::{Order, Report, Round, State};
+use crate::plan::{History, Order, Report, Round, State};
+use crate::recovery::Recovery;
 use crate::{Cluster, Error, quorum};
 
 const POLL_PERIOD: Duration = Duration::from_millis(100);
@@ -48,13 +49,12 @@ impl fmt::Display for MemberStatus {
     }
 }
 
-/// Makes the ledger, if all the disks are empty, and waits until all the members work.
+/// Makes the ledger, if all the disks are empty or hold only an `init` that was cut short, and waits until all the members work.
 pub async fn init(cluster: &Cluster) -> Result<(), Error> {
     let peers = connect(cluster)?;
-    let is_blank = |report: &Report| report.state == State::Stopped(Disk::Blank);
     wait(&peers, async {
         while !join_all(peers.places().map(|place| peers.works(place))).await.iter().all(|&works| works) {
-            if peers.reports().await.is_some_and(|reports| reports.iter().all(is_blank)) {
+            if peers.reports().await.is_some_and(|reports| reports.iter().all(Report::is_unused)) {
                 give(&peers, Order::Create).await;
             }
             sleep(POLL_PERIOD).await;
@@ -72,7 +72,7 @@ pub async fn recover(cluster: &Cluster) -> Result<(), Error> {
     if works().await.contains(&true) {
         return Err(Error::Works);
     }
-    if peers.reports().await.is_none() {
+    if peers.reports().await.is_none_or(|reports| have_all_stopped(&reports) && !can_recover(&reports)) {
         return Err(Error::NotWorking(describe(&peers).await));
     }
     give(&peers, Order::Recover).await;
@@ -170,27 +170,38 @@ async fn survey(peers: &Peers) -> Vec<MemberStatus> {
     } else {
         "waits for the other members to work, or for every guard to answer"
     };
-    let statuses =
-        answers.into_iter().zip(sizes).zip(peers.members.clone()).map(|(((report, commits), size), address)| {
-            let room = report.as_ref().ok().map(|report| report.quota_bytes / 4 * 3);
-            let free_bytes = room.zip(size.ok()).map(|(room, size)| room.saturating_sub(size.db_size_in_use));
-            let state = report.as_ref().ok().map(|report| report.state.clone());
-            let release = report.as_ref().ok().map(|report| report.release.clone());
-            let works = commits && !report.as_ref().is_ok_and(|report| report.flaw.is_some());
-            let was_mended = report.as_ref().is_ok_and(|report| replacement_news(report).is_some());
-            let detail = match report {
-                Ok(report) => {
-                    let (activity, news) = (activity(&report, commits, advice), replacement_news(&report));
-                    format!("{}, release {}, {activity}{}", report.name, report.release, news.unwrap_or_default())
-                }
-                Err(why) => format!("has no guard that answers ({why}); run `tutti ledger` there, or on a replacement"),
-            };
-            MemberStatus { address, works, was_mended, detail, release, free_bytes, state, commits }
-        });
+    // While a member runs, the stopped ones do not show what the ledger is.
+    let history = History::of(&reports).filter(|_| reports.len() == peers.members.len() && have_all_stopped(&reports));
+    let statuses = answers.into_iter().zip(sizes).zip(peers.members.clone());
+    let statuses = statuses.map(|(((report, commits), size), address)| {
+        let room = report.as_ref().ok().map(|report| report.quota_bytes / 4 * 3);
+        let free_bytes = room.zip(size.ok()).map(|(room, size)| room.saturating_sub(size.db_size_in_use));
+        let state = report.as_ref().ok().map(|report| report.state.clone());
+        let release = report.as_ref().ok().map(|report| report.release.clone());
+        let works = commits && !report.as_ref().is_ok_and(|report| report.flaw.is_some());
+        let was_mended = report.as_ref().is_ok_and(|report| replacement_news(report).is_some());
+        let detail = match report {
+            Ok(report) => {
+                let objection = history.and_then(|history| history.objection(&reports, &report));
+                let activity = activity(&report, commits, objection, advice);
+                let news = String::from_iter(
+                    [trouble_news(&report), replacement_news(&report), earlier_copies_news(&report)]
+                        .into_iter()
+                        .flatten(),
+                );
+                format!("{}, release {}, {activity}{news}", report.name, report.release)
+            }
+            Err(why) => format!("has no guard that answers ({why}); run `tutti ledger` there, or on a replacement"),
+        };
+        MemberStatus { address, works, was_mended, detail, release, free_bytes, state, commits }
+    });
     statuses.collect()
 }
 
-fn activity(report: &Report, commits: bool, advice: &str) -> String {
+fn activity(report: &Report, commits: bool, objection: Option<String>, advice: &str) -> String {
+    if let Some(disk) = objection {
+        return format!("has {disk}, and {advice}");
+    }
     if let Some(flaw) = &report.flaw {
         let next = if commits { "runs until the others have a better one to give" } else { advice };
         return format!("has a damaged copy ({flaw}), and {next}");
@@ -202,7 +213,13 @@ fn activity(report: &Report, commits: bool, advice: &str) -> String {
         State::Looking => "is starting; if that lasts, see its log".into(),
         State::Stopped(Disk::Blank) => format!("has an empty disk, and {advice}"),
         State::Stopped(Disk::Damaged(why)) => format!("has a damaged disk ({why}), and {advice}"),
-        State::Stopped(Disk::Holds(log)) => format!("has a log up to entry {}, and {advice}", log.end.1),
+        State::Stopped(Disk::Holds(log)) => {
+            let recovery = match report.recovery {
+                Recovery { number: 0, .. } => String::new(),
+                Recovery { number, tag } => format!(" after recovery {number}-{tag:x}"),
+            };
+            format!("has a log up to entry {} of ledger {:x}{recovery}, and {advice}", log.end.1, log.cluster_id)
+        }
     }
 }
 
@@ -214,16 +231,45 @@ fn replacement_news(report: &Report) -> Option<String> {
         .then(|| format!("; {} min ago it replaced a damaged copy ({flaw}), so {advice}", age_s / 60))
 }
 
+fn trouble_news(report: &Report) -> Option<String> {
+    let advice = "so free some space there, or mend what its log names; do not empty its disk while the ledger waits";
+    report.trouble.as_ref().map(|trouble| format!("; its last start failed ({trouble}), {advice}"))
+}
+
+fn earlier_copies_news(report: &Report) -> Option<String> {
+    let advice = "which may hold changes that the ledger lacks; see docs/ledger.md before you delete any";
+    (report.earlier_copies > 0)
+        .then(|| format!("; it keeps earlier copies in previous/ or set-aside/ ({}), {advice}", report.earlier_copies))
+}
+
 /// Whether all the members have stopped, and none will start without an order.
 fn needs_operator(reports: &[Report]) -> bool {
-    reports.iter().all(|report| matches!(report.state, State::Stopped(_))) && Round::plan(reports).is_none()
+    have_all_stopped(reports) && Round::plan(reports).is_none()
+}
+
+fn have_all_stopped(reports: &[Report]) -> bool {
+    reports.iter().all(|report| matches!(report.state, State::Stopped(_)))
+}
+
+fn can_recover(reports: &[Report]) -> bool {
+    let ordered = reports.iter().map(|report| Report { order: Some(Order::Recover), ..report.clone() });
+    Round::plan(&Vec::from_iter(ordered)).is_some()
 }
 
 fn advise(reports: &[Report]) -> &'static str {
-    if reports.iter().all(|report| report.state == State::Stopped(Disk::Blank)) {
+    if reports.iter().all(Report::is_unused) {
         "waits for `tutti ledger init` if the cluster is new, and otherwise for `tutti ledger restore`"
+    } else if needs_operator(reports) && !can_recover(reports) {
+        "waits, since the disks show no one ledger to go on from. Put each member's own latest disk back, and move aside \
+         the data folder of any that is of another ledger or recovery. If none can be used, move them all aside, and restore \
+         a backup"
+    } else if needs_operator(reports) && History::of(reports).is_some_and(|history| history.is_disowned(reports)) {
+        "waits, since most disks are from before the last recovery. To keep what was saved since, put the later disks \
+         back, or else run `tutti ledger recover`. To undo that recovery, move aside each data folder that follows it"
     } else if needs_operator(reports) {
-        "waits, since most of the disks are bad; put one back, or run `tutti ledger recover`, which may lose the last writes"
+        "waits, since no disk that can lead is sure to hold the last writes. To lose nothing, put each member's own latest \
+         disk back. If there is none to put back, run `tutti ledger recover`: it goes on without any writes that only lost, \
+         old or damaged disks and a joining member hold, and deletes no copy of them"
     } else if reports.iter().any(|report| report.state == State::Learning) {
         "waits for another member to catch up"
     } else {

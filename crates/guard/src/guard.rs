@@ -8,15 +8,19 @@ use std::time::{Duration, SystemTime};
 use tokio::process::Child;
 use tokio::sync::{Notify, watch};
 use tokio::time::{Instant, sleep};
+use tutti_ledger::Ledger;
 use tutti_ledger::credentials::Identity;
+use tutti_ledger::store::EtcdStore;
 use tutti_protocol::RELEASE;
 
 use crate::copies::Copies;
+use crate::detour::{self, Detour};
 use crate::disk::{self, Disk};
 use crate::inspection::Inspection;
 use crate::peers::{self, Peers};
 use crate::plan::{Order, Report, Request, Round, Scrubs, Start, State};
 use crate::process::{self, Birth};
+use crate::recovery::Recovery;
 use crate::rejoin::Clearance;
 use crate::{Error, Options, admin, quorum, rejoin, upkeep};
 
@@ -66,6 +70,8 @@ struct Guard {
     identity: Identity,
     peers: Peers,
     copies: Copies,
+    /// Only read, to see whether it has all that a previous copy has.
+    ledger: Ledger,
     report: watch::Sender<Report>,
     order: watch::Sender<Option<(Order, Instant)>>,
     scrub_wanted: Notify,
@@ -82,8 +88,9 @@ impl Guard {
         let (members, me) = (options.cluster.addresses()?, options.member);
         let host = &members.get(me).ok_or(Error::Members)?.host;
         process::find_etcd(&options.etcd)?;
-        let identity = Identity::for_member(&options.cluster.credentials, host)?;
+        let identity = Identity::for_member(&options.cluster.credentials, &[host])?;
         let peers = Peers::new(members.clone(), &identity)?;
+        let ledger = Ledger::new(Arc::new(EtcdStore::new(&members, &identity)?), tutti_ledger::Options::default());
         let (name, state) = (options.name.clone(), State::Looking);
         let report = Report {
             name,
@@ -93,21 +100,24 @@ impl Guard {
             session: 0,
             order: None,
             failures: 0,
+            trouble: None,
             state,
+            recovery: Recovery::default(),
             pledge: None,
             release: RELEASE.into(),
             flaw: None,
             scrubs: Scrubs::default(),
             replaced: None,
+            earlier_copies: 0,
         };
         let copies = Copies::new(&options.data_dir);
         let (report, order) = (watch::Sender::new(report), watch::Sender::new(None));
-        Ok(Self { options, me, identity, peers, copies, report, order, scrub_wanted: Notify::new() })
+        Ok(Self { options, me, identity, peers, copies, ledger, report, order, scrub_wanted: Notify::new() })
     }
 
     fn answer(&self, request: Request) -> Report {
         let report = self.report.borrow().clone();
-        let applies = |order| order == Order::Recover || report.state == State::Stopped(Disk::Blank);
+        let applies = |order| order == Order::Recover || report.is_unused();
         match request {
             Request::Order(order) if applies(order) && report.order != Some(order) => {
                 self.order.send_replace(Some((order, Instant::now())));
@@ -133,7 +143,12 @@ impl Guard {
                 _ = orders.changed() => Error::StartOver("an operator gave an order"),
             };
             tracing::warn!(%why, "starting over");
-            self.report.send_modify(|report| report.state = State::Looking);
+            let trouble =
+                matches!(why, Error::Exited(_) | Error::Disk(_) | Error::Credentials(_) | Error::PlaceTaken(_))
+                    .then(|| why.to_string());
+            self.report.send_modify(|report| {
+                (report.state, report.trouble) = (State::Looking, trouble.or(report.trouble.take()))
+            });
             if let Some(mut etcd) = etcd {
                 etcd.kill().await.ok();
             }
@@ -145,11 +160,15 @@ impl Guard {
         process::check_stopped(&self.options)?;
         process::find_etcd(&self.options.etcd)?; // A guard that could not start its etcd must take no part in a round.
         self.wait_until_reachable().await;
-        let (disk, flaw) = self.copies.examine().await;
+        let (disk, recovery, flaw) = self.copies.examine().await;
         if let Some(flaw) = &flaw {
             tracing::error!(flaw, "this member's disk holds a damaged copy; test this machine's disk and memory");
         }
-        self.report.send_modify(|report| (report.state, report.flaw) = (State::Stopped(disk), flaw));
+        let earlier_copies = self.copies.count_earlier().await;
+        self.report.send_modify(|report| {
+            (report.state, report.flaw, report.earlier_copies) = (State::Stopped(disk), flaw, earlier_copies);
+            report.recovery = recovery;
+        });
         let way_in = tokio::select! {
             clearance = self.wait_for_others() => WayIn::Rejoin(clearance),
             round = self.wait_for_round() => WayIn::Round(round?),
@@ -216,8 +235,14 @@ impl Guard {
         let id = rejoin::enrol(&self.peers, self.me, clearance).await?;
         self.copies.keep_as_previous().await?;
         self.note_replacement();
+        if clearance.source.shared_flaw.is_none()
+            && let Err(error) = self.copies.thin_previous(&self.ledger).await
+        {
+            tracing::warn!(%error, "cannot delete the copies of earlier attempts");
+        }
+        self.follow(clearance.source.recovery).await?;
         let dir = self.copies.in_use();
-        let etcd = etcd.insert(process::spawn(&self.options, &self.identity, &Birth::join_all(&self.options))?);
+        let etcd = etcd.insert(self.spawn(&Birth::join_all(&self.options), &Detour::default())?);
         tokio::select! {
             status = etcd.wait() => return Err(Error::Exited(status?)),
             () = rejoin::promote(&self.peers, clearance, id, &dir) => {}
@@ -230,27 +255,55 @@ impl Guard {
     /// Rule 2: starts as the round says. A new cluster is founded this way too.
     async fn take_part(&self, round: &Round, etcd: &mut Option<Child>) -> Result<Infallible, Error> {
         tracing::info!(plan = ?round.starts, "all the guards agree; starting");
+        let detour = Detour::open(&self.peers.members, self.me, round).await?;
         let birth = match &round.starts[self.me] {
-            Start::Founder => Birth::Found(round.sessions[0]),
+            Start::Founder => {
+                self.copies.keep_as_previous().await?;
+                self.follow(round.recovery).await?;
+                Birth::Found(round.sessions[0])
+            }
             Start::FromDisk => {
                 self.copies.forget_flaw().await?;
-                Birth::Join(vec![self.options.address().peer_url()]) // Fails if the disk has gone.
+                self.follow(round.recovery).await?;
+                // This fails if the disk has gone.
+                Birth::Join(vec![detour.old_url.clone().unwrap_or_else(|| self.options.address().peer_url())])
             }
-            Start::Blank(urls) => return self.start_blank(round, urls, etcd).await,
+            Start::Blank(urls) => return self.start_blank(round, urls, &detour, etcd).await,
             Start::No => unreachable!("a guard with no part goes on waiting"),
         };
         self.report.send_modify(|report| report.state = State::Voting);
-        self.tend(etcd.insert(process::spawn(&self.options, &self.identity, &birth)?)).await
+        let announce = async {
+            // etcd drops a change of members while another is under way, so just one guard asks.
+            if round.starts.iter().position(|start| *start == Start::FromDisk) == Some(self.me) {
+                detour::announce(&self.peers, self.me, &round.moves).await;
+            }
+            std::future::pending().await
+        };
+        tokio::select! {
+            ended = self.tend(etcd.insert(self.spawn(&birth, &detour)?)) => ended,
+            never = announce => never,
+        }
+    }
+
+    fn spawn(&self, birth: &Birth, detour: &Detour) -> Result<Child, Error> {
+        process::spawn(&self.options, &self.identity, birth, detour)
     }
 
     /// Takes up a voter's place with an empty disk, after the members before us that do the same.
     ///
     /// Until an etcd has made its log, it accepts connections but answers nothing, and it waits with no time limit for
     /// each other member to say its version. So two that start together with empty disks wait for each other for ever.
-    async fn start_blank(&self, round: &Round, urls: &[String], etcd: &mut Option<Child>) -> Result<Infallible, Error> {
+    async fn start_blank(
+        &self,
+        round: &Round,
+        urls: &[String],
+        detour: &Detour,
+        etcd: &mut Option<Child>,
+    ) -> Result<Infallible, Error> {
         self.report.send_modify(|report| report.state = State::Learning);
-        self.copies.set_aside().await?;
+        self.copies.keep_as_previous().await?;
         self.note_replacement();
+        self.follow(round.recovery).await?;
         // etcd ends if it cannot get the list of members, and its partner may need a while to read its log.
         sleep(Duration::from_secs(1) * self.backoff()).await;
         for place in (0..self.me).filter(|&place| matches!(round.starts[place], Start::Blank(_))) {
@@ -259,7 +312,7 @@ impl Guard {
                 sleep(POLL_PERIOD).await;
             }
         }
-        let etcd = etcd.insert(process::spawn(&self.options, &self.identity, &Birth::Join(urls.to_vec()))?);
+        let etcd = etcd.insert(self.spawn(&Birth::Join(urls.to_vec()), detour)?);
         while disk::load(&self.copies.in_use()).await == Disk::Blank {
             if let Some(status) = etcd.try_wait()? {
                 return Err(Error::Exited(status));
@@ -268,6 +321,12 @@ impl Guard {
         }
         self.report.send_modify(|report| report.state = State::Voting);
         self.tend(etcd).await
+    }
+
+    async fn follow(&self, recovery: Recovery) -> Result<(), Error> {
+        self.copies.follow(recovery).await?;
+        self.report.send_modify(|report| report.recovery = recovery);
+        Ok(())
     }
 
     /// The copy that had a flaw is out of use now. An operator should still hear of it, to test the machine.
@@ -281,8 +340,8 @@ impl Guard {
     }
 
     async fn tend(&self, etcd: &mut Child) -> Result<Infallible, Error> {
-        let Self { peers, me, copies, report, scrub_wanted, .. } = self;
-        let inspection = Inspection { peers, me: *me, copies, report, scrub_wanted };
+        let Self { peers, me, copies, ledger, report, scrub_wanted, .. } = self;
+        let inspection = Inspection { peers, me: *me, copies, ledger, report, scrub_wanted };
         tokio::select! {
             status = etcd.wait() => Err(Error::Exited(status?)),
             flaw = inspection.run() => {
@@ -290,7 +349,7 @@ impl Guard {
                 upkeep::hand_over(peers, *me).await.ok();
                 Err(Error::Flaw(flaw))
             }
-            never = upkeep::keep(&self.peers.etcd[self.me], self.options.quota_mib << 20) => match never {},
+            never = upkeep::keep(peers, *me, self.options.quota_mib << 20) => match never {},
         }
     }
 
@@ -301,7 +360,7 @@ impl Guard {
             sleep(PROBE_PERIOD).await;
             if self.peers.works(self.me).await {
                 worked = Instant::now();
-                self.report.send_modify(|report| (report.failures, report.order) = (0, None));
+                self.report.send_modify(|report| (report.failures, report.trouble, report.order) = (0, None, None));
                 self.order.send_if_modified(|order| {
                     *order = None;
                     false // This is no new order, so the session goes on.

@@ -28,6 +28,7 @@ calls! {
     "Cluster/MemberList": MemberList => MemberListAnswer;
     "Cluster/MemberAdd": MemberAdd => MemberAddAnswer;
     "Cluster/MemberRemove": MemberRemove => ();
+    "Cluster/MemberUpdate": MemberUpdate => ();
     "Cluster/MemberPromote": MemberPromote => ();
     "Maintenance/Status": Status => StatusAnswer;
     "Maintenance/Alarm": Alarm => AlarmAnswer;
@@ -182,6 +183,9 @@ pub struct DeleteRange {
 pub struct Compact {
     #[prost(int64, tag = 1)]
     pub revision: i64,
+    /// Answer only once this member has done the work, and that of every compaction before.
+    #[prost(bool, tag = 2)]
+    pub physical: bool,
 }
 
 #[derive(Clone, Message)]
@@ -221,6 +225,14 @@ pub struct MemberAddAnswer {
 pub struct MemberRemove {
     #[prost(uint64, tag = 1)]
     pub id: u64,
+}
+
+#[derive(Clone, Message)]
+pub struct MemberUpdate {
+    #[prost(uint64, tag = 1)]
+    pub id: u64,
+    #[prost(string, repeated, tag = 2)]
+    pub peer_urls: Vec<String>,
 }
 
 #[derive(Clone, Message)]
