@@ -477,7 +477,8 @@ async fn a_worker_whose_disk_names_unknown_keys_waits_for_a_leader_and_then_dele
     cluster.end("coordinator-0", Signal::KILL).await;
     let data_dir = cluster.data_dir("worker-0");
     let mut unknown = Vec::new();
-    for folder in Vec::from_iter(std::fs::read_dir(&data_dir).unwrap().map(|entry| entry.unwrap().path())) {
+    let folders = std::fs::read_dir(&data_dir).unwrap().map(|entry| entry.unwrap().path());
+    for folder in Vec::from_iter(folders.filter(|folder| !folder.ends_with("marks"))) {
         let kind = folder.file_name().unwrap().to_str().unwrap().split('-').next().unwrap();
         std::fs::rename(&folder, unknown.push_mut(data_dir.join(format!("{kind}-0123456789abcdef")))).unwrap();
     }
