@@ -88,6 +88,14 @@ impl Keyring {
         self.open(FIRST_KEYS, self.first.manifest.digest().0)
     }
 
+    /// Looks in the mirrors for the first keys whose verifying key has this digest, in hex. It says whether the next start
+    /// will take those.
+    pub async fn find_first(&self, key_digest: &str) -> bool {
+        let is_wanted =
+            |manifest: &Manifest| Hash(tutti_ledger::digest(&manifest.verifying_key)).to_string() == key_digest;
+        self.first.store.prefer_manifest(is_wanted).await
+    }
+
     /// Starts to open the current keys of every queue in service, and waits until one of those sets is open. It is an
     /// error only if none can be, so one queue's missing keys stop no other.
     pub async fn open_any(self: &Arc<Self>, queues: &[QueueRecord]) -> anyhow::Result<()> {

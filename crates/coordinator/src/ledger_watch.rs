@@ -6,6 +6,7 @@
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
+use anyhow::Context;
 use tokio::time::sleep;
 use tracing::{error, info, warn};
 use tutti_ledger::{CoordinatorRecord, Error};
@@ -32,6 +33,11 @@ pub(crate) async fn start(node: &Arc<Node>) -> anyhow::Result<()> {
             // restore, so there it is an error.
             Err(Error::WentBack(_)) if is_replicated => break,
             Err(error @ (Error::Unavailable(_) | Error::Full)) => warn!("{}", explain(node, &error)),
+            Err(Error::OtherKey(digest)) if node.keyring.find_first(&digest).await => {
+                warn!("restarting with the ledger's keys, since the first mirror that answered has others");
+                let error = node.restarts.restart();
+                return Err(error).context("cannot execute this program again; start it again");
+            }
             Err(error) => return Err(error.into()),
         }
         sleep(PROGRESS_PERIOD).await;

@@ -12,7 +12,7 @@ use bytes::Bytes;
 use futures::{Stream, TryStreamExt};
 use tokio::sync::Semaphore;
 
-const THREADS_MAX: usize = 16;
+pub(crate) const THREADS_MAX: usize = 16;
 const CHUNK_BYTES: usize = 256 << 10;
 
 /// The threads that may be reading one mirror. Clones share them.
@@ -34,7 +34,7 @@ impl Readers {
     }
 
     /// Runs a blocking call. Its thread counts until the call returns, even if nobody waits for it any more.
-    fn run<T, Call>(&self, call: Call) -> impl Future<Output = io::Result<T>> + use<T, Call>
+    pub fn run<T, Call>(&self, call: Call) -> impl Future<Output = io::Result<T>> + use<T, Call>
     where
         T: Send + 'static,
         Call: FnOnce() -> io::Result<T> + Send + 'static,

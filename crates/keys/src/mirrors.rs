@@ -279,3 +279,31 @@ pub(crate) async fn read<'a, T, Taking: Future<Output = Result<T, Error>>>(
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use futures::FutureExt;
+
+    use super::*;
+    use crate::folder::THREADS_MAX;
+
+    #[tokio::test]
+    async fn a_folder_that_hangs_is_named_and_passed_over() {
+        let dir = tempfile::tempdir().unwrap();
+        std::fs::write(dir.path().join("file"), "bytes").unwrap();
+        let mirrors = [(); 2].map(|()| Mirror::open(dir.path().to_str().unwrap()).unwrap());
+        let Source::Folder(readers) = &mirrors[0].source else { unreachable!() };
+        let mount = Arc::new(tokio::sync::RwLock::new(()));
+        let _hang = mount.write().await;
+        for _ in 0..THREADS_MAX {
+            let mount = mount.clone();
+            let read = readers.run(move || {
+                drop(mount.blocking_read());
+                Ok(())
+            });
+            assert!(read.now_or_never().is_none());
+        }
+        assert_eq!(read(&mirrors, "file", 5, async |mut file: Download| file.whole().await).await.unwrap(), "bytes");
+        assert_eq!(mirrors[0].trouble(), Some(Trouble::Down));
+    }
+}

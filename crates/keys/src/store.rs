@@ -116,12 +116,15 @@ impl KeyStore {
     }
 
     /// The manifest, or [`Error::Missing`] if no setup has finished here. No hash names it, so the mirrors are asked in
-    /// their own order. But a node keeps to the one that it had while any mirror has that, or none gives a manifest.
+    /// their own order. But a node keeps to the one that it had while any mirror may have that, or none gives a manifest.
     pub async fn manifest(&self) -> Result<Manifest, Error> {
-        let own = self.own_manifest(manifest::FILE, None).await;
-        let manifest = match (read_manifest(&self.mirrors, manifest::FILE, None).await, own) {
+        let own = self.own_manifest(manifest::FILE, |_| true).await;
+        let manifest = match (read_manifest(&self.mirrors, manifest::FILE, |_| true).await, own) {
             (Ok(given), Some(own)) if given != own => {
-                read_manifest(&self.mirrors, manifest::FILE, Some(own.digest())).await.unwrap_or(given)
+                match read_manifest(&self.mirrors, manifest::FILE, |found| *found == own).await {
+                    Ok(_) | Err(Error::Unreachable { .. }) => own,
+                    Err(_) => given,
+                }
             }
             (Err(error), Some(own)) => {
                 warn!("{error}; this node goes on with the manifest that it had");
@@ -129,28 +132,39 @@ impl KeyStore {
             }
             (given, _) => given?,
         };
+        self.keep_manifest(&manifest).await;
+        Ok(manifest)
+    }
+
+    /// Looks in all the mirrors for such a manifest, and says whether [`KeyStore::manifest`] gives it from now on.
+    pub async fn prefer_manifest(&self, is_wanted: impl Fn(&Manifest) -> bool) -> bool {
+        let Ok(found) = read_manifest(&self.mirrors, manifest::FILE, &is_wanted).await else { return false };
+        self.keep_manifest(&found).await;
+        self.own_manifest(manifest::FILE, is_wanted).await.is_some()
+    }
+
+    async fn keep_manifest(&self, manifest: &Manifest) {
         for name in [&own_manifest_name(manifest.digest()), manifest::FILE] {
             self.keep(name, || manifest.to_json().into()).await;
         }
-        Ok(manifest)
     }
 
     /// The manifest with this digest, from the node's own copy or else from whichever mirror has it.
     pub async fn manifest_with_digest(&self, digest: Hash) -> Result<Manifest, Error> {
-        let own_name = own_manifest_name(digest);
-        if let Some(own) = self.own_manifest(&own_name, Some(digest)).await {
+        let (own_name, is_wanted) = (own_manifest_name(digest), |found: &Manifest| found.digest() == digest);
+        if let Some(own) = self.own_manifest(&own_name, is_wanted).await {
             return Ok(own);
         }
-        let manifest = match self.own_manifest(manifest::FILE, Some(digest)).await {
+        let manifest = match self.own_manifest(manifest::FILE, is_wanted).await {
             Some(own) => own,
-            None => read_manifest(&self.mirrors, manifest::FILE, Some(digest)).await?,
+            None => read_manifest(&self.mirrors, manifest::FILE, is_wanted).await?,
         };
         self.keep(&own_name, || manifest.to_json().into()).await;
         Ok(manifest)
     }
 
-    async fn own_manifest(&self, name: &str, digest: Option<Hash>) -> Option<Manifest> {
-        read_manifest(std::slice::from_ref(self.own_copy.as_ref()?), name, digest).await.ok()
+    async fn own_manifest(&self, name: &str, is_wanted: impl Fn(&Manifest) -> bool) -> Option<Manifest> {
+        read_manifest(std::slice::from_ref(self.own_copy.as_ref()?), name, is_wanted).await.ok()
     }
 
     /// The copy of the verifying key that verifiers are given. No hash covers it.
@@ -274,11 +288,14 @@ fn own_manifest_name(digest: Hash) -> String {
     format!("manifest-{digest}.json")
 }
 
-async fn read_manifest(mirrors: &[Mirror], name: &str, digest: Option<Hash>) -> Result<Manifest, Error> {
+async fn read_manifest(
+    mirrors: &[Mirror],
+    name: &str,
+    is_wanted: impl Fn(&Manifest) -> bool,
+) -> Result<Manifest, Error> {
     let take = async |mut download: Download| {
         let manifest = Manifest::from_json(&download.whole().await?, &download.place)?;
-        let is_wanted = digest.is_none_or(|digest| digest == manifest.digest());
-        is_wanted.then_some(manifest).ok_or(Error::Replaced(download.place))
+        is_wanted(&manifest).then_some(manifest).ok_or(Error::Replaced(download.place))
     };
     mirrors::read(mirrors, name, manifest::BYTES_MAX, take).await
 }

@@ -381,6 +381,32 @@ fn a_node_keeps_to_its_keys_when_one_mirror_has_others() {
 }
 
 #[test]
+fn a_node_keeps_to_its_keys_when_one_mirror_has_others_and_the_rest_are_down() {
+    let ([changing, down], other) = ([(); 2].map(|()| Keys::new(Secrecy::TestSeed)), Keys::new(Secrecy::Real));
+    let start = || {
+        let store = mirrored([&changing, &down]).with_own_copy(&down.dir.path().join("node")).unwrap();
+        down.runtime.block_on(store.manifest()).unwrap()
+    };
+    assert_eq!(start(), down.manifest);
+    fs::copy(other.manifest_file(), changing.manifest_file()).unwrap();
+    fs::remove_file(down.manifest_file()).unwrap();
+    fs::create_dir(down.manifest_file()).unwrap();
+    assert_eq!(start(), down.manifest);
+}
+
+/// Looking at a path can hang. If opening had looked, it would have followed the link to where it led then.
+#[test]
+fn opening_a_store_does_not_look_at_its_folder() {
+    let [before, after] = [(); 2].map(|()| Keys::new(Secrecy::Real));
+    let link = after.dir.path().join("link");
+    std::os::unix::fs::symlink(before.dir.path().join("store"), &link).unwrap();
+    let store = KeyStore::open(link.to_str().unwrap()).unwrap();
+    fs::remove_file(&link).unwrap();
+    std::os::unix::fs::symlink(after.dir.path().join("store"), &link).unwrap();
+    assert_eq!(after.runtime.block_on(store.manifest()).unwrap(), after.manifest);
+}
+
+#[test]
 fn a_forged_manifest_does_not_take_the_place_of_a_node_s_own_copy() {
     let [keys, forged] = [(); 2].map(|()| Keys::new(Secrecy::Real));
     let store = keys.set.store.clone().with_own_copy(&keys.dir.path().join("node")).unwrap();

@@ -166,6 +166,17 @@ async fn a_bad_store_holds_up_only_the_worker_that_needs_it_and_status_names_bot
     }
 }
 
+#[tokio::test]
+async fn a_coordinator_with_no_manifest_of_its_own_passes_over_a_mirror_with_another_clusters_keys() {
+    let (mut cluster, other) = (Cluster::start(&format!("{TINY} --workers 1")).await, real_keys());
+    cluster.end("coordinator-0", Signal::KILL).await;
+    // A node's own copy is of one list of mirrors, so it has none of this one.
+    let mirrors = format!("--keys={}/keys,{}/keys", other.path().display(), cluster.dir().display());
+    cluster.restart("coordinator-0", &[mirrors]);
+    cluster.prove(1).await;
+    status_says(&cluster, &format!("the key store {}/keys has missing or damaged", other.path().display())).await;
+}
+
 #[test]
 fn a_setup_writes_to_one_place_whose_path_may_hold_a_comma() {
     let dir = Folder::new();
