@@ -18,7 +18,7 @@ first one's keys.
 ## Test
 
 `of_setups_that_end_at_once_only_one_leaves_keys` and `setup_never_overwrites_a_verifying_key_and_may_finish_its_own`, in
-`crates/keys/tests/keys.rs`.
+`crates/keys/tests/keys.rs`. The lock has `first_proofs_at_once_all_succeed_with_the_keys_that_are_kept`, end to end.
 
 ## Cost
 

@@ -6,7 +6,7 @@ pub(crate) mod sym;
 pub(crate) mod wtns;
 
 use std::fs::File;
-use std::io;
+use std::io::{self, Read};
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 
@@ -58,9 +58,18 @@ impl Files {
 
     /// The hash of the `.r1cs`, and of the `.wasm` if it is to be repeated in steps, in hex.
     pub fn digest(&self, has_steps: bool) -> Result<String, SetupError> {
-        let mut hasher = source_hasher();
+        self.digest_showing(has_steps, |_, _| ())
+    }
+
+    /// [`Files::digest`], which shows `see` the very bytes that it hashes, piece by piece, with their file.
+    pub fn digest_showing(&self, has_steps: bool, mut see: impl FnMut(&Path, &[u8])) -> Result<String, SetupError> {
+        let (mut hasher, mut buffer) = (source_hasher(), vec![0; 1 << 20]);
         for path in [Some(&self.r1cs), has_steps.then_some(&self.wasm)].into_iter().flatten() {
-            File::open(path).and_then(|file| hasher.update_reader(file)).map_err(unreadable(path))?;
+            let mut file = File::open(path).map_err(unreadable(path))?;
+            while let length @ 1.. = file.read(&mut buffer).map_err(unreadable(path))? {
+                hasher.update(&buffer[..length]);
+                see(path, &buffer[..length]);
+            }
         }
         Ok(hasher.finalize().to_string())
     }

@@ -64,7 +64,19 @@ impl<F: PrimeField> Circom<F> {
     pub fn stream_steps(
         &self,
         json: impl Read + Send + 'static,
+        out: impl Write,
+        filling: Option<Filling>,
+        limits: Limits,
+    ) -> Result<Bytes, PackError> {
+        self.stream_steps_and_keep(json, out, |_| Ok(()), filling, limits)
+    }
+
+    /// [`Circom::stream_steps`], for a batch that is sealed only once `keep` has taken all of it.
+    pub fn stream_steps_and_keep(
+        &self,
+        json: impl Read + Send + 'static,
         mut out: impl Write,
+        keep: impl FnOnce(&[u8]) -> std::io::Result<()>,
         filling: Option<Filling>,
         limits: Limits,
     ) -> Result<Bytes, PackError> {
@@ -80,7 +92,7 @@ impl<F: PrimeField> Circom<F> {
         std::thread::spawn(move || read_steps(json, &sender));
 
         let mut batch = Vec::new();
-        let mut write = |part: Bytes| {
+        let mut write = |batch: &mut Vec<u8>, part: Bytes| {
             batch.extend(&part);
             out.write_all(&part).and_then(|()| out.flush()).map_err(PackError::Write)
         };
@@ -96,7 +108,7 @@ impl<F: PrimeField> Circom<F> {
             if let Some(timer) = filling.and_then(|filling| filling.timer).filter(|_| waiting.is_empty()) {
                 packer.pad_on_timer(timer, opened.elapsed())?;
             }
-            write(packer.take()?)?;
+            write(&mut batch, packer.take()?)?;
 
             // All that have come are run together, on all cores.
             steps = waiting.into_iter().collect::<Result<_, _>>()?;
@@ -109,9 +121,10 @@ impl<F: PrimeField> Circom<F> {
             }
         }
         let end = packer.finish()?;
+        let seal = || write(&mut batch, end).and_then(|()| keep(&batch).map_err(PackError::Write));
         match filling {
-            Some(Filling { left_over: path, .. }) => save_and_seal(path, left_over, || write(end))?,
-            None => write(end)?,
+            Some(Filling { left_over: path, .. }) => save_and_seal(path, left_over, seal)?,
+            None => seal()?,
         }
         Ok(batch.into())
     }

@@ -114,7 +114,7 @@ impl Options {
             return Ok(set.recipe.clone());
         }
         #[cfg(feature = "circom")]
-        show_sources(&self.circuit)?;
+        let shown = show_sources(&self.circuit)?;
         let curve = set.manifest.curve;
         ensure!(self.circuit.curve.is_none_or(|asked| asked == curve), "the audit failed: the key is on {curve}");
         let shape = set.manifest.shape;
@@ -124,27 +124,33 @@ impl Options {
             rows_log2: Some(shape.rows_log2),
             ..Request::default()
         };
-        circuits.recipe(&self.circuit.clone().or(of_key))
+        let recipe = circuits.recipe(&self.circuit.clone().or(of_key))?;
+        #[cfg(feature = "circom")]
+        if let Some(shown) = shown.filter(|_| recipe.kind == tutti_circom::KIND) {
+            let is_as_shown = tutti_circom::Params::of(&recipe)?.source == shown;
+            ensure!(is_as_shown, "the circuit's files have changed since they were hashed; run the audit again");
+        }
+        Ok(recipe)
     }
 }
 
-/// Prints the files that a circom circuit's gates are built from, as `sha256sum` would.
+/// Prints the files that a circom circuit's gates are built from, as `sha256sum` would. It gives the digest by which a
+/// recipe names those same bytes as its source.
 #[cfg(feature = "circom")]
-fn show_sources(circuit: &Request) -> Result<()> {
-    let Some(path) = circuit.circom_path() else { return Ok(()) };
+fn show_sources(circuit: &Request) -> Result<Option<String>> {
+    use sha2::{Digest, Sha256};
+    let Some(path) = circuit.circom_path() else { return Ok(None) };
     ensure!(path.is_file(), "{} is no file; an audit needs the whole name of the .r1cs", path.display());
-    let found = tutti_circom::Files::find(path);
-    let mut sources = vec![found.r1cs];
-    if circuit.steps.is_some() {
-        // The wasm says which wires are a step's state.
-        sources.push(found.wasm);
-    }
+    let mut sums = std::collections::BTreeMap::<PathBuf, Sha256>::new();
+    let add = |source: &std::path::Path, bytes: &[u8]| sums.entry(source.into()).or_default().update(bytes);
+    // The wasm says which wires are a step's state.
+    let digest = tutti_circom::Files::find(path).digest_showing(circuit.steps.is_some(), add)?;
     println!("The circuit is read from these files, each after its SHA-256:");
-    for source in sources {
+    for (source, sum) in sums {
         let path = source.canonicalize().with_context(|| format!("cannot read {}", source.display()))?;
-        println!("{}  {}", files::sha256(&path)?, path.display());
+        println!("{}  {}", hex::encode(sum.finalize()), path.display());
     }
-    Ok(())
+    Ok(Some(digest))
 }
 
 struct Subject<'a> {

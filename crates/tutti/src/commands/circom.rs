@@ -1,6 +1,6 @@
 //! `tutti circom`: what a circuit needs of a cluster, and its batches.
 
-use std::io::Write;
+use std::io::{self, Write};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
@@ -88,23 +88,24 @@ impl Command {
     }
 }
 
+/// Where a batch goes.
+pub enum Out<'a> {
+    /// As it is made.
+    Pipe(Box<dyn Write>),
+    /// Once it is whole.
+    File(&'a Path),
+}
+
 /// Writes the batch, and prints what it claims.
 fn pack_to(keys: &Keys, witness: &Path, out: &Path, filling: Option<Filling>, limits: Limits) -> Result<()> {
-    let batch = match pipes::writer(out)? {
-        Some(pipe) => pack(keys, witness, pipe, filling, limits)?,
-        None => {
-            let batch = pack(keys, witness, std::io::sink(), filling, limits)?;
-            files::replace_private(out, &batch)?;
-            batch
-        }
-    };
+    let batch = pack(keys, witness, pipes::writer(out)?.map_or(Out::File(out), Out::Pipe), filling, limits)?;
     let public_inputs = keys.public_inputs(&batch)?;
     pipes::print_beside(out, &serde_json::json!({ "bytes": batch.len(), "public_inputs": public_inputs }));
     Ok(())
 }
 
-/// A batch from a `.wtns` file, or from steps in JSON if the keys are for those. It goes to `out` too, as it is made.
-pub fn pack(keys: &Keys, witness: &Path, out: impl Write, filling: Option<Filling>, limits: Limits) -> Result<Bytes> {
+/// A batch from a `.wtns` file, or from steps in JSON if the keys are for those. It goes to `out` too.
+pub fn pack(keys: &Keys, witness: &Path, out: Out, filling: Option<Filling>, limits: Limits) -> Result<Bytes> {
     ensure!(keys.recipe().kind == tutti_circom::KIND, "these keys are for {keys}, not a circom circuit");
     match keys.curve() {
         CurveName::Bn254 => pack_over::<ark_bn254::Fr>(keys.recipe(), witness, out, filling, limits),
@@ -115,7 +116,7 @@ pub fn pack(keys: &Keys, witness: &Path, out: impl Write, filling: Option<Fillin
 fn pack_over<F: PrimeField>(
     recipe: &Recipe,
     witness: &Path,
-    mut out: impl Write,
+    out: Out,
     filling: Option<Filling>,
     limits: Limits,
 ) -> Result<Bytes> {
@@ -125,11 +126,21 @@ fn pack_over<F: PrimeField>(
         ensure!(witness != Path::new("-"), "only steps can come from a pipe; give a .wtns file");
         circuit.pack_witness(witness)?
     } else if let Some(pipe) = pipes::reader(witness)? {
-        return Ok(circuit.stream_steps(pipe, out, filling, limits)?);
+        return Ok(match out {
+            Out::Pipe(out) => circuit.stream_steps(pipe, out, filling, limits)?,
+            Out::File(path) => {
+                let keep =
+                    |batch: &[u8]| files::replace_private(path, batch).map_err(|e| io::Error::other(format!("{e:#}")));
+                circuit.stream_steps_and_keep(pipe, io::sink(), keep, filling, limits)?
+            }
+        });
     } else {
         circuit.pack_steps(&files::read(witness)?, limits)?
     };
-    out.write_all(&batch).context("cannot write the batch")?;
+    match out {
+        Out::Pipe(mut out) => out.write_all(&batch).context("cannot write the batch")?,
+        Out::File(path) => files::replace_private(path, &batch)?,
+    }
     Ok(batch)
 }
 

@@ -7,7 +7,7 @@ use anyhow::{Context, Result, ensure};
 use tutti_circom::{Files, Limits};
 use tutti_keys::{KeyKind, Secrecy};
 
-use super::circom::pack;
+use super::circom::{Out, pack};
 use crate::circom::PRIVACY_NOTE;
 use crate::keys::{KEYS, Keys};
 use crate::receipt::to_hex;
@@ -52,8 +52,8 @@ impl Options {
         let keys = self.keys(&r1cs, &dir, circuits).await?;
 
         let spinner = progress::spinner("Proving");
-        let receipt =
-            keys.prove(self.batch_id, &pack(&keys, &self.witness, std::io::sink(), None, Limits::default())?).await?;
+        let batch = pack(&keys, &self.witness, Out::Pipe(Box::new(std::io::sink())), None, Limits::default())?;
+        let receipt = keys.prove(self.batch_id, &batch).await?;
         drop(spinner);
         let json = serde_json::to_string(&receipt)?;
         match &self.out {

@@ -3,6 +3,7 @@
 #[path = "../../../circom/tests/compiler/mod.rs"]
 pub mod compiler;
 
+use std::io::Write;
 use std::path::Path;
 
 use revm::primitives::U256;
@@ -166,6 +167,22 @@ fn one_command_proves_and_keeps_the_keys() {
 }
 
 #[test]
+fn first_proofs_at_once_all_succeed_with_the_keys_that_are_kept() {
+    let dir = Folder::new();
+    let r1cs = compiler::compile("factors", "bn128", "--O1", dir.path());
+    compiler::witness(&r1cs, r#"{"product": 35, "factors": [5, 7]}"#, "a.wtns");
+    let run = |args: String| succeeds(&mut tutti(dir.path(), &args));
+    std::thread::scope(|scope| {
+        for receipt in 0..3 {
+            scope.spawn(move || run(format!("prove factors.r1cs a.wtns --rows-log2 12 --out receipt-{receipt}")));
+        }
+    });
+    for receipt in 0..3 {
+        run(format!("verify --key factors.tutti/keys/verifying-key.hex receipt-{receipt}"));
+    }
+}
+
+#[test]
 fn info_warns_of_constants_that_are_for_another_field() {
     let dir = Folder::new();
     let info = |name: &str, prime: &str| {
@@ -219,6 +236,48 @@ fn an_audit_reads_exactly_the_file_that_it_is_given() {
     let sum = succeeds(std::process::Command::new("sha256sum").arg(other.canonicalize().unwrap()));
     let said = succeeds(&mut run("audit --circuit poseidon.r1cs"));
     assert!(said.contains(&sum), "{said}");
+}
+
+#[test]
+fn an_audit_passes_only_for_the_bytes_whose_hash_it_has_printed() {
+    let dir = Folder::new();
+    let run = |args: &str| tutti(dir.path(), args);
+    succeeds(&mut run("ceremony new c --curve bn254 --slices 4 --rows-log2 8"));
+    succeeds(&mut run("ceremony contribute c --name Ada"));
+    let files = tutti_circom::Files::find(&compiler::compile("fees", "bn128", "--O1", dir.path()));
+    succeeds(&mut run("setup --ceremony c --circuit fees.r1cs --steps 2 --slices 2"));
+    let audit = || run("audit --circuit fees.r1cs --steps 2");
+    succeeds(&mut audit());
+
+    let [r1cs, wasm] = [&files.r1cs, &files.wasm].map(|path| std::fs::read(path).unwrap());
+    std::fs::rename(compiler::compile("factors", "bn128", "--O1", dir.path()), &files.r1cs).unwrap();
+    std::fs::remove_file(&files.wasm).unwrap();
+    succeeds(std::process::Command::new("mkfifo").arg(&files.wasm));
+    // The audit hashes the other circuit, and then waits at the wasm until the pipe is closed.
+    std::thread::spawn(move || {
+        let mut pipe = std::fs::File::create(&files.wasm).unwrap();
+        for (path, bytes) in [(&files.r1cs, &r1cs), (&files.wasm, &wasm)] {
+            std::fs::remove_file(path).unwrap();
+            std::fs::write(path, bytes).unwrap();
+        }
+        pipe.write_all(&wasm).unwrap();
+    });
+    fails_saying(&mut audit(), "have changed");
+}
+
+#[test]
+fn a_batch_that_cannot_be_saved_leaves_the_last_ones_left_over_steps_in_their_file() {
+    const EARLIER: &str = "{\"amount\":1}\n";
+    let dir = Folder::new();
+    let run = |args: &str| tutti(dir.path(), args);
+    compiler::compile("fees", "bn128", "--O1", dir.path());
+    succeeds(&mut run("setup --circuit fees.r1cs --steps 2 --insecure-test-keys"));
+    let [piped, left_over] = ["piped", "left-over"].map(|name| dir.path().join(name));
+    std::fs::write(&left_over, EARLIER).unwrap();
+    std::fs::write(&piped, format!(r#"{{"step_in": [50], "batch_constants": [3, 10]}} {EARLIER}"#)).unwrap();
+    let mut pack = run("circom pack - --out no-such-folder/batch --left-over left-over");
+    fails_saying(pack.stdin(std::fs::File::open(piped).unwrap()), "no-such-folder/batch");
+    assert_eq!(std::fs::read_to_string(left_over).unwrap(), EARLIER);
 }
 
 #[tokio::test]
