@@ -23,4 +23,6 @@ MSMs, as for a ceremony's keys. Test keys are made as before.
 
 Real keys take about twenty times the CPU, and so does the first `tutti prove`'s setup. On BLS12-381, on a busy machine, 16 slices
 of 2^16 rows took 26 s of CPU in place of 1.2, and 2 slices of 2^21 rows took 284 s and 845 MiB. Most of the latter is the FFT, which
-is done once. A constant-time multiplication of a fixed base would win much of that back.
+is done once.
+On BN254, 8 slices of 2^17 rows took 14 s in place of 0.6. The largest real keys in the tests, 4 slices of 2^15 rows, take a few
+seconds. A constant-time multiplication of a fixed base would win much of that back.

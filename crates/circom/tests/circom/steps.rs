@@ -281,6 +281,23 @@ fn a_step_whose_output_is_not_its_step_out_is_refused() {
     assert_says(setup::<Fr>(&r1cs, Some(2), 5), "compile with --sym");
 }
 
+/// An `.r1cs` has no names, so setup cannot tell that the other two files are from an earlier compilation.
+#[test]
+fn an_old_wasm_and_sym_give_no_batch_unless_the_r1cs_agrees_with_them() {
+    let [old, new] = [(); 2].map(|()| TempDir::new().unwrap());
+    let sound = [("public [fee]", "public [step_in]")];
+    let r1cs = compiler::compile_changed("private_state", &sound, old.path());
+    let bytes = |path: &std::path::Path| std::fs::read(path).unwrap();
+
+    // With the two names swapped, the state is private. Yet all three files are then those of the sound step.
+    let swapped = [sound[0], ("step_in", "was_state"), ("fee", "step_in"), ("was_state", "fee")];
+    assert!(bytes(&compiler::compile_changed("private_state", &swapped, new.path())) == bytes(&r1cs));
+
+    std::fs::copy(compiler::compile_changed("private_state", &[], new.path()), &r1cs).unwrap();
+    let inputs = json!({"step_in": [5], "steps": [{"fee": 1}]}).to_string();
+    assert_says(setup::<Fr>(&r1cs, Some(2), 5).unwrap().pack_steps(inputs.as_bytes(), LIMITS), "does not hold");
+}
+
 #[test]
 fn a_state_that_is_a_bus_may_be_given_as_an_object() {
     let dir = TempDir::new().unwrap();
