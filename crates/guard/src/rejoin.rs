@@ -21,6 +21,8 @@ use tutti_ledger::etcd::messages::{
 use crate::compare::{Depth, compare};
 use crate::disk::{self, Disk};
 use crate::peers::Peers;
+use crate::plan::State;
+use crate::recovery::Recovery;
 use crate::turn::Turn;
 use crate::{Error, quorum};
 
@@ -29,21 +31,23 @@ const POLL_PERIOD: Duration = Duration::from_millis(200);
 
 /// Shows that a guard has checked that it may swap its member for a new one.
 pub struct Clearance {
-    /// A quorum of the other members. They work, and have stored the whole log, so our disk is not needed.
+    /// A quorum of the other members. They work without us, though they may lack what our disk holds.
     working: Vec<usize>,
     /// Whatever etcd has in our place.
     ours: Vec<Member>,
+    pub source: Source,
 }
 
 /// The member that a new one would copy from has been checked.
 pub struct Source {
     /// Its flaw, if it has one. All the other members then have the same, so no better copy is to be had.
     pub shared_flaw: Option<String>,
+    pub recovery: Recovery,
 }
 
 /// Checks that the cluster can do without the member at `me`, whose etcd must be stopped, and that no other is out.
 pub async fn clear(peers: &Peers, me: usize) -> Result<Clearance, Error> {
-    check_source(peers, me).await?;
+    let source = check_source(peers, me).await?;
     // That may have taken long, so see afresh who works.
     let working = working_quorum(peers, me).await?;
     let etcd = &peers.etcd[working[0]];
@@ -70,7 +74,7 @@ pub async fn clear(peers: &Peers, me: usize) -> Result<Clearance, Error> {
     {
         turn.take(etcd, &theirs, voter.id).await?;
     }
-    Ok(Clearance { working, ours })
+    Ok(Clearance { working, ours, source })
 }
 
 /// Has etcd's leader and a quorum of the members other than `me` scrubbed, and compares them.
@@ -93,7 +97,9 @@ pub async fn check_source(peers: &Peers, me: usize) -> Result<Source, Error> {
             return Err(unfit(format!("its writes differ from member {place}'s")));
         }
     }
-    Ok(Source { shared_flaw: flaw })
+    let report = peers.report_of(leader).await.ok().filter(|report| report.state == State::Voting);
+    let recovery = report.ok_or_else(|| unfit("it has just stopped".into()))?.recovery;
+    Ok(Source { shared_flaw: flaw, recovery })
 }
 
 /// The place of etcd's leader, as the member at `asked` knows it.
@@ -105,7 +111,7 @@ async fn leader(peers: &Peers, asked: usize) -> Result<usize, Error> {
 }
 
 /// Whether anything takes connections at a peer URL.
-async fn is_listening(url: &str) -> bool {
+pub async fn is_listening(url: &str) -> bool {
     matches!(timeout(CALL_TIME_MAX, TcpStream::connect(url.trim_start_matches("https://"))).await, Ok(Ok(_)))
 }
 

@@ -1,9 +1,11 @@
 //! The narrow interface under the ledger: ordered keys, reads that are never stale, and compare-and-set.
 
+mod chunk_files;
 mod embedded;
 mod etcd;
 mod memory;
 mod overlay;
+mod table;
 
 use std::ops::Range;
 
@@ -17,6 +19,9 @@ pub use memory::MemoryStore;
 pub type Key = String;
 
 /// A durable, linearizable map. Each call is one attempt: the ledger sets deadlines and tries again.
+///
+/// The ledger checks values, and an engine checks keys. If a bad bit has changed a key, no read gives its value under
+/// the new key, or passes over the old one in silence: it fails, or gives an empty value, which the ledger's check refuses.
 #[async_trait]
 pub trait Store: Send + Sync + 'static {
     /// The first `limit` entries in `keys`, in order, as of some moment during the call.
@@ -43,7 +48,7 @@ pub trait Store: Send + Sync + 'static {
         self.read(keys, limit).await
     }
 
-    /// An estimate of how much more can be stored, made without waiting. It is only ever shown, and refuses nothing.
+    /// An estimate of how much more can be stored, made without waiting. Batches are refused by it, and nothing else.
     fn free_bytes(&self) -> u64 {
         u64::MAX
     }
@@ -95,6 +100,9 @@ pub enum StoreError {
     /// The transaction may have been applied, or may be yet.
     #[error("{0}")]
     Unavailable(String),
+    /// The call has met an entry whose key is not the one that it was written under. Nothing was written.
+    #[error("{0}")]
+    Damaged(String),
 }
 
 /// The range that holds just `key`.
