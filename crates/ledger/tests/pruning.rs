@@ -92,13 +92,21 @@ async fn a_backup_of_a_pruned_ledger_restores() {
 
 /// The leader works out what may go from its own memory, where a bit may have flipped.
 #[tokio::test]
-#[should_panic(expected = "known issue: outcomes that must be kept")]
 async fn outcomes_that_the_queue_keeps_do_not_go_on_the_leaders_word() {
     let (_, ledger, term) = new_ledger().await;
     let settings = QueueSettings { keep_outcomes: Some(6), ..QueueSettings::default() };
     term.change_queue(QUEUE, QueueChange::Set(settings)).await.unwrap();
     publish(&term, 1..=7).await;
-    let _ = term.prune(QUEUE, 7 - (6 ^ 4)).await;
-    let last_pruned = ledger.last_pruned(QUEUE).await.unwrap();
-    assert!(last_pruned <= 1, "known issue: outcomes that must be kept are pruned, up to {last_pruned}");
+    term.prune(QUEUE, 7 - (6 ^ 4)).await.unwrap();
+    assert_eq!(ledger.last_pruned(QUEUE).await, Ok(1));
+}
+
+#[tokio::test]
+async fn a_queue_with_no_setting_keeps_as_many_outcomes_as_the_coordinator_was_told() {
+    for (keep, last_pruned) in [(None, 0), (Some(4), 3)] {
+        let (store, ledger, term) = new_ledger().await;
+        publish(&term, 1..=7).await;
+        open(&store).keeping_outcomes(keep).campaign("b", "").await.prune(QUEUE, 6).await.unwrap();
+        assert_eq!(ledger.last_pruned(QUEUE).await, Ok(last_pruned));
+    }
 }

@@ -157,6 +157,10 @@ async fn each_chain_keeps_its_tip_when_its_last_proof_is_pruned() {
         term.publish(QUEUE, id, "outcome".into(), is_proof, false).await.unwrap();
     }
     term.prune(QUEUE, 3).await.unwrap();
+    assert_eq!(ledger.last_pruned(QUEUE).await, Ok(0), "the first keys' chain may go on");
+    term.change_queue(QUEUE, QueueChange::Keys(KeyChange::Remove("first".into()))).await.unwrap();
+    term.prune(QUEUE, 3).await.unwrap();
+    assert_eq!(ledger.last_pruned(QUEUE).await, Ok(2));
     let tips = [(CHAIN, Tip::Proof { id: 1, end: [1; 32] }), ([5; 32], Tip::Failure { id: 3, end: [3; 32] })];
     assert_eq!(ledger.tips(QUEUE).await, Ok(tips.into()));
 }
@@ -214,13 +218,16 @@ async fn a_restore_needs_the_last_id_of_each_queue_in_service() {
 
 /// The leader judges the chain from its own memory, where a bit may have flipped.
 #[tokio::test]
-#[should_panic(expected = "known issue: a proof that breaks the chain")]
 async fn a_replay_is_not_published_on_the_leaders_word() {
-    let term = lead(&new_ledger(), "a", "").await;
+    let ledger = new_ledger();
+    let term = lead(&ledger, "a", "").await;
     for job in 1..=2 {
         term.accept(NewBatch { link: Some(link(0, 1)), ..batch(job, 10, None) }).await.unwrap();
     }
     prove(&term, 1, "proof".into()).await.unwrap();
     let replayed = prove(&term, 2, "proof of a replay".into()).await;
-    assert!(replayed.is_err(), "known issue: a proof that breaks the chain is published");
+    assert_eq!(replayed, Err(Error::Deposed));
+    assert!(term.bad_memory().is_some());
+    assert_eq!(ledger.outcome(QUEUE, 2).await, Ok(None));
+    ledger.campaign("b", "").await.publish(QUEUE, 2, "failure".into(), false, false).await.unwrap();
 }
