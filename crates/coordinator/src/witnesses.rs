@@ -1,7 +1,10 @@
-//! Workers as witnesses of an embedded ledger.
+//! Workers as witnesses of the ledger.
 //!
 //! A lone coordinator whose disk is old or empty has forgotten which ids it gave out, and no other coordinator can tell
 //! it. So it sends each worker its signed high-water mark, and a worker begins each link with the last that it got.
+//!
+//! The coordinators of a replicated ledger are each other's witnesses, unless they are all lost with it. So their workers
+//! keep only the last ids, against a new ledger that has taken the lost one's place.
 
 use std::collections::BTreeSet;
 use std::time::Duration;
@@ -15,11 +18,13 @@ use tutti_net::credentials::Identity;
 const WAIT_MAX: Duration = Duration::from_secs(2);
 
 pub(crate) struct Witnesses {
-    /// `None` with a replicated ledger, whose coordinators are each other's witnesses.
-    signer: Option<MarkSigner>,
+    signer: MarkSigner,
+    is_embedded: bool,
+    /// Whether a worker may know better than this coordinator and its peers, when it starts.
+    are_needed: bool,
     /// The workers whose marks have been checked.
     heard: watch::Sender<BTreeSet<String>>,
-    /// How the ledger has gone back, if a mark has shown that.
+    /// How an embedded ledger has gone back, if a mark has shown that. A replicated one is restored while coordinators run.
     finding: watch::Sender<Option<Error>>,
 }
 
@@ -27,21 +32,23 @@ impl Witnesses {
     /// `key` is the digest of the verifying key. A mark says nothing about the ledger of another key.
     pub async fn new(ledger: &Ledger, is_embedded: bool, identity: &Identity, key: Digest) -> Result<Self, Error> {
         let secret = blake3::keyed_hash(&identity.derive_secret("tutti/v1/high-water-mark"), &key).into();
-        let signer = if is_embedded { Some(ledger.mark_signer(secret).await?) } else { None };
-        Ok(Self { signer, heard: watch::Sender::default(), finding: watch::Sender::default() })
+        let signer = if is_embedded { ledger.mark_signer(secret).await? } else { ledger.last_ids_signer(secret) };
+        let are_needed = is_embedded || !ledger.is_known_to_be_used();
+        Ok(Self { signer, is_embedded, are_needed, heard: watch::Sender::default(), finding: watch::Sender::default() })
     }
 
     /// Checks the ledger against what a worker remembers. Until that succeeds, the worker must get no order, and no mark
     /// in place of its own.
     pub async fn hear(&self, worker: &str, mark: Option<Bytes>) -> Result<(), Error> {
-        let Some(signer) = &self.signer else { return Ok(()) };
         let checked = match mark {
-            Some(mark) => signer.check(&mark).await,
+            Some(mark) => self.signer.check(&mark).await,
             None => Ok(()),
         };
         match &checked {
             Ok(()) => {}
-            Err(finding @ Error::WentBack(_)) => _ = self.finding.send_replace(Some(finding.clone())),
+            Err(finding @ Error::WentBack(_)) if self.is_embedded => {
+                _ = self.finding.send_replace(Some(finding.clone()))
+            }
             Err(_) => return checked,
         }
         self.heard.send_if_modified(|heard| heard.insert(worker.to_owned()));
@@ -50,15 +57,12 @@ impl Witnesses {
 
     /// The mark to send a worker after `last`, once there is one.
     pub async fn next_mark(&self, last: Option<&Bytes>) -> Bytes {
-        match &self.signer {
-            Some(signer) => signer.next(last).await,
-            None => std::future::pending().await,
-        }
+        self.signer.next(last).await
     }
 
     /// Waits until this many workers have been heard, or those that run have had their time.
     pub async fn wait_for(&self, workers: u32) -> Result<(), Error> {
-        if self.signer.is_some() {
+        if self.are_needed {
             let mut heard = self.heard.subscribe();
             let _ = tokio::time::timeout(WAIT_MAX, heard.wait_for(|heard| heard.len() >= workers as usize)).await;
         }

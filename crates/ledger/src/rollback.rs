@@ -46,7 +46,12 @@ impl Ledger {
         let Some((queue, id)) = mark.last_ids.first_beyond(&restore.last_ids).filter(|_| is_unused) else {
             return Ok(());
         };
-        let known = progress_keys.record::<Halt>(HALT)?.map_or(restore.last_ids, |halt| halt.last_ids);
+        let known = match progress_keys.record::<Halt>(HALT)? {
+            // Each write of a halt takes the seat, for which a restore may be trying.
+            Some(halt) if mark.last_ids.first_beyond(&halt.last_ids).is_none() => return Err(Error::WentBack(halt)),
+            Some(halt) => halt.last_ids,
+            None => restore.last_ids,
+        };
         let why = format!("it is new, and the one before it gave out id {id} of `{queue}`");
         Err(self.halt(&progress_keys, why, known.raised_to(&mark.last_ids)).await)
     }

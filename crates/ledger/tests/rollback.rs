@@ -290,6 +290,31 @@ async fn another_ledgers_signed_mark_halts_only_one_that_has_given_out_no_id() {
     assert_eq!(deliberate.check(&mark).await, Ok(()));
 }
 
+#[tokio::test]
+async fn signed_last_ids_halt_a_new_ledger_once_and_no_ledger_that_has_them() {
+    let rig = Rig::new().await;
+    let (ledger, backup) = (rig.forgetful(), rig.dir.path().join("backup"));
+    accept(&ledger, 2).await;
+    ledger.backup(&backup).await.unwrap();
+    let mark = ledger.last_ids_signer(SECRET).next(None).await;
+    let check = async || rig.forgetful().last_ids_signer(SECRET).check(&mark).await;
+    assert_eq!(check().await, Ok(()));
+
+    rig.replace(Vec::new());
+    rig.forgetful().bind(KEY).await.unwrap();
+    assert_halted(check().await, "it is new", 2);
+    let halted = rig.store.scan("a".into().."z".into(), usize::MAX);
+    assert_halted(check().await, "it is new", 2);
+    assert_eq!(
+        rig.store.scan("a".into().."z".into(), usize::MAX),
+        halted,
+        "workers that dial again disturb no restore"
+    );
+
+    rig.restore(Some(&backup), 2).await.unwrap();
+    assert_eq!(check().await, Ok(()));
+}
+
 /// A ledger keeps its last 30,000 revisions.
 #[tokio::test]
 async fn a_lost_cancel_is_noticed_however_far_the_ledger_has_grown_since() {

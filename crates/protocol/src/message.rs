@@ -36,7 +36,7 @@ pub enum Down {
     /// This coordinator keeps this ledger. It is sent before each word of who leads, unless the coordinator has not yet
     /// been able to use any. A worker follows only the coordinators of one ledger.
     Ledger(LedgerIdentity),
-    /// How far this coordinator's embedded ledger has come, signed. The worker keeps the latest, for its next link.
+    /// How far this coordinator's ledger has come, signed. The worker keeps the latest, for its next link.
     Mark(Bytes),
 }
 

@@ -64,7 +64,7 @@ ledger:
   # ledger that exists: see docs/ledger.md.
   members: 3
   # Create the ledger on `helm install`, and never on an upgrade. If your tool renders the chart afresh each time, as
-  # Argo CD does, set this to false once the ledger exists.
+  # Argo CD does, set this to false once the ledger exists. Set it to false too if a lost ledger is to be restored.
   init: true
   resources:
     requests: { cpu: 1, memory: 2Gi }

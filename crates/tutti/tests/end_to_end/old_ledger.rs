@@ -179,14 +179,11 @@ async fn an_old_embedded_ledger_is_refused_and_a_new_one_must_be_deliberate() {
     assert_eq!(Cluster::start_in(dir, "").await.prove(1).await.batch_id, 1);
 }
 
-#[tokio::test]
-async fn coordinators_that_remember_nothing_wait_for_the_restore_of_a_lost_ledger() {
-    let mut cluster = Cluster::start(&format!("{TINY} --coordinators 3")).await;
-    let first = cluster.prove(1).await;
-    succeeds(&mut cluster.ledger("backup --out backup"));
+/// Every coordinator and member loses its disk. The members start again.
+async fn lose_the_machines(cluster: &mut Cluster) {
     let machines = [cluster.names("coordinator"), cluster.names("ledger")].concat();
-    for node in [cluster.names("worker"), machines.clone()].concat() {
-        cluster.end(&node, Signal::KILL).await;
+    for node in &machines {
+        cluster.end(node, Signal::KILL).await;
     }
     for node in &machines {
         // A guard's etcd ends just after it, and may write until then.
@@ -195,6 +192,37 @@ async fn coordinators_that_remember_nothing_wait_for_the_restore_of_a_lost_ledge
             .await;
     }
     MEMBERS.iter().for_each(|member| cluster.restart(member, &[]));
+}
+
+#[tokio::test]
+async fn workers_halt_a_new_ledger_that_was_made_in_place_of_a_restore() {
+    let mut cluster = Cluster::start(&format!("{TINY} --coordinators 3")).await;
+    // The leader sends its workers the mark of this id before the proof's later rounds.
+    let first = cluster.prove(1).await;
+    succeeds(&mut cluster.ledger("backup --out backup"));
+    lose_the_machines(&mut cluster).await;
+
+    succeeds(&mut cluster.ledger("init"));
+    cluster.names("coordinator").iter().for_each(|coordinator| cluster.restart(coordinator, &[]));
+    for coordinator in cluster.names("coordinator") {
+        let knows = async || cluster.log(&coordinator).contains("the one before it gave out id 1");
+        eventually("every coordinator knows that a worker has halted the new ledger", knows).await;
+    }
+
+    succeeds(&mut cluster.ledger("restore --from backup --last-id 1"));
+    assert_eq!(cluster.proof(1).await.state, first.state);
+    assert_eq!(cluster.prove(2).await.batch_id, 2);
+}
+
+#[tokio::test]
+async fn coordinators_that_remember_nothing_wait_for_the_restore_of_a_lost_ledger() {
+    let mut cluster = Cluster::start(&format!("{TINY} --coordinators 3")).await;
+    let first = cluster.prove(1).await;
+    succeeds(&mut cluster.ledger("backup --out backup"));
+    for worker in cluster.names("worker") {
+        cluster.end(&worker, Signal::KILL).await;
+    }
+    lose_the_machines(&mut cluster).await;
 
     // This restore starts the members' store, and then fails.
     fails_saying(&mut cluster.ledger("restore --from backup --last-id 0"), "goes up to 1");
