@@ -323,7 +323,7 @@ paths:
           schema: { type: string }
         - name: new
           in: query
-          description: No queue of this name has ever given out an id. A restored ledger adds a name that it does not know only with this.
+          description: No queue of this name has given out an id that the ledger lacks. A restored ledger adds a name that is unknown or removed only with this.
           schema: { type: boolean, default: false }
         - $ref: "#/components/parameters/Cadence"
         - $ref: "#/components/parameters/Deadline"

@@ -10,9 +10,10 @@ only the operator knows.
 
 ## Fix
 A restored ledger refuses to add a name that it does not know, unless the operator says with `--new` that the name has never given out an id.
+The same goes for a removed name: a restore demands no id for it, though it may have been added again after the backup.
 
 ## Test
 The end of `a_restored_ledger_keeps_its_proofs_and_uses_no_id_twice`, among the end-to-end tests.
 
 ## Cost
-After any restore, each new queue needs `--new`, or `new=true` in the API.
+After any restore, each queue that is added, or added again, needs `--new`, or `new=true` in the API.

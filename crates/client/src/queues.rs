@@ -29,7 +29,8 @@ pub struct QueueSettings {
     pub dry_run: bool,
     /// Make the change even if the queue does not fit.
     pub force: bool,
-    /// No queue of this name has ever given out an id. A restored ledger adds an unknown name only if it is told so.
+    /// No queue of this name has given out an id that the ledger lacks. A restored ledger adds an unknown or a removed
+    /// name only if it is told so.
     pub new: bool,
 }
 

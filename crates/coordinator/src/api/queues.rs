@@ -35,7 +35,7 @@ struct Wanted {
     /// Make the change even if the queue does not fit.
     #[serde(default)]
     force: bool,
-    /// No queue of this name has ever given out an id.
+    /// No queue of this name has given out an id that the ledger does not know of.
     #[serde(default)]
     new: bool,
 }
@@ -78,14 +78,19 @@ pub(super) async fn add(call: Call, leader: Leading) -> Answer<Json<Fit>> {
     Ok(Json(fit))
 }
 
-/// A restored ledger knows nothing of a queue that was added after its backup, unless it was given that queue's last id.
+/// A restore is given the last id of each queue in service. Any other may have been added after the backup, or added again.
 async fn check_not_forgotten(node: &Node, queue: &str) -> Answer<()> {
-    if node.ledger.identity().await?.restore_epoch == 0 || node.ledger.all_progress().await?.contains_key(queue) {
+    if node.ledger.identity().await?.restore_epoch == 0 {
         return Ok(());
     }
+    let is_removed = node.ledger.queues().await?.iter().any(|record| *record.name == *queue && record.is_removed);
+    let next_id = match node.ledger.all_progress().await?.get(queue) {
+        Some(_) if !is_removed => return Ok(()),
+        known => known.map_or(0, |progress| progress.last_accepted) + 1,
+    };
     Err(Problem::conflict(format!(
-        "this ledger was restored, and does not know `{queue}`, whose ids would begin at 1. If no queue of that name has \
-         given out an id, add it with --new. Otherwise choose another name, or back up and restore again with --last-id \
+        "this ledger was restored, and the ids of `{queue}` would begin at {next_id}. If no queue of that name has given \
+         out that id, add it with --new. Otherwise choose another name, or back up and restore again with --last-id \
          {queue}=ID"
     )))
 }

@@ -23,7 +23,7 @@ pub enum Command {
         /// If the queue exists, do as `set` does. This is for scripts that run again and again
         #[arg(long)]
         update: bool,
-        /// No queue of this name has ever given out an id. A ledger that was restored cannot tell that by itself
+        /// No queue of this name has given out an id that the ledger lacks. A ledger that was restored cannot tell that by itself
         #[arg(long)]
         new: bool,
         #[command(flatten)]

@@ -88,6 +88,8 @@ async fn three_coordinators_resume_name_what_is_down_and_take_wiped_nodes_back()
 async fn a_restored_ledger_keeps_its_proofs_and_uses_no_id_twice() {
     let replicated = Cluster::start(&format!("{TINY} --coordinators 3")).await;
     let first = replicated.prove(1).await;
+    succeeds(&mut replicated.tutti("queue add earlier --keys-folder first --background --force"));
+    succeeds(&mut replicated.tutti("queue remove earlier"));
     let members = replicated.flag("ledger-0", "--members");
     succeeds(
         &mut replicated.tutti(&format!("ledger backup --out backup --members {members} --credentials credentials")),
@@ -116,6 +118,9 @@ async fn a_restored_ledger_keeps_its_proofs_and_uses_no_id_twice() {
     let add = "queue add later --keys-folder first --background --force";
     fails_saying(&mut restored.tutti(add), "--last-id later=ID");
     succeeds(&mut restored.tutti(&format!("{add} --new")));
+    // So may one that was removed, for which a restore demands no id.
+    fails_saying(&mut restored.tutti(&add.replace("later", "earlier")), "--last-id earlier=ID");
+    succeeds(&mut restored.tutti(&format!("{} --new", add.replace("later", "earlier"))));
 }
 
 /// For this long after its start, a leader takes missing workers to be on their way.
