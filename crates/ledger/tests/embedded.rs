@@ -64,3 +64,36 @@ async fn the_file_has_its_name_only_once_it_is_whole() {
     Ledger::embedded(dir.path()).unwrap().bind([1; 32]).await.unwrap();
     assert!(path.exists() && !partial.exists());
 }
+
+/// The bodies are not in the file, so they do not go back with it.
+#[tokio::test]
+async fn a_file_that_has_gone_back_past_a_deleted_body_can_be_backed_up_and_restored() {
+    let (dir, backups) = (tempfile::tempdir().unwrap(), tempfile::tempdir().unwrap());
+    let [earlier, later] = ["earlier", "later"].map(|name| backups.path().join(name));
+    let original = Ledger::embedded(dir.path()).unwrap();
+    original.bind([1; 32]).await.unwrap();
+    let term = lead(&original, "a", "").await;
+    for job in 1..=3 {
+        term.accept(batch(job, 500, None)).await.unwrap();
+    }
+    prove(&term, 1, "one".into()).await.unwrap();
+    original.backup(&earlier).await.unwrap();
+    let old_file = fs::read(dir.path().join("ledger.redb")).unwrap();
+    prove(&term, 2, "two".into()).await.unwrap();
+    let mark = original.mark_signer([2; 32]).await.unwrap().next(None).await;
+    let dir = copy_of(dir.path());
+    fs::write(dir.path().join("ledger.redb"), old_file).unwrap();
+
+    let ledger = Ledger::embedded(dir.path()).unwrap();
+    assert!(ledger.backup(&later).await.is_err(), "a ledger that is not halted can still cancel that batch");
+    assert!(matches!(ledger.mark_signer([2; 32]).await.unwrap().check(&mark).await, Err(Error::WentBack(_))));
+    assert_eq!(ledger.backup(&later).await.unwrap(), last_id(3));
+    assert!(matches!(ledger.backup(&earlier).await, Err(BackupError::FileHoldsMore(_))), "that file has the body");
+
+    let restored = ledger.restore(Some(&later), &last_id(3), |_| "lost".into()).await.unwrap();
+    assert_eq!(restored[QUEUE].waiting, [3]);
+    prove(&ledger.campaign("a", "").await, 3, "three".into()).await.unwrap();
+    let outcomes = [(1, "one".into()), (2, "lost".into()), (3, "three".into())];
+    assert_eq!(ledger.outcomes_after(QUEUE, 0, 9).await.unwrap(), outcomes);
+    assert_eq!(ledger.scrub().await, Ok(Vec::new()));
+}

@@ -1,6 +1,6 @@
 //! Reading a backup to its end, before anything is destroyed on the strength of it.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::{io, vec};
 
 use super::BackupError;
@@ -13,6 +13,7 @@ pub struct Backup {
     pub format: u32,
     pub head: Head,
     pub queues: BTreeMap<QueueName, SavedQueue>,
+    pub lost_bodies: BTreeSet<(QueueName, BatchId)>,
     source: Source,
 }
 
@@ -61,7 +62,8 @@ impl Backup {
     }
 
     fn check(format: u32, source: Source) -> Result<Self, BackupError> {
-        let mut backup = Self { format, head: Head::default(), queues: BTreeMap::new(), source };
+        let mut backup =
+            Self { format, head: Head::default(), queues: BTreeMap::new(), lost_bodies: BTreeSet::new(), source };
         backup.rewind()?;
         let Some(Item::Head(head)) = backup.item()? else { return Err(BackupError::NotABackup) };
         backup.head = head;
@@ -81,6 +83,7 @@ impl Backup {
         match item {
             Item::Head(_) | Item::Revocation { .. } => true,
             Item::Body { queue, id, body } => tally.bodies.insert((queue, id), crate::digest(&body)).is_none(),
+            Item::LostBody { queue, id } => self.lost_bodies.insert((queue, id)),
             Item::Batch { queue, id, record, outcome } => {
                 let newest = match &tally.ids {
                     None => id,
@@ -89,11 +92,12 @@ impl Backup {
                 };
                 // A batch that was published during the backup may have both a body and an outcome.
                 let body = tally.bodies.remove(&(queue.clone(), id));
+                let is_lost = self.lost_bodies.contains(&(queue.clone(), id));
                 tally.ids = Some((queue, newest, id));
                 if outcome.is_none() {
                     tally.oldest_waiting = Some(id);
                 }
-                outcome.is_some() || record.is_some_and(|record| Some(record.batch.digest) == body)
+                outcome.is_some() || record.is_some_and(|record| is_lost || Some(record.batch.digest) == body)
             }
             Item::Queue { name, queue } => {
                 let Tally { bodies, ids, oldest_waiting } = std::mem::take(tally);

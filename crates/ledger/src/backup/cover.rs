@@ -29,7 +29,10 @@ impl<'a> Cover<'a> {
     pub fn lack(&mut self, item: &Item) -> Result<Option<String>, BackupError> {
         Ok(match item {
             Item::Head(head) => self.compare_heads(head),
-            Item::Body { .. } => None, // It goes with its batch.
+            Item::Body { queue, id, .. } if self.backup.lost_bodies.contains(&(queue.clone(), *id)) => {
+                Some(format!("the body of batch {id} of `{queue}`"))
+            }
+            Item::Body { .. } | Item::LostBody { .. } => None, // It goes with its batch.
             Item::Batch { queue, id, .. } if self.has_pruned(queue, *id) => None,
             // The batch itself is better than the outcome that a restore gave to its id.
             Item::Batch { queue, id, record: None, outcome } => match self.find(item.place())? {

@@ -2,7 +2,7 @@
 //!
 //! ```text
 //! a title that names the format, then items, each after its length (u32, little-endian), then the BLAKE3 hash of all that
-//! items: Head; for each queue, every Body, every Batch from the newest, Queue, and every Request; every Revocation
+//! items: Head; for each queue, every Body or LostBody, every Batch from the newest, Queue, and every Request; every Revocation
 //! ```
 
 use std::cmp::Reverse;
@@ -53,6 +53,11 @@ pub enum Item {
     Revocation {
         worker: String,
     },
+    /// Stands for the body of a waiting batch, which a halted ledger no longer has. A restore marks that batch as lost.
+    LostBody {
+        queue: QueueName,
+        id: BatchId,
+    },
 }
 
 #[derive(Clone, Copy, Default, Serialize, Deserialize)]
@@ -93,7 +98,9 @@ impl Item {
     pub fn place(&self) -> Place {
         match self {
             Item::Head(_) => Place::Head,
-            Item::Body { queue, id, .. } => Place::Queue(queue.clone(), PlaceInQueue::Body(*id)),
+            Item::Body { queue, id, .. } | Item::LostBody { queue, id } => {
+                Place::Queue(queue.clone(), PlaceInQueue::Body(*id))
+            }
             Item::Batch { queue, id, .. } => Place::Queue(queue.clone(), PlaceInQueue::Batch(Reverse(*id))),
             Item::Queue { name, .. } => Place::Queue(name.clone(), PlaceInQueue::Queue),
             Item::Request { queue, hash, .. } => Place::Queue(queue.clone(), PlaceInQueue::Request(hash.clone())),

@@ -60,7 +60,12 @@ impl Ledger {
         let last_ids = last_ids::complete(last_ids, &backup)?;
         let mut restore = Restore::begin(self, &mut backup, &last_ids).await?;
         backup.rewind()?;
-        while let Some(item) = backup.item()? {
+        while let Some(mut item) = backup.item()? {
+            if let Item::Batch { queue, id, record, outcome: outcome @ None } = &mut item
+                && backup.lost_bodies.contains(&(queue.clone(), *id))
+            {
+                (*record, *outcome) = (None, Some(lost_outcome(*id)));
+            }
             restore.add(item).await?;
         }
         let mut restored = BTreeMap::new();
@@ -146,6 +151,7 @@ impl<'a> Restore<'a> {
     async fn add(&mut self, item: Item) -> Result<(), BackupError> {
         match item {
             Item::Head(_) | Item::Queue { .. } => {} // These are written last.
+            Item::LostBody { .. } => {}
             Item::Body { queue, id, body } => {
                 let permits = Semaphore::new(self.ledger.options.chunks_in_flight);
                 let chunks = self.ledger.put_chunks(&self.fenced, &queue, self.upload(id), &body, &permits).await?;

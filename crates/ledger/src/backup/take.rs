@@ -19,7 +19,7 @@ use super::file::{Draft, Head, Item, Reader, SavedQueue};
 use crate::ledger::PAGE_ENTRIES_MAX;
 use crate::pages::Pages;
 use crate::revision::Revision;
-use crate::schema::{self, BINDING, Binding, FORMAT, LastRestore, RESTORE, REVISION, Record, SEAT, Seat, decode};
+use crate::schema::{self, BINDING, Binding, FORMAT, HALT, LastRestore, RESTORE, REVISION, Record, SEAT, Seat, decode};
 use crate::store::{Key, only};
 use crate::{BatchId, Error, FORMAT_WRITTEN, LastIds, Ledger, QueueName, census, format};
 
@@ -103,8 +103,16 @@ impl Ledger {
         // Bodies come first: one that is gone by now has an outcome, which the snapshot then holds.
         let progress = self.standing(name).await?.progress;
         for id in self.backlog(name, progress).await?.into_keys() {
-            if let Some(body) = self.body(name, id).await? {
-                sink(Item::Body { queue: name.clone(), id, body })?;
+            match self.body(name, id).await {
+                Ok(Some(body)) => sink(Item::Body { queue: name.clone(), id, body })?,
+                Ok(None) => {}
+                // An embedded file that has gone back names bodies that were deleted since. A halted ledger takes no
+                // cancel, and only a backup leads out of the halt.
+                Err(Error::BodyLost(..)) if self.get(HALT).await?.is_some() => {
+                    tracing::warn!(queue = %name, batch = id, "its body is gone, so a restore will show it as lost");
+                    sink(Item::LostBody { queue: name.clone(), id })?;
+                }
+                Err(error) => return Err(error.into()),
             }
         }
         let Snapshot { mut queue, mut waiting, mut latest } = self.snapshot(name, progress.last_accepted).await?;
