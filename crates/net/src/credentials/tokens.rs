@@ -15,6 +15,8 @@ const LIST: &str = "coordinator/tokens";
 /// The name under which the token in the file `token` is first listed.
 const FIRST_NAME: &str = "admin";
 const ALL_QUEUES: &str = "*";
+/// The queue that carries on the batches of a cluster from before there were queues.
+const FIRST_QUEUE: &str = "default";
 const TOKEN_CHARACTERS_MIN: usize = 16;
 
 /// What a token's holder may do. Each role includes those before it.
@@ -58,7 +60,7 @@ impl Tokens {
         }
         let parse = |text: &str| match text.trim() {
             "" => Err("it lists no token".into()),
-            text => text.lines().filter(|line| !line.trim().is_empty()).map(parse_line).collect(),
+            _ => text.split_inclusive('\n').filter(|line| !line.trim().is_empty()).map(parse_line).collect(),
         };
         read(&path, parse).map(Tokens)
     }
@@ -131,8 +133,13 @@ pub fn admin_token(dir: &Path) -> Result<String, Error> {
 }
 
 fn parse_line(line: &str) -> Result<(String, Grant), String> {
-    let [name, role, hash, queue] = line.split_whitespace().collect::<Vec<_>>()[..] else {
-        return Err("each line must have a name, a role, a hash and a queue".into());
+    let (name, role, hash, queue) = match line.split_whitespace().collect::<Vec<_>>()[..] {
+        [name, role, hash, queue] => (name, role, hash, queue),
+        // A list from before there were queues. Without its newline, this may be a line that is still being copied.
+        [name, role, hash] if line.ends_with('\n') => {
+            (name, role, hash, if role.parse() == Ok(TokenRole::Admin) { ALL_QUEUES } else { FIRST_QUEUE })
+        }
+        _ => return Err("each line must have a name, a role, a hash and a queue".into()),
     };
     let hash = hash.parse().map_err(|_| format!("the hash of {name} is not 64 hex digits"))?;
     Ok((name.into(), Grant { role: role.parse()?, queue: (queue != ALL_QUEUES).then(|| queue.into()), hash }))
@@ -156,5 +163,23 @@ impl FromStr for TokenRole {
         roles
             .find(|role| role.to_string() == text)
             .ok_or_else(|| format!("{text} is no role: choose read, submit or admin"))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_list_from_before_queues_is_read_but_a_line_that_is_cut_short_is_not() {
+        let dir = tempfile::tempdir().unwrap();
+        std::fs::create_dir(dir.path().join("coordinator")).unwrap();
+        let queue_of = |role, end| {
+            std::fs::write(dir.path().join(LIST), format!("name {role} {}{end}", blake3::hash(b"token"))).unwrap();
+            Tokens::load(dir.path()).ok().map(|tokens| tokens.find("token").unwrap().queue)
+        };
+        assert_eq!(queue_of("admin", "\n"), Some(None));
+        assert_eq!(queue_of("submit", "\n"), Some(Some("default".into())));
+        assert_eq!([queue_of("admin", ""), queue_of("admin", " ")], [None, None]);
     }
 }
