@@ -102,3 +102,20 @@ async fn outcomes_that_the_queue_keeps_do_not_go_on_the_leaders_word() {
     let last_pruned = ledger.last_pruned(QUEUE).await.unwrap();
     assert!(last_pruned <= 1, "known issue: outcomes that must be kept are pruned, up to {last_pruned}");
 }
+
+/// etcd keeps an index of all its keys in memory, so a member's memory is bounded only if their number is.
+#[should_panic(expected = "known issue: a pruned ledger grows with its age")]
+#[tokio::test]
+async fn a_ledger_that_is_pruned_stops_growing() {
+    let (store, _ledger, term) = new_ledger().await;
+    let mut counts = Vec::new();
+    for ids in [1..=50, 51..=100] {
+        publish(&term, ids).await;
+        term.prune(QUEUE, u64::MAX).await.unwrap();
+        // Revisions have a bound of their own.
+        let entries = store.scan("a".into().."z".into(), usize::MAX);
+        counts
+            .push(entries.iter().filter(|(key, _)| !key.starts_with("revision/") && !key.starts_with("body/")).count());
+    }
+    assert_eq!(counts[0], counts[1], "known issue: a pruned ledger grows with its age");
+}
