@@ -161,7 +161,8 @@ fn start_watchdog(node: Arc<Node>) -> std::io::Result<()> {
 }
 
 async fn allow_ids(node: Arc<Node>, witnesses: Arc<Witnesses>) {
-    let heard = witnesses.wait_for(node.config.workers_expected, witnesses::ID_WAIT_MAX).await;
+    let time_max = if node.options.ledger.is_empty() { witnesses::ID_WAIT_MAX } else { Duration::ZERO };
+    let heard = witnesses.wait_for(node.config.workers_expected, time_max).await;
     node.may_give_ids.send_replace(heard.is_ok());
 }
 

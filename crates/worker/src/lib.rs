@@ -8,7 +8,7 @@
 //!
 //! A worker proves with any number of sets of keys, on both curves at once (`prover`), within one budget (`memory`).
 //!
-//! A worker's disk is safe to lose: it fetches its keys again, and is sent a lone coordinator's mark again (`marks`).
+//! A worker's disk is safe to lose: it fetches its keys again, and is sent the ledger's mark again (`marks`).
 //!
 //! This crate knows nothing of coordinators' insides or batch ids. Of ledgers it knows only which one each coordinator
 //! keeps, so that it serves no more than one (`ledgers`).

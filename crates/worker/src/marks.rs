@@ -1,4 +1,4 @@
-//! The signed marks that a worker keeps for lone coordinators, so that one whose disk is old or empty reuses no id.
+//! The signed marks that a worker keeps for its coordinators, so that a ledger that is old or new reuses no id.
 //!
 //! There is a file for each coordinator's address. The worker cannot read a mark, and a coordinator ignores one that is
 //! damaged. A file that cannot be read or written causes a warning and stops nothing.

@@ -1,4 +1,4 @@
-//! The secret with which a lone coordinator signs the marks that its workers keep.
+//! The secret with which a coordinator signs the marks that its workers keep.
 //!
 //! A mark must outlast a rotation. So the secret comes from the coordinator's first key, and each later `key.pem` has it
 //! in a line at its end, which readers of keys skip. It thus reaches every machine that the key does, in the same step.

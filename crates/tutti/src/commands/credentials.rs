@@ -50,7 +50,7 @@ enum Command {
     /// Replace the authorities and every certificate, in three steps, while the cluster runs
     #[command(subcommand, after_help = format!("After each step: {ROLL_OUT}"))]
     Rotate(Step),
-    /// Disown the marks that workers keep for a lone coordinator, so that a new ledger may give out old ids again
+    /// Disown the marks that workers keep for the coordinators, so that a new ledger may give out old ids again
     DisownMarks,
 }
 
@@ -104,7 +104,9 @@ impl Options {
             Command::Rotate(step) => step.run(dir)?,
             Command::DisownMarks => {
                 mark_secret::replace(dir)?;
-                println!("Copy coordinator/key.pem to the coordinator, and then start it. Workers need no restart.");
+                println!(
+                    "Copy coordinator/key.pem to every coordinator, and then start them. Workers need no restart."
+                );
             }
         }
         Ok(())
