@@ -175,6 +175,7 @@ async fn an_old_embedded_ledger_is_refused_and_a_new_one_must_be_deliberate() {
     std::fs::remove_file(&file).unwrap();
     fails_saying(&mut up(), "it is empty");
 
+    succeeds(&mut tutti(dir.path(), "credentials disown-marks"));
     std::fs::remove_dir_all(data_dir).unwrap();
     assert_eq!(Cluster::start_in(dir, "").await.prove(1).await.batch_id, 1);
 }
