@@ -140,6 +140,7 @@ fn start_watchdog(node: Arc<Node>) -> std::io::Result<()> {
         error!("stepping aside and restarting, since the scheduler has stopped running");
         let error = node.restarts.restart();
         error!(%error, "cannot execute this program again; start it again");
+        tutti_net::host::flush_log();
         std::process::exit(1);
     };
     std::thread::Builder::new().name("watchdog".into()).spawn(watch).map(drop)

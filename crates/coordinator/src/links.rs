@@ -5,7 +5,6 @@
 
 use std::convert::Infallible;
 use std::panic::{AssertUnwindSafe, catch_unwind};
-use std::process::abort;
 use std::sync::Arc;
 
 use anyhow::Context;
@@ -14,6 +13,7 @@ use tokio::runtime::{Builder, Handle};
 use tokio::sync::mpsc;
 use tokio_util::sync::{CancellationToken, DropGuard};
 use tracing::{debug, warn};
+use tutti_net::host::abort;
 use tutti_net::{Acceptor, Caller, Error, Link, Lobby};
 use tutti_protocol::{Down, Hello, RecentReplies, Up};
 use tutti_scheduler::{Event, LinkId};

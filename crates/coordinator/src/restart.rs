@@ -2,7 +2,6 @@
 //!
 //! Nothing says which bit is bad: it may be in a key, a circuit's tables or a batch. So all is read from the disk anew.
 
-use std::os::unix::process::CommandExt;
 use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
 use std::time::Duration;
 
@@ -39,6 +38,6 @@ impl Restarts {
 
     /// It returns only if it fails.
     pub fn restart(&self) -> std::io::Error {
-        tutti_net::host::this_program().env(VARIABLE, (self.count() + 1).to_string()).exec()
+        tutti_net::host::restart(VARIABLE, self.count() + 1)
     }
 }

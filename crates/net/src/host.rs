@@ -4,9 +4,12 @@ use std::io;
 use std::os::unix::process::CommandExt;
 use std::path::Path;
 use std::process::Command;
+use std::sync::OnceLock;
 
 use rustix::process::{Resource, getrlimit};
 use tokio::signal::unix::{SignalKind, signal};
+
+static FLUSH_LOG: OnceLock<fn()> = OnceLock::new();
 
 /// The machine's name, which a node goes by unless it is given another.
 pub fn name() -> String {
@@ -29,16 +32,32 @@ pub fn interruption() -> io::Result<impl Future<Output = ()>> {
     })
 }
 
-/// This very program with the same arguments, even if its file has since been replaced or deleted. Executing it restarts
-/// the daemon under the same process id.
-pub fn this_program() -> Command {
-    let mut args = std::env::args_os();
-    let mut command = Command::new("/proc/self/exe");
-    command.arg0(args.next().unwrap_or_default()).args(args);
-    command
+/// Sets what [`flush_log`] does, in a program whose log is buffered.
+pub fn flush_log_with(flush: fn()) {
+    FLUSH_LOG.get_or_init(|| flush);
 }
 
-/// Linux names a process after the path that it executed, so after [`this_program`], `ps` would show "exe".
+/// Call it before the process ends, since its last lines say why.
+pub fn flush_log() {
+    FLUSH_LOG.get().inspect(|flush| flush());
+}
+
+/// Aborts the process, once its log is written.
+pub fn abort() -> ! {
+    flush_log();
+    std::process::abort()
+}
+
+/// Executes this very program again, once its log is written, with the same arguments and process id and with one more
+/// variable. That works even if its file has since been replaced or deleted. It returns only if it fails.
+pub fn restart(variable: &str, value: impl ToString) -> io::Error {
+    flush_log();
+    let mut args = std::env::args_os();
+    let name = args.next().unwrap_or_default();
+    Command::new("/proc/self/exe").arg0(name).args(args).env(variable, value.to_string()).exec()
+}
+
+/// Linux names a process after the path that it executed, so after a [`restart`], `ps` would show "exe".
 pub fn restore_process_name() {
     let program = std::env::args_os().next().unwrap_or_default();
     let _ = std::fs::write("/proc/self/comm", Path::new(&program).file_name().unwrap_or_default().as_encoded_bytes());

@@ -77,14 +77,13 @@ pub fn main(circuits: impl Circuits + 'static) -> ExitCode {
         panics::withhold_values();
         tutti_executor::serve(&circuits);
     }
-    let code = closed_pipe::ends_quietly(|| {
+    let _even_after_a_panic = logs::FlushOnDrop;
+    closed_pipe::ends_quietly(|| {
         run(Arc::new(circuits)).unwrap_or_else(|error| {
             logs::write(format!("error: {error:#}\n").as_bytes());
             ExitCode::FAILURE
         })
-    });
-    logs::flush();
-    code
+    })
 }
 
 fn run(circuits: Arc<dyn Circuits>) -> Result<ExitCode> {

@@ -70,6 +70,7 @@ pub fn never_block() -> io::Result<()> {
     let queue =
         LogQueue::start(stderr(), |lines| tracing::error!(lines, "the log was blocked, and lines were dropped"))?;
     QUEUE.get_or_init(|| queue);
+    tutti_net::host::flush_log_with(flush);
     Ok(())
 }
 
@@ -81,10 +82,18 @@ pub fn write(lines: &[u8]) {
     }
 }
 
-/// Call it before the process ends.
-pub fn flush() {
+fn flush() {
     if let Some(queue) = QUEUE.get() {
         queue.flush(FLUSH_TIME_MAX);
+    }
+}
+
+/// Waits for the last lines to be written, when it is dropped.
+pub struct FlushOnDrop;
+
+impl Drop for FlushOnDrop {
+    fn drop(&mut self) {
+        flush();
     }
 }
 

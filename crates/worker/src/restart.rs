@@ -3,8 +3,6 @@
 //! Nothing says which bit is bad: it may be in a key, a cached column, a circuit's tables or an executor. So all is read
 //! from the disk, or computed, anew.
 
-use std::os::unix::process::CommandExt;
-
 use rustix::process::{WaitOptions, wait};
 
 /// The environment variable that hands the boot number to the next run of the program. A new number would tell the leader
@@ -22,5 +20,5 @@ pub(crate) fn boot() -> u32 {
 
 /// It returns only if it fails.
 pub(crate) fn restart(boot: u32) -> std::io::Error {
-    tutti_net::host::this_program().env(VARIABLE, boot.to_string()).exec()
+    tutti_net::host::restart(VARIABLE, boot)
 }

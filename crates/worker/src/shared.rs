@@ -182,7 +182,7 @@ impl SharedAgenda {
     fn lock(&self) -> MutexGuard<'_, State> {
         // A panic under the lock may have left the agenda inconsistent. Abort, or the worker would go on answering
         // probes while doing no work.
-        self.state.lock().unwrap_or_else(|_| std::process::abort())
+        self.state.lock().unwrap_or_else(|_| tutti_net::host::abort())
     }
 }
 
