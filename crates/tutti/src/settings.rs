@@ -54,12 +54,17 @@ fn with_settings(command: Command, args: &[OsString], file: &Table) -> Result<Co
 /// conflict need not be listed.
 fn alternatives(command: &str, flag: &str) -> &'static [&'static str] {
     match (command, flag) {
-        // Without --url it starts the cluster that these flags describe.
-        ("bench", "dir" | "circuit" | "slices" | "rows-log2" | "rows" | "payments" | "workers" | "coordinators") => {
-            &["url"]
-        }
-        ("export-verifier", "dir") => &["keys", "key"],
-        ("export-verifier", "keys" | "queue") => &["key"],
+        // Without --url it starts the cluster that these flags describe: its circuit, its nodes, its faults.
+        (
+            "bench",
+            "dir" | "circuit" | "curve" | "slices" | "rows-log2" | "rows" | "payments" | "payments-per-slice"
+            | "chain-id" | "blobs" | "steps" | "workers" | "threads" | "worker-memory" | "coordinators" | "etcd"
+            | "api-tls" | "coordinator-flag" | "worker-flag" | "fault",
+        ) => &["url"],
+        ("export-verifier", "dir" | "queue") => &["keys", "key"],
+        ("export-verifier", "keys") => &["key"],
+        // A fleet's `keys` is the top of its store, which has the first keys of `default`.
+        ("generate" | "pack" | "audit", "queue") => &["keys"],
         ("backup" | "restore", "data-dir") => &["members"],
         (_, "dir") => &["url", "keys", "credentials"],
         (_, "token-file") => &["token"],

@@ -269,6 +269,12 @@ mod tests {
             (fleet, "bench", &["url", "keys"]),
             (fleet, "bench --dir sandbox", &["keys"]),
             (fleet, "bench --workers 2", &["keys"]),
+            (fleet, "bench --fault kill", &["keys"]),
+            (fleet, "bench --queue other", &["url", "keys"]),
+            (fleet, "export-verifier --queue other", &[]),
+            (fleet, "audit --queue other", &[]),
+            (fleet, "generate --queue other --seed 1 --out batch", &[]),
+            (fleet, "payments pack --queue other --state state payments --out batch", &[]),
             ("out = 'batch'\nkeys = 'fleet'", "generate --seed 1 --dir sandbox", &["out"]),
             ("url = 'http://fleet/'\n[status]\ndir = 'sandbox'", "status", &["dir"]),
             ("dir = 'sandbox'\n[status]\nurl = 'http://fleet/'", "status", &["dir", "url"]),
@@ -284,6 +290,21 @@ mod tests {
             ("back = 3", "payments rewind --state state --to 1", &[]),
         ] {
             assert_eq!(flags_taken(file, line), taken, "{line}, with\n{file}");
+        }
+    }
+
+    #[test]
+    fn any_flag_that_describes_a_local_cluster_keeps_the_benchmark_off_the_fleet() {
+        let mut local = <local::Options as clap::Args>::augment_args(clap::Command::new("local"));
+        local.build();
+        for arg in local.get_arguments().filter(|arg| arg.get_id() != "help") {
+            let flag = arg.get_long().unwrap();
+            let value = match flag {
+                "curve" => "=bn254",
+                _ if arg.get_action().takes_values() => "=1",
+                _ => "",
+            };
+            assert!(flags_taken("url = 'http://fleet/'", &format!("bench --{flag}{value}")).is_empty(), "{flag}");
         }
     }
 
