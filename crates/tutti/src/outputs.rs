@@ -61,8 +61,12 @@ fn irreplaceable(path: &Path) -> Option<&'static str> {
         Some("a state of payments")
     } else if head.starts_with(b"redb") {
         Some("a ledger")
-    } else if String::from_utf8_lossy(&head).contains("PRIVATE KEY-----") {
-        Some("a private key")
+    } else if head.starts_with(b"tutti ledger ") {
+        Some("a backup of a ledger")
+    } else if String::from_utf8_lossy(&head).contains("-----BEGIN ") {
+        Some("a private key or a certificate")
+    } else if path.ends_with("token") {
+        Some("a token")
     } else if path.ends_with("coordinator/tokens") {
         Some("the list of tokens")
     } else if path.ends_with("manifest.json") || path.ends_with("verifying-key.hex") {

@@ -117,6 +117,8 @@ fn no_output_replaces_an_input_a_state_or_a_key() {
         "generate --seed 2 --out keys/manifest.json",
         "generate --seed 2 --out credentials/authority/nodes.key",
         "generate --seed 2 --out credentials/coordinator/tokens",
+        "generate --seed 2 --out credentials/token",
+        "generate --seed 2 --out credentials/ledger/cert.pem",
         "export-verifier --force --out keys/verifying-key.hex",
         "export-verifier --force --out both.sol --settlement both.sol",
         "circom pack p1 --out p1",
@@ -124,6 +126,20 @@ fn no_output_replaces_an_input_a_state_or_a_key() {
     ] {
         fails_saying(&mut run(args), "would destroy");
         assert!(contents(dir.path()) == before, "`{args}` has changed a file");
+    }
+}
+
+#[tokio::test]
+async fn no_output_replaces_a_ledger_or_its_backup() {
+    let cluster = Cluster::start(&format!("{TINY} --workers 1")).await;
+    cluster.prove(1).await;
+    cluster.end("coordinator-0", rustix::process::Signal::KILL).await;
+    let data_dir = cluster.data_dir("coordinator-0");
+    succeeds(cluster.tutti("ledger backup --out backup --data-dir").arg(&data_dir));
+    for file in [cluster.dir().join("backup"), data_dir.join("ledger.redb")] {
+        let before = fs::read(&file).unwrap();
+        fails_saying(cluster.tutti("generate --seed 2 --out").arg(&file), "would destroy");
+        assert!(fs::read(&file).unwrap() == before);
     }
 }
 
@@ -196,4 +212,18 @@ fn a_cluster_does_not_start_over_a_users_files() {
     // It starts its cluster as `up` does, and ends by itself.
     fails_saying(&mut tutti(dir.path(), &format!("bench --dir . {TINY} --batches 1")), "move that file away");
     assert!(contents(dir.path()) == before);
+}
+
+#[test]
+fn a_real_verifying_key_is_not_replaced_when_its_manifest_is_missing() {
+    let dir = Folder::new();
+    let run = |args: &str| tutti(dir.path(), &format!("{args} {TINY} --curve bn254"));
+    succeeds(&mut run("setup"));
+    fs::remove_file(dir.path().join("keys/manifest.json")).unwrap();
+
+    let before = contents(&dir.path().join("keys"));
+    for args in ["setup --insecure-test-keys", "setup", "bench --dir . --batches 1", "up --dir ."] {
+        fails_saying(&mut run(args), "verifying key of another setup");
+        assert!(contents(&dir.path().join("keys")) == before, "`{args}` has changed the keys");
+    }
 }
