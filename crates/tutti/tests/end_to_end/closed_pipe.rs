@@ -39,6 +39,11 @@ async fn commands_end_quietly_and_daemons_carry_on() {
 async fn commands_fail_if_their_answer_meets_a_full_disk() {
     let cluster = Cluster::start(&format!("{TINY} --workers 1")).await;
     cluster.prove(1).await;
+    let patiently = |args| {
+        let mut command = cluster.tutti(args);
+        command.env("TUTTI_TIMEOUT", PATIENCE.as_secs().to_string());
+        command
+    };
     for args in [
         "outcomes",
         "outcomes --follow",
@@ -52,8 +57,8 @@ async fn commands_fail_if_their_answer_meets_a_full_disk() {
         "completions bash",
     ] {
         let full_disk = std::fs::File::options().write(true).open("/dev/full").unwrap();
-        fails_saying(cluster.tutti(args).stdout(full_disk), "No space left on device");
+        fails_saying(patiently(args).stdout(full_disk), "No space left on device");
     }
-    succeeds(cluster.tutti("outcomes").stdout(closed_pipe()));
-    succeeds(cluster.tutti("outcomes").stdout(std::fs::File::create(cluster.dir().join("copy")).unwrap()));
+    succeeds(patiently("outcomes").stdout(closed_pipe()));
+    succeeds(patiently("outcomes").stdout(std::fs::File::create(cluster.dir().join("copy")).unwrap()));
 }

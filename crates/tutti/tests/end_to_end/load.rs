@@ -118,6 +118,8 @@ async fn send(access: Arc<Access>, batch: Bytes, is_excused: Excuse, proofs: Arc
             let sent = Instant::now();
             match answer.await {
                 Ok((StatusCode::ACCEPTED, text)) => break text,
+                // That coordinator is not up yet. It opens its port to say so, if its start is slow.
+                Ok((StatusCode::SERVICE_UNAVAILABLE, text)) if text.contains("this coordinator is starting") => {}
                 Ok((status, text)) => {
                     let waited = sent.elapsed();
                     let is_put_off = status == StatusCode::SERVICE_UNAVAILABLE && is_excused(&text, waited);

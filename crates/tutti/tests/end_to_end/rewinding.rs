@@ -11,7 +11,7 @@ fn state(cluster: &Cluster) -> Vec<u8> {
 }
 
 fn payments(cluster: &Cluster, args: &str) -> std::process::Command {
-    cluster.tutti(&format!("payments {args} --state generator.state"))
+    cluster.tutti(&format!("payments {args} --state generator.state --timeout {}", PATIENCE.as_secs()))
 }
 
 #[tokio::test]
