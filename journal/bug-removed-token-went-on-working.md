@@ -14,14 +14,17 @@ one that it had shown, though it had left the lobby for good. Under a low limit,
 ## Fix
 
 A connection counts against the last token that it has shown, and is closed with it. A token may hold only as many
-connections as it leaves free, out of an eighth of the open files (`api/shares.rs`). Standbys' connections have another eighth.
+connections as it leaves free, out of an eighth of the open files (`api/shares.rs`). Standbys' connections have another eighth,
+which is shared out in the same way. At first it was not, and under a limit of 1,024 files one token's uploads through two standbys took it all.
 A lobby never has more than a quarter.
 
 ## Test
 
-`shares::a_token_cannot_use_up_the_open_files_and_so_outlive_its_removal` and
+`shares::a_token_cannot_use_up_the_open_files_and_so_outlive_its_removal`,
+`shares::a_token_cannot_take_all_that_the_standbys_may_pass_on` and
 `shares::a_connection_ends_with_its_token_even_if_its_last_request_had_none`, end to end.
 
 ## Cost
 
 One token has at most 1,024 connections to a coordinator, or a sixteenth of its limit on open files if that is less. More get 503.
+The same holds for its requests that standbys pass on, all together. Those have one more header, `tutti-token-id`.

@@ -8,7 +8,7 @@ use tracing::{info, warn};
 use tutti_ledger::{DEFAULT_QUEUE, QueueName};
 use tutti_net::credentials::{Grant, TokenRole, Tokens};
 
-use super::shares::{Place, Share};
+use super::shares::{Place, Share, Shares};
 use crate::node::Node;
 use crate::problem::Problem;
 
@@ -18,6 +18,8 @@ const RELOAD_PERIOD: Duration = Duration::from_secs(1);
 const VIA: &str = "tutti-via";
 /// On a forwarded request, names the queue that the client's token is for, or is `*` if that is for all.
 const SCOPE: &str = "tutti-scope";
+/// On a forwarded request, tells the client's token from others, so that it is held to its share of the leader too.
+const TOKEN_ID: &str = "tutti-token-id";
 
 /// Who is asking.
 #[derive(Clone, Debug)]
@@ -27,28 +29,31 @@ pub(super) struct Caller {
     pub scope: Option<QueueName>,
     /// The standby that has forwarded the request, if one has.
     pub via: Option<String>,
-    /// Its token's share of this coordinator. A forwarded request is counted on the standby, and has one to itself here.
+    /// Its token's share of this coordinator. The leader keeps another for the token's requests that standbys forward.
     pub share: Arc<Share>,
 }
 
 impl Caller {
     /// The client on a connection that has this place.
-    pub fn holding(Place { grant, share, .. }: &Place) -> Caller {
+    pub fn holding(grant: &Grant, Place { share, .. }: &Place) -> Caller {
         Caller { role: grant.role, scope: grant.queue.clone(), via: None, share: share.clone() }
     }
 
-    /// The client of a request that another coordinator has checked and forwarded.
-    pub fn forwarded(headers: &HeaderMap) -> Caller {
+    /// The client of a request that another coordinator has checked and forwarded, and that request's place.
+    pub fn forwarded(headers: &HeaderMap, shares: &Shares) -> Result<(Caller, Place), Problem> {
         // With no header, the scope is a name that no queue has.
         let text = |name| String::from_utf8_lossy(headers.get(name).map_or(b"", HeaderValue::as_bytes));
         let scope = (text(SCOPE) != "*").then(|| text(SCOPE).into());
-        Caller { role: TokenRole::Admin, scope, via: Some(text(VIA).into()), share: Arc::default() }
+        let detail = "too many of this token's requests are being passed on to the leader";
+        let place = shares.admit(&text(TOKEN_ID)).map_err(|_| Problem::unavailable(detail).public())?;
+        Ok((Caller { role: TokenRole::Admin, scope, via: Some(text(VIA).into()), share: place.share.clone() }, place))
     }
 
     /// The headers that [`Caller::forwarded`] reads.
-    pub fn headers(&self, standby: &str) -> [(&'static str, HeaderValue); 2] {
+    pub fn headers(&self, standby: &str) -> [(&'static str, HeaderValue); 3] {
         let value = |text: &str| HeaderValue::from_bytes(text.as_bytes()).unwrap_or(HeaderValue::from_static(""));
-        [(VIA, value(standby)), (SCOPE, value(self.scope.as_deref().unwrap_or("*")))]
+        let scope = self.scope.as_deref().unwrap_or("*");
+        [(VIA, value(standby)), (SCOPE, value(scope)), (TOKEN_ID, value(&self.share.token_id))]
     }
 
     pub fn sees(&self, queue: &str) -> bool {

@@ -21,14 +21,13 @@ use tokio::time::{sleep, timeout};
 use tokio_rustls::TlsAcceptor;
 use tower::ServiceExt;
 use tracing::warn;
-use tutti_net::credentials::{self, Tokens};
+use tutti_net::credentials::{self, Grant, Tokens};
 use tutti_net::{ClientSocket, Lobby, Ticket};
 
 use super::access::{self, Caller};
 use super::call::Answer;
 use super::shares::{self, Place, Shares};
 use crate::node::Node;
-use crate::problem::Problem;
 
 /// A coordinator that takes longer than this to start opens its port, to tell clients why. Until then the kernel refuses
 /// their connections, and they try another coordinator at once.
@@ -75,16 +74,16 @@ pub(crate) async fn serve(node: Arc<Node>, routes: Router) -> anyhow::Result<Inf
         let (routes, tls, tokens, shares) = (routes.clone(), tls.clone(), tokens.clone(), shares.clone());
         tokio::spawn(async move {
             let stream = ClientSocket::new(stream);
-            let place = Mutex::new(None::<Place>);
+            let place = Mutex::new(None::<(Grant, Place)>);
             let caller_of = |request: &_| {
                 let Some(grant) = access::grant(request, &tokens.borrow()) else { return Ok(None) };
                 let mut place = place.lock();
-                let place = match &mut *place {
-                    Some(place) if place.grant == grant => place,
-                    other => other.insert(shares.admit(grant)?),
+                let (_, place) = match &mut *place {
+                    Some(held) if held.0 == grant => held,
+                    other => other.insert((grant.clone(), shares.admit(&grant.token_id())?)),
                 };
                 ticket.leave();
-                Ok(Some(Caller::holding(place)))
+                Ok(Some(Caller::holding(&grant, place)))
             };
             let session = async {
                 match tls {
@@ -98,7 +97,7 @@ pub(crate) async fn serve(node: Arc<Node>, routes: Router) -> anyhow::Result<Inf
             };
             // A stream, a long wait or an upload must not outlive the token that opened it.
             let mut changes = tokens.clone();
-            let is_removed = |tokens: &Tokens| place.lock().as_ref().is_some_and(|it| !tokens.contains(&it.grant));
+            let is_removed = |tokens: &Tokens| place.lock().as_ref().is_some_and(|(grant, _)| !tokens.contains(grant));
             tokio::select! {
                 biased;
                 _ = changes.wait_for(is_removed) => {}
@@ -108,24 +107,26 @@ pub(crate) async fn serve(node: Arc<Node>, routes: Router) -> anyhow::Result<Inf
     }
 }
 
-/// Serves other coordinators, which have checked their clients' tokens and shares already.
+/// Serves other coordinators, which have checked their clients' tokens already.
 #[derive(Clone)]
 pub(crate) struct Standbys {
     routes: Router,
-    places: Arc<Semaphore>,
+    shares: Arc<Shares>,
 }
 
 impl Standbys {
     pub fn new(routes: Router) -> Self {
-        Standbys { routes, places: Semaphore::new(shares::connections_max()).into() }
+        Standbys { routes, shares: Shares::new(shares::connections_max()).into() }
     }
 
-    /// Serves one connection. If there are too many, it stays in the lobby to be refused.
+    /// Serves one connection. If its client's token has too many, it stays in the lobby to be refused.
     pub async fn serve(&self, stream: impl AsyncRead + AsyncWrite + Unpin, ticket: Ticket) {
-        let place = self.places.try_acquire().inspect(|_| ticket.leave());
-        let caller_of = |request: &Request<_>| match place {
-            Ok(_) => Ok(Some(Caller::forwarded(request.headers()))),
-            Err(_) => Err(Problem::unavailable("too many requests are being passed on to the leader").public()),
+        let place = Mutex::new(None);
+        let caller_of = |request: &Request<_>| {
+            let (caller, admitted) = Caller::forwarded(request.headers(), &self.shares)?;
+            *place.lock() = Some(admitted);
+            ticket.leave();
+            Ok(Some(caller))
         };
         ticket.unless_evicted(speak_http(stream, self.routes.clone(), caller_of)).await;
     }

@@ -8,7 +8,6 @@ use std::sync::{Arc, Weak};
 use bytes::Bytes;
 use parking_lot::Mutex;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
-use tutti_net::credentials::Grant;
 
 use crate::limits::Turns;
 use crate::problem::Problem;
@@ -27,12 +26,13 @@ const SMALL_ANSWER_BYTES_MAX: usize = 8 << 10;
 /// The shares of the tokens that are in use.
 pub(super) struct Shares {
     connections_max: usize,
-    by_token: Mutex<Vec<(Grant, Weak<Share>)>>,
+    by_token: Mutex<Vec<Weak<Share>>>,
 }
 
 /// What all the connections of one token have between them.
 #[derive(Debug)]
 pub(super) struct Share {
+    pub token_id: String,
     /// For reading the ledger. So however many reads a token has asked for, only a few are ahead of another token's.
     pub reads: Turns,
     /// For the requests that only the leader can answer. Each takes the scheduler's lock, or a connection to the leader.
@@ -44,7 +44,6 @@ pub(super) struct Share {
 
 /// One connection's place in a token's share.
 pub(super) struct Place {
-    pub grant: Grant,
     pub share: Arc<Share>,
     _counted: Arc<()>,
 }
@@ -61,14 +60,14 @@ impl Shares {
 
     /// Counts a connection against a token. A token may hold only as many as it leaves free, so each leaves room for the
     /// next.
-    pub fn admit(&self, grant: Grant) -> Result<Place, Problem> {
+    pub fn admit(&self, token_id: &str) -> Result<Place, Problem> {
         let mut by_token = self.by_token.lock();
-        by_token.retain(|(_, share)| share.strong_count() > 0);
-        let in_use: usize = by_token.iter().filter_map(|(_, share)| share.upgrade()).map(|it| it.connections()).sum();
-        let known = by_token.iter().find(|(known, _)| *known == grant).and_then(|(_, share)| share.upgrade());
+        by_token.retain(|share| share.strong_count() > 0);
+        let in_use: usize = by_token.iter().filter_map(Weak::upgrade).map(|share| share.connections()).sum();
+        let known = by_token.iter().filter_map(Weak::upgrade).find(|share| share.token_id == token_id);
         let share = known.unwrap_or_else(|| {
-            let share = Arc::default();
-            by_token.push((grant.clone(), Arc::downgrade(&share)));
+            let share = Arc::new(Share { token_id: token_id.into(), ..Share::default() });
+            by_token.push(Arc::downgrade(&share));
             share
         });
         let (held, free) = (share.connections(), self.connections_max.saturating_sub(in_use));
@@ -78,14 +77,15 @@ impl Shares {
                 format!("this token has {held} connections to this coordinator, and may have no more; {advice}");
             return Err(Problem::unavailable(detail).public());
         }
-        Ok(Place { grant, _counted: share.connections.clone(), share })
+        Ok(Place { _counted: share.connections.clone(), share })
     }
 }
 
 impl Default for Share {
     fn default() -> Self {
         let unread_bytes = Semaphore::new(UNREAD_BYTES_MAX).into();
-        Share { reads: Turns::new(), leader: Turns::new(), unread_bytes, connections: Arc::default() }
+        let (reads, leader) = (Turns::new(), Turns::new());
+        Share { token_id: String::new(), reads, leader, unread_bytes, connections: Arc::default() }
     }
 }
 
@@ -117,25 +117,16 @@ impl Share {
 
 #[cfg(test)]
 mod tests {
-    use tutti_net::credentials::{TokenRole, Tokens};
-
     use super::*;
-
-    fn new_grant() -> Grant {
-        let mut tokens = Tokens::default();
-        let token = tokens.add("any", TokenRole::Read, None).unwrap();
-        tokens.find(&token).unwrap()
-    }
 
     #[test]
     fn each_token_leaves_room_for_the_next_and_a_closed_connection_frees_its_place() {
         let shares = Shares::new(64);
-        let take_all = |grant: &Grant| Vec::from_iter((0..100).map_while(|_| shares.admit(grant.clone()).ok()));
-        let grants = [(); 6].map(|()| new_grant());
-        let held = grants.each_ref().map(take_all);
+        let take_all = |token| Vec::from_iter((0..100).map_while(|_| shares.admit(token).ok()));
+        let held = ["a", "b", "c", "d", "e", "f"].map(take_all);
         assert_eq!(held.each_ref().map(Vec::len), [32, 16, 8, 4, 4, 4]);
         drop(held);
-        assert_eq!(take_all(&grants[5]).len(), 32);
+        assert_eq!(take_all("f").len(), 32);
     }
 
     #[test]

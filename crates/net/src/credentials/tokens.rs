@@ -38,6 +38,13 @@ pub struct Grant {
     hash: blake3::Hash,
 }
 
+impl Grant {
+    /// Tells its token from every other, and lets nobody in.
+    pub fn token_id(&self) -> String {
+        self.hash.to_string()
+    }
+}
+
 /// Every token that the API accepts, by name.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Tokens(Vec<(String, Grant)>);

@@ -2,6 +2,8 @@
 
 use std::os::unix::fs::PermissionsExt;
 
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
 use rustix::process::Signal;
 use tokio::io::{AsyncBufReadExt, AsyncReadExt, AsyncWriteExt, BufReader};
 use tokio::net::{TcpSocket, TcpStream};
@@ -10,7 +12,8 @@ use tutti_net::{Connector, credentials};
 use tutti_protocol::{Down, Hello};
 
 use crate::support::*;
-use crate::tokens::{add_token, until_every_coordinator_says};
+use crate::tokens::{add_token, ask_until_answered, until_every_coordinator_says};
+use crate::upload::Upload;
 
 const COORDINATOR: &str = "coordinator-0";
 const OPEN_FILES_MAX: usize = 256;
@@ -39,17 +42,24 @@ impl Connection {
     }
 }
 
-#[tokio::test]
-async fn a_token_cannot_use_up_the_open_files_and_so_outlive_its_removal() {
-    let mut cluster = Cluster::start(&format!("{TINY} --workers 2")).await;
+/// Starts every coordinator again, with a low limit on open files.
+async fn limit_open_files(cluster: &mut Cluster) {
     let (program, limited) = (cluster.argv(COORDINATOR).swap_remove(0), cluster.dir().join("limited"));
     // A shell writes the script. If this process did, a child of another test could hold it open, and it would not run.
     let script = format!("#!/bin/sh\nulimit -n {OPEN_FILES_MAX} && exec '{program}' \"$@\"\n");
     succeeds(std::process::Command::new("sh").args(["-c", r#"printf %s "$0" > "$1""#, &script]).arg(&limited));
     std::fs::set_permissions(&limited, PermissionsExt::from_mode(0o700)).unwrap();
-    cluster.end(COORDINATOR, Signal::KILL).await;
-    cluster.use_program(COORDINATOR, limited.to_str().unwrap());
-    cluster.restart(COORDINATOR, &[]);
+    for coordinator in cluster.names("coordinator") {
+        cluster.end(&coordinator, Signal::KILL).await;
+        cluster.use_program(&coordinator, limited.to_str().unwrap());
+        cluster.restart(&coordinator, &[]);
+    }
+}
+
+#[tokio::test]
+async fn a_token_cannot_use_up_the_open_files_and_so_outlive_its_removal() {
+    let mut cluster = Cluster::start(&format!("{TINY} --workers 2")).await;
+    limit_open_files(&mut cluster).await;
     let stolen = add_token(&cluster, "stolen", "admin").await;
 
     let mut held = Vec::new();
@@ -66,6 +76,30 @@ async fn a_token_cannot_use_up_the_open_files_and_so_outlive_its_removal() {
     cluster.prove(1).await;
     succeeds(&mut cluster.tutti("credentials remove-token stolen"));
     until_every_coordinator_says(&cluster, &stolen, 401).await;
+}
+
+#[tokio::test]
+async fn a_token_cannot_take_all_that_the_standbys_may_pass_on() {
+    /// All that one token may have on each coordinator. Twice that is all that standbys may have on the leader.
+    const UPLOADS: usize = OPEN_FILES_MAX / 16;
+    let mut cluster = Cluster::start(&format!("{TINY} --workers 1 --coordinators 3")).await;
+    limit_open_files(&mut cluster).await;
+    let greedy = add_token(&cluster, "greedy", "submit").await;
+    let headers = format!("authorization: Bearer {greedy}\r\ncontent-length: 8");
+    cluster.ready().await;
+
+    let mut uploads = Vec::new();
+    for coordinator in cluster.names("coordinator") {
+        for _ in 0..UPLOADS {
+            uploads.push(Upload::with_headers(&cluster, &coordinator, &headers).await);
+        }
+    }
+    let mut answers = FuturesUnordered::from_iter(uploads.iter_mut().map(Upload::answer));
+    while !answers.next().await.unwrap().body.to_string().contains("this token's requests are being passed on") {}
+    for coordinator in cluster.names("coordinator") {
+        let answer = ask_until_answered(&cluster, &coordinator, "GET", "/v1/status", cluster.token()).await;
+        assert_eq!(answer.status(), 200);
+    }
 }
 
 #[tokio::test]
