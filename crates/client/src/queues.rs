@@ -29,6 +29,8 @@ pub struct QueueSettings {
     pub dry_run: bool,
     /// Make the change even if the queue does not fit.
     pub force: bool,
+    /// No queue of this name has ever given out an id. A restored ledger adds an unknown name only if it is told so.
+    pub new: bool,
 }
 
 impl QueueSettings {
@@ -40,6 +42,7 @@ impl QueueSettings {
         pairs.extend(self.background.map(|is_background| format!("background={is_background}")));
         pairs.extend(self.backlog_max.map(|batches| format!("backlog_max={batches}")));
         pairs.extend(self.keep_outcomes.map(|outcomes| format!("keep_outcomes={outcomes}")));
+        pairs.extend(self.new.then(|| "new=true".to_owned()));
         pairs.join("&")
     }
 }
@@ -74,7 +77,7 @@ impl Client {
 
     /// Takes a queue out of service. One that has saved batches is rejected with 409.
     pub async fn remove_queue(&self, name: &str) -> Result<(), Error> {
-        self.send_hedged(&Request::change(Method::DELETE, &path_of(name))).await.map(drop)
+        self.send_hedged(&Request::change(Method::DELETE, &path_of(name)).with_empty_answer()).await.map(drop)
     }
 
     async fn change_queue(&self, method: Method, name: &str, settings: &QueueSettings) -> Result<Fit, Error> {

@@ -200,7 +200,7 @@ impl Rewind {
         let last = client.status().await?.last_accepted;
         if last > 0 {
             let _spinner = progress::spinner(&format!("Waiting for the outcome of batch {last}"));
-            client.outcome(last).await?;
+            client.follow(last - 1).wait().await?;
         }
         let proof = client.last_proof().await?;
         ensure_nothing_lost_after(&client, proof.as_ref().map_or(0, |proof| proof.batch_id)).await?;
@@ -216,7 +216,7 @@ async fn ensure_nothing_lost_after(client: &Client, mut batch_id: u64) -> Result
     ensure!(last_pruned <= batch_id, "batches up to {last_pruned} are pruned, and may have been proven, {ADVICE}");
     loop {
         let outcomes = client.outcomes_after(batch_id).await?;
-        if let Some(lost) = outcomes.iter().find(|outcome| outcome.key.is_none()) {
+        if let Some(lost) = outcomes.iter().find(|outcome| outcome.lost) {
             bail!("a restore has lost batch {}, which may have been proven, {ADVICE}", lost.batch_id);
         }
         let Some(last) = outcomes.last() else { return Ok(()) };
