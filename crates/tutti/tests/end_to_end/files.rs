@@ -224,6 +224,9 @@ fn a_real_verifying_key_is_not_replaced_when_its_manifest_is_missing() {
     let before = contents(&dir.path().join("keys"));
     for args in ["setup --insecure-test-keys", "setup", "bench --dir . --batches 1", "up --dir ."] {
         fails_saying(&mut run(args), "verifying key of another setup");
-        assert!(contents(&dir.path().join("keys")) == before, "`{args}` has changed the keys");
+        // A setup may have added files that are named by their hashes, and that no manifest names.
+        let after = contents(&dir.path().join("keys"));
+        assert!(before.iter().all(|(path, bytes)| after.get(path) == Some(bytes)), "`{args}` has changed a file");
+        assert!(!dir.path().join("keys/manifest.json").exists(), "`{args}` has made keys");
     }
 }
