@@ -74,7 +74,12 @@ impl Placement {
             }
             let copies_elsewhere = |slice: SliceId| {
                 let holders = self.holders[slice as usize].iter().copied();
-                let others = Vec::from_iter(holders.filter(|&other| other != id && self.is_staying(other, workers)));
+                let is_stand_in = |&other: &WorkerId| {
+                    other != id
+                        && self.is_staying(other, workers)
+                        && workers[other].is_as_able_as(&workers[id], self.srs)
+                };
+                let others = Vec::from_iter(holders.filter(is_stand_in));
                 let hosts = BTreeSet::from_iter(others.iter().map(|&other| &workers[other].host));
                 let keeps_hosts = hosts.contains(&workers[id].host) || hosts.len() >= copies_wanted;
                 (others.len() >= copies_wanted && keeps_hosts).then_some((others.len(), slice))

@@ -156,6 +156,12 @@ impl Worker {
         matches!(self.ability(set), Some(Ability::Able { .. }))
     }
 
+    /// Whether it can prove with each set of this SRS, unless `other` is known to be unable to.
+    pub fn is_as_able_as(&self, other: &Worker, srs: SrsId) -> bool {
+        let mut sets = self.abilities.iter().filter(|(_, (used, _))| *used == srs);
+        sets.all(|(&set, _)| self.is_able(set) || matches!(other.ability(set), Some(Ability::Unable(_))))
+    }
+
     /// Whether it has just started, and has not yet opened any of the sets of keys in service.
     pub fn is_starting(&self) -> bool {
         !self.abilities.is_empty() && self.abilities.values().all(|(_, ability)| ability.is_none())
