@@ -20,6 +20,9 @@ leader wrong, so their authors are only *suspended*, and the leader steps aside 
 Both start the worker's program again in place, since nothing says where the bad bit is. It keeps its boot number, so that
 this restart does not end its quarantine as an operator's would.
 
+At first one worker whose slices did not fit the others had the whole fleet restarted and suspended, again and again, since that
+fault names no slice. Now the authors of the slices whose replies have varied are passed over for one try, whose proof convicts the culprit.
+
 ## Test
 
 `scheduler/tests/disputes.rs`, `while_every_worker_is_wrong_the_batch_waits_and_all_are_quarantined` in the simulator, and

@@ -7,7 +7,7 @@ use std::time::Duration;
 use tutti_protocol::{JobId, Order};
 use tutti_scheduler::{Action, Event, LinkId, Note, Work};
 
-use crate::common::fleet::{Fleet, reply_of, right};
+use crate::common::fleet::{Fleet, MISFIT, reply_of, right};
 
 const JOB: JobId = JobId(1);
 const SECOND: Duration = Duration::from_secs(1);
@@ -79,4 +79,28 @@ fn with_most_workers_in_doubt_the_slices_are_still_spread_over_all() {
     let is_for_first = |action: &&Action| matches!(action, Action::Send(LinkId(0), Order::Assign(_)));
     let given = fleet.actions[dispute.unwrap()..].iter().filter(is_for_first).count();
     assert!(given <= SLICES as usize / 4, "the one worker that is not in doubt is given {given} slices");
+}
+
+#[test]
+fn a_worker_whose_slices_never_fit_the_others_is_quarantined_and_no_other_is_restarted() {
+    let lie = |worker: usize, work: &Work<()>| if worker == 0 { reply_of(work, MISFIT) } else { right(work) };
+    for slices in [8, 16] {
+        let mut fleet = Fleet::new(slices, 8, JOB);
+        fleet.run(SECOND, lie);
+        fleet.handle(BATCH_IS_VALID);
+        fleet.run(10 * SECOND, lie);
+        assert_eq!((fleet.is_proven(), fleet.summary().quarantined, restarts(&fleet)), (true, 1, 1));
+    }
+}
+
+#[test]
+fn if_no_workers_slices_ever_fit_all_are_tried_ever_more_seldom() {
+    let lie = |worker: usize, work: &Work<()>| reply_of(work, if work.task.0 == 1 { worker as u8 } else { MISFIT });
+    let mut fleet = Fleet::new(2, 2, JOB);
+    fleet.run(SECOND, lie);
+    fleet.handle(BATCH_IS_VALID);
+    fleet.run(100 * SECOND, lie);
+    assert!(failed_tries(&fleet) <= 4 + 2 * 5, "{}", failed_tries(&fleet));
+    fleet.run(100 * SECOND, |_, work| right(work));
+    assert!(fleet.is_proven());
 }

@@ -103,9 +103,26 @@ impl ProvingBatch {
                 self.request_check(None);
             }
         }
+        if !is_traced {
+            self.narrow_down_misfit();
+        }
         self.stop_failing_authors();
         self.generation += 1;
         self.open_round(0, now);
+    }
+
+    /// The slices of a valid batch do not fit together, so every author is in doubt. But once other workers have redone
+    /// them, the culprit is among the authors of those whose replies have varied. The batch gets one try without these,
+    /// before anybody is suspended, so that its proof can show who was wrong.
+    fn narrow_down_misfit(&mut self) {
+        let varied = self.slices_with_varied_replies();
+        if varied.is_empty() || std::mem::replace(&mut self.was_narrowed_down, true) {
+            return;
+        }
+        let tries = self.failed_tries.drain(..).filter(|it| varied.contains(&it.slice));
+        for worker in BTreeSet::from_iter(tries.map(|it| it.author.worker)) {
+            (0..self.slices.len() as SliceId).for_each(|slice| self.doubt(slice, worker));
+        }
     }
 
     /// Once the batch is known to be valid, takes the authors of each slice that has failed twice out of service.

@@ -90,6 +90,8 @@ pub(crate) struct ProvingBatch {
     failed_tries: Vec<FailedTry>,
     /// The slices that have failed their equation more than once.
     failed_again: BTreeSet<SliceId>,
+    /// Whether it has had its one try without the workers that may be why its slices do not fit together.
+    was_narrowed_down: bool,
     phase: Phase,
     /// How many slices still owe a reply in this round.
     slices_open: usize,

@@ -11,6 +11,8 @@ use tutti_scheduler::{Action, Agenda, Event, LinkId, Outcome, Scheduler, Summary
 const STEP: Duration = Duration::from_millis(10);
 /// Every byte of a right reply.
 const RIGHT: u8 = 7;
+/// Every byte of a reply for a witness that satisfies its own slice, and does not fit the others.
+pub const MISFIT: u8 = 255;
 
 pub struct Fleet {
     pub now: Duration,
@@ -115,6 +117,9 @@ impl Fleet {
     fn combine(&self, round: usize, replies: &[SliceReplies]) -> Verdict {
         if round + 1 < super::ROUNDS {
             return Verdict::Next(vec![Bytes::new(); self.slices as usize]);
+        }
+        if replies.iter().flatten().flatten().any(|&byte| byte == MISFIT) {
+            return Verdict::Inconsistent;
         }
         let is_wrong = |&slice: &SliceId| replies[slice as usize].iter().flatten().any(|&byte| byte != RIGHT);
         let suspects = Vec::from_iter((0..self.slices).filter(is_wrong));
