@@ -34,6 +34,8 @@ pub enum Event {
     Opened { job: JobId, queue: QueueName, set: KeySetId, idempotency_key: String, began_at: Duration },
     /// Some slices' inputs, from an upload or in answer to [`Action::Load`]. An input that comes again is ignored.
     Inputs { job: JobId, inputs: Vec<(SliceId, Bytes)> },
+    /// An upload has ended, and [waits](crate::Scheduler::needs_roll_call) to learn whether the quiet workers are there.
+    RollCall,
     /// An upload has ended, all its inputs have been given, and it was [admitted](crate::Scheduler::admission). The
     /// batch is being saved.
     Sealed { job: JobId },

@@ -245,3 +245,44 @@ fn workers_that_die_silently_are_missed_however_long_a_batch_has_been_open() {
     scenario.config.workers_min = 19;
     assert!(!second_batch(&scenario).hints.is_empty());
 }
+
+/// The first queue's uploads follow each other for five minutes. Each keeps the workers busy, and is cancelled at its seal.
+#[test]
+fn no_stream_of_uploads_holds_a_background_batch_for_much_more_than_its_cadence() {
+    let background = QueueSettings { is_background: true, cadence_s: Some(20), ..QueueSettings::default() };
+    let mut scenario = beside_an_open_batch(background, 2.0);
+    let filling = Some(Filling { time: seconds(3.0), ..Filling::default() });
+    scenario.batches.remove(0);
+    for batch in 1..=100 {
+        let delay = seconds(if batch == 1 { 1.0 } else { 3.1 });
+        scenario.batches.push(Batch { filling, delay, ..Batch::default() });
+        scenario = with(scenario, batch, 3.05, [Fault::Cancel { batch }]);
+    }
+    let wait = wait(&run(&scenario).unwrap(), 0);
+    assert!(wait < 60.0, "{wait} s");
+}
+
+/// Each of the first queue's batches is cancelled before it ends, and the next is there by then.
+#[test]
+fn a_queue_whose_batches_are_all_cancelled_has_had_its_turn() {
+    let background = QueueSettings { is_background: true, cadence_s: Some(20), ..QueueSettings::default() };
+    let mut scenario = beside_an_open_batch(background, 2.0);
+    scenario.batches.remove(0);
+    for batch in 1..=100 {
+        scenario.batches.push(Batch { delay: seconds(if batch == 1 { 1.0 } else { 3.0 }), ..Batch::default() });
+        scenario = with(scenario, batch, 3.5, [Fault::Cancel { batch }]);
+    }
+    let wait = wait(&run(&scenario).unwrap(), 0);
+    assert!(wait < 60.0, "{wait} s");
+}
+
+/// The workers die half a minute before the seal, when the gap between probes has grown to minutes.
+#[test]
+fn workers_that_die_silently_late_in_a_long_upload_are_missed_at_its_seal() {
+    let scenario = cluster(0, 8, 24, Some(Filling { time: seconds(450.0), ..filling() }));
+    let down = seconds(100.0);
+    let die = |worker| Fault::Kill { target: Target::Worker(worker), down, loses_disk: false, is_quiet: true };
+    let mut scenario = with(scenario, 1, 420.0, (0..6).map(die));
+    scenario.config.workers_min = 19;
+    assert!(!second_batch(&scenario).hints.is_empty());
+}

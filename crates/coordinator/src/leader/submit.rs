@@ -12,7 +12,7 @@ use tutti_api::Intake;
 use tutti_circuit::BatchError;
 use tutti_executor::SplitBatch;
 use tutti_ledger::{Accepted, Error, KeySetIndex, KeySets, NewBatch, Seed};
-use tutti_protocol::JobId;
+use tutti_protocol::{JobId, KeySetId};
 use tutti_scheduler::{Event, Shortage};
 
 use super::job::{Job, Loaded};
@@ -25,6 +25,9 @@ use crate::upload::{Seal, Upload};
 /// How long a sealed upload waits for a new leader's workers before it is refused. They dial about twice a second.
 const CONNECTING_WAIT_MAX: Duration = Duration::from_secs(3);
 const CONNECTING_POLL_PERIOD: Duration = Duration::from_millis(20);
+/// How long a sealed upload waits to learn whether quiet workers are there. A dead one is given up within about 3 s.
+const ROLL_CALL_WAIT_MAX: Duration = Duration::from_secs(4);
+const ROLL_CALL_POLL_PERIOD: Duration = Duration::from_millis(2);
 
 /// Why a batch got no id.
 pub(crate) enum NotSaved {
@@ -161,6 +164,7 @@ impl Attempt<'_> {
     /// for a short time.
     async fn seal(&self, loaded: Arc<Loaded>, intake: Intake) -> Result<(), NotSaved> {
         let Attempt { leader, upload, job, .. } = *self;
+        self.call_roll(loaded.keys.id()).await?;
         let arrived = Instant::now();
         let mut is_held = false;
         loop {
@@ -193,6 +197,22 @@ impl Attempt<'_> {
             }
             tokio::time::sleep(CONNECTING_POLL_PERIOD).await;
         }
+    }
+
+    /// Waits until the scheduler knows whether it has the workers for another batch.
+    async fn call_roll(&self, set: KeySetId) -> Result<(), NotSaved> {
+        let began = Instant::now();
+        while began.elapsed() < ROLL_CALL_WAIT_MAX {
+            {
+                let mut state = self.lock_if_unchanged()?;
+                if !state.scheduler.needs_roll_call(&self.upload.queue, set) {
+                    break;
+                }
+                self.leader.apply(&mut state, Event::RollCall);
+            }
+            tokio::time::sleep(ROLL_CALL_POLL_PERIOD).await;
+        }
+        Ok(())
     }
 
     /// Checks that the term lasts, and that the queue would still try an upload against these keys, in this order.

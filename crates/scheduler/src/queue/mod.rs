@@ -114,13 +114,17 @@ impl Queue {
         self.batches.iter().filter_map(Batch::proving)
     }
 
+    fn first_unfinished(&self) -> Option<JobId> {
+        self.batches.iter().find(|batch| !batch.has_ended()).map(|batch| batch.job)
+    }
+
     /// Takes the queue's new settings or keys. An upload for keys that take no more batches will not be saved.
-    fn on_record(&mut self, record: QueueRecord, config: &Config, out: &mut Outbox) {
+    fn on_record(&mut self, record: QueueRecord, config: &Config, now: Duration, out: &mut Outbox) {
         self.settings = config.settings(&record.settings);
         self.record = record;
         let taking = Vec::from_iter(self.record.sets.taking_batches().map(|index| self.set_id(index)));
         let is_removed = self.record.is_removed;
-        self.withdraw(|_, set| is_removed || !taking.contains(&set), out);
+        self.withdraw(|_, set| is_removed || !taking.contains(&set), now, out);
     }
 
     /// An upload has begun. Returns the earlier open uploads with the same idempotency key, which the caller must
@@ -179,23 +183,25 @@ impl Queue {
         if let Some(proving) = batch.proving_mut() {
             proving.on_saved(id, now);
         }
-        self.reservation.uploads_abandoned = 0;
         assert!(id > self.last_accepted(), "the ledger reports its saves in order");
         self.batches.insert(self.backlog(), batch);
-        self.reject_doomed(out);
+        self.reject_doomed(now, out);
     }
 
-    fn on_cancelled(&mut self, id: BatchId, out: &mut Outbox) {
+    fn on_cancelled(&mut self, id: BatchId, now: Duration, out: &mut Outbox) {
         for saved in self.batches.iter_mut().filter_map(|batch| batch.saved.as_mut()) {
             saved.is_cancelled |= saved.id == id;
         }
-        self.reject_doomed(out);
+        self.reject_doomed(now, out);
     }
 
     /// Forgets the batches that have no id, if their job and their keys pass a test.
-    pub fn withdraw(&mut self, is_withdrawn: impl Fn(JobId, KeySetId) -> bool, out: &mut Outbox) {
+    pub fn withdraw(&mut self, is_withdrawn: impl Fn(JobId, KeySetId) -> bool, now: Duration, out: &mut Outbox) {
+        let first = self.first_unfinished();
         for batch in self.batches.extract_if(.., |batch| batch.saved.is_none() && is_withdrawn(batch.job, batch.set)) {
-            self.reservation.uploads_abandoned += usize::from(batch.proving().is_some());
+            if batch.proving().is_some() {
+                self.reservation.on_dropped(first == Some(batch.job), now);
+            }
             out.push(Action::Forget { job: batch.job });
         }
     }
@@ -205,38 +211,44 @@ impl Queue {
         let Some(batch) = self.batches.iter_mut().find(|batch| batch.job == job) else { return };
         let Some(proving) = batch.proving() else { return };
         self.core_time += proving.core_time;
-        if matches!(outcome, Outcome::Proof(_)) {
+        let is_proven = matches!(outcome, Outcome::Proof(_));
+        if is_proven {
             self.history.on_proof(proving, now);
         }
         batch.stage = Stage::Ended { outcome, stats: stats.into(), is_publishing: false };
-        self.reservation.last_served_at = now;
-        self.reject_doomed(out);
+        self.reservation.on_ended(is_proven, now);
+        self.reject_doomed(now, out);
     }
 
     /// The oldest batch has its outcome in the ledger.
-    fn on_published(&mut self, last_published: BatchId, tips: Tips, out: &mut Outbox) {
+    fn on_published(&mut self, last_published: BatchId, tips: Tips, now: Duration, out: &mut Outbox) {
         let batch = self.batches.remove(0);
         assert!(batch.has_ended() && batch.id() <= Some(last_published), "only this queue publishes its batches");
         out.push(Action::Forget { job: batch.job });
         self.last_published = last_published;
         self.tips = tips;
-        self.reject_doomed(out);
+        self.reject_doomed(now, out);
         self.prune(out);
     }
 
     /// Fails the batches that were cancelled, and those that break the chain. A batch is judged by the chain only once
     /// every earlier one is published or sure to fail. So the verdict depends neither on timing nor on who leads.
-    fn reject_doomed(&mut self, out: &mut Outbox) {
+    fn reject_doomed(&mut self, now: Duration, out: &mut Outbox) {
+        let first = self.first_unfinished();
         let mut known_tips = Some(self.tips.clone());
         for batch in &mut self.batches {
             let Some(Saved { id, chain, link, is_cancelled }) = batch.saved else { break };
             let tip = known_tips.as_mut().map(|tips| tips.entry(chain).or_default());
+            let was_proving = batch.proving().is_some();
             if is_cancelled {
                 batch.reject(Failure::Cancelled, out);
             } else if let (Some(tip), Some(link)) = (&tip, link)
                 && let Some(why) = why_chain_is_broken(**tip, link)
             {
                 batch.reject(Failure::BreaksChain(why), out);
+            }
+            if was_proving && batch.has_failed() {
+                self.reservation.on_dropped(first == Some(batch.job), now);
             }
             match tip {
                 Some(tip) if batch.has_failed() => *tip = tip.after(id, link, false),

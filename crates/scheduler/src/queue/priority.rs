@@ -16,9 +16,9 @@ const OVERRUN_MAX: f32 = 1.5;
 /// A batch whose tasks have taken less than this in all keeps its due time, whatever `OVERRUN_MAX` says. A tiny batch's
 /// tasks are given to many workers in turn while those are busy with long ones, and that repeated work delays nobody.
 const OVERRUN_CORE_TIME_MIN: Duration = Duration::from_secs(5);
-/// Once workers have begun on more uploads than this that were never saved, a queue's open batches go last until it
-/// saves one.
-const UPLOADS_ABANDONED_MAX: usize = 2;
+/// Once workers have begun on more batches than this that came to no proof, a queue's open batches go last until it has
+/// one. A save would show nothing: a batch that is cancelled, or breaks the chain, costs its client no turn.
+const BATCHES_WASTED_MAX: usize = 2;
 
 /// A batch's place among those of all queues. The least goes first.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -50,10 +50,26 @@ pub(super) struct Reservation {
     /// When a batch may next be given a due time.
     renews_at: Duration,
     holder: Option<Holder>,
-    /// When one of the queue's batches last ended.
-    pub last_served_at: Duration,
-    /// How many uploads got work and were not saved, since one last was.
-    pub uploads_abandoned: usize,
+    /// When the queue's last turn ended.
+    last_served_at: Duration,
+    /// How many batches got work and no proof, since the last proof.
+    batches_wasted: usize,
+}
+
+impl Reservation {
+    /// The rounds of a batch have ended.
+    pub fn on_ended(&mut self, is_proven: bool, now: Duration) {
+        self.last_served_at = now;
+        self.batches_wasted = if is_proven { 0 } else { self.batches_wasted + 1 };
+    }
+
+    /// A batch was withdrawn or rejected while workers had it. If it `was_first` in its queue, that was the queue's turn.
+    pub fn on_dropped(&mut self, was_first: bool, now: Duration) {
+        self.batches_wasted += 1;
+        if was_first {
+            self.last_served_at = now;
+        }
+    }
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -107,9 +123,7 @@ impl Queue {
             // It wants no more work, so its place does not matter. Keeping it first spares the workers a new order.
             _ if batch.has_ended() => Urgency::Due(Duration::ZERO),
             _ if batch.proving().map_or(may_start, |proving| proving.is_blocked()) => Urgency::Blocked(turn),
-            _ if batch.is_open() && self.reservation.uploads_abandoned > UPLOADS_ABANDONED_MAX => {
-                Urgency::Blocked(turn)
-            }
+            _ if batch.is_open() && self.reservation.batches_wasted > BATCHES_WASTED_MAX => Urgency::Blocked(turn),
             Some(holder) if holder.job == batch.job => Urgency::Due(holder.due_at),
             _ if has_deadline && batch.is_open() && is_next_to_reserve => Urgency::Open(batch.opened_at),
             _ if has_deadline || has_waited_a_cadence => Urgency::Unreserved(turn),

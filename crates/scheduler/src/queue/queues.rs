@@ -74,17 +74,17 @@ impl Queues {
                 queue.last_published = last_published;
                 queue.tips = tips;
                 queue.deadlines_missed = deadlines_missed;
-                queue.on_record(record, config, out);
+                queue.on_record(record, config, now, out);
                 queue.prune(out);
                 self.list.retain(|queue| !queue.record.is_removed);
                 self.list.sort_by_key(|queue| queue.record.rank);
             }
             Change::Saved { queue, id, batch } => self.expect(&queue).on_saved(id, &batch, now, out),
-            Change::Cancelled { queue, id } => self.expect(&queue).on_cancelled(id, out),
+            Change::Cancelled { queue, id } => self.expect(&queue).on_cancelled(id, now, out),
             Change::Published { queue, last_published, tips, deadlines_missed } => {
                 let queue = self.expect(&queue);
                 queue.deadlines_missed = deadlines_missed;
-                queue.on_published(last_published, tips, out);
+                queue.on_published(last_published, tips, now, out);
             }
         }
     }

@@ -7,6 +7,7 @@ use tutti_protocol::KeySetId;
 use super::Scheduler;
 use crate::queue::Queue;
 use crate::rounds::ProvingBatch;
+use crate::workers::{Activity, WorkerId};
 use crate::{Refused, Shortage};
 
 /// The longest `Retry-After` for a shortage of workers, so that a client learns of their return within this time.
@@ -68,6 +69,22 @@ impl Scheduler {
             return Ok(());
         };
         Err(Refused { why, retry_after: Duration::from_secs(wait.as_secs_f64().ceil().max(1.0) as u64) })
+    }
+
+    /// Whether a batch would be admitted only by counting on workers that may have died unnoticed, since probes grow rare
+    /// while uploads stay open. Its seal should then wait, and give [`RollCall`](crate::Event::RollCall) until this is false.
+    pub fn needs_roll_call(&self, queue: &str, set: KeySetId) -> bool {
+        if self.activity() != Activity::Filling || self.admission(queue, set).is_err() {
+            return false;
+        }
+        let needed = self.queues.named(queue).map_or(0, |queue| self.workers_needed(queue));
+        let is_there = |id: WorkerId| {
+            let worker = &self.workers[id];
+            worker.is_alive() && worker.is_able(set) && !self.workers.is_long_unheard(id, self.now, &self.config.tuning)
+        };
+        let holders = &self.key_sets.placement_of(set).holders[..self.key_sets[set].slices as usize];
+        let are_keys_there = holders.iter().all(|holders| holders.iter().copied().any(is_there));
+        needed > 0 && (self.workers.ids().filter(|&id| is_there(id)).count() < needed as usize || !are_keys_there)
     }
 
     /// Notes which queues have too few workers.

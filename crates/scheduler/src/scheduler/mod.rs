@@ -182,6 +182,7 @@ impl Scheduler {
                 self.with_queue(job, |queue, _| queue.on_inputs(job, inputs));
                 self.tick_soon();
             }
+            Event::RollCall => self.workers.call_roll(now, &self.config.tuning, &mut self.out),
             Event::Sealed { job } => self.with_queue(job, |queue, out| queue.on_sealed(job, now, out)),
             Event::Withdrawn { job } => self.on_withdrawn(job),
             Event::Combined { job, attempt, verdict } => {
@@ -201,7 +202,8 @@ impl Scheduler {
             self.assignments.take_all(job);
             self.send_assignments();
         }
-        self.with_queue(job, |queue, out| queue.withdraw(|other, _| other == job, out));
+        let now = self.now;
+        self.with_queue(job, |queue, out| queue.withdraw(|other, _| other == job, now, out));
     }
 
     fn on_change(&mut self, change: Change) {
@@ -230,9 +232,7 @@ impl Scheduler {
             self.workers.update_typical_pace(placement.srs);
         }
         let is_proving = self.queues.proving().next().is_some();
-        let activity =
-            self.queues.proving().map(|it| if it.is_open { Activity::Filling } else { Activity::Proving }).max();
-        for silent in self.workers.detect_failures(now, activity.unwrap_or(Activity::Idle), &tuning, &mut self.out) {
+        for silent in self.workers.detect_failures(now, self.activity(), &tuning, &mut self.out) {
             self.hang_up(silent);
         }
 
@@ -248,6 +248,11 @@ impl Scheduler {
             self.record_shortages();
             self.check_keys_are_opened();
         }
+    }
+
+    fn activity(&self) -> Activity {
+        let of_batches = self.queues.proving().map(|it| if it.is_open { Activity::Filling } else { Activity::Proving });
+        of_batches.max().unwrap_or(Activity::Idle)
     }
 
     /// Has the leader step aside if a saved batch waits for keys that workers can open, and it cannot. That costs every

@@ -124,6 +124,23 @@ impl Workers {
         self.probe(id, now, false, out);
     }
 
+    /// Whether a worker has been quiet for so long that an idle leader would have noticed its death.
+    pub fn is_long_unheard(&self, id: WorkerId, now: Duration, tuning: &Tuning) -> bool {
+        now > self[id].contact.heard_at + tuning.probe_gap + tuning.down_after
+    }
+
+    /// Probes the live workers that are long unheard, however many probes they have had. That costs each at most one
+    /// answer for each batch that is admitted.
+    pub fn call_roll(&mut self, now: Duration, tuning: &Tuning, out: &mut Outbox) {
+        for id in self.ids() {
+            let worker = &self[id];
+            let can_be_probed = worker.is_alive() && worker.contact.probe.is_none() && now >= worker.inputs_sent_by;
+            if can_be_probed && self.is_long_unheard(id, now, tuning) {
+                self.probe(id, now, false, out);
+            }
+        }
+    }
+
     /// Probes the workers that are overdue, and judges those that have not answered or have passed the hard limit.
     /// Returns those that have been silent for so long that their connections should be closed.
     pub fn detect_failures(

@@ -16,6 +16,7 @@ use crate::model::{self, Statement};
 
 /// No worker may keep its work on a batch for longer than this after its leader has forgotten the batch.
 const LEFTOVER_TIME_MAX: Duration = Duration::from_secs(16);
+const ROLL_CALL_POLL_PERIOD: Duration = Duration::from_millis(2);
 
 /// A client's connection to a leader, until the seal.
 #[derive(Clone, Copy)]
@@ -56,6 +57,11 @@ impl World<'_> {
             return self.resubmit(batch, RETRY_PAUSE);
         }
         if age >= self.ready_after(&statement, 0) {
+            let (queue, set) = (model::queue_name(statement.queue), model::set_id(statement.keys));
+            if self.leading(index).scheduler.needs_roll_call(&queue, set) {
+                self.handle(index, Event::RollCall);
+                return self.tell_after(index, ROLL_CALL_POLL_PERIOD, News::Upload(job));
+            }
             self.uploads.remove(&batch);
             return self.seal(upload, &statement);
         }
