@@ -18,6 +18,10 @@ usual limit. The batch fails only if that try crashes too, and no worker has bui
 batch fails nothing, since workers have built every slice by then. A batch is a control as soon as its proof verifies, so one that
 waits behind the suspect will do.
 
+That veto at first let one liar keep a poisoned batch in its queue for ever, by saying that it had built the slice. So a builder
+that has since failed at that slice, hung, left or been quarantined can be outvoted, by more workers on which the slice has
+crashed with ample time. One that may yet deliver cannot, and nor can the builders of a batch that has passed its whole check.
+
 ## Test
 
 `a_leader_that_has_proven_nothing_fails_no_batch_on_a_check_that_no_worker_confirms`, in `end_to_end/checks.rs`, and
@@ -26,5 +30,5 @@ waits behind the suspect will do.
 ## Cost
 
 A batch that hangs the circuit's code takes one worker's core for at least 16 s more, which the default `--check-time` hides. One that
-crashes on every slice, under a leader that has proven nothing, waits for a valid batch behind it or for a cancel. So does one
-that a lying worker claims to have built.
+crashes on every slice, under a leader that has proven nothing, waits for a valid batch behind it or for a cancel: nothing else
+tells it from a release that crashes on every input. One that a liar claims to have built waits until two other workers have crashed on it.

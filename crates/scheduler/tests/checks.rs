@@ -2,12 +2,13 @@
 
 mod common;
 
+use std::cell::Cell;
 use std::time::Duration;
 
 use tutti_protocol::{JobId, SliceId};
-use tutti_scheduler::{Action, Event, Failure, Outcome, TaskResult, Work};
+use tutti_scheduler::{Action, Event, Failure, LinkId, Outcome, TaskResult, Work};
 
-use crate::common::fleet::{Fleet, right};
+use crate::common::fleet::{Fleet, reply_of, right};
 
 const JOB: JobId = JobId(1);
 const SECOND: Duration = Duration::from_secs(1);
@@ -50,6 +51,58 @@ fn a_crash_in_the_check_fails_the_batch_once_a_worker_with_more_time_confirms_it
         fleet.run(SECOND, needing(Duration::MAX));
         assert_eq!(fleet.outcomes, [Outcome::Failure(Failure::Invalid("it crashed".into()))]);
     }
+}
+
+/// Slice 1 crashes on every worker but the first, which answers with this.
+fn built_only_by_first(result: impl Fn(&Work<()>) -> TaskResult) -> impl Fn(usize, &Work<()>) -> TaskResult {
+    move |worker, work| match (work.run.slice, worker) {
+        (1, 0) => result(work),
+        (1, _) => TaskResult::Crashed,
+        _ => right(work),
+    }
+}
+
+#[test]
+fn a_worker_whose_replies_are_wrong_cannot_keep_a_batch_that_crashes_from_failing() {
+    let lie = built_only_by_first(|work| reply_of(work, 0));
+    let mut fleet = Fleet::new(2, 3, JOB);
+    fleet.run(100 * SECOND, &lie);
+    fleet.handle(check_crashed());
+    fleet.run(1000 * SECOND, &lie);
+    assert_eq!(fleet.outcomes, [Outcome::Failure(Failure::Invalid("it crashed".into()))]);
+}
+
+#[test]
+fn a_slice_that_a_wrong_worker_has_built_fails_on_no_one_workers_word_and_never_in_a_valid_batch() {
+    let lie = built_only_by_first(|work| reply_of(work, 0));
+    for (workers, is_valid) in [(2, false), (3, true)] {
+        let mut fleet = Fleet::new(2, workers, JOB);
+        fleet.run(100 * SECOND, &lie);
+        if is_valid {
+            fleet.handle(Event::Checked { job: JOB, slice: None, result: Ok(()) });
+        }
+        fleet.handle(check_crashed());
+        fleet.run(1000 * SECOND, &lie);
+        assert_eq!(fleet.outcomes, []);
+    }
+}
+
+#[test]
+fn a_worker_that_claims_a_witness_and_leaves_cannot_keep_a_batch_that_crashes_from_failing() {
+    let (mut fleet, has_claimed) = (Fleet::new(2, 3, JOB), Cell::new(false));
+    let claim = built_only_by_first(|work| {
+        has_claimed.set(true);
+        right(work)
+    });
+    while !has_claimed.get() {
+        fleet.run(SECOND / 100, &claim);
+    }
+    fleet.handle(Event::Left(LinkId(0)));
+    fleet.run(SECOND, &claim);
+    assert!(checks(&fleet).contains(&Some(1)));
+    fleet.handle(check_crashed());
+    fleet.run(1000 * SECOND, &claim);
+    assert_eq!(fleet.outcomes, [Outcome::Failure(Failure::Invalid("it crashed".into()))]);
 }
 
 /// The slices whose checks have been asked for, and not stopped.

@@ -2,14 +2,15 @@
 //! crashed on it, the coordinator builds that witness itself: a *check*. Only a failed check fails the batch.
 //!
 //! A crash may be the fault of the coordinator's machine as well as of a worker's. So a check that crashes fails the batch
-//! only if the slice also crashes on a worker that was given ample time, and no worker has built it.
+//! only if the slice also crashes on a worker that was given ample time, and no worker has built it. A worker
+//! that says it has, and then does not deliver, can be outvoted.
 
 use std::collections::BTreeSet;
 use std::time::Duration;
 
 use tutti_protocol::SliceId;
 
-use super::{Effect, Phase, ProvingBatch};
+use super::{Effect, Phase, ProvingBatch, SliceState};
 use crate::workers::{Author, WorkerId};
 use crate::{Action, Failure, Outcome};
 
@@ -67,6 +68,25 @@ impl ProvingBatch {
         self.apply_check_results();
     }
 
+    /// Fails the batch if a slice has crashed in its check, and on more workers than say that they have built it, unless
+    /// one of those may yet deliver it. Otherwise one liar could keep a poisoned batch in its queue for ever.
+    pub fn outvote_builders(&mut self, is_alive: impl Fn(WorkerId) -> bool) {
+        let is_outvoted = |&slice: &SliceId| {
+            let SliceState { builders, missing, .. } = &self.slices[slice as usize];
+            let may_deliver =
+                |&worker: &WorkerId| is_alive(worker) && !self.slice_doubts.contains_key(&(slice, worker));
+            let votes = self.crashes.confirmers(slice).filter(|worker| !builders.contains(worker)).count();
+            votes > builders.len() && !missing.is_empty() && !builders.iter().any(may_deliver)
+        };
+        let crashed = self.checks.iter().filter(|(_, check)| matches!(check, Check::Crashed(_)));
+        if let Some(slice) = crashed.filter_map(|(&slice, _)| slice).find(is_outvoted)
+            && self.checks.get(&None) != Some(&Check::Passed)
+        {
+            self.slices[slice as usize].builders.clear();
+            self.apply_check_results();
+        }
+    }
+
     /// The refused slices, each with the worker that refused it.
     pub fn refusals(&self) -> impl Iterator<Item = (SliceId, Author)> {
         self.complaints.iter().filter(|it| !it.is_crash).map(|it| (it.slice, it.author))
@@ -77,7 +97,7 @@ impl ProvingBatch {
         let is_stuck = |slice: SliceId| {
             self.checks.get(&Some(slice)) == Some(&Check::Passed)
                 && self.crashes.is_confirmed(slice)
-                && !self.slices[slice as usize].has_witness
+                && !self.slices[slice as usize].has_witness()
         };
         self.complaints.iter().filter(|it| it.is_crash && is_stuck(it.slice)).map(|it| it.author.worker).collect()
     }
@@ -95,7 +115,7 @@ impl ProvingBatch {
         let first_invalid = self.first_invalid_slice();
         let is_withheld = |&slice: &SliceId| {
             slice >= first_invalid
-                || self.crashes.holds_back(slice, self.slices[slice as usize].has_witness, now)
+                || self.crashes.holds_back(slice, self.slices[slice as usize].has_witness(), now)
                 || self.awaits_save(slice)
         };
         (0..self.slices.len() as SliceId).filter(is_withheld).collect()
@@ -168,7 +188,7 @@ impl ProvingBatch {
         let is_valid = |slice| self.has_reply(slice) || self.checks.get(&Some(slice)) == Some(&Check::Passed);
         let has_crashed = |slice| self.complaints.iter().any(|it| it.is_crash && it.slice == slice);
         let is_decisive = |slice: SliceId| has_crashed(slice) || (0..slice).all(is_valid);
-        let is_confirmed = |slice| self.crashes.is_confirmed(slice) && !self.slices[slice as usize].has_witness;
+        let is_confirmed = |slice| self.crashes.is_confirmed(slice) && !self.slices[slice as usize].has_witness();
         self.checks.iter().find_map(|(slice, check)| match check {
             Check::Failed(reason) if slice.is_none_or(is_decisive) => Some(reason.as_str()),
             Check::Crashed(reason) if slice.is_some_and(is_confirmed) => Some(reason.as_str()),
@@ -198,7 +218,7 @@ impl ProvingBatch {
     /// has complained, others may try the slices that it named. If they build them, the work goes on.
     fn awaits_save(&self, slice: SliceId) -> bool {
         let unchecked = if self.id.is_none() { &self.complaints[..] } else { &[] };
-        let mut standing = unchecked.iter().filter(|it| !self.slices[it.slice as usize].has_witness);
+        let mut standing = unchecked.iter().filter(|it| !self.slices[it.slice as usize].has_witness());
         let Some(first) = standing.clone().next() else { return false };
         let is_one_workers_word = standing.clone().all(|it| it.author.worker == first.author.worker);
         !(is_one_workers_word && standing.any(|it| it.slice == slice))

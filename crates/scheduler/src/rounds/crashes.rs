@@ -31,8 +31,8 @@ pub(crate) struct Crashes {
     raises: u32,
     /// The slices that workers were given after the limit had grown.
     long_tries: BTreeSet<(SliceId, WorkerId)>,
-    /// The slices that have crashed in such a try.
-    confirmed: BTreeSet<SliceId>,
+    /// Those of these tries that have crashed.
+    confirmed: BTreeSet<(SliceId, WorkerId)>,
     /// The longest that a worker has reported for one of the batch's witnesses.
     pub longest_witness: Duration,
 }
@@ -54,7 +54,7 @@ impl Crashes {
     /// Takes a worker's report, and returns the slice to check. That is one at a time, however many workers report.
     pub fn on_report(&mut self, slice: SliceId, worker: WorkerId, now: Duration) -> SliceId {
         if self.long_tries.contains(&(slice, worker)) {
-            self.confirmed.insert(slice);
+            self.confirmed.insert((slice, worker));
         }
         match self.state {
             State::Checking { suspect } => {
@@ -90,7 +90,12 @@ impl Crashes {
 
     /// Whether a slice has crashed on a worker that had a longer limit than the usual one.
     pub fn is_confirmed(&self, slice: SliceId) -> bool {
-        self.confirmed.contains(&slice)
+        self.confirmers(slice).next().is_some()
+    }
+
+    /// The workers on which it has.
+    pub fn confirmers(&self, slice: SliceId) -> impl Iterator<Item = WorkerId> {
+        self.confirmed.iter().filter(move |&&(crashed, _)| crashed == slice).map(|&(_, worker)| worker)
     }
 
     /// A check or a worker has built this slice's witness. If it was the suspect, the batch goes on with a longer limit.

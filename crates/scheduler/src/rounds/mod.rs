@@ -176,8 +176,8 @@ impl ProvingBatch {
     }
 
     /// A worker has reported a task of this slice, so it has built the witness, now or under an earlier leader.
-    pub fn on_witness_built(&mut self, slice: SliceId) {
-        self.slices[slice as usize].has_witness = true;
+    pub fn on_witness_built(&mut self, slice: SliceId, worker: WorkerId) {
+        self.slices[slice as usize].builders.insert(worker);
         self.crashes.on_built(slice);
     }
 

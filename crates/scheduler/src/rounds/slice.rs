@@ -1,10 +1,12 @@
 //! One slice of a batch that is being proven: the replies that are in, and who gave them.
 
+use std::collections::BTreeSet;
+
 use bytes::Bytes;
 use tutti_protocol::{RunId, SliceReplies, Tag, Task, TaskSet, TaskTable};
 
 use crate::Cause;
-use crate::workers::Author;
+use crate::workers::{Author, WorkerId};
 
 #[derive(Debug, Default)]
 pub(crate) struct SliceState {
@@ -16,8 +18,8 @@ pub(crate) struct SliceState {
     pub missing: TaskSet,
     /// Why the slice last needed a stand-in, if it has.
     pub stand_in: Option<Cause>,
-    /// Whether any worker has built its witness.
-    pub has_witness: bool,
+    /// The workers that say they have built its witness.
+    pub builders: BTreeSet<WorkerId>,
     /// Every task that any worker has reported running for this slice, under this leader.
     pub(super) reported: TaskSet,
     pub(super) replies: SliceReplies,
@@ -53,5 +55,9 @@ impl SliceState {
     pub(super) fn drop_replies(&mut self, tasks: TaskSet) {
         tasks.iter().for_each(|task| self.replies[task.index()] = Bytes::new());
         self.missing |= tasks;
+    }
+
+    pub fn has_witness(&self) -> bool {
+        !self.builders.is_empty()
     }
 }

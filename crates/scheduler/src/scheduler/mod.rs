@@ -235,6 +235,7 @@ impl Scheduler {
         for silent in self.workers.detect_failures(now, self.activity(), &tuning, &mut self.out) {
             self.hang_up(silent);
         }
+        self.queues.proving_mut().for_each(|batch| batch.outvote_builders(|id| self.workers[id].is_alive()));
 
         let has_startup_advanced = self.advance_startup();
         let gap_min = if self.is_placement_stale() { self.tick_gap_min() * PLACING_GAP_TICKS } else { PLACING_GAP_MAX };

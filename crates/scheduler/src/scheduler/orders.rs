@@ -252,7 +252,7 @@ impl Scheduler {
             barred: refusers.chain(spent.map(|(slice, author)| (slice, author.worker))).collect(),
             slice_doubts: &batch.slice_doubts,
             withheld: batch.withheld_slices(self.now),
-            has_witness: batch.slices.iter().map(|slice| slice.has_witness).collect(),
+            has_witness: batch.slices.iter().map(|slice| slice.has_witness()).collect(),
             hedge_budget: self.config.tuning.hedge_budget_share * costs.whole_batch() - batch.repeated_cost,
             forecasts: self.workers.ids().map(|id| self.forecast(id, batch)).collect(),
         }

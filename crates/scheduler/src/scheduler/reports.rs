@@ -143,7 +143,7 @@ impl Scheduler {
         if task.reply_bytes != done.reply.len() {
             return self.convict(self.workers.author(id), "it sent a reply of the wrong size".into());
         }
-        self.with_batch(run.id.job, |batch| batch.on_witness_built(run.id.slice));
+        self.with_batch(run.id.job, |batch| batch.on_witness_built(run.id.slice, id));
         let is_news = !run.done.contains(done.task);
         if is_news && done.busy_us > 0 {
             self.learn_from_report(id, run, &done);
