@@ -20,6 +20,7 @@ answered at a fixed rate would break the byte budget.
 ## Test
 
 `workers_that_die_silently_late_in_a_long_upload_are_missed_at_its_seal`, in `simulator/tests/streaming.rs`.
+`a_worker_that_freezes_late_in_a_long_upload_is_soon_not_counted`, in `scheduler/tests/status.rs`, is expected to fail.
 
 ## Cost
 

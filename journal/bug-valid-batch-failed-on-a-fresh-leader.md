@@ -26,6 +26,7 @@ crashed with ample time. One that may yet deliver cannot, and nor can the builde
 
 `a_leader_that_has_proven_nothing_fails_no_batch_on_a_check_that_no_worker_confirms`, in `end_to_end/checks.rs`, and
 `scheduler/tests/checks.rs`. `a_limit_that_even_a_proven_batch_passes_fails_nothing` has its slow first batch again.
+`a_batch_that_aborts_on_every_slice_fails_with_none_behind_it`, in `end_to_end/poison.rs`, is expected to fail.
 
 ## Cost
 

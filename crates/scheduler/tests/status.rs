@@ -4,7 +4,11 @@ mod common;
 
 use std::time::Duration;
 
+use bytes::Bytes;
+use tutti_protocol::JobId;
 use tutti_scheduler::{Action, Event, LinkId, Note};
+
+use crate::common::fleet::{Fleet, right};
 
 const EXPECTED: u32 = 4;
 
@@ -57,4 +61,19 @@ fn the_death_of_a_worker_that_was_already_silent_is_noted() {
     let mut actions = Vec::new();
     scheduler.handle(now, Event::Left(link), &mut actions);
     assert!(actions.iter().any(|action| matches!(action, Action::Note(Note::Gone { .. }))), "{actions:?}");
+}
+
+#[test]
+#[should_panic(expected = "known issue: the status counts a frozen worker")]
+fn a_worker_that_freezes_late_in_a_long_upload_is_soon_not_counted() {
+    let (mut fleet, job) = (Fleet::new(2, 2, JobId(1)), JobId(2));
+    fleet.run(Duration::from_secs(1), |_, work| right(work));
+    let [opened, inputs, _sealed] = common::upload(job, vec![Bytes::new(); 2]);
+    fleet.handle(opened);
+    fleet.handle(inputs);
+    fleet.run(Duration::from_secs(100), |_, work| right(work));
+    assert!(fleet.is_proven() && fleet.summary().alive == 2);
+    fleet.frozen = Some(LinkId(0));
+    fleet.run(Duration::from_secs(25), |_, work| right(work));
+    assert_eq!(fleet.summary().alive, 1, "known issue: the status counts a frozen worker while an upload is open");
 }

@@ -102,6 +102,19 @@ fn every_kind_of_wrong_reply_is_traced_to_its_worker() {
     }
 }
 
+/// One worker after another goes wrong on the first slice, while the others keep their one slice each.
+#[test]
+#[should_panic(expected = "known issue: a replay passes the byte budget")]
+fn wrong_replies_take_no_worker_past_its_byte_budget() {
+    let lie = Fault::Lie { target: Target::Serving(0), lie: Lie::Commitments, times: u32::MAX };
+    let mut scenario = Scenario::calm(1, 32, 32, Machines::SMALL, 1);
+    scenario.faults.extend((0..10).map(|turn| (When { batch: 0, after: Duration::from_millis(20 + 400 * turn) }, lie)));
+    let batch = run(&scenario).unwrap().batches.remove(0);
+    assert!(batch.replays > 0);
+    let bytes = batch.bytes_per_slice_max;
+    assert!(bytes <= 4096, "known issue: a replay passes the byte budget, with {bytes} bytes");
+}
+
 /// No proof can come for a minute, until the workers are restarted. The run itself bounds the replays and their bytes.
 #[test]
 fn while_every_worker_is_wrong_the_batch_waits_and_all_are_quarantined() {

@@ -19,6 +19,8 @@ pub struct Fleet {
     pub outcomes: Vec<Outcome>,
     /// Every action so far.
     pub actions: Vec<Action>,
+    /// A worker that gets no more orders, though its link stays open.
+    pub frozen: Option<LinkId>,
     scheduler: Scheduler,
     slices: u32,
     agendas: Vec<Agenda<()>>,
@@ -41,6 +43,7 @@ impl Fleet {
             now: Duration::ZERO,
             outcomes: Vec::new(),
             actions: Vec::new(),
+            frozen: None,
             scheduler: super::scheduler(slices, workers),
             slices,
             agendas: (0..workers).map(|_| super::agenda(0, 0..slices)).collect(),
@@ -98,6 +101,7 @@ impl Fleet {
 
     fn act(&mut self, action: Action) {
         match action {
+            Action::Send(link, _) if self.frozen == Some(link) => {}
             Action::Send(LinkId(worker), order) => {
                 let mut reports = Vec::new();
                 self.agendas[worker as usize].handle(order, &mut reports);

@@ -2,6 +2,7 @@
 
 use procfs::process::Stat;
 use rustix::process::Signal;
+use tutti_client::State;
 
 use crate::support::*;
 
@@ -69,6 +70,19 @@ async fn a_batch_that_aborts_on_every_slice_waits_for_a_control_and_fails() {
     cluster.prove(2).await;
     assert!(cluster.failure(id).await.contains("SIGABRT"));
     every_worker_is_back(&cluster).await;
+}
+
+#[tokio::test]
+#[should_panic(expected = "known issue: with no control, a poisoned batch waits")]
+async fn a_batch_that_aborts_on_every_slice_fails_with_none_behind_it() {
+    let cluster = Cluster::start_poisoned(&format!("{TINY} --workers 1")).await;
+    let id = cluster.submit_poisoned(1, Poison::Abort, u8::MAX).await;
+    let has_failed = async || cluster.client.batch(id).await.unwrap().state == State::Failed;
+    eventually("it has failed, or needs a control", async || {
+        has_failed().await || cluster.has_problem("submit a valid batch").await
+    })
+    .await;
+    assert!(has_failed().await, "known issue: with no control, a poisoned batch waits for an operator");
 }
 
 #[tokio::test]
