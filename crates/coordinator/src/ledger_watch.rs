@@ -8,6 +8,7 @@ use std::time::{Duration, Instant};
 
 use tokio::time::sleep;
 use tracing::{error, info, warn};
+use tutti_guard::MemberStatus;
 use tutti_ledger::{CoordinatorRecord, Error};
 
 use crate::node::{Node, OtherCoordinator};
@@ -31,6 +32,7 @@ pub(crate) async fn start(node: &Arc<Node>) -> anyhow::Result<()> {
             // The coordinator runs, to tell its clients what is wrong. An embedded ledger's file must be free for the
             // restore, so there it is an error.
             Err(Error::WentBack(_)) if is_replicated => break,
+            Err(error @ (Error::Undeclared | Error::Restoring)) if is_replicated => warn!("{error}"),
             Err(error @ (Error::Unavailable(_) | Error::Full)) => warn!("{}", explain(node, &error)),
             Err(error) => return Err(error.into()),
         }
@@ -144,7 +146,12 @@ fn hear_of(record: CoordinatorRecord, known: &[OtherCoordinator], now_ms: u64) -
 async fn watch_members(node: Arc<Node>) {
     let ledger =
         tutti_guard::Cluster { members: node.options.ledger.clone(), credentials: node.options.credentials.clone() };
-    let _ = tutti_guard::watch(&ledger, MEMBERS_PERIOD, |members| *node.ledger_members.lock() = members).await;
+    let hear = |members: Vec<MemberStatus>| {
+        // One member that is over its quota stops them all. If none says, the last figure must not refuse batches for ever.
+        node.ledger.note_free_bytes(members.iter().filter_map(|member| member.free_bytes).min().unwrap_or(u64::MAX));
+        *node.ledger_members.lock() = members;
+    };
+    let _ = tutti_guard::watch(&ledger, MEMBERS_PERIOD, hear).await;
 }
 
 #[cfg(test)]

@@ -11,14 +11,17 @@ mod segment;
 mod tests;
 mod tree;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::path::{Path, PathBuf};
 
-use format::{ConfChange, Entry, HardState, Metadata, Record, SnapshotFile, SnapshotMark};
+use format::{ConfChange, Entry, HardState, Metadata, Record, Request, SnapshotFile, SnapshotMark};
 use prost::Message;
 use roster::{Members, Roster};
 use serde::{Deserialize, Serialize};
+use tutti_ledger::etcd::barrier;
+use tutti_ledger::etcd::messages::{KeyValue, Operation};
+use tutti_ledger::{Milestone, is_heartbeat};
 
 /// What a guard finds in its data folder.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -31,13 +34,34 @@ pub enum Disk {
 /// Enough of a member's log to tell whether it should start, and with whom.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Log {
+    /// New with each `tutti ledger init`.
+    pub cluster_id: u64,
     pub member_id: u64,
     /// The term and index of the last entry. Raft compares logs by this.
     pub end: (u64, u64),
+    /// The index after which the log holds only heartbeats, reads and compactions.
+    pub last_write: u64,
     /// The members as far as this disk knows the log to be committed. etcd would start with these.
     pub members: Members,
     /// The members if the whole log is committed. That is at most one change more.
     pub members_at_end: Members,
+}
+
+impl Log {
+    /// Whether etcd would stand for election. A learner does not until it knows that its promotion is committed.
+    pub fn can_lead(&self) -> bool {
+        self.members.get(&self.member_id).is_some_and(|member| member.votes)
+    }
+
+    /// Whether this log holds every write of `other`'s that may have been acknowledged. Of two logs that end in the same
+    /// term, the shorter is the start of the longer.
+    pub fn covers(&self, other: &Log) -> bool {
+        self.end >= other.end || (self.end.0 == other.end.0 && self.end.1 >= other.last_write)
+    }
+
+    pub fn votes_at_end(&self) -> bool {
+        self.members_at_end.get(&self.member_id).is_some_and(|member| member.votes)
+    }
 }
 
 /// Reads etcd's data folder. While etcd runs, the answer may be out of date, or `Damaged` by a file that has moved.
@@ -58,17 +82,33 @@ pub async fn holds_older_ledger(dir: &Path) -> bool {
     tokio::task::spawn_blocking(move || database::holds_older_ledger(&path)).await.unwrap_or(false)
 }
 
+/// The last milestones in a copy that is not in use: its database's, and its log's, which may be further on. `None` if
+/// damage may hide a later one.
+pub async fn milestones(dir: &Path) -> Option<Vec<Milestone>> {
+    let dir = dir.join("member");
+    let read = move || {
+        let has_log = dir.join("wal").try_exists().ok()?;
+        let in_log =
+            if has_log { replay(&dir).ok()?.milestones.into_values().reduce(Milestone::or_further) } else { None };
+        match database::last_milestone(&dir.join("snap/db")) {
+            Ok(in_database) => Some(in_database.into_iter().chain(in_log).collect()),
+            Err(_) => in_log.map(|milestone| vec![milestone]),
+        }
+    };
+    tokio::task::spawn_blocking(read).await.ok()?
+}
+
 fn read(dir: &Path) -> Disk {
     let dir = dir.join("member");
     match dir.join("wal").try_exists() {
         Ok(false) => Disk::Blank,
         // Its log must not count: if that were the best, every round would pick an etcd that cannot start.
         _ if database::is_ruined(&dir.join("snap/db")) => Disk::Damaged("etcd's database has no header".into()),
-        _ => read_log(&dir).map_or_else(|error| Disk::Damaged(error.to_string()), Disk::Holds),
+        _ => replay(&dir).and_then(Replay::finish).map_or_else(|error| Disk::Damaged(error.to_string()), Disk::Holds),
     }
 }
 
-fn read_log(dir: &Path) -> io::Result<Log> {
+fn replay(dir: &Path) -> io::Result<Replay> {
     let segments = files(&dir.join("wal"), "wal")?;
     // A crash can leave a snapshot that the log does not vouch for. etcd then takes the one before, or none.
     let snapshots = files(&dir.join("snap"), "snap")?.into_iter().rev().filter_map(|(_, path)| Base::read(&path).ok());
@@ -76,8 +116,8 @@ fn read_log(dir: &Path) -> io::Result<Log> {
         let Some(first) = segments.iter().rposition(|&(first_index, _)| first_index <= base.index) else { continue };
         let mut replay = Replay::new(base);
         segment::read_all(segments[first..].iter().map(|(_, path)| path), |record| replay.add(record))?;
-        if let Some(log) = replay.finish()? {
-            return Ok(log);
+        if replay.is_base_marked && replay.commit >= replay.base.index {
+            return Ok(replay);
         }
     }
     Err(invalid("no snapshot matches the log"))
@@ -118,22 +158,35 @@ impl Base {
 struct Replay {
     base: Base,
     is_base_marked: bool,
-    member_id: u64,
+    metadata: Metadata,
     commit: u64,
     end: (u64, u64),
     /// The changes of membership after the base, by index.
     changes: BTreeMap<u64, ConfChange>,
+    /// The milestones after the base, by index. A transaction's are here even if its conditions did not hold.
+    milestones: BTreeMap<u64, Milestone>,
+    /// The indexes after the base of all entries but heartbeats, reads and compactions.
+    writes: BTreeSet<u64>,
 }
 
 impl Replay {
     fn new(base: Base) -> Self {
         let end = (base.term, base.index);
-        Self { base, is_base_marked: false, member_id: 0, commit: 0, end, changes: BTreeMap::new() }
+        Self {
+            base,
+            is_base_marked: false,
+            metadata: Metadata::default(),
+            commit: 0,
+            end,
+            changes: BTreeMap::new(),
+            milestones: BTreeMap::new(),
+            writes: BTreeSet::new(),
+        }
     }
 
     fn add(&mut self, record: Record) -> io::Result<()> {
         match record.kind {
-            Record::METADATA => self.member_id = Metadata::decode(record.data)?.member_id,
+            Record::METADATA => self.metadata = Metadata::decode(record.data)?,
             Record::STATE => self.commit = HardState::decode(record.data)?.commit,
             Record::SNAPSHOT => {
                 let mark = SnapshotMark::decode(record.data)?;
@@ -150,17 +203,22 @@ impl Replay {
         if entry.index > self.base.index {
             self.end = (entry.term, entry.index);
             self.changes.split_off(&entry.index);
+            self.milestones.split_off(&entry.index);
+            self.writes.split_off(&entry.index);
+            self.writes.insert(entry.index);
             if entry.kind == Entry::CONF_CHANGE {
                 self.changes.insert(entry.index, ConfChange::decode(entry.data)?);
+            } else if let Ok(request) = Request::decode(entry.data) {
+                self.milestones.extend(milestone(&request).map(|milestone| (entry.index, milestone)));
+                if is_idle(&request) {
+                    self.writes.remove(&entry.index);
+                }
             }
         }
         Ok(())
     }
 
-    fn finish(self) -> io::Result<Option<Log>> {
-        if !self.is_base_marked || self.commit < self.base.index {
-            return Ok(None);
-        }
+    fn finish(self) -> io::Result<Log> {
         let (mut committed, mut at_end) = (self.base.roster.clone(), self.base.roster);
         for (index, change) in &self.changes {
             at_end.apply(change)?;
@@ -169,8 +227,30 @@ impl Replay {
             }
         }
         let (members, members_at_end) = (committed.members, at_end.members);
-        Ok(Some(Log { member_id: self.member_id, end: self.end, members, members_at_end }))
+        let last_write = self.writes.last().copied().unwrap_or(self.base.index);
+        let Metadata { cluster_id, member_id } = self.metadata;
+        Ok(Log { cluster_id, member_id, end: self.end, last_write, members, members_at_end })
     }
+}
+
+fn milestone(request: &Request) -> Option<Milestone> {
+    request.txn.as_ref()?.success.iter().filter_map(|operation| operation.put.as_ref()).find_map(|put| {
+        let entry = KeyValue { value: put.value.clone(), ..KeyValue::default() };
+        Milestone::of_entry(put.key.as_bytes(), &entry.value_without_checksum())
+    })
+}
+
+/// Whether a request is sure to change nothing but heartbeats.
+fn is_idle(request: &Request) -> bool {
+    let barrier_key = barrier().success.pop().and_then(|operation| operation.delete_range).map(|delete| delete.key);
+    let is_idle = |operation: &Operation| match (&operation.range, &operation.put, &operation.delete_range) {
+        (Some(_), None, None) => true,
+        (None, Some(put), None) => is_heartbeat(&put.key),
+        (None, None, Some(delete)) => delete.range_end.is_empty() && Some(&delete.key) == barrier_key.as_ref(),
+        _ => false,
+    };
+    request.compaction.is_some()
+        || request.txn.as_ref().is_some_and(|txn| txn.success.iter().chain(&txn.failure).all(is_idle))
 }
 
 fn invalid(why: &str) -> io::Error {

@@ -3,12 +3,15 @@
 //! `cargo test --release -p tutti-guard -- --ignored --nocapture NAME` runs the soak, or one of `measure`'s figures.
 
 mod bits;
+mod copies;
 mod disks;
 mod five;
+mod histories;
 mod hosts;
 mod load;
 mod measure;
 mod rig;
+mod upkeep;
 
 use std::time::Duration;
 
@@ -190,6 +193,25 @@ async fn a_stranger_gets_nothing_and_stalls_nothing() {
     load.advances().await;
     rig.start(0);
     load.check(&rig).await;
+}
+
+#[tokio::test]
+#[should_panic(expected = "known issue: silent connections shut a new client out of etcd")]
+async fn silent_connections_do_not_shut_a_new_client_out() {
+    let rig = Rig::on_loopback();
+    // etcd keeps 150 of its open files for itself, so this leaves room for 100 clients.
+    rig.intercept("etcd", "ulimit -n 250");
+    let rig = rig.found().await;
+    let member = &rig.cluster.members[0];
+    let mut idlers = Vec::new();
+    for _ in 0..120 {
+        idlers.push(TcpStream::connect((member.host.as_str(), member.client_port)).await.unwrap());
+    }
+    let mut is_answered = false;
+    for _ in 0..2 {
+        is_answered |= rig.etcd(0).call(tutti_ledger::etcd::barrier(), Duration::from_secs(3)).await.is_ok();
+    }
+    assert!(is_answered, "known issue: silent connections shut a new client out of etcd");
 }
 
 #[test]

@@ -2,8 +2,10 @@
 
 use bytes::Bytes;
 
+use super::outcomes::OUTCOME_BYTES_MAX;
 use super::uploads::Throttle;
 use super::writer::Writer;
+use crate::ledger::FREE_BYTES_MIN;
 use crate::schema::{self, Record, Upload, encode};
 use crate::store::Transaction;
 use crate::{Batch, BatchId, Change, Digest, Error, KeySetIndex, QueueName, Seed, StateTransition};
@@ -72,11 +74,23 @@ impl Writer {
             return Err(Error::Refused("the digest is not that of the body".into()));
         }
         let throttle = self.uploads().throttle(&new.queue).ok_or_else(|| self.unknown(&new.queue))?;
-        if let Some(earlier) = self.find_earlier(&new).await? {
+        let Some(key) = &new.idempotency_key else { return self.accept_alone(&new, &throttle).await };
+        let mut silence = throttle.wait_for_earlier_copies(key).await;
+        // If each copy that has waited took its own deadline to fail, they would pile up for as long as the store is silent.
+        if let Some(error) = &*silence {
+            return Err(error.clone());
+        }
+        let accepted = self.accept_alone(&new, &throttle).await;
+        *silence = accepted.clone().err().filter(|error| matches!(error, Error::Unavailable(_)));
+        accepted
+    }
+
+    async fn accept_alone(&self, new: &NewBatch, throttle: &Throttle) -> Result<Accepted, Error> {
+        if let Some(earlier) = self.find_earlier(new).await? {
             return Ok(earlier);
         }
         let upload = self.uploads().begin(&new.queue, new.body.len() as u64)?;
-        let accepted = self.save(&new, upload, &throttle).await;
+        let accepted = self.save(new, upload, throttle).await;
         if !matches!(accepted, Ok(Accepted::New(_)) | Err(Error::Deposed)) {
             self.uploads().release(&new.queue, upload);
             self.sweep(&new.queue).await;
@@ -84,15 +98,23 @@ impl Writer {
         accepted
     }
 
+    /// The store's free space, beyond what it keeps for the outcome of every live upload. `None` if it lacks even that.
+    ///
+    /// A body is freed only once its outcome is written. So a store that took batches to its last byte would never drain.
+    pub(super) fn spare_bytes(&self) -> Option<u64> {
+        let reserved_bytes = FREE_BYTES_MIN + self.uploads().count() * OUTCOME_BYTES_MAX as u64;
+        self.ledger.free_bytes().checked_sub(reserved_bytes)
+    }
+
     async fn save(&self, new: &NewBatch, upload: Upload, throttle: &Throttle) -> Result<Accepted, Error> {
+        if self.spare_bytes() < Some(new.body.len() as u64) {
+            return Err(Error::Full);
+        }
         let chunks = self.ledger.put_chunks(&self.fenced(), &new.queue, upload, &new.body, &throttle.chunks).await;
         let chunks = chunks.map_err(|error| if error == Error::Deposed { self.end(error) } else { error })?;
 
         let _turn = throttle.turn.lock().await;
-        // The same request may have been saved while this copy was uploading.
-        if let Some(earlier) = self.find_earlier(new).await? {
-            return Ok(earlier);
-        }
+        self.spare_bytes().ok_or(Error::Full)?; // Other uploads may have taken the room meanwhile.
         self.give_id(new, Record { batch: new.to_batch(), upload, chunks }).await.map(Accepted::New)
     }
 
