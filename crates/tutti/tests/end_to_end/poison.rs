@@ -77,7 +77,7 @@ async fn a_batch_that_aborts_on_every_slice_waits_for_a_control_and_fails() {
 async fn a_batch_that_aborts_on_every_slice_fails_with_none_behind_it() {
     let cluster = Cluster::start_poisoned(&format!("{TINY} --workers 1")).await;
     let id = cluster.submit_poisoned(1, Poison::Abort, u8::MAX).await;
-    let has_failed = async || cluster.client.batch(id).await.unwrap().state == State::Failed;
+    let has_failed = async || matches!(cluster.client.batch(id).await.unwrap().state, State::Failed { .. });
     eventually("it has failed, or needs a control", async || {
         has_failed().await || cluster.has_problem("submit a valid batch").await
     })
