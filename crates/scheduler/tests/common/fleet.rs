@@ -11,12 +11,16 @@ use tutti_scheduler::{Action, Agenda, Event, LinkId, Outcome, Scheduler, Summary
 const STEP: Duration = Duration::from_millis(10);
 /// Every byte of a right reply.
 const RIGHT: u8 = 7;
+/// Every byte of a reply for a witness that satisfies its own slice, and does not fit the others.
+pub const MISFIT: u8 = 255;
 
 pub struct Fleet {
     pub now: Duration,
     pub outcomes: Vec<Outcome>,
     /// Every action so far.
     pub actions: Vec<Action>,
+    /// A worker that gets no more orders, though its link stays open.
+    pub frozen: Option<LinkId>,
     scheduler: Scheduler,
     slices: u32,
     agendas: Vec<Agenda<()>>,
@@ -39,6 +43,7 @@ impl Fleet {
             now: Duration::ZERO,
             outcomes: Vec::new(),
             actions: Vec::new(),
+            frozen: None,
             scheduler: super::scheduler(slices, workers),
             slices,
             agendas: (0..workers).map(|_| super::agenda(0, 0..slices)).collect(),
@@ -96,6 +101,7 @@ impl Fleet {
 
     fn act(&mut self, action: Action) {
         match action {
+            Action::Send(link, _) if self.frozen == Some(link) => {}
             Action::Send(LinkId(worker), order) => {
                 let mut reports = Vec::new();
                 self.agendas[worker as usize].handle(order, &mut reports);
@@ -115,6 +121,9 @@ impl Fleet {
     fn combine(&self, round: usize, replies: &[SliceReplies]) -> Verdict {
         if round + 1 < super::ROUNDS {
             return Verdict::Next(vec![Bytes::new(); self.slices as usize]);
+        }
+        if replies.iter().flatten().flatten().any(|&byte| byte == MISFIT) {
+            return Verdict::Inconsistent;
         }
         let is_wrong = |&slice: &SliceId| replies[slice as usize].iter().flatten().any(|&byte| byte != RIGHT);
         let suspects = Vec::from_iter((0..self.slices).filter(is_wrong));
