@@ -9,7 +9,7 @@ use std::collections::VecDeque;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use crate::{Done, Report, Tag, TaskId, Up, Usage};
+use crate::{Done, Report, Tag, TaskId, Up};
 
 /// Replies are compared in words of this size, which is a scalar's.
 const WORD_BYTES: usize = 32;
@@ -33,7 +33,8 @@ pub struct Delta {
     pub check: [u8; 4],
 }
 
-/// A [`Done`], whose tag is given by its place among the last ones on the same link.
+/// A [`Done`], whose tag is given by its place among the last ones on the same link. It has no usage, which
+/// comes only with a slice's last reply, whose tag is new.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[allow(missing_docs, reason = "the other fields are those of `Done`")]
 pub struct KnownTag {
@@ -42,7 +43,6 @@ pub struct KnownTag {
     pub task: TaskId,
     pub busy_us: u32,
     pub reply: Bytes,
-    pub usage: Option<Usage>,
 }
 
 /// The last long replies and tags on one link. Each end has its own, and must show it every report, in order.
@@ -63,8 +63,9 @@ impl RecentReplies {
     }
 
     /// For the receiver: as [`RecentReplies::decode`], for a report that leaves its tag out.
-    pub fn decode_tag(&mut self, KnownTag { tag, task, busy_us, reply, usage }: KnownTag) -> Option<Report> {
-        let report = Report::Done(Done { tag: *self.tags.get(usize::from(tag))?, task, busy_us, reply, usage });
+    pub fn decode_tag(&mut self, KnownTag { tag, task, busy_us, reply }: KnownTag) -> Option<Report> {
+        let tag = *self.tags.get(usize::from(tag))?;
+        let report = Report::Done(Done { tag, task, busy_us, reply, usage: None });
         self.remember(&report);
         Some(report)
     }
@@ -102,7 +103,7 @@ impl RecentReplies {
     fn known_tag(&self, done: &Done) -> Option<KnownTag> {
         let tag = u8::try_from(self.tags.iter().position(|&tag| tag == done.tag)?).ok()?;
         let Done { task, busy_us, reply, usage, .. } = done.clone();
-        Some(KnownTag { tag, task, busy_us, reply, usage })
+        usage.is_none().then_some(KnownTag { tag, task, busy_us, reply })
     }
 
     /// The delta from the remembered reply that is most like this one, if any has a word in common with it.

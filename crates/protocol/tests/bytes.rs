@@ -81,7 +81,7 @@ fn from_a_worker() {
     };
     let (tag, usage) = (Tag::first(RUN).then(b"c"), Some(Usage { cpu_ms: 3, memory_peak_mib: 4 }));
     let done = Done { tag, task: TaskId(1), busy_us: 2, reply: Bytes::from_static(b"r"), usage };
-    let known_tag = KnownTag { tag: 9, task: TaskId(1), busy_us: 2, reply: done.reply.clone(), usage };
+    let known_tag = KnownTag { tag: 9, task: TaskId(1), busy_us: 2, reply: done.reply.clone() };
     let delta = Delta { done: done.clone(), base: 5, kept_words: 6, check: [7; 4] };
     check(&[
         (
@@ -104,7 +104,7 @@ fn from_a_worker() {
         (Up::LedgerConflict(Some(LedgerConflict::Serves("a".into()))), "0301010161"),
         (Up::LedgerConflict(Some(LedgerConflict::Awaits("a".into()))), "0301020161"),
         (Up::Delta(delta), "0497836e46abc2fe1401020172010304050607070707"),
-        (Up::KnownTag(known_tag), "050901020172010304"),
+        (Up::KnownTag(known_tag), "050901020172"),
         (Up::Mark(Some(Bytes::from_static(b"m"))), "0601016d"),
     ]);
 }
