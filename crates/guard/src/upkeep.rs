@@ -63,14 +63,21 @@ async fn compact(peers: &Peers, me: usize, compacted: &mut i64) -> Result<(), Ca
         }
     };
     join(finish_compactions(etcd), join_all(peers.others(me).map(other_is_done))).await.0?;
-    *compacted = etcd.call(Status {}, CALL_TIME_MAX).await?.header.revision;
-    etcd.call(Compact { revision: *compacted, physical: false }, CALL_TIME_MAX).await
+    let revision = etcd.call(Status {}, CALL_TIME_MAX).await?.header.revision;
+    // One that is lost must be asked for again. A full ledger takes no write that would bring another.
+    unless_compacted(etcd.call(Compact { revision, physical: false }, CALL_TIME_MAX).await)?;
+    *compacted = revision;
+    Ok(())
 }
 
 /// Waits until a member has done all the compactions so far, whoever asked for them. etcd refuses to compact a revision
 /// a second time, but with `physical` it says so only then.
 async fn finish_compactions(etcd: &Client) -> Result<(), CallError> {
-    match etcd.call(Compact { revision: 1, physical: true }, COMPACTION_TIME_MAX).await {
+    unless_compacted(etcd.call(Compact { revision: 1, physical: true }, COMPACTION_TIME_MAX).await)
+}
+
+fn unless_compacted(answer: Result<(), CallError>) -> Result<(), CallError> {
+    match answer {
         Err(error) if error.message().ends_with("required revision has been compacted") => Ok(()),
         answer => answer,
     }

@@ -6,7 +6,7 @@ use tokio::time::Instant;
 use tutti_ledger::etcd::messages::{Operation, Put, Range, Txn};
 use tutti_ledger::etcd::with_checksum;
 
-use crate::rig::{Rig, until};
+use crate::rig::{Rig, signal, until};
 
 const CALL_TIME_MAX: Duration = Duration::from_secs(10);
 
@@ -30,22 +30,43 @@ async fn is_compacted(rig: &Rig, revision: i64) -> bool {
     answer.is_err_and(|error| error.message().contains("has been compacted"))
 }
 
-#[tokio::test]
-async fn a_compaction_is_asked_for_only_when_the_last_is_done() {
+/// A ledger in which each compaction takes 3 s or more.
+async fn slow_to_compact() -> Rig {
     let mut rig = Rig::on_loopback();
-    // etcd rests 10 ms after each batch of a compaction. With one key to a batch, 300 keys take 3 s or more.
+    // etcd rests 10 ms after each batch of a compaction. Here a batch is one key of 300.
     rig.intercept("etcd", r#"case $* in *--pre-vote*) set -- "$@" --experimental-compaction-batch-limit=1;; esac"#);
     rig.start_all();
     tutti_guard::init(&rig.cluster).await.unwrap();
     for page in 0..3 {
         write(&rig, (0..100).map(|key| format!("TEST/{page}/{key}"))).await;
     }
+    rig
+}
 
+async fn write_and_wait_for_a_compaction(rig: &Rig) {
+    let revision = write(rig, ["TEST/new".into()].into_iter()).await;
+    until("the write before is compacted", async || is_compacted(rig, revision - 1).await).await;
+}
+
+#[tokio::test]
+async fn a_compaction_is_asked_for_only_when_the_last_is_done() {
+    let rig = slow_to_compact().await;
     // A compaction that passes a write was asked for after that write began.
     let began = Instant::now();
     for _ in 0..3 {
-        let revision = write(&rig, ["TEST/new".into()].into_iter()).await;
-        until("the write before is compacted", async || is_compacted(&rig, revision - 1).await).await;
+        write_and_wait_for_a_compaction(&rig).await;
     }
     assert!(began.elapsed() >= Duration::from_secs(6), "three were asked for before two could be done");
+}
+
+#[tokio::test]
+async fn compactions_go_on_without_a_member_that_is_paused_or_down() {
+    let mut rig = slow_to_compact().await;
+    write_and_wait_for_a_compaction(&rig).await;
+    rig.healed().await;
+    signal("STOP", rig.guard_pid(2));
+    signal("STOP", rig.etcd_pid(2));
+    write_and_wait_for_a_compaction(&rig).await;
+    rig.kill(2);
+    write_and_wait_for_a_compaction(&rig).await;
 }
