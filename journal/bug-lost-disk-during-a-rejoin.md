@@ -13,7 +13,8 @@ Two simpler rules lose writes. Starting any quorum of the committed voters drops
 the committed voters' disks misses that both those disks are lost.
 
 One wait remains with a single bad disk: when a member that does not know of its promotion has a write that no other has. It cannot lead, and the write may have been
-acknowledged. The status says what to do, and `recover` keeps that member's copy.
+acknowledged. The status says what to do, and `recover` keeps that member's copy. To end that wait a guard would have to write into etcd's log that the promotion is
+committed, which may be untrue, on the only disk that has the write. `plan::tests::one_lost_disk_needs_no_operator_while_a_member_is_being_promoted` is expected to fail.
 
 **Test.** `plan::model` visits every state of three members through two rejoins, with each disk lost or as old as it can be, and walks through states with elections and
 five members. Those who start must be able to elect a leader, and any leader must hold every write. With real members:

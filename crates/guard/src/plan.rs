@@ -21,6 +21,9 @@ use crate::disk::{Disk, Log};
 use crate::quorum;
 use crate::recovery::Recovery;
 
+/// How much more the failed starts of a member count if it has had [trouble](Report::trouble) of its own.
+const TROUBLE_WEIGHT: u64 = 4;
+
 /// What a guard says of itself.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Report {
@@ -28,7 +31,8 @@ pub struct Report {
     pub members: Vec<Address>,
     pub place: usize,
     pub quota_bytes: u64,
-    /// Random, and new whenever etcd has stopped. The order, the failures, and a stopped disk and its flaw are fixed within it.
+    /// Random, and new whenever etcd has stopped. The order, the failures, the trouble, and a stopped disk and its flaw
+    /// are fixed within it.
     pub session: u64,
     pub order: Option<Order>,
     /// How often etcd has been started since it last worked.
@@ -164,7 +168,10 @@ impl Report {
     /// knows it is a voter.
     fn fitness(&self, first: Option<&Log>) -> impl Ord + use<> {
         let is_sure = self.log().into_iter().chain(first).all(|log| self.surely_votes_in(log));
-        (Reverse(self.failures), is_sure, self.log().map(|log| log.end), self.place)
+        // A failed round counts against all who started. If it counted the same for the one at fault, five could take
+        // their turns in such an order that each round had one of two who cannot start.
+        let blame = u64::from(self.failures) * if self.trouble.is_some() { TROUBLE_WEIGHT } else { 1 };
+        (Reverse(blame), is_sure, self.log().map(|log| log.end), self.place)
     }
 }
 
@@ -506,6 +513,34 @@ mod tests {
         }
         assert!(!goes_on_without(0, 9, 2));
         assert!(!goes_on_without(0, 5, 3));
+    }
+
+    #[test]
+    fn of_five_any_two_that_cannot_start_are_passed_over() {
+        let [new, old] = ["9 VVVVV VVVVV", "8 VVVVV VVVVV"];
+        for disks in [[new; 5], [new, old, new, old, new], [old, old, new, new, new]] {
+            for broken in (0..5).flat_map(|second| (0..second).map(move |first| [first, second])) {
+                let mut reports = reports(disks, None);
+                let goes_on = (0..10).any(|_| {
+                    let starts = Round::plan(&reports).unwrap().starts;
+                    for report in reports.iter_mut().filter(|report| starts[report.place] != Start::No) {
+                        report.failures += 1;
+                        report.trouble = broken.contains(&report.place).then(|| "etcd has ended".into());
+                    }
+                    broken.iter().all(|&place| starts[place] == Start::No)
+                });
+                assert!(goes_on, "each round starts one of {broken:?}, with {disks:?}");
+            }
+        }
+    }
+
+    /// The first member is lost. It and the third may have stored entry 10, but the third does not know that it votes.
+    #[test]
+    #[should_panic(expected = "known issue: the guards wait for a member that is being promoted")]
+    fn one_lost_disk_needs_no_operator_while_a_member_is_being_promoted() {
+        let round = Round::plan(&reports(["", "9 VVL VVV", "10 VVL VVV"], None));
+        let round = round.expect("known issue: the guards wait for a member that is being promoted");
+        assert_eq!(round.starts[2], Start::FromDisk, "entry 10 is lost");
     }
 
     #[test]

@@ -340,6 +340,8 @@ fn stop_and_spoil(world: &World, past: &[World], rng: &mut impl Rng) -> (Vec<Opt
             _ => (report.state, disks[place]) = (State::Stopped(old_disk), old),
         }
     }
-    reports.iter_mut().for_each(|report| report.failures = rng.random_range(0..3));
+    for report in &mut reports {
+        (report.failures, report.trouble) = (rng.random_range(0..3), rng.random::<bool>().then(String::new));
+    }
     (disks, reports)
 }
