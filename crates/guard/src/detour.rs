@@ -26,6 +26,8 @@ use crate::{Error, rejoin};
 const CALL_TIME_MAX: Duration = Duration::from_secs(3);
 const POLL_PERIOD: Duration = Duration::from_millis(200);
 const REQUEST_BYTES_MAX: u64 = 4096;
+/// An etcd with an empty disk looks up its members' names, and tries for 30 s before it does without one that has gone.
+const LOOKUP_TIME_MAX: Duration = Duration::from_secs(60);
 
 /// What one member's etcd needs for a round's moves. The default is none.
 #[derive(Default)]
@@ -73,6 +75,12 @@ impl Detour {
         };
         Some(SocketAddr::new(ip, self.old_url.as_ref()?.rsplit_once(':')?.1.parse().ok()?))
     }
+}
+
+/// How long the old addresses may hold up a round. Its empty members start one after another.
+pub fn delay_max(round: &Round) -> Duration {
+    let empty = round.starts.iter().filter(|start| matches!(start, Start::Blank(_)));
+    if round.moves.is_empty() { Duration::ZERO } else { empty.map(|_| LOOKUP_TIME_MAX).sum() }
 }
 
 /// HOST:PORT, from a peer URL.

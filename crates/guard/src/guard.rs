@@ -174,6 +174,10 @@ impl Guard {
             round = self.wait_for_round() => WayIn::Round(round?),
         };
         self.report.send_modify(|report| report.failures = report.failures.saturating_add(1));
+        let delay = match &way_in {
+            WayIn::Rejoin(_) => Duration::ZERO,
+            WayIn::Round(round) => detour::delay_max(round),
+        };
         let serve = async {
             match way_in {
                 WayIn::Rejoin(clearance) => self.rejoin(&clearance, etcd).await,
@@ -182,7 +186,7 @@ impl Guard {
         };
         tokio::select! {
             ended = serve => ended,
-            why = self.watch() => Err(why),
+            why = self.watch(delay) => Err(why),
         }
     }
 
@@ -354,12 +358,13 @@ impl Guard {
     }
 
     /// Returns when our etcd should stop for a round. Never while a guard is silent, since a round needs them all.
-    async fn watch(&self) -> Error {
+    /// etcd has `delay` longer than usual to begin working.
+    async fn watch(&self, mut delay: Duration) -> Error {
         let mut worked = Instant::now();
         loop {
             sleep(PROBE_PERIOD).await;
             if self.peers.works(self.me).await {
-                worked = Instant::now();
+                (worked, delay) = (Instant::now(), Duration::ZERO);
                 self.report.send_modify(|report| (report.failures, report.trouble, report.order) = (0, None, None));
                 self.order.send_if_modified(|order| {
                     *order = None;
@@ -369,7 +374,7 @@ impl Guard {
                 if reports.iter().filter(|report| report.will_vote()).count() < quorum(reports.len()) {
                     return Error::StartOver("too few members run to make a quorum");
                 }
-                if worked.elapsed() > STALL_MAX * self.backoff() {
+                if worked.elapsed() > STALL_MAX * self.backoff() + delay {
                     return Error::StartOver("etcd has not worked for a long time");
                 }
             } else {

@@ -213,6 +213,7 @@ async fn a_copy_is_kept_until_a_checked_one_has_replaced_it() {
     }
     rig.release_empty_members();
     until("the previous copy is deleted", async || !previous.exists()).await;
+    assert!(!rig.data_dir(1).join("set-aside").exists(), "it is kept, though it holds nothing more");
     assert_whole(&rig, &[]).await;
 }
 

@@ -8,8 +8,8 @@ use std::time::Duration;
 use futures::future::join_all;
 use tutti_guard::Error;
 use tutti_ledger::credentials::Identity;
-use tutti_ledger::etcd::messages::Status;
-use tutti_ledger::etcd::{Client, barrier};
+use tutti_ledger::etcd::messages::{Operation, Put, Status, Txn};
+use tutti_ledger::etcd::{Client, barrier, with_checksum};
 use tutti_ledger::{Accepted, Address};
 
 use crate::load::{Load, batch};
@@ -95,7 +95,10 @@ async fn a_member_with_a_ruined_database_is_not_tried_for_ever() {
 async fn a_ruined_database_beside_the_longest_log_is_not_tried_for_ever() {
     let mut rig = Rig::running().await;
     save(&rig, 1).await;
-    let leader = stop_the_leader_last(&mut rig).await;
+    // With a write at its end, that log could not be passed over just for failing to start.
+    let put = Put { key: "TEST/last".into(), value: with_checksum("TEST/last", b"") };
+    let write = Txn { success: vec![Operation { put: Some(put), ..Operation::default() }], ..Txn::default() };
+    let leader = stop_the_leader_last(&mut rig, write).await;
     fs::write(rig.data_dir(leader).join("etcd/member/snap/db"), vec![0x5a; 1 << 16]).unwrap();
     rig.start_all();
     assert_saved(&rig, 1).await;
@@ -105,7 +108,7 @@ async fn a_ruined_database_beside_the_longest_log_is_not_tried_for_ever() {
 async fn a_member_that_cannot_start_is_passed_over_though_its_log_is_the_longest() {
     let mut rig = Rig::running().await;
     save(&rig, 1).await;
-    let leader = stop_the_leader_last(&mut rig).await;
+    let leader = stop_the_leader_last(&mut rig, barrier()).await;
     // As on a full disk, that member's etcd ends at once, and no reading of its files shows why.
     rig.intercept("etcd", &format!("case $* in *{}/*) exit 1;; esac", rig.data_dir(leader).display()));
     rig.start_all();
@@ -115,8 +118,8 @@ async fn a_member_that_cannot_start_is_passed_over_though_its_log_is_the_longest
     assert_saved(&rig, 1).await;
 }
 
-/// Leaves all three down, and returns the place of the one with the longest log.
-async fn stop_the_leader_last(rig: &mut Rig) -> usize {
+/// Leaves all three down, and returns the place of the one with the longest log, which alone has `last`.
+async fn stop_the_leader_last(rig: &mut Rig, last: Txn) -> usize {
     let identity = Identity::load(rig.dir.path()).unwrap();
     let etcd = [0, 1, 2].map(|member| Client::new(&rig.cluster.members[member], &identity).unwrap());
     let mut leader = 0;
@@ -129,7 +132,7 @@ async fn stop_the_leader_last(rig: &mut Rig) -> usize {
     .await;
     // Left alone, the leader adds an entry to its log that no other member has.
     (1..3).for_each(|step| rig.kill((leader + step) % 3));
-    assert!(etcd[leader].call(barrier(), Duration::from_secs(1)).await.is_err());
+    assert!(etcd[leader].call(last, Duration::from_secs(1)).await.is_err());
     rig.kill_all();
     leader
 }
@@ -171,16 +174,24 @@ async fn a_voter_destroyed_while_another_rejoins_needs_no_command_and_loses_noth
 
 #[tokio::test]
 async fn a_recovery_works_when_both_replacements_have_new_addresses() {
-    let replace =
-        |old: &Address| Address { client_port: old.client_port + 5, peer_port: old.peer_port + 5, ..old.clone() };
-    recover_at_new_addresses(Rig::running().await, replace).await;
+    recover_at_new_addresses(&mut Rig::running().await, at_other_ports).await;
 }
 
-/// Loses the first two members, and replaces each at the address that `replace` gives for its old one.
-pub async fn recover_at_new_addresses(mut rig: Rig, replace: impl Fn(&Address) -> Address) {
-    save(&rig, 1).await;
+#[tokio::test]
+async fn a_recovery_of_five_works_when_three_replacements_have_new_addresses() {
+    recover_at_new_addresses(&mut Rig::five_running().await, at_other_ports).await;
+}
+
+fn at_other_ports(old: &Address) -> Address {
+    Address { client_port: old.client_port + 5, peer_port: old.peer_port + 5, ..old.clone() }
+}
+
+/// Loses a quorum of the members, from the first, and replaces each at the address that `replace` gives for its old one.
+pub async fn recover_at_new_addresses(rig: &mut Rig, replace: impl Fn(&Address) -> Address) {
+    let lost = rig.cluster.members.len() / 2 + 1;
+    save(rig, 1).await;
     // Once the survivor has a snapshot, it must reach an empty member to send it that. A log can be fetched.
-    let (etcd, snapshots) = (rig.etcd(2), rig.data_dir(2).join("etcd/member/snap"));
+    let (etcd, snapshots) = (rig.etcd(lost), rig.data_dir(lost).join("etcd/member/snap"));
     until("the survivor has a snapshot", async || {
         join_all((0..50).map(|_| etcd.call(barrier(), Duration::from_secs(3)))).await;
         fs::read_dir(&snapshots).unwrap().any(|file| file.unwrap().path().extension() == Some("snap".as_ref()))
@@ -188,17 +199,17 @@ pub async fn recover_at_new_addresses(mut rig: Rig, replace: impl Fn(&Address) -
     .await;
     rig.healed().await;
     rig.kill_all();
-    for member in 0..2 {
+    for member in 0..lost {
         rig.wipe(member);
         rig.cluster.members[member] = replace(&rig.cluster.members[member]);
     }
     rig.start_all();
     rig.says(0, "tutti ledger recover").await;
     tutti_guard::recover(&rig.cluster).await.unwrap();
-    assert_saved(&rig, 1).await;
+    assert_saved(rig, 1).await;
     rig.kill_all();
     rig.start_all();
-    assert_saved(&rig, 1).await;
+    assert_saved(rig, 1).await;
 }
 
 #[tokio::test]
@@ -211,6 +222,8 @@ async fn a_recovery_outlasts_guards_that_forget_its_order() {
     rig.hold_empty_members();
     rig.start_all();
     rig.says(0, "tutti ledger recover").await;
+    rig.stays_shut().await;
+    assert_eq!(rig.held_members(), 0);
     let cluster = rig.cluster.clone();
     let interrupt = async {
         until("an empty member is about to start", async || rig.held_members() > 0).await;

@@ -124,7 +124,29 @@ async fn a_recovery_works_when_both_replacements_are_other_hosts() {
         on_host(host, &format!("ip address add {}/24 dev eth", address(host + 10)));
         Address { host: address(host + 10), ..old.clone() }
     };
-    recover_at_new_addresses(rig.found().await, replace).await;
+    recover_at_new_addresses(&mut rig.found().await, replace).await;
+}
+
+#[tokio::test]
+async fn a_recovery_works_when_the_names_of_the_lost_hosts_no_longer_resolve() {
+    let Some(mut rig) = hosts() else { return };
+    let names = rig.dir.path().join("hosts");
+    fs::write(&names, String::from_iter((0..3).map(|host| format!("{} old{host}.test\n", address(host))))).unwrap();
+    run(&format!("mount --bind {} /etc/hosts", names.display()));
+    rig.cluster.members.iter_mut().enumerate().for_each(|(host, member)| member.host = format!("old{host}.test"));
+    let replace = |old: &Address| {
+        let host = old.host.replace("old", "new");
+        fs::write(&names, fs::read_to_string(&names).unwrap().replace(&old.host, &host)).unwrap();
+        Address { host, ..old.clone() }
+    };
+    let mut rig = rig.found().await;
+    recover_at_new_addresses(&mut rig, replace).await;
+    for member in 0..2 {
+        let log = fs::read_to_string(rig.log(member)).unwrap();
+        let lines = Vec::from_iter(log.lines().filter(|line| line.contains("tutti_guard::guard")));
+        let gives_up = |pair: &[&str]| pair[0].contains("Blank(") && pair[1].contains("has not worked for a long time");
+        assert!(!lines.windows(2).any(gives_up), "an empty member was stopped while it looked for an old name");
+    }
 }
 
 #[tokio::test]
