@@ -20,6 +20,9 @@ leader wrong, so their authors are only *suspended*, and the leader steps aside 
 Both start the worker's program again in place, since nothing says where the bad bit is. It keeps its boot number, so that
 this restart does not end its quarantine as an operator's would.
 
+At first one worker whose slices did not fit the others had the whole fleet restarted and suspended, again and again, since that
+fault names no slice. Now the authors of the slices whose replies have varied are passed over for one try, whose proof convicts the culprit.
+
 ## Test
 
 `scheduler/tests/disputes.rs`, `while_every_worker_is_wrong_the_batch_waits_and_all_are_quarantined` in the simulator, and
@@ -30,4 +33,7 @@ budget for each replay, bounds the replays, and lets a worker repeat an MSM only
 ## Cost
 
 The protocol has a new order, `Restart`. A quarantined worker makes new connections, and warms its caches again. A leader with a bad bit in
-its key restarts some sound workers, and with few workers takes some seconds longer to step aside. P4 now says that a replay has a budget of its own.
+its key restarts some sound workers, and with few workers takes some seconds longer to step aside.
+
+**One part stays open.** A replay with new challenges needs the later rounds' replies again, from sound workers too, which takes
+them past P4's budget. `wrong_replies_take_no_worker_past_its_byte_budget`, in the simulator, is expected to fail.

@@ -90,6 +90,8 @@ pub(crate) struct ProvingBatch {
     failed_tries: Vec<FailedTry>,
     /// The slices that have failed their equation more than once.
     failed_again: BTreeSet<SliceId>,
+    /// Whether it has had its one try without the workers that may be why its slices do not fit together.
+    was_narrowed_down: bool,
     phase: Phase,
     /// How many slices still owe a reply in this round.
     slices_open: usize,
@@ -174,8 +176,8 @@ impl ProvingBatch {
     }
 
     /// A worker has reported a task of this slice, so it has built the witness, now or under an earlier leader.
-    pub fn on_witness_built(&mut self, slice: SliceId) {
-        self.slices[slice as usize].has_witness = true;
+    pub fn on_witness_built(&mut self, slice: SliceId, worker: WorkerId) {
+        self.slices[slice as usize].builders.insert(worker);
         self.crashes.on_built(slice);
     }
 
