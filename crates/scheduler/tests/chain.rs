@@ -29,6 +29,9 @@ struct Cluster {
     batches: Vec<(StateTransition, bool)>,
     /// The batches that the leader has given up on.
     unloaded: Vec<BatchId>,
+    /// The batches whose proof has been made, and those whose proof the leader has asked the ledger to write.
+    proven: Vec<BatchId>,
+    proofs_sent_out: Vec<BatchId>,
     publishing: Option<Box<Publication>>,
     outcomes: Vec<Outcome>,
 }
@@ -36,8 +39,9 @@ struct Cluster {
 impl Cluster {
     fn new(tip: Tip) -> Cluster {
         let (scheduler, agenda) = (common::scheduler(1, 1), common::agenda(0, [0]));
-        let (batches, unloaded, outcomes) = Default::default();
-        let mut cluster = Cluster { scheduler, agenda, tip, batches, unloaded, publishing: None, outcomes };
+        let (batches, unloaded, proven, proofs_sent_out, publishing, outcomes) = Default::default();
+        let mut cluster =
+            Cluster { scheduler, agenda, tip, batches, unloaded, proven, proofs_sent_out, publishing, outcomes };
         cluster.handle(common::queue(1, FIRST_ID - 1, cluster.tips()));
         cluster.handle(Event::Joined { link: LINK, hello: common::hello("", "") });
         let mut reports = Vec::new();
@@ -78,7 +82,12 @@ impl Cluster {
                 match action {
                     Action::Send(_, order) => self.agenda.handle(order, &mut reports),
                     Action::Unload { job } => self.unloaded.push(job.0),
-                    Action::Publish(publication) => self.publishing = Some(publication),
+                    Action::Publish(publication) => {
+                        if let Outcome::Proof(_) = publication.outcome {
+                            self.proofs_sent_out.push(publication.id);
+                        }
+                        self.publishing = Some(publication);
+                    }
                     action => events.extend(self.answer(action)),
                 }
             }
@@ -93,14 +102,17 @@ impl Cluster {
     }
 
     /// An invalid batch is found out when its last round is combined.
-    fn answer(&self, action: Action) -> Option<Event> {
+    fn answer(&mut self, action: Action) -> Option<Event> {
         match action {
             Action::Load { job, .. } => Some(common::all_inputs(job, vec![Bytes::new()])),
             Action::Check { job, slice } => Some(Event::Checked { job, slice, result: Err("invalid".into()) }),
             Action::Combine { job, id, attempt, round, .. } => {
                 let verdict = match (round + 1 == common::ROUNDS, self.batches[(id - FIRST_ID) as usize].1) {
                     (false, _) => Verdict::Next(vec![Bytes::new()]),
-                    (true, true) => Verdict::Proven(Bytes::new()),
+                    (true, true) => {
+                        self.proven.push(id);
+                        Verdict::Proven(Bytes::new())
+                    }
                     (true, false) => Verdict::Inconsistent,
                 };
                 Some(Event::Combined { job, attempt, verdict })
@@ -135,6 +147,18 @@ fn a_batch_is_not_judged_by_a_proof_that_may_yet_be_cancelled() {
     cluster.handle(common::cancelled(FIRST_ID));
     while cluster.write_outcome() {}
     assert!(matches!(cluster.outcomes[..], [Outcome::Failure(Failure::Cancelled), Outcome::Proof(_)]));
+}
+
+/// The ledger may write any outcome that it is handed, so the proof must not go out even for a moment.
+#[test]
+fn a_replay_is_judged_before_the_proof_that_it_already_has_can_go_out() {
+    let mut cluster = Cluster::new(PROVEN_TO_0);
+    cluster.save(link(0, 1), true, false);
+    cluster.save(link(0, 1), true, false);
+    assert_eq!(cluster.proven, [11, 12]);
+    while cluster.write_outcome() {}
+    assert_eq!(cluster.proofs_sent_out, [11]);
+    assert!(matches!(cluster.outcomes[..], [Outcome::Proof(_), Outcome::Failure(Failure::BreaksChain(_))]));
 }
 
 #[test]
