@@ -1,0 +1,23 @@
+# A worker that kept sending inventories stopped the queue, and was not named
+
+## How it showed
+
+It computed nothing, and every 20 ms sent an inventory that claimed every key, and every task as done.
+
+## Cause
+
+A worker that has kept a reply is the first to be asked for it, and each inventory restarted that task's timer. A new link, a new
+process, or a key that was lost and found did the same.
+
+## Fix
+
+The leader counts how often a worker abandons each run, and quarantines and names it at the ninth time. See
+[the options](wrong-replies.md#a-worker-that-is-never-late).
+
+## Test
+
+`crates/scheduler/tests/flapping.rs` has a test for each of the four ways.
+
+## Cost
+
+None for a sound worker. One that flaps can do so nine times again after each quarantine, and under each new leader.
