@@ -25,8 +25,6 @@ const HEADER_BYTES: usize = 64;
 const EMPTY_BYTES_MAX: u64 = 16 << 10;
 /// The bucket that holds etcd's entries, each under the revision that wrote it.
 const ENTRIES: &str = "key";
-/// A revision is two numbers with a `_` between them. One more byte marks a deletion.
-const REVISION_BYTES: usize = 17;
 
 /// Whether etcd is sure to refuse the database at `path`.
 ///
@@ -78,8 +76,7 @@ pub fn holds_older_ledger(path: &Path) -> bool {
         is_older = entry.is_of_older_ledger();
         if is_older || entry.is_intact() { Err(io::ErrorKind::Interrupted.into()) } else { Ok(()) }
     };
-    let _ =
-        trees.read(buckets, &mut |name, bucket| if name == ENTRIES { trees.read(bucket, &mut look) } else { Ok(()) });
+    let _ = trees.read(buckets, ENTRIES, &mut look);
     is_older
 }
 
@@ -98,18 +95,20 @@ fn check_entries(trees: &Trees, buckets: Bytes, mut visit: impl FnMut(&KeyValue)
     let mut is_last_revision_right = true;
     let mut check = |mut revision: Bytes, record: Bytes| {
         let entry = KeyValue::decode(record).map_err(|_| invalid("an entry cannot be read"))?;
-        match revision.len().checked_sub(REVISION_BYTES) {
-            Some(0) => {
+        // A revision is two numbers of 8 bytes with a `_` between them, and a `t` after them marks a deletion. etcd skips
+        // the `_` when it starts, but later searches with it, and ends if it finds nothing.
+        match (revision.get(8), revision.get(17..)) {
+            (Some(b'_'), Some(b"")) => {
                 damage.check(&entry);
                 visit(&entry);
                 is_last_revision_right = revision.get_i64() == entry.mod_revision;
             }
-            Some(1) => is_last_revision_right = true,
+            (Some(b'_'), Some(b"t")) => is_last_revision_right = true,
             _ => return Err(invalid("a revision cannot be read")),
         }
         Ok(())
     };
-    trees.read(buckets, &mut |name, bucket| if name == ENTRIES { trees.read(bucket, &mut check) } else { Ok(()) })?;
+    trees.read(buckets, ENTRIES, &mut check)?;
     if is_last_revision_right { Ok(damage) } else { Err(invalid("the last entry is under the wrong revision")) }
 }
 
@@ -138,4 +137,73 @@ impl Header {
 /// The hash FNV-1a, of 64 bits.
 fn fnv(bytes: &[u8]) -> u64 {
     bytes.iter().fold(0xcbf2_9ce4_8422_2325, |hash, &byte| (hash ^ u64::from(byte)).wrapping_mul(0x0100_0000_01b3))
+}
+
+#[cfg(test)]
+mod tests {
+    use bytes::BufMut;
+    use tutti_ledger::etcd::with_checksum;
+
+    use super::*;
+
+    const PAGE_BYTES: usize = 4096;
+    const PUT: &[u8] = b"\0\0\0\0\0\0\0\x02_\0\0\0\0\0\0\0\0";
+    const DELETION: &[u8] = b"\0\0\0\0\0\0\0\x03_\0\0\0\0\0\0\0\0t";
+
+    fn leaf(number: u64, flags: u32, elements: &[(&[u8], &[u8])]) -> Vec<u8> {
+        let (mut page, mut contents) = (number.to_ne_bytes().to_vec(), Vec::new());
+        [2, elements.len() as u16, 0, 0].into_iter().for_each(|field| page.put_u16_ne(field));
+        for (index, (key, value)) in elements.iter().enumerate() {
+            let offset = 16 * (elements.len() - index) + contents.len();
+            page.put_u32_ne(flags);
+            [offset, key.len(), value.len()].into_iter().for_each(|field| page.put_u32_ne(field as u32));
+            contents.extend([*key, *value].concat());
+        }
+        page.extend(contents);
+        page
+    }
+
+    /// A header, the list of buckets on page 2, and on page 3 one entry and the deletion of another.
+    fn database() -> Vec<u8> {
+        let mut header = Vec::new();
+        [MAGIC, 2, PAGE_BYTES as u32, 0].into_iter().for_each(|field| header.put_u32_ne(field));
+        [2, 0, 0, 4, 1].into_iter().for_each(|field| header.put_u64_ne(field));
+        header.put_u64_ne(fnv(&header));
+        let value = with_checksum("a", b"1");
+        let put = KeyValue { key: "a".into(), create_revision: 2, mod_revision: 2, version: 1, value, lease: 0 };
+        let deletion = KeyValue { key: "b".into(), ..KeyValue::default() };
+        let mut pages = [
+            [vec![0; MAGIC_OFFSET as usize], header].concat(),
+            Vec::new(),
+            leaf(2, 1, &[(ENTRIES.as_bytes(), &[3u64, 0].map(u64::to_ne_bytes).concat())]),
+            leaf(3, 0, &[(PUT, &put.encode_to_vec()), (DELETION, &deletion.encode_to_vec())]),
+        ];
+        pages.iter_mut().for_each(|page| page.resize(PAGE_BYTES, 0));
+        pages.concat()
+    }
+
+    fn flaw(database: &[u8]) -> Option<String> {
+        let file = tempfile::NamedTempFile::new().unwrap();
+        std::fs::write(&file, database).unwrap();
+        find_flaw(file.path())
+    }
+
+    /// etcd starts with any of these, and may send the database to another member before it ends or misses the entry.
+    #[test]
+    fn a_bad_bit_that_hides_an_entry_from_etcd_is_a_flaw() {
+        let sound = database();
+        assert_eq!(flaw(&sound), None);
+        let find = |bytes: &[u8]| sound.windows(bytes.len()).position(|window| window == bytes).unwrap();
+        let (separator, deletion_mark) = (find(PUT) + 8, find(DELETION) + 17);
+        let mut flips = Vec::from_iter((0..8).flat_map(|bit| [(separator, bit), (deletion_mark, bit)]));
+        // The flag that tells a bucket from a value.
+        let lowest_byte = if cfg!(target_endian = "little") { 0 } else { 3 };
+        flips.extend([2, 3].map(|page| (page * PAGE_BYTES + 16 + lowest_byte, 0)));
+        flips.retain(|&(at, bit)| {
+            let mut damaged = sound.clone();
+            damaged[at] ^= 1 << bit;
+            flaw(&damaged).is_none()
+        });
+        assert_eq!(flips, [], "these passed");
+    }
 }

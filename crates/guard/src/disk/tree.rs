@@ -22,6 +22,8 @@ const HEADER_BYTES: usize = 16;
 const ELEMENT_BYTES: usize = 16;
 const BRANCH: u16 = 1;
 const LEAF: u16 = 2;
+/// The one flag of a leaf's element that bbolt reads. It gives no value for an element that has it.
+const BUCKET_FLAG: u32 = 1;
 /// A leaf holds a few values, of at most 1.5 MiB each.
 const PAGE_BYTES_MAX: u64 = 64 << 20;
 const DEPTH_MAX: usize = 32;
@@ -33,8 +35,25 @@ pub struct Trees {
 }
 
 impl Trees {
-    /// Visits the keys and values of `bucket`, in order.
-    pub fn read(&self, mut bucket: Bytes, visit: &mut impl FnMut(Bytes, Bytes) -> io::Result<()>) -> io::Result<()> {
+    /// Visits in order the keys and values of the bucket `name`, if the bucket `list` has one.
+    pub fn read(
+        &self,
+        list: Bytes,
+        name: &str,
+        visit: &mut impl FnMut(Bytes, Bytes) -> io::Result<()>,
+    ) -> io::Result<()> {
+        let mut visit_value = |key, leaf: Leaf| match leaf.is_bucket {
+            false => visit(key, leaf.bytes),
+            true => Err(invalid("a value is marked as a bucket")),
+        };
+        self.read_leaves(list, &mut |key, leaf| match leaf.is_bucket {
+            true if key == name => self.read_leaves(leaf.bytes, &mut visit_value),
+            true => Ok(()),
+            false => Err(invalid("a bucket is marked as a value")),
+        })
+    }
+
+    fn read_leaves(&self, mut bucket: Bytes, visit: &mut impl FnMut(Bytes, Leaf) -> io::Result<()>) -> io::Result<()> {
         if bucket.len() < HEADER_BYTES {
             return Err(invalid("a bucket is cut short"));
         }
@@ -49,18 +68,18 @@ impl Trees {
         page: &Bytes,
         depth: usize,
         last: &mut Option<Bytes>,
-        visit: &mut impl FnMut(Bytes, Bytes) -> io::Result<()>,
+        visit: &mut impl FnMut(Bytes, Leaf) -> io::Result<()>,
     ) -> io::Result<()> {
         for (index, (key, content)) in elements(page)?.into_iter().enumerate() {
             // A search goes to a branch's first child whatever its key says.
-            let is_searched_by = index > 0 || matches!(content, Content::Value(_));
+            let is_searched_by = index > 0 || matches!(content, Content::Leaf(_));
             if is_searched_by && last.as_ref().is_some_and(|last| *last >= key) {
                 return Err(invalid("its keys are out of order"));
             }
             match content {
-                Content::Value(value) => {
+                Content::Leaf(leaf) => {
                     *last = Some(key.clone());
-                    visit(key, value)?;
+                    visit(key, leaf)?;
                 }
                 Content::Child(_) if depth == DEPTH_MAX => return Err(invalid("its pages form a loop")),
                 Content::Child(number) => {
@@ -98,7 +117,12 @@ impl Trees {
 /// What an element has besides its key.
 enum Content {
     Child(u64),
-    Value(Bytes),
+    Leaf(Leaf),
+}
+
+struct Leaf {
+    is_bucket: bool,
+    bytes: Bytes,
 }
 
 fn elements(page: &Bytes) -> io::Result<Vec<(Bytes, Content)>> {
@@ -110,11 +134,11 @@ fn elements(page: &Bytes) -> io::Result<Vec<(Bytes, Content)>> {
     let mut key_start = HEADER_BYTES + count * ELEMENT_BYTES;
     for start in (0..count).map(|index| HEADER_BYTES + index * ELEMENT_BYTES) {
         let mut fields = part(start, ELEMENT_BYTES)?;
-        match kind {
-            BRANCH => {}
-            LEAF => fields.advance(4),
+        let flags = match kind {
+            BRANCH => 0,
+            LEAF => fields.get_u32_ne(),
             _ => return Err(malformed()),
-        }
+        };
         let (offset, key_bytes) = (fields.get_u32_ne() as usize, fields.get_u32_ne() as usize);
         if start + offset != key_start {
             return Err(malformed());
@@ -124,9 +148,9 @@ fn elements(page: &Bytes) -> io::Result<Vec<(Bytes, Content)>> {
         if kind == BRANCH {
             elements.push((key, Content::Child(fields.get_u64_ne())));
         } else {
-            let value = page.slice_ref(part(key_start, fields.get_u32_ne() as usize)?);
-            key_start += value.len();
-            elements.push((key, Content::Value(value)));
+            let bytes = page.slice_ref(part(key_start, fields.get_u32_ne() as usize)?);
+            key_start += bytes.len();
+            elements.push((key, Content::Leaf(Leaf { is_bucket: flags & BUCKET_FLAG != 0, bytes })));
         }
     }
     Ok(elements)
