@@ -15,7 +15,7 @@ wiped its good disk first, and then copied etcd's leader, which by then might be
 Every entry ends in a checksum. Each guard checks its own copy, compares its count of writes with the others', and replaces a bad
 copy by joining again. The others are checked before a member joins, and its old copy is kept until the new one is checked.
 [The design](damaged-copies.md) has the options, and [what is not covered](damaged-copies.md#not-covered): etcd itself can still
-send fresh damage to a member that lags far behind, and both are then mended from the third.
+send a damaged database to a member that lags. A later trial [met that](bug-bad-bit-in-a-revision.md).
 
 ## Test
 
