@@ -90,6 +90,142 @@ Tutti cuts one Plonk circuit into *slices*, which *workers* prove and a *leader*
 | [The code is read by people who did not write it](reviews.md) | tests refuse only the cheats that we thought of | it is still not an audit |
 | [A gain is timed against an old commit, in turns](baseline.md) | shared hosts vary by nearly two times | old programs must be run again |
 
+## Bugs
+
+Each has a page that says how it showed, its cause, the fix, the test and the cost. What is still open is in
+[the known issues](../README.md#known-issues).
+
+### Lost data
+
+- [One bad bit on one member spread to all three, and erased published batches](bug-bad-bit-spread-in-a-restart.md)
+- [One bad bit that the guard did not look at reached all three disks, and stopped the ledger](bug-bad-bit-in-a-revision.md)
+- [An old ledger filled up with deleted bodies, with no fault at all](bug-compactions-queue-for-ever.md)
+- [A guard deleted a copy that held more than the running members](bug-guard-deletes-the-better-copy.md)
+- [A bad bit in a record's name lost a body, gave a wrong receipt, or spoilt a backup](bug-bad-bit-in-a-name.md)
+- [One bad bit in the leader deleted a saved batch's body](bug-body-swept-by-a-bad-bit.md)
+- [One bad bit in the leader deleted outcomes that had to be kept](bug-outcomes-pruned-by-a-bad-bit.md)
+- [`tutti setup` destroyed a cluster's credentials](bug-setup-replaced-credentials.md)
+- [The settings' file beat `--dir`](bug-settings-beat-the-command-line.md)
+- [One disk from another history won after a stop of all](bug-disk-of-another-history-wins.md)
+- [A fourth guard wiped a healthy member again and again](bug-fourth-guard.md)
+- [A backup replaced a later one, and two at once spoilt the file](bug-backup-replaces-a-later-one.md)
+- [Restoring the wrong file erased a halted ledger](bug-restore-erases-the-ledger.md)
+- [The way off a ledger without queues lost its revocations and its chain](bug-upgrade-loses-revocations.md)
+- [One bad bit in a waiting body locked the whole embedded ledger](bug-bad-bit-in-a-body.md)
+- [Two accepts at once deleted a ceremony's only table](bug-accepts-delete-the-table.md)
+- [`payments rewind` undid proven batches, and `prune` deleted the way forward](bug-rewind-stranded-the-state.md)
+- [`tutti outcomes > file` wrote nothing to a full disk, and exited with 0](bug-outcomes-lost-on-a-full-disk.md)
+- [`pack` wrote over its own state, and two packs at once lost one](bug-pack-destroyed-its-state.md)
+- [A pack that failed at its seal lost the last batch's left-over payments](bug-left-over-payments-lost.md)
+- [`circom pack --left-over` replaced whatever file it was given](bug-left-over-replaces-a-file.md)
+- [`generate` moved its state on, and then failed to write the batch](bug-generate-moved-on-without-its-batch.md)
+- [`setup --ceremony` deleted a folder named `work`](bug-setup-deletes-work.md)
+- [`tutti up` deleted a `cluster.json` that was not its own](bug-up-deleted-a-users-files.md)
+- [`tutti up` wrote a test key over a real verifying key](bug-up-replaced-a-real-verifying-key.md)
+- [The sequencer deleted its receipts](bug-sequencer-deletes-its-receipts.md)
+
+### Forgeries
+
+- [The audit read another file than the one named, and passed a backdoored key](bug-audit-read-another-file.md)
+- [The audit passed a circom key that had no gates](bug-audit-passed-a-key-with-no-gates.md)
+- [Whoever could write to a contributor's folder chose her secrets](bug-planted-contribution.md)
+- [The compiled program branched on each bit of a contributor's secrets](bug-branches-on-secrets.md)
+- [A step whose `step_in` was private got keys that proved false states](bug-private-step-in.md)
+- [Keys for an old circuit were labelled with the new one's hash](bug-keys-with-a-newer-hash.md)
+- [`ceremony check` passed a destroyed table](bug-ceremony-check-on-old-notes.md)
+- [A ledger in use took a forged manifest](bug-forged-manifest.md)
+- [A single-party setup's time depended on its secrets](bug-setup-time.md)
+
+### Wrong answers
+
+- [A ledger that had gone back and then grown far was not noticed](bug-old-mark-is-not-compared.md)
+- [A high-water mark that waited for a slow disk was never saved](bug-mark-not-saved.md)
+- [Coordinators that each kept their own ledger gave out the same ids](bug-separate-ledgers.md)
+- [Coordinators took a new ledger before its restore, and gave out id 1 again](bug-ids-reused-before-restore.md)
+- [A lone coordinator with an old or empty disk gave out ids again](bug-lone-coordinator-reuses-ids.md)
+- [A lone coordinator reused ids after its workers had restarted, come late, or been through a rotation](bug-workers-forget-a-lone-coordinators-mark.md)
+- [A queue that a restore had forgotten began again at id 1](bug-restore-forgets-a-queue.md)
+- [Clients went on in silence when ids fell](bug-clients-follow-falling-ids.md)
+- [A standby's damaged copy of an upload was saved and acknowledged](bug-damaged-upload-acknowledged.md)
+- [One bad bit in the leader had a replay proven and published](bug-replay-proven-by-a-bad-bit.md)
+- [One bad bit in the leader's memory failed a valid batch](bug-leaders-bad-bit-failed-a-batch.md)
+- [One bad bit in the leader's circuit refused every valid batch of a queue](bug-valid-batches-refused-by-a-bad-bit.md)
+- [A machine's fault failed a valid batch, on a leader that had proven nothing](bug-valid-batch-failed-on-a-fresh-leader.md)
+- [A valid batch failed after its chain's keys were removed and added again](bug-pruned-chain-lost-its-end.md)
+- [A rewind under a used idempotency key returned the failed id](bug-rewind-under-a-used-key.md)
+- [Setups at the same time overwrote each other's keys](bug-setups-overwrite-keys.md)
+- [`submit` reported a refusal for a saved batch, and `cancel` believed a sign-in page](bug-client-believes-the-wrong-answer.md)
+- [After a change of keys, `--dir` still meant the removed ones](bug-dir-meant-the-removed-keys.md)
+- [After a restore, a batch that had been proven read `failed`](bug-lost-outcome-reads-failed.md)
+- [`tutti verify` accepted receipts that the frozen verifier rejects](bug-verify-read-receipts-loosely.md)
+
+### Who gets in, and what they can do
+
+- [A ledger that had lost only a revocation admitted the worker again](bug-lost-revocation.md)
+- [A removed admin token worked again when the list of tokens was missing](bug-removed-token-came-back.md)
+- [A removed token went on working](bug-removed-token-went-on-working.md)
+- [An `add-token` undid a `remove-token`](bug-token-changes-at-once.md)
+- [A removed queue's tokens worked for a later queue of that name](bug-old-token-reached-a-new-queue.md)
+- [`/metrics` showed every queue to every tenant](bug-metrics-showed-other-queues.md)
+- [A token that may only read could kill a coordinator, or depose the leader](bug-read-token-stopped-the-cluster.md)
+- [A stranger's silent connections shut a restarted coordinator out of etcd](bug-stranger-shuts-the-ledger.md)
+- [One worker's certificate could fill a coordinator's memory and open files](bug-worker-certificate-filled-memory.md)
+- [One worker's idle links forced an election every few seconds](bug-idle-links-forced-elections.md)
+- [A worker that kept sending inventories stopped the queue, and was not named](bug-flapping-worker.md)
+- [One bad mirror killed coordinators, or kept nodes from starting](bug-bad-mirror.md)
+- [The wrong manifest on one mirror got every worker refused](bug-wrong-manifest-on-a-mirror.md)
+- [The dashboard sent a new token to an old thief's address](bug-dashboard-sent-token-to-thief.md)
+- [A web page of another origin could POST with a token](bug-web-page-posted-with-token.md)
+- [Anyone on the machine could read the high-water mark](bug-mark-is-readable-by-all.md)
+
+### Crashes and hangs
+
+- [One lost disk, while another member rejoined, stopped the ledger](bug-lost-disk-during-a-rejoin.md)
+- [After a stop of all, one full disk kept two sound members waiting](bug-full-disk-keeps-the-ledger-down.md)
+- [A slow link or slow disks saved no batch at all](bug-slow-ledger-saves-nothing.md)
+- [A full ledger stranded the batches that it had acknowledged](bug-full-ledger-strands-batches.md)
+- [One bad bit in a standby's memory halted a sound ledger](bug-ledger-halted-by-a-bad-bit.md)
+- [Checking an old ledger took hours, and its backup filled the memory](bug-old-ledger-is-slow-to-check.md)
+- [`recover` did nothing when both replacements had new addresses](bug-recover-at-new-addresses.md)
+- [An `init` that was cut short could not be finished](bug-init-cut-short.md)
+- [An embedded ledger whose making was cut short could never be opened](bug-killed-at-creation.md)
+- [A leader with a bad bit in its key led for ever, and proved nothing](bug-leader-with-a-bad-key.md)
+- [A busy queue hid a leader that got nowhere with another](bug-stuck-queue-hidden-by-a-busy-one.md)
+- [A leader whose log blocked kept its seat, and said that it was healthy](bug-leader-with-a-blocked-log.md)
+- [A paused old leader hid a successor that no worker could reach](bug-a-paused-leader-hid-a-cut-off-one.md)
+- [Workers that linked late made a live leader look dead](bug-late-workers-deposed-a-live-leader.md)
+- [While all holders of a slice were wrong, its batch was tried for ever](bug-all-holders-of-a-slice-were-wrong.md)
+- [Two slices shared a tag, and a sound worker was blamed](bug-two-slices-shared-a-tag.md)
+- [An invalid batch held its queue while the key store was down](bug-check-needs-the-key-store.md)
+- [An invalid batch held the queue while every refused slice was checked](bug-a-check-for-every-refused-slice.md)
+- [One queue's abandoned and cancelled batches held other queues' saved ones](bug-wasted-work-held-other-queues.md)
+- [Two batches whose witness hung took every worker out](bug-hung-witness-took-the-workers.md)
+- [A batch could kill every worker, and can still kill each coordinator](bug-a-circuits-code-could-kill-every-node.md)
+- [A worker that was refused one thread never dialled again](bug-a-worker-never-dialled-again.md)
+- [A folder mirror that hung used up a coordinator's threads](bug-hung-folder-leaked-threads.md)
+- [A forced switch to keys that were too large ended every worker](bug-oversized-keys-ended-workers.md)
+- [One slow batch made an idle cluster refuse all others for 15 minutes](bug-one-slow-batch-refused-all.md)
+- [A leader that was being stopped refused every batch for 5 s](bug-stopping-leader-refused-uploads.md)
+
+### Other broken promises
+
+- [During a long upload, batches were admitted on workers that had died](bug-batches-admitted-on-dead-workers.md)
+- [An old leader stopped balancing, and a doubting one overloaded a worker](bug-balancing-went-wrong-with-age-and-doubt.md)
+- [Workers that started early kept four times their share of the keys](bug-early-workers-kept-too-many-keys.md)
+- [A worker with several circuits passed its `--memory`](bug-idle-circuits-exceed-the-memory.md)
+- [The status said that nothing was wrong, with half the workers dead](bug-status-missed-dead-workers.md)
+- [The timeline called a dead worker silent](bug-silent-workers-death-not-noted.md)
+- [One coordinator's old list of tokens aborted `submit --wait`](bug-stale-tokens-aborted-a-wait.md)
+- [The guide advised a prime in which circomlib's gadgets are not valid](bug-advice-to-change-the-prime.md)
+- [A `step_in` that is a bus was refused as an object](bug-bus-state.md)
+- [`status --wait-ready` ignored `--timeout`](bug-wait-ready-ignored-its-timeout.md)
+- [`tutti up` did not resume at once, and could lose a stopped node's port](bug-up-loses-its-ports.md)
+
+### The tests
+
+- [Five of the leader's defences could be removed, and no test failed](bug-five-defences-had-no-test.md)
+- [Tests failed on a busy machine, with nothing wrong](bug-tests-that-failed-by-chance.md)
+
 ## Reading a page
 
 [The glossary](../docs/glossary.md) has the project's words, and [baseline.md](baseline.md#old-versions) the old versions that
