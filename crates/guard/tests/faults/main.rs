@@ -11,6 +11,7 @@ mod hosts;
 mod load;
 mod measure;
 mod rig;
+mod snapshots;
 mod upkeep;
 
 use std::time::Duration;

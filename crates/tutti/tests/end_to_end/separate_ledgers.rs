@@ -130,6 +130,21 @@ async fn a_lone_coordinator_with_an_old_or_a_new_disk_reuses_no_id_that_a_worker
 }
 
 #[tokio::test]
+#[should_panic(expected = "known issue: a lone coordinator's batches are lost with its disk")]
+async fn a_lone_coordinator_with_a_new_disk_still_has_its_batches() {
+    let mut cluster = Cluster::start(TINY).await;
+    let id = prove_and_end(&cluster, 1).await;
+    cluster.wipe(FIRST);
+    cluster.restart(FIRST, &[]);
+    let has_batch = async || {
+        let answer = cluster.request(FIRST, "GET", &format!("/v1/batches/{id}")).send().await;
+        answer.is_ok_and(|answer| answer.status() == 200)
+    };
+    eventually("it has the batch, or has ended", async || has_ended(cluster.pid(FIRST)) || has_batch().await).await;
+    assert!(has_batch().await, "known issue: a lone coordinator's batches are lost with its disk");
+}
+
+#[tokio::test]
 async fn ids_are_remembered_through_a_restart_of_every_node_and_a_rotation_until_the_marks_are_disowned() {
     let mut cluster = Cluster::start(&format!("{TINY} --workers 2")).await;
     cluster.prove(1).await;
