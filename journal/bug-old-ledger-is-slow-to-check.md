@@ -12,12 +12,17 @@ all of a queue's outcomes before it wrote the first, so that it could start agai
 A backup writes each page as it reads it, from the newest id, so pruning only ends
 the copy sooner.
 
+At first the ranges widened in doubling steps, and a guard's scrub took all that was left after an empty page. Either way one range in
+every 4,096 ids took in most of the ledger, so the work still grew with the square of its age: 92 walks of each key at 700,000 keys, which
+the test's 100,000 were too few to show. Both now widen by one character at a time, which makes 21.
+
 Not changed: etcd's own memory grows with the number of keys, and idempotency keys are never pruned. Neither the chart nor the
 systemd unit limits a member's memory, so none is killed for it. `a_ledger_that_is_pruned_stops_growing`, in `crates/ledger/tests/pruning.rs`, shows it and is expected to fail.
 
 ## Test
 In `crates/ledger/tests/backups.rs`: `checking_and_backing_up_take_work_in_proportion_to_the_ledger`, which counts the keys that etcd
-would walk, and `a_backup_writes_as_it_reads_and_pruning_may_overtake_it`.
+would walk, and `a_backup_writes_as_it_reads_and_pruning_may_overtake_it`. `pages.rs` and the guard's `scrub.rs` each have
+`etcd_walks_each_key_of_an_old_ledger_only_a_few_times`, on 500,000 keys.
 
 ## Cost
-A read of more than 256 entries makes a few more calls. The order of a backup's items has changed, within format 3.
+A read of more than 256 entries makes up to about 30 more calls for each queue's kind of record, and so does a scrub. The order of a backup's items has changed, within format 3.

@@ -51,6 +51,7 @@ pub async fn scrub(etcd: &Client) -> Result<Damage, CallError> {
 ///
 /// etcd walks its index over the whole of a range, however few entries are asked for. So asking each time for all that
 /// is left would take quadratic time. A page is instead taken from the keys that begin as the last page's keys did.
+/// When those are used up, the prefix loses just one byte, even if the page was empty.
 struct Cursor {
     start: Vec<u8>,
     /// How many bytes of `start` the page's keys begin with.
@@ -76,8 +77,7 @@ impl Cursor {
     /// The cursor that follows `page`; `None` if that was the last.
     fn after(&self, page: &RangeAnswer) -> Option<Self> {
         if !page.more {
-            let prefix_bytes = if page.kvs.is_empty() { 0 } else { self.prefix_bytes.saturating_sub(1) };
-            return Some(Self { start: self.end()?, prefix_bytes });
+            return Some(Self { start: self.end()?, prefix_bytes: self.prefix_bytes - 1 });
         }
         // A damaged entry's key may be anything. If the whole page is damaged, enough has been found.
         let keys: Vec<_> = page.kvs.iter().filter(|entry| entry.is_intact()).map(|entry| &entry.key[..]).collect();
@@ -97,7 +97,15 @@ mod tests {
     fn the_pages_hold_each_key_once_and_etcd_walks_few_others() {
         let counted = (0..20_000).flat_map(|id| [format!("a/{id:016x}"), format!("a/{id:016x}/more")]);
         let hashed = (0..20_000_u32).map(|id| format!("b/{:08x}", crc32c::crc32c(&id.to_le_bytes())));
-        let keys: BTreeSet<String> = counted.chain(hashed).chain(["A".into(), "a".into(), "z".into()]).collect();
+        assert_scrub_walks_few(counted.chain(hashed).chain(["A".into(), "a".into(), "z".into()]).collect());
+    }
+
+    #[test]
+    fn etcd_walks_each_key_of_an_old_ledger_only_a_few_times() {
+        assert_scrub_walks_few((1..=500_000).map(|id| format!("a/{id:016x}")).collect());
+    }
+
+    fn assert_scrub_walks_few(keys: BTreeSet<String>) {
         let entry = |key: &String| KeyValue {
             key: key.clone().into(),
             value: with_checksum(key, b""),

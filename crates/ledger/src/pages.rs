@@ -2,7 +2,8 @@
 //!
 //! etcd walks every key in a range, however few are asked for. If each page's range went to the last key, the work would
 //! grow with the square of the ledger's size. So after a full page, the next range ends with the keys that begin as all
-//! of that page's do. When those are used up, the ranges widen again.
+//! of that page's do. When those are used up, the ranges widen again, by one character at a time: a wider step would take
+//! in most of the ledger, again and again.
 
 use std::ops::Range;
 
@@ -16,13 +17,11 @@ pub(crate) struct Pages {
     page_entries: usize,
     /// The next range ends with the keys that begin so.
     prefix: String,
-    /// How many characters the prefix loses when its keys are used up.
-    widening: usize,
 }
 
 impl Pages {
     pub fn new(keys: Range<Key>, page_entries: usize) -> Self {
-        Self { rest: keys, page_entries, prefix: String::new(), widening: 1 }
+        Self { rest: keys, page_entries, prefix: String::new() }
     }
 
     /// The range to read the next page from; `None` at the end.
@@ -40,12 +39,9 @@ impl Pages {
             let pairs = page[0].0.chars().zip(last.chars());
             self.prefix = pairs.map_while(|(first, last)| (first == last).then_some(first)).collect();
             self.rest.start = only(last).end;
-            self.widening = 1;
         } else {
-            let kept = self.prefix.chars().count().saturating_sub(self.widening);
-            self.prefix = self.prefix.chars().take(kept).collect();
+            self.prefix.pop();
             self.rest.start = range.end;
-            self.widening = self.widening.saturating_mul(2);
         }
     }
 }
@@ -56,6 +52,18 @@ mod tests {
 
     use super::*;
     use crate::store::{MemoryStore, Transaction};
+
+    #[test]
+    fn etcd_walks_each_key_of_an_old_ledger_only_a_few_times() {
+        let keys = Vec::from_iter((1..=500_000).map(|id| crate::schema::outcome("default", id)));
+        let (mut pages, mut walked) = (Pages::new("a".into().."z".into(), 256), 0);
+        while let Some(range) = pages.range() {
+            let [start, end] = [range.start, range.end].map(|bound| keys.partition_point(|key| *key < bound));
+            walked += end - start;
+            pages.advance(&Vec::from_iter(keys[start..end].iter().take(256).map(|key| (key.clone(), Bytes::new()))));
+        }
+        assert!(walked < 25 * keys.len(), "{walked}");
+    }
 
     proptest! {
         #[test]
