@@ -13,6 +13,7 @@
 | `every_node_restarts_in_turn_with_no_batch_failed_or_refused` | It counted the 503 that follows a stall of the whole machine. | A 503 is excused only if no leader answered for all of a coordinator's 4 s. Every proof is verified, where only the last was. |
 | `a_leader_with_a_bad_bit_in_its_key_hands_over_once` | A standby deposed the starved leader before it had met its bit. | The standbys sleep until it has. |
 | `a_worker_with_other_keys_is_told_so_and_kept_out` | A starved worker is down for a moment. | It waits for three, and fails at any look that shows four. |
+| `with_too_few_workers_a_change_of_keys_admits_no_batch` | A killed worker was taken to have ended with its first thread, while a starved one kept its link open. | Every test waits for a process's last thread, and this one also until the leader has missed the worker. |
 
 `.ci/run` ends with the names and messages of what failed.
 

@@ -380,6 +380,8 @@ async fn with_too_few_workers_a_change_of_keys_admits_no_batch() {
     };
     keys_command(&cluster, "add v2").await;
     cluster.end("worker-0", Signal::KILL).await;
+    // Until then the leader rightly counts two, and admits a batch as soon as the other worker has the new keys.
+    eventually("the worker is missed", async || cluster.client.status().await.unwrap().workers.alive == 1).await;
     keys_command(&cluster, "switch v2 --force").await;
     assert!(!cluster.client.status().await.unwrap().admitting);
     refuses(&cluster).await;
@@ -533,7 +535,7 @@ async fn the_next_manifest_copied_over_the_current_one_on_one_mirror_stops_no_wo
 
     // Workers with empty disks get past the bad mirror too.
     for worker in cluster.names("worker") {
-        assert!(!has_ended(cluster.pid(&worker)) && !cluster.log(&worker).contains("refused: "), "{worker}");
+        assert!(is_running(cluster.pid(&worker)) && !cluster.log(&worker).contains("refused: "), "{worker}");
         cluster.end(&worker, Signal::KILL).await;
         cluster.wipe(&worker);
         cluster.restart(&worker, &mirrors);
@@ -553,5 +555,5 @@ async fn a_forced_switch_to_keys_that_are_too_large_ends_no_worker_and_can_be_un
     eventually("the status says why", async || cluster.has_problem("needs --memory").await).await;
     keys_command(&cluster, "switch first").await;
     proven_under(&cluster, "first", cluster.submit(2).await).await;
-    assert!(!cluster.names("worker").iter().any(|worker| has_ended(cluster.pid(worker))));
+    assert!(cluster.names("worker").iter().all(|worker| is_running(cluster.pid(worker))));
 }

@@ -18,7 +18,7 @@ fn executors(cluster: &Cluster) -> Vec<Stat> {
 
 /// Checks that no worker has ended or been quarantined, and waits until none is hung or still at work.
 async fn every_worker_is_back(cluster: &Cluster) {
-    assert!(!cluster.names("worker").iter().any(|name| has_ended(cluster.pid(name))), "a worker has ended");
+    assert!(cluster.names("worker").iter().all(|name| is_running(cluster.pid(name))), "a worker has ended");
     assert!(!cluster.log("coordinator-0").contains("quarantined"));
     eventually("every worker is back", async || {
         let is_idle = executors(cluster).iter().all(|executor| executor.state == 'S');

@@ -88,7 +88,7 @@ fn members(cluster: &Cluster) -> Vec<Address> {
 
 fn assert_unharmed(cluster: &Cluster) {
     for name in cluster.names("") {
-        assert!(!has_ended(cluster.pid(&name)) && !cluster.log(&name).contains("panicked"), "{name} was harmed");
+        assert!(is_running(cluster.pid(&name)) && !cluster.log(&name).contains("panicked"), "{name} was harmed");
     }
 }
 

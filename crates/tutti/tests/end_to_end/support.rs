@@ -111,9 +111,19 @@ pub fn signal(pid: u32, signal: Signal) {
     kill_process(Pid::from_raw(pid as i32).unwrap(), signal).unwrap();
 }
 
-/// Whether a process has ended, even if nobody has collected it yet.
+/// Whether a process has ended, even if nobody has collected it yet. Its sockets and locks go only with its last thread,
+/// which on a busy machine may be long after its first.
 pub fn has_ended(pid: u32) -> bool {
-    procfs::process::Process::new(pid as i32).and_then(|process| process.stat()).map_or(true, |stat| stat.state == 'Z')
+    process_stat(pid).is_none_or(|stat| stat.state == 'Z' && stat.num_threads == 1)
+}
+
+/// Whether a process has not even begun to end.
+pub fn is_running(pid: u32) -> bool {
+    process_stat(pid).is_some_and(|stat| stat.state != 'Z')
+}
+
+fn process_stat(pid: u32) -> Option<procfs::process::Stat> {
+    procfs::process::Process::new(pid as i32).and_then(|process| process.stat()).ok()
 }
 
 /// A child that is killed when it is dropped.
