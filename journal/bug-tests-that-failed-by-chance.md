@@ -2,8 +2,8 @@
 
 **How it showed.** Two whole runs of `.ci/run` failed on code that had passed before, and the message was lost among thousands of lines.
 
-**Cause, and fix.** Each of these tests raced a timer, or judged one look at a cluster. Two more causes were the system's:
-[the ports](bug-up-loses-its-ports.md), and [a missing note](bug-silent-workers-death-not-noted.md).
+**Cause, and fix.** Each of these tests raced a timer, or judged one look at a cluster. Three more causes were the system's:
+[the ports](bug-up-loses-its-ports.md), [a refusal](bug-refused-as-the-last-worker-joined.md), and [a missing note](bug-silent-workers-death-not-noted.md).
 
 | Test | Cause | Now |
 |---|---|---|
@@ -14,6 +14,7 @@
 | `a_leader_with_a_bad_bit_in_its_key_hands_over_once` | A standby deposed the starved leader before it had met its bit. | The standbys sleep until it has. |
 | `a_worker_with_other_keys_is_told_so_and_kept_out` | A starved worker is down for a moment. | It waits for three, and fails at any look that shows four. |
 | `with_too_few_workers_a_change_of_keys_admits_no_batch` | A killed worker was taken to have ended with its first thread, while a starved one kept its link open. | Every test waits for a process's last thread, and this one also until the leader has missed the worker. |
+| `a_published_circuit_is_split_over_workers_that_fail` | It read the greeting of `tutti up` as soon as the cluster was ready, a moment before that is printed. | It and two others wait for the greeting's last line. |
 
 `.ci/run` ends with the names and messages of what failed.
 

@@ -55,7 +55,7 @@ impl Scheduler {
         let slices = if needed == 0 { 0 } else { self.slices_with_copies(set, 0) };
         let batches = queue.len() as u32;
         let are_some_to_come =
-            self.workers.len() < self.config.workers_expected as usize || self.workers.is_any_opening(set);
+            self.workers.len() < self.config.workers_expected as usize || self.workers.is_any_arriving(set);
         let is_new = are_some_to_come && self.now < self.last_newcomer_at.max(self.keys_changed_at) + CONNECTING_TIME;
         let (why, wait) = if is_new && (alive < needed || slices > 0) {
             (Shortage::Connecting { alive, needed }, Duration::ZERO)

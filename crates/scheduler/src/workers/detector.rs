@@ -55,11 +55,13 @@ pub(crate) struct Contact {
     probe: Option<(u8, Duration)>,
     /// Probes sent during the present proof.
     pub(super) probes: u32,
+    /// Whether it has yet to show that it was alive after its inventory was sent.
+    pub(super) owes_first_answer: bool,
 }
 
 impl Contact {
     pub fn new(now: Duration) -> Contact {
-        Contact { heard_at: now, probe: None, probes: 0 }
+        Contact { heard_at: now, probe: None, probes: 0, owes_first_answer: false }
     }
 }
 
@@ -111,6 +113,7 @@ impl Workers {
         };
         if is_back {
             worker.health = Health::Responsive;
+            worker.contact.owes_first_answer = false;
             out.note(Note::Woke { worker: worker.name.clone() });
             self.has_changed = true;
         } else if is_answer && worker.health == Health::Down {
@@ -121,6 +124,7 @@ impl Workers {
     /// Probes a worker, and does not count it as alive until it has answered.
     pub fn require_answer(&mut self, id: WorkerId, now: Duration, out: &mut Outbox) {
         self[id].health = Health::Down;
+        self[id].contact.owes_first_answer = true;
         self.probe(id, now, false, out);
     }
 

@@ -98,9 +98,10 @@ impl Workers {
         self.live().filter(|worker| worker.is_able(set)).count() as u32
     }
 
-    /// Whether a connected worker has yet to say if it can prove with a set of keys.
-    pub fn is_any_opening(&self, set: KeySetId) -> bool {
-        self.iter().any(|worker| worker.link.is_some() && worker.ability(set).is_none())
+    /// Whether a connected worker has yet to say if it can prove with a set of keys, or to answer its first probe.
+    pub fn is_any_arriving(&self, set: KeySetId) -> bool {
+        let mut connected = self.iter().filter(|worker| worker.link.is_some());
+        connected.any(|worker| worker.ability(set).is_none() || worker.contact.owes_first_answer)
     }
 
     /// Tells the workers which sets of keys are in service, and forgets what was known of any other.

@@ -338,9 +338,8 @@ async fn a_clusters_folder_means_the_keys_that_are_in_service() {
     let dir = cluster.stop(Signal::TERM).await;
     fails_saying(&mut tutti(dir.path(), "export-verifier --dir . --force"), "which is in service");
     let cluster = Cluster::start_in(dir, "").await;
-    let greeting = || std::fs::read_to_string(cluster.dir().join("up.log")).unwrap();
-    eventually("`up` has said how to check a receipt", async || greeting().contains("stops the cluster")).await;
-    assert!(greeting().contains("--key ./keys/v2/verifying-key.hex"), "{}", greeting());
+    let greeting = cluster.greeting().await;
+    assert!(greeting.contains("--key ./keys/v2/verifying-key.hex"), "{greeting}");
 }
 
 /// With no batch under the new keys, the last outcome is under the old ones, which have left the workers' disks.

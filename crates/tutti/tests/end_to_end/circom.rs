@@ -22,7 +22,7 @@ async fn a_published_circuit_is_split_over_workers_that_fail() {
     let witness = |seed: u32| r1cs.with_extension(format!("{seed}.wtns")).display().to_string();
     let flags = format!("--circuit {} --rows-log2 15 --workers 4", r1cs.display());
     let mut cluster = Cluster::start(&flags).await;
-    assert!(std::fs::read_to_string(cluster.dir().join("up.log")).unwrap().contains("nobody has audited"));
+    assert!(cluster.greeting().await.contains("nobody has audited"));
     let pack = |cluster: &Cluster, seed| {
         succeeds(&mut cluster.tutti(&format!("circom pack {} --out batch", witness(seed))));
         std::fs::read(cluster.dir().join("batch")).unwrap()

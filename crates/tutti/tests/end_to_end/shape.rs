@@ -26,7 +26,7 @@ async fn keys_that_were_picked_for_one_fleet_serve_a_quarter_of_it_and_twice_as_
     for (seed, workers) in (1..).zip([4, 1, 8]) {
         let cluster = Cluster::start_in(dir, &format!("--circuit random --rows 2^16 --workers {workers}")).await;
         cluster.prove(seed).await;
-        let greeting = std::fs::read_to_string(cluster.dir().join("up.log")).unwrap();
+        let greeting = cluster.greeting().await;
         assert!(greeting.contains("32 slices of 2^11 rows"), "{greeting}");
         dir = cluster.stop(Signal::TERM).await;
     }

@@ -229,6 +229,13 @@ impl Cluster {
         Cluster { launcher, restarted: Vec::new(), description, client: client.with_patience(PATIENCE), dir }
     }
 
+    /// What `up` says of the cluster. That comes a moment after the cluster is ready.
+    pub async fn greeting(&self) -> String {
+        let said = || std::fs::read_to_string(self.dir().join("up.log")).unwrap();
+        eventually("`up` has ended its greeting", async || said().contains("stops the cluster")).await;
+        said()
+    }
+
     /// Signals the launcher, waits until every node has ended, and gives the folder back.
     pub async fn stop(mut self, how: Signal) -> Folder {
         signal(self.launcher.0.id(), how);
