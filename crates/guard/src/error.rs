@@ -39,6 +39,8 @@ pub enum Error {
     Disk(#[from] io::Error),
     #[error("etcd ended ({0})")]
     Exited(ExitStatus),
+    #[error("the process that holds etcd's ports ended")]
+    NoLobby,
     #[error("etcd said: {}", .0.message())]
     Etcd(#[from] CallError),
     #[error("{0}")]

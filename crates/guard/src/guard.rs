@@ -5,7 +5,6 @@ use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
-use tokio::process::Child;
 use tokio::sync::{Notify, watch};
 use tokio::time::{Instant, sleep};
 use tutti_ledger::Ledger;
@@ -19,7 +18,7 @@ use crate::disk::{self, Disk};
 use crate::inspection::Inspection;
 use crate::peers::{self, Peers};
 use crate::plan::{Order, Report, Request, Round, Scrubs, Start, State};
-use crate::process::{self, Birth};
+use crate::process::{self, Birth, Etcd};
 use crate::recovery::Recovery;
 use crate::rejoin::Clearance;
 use crate::{Error, Options, admin, quorum, rejoin, upkeep};
@@ -34,7 +33,7 @@ const BACKOFF_STEPS_MAX: u32 = 20;
 /// An order holds for the sessions that begin this soon after it, or until the ledger works.
 const ORDER_LIFE: Duration = Duration::from_secs(30);
 
-/// Runs one member until SIGINT or SIGTERM.
+/// Runs one member until SIGINT or SIGTERM. The program must begin with [`serve_if_lobby`](crate::serve_if_lobby).
 pub async fn run(options: Options) -> Result<(), Error> {
     run_until(options, tutti_net::host::interruption()?).await
 }
@@ -143,20 +142,22 @@ impl Guard {
                 _ = orders.changed() => Error::StartOver("an operator gave an order"),
             };
             tracing::warn!(%why, "starting over");
-            let trouble =
-                matches!(why, Error::Exited(_) | Error::Disk(_) | Error::Credentials(_) | Error::PlaceTaken(_))
-                    .then(|| why.to_string());
+            let trouble = matches!(
+                why,
+                Error::Exited(_) | Error::NoLobby | Error::Disk(_) | Error::Credentials(_) | Error::PlaceTaken(_)
+            )
+            .then(|| why.to_string());
             self.report.send_modify(|report| {
                 (report.state, report.trouble) = (State::Looking, trouble.or(report.trouble.take()))
             });
-            if let Some(mut etcd) = etcd {
-                etcd.kill().await.ok();
+            if let Some(etcd) = etcd {
+                etcd.kill().await;
             }
             sleep(POLL_PERIOD * self.backoff()).await;
         }
     }
 
-    async fn session(&self, etcd: &mut Option<Child>) -> Result<Infallible, Error> {
+    async fn session(&self, etcd: &mut Option<Etcd>) -> Result<Infallible, Error> {
         process::check_stopped(&self.options)?;
         process::find_etcd(&self.options.etcd)?; // A guard that could not start its etcd must take no part in a round.
         self.wait_until_reachable().await;
@@ -233,7 +234,7 @@ impl Guard {
     }
 
     /// Rule 1 of the crate's two: joins the working members as a new member.
-    async fn rejoin(&self, clearance: &Clearance, etcd: &mut Option<Child>) -> Result<Infallible, Error> {
+    async fn rejoin(&self, clearance: &Clearance, etcd: &mut Option<Etcd>) -> Result<Infallible, Error> {
         tracing::info!("the others work; joining them as a new member");
         self.report.send_modify(|report| report.state = State::Learning);
         let id = rejoin::enrol(&self.peers, self.me, clearance).await?;
@@ -248,7 +249,7 @@ impl Guard {
         let dir = self.copies.in_use();
         let etcd = etcd.insert(self.spawn(&Birth::join_all(&self.options), &Detour::default())?);
         tokio::select! {
-            status = etcd.wait() => return Err(Error::Exited(status?)),
+            why = etcd.ended() => return Err(why),
             () = rejoin::promote(&self.peers, clearance, id, &dir) => {}
         }
         tracing::info!("caught up, and voting");
@@ -257,7 +258,7 @@ impl Guard {
     }
 
     /// Rule 2: starts as the round says. A new cluster is founded this way too.
-    async fn take_part(&self, round: &Round, etcd: &mut Option<Child>) -> Result<Infallible, Error> {
+    async fn take_part(&self, round: &Round, etcd: &mut Option<Etcd>) -> Result<Infallible, Error> {
         tracing::info!(plan = ?round.starts, "all the guards agree; starting");
         let detour = Detour::open(&self.peers.members, self.me, round).await?;
         let birth = match &round.starts[self.me] {
@@ -289,7 +290,7 @@ impl Guard {
         }
     }
 
-    fn spawn(&self, birth: &Birth, detour: &Detour) -> Result<Child, Error> {
+    fn spawn(&self, birth: &Birth, detour: &Detour) -> Result<Etcd, Error> {
         process::spawn(&self.options, &self.identity, birth, detour)
     }
 
@@ -302,7 +303,7 @@ impl Guard {
         round: &Round,
         urls: &[String],
         detour: &Detour,
-        etcd: &mut Option<Child>,
+        etcd: &mut Option<Etcd>,
     ) -> Result<Infallible, Error> {
         self.report.send_modify(|report| report.state = State::Learning);
         self.copies.keep_as_previous().await?;
@@ -317,11 +318,14 @@ impl Guard {
             }
         }
         let etcd = etcd.insert(self.spawn(&Birth::Join(urls.to_vec()), detour)?);
-        while disk::load(&self.copies.in_use()).await == Disk::Blank {
-            if let Some(status) = etcd.try_wait()? {
-                return Err(Error::Exited(status));
+        let make_log = async {
+            while disk::load(&self.copies.in_use()).await == Disk::Blank {
+                sleep(POLL_PERIOD).await;
             }
-            sleep(POLL_PERIOD).await;
+        };
+        tokio::select! {
+            why = etcd.ended() => return Err(why),
+            () = make_log => {}
         }
         self.report.send_modify(|report| report.state = State::Voting);
         self.tend(etcd).await
@@ -343,11 +347,11 @@ impl Guard {
         });
     }
 
-    async fn tend(&self, etcd: &mut Child) -> Result<Infallible, Error> {
+    async fn tend(&self, etcd: &mut Etcd) -> Result<Infallible, Error> {
         let Self { peers, me, copies, ledger, report, scrub_wanted, .. } = self;
         let inspection = Inspection { peers, me: *me, copies, ledger, report, scrub_wanted };
         tokio::select! {
-            status = etcd.wait() => Err(Error::Exited(status?)),
+            why = etcd.ended() => Err(why),
             flaw = inspection.run() => {
                 self.copies.note_flaw(&flaw).await?;
                 upkeep::hand_over(peers, *me).await.ok();

@@ -17,6 +17,8 @@
 //! With at most one bad disk of three at a time, or two of five, no acknowledged write is lost. etcd's
 //! files are read but never edited. A cluster is made only by [`init`], never inferred from empty disks.
 //!
+//! Strangers never reach etcd: its ports are held by a process that first asks for a certificate (`lobby`).
+//!
 //! The guard knows nothing of what the ledger stores, but that each entry ends in a checksum, and that some are milestones.
 //!
 //! # Example
@@ -36,6 +38,7 @@
 //!     tutti_guard::run(cli.options).await
 //! }
 //!
+//! tutti_guard::serve_if_lobby();
 //! let line = "ledger --members a:7702,b:7702,c:7702 --member 0 --credentials credentials --data-dir data";
 //! let cli = Cli::try_parse_from(line.split(' '))?;
 //! # Ok::<(), Box<dyn std::error::Error>>(())
@@ -49,6 +52,7 @@ mod disk;
 mod error;
 mod guard;
 mod inspection;
+mod lobby;
 mod options;
 mod peers;
 mod plan;
@@ -62,6 +66,7 @@ mod upkeep;
 pub use admin::{MemberStatus, init, outage, recover, spare_members, status, watch};
 pub use error::Error;
 pub use guard::{run, run_until};
+pub use lobby::serve_if_lobby;
 pub use options::{Cluster, Options};
 pub use process::find_etcd;
 

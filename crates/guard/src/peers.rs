@@ -150,7 +150,7 @@ async fn receive<T: DeserializeOwned>(stream: &mut (impl AsyncRead + Unpin)) -> 
     postcard::from_bytes(&bytes).map_err(io::Error::other)
 }
 
-type TlsResult<T> = Result<T, Box<dyn std::error::Error>>;
+pub type TlsResult<T> = Result<T, Box<dyn std::error::Error>>;
 
 /// The protocol's versions, the newest first. The TLS handshake picks the first that both ends have, or fails.
 fn protocols() -> Vec<Vec<u8>> {
@@ -169,6 +169,6 @@ fn connector(identity: &Identity) -> TlsResult<TlsConnector> {
     Ok(Arc::new(config).into())
 }
 
-fn parse(identity: &Identity) -> TlsResult<tutti_net::credentials::Identity> {
+pub fn parse(identity: &Identity) -> TlsResult<tutti_net::credentials::Identity> {
     Ok(tutti_net::credentials::Identity::from_pem(&identity.authority, &identity.certificate, &identity.key)?)
 }

@@ -1,16 +1,21 @@
 //! The etcd process.
 
+use std::fs::{self, DirBuilder, File};
 use std::io;
 use std::net::{SocketAddr, TcpListener};
-use std::path::Path;
+use std::os::unix::fs::DirBuilderExt;
+use std::path::{Path, PathBuf, absolute};
 use std::process::{Output, Stdio};
+use std::time::Duration;
 
 use tokio::process::{Child, Command};
+use tokio::time::timeout;
 use tutti_ledger::Address;
 use tutti_ledger::credentials::Identity;
 
 use crate::copies::Copies;
 use crate::detour::{Detour, authority};
+use crate::lobby::{CLIENT_SOCKET, PARENT_VARIABLE, PEER_SOCKET, SETTINGS_VARIABLE, Settings};
 use crate::{Error, Options};
 
 const FIXED_FLAGS: [&str; 14] = [
@@ -41,10 +46,12 @@ const FIXED_FLAGS: [&str; 14] = [
 /// reads or deletes, so a ledger that fills could never be emptied. 3.5.0 to 3.5.2 can also lose writes in a crash.
 const KNOWN_SERIES: [(&str, u32); 2] = [("3.4.", 20), ("3.5.", 7)];
 const VERSION_TRIES_MAX: usize = 5;
+/// How long after its lobby an etcd that is ending may take to be gone.
+const EXIT_TIME_MAX: Duration = Duration::from_secs(3);
 
 /// Checks that etcd can be run from `path` and is of a known release, and says how to install it if not.
 pub fn find_etcd(path: &Path) -> Result<(), Error> {
-    let ask = || tied_to_us(path).arg("--version").output();
+    let ask = || tied_to_us(path, "").arg("--version").output();
     // A process that was killed, as when memory is short, has shown nothing about the program.
     let was_killed = |answer: &io::Result<Output>| answer.as_ref().is_ok_and(|output| output.status.code().is_none());
     let answer = (1..VERSION_TRIES_MAX).map(|_| ask()).find(|answer| !was_killed(answer)).unwrap_or_else(ask);
@@ -73,10 +80,11 @@ fn check_version(path: &Path, text: &str) -> Result<(), Error> {
 
 /// A command that the kernel kills when this process dies, however it dies.
 ///
-/// setpriv, from util-linux, asks for that. The shell then checks that we did not die before it asked.
-fn tied_to_us(program: &Path) -> std::process::Command {
+/// setpriv, from util-linux, asks for that. The shell then checks that we did not die before it asked, and runs `prelude`.
+fn tied_to_us(program: &Path, prelude: &str) -> std::process::Command {
     let mut command = std::process::Command::new("setpriv");
-    command.args(["--pdeathsig", "KILL", "sh", "-c", r#"[ "$PPID" = "$0" ] && exec "$@""#]);
+    command.args(["--pdeathsig", "KILL", "sh", "-c"]);
+    command.arg(format!(r#"[ "$PPID" = "$0" ] || exit; {prelude} exec "$@""#));
     command.arg(std::process::id().to_string()).arg(program);
     command
 }
@@ -96,17 +104,46 @@ impl Birth {
     }
 }
 
-/// Starts etcd. It is killed when the handle is dropped, or when the calling thread ends.
-pub fn spawn(options: &Options, identity: &Identity, birth: &Birth, detour: &Detour) -> Result<Child, Error> {
+/// A running etcd, and its [lobby](crate::lobby). Both are killed when this is dropped, or when the thread that started
+/// them ends.
+pub struct Etcd(Child);
+
+impl Etcd {
+    /// Waits until etcd or its lobby has ended.
+    pub async fn ended(&mut self) -> Error {
+        // Only the lobby holds the other end of this pipe.
+        let lobby = self.0.stdout.as_mut().expect("it is piped");
+        tokio::io::copy(lobby, &mut tokio::io::sink()).await.ok();
+        match timeout(EXIT_TIME_MAX, self.0.wait()).await {
+            Ok(status) => status.map_or_else(Error::Disk, Error::Exited),
+            Err(_) => Error::NoLobby,
+        }
+    }
+
+    pub async fn kill(mut self) {
+        self.0.kill().await.ok();
+        tutti_net::host::reap_orphans();
+    }
+}
+
+pub fn spawn(options: &Options, identity: &Identity, birth: &Birth, detour: &Detour) -> Result<Etcd, Error> {
     find_etcd(&options.etcd)?; // The package may have been upgraded while the guard waited.
-    let tls = options.data_dir.join("tls");
+    let data_dir = absolute(&options.data_dir)?;
+    let tls = data_dir.join("tls");
     match detour.old_host() {
         Some(old) => Identity::for_member(&options.cluster.credentials, &[&options.address().host, old])?.save(&tls)?,
         None => identity.save(&tls)?,
     }
-    let mut command = Command::from(tied_to_us(&options.etcd));
+    // The shell's input is this very program, even if its file has since been replaced. Its output is the pipe.
+    let start_lobby = format!(
+        "exec 3<&0 </dev/null; {PARENT_VARIABLE}=$$ setpriv --pdeathsig KILL /proc/self/fd/3 ledger_lobby & exec 3<&- >&2;"
+    );
+    let is_on_path = options.etcd.parent() == Some("".as_ref());
+    let program = if is_on_path { options.etcd.clone() } else { absolute(&options.etcd)? };
+    let mut command = Command::from(tied_to_us(&program, &start_lobby));
+    command.stdin(File::open("/proc/self/exe")?).stdout(Stdio::piped()).current_dir(empty_socket_folder(&data_dir)?);
     command.args(FIXED_FLAGS).args(flags(options, birth, detour));
-    command.arg("--data-dir").arg(Copies::new(&options.data_dir).in_use());
+    command.arg("--data-dir").arg(Copies::new(&data_dir).in_use());
     for (flag, file) in [("trusted-ca-file", "ca.pem"), ("cert-file", "cert.pem"), ("key-file", "key.pem")] {
         command.arg(format!("--{flag}")).arg(tls.join(file)).arg(format!("--peer-{flag}")).arg(tls.join(file));
     }
@@ -117,12 +154,25 @@ pub fn spawn(options: &Options, identity: &Identity, birth: &Birth, detour: &Det
             options.cluster.members.iter().map(|member| authority(&member.peer_url()).to_owned()).collect();
         command.env("HTTPS_PROXY", format!("http://{proxy}")).env("NO_PROXY", direct.join(","));
     }
-    Ok(command.stdin(Stdio::null()).kill_on_drop(true).spawn()?)
+    let [clients, peers] = ports(options);
+    let settings = serde_json::to_string(&Settings { clients, peers, tls }).map_err(io::Error::from)?;
+    Ok(Etcd(command.env(SETTINGS_VARIABLE, settings).kill_on_drop(true).spawn()?))
+}
+
+fn empty_socket_folder(data_dir: &Path) -> io::Result<PathBuf> {
+    let folder = data_dir.join("sockets");
+    fs::remove_dir_all(&folder).ok();
+    DirBuilder::new().mode(0o700).create(&folder)?;
+    Ok(folder)
+}
+
+/// Where the lobby listens for etcd's clients, and for its peers.
+fn ports(options: &Options) -> [SocketAddr; 2] {
+    [options.address().client_port, options.address().peer_port].map(|port| SocketAddr::new(options.listen_ip(), port))
 }
 
 fn flags(options: &Options, birth: &Birth, detour: &Detour) -> [String; 9] {
     let me = options.address();
-    let listen = |port| format!("https://{}", SocketAddr::new(options.listen_ip(), port));
     let (state, token, urls) = match birth {
         Birth::Found(token) => ("new", *token, options.cluster.members.iter().map(Address::peer_url).collect()),
         Birth::Join(urls) => ("existing", 0, urls.clone()),
@@ -132,8 +182,9 @@ fn flags(options: &Options, birth: &Birth, detour: &Detour) -> [String; 9] {
     let members: Vec<_> = urls.iter().map(|url| format!("{}={url}", authority(url))).collect();
     [
         format!("--name={}", authority(detour.old_url.as_ref().unwrap_or(&me.peer_url()))),
-        format!("--listen-client-urls={}", listen(me.client_port)),
-        format!("--listen-peer-urls={}{}", listen(me.peer_port), old_listen.unwrap_or_default()),
+        format!("--listen-client-urls=unixs://{CLIENT_SOCKET}"),
+        // Given `unixs` here, etcd 3.4 would speak TLS and 3.5 would not.
+        format!("--listen-peer-urls=unix://{PEER_SOCKET}{}", old_listen.unwrap_or_default()),
         format!("--advertise-client-urls={}", me.client_url()),
         format!("--initial-advertise-peer-urls={}", me.peer_url()),
         format!("--initial-cluster={}", members.join(",")),
@@ -143,10 +194,9 @@ fn flags(options: &Options, birth: &Birth, detour: &Detour) -> [String; 9] {
     ]
 }
 
-/// Checks that no etcd, ours or an earlier guard's, still holds this member's ports.
+/// Checks that no etcd, ours or an earlier guard's, still runs. Its lobby would hold this member's ports.
 pub fn check_stopped(options: &Options) -> Result<(), Error> {
-    for port in [options.address().client_port, options.address().peer_port] {
-        let address = SocketAddr::new(options.listen_ip(), port);
+    for address in ports(options) {
         TcpListener::bind(address).map_err(|source| Error::Listen { address: address.to_string(), source })?;
     }
     Ok(())

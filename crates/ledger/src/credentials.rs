@@ -42,7 +42,13 @@ pub struct Identity {
 impl Identity {
     /// A client's identity, from the credentials in `dir`.
     pub fn load(dir: &Path) -> Result<Self, Error> {
-        Ok(Self { authority: read(dir, "ca.pem")?, certificate: read(dir, "cert.pem")?, key: read(dir, "key.pem")? })
+        Self::load_saved(&dir.join("ledger"))
+    }
+
+    /// The identity that [`Identity::save`] wrote in `folder`.
+    pub fn load_saved(folder: &Path) -> Result<Self, Error> {
+        let read = |name| read(folder.join(name));
+        Ok(Self { authority: read("ca.pem")?, certificate: read("cert.pem")?, key: read("key.pem")? })
     }
 
     /// A new identity for the member that is known as `hosts`, from the credentials in `dir`.
@@ -50,7 +56,7 @@ impl Identity {
         let purposes = vec![ExtendedKeyUsagePurpose::ClientAuth, ExtendedKeyUsagePurpose::ServerAuth];
         let names = [MEMBER_NAME].iter().chain(hosts).map(|&name| name.into()).collect();
         let Issued { certificate, key } = Authority::Ledger.signer(dir)?.certify_hosts(names, purposes)?;
-        Ok(Self { authority: read(dir, "ca.pem")?, certificate, key })
+        Ok(Self { authority: read(dir.join("ledger/ca.pem"))?, certificate, key })
     }
 
     /// Writes ca.pem, cert.pem and key.pem in `folder`, for their owner alone.
@@ -61,7 +67,6 @@ impl Identity {
     }
 }
 
-fn read(dir: &Path, name: &str) -> Result<String, Error> {
-    let path = dir.join("ledger").join(name);
+fn read(path: PathBuf) -> Result<String, Error> {
     fs::read_to_string(&path).map_err(|source| Error::Read { path, source })
 }

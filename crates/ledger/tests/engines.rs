@@ -45,6 +45,12 @@ async fn etcd() -> Engine {
     (Arc::new(store), Box::new(dir))
 }
 
+/// Not a test: a guard runs this program again, with this name, as its lobby.
+#[test]
+fn ledger_lobby() {
+    tutti_guard::serve_if_lobby();
+}
+
 macro_rules! suite {
     ($($engine:ident),*; $cases:tt) => { $(suite!(@engine $engine $cases);)* };
     (@engine $engine:ident [$($case:ident),* $(,)?]) => {

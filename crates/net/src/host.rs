@@ -6,7 +6,7 @@ use std::path::Path;
 use std::process::Command;
 use std::sync::OnceLock;
 
-use rustix::process::{Resource, getrlimit};
+use rustix::process::{Resource, WaitOptions, getrlimit, wait};
 use tokio::signal::unix::{SignalKind, signal};
 
 static FLUSH_LOG: OnceLock<fn()> = OnceLock::new();
@@ -19,6 +19,12 @@ pub fn name() -> String {
 /// How many files this process may have open.
 pub fn open_files_max() -> usize {
     getrlimit(Resource::Nofile).current.and_then(|files| files.try_into().ok()).unwrap_or(usize::MAX)
+}
+
+/// The first process of a container inherits every orphan, which stays a zombie until it is reaped. Call this only while
+/// no child of this process is being waited for.
+pub fn reap_orphans() {
+    while std::process::id() == 1 && matches!(wait(WaitOptions::NOHANG), Ok(Some(_))) {}
 }
 
 /// Catches SIGINT and SIGTERM from now on. The future resolves at the first of them.

@@ -45,7 +45,7 @@ pub use client_socket::ClientSocket;
 pub use frame::{Receiver, Sender};
 pub use link::{Acceptor, Caller, Connector, Link, Stream, dial, is_name};
 pub use lobby::{Lobby, Ticket};
-pub use socket::{ByteCount, listen};
+pub use socket::{ByteCount, Socket, listen};
 pub use vital::keep_running;
 
 /// Why a link could not be made, or has ended.

@@ -77,6 +77,7 @@ pub fn main(circuits: impl Circuits + 'static) -> ExitCode {
         panics::withhold_values();
         tutti_executor::serve(&circuits);
     }
+    tutti_guard::serve_if_lobby();
     let _even_after_a_panic = logs::FlushOnDrop;
     closed_pipe::ends_quietly(|| {
         run(Arc::new(circuits)).unwrap_or_else(|error| {

@@ -52,7 +52,15 @@ async fn without_guards_an_old_disk_loses_an_acknowledged_write() {
         let mut words =
             commands[member].split(|&byte| byte == 0).filter(|word| !word.is_empty()).map(OsStr::from_bytes);
         let mut command = tokio::process::Command::new(words.next().unwrap());
-        command.args(words).stderr(std::process::Stdio::null()).kill_on_drop(true).spawn().unwrap()
+        // With no guard there is no lobby, so etcd takes the ports itself.
+        let address = &rig.cluster.members[member];
+        command.args(words).args([
+            "--listen-client-urls",
+            &address.client_url(),
+            "--listen-peer-urls",
+            &address.peer_url(),
+        ]);
+        command.stderr(std::process::Stdio::null()).kill_on_drop(true).spawn().unwrap()
     });
     until("the two make a quorum", async || rig.working().await == [false, true, true]).await;
     assert_eq!(rig.ledger().batch(QUEUE, 1).await, Ok(None));

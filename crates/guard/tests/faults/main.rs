@@ -18,10 +18,11 @@ use std::time::Duration;
 use load::Load;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
-use rig::{Rig, signal};
+use rig::{Rig, signal, until};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
 use tokio::time::{sleep, timeout};
+use tutti_ledger::etcd::barrier;
 use tutti_ledger::{Ledger, credentials};
 
 #[tokio::test]
@@ -81,7 +82,7 @@ async fn a_guard_killed_as_it_starts_etcd_leaves_none_behind() {
     let wait = format!("touch {}; while kill -0 $PPID; do sleep 0.1; done", began.display());
     rig.intercept("setpriv", &format!("case $* in *--pre-vote*) {wait};; esac"));
     rig.start(0);
-    rig::until("etcd is about to start", async || began.exists()).await;
+    until("etcd is about to start", async || began.exists()).await;
     rig.kill(0);
 }
 
@@ -196,7 +197,6 @@ async fn a_stranger_gets_nothing_and_stalls_nothing() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "known issue: silent connections shut a new client out of etcd")]
 async fn silent_connections_do_not_shut_a_new_client_out() {
     let rig = Rig::on_loopback();
     // etcd keeps 150 of its open files for itself, so this leaves room for 100 clients.
@@ -207,11 +207,41 @@ async fn silent_connections_do_not_shut_a_new_client_out() {
     for _ in 0..120 {
         idlers.push(TcpStream::connect((member.host.as_str(), member.client_port)).await.unwrap());
     }
-    let mut is_answered = false;
-    for _ in 0..2 {
-        is_answered |= rig.etcd(0).call(tutti_ledger::etcd::barrier(), Duration::from_secs(3)).await.is_ok();
+    until("a new client is answered", async || rig.etcd(0).call(barrier(), Duration::from_secs(3)).await.is_ok()).await;
+}
+
+/// etcd sets no limit on its peers' connections, and ends once it can open no file.
+#[tokio::test]
+async fn more_strangers_than_a_member_has_open_files_neither_end_it_nor_shut_anyone_out() {
+    let rig = Rig::on_loopback();
+    rig.intercept("setpriv", "ulimit -n 250");
+    let mut rig = rig.found().await;
+    let mut load = Load::start(&rig);
+    rig.kill(2);
+    let mut idlers = Vec::new();
+    let member = &rig.cluster.members[0];
+    for port in [member.client_port, member.peer_port].repeat(300) {
+        let mut idler = TcpStream::connect((member.host.as_str(), port)).await.expect("the member has ended");
+        idler.write_all(b"\x16\x03\x01\x40\x00\x01").await.ok(); // The start of a long TLS record.
+        idlers.push(idler);
     }
-    assert!(is_answered, "known issue: silent connections shut a new client out of etcd");
+    rig.start(2);
+    rig.healed().await;
+    load.advances().await;
+    load.check(&rig).await;
+    let log = std::fs::read_to_string(rig.log(0)).unwrap();
+    assert!(!log.contains("open files") && !log.contains("etcd ended"), "{log}");
+}
+
+#[tokio::test]
+async fn a_member_whose_lobby_is_killed_starts_again() {
+    let rig = Rig::running().await;
+    let mut load = Load::start(&rig);
+    signal("KILL", rig.lobby_pid(0));
+    let has_noticed = async || std::fs::read_to_string(rig.log(0)).unwrap().contains("holds etcd's ports ended");
+    until("its guard notices", has_noticed).await;
+    load.advances().await;
+    load.check(&rig).await;
 }
 
 #[test]

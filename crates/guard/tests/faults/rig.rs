@@ -34,6 +34,12 @@ async fn guard_process() {
     }
 }
 
+/// Not a test: a guard runs this program again, with this name, as its lobby.
+#[test]
+fn ledger_lobby() {
+    tutti_guard::serve_if_lobby();
+}
+
 pub struct Rig {
     pub cluster: Cluster,
     /// Holds the credentials, disks and logs, and comes first in the guards' PATH.
@@ -127,14 +133,14 @@ impl Rig {
         (0..self.guards.len()).for_each(|member| self.start(member));
     }
 
-    /// Kills the guard alone, and waits for its etcd to die of that.
+    /// Kills the guard alone, and waits for its etcd and that one's lobby to die of that.
     pub fn kill(&mut self, member: usize) {
-        let etcd = self.etcd_pid(member);
+        let descendants = [self.etcd_pid(member), self.lobby_pid(member)];
         if let Some(mut guard) = self.guards[member].take() {
             guard.kill().and_then(|()| guard.wait()).unwrap();
         }
         let deadline = Instant::now() + PATIENCE;
-        while etcd.is_some_and(is_alive) {
+        while descendants.into_iter().flatten().any(is_alive) {
             assert!(Instant::now() < deadline, "etcd outlived its guard");
             std::thread::sleep(Duration::from_millis(5));
         }
@@ -155,9 +161,11 @@ impl Rig {
     }
 
     pub fn etcd_pid(&self, member: usize) -> Option<u32> {
-        let threads = fs::read_dir(format!("/proc/{}/task", self.guard_pid(member)?)).ok()?;
-        let children = threads.filter_map(|thread| fs::read_to_string(thread.ok()?.path().join("children")).ok());
-        children.collect::<String>().split_whitespace().next()?.parse().ok()
+        child_of(self.guard_pid(member)?)
+    }
+
+    pub fn lobby_pid(&self, member: usize) -> Option<u32> {
+        child_of(self.etcd_pid(member)?)
     }
 
     /// Copies the disk of a member that is down.
@@ -257,6 +265,12 @@ pub fn signal(name: &str, pid: Option<u32>) {
     if let Some(pid) = pid {
         Command::new("sh").arg("-c").arg(format!("kill -{name} {pid} 2>/dev/null")).status().unwrap();
     }
+}
+
+fn child_of(pid: u32) -> Option<u32> {
+    let threads = fs::read_dir(format!("/proc/{pid}/task")).ok()?;
+    let children = threads.filter_map(|thread| fs::read_to_string(thread.ok()?.path().join("children")).ok());
+    children.collect::<String>().split_whitespace().next()?.parse().ok()
 }
 
 fn is_alive(pid: u32) -> bool {
