@@ -10,7 +10,8 @@
 //! ```
 //!
 //! That the other members work shows nothing: they may have old disks. So the ledger must have passed the last
-//! [`Milestone`](tutti_ledger::Milestone) in a copy's database, and the last in its log.
+//! [`Milestone`](tutti_ledger::Milestone) in a copy's database, and the last in its log. A halted ledger vouches for nothing,
+//! so a copy may also go if an earlier one that is kept has all its changes. Otherwise each restart would leave another.
 
 use std::io;
 use std::path::{Path, PathBuf};
@@ -22,6 +23,7 @@ use crate::Error;
 use crate::disk::{self, Disk};
 use crate::recovery::Recovery;
 
+const FLAW: &str = "flaw";
 const PREVIOUS: &str = "previous";
 const SET_ASIDE: &str = "set-aside";
 
@@ -99,12 +101,12 @@ impl Copies {
         }
     }
 
-    /// Deletes the previous copies that `ledger` covers, and sets the others aside. The copy in use must have passed its checks.
+    /// Deletes the previous copies that are covered, and sets the others aside. The copy in use must have passed its checks.
     pub async fn settle_previous(&self, ledger: &Ledger) -> Result<(), Error> {
         for (_, copy) in self.list(PREVIOUS).await? {
-            if is_covered(&copy, ledger).await? {
+            if is_covered(&copy, ledger, &self.list(SET_ASIDE).await?).await? {
                 self.discard(&copy).await?;
-                tracing::info!("the new copy is sound and lacks nothing, so the previous one is deleted");
+                tracing::info!("a sound copy has all that the previous one has, so that is deleted");
             } else {
                 self.move_into(SET_ASIDE, &copy).await?;
                 tracing::warn!(
@@ -116,12 +118,15 @@ impl Copies {
         Ok(unless_missing(fs::remove_dir_all(self.discarded()).await)?)
     }
 
-    /// Deletes the previous copies that `ledger` covers, but for the first, so that failed rejoins do not fill the disk.
+    /// Deletes the previous copies that are covered, but for the first, so that failed rejoins do not fill the disk.
     /// The other members must have passed their checks.
     pub async fn thin_previous(&self, ledger: &Ledger) -> Result<(), Error> {
-        for (_, copy) in self.list(PREVIOUS).await?.into_iter().skip(1) {
-            if is_covered(&copy, ledger).await? {
+        let mut kept = self.list(SET_ASIDE).await?;
+        for (position, (number, copy)) in self.list(PREVIOUS).await?.into_iter().enumerate() {
+            if position > 0 && is_covered(&copy, ledger, &kept).await? {
                 self.discard(&copy).await?;
+            } else {
+                kept.push((number, copy));
             }
         }
         Ok(())
@@ -173,15 +178,19 @@ impl Copies {
     }
 
     fn flaw_file(&self) -> PathBuf {
-        self.in_use().join("flaw")
+        self.in_use().join(FLAW)
     }
 }
 
-async fn is_covered(copy: &Path, ledger: &Ledger) -> Result<bool, Error> {
-    match disk::milestones(copy).await {
-        Some(milestones) => ledger.has_passed(&milestones).await.map_err(Error::Ledger),
-        None => Ok(false),
+/// Whether `ledger`, or one of the `kept` copies, is known to have all that `copy` has.
+async fn is_covered(copy: &Path, ledger: &Ledger, kept: &[(u64, PathBuf)]) -> Result<bool, Error> {
+    let Some(milestones) = disk::milestones(copy).await else { return Ok(false) };
+    if ledger.has_passed(&milestones).await.map_err(Error::Ledger)? {
+        return Ok(true);
     }
+    let latest_first = kept.iter().rev().map(|(_, kept)| kept.clone());
+    let unflawed = Vec::from_iter(latest_first.filter(|kept| !kept.join(FLAW).exists()));
+    Ok(!unflawed.is_empty() && disk::is_superseded(copy, unflawed).await)
 }
 
 async fn sync(path: &Path) -> io::Result<()> {

@@ -6,14 +6,14 @@
 use bytes::Bytes;
 
 use crate::revision::Revision;
-use crate::schema::{self, BEAT, HALT, RESTORE, REVISION, decode};
+use crate::schema::{self, BEAT, HALT, RESTORE, REVISION, decode, encode};
 use crate::{Error, Ledger};
 
 /// A point in a ledger's history. A ledger that has passed it has had every change up to there.
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, PartialEq)]
 pub struct Milestone(Kind);
 
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, PartialEq)]
 enum Kind {
     Change(Revision),
     /// The record of a restore, after which the revisions begin again.
@@ -27,6 +27,14 @@ impl Milestone {
             Ok(REVISION) => decode(REVISION, value).ok().map(Kind::Change).map(Self),
             Ok(RESTORE) => Some(Self(Kind::Restore(value.clone()))),
             _ => None,
+        }
+    }
+
+    /// The key and the value by which a copy of the ledger shows that it has passed this milestone.
+    pub fn evidence(&self) -> (String, Bytes) {
+        match &self.0 {
+            Kind::Change(revision) => (schema::revision(revision.number), encode(revision)),
+            Kind::Restore(record) => (RESTORE.into(), record.clone()),
         }
     }
 

@@ -1,5 +1,6 @@
 //! The database that etcd keeps beside its log: a bbolt file, whose first two pages are copies of its header.
 
+use std::collections::BTreeMap;
 use std::fs::File;
 use std::io;
 use std::os::unix::fs::FileExt;
@@ -56,14 +57,26 @@ pub fn last_milestone(path: &Path) -> io::Result<Option<Milestone>> {
     if !path.try_exists()? || path.metadata()?.len() <= EMPTY_BYTES_MAX {
         return Ok(None);
     }
-    let (trees, buckets) = open(path).ok_or_else(|| invalid("it has no header"))?;
     let mut last = None;
-    let note =
-        |entry: &KeyValue| last = Milestone::of_entry(&entry.key, &entry.value_without_checksum()).or(last.take());
-    match check_entries(&trees, buckets, note)?.describe() {
-        Some(flaw) => Err(invalid(&flaw)),
-        None => Ok(last),
-    }
+    read_sound(path, |entry| last = Milestone::of_entry(&entry.key, &entry.value_without_checksum()).or(last.take()))?;
+    Ok(last)
+}
+
+/// Whether the database at `path` has passed all these milestones. Any damage is an error.
+pub fn has_passed(path: &Path, milestones: &[&Milestone]) -> io::Result<bool> {
+    let wanted = Vec::from_iter(milestones.iter().map(|milestone| milestone.evidence()));
+    let mut found = BTreeMap::from_iter(wanted.iter().map(|(key, _)| (key.as_bytes(), Vec::new())));
+    read_sound(path, |entry| {
+        if let Some(value) = found.get_mut(&entry.key[..]) {
+            *value = entry.value_without_checksum().to_vec();
+        }
+    })?;
+    Ok(wanted.iter().all(|(key, value)| found[key.as_bytes()] == *value))
+}
+
+fn read_sound(path: &Path, visit: impl FnMut(&KeyValue)) -> io::Result<()> {
+    let (trees, buckets) = open(path).ok_or_else(|| invalid("it has no header"))?;
+    check_entries(&trees, buckets, visit)?.describe().map_or(Ok(()), |flaw| Err(invalid(&flaw)))
 }
 
 /// Whether the database at `path` holds a ledger from before there were queues. In doubt, it does not.
@@ -88,7 +101,7 @@ fn open(path: &Path) -> Option<(Trees, Bytes)> {
     Some((Trees { file, page_bytes: header.page_bytes }, header.buckets))
 }
 
-/// Also visits the entries, in the order in which they were written.
+/// Also visits the entries, in the order in which they were written. A deletion is an entry with no value.
 fn check_entries(trees: &Trees, buckets: Bytes, mut visit: impl FnMut(&KeyValue)) -> io::Result<Damage> {
     let mut damage = Damage::default();
     // etcd goes on counting from the last record's revision. The order of the keys vouches for the others.
@@ -103,7 +116,10 @@ fn check_entries(trees: &Trees, buckets: Bytes, mut visit: impl FnMut(&KeyValue)
                 visit(&entry);
                 is_last_revision_right = revision.get_i64() == entry.mod_revision;
             }
-            (Some(b'_'), Some(b"t")) => is_last_revision_right = true,
+            (Some(b'_'), Some(b"t")) => {
+                visit(&entry);
+                is_last_revision_right = true;
+            }
             _ => return Err(invalid("a revision cannot be read")),
         }
         Ok(())

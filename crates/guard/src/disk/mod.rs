@@ -98,13 +98,36 @@ pub async fn milestones(dir: &Path) -> Option<Vec<Milestone>> {
     tokio::task::spawn_blocking(read).await.ok()?
 }
 
+/// Whether one of the copies in `kept` is sound, and as good to go on from as the one in `dir`. None may be in use.
+pub async fn is_superseded(dir: &Path, kept: Vec<PathBuf>) -> bool {
+    let dir = dir.join("member");
+    let compare = move || {
+        let (applied, log) = (database::last_milestone(&dir.join("snap/db")).ok()?, replay(&dir).ok()?);
+        Some(kept.iter().any(|kept| supersedes(&kept.join("member"), applied.as_ref(), &log).unwrap_or(false)))
+    };
+    matches!(tokio::task::spawn_blocking(compare).await, Ok(Some(true)))
+}
+
+/// Whether the copy in `dir` has every change of another copy, whose database has reached `applied`, and whose log is `other`.
+fn supersedes(dir: &Path, applied: Option<&Milestone>, other: &Replay) -> io::Result<bool> {
+    let log = replay(dir)?;
+    // A write that failed is in both logs, and in neither database.
+    let not_logged = other.milestones.iter().filter(|&(index, milestone)| log.milestones.get(index) != Some(milestone));
+    let wanted = Vec::from_iter(not_logged.map(|(_, milestone)| milestone).chain(applied));
+    // A recovery cannot go on from a learner's copy.
+    let is_as_usable = log.summary()?.can_lead() || !other.summary()?.can_lead();
+    Ok(is_as_usable && database::has_passed(&dir.join("snap/db"), &wanted)?)
+}
+
 fn read(dir: &Path) -> Disk {
     let dir = dir.join("member");
     match dir.join("wal").try_exists() {
         Ok(false) => Disk::Blank,
         // Its log must not count: if that were the best, every round would pick an etcd that cannot start.
         _ if database::is_ruined(&dir.join("snap/db")) => Disk::Damaged("etcd's database has no header".into()),
-        _ => replay(&dir).and_then(Replay::finish).map_or_else(|error| Disk::Damaged(error.to_string()), Disk::Holds),
+        _ => replay(&dir)
+            .and_then(|log| log.summary())
+            .map_or_else(|error| Disk::Damaged(error.to_string()), Disk::Holds),
     }
 }
 
@@ -218,8 +241,8 @@ impl Replay {
         Ok(())
     }
 
-    fn finish(self) -> io::Result<Log> {
-        let (mut committed, mut at_end) = (self.base.roster.clone(), self.base.roster);
+    fn summary(&self) -> io::Result<Log> {
+        let (mut committed, mut at_end) = (self.base.roster.clone(), self.base.roster.clone());
         for (index, change) in &self.changes {
             at_end.apply(change)?;
             if *index <= self.commit {

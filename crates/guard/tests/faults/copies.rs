@@ -3,6 +3,9 @@
 use std::fs;
 use std::path::Path;
 
+use tutti_ledger::credentials::Identity;
+use tutti_ledger::store::{EtcdStore, Store, Transaction, only};
+
 use crate::disks::{assert_saved, save};
 use crate::load::batch;
 use crate::rig::{QUEUE, Rig, until};
@@ -80,4 +83,43 @@ async fn a_copy_whose_changes_the_ledger_has_is_deleted() {
     })
     .await;
     assert_saved(&rig, 1).await;
+}
+
+#[tokio::test]
+async fn restarts_under_a_halted_ledger_do_not_fill_the_disk() {
+    const HALT: &str = "progress/halt";
+    const JOBS: [u64; 2] = [0x0123_4567_89ab_cdef, 0x1123_4567_89ab_cdef];
+    const RESTARTS: usize = 5;
+    // The first may have been killed before its database had the batch, and the second may lack a write that failed.
+    const COPIES_MAX: usize = 3;
+    let mut rig = Rig::running().await;
+    let store = EtcdStore::new(&rig.cluster.members, &Identity::load(rig.dir.path()).unwrap()).unwrap();
+    let commit = async |write: Transaction| {
+        until("a write is applied", async || store.commit(write.clone()).await == Ok(true)).await;
+    };
+    let [previous, set_aside] = ["previous", "set-aside"].map(|folder| rig.data_dir(1).join(folder));
+    let count = || [&previous, &set_aside].into_iter().flat_map(fs::read_dir).flatten().count();
+    save(&rig, JOBS[0]).await;
+    commit(Transaction::default().put(HALT, "".into())).await;
+    for _ in 0..RESTARTS {
+        restart(&mut rig, 1).await;
+    }
+    assert!(count() <= COPIES_MAX, "restarts have left {} copies", count());
+
+    // A copy with one more batch is kept all the same, also through restarts that are cut short.
+    let before = count();
+    commit(Transaction::default().delete(only(HALT))).await;
+    save(&rig, JOBS[1]).await;
+    commit(Transaction::default().put(HALT, "".into())).await;
+    rig.healed().await;
+    let log = rig.data_dir(1).join("etcd/member/wal");
+    for _ in 0..RESTARTS {
+        rig.kill(1);
+        fs::write(rig.data_dir(1).join("etcd/seen"), "").unwrap();
+        rig.start(1);
+        until("a new copy has a log", async || !rig.data_dir(1).join("etcd/seen").exists() && log.exists()).await;
+    }
+    assert!(count() <= before + COPIES_MAX, "restarts that were cut short have left {} copies", count() - before);
+    restart(&mut rig, 1).await;
+    assert!(JOBS.iter().all(|&job| holds_body(&set_aside, job)), "a copy that held more is gone");
 }
