@@ -171,7 +171,13 @@ impl Report {
         // A failed round counts against all who started. If it counted the same for the one at fault, five could take
         // their turns in such an order that each round had one of two who cannot start.
         let blame = u64::from(self.failures) * if self.trouble.is_some() { TROUBLE_WEIGHT } else { 1 };
-        (Reverse(blame), is_sure, self.log().map(|log| log.end), self.place)
+        (Reverse(blame), is_sure, self.lot(), self.log().map(|log| log.end), self.place)
+    }
+
+    /// Breaks a tie between members that have failed, at random. An etcd that hangs has no trouble to report, and in a
+    /// fixed order each round of five might have one of two that hang.
+    fn lot(&self) -> u64 {
+        if self.failures > 0 { self.session } else { 0 }
     }
 }
 
@@ -350,7 +356,7 @@ fn start_quorum(
     let mut free: Vec<_> =
         voters.filter(|&(report, id)| starts[report.place] == Start::No && may_be_replaced(report, id)).collect();
     free.sort_by_key(|(report, id)| {
-        (!log.members_at_end.contains_key(id), report.failures, report.log().map(|log| log.end))
+        (!log.members_at_end.contains_key(id), report.failures, report.lot(), report.log().map(|log| log.end))
     });
     for (report, _) in free.get(..quorum(reports.len()) - 1 - partners.len())? {
         starts[report.place] = Start::Blank(log.members.values().map(|member| member.peer_url.clone()).collect());
@@ -530,6 +536,33 @@ mod tests {
                     broken.iter().all(|&place| starts[place] == Start::No)
                 });
                 assert!(goes_on, "each round starts one of {broken:?}, with {disks:?}");
+            }
+        }
+    }
+
+    /// An etcd that hangs has no trouble to report, so its round counts the same against all who started in it.
+    #[test]
+    fn of_five_any_two_that_hang_are_passed_over() {
+        let mut rng = ChaCha8Rng::seed_from_u64(1);
+        let [new, old] = ["9 VVVVV VVVVV", "8 VVVVV VVVVV"];
+        let pairs = (0..5).flat_map(|second| (0..second).map(move |first| [first, second]));
+        for (disks, order, sound) in [
+            ([new; 5], None, None),
+            ([new, old, new, old, new], None, None),
+            ([new, old, old, old, old], None, Some(0)),
+            ([new, "", "", "", ""], Some(Order::Recover), Some(0)),
+        ] {
+            for hung in pairs.clone().filter(|pair| sound.is_none_or(|place| !pair.contains(&place))) {
+                let mut reports = reports(disks, order);
+                let goes_on = (0..100).any(|_| {
+                    reports.iter_mut().for_each(|report| report.session = rng.random());
+                    let starts = Round::plan(&reports).unwrap().starts;
+                    reports
+                        .iter_mut()
+                        .for_each(|report| report.failures += u32::from(starts[report.place] != Start::No));
+                    hung.iter().all(|&place| starts[place] == Start::No)
+                });
+                assert!(goes_on, "each round starts one of {hung:?}, with {disks:?}");
             }
         }
     }
