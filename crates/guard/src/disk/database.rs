@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 use std::fs::File;
 use std::io;
+use std::ops::RangeInclusive;
 use std::os::unix::fs::FileExt;
 use std::path::Path;
 
@@ -26,6 +27,8 @@ const HEADER_BYTES: usize = 64;
 const EMPTY_BYTES_MAX: u64 = 16 << 10;
 /// The bucket that holds etcd's entries, each under the revision that wrote it.
 const ENTRIES: &str = "key";
+/// The bucket in which etcd notes how far it has applied its log, and its compactions. It is made no later than the other.
+const NOTES: &str = "meta";
 
 /// Whether etcd is sure to refuse the database at `path`.
 ///
@@ -43,9 +46,11 @@ pub fn is_ruined(path: &Path) -> bool {
 }
 
 /// What is wrong with the database at `path`, in which etcd would start all the same. In doubt, nothing is.
-pub fn find_flaw(path: &Path) -> Option<String> {
+///
+/// `applied` is how far in its log it can have got.
+pub fn find_flaw(path: &Path, applied: &RangeInclusive<u64>) -> Option<String> {
     let (trees, buckets) = open(path)?;
-    match check_entries(&trees, buckets, |_| {}) {
+    match check(&trees, buckets, applied, |_| {}) {
         Ok(damage) => damage.describe(),
         Err(error) if error.kind() == io::ErrorKind::InvalidData => Some(format!("in etcd's database, {error}")),
         Err(_) => None,
@@ -76,7 +81,7 @@ pub fn has_passed(path: &Path, milestones: &[&Milestone]) -> io::Result<bool> {
 
 fn read_sound(path: &Path, visit: impl FnMut(&KeyValue)) -> io::Result<()> {
     let (trees, buckets) = open(path).ok_or_else(|| invalid("it has no header"))?;
-    check_entries(&trees, buckets, visit)?.describe().map_or(Ok(()), |flaw| Err(invalid(&flaw)))
+    check(&trees, buckets, &(0..=u64::MAX), visit)?.describe().map_or(Ok(()), |flaw| Err(invalid(&flaw)))
 }
 
 /// Whether the database at `path` holds a ledger from before there were queues. In doubt, it does not.
@@ -102,7 +107,36 @@ fn open(path: &Path) -> Option<(Trees, Bytes)> {
 }
 
 /// Also visits the entries, in the order in which they were written. A deletion is an entry with no value.
-fn check_entries(trees: &Trees, buckets: Bytes, mut visit: impl FnMut(&KeyValue)) -> io::Result<Damage> {
+fn check(
+    trees: &Trees,
+    buckets: Bytes,
+    applied: &RangeInclusive<u64>,
+    visit: impl FnMut(&KeyValue),
+) -> io::Result<Damage> {
+    let mut notes = BTreeMap::new();
+    let has_notes = trees.read(buckets.clone(), NOTES, &mut |name, value| {
+        notes.insert(name, value);
+        Ok(())
+    })?;
+    let note = |name: &str| notes.get(name.as_bytes());
+    // etcd would skip the writes up to an index that is too high, and refuses one from before its snapshot.
+    let index = note("consistent_index").and_then(|index| index.first_chunk().copied()).map_or(0, u64::from_be_bytes);
+    if !applied.contains(&index) {
+        return Err(invalid("the index of the last applied entry does not fit the log"));
+    }
+    // etcd would count its writes on from that revision, and the sound members would seem to be behind.
+    if note("finishedCompactRev").zip(note("scheduledCompactRev")).is_some_and(|(finished, begun)| finished > begun) {
+        return Err(invalid("a compaction has finished that never began"));
+    }
+    match check_entries(trees, buckets, visit)? {
+        Some(damage) if has_notes => Ok(damage),
+        None if index == 0 => Ok(Damage::default()),
+        _ => Err(invalid("a bucket is missing")),
+    }
+}
+
+/// `None` if they have no bucket.
+fn check_entries(trees: &Trees, buckets: Bytes, mut visit: impl FnMut(&KeyValue)) -> io::Result<Option<Damage>> {
     let mut damage = Damage::default();
     // etcd goes on counting from the last record's revision. The order of the keys vouches for the others.
     let mut is_last_revision_right = true;
@@ -124,8 +158,12 @@ fn check_entries(trees: &Trees, buckets: Bytes, mut visit: impl FnMut(&KeyValue)
         }
         Ok(())
     };
-    trees.read(buckets, ENTRIES, &mut check)?;
-    if is_last_revision_right { Ok(damage) } else { Err(invalid("the last entry is under the wrong revision")) }
+    let is_found = trees.read(buckets, ENTRIES, &mut check)?;
+    if is_last_revision_right {
+        Ok(is_found.then_some(damage))
+    } else {
+        Err(invalid("the last entry is under the wrong revision"))
+    }
 }
 
 /// One of the two headers. bbolt writes them in turn, and starts from the later one that is whole.
@@ -179,20 +217,22 @@ mod tests {
         page
     }
 
-    /// A header, the list of buckets on page 2, and on page 3 one entry and the deletion of another.
+    /// A header, the list of buckets on page 2, on page 3 one entry and the deletion of another, and on page 4 no notes.
     fn database() -> Vec<u8> {
         let mut header = Vec::new();
         [MAGIC, 2, PAGE_BYTES as u32, 0].into_iter().for_each(|field| header.put_u32_ne(field));
-        [2, 0, 0, 4, 1].into_iter().for_each(|field| header.put_u64_ne(field));
+        [2, 0, 0, 5, 1].into_iter().for_each(|field| header.put_u64_ne(field));
         header.put_u64_ne(fnv(&header));
         let value = with_checksum("a", b"1");
         let put = KeyValue { key: "a".into(), create_revision: 2, mod_revision: 2, version: 1, value, lease: 0 };
         let deletion = KeyValue { key: "b".into(), ..KeyValue::default() };
+        let bucket = |root: u64| [root, 0].map(u64::to_ne_bytes).concat();
         let mut pages = [
             [vec![0; MAGIC_OFFSET as usize], header].concat(),
             Vec::new(),
-            leaf(2, 1, &[(ENTRIES.as_bytes(), &[3u64, 0].map(u64::to_ne_bytes).concat())]),
+            leaf(2, 1, &[(ENTRIES.as_bytes(), &bucket(3)), (NOTES.as_bytes(), &bucket(4))]),
             leaf(3, 0, &[(PUT, &put.encode_to_vec()), (DELETION, &deletion.encode_to_vec())]),
+            leaf(4, 0, &[]),
         ];
         pages.iter_mut().for_each(|page| page.resize(PAGE_BYTES, 0));
         pages.concat()
@@ -201,7 +241,7 @@ mod tests {
     fn flaw(database: &[u8]) -> Option<String> {
         let file = tempfile::NamedTempFile::new().unwrap();
         std::fs::write(&file, database).unwrap();
-        find_flaw(file.path())
+        find_flaw(file.path(), &(0..=0))
     }
 
     /// etcd starts with any of these, and may send the database to another member before it ends or misses the entry.

@@ -23,6 +23,9 @@ use tutti_ledger::etcd::barrier;
 use tutti_ledger::etcd::messages::{KeyValue, Operation};
 use tutti_ledger::{Milestone, is_heartbeat};
 
+/// How far a sound database may be ahead of its log. etcd 3.4.20 can apply entries while it is still saving them.
+const UNLOGGED_ENTRIES_MAX: u64 = 1000;
+
 /// What a guard finds in its data folder.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Disk {
@@ -72,8 +75,15 @@ pub async fn load(dir: &Path) -> Disk {
 
 /// Reads the whole of a stopped member's database, and says what is wrong with it, if anything surely is.
 pub async fn find_flaw(dir: &Path) -> Option<String> {
-    let path = dir.join("member/snap/db");
-    tokio::task::spawn_blocking(move || database::find_flaw(&path)).await.ok()?
+    let dir = dir.join("member");
+    let find = move || {
+        let log = replay(&dir).ok()?;
+        // A database that came with the snapshot takes the place of an older one when etcd starts.
+        let has_newer = dir.join(format!("snap/{:016x}.snap.db", log.base.index)).try_exists().ok()?;
+        let applied_min = if has_newer { 0 } else { log.base.index };
+        database::find_flaw(&dir.join("snap/db"), &(applied_min..=log.end.1.saturating_add(UNLOGGED_ENTRIES_MAX)))
+    };
+    tokio::task::spawn_blocking(find).await.ok()?
 }
 
 /// Whether a stopped member's database holds a ledger that this release refuses. Its entries would all seem damaged.

@@ -35,22 +35,27 @@ pub struct Trees {
 }
 
 impl Trees {
-    /// Visits in order the keys and values of the bucket `name`, if the bucket `list` has one.
+    /// Visits in order the keys and values of the bucket `name`, and says whether the bucket `list` has one.
     pub fn read(
         &self,
         list: Bytes,
         name: &str,
         visit: &mut impl FnMut(Bytes, Bytes) -> io::Result<()>,
-    ) -> io::Result<()> {
+    ) -> io::Result<bool> {
+        let mut is_found = false;
         let mut visit_value = |key, leaf: Leaf| match leaf.is_bucket {
             false => visit(key, leaf.bytes),
             true => Err(invalid("a value is marked as a bucket")),
         };
         self.read_leaves(list, &mut |key, leaf| match leaf.is_bucket {
-            true if key == name => self.read_leaves(leaf.bytes, &mut visit_value),
+            true if key == name => {
+                is_found = true;
+                self.read_leaves(leaf.bytes, &mut visit_value)
+            }
             true => Ok(()),
             false => Err(invalid("a bucket is marked as a value")),
-        })
+        })?;
+        Ok(is_found)
     }
 
     fn read_leaves(&self, mut bucket: Bytes, visit: &mut impl FnMut(Bytes, Leaf) -> io::Result<()>) -> io::Result<()> {

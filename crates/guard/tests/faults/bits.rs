@@ -8,7 +8,7 @@ use std::time::Duration;
 use tokio::time::sleep;
 use tutti_ledger::credentials::Identity;
 use tutti_ledger::etcd::messages::{MemberList, MoveLeader, Operation, Put, Status, Txn};
-use tutti_ledger::etcd::{Client, with_checksum};
+use tutti_ledger::etcd::{Client, barrier, with_checksum};
 use tutti_ledger::store::{EtcdStore, Store, Transaction, only};
 
 use crate::load::Load;
@@ -198,6 +198,51 @@ async fn after_a_stop_of_all_a_damaged_disk_is_not_started() {
         rig.start_all();
         assert_whole(&rig, &[]).await;
     }
+}
+
+#[tokio::test]
+async fn a_bad_bit_in_etcds_own_records_is_found_before_it_starts() {
+    let mut rig = with_entry().await;
+    let (etcd, path) = (rig.etcd(0), database(&rig, 0));
+    until("the member has compacted", async || holds(&path, b"finishedCompactRev")).await;
+    let last_snapshot = || {
+        let files = fs::read_dir(path.parent().unwrap()).unwrap().flatten().map(|file| file.path());
+        files.filter(|file| file.extension() == Some("snap".as_ref())).max()
+    };
+    // etcd commits its database before each snapshot, and notes the snapshot in its log before the next.
+    for _ in 0..2 {
+        let before = last_snapshot();
+        until("the member takes a snapshot", async || {
+            futures::future::join_all((0..50).map(|_| etcd.call(barrier(), Duration::from_secs(3)))).await;
+            last_snapshot() != before
+        })
+        .await;
+    }
+    rig.kill_all();
+    let sound = fs::read(&path).unwrap();
+    // Each is a name, and how far from it the bit is. The bucket "key" comes just before "lease".
+    for (name, distance, flaw) in [
+        ("lease", -17, "a bucket is missing"),
+        ("finishedCompactRev", 22, "a compaction has finished that never began"),
+        ("consistent_index", 19, "the index of the last applied entry does not fit"),
+        ("consistent_index", 0, "the index of the last applied entry does not fit"),
+    ] {
+        rig.kill(0);
+        fs::write(&path, &sound).unwrap();
+        let mut damaged = sound.clone();
+        offsets(&path, name.as_bytes()).into_iter().for_each(|at| damaged[at.strict_add_signed(distance)] ^= 1);
+        fs::write(&path, damaged).unwrap();
+        rig.start(0);
+        let mut detail = String::new();
+        until("its guard has read the disk", async || {
+            detail = tutti_guard::status(&rig.cluster).await.unwrap().remove(0).detail;
+            detail.contains("waits for the other members")
+        })
+        .await;
+        assert!(detail.contains(flaw), "{name}, {distance}: {detail}");
+    }
+    rig.start_all();
+    assert_whole(&rig, &[]).await;
 }
 
 #[tokio::test]
