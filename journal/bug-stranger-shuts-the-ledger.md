@@ -1,15 +1,26 @@
 # A stranger's silent connections shut a restarted coordinator out of etcd
 
-**This is not fixed.**
-
 **How it showed.** A caller with no certificate held a thousand silent connections to each member's client port. A coordinator that restarted saved nothing for as long as they were held.
 
 **Cause.** etcd waits for a client's handshake with no time limit, and accepts no more connections than its limit on open files allows. It has no flag to change that.
+On its peer port it accepts without limit, until it can open no file.
 
-**Fix.** None yet. The guard should hold that port, keep callers in its lobby until they have shown a certificate, and pass them on to an etcd that listens only on this machine.
-It must end TLS itself for that, so every body is copied once more, and a member whose guard is paused stops serving. Several fault tests pause a guard in order to hear
-its damaged etcd, and need another way first. Until then, keep the ledger's ports behind a firewall.
+**Fix.** etcd listens only on two Unix sockets, in a folder that only its owner can enter. Its ports are held by another process (`guard/src/lobby.rs`), which keeps
+callers in the same lobby as a coordinator's until their TLS handshake is done, and then relays their bytes. That process is the guard's own program, run as a child of
+etcd. So the ports are open just while etcd runs, which the guards rely on. If it dies, the guard starts over.
 
-**Test.** `silent_connections_do_not_shut_a_new_client_out`, in the guard's fault tests, is expected to fail.
+| Option | Result |
+|---|---|
+| The guard closes etcd's silent connections | It would need the right to trace etcd, which containers often lack, and a burst would win the race. Not built. |
+| Relay TCP, and leave TLS to etcd | The relay cannot see whether a handshake has succeeded, so it could not tell whom to evict. Not built. |
+| The lobby inside the guard | A paused guard would stop its member, and the tests that pause one to hear its damaged etcd would show nothing. Not built. |
+| etcd on a loopback port | Any user of that machine could still flood it. Not built. |
+| TLS on the peers' socket too | etcd 3.4 speaks it there, and 3.5.1 ignores the `s` of `unixs`. So that socket is plain. |
 
-**Cost.** None.
+A voter that is started at a new address still listens directly on its old one for that session, if the old one is on loopback.
+
+**Test.** In the guard's fault tests: `silent_connections_do_not_shut_a_new_client_out`,
+`more_strangers_than_a_member_has_open_files_neither_end_it_nor_shut_anyone_out` and `a_member_whose_lobby_is_killed_starts_again`.
+
+**Cost.** One more process for each member, through which all its traffic passes. A client's bytes are decrypted and encrypted once more. COST
+`--data-dir` must be on a file system that can hold a Unix socket. A program that runs a guard must begin with `serve_if_lobby`.
