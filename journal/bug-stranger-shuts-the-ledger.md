@@ -20,7 +20,7 @@ etcd. So the ports are open just while etcd runs, which the guards rely on. If i
 A voter that is started at a new address still listens directly on its old one for that session, if the old one is on loopback.
 
 **Test.** In the guard's fault tests: `silent_connections_do_not_shut_a_new_client_out`,
-`more_strangers_than_a_member_has_open_files_neither_end_it_nor_shut_anyone_out` and `a_member_whose_lobby_is_killed_starts_again`.
+`strangers_on_the_peer_port_do_not_use_up_etcds_open_files` and `a_member_whose_lobby_is_killed_starts_again`.
 
 **Cost.** One more process for each member, through which all its traffic passes. A client's bytes are decrypted and encrypted once more. COST
 `--data-dir` must be on a file system that can hold a Unix socket. A program that runs a guard must begin with `serve_if_lobby`.

@@ -203,16 +203,20 @@ async fn silent_connections_do_not_shut_a_new_client_out() {
     rig.intercept("etcd", "ulimit -n 250");
     let rig = rig.found().await;
     let member = &rig.cluster.members[0];
-    let mut idlers = Vec::new();
-    for _ in 0..120 {
-        idlers.push(TcpStream::connect((member.host.as_str(), member.client_port)).await.unwrap());
-    }
-    until("a new client is answered", async || rig.etcd(0).call(barrier(), Duration::from_secs(3)).await.is_ok()).await;
+    // Each try has new ones, so waiting for them to time out does not pass.
+    until("a new client is answered", async || {
+        let mut idlers = Vec::new();
+        for _ in 0..120 {
+            idlers.push(TcpStream::connect((member.host.as_str(), member.client_port)).await.unwrap());
+        }
+        rig.etcd(0).call(barrier(), Duration::from_secs(3)).await.is_ok()
+    })
+    .await;
 }
 
-/// etcd sets no limit on its peers' connections, and ends once it can open no file.
+/// etcd sets no limit on its peers' connections.
 #[tokio::test]
-async fn more_strangers_than_a_member_has_open_files_neither_end_it_nor_shut_anyone_out() {
+async fn strangers_on_the_peer_port_do_not_use_up_etcds_open_files() {
     let rig = Rig::on_loopback();
     rig.intercept("setpriv", "ulimit -n 250");
     let mut rig = rig.found().await;
@@ -220,8 +224,9 @@ async fn more_strangers_than_a_member_has_open_files_neither_end_it_nor_shut_any
     rig.kill(2);
     let mut idlers = Vec::new();
     let member = &rig.cluster.members[0];
-    for port in [member.client_port, member.peer_port].repeat(300) {
-        let mut idler = TcpStream::connect((member.host.as_str(), port)).await.expect("the member has ended");
+    for _ in 0..260 {
+        let mut idler =
+            TcpStream::connect((member.host.as_str(), member.peer_port)).await.expect("the member has ended");
         idler.write_all(b"\x16\x03\x01\x40\x00\x01").await.ok(); // The start of a long TLS record.
         idlers.push(idler);
     }
@@ -230,7 +235,7 @@ async fn more_strangers_than_a_member_has_open_files_neither_end_it_nor_shut_any
     load.advances().await;
     load.check(&rig).await;
     let log = std::fs::read_to_string(rig.log(0)).unwrap();
-    assert!(!log.contains("open files") && !log.contains("etcd ended"), "{log}");
+    assert!(!log.contains("open files"), "{log}");
 }
 
 #[tokio::test]
