@@ -3,7 +3,7 @@
 **How it showed.** A caller with no certificate held a thousand silent connections to each member's client port. A coordinator that restarted saved nothing for as long as they were held.
 
 **Cause.** etcd waits for a client's handshake with no time limit, and accepts no more connections than its limit on open files allows. It has no flag to change that.
-On its peer port it accepts without limit, until it can open no file.
+On its peer port it accepts without limit, until it can open no file, and after that it never accepts there again.
 
 **Fix.** etcd listens only on two Unix sockets, in a folder that only its owner can enter. Its ports are held by another process (`guard/src/lobby.rs`), which keeps
 callers in the same lobby as a coordinator's until their TLS handshake is done, and then relays their bytes. That process is the guard's own program, run as a child of
@@ -20,7 +20,7 @@ etcd. So the ports are open just while etcd runs, which the guards rely on. If i
 A voter that is started at a new address still listens directly on its old one for that session, if the old one is on loopback.
 
 **Test.** In the guard's fault tests: `silent_connections_do_not_shut_a_new_client_out`,
-`strangers_on_the_peer_port_do_not_use_up_etcds_open_files` and `a_member_whose_lobby_is_killed_starts_again`.
+`silent_connections_do_not_shut_a_peer_out` and `a_member_whose_lobby_is_killed_starts_again`.
 
 **Cost.** One more process for each member, through which all its traffic passes. A client's bytes are decrypted and encrypted once more. COST
 `--data-dir` must be on a file system that can hold a Unix socket. A program that runs a guard must begin with `serve_if_lobby`.

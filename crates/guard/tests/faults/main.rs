@@ -13,6 +13,7 @@ mod measure;
 mod rig;
 mod upkeep;
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use load::Load;
@@ -22,6 +23,7 @@ use rig::{Rig, signal, until};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
 use tokio::time::{sleep, timeout};
+use tokio_rustls::TlsConnector;
 use tutti_ledger::etcd::barrier;
 use tutti_ledger::{Ledger, credentials};
 
@@ -214,28 +216,31 @@ async fn silent_connections_do_not_shut_a_new_client_out() {
     .await;
 }
 
-/// etcd sets no limit on its peers' connections.
+/// Once etcd has run out of open files, it never accepts on its peer port again.
 #[tokio::test]
-async fn strangers_on_the_peer_port_do_not_use_up_etcds_open_files() {
+async fn silent_connections_do_not_shut_a_peer_out() {
     let rig = Rig::on_loopback();
     rig.intercept("setpriv", "ulimit -n 250");
-    let mut rig = rig.found().await;
-    let mut load = Load::start(&rig);
-    rig.kill(2);
-    let mut idlers = Vec::new();
+    let rig = rig.found().await;
+    let credentials::Identity { authority, certificate, key } = credentials::Identity::load(rig.dir.path()).unwrap();
+    let identity = tutti_net::credentials::Identity::from_pem(&authority, &certificate, &key).unwrap();
+    let tls = TlsConnector::from(Arc::new(identity.client_config().unwrap()));
     let member = &rig.cluster.members[0];
-    for _ in 0..260 {
-        let mut idler =
-            TcpStream::connect((member.host.as_str(), member.peer_port)).await.expect("the member has ended");
-        idler.write_all(b"\x16\x03\x01\x40\x00\x01").await.ok(); // The start of a long TLS record.
-        idlers.push(idler);
-    }
-    rig.start(2);
-    rig.healed().await;
-    load.advances().await;
-    load.check(&rig).await;
-    let log = std::fs::read_to_string(rig.log(0)).unwrap();
-    assert!(!log.contains("open files"), "{log}");
+    let connect = || TcpStream::connect((member.host.as_str(), member.peer_port));
+    until("a peer is answered", async || {
+        let (mut idlers, mut answer) = (Vec::new(), String::new());
+        for _ in 0..260 {
+            idlers.push(connect().await.unwrap());
+        }
+        let ask = async {
+            let mut stream = tls.connect(credentials::MEMBER_NAME.try_into().unwrap(), connect().await?).await?;
+            stream.write_all(b"GET /version HTTP/1.0\r\n\r\n").await?;
+            stream.read_to_string(&mut answer).await
+        };
+        timeout(Duration::from_secs(3), ask).await.ok();
+        answer.contains("etcdserver")
+    })
+    .await;
 }
 
 #[tokio::test]
