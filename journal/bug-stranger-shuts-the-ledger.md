@@ -22,5 +22,6 @@ A voter that is started at a new address still listens directly on its old one f
 **Test.** In the guard's fault tests: `silent_connections_do_not_shut_a_new_client_out`,
 `silent_connections_do_not_shut_a_peer_out` and `a_member_whose_lobby_is_killed_starts_again`.
 
-**Cost.** One more process for each member, through which all its traffic passes. A client's bytes are decrypted and encrypted once more. COST
+**Cost.** One more process for each member, through which all its traffic passes. A client's bytes are decrypted and encrypted once more. On a crowded host, in two runs
+each, saving 35 MB took 0.78 and 0.82 s at the median, against 0.56 and 0.64 s, and reading it 0.52 and 0.48 s, against 0.32 and 0.30 s.
 `--data-dir` must be on a file system that can hold a Unix socket. A program that runs a guard must begin with `serve_if_lobby`.

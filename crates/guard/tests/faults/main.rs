@@ -228,17 +228,17 @@ async fn silent_connections_do_not_shut_a_peer_out() {
     let member = &rig.cluster.members[0];
     let connect = || TcpStream::connect((member.host.as_str(), member.peer_port));
     until("a peer is answered", async || {
-        let (mut idlers, mut answer) = (Vec::new(), String::new());
+        let (mut idlers, mut answer) = (Vec::new(), [0; 12]);
         for _ in 0..260 {
             idlers.push(connect().await.unwrap());
         }
         let ask = async {
             let mut stream = tls.connect(credentials::MEMBER_NAME.try_into().unwrap(), connect().await?).await?;
             stream.write_all(b"GET /version HTTP/1.0\r\n\r\n").await?;
-            stream.read_to_string(&mut answer).await
+            stream.read_exact(&mut answer).await
         };
         timeout(Duration::from_secs(3), ask).await.ok();
-        answer.contains("etcdserver")
+        answer == *b"HTTP/1.0 200"
     })
     .await;
 }
