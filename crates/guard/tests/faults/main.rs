@@ -14,15 +14,18 @@ mod rig;
 mod snapshots;
 mod upkeep;
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use load::Load;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
-use rig::{Rig, signal};
+use rig::{Rig, signal, until};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
 use tokio::time::{sleep, timeout};
+use tokio_rustls::TlsConnector;
+use tutti_ledger::etcd::barrier;
 use tutti_ledger::{Ledger, credentials};
 
 #[tokio::test]
@@ -82,7 +85,7 @@ async fn a_guard_killed_as_it_starts_etcd_leaves_none_behind() {
     let wait = format!("touch {}; while kill -0 $PPID; do sleep 0.1; done", began.display());
     rig.intercept("setpriv", &format!("case $* in *--pre-vote*) {wait};; esac"));
     rig.start(0);
-    rig::until("etcd is about to start", async || began.exists()).await;
+    until("etcd is about to start", async || began.exists()).await;
     rig.kill(0);
 }
 
@@ -197,22 +200,59 @@ async fn a_stranger_gets_nothing_and_stalls_nothing() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "known issue: silent connections shut a new client out of etcd")]
 async fn silent_connections_do_not_shut_a_new_client_out() {
     let rig = Rig::on_loopback();
     // etcd keeps 150 of its open files for itself, so this leaves room for 100 clients.
     rig.intercept("etcd", "ulimit -n 250");
     let rig = rig.found().await;
     let member = &rig.cluster.members[0];
-    let mut idlers = Vec::new();
-    for _ in 0..120 {
-        idlers.push(TcpStream::connect((member.host.as_str(), member.client_port)).await.unwrap());
-    }
-    let mut is_answered = false;
-    for _ in 0..2 {
-        is_answered |= rig.etcd(0).call(tutti_ledger::etcd::barrier(), Duration::from_secs(3)).await.is_ok();
-    }
-    assert!(is_answered, "known issue: silent connections shut a new client out of etcd");
+    // Each try has new ones, so waiting for them to time out does not pass.
+    until("a new client is answered", async || {
+        let mut idlers = Vec::new();
+        for _ in 0..120 {
+            idlers.push(TcpStream::connect((member.host.as_str(), member.client_port)).await.unwrap());
+        }
+        rig.etcd(0).call(barrier(), Duration::from_secs(3)).await.is_ok()
+    })
+    .await;
+}
+
+/// Once etcd has run out of open files, it never accepts on its peer port again.
+#[tokio::test]
+async fn silent_connections_do_not_shut_a_peer_out() {
+    let rig = Rig::on_loopback();
+    rig.intercept("setpriv", "ulimit -n 250");
+    let rig = rig.found().await;
+    let credentials::Identity { authority, certificate, key } = credentials::Identity::load(rig.dir.path()).unwrap();
+    let identity = tutti_net::credentials::Identity::from_pem(&authority, &certificate, &key).unwrap();
+    let tls = TlsConnector::from(Arc::new(identity.client_config().unwrap()));
+    let member = &rig.cluster.members[0];
+    let connect = || TcpStream::connect((member.host.as_str(), member.peer_port));
+    until("a peer is answered", async || {
+        let (mut idlers, mut answer) = (Vec::new(), [0; 12]);
+        for _ in 0..260 {
+            idlers.push(connect().await.unwrap());
+        }
+        let ask = async {
+            let mut stream = tls.connect(credentials::MEMBER_NAME.try_into().unwrap(), connect().await?).await?;
+            stream.write_all(b"GET /version HTTP/1.0\r\n\r\n").await?;
+            stream.read_exact(&mut answer).await
+        };
+        timeout(Duration::from_secs(3), ask).await.ok();
+        answer == *b"HTTP/1.0 200"
+    })
+    .await;
+}
+
+#[tokio::test]
+async fn a_member_whose_lobby_is_killed_starts_again() {
+    let rig = Rig::running().await;
+    let mut load = Load::start(&rig);
+    signal("KILL", rig.lobby_pid(0));
+    let has_noticed = async || std::fs::read_to_string(rig.log(0)).unwrap().contains("holds etcd's ports ended");
+    until("its guard notices", has_noticed).await;
+    load.advances().await;
+    load.check(&rig).await;
 }
 
 #[test]

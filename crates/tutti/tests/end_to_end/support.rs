@@ -111,9 +111,19 @@ pub fn signal(pid: u32, signal: Signal) {
     kill_process(Pid::from_raw(pid as i32).unwrap(), signal).unwrap();
 }
 
-/// Whether a process has ended, even if nobody has collected it yet.
+/// Whether a process has ended, even if nobody has collected it yet. Its sockets and locks go only with its last thread,
+/// which on a busy machine may be long after its first.
 pub fn has_ended(pid: u32) -> bool {
-    procfs::process::Process::new(pid as i32).and_then(|process| process.stat()).map_or(true, |stat| stat.state == 'Z')
+    process_stat(pid).is_none_or(|stat| stat.state == 'Z' && stat.num_threads == 1)
+}
+
+/// Whether a process has not even begun to end.
+pub fn is_running(pid: u32) -> bool {
+    process_stat(pid).is_some_and(|stat| stat.state != 'Z')
+}
+
+fn process_stat(pid: u32) -> Option<procfs::process::Stat> {
+    procfs::process::Process::new(pid as i32).and_then(|process| process.stat()).ok()
 }
 
 /// A child that is killed when it is dropped.
@@ -217,6 +227,13 @@ impl Cluster {
         let ca = description["ca"].as_str().map(|file| std::fs::read(file).unwrap());
         let client = Client::new(urls.collect(), description["token"].as_str().unwrap(), ca.as_deref()).unwrap();
         Cluster { launcher, restarted: Vec::new(), description, client: client.with_patience(PATIENCE), dir }
+    }
+
+    /// What `up` says of the cluster. That comes a moment after the cluster is ready.
+    pub async fn greeting(&self) -> String {
+        let said = || std::fs::read_to_string(self.dir().join("up.log")).unwrap();
+        eventually("`up` has ended its greeting", async || said().contains("stops the cluster")).await;
+        said()
     }
 
     /// Signals the launcher, waits until every node has ended, and gives the folder back.
