@@ -12,8 +12,7 @@ all of a queue's outcomes before it wrote the first, so that it could start agai
 A backup writes each page as it reads it, from the newest id, so pruning only ends
 the copy sooner.
 
-Not changed: etcd's own memory grows with the number of keys, and idempotency keys are never pruned. Neither the chart nor the
-systemd unit limits a member's memory, so none is killed for it. `a_ledger_that_is_pruned_stops_growing`, in `crates/ledger/tests/pruning.rs`, shows it and is expected to fail.
+etcd's own memory grows with the number of keys. That has [a page of its own](bug-idempotency-keys-outgrew-the-memory.md).
 
 ## Test
 In `crates/ledger/tests/backups.rs`: `checking_and_backing_up_take_work_in_proportion_to_the_ledger`, which counts the keys that etcd

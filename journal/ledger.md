@@ -160,7 +160,8 @@ clock. A count needs none. The default keeps everything, since deleting what was
 
 Most APIs let them expire. That makes a promise depend on how late a retry comes, and needs a second index to find the keys of an
 id. Kept, they cost under 200 bytes each in etcd's file (measured on 20,000), where a batch cost about 3,600 in all. So the
-ledger still grows, but fills its quota in about ninety years.
+ledger still grows, but fills its quota in about ninety years. etcd's memory ran out far sooner, so pruning now
+[packs them](bug-idempotency-keys-outgrew-the-memory.md).
 
 ### Backups
 

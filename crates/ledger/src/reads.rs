@@ -26,7 +26,13 @@ impl Ledger {
 
     /// One queue, even if it was removed.
     pub async fn queue(&self, queue: &str) -> Result<QueueRecord, Error> {
-        self.record(&schema::queue(queue)).await?.ok_or_else(|| Error::NoSuchQueue(queue.into()))
+        let key = schema::queue(queue);
+        if let Some(record) = self.record(&key).await? {
+            return Ok(record);
+        }
+        // A ledger that has gone back, or is being restored, may lack any queue. And a restore may have ended just now.
+        self.checked_standings().await?;
+        self.record(&key).await?.ok_or_else(|| Error::NoSuchQueue(queue.into()))
     }
 
     /// The progress of every queue, from one read. It is an error if the ledger is behind what this coordinator, or any
@@ -90,7 +96,10 @@ impl Ledger {
 
     /// The id and the [`crate::request_digest`] of the batch that was saved with this key.
     pub async fn find(&self, queue: &str, idempotency_key: &str) -> Result<Option<(BatchId, Digest)>, Error> {
-        self.queue_entry(queue, &schema::request(queue, idempotency_key)).await
+        match self.request(queue, idempotency_key).await? {
+            Some(request) => Ok(Some(request)),
+            None => self.standing(queue).await.map(|_| None),
+        }
     }
 
     /// The value under one of a queue's keys. If there is none, this checks that there is such a queue.

@@ -62,6 +62,7 @@ suite!(memory, embedded, etcd; [
     a_transaction_is_all_or_nothing,
     batches_get_ids_and_outcomes_in_order,
     a_repeated_request_gets_its_first_id,
+    the_idempotency_keys_of_an_old_ledger_are_packed_when_it_is_first_pruned,
     a_deposed_leader_writes_nothing,
     a_cancelled_batch_can_only_fail_in_any_term,
     a_standby_waits_for_the_living_only,
@@ -316,4 +317,25 @@ async fn a_revocation_outlives_a_restore(store: Arc<dyn Store>) {
     let ledger = Ledger::new(store, options());
     ledger.restore(Some(&backup), &last_id(0), |_| Bytes::new()).await.unwrap();
     assert_eq!(Vec::from_iter(ledger.revoked().await.unwrap()), ["later", "rack1/host2"]);
+}
+
+async fn the_idempotency_keys_of_an_old_ledger_are_packed_when_it_is_first_pruned(store: Arc<dyn Store>) {
+    let ledger = Ledger::new(store.clone(), options());
+    let term = lead(&ledger, "a", "").await;
+    for id in 1..=2 {
+        term.accept(batch(id, 10, Some(&id.to_string()))).await.unwrap();
+        prove(&term, id, "proof".into()).await.unwrap();
+    }
+    // The quick way to many keys is to copy one.
+    let entry = |key: u32| format!("request/{QUEUE}/{}", hex::encode(digest(key.to_string().as_bytes())));
+    let (_, first) = store.read(only(&entry(1)), 1).await.unwrap().remove(0);
+    for keys in [3..100, 100..200, 200..300] {
+        let puts = keys.map(|key| (entry(key), first.clone())).collect();
+        store.commit(Transaction { puts, ..Transaction::default() }).await.unwrap();
+    }
+    term.prune(QUEUE, 1).await.unwrap();
+    assert_eq!(store.read("request".into().."request0".into(), 9).await.unwrap().len(), 2);
+    assert_eq!(term.accept(batch(2, 10, Some("2"))).await, Ok(Accepted::Repeat(2)));
+    assert_eq!(term.accept(batch(1, 10, Some("299"))).await, Ok(Accepted::Repeat(1)));
+    assert_eq!(term.accept(batch(3, 10, Some("300"))).await, Ok(Accepted::New(3)));
 }

@@ -69,7 +69,7 @@ async fn write_history() -> Entries {
     term.revoke("w").await.unwrap();
     term.change_queue(QUEUE, QueueChange::Keys(KeyChange::Add(keys("next")))).await.unwrap();
     term.change_queue("gone", QueueChange::Add { settings: SETTINGS, keys: keys("first") }).await.unwrap();
-    term.accept(NewBatch { link: Some(LINK), ..batch_for("gone", 4, 10, None) }).await.unwrap();
+    term.accept(NewBatch { link: Some(LINK), ..batch_for("gone", 4, 10, Some("loose")) }).await.unwrap();
     term.publish("gone", 1, "late".into(), true, true).await.unwrap();
     term.change_queue("gone", QueueChange::Remove).await.unwrap();
 
@@ -85,6 +85,7 @@ async fn check_history(ledger: &Ledger) {
     ledger.bind(KEY).await.unwrap();
     assert_eq!(ledger.identity().await.unwrap().id, ID);
     assert_eq!(ledger.find(QUEUE, "k").await, Ok(Some((2, batch(2, 150, None).digest))));
+    assert_eq!(ledger.find("gone", "loose").await, Ok(Some((1, batch(4, 10, None).digest))));
     let term = ledger.campaign("b", "there").await;
     let [(_, id, waiting)] = *saved(&term) else { panic!("one batch waits") };
     assert_eq!(ledger.body(QUEUE, id).await, Ok(Some(batch(id, 150, None).body)));

@@ -6,7 +6,7 @@ use std::ops::RangeInclusive;
 use std::sync::Arc;
 
 use common::*;
-use tutti_ledger::store::MemoryStore;
+use tutti_ledger::store::{MemoryStore, Transaction, only};
 use tutti_ledger::{Accepted, Cancellation, Error, Ledger, Options, QueueChange, QueueSettings, Term};
 
 const KEY: [u8; 32] = [1; 32];
@@ -112,7 +112,6 @@ async fn a_queue_with_no_setting_keeps_as_many_outcomes_as_the_coordinator_was_t
 }
 
 /// etcd keeps an index of all its keys in memory, so a member's memory is bounded only if their number is.
-#[should_panic(expected = "known issue: a pruned ledger grows with its age")]
 #[tokio::test]
 async fn a_ledger_that_is_pruned_stops_growing() {
     let (store, _ledger, term) = new_ledger().await;
@@ -125,5 +124,83 @@ async fn a_ledger_that_is_pruned_stops_growing() {
         counts
             .push(entries.iter().filter(|(key, _)| !key.starts_with("revision/") && !key.starts_with("body/")).count());
     }
-    assert_eq!(counts[0], counts[1], "known issue: a pruned ledger grows with its age");
+    assert_eq!(counts[0], counts[1], "a pruned ledger grows with its age");
+}
+
+fn request_entries(store: &MemoryStore) -> Vec<String> {
+    store.scan("request".into().."request0".into(), usize::MAX).into_iter().map(|(key, _)| key).collect()
+}
+
+async fn assert_keys_count(ledger: &Ledger, ids: RangeInclusive<u64>) {
+    for id in ids {
+        assert_eq!(ledger.find(QUEUE, &id.to_string()).await, Ok(Some((id, batch(id, 10, None).digest))));
+        assert_eq!(ledger.find(QUEUE, &format!("not {id}")).await, Ok(None));
+    }
+}
+
+#[tokio::test]
+async fn every_idempotency_key_is_kept_in_few_entries_and_through_a_restore() {
+    let (store, ledger, term) = new_ledger().await;
+    publish(&term, 1..=1000).await;
+    for id in 1001..=2000 {
+        publish(&term, id..=id).await;
+        term.prune(QUEUE, u64::MAX).await.unwrap();
+    }
+    assert!(request_entries(&store).len() <= 2000 / 128);
+    publish(&term, 2001..=2700).await;
+    assert_keys_count(&ledger, 1..=2700).await;
+
+    let dir = tempfile::tempdir().unwrap();
+    let (file, new_store) = (dir.path().join("backup"), Arc::default());
+    ledger.backup(&file).await.unwrap();
+    let restored = open(&new_store);
+    restored.restore(Some(&file), &last_id(2700), |_| "lost".into()).await.unwrap();
+    assert!(request_entries(&new_store).len() <= 2700 / 128);
+    let term = restored.campaign("a", "").await;
+    publish(&term, 2701..=3000).await;
+    term.prune(QUEUE, u64::MAX).await.unwrap();
+    assert_keys_count(&restored, 1..=3000).await;
+    restored.backup(&file).await.unwrap();
+}
+
+#[tokio::test]
+async fn a_pack_that_is_damaged_or_missing_is_not_written_over_and_stops_no_pruning() {
+    for (is_last, is_missing) in [(false, false), (false, true), (true, false), (true, true)] {
+        let (store, ledger, term) = new_ledger().await;
+        publish(&term, 1..=600).await;
+        term.prune(QUEUE, u64::MAX).await.unwrap();
+        let packs = request_entries(&store);
+        let key = &packs[if is_last { packs.len() - 1 } else { 0 }];
+        publish(&term, 601..=700).await;
+        let good = store.scan(only(key), 1);
+        let damage = Transaction::default();
+        store.apply(if is_missing { damage.delete(only(key)) } else { damage.put(key, "damaged".into()) });
+
+        term.prune(QUEUE, u64::MAX).await.unwrap();
+        assert_eq!(ledger.last_pruned(QUEUE).await, Ok(699));
+        for id in 1..=700 {
+            let found = ledger.find(QUEUE, &id.to_string()).await;
+            assert!(matches!(found, Ok(Some(_)) | Err(Error::Damaged(_))), "key {id} is forgotten");
+        }
+        let dir = tempfile::tempdir().unwrap();
+        assert!(ledger.backup(&dir.path().join("backup")).await.is_err());
+        store.apply(Transaction { puts: good, ..Transaction::default() });
+        assert_keys_count(&ledger, 1..=700).await;
+    }
+}
+
+/// A member passes 1 GiB of memory at about a million entries.
+#[should_panic(expected = "known issue: kept outcomes outgrow a member's memory")]
+#[tokio::test]
+async fn a_ledger_that_is_not_pruned_is_full_before_it_outgrows_a_members_memory() {
+    let (store, _ledger, term) = new_ledger().await;
+    for id in 1..=100 {
+        term.accept(batch(id, 10, Some(&id.to_string()))).await.unwrap();
+        prove(&term, id, vec![0; 3000].into()).await.unwrap();
+    }
+    let mut entries = store.scan("a".into().."z".into(), usize::MAX);
+    entries.retain(|(key, _)| !key.starts_with("revision/"));
+    let bytes: usize = entries.iter().map(|(key, value)| key.len() + value.len()).sum();
+    let entries_when_full = entries.len() * (6 << 30) / bytes;
+    assert!(entries_when_full <= 1_000_000, "known issue: kept outcomes outgrow a member's memory");
 }

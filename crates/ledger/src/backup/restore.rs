@@ -12,6 +12,7 @@ use super::checked::Backup;
 use super::cover::Cover;
 use super::file::{Head, Item, Reader, SavedQueue};
 use super::{BackupError, before_queues, last_ids};
+use crate::requests::{Pack, hash_in};
 use crate::schema::{
     self, BINDING, Binding, FORMAT, HALT, LastRestore, RESTORE, REVISION, Record, SEAT, Seat, Upload, decode, encode,
 };
@@ -121,6 +122,8 @@ struct Restore<'a> {
     chunks: BTreeMap<(QueueName, BatchId), u32>,
     /// By queue, the ids that have no outcome, from the newest.
     waiting: BTreeMap<QueueName, Vec<BatchId>>,
+    /// Each queue's last pack of idempotency keys, which is not yet written. The keys come in order.
+    packs: BTreeMap<QueueName, Pack>,
 }
 
 impl<'a> Restore<'a> {
@@ -141,8 +144,8 @@ impl<'a> Restore<'a> {
             // If only the answer was lost, the next claim takes the seat from this one.
             if ledger.commit(&claim).await.map_err(Error::from)? {
                 let fenced = Transaction::default().check(SEAT, Some(mine)).check(BINDING, Some(restoring));
-                let (chunks, waiting) = Default::default();
-                return Ok(Self { ledger, fenced, epoch, puts: Vec::new(), chunks, waiting });
+                let (chunks, waiting, packs) = Default::default();
+                return Ok(Self { ledger, fenced, epoch, puts: Vec::new(), chunks, waiting, packs });
             }
         }
         Err(BackupError::InUse)
@@ -169,7 +172,11 @@ impl<'a> Restore<'a> {
                 }
             }
             Item::Request { queue, hash, id, digest } => {
-                self.put_record(schema::requests(&queue).start + hash.as_str(), &(id, digest)).await?;
+                let pack = self.packs.entry(queue.clone()).or_insert_with(Pack::empty);
+                pack.requests.insert(hash_in(&hash)?, (id, digest));
+                if let Some(first) = pack.split() {
+                    self.put_record(first.key(&queue), &first).await?;
+                }
             }
             Item::Revocation { worker } => self.put(schema::revocation(&worker), &[]).await?,
         }
@@ -184,6 +191,9 @@ impl<'a> Restore<'a> {
         last_id: BatchId,
         lost_outcome: impl Fn(BatchId) -> Bytes,
     ) -> Result<Restored, BackupError> {
+        if let Some(pack) = self.packs.remove(name) {
+            self.put_record(pack.key(name), &pack).await?;
+        }
         let mut waiting = self.waiting.remove(name).unwrap_or_default();
         waiting.reverse();
         let lost = standing.progress.last_accepted + 1..=last_id;

@@ -18,10 +18,11 @@ use super::cover::Cover;
 use super::file::{Draft, Head, Item, Reader, SavedQueue};
 use crate::ledger::PAGE_ENTRIES_MAX;
 use crate::pages::Pages;
+use crate::requests::hash_in;
 use crate::revision::Revision;
 use crate::schema::{self, BINDING, Binding, FORMAT, HALT, LastRestore, RESTORE, REVISION, Record, SEAT, Seat, decode};
 use crate::store::{Key, only};
-use crate::{BatchId, Error, FORMAT_WRITTEN, LastIds, Ledger, QueueName, census, format};
+use crate::{BatchId, Digest, Error, FORMAT_WRITTEN, LastIds, Ledger, QueueName, census, format};
 
 /// How often a queue's state is read, if pruning or an operator keeps spoiling the copy.
 const ATTEMPTS_MAX: u32 = 20;
@@ -151,6 +152,8 @@ impl Ledger {
         if id < last_published { Ok(()) } else { Err(too_busy(queue)) }
     }
 
+    /// Lists the idempotency keys in the order of their hashes, whether they are loose or packed. Pruning packs keys
+    /// meanwhile, so the packs of each range of hashes are read after its loose keys.
     async fn list_requests(
         &self,
         queue: &QueueName,
@@ -158,13 +161,26 @@ impl Ledger {
         sink: &mut impl Sink,
     ) -> Result<(), BackupError> {
         let mut pages = Pages::new(schema::requests(queue), PAGE_ENTRIES_MAX);
-        while let Some(page) = self.read_page(&mut pages).await? {
-            for (key, value) in page {
-                let (id, digest) = decode(&key, &value)?;
-                if id <= last_id {
-                    sink(Item::Request { queue: queue.clone(), hash: schema::last_part(&key).into(), id, digest })?;
+        let mut loose = BTreeMap::new();
+        // The first hash that has not been listed.
+        let mut next = Some(Digest::default());
+        while let Some(first) = next {
+            while loose.is_empty()
+                && let Some(page) = self.read_page(&mut pages).await?
+            {
+                for (key, value) in page {
+                    loose.insert(hash_in(&key)?, decode(&key, &value)?);
                 }
             }
+            let pack = self.pack_for(queue, first).await?;
+            // Up to there, both kinds have been read.
+            let last = loose.keys().next_back().map_or(pack.last, |&last_loose| pack.last.min(last_loose));
+            let mut requests = pack.requests;
+            requests.extend(loose.extract_if(..=last, |_, _| true));
+            for (hash, &(id, digest)) in requests.range(first..=last).filter(|(_, (id, _))| *id <= last_id) {
+                sink(Item::Request { queue: queue.clone(), hash: hex::encode(hash), id, digest })?;
+            }
+            next = hash_after(last);
         }
         Ok(())
     }
@@ -199,6 +215,14 @@ impl Ledger {
         }
         Ok(page)
     }
+}
+
+/// `None` after the last of all hashes.
+fn hash_after(mut hash: Digest) -> Option<Digest> {
+    let at = hash.iter().rposition(|&byte| byte < u8::MAX)?;
+    hash[at] += 1;
+    hash[at + 1..].fill(0);
+    Some(hash)
 }
 
 fn too_busy(queue: &str) -> Error {

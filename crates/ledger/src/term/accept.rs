@@ -1,5 +1,7 @@
 //! Saving a batch: first its body, in chunks, and then one transaction that gives it an id.
 
+use std::sync::Arc;
+
 use bytes::Bytes;
 
 use super::outcomes::OUTCOME_BYTES_MAX;
@@ -73,7 +75,7 @@ impl Writer {
         if crate::digest(&new.body) != new.digest {
             return Err(Error::Refused("the digest is not that of the body".into()));
         }
-        let throttle = self.uploads().throttle(&new.queue).ok_or_else(|| self.unknown(&new.queue))?;
+        let throttle = self.throttle(&new.queue).await?;
         let Some(key) = &new.idempotency_key else { return self.accept_alone(&new, &throttle).await };
         let mut silence = throttle.wait_for_earlier_copies(key).await;
         // If each copy that has waited took its own deadline to fail, they would pile up for as long as the store is silent.
@@ -83,6 +85,18 @@ impl Writer {
         let accepted = self.accept_alone(&new, &throttle).await;
         *silence = accepted.clone().err().filter(|error| matches!(error, Error::Unavailable(_)));
         accepted
+    }
+
+    /// A client takes it as final that there is no such queue, so only the head, which has checksums, may say that.
+    async fn throttle(&self, queue: &QueueName) -> Result<Arc<Throttle>, Error> {
+        if let Some(throttle) = self.uploads().throttle(queue) {
+            return Ok(throttle);
+        }
+        let head = self.head.lock().await;
+        if self.queue(&head, queue)?.record.is_removed {
+            return Err(Error::NoSuchQueue(queue.clone()));
+        }
+        self.uploads().throttle(queue).ok_or_else(|| self.distrust_memory("its list of queues lacks one"))
     }
 
     async fn accept_alone(&self, new: &NewBatch, throttle: &Throttle) -> Result<Accepted, Error> {
@@ -142,7 +156,7 @@ impl Writer {
     /// The answer to give if a batch was already saved under this idempotency key.
     async fn find_earlier(&self, new: &NewBatch) -> Result<Option<Accepted>, Error> {
         let Some(key) = &new.idempotency_key else { return Ok(None) };
-        Ok(match self.ledger.record::<(BatchId, Digest)>(&schema::request(&new.queue, key)).await? {
+        Ok(match self.ledger.request(&new.queue, key).await? {
             Some((id, digest)) if digest == new.request_digest() => Some(Accepted::Repeat(id)),
             Some(_) => Some(Accepted::Conflict),
             None => None,
