@@ -13,7 +13,7 @@ marks came from the coordinator's present key.
 - After a start, no id is given until all `--workers` have shown their marks, or 15 s have passed, whatever `--workers-needed` is.
   Any worker that can be reached has dialled by then. Reads, and repeats of saved batches, do not wait.
 - An older ledger's mark halts a new one that has not skipped its ids, however late it comes. A newer ledger's mark halts one that is in
-  use only if that ledger was restored and went further. So no worker can halt a sound ledger with what a stray second coordinator signed.
+  use only if that ledger was restored and went further. So no worker can halt a ledger that is in use with what a stray second coordinator signed.
 - `rotate switch` carries the secret into the new `key.pem`.
 - To start again on purpose, `tutti credentials disown-marks` replaces the secret. The error names it.
 

@@ -82,12 +82,20 @@ async fn watch_progress(node: Arc<Node>) {
 
 async fn read_progress(node: &Node, had_trouble: bool) -> Result<(), Error> {
     // Another ledger may have taken its place meanwhile. So check it, and learn which one it is, for the workers.
-    if had_trouble || !node.contact.is_working() {
+    // A halt and its restore may also both have come between two polls.
+    let was_restored =
+        node.ledger_identity.borrow().is_some_and(|known| node.ledger.is_known_to_be_restored_since(known));
+    if had_trouble || was_restored || !node.contact.is_working() {
         node.ledger.bind(tutti_ledger::digest(&node.keyring.first.manifest.verifying_key)).await?;
         let identity = Some(node.ledger.identity().await?);
         node.ledger_identity.send_if_modified(|known| std::mem::replace(known, identity) != identity);
     }
+    let known = node.published.borrow().clone();
     for (queue, progress) in node.ledger.all_progress().await? {
+        // Only a restore takes outcomes back.
+        if known.get(&queue).is_some_and(|&known| known > progress.last_published) {
+            node.published.send_modify(|published| _ = published.remove(&queue));
+        }
         node.note_published(&queue, progress.last_published);
     }
     node.contact.note_answer();

@@ -78,15 +78,14 @@ impl HighWater {
         }
     }
 
-    /// Raises the mark to `seen`, and saves it. `judged_by` is the restore of the mark that `seen` was checked against.
-    /// A queue that `seen` has no id for keeps the one that it has.
+    /// Raises the mark to `seen`, and saves it. A queue that `seen` has no id for keeps the one that it has.
     ///
     /// It waits for the file even if another call has raised the mark first. Dropping its future does not stop the write.
-    pub async fn raise(&self, judged_by: &LastRestore, seen: Mark) {
+    pub async fn raise(&self, seen: Mark) {
         let mut needs_writer = false;
         self.state.send_if_modified(|state| {
             let mut mark = state.mark(self.file.as_deref());
-            let has_moved = mark.merge(judged_by, seen) || state.mark.get().is_none();
+            let has_moved = mark.merge(seen) || state.mark.get().is_none();
             if has_moved {
                 state.mark = Sealed::new(&mark);
                 needs_writer = state.moves_saved == state.moves;
@@ -121,16 +120,19 @@ impl State {
 
 impl Mark {
     /// Says whether the mark has moved. Reads end in any order, so `seen` may be older than the mark.
-    fn merge(&mut self, judged_by: &LastRestore, seen: Mark) -> bool {
-        let is_later = if seen.restore == self.restore {
-            seen.revision.number > self.revision.number
-        } else {
-            *judged_by == self.restore
-        };
-        if is_later {
-            *self = Mark { last_ids: seen.last_ids.raised_to(&self.last_ids), ..seen };
+    ///
+    /// A mark passes a restore only if that has skipped all its ids. Otherwise it stays before that restore, or goes back
+    /// there, and the next read halts the ledger.
+    fn merge(&mut self, seen: Mark) -> bool {
+        let is_same_restore = seen.restore == self.restore;
+        if is_same_restore && seen.revision.number <= self.revision.number {
+            return false;
         }
-        is_later
+        let (earlier, later) = if seen.restore.epoch < self.restore.epoch { (&seen, &*self) } else { (&*self, &seen) };
+        let may_pass = is_same_restore || earlier.last_ids.first_beyond(&later.restore.last_ids).is_none();
+        let last_ids = later.last_ids.clone().raised_to(&earlier.last_ids);
+        let merged = Mark { last_ids, ..if may_pass { later.clone() } else { earlier.clone() } };
+        std::mem::replace(self, merged) != *self
     }
 }
 

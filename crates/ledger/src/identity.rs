@@ -22,4 +22,9 @@ impl Ledger {
         let restore: LastRestore = self.record(RESTORE).await?.unwrap_or_default();
         Ok(LedgerIdentity { id, restore_epoch: restore.epoch, is_embedded: self.is_embedded })
     }
+
+    /// Whether a read has shown a later restore than the one in `identity`. It asks nobody.
+    pub fn is_known_to_be_restored_since(&self, identity: LedgerIdentity) -> bool {
+        self.high_water.mark().restore.epoch > identity.restore_epoch
+    }
 }

@@ -34,7 +34,7 @@ impl Ledger {
         // The mark is taken before the read, so a ledger that has not gone back cannot be behind it.
         let mark = self.high_water.mark();
         let (standings, found) = self.check_against(&mark).await?;
-        self.high_water.raise(&mark.restore, found).await;
+        self.high_water.raise(found).await;
         Ok(standings)
     }
 
@@ -45,8 +45,10 @@ impl Ledger {
     pub(crate) async fn check_successor_of(&self, mark: &Mark, is_of_older: bool) -> Result<(), Error> {
         let progress_keys = self.progress_keys().await?;
         let restore: LastRestore = progress_keys.record(RESTORE)?.unwrap_or_default();
-        let held = LastIds::of_standings(&progress_keys.standings());
-        let is_unused = held.first_beyond(&restore.last_ids).is_none();
+        let standings = progress_keys.standings();
+        let held = LastIds::of_standings(&standings);
+        // A queue whose progress is damaged may have given out any id.
+        let is_unused = held.first_beyond(&restore.last_ids).is_none() && standings.values().all(Result::is_ok);
         let was_replaced = mark.restore.epoch > restore.epoch && mark.last_ids.first_beyond(&held).is_some();
         let must_yield = is_of_older || is_unused || was_replaced;
         let Some((queue, id)) = mark.last_ids.first_beyond(&restore.last_ids).filter(|_| must_yield) else {
@@ -59,7 +61,7 @@ impl Ledger {
             None => restore.last_ids,
         };
         let why = format!("it is new here, and the one before it gave out id {id} of `{queue}`");
-        Err(self.halt(&progress_keys, why, known.raised_to(&held).raised_to(&mark.last_ids)).await)
+        Err(self.halt(&progress_keys, mark, why, known.raised_to(&held).raised_to(&mark.last_ids)).await)
     }
 
     async fn progress_keys(&self) -> Result<ProgressKeys, Error> {
@@ -95,11 +97,11 @@ impl Ledger {
             return Err(if is_enough {
                 Error::WentBack(halt)
             } else {
-                self.halt(&progress_keys, halt.why, last_ids.raised_to(&halt.last_ids)).await
+                self.halt(&progress_keys, mark, halt.why, last_ids.raised_to(&halt.last_ids)).await
             });
         }
         if let Some(why) = shortfall(mark, (!is_empty).then_some(&found)) {
-            return Err(self.halt(&progress_keys, why, last_ids).await);
+            return Err(self.halt(&progress_keys, mark, why, last_ids).await);
         }
         if is_empty && self.is_bound.load(Relaxed) {
             return Err(Error::Damaged("it has become empty".into()));
@@ -108,22 +110,22 @@ impl Ledger {
         if found.restore == mark.restore && self.has_forked_from(mark.revision, found.revision).await? {
             check_mark()?;
             let why = format!("its change {} is not the one that was saved as such", mark.revision.number);
-            return Err(self.halt(&progress_keys, why, last_ids).await);
+            return Err(self.halt(&progress_keys, mark, why, last_ids).await);
         }
         Ok((standings, found))
     }
 
     /// Tries to halt the ledger, and returns the error to give either way. If it fails, the next read tries again.
-    async fn halt(&self, progress_keys: &ProgressKeys, why: String, last_ids: LastIds) -> Error {
+    async fn halt(&self, progress_keys: &ProgressKeys, mark: &Mark, why: String, last_ids: LastIds) -> Error {
         let halt = Halt { why, last_ids };
-        if let Err(error) = self.write_halt(progress_keys, &halt).await {
+        if let Err(error) = self.write_halt(progress_keys, mark, &halt).await {
             tracing::warn!(%error, "cannot halt the ledger yet");
         }
         Error::WentBack(halt)
     }
 
     /// Writes only to the very ledger that was judged, so that a late copy of the write cannot halt a restored one.
-    async fn write_halt(&self, progress_keys: &ProgressKeys, halt: &Halt) -> Result<(), Error> {
+    async fn write_halt(&self, progress_keys: &ProgressKeys, mark: &Mark, halt: &Halt) -> Result<(), Error> {
         let seat = self.get(SEAT).await?;
         let binding = self.get(BINDING).await?;
         if binding == Some(encode(&Binding::Restoring)) {
@@ -131,7 +133,7 @@ impl Ledger {
         }
         let epoch = seat.as_ref().map(|seat| decode::<Seat>(SEAT, seat)).transpose()?.map_or(0, |seat| seat.epoch());
         // The restore that lifts this halt takes a higher epoch, so it counts as the latest whatever its clock says.
-        let epoch = epoch.max(self.high_water.mark().restore.epoch);
+        let epoch = epoch.max(mark.restore.epoch);
         let vacant = Seat::Vacant { epoch: epoch.saturating_add(1) };
         let mut write = Transaction::default().check(SEAT, seat).check(BINDING, binding);
         for key in [FORMAT, HALT, RESTORE, REVISION] {

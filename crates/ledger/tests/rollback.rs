@@ -358,3 +358,67 @@ async fn a_lost_cancel_is_noticed_however_far_the_ledger_has_grown_since() {
         assert_eq!(matches!(witness.progress(QUEUE).await, Err(Error::WentBack(_))), is_lost);
     }
 }
+
+/// Does as the message of a halt says.
+async fn restore_as_advised(rig: &Rig, answer: Result<(), Error>) {
+    let Err(Error::WentBack(halt)) = answer else { panic!("{answer:?}") };
+    let backup = tempfile::NamedTempFile::new().unwrap();
+    rig.forgetful().backup(backup.path()).await.unwrap();
+    rig.forgetful().restore(Some(backup.path()), &halt.last_ids, |_| "lost".into()).await.unwrap();
+}
+
+#[tokio::test]
+async fn a_signed_mark_from_a_restore_with_a_fast_clock_halts_a_ledger_only_once() {
+    let rig = Rig::new().await;
+    let backup = rig.dir.path().join("backup");
+    rig.forgetful().backup(&backup).await.unwrap();
+    // A restore's epoch is its clock, unless it finds a higher one. This is a vacant seat with a very high one.
+    let seal = |bytes: Vec<u8>| Bytes::from([&bytes, &tutti_ledger::digest(&bytes)[..8]].concat());
+    let [seat, restoring] = [postcard::to_stdvec(&(0u8, 1u64 << 50)).unwrap(), vec![0]].map(seal);
+    rig.replace(vec![("seat".into(), seat), ("binding".into(), restoring)]);
+    rig.restore(Some(&backup), 1).await.unwrap();
+    let mark = signer(&rig.forgetful()).await.next(None).await;
+
+    rig.replace(Vec::new());
+    rig.restore(Some(&backup), 1).await.unwrap();
+    restore_as_advised(&rig, signer(&rig.forgetful()).await.check(&mark).await).await;
+    assert_eq!(signer(&rig.forgetful()).await.check(&mark).await, Ok(()));
+}
+
+#[tokio::test]
+async fn a_queue_with_damaged_progress_does_not_make_its_ledger_look_new() {
+    let rig = Rig::new().await;
+    let ledger = rig.forgetful();
+    accept(&ledger, 2).await;
+    let mark = ledger.last_ids_signer(SECRET).next(None).await;
+    rig.store.apply(Transaction::default().put("progress/queue/default", "damaged".into()));
+    assert_eq!(rig.forgetful().last_ids_signer(SECRET).check(&mark).await, Ok(()));
+}
+
+/// A hostile worker keeps every mark that it was ever sent.
+#[tokio::test]
+async fn no_mark_of_its_own_past_halts_a_sound_ledger() {
+    let (rig, mut marks) = (Rig::new().await, Vec::new());
+    let backup = rig.dir.path().join("backup");
+    for (id, has_backup) in (2..).zip([true, false, true, true, false, false, true]) {
+        let ledger = rig.forgetful();
+        let signers = [signer(&ledger).await, ledger.last_ids_signer(SECRET)];
+        let mut replay_all = async || {
+            for signer in &signers {
+                marks.push(signer.next(None).await);
+                for mark in &marks {
+                    assert_eq!(signer.check(mark).await, Ok(()));
+                }
+            }
+        };
+        replay_all().await;
+        assert_eq!(accept(&ledger, id).await, Accepted::New(id));
+        replay_all().await;
+        // Each restore is from the first backup or from none, so the ledger's identity goes to and fro.
+        if !backup.exists() {
+            ledger.backup(&backup).await.unwrap();
+        }
+        rig.replace(Vec::new());
+        rig.restore(has_backup.then_some(&backup), id).await.unwrap();
+    }
+}

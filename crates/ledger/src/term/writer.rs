@@ -83,7 +83,7 @@ impl Writer {
     }
 
     /// The error for a queue that this term does not serve.
-    pub fn unknown(&self, name: &str) -> Error {
+    fn unknown(&self, name: &str) -> Error {
         self.damaged.get(name).cloned().unwrap_or_else(|| Error::NoSuchQueue(name.into()))
     }
 
@@ -117,10 +117,12 @@ impl Writer {
             return Err(answer.map_or_else(Error::from, |_| self.end(Error::Deposed)));
         }
         head.revision = Some(revision);
+        let was_restored_since = self.ledger.high_water.mark().restore.epoch > self.restore.epoch;
         // The change is marked on this coordinator's own disk before any client hears of it.
         let mark = Mark { restore: self.restore.clone(), revision, last_ids };
-        self.ledger.high_water.raise(&self.restore, mark).await;
-        Ok(())
+        self.ledger.high_water.raise(mark).await;
+        // This process has slept through a restore, which may have taken the change back.
+        if was_restored_since { Err(self.end(Error::Deposed)) } else { Ok(()) }
     }
 
     /// Tells the leader of a change. Call it before unlocking the head, so that changes are reported in order.

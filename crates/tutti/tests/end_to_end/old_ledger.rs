@@ -7,8 +7,9 @@ use std::time::{Duration, Instant};
 
 use rustix::process::Signal;
 use tutti_client::State;
-use tutti_ledger::store::MemoryStore;
-use tutti_ledger::{Error, Halt, Ledger, Options};
+use tutti_ledger::credentials::Identity;
+use tutti_ledger::store::{EtcdStore, MemoryStore, Store, Transaction, only};
+use tutti_ledger::{Address, Error, Halt, LastIds, Ledger, Options};
 
 use crate::support::*;
 
@@ -258,4 +259,64 @@ async fn after_an_outage_of_the_ledger_no_id_is_given_out_at_once() {
     })
     .await;
     assert!(outage_ended.elapsed() >= Duration::from_secs(2), "{:?}", outage_ended.elapsed());
+}
+
+/// Restores the file `backup` in one write, so that every coordinator misses both the halt and the restore.
+async fn restore_between_two_polls(cluster: &Cluster, last_id: u64) {
+    let restored = Arc::new(MemoryStore::default());
+    let (backup, last_ids) = (cluster.dir().join("backup"), LastIds::from([("default".into(), last_id)]));
+    let ledger = Ledger::new(restored.clone(), Options::default());
+    ledger.restore(Some(&backup), &last_ids, |_| "lost".into()).await.unwrap();
+    let puts = restored.scan("a".into().."z".into(), usize::MAX);
+    let starts = std::iter::once("a".to_owned()).chain(puts.iter().map(|(key, _)| only(key).end));
+    let ends = puts.iter().map(|(key, _)| key.clone()).chain(["z".to_owned()]);
+    let deletes = starts.zip(ends).map(|(start, end)| start..end).collect();
+    let replace = Transaction { checks: vec![("progress/restore".into(), None)], deletes, puts };
+
+    let members: Result<Vec<Address>, _> = cluster.flag(MEMBERS[0], "--members").split(',').map(str::parse).collect();
+    let etcd = EtcdStore::new(&members.unwrap(), &Identity::load(&cluster.dir().join("credentials")).unwrap()).unwrap();
+    eventually("the ledger is replaced", async || etcd.commit(replace.clone()).await.is_ok()).await;
+}
+
+#[tokio::test]
+async fn coordinators_that_miss_a_restore_are_served_beside_one_that_knows_of_it() {
+    let mut cluster = Cluster::start(&format!("{TINY} --coordinators 3")).await;
+    cluster.prove(1).await;
+    succeeds(&mut cluster.ledger("backup --out backup"));
+    restore_between_two_polls(&cluster, 1).await;
+
+    // The workers learn of the restore from this one, and from then on serve only coordinators that name it too.
+    cluster.end("coordinator-0", Signal::KILL).await;
+    cluster.restart("coordinator-0", &[]);
+    cluster.answers("coordinator-0");
+    assert_eq!(cluster.prove(2).await.batch_id, 2);
+    cluster.end("coordinator-0", Signal::KILL).await;
+    assert_eq!(cluster.prove(3).await.batch_id, 3);
+}
+
+#[tokio::test]
+async fn coordinators_that_miss_a_restore_wait_again_for_an_outcome_that_it_took_back() {
+    let cluster = Cluster::start(&format!("{TINY} --coordinators 3 {ALWAYS_ADMIT}")).await;
+    cluster.hold([cluster.generate(1)]).await;
+    succeeds(&mut cluster.ledger("backup --out backup"));
+    cluster.signal_workers(Signal::CONT);
+    let first = cluster.proof(1).await;
+    let answers = async |coordinator: &str, path| {
+        cluster.request(coordinator, "GET", path).send().await.is_ok_and(|answer| answer.status() == 200)
+    };
+    for coordinator in cluster.names("coordinator") {
+        eventually("it has seen the outcome", async || answers(&coordinator, "/v1/outcomes/stream").await).await;
+    }
+    cluster.pause_workers();
+    restore_between_two_polls(&cluster, 1).await;
+
+    for coordinator in cluster.names("coordinator") {
+        eventually("it waits for as long as it is asked to", async || {
+            let began = Instant::now();
+            answers(&coordinator, "/v1/batches/1?wait=2").await && began.elapsed() >= Duration::from_secs(2)
+        })
+        .await;
+    }
+    cluster.signal_workers(Signal::CONT);
+    assert_eq!(cluster.proof(1).await.state, first.state);
 }
