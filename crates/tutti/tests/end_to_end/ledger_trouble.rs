@@ -1,5 +1,6 @@
 //! What a coordinator says when its ledger is out of reach, short of members or full.
 
+use std::fs::File;
 use std::process::Command;
 use std::time::Duration;
 
@@ -105,29 +106,75 @@ async fn with_one_member_down_and_a_second_restarted_the_error_names_the_one_to_
     cluster.prove(1).await;
 }
 
+/// A lone coordinator on a small disk of its own, and an empty file there.
+struct SmallDisk {
+    _coordinator: Running,
+    filler: File,
+    cluster: Cluster,
+}
+
+impl SmallDisk {
+    /// It has proven one batch.
+    async fn start(flags: &str) -> Option<SmallDisk> {
+        let unshare = || {
+            let mut command = Command::new("unshare");
+            command.args(["--map-root-user", "--mount"]);
+            command
+        };
+        if !unshare().arg("true").status().is_ok_and(|status| status.success()) {
+            eprintln!("SKIPPED: this test needs a kernel that lets users make namespaces");
+            return None;
+        }
+        let cluster = Cluster::start(flags).await;
+        cluster.end("coordinator-0", Signal::TERM).await;
+        let disk = cluster.data_dir("coordinator-0");
+        let mut on_small_disk = unshare();
+        on_small_disk.args(["sh", "-c", r#"mount -t tmpfs -o size=16m disk "$0" && exec "$@""#]).arg(&disk);
+        let coordinator = Running(
+            on_small_disk.args(cluster.argv("coordinator-0")).stderr(cluster.new_log("small-disk")).spawn().unwrap(),
+        );
+        cluster.prove(1).await;
+        let filler = File::create(format!("/proc/{}/root{}/filler", coordinator.0.id(), disk.display())).unwrap();
+        Some(SmallDisk { _coordinator: coordinator, filler, cluster })
+    }
+}
+
+fn fill(mut filler: &File) {
+    std::io::copy(&mut std::io::repeat(0), &mut filler).unwrap_err();
+}
+
+#[tokio::test]
+async fn saved_batches_outlast_a_disk_that_another_program_fills_and_the_status_says_what_frees_them() {
+    let Some(SmallDisk { cluster, filler, .. }) = &SmallDisk::start(&format!("{TINY} {ALWAYS_ADMIT}")).await else {
+        return;
+    };
+    // Far more outcomes than fit in what the ledger's file has to spare.
+    cluster.hold(Vec::from_iter((2..=16).map(|seed| cluster.generate(seed)))).await;
+    fill(filler);
+    cluster.signal_workers(Signal::CONT);
+    eventually("the leader has published all that it can", async || {
+        fill(filler);
+        let log = std::fs::read_to_string(cluster.dir().join("logs/small-disk.log")).unwrap();
+        log.contains("cannot publish yet") || log.contains("published queue=default batch=16")
+    })
+    .await;
+    fill(filler);
+    assert!(cluster.has_problem("If it does not, or there is none, free space").await);
+    let refusal = cluster.request("coordinator-0", "POST", "/v1/batches").body(cluster.generate(17)).send().await;
+    assert_eq!(refusal.unwrap().status(), 503);
+    cluster.proof(1).await;
+
+    filler.set_len(0).unwrap();
+    for id in 2..=16 {
+        cluster.proof(id).await;
+    }
+    assert_eq!(cluster.prove(17).await.batch_id, 17);
+}
+
 #[tokio::test]
 async fn with_the_ledgers_disk_full_the_status_does_not_say_that_batches_are_admitted() {
-    let unshare = || {
-        let mut command = Command::new("unshare");
-        command.args(["--map-root-user", "--mount"]);
-        command
-    };
-    if !unshare().arg("true").status().is_ok_and(|status| status.success()) {
-        return eprintln!("SKIPPED: this test needs a kernel that lets users make namespaces");
-    }
-    let cluster = Cluster::start(TINY).await;
-    cluster.end("coordinator-0", Signal::TERM).await;
-    let disk = cluster.data_dir("coordinator-0");
-    let mut on_small_disk = unshare();
-    on_small_disk.args(["sh", "-c", r#"mount -t tmpfs -o size=16m disk "$0" && exec "$@""#]).arg(&disk);
-    let coordinator = Running(
-        on_small_disk.args(cluster.argv("coordinator-0")).stderr(cluster.new_log("small-disk")).spawn().unwrap(),
-    );
-    cluster.prove(1).await;
-
-    let mut filler =
-        std::fs::File::create(format!("/proc/{}/root{}/filler", coordinator.0.id(), disk.display())).unwrap();
-    std::io::copy(&mut std::io::repeat(0), &mut filler).unwrap_err();
+    let Some(SmallDisk { cluster, filler, .. }) = &SmallDisk::start(TINY).await else { return };
+    fill(filler);
     let status: Value = cluster.client.get("v1/status").await.unwrap();
     assert_eq!(status["admitting"], false);
     fails_once_answered(&mut cluster.tutti("status"), "the ledger is full");
