@@ -105,6 +105,7 @@ async fn a_name_that_is_added_again_carries_on() {
         (&*other.name, added),
         ("other", &Change::Queue { record, last_published: 1, tips, deadlines_missed: 0 })
     );
+    assert_eq!(ledger.outcome(QUEUE, 1).await, Ok(Some("proof".into())));
     assert_eq!(term.accept(NewBatch { key_set: 1, ..batch(1, 10, Some("k")) }).await, Ok(Accepted::Repeat(1)));
     assert_eq!(term.accept(NewBatch { key_set: 1, ..batch(2, 10, None) }).await, Ok(Accepted::New(2)));
 
