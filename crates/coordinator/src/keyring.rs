@@ -13,7 +13,7 @@ use tokio::runtime::Handle;
 use tokio_util::task::AbortOnDropHandle;
 use tracing::{error, warn};
 use tutti_keys::{Catalog, FIRST_KEYS, Hash, INSECURE_WARNING, KeySet, KeyStore, Manifest, SliceFiles, is_test_key};
-use tutti_ledger::{Digest, KeySetRecord, QueueRecord};
+use tutti_ledger::{Digest, KeySetRecord, QueueRecord, checksum};
 use tutti_protocol::KeySetId;
 
 use crate::check::Checker;
@@ -28,6 +28,8 @@ pub(crate) struct Keyring {
     pub first: KeySet,
     /// By their verifying key, since the ledger vouches for no more of that manifest than this.
     pub first_is_insecure: bool,
+    /// The digest that their manifest had when it was read.
+    first_manifest: Digest,
     options: Options,
     catalog: Arc<dyn Catalog>,
     /// By the name, and the digest of the manifest.
@@ -52,6 +54,8 @@ pub(crate) struct Unopened {
 /// All that it takes to lead with one set of keys.
 pub(crate) struct OpenKeys {
     pub record: KeySetRecord,
+    /// That of `record`, which may lie here for months, and then be saved in the ledger for good.
+    checksum: Digest,
     pub manifest: Manifest,
     pub store: KeyStore,
     pub proof_system: Arc<dyn ProofSystem>,
@@ -63,14 +67,27 @@ pub(crate) struct OpenKeys {
 impl Keyring {
     pub fn new(options: &Options, first: KeySet, catalog: Arc<dyn Catalog>) -> Arc<Self> {
         let first_is_insecure = is_test_key(&first.manifest.verifying_key);
-        Arc::new(Keyring { first, first_is_insecure, options: options.clone(), catalog, sets: Mutex::default() })
+        let first_manifest = first.manifest.digest().0;
+        Arc::new(Keyring {
+            first,
+            first_is_insecure,
+            first_manifest,
+            options: options.clone(),
+            catalog,
+            sets: Mutex::default(),
+        })
     }
 
-    /// Starts to open a set, unless it is open or that is under way. The result need not be awaited.
+    /// Starts to open a set, unless it is open and undamaged, or that is under way. The result need not be awaited.
     pub fn open(self: &Arc<Self>, name: &str, manifest: Digest) -> Opening {
         let (mut sets, key) = (self.sets.lock(), (name.to_owned(), manifest));
-        let last_failure = sets.get(&key).and_then(|opening| opening.peek()?.clone().err());
-        if last_failure.is_some() || !sets.contains_key(&key) {
+        let last = sets.get(&key).and_then(|opening| opening.peek().cloned());
+        let is_damaged = matches!(&last, Some(Ok(keys)) if checksum(&keys.record) != keys.checksum);
+        if is_damaged {
+            error!(keys = name, "keys are damaged in memory, so they are opened again; test this machine's memory");
+        }
+        let last_failure = last.and_then(Result::err);
+        if is_damaged || last_failure.is_some() || !sets.contains_key(&key) {
             let opening = self.clone().attempt(name.to_owned(), manifest, last_failure).boxed().shared();
             tokio::spawn(opening.clone());
             sets.insert(key.clone(), opening);
@@ -85,7 +102,7 @@ impl Keyring {
     }
 
     pub fn open_first(self: &Arc<Self>) -> Opening {
-        self.open(FIRST_KEYS, self.first.manifest.digest().0)
+        self.open(FIRST_KEYS, self.first_manifest)
     }
 
     /// Looks in the mirrors for the first keys whose verifying key has this digest, in hex. It says whether the next start
@@ -165,6 +182,7 @@ impl Keyring {
             first_id: None,
         };
         Ok(Arc::new(OpenKeys {
+            checksum: checksum(&record),
             record,
             checker: Checker::new(&self.options, &keys),
             proof_system,

@@ -149,10 +149,16 @@ pub async fn run(options: Options, catalog: Arc<dyn Catalog>) -> anyhow::Result<
 
 fn start_watchdog(node: Arc<Node>) -> std::io::Result<()> {
     let watch = move || {
-        while !node.watchdog.on_poll(node.restarts.count()) {
+        let why = loop {
+            if node.watchdog.on_poll(node.restarts.count()) {
+                break "the scheduler has stopped running";
+            }
+            if !node.uploads.has_intact_limits() {
+                break "its limits for uploads do not match their checksum; test this machine's memory";
+            }
             std::thread::sleep(watchdog::POLL_PERIOD);
-        }
-        error!("stepping aside and restarting, since the scheduler has stopped running");
+        };
+        error!("stepping aside and restarting, since {why}");
         let error = node.restarts.restart();
         error!(%error, "cannot execute this program again; start it again");
         tutti_net::host::flush_log();

@@ -6,7 +6,7 @@ use axum::Extension;
 use axum::extract::{FromRequestParts, Query, RawPathParams};
 use axum::http::request::Parts;
 use serde::de::DeserializeOwned;
-use tutti_ledger::{BatchId, DEFAULT_QUEUE, QueueName, check_queue_name};
+use tutti_ledger::{BatchId, DEFAULT_QUEUE, Digest, QueueName, check_queue_name, checksum};
 
 use super::access::{Caller, split_path};
 use crate::leader::Leader;
@@ -27,6 +27,8 @@ pub(super) struct Call {
     /// The `{id}` or the `{name}` in the route, if it has one.
     pub item: String,
     pub head: Parts,
+    /// That of `queue`. A wait lasts for minutes and a stream for months, and a bad bit can make another queue's name.
+    checksum: Digest,
 }
 
 impl FromRequestParts<Arc<Node>> for Call {
@@ -39,14 +41,22 @@ impl FromRequestParts<Arc<Node>> for Call {
         check_queue_name(&queue).map_err(Problem::not_found)?;
         let parameters = RawPathParams::from_request_parts(head, node).await.map_err(Problem::bad_request)?;
         let item = parameters.iter().find(|&(key, _)| key != "queue").unwrap_or_default().1.to_owned();
-        Ok(Call { node: node.clone(), caller, queue, item, head: head.clone() })
+        Ok(Call { node: node.clone(), caller, checksum: checksum(&queue), queue, item, head: head.clone() })
     }
 }
 
 impl Call {
     /// Reads the ledger in the token's turn, and then in everybody's.
     pub async fn read<T>(&self, read: impl Future<Output = Result<T, tutti_ledger::Error>>) -> Answer<T> {
-        self.caller.share.reads.in_turn(self.node.reads.in_turn(read)).await
+        let answer = self.caller.share.reads.in_turn(self.node.reads.in_turn(read)).await;
+        self.check_intact()?;
+        answer
+    }
+
+    /// Checks that what has been read under the queue's name was read under the right one.
+    pub fn check_intact(&self) -> Answer<()> {
+        let damaged = || Problem::unavailable("the request was damaged in a coordinator's memory; ask again").public();
+        if checksum(&self.queue) == self.checksum { Ok(()) } else { Err(damaged()) }
     }
 
     pub fn batch_id(&self) -> Answer<BatchId> {

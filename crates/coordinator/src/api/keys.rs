@@ -51,8 +51,9 @@ async fn set_in_ledger(call @ Call { node, queue, .. }: &Call, digest: Option<St
     set.cloned().ok_or_else(|| Problem::not_found("no key has this digest; /v1/keys lists them"))
 }
 
-pub(super) async fn list(Call { queue, .. }: Call, leader: Leading) -> Answer<Json<KeySets>> {
-    let sets = leader.queue(&queue)?.sets;
+pub(super) async fn list(Call { node, queue, .. }: Call, leader: Leading) -> Answer<Json<KeySets>> {
+    leader.queue(&queue)?;
+    let sets = node.ledger.queue(&queue).await?.sets; // The scheduler's copy may have a bad bit.
     let describe = |(id, set): (_, &KeySetRecord)| KeySet {
         name: set.name.clone(),
         key: key_digest(&set.verifying_key),

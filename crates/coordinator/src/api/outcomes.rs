@@ -134,6 +134,7 @@ pub(super) async fn stream(call: Call) -> Answer<Response> {
         published(node, queue, after.saturating_add(1)).await.ok()?;
         let read = node.ledger.outcomes_after(queue, after, READ_OUTCOMES_MAX);
         let next = next_events(&caller.share, &node.reads, read).await;
+        let next = call.check_intact().and(next);
         let last = next.as_ref().ok().and_then(|&(_, last)| last).unwrap_or(after);
         Some((next.map(|(events, _)| events).map_err(|_| "the stream cannot go on"), (call, last)))
     });

@@ -106,6 +106,7 @@ impl Leader {
                 return Ok(());
             }
         };
+        self.check_queues()?; // The outcome names the keys.
         let json = outcome::encode(*id, &keys.verifying_key, &outcome, &public_inputs, stats);
         match self.term.publish(queue, *id, json, matches!(outcome, Outcome::Proof(_)), *is_late).await {
             // The scheduler hears of the cancel from the ledger, and publishes a failure instead.

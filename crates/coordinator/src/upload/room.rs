@@ -17,9 +17,9 @@ use tokio::sync::{Notify, OwnedSemaphorePermit, Semaphore, watch};
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 use tokio_util::task::TaskTracker;
 use tutti_circuit::BatchError;
-use tutti_ledger::{Digest, QueueName, QueueRecord};
+use tutti_ledger::{Digest, QueueName, QueueRecord, checksum};
 
-use super::{Received, Seal};
+use super::{Received, Seal, damaged};
 use crate::options::Options;
 use crate::problem::Problem;
 
@@ -36,9 +36,7 @@ const WAIT_FOR_ROOM_MAX: Duration = Duration::from_secs(2);
 const SILENCE_BEFORE_EVICTION: Duration = Duration::from_secs(10);
 
 pub(crate) struct Uploads {
-    /// The bound that the operator has set with `--batch-max`.
-    operator_bytes_max: usize,
-    open_time_max: Duration,
+    limits: Limits,
     by_queue: Mutex<HashMap<QueueName, Arc<QueueUploads>>>,
     /// Has a token for each upload that is sealed, or that has said its length and so is probably whole.
     pub near_answer: TaskTracker,
@@ -48,10 +46,18 @@ pub(crate) struct Uploads {
 pub(crate) struct QueueUploads {
     /// The largest bound of any circuit that the queue is known to have had. It only grows, and the room with it.
     circuit_bytes_max: AtomicUsize,
-    operator_bytes_max: usize,
-    open_time_max: Duration,
+    limits: Limits,
     of_known_length: Arc<Pool>,
     of_unknown_length: Arc<Pool>,
+}
+
+/// What the operator has set with `--batch-max` and `--upload-time-max`.
+#[derive(Clone, Copy)]
+struct Limits {
+    batch_bytes_max: usize,
+    open_time_max: Duration,
+    /// A client takes a refusal for passing a limit as final.
+    checksum: Digest,
 }
 
 /// Room that uploads compete for.
@@ -69,22 +75,21 @@ pub(crate) struct Room {
 
 impl Uploads {
     pub fn new(options: &Options) -> Self {
-        let operator_bytes_max = options.batch_max.saturating_mul(1 << 20);
         let open_time_max = Duration::from_secs(options.upload_time_max.into());
-        Uploads { operator_bytes_max, open_time_max, by_queue: Mutex::default(), near_answer: TaskTracker::new() }
+        let limits = Limits::new(options.batch_max.saturating_mul(1 << 20), open_time_max);
+        Uploads { limits, by_queue: Mutex::default(), near_answer: TaskTracker::new() }
+    }
+
+    /// Whether every copy of the limits matches its checksum. Only a restart mends one that does not.
+    pub fn has_intact_limits(&self) -> bool {
+        self.limits.is_intact() && self.by_queue.lock().values().all(|uploads| uploads.limits.is_intact())
     }
 
     /// Makes room for the batches of all a queue's keys. A set that was removed may still have its batch repeated.
     pub fn allow_for(&self, queue: &QueueRecord) {
-        let new = || QueueUploads {
-            circuit_bytes_max: 0.into(),
-            operator_bytes_max: self.operator_bytes_max,
-            open_time_max: self.open_time_max,
-            of_known_length: Pool::new(room_units(0)),
-            of_unknown_length: Pool::new(UNKNOWN_LENGTHS_AT_ONCE),
-        };
+        let new = || Arc::new(QueueUploads::new(self.limits));
         let bytes = queue.sets.all.iter().map(|set| set.batch_bytes_max as usize).max().unwrap_or(0);
-        self.by_queue.lock().entry(queue.name.clone()).or_insert_with(|| new().into()).allow_for(bytes);
+        self.by_queue.lock().entry(queue.name.clone()).or_insert_with(new).allow_for(bytes);
     }
 
     /// `None` if this coordinator has not heard of the queue.
@@ -100,6 +105,11 @@ impl Uploads {
 }
 
 impl QueueUploads {
+    fn new(limits: Limits) -> Self {
+        let (of_known_length, of_unknown_length) = (Pool::new(room_units(0)), Pool::new(UNKNOWN_LENGTHS_AT_ONCE));
+        QueueUploads { circuit_bytes_max: 0.into(), limits, of_known_length, of_unknown_length }
+    }
+
     /// Whether a body says how long it is, and is within the bounds that are known so far.
     pub fn surely_fits(&self, length: Option<u64>) -> bool {
         length.is_some_and(|bytes| self.check_length(bytes).is_ok())
@@ -159,7 +169,7 @@ impl QueueUploads {
     ) -> Result<Digest, Problem> {
         self.check_length(body.size_hint().lower())?;
         let (mut chunks, mut hasher) = (body.into_data_stream(), blake3::Hasher::new());
-        let deadline = Instant::now() + self.open_time_max;
+        let deadline = Instant::now() + self.limits.open_time_max;
         let timed_out = |why: String| Problem::new(StatusCode::REQUEST_TIMEOUT, format!("batch not saved: {why}"));
         loop {
             let evicted = async {
@@ -170,8 +180,9 @@ impl QueueUploads {
             let chunk = tokio::select! {
                 biased;
                 () = sleep_until(deadline) => {
-                    let seconds = self.open_time_max.as_secs();
-                    return Err(timed_out(format!("an upload may stay open for {seconds} s, by --upload-time-max")));
+                    let seconds = self.limits.open_time_max.as_secs();
+                    let why = format!("an upload may stay open for {seconds} s, by --upload-time-max");
+                    return Err(if self.limits.is_intact() { timed_out(why) } else { damaged() });
                 }
                 chunk = chunks.next() => chunk,
                 () = evicted => return Err(timed_out("the upload stalled, and another needed its room".into())),
@@ -186,24 +197,37 @@ impl QueueUploads {
 
     fn allow_for(&self, bytes: usize) {
         let before = self.circuit_bytes_max.fetch_max(bytes, Relaxed);
-        let [had, needed] = [before, bytes].map(|bytes| room_units(bytes.min(self.operator_bytes_max)));
+        let [had, needed] = [before, bytes].map(|bytes| room_units(bytes.min(self.limits.batch_bytes_max)));
         self.of_known_length.permits.add_permits(needed.saturating_sub(had) as usize);
     }
 
     fn batch_bytes_max(&self) -> usize {
-        self.circuit_bytes_max.load(Relaxed).min(self.operator_bytes_max)
+        self.circuit_bytes_max.load(Relaxed).min(self.limits.batch_bytes_max)
     }
 
     fn check_length(&self, bytes: u64) -> Result<usize, Problem> {
         let bytes_max = self.batch_bytes_max();
         let too_large = || {
-            if self.operator_bytes_max < self.circuit_bytes_max.load(Relaxed) {
+            if !self.limits.is_intact() {
+                return damaged();
+            }
+            if self.limits.batch_bytes_max < self.circuit_bytes_max.load(Relaxed) {
                 let advice = format!("the batch has over {bytes_max} bytes; raise the coordinators' --batch-max");
                 return Problem::new(StatusCode::PAYLOAD_TOO_LARGE, advice);
             }
             BatchError::TooLarge(format!("no batch for this circuit has over {bytes_max} bytes")).into()
         };
         usize::try_from(bytes).ok().filter(|&bytes| bytes <= bytes_max).ok_or_else(too_large)
+    }
+}
+
+impl Limits {
+    fn new(batch_bytes_max: usize, open_time_max: Duration) -> Self {
+        Limits { batch_bytes_max, open_time_max, checksum: checksum(&(batch_bytes_max, open_time_max)) }
+    }
+
+    fn is_intact(&self) -> bool {
+        checksum(&(self.batch_bytes_max, self.open_time_max)) == self.checksum
     }
 }
 
@@ -219,4 +243,25 @@ fn room_units(batch_bytes_max: usize) -> u32 {
 
 fn units(bytes: usize) -> u32 {
     bytes.div_ceil(UNIT_BYTES).clamp(1, 1 << 24) as u32
+}
+
+#[cfg(test)]
+mod tests {
+    use axum::response::IntoResponse;
+
+    use super::*;
+
+    #[tokio::test]
+    async fn a_bad_bit_in_a_limit_is_not_blamed_on_an_upload() {
+        let sound = Limits::new(256 << 20, Duration::from_secs(512));
+        let status = async |limits, body| {
+            let uploads = QueueUploads::new(limits);
+            uploads.allow_for(100);
+            uploads.digest(body).await.unwrap_err().into_response().status()
+        };
+        assert_eq!(status(sound, vec![0; 101].into()).await, 413);
+        assert_eq!(status(Limits { batch_bytes_max: 0, ..sound }, "a batch".into()).await, 503);
+        let open = Body::from_stream(futures::stream::pending::<std::io::Result<Vec<u8>>>());
+        assert_eq!(status(Limits { open_time_max: Duration::ZERO, ..sound }, open).await, 503);
+    }
 }

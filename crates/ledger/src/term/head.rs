@@ -39,9 +39,12 @@ impl Head {
         Self { revision, queues: BTreeMap::new() }
     }
 
+    /// The name that a queue is listed under has no checksum. So the answer is `None` only if every name is right.
     pub fn get(&self, name: &str) -> Result<Option<Queue>, Error> {
-        let Some(sealed) = self.queues.get(name) else { return Ok(None) };
-        decode(name, &sealed.bytes).map(Some)
+        match self.queues.get(name) {
+            Some(sealed) => sealed.open(name).map(Some),
+            None => self.queues.iter().try_for_each(|(name, sealed)| sealed.open(name).map(drop)).map(|()| None),
+        }
     }
 
     pub fn put(&mut self, queue: SealedQueue) {
@@ -51,6 +54,13 @@ impl Head {
     /// The rank of the next queue to be added.
     pub fn next_rank(&self) -> u64 {
         self.queues.values().map(|queue| queue.rank + 1).max().unwrap_or(0)
+    }
+}
+
+impl SealedQueue {
+    fn open(&self, name: &str) -> Result<Queue, Error> {
+        let queue = Some(decode::<Queue>(name, &self.bytes)?).filter(|queue| *queue.record.name == *name);
+        queue.ok_or_else(|| Error::Damaged(format!("another queue is listed as `{name}`")))
     }
 }
 
@@ -101,6 +111,33 @@ impl Queue {
             last_published: self.standing.progress.last_published,
             tips: self.standing.tips.clone(),
             deadlines_missed: self.standing.deadlines_missed,
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::Arc;
+
+    use super::*;
+    use crate::store::MemoryStore;
+    use crate::{KeySetRecord, Options, QueueChange, QueueSettings};
+
+    #[tokio::test]
+    async fn a_bad_bit_in_a_queues_name_has_it_neither_denied_nor_taken_for_another() {
+        for (asked, is_added_again) in [("q0", false), ("q0", true), ("q1", false)] {
+            let term = Ledger::new(Arc::<MemoryStore>::default(), Options::default()).campaign("a", "").await;
+            let add = QueueChange::Add { settings: QueueSettings::default(), keys: KeySetRecord::default() };
+            term.change_queue("q0", add.clone()).await.unwrap();
+            let mut head = term.writer.head.lock().await;
+            let queue = head.queues.remove("q0").unwrap();
+            head.queues.insert("q1".into(), queue);
+            drop(head);
+            let answer = match is_added_again {
+                true => term.change_queue(asked, add).await.map(drop),
+                false => term.cancel(asked, 1).await.map(drop),
+            };
+            assert_eq!((answer, term.bad_memory().is_some()), (Err(Error::Deposed), true));
         }
     }
 }

@@ -230,6 +230,14 @@ mod tests {
     }
 
     #[tokio::test]
+    async fn a_bad_bit_in_whether_a_queue_takes_batches_does_not_deny_it() {
+        let (_, term) = with_a_saved_batch().await;
+        term.writer.uploads().queues.get_mut("q").unwrap().is_in_service = false;
+        assert_eq!(term.accept(batch("other")).await, Err(Error::Deposed));
+        assert!(term.bad_memory().is_some());
+    }
+
+    #[tokio::test]
     async fn a_bad_bit_in_the_name_of_the_next_upload_overwrites_no_body() {
         let (ledger, term) = with_a_saved_batch().await;
         term.writer.uploads().next.sequence ^= 1;

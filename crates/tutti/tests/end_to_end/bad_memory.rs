@@ -10,6 +10,7 @@ use tutti_client::State;
 
 use crate::on_chain::unhex;
 use crate::support::*;
+use crate::tokens::ask_until_answered;
 use crate::upload::{Upload, uploads_are_open};
 
 /// Flips a bit of `bytes` in the leader's memory, and returns its name.
@@ -21,6 +22,11 @@ async fn flip_in_leader(cluster: &Cluster, bytes: &[u8]) -> String {
 
 /// Flips the lowest bit of the middle byte of `bytes`, wherever a node's memory holds them.
 fn flip_in(cluster: &Cluster, node: &str, bytes: &[u8]) {
+    flip_where(cluster, node, bytes, |_| true);
+}
+
+/// As [`flip_in`], in those copies that are chosen by what comes before them.
+fn flip_where(cluster: &Cluster, node: &str, bytes: &[u8], is_chosen: impl Fn(&[u8]) -> bool) {
     let pid = cluster.pid(node);
     signal(pid, Signal::STOP);
     let memory = std::fs::File::options().read(true).write(true).open(format!("/proc/{pid}/mem")).unwrap();
@@ -33,7 +39,7 @@ fn flip_in(cluster: &Cluster, node: &str, bytes: &[u8]) {
         }
         let mut held = vec![0; (end - start) as usize];
         if memory.read_exact_at(&mut held, start).is_ok() {
-            for at in memchr::memmem::find_iter(&held, bytes) {
+            for at in memchr::memmem::find_iter(&held, bytes).filter(|&at| is_chosen(&held[..at])) {
                 memory.write_all_at(&[bytes[middle] ^ 1], start + (at + middle) as u64).unwrap();
                 copies += 1;
             }
@@ -208,4 +214,76 @@ async fn a_bad_bit_in_a_standbys_mark_does_not_halt_the_ledger() {
     })
     .await;
     cluster.prove(2).await;
+}
+
+/// Adds a queue with the keys in this folder, or only tries that out.
+async fn add_queue(cluster: &Cluster, name: &str, keys: &str, is_dry_run: bool) {
+    let path = format!("/v1/queues/{name}?force=true&keys={keys}&dry_run={is_dry_run}");
+    assert_eq!(ask_until_answered(cluster, "coordinator-0", "PUT", &path, cluster.token()).await.status(), 200);
+}
+
+#[tokio::test]
+async fn a_bad_bit_in_a_queues_name_does_not_deny_the_queue() {
+    const QUEUE: &str = "a-name-that-nothing-else-has";
+    let cluster = Cluster::start(&format!("{TINY} --workers 1")).await;
+    add_queue(&cluster, QUEUE, "first", false).await;
+    let client = cluster.client.clone().for_queue(QUEUE);
+    flip_in_leader(&cluster, QUEUE.as_bytes()).await;
+    assert_eq!(client.submit(cluster.generate(1), "first").await.unwrap().batch_id, 1);
+    assert!(matches!(client.outcome(1).await.unwrap().state, State::Published { .. }));
+}
+
+#[tokio::test]
+async fn a_bad_bit_in_a_streams_queue_shows_no_other_queues_outcomes() {
+    let [own, other] = ["queue-of-b-and-none", "queue-of-c-and-none"];
+    let cluster = Cluster::start(&format!("{TINY} --workers 1 --coordinators 3")).await;
+    for queue in [own, other] {
+        add_queue(&cluster, queue, "first", false).await;
+    }
+    let leader = cluster.client.status().await.unwrap().leader;
+    let standby = cluster.names("coordinator").into_iter().find(|name| *name != leader).unwrap();
+    let path = format!("/v1/queues/{own}/outcomes/stream");
+    let mut stream = ask_until_answered(&cluster, &standby, "GET", &path, cluster.token()).await;
+    assert_eq!(stream.status(), 200);
+    flip_in(&cluster, &standby, own.as_bytes());
+
+    cluster.client.clone().for_queue(other).submit(cluster.generate(1), "first").await.unwrap();
+    while let Ok(Some(events)) = stream.chunk().await {
+        assert!(!String::from_utf8_lossy(&events).contains("data:"), "a stream shows another queue's outcome");
+    }
+}
+
+#[tokio::test]
+async fn a_bad_bit_in_open_keys_is_not_saved_with_a_new_queue() {
+    let cluster = Cluster::start(&format!("{TINY} --workers 1")).await;
+    succeeds(&mut cluster.tutti("setup --keys keys/other --circuit random --curve bn254 --slices 2 --rows-log2 7"));
+    let key = std::fs::read_to_string(cluster.dir().join("keys/other/verifying-key.hex")).unwrap();
+    add_queue(&cluster, "other", "other", true).await;
+    flip_in_leader(&cluster, &unhex(key.trim())).await;
+    add_queue(&cluster, "other", "other", false).await;
+    let saved = ask_until_answered(&cluster, "coordinator-0", "GET", "/v1/queues/other/key", cluster.token()).await;
+    assert!(saved.text().await.unwrap() == key.trim(), "a damaged verifying key is saved");
+}
+
+/// A proof is checked against that key, but a failure only names it.
+#[tokio::test]
+async fn a_bad_bit_in_the_leaders_key_is_not_published_with_a_failure() {
+    let cluster = Cluster::start(&format!("{TINY} --workers 1 {ALWAYS_ADMIT}")).await;
+    let name = cluster.client.key_sets().await.unwrap().sets.remove(0).key;
+    cluster.hold([cluster.generate(1)]).await;
+    let key = unhex(std::fs::read_to_string(cluster.dir().join("keys/verifying-key.hex")).unwrap().trim());
+    // The copies that follow their length are in records with checksums. Damage to those would be noticed first.
+    let length = [key.len() as u8 | 0x80, (key.len() >> 7) as u8];
+    flip_where(&cluster, "coordinator-0", &key, |before| !before.ends_with(&length));
+    cluster.client.cancel(1).await.unwrap();
+    assert_eq!(cluster.client.outcome(1).await.unwrap().key, Some(name));
+}
+
+#[tokio::test]
+async fn a_coordinator_with_a_bad_bit_in_its_limits_for_uploads_restarts() {
+    let seconds = 0x7654_3217_u64;
+    let cluster = Cluster::start(&format!("{TINY} --workers 1 --coordinator-flag=--upload-time-max={seconds}")).await;
+    let leader = flip_in_leader(&cluster, &seconds.to_ne_bytes()).await;
+    eventually("it restarts", async || cluster.log(&leader).contains("its limits for uploads")).await;
+    cluster.prove(1).await;
 }
