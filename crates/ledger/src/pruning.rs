@@ -4,6 +4,7 @@
 //! reader can tell an outcome that was pruned from one that is lost. Idempotency keys stay: a repeated request must
 //! never get a second id, however late it comes. They are only [packed](crate::requests).
 
+use crate::requests::LooseKeys;
 use crate::schema::{self, encode};
 use crate::store::Transaction;
 use crate::{BatchId, Error, Ledger};
@@ -19,11 +20,19 @@ impl Ledger {
 
     /// The next step in pruning the ids up to `last`, which must have their outcomes. `None` if they are all pruned, and
     /// the queue's idempotency keys are packed.
-    pub(crate) async fn pruning_step(&self, queue: &str, last: BatchId) -> Result<Option<Transaction>, Error> {
+    pub(crate) async fn pruning_step(
+        &self,
+        queue: &str,
+        last: BatchId,
+        loose: &mut LooseKeys,
+    ) -> Result<Option<Transaction>, Error> {
         let pruned = self.last_pruned(queue).await?;
         // Packing needs room, and must not keep pruning from making some.
-        let packing =
-            if last > 0 && !self.is_full() { self.packing_step(queue).await } else { Ok(Transaction::default()) };
+        let packing = if last > 0 && !self.is_full() {
+            self.packing_step(queue, loose).await
+        } else {
+            Ok(Transaction::default())
+        };
         let mut step = match packing {
             Err(error @ Error::Damaged(_)) => {
                 tracing::warn!(queue, %error, "cannot pack idempotency keys");

@@ -13,6 +13,7 @@ use bytes::Bytes;
 use hex::FromHex;
 use serde::{Deserialize, Serialize};
 
+use crate::pages::Pages;
 use crate::schema::{self, decode, encode};
 use crate::store::{Key, Transaction, only};
 use crate::{BatchId, Digest, Error, Ledger, census};
@@ -33,6 +34,19 @@ pub(crate) struct Pack {
     pub requests: BTreeMap<Digest, Request>,
 }
 
+/// A cursor over a queue's loose keys. An old ledger has a million, which etcd must not walk at each step.
+pub(crate) struct LooseKeys {
+    pages: Pages,
+    /// Those that have been read, and not yet packed.
+    page: Vec<(Key, Bytes)>,
+}
+
+impl LooseKeys {
+    pub fn of(queue: &str) -> Self {
+        Self { pages: Pages::new(schema::requests(queue), STEP_KEYS_MAX), page: Vec::new() }
+    }
+}
+
 impl Ledger {
     /// What was saved with this idempotency key, if anything.
     pub(crate) async fn request(&self, queue: &str, idempotency_key: &str) -> Result<Option<Request>, Error> {
@@ -43,18 +57,26 @@ impl Ledger {
         Ok(self.pack_for(queue, hash).await?.requests.get(&hash).copied())
     }
 
-    /// The writes that move the queue's first loose keys into their pack. There are none if no key is loose.
-    pub(crate) async fn packing_step(&self, queue: &str) -> Result<Transaction, Error> {
+    /// The writes that move the next loose keys into their pack. There are none once all have been passed.
+    pub(crate) async fn packing_step(&self, queue: &str, loose: &mut LooseKeys) -> Result<Transaction, Error> {
+        while loose.page.is_empty()
+            && let Some(keys) = loose.pages.range()
+        {
+            loose.page = self.read_first(keys, STEP_KEYS_MAX).await?;
+            loose.pages.advance(&loose.page);
+        }
         let mut step = Transaction::default();
-        let loose = self.read_first(schema::requests(queue), STEP_KEYS_MAX).await?;
-        let Some((first, _)) = loose.first() else { return Ok(step) };
+        let page = std::mem::take(&mut loose.page);
+        let Some((first, _)) = page.first() else { return Ok(step) };
         let mut pack = self.pack_for(queue, hash_in(first)?).await?;
-        for (key, value) in &loose {
-            let hash = hash_in(key)?;
+        for (key, value) in page {
+            let hash = hash_in(&key)?;
             if hash <= pack.last {
-                pack.requests.insert(hash, decode(key, value)?);
+                pack.requests.insert(hash, decode(&key, &value)?);
                 // One by one, so that nothing is deleted that was not read.
-                step = step.delete(only(key));
+                step = step.delete(only(&key));
+            } else {
+                loose.page.push((key, value));
             }
         }
         step.puts.extend(pack.split().into_iter().chain([pack]).map(|pack| (pack.key(queue), encode(&pack))));

@@ -339,6 +339,26 @@ async fn checking_and_backing_up_take_work_in_proportion_to_the_ledger() {
     assert!(walks_per_key < 40, "{walks_per_key}");
 }
 
+#[tokio::test]
+async fn packing_the_keys_of_an_old_ledger_takes_work_in_proportion_to_them() {
+    const KEYS: usize = 20_000;
+    let rig = aged(2).await;
+    let (_, value) = rig.entries().into_iter().find(|(key, _)| key.starts_with("request/")).unwrap();
+    // The second time, there are packs already.
+    for round in 0..2 {
+        let key = |index| format!("request/{QUEUE}/{}", blake3::hash(format!("{round} {index}").as_bytes()));
+        let puts = (0..KEYS).map(|index| (key(index), value.clone())).collect();
+        rig.store.commit(Transaction { puts, ..Transaction::default() }).await.unwrap();
+        let term = rig.term().await;
+        rig.store.keys_walked.store(0, Relaxed);
+        term.prune(QUEUE, 1).await.unwrap();
+        // If each step read to the end of the keys, it would walk a key over 100 times on average.
+        let walks_per_key = rig.store.keys_walked.load(Relaxed) / KEYS;
+        assert!(walks_per_key < 40, "{walks_per_key}");
+        assert!(!rig.entries().iter().any(|(key, _)| key.starts_with("request/")));
+    }
+}
+
 #[tokio::test(start_paused = true)]
 async fn only_the_owner_can_read_a_ledger_its_mark_and_its_backup() {
     let dir = tempfile::tempdir().unwrap();

@@ -4,6 +4,7 @@ use bytes::Bytes;
 
 use super::head::Queue;
 use super::writer::Writer;
+use crate::requests::LooseKeys;
 use crate::schema::{self, Record, Standing, encode};
 use crate::store::Transaction;
 use crate::{BatchId, Change, Error, LastIds, Progress, QueueName, StateTransition, Tip};
@@ -101,10 +102,11 @@ impl Writer {
     }
 
     pub(super) async fn prune(&self, name: &str, last: BatchId) -> Result<(), Error> {
+        let mut loose = LooseKeys::of(name);
         loop {
             let mut head = self.head.lock().await;
             let last = last.min(self.last_prunable(&self.queue(&head, name)?)?);
-            let Some(step) = self.ledger.pruning_step(name, last).await? else { return Ok(()) };
+            let Some(step) = self.ledger.pruning_step(name, last, &mut loose).await? else { return Ok(()) };
             self.advance(&mut head, step, LastIds::default()).await?;
         }
     }
