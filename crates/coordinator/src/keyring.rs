@@ -30,6 +30,8 @@ pub(crate) struct Keyring {
     pub first_is_insecure: bool,
     /// The digest that their manifest had when it was read.
     first_manifest: Digest,
+    /// The digest that their verifying key had then.
+    first_key: Digest,
     options: Options,
     catalog: Arc<dyn Catalog>,
     /// By the name, and the digest of the manifest.
@@ -68,10 +70,12 @@ impl Keyring {
     pub fn new(options: &Options, first: KeySet, catalog: Arc<dyn Catalog>) -> Arc<Self> {
         let first_is_insecure = is_test_key(&first.manifest.verifying_key);
         let first_manifest = first.manifest.digest().0;
+        let first_key = tutti_ledger::digest(&first.manifest.verifying_key);
         Arc::new(Keyring {
             first,
             first_is_insecure,
             first_manifest,
+            first_key,
             options: options.clone(),
             catalog,
             sets: Mutex::default(),
@@ -103,6 +107,12 @@ impl Keyring {
 
     pub fn open_first(self: &Arc<Self>) -> Opening {
         self.open(FIRST_KEYS, self.first_manifest)
+    }
+
+    /// The digest of the first verifying key, to which a ledger is tied for ever. It is right whichever copy has a bad bit.
+    pub fn first_key_digest(&self) -> Digest {
+        let is_intact = self.first.manifest.digest().0 == self.first_manifest;
+        if is_intact { tutti_ledger::digest(&self.first.manifest.verifying_key) } else { self.first_key }
     }
 
     /// Looks in the mirrors for the first keys whose verifying key has this digest, in hex. It says whether the next start

@@ -86,7 +86,7 @@ async fn read_progress(node: &Node, had_trouble: bool) -> Result<(), Error> {
     let was_restored =
         node.ledger_identity.borrow().is_some_and(|known| node.ledger.is_known_to_be_restored_since(known));
     if had_trouble || was_restored || !node.contact.is_working() {
-        node.ledger.bind(tutti_ledger::digest(&node.keyring.first.manifest.verifying_key)).await?;
+        node.ledger.bind(node.keyring.first_key_digest()).await?;
         let identity = Some(node.ledger.identity().await?);
         node.ledger_identity.send_if_modified(|known| std::mem::replace(known, identity) != identity);
     }

@@ -78,9 +78,11 @@ impl Deref for Node {
 
 impl Node {
     pub fn new(options: Options, keyring: Arc<Keyring>, ledger: Ledger, connector: Connector) -> anyhow::Result<Self> {
+        let config = options.scheduling()?;
         let context = Arc::new(TermContext {
             name: options.name(),
-            config: options.scheduling()?,
+            config_checksum: config.checksum(),
+            config,
             restarts: Restarts::inherited(),
             watchdog: Watchdog::default(),
             keyring,

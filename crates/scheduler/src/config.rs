@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use tutti_ledger::QueueSettings;
+use tutti_ledger::{Digest, QueueSettings};
 
 use crate::Tuning;
 
@@ -43,6 +43,11 @@ impl Config {
             keep_outcomes: None,
         };
         Config { workers_expected: workers, workers_min: 1, defaults, tuning: Tuning::default() }
+    }
+
+    /// Kept beside a copy that lies long in memory, it shows whether that has been damaged.
+    pub fn checksum(&self) -> Digest {
+        tutti_ledger::digest(format!("{self:?}").as_bytes())
     }
 
     /// The settings of a queue that was given these.

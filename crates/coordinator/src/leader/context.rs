@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use tokio::sync::watch;
-use tutti_ledger::{BatchId, Ledger, QueueName};
+use tutti_ledger::{BatchId, Digest, Ledger, QueueName};
 use tutti_scheduler::Config;
 
 use crate::keyring::Keyring;
@@ -17,6 +17,8 @@ pub(crate) struct TermContext {
     /// The coordinator's name.
     pub name: String,
     pub config: Config,
+    /// The checksum that `config` had at the start.
+    pub config_checksum: Digest,
     pub restarts: Restarts,
     pub watchdog: Watchdog,
     pub keyring: Arc<Keyring>,

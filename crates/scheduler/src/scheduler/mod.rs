@@ -149,6 +149,12 @@ impl Scheduler {
         self.queues.named(name).map(|queue| &queue.record)
     }
 
+    /// Whether its settings have this [`Config::checksum`], and every queue's follow from them.
+    pub fn has_intact_settings(&self, checksum: tutti_ledger::Digest) -> bool {
+        self.config.checksum() == checksum
+            && self.queues.iter().all(|queue| queue.settings == self.config.settings(&queue.record.settings))
+    }
+
     /// Whether any queue has these keys in service.
     pub fn is_in_service(&self, set: KeySetId) -> bool {
         self.key_sets.get(set).is_some()

@@ -287,3 +287,44 @@ async fn a_coordinator_with_a_bad_bit_in_its_limits_for_uploads_restarts() {
     eventually("it restarts", async || cluster.log(&leader).contains("its limits for uploads")).await;
     cluster.prove(1).await;
 }
+
+/// After trouble with the ledger, a coordinator checks again that it belongs to the first verifying key.
+#[tokio::test]
+async fn a_coordinator_with_a_bad_bit_in_its_first_key_knows_its_ledger_after_an_outage() {
+    let mut cluster = Cluster::start(&format!("{TINY} --workers 1 --coordinators 3")).await;
+    let key = unhex(std::fs::read_to_string(cluster.dir().join("keys/verifying-key.hex")).unwrap().trim());
+    let is_ready = async |cluster: &Cluster| {
+        cluster.request("coordinator-1", "GET", "/readyz").send().await.is_ok_and(|answer| answer.status() == 200)
+    };
+    eventually("it has started", async || is_ready(&cluster).await).await;
+    flip_in(&cluster, "coordinator-1", &key);
+    for member in cluster.names("ledger") {
+        cluster.end(&member, Signal::KILL).await;
+    }
+    // This read fails at its deadline, so those that began before it have failed too.
+    let read = cluster.request("coordinator-1", "GET", "/v1/batches/1").send().await;
+    assert_eq!(read.unwrap().status(), 503);
+    eventually("it has lost the ledger", async || !is_ready(&cluster).await).await;
+    cluster.names("ledger").iter().for_each(|member| cluster.restart(member, &[]));
+    eventually("it is ready again", async || {
+        let log = cluster.log("coordinator-1");
+        assert!(!log.contains("this ledger began with the key"), "it takes the ledger for another cluster's");
+        is_ready(&cluster).await
+    })
+    .await;
+}
+
+/// One bit makes the default `--backlog-max` 0, and then every batch is refused.
+#[tokio::test]
+async fn a_leader_with_a_bad_bit_in_its_settings_restarts() {
+    let count = 0x0123_7654_3217_u64;
+    let cluster = Cluster::start(&format!("{TINY} --workers 1 --coordinator-flag=--keep-outcomes={count}")).await;
+    let leader = flip_in_leader(&cluster, &count.to_ne_bytes()).await;
+    eventually("it steps aside", async || cluster.log(&leader).contains("its scheduler's settings")).await;
+    eventually("it has its settings back", async || {
+        let queues = cluster.client.get::<serde_json::Value>("v1/queues").await;
+        queues.is_ok_and(|queues| queues.to_string().contains(&count.to_string()))
+    })
+    .await;
+    cluster.prove(1).await;
+}
