@@ -327,6 +327,21 @@ async fn a_backup_writes_as_it_reads_and_pruning_may_overtake_it() {
 }
 
 #[tokio::test]
+async fn a_backup_has_every_idempotency_key_though_they_are_packed_between_its_pages() {
+    let rig = aged(1000).await;
+    let (hold, backup) = rig.backup_held_at("request-pack/default/f").await;
+    rig.term().await.prune(QUEUE, 1).await.unwrap();
+    drop(hold);
+    backup.await.unwrap().unwrap();
+
+    let restored = Rig::empty();
+    restored.restore(&rig.file(), 1000).await.unwrap();
+    for id in 1..=1000 {
+        assert_eq!(restored.ledger().find(QUEUE, &id.to_string()).await.unwrap().map(|(id, _)| id), Some(id));
+    }
+}
+
+#[tokio::test]
 async fn checking_and_backing_up_take_work_in_proportion_to_the_ledger() {
     const OUTCOMES: usize = 100_000;
     let rig = Rig::empty();
