@@ -16,8 +16,7 @@ At first the ranges widened in doubling steps, and a guard's scrub took all that
 every 4,096 ids took in most of the ledger, so the work still grew with the square of its age: 92 walks of each key at 700,000 keys, which
 the test's 100,000 were too few to show. Both now widen by one character at a time, which makes 21.
 
-Not changed: etcd's own memory grows with the number of keys, and idempotency keys are never pruned. Neither the chart nor the
-systemd unit limits a member's memory, so none is killed for it. `a_ledger_that_is_pruned_stops_growing`, in `crates/ledger/tests/pruning.rs`, shows it and is expected to fail.
+etcd's own memory grows with the number of keys. That has [a page of its own](bug-idempotency-keys-outgrew-the-memory.md).
 
 ## Test
 In `crates/ledger/tests/backups.rs`: `checking_and_backing_up_take_work_in_proportion_to_the_ledger`, which counts the keys that etcd

@@ -327,6 +327,21 @@ async fn a_backup_writes_as_it_reads_and_pruning_may_overtake_it() {
 }
 
 #[tokio::test]
+async fn a_backup_has_every_idempotency_key_though_they_are_packed_between_its_pages() {
+    let rig = aged(1000).await;
+    let (hold, backup) = rig.backup_held_at("request-pack/default/f").await;
+    rig.term().await.prune(QUEUE, 1).await.unwrap();
+    drop(hold);
+    backup.await.unwrap().unwrap();
+
+    let restored = Rig::empty();
+    restored.restore(&rig.file(), 1000).await.unwrap();
+    for id in 1..=1000 {
+        assert_eq!(restored.ledger().find(QUEUE, &id.to_string()).await.unwrap().map(|(id, _)| id), Some(id));
+    }
+}
+
+#[tokio::test]
 async fn checking_and_backing_up_take_work_in_proportion_to_the_ledger() {
     const OUTCOMES: usize = 100_000;
     let rig = Rig::empty();
@@ -337,6 +352,26 @@ async fn checking_and_backing_up_take_work_in_proportion_to_the_ledger() {
     // If each page went to the end of the keys, each of the two would walk a key 195 times on average.
     let walks_per_key = rig.store.keys_walked.load(Relaxed) / OUTCOMES;
     assert!(walks_per_key < 40, "{walks_per_key}");
+}
+
+#[tokio::test]
+async fn packing_the_keys_of_an_old_ledger_takes_work_in_proportion_to_them() {
+    const KEYS: usize = 20_000;
+    let rig = aged(2).await;
+    let (_, value) = rig.entries().into_iter().find(|(key, _)| key.starts_with("request/")).unwrap();
+    // The second time, there are packs already.
+    for round in 0..2 {
+        let key = |index| format!("request/{QUEUE}/{}", blake3::hash(format!("{round} {index}").as_bytes()));
+        let puts = (0..KEYS).map(|index| (key(index), value.clone())).collect();
+        rig.store.commit(Transaction { puts, ..Transaction::default() }).await.unwrap();
+        let term = rig.term().await;
+        rig.store.keys_walked.store(0, Relaxed);
+        term.prune(QUEUE, 1).await.unwrap();
+        // If each step read to the end of the keys, it would walk a key over 100 times on average.
+        let walks_per_key = rig.store.keys_walked.load(Relaxed) / KEYS;
+        assert!(walks_per_key < 40, "{walks_per_key}");
+        assert!(!rig.entries().iter().any(|(key, _)| key.starts_with("request/")));
+    }
 }
 
 #[tokio::test(start_paused = true)]
