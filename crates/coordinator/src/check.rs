@@ -6,12 +6,14 @@
 //!
 //! | A run ends with | Then |
 //! |---|---|
-//! | all constraints holding, or one broken | that is the answer |
-//! | a crash, or a limit passed | if that repeats and a control passes, the scheduler asks a worker to confirm it |
+//! | all constraints holding | that is the answer |
+//! | a constraint broken | that is the answer, if a second run names the same one |
+//! | a crash, or a limit passed | if a control then passes and a second run crashes, the scheduler asks workers to confirm it |
 //! | anything else, such as a kill from outside | it is the machine's fault, and the check is tried again |
 //!
 //! A *control* shows that this machine can run the check at all. It is the same slice of the last proven batch, or with
-//! no such batch, another slice of this one. Without a control that passes, a crash proves nothing.
+//! no such batch, another slice of this one. Without a control that passes, a crash proves nothing. It runs between
+//! the two crashes, so that no single spell of trouble can cause both and spare the control.
 //!
 //! What the circuit says of a batch can quote the witness. It goes into the batch's outcome, and never into a log or
 //! the status.
@@ -38,8 +40,6 @@ use crate::Options;
 const CHILDREN_MAX: usize = 2;
 /// The most slices that the check of a whole batch works on at once.
 const THREADS_MAX: u32 = 8;
-/// How many runs in a row must crash or pass a limit before the batch is suspected of causing it.
-const CRASHES_NEEDED: usize = 2;
 /// The pause after machine trouble doubles from the first of these to the second.
 const RETRY_PAUSE_MIN: Duration = Duration::from_millis(250);
 const RETRY_PAUSE_MAX: Duration = Duration::from_secs(10);
@@ -146,28 +146,41 @@ impl Checker {
         on_crash: &impl Fn(SliceId, String),
     ) -> Result<Result<(), String>, String> {
         let _child = self.children.acquire().await.expect("the semaphore is never closed");
-        let mut crashes = Vec::new();
-        while crashes.len() < CRASHES_NEEDED {
-            match self.run(batch.clone(), slice).await {
-                Ok(()) => return Ok(Ok(())),
-                Err(Failure::Invalid(reason)) => return Ok(Err(reason)),
-                Err(Failure::Unavailable(trouble) | Failure::Trouble(trouble)) => return Err(trouble),
-                Err(crash) => {
-                    info!(slice, "in a check, {crash}");
-                    crashes.push(crash);
-                }
+        let Some(first) = self.failure_of(batch, slice).await? else { return Ok(Ok(())) };
+        let crash = with_flag(&first);
+        if let Some(slice) = slice.filter(|_| !matches!(first, Failure::Invalid(_))) {
+            self.run_control(batch, slice, &crash).await?;
+        }
+        let Some(second) = self.failure_of(batch, slice).await? else { return Ok(Ok(())) };
+        match (first, second, slice) {
+            (Failure::Invalid(reason), Failure::Invalid(again), _) if reason == again => Ok(Err(reason)),
+            (Failure::Invalid(_), ..) | (_, Failure::Invalid(_), _) => {
+                Err("two runs of it disagree; test the machine's memory".into())
+            }
+            // A whole batch is checked only once workers have built every slice of it.
+            (.., None) => Err(format!("on a batch that workers have built, {crash}")),
+            (first, _, Some(slice)) => {
+                let message =
+                    if let Failure::Panicked(message) = first { format!(": {message}") } else { String::new() };
+                on_crash(slice, format!("slice {slice}: on this input, {crash}{message}"));
+                Err(format!(
+                    "on slice {slice}, {crash}, and workers have not confirmed that yet; \
+                     it takes two, unless --workers is 1"
+                ))
             }
         }
-        let crash = with_flag(&crashes[0]);
-        // A whole batch is checked only once workers have built every slice of it.
-        let Some(slice) = slice else { return Err(format!("on a batch that workers have built, {crash}")) };
-        self.run_control(batch, slice, &crash).await?;
-        let reason = match &crashes[0] {
-            Failure::Panicked(message) => format!("slice {slice}: on this input, {crash}: {message}"),
-            _ => format!("slice {slice}: on this input, {crash}"),
-        };
-        on_crash(slice, reason);
-        Err(format!("on slice {slice}, {crash}, and no worker has confirmed that yet"))
+    }
+
+    /// Runs a check once. The error is a fault of this machine.
+    async fn failure_of(&self, batch: &SplitBatch, slice: Option<SliceId>) -> Result<Option<Failure>, String> {
+        match self.run(batch.clone(), slice).await {
+            Ok(()) => Ok(None),
+            Err(Failure::Unavailable(trouble) | Failure::Trouble(trouble)) => Err(trouble),
+            Err(failure) => {
+                info!(slice, "in a check, {failure}");
+                Ok(Some(failure))
+            }
+        }
     }
 
     /// Checks a control for a slice whose check has ended in this `crash`. The error says why none has passed.

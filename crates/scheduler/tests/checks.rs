@@ -105,6 +105,44 @@ fn a_worker_that_claims_a_witness_and_leaves_cannot_keep_a_batch_that_crashes_fr
     assert_eq!(fleet.outcomes, [Outcome::Failure(Failure::Invalid("it crashed".into()))]);
 }
 
+/// The second worker is away while the first, and the leader's check, crash on slice 1.
+fn crashing_on_the_only_worker_that_is_there() -> Fleet {
+    let mut fleet = Fleet::new(2, 2, JOB);
+    fleet.handle(Event::Left(LinkId(1)));
+    fleet.run(SECOND, needing(Duration::MAX));
+    fleet.handle(check_crashed());
+    fleet.run(1000 * SECOND, needing(Duration::MAX));
+    fleet
+}
+
+#[test]
+fn one_workers_crash_does_not_confirm_a_check_in_a_cluster_of_more() {
+    let mut fleet = crashing_on_the_only_worker_that_is_there();
+    assert_eq!(fleet.outcomes, []);
+    fleet.connect(1);
+    fleet.run(5 * SECOND, |worker, work| if worker == 0 { needing(Duration::MAX)(0, work) } else { right(work) });
+    assert!(fleet.is_proven());
+}
+
+#[test]
+fn a_worker_that_comes_back_soon_confirms_a_crash() {
+    let mut fleet = crashing_on_the_only_worker_that_is_there();
+    fleet.connect(1);
+    fleet.run(5 * SECOND, needing(Duration::MAX));
+    assert_eq!(fleet.outcomes, [Outcome::Failure(Failure::Invalid("it crashed".into()))]);
+}
+
+/// A worker that has refused a slice is not given it again.
+#[test]
+fn a_worker_that_refuses_a_slice_cannot_keep_a_batch_that_crashes_from_failing() {
+    let refuse = built_only_by_first(|_| TaskResult::Refused);
+    let mut fleet = Fleet::new(2, 2, JOB);
+    fleet.run(SECOND, &refuse);
+    fleet.handle(check_crashed());
+    fleet.run(SECOND, &refuse);
+    assert_eq!(fleet.outcomes, [Outcome::Failure(Failure::Invalid("it crashed".into()))]);
+}
+
 /// The slices whose checks have been asked for, and not stopped.
 fn checks(fleet: &Fleet) -> Vec<Option<SliceId>> {
     let mut checks = Vec::new();

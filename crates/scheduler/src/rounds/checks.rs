@@ -2,8 +2,8 @@
 //! crashed on it, the coordinator builds that witness itself: a *check*. Only a failed check fails the batch.
 //!
 //! A crash may be the fault of the coordinator's machine as well as of a worker's. So a check that crashes fails the batch
-//! only if the slice also crashes on a worker that was given ample time, and no worker has built it. A worker
-//! that says it has, and then does not deliver, can be outvoted.
+//! only if the slice also crashes on a worker that was given ample time, a *second* worker fails at it too unless the
+//! cluster has only one, and no worker has built it. A worker that says it has, and then does not deliver, can be outvoted.
 
 use std::collections::BTreeSet;
 use std::time::Duration;
@@ -44,7 +44,11 @@ impl ProvingBatch {
     pub fn on_crash(&mut self, slice: SliceId, author: Author, now: Duration) {
         self.add_complaint(Complaint { slice, author, is_crash: true });
         self.doubt(slice, author.worker);
+        let was_confirmed = self.crashes.is_confirmed(slice);
         let suspect = self.crashes.on_report(slice, author.worker, now);
+        if !was_confirmed && self.awaits_second(slice) {
+            self.crashes.retry_now(slice, now);
+        }
         self.request_check(Some(suspect));
         self.apply_check_results();
     }
@@ -64,8 +68,41 @@ impl ProvingBatch {
     pub fn on_check_crashed(&mut self, slice: SliceId, reason: String, now: Duration) {
         let Some(check @ Check::Pending) = self.checks.get_mut(&Some(slice)) else { return };
         *check = Check::Crashed(reason);
-        self.crashes.on_check_crashed(slice, now);
+        if !self.crashes.has_had_long_try(slice) || self.awaits_second(slice) {
+            self.crashes.retry_now(slice, now);
+        }
         self.apply_check_results();
+    }
+
+    /// Takes note of whether the cluster is meant to have a single worker, and has no other.
+    pub fn set_has_lone_worker(&mut self, has_lone_worker: bool) {
+        if std::mem::replace(&mut self.has_lone_worker, has_lone_worker) != has_lone_worker {
+            self.apply_check_results();
+        }
+    }
+
+    /// The slices that wait for a second worker to confirm their crash, each with the worker that was first.
+    pub fn first_confirmers(&self) -> impl Iterator<Item = (SliceId, WorkerId)> {
+        let waiting = self.checks.keys().flatten().filter(|&&slice| self.awaits_second(slice));
+        waiting.flat_map(|&slice| self.crashes.confirmers(slice).map(move |worker| (slice, worker)))
+    }
+
+    /// Whether a slice would fail the batch for its crashes, if they were not only one worker's word.
+    fn awaits_second(&self, slice: SliceId) -> bool {
+        self.is_crash_confirmed(slice) && !self.is_crash_seconded(slice)
+    }
+
+    /// Whether a slice that nobody has built has crashed in its check, and on a worker that was given ample time.
+    fn is_crash_confirmed(&self, slice: SliceId) -> bool {
+        matches!(self.checks.get(&Some(slice)), Some(Check::Crashed(_)))
+            && self.crashes.is_confirmed(slice)
+            && !self.slices[slice as usize].has_witness()
+    }
+
+    /// A refusal counts too, since its worker is not given the slice again.
+    fn is_crash_seconded(&self, slice: SliceId) -> bool {
+        let refusers = self.refusals().filter(|&(refused, _)| refused == slice).map(|(_, author)| author.worker);
+        self.has_lone_worker || BTreeSet::from_iter(self.crashes.confirmers(slice).chain(refusers)).len() > 1
     }
 
     /// Fails the batch if a slice has crashed in its check, and on more workers than say that they have built it, unless
@@ -102,11 +139,12 @@ impl ProvingBatch {
         self.complaints.iter().filter(|it| it.is_crash && is_stuck(it.slice)).map(|it| it.author.worker).collect()
     }
 
-    /// The slices that have been disputed or refused, and may yet be valid.
+    /// The slices that have been disputed or refused, or that wait for a second worker, and may yet be valid.
     pub fn doubted_slices(&self) -> impl Iterator<Item = SliceId> {
         let refused = self.refusals().map(|(slice, _)| slice);
+        let crashed = self.first_confirmers().map(|(slice, _)| slice);
         let first_invalid = self.first_invalid_slice();
-        self.disputed.iter().copied().chain(refused.filter(move |&slice| slice < first_invalid))
+        self.disputed.iter().copied().chain(refused.chain(crashed).filter(move |&slice| slice < first_invalid))
     }
 
     /// The slices that no further worker may be given for now: those from the first invalid one on, those held back after
@@ -188,7 +226,7 @@ impl ProvingBatch {
         let is_valid = |slice| self.has_reply(slice) || self.checks.get(&Some(slice)) == Some(&Check::Passed);
         let has_crashed = |slice| self.complaints.iter().any(|it| it.is_crash && it.slice == slice);
         let is_decisive = |slice: SliceId| has_crashed(slice) || (0..slice).all(is_valid);
-        let is_confirmed = |slice| self.crashes.is_confirmed(slice) && !self.slices[slice as usize].has_witness();
+        let is_confirmed = |slice| self.is_crash_confirmed(slice) && self.is_crash_seconded(slice);
         self.checks.iter().find_map(|(slice, check)| match check {
             Check::Failed(reason) if slice.is_none_or(is_decisive) => Some(reason.as_str()),
             Check::Crashed(reason) if slice.is_some_and(is_confirmed) => Some(reason.as_str()),

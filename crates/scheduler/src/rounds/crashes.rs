@@ -79,13 +79,16 @@ impl Crashes {
         }
     }
 
-    /// The check of this slice has crashed too. If it is the suspect, its first long try need wait no longer.
-    pub fn on_check_crashed(&mut self, slice: SliceId, now: Duration) {
-        let has_had_long_try = self.long_tries.iter().any(|&(tried, _)| tried == slice);
-        if self.is_suspect(slice) && !has_had_long_try {
+    /// If this slice is the suspect, it gets a long try at once, and the shortest such, to confirm a crash in its check.
+    pub fn retry_now(&mut self, slice: SliceId, now: Duration) {
+        if self.is_suspect(slice) {
             self.state = State::Holding { suspect: slice, retry_at: now };
-            self.raises = self.raises.max(1);
+            self.raises = 1;
         }
+    }
+
+    pub fn has_had_long_try(&self, slice: SliceId) -> bool {
+        self.long_tries.iter().any(|&(tried, _)| tried == slice)
     }
 
     /// Whether a slice has crashed on a worker that had a longer limit than the usual one.

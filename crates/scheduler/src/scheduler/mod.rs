@@ -235,7 +235,7 @@ impl Scheduler {
         for silent in self.workers.detect_failures(now, self.activity(), &tuning, &mut self.out) {
             self.hang_up(silent);
         }
-        self.queues.proving_mut().for_each(|batch| batch.outvote_builders(|id| self.workers[id].is_alive()));
+        self.weigh_crashes();
 
         let has_startup_advanced = self.advance_startup();
         let gap_min = if self.is_placement_stale() { self.tick_gap_min() * PLACING_GAP_TICKS } else { PLACING_GAP_MAX };
@@ -248,6 +248,15 @@ impl Scheduler {
             self.shortages_recorded_at = now;
             self.record_shortages();
             self.check_keys_are_opened();
+        }
+    }
+
+    /// Tells each batch what it must know of the workers, if the circuit's code has crashed on it.
+    fn weigh_crashes(&mut self) {
+        let has_lone_worker = self.config.workers_expected <= 1 && self.workers.alive() <= 1;
+        for batch in self.queues.proving_mut() {
+            batch.set_has_lone_worker(has_lone_worker);
+            batch.outvote_builders(|id| self.workers[id].is_alive());
         }
     }
 

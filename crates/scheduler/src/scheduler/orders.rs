@@ -237,6 +237,7 @@ impl Scheduler {
     fn view<'a>(&'a self, batch: &'a ProvingBatch) -> View<'a> {
         let refusers = batch.refusals().map(|(slice, author)| (slice, author.worker));
         let spent = batch.spent_authors().filter(|&(_, author)| author == self.workers.author(author.worker));
+        let spent = spent.map(|(slice, author)| (slice, author.worker));
         let (costs, placement) = (self.key_sets.costs_in_use(batch.set), &self.key_sets.placements[&batch.srs]);
         View {
             costs,
@@ -249,7 +250,7 @@ impl Scheduler {
                 .collect(),
             holders: &placement.holders,
             homes: &placement.homes,
-            barred: refusers.chain(spent.map(|(slice, author)| (slice, author.worker))).collect(),
+            barred: refusers.chain(spent).chain(batch.first_confirmers()).collect(),
             slice_doubts: &batch.slice_doubts,
             withheld: batch.withheld_slices(self.now),
             has_witness: batch.slices.iter().map(|slice| slice.has_witness()).collect(),

@@ -49,15 +49,18 @@ impl Fleet {
             agendas: (0..workers).map(|_| super::agenda(0, 0..slices)).collect(),
             events: VecDeque::new(),
         };
-        for worker in 0..workers as usize {
-            let mut reports = Vec::new();
-            fleet.agendas[worker].send_inventory(&mut reports);
-            fleet.events.push_back(Event::Joined { link: LinkId(worker as u64), hello: super::hello(worker, worker) });
-            fleet.report(worker, reports);
-        }
+        (0..workers as usize).for_each(|worker| fleet.connect(worker));
         fleet.events.extend(super::upload(job, vec![Bytes::new(); slices as usize]));
         fleet.handle(super::saved(1, super::record(job)));
         fleet
+    }
+
+    /// A worker dials the leader.
+    pub fn connect(&mut self, worker: usize) {
+        let (link, mut reports) = (LinkId(worker as u64), Vec::new());
+        self.agendas[worker].send_inventory(&mut reports);
+        self.events.push_back(Event::Joined { link, hello: super::hello(worker, worker) });
+        self.report(worker, reports);
     }
 
     /// Lets this much time pass. `compute` is given each task with its worker's number. No check is answered.

@@ -6,6 +6,9 @@
 //!
 //! A marker may go in front of the batch instead. Then every slice but the first gets its input as soon as the batch's
 //! bytes have come, even if its upload stays open. So tests can have early work with a circuit that is tiny.
+//!
+//! A node can also go wrong by itself. If its variable `POISON_SCRIPT` names a file, each witness that it builds takes a
+//! letter from the front of that file, while there are any.
 
 use std::hint::black_box;
 use std::path::Path;
@@ -54,6 +57,14 @@ fn suffer(letter: u8, input: &[u8]) {
         }
         _ => {}
     }
+}
+
+fn take_scripted_letter() -> Option<u8> {
+    let file = std::env::var_os("POISON_SCRIPT")?;
+    let script = std::fs::read(&file).ok()?;
+    let (&letter, rest) = script.split_first()?;
+    std::fs::write(file, rest).ok()?;
+    Some(letter)
 }
 
 fn thread_time() -> Duration {
@@ -147,9 +158,9 @@ impl<F: PrimeField> Circuit<F> for Poisoned<F> {
 
     fn witness(&self, slice: SliceId, input: &[u8]) -> Result<Witness<F>, NoWitness> {
         let (input, marker) = take_marker(input);
-        match marker {
-            Some((b'r', _)) => return Err(Refusal(format!("the input is refused: {}", hex::encode(input))).into()),
-            Some((letter, _)) => suffer(letter, input),
+        match marker.map(|(letter, _)| letter).or_else(take_scripted_letter) {
+            Some(b'r') => return Err(Refusal(format!("the input is refused: {}", hex::encode(input))).into()),
+            Some(letter) => suffer(letter, input),
             None => {}
         }
         self.0.witness(slice, input)

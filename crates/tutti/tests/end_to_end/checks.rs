@@ -105,9 +105,37 @@ async fn a_leader_that_has_proven_nothing_fails_no_batch_on_a_check_that_no_work
     let mut cluster = Cluster::start_poisoned(&format!("{TINY} --workers 2 --coordinator-flag=--check-time=1")).await;
     bring_in_false_accusers(&mut cluster).await;
     let id = cluster.submit_poisoned(1, Poison::Slow, 0).await;
-    waits_with_problem(&cluster, id, "no worker has confirmed").await;
+    waits_with_problem(&cluster, id, "workers have not confirmed").await;
     bring_back_sound_workers(&mut cluster).await;
     cluster.proof(id).await;
+}
+
+/// Restarts a node, whose next witnesses go wrong in these ways whatever their input.
+async fn make_faulty(cluster: &mut Cluster, name: &str, faults: &[Poison]) {
+    let script = cluster.dir().join(format!("{name}.script"));
+    std::fs::write(&script, Vec::from_iter(faults.iter().map(|&fault| fault as u8))).unwrap();
+    cluster.end(name, Signal::KILL).await;
+    cluster.restart_with_variables(name, &[], &[("POISON_SCRIPT", script.to_str().unwrap())]);
+    cluster.ready().await;
+}
+
+#[tokio::test]
+async fn a_check_that_goes_wrong_once_does_not_bear_out_a_false_refusal() {
+    let mut cluster = Cluster::start_poisoned(&format!("{TINY} --workers 1")).await;
+    make_faulty(&mut cluster, "coordinator-0", &[Poison::Refuse]).await;
+    bring_in_false_accusers(&mut cluster).await;
+    let id = cluster.submit(1).await;
+    waits_with_problem(&cluster, id, "quarantine").await;
+    bring_back_sound_workers(&mut cluster).await;
+    cluster.proof(id).await;
+}
+
+#[tokio::test]
+async fn a_spell_of_crashes_on_the_leader_does_not_bear_out_those_of_a_lone_worker() {
+    let mut cluster = Cluster::start_poisoned(&format!("{TINY} --workers 1")).await;
+    make_faulty(&mut cluster, "coordinator-0", &[Poison::Abort; 2]).await;
+    make_faulty(&mut cluster, "worker-0", &[Poison::Abort; 3]).await;
+    cluster.prove(1).await;
 }
 
 #[tokio::test]
