@@ -143,6 +143,19 @@ fn a_worker_that_refuses_a_slice_cannot_keep_a_batch_that_crashes_from_failing()
     assert_eq!(fleet.outcomes, [Outcome::Failure(Failure::Invalid("it crashed".into()))]);
 }
 
+/// The limit on a try grows to an hour, and these end at once.
+#[test]
+fn a_valid_batch_that_has_crashed_on_every_worker_is_held_back_for_no_longer_than_that_lasted() {
+    for trouble in [60, 100, 400, 1000].map(|seconds| seconds * SECOND) {
+        let mut fleet = Fleet::new(2, 2, JOB);
+        fleet.run(SECOND, needing(Duration::MAX));
+        fleet.handle(Event::Checked { job: JOB, slice: Some(1), result: Ok(()) });
+        fleet.run(trouble, needing(Duration::MAX));
+        fleet.run(trouble + 30 * SECOND, |_, work| right(work));
+        assert!(fleet.is_proven(), "after {trouble:?}");
+    }
+}
+
 /// The slices whose checks have been asked for, and not stopped.
 fn checks(fleet: &Fleet) -> Vec<Option<SliceId>> {
     let mut checks = Vec::new();

@@ -87,6 +87,17 @@ impl Crashes {
         }
     }
 
+    /// A hold allows for the whole limit of the suspect's last try, up to an hour. This shortens it if that try has ended
+    /// sooner. The gap doubles with each try, to keep within the byte budget.
+    pub fn shorten_hold(&mut self, is_being_tried: impl Fn(SliceId) -> bool, now: Duration) {
+        if let State::Holding { suspect, retry_at } = &mut self.state
+            && !is_being_tried(*suspect)
+        {
+            let gap = RETRY_GAP.saturating_mul(2_u32.saturating_pow(self.raises.saturating_sub(2)));
+            *retry_at = (now + gap).min(*retry_at);
+        }
+    }
+
     pub fn has_had_long_try(&self, slice: SliceId) -> bool {
         self.long_tries.iter().any(|&(tried, _)| tried == slice)
     }

@@ -257,6 +257,12 @@ impl Scheduler {
         for batch in self.queues.proving_mut() {
             batch.set_has_lone_worker(has_lone_worker);
             batch.outvote_builders(|id| self.workers[id].is_alive());
+            let job = batch.job;
+            let is_being_tried = |slice| {
+                let mut runs = self.workers.ids().filter_map(|id| self.assignments.get(id, RunId { job, slice }));
+                runs.any(|run| !run.wanted.is_empty())
+            };
+            batch.crashes.shorten_hold(is_being_tried, self.now);
         }
     }
 
