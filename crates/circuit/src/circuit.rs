@@ -80,6 +80,14 @@ pub trait Circuit<F: PrimeField>: Send + Sync {
     /// If this crashes, loops or eats memory on an input, that batch fails. So if it cannot go on for a reason that has
     /// nothing to do with the input, it must return [`NoWitness::Unavailable`].
     fn witness(&self, slice: SliceId, input: &[u8]) -> Result<Witness<F>, NoWitness>;
+
+    /// A valid batch that is as much work as a real one, if the circuit can make one up. It is never proven.
+    ///
+    /// A coordinator that has proven nothing checks it, to tell a batch that crashes on every slice from a program or a
+    /// machine that crashes on every batch. Without one, such a batch waits until a valid one comes, or it is cancelled.
+    fn example(&self) -> Option<Bytes> {
+        None
+    }
 }
 
 /// A batch, cut up for the workers.

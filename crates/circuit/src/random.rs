@@ -180,6 +180,10 @@ impl<F: PrimeField> Circuit<F> for Random<F> {
         }
         Ok(Witness { values })
     }
+
+    fn example(&self) -> Option<Bytes> {
+        Some(self.generate(0))
+    }
 }
 
 /// The same gates, scaled so that their other terms add up to wire C.

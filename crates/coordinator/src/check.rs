@@ -12,8 +12,8 @@
 //! | anything else, such as a kill from outside | it is the machine's fault, and the check is tried again |
 //!
 //! A *control* shows that this machine can run the check at all. It is the same slice of the last proven batch, or with
-//! no such batch, another slice of this one. Without a control that passes, a crash proves nothing. It runs between
-//! the two crashes, so that no single spell of trouble can cause both and spare the control.
+//! no such batch, another slice of this one, or else a batch that the circuit makes up. Without a control that passes, a
+//! crash proves nothing. It runs between the two crashes, so that no single spell of trouble can cause both and spare it.
 //!
 //! What the circuit says of a batch can quote the witness. It goes into the batch's outcome, and never into a log or
 //! the status.
@@ -199,10 +199,24 @@ impl Checker {
                 return Ok(());
             }
         }
+        if self.passes_example(slice).await {
+            return Ok(());
+        }
         Err(format!(
             "on slice {slice}, {crash}, and nothing has passed a check here to show that this machine is sound; \
              submit a valid batch to compare with, or cancel this one"
         ))
+    }
+
+    /// Whether the circuit has an example of a valid batch, and this slice of it passes a check.
+    async fn passes_example(&self, slice: SliceId) -> bool {
+        let make = move |keys: &_, limits: Limits| tutti_executor::example(keys, slice, limits);
+        // Making a batch up takes less than checking all of it.
+        let time = Duration::from_secs(self.seconds.saturating_mul(self.keys.manifest.shape.active.into()));
+        match self.within(self.threads, time, self.memory_mib.saturating_mul(self.threads.into()), make).await {
+            Ok(Some(example)) => self.run(example, Some(slice)).await.is_ok(),
+            Ok(None) | Err(_) => false,
+        }
     }
 
     async fn run(&self, batch: SplitBatch, slice: Option<SliceId>) -> Result<(), Failure> {

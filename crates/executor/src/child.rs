@@ -150,6 +150,12 @@ fn answer<F: PrimeField>(shared: &Arc<dyn Circuit<F>>, question: Question) -> Re
                 Err(broken) => Err(Failure::Invalid(broken.to_string())),
             }
         }
+        Question::Example(slice) => {
+            let Some(body) = circuit.example() else { return Ok((Reply::Example(None), Vec::new())) };
+            let mut split = circuit.split(&body).map_err(|_| unavailable("the circuit cannot split its example"))?;
+            (0..).zip(&mut split.inputs).filter(|(other, _)| *other != slice).for_each(|(_, input)| input.clear());
+            Ok((Reply::Example(Some(SplitBatch::new(circuit, split))), Vec::new()))
+        }
     }
 }
 

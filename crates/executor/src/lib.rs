@@ -41,6 +41,14 @@ pub fn check(keys: &KeySet, mut batch: SplitBatch, slice: Option<SliceId>, limit
     }
 }
 
+/// The circuit's [example](tutti_circuit::Circuit::example), from a new executor. Every other slice's input is empty.
+pub fn example(keys: &KeySet, slice: SliceId, limits: Limits) -> Result<Option<SplitBatch>, Failure> {
+    match Executor::start(keys, Purpose::Check, limits.is_wanted)?.ask(Question::Example(slice), limits)? {
+        Reply::Example(example) => Ok(example),
+        _ => Err(garbled()),
+    }
+}
+
 /// Compares a batch's body with its BLAKE3 digest and splits it, in a new executor, which shares no damaged memory with
 /// this process.
 pub fn split(keys: &KeySet, body: Bytes, digest: [u8; 32], limits: Limits) -> Result<SplitSummary, Failure> {

@@ -68,10 +68,12 @@ pub(crate) enum Question {
         slice: Option<SliceId>,
         batch: SplitBatch,
     },
+    /// Asks for the circuit's own example of a valid batch, with only this slice's input.
+    Example(SliceId),
 }
 
 /// From the executor.
-#[derive(Debug, Serialize, Deserialize)]
+#[derive(Serialize, Deserialize)]
 pub(crate) enum Reply {
     /// The circuit is built, or the batch has passed its check.
     Done,
@@ -83,6 +85,7 @@ pub(crate) enum Reply {
         cpu_time: Duration,
     },
     Split(SplitSummary),
+    Example(Option<SplitBatch>),
     Failed(Failure),
 }
 

@@ -19,13 +19,15 @@ use crate::layout::{Kind, Kinds};
 use crate::record::RECORDS_MAX;
 use crate::replay::Replay;
 use crate::signature::challenge;
-use crate::traffic::{sign, test_keys};
-use crate::{Arrangement, BLOBS_MAX, CHAIN_ID_DEFAULT, Checkpoint, Funds, Payment, PaymentField, lanes, tree};
+use crate::traffic::{Traffic, generate, sign, test_keys};
+use crate::{Arrangement, BLOBS_MAX, CHAIN_ID_DEFAULT, Checkpoint, Funds, Payment, PaymentField, State, lanes, tree};
 
 /// The root and the payments hash each enter a slice, and leave it.
 const CHECKPOINT_LINKS: u32 = 4;
 /// Beside its records' links, a binding slice has one for each public input and start, and two for each carried value.
 const BINDING_OTHER_LINKS_MAX: u32 = 7 + 4 + 2 * 5;
+/// How many made-up accounts pay each other in [`Circuit::example`].
+const EXAMPLE_ACCOUNTS: u32 = 1024;
 
 /// What a payment circuit's key fixes.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -337,6 +339,10 @@ impl<F: PaymentField> Circuit<F> for Payments<F> {
             }
             _ => self.slots_witness(slice, input),
         }
+    }
+
+    fn example(&self) -> Option<Bytes> {
+        Some(generate(&mut State::for_tests(EXAMPLE_ACCOUNTS, self.chain_id), self, Traffic::default()))
     }
 }
 

@@ -110,6 +110,11 @@ impl<F: PrimeField> Circuit<F> for Overdraft<F> {
         let inputs: Vec<_> = self.inputs.iter().copied().zip(values).collect();
         self.program.witness(&inputs).map_err(|unsatisfied| Refusal(unsatisfied.label).into())
     }
+
+    /// Any valid batch. It lets a new cluster tell a batch that crashes this code from a machine that does.
+    fn example(&self) -> Option<Bytes> {
+        Some(self.pack(0, std::iter::repeat(1)))
+    }
 }
 
 #[cfg(test)]

@@ -8,7 +8,7 @@
 //! bytes have come, even if its upload stays open. So tests can have early work with a circuit that is tiny.
 //!
 //! A node can also go wrong by itself. If its variable `POISON_SCRIPT` names a file, each witness that it builds takes a
-//! letter from the front of that file, while there are any.
+//! letter from the front of that file, while there are any. With `POISON_NO_EXAMPLE`, its circuits make up no batch.
 
 use std::hint::black_box;
 use std::path::Path;
@@ -164,6 +164,10 @@ impl<F: PrimeField> Circuit<F> for Poisoned<F> {
             None => {}
         }
         self.0.witness(slice, input)
+    }
+
+    fn example(&self) -> Option<Bytes> {
+        self.0.example().filter(|_| std::env::var_os("POISON_NO_EXAMPLE").is_none())
     }
 }
 

@@ -138,6 +138,20 @@ async fn a_spell_of_crashes_on_the_leader_does_not_bear_out_those_of_a_lone_work
     cluster.prove(1).await;
 }
 
+/// As with a broken release. The circuit's own example crashes too.
+#[tokio::test]
+async fn a_valid_batch_waits_while_every_node_crashes_on_every_input() {
+    let mut cluster = Cluster::start_poisoned(&format!("{TINY} --workers 1")).await;
+    for name in ["coordinator-0", "worker-0"] {
+        make_faulty(&mut cluster, name, &[Poison::Abort; 100_000]).await;
+    }
+    let id = cluster.submit(1).await;
+    waits_with_problem(&cluster, id, "nothing has passed a check here").await;
+    make_faulty(&mut cluster, "worker-0", &[]).await;
+    make_faulty(&mut cluster, "coordinator-0", &[]).await;
+    cluster.proof(id).await;
+}
+
 #[tokio::test]
 async fn a_check_dies_with_its_coordinator() {
     let mut cluster = Cluster::start_poisoned(&format!("{TINY} --coordinator-flag=--check-time=1000")).await;

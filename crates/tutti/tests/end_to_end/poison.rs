@@ -61,10 +61,19 @@ async fn a_batch_that_loops_fails() {
     fails_and_the_next_is_proven(Poison::Loop, "--check-time").await;
 }
 
+/// A cluster whose circuit cannot make a valid batch up, as circom's cannot.
+async fn start_without_example(flags: &str) -> Cluster {
+    let mut cluster = Cluster::start_poisoned(flags).await;
+    cluster.end("coordinator-0", Signal::KILL).await;
+    cluster.restart_with_variables("coordinator-0", &[], &[("POISON_NO_EXAMPLE", "1")]);
+    cluster.ready().await;
+    cluster
+}
+
 /// The leader has proven nothing, so only the batch behind the poisoned one can show that its machine is sound.
 #[tokio::test]
 async fn a_batch_that_aborts_on_every_slice_waits_for_a_control_and_fails() {
-    let cluster = Cluster::start_poisoned(FLAGS).await;
+    let cluster = start_without_example(FLAGS).await;
     let id = cluster.submit_poisoned(1, Poison::Abort, u8::MAX).await;
     eventually("the status asks for a control", async || cluster.has_problem("submit a valid batch").await).await;
     cluster.prove(2).await;
@@ -73,9 +82,17 @@ async fn a_batch_that_aborts_on_every_slice_waits_for_a_control_and_fails() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "known issue: with no control, a poisoned batch waits")]
 async fn a_batch_that_aborts_on_every_slice_fails_with_none_behind_it() {
-    let cluster = Cluster::start_poisoned(&format!("{TINY} --workers 1")).await;
+    for flags in [format!("{TINY} --workers 1"), format!("{TINY} --workers 3"), "--payments 4 --workers 2".into()] {
+        let cluster = Cluster::start_poisoned(&flags).await;
+        assert!(cluster.failure(cluster.submit_poisoned(1, Poison::Abort, u8::MAX).await).await.contains("SIGABRT"));
+    }
+}
+
+#[tokio::test]
+#[should_panic(expected = "known issue: with no control, a poisoned batch waits")]
+async fn a_batch_that_aborts_on_every_slice_fails_though_its_circuit_has_no_example() {
+    let cluster = start_without_example(&format!("{TINY} --workers 1")).await;
     let id = cluster.submit_poisoned(1, Poison::Abort, u8::MAX).await;
     let has_failed = async || matches!(cluster.client.batch(id).await.unwrap().state, State::Failed { .. });
     eventually("it has failed, or needs a control", async || {
