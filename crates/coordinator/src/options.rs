@@ -129,6 +129,7 @@ impl Options {
         Ok(Config {
             workers_expected: self.workers,
             workers_min: self.workers_needed,
+            upload_time_max: Duration::from_secs(self.upload_time_max.into()),
             defaults,
             tuning: Tuning::default(),
         })

@@ -14,6 +14,8 @@ pub struct Config {
     /// The fewest live workers with which new batches are admitted, however fast the workers are. With 0, only a full
     /// backlog refuses a batch.
     pub workers_min: u32,
+    /// How long an upload may stay open. A worker's probes are spread over this time.
+    pub upload_time_max: Duration,
     /// What a queue has for each setting that it was not given.
     pub defaults: Settings,
     /// The tuning constants. They affect how long a proof takes, and never its result.
@@ -42,7 +44,8 @@ impl Config {
             backlog_max: 16,
             keep_outcomes: None,
         };
-        Config { workers_expected: workers, workers_min: 1, defaults, tuning: Tuning::default() }
+        let upload_time_max = Duration::from_secs(600);
+        Config { workers_expected: workers, workers_min: 1, upload_time_max, defaults, tuning: Tuning::default() }
     }
 
     /// The settings of a queue that was given these.

@@ -5,7 +5,7 @@ mod common;
 use std::time::Duration;
 
 use bytes::Bytes;
-use tutti_protocol::JobId;
+use tutti_protocol::{JobId, Order};
 use tutti_scheduler::{Action, Event, LinkId, Note};
 
 use crate::common::fleet::{Fleet, right};
@@ -63,17 +63,32 @@ fn the_death_of_a_worker_that_was_already_silent_is_noted() {
     assert!(actions.iter().any(|action| matches!(action, Action::Note(Note::Gone { .. }))), "{actions:?}");
 }
 
-#[test]
-#[should_panic(expected = "known issue: the status counts a frozen worker")]
-fn a_worker_that_freezes_late_in_a_long_upload_is_soon_not_counted() {
+/// Two workers, with an upload that has been open for this long.
+fn filling_for(time: Duration) -> Fleet {
     let (mut fleet, job) = (Fleet::new(2, 2, JobId(1)), JobId(2));
     fleet.run(Duration::from_secs(1), |_, work| right(work));
     let [opened, inputs, _sealed] = common::upload(job, vec![Bytes::new(); 2]);
     fleet.handle(opened);
     fleet.handle(inputs);
-    fleet.run(Duration::from_secs(100), |_, work| right(work));
+    fleet.run(time, |_, work| right(work));
     assert!(fleet.is_proven() && fleet.summary().alive == 2);
-    fleet.frozen = Some(LinkId(0));
-    fleet.run(Duration::from_secs(25), |_, work| right(work));
-    assert_eq!(fleet.summary().alive, 1, "known issue: the status counts a frozen worker while an upload is open");
+    fleet
+}
+
+#[test]
+fn a_worker_that_freezes_late_in_a_long_upload_is_soon_not_counted() {
+    // An upload may stay open for 600 s.
+    for seconds in [100].into_iter().chain((5..=575).step_by(19)) {
+        let mut fleet = filling_for(Duration::from_secs(seconds));
+        fleet.frozen = Some(LinkId(0));
+        fleet.run(Duration::from_secs(25), |_, work| right(work));
+        assert_eq!(fleet.summary().alive, 1, "it froze after {seconds} s");
+    }
+}
+
+#[test]
+fn a_worker_gets_a_bounded_number_of_probes_however_long_an_upload_is_open() {
+    let fleet = filling_for(Duration::from_secs(7200));
+    let is_probe = |action: &&Action| matches!(action, Action::Send(LinkId(0), Order::Probe(_)));
+    assert!(fleet.actions.iter().filter(is_probe).count() <= 44);
 }

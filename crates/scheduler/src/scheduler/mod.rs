@@ -174,6 +174,7 @@ impl Scheduler {
             Event::Ledger(change) => self.on_change(change),
             Event::KeysOpened { set, workload } => self.key_sets.on_opened(set, workload),
             Event::Opened { job, queue, set, idempotency_key, began_at } => {
+                self.workers.on_upload_opened();
                 for replaced in self.queues.expect(&queue).on_opened(job, set, idempotency_key, began_at) {
                     self.on_withdrawn(replaced);
                 }
@@ -221,7 +222,7 @@ impl Scheduler {
     }
 
     fn on_tick(&mut self) {
-        let (now, tuning) = (self.now, self.config.tuning);
+        let now = self.now;
         let delay = now.saturating_sub(self.tick_at);
         if delay > self.tick_gap() {
             self.workers.discount_leader_delay(delay, now);
@@ -232,7 +233,7 @@ impl Scheduler {
             self.workers.update_typical_pace(placement.srs);
         }
         let is_proving = self.queues.proving().next().is_some();
-        for silent in self.workers.detect_failures(now, self.activity(), &tuning, &mut self.out) {
+        for silent in self.workers.detect_failures(now, self.activity(), &self.config, &mut self.out) {
             self.hang_up(silent);
         }
         self.weigh_crashes();

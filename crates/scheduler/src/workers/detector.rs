@@ -10,15 +10,18 @@ use tutti_protocol::{Order, Report};
 
 use super::{Health, Worker, WorkerId, Workers};
 use crate::event::Outbox;
-use crate::{Note, Tuning};
+use crate::{Config, Note, Tuning};
 
 /// The most probes that one worker gets during one proof. Their answers take a fifth of one slice's byte budget.
 const PROBES_MAX: u32 = 28;
 /// The most of those that are used before the seal, however long an upload stays open.
 const PROBES_WHILE_FILLING_MAX: u32 = PROBES_MAX / 2;
 /// The gap between probes doubles after this many, so that [`PROBES_MAX`] of them last for a quarter of an hour.
-/// Before the seal it doubles after each, since no round waits for a worker then, and an upload may stay open for hours.
+/// Before the seal it doubles after each, since no round waits for a worker then.
 const PROBES_PER_DOUBLING: u32 = 4;
+/// A worker gets this many more before the seal, spread evenly over the time for which an upload may stay open. So one
+/// that stops late in an upload is still missed soon. Their answers take another fifth of one slice's byte budget.
+const SPREAD_PROBES_MAX: u32 = 30;
 
 /// The shortest timeout for a probe, however short tasks are: the worker's network thread can wait this long for a
 /// core.
@@ -55,11 +58,18 @@ pub(crate) struct Contact {
     probe: Option<(u8, Duration)>,
     /// Probes sent during the present proof.
     pub(super) probes: u32,
+    /// Those of [`SPREAD_PROBES_MAX`] that it has had since an upload last opened.
+    spread_probes: u32,
 }
 
 impl Contact {
     pub fn new(now: Duration) -> Contact {
-        Contact { heard_at: now, probe: None, probes: 0 }
+        Contact { heard_at: now, probe: None, probes: 0, spread_probes: 0 }
+    }
+
+    fn needs_spread_probe(&self, now: Duration, config: &Config) -> bool {
+        let gap = (config.upload_time_max / SPREAD_PROBES_MAX).max(config.tuning.probe_gap);
+        self.spread_probes < SPREAD_PROBES_MAX && now > self.heard_at + gap
     }
 }
 
@@ -118,6 +128,11 @@ impl Workers {
         }
     }
 
+    /// An upload has opened, with a byte budget of its own.
+    pub fn on_upload_opened(&mut self) {
+        self.list.iter_mut().for_each(|worker| worker.contact.spread_probes = 0);
+    }
+
     /// Probes a worker, and does not count it as alive until it has answered.
     pub fn require_answer(&mut self, id: WorkerId, now: Duration, out: &mut Outbox) {
         self[id].health = Health::Down;
@@ -147,9 +162,10 @@ impl Workers {
         &mut self,
         now: Duration,
         activity: Activity,
-        tuning: &Tuning,
+        config: &Config,
         out: &mut Outbox,
     ) -> Vec<WorkerId> {
+        let tuning = &config.tuning;
         let probe_timeout = self.probe_timeout(tuning);
         let hard_limit = self.time_scale.slice.mul_f32(tuning.hung_after_slices).max(HUNG_AFTER_MIN);
         // A wrong suspicion repeats a worker's work, which is worth the risk only while a sealed batch waits for it.
@@ -182,6 +198,9 @@ impl Workers {
                     self.set_health(id, if has_hung { Health::Hung } else { Health::Responsive }, out);
                     if is_unheard_since_limit || self.needs_probe(id, now, activity, tuning) {
                         self.probe(id, now, activity != Activity::Idle, out);
+                    } else if activity == Activity::Filling && self[id].contact.needs_spread_probe(now, config) {
+                        self[id].contact.spread_probes += 1;
+                        self.probe(id, now, false, out);
                     }
                 }
             }
