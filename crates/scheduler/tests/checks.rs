@@ -3,8 +3,11 @@
 mod common;
 
 use std::cell::Cell;
+use std::collections::BTreeSet;
 use std::time::Duration;
 
+use rand::{Rng, SeedableRng};
+use rand_chacha::ChaCha8Rng;
 use tutti_protocol::{JobId, SliceId};
 use tutti_scheduler::{Action, Event, Failure, LinkId, Outcome, TaskResult, Work};
 
@@ -141,6 +144,38 @@ fn a_worker_that_refuses_a_slice_cannot_keep_a_batch_that_crashes_from_failing()
     fleet.handle(check_crashed());
     fleet.run(SECOND, &refuse);
     assert_eq!(fleet.outcomes, [Outcome::Failure(Failure::Invalid("it crashed".into()))]);
+}
+
+/// For five minutes workers come and go, and each check crashes after a while. Then all the workers stay.
+fn outcomes_amid_churn(seed: u64, crashes: impl Fn(usize, SliceId) -> bool) -> Vec<Outcome> {
+    let mut rng = ChaCha8Rng::seed_from_u64(seed);
+    let workers = rng.random_range(2..=4);
+    let (mut fleet, mut away) = (Fleet::new(4, workers as u32, JOB), BTreeSet::new());
+    while fleet.outcomes.is_empty() && fleet.now < 900 * SECOND {
+        let worker = rng.random_range(0..workers);
+        if away.remove(&worker) {
+            fleet.connect(worker);
+        } else if fleet.now < 300 * SECOND {
+            away.insert(worker);
+            fleet.handle(Event::Left(LinkId(worker as u64)));
+        }
+        let time = Duration::from_millis(10 << rng.random_range(0..12));
+        fleet.run(time, |worker, work| if crashes(worker, work.run.slice) { TaskResult::Crashed } else { right(work) });
+        for slice in checks(&fleet).into_iter().flatten().filter(|_| rng.random_bool(0.3)) {
+            fleet.handle(Event::CheckCrashed { job: JOB, slice, reason: "it crashed".into() });
+        }
+    }
+    fleet.outcomes
+}
+
+#[test]
+fn whoever_comes_and_goes_a_batch_fails_for_its_own_crashes_and_never_for_one_workers() {
+    for seed in 0..200 {
+        let is_failed = |outcomes: Vec<_>| matches!(outcomes[..], [Outcome::Failure(_)]);
+        assert!(is_failed(outcomes_amid_churn(seed, |_, slice| slice == 1)), "seed {seed}");
+        assert!(is_failed(outcomes_amid_churn(seed, |_, _| true)), "seed {seed}");
+        assert!(matches!(outcomes_amid_churn(seed, |worker, _| worker == 0)[..], [Outcome::Proof(_)]), "seed {seed}");
+    }
 }
 
 /// The limit on a try grows to an hour, and these end at once.
