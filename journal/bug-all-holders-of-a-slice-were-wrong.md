@@ -35,5 +35,5 @@ budget for each replay, bounds the replays, and lets a worker repeat an MSM only
 The protocol has a new order, `Restart`. A quarantined worker makes new connections, and warms its caches again. A leader with a bad bit in
 its key restarts some sound workers, and with few workers takes some seconds longer to step aside.
 
-**One part stays open.** A replay with new challenges needs the later rounds' replies again, from sound workers too, which takes
-them past P4's budget. `wrong_replies_take_no_worker_past_its_byte_budget`, in the simulator, is expected to fail.
+**One part stays open.** A replay with new challenges needs the later rounds' replies again, from sound workers too, which [takes
+them past P4's budget](bug-replays-pass-the-byte-budget.md). `wrong_replies_take_no_worker_past_its_byte_budget`, in the simulator, is expected to fail.

@@ -14,13 +14,11 @@ an upload lasts. Admission went by what those rare probes had found.
 If a batch could be admitted only by counting workers that have been quiet for longer than an idle leader allows, its seal waits while
 they are probed. It goes on as soon as enough have answered, and is refused once too many are given up.
 
-**The status is not fixed.** Between seals it may still count such a worker as alive, and say `admitting`, for minutes. A worker that
-answered at a fixed rate would break the byte budget.
+The status was [fixed later](bug-status-counted-a-frozen-worker.md).
 
 ## Test
 
 `workers_that_die_silently_late_in_a_long_upload_are_missed_at_its_seal`, in `simulator/tests/streaming.rs`.
-`a_worker_that_freezes_late_in_a_long_upload_is_soon_not_counted`, in `scheduler/tests/status.rs`, is expected to fail.
 
 ## Cost
 

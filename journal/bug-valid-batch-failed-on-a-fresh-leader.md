@@ -22,14 +22,15 @@ That veto at first let one liar keep a poisoned batch in its queue for ever, by 
 that has since failed at that slice, hung, left or been quarantined can be outvoted, by more workers on which the slice has
 crashed with ample time. One that may yet deliver cannot, and nor can the builders of a batch that has passed its whole check.
 
+Later, [a second worker and a stricter control](bug-two-faults-failed-a-valid-batch.md) were required too.
+
 ## Test
 
 `a_leader_that_has_proven_nothing_fails_no_batch_on_a_check_that_no_worker_confirms`, in `end_to_end/checks.rs`, and
 `scheduler/tests/checks.rs`. `a_limit_that_even_a_proven_batch_passes_fails_nothing` has its slow first batch again.
-`a_batch_that_aborts_on_every_slice_fails_with_none_behind_it`, in `end_to_end/poison.rs`, is expected to fail.
 
 ## Cost
 
 A batch that hangs the circuit's code takes one worker's core for at least 16 s more, which the default `--check-time` hides. One that
-crashes on every slice, under a leader that has proven nothing, waits for a valid batch behind it or for a cancel: nothing else
-tells it from a release that crashes on every input. One that a liar claims to have built waits until two other workers have crashed on it.
+crashes on every slice, under a leader that has proven nothing, [needs another control](bug-poisoned-batch-waited-for-a-control.md).
+One that a liar claims to have built waits until two other workers have crashed on it.

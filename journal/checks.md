@@ -39,7 +39,8 @@ A crash in the child is evidence against the batch, so every other cause of one 
 | killed from outside, or by the kernel for memory | only the signals that a process brings on itself count |
 | the system refuses memory below the limit | reading the size from Rust's last message |
 | a crowded host, or a paused machine | counting processor time |
-| a limit that is set too low, or a machine that crashes everything | two runs, and then a control: the same check on the last proven batch |
+| a limit that is set too low, or a machine that crashes everything | a control: the same check on the last proven batch |
+| a spell of trouble that ends | two runs, with the control between them |
 
 Processor time alone would let a deadlock run for ever, so time in which all of the circuit's threads are asleep counts too.
 The parent measures both, and the child's memory, every 50 ms. The kernel's limits were the other option. `RLIMIT_AS`
@@ -72,7 +73,7 @@ outcome, so that lying workers or a very slow batch cannot be kept from a proof 
 
 - A bit that flips in a batch's `rewind` or idempotency key, between the upload and the save, is saved: there is no second copy.
 - A witness that passes the check but crashes on every worker, say for want of memory there, counts as machine trouble. It waits.
-- A crash in a check [needs a control and a worker to confirm it](bug-valid-batch-failed-on-a-fresh-leader.md).
+- A crash in a check [needs a control](bug-valid-batch-failed-on-a-fresh-leader.md), and [two workers to confirm it](bug-two-faults-failed-a-valid-batch.md).
 - While a coordinator cannot run checks at all, an invalid batch waits. The status says why.
 
 ## A batch that crashes or hangs the circuit's code

@@ -63,6 +63,14 @@ fn expected(records: &[u128]) -> [Fr; 3] {
 }
 
 #[test]
+fn the_example_is_valid_with_blobs_and_without() {
+    let without_blobs = Payments::new(Params { chain_id: 7, ..Params::new(16, 8, Some(11)) }).unwrap();
+    for circuit in [grouped(), whole(), without_blobs] {
+        assert_eq!(check(&circuit, &circuit.split(&circuit.example().unwrap()).unwrap()), Ok(()));
+    }
+}
+
+#[test]
 fn a_record_has_each_part_in_its_own_bits() {
     let last = (1 << DEPTH) - 1;
     let record = |from, to, amount| Payment::<Fr> { from, to, amount, nonce: 9, ..Payment::default() }.record();

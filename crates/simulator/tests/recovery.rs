@@ -102,6 +102,31 @@ fn every_kind_of_wrong_reply_is_traced_to_its_worker() {
     }
 }
 
+/// Every worker that could take the slice is out, so the others wait, and are probed.
+#[test]
+fn a_proof_that_stalls_for_a_quarter_of_an_hour_keeps_to_the_byte_budget() {
+    let (target, length) = (Target::Serving(0), Duration::from_secs(900));
+    let slow = Fault::Slow { target, factor: 1e4, length };
+    for fault in [Fault::Hang { target, length }, Fault::Pause { target, length }, Fault::Cut { target, length }, slow]
+    {
+        for (at, workers) in moments().step_by(6).flat_map(|at| [(at, 1), (at, 3)]) {
+            let mut scenario = Scenario::calm(1, workers, workers, Machines::SMALL, 1);
+            (scenario.config.tuning.key_copies, scenario.config.tuning.absence_max) = (1, 2 * length);
+            let bytes = with(scenario, [(at, fault)]).batches[0].bytes_per_slice_max;
+            assert!(bytes <= 4096, "{fault:?} at {at:?}: {bytes} bytes");
+        }
+    }
+}
+
+#[test]
+fn one_wrong_worker_takes_no_other_past_its_byte_budget() {
+    for lie in tasks(false).replies().iter().map(Lie::Reply).chain([Lie::Commitments]) {
+        let fault = Fault::Lie { target: Target::Worker(0), lie, times: u32::MAX };
+        let batch = with(Scenario::calm(1, 8, 8, Machines::SMALL, 1), [(Duration::ZERO, fault)]).batches.remove(0);
+        assert!(batch.replays > 0 && batch.bytes_per_slice_max <= 4096, "{lie:?}: {batch:?}");
+    }
+}
+
 /// One worker after another goes wrong on the first slice, while the others keep their one slice each.
 #[test]
 #[should_panic(expected = "known issue: a replay passes the byte budget")]

@@ -66,11 +66,6 @@ impl Contact {
     pub fn new(now: Duration) -> Contact {
         Contact { heard_at: now, probe: None, probes: 0, spread_probes: 0 }
     }
-
-    fn needs_spread_probe(&self, now: Duration, config: &Config) -> bool {
-        let gap = (config.upload_time_max / SPREAD_PROBES_MAX).max(config.tuning.probe_gap);
-        self.spread_probes < SPREAD_PROBES_MAX && now > self.heard_at + gap
-    }
 }
 
 /// How long answers to probes take, estimated as TCP does for its retransmission timer (RFC 6298).
@@ -198,7 +193,7 @@ impl Workers {
                     self.set_health(id, if has_hung { Health::Hung } else { Health::Responsive }, out);
                     if is_unheard_since_limit || self.needs_probe(id, now, activity, tuning) {
                         self.probe(id, now, activity != Activity::Idle, out);
-                    } else if activity == Activity::Filling && self[id].contact.needs_spread_probe(now, config) {
+                    } else if activity == Activity::Filling && self.needs_spread_probe(id, now, config) {
                         self[id].contact.spread_probes += 1;
                         self.probe(id, now, false, out);
                     }
@@ -247,6 +242,12 @@ impl Workers {
             _ => (PROBES_MAX, probes / PROBES_PER_DOUBLING),
         };
         probes < probes_max && (is_overdue || quiet > tuning.probe_gap * (1 << doublings))
+    }
+
+    fn needs_spread_probe(&self, id: WorkerId, now: Duration, config: &Config) -> bool {
+        let gap = (config.upload_time_max / SPREAD_PROBES_MAX).max(config.tuning.probe_gap);
+        let Contact { heard_at, spread_probes, .. } = self[id].contact;
+        self[id].is_alive() && spread_probes < SPREAD_PROBES_MAX && now > heard_at + gap
     }
 
     fn probe(&mut self, id: WorkerId, now: Duration, is_counted: bool, out: &mut Outbox) {

@@ -1,0 +1,32 @@
+# A batch that crashed on every slice waited for ever, under a leader that had proven nothing
+
+## How it showed
+
+As the first batch of a new leader, it held its queue until an operator cancelled it, or a client sent a valid batch.
+
+## Cause
+
+A crash fails a batch only if a control passes the same check. The controls were the last proven batch and this one's other slices.
+
+## Fix
+
+A circuit can make a valid batch up: `Circuit::example`. With no other control, an executor makes it, and the suspect's slice of it is checked. Payments
+make a full batch between made-up accounts, so it runs the same code as a real one, and as much. The random circuits and the example in Rust have one too.
+
+| Other control | Trouble |
+|---|---|
+| an empty input, which a sound circuit refuses | it runs none of the witness's code, so a release that crashes on every real input would pass, and fail valid batches |
+| the last proven batch, kept on disk | a new cluster has none, and a witness would outlive its batch |
+
+**A circuit with no example still waits.** That includes circom's, since finding a witness of any `.r1cs` is as hard as the statement itself.
+With no input that is known to be valid, a bad batch and a broken release give the very same evidence, and to fail one is to fail the other.
+
+## Test
+
+`a_batch_that_aborts_on_every_slice_fails_with_none_behind_it`, in `end_to_end/poison.rs`, and
+`a_valid_batch_waits_while_every_node_crashes_on_every_input`, in `end_to_end/checks.rs`.
+`a_batch_that_aborts_on_every_slice_fails_though_its_circuit_has_no_example` is expected to fail.
+
+## Cost
+
+The leader makes a whole batch up at each attempt of such a check, at a low priority.
