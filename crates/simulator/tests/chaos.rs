@@ -101,6 +101,14 @@ fn late_replies_count_against_their_own_batch() {
     assert_eq!(run(&Scenario::mayhem(51_003_348)).err(), None);
 }
 
+/// One worker of three is always wrong, and had a part of its slices done by the others, who were then doubted as much.
+#[test]
+fn a_wrong_worker_cannot_hide_by_sharing_slices_with_sound_ones() {
+    for scenario in [Scenario::rollups(80_003_497), Scenario::streams(80_003_497), Scenario::rollups(80_004_178)] {
+        assert_eq!(run(&scenario).err(), None, "seed {}", scenario.seed);
+    }
+}
+
 /// In the first two, a worker refused a slice before its new leader had read the batch, and was never sent the input
 /// again. In the others, a worker that had refused one slice was told to discard its work on the rest.
 #[test]

@@ -47,6 +47,9 @@ pub(crate) struct View<'a> {
     pub barred: Vec<(SliceId, WorkerId)>,
     /// How often each worker's part in a slice has been in doubt.
     pub slice_doubts: &'a BTreeMap<(SliceId, WorkerId), u32>,
+    /// Once a reply has been wrong: who wrote the replies that each slice has. A wrong worker that shares its slices with
+    /// sound ones cannot be told from them, so from then on the workers in doubt keep to their own.
+    pub authors: Option<BTreeSet<(SliceId, WorkerId)>>,
     /// Slices that must not be given to anybody for now.
     pub withheld: BTreeSet<SliceId>,
     /// By slice: whether any worker has built its witness. Until then its input may hang the circuit's code, so the slice
@@ -141,7 +144,8 @@ impl Planner<'_> {
             let is_away = self.view.homes[slice as usize] != Some(worker);
             let end = forecast.end_after_taking(slice, tasks, &self.view);
             let doubts = (self.doubts_about(slice, worker), forecast.doubts.saturating_sub(self.usual_doubts));
-            (doubts, forecast.availability, ordered(cost), is_away, ordered(end))
+            let is_new_author = self.view.authors.as_ref().is_some_and(|authors| !authors.contains(&(slice, worker)));
+            (doubts, forecast.availability, is_new_author, ordered(cost), is_away, ordered(end))
         };
         if let Some(to) = candidates.into_iter().min_by_key(rank).filter(|_| !tasks.is_empty()) {
             self.make(Move { slice, tasks, from, to, repeated_cost: 0.0 });
@@ -181,13 +185,14 @@ impl Planner<'_> {
         if end_max <= typical_end {
             return None;
         }
+        let is_straggler = giver.seconds_per_cost > typical_pace * STRAGGLER_SLOWNESS;
+        let doubts_max = if view.authors.is_some() && !is_straggler { 0 } else { giver.doubts.max(self.usual_doubts) };
         let is_fit = |taker: &Forecast| {
             taker.availability == Availability::Available
-                && taker.doubts <= giver.doubts.max(self.usual_doubts)
+                && taker.doubts <= doubts_max
                 && taker.due_cost.is_none()
                 && taker.free_in() < end_max
         };
-        let is_straggler = giver.seconds_per_cost > typical_pace * STRAGGLER_SLOWNESS;
         let mut best: Option<(f32, Move)> = None;
         for run in giver.runs.iter().filter(|run| !(run.wanted & view.due).is_empty()) {
             let slice = run.id.slice;

@@ -65,6 +65,7 @@ fn plan_with(mut forecasts: Vec<Forecast>, change: impl FnOnce(&mut View)) -> Ve
         homes: &[Some(WorkerId(1)); SLICES],
         barred: Vec::new(),
         slice_doubts: &BTreeMap::new(),
+        authors: None,
         withheld: BTreeSet::new(),
         has_witness: vec![true; SLICES],
         hedge_budget: 1.0,

@@ -16,7 +16,7 @@ use tutti_protocol::{SliceId, Tag, TaskId, TaskSet};
 use super::checks::Check;
 use super::{Effect, Phase, ProvingBatch};
 use crate::Note;
-use crate::workers::Author;
+use crate::workers::{Author, WorkerId};
 
 /// The most that is kept of replaced and conflicting replies, for each slice of the batch, so that a worker that lies
 /// without end cannot fill the leader's memory.
@@ -151,6 +151,16 @@ impl ProvingBatch {
             *counts.entry((it.slice, it.author)).or_default() += 1;
         }
         counts.into_iter().filter(|&(_, tries)| tries >= TRIES_BEFORE_CHECK_MAX).map(|(spent, _)| spent)
+    }
+
+    /// Each slice with each worker that has written one of the replies which it has now.
+    pub fn authors(&self) -> BTreeSet<(SliceId, WorkerId)> {
+        let mut authors = BTreeSet::new();
+        for (slice, state) in (0..).zip(&self.slices) {
+            let given = self.table.replies() - state.missing;
+            authors.extend(given.iter().map(|task| (slice, state.authors[task.index()].worker)));
+        }
+        authors
     }
 
     pub fn slice_that_keeps_failing(&self) -> Option<SliceId> {

@@ -252,6 +252,7 @@ impl Scheduler {
             homes: &placement.homes,
             barred: refusers.chain(spent).chain(batch.first_confirmers()).collect(),
             slice_doubts: &batch.slice_doubts,
+            authors: (!batch.disputed.is_empty()).then(|| batch.authors()),
             withheld: batch.withheld_slices(self.now),
             has_witness: batch.slices.iter().map(|slice| slice.has_witness()).collect(),
             hedge_budget: self.config.tuning.hedge_budget_share * costs.whole_batch() - batch.repeated_cost,
