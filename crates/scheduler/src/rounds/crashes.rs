@@ -29,6 +29,8 @@ pub(crate) struct Crashes {
     state: State,
     /// How many times the limit has grown.
     raises: u32,
+    /// Whether the suspect's next try holds nothing back, so that a second worker may try it meanwhile.
+    is_next_try_shared: bool,
     /// The slices that workers were given after the limit had grown.
     long_tries: BTreeSet<(SliceId, WorkerId)>,
     /// Those of these tries that have crashed.
@@ -74,16 +76,20 @@ impl Crashes {
         if self.is_limit_raised() {
             self.long_tries.insert((slice, worker));
         }
-        if matches!(self.state, State::Holding { suspect, retry_at } if suspect == slice && now >= retry_at) {
+        if matches!(self.state, State::Holding { suspect, retry_at } if suspect == slice && now >= retry_at)
+            && !std::mem::take(&mut self.is_next_try_shared)
+        {
             self.hold(slice, now + limit + RETRY_GAP);
         }
     }
 
     /// If this slice is the suspect, it gets a long try at once, and the shortest such, to confirm a crash in its check.
+    /// That takes two workers, so if none has yet, they may try side by side.
     pub fn retry_now(&mut self, slice: SliceId, now: Duration) {
         if self.is_suspect(slice) {
             self.state = State::Holding { suspect: slice, retry_at: now };
             self.raises = 1;
+            self.is_next_try_shared = !self.is_confirmed(slice);
         }
     }
 
