@@ -2,7 +2,7 @@
 
 ## How it showed
 
-Three of 21,000 new runs of the simulator, such as `replay 80003497 --rollups`. One worker of three was always wrong. A batch was replayed
+Three of 60,000 new runs of the simulator, such as `replay 80003497 --rollups`. One worker of three was always wrong. A batch was replayed
 nine times, and sound workers were suspended with it again and again.
 
 ## Cause
