@@ -23,6 +23,9 @@ use tutti_ledger::etcd::barrier;
 use tutti_ledger::etcd::messages::{KeyValue, Operation};
 use tutti_ledger::{Milestone, is_heartbeat};
 
+/// How far a sound database may be ahead of its log. etcd 3.4.20 can apply entries while it is still saving them.
+const UNLOGGED_ENTRIES_MAX: u64 = 1000;
+
 /// What a guard finds in its data folder.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Disk {
@@ -72,8 +75,15 @@ pub async fn load(dir: &Path) -> Disk {
 
 /// Reads the whole of a stopped member's database, and says what is wrong with it, if anything surely is.
 pub async fn find_flaw(dir: &Path) -> Option<String> {
-    let path = dir.join("member/snap/db");
-    tokio::task::spawn_blocking(move || database::find_flaw(&path)).await.ok()?
+    let dir = dir.join("member");
+    let find = move || {
+        let log = replay(&dir).ok()?;
+        // A database that came with the snapshot takes the place of an older one when etcd starts.
+        let has_newer = dir.join(format!("snap/{:016x}.snap.db", log.base.index)).try_exists().ok()?;
+        let applied_min = if has_newer { 0 } else { log.base.index };
+        database::find_flaw(&dir.join("snap/db"), &(applied_min..=log.end.1.saturating_add(UNLOGGED_ENTRIES_MAX)))
+    };
+    tokio::task::spawn_blocking(find).await.ok()?
 }
 
 /// Whether a stopped member's database holds a ledger that this release refuses. Its entries would all seem damaged.
@@ -98,13 +108,36 @@ pub async fn milestones(dir: &Path) -> Option<Vec<Milestone>> {
     tokio::task::spawn_blocking(read).await.ok()?
 }
 
+/// Whether one of the copies in `kept` is sound, and as good to go on from as the one in `dir`. None may be in use.
+pub async fn is_superseded(dir: &Path, kept: Vec<PathBuf>) -> bool {
+    let dir = dir.join("member");
+    let compare = move || {
+        let (applied, log) = (database::last_milestone(&dir.join("snap/db")).ok()?, replay(&dir).ok()?);
+        Some(kept.iter().any(|kept| supersedes(&kept.join("member"), applied.as_ref(), &log).unwrap_or(false)))
+    };
+    matches!(tokio::task::spawn_blocking(compare).await, Ok(Some(true)))
+}
+
+/// Whether the copy in `dir` has every change of another copy, whose database has reached `applied`, and whose log is `other`.
+fn supersedes(dir: &Path, applied: Option<&Milestone>, other: &Replay) -> io::Result<bool> {
+    let log = replay(dir)?;
+    // A write that failed is in both logs, and in neither database.
+    let not_logged = other.milestones.iter().filter(|&(index, milestone)| log.milestones.get(index) != Some(milestone));
+    let wanted = Vec::from_iter(not_logged.map(|(_, milestone)| milestone).chain(applied));
+    // A recovery cannot go on from a learner's copy.
+    let is_as_usable = log.summary()?.can_lead() || !other.summary()?.can_lead();
+    Ok(is_as_usable && database::has_passed(&dir.join("snap/db"), &wanted)?)
+}
+
 fn read(dir: &Path) -> Disk {
     let dir = dir.join("member");
     match dir.join("wal").try_exists() {
         Ok(false) => Disk::Blank,
         // Its log must not count: if that were the best, every round would pick an etcd that cannot start.
         _ if database::is_ruined(&dir.join("snap/db")) => Disk::Damaged("etcd's database has no header".into()),
-        _ => replay(&dir).and_then(Replay::finish).map_or_else(|error| Disk::Damaged(error.to_string()), Disk::Holds),
+        _ => replay(&dir)
+            .and_then(|log| log.summary())
+            .map_or_else(|error| Disk::Damaged(error.to_string()), Disk::Holds),
     }
 }
 
@@ -218,8 +251,8 @@ impl Replay {
         Ok(())
     }
 
-    fn finish(self) -> io::Result<Log> {
-        let (mut committed, mut at_end) = (self.base.roster.clone(), self.base.roster);
+    fn summary(&self) -> io::Result<Log> {
+        let (mut committed, mut at_end) = (self.base.roster.clone(), self.base.roster.clone());
         for (index, change) in &self.changes {
             at_end.apply(change)?;
             if *index <= self.commit {
