@@ -8,4 +8,4 @@
 
 **Test.** `the_fields_beside_the_statement_are_read_as_the_frozen_verifier_reads_them`.
 
-**Cost.** None. `tutti verify` is the stricter on what Python reads though it is hardly JSON: `NaN`, a number beyond 10^308, or half a surrogate pair.
+**Cost.** None. That left `tutti verify` [the stricter on odd JSON](bug-verify-rejected-odd-json.md).

@@ -46,6 +46,7 @@ mod panics;
 mod pipes;
 mod private_folder;
 mod progress;
+mod python_json;
 mod receipt;
 mod roster;
 mod secrecy;

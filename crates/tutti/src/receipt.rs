@@ -1,24 +1,24 @@
-//! Receipts, read as strictly as the frozen verifier reads them.
+//! Receipts, read exactly as the frozen verifier reads them.
 
-use std::collections::BTreeSet;
-use std::fmt;
 use std::io::Read;
 use std::path::Path;
 
 use anyhow::{Context, Result, anyhow, ensure};
 use ark_ff::PrimeField;
 use bytes::Bytes;
-use serde::de::{self, MapAccess, SeqAccess, Visitor};
-use serde::{Deserialize, Deserializer, Serialize};
+use serde::Serialize;
 use tutti_circuit::Circuit;
 use tutti_circuit::batch::to_word;
 
-const FILE_BYTES_MAX: u64 = 1 << 24;
+use crate::python_json::{self, Json};
+
+/// Python counts characters, and takes `\r\n` for one.
+const FILE_CHARS_MAX: usize = 1 << 24;
 /// How often a receipt may have `[` or `{`, inside its strings too.
 const BRACKETS_MAX: usize = 64;
 
 /// A statement and its proof, as in SPEC.md. Other fields may stand beside these.
-#[derive(Debug, Deserialize, Serialize)]
+#[derive(Debug, Serialize)]
 pub struct Receipt {
     pub batch_id: u64,
     pub public_inputs: Vec<String>,
@@ -27,15 +27,28 @@ pub struct Receipt {
 
 impl Receipt {
     pub fn read(path: &Path) -> Result<Self> {
-        Receipt::parse(&read_text(path)?)
+        let mut text = String::new();
+        let bytes_max = char::MAX.len_utf8() * FILE_CHARS_MAX;
+        std::fs::File::open(path)?.take(bytes_max as u64 + 1).read_to_string(&mut text)?;
+        Receipt::parse(&text)
     }
 
     fn parse(text: &str) -> Result<Self> {
-        // serde would also take the three fields as a list.
-        ensure!(text.trim_start().starts_with('{'), "a receipt is a JSON object");
+        let chars = text.chars().count() - text.matches("\r\n").count();
+        ensure!(chars <= FILE_CHARS_MAX, "the file has more than {FILE_CHARS_MAX} characters");
         ensure!(text.matches(['[', '{']).count() <= BRACKETS_MAX, "the file is too deeply nested for a receipt");
-        serde_json::from_str::<WithoutRepeats>(text).context("not a receipt")?;
-        serde_json::from_str(text).context("not a receipt; if the batch is not published yet, wait for it")
+        let json = python_json::parse(text).context("not a receipt")?;
+        Receipt::from_json(&json).context(
+            "not a receipt, which has a batch_id, public_inputs and a proof; if the batch is not published yet, wait for it",
+        )
+    }
+
+    fn from_json(json: &Json) -> Option<Self> {
+        Some(Receipt {
+            batch_id: json.field("batch_id")?.integer()?,
+            public_inputs: json.field("public_inputs")?.list()?.iter().map(Json::text).collect::<Option<_>>()?,
+            proof: json.field("proof")?.text()?,
+        })
     }
 
     /// Accepts the proof only if it is valid for exactly this key, batch id and public inputs.
@@ -55,73 +68,17 @@ impl Receipt {
     }
 }
 
-/// Any JSON in which no object gives a field twice. Two readers of such an object might take different values.
-struct WithoutRepeats;
-
-impl<'de> Deserialize<'de> for WithoutRepeats {
-    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
-        deserializer.deserialize_any(WithoutRepeats)
-    }
-}
-
-impl<'de> Visitor<'de> for WithoutRepeats {
-    type Value = Self;
-
-    fn expecting(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
-        formatter.write_str("JSON")
-    }
-
-    fn visit_map<A: MapAccess<'de>>(self, mut fields: A) -> Result<Self, A::Error> {
-        let mut names = BTreeSet::new();
-        while let Some((name, WithoutRepeats)) = fields.next_entry::<String, _>()? {
-            if !names.insert(name) {
-                return Err(de::Error::custom("a field is given twice"));
-            }
-        }
-        Ok(self)
-    }
-
-    fn visit_seq<A: SeqAccess<'de>>(self, mut items: A) -> Result<Self, A::Error> {
-        while let Some(WithoutRepeats) = items.next_element()? {}
-        Ok(self)
-    }
-
-    fn visit_str<E>(self, _: &str) -> Result<Self, E> {
-        Ok(self)
-    }
-
-    fn visit_u64<E>(self, _: u64) -> Result<Self, E> {
-        Ok(self)
-    }
-
-    fn visit_i64<E>(self, _: i64) -> Result<Self, E> {
-        Ok(self)
-    }
-
-    fn visit_f64<E>(self, _: f64) -> Result<Self, E> {
-        Ok(self)
-    }
-
-    fn visit_bool<E>(self, _: bool) -> Result<Self, E> {
-        Ok(self)
-    }
-
-    fn visit_unit<E>(self) -> Result<Self, E> {
-        Ok(self)
-    }
-}
-
 /// Reads a verifying key from a file of 0x and hex.
 pub fn read_key(path: &Path) -> Result<Vec<u8>> {
-    let key = read_text(path).and_then(|text| from_hex(text.trim()));
-    key.with_context(|| format!("cannot read a verifying key from {}", path.display()))
-}
-
-fn read_text(path: &Path) -> Result<String> {
-    let mut text = String::new();
-    std::fs::File::open(path)?.take(FILE_BYTES_MAX + 1).read_to_string(&mut text)?;
-    ensure!(text.len() as u64 <= FILE_BYTES_MAX, "the file has more than {FILE_BYTES_MAX} bytes");
-    Ok(text)
+    // Python strips four separators too.
+    let is_space = |c: char| c.is_whitespace() || ('\x1c'..='\x1f').contains(&c);
+    let read = || {
+        let mut text = String::new();
+        std::fs::File::open(path)?.take(FILE_CHARS_MAX as u64 + 1).read_to_string(&mut text)?;
+        ensure!(text.len() <= FILE_CHARS_MAX, "the file has more than {FILE_CHARS_MAX} bytes");
+        from_hex(text.trim_matches(is_space))
+    };
+    read().with_context(|| format!("cannot read a verifying key from {}", path.display()))
 }
 
 /// What a batch claims, as its receipt will have it.
@@ -172,6 +129,44 @@ mod tests {
         ] {
             assert!(!is_read(field), "{field}");
         }
+    }
+
+    #[test]
+    fn odd_json_is_read_if_the_frozen_verifier_reads_it() {
+        let is_read = |value: &str| Receipt::parse(&RECEIPT.replacen('{', &format!(r#"{{"odd": {value},"#), 1)).is_ok();
+        let digits = |count| "9".repeat(count);
+        for value in [
+            "[NaN, Infinity, -Infinity, 1e999, -0, 0.0E-1]",
+            r#"{"\ud800": "\udc00\ud800\n", "\ud801": "\u0000\/"}"#,
+            &format!("[-{}, {}.0]", digits(4300), digits(5000)),
+            &format!(r#""{}""#, "é".repeat(FILE_CHARS_MAX / 2)),
+            &format!("{}0", "\r\n".repeat(FILE_CHARS_MAX / 2)),
+        ] {
+            assert!(is_read(value), "{value:.100}");
+        }
+        for value in [
+            "-NaN",
+            "nan",
+            "+1",
+            "01",
+            "1.",
+            ".5",
+            "1e",
+            "-",
+            "[1,]",
+            "{1: 1}",
+            "\u{c}1",
+            "\"\t\"",
+            r#""\x41""#,
+            r#""\u+041""#,
+            r#"{"\ud83d\ude00": 1, "😀": 2}"#,
+            &digits(4301),
+            &format!("{}0", " ".repeat(FILE_CHARS_MAX)),
+        ] {
+            assert!(!is_read(value), "{value:.100}");
+        }
+        assert_eq!(Receipt::parse(&RECEIPT.replace(": 1,", ": -0,")).unwrap().batch_id, 0);
+        assert!(Receipt::parse(&format!("{RECEIPT} 1")).is_err());
     }
 
     #[test]
