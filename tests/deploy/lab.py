@@ -125,7 +125,7 @@ class Rollup:
         batch_id = len(self.waits) + 1
         batch = self.dir / "batch"
         receipt = self.dir / "receipt.json"
-        run(self.tutti, "generate", "--dir", self.dir, "--seed", batch_id, "--out", batch)
+        run(self.tutti, "generate", "--dir", self.dir, "--keys", self.dir / "keys", "--seed", batch_id, "--out", batch)
         access = ["--token-file", self.credentials / "token", "--ca", self.credentials / "api-ca.pem"]
         began = time.monotonic()
         receipt.write_text(run(self.tutti, "submit", batch, "--wait", "--url", ",".join(urls), *access))

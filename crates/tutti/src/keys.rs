@@ -1,6 +1,7 @@
 //! A set of keys as the commands use it, with the curve chosen at run time.
 
 use std::fmt;
+use std::fs::DirEntry;
 use std::ops::RangeInclusive;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
@@ -17,10 +18,12 @@ use tutti_ledger::DEFAULT_QUEUE;
 use crate::description::{Description, LAUNCH_FILE};
 use crate::shape::{Cut, Forecast, Speed};
 use crate::words::counted;
-use crate::{Circuits, CurveName, Filled, Filling, Fleet, Keep, Request, Traffic, progress, receipt};
+use crate::{Circuits, CurveName, Filled, Filling, Fleet, Keep, Request, Traffic, files, progress, receipt};
 
 /// The key store, inside a cluster's folder.
 pub const KEYS: &str = "keys";
+/// Names the last set of keys that `setup` made for a cluster's folder and put outside its key store.
+const KEYS_ELSEWHERE: &str = "keys-elsewhere";
 /// Where `generate` and `bench` keep the accounts that their payments follow on from, inside a cluster's folder.
 pub const GENERATOR_STATE: &str = "generator.state";
 
@@ -38,7 +41,7 @@ pub struct Location {
     #[arg(long, value_name = "STORE")]
     pub keys: Option<String>,
     /// The queue, on a fleet that serves several. If DIR is that of a `tutti up`, that says which keys it has now.
-    /// Otherwise they are DIR/keys/NAME, or --keys [default: `default`, whose first keys are at the top of DIR/keys]
+    /// Otherwise they are DIR/keys/NAME, or --keys if there are other sets [default: `default`]
     #[arg(long, value_name = "NAME")]
     pub queue: Option<String>,
 }
@@ -47,7 +50,7 @@ impl Location {
     /// Where the manifest of the queue's current keys is.
     pub async fn store(&self) -> Result<String> {
         if let Some(store) = &self.keys {
-            return Ok(store.clone());
+            return self.ensure_not_above_the_queues(store).await.map(|()| store.clone());
         }
         let current = self.current_folder().await?;
         let top = self.dir.join(KEYS);
@@ -58,11 +61,34 @@ impl Location {
         Ok(store.display().to_string())
     }
 
+    /// A fleet's settings name the top of its store, and the keys that lie there are not those of its other queues.
+    async fn ensure_not_above_the_queues(&self, store: &str) -> Result<()> {
+        let Some(queue) = self.other_queue().filter(|&queue| queue != FIRST_KEYS) else { return Ok(()) };
+        let Ok(inner) = KeyStore::open(store)?.named(queue) else { return Ok(()) };
+        ensure!(
+            inner.manifest().await.is_err(),
+            "`keys` is {store}, but the queue `{queue}` has keys of its own in {}; give as --keys the set that it \
+             has in service, or `--queue {DEFAULT_QUEUE}` for the set at the top",
+            inner.location()
+        );
+        Ok(())
+    }
+
     /// The folder of the queue's current keys, if `dir` is that of a cluster with several sets, and with that queue.
     async fn current_folder(&self) -> Result<Option<String>> {
-        let mut folders = self.dir.join(KEYS).read_dir().into_iter().flatten().flatten();
-        let has_several_sets = folders.any(|folder| folder.path().join("manifest.json").exists());
-        if !has_several_sets || !self.dir.join(LAUNCH_FILE).exists() {
+        let folders = self.dir.join(KEYS).read_dir().into_iter().flatten().flatten();
+        let sets = Vec::from_iter(folders.filter(|folder| folder.path().join("manifest.json").exists()));
+        if !self.dir.join(LAUNCH_FILE).exists() {
+            let is_the_queues = |set: &DirEntry| self.other_queue().is_some_and(|queue| set.file_name() == queue);
+            ensure!(
+                sets.iter().all(is_the_queues) && !self.dir.join(KEYS_ELSEWHERE).exists(),
+                "{dir} has been given several sets of keys, and only its cluster knows which is in service; see \
+                 `tutti keys list`, and give that set as --keys. The set `{FIRST_KEYS}` is {dir}/{KEYS}",
+                dir = self.dir.display()
+            );
+            return Ok(None);
+        }
+        if sets.is_empty() {
             return Ok(None);
         }
         let ask =
@@ -98,6 +124,16 @@ impl Location {
         }
         self.open(circuits).await.map(Some)
     }
+}
+
+/// Notes in a cluster's folder that the keys in `store` were made for it, unless its own key store shows that.
+pub fn note_new_set(dir: &Path, store: &str) -> Result<()> {
+    let Ok(top) = dir.join(KEYS).canonicalize() else { return Ok(()) };
+    let is_inside = Path::new(store).canonicalize().is_ok_and(|set| set == top || set.parent() == Some(&top));
+    if is_inside || !top.join("manifest.json").exists() {
+        return Ok(());
+    }
+    files::replace(&dir.join(KEYS_ELSEWHERE), format!("{store}\n").as_bytes())
 }
 
 /// Each queue's made-up payments follow on from its own last batch.

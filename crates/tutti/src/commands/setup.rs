@@ -64,6 +64,7 @@ impl Options {
     pub async fn run(mut self, circuits: &Arc<dyn Circuits>) -> Result<()> {
         let store = self.keys.take().unwrap_or_else(|| self.dir.join(keys::KEYS).display().to_string());
         let credentials = self.credentials.take().unwrap_or_else(|| self.dir.join(credentials::CREDENTIALS));
+        let dir = self.dir.clone();
         let ceremony = self.ceremony.as_deref().map(Store::open).transpose()?;
         let is_part = self.sharing.part.is_some();
         if let Some(ceremony) = ceremony.clone() {
@@ -92,6 +93,7 @@ impl Options {
         }
 
         let keys = Keys::open(&store, circuits).await?;
+        keys::note_new_set(&dir, &store)?;
         println!("Made keys for {keys}.\n{}.", keys.kind());
         #[cfg(feature = "circom")]
         crate::circom::advice(keys.recipe()).iter().for_each(|advice| println!("{advice}"));

@@ -49,3 +49,40 @@ async fn a_local_cluster_and_the_commands_that_name_it_ignore_a_fleets_settings(
         succeeds(Command::new(&argv[0]).args(&argv[1..]).arg("--help").env("TUTTI_CONFIG", "missing.toml"));
     }
 }
+
+/// Makes test keys, which differ for each number of rows.
+fn set_up(dir: &Folder, rows_log2: u32, flags: &str) {
+    let circuit = format!("--circuit random --slices 2 --rows-log2 {rows_log2}");
+    succeeds(&mut tutti(dir.path(), &format!("setup --curve bn254 --insecure-test-keys {circuit} {flags}")));
+}
+
+#[test]
+fn a_fleets_folder_does_not_guess_which_keys_are_in_service() {
+    let dir = Folder::new();
+    let export = |flags: &str| tutti(dir.path(), &format!("export-verifier --force {flags}"));
+    for (fleet, store) in [("near", "near/keys/v2"), ("far", "mirror/v2")] {
+        set_up(&dir, 8, &format!("--dir {fleet}"));
+        succeeds(&mut export(&format!("--dir {fleet}")));
+        set_up(&dir, 9, &format!("--dir {fleet} --keys {store}"));
+        fails_saying(&mut export(&format!("--dir {fleet}")), "which is in service");
+        succeeds(&mut export(&format!("--dir {fleet} --keys {fleet}/keys")));
+    }
+    succeeds(&mut export("--dir near --queue v2"));
+    set_up(&dir, 10, "--dir near --keys near/keys/v3");
+    fails_saying(&mut export("--dir near --queue v2"), "which is in service");
+}
+
+#[test]
+fn a_queue_is_not_given_the_keys_at_the_top_of_the_store() {
+    let dir = Folder::new();
+    let export = |flags: &str| tutti(dir.path(), &format!("export-verifier --force {flags}"));
+    set_up(&dir, 8, "--keys store");
+    set_up(&dir, 9, "--keys store/inkwell");
+    std::fs::write(dir.path().join("fleet.toml"), "keys = 'store'\nqueue = 'inkwell'").unwrap();
+
+    fails_saying(&mut export("--keys store --queue inkwell"), "store/inkwell");
+    fails_saying(export("").env("TUTTI_KEYS", "store").env("TUTTI_QUEUE", "inkwell"), "store/inkwell");
+    fails_saying(&mut export("--config fleet.toml"), "store/inkwell");
+    succeeds(&mut export("--config fleet.toml --keys store/inkwell"));
+    succeeds(&mut export("--config fleet.toml --keys store --queue default"));
+}
