@@ -68,6 +68,17 @@ pub struct Packed {
     pub public_inputs: Vec<Word>,
     /// The file of its blobs, if the packing asks for them. Their openings are beside it.
     pub blobs: Option<PathBuf>,
+    /// The file that keeps its payments, if they came from a pipe.
+    pub kept: Option<PathBuf>,
+}
+
+/// What a rewind has done.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Rewound {
+    /// Where the state is now.
+    pub checkpoint: CheckpointWords,
+    /// The [kept](Packed::kept) payments of the batches that it has undone, the oldest first.
+    pub kept: Vec<PathBuf>,
 }
 
 /// Why the files cannot be packed, rewound or rebuilt. Unless it says otherwise, the state is as it was.
@@ -206,7 +217,7 @@ pub fn read_payments<F: PaymentField>(path: &Path) -> Result<Vec<Payment<F>>, Fi
 
 /// Takes the state in a file to `target`, by its undo log, and returns the checkpoint that it is then at.
 pub fn rewind_file(path: &Path, target: Target) -> Result<CheckpointWords, FileError> {
-    StateFile::lock(path)?.rewind(target)
+    Ok(StateFile::lock(path)?.rewind(target)?.checkpoint)
 }
 
 impl StateFile {
@@ -224,7 +235,7 @@ impl StateFile {
     }
 
     /// As [`rewind_file`].
-    pub fn rewind(&self, target: Target) -> Result<CheckpointWords, FileError> {
+    pub fn rewind(&self, target: Target) -> Result<Rewound, FileError> {
         match AnyState::load(self.path())? {
             AnyState::Bn254(state) => rewind(state, self.path(), target),
             AnyState::Bls12_381(state) => rewind(state, self.path(), target),
@@ -232,10 +243,10 @@ impl StateFile {
     }
 }
 
-fn rewind<F: PaymentField>(mut state: State<F>, path: &Path, target: Target) -> Result<CheckpointWords, FileError> {
-    UndoLog::of(path).rewind(&mut state, target)?;
+fn rewind<F: PaymentField>(mut state: State<F>, path: &Path, target: Target) -> Result<Rewound, FileError> {
+    let kept = UndoLog::of(path).rewind(&mut state, target)?;
     replace(path, &state.to_bytes())?;
-    Ok(state.checkpoint_words())
+    Ok(Rewound { checkpoint: state.checkpoint_words(), kept })
 }
 
 fn genesis<F: PaymentField>(path: &Path, bytes: &[u8], settings: &Settings) -> Result<State<F>, FileError> {
@@ -252,6 +263,7 @@ fn pack<F: PaymentField>(
     if let Some(path) = left_over_file.filter(|path| path.is_file()) {
         json::parse_payments::<F>(&read(path)?).map_err(|_| FileError::NotLeftOver(path.into()))?;
     }
+    let keeps_payments = matches!(payments, Source::Pipe(_)) && !packing.unchecked;
     let (arrivals, packing): (Box<dyn Iterator<Item = _>>, _) = match payments {
         Source::File(path) => {
             let payments = read_payments(path)?;
@@ -268,7 +280,7 @@ fn pack<F: PaymentField>(
 
     let opened = Instant::now();
     let mut packer = state.packer(packing);
-    let (mut batch, mut left_over) = (Vec::new(), Vec::new());
+    let (mut batch, mut packed_json, mut left_over) = (Vec::new(), String::new(), Vec::new());
     for payments in arrivals {
         let mut payments = payments.map_err(FileError::PipedJson)?;
         if left_over_file.is_some() {
@@ -279,17 +291,23 @@ fn pack<F: PaymentField>(
             packer.pad_on_timer(timer, opened.elapsed());
         }
         out.write(&mut batch, &packer.take())?;
+        if keeps_payments {
+            packed_json.extend(payments.iter().map(Payment::to_json_line));
+        }
     }
     let (payments, padding) = (packer.payments(), packer.slots() as usize - packer.payments());
     let Sealed { bytes: end, checkpoint: last, blobs } = packer.seal();
     let blobs = blobs.map(|blobs| (out.blobs_path(files.state, &blobs), blobs));
 
-    // Payments from a pipe cannot be read again. So before the batch is sealed, those that are not in it are saved, and
+    // Payments from a pipe cannot be read again. So before the batch is sealed, they are saved, in it or not, and
     // so are its blobs, and the record that can take the state to its end. The state and the openings would hold the seal up.
     if let Some((path, blobs)) = &blobs {
         blobs.save(path)?;
     }
-    UndoLog::of(files.state).record(&before, &state)?;
+    let log = UndoLog::of(files.state);
+    let kept =
+        (!packed_json.is_empty()).then(|| log.keep_payments(state.checkpoint_words(), &packed_json)).transpose()?;
+    log.record(&before, &state)?;
     let seal = || out.write(&mut batch, &end).and_then(|()| out.close(&batch));
     match left_over_file {
         Some(path) => {
@@ -306,7 +324,7 @@ fn pack<F: PaymentField>(
         public_inputs.extend([blobs.point(), blobs.value(), to_word(F::from(payments as u64))]);
     }
     let blobs = blobs.map(|(path, _)| path);
-    Ok(Packed { payments, padding, left_over: left_over.len(), bytes: batch.len(), public_inputs, blobs })
+    Ok(Packed { payments, padding, left_over: left_over.len(), bytes: batch.len(), public_inputs, blobs, kept })
 }
 
 /// Replaces the file of left-over payments and then seals the batch. If that fails, the file gets back what it had,

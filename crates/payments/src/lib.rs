@@ -57,7 +57,7 @@ pub use arrangement::Arrangement;
 pub use blobs::{BLOB_BYTES, BlobError, Blobs, decode_blobs, encode_blobs, rebuild_files};
 pub use circuit::{Params, ParamsError, Payments};
 pub use field::PaymentField;
-pub use files::{FileError, PackFiles, Packed, Sink, Source, pack_files, read_payments, rewind_file};
+pub use files::{FileError, PackFiles, Packed, Rewound, Sink, Source, pack_files, read_payments, rewind_file};
 pub use json::parse_payments;
 pub use pack::{PackError, Packer, Packing, Sealed};
 pub use payment::{Account, Checkpoint, Funds, Invalid, Payment};

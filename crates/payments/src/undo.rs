@@ -6,6 +6,8 @@
 //! checkpoint before   checkpoint after   (account: u32   (nonce: u32   balance: u64) before and after)*   BLAKE3 of all that
 //! ```
 //!
+//! If the batch's payments came from a pipe, they lie beside its record, in `NAME.json`.
+//!
 //! Rewinding deletes no record, and a record can be applied in either direction. So a rewind can itself be undone.
 
 use std::collections::HashSet;
@@ -68,8 +70,9 @@ impl UndoLog {
         let unwanted = lineage[..lineage.len() - 1].get(keep..).unwrap_or_default();
         // Oldest first, so that whatever a crash leaves is found the next time.
         for &end in unwanted.iter().rev() {
-            let path = self.path(end);
-            fs::remove_file(&path).map_err(|error| FileError::Write { path, error })?;
+            for path in self.kept_payments(end).into_iter().chain([self.path(end)]) {
+                fs::remove_file(&path).map_err(|error| FileError::Write { path, error })?;
+            }
         }
         Ok(unwanted.len())
     }
@@ -95,8 +98,19 @@ impl UndoLog {
         replace(&self.path(after), &bytes)
     }
 
-    /// Takes `state` to `target`.
-    pub(crate) fn rewind<F: PaymentField>(&self, state: &mut State<F>, target: Target) -> Result<(), FileError> {
+    /// Durably keeps the payments of the batch that ends at `end`, and returns their file.
+    pub(crate) fn keep_payments(&self, end: CheckpointWords, json: &str) -> Result<PathBuf, FileError> {
+        let path = self.payments_path(end);
+        create_folder(&self.folder)?;
+        replace(&path, json.as_bytes()).map(|()| path)
+    }
+
+    /// Takes `state` to `target`, and returns the kept payments of the batches that this undoes, the oldest first.
+    pub(crate) fn rewind<F: PaymentField>(
+        &self,
+        state: &mut State<F>,
+        target: Target,
+    ) -> Result<Vec<PathBuf>, FileError> {
         let here = self.lineage(state.checkpoint_words())?;
         let batches = here.len() - 1;
         let target = match target {
@@ -106,7 +120,7 @@ impl UndoLog {
             Target::Oldest => return Err(FileError::GenesisPruned),
         };
         let Route { back, forward } = self.route(here[0], target)?;
-        for end in back {
+        for &end in &back {
             state.set_funds(self.changes(end)?.iter().map(|change| (change.account, change.before)));
         }
         for end in forward {
@@ -114,7 +128,10 @@ impl UndoLog {
         }
         state.payments_hash = F::from_be_bytes_mod_order(&target[1]);
         // The root was hashed afresh, so this checks every balance.
-        if state.checkpoint_words() == target { Ok(()) } else { Err(FileError::DamagedUndo(self.folder.clone())) }
+        if state.checkpoint_words() != target {
+            return Err(FileError::DamagedUndo(self.folder.clone()));
+        }
+        Ok(back.into_iter().rev().filter_map(|end| self.kept_payments(end)).collect())
     }
 
     pub(crate) fn route(&self, from: CheckpointWords, to: CheckpointWords) -> Result<Route, FileError> {
@@ -161,6 +178,14 @@ impl UndoLog {
 
     fn path(&self, [_, payments_hash]: CheckpointWords) -> PathBuf {
         self.folder.join(hex::encode(payments_hash))
+    }
+
+    fn payments_path(&self, end: CheckpointWords) -> PathBuf {
+        self.path(end).with_added_extension("json")
+    }
+
+    fn kept_payments(&self, end: CheckpointWords) -> Option<PathBuf> {
+        Some(self.payments_path(end)).filter(|path| path.exists())
     }
 }
 

@@ -10,8 +10,8 @@ use bytes::Bytes;
 use serde_json::json;
 use tutti_client::{Batch, Client, State};
 use tutti_payments::{
-    Blobs, CheckpointWords, KIND, PackFiles, Packed, Packing, Sink, Source, StateFile, Target, Timer, pack_files,
-    rebuild_files,
+    Blobs, CheckpointWords, KIND, PackFiles, Packed, Packing, Rewound, Sink, Source, StateFile, Target, Timer,
+    pack_files, rebuild_files,
 };
 
 use crate::blocking::blocking;
@@ -78,7 +78,8 @@ pub struct Pack {
     /// Write the payments that do not fit to this file, to go first in the next batch. Otherwise they are an error
     #[arg(long, value_name = "FILE", conflicts_with = "unchecked")]
     left_over: Option<PathBuf>,
-    /// The signed payments. With - they are packed as they come on the standard input, until it ends
+    /// The signed payments. With - they are packed as they come on the standard input, until it ends, and are kept
+    /// in STATE.undo
     #[arg(value_name = "PAYMENTS.json")]
     payments: PathBuf,
     /// Where to write the batch. With - each slice goes to the standard output as it fills
@@ -140,7 +141,8 @@ impl Pack {
             Some(keys) => keys.public_inputs(batch).map(drop).map_err(|error| error.to_string()),
             None => Ok(()),
         };
-        let Packed { payments, padding, left_over, bytes, public_inputs, blobs } = pack_files(files, packing, admit)?;
+        let Packed { payments, padding, left_over, bytes, public_inputs, blobs, kept } =
+            pack_files(files, packing, admit)?;
         if keys.is_none() && !self.unchecked {
             eprintln!("The batch was not checked against a key's capacity: give --dir or --keys for that.");
         }
@@ -149,8 +151,10 @@ impl Pack {
             "payments": payments, "padding": padding, "left_over": left_over, "bytes": bytes,
             "public_inputs": public_inputs,
         });
-        if let Some(path) = blobs {
-            packed["blobs"] = path.display().to_string().into();
+        for (name, path) in [("blobs", blobs), ("kept", kept)] {
+            if let Some(path) = path {
+                packed[name] = path.display().to_string().into();
+            }
         }
         pipes::print_beside(&self.out, &packed);
         Ok(())
@@ -190,7 +194,12 @@ impl Rewind {
             }
             (None, None, None) => self.last_proof_once_idle().await?.map_or(Target::Oldest, Target::Checkpoint),
         };
-        print_checkpoint(state.rewind(target)?);
+        let Rewound { checkpoint, kept } = state.rewind(target)?;
+        if !kept.is_empty() {
+            eprintln!("To send the undone payments that came from a pipe, pack these files again, in this order:");
+            kept.iter().for_each(|path| eprintln!("  {}", path.display()));
+        }
+        print_checkpoint(checkpoint);
         Ok(())
     }
 

@@ -2,6 +2,7 @@
 
 use std::io::{ErrorKind, Read};
 use std::path::PathBuf;
+use std::sync::{Arc, OnceLock};
 
 use anyhow::{Context, Result, bail};
 use bytes::Bytes;
@@ -15,7 +16,8 @@ const READ_BYTES_MAX: usize = 1 << 20;
 
 #[derive(clap::Args)]
 pub struct Options {
-    /// The batch. With - it is sent as it comes on the standard input, and the cluster starts on it before it ends
+    /// The batch. With - it is sent as it comes on the standard input, and the cluster starts on it before it ends.
+    /// If it then gets no id, it is kept in a file
     file: PathBuf,
     /// Wait for the outcome, and print it: a receipt, unless the batch failed
     #[arg(long)]
@@ -76,26 +78,48 @@ impl Options {
         };
         client.prefer_leader().await;
         let (writer, upload) = client.open_batch(key, self.rewind);
-        let copying = tokio::task::spawn_blocking(move || copy(pipe, writer));
+        let sealed = Arc::new(OnceLock::new());
+        let for_thread = sealed.clone();
+        let copying = tokio::task::spawn_blocking(move || copy(pipe, writer, &for_thread));
         let submitted = upload.await;
         if let Err(Error::Abandoned) = submitted {
             copying.await?.context("cannot read the batch, so nothing was saved")?;
+        }
+        // A malformed batch, such as one whose packer has failed, is of no use.
+        let is_worth_keeping = !matches!(submitted, Ok(_) | Err(Error::Rejected { status: 400, .. }));
+        if is_worth_keeping && let Some(parts) = sealed.get() {
+            match keep(&parts.concat()) {
+                Ok(path) => eprintln!("The batch is kept in {}. Submit that file, or delete it.", path.display()),
+                Err(error) => eprintln!("warning: the batch could not be kept: {error:#}"),
+            }
         }
         Ok(submitted)
     }
 }
 
-/// The end of the pipe seals the batch.
-fn copy(mut pipe: impl Read, mut writer: BatchWriter) -> std::io::Result<()> {
-    let mut buffer = vec![0; READ_BYTES_MAX];
+/// The end of the pipe seals the batch, and puts its parts in `sealed`.
+fn copy(mut pipe: impl Read, mut writer: BatchWriter, sealed: &OnceLock<Vec<Bytes>>) -> std::io::Result<()> {
+    let (mut buffer, mut parts) = (vec![0; READ_BYTES_MAX], Vec::new());
     loop {
         match pipe.read(&mut buffer) {
             Ok(0) => break,
-            Ok(count) => writer.write(Bytes::copy_from_slice(&buffer[..count])),
+            Ok(count) => {
+                let part = Bytes::copy_from_slice(&buffer[..count]);
+                writer.write(part.clone());
+                parts.push(part);
+            }
             Err(error) if error.kind() == ErrorKind::Interrupted => {}
             Err(error) => return Err(error),
         }
     }
+    sealed.get_or_init(|| parts);
     writer.seal();
     Ok(())
+}
+
+/// A pipe cannot be read again, so this may be the only copy. It goes in the current folder, or else the temporary one.
+fn keep(batch: &[u8]) -> Result<PathBuf> {
+    let name = format!("unsent-{:016x}.batch", rand::random::<u64>());
+    let write = |path: PathBuf| files::replace_private(&path, batch).map(|()| path);
+    write(name.clone().into()).or_else(|_| write(std::env::temp_dir().join(name)))
 }

@@ -183,6 +183,55 @@ async fn packs_of_one_state_take_turns_and_no_rewind_comes_between() {
     succeeds(&mut run("rewind --state state --back 3"));
 }
 
+#[tokio::test]
+async fn piped_payments_outlast_an_upload_that_is_refused_after_its_seal() {
+    let flags = "--circuit payments --slices 2 --rows-log2 15 --workers 1";
+    let mut cluster = Cluster::start_in(folder_with_a_state(), flags).await;
+    succeeds(&mut cluster.tutti("submit batch --wait"));
+    cluster.end("worker-0", rustix::process::Signal::KILL).await;
+    eventually("batches are refused", async || !cluster.client.status().await.unwrap().admitting).await;
+    for payments in ["p1", "p2"] {
+        let mut pack = cluster.tutti("payments pack --state state - --out -");
+        let path = cluster.dir().join(payments);
+        let mut pack = Running(
+            pack.stdin(File::open(&path).unwrap()).stdout(Stdio::piped()).stderr(Stdio::null()).spawn().unwrap(),
+        );
+        fs::remove_file(path).unwrap();
+        fails_saying(cluster.tutti("submit - --timeout 1").stdin(pack.0.stdout.take().unwrap()), "error: ");
+        assert!(pack.0.wait().unwrap().success());
+    }
+    // An empty batch ends where the last one did, and must not replace its payments.
+    succeeds(&mut cluster.tutti("payments pack --state state - --out empty"));
+    let packed = fs::read(cluster.dir().join("state")).unwrap();
+
+    let rewind = cluster.tutti("payments rewind --state state").output().unwrap();
+    let said = String::from_utf8(rewind.stderr).unwrap();
+    let kept = Vec::from_iter(said.split_whitespace().filter(|word| word.ends_with(".json")));
+    assert_eq!(kept.len(), 2, "the payments of the refused batches are lost: {said}");
+    cluster.restart("worker-0", &[]);
+    for payments in &kept {
+        succeeds(&mut cluster.tutti(&format!("payments pack --state state {payments} --out batch")));
+        succeeds(&mut cluster.tutti("submit batch --wait"));
+    }
+    assert!(fs::read(cluster.dir().join("state")).unwrap() == packed);
+
+    succeeds(&mut cluster.tutti("payments prune --state state --keep 1"));
+    assert_eq!(Vec::from_iter(kept.iter().map(|path| cluster.dir().join(path).exists())), [false, true]);
+}
+
+#[test]
+fn a_piped_batch_that_gets_no_id_is_kept_in_a_file() {
+    let dir = folder_with_a_state();
+    let before = contents(dir.path());
+    let mut submit = tutti(dir.path(), "submit - --url http://127.0.0.1:1 --token any --timeout 1");
+    fails_saying(submit.stdin(File::open(dir.path().join("batch")).unwrap()), "The batch is kept in ");
+    let mut new = contents(dir.path());
+    new.retain(|path, _| !before.contains_key(path));
+    let (path, kept) = new.pop_first().unwrap();
+    assert!(kept == before[&dir.path().join("batch")] && new.is_empty());
+    assert_eq!(path.metadata().unwrap().permissions().mode() & 0o777, 0o600);
+}
+
 #[test]
 fn made_up_payments_do_not_move_on_without_their_batch() {
     // The second program's circuits know nothing of when their batch is written.

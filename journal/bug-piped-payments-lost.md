@@ -1,0 +1,15 @@
+# A refused upload lost the payments that had come down a pipe
+
+**How it showed.** In `mempool | tutti payments pack - --out - | tutti submit -`, the cluster refused the batch after its seal. `pack` had
+succeeded and moved the state on. `rewind` took that back, but the payments were in no file, and nor was the batch, though `submit` might advise sending it again.
+
+**Cause.** Both commands held the only copy in memory, and the documents left it to `tee`.
+
+**Fix.** Before the seal, `pack` saves payments from a pipe beside their undo record. So they also outlast a killed `submit`, and a batch that
+fails later. `rewind` lists the files of the batches that it undoes, and `prune` deletes each with its record. For any packer, `submit -`
+writes a sealed batch that gets no id to a private file, unless the cluster called it malformed.
+
+**Test.** `piped_payments_outlast_an_upload_that_is_refused_after_its_seal` and `a_piped_batch_that_gets_no_id_is_kept_in_a_file`, end to end.
+
+**Cost.** About 330 bytes for each payment until it is pruned: 13 MB for 40,000, which are written and synced before the seal.
+What a packer has read when it fails before its seal is still the producer's to keep. So are circom's steps, if `submit` is killed.
