@@ -143,7 +143,8 @@ tried alone every 30 s or more, for 16 times as long each time, and a worker tha
 - What an executor keeps between witnesses is reserved in its worker's memory budget, as measured after each. At first the slack
   covered that, but each set of keys has executors of its own, so many queues would have outgrown it. What the circuit's code
   takes while it builds a witness is held only by its limit, and the peak that a worker reports leaves executors out.
-- `Circuit::layout` still runs in the worker, and `Circuit::split` in the coordinator. Only `split` sees a client's bytes.
+- `Circuit::layout` still runs in the daemons. It sees no client's bytes. `Circuit::split`
+  has [moved into executors](bug-a-circuits-code-could-kill-every-node.md).
 
 ## A public input that the circuit leaves free
 

@@ -54,8 +54,8 @@ pub trait Circuit<F: PrimeField>: Send + Sync {
     fn batch_bytes_max(&self) -> usize;
 
     /// Cuts a batch into one input for each active slice. The coordinator runs this while the client waits, so it
-    /// should only check the batch's form, and leave the rest to [`Circuit::witness`]. It runs in the coordinator's own
-    /// process, with no limits: a panic is caught, but an abort or an endless loop is not.
+    /// should only check the batch's form, and leave the rest to [`Circuit::witness`]. It runs on one thread of a child
+    /// process. If it crashes, loops or eats memory on a batch, that batch is refused.
     fn split(&self, batch: &Bytes) -> Result<Split<F>, BatchError>;
 
     /// A splitter for one batch that is still arriving. By default it gives every input at the end, from
@@ -106,7 +106,7 @@ impl<F: Copy> Witness<F> {
 }
 
 /// Why a batch is turned away before it is saved.
-#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
 pub enum BatchError {
     /// The bytes are no batch.
     #[error("the batch is malformed: {0}; pack it again")]

@@ -11,7 +11,7 @@ use crate::{BatchError, Circuit, SliceId, Split};
 /// Cuts one batch into inputs as its bytes arrive, so that slices can be proven before the batch is complete.
 ///
 /// However the bytes are cut, the result is that of [`Circuit::split`], and the cost is linear in their number.
-/// Like `split`, it runs in the coordinator's own process. After an error it must not be used again.
+/// Like `split`, it runs in a child process of the coordinator. After an error it must not be used again.
 pub trait Splitter<F>: Send {
     /// Reads on. `body` is all that has arrived so far, so it starts with the `body` of the call before.
     ///

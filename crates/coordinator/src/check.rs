@@ -27,7 +27,7 @@ use parking_lot::Mutex;
 use tokio::sync::Semaphore;
 use tokio_util::sync::CancellationToken;
 use tracing::{info, warn};
-use tutti_executor::{Failure, Limits, SplitBatch, SplitSummary, SplitterCalls};
+use tutti_executor::{Failure, Limits, SplitBatch, SplitSummary};
 use tutti_keys::KeySet;
 use tutti_ledger::Digest;
 use tutti_protocol::SliceId;
@@ -48,20 +48,17 @@ const RETRY_PAUSE_MAX: Duration = Duration::from_secs(10);
 /// payments needs about half a second.
 const SECONDS_BASE: u64 = 30;
 const ROWS_PER_SECOND: u64 = 1 << 14;
-/// A saved batch has been split once already, with no limits. So this is only far above what any split needs.
-const SPLIT_TIME_MAX: Duration = Duration::from_secs(3600);
+/// A saved batch has been split once already, and a limit that was lowered since must not hold it. So this is only far
+/// above what any split needs.
+pub(crate) const SPLIT_TIME_MAX: Duration = Duration::from_secs(3600);
 
 pub(crate) struct Checker {
     keys: Arc<KeySet>,
-    /// The [`recipe_digest`] of `keys` when they were opened.
-    recipe: Digest,
     /// The limits for one slice.
     seconds: u64,
     memory_mib: u64,
     threads: u32,
     children: Semaphore,
-    /// Apart from `children`, so that a flood of refused uploads holds up no check.
-    refusals: Semaphore,
     /// The last batch that was proven here. A check that fails on it is itself at fault.
     control: Mutex<Option<SplitBatch>>,
     /// Why a check is getting no answer, for the status. The pointer is weak, so the text goes when that check ends.
@@ -74,12 +71,10 @@ impl Checker {
         let cores = std::thread::available_parallelism().map_or(1, |cores| cores.get() as u32);
         Checker {
             keys: Arc::new(keys.clone()),
-            recipe: recipe_digest(keys),
             seconds: options.check_time.unwrap_or(SECONDS_BASE + rows / ROWS_PER_SECOND),
             memory_mib: options.check_memory.unwrap_or(tutti_executor::default_memory_mib(&keys.manifest.shape)),
             threads: cores.min(THREADS_MAX).min(keys.manifest.shape.active),
             children: Semaphore::new(CHILDREN_MAX),
-            refusals: Semaphore::new(CHILDREN_MAX),
             control: Mutex::default(),
             trouble: Mutex::default(),
         }
@@ -114,17 +109,6 @@ impl Checker {
     pub async fn split_afresh(&self, body: Bytes, digest: Digest) -> Result<SplitSummary, Failure> {
         let split = move |keys: &_, limits: Limits| tutti_executor::split(keys, body, digest, limits);
         self.within(self.threads, SPLIT_TIME_MAX, u64::MAX, split).await
-    }
-
-    /// Whether a new process also refuses a body that this one's splitter has refused. If not, this one is damaged.
-    pub async fn refuses_afresh(&self, body: Bytes, calls: SplitterCalls) -> Result<bool, Failure> {
-        let _child = self.refusals.acquire().await.expect("the semaphore is never closed");
-        // A new process builds its circuit from this one's recipe, and would share a bad bit in that.
-        if recipe_digest(&self.keys) != self.recipe {
-            return Ok(false);
-        }
-        let replay = move |keys: &_, limits: Limits| tutti_executor::refuses(keys, body, calls, limits);
-        self.within(self.threads, SPLIT_TIME_MAX, u64::MAX, replay).await
     }
 
     /// Remembers a batch whose proof has verified, as the control for later checks.
@@ -218,12 +202,8 @@ impl Checker {
     }
 }
 
-fn recipe_digest(KeySet { recipe, .. }: &KeySet) -> Digest {
-    tutti_ledger::digest(format!("{} {} {:?}", recipe.kind, recipe.params, recipe.assets.hashes()).as_bytes())
-}
-
 /// A crash in words, with the flag that sets its limit if it has passed one.
-fn with_flag(crash: &Failure) -> String {
+pub(crate) fn with_flag(crash: &Failure) -> String {
     match crash {
         Failure::OutOfTime(_) => format!("{crash} (see the coordinator's --check-time)"),
         Failure::OutOfMemory(_) => format!("{crash} (see the coordinator's --check-memory)"),

@@ -19,6 +19,7 @@ use tutti_protocol::KeySetId;
 use crate::check::Checker;
 use crate::options::Options;
 use crate::proof_system::{self, ProofSystem};
+use crate::splitters::Splitters;
 
 /// How long a request waits for keys to be opened. They take a second or so at full size.
 const REQUEST_WAIT_MAX: Duration = Duration::from_secs(20);
@@ -55,6 +56,7 @@ pub(crate) struct OpenKeys {
     pub manifest: Manifest,
     pub store: KeyStore,
     pub proof_system: Arc<dyn ProofSystem>,
+    pub splitters: Splitters,
     pub checker: Checker,
     _store_watch: AbortOnDropHandle<()>,
     _slice_copying: AbortOnDropHandle<()>,
@@ -166,6 +168,7 @@ impl Keyring {
         };
         Ok(Arc::new(OpenKeys {
             record,
+            splitters: Splitters::new(&self.options, &keys),
             checker: Checker::new(&self.options, &keys),
             proof_system,
             _store_watch: AbortOnDropHandle::new(tokio::spawn(keys.store.clone().watch(keys.manifest.clone()))),

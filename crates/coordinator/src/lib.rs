@@ -66,6 +66,7 @@ mod outcome;
 mod problem;
 mod proof_system;
 mod restart;
+mod splitters;
 mod takeover;
 mod upload;
 mod watchdog;
@@ -94,7 +95,7 @@ const FIRST_QUEUE_WAIT_MAX: Duration = Duration::from_secs(5);
 
 /// Runs a coordinator until SIGINT or SIGTERM. A leader then resigns, so that a standby takes over at once.
 ///
-/// It starts this same program to check suspect batches, so `main` must first ask [`tutti_executor::is_executor`].
+/// It starts this same program to split and check batches, so `main` must first ask [`tutti_executor::is_executor`].
 /// If it comes to doubt its own memory, it executes this program again, with the same arguments and process id.
 pub async fn run(options: Options, catalog: Arc<dyn Catalog>) -> anyhow::Result<()> {
     tutti_net::host::restore_process_name();

@@ -78,10 +78,11 @@ pub struct Options {
     #[arg(long, value_name = "SECONDS", default_value_t = 60)]
     pub deadline: u32,
     /// The processor time that building one slice's witness may take when the leader checks a suspect batch. A batch
-    /// that needs more fails [default: 30, and 1 more for each 2^14 rows of a slice]
+    /// that needs more fails. It also bounds the splitting of each piece of an upload [default: 30, and 1 more for each
+    /// 2^14 rows of a slice; for splitting, 10]
     #[arg(long, value_name = "SECONDS", value_parser = clap::value_parser!(u64).range(1..))]
     pub check_time: Option<u64>,
-    /// The memory that it may take [default: 2048, and 1 more for each 2^10 rows of a slice]
+    /// The memory that either may take [default: 2048, and 1 more for each 2^10 rows of a slice]
     #[arg(long, value_name = "MIB", value_parser = clap::value_parser!(u64).range(1..))]
     pub check_memory: Option<u64>,
 }

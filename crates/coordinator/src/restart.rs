@@ -17,8 +17,12 @@ const PAUSE_MAX: Duration = Duration::from_secs(30);
 pub(crate) struct Restarts(AtomicU32);
 
 impl Restarts {
+    /// Call it before any child is started.
     pub fn inherited() -> Self {
         let count = std::env::var(VARIABLE).ok().and_then(|count| count.parse().ok());
+        if count.is_some() {
+            tutti_net::host::collect_ended_children();
+        }
         Restarts(count.unwrap_or(0).min(COUNT_MAX).into())
     }
 

@@ -21,7 +21,8 @@ use tutti_keys::{Catalog, CurveName, NamedCurve};
 use tutti_prover::{Bls12_381, Bn254};
 
 use crate::message::{COMMAND, PIECE_VALUES, Purpose, Question, Reply, Request, Setup, VALUE_BYTES, send};
-use crate::{Failure, SplitBatch, splitter};
+use crate::splitting::Splitting;
+use crate::{Failure, SplitBatch};
 
 /// Lets a coordinator and its ledger member go before a check on a busy machine.
 const CHECK_NICENESS: i32 = 5;
@@ -76,18 +77,28 @@ fn answer_all<C: NamedCurve>(
     };
     tutti_kernels::release_free_heap();
     send(&*parent.0.lock(), &Reply::Done)?;
+    let mut arriving = Arriving::default();
     loop {
         let Request { threads, question } = receive(&parent.0.lock())?;
+        if let Question::Append(piece) = question {
+            arriving.body.extend_from_slice(&piece);
+            continue;
+        }
         let pool = (threads > 1).then(|| ThreadPoolBuilder::new().num_threads(threads as usize).build()).transpose()?;
-        let answer = || answer(&circuit, question);
+        let answer = || answer(&circuit, &mut arriving, question);
         let answered = catch_unwind(AssertUnwindSafe(|| match &pool {
             Some(pool) => pool.install(answer),
             None => answer(),
         }));
         let answered = answered.unwrap_or_else(|panic| Err(panicked(&*panic)));
-        let (reply, mut values) = answered.unwrap_or_else(|failure| (failed(failure), Vec::new()));
+        let Answer { reply, inputs, mut values } = answered.unwrap_or_else(|failure| failed(failure).into());
         let mut socket = parent.0.lock();
         send(&*socket, &reply)?;
+        inputs.into_iter().try_for_each(|input| socket.write_all(&input))?;
+        if matches!(reply, Reply::Finished { .. } | Reply::Refused(_)) {
+            arriving = Arriving::default();
+            tutti_kernels::release_free_heap();
+        }
         // The values go from the end, and their memory is freed as they go, so that the two processes together hold
         // the witness only once.
         let mut piece = Vec::with_capacity(PIECE_VALUES * VALUE_BYTES);
@@ -116,8 +127,31 @@ fn open<C: NamedCurve>(
     Ok(circuit)
 }
 
-/// The reply, and the values that follow it.
-fn answer<F: PrimeField>(shared: &Arc<dyn Circuit<F>>, question: Question) -> Result<(Reply, Vec<F>), Failure> {
+/// The batch that is being split as it comes.
+#[derive(Default)]
+struct Arriving<F: PrimeField> {
+    body: Vec<u8>,
+    splitting: Option<Splitting<F>>,
+}
+
+/// A reply, and what follows it.
+struct Answer<F> {
+    reply: Reply,
+    inputs: Vec<Bytes>,
+    values: Vec<F>,
+}
+
+impl<F> From<Reply> for Answer<F> {
+    fn from(reply: Reply) -> Self {
+        Answer { reply, inputs: Vec::new(), values: Vec::new() }
+    }
+}
+
+fn answer<F: PrimeField>(
+    shared: &Arc<dyn Circuit<F>>,
+    arriving: &mut Arriving<F>,
+    question: Question,
+) -> Result<Answer<F>, Failure> {
     let circuit = &**shared;
     let unavailable = |why: &str| Failure::Unavailable(why.into());
     match question {
@@ -127,16 +161,25 @@ fn answer<F: PrimeField>(shared: &Arc<dyn Circuit<F>>, question: Question) -> Re
         Question::Split { body, .. } => {
             // The error's own text may quote the batch, and must not reach a log.
             let split = circuit.split(&body).map_err(|_| unavailable("the circuit cannot split the batch"))?;
-            Ok((Reply::Split(SplitBatch::new(circuit, split).summary()), Vec::new()))
+            Ok(Reply::Split(SplitBatch::new(circuit, split).summary()).into())
         }
-        Question::Replay { body, calls } => {
-            calls.replay(splitter(shared.clone()), &body).map_err(|error| Failure::Invalid(error.to_string()))?;
-            Ok((Reply::Done, Vec::new()))
+        Question::Append(_) => unreachable!("it has no answer"),
+        Question::Advance | Question::Finish => {
+            let mut splitting = arriving.splitting.take().unwrap_or_else(|| Splitting::new(shared.clone()));
+            let step = match question {
+                Question::Advance => {
+                    splitting.advance(&arriving.body).inspect(|_| arriving.splitting = Some(splitting))
+                }
+                _ => splitting.finish(&std::mem::take(&mut arriving.body).into()),
+            };
+            let (reply, inputs) = step.unwrap_or_else(|refusal| (Reply::Refused(refusal), Vec::new()));
+            Ok(Answer { inputs, ..reply.into() })
         }
         Question::Witness { slice, input } => {
             let began = cpu_time::ProcessTime::now();
             let values = circuit.witness(slice, &input)?.values;
-            Ok((Reply::Witness { values: values.len(), cpu_time: began.elapsed() }, values))
+            let reply = Reply::Witness { values: values.len(), cpu_time: began.elapsed() };
+            Ok(Answer { values, ..reply.into() })
         }
         Question::Check { slice, batch } => {
             let public_inputs = batch.public_values().ok_or_else(|| unavailable("a public input is not reduced"))?;
@@ -145,7 +188,7 @@ fn answer<F: PrimeField>(shared: &Arc<dyn Circuit<F>>, question: Question) -> Re
                 None => check(circuit, &Split { public_inputs, inputs: batch.inputs }),
             };
             match checked {
-                Ok(()) => Ok((Reply::Done, Vec::new())),
+                Ok(()) => Ok(Reply::Done.into()),
                 Err(Broken::Unavailable(error)) => Err(Failure::Unavailable(error.0)),
                 Err(broken) => Err(Failure::Invalid(broken.to_string())),
             }

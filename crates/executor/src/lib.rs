@@ -2,6 +2,7 @@
 //!
 //! That code sees a client's input, and may crash, loop or eat memory. A thread cannot be stopped from outside, but a
 //! process can. Workers keep some to build their [`Witnesses`], and coordinators start one for each [`check`] or [`split`].
+//! A coordinator also keeps a [`Splitter`] for each batch that is arriving.
 //!
 //! An executor is this same program, started again, so `main` must first ask [`is_executor`]. It serves one set of keys,
 //! and one request at a time. `parent` starts it and asks, `child` answers, and `meter` holds it to its limits.
@@ -13,6 +14,7 @@ mod message;
 mod meter;
 mod parent;
 mod split_batch;
+mod splitter;
 mod splitting;
 mod witnesses;
 
@@ -22,7 +24,7 @@ use bytes::Bytes;
 pub use child::{is_executor, serve};
 use serde::{Deserialize, Serialize};
 pub use split_batch::{SplitBatch, SplitSummary};
-pub use splitting::{BatchSplitter, SplitterCalls, splitter};
+pub use splitter::{SplitResult, Splitter};
 use tutti_circuit::{NoWitness, Shape, SliceId};
 use tutti_keys::KeySet;
 pub use witnesses::Witnesses;
@@ -47,16 +49,6 @@ pub fn split(keys: &KeySet, body: Bytes, digest: [u8; 32], limits: Limits) -> Re
     match Executor::start(keys, Purpose::Split, limits.is_wanted)?.ask(Question::Split { body, digest }, limits)? {
         Reply::Split(summary) => Ok(summary),
         _ => Err(garbled()),
-    }
-}
-
-/// Whether a splitter in a new executor refuses a body too, when it gets the same calls as one in this process that has.
-pub fn refuses(keys: &KeySet, body: Bytes, calls: SplitterCalls, limits: Limits) -> Result<bool, Failure> {
-    match Executor::start(keys, Purpose::Split, limits.is_wanted)?.ask(Question::Replay { body, calls }, limits) {
-        Ok(Reply::Done) => Ok(false),
-        Ok(_) => Err(garbled()),
-        Err(Failure::Invalid(_) | Failure::Panicked(_)) => Ok(true),
-        Err(trouble) => Err(trouble),
     }
 }
 

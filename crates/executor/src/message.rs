@@ -6,10 +6,10 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use tutti_circuit::{AssetHash, SliceId};
+use tutti_circuit::{AssetHash, BatchError, SliceId};
 use tutti_keys::CurveName;
 
-use crate::{Failure, SplitBatch, SplitSummary, SplitterCalls};
+use crate::{Failure, SplitBatch, SplitSummary};
 
 /// The first argument of an executor.
 pub(crate) const COMMAND: &str = "executor";
@@ -54,11 +54,12 @@ pub(crate) enum Question {
         body: Bytes,
         digest: [u8; 32],
     },
-    /// Makes these calls of a new splitter.
-    Replay {
-        body: Bytes,
-        calls: SplitterCalls,
-    },
+    /// Adds to the body of the batch that is arriving. It has no reply.
+    Append(Bytes),
+    /// Gives the circuit's splitter that body, as far as it has come.
+    Advance,
+    /// Ends that batch.
+    Finish,
     Witness {
         slice: SliceId,
         input: Bytes,
@@ -71,7 +72,7 @@ pub(crate) enum Question {
 }
 
 /// From the executor.
-#[derive(Debug, Serialize, Deserialize)]
+#[derive(Serialize, Deserialize)]
 pub(crate) enum Reply {
     /// The circuit is built, or the batch has passed its check.
     Done,
@@ -83,7 +84,28 @@ pub(crate) enum Reply {
         cpu_time: Duration,
     },
     Split(SplitSummary),
+    /// These slices' inputs are whole.
+    Advanced {
+        slices: Vec<SliceId>,
+        inputs: Vec<Input>,
+    },
+    /// `batch` lacks its inputs.
+    Finished {
+        batch: SplitBatch,
+        inputs: Vec<Input>,
+    },
+    /// The splitter has refused the batch, which ends it.
+    Refused(BatchError),
     Failed(Failure),
+}
+
+/// A slice's input, in a reply.
+#[derive(Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) enum Input {
+    /// Its bytes follow the reply.
+    New { bytes: usize },
+    /// The same as this one of the batch's new inputs, counting from 0.
+    Same(usize),
 }
 
 /// Sends a message, after its length as eight bytes.

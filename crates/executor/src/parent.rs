@@ -81,7 +81,26 @@ impl Executor {
     }
 
     pub fn ask(&mut self, question: Question, limits: Limits) -> Result<Reply, Failure> {
-        self.exchange(&Request { threads: limits.threads, question }, &mut Meter::new(limits, self.memory_mib))
+        self.ask_within(question, &mut self.meter(limits))
+    }
+
+    /// As [`Executor::ask`], for a reply that more bytes follow.
+    pub fn ask_within(&mut self, question: Question, meter: &mut Meter) -> Result<Reply, Failure> {
+        self.exchange(&Request { threads: meter.limits.threads, question }, meter)
+    }
+
+    /// Sends a question that has no reply.
+    pub fn tell(&self, question: Question) -> Result<(), Failure> {
+        self.send(&Request { threads: 1, question })
+    }
+
+    pub fn meter<'a>(&self, limits: Limits<'a>) -> Meter<'a> {
+        Meter::new(limits, self.memory_mib)
+    }
+
+    /// Holds the process to its limits now.
+    pub fn poll(&self, meter: &mut Meter) -> Result<(), Failure> {
+        meter.poll(&self.process, Duration::ZERO)
     }
 
     pub fn witness<F: Scalar>(
@@ -90,9 +109,9 @@ impl Executor {
         input: Bytes,
         limits: Limits,
     ) -> Result<(Witness<F>, Duration), Failure> {
-        let request = Request { threads: limits.threads, question: Question::Witness { slice, input } };
-        let meter = &mut Meter::new(limits, self.memory_mib);
-        let Reply::Witness { values, cpu_time } = self.exchange(&request, meter)? else { return Err(garbled()) };
+        let meter = &mut self.meter(limits);
+        let reply = self.ask_within(Question::Witness { slice, input }, meter)?;
+        let Reply::Witness { values, cpu_time } = reply else { return Err(garbled()) };
         Ok((Witness { values: self.receive_values(values, meter)? }, cpu_time))
     }
 
@@ -125,7 +144,7 @@ impl Executor {
             match self.receive(meter)? {
                 Reply::NeedsAsset(name) => {
                     self.send(&self.assets.read(&name).map_err(|error| error.0))?;
-                    meter.poll(&self.process, Duration::ZERO)?;
+                    self.poll(meter)?;
                 }
                 Reply::Failed(failure) => return Err(failure),
                 reply => return Ok(reply),
@@ -162,7 +181,7 @@ impl Executor {
     }
 
     /// Reads until `buffer` is full, and polls the meter while nothing comes.
-    fn fill(&mut self, mut buffer: &mut [u8], meter: &mut Meter) -> Result<(), Failure> {
+    pub fn fill(&mut self, mut buffer: &mut [u8], meter: &mut Meter) -> Result<(), Failure> {
         while !buffer.is_empty() {
             match self.socket.read(buffer) {
                 Ok(count @ 1..) => buffer = &mut buffer[count..],

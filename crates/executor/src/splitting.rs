@@ -1,70 +1,93 @@
-//! Splitting a batch as it comes, in the same way in a coordinator and in the executor that confirms its refusals.
+//! The executor's side of splitting a batch as it comes.
 
+use std::collections::HashMap;
 use std::sync::Arc;
 
 use ark_ff::PrimeField;
 use bytes::Bytes;
-use serde::{Deserialize, Serialize};
 use tutti_circuit::{BatchError, Circuit, SliceId, Splitter};
 
 use crate::SplitBatch;
+use crate::message::{Input, Reply};
 
-/// A circuit's [`Splitter`], whatever its curve.
-pub trait BatchSplitter: Send {
-    /// See [`Splitter::advance`].
-    fn advance(&mut self, body: &[u8]) -> Result<Vec<(SliceId, Bytes)>, BatchError>;
+/// A reply, and the inputs that follow it.
+pub(crate) type Step = (Reply, Vec<Bytes>);
 
-    /// See [`Splitter::finish`].
-    fn finish(self: Box<Self>, body: &Bytes) -> Result<SplitBatch, BatchError>;
-}
-
-/// A splitter for one batch. It runs in this process.
-pub fn splitter<F: PrimeField>(circuit: Arc<dyn Circuit<F>>) -> Box<dyn BatchSplitter> {
-    Box::new(Splitting { splitter: circuit.clone().splitter(), circuit, early: Vec::new() })
-}
-
-/// The calls that a splitter has had, so that another can be given the same.
-#[derive(Clone, Default, Serialize, Deserialize)]
-pub struct SplitterCalls {
-    /// The length of the body at each call of `advance`.
-    pub advances: Vec<usize>,
-    /// Whether `finish` was called.
-    pub has_finished: bool,
-}
-
-impl SplitterCalls {
-    pub(crate) fn replay(&self, mut splitter: Box<dyn BatchSplitter>, body: &Bytes) -> Result<(), BatchError> {
-        for &length in &self.advances {
-            splitter.advance(&body[..length])?;
-        }
-        if self.has_finished { splitter.finish(body).map(drop) } else { Ok(()) }
-    }
-}
-
-/// Holds a circuit's splitter to its shape, on which the scheduler relies.
-struct Splitting<F: PrimeField> {
+/// One batch. It holds the circuit's splitter to its shape, on which the scheduler relies.
+pub(crate) struct Splitting<F: PrimeField> {
     circuit: Arc<dyn Circuit<F>>,
     splitter: Box<dyn Splitter<F>>,
     /// The inputs that were given before the end.
     early: Vec<(SliceId, Bytes)>,
+    sent: Sent,
 }
 
-impl<F: PrimeField> BatchSplitter for Splitting<F> {
-    fn advance(&mut self, body: &[u8]) -> Result<Vec<(SliceId, Bytes)>, BatchError> {
-        let (inputs, active) = (self.splitter.advance(body)?, self.circuit.shape().active);
-        self.early.extend(inputs.iter().cloned());
-        if inputs.iter().all(|&(slice, _)| slice < active) { Ok(inputs) } else { Err(wrongly_split()) }
+impl<F: PrimeField> Splitting<F> {
+    pub fn new(circuit: Arc<dyn Circuit<F>>) -> Self {
+        Splitting { splitter: circuit.clone().splitter(), circuit, early: Vec::new(), sent: Sent::default() }
     }
 
-    fn finish(self: Box<Self>, body: &Bytes) -> Result<SplitBatch, BatchError> {
+    pub fn advance(&mut self, body: &[u8]) -> Result<Step, BatchError> {
+        let (inputs, active) = (self.splitter.advance(body)?, self.circuit.shape().active);
+        if inputs.iter().any(|&(slice, _)| slice >= active) {
+            return Err(wrongly_split());
+        }
+        self.early.extend(inputs.iter().cloned());
+        let (slices, inputs) = inputs.into_iter().unzip();
+        let (inputs, new) = self.sent.add(inputs);
+        Ok((Reply::Advanced { slices, inputs }, new))
+    }
+
+    pub fn finish(mut self, body: &Bytes) -> Result<Step, BatchError> {
         let (split, shape) = (self.splitter.finish(body)?, self.circuit.shape());
         let is_sound = split.inputs.len() == shape.active as usize
             && split.public_inputs.len() == shape.public_inputs as usize
             && self.early.iter().all(|(slice, input)| split.inputs[*slice as usize] == input);
-        if is_sound { Ok(SplitBatch::new(&*self.circuit, split)) } else { Err(wrongly_split()) }
+        if !is_sound {
+            return Err(wrongly_split());
+        }
+        let mut batch = SplitBatch::new(&*self.circuit, split);
+        let (inputs, new) = self.sent.add(std::mem::take(&mut batch.inputs));
+        Ok((Reply::Finished { batch, inputs }, new))
+    }
+}
+
+/// The number of each input that the parent has, by its place in memory. Hundreds of slices may share one, and a copy
+/// for each would fill the parent's memory. An input is kept, so that no other can take its place.
+#[derive(Default)]
+struct Sent(HashMap<(usize, usize), (usize, Bytes)>);
+
+impl Sent {
+    /// What to tell the parent of these inputs, and those of them that it lacks.
+    fn add(&mut self, inputs: Vec<Bytes>) -> (Vec<Input>, Vec<Bytes>) {
+        let mut new = Vec::new();
+        let describe = |input: Bytes| {
+            let (place, next) = ((input.as_ptr().addr(), input.len()), self.0.len());
+            if let Some(&(number, _)) = self.0.get(&place) {
+                return Input::Same(number);
+            }
+            self.0.insert(place, (next, input.clone()));
+            new.push(input);
+            Input::New { bytes: place.1 }
+        };
+        (inputs.into_iter().map(describe).collect(), new)
     }
 }
 
 fn wrongly_split() -> BatchError {
     BatchError::Malformed("the circuit's code split it wrongly, which is a bug in that code".into())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn an_input_that_slices_share_is_sent_once() {
+        let (shared, mut sent) = (Bytes::from(vec![7; 100]), Sent::default());
+        let (inputs, new) = sent.add(vec![shared.clone(), shared.slice(..10), shared.clone()]);
+        assert_eq!(inputs, [Input::New { bytes: 100 }, Input::New { bytes: 10 }, Input::Same(0)]);
+        assert_eq!(new, [shared.clone(), shared.slice(..10)]);
+        assert_eq!(sent.add(vec![shared.slice(..10)]), (vec![Input::Same(1)], Vec::new()));
+    }
 }

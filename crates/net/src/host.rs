@@ -6,7 +6,7 @@ use std::path::Path;
 use std::process::Command;
 use std::sync::OnceLock;
 
-use rustix::process::{Resource, getrlimit};
+use rustix::process::{Resource, WaitOptions, getrlimit, wait};
 use tokio::signal::unix::{SignalKind, signal};
 
 static FLUSH_LOG: OnceLock<fn()> = OnceLock::new();
@@ -55,6 +55,11 @@ pub fn restart(variable: &str, value: impl ToString) -> io::Error {
     let mut args = std::env::args_os();
     let name = args.next().unwrap_or_default();
     Command::new("/proc/self/exe").arg0(name).args(args).env(variable, value.to_string()).exec()
+}
+
+/// A [`restart`] ends the threads of the run before it, which kills their executors, and nobody is left to wait for those.
+pub fn collect_ended_children() {
+    while let Ok(Some(_)) = wait(WaitOptions::NOHANG) {}
 }
 
 /// Linux names a process after the path that it executed, so after a [`restart`], `ps` would show "exe".

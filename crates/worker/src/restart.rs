@@ -3,8 +3,6 @@
 //! Nothing says which bit is bad: it may be in a key, a cached column, a circuit's tables or an executor. So all is read
 //! from the disk, or computed, anew.
 
-use rustix::process::{WaitOptions, wait};
-
 /// The environment variable that hands the boot number to the next run of the program. A new number would tell the leader
 /// that an operator has mended the worker, and so end its quarantine.
 const VARIABLE: &str = "_TUTTI_WORKER_BOOT";
@@ -13,8 +11,7 @@ const VARIABLE: &str = "_TUTTI_WORKER_BOOT";
 pub(crate) fn boot() -> u32 {
     let Some(boot) = std::env::var(VARIABLE).ok().and_then(|boot| boot.parse().ok()) else { return rand::random() };
     tutti_net::host::restore_process_name();
-    // The last run's executors were killed when its threads ended.
-    while let Ok(Some(_)) = wait(WaitOptions::NOHANG) {}
+    tutti_net::host::collect_ended_children();
     boot
 }
 

@@ -103,7 +103,10 @@ fn daemon_problems(node: &Node, leader: &Leader, queue: &QueueName) -> Vec<Strin
     let Ok(record) = leader.queue(queue) else { return problems };
     for index in record.sets.in_service() {
         match node.keyring.get(&record.sets[index]) {
-            Some(Ok(keys)) => problems.extend(keys.checker.problem().into_iter().chain(keys.store.problems())),
+            Some(Ok(keys)) => {
+                problems.extend(keys.splitters.problem());
+                problems.extend(keys.checker.problem().into_iter().chain(keys.store.problems()));
+            }
             Some(Err(unopened)) => problems.push(unopened.to_string()),
             None => {}
         }

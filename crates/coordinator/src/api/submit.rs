@@ -182,6 +182,10 @@ async fn save(node: &Node, leader: &Arc<Leader>, upload: &Upload) -> Result<Resp
         Err(NotSaved::Ledger(tutti_ledger::Error::Deposed)) => return Err(Unanswered::InDoubt),
         Err(NotSaved::Refused(problem)) => problem,
         Err(NotSaved::Invalid(error)) => error.into(),
+        Err(NotSaved::Trouble) => Problem::unavailable(
+            "batch not saved: the leader could not split it, through no fault of the batch; send it again",
+        )
+        .public(),
         Err(NotSaved::Ledger(error)) => error.into(),
     };
     // Another copy of the upload may have been saved while this one was open, and may even be what fills the backlog.

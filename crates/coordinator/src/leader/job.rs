@@ -1,7 +1,7 @@
 //! What the scheduler's actions need of one batch, from its first byte until its outcome is in the ledger.
 
 use std::collections::HashMap;
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -9,6 +9,8 @@ use futures::FutureExt;
 use futures::future::{BoxFuture, Shared};
 use parking_lot::Mutex;
 use tokio::task::{AbortHandle, JoinSet};
+use tokio_util::task::AbortOnDropHandle;
+use tracing::warn;
 use tutti_api::{Intake, Moment, Note, Timeline};
 use tutti_executor::SplitBatch;
 use tutti_ledger::{Batch, BatchId, Digest, QueueName, Seed};
@@ -16,11 +18,13 @@ use tutti_protocol::{SliceId, SliceReplies, Verdict};
 use tutti_scheduler::Publication;
 
 use crate::keyring::OpenKeys;
-use crate::proof_system::{Combine, split_off_thread};
+use crate::proof_system::Combine;
+use crate::splitters::NotSplit;
 
 /// The most notes that a timeline keeps for each slice. A proof without faults has five.
 const NOTES_PER_SLICE_MAX: usize = 16;
 const NOTES_EXTRA_MAX: usize = 1024;
+const SPLIT_RETRY_PAUSE: Duration = Duration::from_millis(250);
 
 #[derive(Default)]
 pub(super) struct Job {
@@ -52,6 +56,7 @@ pub(super) struct Loaded {
     combiner: Mutex<Option<Combine>>,
     /// The digest of the public inputs that a second split of the body gives. `None` if the body was damaged by then.
     second_split: Shared<BoxFuture<'static, Option<Digest>>>,
+    second_split_task: OnceLock<AbortOnDropHandle<Option<Digest>>>,
 }
 
 impl Job {
@@ -78,19 +83,13 @@ impl Job {
 impl Loaded {
     /// `batch` was split from `body`, which the ledger knows by `digest`.
     pub fn new(keys: Arc<OpenKeys>, batch: SplitBatch, body: Bytes, digest: Digest) -> Arc<Self> {
-        let proof_system = keys.proof_system.clone();
-        let splitting = split_off_thread(move || {
-            let public_inputs = proof_system.splitter().finish(&body)?.public_inputs;
-            // The body is hashed after the split, so that a bit cannot flip between the two unnoticed.
-            Ok((tutti_ledger::digest(&body) == digest).then(|| tutti_ledger::digest(public_inputs.as_flattened())))
-        });
-        let second_split = async { splitting.await.ok()? }.boxed().shared();
-        Arc::new(Loaded { keys, batch, combiner: Mutex::default(), second_split })
+        let second_split = split_again(keys.clone(), body, digest).boxed().shared();
+        Arc::new(Loaded { keys, batch, combiner: Mutex::default(), second_split, second_split_task: OnceLock::new() })
     }
 
     /// Splits the body again while the batch is being proven. An upload that is refused must not pay for that.
     pub fn start_second_split(&self) {
-        tokio::spawn(self.second_split.clone());
+        self.second_split_task.get_or_init(|| AbortOnDropHandle::new(tokio::spawn(self.second_split.clone())));
     }
 
     /// Whether these are the public inputs of the body that the ledger has. A proof cannot show that: a circuit may leave
@@ -104,4 +103,22 @@ impl Loaded {
         let new = || self.keys.proof_system.clone().combiner(&self.batch, id, seed);
         self.combiner.lock().get_or_insert_with(new)(round, replies)
     }
+}
+
+/// The digest of a body's public inputs, or `None` if this process is damaged. It outlasts the machine's troubles.
+async fn split_again(keys: Arc<OpenKeys>, body: Bytes, digest: Digest) -> Option<Digest> {
+    let mut afresh = false;
+    let public_inputs = loop {
+        match keys.splitters.split_again(body.clone(), afresh).await {
+            Ok(batch) => break batch.public_inputs,
+            Err(NotSplit::Trouble(trouble)) => warn!("cannot split a saved batch yet: {trouble}"),
+            Err(NotSplit::Invalid(_)) if !afresh => {}
+            Err(NotSplit::Invalid(_) | NotSplit::Damaged) => return None,
+        }
+        afresh = true;
+        tokio::time::sleep(SPLIT_RETRY_PAUSE).await;
+    };
+    // The body is hashed after the split, so that a bit cannot flip between the two unnoticed.
+    let is_intact = tokio::task::spawn_blocking(move || tutti_ledger::digest(&body) == digest).await.ok()?;
+    is_intact.then(|| tutti_ledger::digest(public_inputs.as_flattened()))
 }

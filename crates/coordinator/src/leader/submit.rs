@@ -10,16 +10,17 @@ use futures::TryStreamExt;
 use tracing::{info, warn};
 use tutti_api::Intake;
 use tutti_circuit::BatchError;
-use tutti_executor::{SplitBatch, SplitterCalls};
-use tutti_ledger::{Accepted, Error, KeySetIndex, KeySetRecord, KeySets, NewBatch, Seed};
+use tutti_executor::SplitBatch;
+use tutti_ledger::{Accepted, Error, KeySetIndex, KeySets, NewBatch, Seed};
 use tutti_protocol::{JobId, KeySetId};
 use tutti_scheduler::{Event, Shortage};
 
 use super::job::{Job, Loaded};
-use super::{Leader, SPLITTER_IS_DAMAGED, State};
+use super::{Leader, State};
 use crate::keyring::OpenKeys;
 use crate::problem::Problem;
-use crate::proof_system::{link, split_off_thread};
+use crate::proof_system::link;
+use crate::splitters::NotSplit;
 use crate::upload::{Seal, Upload};
 
 /// How long a sealed upload waits for a new leader's workers before it is refused. They dial about twice a second.
@@ -34,6 +35,8 @@ pub(crate) enum NotSaved {
     Unsealed(Problem),
     Refused(Problem),
     Invalid(BatchError),
+    /// The machine kept it from being split.
+    Trouble,
     /// After [`Error::Deposed`] it may have been saved all the same, if it was sealed.
     Ledger(Error),
 }
@@ -45,17 +48,25 @@ struct Attempt<'a> {
     job: JobId,
     sets: &'a KeySets,
     key_set: KeySetIndex,
+    /// Whether it is split in a new process.
+    afresh: bool,
 }
 
 impl Leader {
     /// Has the workers start on an upload while it comes, and saves it at its seal.
+    ///
+    /// A client takes the circuit's refusal as final, and an executor may have a bad bit, or be killed. So after either
+    /// the upload starts again in a new executor, and it is blamed only the second time that the circuit fails on it.
     pub async fn submit(self: &Arc<Self>, upload: Upload) -> Result<Accepted, NotSaved> {
         // On a task of its own, so that a client that hangs up cannot leave a batch open for ever.
         let leader = self.clone();
         let saving = tokio::spawn(async move {
+            let (mut was_invalid, mut had_trouble) = (false, false);
             loop {
-                match leader.submit_to_first_fit(&upload).await {
+                match leader.submit_to_first_fit(&upload, was_invalid || had_trouble).await {
                     Err(NotSaved::Ledger(Error::KeysChanged)) => leader.catch_up(),
+                    Err(NotSaved::Invalid(_)) if !was_invalid => was_invalid = true,
+                    Err(NotSaved::Trouble) if !had_trouble => had_trouble = true,
                     saved => return saved,
                 }
             }
@@ -65,13 +76,12 @@ impl Leader {
 
     /// Saves an upload under the first of its queue's sets of keys that it fits. If it fits none, the error is that of
     /// the set that it came nearest to fitting, or else of the current one.
-    async fn submit_to_first_fit(self: &Arc<Self>, upload: &Upload) -> Result<Accepted, NotSaved> {
+    async fn submit_to_first_fit(self: &Arc<Self>, upload: &Upload, afresh: bool) -> Result<Accepted, NotSaved> {
         let sets = self.queue(&upload.queue).map_err(NotSaved::Ledger)?.sets;
-        let (mut errors, mut refusals) = (Vec::new(), Vec::new());
+        let mut errors = Vec::new();
         for key_set in sets.taking_batches() {
             let job = JobId(rand::random());
-            let mut calls = SplitterCalls::default();
-            let saved = Attempt { leader: self, upload, job, sets: &sets, key_set }.run(&mut calls).await;
+            let saved = Attempt { leader: self, upload, job, sets: &sets, key_set, afresh }.run().await;
             // After `Deposed` the batch may have been saved after all, and the next term would then prove it.
             if !matches!(saved, Ok(Accepted::New(_)) | Err(NotSaved::Ledger(Error::Deposed))) {
                 self.handle(Event::Withdrawn { job });
@@ -80,10 +90,6 @@ impl Leader {
                 Err(NotSaved::Invalid(error)) => errors.push(error),
                 saved => return saved,
             }
-            refusals.push((key_set, calls));
-        }
-        for (key_set, calls) in refusals {
-            self.confirm_refusal(upload, &sets[key_set], calls).await.map_err(NotSaved::Refused)?;
         }
         let error = errors.into_iter().min_by_key(|error| match error {
             BatchError::Malformed(_) => 0,
@@ -92,29 +98,18 @@ impl Leader {
         });
         Err(NotSaved::Invalid(error.expect("the current set takes batches")))
     }
-
-    /// A client takes the circuit's refusal as final, and this process's copy of the circuit may have a bad bit.
-    async fn confirm_refusal(&self, upload: &Upload, set: &KeySetRecord, calls: SplitterCalls) -> Result<(), Problem> {
-        let keys = self.context.keyring.open_soon(set).await?;
-        let length = calls.advances.last().copied().unwrap_or(0);
-        let body = Bytes::copy_from_slice(&upload.received.borrow().bytes[..length]);
-        match keys.checker.refuses_afresh(body, calls).await {
-            Ok(true) => return Ok(()),
-            Ok(false) => self.step_aside(&mut self.lock(), SPLITTER_IS_DAMAGED),
-            Err(trouble) => warn!(queue = %upload.queue, "cannot confirm the refusal of a batch: {trouble}"),
-        }
-        Err(Problem::unavailable("batch not saved: the leader cannot tell whether it is well formed; send it again")
-            .public())
-    }
 }
 
 impl Attempt<'_> {
-    async fn run(&self, calls: &mut SplitterCalls) -> Result<Accepted, NotSaved> {
-        let Attempt { leader, upload, job, sets, key_set } = *self;
+    async fn run(&self) -> Result<Accepted, NotSaved> {
+        let Attempt { leader, upload, job, sets, key_set, .. } = *self;
         let keys = leader.context.keyring.open_soon(&sets[key_set]).await;
         let keys = keys.map_err(|error| NotSaved::Refused(error.into()))?;
         self.open(&keys)?;
-        let (seal, body, batch) = self.split_as_it_comes(&keys, calls).await?;
+        let (seal, body, batch) = tokio::select! {
+            split = self.split_as_it_comes(&keys) => split?,
+            () = leader.term.lost() => return Err(NotSaved::Ledger(Error::Deposed)),
+        };
         let (upload_ms, split_ms) = (Some(ms(seal.at - upload.began)), Some(ms(seal.at.elapsed())));
         let link = link(batch.states(), upload.rewind);
         self.seal(Loaded::new(keys, batch, body.clone(), seal.digest), Intake { upload_ms, split_ms, save_ms: None })
@@ -154,35 +149,31 @@ impl Attempt<'_> {
         Ok(())
     }
 
-    /// Gives the scheduler each slice's input as soon as it is whole. It notes the splitter's `calls`.
-    async fn split_as_it_comes(
-        &self,
-        keys: &OpenKeys,
-        calls: &mut SplitterCalls,
-    ) -> Result<(Seal, Bytes, SplitBatch), NotSaved> {
-        let Attempt { leader, upload, job, .. } = *self;
+    /// Gives the scheduler each slice's input as soon as it is whole.
+    async fn split_as_it_comes(&self, keys: &OpenKeys) -> Result<(Seal, Bytes, SplitBatch), NotSaved> {
+        let Attempt { leader, upload, job, afresh, .. } = *self;
+        let _turn = upload.turn_to_split().await.map_err(NotSaved::Unsealed)?;
+        let mut splitting = keys.splitters.begin(afresh).await.map_err(|why| self.not_saved(why))?;
         let mut body = Vec::with_capacity(upload.length.unwrap_or(0) as usize);
-        let proof_system = keys.proof_system.clone();
-        let mut splitter = split_off_thread(move || Ok(proof_system.splitter())).await.map_err(NotSaved::Invalid)?;
         let mut pieces = pin!(upload.pieces());
-        loop {
-            let piece = tokio::select! {
-                piece = pieces.try_next() => piece.map_err(NotSaved::Unsealed)?,
-                () = leader.term.lost() => return Err(NotSaved::Ledger(Error::Deposed)),
-            };
-            let Some(piece) = piece else { break };
+        while let Some(piece) = pieces.try_next().await.map_err(NotSaved::Unsealed)? {
             body.extend_from_slice(&piece);
-            calls.advances.push(body.len());
-            let advance = split_off_thread(move || Ok((splitter.advance(&body)?, splitter, body)));
-            let inputs;
-            (inputs, splitter, body) = advance.await.map_err(NotSaved::Invalid)?;
+            let inputs = splitting.advance(piece).await.map_err(|why| self.not_saved(why))?;
             if !inputs.is_empty() {
                 leader.handle(Event::Inputs { job, inputs });
             }
         }
-        let (seal, body) = (upload.sealed().await.map_err(NotSaved::Unsealed)?, Bytes::from(body));
-        calls.has_finished = true;
-        split_off_thread(move || Ok((seal, body.clone(), splitter.finish(&body)?))).await.map_err(NotSaved::Invalid)
+        let seal = upload.sealed().await.map_err(NotSaved::Unsealed)?;
+        Ok((seal, body.into(), splitting.finish().await.map_err(|why| self.not_saved(why))?))
+    }
+
+    fn not_saved(&self, why: NotSplit) -> NotSaved {
+        match why {
+            NotSplit::Invalid(error) => return NotSaved::Invalid(error),
+            NotSplit::Trouble(_) => warn!(queue = %self.upload.queue, "cannot split an upload: {why}"),
+            NotSplit::Damaged => self.leader.step_aside(&mut self.leader.lock(), &why.to_string()),
+        }
+        NotSaved::Trouble
     }
 
     /// Seals a batch in the scheduler, if that admits one. A batch that lacks only workers that are on their way is held

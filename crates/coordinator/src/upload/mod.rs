@@ -12,7 +12,7 @@ use std::time::Instant;
 
 use bytes::Bytes;
 use futures::Stream;
-use tokio::sync::watch;
+use tokio::sync::{SemaphorePermit, watch};
 use tutti_ledger::{Digest, QueueName};
 
 use self::room::Room;
@@ -34,7 +34,7 @@ pub(crate) struct Upload {
     pub received: watch::Receiver<Received>,
     /// The upload's share of the memory for uploads. A save goes on after its client hangs up, so this must live as
     /// long as the body does.
-    _room: Arc<Room>,
+    room: Arc<Room>,
     /// The [`checksum`] of the queue, the key and `rewind`.
     checksum: Digest,
 }
@@ -67,7 +67,7 @@ impl Upload {
         room: Arc<Room>,
     ) -> Self {
         let checksum = checksum(&queue, &idempotency_key, rewind);
-        Upload { queue, idempotency_key, rewind, began, length, received, _room: room, checksum }
+        Upload { queue, idempotency_key, rewind, began, length, received, room, checksum }
     }
 
     /// The body from its start, as it comes. If the upload breaks off or is damaged, this ends in an error instead of
@@ -93,6 +93,18 @@ impl Upload {
                 Ok((end > offset).then_some((piece, (upload, hasher))))
             },
         )
+    }
+
+    /// Waits for a turn to be split. An upload whose client has gone does not wait.
+    pub async fn turn_to_split(&self) -> Result<SemaphorePermit<'_>, Problem> {
+        let (turns, mut received) = (&self.room.split_turns, self.received.clone());
+        let turn = tokio::select! {
+            biased;
+            turn = turns.while_open.acquire() => turn,
+            turn = async { self.sealed().await?; Ok::<_, Problem>(turns.when_sealed.acquire().await) } => turn?,
+            _ = async { received.wait_for(|_| false).await.is_ok() } => return Err(Problem::upload_broke_off()),
+        };
+        Ok(turn.expect("the semaphores are never closed"))
     }
 
     /// Checks that all that has come so far is still as it came.

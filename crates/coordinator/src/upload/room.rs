@@ -31,6 +31,10 @@ const UNIT_BYTES: usize = 256 << 10;
 /// How many uploads that do not say their length may be open at once. They have room of their own, since each may turn
 /// out to be the largest batch, and may stay open for minutes.
 const UNKNOWN_LENGTHS_AT_ONCE: u32 = 4;
+/// How many of a queue's uploads may be split as they come. Each takes a process.
+const SPLIT_WHILE_OPEN_MAX: usize = 6;
+/// The others are split after their seal, this many at once. So uploads that stay open hold up no whole one.
+const SPLIT_WHEN_SEALED_MAX: usize = 2;
 const WAIT_FOR_ROOM_MAX: Duration = Duration::from_secs(2);
 /// An upload that has been silent for this long gives its room to one that has none.
 const SILENCE_BEFORE_EVICTION: Duration = Duration::from_secs(10);
@@ -52,6 +56,13 @@ pub(crate) struct QueueUploads {
     open_time_max: Duration,
     of_known_length: Arc<Pool>,
     of_unknown_length: Arc<Pool>,
+    split_turns: Arc<SplitTurns>,
+}
+
+/// Bounds the processes that split one queue's uploads.
+pub(super) struct SplitTurns {
+    pub while_open: Semaphore,
+    pub when_sealed: Semaphore,
 }
 
 /// Room that uploads compete for.
@@ -65,6 +76,7 @@ struct Pool {
 pub(crate) struct Room {
     pool: Arc<Pool>,
     _permit: OwnedSemaphorePermit,
+    pub(super) split_turns: Arc<SplitTurns>,
 }
 
 impl Uploads {
@@ -82,6 +94,10 @@ impl Uploads {
             open_time_max: self.open_time_max,
             of_known_length: Pool::new(room_units(0)),
             of_unknown_length: Pool::new(UNKNOWN_LENGTHS_AT_ONCE),
+            split_turns: Arc::new(SplitTurns {
+                while_open: Semaphore::new(SPLIT_WHILE_OPEN_MAX),
+                when_sealed: Semaphore::new(SPLIT_WHEN_SEALED_MAX),
+            }),
         };
         let bytes = queue.sets.all.iter().map(|set| set.batch_bytes_max as usize).max().unwrap_or(0);
         self.by_queue.lock().entry(queue.name.clone()).or_insert_with(|| new().into()).allow_for(bytes);
@@ -115,7 +131,7 @@ impl QueueUploads {
             pool.is_needed.notify_waiters();
         }
         match timeout(WAIT_FOR_ROOM_MAX, pool.permits.clone().acquire_many_owned(permits)).await {
-            Ok(Ok(permit)) => Ok(Room { pool: pool.clone(), _permit: permit }),
+            Ok(Ok(permit)) => Ok(Room { pool: pool.clone(), _permit: permit, split_turns: self.split_turns.clone() }),
             _ => Err(Problem::transient(StatusCode::TOO_MANY_REQUESTS, "batch not saved: too many uploads at once")),
         }
     }

@@ -1,7 +1,8 @@
 //! `tutti-poisoned`, for tests only: `tutti`, with circuits whose witness code goes wrong when a batch tells it to.
 //!
 //! To poison a batch, append `POISON`, one of the letters in [`suffer`] or `r` to refuse, and a slice's number as one byte. The marker
-//! travels with that slice's input. With the number 255 it travels with every input, and the letter `x` aborts the split itself.
+//! travels with that slice's input. With the number 255 it travels with every input. After `x`, a letter in place of
+//! the number poisons the split itself.
 //! Keys and unmarked batches are the same as `tutti`'s.
 //!
 //! A marker may go in front of the batch instead. Then every slice but the first gets its input as soon as the batch's
@@ -131,7 +132,7 @@ impl<F: PrimeField> Circuit<F> for Poisoned<F> {
         let mut split = self.0.split(&batch.slice_ref(rest))?;
         let Some((letter, victim)) = marker else { return Ok(split) };
         if letter == b'x' {
-            std::process::abort();
+            suffer(victim, rest);
         }
         for (slice, input) in split.inputs.iter_mut().enumerate() {
             if victim == EVERY_SLICE || slice == usize::from(victim) {

@@ -5,28 +5,34 @@ use std::os::unix::fs::FileExt;
 
 use ark_ff::PrimeField;
 use procfs::process::{MMPermissions, Process};
-use rustix::process::Signal;
+use rustix::process::{Pid, Signal, kill_process};
 use tutti_client::State;
 
 use crate::on_chain::unhex;
 use crate::support::*;
 use crate::upload::{Upload, uploads_are_open};
 
-/// Flips a bit of `bytes` in the leader's memory, and returns its name.
+/// Flips a bit of `bytes` in the memory of the leader and of its executors, and returns its name.
 async fn flip_in_leader(cluster: &Cluster, bytes: &[u8]) -> String {
     let leader = cluster.client.status().await.unwrap().leader;
+    // An executor need not hold them, and may have ended meanwhile.
+    cluster.children(&leader).into_iter().for_each(|executor| _ = flip_in_process(executor, bytes));
     flip_in(cluster, &leader, bytes);
     leader
 }
 
-/// Flips the lowest bit of the middle byte of `bytes`, wherever a node's memory holds them.
 fn flip_in(cluster: &Cluster, node: &str, bytes: &[u8]) {
-    let pid = cluster.pid(node);
-    signal(pid, Signal::STOP);
-    let memory = std::fs::File::options().read(true).write(true).open(format!("/proc/{pid}/mem")).unwrap();
+    assert!(flip_in_process(cluster.pid(node), bytes).unwrap() > 0, "{node} does not hold these bytes");
+}
+
+/// Flips the lowest bit of the middle byte of `bytes`, wherever a process's memory holds them, and counts those places.
+fn flip_in_process(pid: u32, bytes: &[u8]) -> anyhow::Result<usize> {
+    let process = Pid::from_raw(pid as i32).unwrap();
+    kill_process(process, Signal::STOP)?;
+    let memory = std::fs::File::options().read(true).write(true).open(format!("/proc/{pid}/mem"))?;
     let middle = bytes.len() / 2;
     let mut copies = 0;
-    for map in Process::new(pid as i32).unwrap().smaps().unwrap() {
+    for map in Process::new(pid as i32)?.smaps()? {
         let (start, end) = map.address;
         if !map.perms.contains(MMPermissions::WRITE) || map.extension.map.get("Rss") == Some(&0) {
             continue;
@@ -34,13 +40,13 @@ fn flip_in(cluster: &Cluster, node: &str, bytes: &[u8]) {
         let mut held = vec![0; (end - start) as usize];
         if memory.read_exact_at(&mut held, start).is_ok() {
             for at in memchr::memmem::find_iter(&held, bytes) {
-                memory.write_all_at(&[bytes[middle] ^ 1], start + (at + middle) as u64).unwrap();
+                memory.write_all_at(&[bytes[middle] ^ 1], start + (at + middle) as u64)?;
                 copies += 1;
             }
         }
     }
-    signal(pid, Signal::CONT);
-    assert!(copies > 0, "{node} does not hold these bytes");
+    kill_process(process, Signal::CONT)?;
+    Ok(copies)
 }
 
 #[tokio::test]
@@ -167,6 +173,19 @@ async fn a_bad_bit_in_the_leaders_circuit_is_not_blamed_on_a_batch() {
     let is_blamed = matches!(submitted, Err(tutti_client::Error::Rejected { status: 422, .. }));
     assert!(!is_blamed, "a damaged circuit refuses every valid batch, and its leader stays");
     cluster.proof(submitted.unwrap().batch_id).await;
+}
+
+#[tokio::test]
+async fn a_bad_bit_in_an_idle_executors_circuit_is_not_blamed_on_a_batch() {
+    let chain_id = 0x1122_3344_5566_7788_u64;
+    let circuit = format!("--circuit payments --slices 1 --rows-log2 15 --chain-id {chain_id}");
+    let cluster = Cluster::start(&format!("{circuit} --workers 1")).await;
+    cluster.prove(1).await;
+    let [executor] = cluster.children("coordinator-0")[..] else { panic!("the leader should keep one executor") };
+    assert!(flip_in_process(executor, &chain_id.to_ne_bytes()).unwrap() > 0);
+    let upload = Upload::begin(&cluster, "coordinator-0", &cluster.generate(2)).await;
+    cluster.proof(upload.seal().await.id()).await;
+    eventually("the damaged executor has ended", async || has_ended(executor)).await;
 }
 
 /// Only the first few of the waiting batches are in memory. The last must be split again when its turn comes.

@@ -71,14 +71,14 @@ async fn killing_or_pausing_a_check_does_not_fail_a_valid_batch() {
     let id = cluster.submit_poisoned(1, Poison::Slow, 2).await;
     let coordinator = cluster.pid("coordinator-0");
     for how in [Signal::KILL, Signal::KILL, Signal::TERM, Signal::TERM, Signal::STOP] {
-        let check = busy_check(coordinator).await;
+        let check = busy_executor(coordinator).await;
         signal(check, how);
         eventually("the check has ended", async || has_ended(check)).await;
     }
     waits_with_problem(&cluster, id, "cannot check").await;
 
     // A pause of the whole machine, for longer than the limit.
-    let check = busy_check(coordinator).await;
+    let check = busy_executor(coordinator).await;
     [coordinator, check].into_iter().for_each(|pid| signal(pid, Signal::STOP));
     tokio::time::sleep(Duration::from_secs(4)).await;
     [check, coordinator].into_iter().for_each(|pid| signal(pid, Signal::CONT));
@@ -115,13 +115,13 @@ async fn a_check_dies_with_its_coordinator() {
     let mut cluster = Cluster::start_poisoned(&format!("{TINY} --coordinator-flag=--check-time=1000")).await;
     bring_in_false_accusers(&mut cluster).await;
     cluster.submit_poisoned(1, Poison::Loop, 2).await;
-    let check = busy_check(cluster.pid("coordinator-0")).await;
+    let check = busy_executor(cluster.pid("coordinator-0")).await;
     cluster.end("coordinator-0", Signal::KILL).await;
     eventually("the check has ended", async || has_ended(check)).await;
 }
 
-/// A child of the coordinator that has had a fifth of a second of processor time, which only a poisoned slice takes.
-async fn busy_check(coordinator: u32) -> u32 {
+/// A child of the coordinator that has had a fifth of a second of processor time, which only a poisoned batch takes.
+pub async fn busy_executor(coordinator: u32) -> u32 {
     let is_busy_check = |stat: &Stat| {
         let is_busy = stat.utime + stat.stime > procfs::ticks_per_second() / 5;
         stat.ppid == coordinator as i32 && stat.state != 'Z' && is_busy

@@ -48,6 +48,7 @@ mod settings;
 mod shape;
 mod shares;
 mod shortage;
+mod splitting;
 mod strangers;
 mod streaming;
 mod support;

@@ -86,18 +86,6 @@ async fn a_batch_that_aborts_on_every_slice_fails_with_none_behind_it() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "known issue: an abort in `split` ends the coordinator")]
-async fn a_batch_that_aborts_in_its_split_takes_no_coordinator_with_it() {
-    let cluster = Cluster::start_poisoned(&format!("{TINY} --workers 1")).await;
-    let batch = [&cluster.generate(1)[..], b"POISON", &[Poison::AbortInSplit as u8, 0]].concat();
-    let answer = cluster.request("coordinator-0", "POST", "/v1/batches").body(batch).send().await;
-    if answer.is_err() {
-        eventually("the coordinator has ended", async || has_ended(cluster.pid("coordinator-0"))).await;
-    }
-    assert!(!has_ended(cluster.pid("coordinator-0")), "known issue: an abort in `split` ends the coordinator");
-}
-
-#[tokio::test]
 async fn a_new_leader_fails_the_poison_that_the_last_one_left() {
     // The first leader's check never ends, so the batch is sure to outlive it.
     let mut cluster = Cluster::start_poisoned(&FLAGS.replace("--check-time=1", "--check-time=1000")).await;

@@ -140,8 +140,6 @@ pub enum Poison {
     EatMemory = b'm',
     /// Two seconds of processor time, and then a sound witness.
     Slow = b's',
-    /// Before any witness is built, when the batch is cut into slices.
-    AbortInSplit = b'x',
     Harmless = b'h',
 }
 
@@ -287,11 +285,19 @@ impl Cluster {
         eventually(&format!("{name} has ended"), async || has_ended(self.pid(name))).await;
     }
 
+    /// The processes that a node has started, and that have not ended.
+    pub fn children(&self, name: &str) -> Vec<u32> {
+        let stats = procfs::process::all_processes().unwrap().filter_map(|process| process.ok()?.stat().ok());
+        stats
+            .filter(|stat| stat.ppid as u32 == self.pid(name) && stat.state != 'Z')
+            .map(|stat| stat.pid as u32)
+            .collect()
+    }
+
     /// Signals a node and the processes that it has started, such as a guard's etcd.
     pub fn signal_with_children(&self, name: &str, how: Signal) {
         let pid = self.pid(name);
-        let stats = procfs::process::all_processes().unwrap().filter_map(|process| process.ok()?.stat().ok());
-        stats.filter(|stat| stat.ppid as u32 == pid).for_each(|child| signal(child.pid as u32, how));
+        self.children(name).into_iter().for_each(|child| signal(child, how));
         signal(pid, how);
     }
 

@@ -1,0 +1,196 @@
+//! Cutting batches into their slices' inputs. That runs a circuit's code on a client's bytes, and the code may crash, loop
+//! or eat memory. So each batch that is being split has an executor of its own.
+//!
+//! Opening a circuit can take far longer than splitting a batch, so a few executors are kept for the next batches.
+
+use std::sync::{Arc, mpsc};
+use std::time::Duration;
+
+use bytes::Bytes;
+use parking_lot::Mutex;
+use tokio::sync::oneshot;
+use tutti_circuit::{BatchError, SliceId};
+use tutti_executor::{Failure, Limits, SplitBatch, SplitResult, Splitter};
+use tutti_keys::KeySet;
+use tutti_ledger::Digest;
+
+use crate::Options;
+use crate::check::{SPLIT_TIME_MAX, with_flag};
+
+/// One for an upload, and one for the second split of the upload before it.
+const IDLE_MAX: usize = 2;
+/// The default time for each piece of an upload, and for its end. Twice this is less than a client waits for its answer.
+const SECONDS_DEFAULT: u64 = 10;
+/// Beyond `--check-memory`, an executor may take this many times the body: for that, and for the inputs.
+const BODY_COPIES: u64 = 4;
+
+/// The executors that split the batches of one set of keys.
+pub(crate) struct Splitters {
+    keys: Arc<KeySet>,
+    /// The [`recipe_digest`] of `keys` when they were opened.
+    recipe: Digest,
+    /// The limits for an upload.
+    time: Duration,
+    memory_mib: u64,
+    idle: Mutex<Vec<Executor>>,
+    /// Why the last executor did not start, for the status.
+    trouble: Mutex<Option<Failure>>,
+}
+
+/// Why a batch was not split.
+#[derive(Debug, thiserror::Error)]
+pub(crate) enum NotSplit {
+    /// The circuit refused it, or its code crashed on it or passed a limit. The error can quote the batch.
+    #[error("the circuit does not take it")]
+    Invalid(BatchError),
+    /// It says nothing about the batch.
+    #[error("{0}")]
+    Trouble(Failure),
+    /// This process has a bad bit, which each new executor would share.
+    #[error("the circuit's recipe has changed in memory")]
+    Damaged,
+}
+
+/// One upload's split. If it is dropped before its end, so is its executor.
+pub(crate) struct Splitting<'a> {
+    splitters: &'a Splitters,
+    executor: Option<Executor>,
+    body_bytes: u64,
+}
+
+impl Splitters {
+    pub fn new(options: &Options, keys: &KeySet) -> Splitters {
+        Splitters {
+            keys: Arc::new(keys.clone()),
+            recipe: recipe_digest(keys),
+            time: Duration::from_secs(options.check_time.unwrap_or(SECONDS_DEFAULT)),
+            memory_mib: options.check_memory.unwrap_or(tutti_executor::default_memory_mib(&keys.manifest.shape)),
+            idle: Mutex::default(),
+            trouble: Mutex::default(),
+        }
+    }
+
+    /// Begins to split an upload. `afresh` asks for a new process, which shares no damaged memory with an earlier one.
+    pub async fn begin(&self, afresh: bool) -> Result<Splitting<'_>, NotSplit> {
+        Ok(Splitting { splitters: self, executor: Some(self.take(afresh).await?), body_bytes: 0 })
+    }
+
+    /// Splits a batch that was taken before.
+    pub async fn split_again(&self, body: Bytes, afresh: bool) -> Result<SplitBatch, NotSplit> {
+        let executor = self.take(afresh).await?;
+        let finished = executor.call(SPLIT_TIME_MAX, u64::MAX, |splitter, limits| splitter.finish(body, limits)).await;
+        let batch = finished.map_err(NotSplit::Trouble)?.map_err(NotSplit::Invalid)?;
+        self.keep(executor);
+        Ok(batch)
+    }
+
+    /// What keeps batches from being split, in words for the status.
+    pub fn problem(&self) -> Option<String> {
+        self.trouble.lock().as_ref().map(|trouble| format!("the leader could not split the last batch: {trouble}"))
+    }
+
+    async fn take(&self, afresh: bool) -> Result<Executor, NotSplit> {
+        if !afresh && let Some(executor) = self.idle.lock().pop() {
+            return Ok(executor);
+        }
+        if recipe_digest(&self.keys) != self.recipe {
+            return Err(NotSplit::Damaged);
+        }
+        let started = Executor::start(self.keys.clone()).await;
+        *self.trouble.lock() = started.as_ref().err().cloned();
+        if afresh && started.is_ok() {
+            // Whatever ailed one of them may ail the others.
+            self.idle.lock().clear();
+        }
+        started.map_err(NotSplit::Trouble)
+    }
+
+    fn keep(&self, executor: Executor) {
+        *self.trouble.lock() = None;
+        let mut idle = self.idle.lock();
+        if idle.len() < IDLE_MAX {
+            idle.push(executor);
+        }
+    }
+}
+
+impl Splitting<'_> {
+    /// Adds a piece to the body, and returns each input that is now whole. After an error it must not be used again.
+    pub async fn advance(&mut self, piece: Bytes) -> Result<Vec<(SliceId, Bytes)>, NotSplit> {
+        self.body_bytes += piece.len() as u64;
+        self.call(|splitter, limits| splitter.advance(piece, limits)).await
+    }
+
+    pub async fn finish(mut self) -> Result<SplitBatch, NotSplit> {
+        let batch = self.call(|splitter, limits| splitter.finish(Bytes::new(), limits)).await?;
+        self.give_back();
+        Ok(batch)
+    }
+
+    async fn call<T: Send + 'static>(
+        &mut self,
+        call: impl FnOnce(&mut Splitter, Limits) -> SplitResult<T> + Send + 'static,
+    ) -> Result<T, NotSplit> {
+        let memory_mib = self.splitters.memory_mib.saturating_add((BODY_COPIES * self.body_bytes) >> 20);
+        let executor = self.executor.as_ref().expect("it is not used after an error");
+        match executor.call(self.splitters.time, memory_mib, call).await {
+            Ok(Ok(answer)) => Ok(answer),
+            Ok(Err(refusal)) => {
+                self.give_back();
+                Err(NotSplit::Invalid(refusal))
+            }
+            Err(trouble @ (Failure::Unavailable(_) | Failure::Trouble(_))) => Err(NotSplit::Trouble(trouble)),
+            Err(crash) => Err(NotSplit::Invalid(BatchError::Malformed(format!("on it, {}", with_flag(&crash))))),
+        }
+    }
+
+    fn give_back(&mut self) {
+        self.executor.take().into_iter().for_each(|executor| self.splitters.keep(executor));
+    }
+}
+
+/// An executor, and the thread that waits for it. The thread is its own, since Linux kills an executor when the thread
+/// that started it ends. Dropping this ends both, and does not wait for that.
+struct Executor(mpsc::Sender<Call>);
+
+type Call = Box<dyn FnOnce(&mut Splitter) + Send>;
+
+impl Executor {
+    async fn start(keys: Arc<KeySet>) -> Result<Executor, Failure> {
+        let (calls, received) = mpsc::channel::<Call>();
+        let (answer, started) = oneshot::channel();
+        let serve = move || match Splitter::start(&keys, &|| !answer.is_closed()) {
+            Ok(mut splitter) => {
+                let _ = answer.send(Ok(()));
+                received.into_iter().for_each(|call| call(&mut splitter));
+            }
+            Err(failure) => _ = answer.send(Err(failure)),
+        };
+        std::thread::Builder::new().name("splitter".into()).spawn(serve).map_err(thread_is_lost)?;
+        started.await.map_err(thread_is_lost)?.map(|()| Executor(calls))
+    }
+
+    /// Dropping the future gives the call up.
+    async fn call<T: Send + 'static>(
+        &self,
+        time: Duration,
+        memory_mib: u64,
+        call: impl FnOnce(&mut Splitter, Limits) -> Result<T, Failure> + Send + 'static,
+    ) -> Result<T, Failure> {
+        let (answer, answered) = oneshot::channel();
+        let call = move |splitter: &mut Splitter| {
+            let result = call(splitter, Limits { threads: 1, time, memory_mib, is_wanted: &|| !answer.is_closed() });
+            let _ = answer.send(result);
+        };
+        self.0.send(Box::new(call)).map_err(thread_is_lost)?;
+        answered.await.map_err(thread_is_lost)?
+    }
+}
+
+fn thread_is_lost(error: impl std::fmt::Display) -> Failure {
+    Failure::Trouble(format!("its thread did not start, or panicked: {error}"))
+}
+
+fn recipe_digest(KeySet { recipe, .. }: &KeySet) -> Digest {
+    tutti_ledger::digest(format!("{} {} {:?}", recipe.kind, recipe.params, recipe.assets.hashes()).as_bytes())
+}
