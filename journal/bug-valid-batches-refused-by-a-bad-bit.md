@@ -11,14 +11,14 @@ Outcomes were confirmed in a new process, but refusals were not.
 
 ## Fix
 
-Before the circuit's refusal is sent, a new process gives its own splitter the same bytes, in the same pieces. If that
-takes them, the client gets 503 and the leader restarts. If it gives no answer, the client gets 503.
+Before the circuit's refusal is sent, a new process splits the upload again. If that takes it, the batch is saved. If it gives no answer, the
+client gets 503. A new process would share a bad bit in the leader's recipe for the circuit, so the leader checks that first, and restarts if it has changed.
 
 ## Test
 
-`a_bad_bit_in_the_leaders_circuit_is_not_blamed_on_a_batch`, end to end.
+`a_bad_bit_in_the_leaders_circuit_is_not_blamed_on_a_batch` and `a_bad_bit_in_an_idle_executors_circuit_is_not_blamed_on_a_batch`, end to end.
 
 ## Cost
 
-Each refused upload starts a process, which opens the circuit. Two run at once for each set of keys, and the others
+Each refused upload starts a process, which opens the circuit. Only a few run at once for each queue, and the others
 wait, holding their room. Uploads that are taken cost nothing more.
