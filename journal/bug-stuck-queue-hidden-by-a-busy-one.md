@@ -12,7 +12,7 @@ which any queue's progress reset.
 
 ## Fix
 
-A leader that refuses a saved batch asks a new process, and restarts at once if that takes it. The standstill is also
+A leader that refuses a saved batch splits it in a new process, and restarts if its own recipe for the circuit is damaged. The standstill is also
 counted for each queue, except while its oldest batch gives way to a more urgent one. The limit goes on doubling until
 every queue that was waiting has had an outcome, so a queue that no leader can serve deposes ever fewer of them.
 
