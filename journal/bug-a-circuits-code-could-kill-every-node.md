@@ -19,8 +19,10 @@ slices share comes back only once.
 
 | The split ends with | The first time | The second time, in a new executor |
 |---|---|---|
-| a refusal, a crash, or a limit passed | the upload starts again | the client gets a 4xx |
-| anything else, such as a kill from outside, or no process | the same | 503 |
+| a refusal | the upload starts again | the client gets a 4xx |
+| a crash, or a limit passed | the same | 400 if [a control](bug-a-leaders-trouble-with-its-splits.md) passes, and otherwise 503 |
+| no process | the same | the leader steps aside, or a lone one gives 503 |
+| anything else, such as a kill from outside | the same | 503 |
 
 A saved batch is tried until it is split. Each queue may have six uploads split as they come, and two more after their seal. With one
 bound for both, a few stalled uploads would have held up every whole one.
@@ -42,7 +44,7 @@ three coordinators of either kind in turn. The host's load was 270 to 390 on 32 
 | An idle executor's own memory | | 3 to 4 MiB |
 
 - A leader's first upload waits for the circuit to be opened, and so does the one after an upload that broke off.
-- A leader that cannot start a process, and has none idle, takes no batch. Its status says so.
+- A lone coordinator that cannot start a process, and has none idle, takes no batch. Its status says so.
 - A split has one thread, and 10 s for each piece unless `--check-time` is given. One that loops takes twice that to be refused.
-- A split has no control, unlike a check. A release whose `split` crashes on everything gives 400 for valid batches, as one that panicked did.
-  So do two `SIGABRT`s from outside that each hit a split of the same upload.
+- Two `SIGABRT`s from outside that each hit a split of the same upload, and spare the control, give 400. A parent cannot see who sent a signal.
+- An idle executor that alone is stopped from outside holds a large upload up for 40 s, before another is tried.

@@ -16,6 +16,7 @@ use tutti_ledger::Digest;
 
 use crate::Options;
 use crate::check::{SPLIT_TIME_MAX, with_flag};
+use crate::upload::PIECE_BYTES_MAX;
 
 /// One for an upload, and one for the second split of the upload before it.
 const IDLE_MAX: usize = 2;
@@ -32,23 +33,33 @@ pub(crate) struct Splitters {
     /// The limits for an upload.
     time: Duration,
     memory_mib: u64,
+    /// Whether the ledger is one that other coordinators can share.
+    may_have_standbys: bool,
     idle: Mutex<Vec<Executor>>,
-    /// Why the last executor did not start, for the status.
+    /// The last batch that was taken and split again. An executor that crashes on it too is itself at fault.
+    control: Mutex<Option<Bytes>>,
+    /// Why the last executor did not start, or why its crash proved nothing, for the status.
     trouble: Mutex<Option<Failure>>,
 }
 
 /// Why a batch was not split.
 #[derive(Debug, thiserror::Error)]
 pub(crate) enum NotSplit {
-    /// The circuit refused it, or its code crashed on it or passed a limit. The error can quote the batch.
+    /// The circuit refused it. The error can quote the batch.
     #[error("the circuit does not take it")]
     Invalid(BatchError),
+    /// The circuit's code crashed on it, or passed a limit.
+    #[error("{}", with_flag(.0))]
+    Crashed(Failure),
     /// It says nothing about the batch.
     #[error("{0}")]
     Trouble(Failure),
     /// This process has a bad bit, which each new executor would share.
     #[error("the circuit's recipe has changed in memory")]
     Damaged,
+    /// The machine gives it no process, and a standby's may.
+    #[error("{0}")]
+    NoProcess(Failure),
 }
 
 /// One upload's split. If it is dropped before its end, so is its executor.
@@ -65,22 +76,57 @@ impl Splitters {
             recipe: recipe_digest(keys),
             time: Duration::from_secs(options.check_time.unwrap_or(SECONDS_DEFAULT)),
             memory_mib: options.check_memory.unwrap_or(tutti_executor::default_memory_mib(&keys.manifest.shape)),
+            may_have_standbys: !options.ledger.is_empty(),
             idle: Mutex::default(),
+            control: Mutex::default(),
             trouble: Mutex::default(),
         }
     }
 
     /// Begins to split an upload. `afresh` asks for a new process, which shares no damaged memory with an earlier one.
     pub async fn begin(&self, afresh: bool) -> Result<Splitting<'_>, NotSplit> {
-        Ok(Splitting { splitters: self, executor: Some(self.take(afresh).await?), body_bytes: 0 })
+        let executor = self.take(afresh).await.map_err(|why| match why {
+            NotSplit::Trouble(trouble @ Failure::Trouble(_)) if afresh && self.may_have_standbys => {
+                NotSplit::NoProcess(trouble)
+            }
+            why => why,
+        })?;
+        Ok(Splitting { splitters: self, executor: Some(executor), body_bytes: 0 })
     }
 
-    /// Splits a batch that was taken before.
+    /// A crash stands only if a new executor then splits the control, within the same limits. Otherwise the machine or
+    /// the release may be at fault.
+    pub async fn confirm(&self, crash: Failure) -> NotSplit {
+        let control = self.control.lock().clone();
+        let doubt = match control {
+            None => "it has split no batch that would show that this machine and this release are sound",
+            Some(body) => match self.split_control(body).await {
+                Ok(()) => return NotSplit::Crashed(crash),
+                Err(NotSplit::Invalid(_) | NotSplit::Crashed(_)) => "it also fails on a batch that it has split before",
+                Err(other) => return other,
+            },
+        };
+        let trouble = Failure::Trouble(format!("{}, and {doubt}", with_flag(&crash)));
+        *self.trouble.lock() = Some(trouble.clone());
+        NotSplit::Trouble(trouble)
+    }
+
+    async fn split_control(&self, body: Bytes) -> Result<(), NotSplit> {
+        let mut splitting = self.begin(true).await?;
+        for piece in body.chunks(PIECE_BYTES_MAX) {
+            splitting.advance(body.slice_ref(piece)).await?;
+        }
+        splitting.finish().await.map(drop)
+    }
+
+    /// Splits a batch that was taken before, which then becomes the control.
     pub async fn split_again(&self, body: Bytes, afresh: bool) -> Result<SplitBatch, NotSplit> {
         let executor = self.take(afresh).await?;
-        let finished = executor.call(SPLIT_TIME_MAX, u64::MAX, |splitter, limits| splitter.finish(body, limits)).await;
+        let copy = body.clone();
+        let finished = executor.call(SPLIT_TIME_MAX, u64::MAX, |splitter, limits| splitter.finish(copy, limits)).await;
         let batch = finished.map_err(NotSplit::Trouble)?.map_err(NotSplit::Invalid)?;
         self.keep(executor);
+        *self.control.lock() = Some(body);
         Ok(batch)
     }
 
@@ -140,7 +186,10 @@ impl Splitting<'_> {
                 Err(NotSplit::Invalid(refusal))
             }
             Err(trouble @ (Failure::Unavailable(_) | Failure::Trouble(_))) => Err(NotSplit::Trouble(trouble)),
-            Err(crash) => Err(NotSplit::Invalid(BatchError::Malformed(format!("on it, {}", with_flag(&crash))))),
+            Err(crash) => {
+                self.executor = None;
+                Err(NotSplit::Crashed(crash))
+            }
         }
     }
 

@@ -51,9 +51,16 @@ impl Executor {
     ///
     /// Linux kills the executor when the thread that calls this ends.
     pub fn start(keys: &KeySet, purpose: Purpose, is_wanted: &dyn Fn() -> bool) -> Result<Executor, Failure> {
-        let spawned = Executor::spawn(keys, purpose);
-        let mut executor =
-            spawned.map_err(|error| Failure::Unavailable(format!("it cannot start a process: {error}")))?;
+        Executor::spawn(keys, purpose).map_err(Failure::Unavailable)?.open(keys, purpose, is_wanted)
+    }
+
+    /// The first half of [`Executor::start`].
+    pub fn spawn(keys: &KeySet, purpose: Purpose) -> Result<Executor, String> {
+        Executor::try_spawn(keys, purpose).map_err(|error| format!("it cannot start a process: {error}"))
+    }
+
+    /// The second half.
+    pub fn open(mut self, keys: &KeySet, purpose: Purpose, is_wanted: &dyn Fn() -> bool) -> Result<Executor, Failure> {
         let setup = Setup {
             purpose,
             curve: keys.manifest.curve,
@@ -63,10 +70,10 @@ impl Executor {
             assets: keys.recipe.assets.hashes().clone(),
         };
         let limits = Limits { threads: 1, time: OPENING_TIME_MAX, memory_mib: u64::MAX, is_wanted };
-        let opened = executor.exchange(&setup, &mut Meter::new(limits, 0));
+        let opened = self.exchange(&setup, &mut Meter::new(limits, 0));
         opened.map_err(|failure| Failure::Unavailable(format!("it cannot open the circuit: {failure}")))?;
-        executor.memory_mib = meter::memory_mib(&executor.process).unwrap_or(0);
-        Ok(executor)
+        self.memory_mib = meter::memory_mib(&self.process).unwrap_or(0);
+        Ok(self)
     }
 
     /// Whether the process has ended since its last answer.
@@ -115,7 +122,7 @@ impl Executor {
         Ok((Witness { values: self.receive_values(values, meter)? }, cpu_time))
     }
 
-    fn spawn(keys: &KeySet, purpose: Purpose) -> anyhow::Result<Executor> {
+    fn try_spawn(keys: &KeySet, purpose: Purpose) -> anyhow::Result<Executor> {
         let (socket, theirs) = UnixStream::pair()?;
         socket.set_read_timeout(Some(POLL_PERIOD))?;
         socket.set_write_timeout(Some(SENDING_TIME_MAX))?;

@@ -26,8 +26,11 @@ pub struct Splitter {
 
 impl Splitter {
     /// Waits until a new executor has built the circuit. Linux kills it when the thread that calls this ends.
+    ///
+    /// The error is [`Failure::Trouble`] if there is no process, and [`Failure::Unavailable`] if that builds no circuit.
     pub fn start(keys: &KeySet, is_wanted: &dyn Fn() -> bool) -> Result<Splitter, Failure> {
-        let executor = Executor::start(keys, Purpose::Split, is_wanted)?;
+        let spawned = Executor::spawn(keys, Purpose::Split).map_err(Failure::Trouble)?;
+        let executor = spawned.open(keys, Purpose::Split, is_wanted)?;
         Ok(Splitter { executor, received: Vec::new(), received_bytes: 0 })
     }
 

@@ -183,7 +183,7 @@ async fn save(node: &Node, leader: &Arc<Leader>, upload: &Upload) -> Result<Resp
         Err(NotSaved::Refused(problem)) => problem,
         Err(NotSaved::Invalid(error)) => error.into(),
         Err(NotSaved::Trouble) => Problem::unavailable(
-            "batch not saved: the leader could not split it, through no fault of the batch; send it again",
+            "batch not saved: the leader could not split it, which may be no fault of the batch; send it again",
         )
         .public(),
         Err(NotSaved::Ledger(error)) => error.into(),

@@ -111,9 +111,9 @@ async fn split_again(keys: Arc<OpenKeys>, body: Bytes, digest: Digest) -> Option
     let public_inputs = loop {
         match keys.splitters.split_again(body.clone(), afresh).await {
             Ok(batch) => break batch.public_inputs,
-            Err(NotSplit::Trouble(trouble)) => warn!("cannot split a saved batch yet: {trouble}"),
             Err(NotSplit::Invalid(_)) if !afresh => {}
             Err(NotSplit::Invalid(_) | NotSplit::Damaged) => return None,
+            Err(trouble) => warn!("cannot split a saved batch yet: {trouble}"),
         }
         afresh = true;
         tokio::time::sleep(SPLIT_RETRY_PAUSE).await;

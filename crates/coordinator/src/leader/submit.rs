@@ -35,7 +35,7 @@ pub(crate) enum NotSaved {
     Unsealed(Problem),
     Refused(Problem),
     Invalid(BatchError),
-    /// The machine kept it from being split.
+    /// It was not split, and nothing shows that to be its own fault.
     Trouble,
     /// After [`Error::Deposed`] it may have been saved all the same, if it was sealed.
     Ledger(Error),
@@ -153,27 +153,37 @@ impl Attempt<'_> {
     async fn split_as_it_comes(&self, keys: &OpenKeys) -> Result<(Seal, Bytes, SplitBatch), NotSaved> {
         let Attempt { leader, upload, job, afresh, .. } = *self;
         let _turn = upload.turn_to_split().await.map_err(NotSaved::Unsealed)?;
-        let mut splitting = keys.splitters.begin(afresh).await.map_err(|why| self.not_saved(why))?;
+        let mut splitting = self.judge(keys, keys.splitters.begin(afresh).await).await?;
         let mut body = Vec::with_capacity(upload.length.unwrap_or(0) as usize);
         let mut pieces = pin!(upload.pieces());
         while let Some(piece) = pieces.try_next().await.map_err(NotSaved::Unsealed)? {
             body.extend_from_slice(&piece);
-            let inputs = splitting.advance(piece).await.map_err(|why| self.not_saved(why))?;
+            let inputs = self.judge(keys, splitting.advance(piece).await).await?;
             if !inputs.is_empty() {
                 leader.handle(Event::Inputs { job, inputs });
             }
         }
         let seal = upload.sealed().await.map_err(NotSaved::Unsealed)?;
-        Ok((seal, body.into(), splitting.finish().await.map_err(|why| self.not_saved(why))?))
+        Ok((seal, body.into(), self.judge(keys, splitting.finish().await).await?))
     }
 
-    fn not_saved(&self, why: NotSplit) -> NotSaved {
+    /// Decides whose fault it is if a step of the split has failed.
+    async fn judge<T>(&self, keys: &OpenKeys, step: Result<T, NotSplit>) -> Result<T, NotSaved> {
+        let why = match step {
+            Ok(done) => return Ok(done),
+            // The first try is never the last, so it needs no control.
+            Err(NotSplit::Crashed(crash)) if self.afresh => keys.splitters.confirm(crash).await,
+            Err(why) => why,
+        };
         match why {
-            NotSplit::Invalid(error) => return NotSaved::Invalid(error),
+            NotSplit::Invalid(error) => return Err(NotSaved::Invalid(error)),
+            NotSplit::Crashed(_) => return Err(NotSaved::Invalid(BatchError::Malformed(format!("on it, {why}")))),
             NotSplit::Trouble(_) => warn!(queue = %self.upload.queue, "cannot split an upload: {why}"),
-            NotSplit::Damaged => self.leader.step_aside(&mut self.leader.lock(), &why.to_string()),
+            NotSplit::Damaged | NotSplit::NoProcess(_) => {
+                self.leader.step_aside(&mut self.leader.lock(), &why.to_string());
+            }
         }
-        NotSaved::Trouble
+        Err(NotSaved::Trouble)
     }
 
     /// Seals a batch in the scheduler, if that admits one. A batch that lacks only workers that are on their way is held

@@ -20,7 +20,7 @@ pub(crate) use self::room::Uploads;
 use crate::problem::Problem;
 
 /// The most that a reader takes at once, so that it holds the receiving task up only briefly.
-const PIECE_BYTES_MAX: usize = 1 << 20;
+pub(crate) const PIECE_BYTES_MAX: usize = 1 << 20;
 
 #[derive(Clone)]
 pub(crate) struct Upload {

@@ -3,7 +3,8 @@
 //! To poison a batch, append `POISON`, one of the letters in [`suffer`] or `r` to refuse, and a slice's number as one byte. The marker
 //! travels with that slice's input. With the number 255 it travels with every input. After `x`, a letter in place of
 //! the number poisons the split itself.
-//! Keys and unmarked batches are the same as `tutti`'s.
+//! Keys and unmarked batches are the same as `tutti`'s. But while the current folder has a file `broken-split`, every
+//! split aborts, as in a broken release.
 //!
 //! A marker may go in front of the batch instead. Then every slice but the first gets its input as soon as the batch's
 //! bytes have come, even if its upload stays open. So tests can have early work with a circuit that is tiny.
@@ -126,6 +127,9 @@ impl<F: PrimeField> Circuit<F> for Poisoned<F> {
     }
 
     fn split(&self, batch: &Bytes) -> Result<Split<F>, BatchError> {
+        if Path::new("broken-split").exists() {
+            std::process::abort();
+        }
         let front = if has_marker_in_front(batch) { MARKER_BYTES } else { 0 };
         let batch = Bytes::from([&batch[front..], &batch[..front]].concat());
         let (rest, marker) = take_marker(&batch);

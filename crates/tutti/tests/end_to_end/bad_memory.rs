@@ -181,11 +181,12 @@ async fn a_bad_bit_in_an_idle_executors_circuit_is_not_blamed_on_a_batch() {
     let circuit = format!("--circuit payments --slices 1 --rows-log2 15 --chain-id {chain_id}");
     let cluster = Cluster::start(&format!("{circuit} --workers 1")).await;
     cluster.prove(1).await;
-    let [executor] = cluster.children("coordinator-0")[..] else { panic!("the leader should keep one executor") };
-    assert!(flip_in_process(executor, &chain_id.to_ne_bytes()).unwrap() > 0);
+    // There are two if the client gave up on a slow answer and sent its batch again.
+    let idle = cluster.children("coordinator-0");
+    assert!(idle.iter().flat_map(|&executor| flip_in_process(executor, &chain_id.to_ne_bytes())).sum::<usize>() > 0);
     let upload = Upload::begin(&cluster, "coordinator-0", &cluster.generate(2)).await;
     cluster.proof(upload.seal().await.id()).await;
-    eventually("the damaged executor has ended", async || has_ended(executor)).await;
+    eventually("the damaged executors have ended", async || idle.iter().copied().all(has_ended)).await;
 }
 
 /// Only the first few of the waiting batches are in memory. The last must be split again when its turn comes.

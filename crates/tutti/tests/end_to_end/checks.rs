@@ -120,11 +120,11 @@ async fn a_check_dies_with_its_coordinator() {
     eventually("the check has ended", async || has_ended(check)).await;
 }
 
-/// A child of the coordinator that has had a fifth of a second of processor time, which only a poisoned batch takes.
+/// A running child of the coordinator that has had a fifth of a second of processor time, which only a poisoned batch takes.
 pub async fn busy_executor(coordinator: u32) -> u32 {
     let is_busy_check = |stat: &Stat| {
         let is_busy = stat.utime + stat.stime > procfs::ticks_per_second() / 5;
-        stat.ppid == coordinator as i32 && stat.state != 'Z' && is_busy
+        stat.ppid == coordinator as i32 && stat.state == 'R' && is_busy
     };
     let mut found = None;
     eventually("a check is under way", async || {

@@ -1,6 +1,6 @@
 //! A batch that crashes or hangs the circuit's `split` is refused, and no trouble of the machine is blamed on a batch.
 
-use rustix::process::{Pid, Resource, Rlimit, Signal, getrlimit, prlimit};
+use rustix::process::{Pid, Resource, Rlimit, Signal, getrlimit, kill_process, prlimit};
 
 use crate::checks::busy_executor;
 use crate::support::*;
@@ -17,63 +17,94 @@ fn poisoned(cluster: &Cluster, poison: Poison) -> Vec<u8> {
 }
 
 /// An open upload, once its executor has split all that has come.
-async fn open_upload(cluster: &Cluster) -> Upload {
-    let upload = Upload::begin(cluster, COORDINATOR, &cluster.generate_early(1, Poison::Harmless)).await;
+async fn open_upload(cluster: &Cluster, coordinator: &str) -> Upload {
+    let upload = Upload::begin(cluster, coordinator, &cluster.generate_early(1, Poison::Harmless)).await;
     eventually("the upload has given its inputs", async || {
         let batches = cluster.client.snapshot().await.unwrap().batches;
-        batches.iter().any(|batch| batch.slices.iter().any(|slice| slice.has_input))
+        batches.iter().any(|batch| batch.open && batch.slices.iter().any(|slice| slice.has_input))
     })
     .await;
     upload
 }
 
-async fn kill_executors(cluster: &Cluster) {
-    for executor in cluster.children(COORDINATOR) {
-        signal(executor, Signal::KILL);
+async fn kill_executors(cluster: &Cluster, coordinator: &str) {
+    for executor in cluster.children(coordinator) {
+        let _ = kill_process(Pid::from_raw(executor as i32).unwrap(), Signal::KILL); // It may have ended meanwhile.
         eventually("the executor has ended", async || has_ended(executor)).await;
     }
 }
 
+/// Leaves a coordinator no room for another open file, and so for another process. Returns the limit that it had.
+fn deny_files(cluster: &Cluster, coordinator: &str) -> Rlimit {
+    let no_files = Rlimit { current: Some(3), ..getrlimit(Resource::Nofile) };
+    prlimit(Pid::from_raw(cluster.pid(coordinator) as i32), Resource::Nofile, no_files).unwrap()
+}
+
+/// On a crowded machine, an executor can be killed before it is seen to pass its limit, which gives 503.
+async fn is_refused(cluster: &Cluster, poison: Poison, words: &str) {
+    let batch = poisoned(cluster, poison);
+    eventually("the batch is refused", async || {
+        let answer = Upload::begin(cluster, COORDINATOR, &batch).await.seal().await;
+        let is_final = answer.status != 503;
+        if is_final {
+            answer.assert_is(400, words);
+        }
+        is_final
+    })
+    .await;
+}
+
 #[tokio::test]
 async fn a_batch_that_aborts_in_its_split_takes_no_coordinator_with_it() {
-    let cluster = start("--coordinator-flag=--check-time=1 --coordinator-flag=--check-memory=100").await;
-    let bystander = open_upload(&cluster).await;
-    for (poison, words) in [
-        (Poison::Abort, "SIGABRT"),
-        (Poison::Panic, "panicked"),
-        (Poison::Loop, "--check-time"),
-        (Poison::Deadlock, "--check-time"),
-        (Poison::EatMemory, "--check-memory"),
-    ] {
-        let batch = poisoned(&cluster, poison);
-        // On a crowded machine, an executor that eats memory can be killed before it is seen to pass its limit.
-        eventually("the batch is refused", async || {
-            let answer = Upload::begin(&cluster, COORDINATOR, &batch).await.seal().await;
-            let is_final = answer.status != 503;
-            if is_final {
-                answer.assert_is(400, words);
-            }
-            is_final
-        })
-        .await;
-    }
+    let cluster = start("--coordinator-flag=--check-time=1").await;
+    cluster.prove(2).await;
+    let bystander = open_upload(&cluster, COORDINATOR).await;
+    is_refused(&cluster, Poison::Abort, "SIGABRT").await;
+    is_refused(&cluster, Poison::Panic, "panicked").await;
+    is_refused(&cluster, Poison::Loop, "--check-time").await;
+    is_refused(&cluster, Poison::Deadlock, "--check-time").await;
     // With its marker in front, it aborts while the upload is open.
     let early = [b"POISON", &[b'x', Poison::Abort as u8][..], &cluster.generate(1)].concat();
     Upload::begin(&cluster, COORDINATOR, &early).await.answer().await.assert_is(400, "SIGABRT");
-    assert_eq!(bystander.seal().await.id(), 1);
-    cluster.proof(1).await;
+    assert_eq!(bystander.seal().await.id(), 2);
+    cluster.proof(2).await;
     assert!(!has_ended(cluster.pid(COORDINATOR)) && !cluster.log(COORDINATOR).contains("stepping aside"));
+}
+
+/// It has time to spare, since a slow machine can take over a second to fill the memory.
+#[tokio::test]
+async fn a_batch_that_eats_memory_in_its_split_takes_no_coordinator_with_it() {
+    let cluster = start("--coordinator-flag=--check-time=1000 --coordinator-flag=--check-memory=100").await;
+    cluster.prove(2).await;
+    is_refused(&cluster, Poison::EatMemory, "--check-memory").await;
+    assert_eq!(cluster.prove(3).await.batch_id, 2);
+    assert!(!has_ended(cluster.pid(COORDINATOR)) && !cluster.log(COORDINATOR).contains("stepping aside"));
+}
+
+#[tokio::test]
+async fn a_split_that_crashes_on_everything_blames_no_batch() {
+    let cluster = start("").await;
+    let fault = cluster.dir().join("broken-split");
+    for (id, problem) in [(1, "has split no batch"), (2, "has split before")] {
+        let batch = cluster.generate(id);
+        std::fs::write(&fault, "").unwrap();
+        Upload::begin(&cluster, COORDINATOR, &batch).await.seal().await.assert_is(503, "no fault of the batch");
+        assert!(cluster.has_problem(problem).await);
+        std::fs::remove_file(&fault).unwrap();
+        assert_eq!(cluster.prove(id).await.batch_id, id);
+        assert!(!cluster.has_problem(problem).await);
+    }
 }
 
 #[tokio::test]
 async fn an_upload_outlasts_the_executor_that_splits_it() {
     let cluster = start("").await;
-    let upload = open_upload(&cluster).await;
-    kill_executors(&cluster).await;
+    let upload = open_upload(&cluster, COORDINATOR).await;
+    kill_executors(&cluster, COORDINATOR).await;
     cluster.proof(upload.seal().await.id()).await;
 
     // The next finds an idle one that has been killed.
-    kill_executors(&cluster).await;
+    kill_executors(&cluster, COORDINATOR).await;
     let next = Upload::begin(&cluster, COORDINATOR, &cluster.generate(2)).await;
     cluster.proof(next.seal().await.id()).await;
 }
@@ -81,6 +112,7 @@ async fn an_upload_outlasts_the_executor_that_splits_it() {
 #[tokio::test]
 async fn killing_or_pausing_a_split_is_not_blamed_on_its_batch() {
     let cluster = start("--coordinator-flag=--check-time=1000").await;
+    cluster.prove(2).await;
     // An abort from outside looks like the batch's own. One is not enough to blame it.
     for signals in [&[Signal::KILL, Signal::TERM][..], &[Signal::STOP, Signal::ABORT, Signal::KILL]] {
         let mut upload = Upload::begin(&cluster, COORDINATOR, &poisoned(&cluster, Poison::Loop)).await;
@@ -92,22 +124,32 @@ async fn killing_or_pausing_a_split_is_not_blamed_on_its_batch() {
         }
         upload.answer().await.assert_is(503, "no fault of the batch");
     }
-    assert_eq!(cluster.prove(2).await.batch_id, 1);
+    assert_eq!(cluster.prove(3).await.batch_id, 2);
 }
 
 #[tokio::test]
 async fn a_leader_that_cannot_start_a_process_says_so_and_blames_no_batch() {
     let cluster = start("").await;
-    let upload = open_upload(&cluster).await;
-    kill_executors(&cluster).await;
-    let leader = Pid::from_raw(cluster.pid(COORDINATOR) as i32);
-    let no_files = Rlimit { current: Some(3), ..getrlimit(Resource::Nofile) };
-    let usual = prlimit(leader, Resource::Nofile, no_files).unwrap();
+    let upload = open_upload(&cluster, COORDINATOR).await;
+    kill_executors(&cluster, COORDINATOR).await;
+    let usual = deny_files(&cluster, COORDINATOR);
     upload.seal().await.assert_is(503, "no fault of the batch");
-    prlimit(leader, Resource::Nofile, usual).unwrap();
+    prlimit(Pid::from_raw(cluster.pid(COORDINATOR) as i32), Resource::Nofile, usual).unwrap();
     assert!(cluster.has_problem("cannot start a process").await);
     assert_eq!(cluster.prove(2).await.batch_id, 1);
     assert!(!cluster.has_problem("cannot start a process").await);
+}
+
+#[tokio::test]
+async fn a_leader_that_cannot_start_a_process_gives_way_to_a_standby() {
+    let cluster = start("--coordinators 3").await;
+    let leader = cluster.client.status().await.unwrap().leader;
+    let mut upload = open_upload(&cluster, &leader).await;
+    kill_executors(&cluster, &leader).await;
+    deny_files(&cluster, &leader);
+    upload.send(&[]).await;
+    eventually("another leads", async || cluster.client.status().await.is_ok_and(|now| now.leader != leader)).await;
+    cluster.prove(2).await;
 }
 
 #[tokio::test]
