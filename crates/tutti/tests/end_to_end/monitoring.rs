@@ -44,6 +44,14 @@ fn the_example_settings_are_all_that_each_daemon_needs() {
     }
 }
 
+/// By default, systemd stops a whole service when the kernel kills one of its processes for want of memory.
+#[test]
+fn the_services_outlast_an_executor_that_runs_out_of_memory() {
+    for daemon in ["coordinator", "worker"] {
+        assert!(deployed(&format!("systemd/tutti-{daemon}.service")).contains("\nOOMPolicy=continue\n"), "{daemon}");
+    }
+}
+
 #[tokio::test]
 async fn json_logs_name_the_batch() {
     let cluster = Cluster::start(&format!("{TINY} --log-format json")).await;
