@@ -10,6 +10,7 @@ use std::process::{Command, Stdio};
 use serde_json::Value;
 
 use crate::support::*;
+use crate::upload::uploads_are_open;
 
 /// Every file under `dir`.
 fn contents(dir: &Path) -> BTreeMap<PathBuf, Vec<u8>> {
@@ -200,6 +201,8 @@ async fn piped_payments_outlast_an_upload_that_is_refused_after_its_seal() {
         fails_saying(cluster.tutti("submit - --timeout 1").stdin(pack.0.stdout.take().unwrap()), "error: ");
         assert!(pack.0.wait().unwrap().success());
     }
+    // A sealed upload outlives its client for a few seconds, and would be saved if the worker came back in that time.
+    uploads_are_open(&cluster, 0).await;
     // An empty batch ends where the last one did, and must not replace its payments.
     succeeds(&mut cluster.tutti("payments pack --state state - --out empty"));
     let packed = fs::read(cluster.dir().join("state")).unwrap();
