@@ -51,9 +51,16 @@ impl Executor {
     ///
     /// Linux kills the executor when the thread that calls this ends.
     pub fn start(keys: &KeySet, purpose: Purpose, is_wanted: &dyn Fn() -> bool) -> Result<Executor, Failure> {
-        let spawned = Executor::spawn(keys, purpose);
-        let mut executor =
-            spawned.map_err(|error| Failure::Unavailable(format!("it cannot start a process: {error}")))?;
+        Executor::spawn(keys, purpose).map_err(Failure::Unavailable)?.open(keys, purpose, is_wanted)
+    }
+
+    /// The first half of [`Executor::start`].
+    pub fn spawn(keys: &KeySet, purpose: Purpose) -> Result<Executor, String> {
+        Executor::try_spawn(keys, purpose).map_err(|error| format!("it cannot start a process: {error}"))
+    }
+
+    /// The second half.
+    pub fn open(mut self, keys: &KeySet, purpose: Purpose, is_wanted: &dyn Fn() -> bool) -> Result<Executor, Failure> {
         let setup = Setup {
             purpose,
             curve: keys.manifest.curve,
@@ -63,10 +70,10 @@ impl Executor {
             assets: keys.recipe.assets.hashes().clone(),
         };
         let limits = Limits { threads: 1, time: OPENING_TIME_MAX, memory_mib: u64::MAX, is_wanted };
-        let opened = executor.exchange(&setup, &mut Meter::new(limits, 0));
+        let opened = self.exchange(&setup, &mut Meter::new(limits, 0));
         opened.map_err(|failure| Failure::Unavailable(format!("it cannot open the circuit: {failure}")))?;
-        executor.memory_mib = meter::memory_mib(&executor.process).unwrap_or(0);
-        Ok(executor)
+        self.memory_mib = meter::memory_mib(&self.process).unwrap_or(0);
+        Ok(self)
     }
 
     /// Whether the process has ended since its last answer.
@@ -81,7 +88,26 @@ impl Executor {
     }
 
     pub fn ask(&mut self, question: Question, limits: Limits) -> Result<Reply, Failure> {
-        self.exchange(&Request { threads: limits.threads, question }, &mut Meter::new(limits, self.memory_mib))
+        self.ask_within(question, &mut self.meter(limits))
+    }
+
+    /// As [`Executor::ask`], for a reply that more bytes follow.
+    pub fn ask_within(&mut self, question: Question, meter: &mut Meter) -> Result<Reply, Failure> {
+        self.exchange(&Request { threads: meter.limits.threads, question }, meter)
+    }
+
+    /// Sends a question that has no reply.
+    pub fn tell(&self, question: Question) -> Result<(), Failure> {
+        self.send(&Request { threads: 1, question })
+    }
+
+    pub fn meter<'a>(&self, limits: Limits<'a>) -> Meter<'a> {
+        Meter::new(limits, self.memory_mib)
+    }
+
+    /// Holds the process to its limits now.
+    pub fn poll(&self, meter: &mut Meter) -> Result<(), Failure> {
+        meter.poll(&self.process, Duration::ZERO)
     }
 
     pub fn witness<F: Scalar>(
@@ -90,13 +116,13 @@ impl Executor {
         input: Bytes,
         limits: Limits,
     ) -> Result<(Witness<F>, Duration), Failure> {
-        let request = Request { threads: limits.threads, question: Question::Witness { slice, input } };
-        let meter = &mut Meter::new(limits, self.memory_mib);
-        let Reply::Witness { values, cpu_time } = self.exchange(&request, meter)? else { return Err(garbled()) };
+        let meter = &mut self.meter(limits);
+        let reply = self.ask_within(Question::Witness { slice, input }, meter)?;
+        let Reply::Witness { values, cpu_time } = reply else { return Err(garbled()) };
         Ok((Witness { values: self.receive_values(values, meter)? }, cpu_time))
     }
 
-    fn spawn(keys: &KeySet, purpose: Purpose) -> anyhow::Result<Executor> {
+    fn try_spawn(keys: &KeySet, purpose: Purpose) -> anyhow::Result<Executor> {
         let (socket, theirs) = UnixStream::pair()?;
         socket.set_read_timeout(Some(POLL_PERIOD))?;
         socket.set_write_timeout(Some(SENDING_TIME_MAX))?;
@@ -125,7 +151,7 @@ impl Executor {
             match self.receive(meter)? {
                 Reply::NeedsAsset(name) => {
                     self.send(&self.assets.read(&name).map_err(|error| error.0))?;
-                    meter.poll(&self.process, Duration::ZERO)?;
+                    self.poll(meter)?;
                 }
                 Reply::Failed(failure) => return Err(failure),
                 reply => return Ok(reply),
@@ -162,7 +188,7 @@ impl Executor {
     }
 
     /// Reads until `buffer` is full, and polls the meter while nothing comes.
-    fn fill(&mut self, mut buffer: &mut [u8], meter: &mut Meter) -> Result<(), Failure> {
+    pub fn fill(&mut self, mut buffer: &mut [u8], meter: &mut Meter) -> Result<(), Failure> {
         while !buffer.is_empty() {
             match self.socket.read(buffer) {
                 Ok(count @ 1..) => buffer = &mut buffer[count..],

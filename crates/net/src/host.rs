@@ -63,6 +63,11 @@ pub fn restart(variable: &str, value: impl ToString) -> io::Error {
     Command::new("/proc/self/exe").arg0(name).args(args).env(variable, value.to_string()).exec()
 }
 
+/// A [`restart`] ends the threads of the run before it, which kills their executors, and nobody is left to wait for those.
+pub fn collect_ended_children() {
+    while let Ok(Some(_)) = wait(WaitOptions::NOHANG) {}
+}
+
 /// Linux names a process after the path that it executed, so after a [`restart`], `ps` would show "exe".
 pub fn restore_process_name() {
     let program = std::env::args_os().next().unwrap_or_default();

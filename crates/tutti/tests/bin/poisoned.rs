@@ -1,8 +1,10 @@
 //! `tutti-poisoned`, for tests only: `tutti`, with circuits whose witness code goes wrong when a batch tells it to.
 //!
 //! To poison a batch, append `POISON`, one of the letters in [`suffer`] or `r` to refuse, and a slice's number as one byte. The marker
-//! travels with that slice's input. With the number 255 it travels with every input, and the letter `x` aborts the split itself.
-//! Keys and unmarked batches are the same as `tutti`'s.
+//! travels with that slice's input. With the number 255 it travels with every input. After `x`, a letter in place of
+//! the number poisons the split itself.
+//! Keys and unmarked batches are the same as `tutti`'s. But while the current folder has a file `broken-split`, every
+//! split aborts, as in a broken release.
 //!
 //! A marker may go in front of the batch instead. Then every slice but the first gets its input as soon as the batch's
 //! bytes have come, even if its upload stays open. So tests can have early work with a circuit that is tiny.
@@ -136,13 +138,16 @@ impl<F: PrimeField> Circuit<F> for Poisoned<F> {
     }
 
     fn split(&self, batch: &Bytes) -> Result<Split<F>, BatchError> {
+        if Path::new("broken-split").exists() {
+            std::process::abort();
+        }
         let front = if has_marker_in_front(batch) { MARKER_BYTES } else { 0 };
         let batch = Bytes::from([&batch[front..], &batch[..front]].concat());
         let (rest, marker) = take_marker(&batch);
         let mut split = self.0.split(&batch.slice_ref(rest))?;
         let Some((letter, victim)) = marker else { return Ok(split) };
         if letter == b'x' {
-            std::process::abort();
+            suffer(victim, rest);
         }
         for (slice, input) in split.inputs.iter_mut().enumerate() {
             if victim == EVERY_SLICE || slice == usize::from(victim) {
