@@ -6,12 +6,14 @@
 //!
 //! | A run ends with | Then |
 //! |---|---|
-//! | all constraints holding, or one broken | that is the answer |
-//! | a crash, or a limit passed | if that repeats and a control passes, the scheduler asks a worker to confirm it |
+//! | all constraints holding | that is the answer |
+//! | a constraint broken | that is the answer, if a second run names the same one |
+//! | a crash, or a limit passed | if a control then passes and a second run crashes, the scheduler asks workers to confirm it |
 //! | anything else, such as a kill from outside | it is the machine's fault, and the check is tried again |
 //!
 //! A *control* shows that this machine can run the check at all. It is the same slice of the last proven batch, or with
-//! no such batch, another slice of this one. Without a control that passes, a crash proves nothing.
+//! no such batch, another slice of this one, or else a batch that the circuit makes up. Without a control that passes, a
+//! crash proves nothing. It runs between the two crashes, so that no single spell of trouble can cause both and spare it.
 //!
 //! What the circuit says of a batch can quote the witness. It goes into the batch's outcome, and never into a log or
 //! the status.
@@ -27,7 +29,7 @@ use parking_lot::Mutex;
 use tokio::sync::Semaphore;
 use tokio_util::sync::CancellationToken;
 use tracing::{info, warn};
-use tutti_executor::{Failure, Limits, SplitBatch, SplitSummary, SplitterCalls};
+use tutti_executor::{Failure, Limits, SplitBatch, SplitSummary};
 use tutti_keys::KeySet;
 use tutti_ledger::Digest;
 use tutti_protocol::SliceId;
@@ -38,8 +40,6 @@ use crate::Options;
 const CHILDREN_MAX: usize = 2;
 /// The most slices that the check of a whole batch works on at once.
 const THREADS_MAX: u32 = 8;
-/// How many runs in a row must crash or pass a limit before the batch is suspected of causing it.
-const CRASHES_NEEDED: usize = 2;
 /// The pause after machine trouble doubles from the first of these to the second.
 const RETRY_PAUSE_MIN: Duration = Duration::from_millis(250);
 const RETRY_PAUSE_MAX: Duration = Duration::from_secs(10);
@@ -48,20 +48,17 @@ const RETRY_PAUSE_MAX: Duration = Duration::from_secs(10);
 /// payments needs about half a second.
 const SECONDS_BASE: u64 = 30;
 const ROWS_PER_SECOND: u64 = 1 << 14;
-/// A saved batch has been split once already, with no limits. So this is only far above what any split needs.
-const SPLIT_TIME_MAX: Duration = Duration::from_secs(3600);
+/// A saved batch has been split once already, and a limit that was lowered since must not hold it. So this is only far
+/// above what any split needs.
+pub(crate) const SPLIT_TIME_MAX: Duration = Duration::from_secs(3600);
 
 pub(crate) struct Checker {
     keys: Arc<KeySet>,
-    /// The [`recipe_digest`] of `keys` when they were opened.
-    recipe: Digest,
     /// The limits for one slice.
     seconds: u64,
     memory_mib: u64,
     threads: u32,
     children: Semaphore,
-    /// Apart from `children`, so that a flood of refused uploads holds up no check.
-    refusals: Semaphore,
     /// The last batch that was proven here. A check that fails on it is itself at fault.
     control: Mutex<Option<SplitBatch>>,
     /// Why a check is getting no answer, for the status. The pointer is weak, so the text goes when that check ends.
@@ -74,12 +71,10 @@ impl Checker {
         let cores = std::thread::available_parallelism().map_or(1, |cores| cores.get() as u32);
         Checker {
             keys: Arc::new(keys.clone()),
-            recipe: recipe_digest(keys),
             seconds: options.check_time.unwrap_or(SECONDS_BASE + rows / ROWS_PER_SECOND),
             memory_mib: options.check_memory.unwrap_or(tutti_executor::default_memory_mib(&keys.manifest.shape)),
             threads: cores.min(THREADS_MAX).min(keys.manifest.shape.active),
             children: Semaphore::new(CHILDREN_MAX),
-            refusals: Semaphore::new(CHILDREN_MAX),
             control: Mutex::default(),
             trouble: Mutex::default(),
         }
@@ -116,17 +111,6 @@ impl Checker {
         self.within(self.threads, SPLIT_TIME_MAX, u64::MAX, split).await
     }
 
-    /// Whether a new process also refuses a body that this one's splitter has refused. If not, this one is damaged.
-    pub async fn refuses_afresh(&self, body: Bytes, calls: SplitterCalls) -> Result<bool, Failure> {
-        let _child = self.refusals.acquire().await.expect("the semaphore is never closed");
-        // A new process builds its circuit from this one's recipe, and would share a bad bit in that.
-        if recipe_digest(&self.keys) != self.recipe {
-            return Ok(false);
-        }
-        let replay = move |keys: &_, limits: Limits| tutti_executor::refuses(keys, body, calls, limits);
-        self.within(self.threads, SPLIT_TIME_MAX, u64::MAX, replay).await
-    }
-
     /// Remembers a batch whose proof has verified, as the control for later checks.
     pub fn note_proven(&self, batch: SplitBatch) {
         *self.control.lock() = Some(batch);
@@ -146,28 +130,41 @@ impl Checker {
         on_crash: &impl Fn(SliceId, String),
     ) -> Result<Result<(), String>, String> {
         let _child = self.children.acquire().await.expect("the semaphore is never closed");
-        let mut crashes = Vec::new();
-        while crashes.len() < CRASHES_NEEDED {
-            match self.run(batch.clone(), slice).await {
-                Ok(()) => return Ok(Ok(())),
-                Err(Failure::Invalid(reason)) => return Ok(Err(reason)),
-                Err(Failure::Unavailable(trouble) | Failure::Trouble(trouble)) => return Err(trouble),
-                Err(crash) => {
-                    info!(slice, "in a check, {crash}");
-                    crashes.push(crash);
-                }
+        let Some(first) = self.failure_of(batch, slice).await? else { return Ok(Ok(())) };
+        let crash = with_flag(&first);
+        if let Some(slice) = slice.filter(|_| !matches!(first, Failure::Invalid(_))) {
+            self.run_control(batch, slice, &crash).await?;
+        }
+        let Some(second) = self.failure_of(batch, slice).await? else { return Ok(Ok(())) };
+        match (first, second, slice) {
+            (Failure::Invalid(reason), Failure::Invalid(again), _) if reason == again => Ok(Err(reason)),
+            (Failure::Invalid(_), ..) | (_, Failure::Invalid(_), _) => {
+                Err("two runs of it disagree; test the machine's memory".into())
+            }
+            // A whole batch is checked only once workers have built every slice of it.
+            (.., None) => Err(format!("on a batch that workers have built, {crash}")),
+            (first, _, Some(slice)) => {
+                let message =
+                    if let Failure::Panicked(message) = first { format!(": {message}") } else { String::new() };
+                on_crash(slice, format!("slice {slice}: on this input, {crash}{message}"));
+                Err(format!(
+                    "on slice {slice}, {crash}, and workers have not confirmed that yet; \
+                     it takes two, unless --workers is 1"
+                ))
             }
         }
-        let crash = with_flag(&crashes[0]);
-        // A whole batch is checked only once workers have built every slice of it.
-        let Some(slice) = slice else { return Err(format!("on a batch that workers have built, {crash}")) };
-        self.run_control(batch, slice, &crash).await?;
-        let reason = match &crashes[0] {
-            Failure::Panicked(message) => format!("slice {slice}: on this input, {crash}: {message}"),
-            _ => format!("slice {slice}: on this input, {crash}"),
-        };
-        on_crash(slice, reason);
-        Err(format!("on slice {slice}, {crash}, and no worker has confirmed that yet"))
+    }
+
+    /// Runs a check once. The error is a fault of this machine.
+    async fn failure_of(&self, batch: &SplitBatch, slice: Option<SliceId>) -> Result<Option<Failure>, String> {
+        match self.run(batch.clone(), slice).await {
+            Ok(()) => Ok(None),
+            Err(Failure::Unavailable(trouble) | Failure::Trouble(trouble)) => Err(trouble),
+            Err(failure) => {
+                info!(slice, "in a check, {failure}");
+                Ok(Some(failure))
+            }
+        }
     }
 
     /// Checks a control for a slice whose check has ended in this `crash`. The error says why none has passed.
@@ -186,10 +183,24 @@ impl Checker {
                 return Ok(());
             }
         }
+        if self.passes_example(slice).await {
+            return Ok(());
+        }
         Err(format!(
             "on slice {slice}, {crash}, and nothing has passed a check here to show that this machine is sound; \
              submit a valid batch to compare with, or cancel this one"
         ))
+    }
+
+    /// Whether the circuit has an example of a valid batch, and this slice of it passes a check.
+    async fn passes_example(&self, slice: SliceId) -> bool {
+        let make = move |keys: &_, limits: Limits| tutti_executor::example(keys, slice, limits);
+        // Making a batch up takes less than checking all of it.
+        let time = Duration::from_secs(self.seconds.saturating_mul(self.keys.manifest.shape.active.into()));
+        match self.within(self.threads, time, self.memory_mib.saturating_mul(self.threads.into()), make).await {
+            Ok(Some(example)) => self.run(example, Some(slice)).await.is_ok(),
+            Ok(None) | Err(_) => false,
+        }
     }
 
     async fn run(&self, batch: SplitBatch, slice: Option<SliceId>) -> Result<(), Failure> {
@@ -218,12 +229,8 @@ impl Checker {
     }
 }
 
-fn recipe_digest(KeySet { recipe, .. }: &KeySet) -> Digest {
-    tutti_ledger::digest(format!("{} {} {:?}", recipe.kind, recipe.params, recipe.assets.hashes()).as_bytes())
-}
-
 /// A crash in words, with the flag that sets its limit if it has passed one.
-fn with_flag(crash: &Failure) -> String {
+pub(crate) fn with_flag(crash: &Failure) -> String {
     match crash {
         Failure::OutOfTime(_) => format!("{crash} (see the coordinator's --check-time)"),
         Failure::OutOfMemory(_) => format!("{crash} (see the coordinator's --check-memory)"),

@@ -3,8 +3,11 @@
 mod common;
 
 use std::cell::Cell;
+use std::collections::BTreeSet;
 use std::time::Duration;
 
+use rand::{Rng, SeedableRng};
+use rand_chacha::ChaCha8Rng;
 use tutti_protocol::{JobId, SliceId};
 use tutti_scheduler::{Action, Event, Failure, LinkId, Outcome, TaskResult, Work};
 
@@ -103,6 +106,89 @@ fn a_worker_that_claims_a_witness_and_leaves_cannot_keep_a_batch_that_crashes_fr
     fleet.handle(check_crashed());
     fleet.run(1000 * SECOND, &claim);
     assert_eq!(fleet.outcomes, [Outcome::Failure(Failure::Invalid("it crashed".into()))]);
+}
+
+/// The second worker is away while the first, and the leader's check, crash on slice 1.
+fn crashing_on_the_only_worker_that_is_there() -> Fleet {
+    let mut fleet = Fleet::new(2, 2, JOB);
+    fleet.handle(Event::Left(LinkId(1)));
+    fleet.run(SECOND, needing(Duration::MAX));
+    fleet.handle(check_crashed());
+    fleet.run(1000 * SECOND, needing(Duration::MAX));
+    fleet
+}
+
+#[test]
+fn one_workers_crash_does_not_confirm_a_check_in_a_cluster_of_more() {
+    let mut fleet = crashing_on_the_only_worker_that_is_there();
+    assert_eq!(fleet.outcomes, []);
+    fleet.connect(1);
+    fleet.run(5 * SECOND, |worker, work| if worker == 0 { needing(Duration::MAX)(0, work) } else { right(work) });
+    assert!(fleet.is_proven());
+}
+
+#[test]
+fn a_worker_that_comes_back_soon_confirms_a_crash() {
+    let mut fleet = crashing_on_the_only_worker_that_is_there();
+    fleet.connect(1);
+    fleet.run(5 * SECOND, needing(Duration::MAX));
+    assert_eq!(fleet.outcomes, [Outcome::Failure(Failure::Invalid("it crashed".into()))]);
+}
+
+/// A worker that has refused a slice is not given it again.
+#[test]
+fn a_worker_that_refuses_a_slice_cannot_keep_a_batch_that_crashes_from_failing() {
+    let refuse = built_only_by_first(|_| TaskResult::Refused);
+    let mut fleet = Fleet::new(2, 2, JOB);
+    fleet.run(SECOND, &refuse);
+    fleet.handle(check_crashed());
+    fleet.run(SECOND, &refuse);
+    assert_eq!(fleet.outcomes, [Outcome::Failure(Failure::Invalid("it crashed".into()))]);
+}
+
+/// For five minutes workers come and go, and each check crashes after a while. Then all the workers stay.
+fn outcomes_amid_churn(seed: u64, crashes: impl Fn(usize, SliceId) -> bool) -> Vec<Outcome> {
+    let mut rng = ChaCha8Rng::seed_from_u64(seed);
+    let workers = rng.random_range(2..=4);
+    let (mut fleet, mut away) = (Fleet::new(4, workers as u32, JOB), BTreeSet::new());
+    while fleet.outcomes.is_empty() && fleet.now < 900 * SECOND {
+        let worker = rng.random_range(0..workers);
+        if away.remove(&worker) {
+            fleet.connect(worker);
+        } else if fleet.now < 300 * SECOND {
+            away.insert(worker);
+            fleet.handle(Event::Left(LinkId(worker as u64)));
+        }
+        let time = Duration::from_millis(10 << rng.random_range(0..12));
+        fleet.run(time, |worker, work| if crashes(worker, work.run.slice) { TaskResult::Crashed } else { right(work) });
+        for slice in checks(&fleet).into_iter().flatten().filter(|_| rng.random_bool(0.3)) {
+            fleet.handle(Event::CheckCrashed { job: JOB, slice, reason: "it crashed".into() });
+        }
+    }
+    fleet.outcomes
+}
+
+#[test]
+fn whoever_comes_and_goes_a_batch_fails_for_its_own_crashes_and_never_for_one_workers() {
+    for seed in 0..200 {
+        let is_failed = |outcomes: Vec<_>| matches!(outcomes[..], [Outcome::Failure(_)]);
+        assert!(is_failed(outcomes_amid_churn(seed, |_, slice| slice == 1)), "seed {seed}");
+        assert!(is_failed(outcomes_amid_churn(seed, |_, _| true)), "seed {seed}");
+        assert!(matches!(outcomes_amid_churn(seed, |worker, _| worker == 0)[..], [Outcome::Proof(_)]), "seed {seed}");
+    }
+}
+
+/// The limit on a try grows to an hour, and these end at once.
+#[test]
+fn a_valid_batch_that_has_crashed_on_every_worker_is_held_back_for_no_longer_than_that_lasted() {
+    for trouble in [60, 100, 400, 1000].map(|seconds| seconds * SECOND) {
+        let mut fleet = Fleet::new(2, 2, JOB);
+        fleet.run(SECOND, needing(Duration::MAX));
+        fleet.handle(Event::Checked { job: JOB, slice: Some(1), result: Ok(()) });
+        fleet.run(trouble, needing(Duration::MAX));
+        fleet.run(trouble + 30 * SECOND, |_, work| right(work));
+        assert!(fleet.is_proven(), "after {trouble:?}");
+    }
 }
 
 /// The slices whose checks have been asked for, and not stopped.

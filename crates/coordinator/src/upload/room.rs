@@ -31,6 +31,10 @@ const UNIT_BYTES: usize = 256 << 10;
 /// How many uploads that do not say their length may be open at once. They have room of their own, since each may turn
 /// out to be the largest batch, and may stay open for minutes.
 const UNKNOWN_LENGTHS_AT_ONCE: u32 = 4;
+/// How many of a queue's uploads may be split as they come. Each takes a process.
+const SPLIT_WHILE_OPEN_MAX: usize = 6;
+/// The others are split after their seal, this many at once. So uploads that stay open hold up no whole one.
+const SPLIT_WHEN_SEALED_MAX: usize = 2;
 const WAIT_FOR_ROOM_MAX: Duration = Duration::from_secs(2);
 /// An upload that has been silent for this long gives its room to one that has none.
 const SILENCE_BEFORE_EVICTION: Duration = Duration::from_secs(10);
@@ -49,6 +53,13 @@ pub(crate) struct QueueUploads {
     limits: Limits,
     of_known_length: Arc<Pool>,
     of_unknown_length: Arc<Pool>,
+    split_turns: Arc<SplitTurns>,
+}
+
+/// Bounds the processes that split one queue's uploads.
+pub(super) struct SplitTurns {
+    pub while_open: Semaphore,
+    pub when_sealed: Semaphore,
 }
 
 /// What the operator has set with `--batch-max` and `--upload-time-max`.
@@ -71,6 +82,7 @@ struct Pool {
 pub(crate) struct Room {
     pool: Arc<Pool>,
     _permit: OwnedSemaphorePermit,
+    pub(super) split_turns: Arc<SplitTurns>,
 }
 
 impl Uploads {
@@ -125,7 +137,7 @@ impl QueueUploads {
             pool.is_needed.notify_waiters();
         }
         match timeout(WAIT_FOR_ROOM_MAX, pool.permits.clone().acquire_many_owned(permits)).await {
-            Ok(Ok(permit)) => Ok(Room { pool: pool.clone(), _permit: permit }),
+            Ok(Ok(permit)) => Ok(Room { pool: pool.clone(), _permit: permit, split_turns: self.split_turns.clone() }),
             _ => Err(Problem::transient(StatusCode::TOO_MANY_REQUESTS, "batch not saved: too many uploads at once")),
         }
     }

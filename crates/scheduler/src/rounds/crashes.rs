@@ -29,6 +29,8 @@ pub(crate) struct Crashes {
     state: State,
     /// How many times the limit has grown.
     raises: u32,
+    /// Whether the suspect's next try holds nothing back, so that a second worker may try it meanwhile.
+    is_next_try_shared: bool,
     /// The slices that workers were given after the limit had grown.
     long_tries: BTreeSet<(SliceId, WorkerId)>,
     /// Those of these tries that have crashed.
@@ -74,18 +76,36 @@ impl Crashes {
         if self.is_limit_raised() {
             self.long_tries.insert((slice, worker));
         }
-        if matches!(self.state, State::Holding { suspect, retry_at } if suspect == slice && now >= retry_at) {
+        if matches!(self.state, State::Holding { suspect, retry_at } if suspect == slice && now >= retry_at)
+            && !std::mem::take(&mut self.is_next_try_shared)
+        {
             self.hold(slice, now + limit + RETRY_GAP);
         }
     }
 
-    /// The check of this slice has crashed too. If it is the suspect, its first long try need wait no longer.
-    pub fn on_check_crashed(&mut self, slice: SliceId, now: Duration) {
-        let has_had_long_try = self.long_tries.iter().any(|&(tried, _)| tried == slice);
-        if self.is_suspect(slice) && !has_had_long_try {
+    /// If this slice is the suspect, it gets a long try at once, and the shortest such, to confirm a crash in its check.
+    /// That takes two workers, so if none has yet, they may try side by side.
+    pub fn retry_now(&mut self, slice: SliceId, now: Duration) {
+        if self.is_suspect(slice) {
             self.state = State::Holding { suspect: slice, retry_at: now };
-            self.raises = self.raises.max(1);
+            self.raises = 1;
+            self.is_next_try_shared = !self.is_confirmed(slice);
         }
+    }
+
+    /// A hold allows for the whole limit of the suspect's last try, up to an hour. This shortens it if that try has ended
+    /// sooner. The gap doubles with each try, to keep within the byte budget.
+    pub fn shorten_hold(&mut self, is_being_tried: impl Fn(SliceId) -> bool, now: Duration) {
+        if let State::Holding { suspect, retry_at } = &mut self.state
+            && !is_being_tried(*suspect)
+        {
+            let gap = RETRY_GAP.saturating_mul(2_u32.saturating_pow(self.raises.saturating_sub(2)));
+            *retry_at = (now + gap).min(*retry_at);
+        }
+    }
+
+    pub fn has_had_long_try(&self, slice: SliceId) -> bool {
+        self.long_tries.iter().any(|&(tried, _)| tried == slice)
     }
 
     /// Whether a slice has crashed on a worker that had a longer limit than the usual one.

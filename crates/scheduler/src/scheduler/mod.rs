@@ -180,6 +180,7 @@ impl Scheduler {
             Event::Ledger(change) => self.on_change(change),
             Event::KeysOpened { set, workload } => self.key_sets.on_opened(set, workload),
             Event::Opened { job, queue, set, idempotency_key, began_at } => {
+                self.workers.on_upload_opened();
                 for replaced in self.queues.expect(&queue).on_opened(job, set, idempotency_key, began_at) {
                     self.on_withdrawn(replaced);
                 }
@@ -227,7 +228,7 @@ impl Scheduler {
     }
 
     fn on_tick(&mut self) {
-        let (now, tuning) = (self.now, self.config.tuning);
+        let now = self.now;
         let delay = now.saturating_sub(self.tick_at);
         if delay > self.tick_gap() {
             self.workers.discount_leader_delay(delay, now);
@@ -238,10 +239,10 @@ impl Scheduler {
             self.workers.update_typical_pace(placement.srs);
         }
         let is_proving = self.queues.proving().next().is_some();
-        for silent in self.workers.detect_failures(now, self.activity(), &tuning, &mut self.out) {
+        for silent in self.workers.detect_failures(now, self.activity(), &self.config, &mut self.out) {
             self.hang_up(silent);
         }
-        self.queues.proving_mut().for_each(|batch| batch.outvote_builders(|id| self.workers[id].is_alive()));
+        self.weigh_crashes();
 
         let has_startup_advanced = self.advance_startup();
         let gap_min = if self.is_placement_stale() { self.tick_gap_min() * PLACING_GAP_TICKS } else { PLACING_GAP_MAX };
@@ -254,6 +255,21 @@ impl Scheduler {
             self.shortages_recorded_at = now;
             self.record_shortages();
             self.check_keys_are_opened();
+        }
+    }
+
+    /// Tells each batch what it must know of the workers, if the circuit's code has crashed on it.
+    fn weigh_crashes(&mut self) {
+        let has_lone_worker = self.config.workers_expected <= 1 && self.workers.alive() <= 1;
+        for batch in self.queues.proving_mut() {
+            batch.set_has_lone_worker(has_lone_worker);
+            batch.outvote_builders(|id| self.workers[id].is_alive());
+            let job = batch.job;
+            let is_being_tried = |slice| {
+                let mut runs = self.workers.ids().filter_map(|id| self.assignments.get(id, RunId { job, slice }));
+                runs.any(|run| !run.wanted.is_empty())
+            };
+            batch.crashes.shorten_hold(is_being_tried, self.now);
         }
     }
 

@@ -1,11 +1,16 @@
 //! `tutti-poisoned`, for tests only: `tutti`, with circuits whose witness code goes wrong when a batch tells it to.
 //!
 //! To poison a batch, append `POISON`, one of the letters in [`suffer`] or `r` to refuse, and a slice's number as one byte. The marker
-//! travels with that slice's input. With the number 255 it travels with every input, and the letter `x` aborts the split itself.
-//! Keys and unmarked batches are the same as `tutti`'s.
+//! travels with that slice's input. With the number 255 it travels with every input. After `x`, a letter in place of
+//! the number poisons the split itself.
+//! Keys and unmarked batches are the same as `tutti`'s. But while the current folder has a file `broken-split`, every
+//! split aborts, as in a broken release.
 //!
 //! A marker may go in front of the batch instead. Then every slice but the first gets its input as soon as the batch's
 //! bytes have come, even if its upload stays open. So tests can have early work with a circuit that is tiny.
+//!
+//! A node can also go wrong by itself. If its variable `POISON_SCRIPT` names a file, each witness that it builds takes a
+//! letter from the front of that file, while there are any. With `POISON_NO_EXAMPLE`, its circuits make up no batch.
 
 use std::hint::black_box;
 use std::path::Path;
@@ -54,6 +59,14 @@ fn suffer(letter: u8, input: &[u8]) {
         }
         _ => {}
     }
+}
+
+fn take_scripted_letter() -> Option<u8> {
+    let file = std::env::var_os("POISON_SCRIPT")?;
+    let script = std::fs::read(&file).ok()?;
+    let (&letter, rest) = script.split_first()?;
+    std::fs::write(file, rest).ok()?;
+    Some(letter)
 }
 
 fn thread_time() -> Duration {
@@ -125,13 +138,16 @@ impl<F: PrimeField> Circuit<F> for Poisoned<F> {
     }
 
     fn split(&self, batch: &Bytes) -> Result<Split<F>, BatchError> {
+        if Path::new("broken-split").exists() {
+            std::process::abort();
+        }
         let front = if has_marker_in_front(batch) { MARKER_BYTES } else { 0 };
         let batch = Bytes::from([&batch[front..], &batch[..front]].concat());
         let (rest, marker) = take_marker(&batch);
         let mut split = self.0.split(&batch.slice_ref(rest))?;
         let Some((letter, victim)) = marker else { return Ok(split) };
         if letter == b'x' {
-            std::process::abort();
+            suffer(victim, rest);
         }
         for (slice, input) in split.inputs.iter_mut().enumerate() {
             if victim == EVERY_SLICE || slice == usize::from(victim) {
@@ -147,12 +163,16 @@ impl<F: PrimeField> Circuit<F> for Poisoned<F> {
 
     fn witness(&self, slice: SliceId, input: &[u8]) -> Result<Witness<F>, NoWitness> {
         let (input, marker) = take_marker(input);
-        match marker {
-            Some((b'r', _)) => return Err(Refusal(format!("the input is refused: {}", hex::encode(input))).into()),
-            Some((letter, _)) => suffer(letter, input),
+        match marker.map(|(letter, _)| letter).or_else(take_scripted_letter) {
+            Some(b'r') => return Err(Refusal(format!("the input is refused: {}", hex::encode(input))).into()),
+            Some(letter) => suffer(letter, input),
             None => {}
         }
         self.0.witness(slice, input)
+    }
+
+    fn example(&self) -> Option<Bytes> {
+        self.0.example().filter(|_| std::env::var_os("POISON_NO_EXAMPLE").is_none())
     }
 }
 

@@ -71,14 +71,14 @@ async fn killing_or_pausing_a_check_does_not_fail_a_valid_batch() {
     let id = cluster.submit_poisoned(1, Poison::Slow, 2).await;
     let coordinator = cluster.pid("coordinator-0");
     for how in [Signal::KILL, Signal::KILL, Signal::TERM, Signal::TERM, Signal::STOP] {
-        let check = busy_check(coordinator).await;
+        let check = busy_executor(coordinator).await;
         signal(check, how);
         eventually("the check has ended", async || has_ended(check)).await;
     }
     waits_with_problem(&cluster, id, "cannot check").await;
 
     // A pause of the whole machine, for longer than the limit.
-    let check = busy_check(coordinator).await;
+    let check = busy_executor(coordinator).await;
     [coordinator, check].into_iter().for_each(|pid| signal(pid, Signal::STOP));
     tokio::time::sleep(Duration::from_secs(4)).await;
     [check, coordinator].into_iter().for_each(|pid| signal(pid, Signal::CONT));
@@ -105,8 +105,51 @@ async fn a_leader_that_has_proven_nothing_fails_no_batch_on_a_check_that_no_work
     let mut cluster = Cluster::start_poisoned(&format!("{TINY} --workers 2 --coordinator-flag=--check-time=1")).await;
     bring_in_false_accusers(&mut cluster).await;
     let id = cluster.submit_poisoned(1, Poison::Slow, 0).await;
-    waits_with_problem(&cluster, id, "no worker has confirmed").await;
+    waits_with_problem(&cluster, id, "workers have not confirmed").await;
     bring_back_sound_workers(&mut cluster).await;
+    cluster.proof(id).await;
+}
+
+/// Restarts a node, whose next witnesses go wrong in these ways whatever their input.
+async fn make_faulty(cluster: &mut Cluster, name: &str, faults: &[Poison]) {
+    // The node that is about to end may still write to its own file.
+    let script = cluster.dir().join(format!("script-after-{}", cluster.pid(name)));
+    std::fs::write(&script, Vec::from_iter(faults.iter().map(|&fault| fault as u8))).unwrap();
+    cluster.end(name, Signal::KILL).await;
+    cluster.restart_with_variables(name, &[], &[("POISON_SCRIPT", script.to_str().unwrap())]);
+    cluster.ready().await;
+}
+
+#[tokio::test]
+async fn a_check_that_goes_wrong_once_does_not_bear_out_a_false_refusal() {
+    let mut cluster = Cluster::start_poisoned(&format!("{TINY} --workers 1")).await;
+    make_faulty(&mut cluster, "coordinator-0", &[Poison::Refuse]).await;
+    bring_in_false_accusers(&mut cluster).await;
+    let id = cluster.submit(1).await;
+    waits_with_problem(&cluster, id, "quarantine").await;
+    bring_back_sound_workers(&mut cluster).await;
+    cluster.proof(id).await;
+}
+
+#[tokio::test]
+async fn a_spell_of_crashes_on_the_leader_does_not_bear_out_those_of_a_lone_worker() {
+    let mut cluster = Cluster::start_poisoned(&format!("{TINY} --workers 1")).await;
+    make_faulty(&mut cluster, "coordinator-0", &[Poison::Abort; 2]).await;
+    make_faulty(&mut cluster, "worker-0", &[Poison::Abort; 3]).await;
+    cluster.prove(1).await;
+}
+
+/// As with a broken release. The circuit's own example crashes too.
+#[tokio::test]
+async fn a_valid_batch_waits_while_every_node_crashes_on_every_input() {
+    let mut cluster = Cluster::start_poisoned(&format!("{TINY} --workers 1")).await;
+    for name in ["coordinator-0", "worker-0"] {
+        make_faulty(&mut cluster, name, &[Poison::Abort; 100_000]).await;
+    }
+    let id = cluster.submit(1).await;
+    waits_with_problem(&cluster, id, "nothing has passed a check here").await;
+    make_faulty(&mut cluster, "worker-0", &[]).await;
+    make_faulty(&mut cluster, "coordinator-0", &[]).await;
     cluster.proof(id).await;
 }
 
@@ -115,16 +158,16 @@ async fn a_check_dies_with_its_coordinator() {
     let mut cluster = Cluster::start_poisoned(&format!("{TINY} --coordinator-flag=--check-time=1000")).await;
     bring_in_false_accusers(&mut cluster).await;
     cluster.submit_poisoned(1, Poison::Loop, 2).await;
-    let check = busy_check(cluster.pid("coordinator-0")).await;
+    let check = busy_executor(cluster.pid("coordinator-0")).await;
     cluster.end("coordinator-0", Signal::KILL).await;
     eventually("the check has ended", async || has_ended(check)).await;
 }
 
-/// A child of the coordinator that has had a fifth of a second of processor time, which only a poisoned slice takes.
-async fn busy_check(coordinator: u32) -> u32 {
+/// A running child of the coordinator that has had a fifth of a second of processor time, which only a poisoned batch takes.
+pub async fn busy_executor(coordinator: u32) -> u32 {
     let is_busy_check = |stat: &Stat| {
         let is_busy = stat.utime + stat.stime > procfs::ticks_per_second() / 5;
-        stat.ppid == coordinator as i32 && stat.state != 'Z' && is_busy
+        stat.ppid == coordinator as i32 && stat.state == 'R' && is_busy
     };
     let mut found = None;
     eventually("a check is under way", async || {
