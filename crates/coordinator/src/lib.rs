@@ -112,7 +112,7 @@ pub async fn run(options: Options, catalog: Arc<dyn Catalog>) -> anyhow::Result<
         Err(error) = &mut serve_clients => return Err(error),
         started = ledger_watch::start(&node) => started.map_err(|error| advise(&node.options, error))?,
     }
-    let witnesses = Arc::new(Witnesses::new(&node.ledger, node.options.ledger.is_empty(), mark_secret, key).await?);
+    let witnesses = Arc::new(Witnesses::new(&node, mark_secret, key).await?);
 
     let interruption = tutti_net::host::interruption()?;
     let acceptor = Acceptor::new(&identity)?.refusing(node.credentials.revoked());

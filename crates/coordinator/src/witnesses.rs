@@ -3,15 +3,17 @@
 //! A lone coordinator whose disk is old or empty has forgotten which ids it gave out, and no other coordinator can tell
 //! it. So it sends each worker its signed high-water mark, and a worker begins each link with the last that it got.
 //!
-//! The coordinators of a replicated ledger are each other's witnesses, unless they are all lost with it. So their workers
-//! keep only the last ids, against a new ledger that has taken the lost one's place.
+//! The coordinators of a replicated ledger are each other's witnesses, unless they all go back or are lost with it. So
+//! their workers are sent a mark only when an id is given out, and halt only a ledger that would give that out again.
 
 use std::collections::BTreeSet;
 use std::time::Duration;
 
 use bytes::Bytes;
 use tokio::sync::watch;
-use tutti_ledger::{Digest, Error, Ledger, MarkSigner};
+use tutti_ledger::{Digest, Error, MarkSigner};
+
+use crate::node::Node;
 
 /// How long a coordinator that starts waits for its workers' marks. A worker dials again about twice a second.
 pub(crate) const START_WAIT_MAX: Duration = Duration::from_secs(2);
@@ -32,9 +34,13 @@ pub(crate) struct Witnesses {
 
 impl Witnesses {
     /// `key` is the digest of the verifying key. A mark says nothing about the ledger of another key.
-    pub async fn new(ledger: &Ledger, is_embedded: bool, secret: Digest, key: Digest) -> Result<Self, Error> {
+    pub async fn new(node: &Node, secret: Digest, key: Digest) -> Result<Self, Error> {
+        let (ledger, is_embedded) = (&node.ledger, node.options.ledger.is_empty());
         let secret = blake3::keyed_hash(&secret, &key).into();
-        let signer = if is_embedded { ledger.mark_signer(secret).await? } else { ledger.last_ids_signer(secret) };
+        let signer = match is_embedded {
+            true => ledger.mark_signer(secret).await?,
+            false => ledger.last_ids_signer(secret, node.ledger_identity.subscribe()),
+        };
         let are_needed = is_embedded || !ledger.is_known_to_be_used();
         Ok(Self { signer, is_embedded, are_needed, heard: watch::Sender::default(), finding: watch::Sender::default() })
     }

@@ -4,31 +4,39 @@
 //! They can only bring back a mark that was true, and no such mark halts a ledger that has lost nothing.
 
 use bytes::Bytes;
-use tutti_protocol::LedgerId;
+use tokio::sync::watch;
+use tutti_protocol::{LedgerId, LedgerIdentity};
 
 use crate::high_water::Mark;
 use crate::schema::{decode, encode};
 use crate::{Digest, Error, Ledger};
 
-/// Signs the marks of one ledger, and checks those that come back.
+/// Signs a coordinator's marks, and checks those that come back.
 #[derive(Clone)]
 pub struct MarkSigner {
     ledger: Ledger,
-    /// `None` if the marks hold only ids, and name no ledger.
-    id: Option<LedgerId>,
+    subject: Subject,
     secret: Digest,
+}
+
+/// The ledger whose marks are signed.
+#[derive(Clone)]
+enum Subject {
+    Embedded(LedgerId),
+    /// Whichever the coordinator has last found in its store, if any. It may be replaced while the coordinator runs.
+    Replicated(watch::Receiver<Option<LedgerIdentity>>),
 }
 
 impl Ledger {
     /// A signer for this ledger, which must be [bound](Ledger::bind).
     pub async fn mark_signer(&self, secret: Digest) -> Result<MarkSigner, Error> {
-        Ok(MarkSigner { ledger: self.clone(), id: Some(self.identity().await?.id), secret })
+        Ok(MarkSigner { ledger: self.clone(), subject: Subject::Embedded(self.identity().await?.id), secret })
     }
 
-    /// A signer for whichever ledger is in this store. Its marks hold only the last ids, so they move once for each batch,
-    /// and halt only a ledger that is new or has just been restored.
-    pub fn last_ids_signer(&self, secret: Digest) -> MarkSigner {
-        MarkSigner { ledger: self.clone(), id: None, secret }
+    /// A signer for whichever ledger is in this store, which `identity` follows. It has a new mark only once for each
+    /// batch, and a mark halts only a ledger that would give out one of its ids again.
+    pub fn last_ids_signer(&self, secret: Digest, identity: watch::Receiver<Option<LedgerIdentity>>) -> MarkSigner {
+        MarkSigner { ledger: self.clone(), subject: Subject::Replicated(identity), secret }
     }
 
     /// Whether this coordinator has seen the ledger give out an id since it was made or restored. It asks nobody.
@@ -39,32 +47,50 @@ impl Ledger {
 }
 
 impl MarkSigner {
-    /// The mark, signed, once it is another than `last`.
+    /// The mark, signed, once it has moved on from `last`.
     pub async fn next(&self, last: Option<&Bytes>) -> Bytes {
-        self.ledger.high_water.wait_for(|mark| Some(self.sign(mark)).filter(|signed| Some(signed) != last)).await
+        let last = last.and_then(|last| self.verify(last)).map(|(_, mark)| mark);
+        let is_news = |mark: &Mark| match self.subject {
+            Subject::Embedded(_) => last.as_ref() != Some(mark),
+            Subject::Replicated(_) => last.as_ref().is_none_or(|last| last.last_ids != mark.last_ids),
+        };
+        self.ledger.high_water.wait_for(|mark| is_news(mark).then(|| self.sign(mark))).await
     }
 
     /// Halts the ledger if it is behind a mark that was signed earlier. Any other bytes are ignored.
     pub async fn check(&self, signed: &Bytes) -> Result<(), Error> {
-        match self.verify(signed) {
-            Some((id @ Some(_), mark)) if id == self.id => self.ledger.check_against(&mark).await.map(drop),
-            Some((Some(id), mark)) if self.id.is_some() => {
-                self.ledger.check_successor_of(&mark, self.id.is_some_and(|own| id.made_ms <= own.made_ms)).await
+        let Some((id, mark)) = self.verify(signed) else { return Ok(()) };
+        match (&self.subject, id) {
+            (&Subject::Embedded(own), Some(id)) if id == own => self.ledger.check_against(&mark).await.map(drop),
+            (Subject::Embedded(own), Some(id)) => {
+                self.ledger.check_successor_of(&mark, id.made_ms <= own.made_ms).await
             }
-            Some((_, mark)) if self.may_reuse_ids_of(&mark) => self.ledger.check_successor_of(&mark, false).await,
-            _ => Ok(()),
+            _ => self.check_last_ids(id, &mark).await,
         }
     }
 
-    /// Most marks are passed by this, with no read. So a worker can link while the store does not answer.
-    fn may_reuse_ids_of(&self, mark: &Mark) -> bool {
-        let skipped = self.ledger.high_water.mark().restore.last_ids;
-        !self.ledger.is_known_to_be_used() && mark.last_ids.first_beyond(&skipped).is_some()
+    /// Most marks pass this with no read. So a worker can link while the store does not answer.
+    async fn check_last_ids(&self, id: Option<LedgerId>, mark: &Mark) -> Result<(), Error> {
+        let own = self.ledger.high_water.mark();
+        if !self.ledger.is_known_to_be_used() && mark.last_ids.first_beyond(&own.restore.last_ids).is_some() {
+            self.ledger.check_successor_of(mark, false).await?;
+        }
+        if mark.last_ids.first_beyond(&own.last_ids).is_some() {
+            let found = self.ledger.identity().await?;
+            // The mark of a later restore may come from a copy that was only tried out.
+            if id == Some(found.id) && mark.restore.epoch <= found.restore_epoch {
+                self.ledger.check_against(mark).await?;
+            }
+        }
+        Ok(())
     }
 
     fn sign(&self, mark: &Mark) -> Bytes {
-        let last_ids = Mark { last_ids: mark.last_ids.clone(), ..Mark::default() };
-        let bytes = encode(&(self.id, if self.id.is_some() { mark } else { &last_ids }));
+        let id = match &self.subject {
+            Subject::Embedded(id) => Some(*id),
+            Subject::Replicated(identity) => identity.borrow().map(|identity| identity.id),
+        };
+        let bytes = encode(&(id, mark));
         [&bytes, &blake3::keyed_hash(&self.secret, &bytes).as_bytes()[..]].concat().into()
     }
 

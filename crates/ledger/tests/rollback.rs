@@ -9,6 +9,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use common::*;
+use tokio::sync::watch;
 use tokio::time::{sleep, timeout};
 use tutti_ledger::store::{Key, MemoryStore, Transaction};
 use tutti_ledger::{Accepted, BackupError, Error, Ledger, MarkSigner, Options, Progress};
@@ -244,6 +245,12 @@ async fn signer(ledger: &Ledger) -> MarkSigner {
     ledger.mark_signer(SECRET).await.unwrap()
 }
 
+/// As a coordinator of a replicated ledger has it.
+async fn last_ids_signer(ledger: &Ledger) -> MarkSigner {
+    let _ = ledger.bind(KEY).await;
+    ledger.last_ids_signer(SECRET, watch::channel(ledger.identity().await.ok()).1)
+}
+
 #[tokio::test]
 async fn a_signed_mark_halts_a_ledger_that_has_gone_back_with_its_own_mark() {
     let rig = Rig::new().await;
@@ -322,8 +329,8 @@ async fn signed_last_ids_halt_a_new_ledger_once_and_no_ledger_that_has_them() {
     let (ledger, backup) = (rig.forgetful(), rig.dir.path().join("backup"));
     accept(&ledger, 2).await;
     ledger.backup(&backup).await.unwrap();
-    let mark = ledger.last_ids_signer(SECRET).next(None).await;
-    let check = async || rig.forgetful().last_ids_signer(SECRET).check(&mark).await;
+    let mark = last_ids_signer(&ledger).await.next(None).await;
+    let check = async || last_ids_signer(&rig.forgetful()).await.check(&mark).await;
     assert_eq!(check().await, Ok(()));
 
     rig.replace(Vec::new());
@@ -339,6 +346,29 @@ async fn signed_last_ids_halt_a_new_ledger_once_and_no_ledger_that_has_them() {
 
     rig.restore(Some(&backup), 2).await.unwrap();
     assert_eq!(check().await, Ok(()));
+}
+
+#[tokio::test]
+async fn signed_last_ids_halt_a_ledger_in_use_that_has_gone_back_and_no_other() {
+    let (rig, other) = (Rig::new().await, Rig::new().await);
+    let backup = rig.dir.path().join("backup");
+    let mark_of = async |rig: &Rig| last_ids_signer(&rig.forgetful()).await.next(None).await;
+    let check = async |rig: &Rig, mark| last_ids_signer(&rig.forgetful()).await.check(mark).await;
+    let lagging = last_ids_signer(&rig.forgetful()).await;
+    accept(&rig.forgetful(), 2).await;
+    let mark = mark_of(&rig).await;
+    assert_eq!((lagging.check(&mark).await, check(&other, &mark).await), (Ok(()), Ok(())));
+
+    rig.forgetful().backup(&backup).await.unwrap();
+    other.replace(Vec::new());
+    other.restore(Some(&backup), 9).await.unwrap();
+    let of_a_trial_restore = mark_of(&other).await;
+    assert_eq!(check(&rig, &of_a_trial_restore).await, Ok(()));
+
+    rig.go_back();
+    assert_halted(check(&rig, &mark).await, "change 3 was saved", 2);
+    rig.restore(Some(&backup), 2).await.unwrap();
+    assert_eq!(check(&rig, &mark).await, Ok(()));
 }
 
 /// A ledger keeps its last 30,000 revisions.

@@ -155,6 +155,26 @@ async fn coordinators_remember_a_revocation_across_their_own_crash() {
 }
 
 #[tokio::test]
+async fn workers_halt_a_replicated_ledger_that_has_gone_back_with_all_its_coordinators() {
+    let mut cluster = cluster_with_old_copies("").await;
+    let batch = cluster.prove(2).await;
+    for worker in cluster.names("worker") {
+        eventually("the worker has saved the mark", async || cluster.has_saved_mark(&worker, batch.batch_id)).await;
+    }
+    for coordinator in cluster.names("coordinator") {
+        cluster.end(&coordinator, Signal::KILL).await;
+        cluster.wipe(&coordinator);
+    }
+    go_back(&mut cluster).await;
+    cluster.names("coordinator").iter().for_each(|coordinator| cluster.restart(coordinator, &[]));
+    assert_refuses(&cluster, "coordinator-0").await;
+
+    succeeds(&mut cluster.ledger("backup --out backup"));
+    succeeds(&mut cluster.ledger("restore --from backup --last-id 2"));
+    assert_eq!(cluster.prove(3).await.batch_id, 3);
+}
+
+#[tokio::test]
 async fn an_old_embedded_ledger_is_refused_and_a_new_one_must_be_deliberate() {
     let cluster = Cluster::start(TINY).await;
     cluster.prove(1).await;

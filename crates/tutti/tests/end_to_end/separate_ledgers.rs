@@ -133,12 +133,7 @@ async fn a_lone_coordinator_with_an_old_or_a_new_disk_reuses_no_id_that_a_worker
 async fn ids_are_remembered_through_a_restart_of_every_node_and_a_rotation_until_the_marks_are_disowned() {
     let mut cluster = Cluster::start(&format!("{TINY} --workers 2")).await;
     cluster.prove(1).await;
-    // A mark has each queue's name and then its last id.
-    let has_saved_mark = |worker: &&str| {
-        let files = cluster.data_dir(worker).join("marks").read_dir().into_iter().flatten().flatten();
-        let files = files.filter(|file| file.path().extension().is_some_and(|extension| extension == "mark"));
-        files.flat_map(|file| std::fs::read(file.path())).any(|mark| mark.windows(8).any(|at| at == b"default\x01"))
-    };
+    let has_saved_mark = |worker: &&str| cluster.has_saved_mark(worker, 1);
     eventually("the workers have saved the mark", async || WORKERS.iter().all(has_saved_mark)).await;
     for node in [FIRST, WORKERS[0], WORKERS[1]] {
         cluster.end(node, Signal::KILL).await;
