@@ -4,12 +4,15 @@
 //! damaged. A file that cannot be read or written causes a warning and stops nothing.
 
 use std::fs::{self, File};
-use std::io::{self, Write};
+use std::io::{self, Read, Write};
 use std::path::{Path, PathBuf};
 
 use bytes::Bytes;
 use tokio::sync::watch;
 use tracing::warn;
+
+/// No more of a file is read. The mark of 200 queues is under 32 KiB, and a coordinator hangs up on a message of 1 MiB.
+const MARK_BYTES_MAX: u64 = 256 << 10;
 
 /// The last mark from one coordinator. Each new value is written to disk, and no order waits for that.
 pub(crate) type KeptMark = watch::Sender<Option<Bytes>>;
@@ -54,8 +57,8 @@ impl MarkFile {
     }
 
     fn load(&self) -> Option<Bytes> {
-        let read = |path: &PathBuf| match fs::read(path) {
-            Ok(mark) => Some(mark.into()),
+        let read = |path: &PathBuf| match read_mark(path) {
+            Ok(mark) => Some(mark),
             Err(error) if error.kind() == io::ErrorKind::NotFound => None,
             Err(error) => {
                 warn!(path = %path.display(), %error, "cannot read a coordinator's high-water mark");
@@ -79,6 +82,12 @@ impl MarkFile {
         }
         Ok(())
     }
+}
+
+fn read_mark(path: &Path) -> io::Result<Bytes> {
+    let mut mark = Vec::new();
+    File::open(path)?.take(MARK_BYTES_MAX).read_to_end(&mut mark)?;
+    Ok(mark.into())
 }
 
 #[cfg(test)]

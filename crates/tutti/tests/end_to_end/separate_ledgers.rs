@@ -153,6 +153,20 @@ async fn ids_are_remembered_through_a_restart_of_every_node_and_a_rotation_until
 }
 
 #[tokio::test]
+async fn a_worker_whose_saved_mark_is_damaged_gets_a_new_one() {
+    let mut cluster = Cluster::start(&format!("{TINY} --workers 1")).await;
+    cluster.prove(1).await;
+    eventually("the worker has saved the mark", async || cluster.has_saved_mark(WORKERS[0], 1)).await;
+    cluster.end(WORKERS[0], Signal::KILL).await;
+    for file in cluster.data_dir(WORKERS[0]).join("marks").read_dir().unwrap() {
+        std::fs::write(file.unwrap().path(), vec![0; 2 << 20]).unwrap();
+    }
+    cluster.restart(WORKERS[0], &[]);
+    eventually("the worker has saved the mark again", async || cluster.has_saved_mark(WORKERS[0], 1)).await;
+    cluster.prove(2).await;
+}
+
+#[tokio::test]
 async fn a_lone_coordinator_that_needs_no_worker_gives_no_id_before_they_have_had_time_to_dial() {
     let mut cluster = Cluster::start(&format!("{TINY} --workers 2 {ALWAYS_ADMIT}")).await;
     prove_and_end(&cluster, 1).await;
