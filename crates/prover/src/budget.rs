@@ -86,13 +86,27 @@ struct State {
 
 /// What one prover needs of a budget that it shares.
 #[derive(Clone, Copy)]
-pub(crate) struct Needs {
+pub struct Needs {
     /// What stays in memory while it has no run.
-    pub idle_bytes: usize,
+    pub(crate) idle_bytes: usize,
     /// What each thread keeps for it. A thread keeps only the most that any prover has needed.
-    pub thread_bytes: usize,
+    pub(crate) thread_bytes: usize,
     /// The least budget for one run, if it were alone.
-    pub bytes_min: usize,
+    pub(crate) bytes_min: usize,
+}
+
+impl Needs {
+    /// The least budget in which any one of these provers could have a run, while the others are idle.
+    pub fn bytes_min_together(all: &[Needs], threads: usize) -> usize {
+        all.iter().map(|own| own.bytes_min + own.bytes_of_others(all.iter(), threads)).max().unwrap_or(0)
+    }
+
+    /// What the other provers take even while they are idle. `all` includes this one.
+    fn bytes_of_others<'a>(&self, all: impl Iterator<Item = &'a Needs> + Clone, threads: usize) -> usize {
+        let idle_bytes: usize = all.clone().map(|needs| needs.idle_bytes).sum();
+        let thread_bytes = all.map(|needs| needs.thread_bytes).fold(0, usize::max);
+        idle_bytes - self.idle_bytes + threads * (thread_bytes - self.thread_bytes)
+    }
 }
 
 #[derive(Default)]
@@ -120,13 +134,6 @@ impl Budget {
         self.shortfall(&self.state(), 0) > 0
     }
 
-    /// The least budget in which any one of the provers could have a run, while the others are idle.
-    pub fn bytes_min(&self) -> usize {
-        let state = self.state();
-        let beside_others = |(&id, needs): (_, &Needs)| needs.bytes_min + state.bytes_of_others(id, self.threads);
-        state.provers.iter().map(beside_others).max().unwrap_or(0)
-    }
-
     /// Counts a prover among those that share the budget, for as long as the reservation lives. It holds no memory.
     pub(crate) fn join(&self, needs: Needs) -> Reservation {
         let mut state = self.state();
@@ -137,7 +144,8 @@ impl Budget {
 
     /// What the other provers take even while they are idle. `prover` is from [`Budget::join`].
     pub(crate) fn bytes_of_others(&self, prover: &Reservation) -> usize {
-        self.state().bytes_of_others(prover.id, self.threads)
+        let state = self.state();
+        state.provers[&prover.id].bytes_of_others(state.provers.values(), self.threads)
     }
 
     pub(crate) fn bytes(&self) -> usize {
@@ -292,13 +300,6 @@ impl State {
         }
         self.forecasts.remove(&id);
         self.provers.remove(&id);
-    }
-
-    fn bytes_of_others(&self, prover: u64, threads: usize) -> usize {
-        let (all, own) = (self.provers.values(), self.provers[&prover]);
-        let idle_bytes: usize = all.clone().map(|needs| needs.idle_bytes).sum();
-        let thread_bytes = all.map(|needs| needs.thread_bytes).fold(0, usize::max);
-        idle_bytes - own.idle_bytes + threads * (thread_bytes - own.thread_bytes)
     }
 
     /// What the largest tasks that can run at once work in.
@@ -465,12 +466,15 @@ mod tests {
     #[test]
     fn a_prover_leaves_room_for_the_others_until_they_have_gone() {
         let budget = budget_of(0, 2);
-        let large = budget.join(Needs { idle_bytes: 100, thread_bytes: 10, bytes_min: 1000 });
-        let small = budget.join(Needs { idle_bytes: 30, thread_bytes: 3, bytes_min: 300 });
+        let needs = [
+            Needs { idle_bytes: 100, thread_bytes: 10, bytes_min: 1000 },
+            Needs { idle_bytes: 30, thread_bytes: 3, bytes_min: 300 },
+        ];
+        let [large, small] = needs.map(|needs| budget.join(needs));
         assert_eq!([&large, &small].map(|prover| budget.bytes_of_others(prover)), [30, 114]);
-        assert_eq!(budget.bytes_min(), 1030);
+        assert_eq!(Needs::bytes_min_together(&needs, 2), 1030);
         drop(large);
-        assert_eq!((budget.bytes_of_others(&small), budget.bytes_min()), (0, 300));
+        assert_eq!((budget.bytes_of_others(&small), Needs::bytes_min_together(&needs[1..], 2)), (0, 300));
     }
 
     #[test]

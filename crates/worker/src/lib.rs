@@ -52,6 +52,7 @@ mod options;
 mod pools;
 mod prover;
 mod restart;
+mod seniority;
 mod sets;
 mod shared;
 mod speed;
@@ -80,6 +81,7 @@ use crate::loaded::LoadedKeys;
 pub use crate::memory::{default_mib, fixed_slack_mib, machine_mib, prover_bytes, useful_mib};
 pub use crate::options::Options;
 use crate::pools::{Pools, new_pool};
+use crate::seniority::Seniority;
 use crate::sets::OpenSet;
 use crate::shared::SharedAgenda;
 use crate::uplink::Uplink;
@@ -140,6 +142,7 @@ struct Worker {
     memory_mib: usize,
     /// The part of that memory which all the sets' provers and keys share.
     budget: Budget,
+    seniority: Mutex<Seniority>,
     shared: Arc<SharedAgenda>,
     cache: Arc<Cache>,
     loaded: Arc<LoadedKeys>,
@@ -166,6 +169,7 @@ impl Worker {
             shared: Arc::new(SharedAgenda::new(agenda, loaded.clone(), &options.coordinators)),
             fault_injector: options.misbehave.map(FaultInjector::new),
             budget: Budget::new(memory::budget_bytes(threads, memory_mib), threads),
+            seniority: Mutex::new(Seniority::new(threads, memory_mib)),
             open_sets: Mutex::default(),
             pools: Pools::default(),
             options,

@@ -7,10 +7,10 @@ use std::fs::read_to_string;
 use std::ops::RangeInclusive;
 use std::path::Path;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result};
 use tutti_circuit::{Footprint, Shape};
 use tutti_keys::Cache;
-use tutti_prover::{Budget, Curve, Prover};
+use tutti_prover::{Curve, Needs, Prover};
 
 /// The rest is left to the system, and to the page cache that holds the keys' files.
 const BUDGET_PERCENT: usize = 80;
@@ -59,11 +59,9 @@ pub(crate) fn budget_bytes(threads: usize, memory_mib: usize) -> usize {
     memory_mib.saturating_sub(PROCESS_MIB + slack_mib).saturating_mul(1 << 20)
 }
 
-/// It is an error unless each of the budget's provers can have a run while the others are idle.
-pub(crate) fn check_shared(budget: &Budget, memory_mib: usize) -> Result<()> {
-    let needed_mib = budget.bytes_min().div_ceil(1 << 20) + PROCESS_MIB;
-    ensure!(needed_mib <= memory_mib, "together with the other sets of keys, these need --memory {needed_mib} or more");
-    Ok(())
+/// The least `--memory` in which each of these provers can have a run while the others are idle.
+pub(crate) fn least_mib_together(provers: &[Needs], threads: usize) -> usize {
+    Needs::bytes_min_together(provers, threads).div_ceil(1 << 20) + PROCESS_MIB
 }
 
 /// How many of a circuit's runs a worker holds even if they take its slack. It is an error if not even one fits.

@@ -7,8 +7,8 @@ use tracing::{error, warn};
 use tutti_circuit::Footprint;
 use tutti_executor::{Failure, Limits, Witnesses};
 use tutti_keys::{CurveName, KeySet, Manifest, NamedCurve};
-use tutti_protocol::{KeyId, RunId, SliceId, TaskTable};
-use tutti_prover::{Bls12_381, Bn254, Prover, SliceKey, SliceRun, Task};
+use tutti_protocol::{KeyId, KeySetId, RunId, SliceId, TaskTable};
+use tutti_prover::{Bls12_381, Bn254, Needs, Prover, SliceKey, SliceRun, Task};
 use tutti_scheduler::TaskResult;
 
 use crate::shared::Work;
@@ -18,6 +18,7 @@ use crate::{Worker, memory};
 pub(crate) trait SetProver: Send + Sync {
     /// The full table. If the circuit has no fifth powers, the leader never asks for `h3` and `h4`.
     fn tasks(&self) -> Arc<TaskTable>;
+    fn needs(&self, worker: &Worker) -> Needs;
     fn runs_max(&self, worker: &Worker) -> usize;
     fn unload_waiting(&self);
     fn set_expected_slices(&self, slices: &[SliceId]);
@@ -29,10 +30,10 @@ pub(crate) trait SetProver: Send + Sync {
 }
 
 /// Builds a set's circuit and prover, on the ambient pool, and starts an executor from each of that pool's threads.
-pub(crate) fn open(worker: &Worker, keys: &KeySet) -> anyhow::Result<Box<dyn SetProver>> {
+pub(crate) fn open(worker: &Worker, set: KeySetId, keys: &KeySet) -> anyhow::Result<Box<dyn SetProver>> {
     Ok(match keys.manifest.curve {
-        CurveName::Bn254 => Box::new(ProverOn::<Bn254>::open(worker, keys)?),
-        CurveName::Bls12_381 => Box::new(ProverOn::<Bls12_381>::open(worker, keys)?),
+        CurveName::Bn254 => Box::new(ProverOn::<Bn254>::open(worker, set, keys)?),
+        CurveName::Bls12_381 => Box::new(ProverOn::<Bls12_381>::open(worker, set, keys)?),
     })
 }
 
@@ -52,19 +53,15 @@ struct RunState<C: NamedCurve> {
 }
 
 impl<C: NamedCurve> ProverOn<C> {
-    fn open(worker: &Worker, keys: &KeySet) -> anyhow::Result<Self> {
+    fn open(worker: &Worker, set: KeySetId, keys: &KeySet) -> anyhow::Result<Self> {
         // The memory is checked first, since checking the circuit builds gates that may not fit.
         let unchecked = keys.circuit::<C>(&*worker.catalog)?;
         let footprint = unchecked.footprint();
         memory::runs_before_slack::<C>(&unchecked.shape(), footprint, worker.threads, worker.memory_mib)?;
-        let circuit = keys.check::<C>(unchecked)?;
-        let prover = {
-            // In turn, or two sets that do not fit together could each be refused because of the other.
-            let _turn = worker.open_sets.lock();
-            let prover = Prover::new(circuit, &worker.budget);
-            memory::check_shared(&worker.budget, worker.memory_mib)?;
-            prover
-        };
+        let needs = Prover::<C>::needs(&unchecked.shape(), footprint, worker.threads);
+        worker.seniority.lock().check(set, needs)?;
+        let prover = Prover::new(keys.check::<C>(unchecked)?, &worker.budget);
+        worker.seniority.lock().claim(set, needs);
         let witnesses = Witnesses::start(keys.clone(), worker.budget.clone());
         let witness_mib_max = tutti_executor::default_memory_mib(&keys.manifest.shape).max(worker.memory_mib as u64);
         Ok(ProverOn { prover, footprint, manifest: keys.manifest.clone(), witnesses, witness_mib_max })
@@ -109,6 +106,10 @@ impl<C: NamedCurve> ProverOn<C> {
 impl<C: NamedCurve> SetProver for ProverOn<C> {
     fn tasks(&self) -> Arc<TaskTable> {
         Arc::new(Task::table::<C>(false))
+    }
+
+    fn needs(&self, worker: &Worker) -> Needs {
+        Prover::<C>::needs(&self.manifest.shape, self.footprint, worker.threads)
     }
 
     fn runs_max(&self, worker: &Worker) -> usize {

@@ -51,6 +51,7 @@ pub(crate) async fn follow(worker: Arc<Worker>) -> Infallible {
         let change = worker.shared.until(|agenda| agenda.key_sets().filter(|&sets| sets != in_service).map(Vec::from));
         if let Ok(sets) = tokio::time::timeout(RETRY_PAUSE, change).await {
             tasks.close_all_but(&worker, sets.clone()).await;
+            worker.seniority.lock().follow(&sets);
             for named in &sets {
                 tasks.start(&worker, named);
             }
@@ -120,6 +121,18 @@ async fn keep_open(worker: Arc<Worker>, named: NamedKeys, store: KeyStore) {
     }
 }
 
+/// Closes the sets that have to give way to an earlier one, which was slower to open.
+fn close_juniors(worker: &Worker) {
+    let open =
+        Vec::from_iter(worker.open_sets.lock().values().map(|set| (set.named.clone(), set.prover.needs(worker))));
+    for (named, needs) in open {
+        let checked = worker.seniority.lock().check(named.id(), needs);
+        if let Err(error) = checked {
+            report_unable(worker, &named, error.to_string());
+        }
+    }
+}
+
 /// Each open set takes some memory even while it is idle, so the room for runs changes as sets come and go.
 fn recount_runs(worker: &Worker) {
     let counts = Vec::from_iter(worker.open_sets.lock().iter().map(|(&id, set)| (id, set.prover.runs_max(worker))));
@@ -146,6 +159,7 @@ async fn open_and_serve(worker: &Arc<Worker>, named: &NamedKeys, store: &KeyStor
     info!(keys = set.named.name, runs_max, "ready to prove");
     worker.open_sets.lock().insert(id, set.clone());
     worker.shared.update(|agenda, reports| agenda.on_opened(id, set.prover.tasks(), runs_max, reports));
+    close_juniors(worker);
     recount_runs(worker);
 
     let fetch_assets_of_new_keys = async {
@@ -177,7 +191,7 @@ fn open(worker: &Worker, named: NamedKeys, mut keys: KeySet) -> Result<OpenSet> 
     }
     let held = worker.shared.update(|agenda, _| agenda.held_slices(named.srs));
     let assets = AssetCache::open(&worker.cache.set_dir(&named), &mut keys, &held);
-    let prover = prover::open(worker, &keys)?;
+    let prover = prover::open(worker, named.id(), &keys)?;
     fetch_assets(&assets, &held)?;
     tutti_kernels::release_free_heap();
     Ok(OpenSet { named, keys, assets, prover })

@@ -22,7 +22,7 @@ use tutti_kernels::{Column, Scalar, warm_msm};
 
 use self::memory::loaded::{Lease, LoadedCircuit, LoadedSlice, LoadedTemplate};
 use self::rounds::Slice;
-use crate::{Budget, Curve, Reservation, SliceKey, Task};
+use crate::{Budget, Curve, Needs, Reservation, SliceKey, Task};
 
 /// Computes any slice of one circuit, within a memory [`Budget`] that other provers may share. All of a worker's
 /// threads share one for each circuit.
@@ -79,6 +79,11 @@ impl<C: Curve> Prover<C> {
     ) -> RangeInclusive<usize> {
         let sizes = Sizes::new::<C>(shape, footprint, threads);
         sizes.bytes_min(slices.max(1))..=sizes.bytes_with_all_caches(slices.max(1))
+    }
+
+    /// What a prover for such a circuit needs of a budget that it shares.
+    pub fn needs(shape: &Shape, footprint: Footprint, threads: usize) -> Needs {
+        Sizes::new::<C>(shape, footprint, threads).needs()
     }
 
     /// How many runs fit in the budget with their keys, if every cache is evicted and the other provers are idle. It is

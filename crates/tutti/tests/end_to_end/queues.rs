@@ -211,6 +211,36 @@ async fn a_queue_whose_keys_are_missing_holds_up_no_other() {
 }
 
 #[tokio::test]
+async fn a_worker_with_memory_for_one_queue_serves_the_first_whichever_keys_it_opens_sooner() {
+    let mut cluster = Cluster::start("--circuit random --rows-log2 15 --slices 1 --workers 1").await;
+    Queue::add(&cluster, "side", "--circuit random --curve bn254 --rows-log2 15 --slices 2", "--background --force");
+    cluster.end("worker-0", Signal::KILL).await;
+    cluster.restart("worker-0", &["--memory=1".into()]);
+    let needed_mib = |cluster: &Cluster, keys: &str| {
+        let log = cluster.log("worker-0");
+        let (_, rest) =
+            log.lines().filter(|line| line.contains(keys)).find_map(|line| line.split_once("needs --memory "))?;
+        rest.split(' ').next()?.parse::<u32>().ok()
+    };
+    let needs = || ["\"first\"", "\"side\""].map(|keys| needed_mib(&cluster, keys));
+    eventually("the worker says what each set needs", async || needs().iter().all(Option::is_some)).await;
+    let for_either = needs().into_iter().flatten().max().unwrap();
+
+    cluster.end("worker-0", Signal::KILL).await;
+    cluster.wipe("worker-0");
+    let [manifest, hidden] = ["keys/manifest.json", "hidden"].map(|name| cluster.dir().join(name));
+    std::fs::rename(&manifest, &hidden).unwrap();
+    let logged = cluster.log("worker-0").len();
+    cluster.restart("worker-0", &[format!("--memory={for_either}")]);
+    let says = |words: &str| cluster.log("worker-0")[logged..].contains(words);
+    eventually("the later queue's keys are open", async || says("ready to prove keys=\"side\"")).await;
+    std::fs::rename(hidden, manifest).unwrap();
+    eventually("one set has to give way", async || says("together with the other sets")).await;
+    assert!(says("ready to prove keys=\"first\""), "the first queue's keys were refused");
+    cluster.prove(1).await;
+}
+
+#[tokio::test]
 async fn only_a_token_for_all_queues_finds_them_in_the_metrics() {
     let cluster = Cluster::start(&format!("{TINY} --workers 1")).await;
     let tenant = add_token(&cluster, "tenant", "read").await;
