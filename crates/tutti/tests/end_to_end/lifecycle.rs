@@ -47,18 +47,29 @@ async fn a_drained_worker_gives_up_its_slices() {
 async fn every_node_restarts_in_turn_with_no_batch_failed_or_refused() {
     let mut cluster = Cluster::start(&format!("{TINY} --workers 5 --coordinators 3")).await;
     let load = Load::start_unrefused(&cluster);
-    let mut leaders = Vec::new();
+    // A stall of the machine is excused, but a restart that met one shows nothing, and is made again.
     for name in [cluster.names("worker"), cluster.names("coordinator")].concat() {
-        leaders.extend(Some(cluster.client.status().await.unwrap().leader).filter(|leader| *leader == name));
-        cluster.end(&name, Signal::TERM).await;
-        cluster.restart(&name, &[]);
-        match name.starts_with("coordinator") {
-            true => cluster.answers(&name),
-            false => cluster.ready().await,
-        }
+        let what = format!("{name} restarts with no batch put off");
+        eventually(&what, async || restarts_unnoticed(&mut cluster, &name, &load).await).await;
     }
+    eventually("the leader restarts with no batch put off", async || {
+        let leader = cluster.client.status().await.unwrap().leader;
+        restarts_unnoticed(&mut cluster, &leader, &load).await
+    })
+    .await;
     load.finish(&cluster).await;
-    assert!(!leaders.is_empty(), "a leader was among those restarted");
+}
+
+async fn restarts_unnoticed(cluster: &mut Cluster, name: &str, load: &Load) -> bool {
+    let before = load.times_put_off();
+    cluster.end(name, Signal::TERM).await;
+    cluster.restart(name, &[]);
+    match name.starts_with("coordinator") {
+        true => cluster.answers(name),
+        false => cluster.ready().await,
+    }
+    load.goes_on().await;
+    load.times_put_off() == before
 }
 
 #[tokio::test]

@@ -1,6 +1,7 @@
 //! A client that sends one batch after another, while a test restarts and kills nodes.
 
 use std::path::PathBuf;
+use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
 use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
 
@@ -24,6 +25,7 @@ type Excuse = fn(&str, Duration) -> bool;
 pub struct Load {
     access: Arc<Access>,
     proofs: Arc<Mutex<Vec<Batch>>>,
+    times_put_off: Arc<AtomicU32>,
     task: JoinHandle<()>,
 }
 
@@ -48,9 +50,15 @@ impl Load {
 
     fn with_excuse(cluster: &Cluster, is_excused: Excuse) -> Load {
         let access = Arc::new(Access::of(cluster));
-        let proofs = Arc::default();
-        let task = tokio::spawn(send(access.clone(), cluster.generate(1), is_excused, Arc::clone(&proofs)));
-        Load { access, proofs, task }
+        let (proofs, times_put_off) = (Arc::default(), Arc::default());
+        let send =
+            send(access.clone(), cluster.generate(1), is_excused, Arc::clone(&proofs), Arc::clone(&times_put_off));
+        Load { access, proofs, times_put_off, task: tokio::spawn(send) }
+    }
+
+    /// How many answers have been excused so far.
+    pub fn times_put_off(&self) -> u32 {
+        self.times_put_off.load(Relaxed)
     }
 
     /// Shows this token from now on.
@@ -105,7 +113,13 @@ impl Access {
     }
 }
 
-async fn send(access: Arc<Access>, batch: Bytes, is_excused: Excuse, proofs: Arc<Mutex<Vec<Batch>>>) {
+async fn send(
+    access: Arc<Access>,
+    batch: Bytes,
+    is_excused: Excuse,
+    proofs: Arc<Mutex<Vec<Batch>>>,
+    times_put_off: Arc<AtomicU32>,
+) {
     let mut coordinators = access.urls.iter().cycle();
     for id in 1_u64.. {
         let answer = loop {
@@ -125,6 +139,7 @@ async fn send(access: Arc<Access>, batch: Bytes, is_excused: Excuse, proofs: Arc
                     let is_put_off = status == StatusCode::SERVICE_UNAVAILABLE && is_excused(&text, waited);
                     assert!(is_put_off, "batch {id}, after {waited:?}: {text}");
                     println!("batch {id} was put off: {text}");
+                    times_put_off.fetch_add(1, Relaxed);
                 }
                 Err(_) => {} // That coordinator is down.
             }

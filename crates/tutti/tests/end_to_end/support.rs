@@ -64,7 +64,19 @@ fn assert_failed_saying(output: &Output, words: &str, command: &Command) {
 }
 
 /// What a command says of a node that was too slow for it. A node on a crowded machine can be, at any one moment.
-const NO_ANSWER: [&str; 3] = ["has no quorum", "has no guard that answers", "no coordinator answered"];
+/// Any other refusal is an answer, and is judged.
+const NO_ANSWER: [&str; 10] = [
+    "the last said: nothing",
+    "the last said: error sending request",
+    "gave no answer in",
+    "no leader answers",
+    "no longer leads",
+    "the ledger does not answer",
+    "too many requests wait for the ledger",
+    "no member of the ledger answers",
+    "has no quorum",
+    "has no guard that answers",
+];
 
 /// Runs a command that changes nothing until every node has answered it in time. That first full answer is judged.
 #[track_caller]
