@@ -18,7 +18,13 @@ use crate::{Failure, Limits};
 pub struct Witnesses {
     keys: KeySet,
     budget: Budget,
-    idle: Mutex<Vec<(Executor, Reservation)>>,
+    idle: Mutex<Vec<Idle>>,
+}
+
+struct Idle {
+    executor: Executor,
+    bytes: usize,
+    room: Reservation,
 }
 
 impl Witnesses {
@@ -38,7 +44,7 @@ impl Witnesses {
         limits: Limits,
     ) -> Result<(Witness<F>, Duration), Failure> {
         let (mut executor, room) = match self.take_idle() {
-            Some((executor, room)) => (executor, Some(room)),
+            Some(Idle { executor, room, .. }) => (executor, Some(room)),
             None => (self.start_one()?, None),
         };
         let built = executor.witness(slice, input, limits);
@@ -49,18 +55,24 @@ impl Witnesses {
         built
     }
 
+    /// The memory that the idle executors keep.
+    pub fn idle_bytes(&self) -> usize {
+        self.idle.lock().iter().map(|idle| idle.bytes).sum()
+    }
+
     fn start_one(&self) -> Result<Executor, Failure> {
         Executor::start(&self.keys, Purpose::Witnesses, &|| true)
     }
 
-    fn take_idle(&self) -> Option<(Executor, Reservation)> {
+    fn take_idle(&self) -> Option<Idle> {
         let mut idle = self.idle.lock();
-        idle.retain_mut(|(executor, _)| !executor.has_ended());
+        idle.retain_mut(|idle| !idle.executor.has_ended());
         idle.pop()
     }
 
     fn keep(&self, executor: Executor) {
-        let room = self.budget.reserve(executor.own_bytes());
-        self.idle.lock().push((executor, room));
+        let bytes = executor.own_bytes();
+        let room = self.budget.reserve(bytes);
+        self.idle.lock().push(Idle { executor, bytes, room });
     }
 }

@@ -142,6 +142,11 @@ impl Budget {
         Reservation { budget: self.clone(), id }
     }
 
+    /// Has the others leave at least this much for a prover while it is idle. `prover` is from [`Budget::join`].
+    pub(crate) fn raise_idle_bytes(&self, prover: &Reservation, bytes: usize) {
+        self.state().provers.entry(prover.id).and_modify(|needs| needs.idle_bytes = needs.idle_bytes.max(bytes));
+    }
+
     /// What the other provers take even while they are idle. `prover` is from [`Budget::join`].
     pub(crate) fn bytes_of_others(&self, prover: &Reservation) -> usize {
         let state = self.state();

@@ -63,6 +63,7 @@ impl<C: NamedCurve> ProverOn<C> {
         let prover = Prover::new(keys.check::<C>(unchecked)?, &worker.budget);
         worker.seniority.lock().claim(set, needs);
         let witnesses = Witnesses::start(keys.clone(), worker.budget.clone());
+        prover.note_kept_bytes(witnesses.idle_bytes());
         let witness_mib_max = tutti_executor::default_memory_mib(&keys.manifest.shape).max(worker.memory_mib as u64);
         Ok(ProverOn { prover, footprint, manifest: keys.manifest.clone(), witnesses, witness_mib_max })
     }
@@ -82,6 +83,7 @@ impl<C: NamedCurve> ProverOn<C> {
             Limits { threads: work.cores, time: work.witness_time_max, memory_mib: self.witness_mib_max, is_wanted };
         let build = || {
             let (witness, cpu_time) = self.witnesses.build(slice, work.input.clone(), limits)?;
+            self.prover.note_kept_bytes(self.witnesses.idle_bytes());
             worker.shared.add_executor_time(cpu_time);
             Ok(witness)
         };

@@ -97,6 +97,12 @@ impl<C: Curve> Prover<C> {
         self.loaded.budget.bytes_of_others(&self.share)
     }
 
+    /// Has the other provers leave room for what the caller keeps for this circuit between runs. The most that it has
+    /// kept counts, so that their `runs_max` does not go up and down.
+    pub fn note_kept_bytes(&self, bytes: usize) {
+        self.loaded.budget.raise_idle_bytes(&self.share, self.loaded.sizes.needs().idle_bytes + bytes);
+    }
+
     /// Drops the layouts of the expected slices that have no run, if each has a template of its own. No other prover's
     /// `runs_max` counts those.
     pub fn unload_waiting(&self) {

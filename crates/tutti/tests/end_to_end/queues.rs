@@ -241,6 +241,20 @@ async fn a_worker_with_memory_for_one_queue_serves_the_first_whichever_keys_it_o
 }
 
 #[tokio::test]
+async fn a_worker_leaves_room_for_another_queues_idle_executor() {
+    let cluster = Cluster::start(&format!("{TINY} --workers 1 --worker-memory 100")).await;
+    Queue::add(&cluster, "side", "--circuit random --curve bn254 --rows-log2 8 --slices 2", "--background");
+    let counts = || {
+        let log = cluster.log("worker-0");
+        Vec::from_iter(log.lines().filter_map(|line| line.split_once("runs_max=")?.1.parse::<u32>().ok()))
+    };
+    eventually("both sets are open", async || counts().len() >= 2).await;
+    let (alone, beside) = (counts()[0], counts()[1]);
+    // The other's template takes under 1% of the room for runs, and its executor about 2%.
+    assert!(beside < alone - alone / 64, "{alone} runs fit alone, and {beside} beside another queue");
+}
+
+#[tokio::test]
 async fn only_a_token_for_all_queues_finds_them_in_the_metrics() {
     let cluster = Cluster::start(&format!("{TINY} --workers 1")).await;
     let tenant = add_token(&cluster, "tenant", "read").await;
