@@ -119,7 +119,11 @@ impl Uploads {
 impl QueueUploads {
     fn new(limits: Limits) -> Self {
         let (of_known_length, of_unknown_length) = (Pool::new(room_units(0)), Pool::new(UNKNOWN_LENGTHS_AT_ONCE));
-        QueueUploads { circuit_bytes_max: 0.into(), limits, of_known_length, of_unknown_length }
+        let split_turns = Arc::new(SplitTurns {
+            while_open: Semaphore::new(SPLIT_WHILE_OPEN_MAX),
+            when_sealed: Semaphore::new(SPLIT_WHEN_SEALED_MAX),
+        });
+        QueueUploads { circuit_bytes_max: 0.into(), limits, of_known_length, of_unknown_length, split_turns }
     }
 
     /// Whether a body says how long it is, and is within the bounds that are known so far.
