@@ -189,7 +189,10 @@ async fn a_bad_bit_in_an_idle_executors_circuit_is_not_blamed_on_a_batch() {
     cluster.prove(1).await;
     // There are two if the client gave up on a slow answer and sent its batch again.
     let idle = cluster.children("coordinator-0");
-    assert!(idle.iter().flat_map(|&executor| flip_in_process(executor, &chain_id.to_ne_bytes())).sum::<usize>() > 0);
+    assert!(
+        idle.iter().flat_map(|&executor| flip_in_process(executor, &chain_id.to_ne_bytes(), |_| true)).sum::<usize>()
+            > 0
+    );
     let upload = Upload::begin(&cluster, "coordinator-0", &cluster.generate(2)).await;
     cluster.proof(upload.seal().await.id()).await;
     eventually("the damaged executors have ended", async || idle.iter().copied().all(has_ended)).await;
