@@ -88,7 +88,18 @@ fn test(sh: &Shell, args: &[String]) -> Result<()> {
     // Apart from the others, which run on the very program that users get.
     let misbehaviour = "--short --trials 0 --faults workers-refuse-renamed rack-hang rack-nearly-there poison-*";
     faults(sh, &misbehaviour.split(' ').map(String::from).collect::<Vec<_>>())?;
+    constant_time_test(sh)?;
     upgrade_test(sh, &this_release(sh), &next_release)
+}
+
+/// The tests' dependencies turn on features of the arithmetic's, so `cargo test` builds a program that differs a little
+/// from the one that users get. Whether that one branches on a secret can be seen only in its own machine code.
+fn constant_time_test(sh: &Shell) -> Result<()> {
+    cmd!(sh, "cargo build --release --locked").run()?;
+    let scratch = sh.create_temp_dir()?;
+    sh.copy_file(this_release(sh), scratch.path())?;
+    let test = cmd!(sh, "cargo test --release --locked --test end_to_end constant_time::");
+    Ok(test.env("SHIPPED_PROGRAM", scratch.path().join("tutti")).run()?)
 }
 
 fn rehearse_upgrade(sh: &Shell) -> Result<()> {

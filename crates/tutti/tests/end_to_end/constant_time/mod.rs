@@ -3,6 +3,8 @@
 //! Valgrind's memcheck follows undefined bits through every instruction, and reports each jump or address that depends on
 //! one. `secret_draws.c` marks the secrets as undefined, and `allowed.supp` lists the branches that remain, with reasons.
 //! Valgrind has no AVX-512, so `kernels/tests/same_steps.rs` checks those kernels in another way.
+//!
+//! `cargo xtask test` runs these twice: the second time, `SHIPPED_PROGRAM` names what `cargo build` has made.
 
 use std::process::Command;
 
@@ -34,7 +36,7 @@ fn run_under_valgrind(dir: &Folder, curve: &str, command: impl Fn(Backend) -> St
     for backend in emulated {
         let mut valgrind = program("valgrind", dir.path(), "--quiet --error-exitcode=99 --num-callers=100");
         valgrind.arg(format!("--suppressions={}", here.join("allowed.supp").display()));
-        valgrind.arg(env!("CARGO_BIN_EXE_tutti"));
+        valgrind.arg(std::env::var_os("SHIPPED_PROGRAM").unwrap_or(env!("CARGO_BIN_EXE_tutti").into()));
         valgrind.args(command(*backend).split(' ')).env("RAYON_NUM_THREADS", "1");
         valgrind.env("LD_PRELOAD", &library).env("TUTTI_KERNELS", backend.name());
         let output = valgrind.output().expect("valgrind is missing; run `cargo xtask tools`");
