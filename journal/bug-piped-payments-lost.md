@@ -8,8 +8,11 @@ succeeded and moved the state on. `rewind` took that back, but the payments were
 **Fix.** Before the seal, `pack` saves payments from a pipe beside their undo record. So they also outlast a killed `submit`, and a batch that
 fails later. `rewind` lists the files of the batches that it undoes, and `prune` deletes each with its record. For any packer, `submit -`
 writes a sealed batch that gets no id to a private file, unless the cluster called it malformed.
+A file of payments is named by both ends of its batch. Named by its end alone, it was listed for another batch with that end, and held the wrong payments.
 
-**Test.** `piped_payments_outlast_an_upload_that_is_refused_after_its_seal` and `a_piped_batch_that_gets_no_id_is_kept_in_a_file`, end to end.
+**Test.** `piped_payments_outlast_an_upload_that_is_refused_after_its_seal` and `a_piped_batch_that_gets_no_id_is_kept_in_a_file`, end to end,
+and `a_rewind_lists_no_piped_payments_that_were_since_packed_in_other_batches`.
 
 **Cost.** About 330 bytes for each payment until it is pruned: 13 MB for 40,000, which are written and synced before the seal.
+If an undone batch is never packed again as it was, `prune` leaves its file, for you to delete.
 What a packer has read when it fails before its seal is still the producer's to keep. So are circom's steps, if `submit` is killed.

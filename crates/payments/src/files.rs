@@ -305,8 +305,9 @@ fn pack<F: PaymentField>(
         blobs.save(path)?;
     }
     let log = UndoLog::of(files.state);
-    let kept =
-        (!packed_json.is_empty()).then(|| log.keep_payments(state.checkpoint_words(), &packed_json)).transpose()?;
+    let kept = (!packed_json.is_empty())
+        .then(|| log.keep_payments(&before, state.checkpoint_words(), &packed_json))
+        .transpose()?;
     log.record(&before, &state)?;
     let seal = || out.write(&mut batch, &end).and_then(|()| out.close(&batch));
     match left_over_file {

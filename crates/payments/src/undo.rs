@@ -6,7 +6,8 @@
 //! checkpoint before   checkpoint after   (account: u32   (nonce: u32   balance: u64) before and after)*   BLAKE3 of all that
 //! ```
 //!
-//! If the batch's payments came from a pipe, they lie beside its record, in `NAME.json`.
+//! If the batch's payments came from a pipe, they lie beside its record, in `NAME.START.json`. `START` is the payments hash
+//! before the batch: after a rewind, the same payments may be cut into other batches, with the same end.
 //!
 //! Rewinding deletes no record, and a record can be applied in either direction. So a rewind can itself be undone.
 
@@ -70,7 +71,7 @@ impl UndoLog {
         let unwanted = lineage[..lineage.len() - 1].get(keep..).unwrap_or_default();
         // Oldest first, so that whatever a crash leaves is found the next time.
         for &end in unwanted.iter().rev() {
-            for path in self.kept_payments(end).into_iter().chain([self.path(end)]) {
+            for path in self.kept_payments(end)?.into_iter().chain([self.path(end)]) {
                 fs::remove_file(&path).map_err(|error| FileError::Write { path, error })?;
             }
         }
@@ -98,9 +99,14 @@ impl UndoLog {
         replace(&self.path(after), &bytes)
     }
 
-    /// Durably keeps the payments of the batch that ends at `end`, and returns their file.
-    pub(crate) fn keep_payments(&self, end: CheckpointWords, json: &str) -> Result<PathBuf, FileError> {
-        let path = self.payments_path(end);
+    /// Durably keeps the payments of the batch from `before` to `end`, and returns their file.
+    pub(crate) fn keep_payments(
+        &self,
+        before: &Snapshot,
+        end: CheckpointWords,
+        json: &str,
+    ) -> Result<PathBuf, FileError> {
+        let path = self.payments_path(before.checkpoint, end);
         create_folder(&self.folder)?;
         replace(&path, json.as_bytes()).map(|()| path)
     }
@@ -131,7 +137,7 @@ impl UndoLog {
         if state.checkpoint_words() != target {
             return Err(FileError::DamagedUndo(self.folder.clone()));
         }
-        Ok(back.into_iter().rev().filter_map(|end| self.kept_payments(end)).collect())
+        back.into_iter().rev().filter_map(|end| self.kept_payments(end).transpose()).collect()
     }
 
     pub(crate) fn route(&self, from: CheckpointWords, to: CheckpointWords) -> Result<Route, FileError> {
@@ -180,12 +186,12 @@ impl UndoLog {
         self.folder.join(hex::encode(payments_hash))
     }
 
-    fn payments_path(&self, end: CheckpointWords) -> PathBuf {
-        self.path(end).with_added_extension("json")
+    fn payments_path(&self, [_, start]: CheckpointWords, end: CheckpointWords) -> PathBuf {
+        self.path(end).with_added_extension(hex::encode(start)).with_added_extension("json")
     }
 
-    fn kept_payments(&self, end: CheckpointWords) -> Option<PathBuf> {
-        Some(self.payments_path(end)).filter(|path| path.exists())
+    fn kept_payments(&self, end: CheckpointWords) -> Result<Option<PathBuf>, FileError> {
+        Ok(self.checkpoint_before(end)?.map(|start| self.payments_path(start, end)).filter(|path| path.exists()))
     }
 }
 

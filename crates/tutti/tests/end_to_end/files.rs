@@ -223,6 +223,25 @@ async fn piped_payments_outlast_an_upload_that_is_refused_after_its_seal() {
 }
 
 #[test]
+fn a_rewind_lists_no_piped_payments_that_were_since_packed_in_other_batches() {
+    let dir = folder_with_a_state();
+    let run = |args: &str| tutti(dir.path(), &format!("payments {args} --state state"));
+    let payment =
+        |name: &str| serde_json::from_slice::<Value>(&fs::read(dir.path().join(name)).unwrap()).unwrap()[0].take();
+    fs::write(dir.path().join("both"), format!("[{},{}]", payment("p1"), payment("p2"))).unwrap();
+    let files_listed = |batches: u32| {
+        let rewind = run(&format!("rewind --back {batches}")).output().unwrap();
+        assert!(rewind.status.success());
+        String::from_utf8(rewind.stderr).unwrap().matches(".json").count()
+    };
+    succeeds(run("pack - --out batch").stdin(File::open(dir.path().join("both")).unwrap()));
+    assert_eq!(files_listed(1), 1);
+    succeeds(&mut run("pack p1 --out batch"));
+    succeeds(&mut run("pack p2 --out batch"));
+    assert_eq!(files_listed(1), 0, "the file has a payment that was not undone");
+}
+
+#[test]
 fn a_piped_batch_that_gets_no_id_is_kept_in_a_file() {
     let dir = folder_with_a_state();
     let before = contents(dir.path());
