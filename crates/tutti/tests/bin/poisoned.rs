@@ -10,9 +10,11 @@
 //! bytes have come, even if its upload stays open. So tests can have early work with a circuit that is tiny.
 //!
 //! A node can also go wrong by itself. If its variable `POISON_SCRIPT` names a file, each witness that it builds takes a
-//! letter from the front of that file, while there are any. With `POISON_NO_EXAMPLE`, its circuits make up no batch.
+//! letter from the end of that file, while there are any. With `POISON_NO_EXAMPLE`, its circuits make up no batch.
 
+use std::fs::File;
 use std::hint::black_box;
+use std::io::{Read, Seek, SeekFrom};
 use std::path::Path;
 use std::process::ExitCode;
 use std::sync::Arc;
@@ -61,12 +63,13 @@ fn suffer(letter: u8, input: &[u8]) {
     }
 }
 
+/// Executors share the file, and may be killed at any moment. So it is locked, and changed in one step.
 fn take_scripted_letter() -> Option<u8> {
-    let file = std::env::var_os("POISON_SCRIPT")?;
-    let script = std::fs::read(&file).ok()?;
-    let (&letter, rest) = script.split_first()?;
-    std::fs::write(file, rest).ok()?;
-    Some(letter)
+    let mut file = File::options().read(true).write(true).open(std::env::var_os("POISON_SCRIPT")?).ok()?;
+    file.lock().ok()?;
+    let (rest, mut letter) = (file.seek(SeekFrom::End(-1)).ok()?, [0]);
+    file.read_exact(&mut letter).and_then(|()| file.set_len(rest)).ok()?;
+    Some(letter[0])
 }
 
 fn thread_time() -> Duration {

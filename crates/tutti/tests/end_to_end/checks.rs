@@ -114,7 +114,7 @@ async fn a_leader_that_has_proven_nothing_fails_no_batch_on_a_check_that_no_work
 async fn make_faulty(cluster: &mut Cluster, name: &str, faults: &[Poison]) {
     // The node that is about to end may still write to its own file.
     let script = cluster.dir().join(format!("script-after-{}", cluster.pid(name)));
-    std::fs::write(&script, Vec::from_iter(faults.iter().map(|&fault| fault as u8))).unwrap();
+    std::fs::write(&script, Vec::from_iter(faults.iter().rev().map(|&fault| fault as u8))).unwrap();
     cluster.end(name, Signal::KILL).await;
     cluster.restart_with_variables(name, &[], &[("POISON_SCRIPT", script.to_str().unwrap())]);
     cluster.ready().await;

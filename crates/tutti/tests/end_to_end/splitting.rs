@@ -68,7 +68,7 @@ async fn a_batch_that_aborts_in_its_split_takes_no_coordinator_with_it() {
     Upload::begin(&cluster, COORDINATOR, &early).await.answer().await.assert_is(400, "SIGABRT");
     assert_eq!(bystander.seal().await.id(), 2);
     cluster.proof(2).await;
-    assert!(!has_ended(cluster.pid(COORDINATOR)) && !cluster.log(COORDINATOR).contains("stepping aside"));
+    assert!(is_running(cluster.pid(COORDINATOR)) && !cluster.log(COORDINATOR).contains("stepping aside"));
 }
 
 /// It has time to spare, since a slow machine can take over a second to fill the memory.
@@ -78,7 +78,7 @@ async fn a_batch_that_eats_memory_in_its_split_takes_no_coordinator_with_it() {
     cluster.prove(2).await;
     is_refused(&cluster, Poison::EatMemory, "--check-memory").await;
     assert_eq!(cluster.prove(3).await.batch_id, 2);
-    assert!(!has_ended(cluster.pid(COORDINATOR)) && !cluster.log(COORDINATOR).contains("stepping aside"));
+    assert!(is_running(cluster.pid(COORDINATOR)) && !cluster.log(COORDINATOR).contains("stepping aside"));
 }
 
 #[tokio::test]
