@@ -29,4 +29,5 @@ With no input that is known to be valid, a bad batch and a broken release give t
 
 ## Cost
 
-The leader makes a whole batch up at each attempt of such a check, at a low priority.
+The leader makes a whole batch up at each attempt of such a check, at a low priority. For 40,000 payments that took 3 to 5 s on four
+threads of a crowded machine, and under 250 MB.

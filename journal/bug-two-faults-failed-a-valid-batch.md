@@ -27,6 +27,8 @@ in `end_to_end/checks.rs`. In `scheduler/tests/checks.rs`, `one_workers_crash_do
 
 An invalid batch is checked twice, which for a broken copy means every slice. One that hangs the circuit's code takes a second worker's
 core for 16 s or more. One that crashes waits while only one worker of several is there, and the status says so.
+That is a known issue, and `a_batch_that_crashes_fails_though_only_one_worker_of_several_is_left` is expected to fail: the leader
+sees just what it saw in the third way above, so no time limit could end the wait without failing that valid batch too.
 
 ## Limit
 

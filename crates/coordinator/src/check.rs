@@ -149,7 +149,7 @@ impl Checker {
                 on_crash(slice, format!("slice {slice}: on this input, {crash}{message}"));
                 Err(format!(
                     "on slice {slice}, {crash}, and workers have not confirmed that yet; \
-                     it takes two, unless --workers is 1"
+                     that takes two unless --workers is 1, so if only one is alive, start another or cancel the batch"
                 ))
             }
         }

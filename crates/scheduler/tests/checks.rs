@@ -135,6 +135,53 @@ fn a_worker_that_comes_back_soon_confirms_a_crash() {
     assert_eq!(fleet.outcomes, [Outcome::Failure(Failure::Invalid("it crashed".into()))]);
 }
 
+#[test]
+#[should_panic(expected = "known issue: a crash waits for a second worker")]
+fn a_batch_that_crashes_fails_though_only_one_worker_of_several_is_left() {
+    let outcomes = crashing_on_the_only_worker_that_is_there().outcomes;
+    assert!(matches!(outcomes[..], [Outcome::Failure(_)]), "known issue: a crash waits for a second worker");
+}
+
+/// A cluster's only worker has crashed on slice 1 with ample time, and is replaced. Then the check crashes too.
+fn after_the_lone_worker_is_replaced(has_overlap: bool) -> Fleet {
+    let mut fleet = Fleet::new(2, 1, JOB);
+    fleet.run(40 * SECOND, needing(Duration::MAX));
+    if !has_overlap {
+        fleet.handle(Event::Left(LinkId(0)));
+    }
+    fleet.add_worker();
+    fleet.run(SECOND, needing(Duration::MAX));
+    fleet.handle(check_crashed());
+    fleet.handle(Event::Left(LinkId(0)));
+    fleet
+}
+
+#[test]
+fn the_word_of_a_lone_worker_that_has_been_replaced_confirms_no_crash() {
+    for has_overlap in [false, true] {
+        let mut fleet = after_the_lone_worker_is_replaced(has_overlap);
+        fleet.run(5 * SECOND, |_, work| right(work));
+        assert!(fleet.is_proven(), "{:?}", fleet.outcomes);
+
+        let mut fleet = after_the_lone_worker_is_replaced(has_overlap);
+        fleet.run(5 * SECOND, needing(Duration::MAX));
+        assert_eq!(fleet.outcomes, [Outcome::Failure(Failure::Invalid("it crashed".into()))]);
+    }
+}
+
+#[test]
+fn a_lone_worker_that_was_away_when_the_check_crashed_confirms_that_on_its_return() {
+    let mut fleet = Fleet::new(2, 1, JOB);
+    fleet.run(40 * SECOND, needing(Duration::MAX));
+    fleet.handle(Event::Left(LinkId(0)));
+    fleet.run(SECOND, needing(Duration::MAX));
+    fleet.handle(check_crashed());
+    fleet.run(100 * SECOND, needing(Duration::MAX));
+    fleet.connect(0);
+    fleet.run(5 * SECOND, needing(Duration::MAX));
+    assert_eq!(fleet.outcomes, [Outcome::Failure(Failure::Invalid("it crashed".into()))]);
+}
+
 /// A worker that has refused a slice is not given it again.
 #[test]
 fn a_worker_that_refuses_a_slice_cannot_keep_a_batch_that_crashes_from_failing() {

@@ -74,9 +74,9 @@ impl ProvingBatch {
         self.apply_check_results();
     }
 
-    /// Takes note of whether the cluster is meant to have a single worker, and has no other.
-    pub fn set_has_lone_worker(&mut self, has_lone_worker: bool) {
-        if std::mem::replace(&mut self.has_lone_worker, has_lone_worker) != has_lone_worker {
+    /// Takes note of the only live worker, if the cluster is meant to have no other.
+    pub fn set_lone_worker(&mut self, worker: Option<WorkerId>) {
+        if std::mem::replace(&mut self.lone_worker, worker) != worker {
             self.apply_check_results();
         }
     }
@@ -102,7 +102,8 @@ impl ProvingBatch {
     /// A refusal counts too, since its worker is not given the slice again.
     fn is_crash_seconded(&self, slice: SliceId) -> bool {
         let refusers = self.refusals().filter(|&(refused, _)| refused == slice).map(|(_, author)| author.worker);
-        self.has_lone_worker || BTreeSet::from_iter(self.crashes.confirmers(slice).chain(refusers)).len() > 1
+        let workers = BTreeSet::from_iter(self.crashes.confirmers(slice).chain(refusers));
+        workers.len() > 1 || self.lone_worker.is_some_and(|worker| workers.contains(&worker))
     }
 
     /// Fails the batch if a slice has crashed in its check, and on more workers than say that they have built it, unless

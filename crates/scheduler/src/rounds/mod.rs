@@ -83,8 +83,8 @@ pub(crate) struct ProvingBatch {
     /// What the scheduler must do because of this batch's changes. The scheduler empties this list after each event.
     pub effects: Vec<Effect>,
     complaints: Vec<Complaint>,
-    /// Whether there is no second worker to confirm a crash, even when all is well.
-    has_lone_worker: bool,
+    /// The worker that may confirm a crash alone, since there is no second one even when all is well.
+    lone_worker: Option<WorkerId>,
     /// The coordinator's own checks, by slice. `None` is the whole batch.
     checks: BTreeMap<Option<SliceId>, Check>,
     unused_replies: Vec<UnusedReply>,

@@ -254,9 +254,10 @@ impl Scheduler {
 
     /// Tells each batch what it must know of the workers, if the circuit's code has crashed on it.
     fn weigh_crashes(&mut self) {
-        let has_lone_worker = self.config.workers_expected <= 1 && self.workers.alive() <= 1;
+        let has_lone_worker = self.config.workers_expected <= 1 && self.workers.alive() == 1;
+        let lone_worker = self.workers.live_ids().next().filter(|_| has_lone_worker);
         for batch in self.queues.proving_mut() {
-            batch.set_has_lone_worker(has_lone_worker);
+            batch.set_lone_worker(lone_worker);
             batch.outvote_builders(|id| self.workers[id].is_alive());
             let job = batch.job;
             let is_being_tried = |slice| {

@@ -63,6 +63,12 @@ impl Fleet {
         self.report(worker, reports);
     }
 
+    /// A worker joins, beyond those that the leader expects.
+    pub fn add_worker(&mut self) {
+        self.agendas.push(super::agenda(0, 0..self.slices));
+        self.connect(self.agendas.len() - 1);
+    }
+
     /// Lets this much time pass. `compute` is given each task with its worker's number. No check is answered.
     pub fn run(&mut self, time: Duration, mut compute: impl FnMut(usize, &Work<()>) -> TaskResult) {
         let end = self.now + time;

@@ -103,6 +103,17 @@ async fn a_batch_that_aborts_on_every_slice_fails_though_its_circuit_has_no_exam
 }
 
 #[tokio::test]
+async fn a_batch_that_aborts_fails_once_a_second_worker_has_come_and_fetched_its_key() {
+    let mut cluster = Cluster::start_poisoned(&format!("{TINY} --workers 2")).await;
+    cluster.end("worker-1", Signal::KILL).await;
+    cluster.wipe("worker-1");
+    let id = cluster.submit_poisoned(1, Poison::Abort, 2).await;
+    eventually("the status asks for a worker", async || cluster.has_problem("workers have not confirmed").await).await;
+    cluster.restart("worker-1", &[]);
+    assert!(cluster.failure(id).await.contains("SIGABRT"));
+}
+
+#[tokio::test]
 async fn a_new_leader_fails_the_poison_that_the_last_one_left() {
     // The first leader's check never ends, so the batch is sure to outlive it.
     let mut cluster = Cluster::start_poisoned(&FLAGS.replace("--check-time=1", "--check-time=1000")).await;
