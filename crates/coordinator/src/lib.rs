@@ -113,7 +113,7 @@ pub async fn run(options: Options, catalog: Arc<dyn Catalog>) -> anyhow::Result<
         Err(error) = &mut serve_clients => return Err(error),
         started = ledger_watch::start(&node) => started.map_err(|error| advise(&node.options, error))?,
     }
-    let witnesses = Arc::new(Witnesses::new(&node.ledger, node.options.ledger.is_empty(), mark_secret, key).await?);
+    let witnesses = Arc::new(Witnesses::new(&node, mark_secret, key).await?);
 
     let interruption = tutti_net::host::interruption()?;
     let acceptor = Acceptor::new(&identity)?.refusing(node.credentials.revoked());
@@ -150,10 +150,16 @@ pub async fn run(options: Options, catalog: Arc<dyn Catalog>) -> anyhow::Result<
 
 fn start_watchdog(node: Arc<Node>) -> std::io::Result<()> {
     let watch = move || {
-        while !node.watchdog.on_poll(node.restarts.count()) {
+        let why = loop {
+            if node.watchdog.on_poll(node.restarts.count()) {
+                break "the scheduler has stopped running";
+            }
+            if !node.uploads.has_intact_limits() {
+                break "its limits for uploads do not match their checksum; test this machine's memory";
+            }
             std::thread::sleep(watchdog::POLL_PERIOD);
-        }
-        error!("stepping aside and restarting, since the scheduler has stopped running");
+        };
+        error!("stepping aside and restarting, since {why}");
         let error = node.restarts.restart();
         error!(%error, "cannot execute this program again; start it again");
         tutti_net::host::flush_log();

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use tutti_ledger::QueueSettings;
+use tutti_ledger::{Digest, QueueSettings};
 
 use crate::Tuning;
 
@@ -46,6 +46,11 @@ impl Config {
         };
         let upload_time_max = Duration::from_secs(600);
         Config { workers_expected: workers, workers_min: 1, upload_time_max, defaults, tuning: Tuning::default() }
+    }
+
+    /// Kept beside a copy that lies long in memory, it shows whether that has been damaged.
+    pub fn checksum(&self) -> Digest {
+        tutti_ledger::digest(format!("{self:?}").as_bytes())
     }
 
     /// The settings of a queue that was given these.

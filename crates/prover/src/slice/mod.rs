@@ -22,7 +22,7 @@ use tutti_kernels::{Column, Scalar, warm_msm};
 
 use self::memory::loaded::{Lease, LoadedCircuit, LoadedSlice, LoadedTemplate};
 use self::rounds::Slice;
-use crate::{Budget, Curve, Reservation, SliceKey, Task};
+use crate::{Budget, Curve, Needs, Reservation, SliceKey, Task};
 
 /// Computes any slice of one circuit, within a memory [`Budget`] that other provers may share. All of a worker's
 /// threads share one for each circuit.
@@ -81,6 +81,11 @@ impl<C: Curve> Prover<C> {
         sizes.bytes_min(slices.max(1))..=sizes.bytes_with_all_caches(slices.max(1))
     }
 
+    /// What a prover for such a circuit needs of a budget that it shares.
+    pub fn needs(shape: &Shape, footprint: Footprint, threads: usize) -> Needs {
+        Sizes::new::<C>(shape, footprint, threads).needs()
+    }
+
     /// How many runs fit in the budget with their keys, if every cache is evicted and the other provers are idle. It is
     /// at least one, and changes as those come and go.
     pub fn runs_max(&self) -> usize {
@@ -90,6 +95,12 @@ impl<C: Curve> Prover<C> {
     /// What the other provers in the budget take even while they are idle.
     pub fn bytes_of_others(&self) -> usize {
         self.loaded.budget.bytes_of_others(&self.share)
+    }
+
+    /// Has the other provers leave room for what the caller keeps for this circuit between runs. The most that it has
+    /// kept counts, so that their `runs_max` does not go up and down.
+    pub fn note_kept_bytes(&self, bytes: usize) {
+        self.loaded.budget.raise_idle_bytes(&self.share, self.loaded.sizes.needs().idle_bytes + bytes);
     }
 
     /// Drops the layouts of the expected slices that have no run, if each has a template of its own. No other prover's

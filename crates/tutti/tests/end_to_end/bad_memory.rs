@@ -10,23 +10,29 @@ use tutti_client::State;
 
 use crate::on_chain::unhex;
 use crate::support::*;
+use crate::tokens::ask_until_answered;
 use crate::upload::{Upload, uploads_are_open};
 
 /// Flips a bit of `bytes` in the memory of the leader and of its executors, and returns its name.
 async fn flip_in_leader(cluster: &Cluster, bytes: &[u8]) -> String {
     let leader = cluster.client.status().await.unwrap().leader;
     // An executor need not hold them, and may have ended meanwhile.
-    cluster.children(&leader).into_iter().for_each(|executor| _ = flip_in_process(executor, bytes));
+    cluster.children(&leader).into_iter().for_each(|executor| _ = flip_in_process(executor, bytes, |_| true));
     flip_in(cluster, &leader, bytes);
     leader
 }
 
 fn flip_in(cluster: &Cluster, node: &str, bytes: &[u8]) {
-    assert!(flip_in_process(cluster.pid(node), bytes).unwrap() > 0, "{node} does not hold these bytes");
+    flip_where(cluster, node, bytes, |_| true);
+}
+
+/// As [`flip_in`], in those copies that are chosen by what comes before them.
+fn flip_where(cluster: &Cluster, node: &str, bytes: &[u8], is_chosen: impl Fn(&[u8]) -> bool) {
+    assert!(flip_in_process(cluster.pid(node), bytes, is_chosen).unwrap() > 0, "{node} does not hold these bytes");
 }
 
 /// Flips the lowest bit of the middle byte of `bytes`, wherever a process's memory holds them, and counts those places.
-fn flip_in_process(pid: u32, bytes: &[u8]) -> anyhow::Result<usize> {
+fn flip_in_process(pid: u32, bytes: &[u8], is_chosen: impl Fn(&[u8]) -> bool) -> anyhow::Result<usize> {
     let process = Pid::from_raw(pid as i32).unwrap();
     kill_process(process, Signal::STOP)?;
     let memory = std::fs::File::options().read(true).write(true).open(format!("/proc/{pid}/mem"))?;
@@ -39,7 +45,7 @@ fn flip_in_process(pid: u32, bytes: &[u8]) -> anyhow::Result<usize> {
         }
         let mut held = vec![0; (end - start) as usize];
         if memory.read_exact_at(&mut held, start).is_ok() {
-            for at in memchr::memmem::find_iter(&held, bytes) {
+            for at in memchr::memmem::find_iter(&held, bytes).filter(|&at| is_chosen(&held[..at])) {
                 memory.write_all_at(&[bytes[middle] ^ 1], start + (at + middle) as u64)?;
                 copies += 1;
             }
@@ -183,7 +189,10 @@ async fn a_bad_bit_in_an_idle_executors_circuit_is_not_blamed_on_a_batch() {
     cluster.prove(1).await;
     // There are two if the client gave up on a slow answer and sent its batch again.
     let idle = cluster.children("coordinator-0");
-    assert!(idle.iter().flat_map(|&executor| flip_in_process(executor, &chain_id.to_ne_bytes())).sum::<usize>() > 0);
+    assert!(
+        idle.iter().flat_map(|&executor| flip_in_process(executor, &chain_id.to_ne_bytes(), |_| true)).sum::<usize>()
+            > 0
+    );
     let upload = Upload::begin(&cluster, "coordinator-0", &cluster.generate(2)).await;
     cluster.proof(upload.seal().await.id()).await;
     eventually("the damaged executors have ended", async || idle.iter().copied().all(has_ended)).await;
@@ -228,4 +237,117 @@ async fn a_bad_bit_in_a_standbys_mark_does_not_halt_the_ledger() {
     })
     .await;
     cluster.prove(2).await;
+}
+
+/// Adds a queue with the keys in this folder, or only tries that out.
+async fn add_queue(cluster: &Cluster, name: &str, keys: &str, is_dry_run: bool) {
+    let path = format!("/v1/queues/{name}?force=true&keys={keys}&dry_run={is_dry_run}");
+    assert_eq!(ask_until_answered(cluster, "coordinator-0", "PUT", &path, cluster.token()).await.status(), 200);
+}
+
+#[tokio::test]
+async fn a_bad_bit_in_a_queues_name_does_not_deny_the_queue() {
+    const QUEUE: &str = "a-name-that-nothing-else-has";
+    let cluster = Cluster::start(&format!("{TINY} --workers 1")).await;
+    add_queue(&cluster, QUEUE, "first", false).await;
+    let client = cluster.client.clone().for_queue(QUEUE);
+    flip_in_leader(&cluster, QUEUE.as_bytes()).await;
+    assert_eq!(client.submit(cluster.generate(1), "first").await.unwrap().batch_id, 1);
+    assert!(matches!(client.outcome(1).await.unwrap().state, State::Published { .. }));
+}
+
+#[tokio::test]
+async fn a_bad_bit_in_a_streams_queue_shows_no_other_queues_outcomes() {
+    let [own, other] = ["queue-of-b-and-none", "queue-of-c-and-none"];
+    let cluster = Cluster::start(&format!("{TINY} --workers 1 --coordinators 3")).await;
+    for queue in [own, other] {
+        add_queue(&cluster, queue, "first", false).await;
+    }
+    let leader = cluster.client.status().await.unwrap().leader;
+    let standby = cluster.names("coordinator").into_iter().find(|name| *name != leader).unwrap();
+    let path = format!("/v1/queues/{own}/outcomes/stream");
+    let mut stream = ask_until_answered(&cluster, &standby, "GET", &path, cluster.token()).await;
+    assert_eq!(stream.status(), 200);
+    flip_in(&cluster, &standby, own.as_bytes());
+
+    cluster.client.clone().for_queue(other).submit(cluster.generate(1), "first").await.unwrap();
+    while let Ok(Some(events)) = stream.chunk().await {
+        assert!(!String::from_utf8_lossy(&events).contains("data:"), "a stream shows another queue's outcome");
+    }
+}
+
+#[tokio::test]
+async fn a_bad_bit_in_open_keys_is_not_saved_with_a_new_queue() {
+    let cluster = Cluster::start(&format!("{TINY} --workers 1")).await;
+    succeeds(&mut cluster.tutti("setup --keys keys/other --circuit random --curve bn254 --slices 2 --rows-log2 7"));
+    let key = std::fs::read_to_string(cluster.dir().join("keys/other/verifying-key.hex")).unwrap();
+    add_queue(&cluster, "other", "other", true).await;
+    flip_in_leader(&cluster, &unhex(key.trim())).await;
+    add_queue(&cluster, "other", "other", false).await;
+    let saved = ask_until_answered(&cluster, "coordinator-0", "GET", "/v1/queues/other/key", cluster.token()).await;
+    assert!(saved.text().await.unwrap() == key.trim(), "a damaged verifying key is saved");
+}
+
+/// A proof is checked against that key, but a failure only names it.
+#[tokio::test]
+async fn a_bad_bit_in_the_leaders_key_is_not_published_with_a_failure() {
+    let cluster = Cluster::start(&format!("{TINY} --workers 1 {ALWAYS_ADMIT}")).await;
+    let name = cluster.client.key_sets().await.unwrap().sets.remove(0).key;
+    cluster.hold([cluster.generate(1)]).await;
+    let key = unhex(std::fs::read_to_string(cluster.dir().join("keys/verifying-key.hex")).unwrap().trim());
+    // The copies that follow their length are in records with checksums. Damage to those would be noticed first.
+    let length = [key.len() as u8 | 0x80, (key.len() >> 7) as u8];
+    flip_where(&cluster, "coordinator-0", &key, |before| !before.ends_with(&length));
+    cluster.client.cancel(1).await.unwrap();
+    assert_eq!(cluster.client.outcome(1).await.unwrap().key, Some(name));
+}
+
+#[tokio::test]
+async fn a_coordinator_with_a_bad_bit_in_its_limits_for_uploads_restarts() {
+    let seconds = 0x7654_3217_u64;
+    let cluster = Cluster::start(&format!("{TINY} --workers 1 --coordinator-flag=--upload-time-max={seconds}")).await;
+    let leader = flip_in_leader(&cluster, &seconds.to_ne_bytes()).await;
+    eventually("it restarts", async || cluster.log(&leader).contains("its limits for uploads")).await;
+    cluster.prove(1).await;
+}
+
+/// After trouble with the ledger, a coordinator checks again that it belongs to the first verifying key.
+#[tokio::test]
+async fn a_coordinator_with_a_bad_bit_in_its_first_key_knows_its_ledger_after_an_outage() {
+    let mut cluster = Cluster::start(&format!("{TINY} --workers 1 --coordinators 3")).await;
+    let key = unhex(std::fs::read_to_string(cluster.dir().join("keys/verifying-key.hex")).unwrap().trim());
+    let is_ready = async |cluster: &Cluster| {
+        cluster.request("coordinator-1", "GET", "/readyz").send().await.is_ok_and(|answer| answer.status() == 200)
+    };
+    eventually("it has started", async || is_ready(&cluster).await).await;
+    flip_in(&cluster, "coordinator-1", &key);
+    for member in cluster.names("ledger") {
+        cluster.end(&member, Signal::KILL).await;
+    }
+    // This read fails at its deadline, so those that began before it have failed too.
+    let read = cluster.request("coordinator-1", "GET", "/v1/batches/1").send().await;
+    assert_eq!(read.unwrap().status(), 503);
+    eventually("it has lost the ledger", async || !is_ready(&cluster).await).await;
+    cluster.names("ledger").iter().for_each(|member| cluster.restart(member, &[]));
+    eventually("it is ready again", async || {
+        let log = cluster.log("coordinator-1");
+        assert!(!log.contains("this ledger began with the key"), "it takes the ledger for another cluster's");
+        is_ready(&cluster).await
+    })
+    .await;
+}
+
+/// One bit makes the default `--backlog-max` 0, and then every batch is refused.
+#[tokio::test]
+async fn a_leader_with_a_bad_bit_in_its_settings_restarts() {
+    let count = 0x0123_7654_3217_u64;
+    let cluster = Cluster::start(&format!("{TINY} --workers 1 --coordinator-flag=--keep-outcomes={count}")).await;
+    let leader = flip_in_leader(&cluster, &count.to_ne_bytes()).await;
+    eventually("it steps aside", async || cluster.log(&leader).contains("its scheduler's settings")).await;
+    eventually("it has its settings back", async || {
+        let queues = cluster.client.get::<serde_json::Value>("v1/queues").await;
+        queues.is_ok_and(|queues| queues.to_string().contains(&count.to_string()))
+    })
+    .await;
+    cluster.prove(1).await;
 }

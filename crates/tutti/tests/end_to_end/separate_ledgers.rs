@@ -130,15 +130,25 @@ async fn a_lone_coordinator_with_an_old_or_a_new_disk_reuses_no_id_that_a_worker
 }
 
 #[tokio::test]
+#[should_panic(expected = "known issue: a lone coordinator's batches are lost with its disk")]
+async fn a_lone_coordinator_with_a_new_disk_still_has_its_batches() {
+    let mut cluster = Cluster::start(TINY).await;
+    let id = prove_and_end(&cluster, 1).await;
+    cluster.wipe(FIRST);
+    cluster.restart(FIRST, &[]);
+    let has_batch = async || {
+        let answer = cluster.request(FIRST, "GET", &format!("/v1/batches/{id}")).send().await;
+        answer.is_ok_and(|answer| answer.status() == 200)
+    };
+    eventually("it has the batch, or has ended", async || has_ended(cluster.pid(FIRST)) || has_batch().await).await;
+    assert!(has_batch().await, "known issue: a lone coordinator's batches are lost with its disk");
+}
+
+#[tokio::test]
 async fn ids_are_remembered_through_a_restart_of_every_node_and_a_rotation_until_the_marks_are_disowned() {
     let mut cluster = Cluster::start(&format!("{TINY} --workers 2")).await;
     cluster.prove(1).await;
-    // A mark has each queue's name and then its last id.
-    let has_saved_mark = |worker: &&str| {
-        let files = cluster.data_dir(worker).join("marks").read_dir().into_iter().flatten().flatten();
-        let files = files.filter(|file| file.path().extension().is_some_and(|extension| extension == "mark"));
-        files.flat_map(|file| std::fs::read(file.path())).any(|mark| mark.windows(8).any(|at| at == b"default\x01"))
-    };
+    let has_saved_mark = |worker: &&str| cluster.has_saved_mark(worker, 1);
     eventually("the workers have saved the mark", async || WORKERS.iter().all(has_saved_mark)).await;
     for node in [FIRST, WORKERS[0], WORKERS[1]] {
         cluster.end(node, Signal::KILL).await;
@@ -155,6 +165,20 @@ async fn ids_are_remembered_through_a_restart_of_every_node_and_a_rotation_until
     cluster.wipe(FIRST);
     cluster.restart(FIRST, &[]);
     assert_eq!(cluster.prove(2).await.batch_id, 1);
+}
+
+#[tokio::test]
+async fn a_worker_whose_saved_mark_is_damaged_gets_a_new_one() {
+    let mut cluster = Cluster::start(&format!("{TINY} --workers 1")).await;
+    cluster.prove(1).await;
+    eventually("the worker has saved the mark", async || cluster.has_saved_mark(WORKERS[0], 1)).await;
+    cluster.end(WORKERS[0], Signal::KILL).await;
+    for file in cluster.data_dir(WORKERS[0]).join("marks").read_dir().unwrap() {
+        std::fs::write(file.unwrap().path(), vec![0; 2 << 20]).unwrap();
+    }
+    cluster.restart(WORKERS[0], &[]);
+    eventually("the worker has saved the mark again", async || cluster.has_saved_mark(WORKERS[0], 1)).await;
+    cluster.prove(2).await;
 }
 
 #[tokio::test]

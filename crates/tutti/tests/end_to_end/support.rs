@@ -64,7 +64,19 @@ fn assert_failed_saying(output: &Output, words: &str, command: &Command) {
 }
 
 /// What a command says of a node that was too slow for it. A node on a crowded machine can be, at any one moment.
-const NO_ANSWER: [&str; 3] = ["has no quorum", "has no guard that answers", "no coordinator answered"];
+/// Any other refusal is an answer, and is judged.
+const NO_ANSWER: [&str; 10] = [
+    "the last said: nothing",
+    "the last said: error sending request",
+    "gave no answer in",
+    "no leader answers",
+    "no longer leads",
+    "the ledger does not answer",
+    "too many requests wait for the ledger",
+    "no member of the ledger answers",
+    "has no quorum",
+    "has no guard that answers",
+];
 
 /// Runs a command that changes nothing until every node has answered it in time. That first full answer is judged.
 #[track_caller]
@@ -324,6 +336,15 @@ impl Cluster {
 
     pub fn wipe(&self, name: &str) {
         std::fs::remove_dir_all(self.data_dir(name)).unwrap();
+    }
+
+    /// Whether a worker's disk has a mark of this id from every coordinator. The id must be under 128.
+    pub fn has_saved_mark(&self, worker: &str, id: u64) -> bool {
+        // A mark has each queue's name and then its last id.
+        let has_id = |mark: &Vec<u8>| mark.windows(8).any(|at| at.starts_with(b"default") && u64::from(at[7]) == id);
+        let files = self.data_dir(worker).join("marks").read_dir().into_iter().flatten().flatten();
+        let files = files.filter(|file| file.path().extension().is_some_and(|extension| extension == "mark"));
+        files.flat_map(|file| std::fs::read(file.path())).filter(has_id).count() == self.names("coordinator").len()
     }
 
     /// `tutti ledger` with these arguments, on the replicated ledger.
