@@ -41,6 +41,8 @@ pub enum Error {
     Exited(ExitStatus),
     #[error("the process that holds etcd's ports ended")]
     NoLobby,
+    #[error("an earlier etcd still runs on this --data-dir; stop it, and if --etcd is a script, have it `exec` etcd")]
+    StillRuns,
     #[error("etcd said: {}", .0.message())]
     Etcd(#[from] CallError),
     #[error("{0}")]

@@ -158,7 +158,7 @@ impl Guard {
     }
 
     async fn session(&self, etcd: &mut Option<Etcd>) -> Result<Infallible, Error> {
-        process::check_stopped(&self.options)?;
+        process::check_stopped(&self.options).await?;
         process::find_etcd(&self.options.etcd)?; // A guard that could not start its etcd must take no part in a round.
         self.wait_until_reachable().await;
         let (disk, recovery, flaw) = self.copies.examine().await;

@@ -3,11 +3,13 @@
 use std::fs::{self, DirBuilder, File};
 use std::io;
 use std::net::{SocketAddr, TcpListener};
+use std::os::fd::AsRawFd;
 use std::os::unix::fs::DirBuilderExt;
 use std::path::{Path, PathBuf, absolute};
 use std::process::{Output, Stdio};
 use std::time::Duration;
 
+use tokio::net::UnixStream;
 use tokio::process::{Child, Command};
 use tokio::time::timeout;
 use tutti_ledger::Address;
@@ -45,6 +47,8 @@ const FIXED_FLAGS: [&str; 14] = [
 /// the newest. An older release refuses every transaction once its database is over the quota, even one that only
 /// reads or deletes, so a ledger that fills could never be emptied. 3.5.0 to 3.5.2 can also lose writes in a crash.
 const KNOWN_SERIES: [(&str, u32); 2] = [("3.4.", 20), ("3.5.", 7)];
+/// The folder with etcd's sockets, in the data folder.
+const SOCKETS: &str = "sockets";
 const VERSION_TRIES_MAX: usize = 5;
 /// How long after its lobby an etcd that is ending may take to be gone.
 const EXIT_TIME_MAX: Duration = Duration::from_secs(3);
@@ -160,7 +164,7 @@ pub fn spawn(options: &Options, identity: &Identity, birth: &Birth, detour: &Det
 }
 
 fn empty_socket_folder(data_dir: &Path) -> io::Result<PathBuf> {
-    let folder = data_dir.join("sockets");
+    let folder = data_dir.join(SOCKETS);
     fs::remove_dir_all(&folder).ok();
     DirBuilder::new().mode(0o700).create(&folder)?;
     Ok(folder)
@@ -194,12 +198,18 @@ fn flags(options: &Options, birth: &Birth, detour: &Detour) -> [String; 9] {
     ]
 }
 
-/// Checks that no etcd, ours or an earlier guard's, still runs. Its lobby would hold this member's ports.
-pub fn check_stopped(options: &Options) -> Result<(), Error> {
+/// Checks that no etcd, ours or an earlier guard's, still runs, and that no lobby holds this member's ports.
+pub async fn check_stopped(options: &Options) -> Result<(), Error> {
     for address in ports(options) {
         TcpListener::bind(address).map_err(|source| Error::Listen { address: address.to_string(), source })?;
     }
-    Ok(())
+    // An etcd that has lost its lobby still calls the other members, and votes.
+    let Ok(folder) = File::open(options.data_dir.join(SOCKETS)) else { return Ok(()) };
+    // The folder's own path may be too long for a socket's.
+    match UnixStream::connect(format!("/proc/self/fd/{}/{PEER_SOCKET}", folder.as_raw_fd())).await {
+        Err(error) if error.kind() != io::ErrorKind::WouldBlock => Ok(()),
+        _ => Err(Error::StillRuns),
+    }
 }
 
 #[cfg(test)]

@@ -247,11 +247,37 @@ async fn silent_connections_do_not_shut_a_peer_out() {
 async fn a_member_whose_lobby_is_killed_starts_again() {
     let rig = Rig::running().await;
     let mut load = Load::start(&rig);
-    signal("KILL", rig.lobby_pid(0));
-    let has_noticed = async || std::fs::read_to_string(rig.log(0)).unwrap().contains("holds etcd's ports ended");
-    until("its guard notices", has_noticed).await;
+    until("its guard notices", async || {
+        signal("KILL", rig.lobby_pid(0));
+        std::fs::read_to_string(rig.log(0)).unwrap().contains("holds etcd's ports ended")
+    })
+    .await;
     load.advances().await;
     load.check(&rig).await;
+}
+
+/// Its lobby has gone, and its ports with it. But it still calls the other members, and votes.
+#[tokio::test]
+async fn a_guard_waits_for_an_etcd_that_has_outlived_its_script() {
+    let rig = Rig::on_loopback();
+    // The script's child runs etcd until this folder is deleted, as it also is with the rig.
+    let stay = rig.dir.path().join("stay");
+    std::fs::create_dir(&stay).unwrap();
+    let wait = format!("while [ -e {} ] && kill -0 {}; do sleep 0.1; done", stay.display(), std::process::id());
+    let run = format!(r#"PATH=${{PATH#*:}} etcd "$@" & {wait}; kill -9 $!"#);
+    rig.intercept("etcd", &format!("case $* in *data-0/*) ({run}) & wait; exit;; esac"));
+    let mut rig = rig.found().await;
+    rig.kill(0);
+    rig.start(0);
+    let log = || std::fs::read_to_string(rig.log(0)).unwrap();
+    until("its guard waits", async || {
+        assert!(!rig.data_dir(0).join("previous").exists(), "the guard took the disk of an etcd that runs");
+        log().contains("an earlier etcd still runs")
+    })
+    .await;
+    rig.intercept("etcd", "");
+    std::fs::remove_dir(stay).unwrap();
+    rig.healed().await;
 }
 
 #[test]
