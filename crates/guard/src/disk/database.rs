@@ -63,15 +63,17 @@ pub fn last_milestone(path: &Path) -> io::Result<Option<Milestone>> {
         return Ok(None);
     }
     let mut last = None;
-    read_sound(path, |entry| last = Milestone::of_entry(&entry.key, &entry.value_without_checksum()).or(last.take()))?;
+    read_sound(path, &(0..=u64::MAX), |entry| {
+        last = Milestone::of_entry(&entry.key, &entry.value_without_checksum()).or(last.take());
+    })?;
     Ok(last)
 }
 
-/// Whether the database at `path` has passed all these milestones. Any damage is an error.
-pub fn has_passed(path: &Path, milestones: &[&Milestone]) -> io::Result<bool> {
+/// Whether the database at `path` has passed all these milestones. Whatever [`find_flaw`] finds is an error.
+pub fn has_passed(path: &Path, applied: &RangeInclusive<u64>, milestones: &[&Milestone]) -> io::Result<bool> {
     let wanted = Vec::from_iter(milestones.iter().map(|milestone| milestone.evidence()));
     let mut found = BTreeMap::from_iter(wanted.iter().map(|(key, _)| (key.as_bytes(), Vec::new())));
-    read_sound(path, |entry| {
+    read_sound(path, applied, |entry| {
         if let Some(value) = found.get_mut(&entry.key[..]) {
             *value = entry.value_without_checksum().to_vec();
         }
@@ -79,9 +81,9 @@ pub fn has_passed(path: &Path, milestones: &[&Milestone]) -> io::Result<bool> {
     Ok(wanted.iter().all(|(key, value)| found[key.as_bytes()] == *value))
 }
 
-fn read_sound(path: &Path, visit: impl FnMut(&KeyValue)) -> io::Result<()> {
+fn read_sound(path: &Path, applied: &RangeInclusive<u64>, visit: impl FnMut(&KeyValue)) -> io::Result<()> {
     let (trees, buckets) = open(path).ok_or_else(|| invalid("it has no header"))?;
-    check(&trees, buckets, &(0..=u64::MAX), visit)?.describe().map_or(Ok(()), |flaw| Err(invalid(&flaw)))
+    check(&trees, buckets, applied, visit)?.describe().map_or(Ok(()), |flaw| Err(invalid(&flaw)))
 }
 
 /// Whether the database at `path` holds a ledger from before there were queues. In doubt, it does not.

@@ -13,6 +13,7 @@ mod tree;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::io;
+use std::ops::RangeInclusive;
 use std::path::{Path, PathBuf};
 
 use format::{ConfChange, Entry, HardState, Metadata, Record, Request, SnapshotFile, SnapshotMark};
@@ -78,10 +79,9 @@ pub async fn find_flaw(dir: &Path) -> Option<String> {
     let dir = dir.join("member");
     let find = move || {
         let log = replay(&dir).ok()?;
-        // A database that came with the snapshot takes the place of an older one when etcd starts.
-        let has_newer = dir.join(format!("snap/{:016x}.snap.db", log.base.index)).try_exists().ok()?;
-        let applied_min = if has_newer { 0 } else { log.base.index };
-        database::find_flaw(&dir.join("snap/db"), &(applied_min..=log.end.1.saturating_add(UNLOGGED_ENTRIES_MAX)))
+        let (applied_min, applied_max) = log.applied().into_inner();
+        let applied_min = if log.leaders_database(&dir).try_exists().ok()? { 0 } else { applied_min };
+        database::find_flaw(&dir.join("snap/db"), &(applied_min..=applied_max))
     };
     tokio::task::spawn_blocking(find).await.ok()?
 }
@@ -98,9 +98,10 @@ pub async fn milestones(dir: &Path) -> Option<Vec<Milestone>> {
     let dir = dir.join("member");
     let read = move || {
         let has_log = dir.join("wal").try_exists().ok()?;
-        let in_log =
-            if has_log { replay(&dir).ok()?.milestones.into_values().reduce(Milestone::or_further) } else { None };
-        match database::last_milestone(&dir.join("snap/db")) {
+        let log = if has_log { Some(replay(&dir).ok()?) } else { None };
+        let in_database = applied_milestones(&dir, log.as_ref());
+        let in_log = log.and_then(|log| log.milestones.into_values().reduce(Milestone::or_further));
+        match in_database {
             Ok(in_database) => Some(in_database.into_iter().chain(in_log).collect()),
             Err(_) => in_log.map(|milestone| vec![milestone]),
         }
@@ -108,25 +109,32 @@ pub async fn milestones(dir: &Path) -> Option<Vec<Milestone>> {
     tokio::task::spawn_blocking(read).await.ok()?
 }
 
+/// The last milestone in a copy's database, and in the leader's if that is about to take its place.
+fn applied_milestones(dir: &Path, log: Option<&Replay>) -> io::Result<Vec<Milestone>> {
+    let databases = [dir.join("snap/db")].into_iter().chain(log.map(|log| log.leaders_database(dir)));
+    databases.filter_map(|path| database::last_milestone(&path).transpose()).collect()
+}
+
 /// Whether one of the copies in `kept` is sound, and as good to go on from as the one in `dir`. None may be in use.
 pub async fn is_superseded(dir: &Path, kept: Vec<PathBuf>) -> bool {
     let dir = dir.join("member");
     let compare = move || {
-        let (applied, log) = (database::last_milestone(&dir.join("snap/db")).ok()?, replay(&dir).ok()?);
-        Some(kept.iter().any(|kept| supersedes(&kept.join("member"), applied.as_ref(), &log).unwrap_or(false)))
+        let log = replay(&dir).ok()?;
+        let applied = applied_milestones(&dir, Some(&log)).ok()?;
+        Some(kept.iter().any(|kept| supersedes(&kept.join("member"), &applied, &log).unwrap_or(false)))
     };
     matches!(tokio::task::spawn_blocking(compare).await, Ok(Some(true)))
 }
 
 /// Whether the copy in `dir` has every change of another copy, whose database has reached `applied`, and whose log is `other`.
-fn supersedes(dir: &Path, applied: Option<&Milestone>, other: &Replay) -> io::Result<bool> {
+fn supersedes(dir: &Path, applied: &[Milestone], other: &Replay) -> io::Result<bool> {
     let log = replay(dir)?;
     // A write that failed is in both logs, and in neither database.
     let not_logged = other.milestones.iter().filter(|&(index, milestone)| log.milestones.get(index) != Some(milestone));
     let wanted = Vec::from_iter(not_logged.map(|(_, milestone)| milestone).chain(applied));
     // A recovery cannot go on from a learner's copy.
     let is_as_usable = log.summary()?.can_lead() || !other.summary()?.can_lead();
-    Ok(is_as_usable && database::has_passed(&dir.join("snap/db"), &wanted)?)
+    Ok(is_as_usable && database::has_passed(&dir.join("snap/db"), &log.applied(), &wanted)?)
 }
 
 fn read(dir: &Path) -> Disk {
@@ -249,6 +257,16 @@ impl Replay {
             }
         }
         Ok(())
+    }
+
+    /// How far in this log a sound database can have got.
+    fn applied(&self) -> RangeInclusive<u64> {
+        self.base.index..=self.end.1.saturating_add(UNLOGGED_ENTRIES_MAX)
+    }
+
+    /// Where the database that came with the leader's snapshot lies, until etcd puts it in the place of its own.
+    fn leaders_database(&self, dir: &Path) -> PathBuf {
+        dir.join(format!("snap/{:016x}.snap.db", self.base.index))
     }
 
     fn summary(&self) -> io::Result<Log> {

@@ -8,7 +8,7 @@ use std::time::Duration;
 use tokio::time::sleep;
 use tutti_ledger::credentials::Identity;
 use tutti_ledger::etcd::messages::{MemberList, MoveLeader, Operation, Put, Status, Txn};
-use tutti_ledger::etcd::{Client, barrier, with_checksum};
+use tutti_ledger::etcd::{Client, with_checksum};
 use tutti_ledger::store::{EtcdStore, Store, Transaction, only};
 
 use crate::load::Load;
@@ -46,7 +46,7 @@ fn database(rig: &Rig, member: usize) -> PathBuf {
     rig.data_dir(member).join("etcd/member/snap/db")
 }
 
-fn offsets(file: &Path, bytes: &[u8]) -> Vec<usize> {
+pub fn offsets(file: &Path, bytes: &[u8]) -> Vec<usize> {
     let all = fs::read(file).unwrap_or_default();
     (0..all.len()).filter(|&at| all[at..].starts_with(bytes)).collect()
 }
@@ -203,21 +203,9 @@ async fn after_a_stop_of_all_a_damaged_disk_is_not_started() {
 #[tokio::test]
 async fn a_bad_bit_in_etcds_own_records_is_found_before_it_starts() {
     let mut rig = with_entry().await;
-    let (etcd, path) = (rig.etcd(0), database(&rig, 0));
+    let path = database(&rig, 0);
     until("the member has compacted", async || holds(&path, b"finishedCompactRev")).await;
-    let last_snapshot = || {
-        let files = fs::read_dir(path.parent().unwrap()).unwrap().flatten().map(|file| file.path());
-        files.filter(|file| file.extension() == Some("snap".as_ref())).max()
-    };
-    // etcd commits its database before each snapshot, and notes the snapshot in its log before the next.
-    for _ in 0..2 {
-        let before = last_snapshot();
-        until("the member takes a snapshot", async || {
-            futures::future::join_all((0..50).map(|_| etcd.call(barrier(), Duration::from_secs(3)))).await;
-            last_snapshot() != before
-        })
-        .await;
-    }
+    rig.takes_a_snapshot(0).await;
     rig.kill_all();
     let sound = fs::read(&path).unwrap();
     // Each is a name, and how far from it the bit is. The bucket "key" comes just before "lease".

@@ -6,9 +6,12 @@ use std::path::Path;
 use tutti_ledger::credentials::Identity;
 use tutti_ledger::store::{EtcdStore, Store, Transaction, only};
 
+use crate::bits::offsets;
 use crate::disks::{assert_saved, save};
 use crate::load::batch;
 use crate::rig::{QUEUE, Rig, until};
+
+const HALT: &str = "progress/halt";
 
 /// Whether any file in a folder holds the body of this job.
 fn holds_body(folder: &Path, job: u64) -> bool {
@@ -23,6 +26,27 @@ async fn restart(rig: &mut Rig, member: usize) {
     rig.start(member);
     rig.healed().await;
     until("its previous copy is settled", async || !rig.data_dir(member).join("previous").exists()).await;
+}
+
+/// Saves a batch, and leaves the ledger halted.
+async fn save_and_halt(rig: &Rig, job: u64) {
+    let store = EtcdStore::new(&rig.cluster.members, &Identity::load(rig.dir.path()).unwrap()).unwrap();
+    let commit = async |write: Transaction| {
+        until("a write is applied", async || store.commit(write.clone()).await == Ok(true)).await;
+    };
+    commit(Transaction::default().delete(only(HALT))).await;
+    save(rig, job).await;
+    commit(Transaction::default().put(HALT, "".into())).await;
+    rig.healed().await;
+}
+
+/// A halted ledger with one batch, which member 1 also has in the database of `set-aside/1`.
+async fn with_a_copy_set_aside() -> Rig {
+    let mut rig = Rig::running().await;
+    save_and_halt(&rig, 1).await;
+    rig.takes_a_snapshot(1).await;
+    restart(&mut rig, 1).await;
+    rig
 }
 
 /// The ledger goes back and then grows again, with no coordinator that remembers enough to halt it.
@@ -87,20 +111,14 @@ async fn a_copy_whose_changes_the_ledger_has_is_deleted() {
 
 #[tokio::test]
 async fn restarts_under_a_halted_ledger_do_not_fill_the_disk() {
-    const HALT: &str = "progress/halt";
     const JOBS: [u64; 2] = [0x0123_4567_89ab_cdef, 0x1123_4567_89ab_cdef];
     const RESTARTS: usize = 5;
     // The first may have been killed before its database had the batch, and the second may lack a write that failed.
     const COPIES_MAX: usize = 3;
     let mut rig = Rig::running().await;
-    let store = EtcdStore::new(&rig.cluster.members, &Identity::load(rig.dir.path()).unwrap()).unwrap();
-    let commit = async |write: Transaction| {
-        until("a write is applied", async || store.commit(write.clone()).await == Ok(true)).await;
-    };
     let [previous, set_aside] = ["previous", "set-aside"].map(|folder| rig.data_dir(1).join(folder));
     let count = || [&previous, &set_aside].into_iter().flat_map(fs::read_dir).flatten().count();
-    save(&rig, JOBS[0]).await;
-    commit(Transaction::default().put(HALT, "".into())).await;
+    save_and_halt(&rig, JOBS[0]).await;
     for _ in 0..RESTARTS {
         restart(&mut rig, 1).await;
     }
@@ -108,18 +126,47 @@ async fn restarts_under_a_halted_ledger_do_not_fill_the_disk() {
 
     // A copy with one more batch is kept all the same, also through restarts that are cut short.
     let before = count();
-    commit(Transaction::default().delete(only(HALT))).await;
-    save(&rig, JOBS[1]).await;
-    commit(Transaction::default().put(HALT, "".into())).await;
-    rig.healed().await;
+    save_and_halt(&rig, JOBS[1]).await;
     let log = rig.data_dir(1).join("etcd/member/wal");
     for _ in 0..RESTARTS {
         rig.kill(1);
-        fs::write(rig.data_dir(1).join("etcd/seen"), "").unwrap();
+        fs::create_dir_all(rig.data_dir(1).join("etcd/seen")).unwrap();
         rig.start(1);
         until("a new copy has a log", async || !rig.data_dir(1).join("etcd/seen").exists() && log.exists()).await;
     }
     assert!(count() <= before + COPIES_MAX, "restarts that were cut short have left {} copies", count() - before);
     restart(&mut rig, 1).await;
     assert!(JOBS.iter().all(|&job| holds_body(&set_aside, job)), "a copy that held more is gone");
+}
+
+#[tokio::test]
+async fn a_kept_copy_that_etcd_could_not_go_on_from_stands_for_no_other() {
+    let mut rig = with_a_copy_set_aside().await;
+    let set_aside = rig.data_dir(1).join("set-aside");
+    let kept = Vec::from_iter(fs::read_dir(&set_aside).unwrap().map(|copy| copy.unwrap().path()));
+    for path in kept.iter().map(|copy| copy.join("member/snap/db")) {
+        let mut database = fs::read(&path).unwrap();
+        // The index of the last applied entry is now far past the log's end, so etcd would skip every write.
+        offsets(&path, b"consistent_index").into_iter().for_each(|at| database[at + 19] ^= 1);
+        fs::write(path, database).unwrap();
+    }
+    restart(&mut rig, 1).await;
+    assert!(fs::read_dir(set_aside).unwrap().count() > kept.len(), "a sound copy is gone, and a damaged one is kept");
+}
+
+/// etcd saves the leader's database beside its own, notes that in its log, and only then renames it.
+#[tokio::test]
+async fn a_database_that_has_just_come_from_the_leader_counts() {
+    const JOB: u64 = 0x0123_4567_89ab_cdef;
+    let mut rig = with_a_copy_set_aside().await;
+    save_and_halt(&rig, JOB).await;
+    rig.takes_a_snapshot(1).await;
+    rig.kill(1);
+    let (folder, set_aside) = (rig.data_dir(1).join("etcd/member/snap"), rig.data_dir(1).join("set-aside"));
+    for index in rig.snapshots(1) {
+        fs::copy(folder.join("db"), folder.join(format!("{index}.snap.db"))).unwrap();
+    }
+    fs::copy(set_aside.join("1/member/snap/db"), folder.join("db")).unwrap();
+    restart(&mut rig, 1).await;
+    assert!(holds_body(&set_aside, JOB), "a copy that held more is gone");
 }

@@ -1,5 +1,6 @@
 //! Guards as separate processes, and the means to hurt them.
 
+use std::collections::BTreeSet;
 use std::fs::{self, File};
 use std::net::Ipv4Addr;
 use std::path::{Path, PathBuf};
@@ -10,7 +11,7 @@ use clap::Parser;
 use tempfile::TempDir;
 use tokio::time::{Instant, sleep};
 use tutti_guard::{Cluster, Options};
-use tutti_ledger::etcd::Client;
+use tutti_ledger::etcd::{Client, barrier};
 use tutti_ledger::{KeySetRecord, Ledger, QueueChange, QueueSettings, credentials};
 
 /// Only a hang should reach this, even on a loaded machine.
@@ -206,6 +207,27 @@ impl Rig {
 
     pub fn release_empty_members(&self) {
         fs::rename(self.dir.path().join("held"), self.dir.path().join("released")).unwrap();
+    }
+
+    /// The indexes of a member's snapshots, as in their files' names.
+    pub fn snapshots(&self, member: usize) -> BTreeSet<String> {
+        let files = fs::read_dir(self.data_dir(member).join("etcd/member/snap")).into_iter().flatten().flatten();
+        let index = |name: &str| Some(name.strip_suffix(".snap")?.split_once('-')?.1.to_owned());
+        files.filter_map(|file| index(file.file_name().to_str()?)).collect()
+    }
+
+    /// Waits until all that a member has applied is in its database, and before the snapshot from which its log is read.
+    pub async fn takes_a_snapshot(&self, member: usize) {
+        let etcd = self.etcd(member);
+        // One may have begun already. etcd commits its database before each, and notes each in its log before the next.
+        for _ in 0..3 {
+            let before = self.snapshots(member).pop_last();
+            until("the member takes a snapshot", async || {
+                futures::future::join_all((0..50).map(|_| etcd.call(barrier(), Duration::from_secs(3)))).await;
+                self.snapshots(member).pop_last() > before
+            })
+            .await;
+        }
     }
 
     pub async fn working(&self) -> Vec<bool> {
