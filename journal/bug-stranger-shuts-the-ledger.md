@@ -7,7 +7,8 @@ On its peer port it accepts without limit, until it can open no file, and after 
 
 **Fix.** etcd listens only on two Unix sockets, in a folder that only its owner can enter. Its ports are held by another process (`guard/src/lobby.rs`), which keeps
 callers in the same lobby as a coordinator's until their TLS handshake is done, and then relays their bytes. That process is the guard's own program, run as a child of
-etcd. So the ports are open just while etcd runs, which the guards rely on. If it dies, the guard starts over.
+etcd. So the ports close when etcd ends. If the lobby dies, the guard starts over. An etcd without one still calls the others and votes, as when a script
+that ran it without `exec` is killed. So before each session the guard also checks that nothing listens on etcd's socket.
 
 | Option | Result |
 |---|---|
@@ -20,7 +21,7 @@ etcd. So the ports are open just while etcd runs, which the guards rely on. If i
 A voter that is started at a new address still listens directly on its old one for that session, if the old one is on loopback.
 
 **Test.** In the guard's fault tests: `silent_connections_do_not_shut_a_new_client_out`,
-`silent_connections_do_not_shut_a_peer_out` and `a_member_whose_lobby_is_killed_starts_again`.
+`silent_connections_do_not_shut_a_peer_out`, `a_member_whose_lobby_is_killed_starts_again` and `a_guard_waits_for_an_etcd_that_has_outlived_its_script`.
 
 **Cost.** One more process for each member, through which all its traffic passes. A client's bytes are decrypted and encrypted once more. On a crowded host, in two runs
 each, saving 35 MB took 0.78 and 0.82 s at the median, against 0.56 and 0.64 s, and reading it 0.52 and 0.48 s, against 0.32 and 0.30 s.
