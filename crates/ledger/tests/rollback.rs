@@ -420,9 +420,9 @@ async fn a_queue_with_damaged_progress_does_not_make_its_ledger_look_new() {
     let rig = Rig::new().await;
     let ledger = rig.forgetful();
     accept(&ledger, 2).await;
-    let mark = ledger.last_ids_signer(SECRET).next(None).await;
+    let mark = last_ids_signer(&ledger).await.next(None).await;
     rig.store.apply(Transaction::default().put("progress/queue/default", "damaged".into()));
-    assert_eq!(rig.forgetful().last_ids_signer(SECRET).check(&mark).await, Ok(()));
+    assert_eq!(last_ids_signer(&rig.forgetful()).await.check(&mark).await, Ok(()));
 }
 
 /// A hostile worker keeps every mark that it was ever sent.
@@ -432,7 +432,7 @@ async fn no_mark_of_its_own_past_halts_a_sound_ledger() {
     let backup = rig.dir.path().join("backup");
     for (id, has_backup) in (2..).zip([true, false, true, true, false, false, true]) {
         let ledger = rig.forgetful();
-        let signers = [signer(&ledger).await, ledger.last_ids_signer(SECRET)];
+        let signers = [signer(&ledger).await, last_ids_signer(&ledger).await];
         let mut replay_all = async || {
             for signer in &signers {
                 marks.push(signer.next(None).await);
