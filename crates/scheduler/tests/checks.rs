@@ -9,7 +9,7 @@ use std::time::Duration;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use tutti_protocol::{JobId, SliceId};
-use tutti_scheduler::{Action, Event, Failure, LinkId, Outcome, TaskResult, Work};
+use tutti_scheduler::{Action, Config, Event, Failure, LinkId, Outcome, TaskResult, Work};
 
 use crate::common::fleet::{Fleet, reply_of, right};
 
@@ -189,6 +189,34 @@ fn a_valid_batch_that_has_crashed_on_every_worker_is_held_back_for_no_longer_tha
         fleet.run(trouble + 30 * SECOND, |_, work| right(work));
         assert!(fleet.is_proven(), "after {trouble:?}");
     }
+}
+
+/// Those tries outlast the hard limit. Every queue is admitted by the same count of workers.
+#[test]
+fn long_tries_of_a_witness_that_never_ends_get_no_batch_refused() {
+    let mut fleet = Fleet::with_config(4, Config { workers_min: 3, ..Config::new(4) }, JOB);
+    fleet.endless = Some(1);
+    fleet.run(5 * SECOND, |_, work| right(work));
+    fleet.handle(check_crashed());
+    let mut fewest_alive = 4;
+    while fleet.now < 100 * SECOND {
+        fleet.run(SECOND / 100, |_, work| right(work));
+        fewest_alive = fleet.summary().alive.min(fewest_alive);
+        assert_eq!(fleet.admission(), Ok(()), "at {:?}", fleet.now);
+    }
+    assert!(fewest_alive < 3, "too few tries passed the hard limit together");
+    assert_eq!(fleet.outcomes, [Outcome::Failure(Failure::Invalid("it crashed".into()))]);
+}
+
+#[test]
+fn workers_that_outlast_a_long_try_stop_counting_towards_admission() {
+    let mut fleet = Fleet::with_config(4, Config { workers_min: 3, ..Config::new(4) }, JOB);
+    fleet.endless = Some(1);
+    fleet.run(5 * SECOND, |_, work| right(work));
+    fleet.ignores_limit = true;
+    fleet.handle(check_crashed());
+    fleet.run(60 * SECOND, |_, work| right(work));
+    assert!(fleet.admission().is_err());
 }
 
 /// The slices whose checks have been asked for, and not stopped.

@@ -140,6 +140,11 @@ impl Crashes {
         usual.saturating_mul(LIMIT_GROWTH.saturating_pow(self.raises)).min(LIMIT_MAX)
     }
 
+    /// When a try that is given out now must have ended, if it is a long one.
+    pub fn end_of_long_try(&self, limit: Duration, now: Duration) -> Option<Duration> {
+        self.is_limit_raised().then(|| now + limit + RETRY_GAP)
+    }
+
     pub fn is_limit_raised(&self) -> bool {
         self.raises > 0
     }

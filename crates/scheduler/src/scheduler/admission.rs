@@ -51,8 +51,9 @@ impl Scheduler {
     /// Unless the queue is in service with these keys.
     pub fn admission(&self, queue: &str, set: KeySetId) -> Result<(), Refused> {
         let queue = self.queues.named(queue).expect("the caller has looked the queue up");
-        let (alive, needed) = (self.workers.able(set), self.workers_needed(queue));
-        let slices = if needed == 0 { 0 } else { self.slices_with_copies(set, 0) };
+        let (alive, slices) = self.workers_and_unserved_slices(set, |_| true);
+        let needed = self.workers_needed(queue);
+        let slices = if needed == 0 { 0 } else { slices };
         let batches = queue.len() as u32;
         let are_some_to_come =
             self.workers.len() < self.config.workers_expected as usize || self.workers.is_any_arriving(set);
@@ -78,13 +79,19 @@ impl Scheduler {
             return false;
         }
         let needed = self.queues.named(queue).map_or(0, |queue| self.workers_needed(queue));
-        let is_there = |id: WorkerId| {
-            let worker = &self.workers[id];
-            worker.is_alive() && worker.is_able(set) && !self.workers.is_long_unheard(id, self.now, &self.config.tuning)
-        };
+        let is_heard = |id| !self.workers.is_long_unheard(id, self.now, &self.config.tuning);
+        let (heard, unserved) = self.workers_and_unserved_slices(set, is_heard);
+        needed > 0 && (heard < needed || unserved > 0)
+    }
+
+    /// How many of the workers that pass a test count for a new batch with these keys, and how many slices none of them holds.
+    fn workers_and_unserved_slices(&self, set: KeySetId, is_meant: impl Fn(WorkerId) -> bool) -> (u32, u32) {
+        let counts =
+            |id| self.workers[id].counts_for_admission(self.now) && self.workers[id].is_able(set) && is_meant(id);
+        let counts = Vec::from_iter(self.workers.ids().map(counts));
         let holders = &self.key_sets.placement_of(set).holders[..self.key_sets[set].slices as usize];
-        let are_keys_there = holders.iter().all(|holders| holders.iter().copied().any(is_there));
-        needed > 0 && (self.workers.ids().filter(|&id| is_there(id)).count() < needed as usize || !are_keys_there)
+        let unserved = holders.iter().filter(|holders| !holders.iter().any(|id| counts[id.index()]));
+        (counts.iter().filter(|&&counts| counts).count() as u32, unserved.count() as u32)
     }
 
     /// Notes which queues have too few workers.

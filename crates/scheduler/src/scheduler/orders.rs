@@ -163,6 +163,9 @@ impl Scheduler {
                     let seconds = input.len() as f32 / self.config.tuning.input_bytes_per_second;
                     self.inputs_sent_by = self.inputs_sent_by.max(self.now) + Duration::from_secs_f32(seconds);
                     batch.inputs_sent_by = self.inputs_sent_by;
+                    if let Some(end) = batch.crashes.end_of_long_try(limit, self.now) {
+                        self.workers[id].long_tries_end_by = self.workers[id].long_tries_end_by.max(end);
+                    }
                     batch.crashes.on_input_sent(slice, id, limit, self.now);
                 }
             }

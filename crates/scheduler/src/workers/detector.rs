@@ -148,7 +148,8 @@ impl Workers {
     pub fn call_roll(&mut self, now: Duration, tuning: &Tuning, out: &mut Outbox) {
         for id in self.ids() {
             let worker = &self[id];
-            let can_be_probed = worker.is_alive() && worker.contact.probe.is_none() && now >= worker.inputs_sent_by;
+            let can_be_probed =
+                worker.counts_for_admission(now) && worker.contact.probe.is_none() && now >= worker.inputs_sent_by;
             if can_be_probed && self.is_long_unheard(id, now, tuning) {
                 self.probe(id, now, false, out);
             }

@@ -106,6 +106,8 @@ pub(crate) struct Worker {
     pub paces: BTreeMap<SrsId, Pace>,
     /// When the inputs that it has been sent should have arrived. Until then it is not taken to be late.
     pub inputs_sent_by: Duration,
+    /// When the witnesses that it was given with a raised limit must have ended.
+    pub long_tries_end_by: Duration,
     pub running: Option<Running>,
     /// The worker's last report with a stale tag. A hung worker may repeat such a report, which must not restart its
     /// task's timer.
@@ -196,9 +198,15 @@ impl Worker {
         self.quarantine.is_some_and(|quarantine| quarantine.offence != Offence::Suspect)
     }
 
-    /// Whether it counts towards the workers that the cluster needs.
+    /// Whether it can be counted on for work.
     pub fn is_alive(&self) -> bool {
         matches!(self.health, Health::Responsive | Health::Suspected) && self.quarantine.is_none()
+    }
+
+    /// Whether it counts towards the workers that a new batch needs. One that is only in a long try does, though that
+    /// passes the hard limit. Otherwise one queue's endless witness would get every queue's batches refused.
+    pub fn counts_for_admission(&self, now: Duration) -> bool {
+        self.is_alive() || (self.health == Health::Hung && self.quarantine.is_none() && now < self.long_tries_end_by)
     }
 
     /// Whether an order sent now would be acted on.

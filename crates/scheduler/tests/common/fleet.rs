@@ -6,7 +6,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use tutti_ledger::Tips;
 use tutti_protocol::{JobId, Report, SliceId, SliceReplies, Usage, Verdict};
-use tutti_scheduler::{Action, Agenda, Event, LinkId, Outcome, Scheduler, Summary, TaskResult, Work};
+use tutti_scheduler::{Action, Agenda, Config, Event, LinkId, Outcome, Refused, Scheduler, Summary, TaskResult, Work};
 
 const STEP: Duration = Duration::from_millis(10);
 /// Every byte of a right reply.
@@ -21,6 +21,12 @@ pub struct Fleet {
     pub actions: Vec<Action>,
     /// A worker that gets no more orders, though its link stays open.
     pub frozen: Option<LinkId>,
+    /// A slice whose witness never ends, so that a worker gives it up only at its limit.
+    pub endless: Option<SliceId>,
+    /// Whether workers do not even give it up then.
+    pub ignores_limit: bool,
+    /// The workers that are at that witness, each with the time at which it gives up.
+    looping: Vec<(usize, Duration, Work<()>)>,
     scheduler: Scheduler,
     slices: u32,
     agendas: Vec<Agenda<()>>,
@@ -39,12 +45,20 @@ pub fn reply_of(work: &Work<()>, byte: u8) -> TaskResult {
 impl Fleet {
     /// Workers that are named by their numbers and hold every key, and one saved batch.
     pub fn new(slices: u32, workers: u32, job: JobId) -> Fleet {
+        Fleet::with_config(slices, Config::new(workers), job)
+    }
+
+    pub fn with_config(slices: u32, config: Config, job: JobId) -> Fleet {
+        let workers = config.workers_expected;
         let mut fleet = Fleet {
             now: Duration::ZERO,
             outcomes: Vec::new(),
             actions: Vec::new(),
             frozen: None,
-            scheduler: super::scheduler(slices, workers),
+            endless: None,
+            ignores_limit: false,
+            looping: Vec::new(),
+            scheduler: super::scheduler_with(slices, config),
             slices,
             agendas: (0..workers).map(|_| super::agenda(0, 0..slices)).collect(),
             events: VecDeque::new(),
@@ -69,11 +83,17 @@ impl Fleet {
         while self.now < end {
             self.now += STEP;
             for worker in 0..self.agendas.len() {
-                let Some(mut work) = self.agendas[worker].next_work() else { continue };
-                let (result, mut reports) = (compute(worker, &work), Vec::new());
-                work.state = Some(());
-                self.agendas[worker].finish(work, result, Usage::default, &mut reports);
-                self.report(worker, reports);
+                let Some(work) = self.agendas[worker].next_work() else { continue };
+                if self.endless == Some(work.run.slice) {
+                    self.looping.push((worker, self.now + work.witness_time_max, work));
+                } else {
+                    let result = compute(worker, &work);
+                    self.finish(worker, work, result);
+                }
+            }
+            let ended = self.looping.extract_if(.., |(_, until, _)| *until <= self.now && !self.ignores_limit);
+            for (worker, _, work) in Vec::from_iter(ended) {
+                self.finish(worker, work, TaskResult::Crashed);
             }
             self.handle(Event::Tick);
         }
@@ -100,6 +120,17 @@ impl Fleet {
 
     pub fn summary(&self) -> Summary {
         self.scheduler.summary(super::QUEUE).unwrap()
+    }
+
+    pub fn admission(&self) -> Result<(), Refused> {
+        self.scheduler.admission(super::QUEUE, super::set())
+    }
+
+    fn finish(&mut self, worker: usize, mut work: Work<()>, result: TaskResult) {
+        let mut reports = Vec::new();
+        work.state = Some(());
+        self.agendas[worker].finish(work, result, Usage::default, &mut reports);
+        self.report(worker, reports);
     }
 
     fn act(&mut self, action: Action) {

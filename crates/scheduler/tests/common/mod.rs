@@ -53,7 +53,11 @@ pub fn key(slice: SliceId) -> KeyId {
 
 /// A new leader, which has opened the keys of its one queue.
 pub fn scheduler(slices: u32, workers: u32) -> Scheduler {
-    let mut scheduler = Scheduler::new(Config::new(workers), Duration::ZERO);
+    scheduler_with(slices, Config::new(workers))
+}
+
+pub fn scheduler_with(slices: u32, config: Config) -> Scheduler {
+    let mut scheduler = Scheduler::new(config, Duration::ZERO);
     let opened = Event::KeysOpened { set: set(), workload: Workload::even(table(), slices) };
     for event in [queue(slices, 0, Tips::new()), opened] {
         scheduler.handle(Duration::ZERO, event, &mut Vec::new());
