@@ -123,6 +123,10 @@ Each has a page that says how it showed, its cause, the fix, the test and the co
 - [`tutti up` deleted a `cluster.json` that was not its own](bug-up-deleted-a-users-files.md)
 - [`tutti up` wrote a test key over a real verifying key](bug-up-replaced-a-real-verifying-key.md)
 - [The sequencer deleted its receipts](bug-sequencer-deletes-its-receipts.md)
+- [A lone coordinator's batches are lost with its disk](bug-lone-disk-is-the-only-copy.md)
+- [A member that is resumed from a snapshot votes with its old disk](bug-resumed-snapshot-votes.md)
+- [A refused upload lost the payments that had come down a pipe](bug-piped-payments-lost.md)
+- [A bad bit in etcd's own records kept the ledger down, or had a sound member replaced](bug-bad-bit-in-etcds-own-records.md)
 
 ### Forgeries
 
@@ -158,6 +162,16 @@ Each has a page that says how it showed, its cause, the fix, the test and the co
 - [After a change of keys, `--dir` still meant the removed ones](bug-dir-meant-the-removed-keys.md)
 - [After a restore, a batch that had been proven read `failed`](bug-lost-outcome-reads-failed.md)
 - [`tutti verify` accepted receipts that the frozen verifier rejects](bug-verify-read-receipts-loosely.md)
+- [A replicated ledger that went back with all its coordinators gave out an id again, though its workers knew better](bug-workers-let-an-old-replicated-ledger-pass.md)
+- [A coordinator that slept through a restore went on as before it](bug-restore-between-two-polls.md)
+- [A ledger that was lost, or being restored, said that there was no such queue](bug-no-such-queue-during-a-restore.md)
+- [A passing fault of the leader, with one faulty worker, failed a valid batch](bug-two-faults-failed-a-valid-batch.md)
+- [A leader's trouble with its splits was blamed on batches, or stopped the cluster](bug-a-leaders-trouble-with-its-splits.md)
+- [One bad bit in the leader put a wrong verifying key into the ledger](bug-wrong-key-saved-by-a-bad-bit.md)
+- [One bad bit in a queue's name denied the queue, or showed another's outcomes](bug-queue-denied-by-a-bad-bit.md)
+- [One bad bit in `--batch-max` refused every batch](bug-uploads-refused-by-a-bad-bit.md)
+- [A fleet's folder, and a fleet's settings, guessed the keys](bug-a-fleets-folder-guessed-its-keys.md)
+- [`tutti verify` rejected receipts that the frozen verifier accepts](bug-verify-rejected-odd-json.md)
 
 ### Who gets in, and what they can do
 
@@ -200,12 +214,23 @@ Each has a page that says how it showed, its cause, the fix, the test and the co
 - [An invalid batch held the queue while every refused slice was checked](bug-a-check-for-every-refused-slice.md)
 - [One queue's abandoned and cancelled batches held other queues' saved ones](bug-wasted-work-held-other-queues.md)
 - [Two batches whose witness hung took every worker out](bug-hung-witness-took-the-workers.md)
-- [A batch could kill every worker, and can still kill each coordinator](bug-a-circuits-code-could-kill-every-node.md)
+- [A batch could kill every worker, and each coordinator](bug-a-circuits-code-could-kill-every-node.md)
 - [A worker that was refused one thread never dialled again](bug-a-worker-never-dialled-again.md)
 - [A folder mirror that hung used up a coordinator's threads](bug-hung-folder-leaked-threads.md)
 - [A forced switch to keys that were too large ended every worker](bug-oversized-keys-ended-workers.md)
 - [One slow batch made an idle cluster refuse all others for 15 minutes](bug-one-slow-batch-refused-all.md)
 - [A leader that was being stopped refused every batch for 5 s](bug-stopping-leader-refused-uploads.md)
+- [A worker's true mark could halt a sound ledger](bug-true-mark-halted-a-sound-ledger.md)
+- [One bad bit in the first verifying key made a coordinator disown its ledger](bug-ledger-disowned-by-a-bad-bit.md)
+- [One bad bit changed the scheduler's settings until the next restart](bug-settings-changed-by-a-bad-bit.md)
+- [Restarts under a halted ledger filled a member's disk](bug-restarts-filled-the-disk.md)
+- [Of five members, two that hang could keep the other three from starting](bug-two-hung-members-of-five.md)
+- [A batch that crashed on every slice waited for ever, under a leader that had proven nothing](bug-poisoned-batch-waited-for-a-control.md)
+- [A valid batch was held back for up to an hour after its workers were mended](bug-hold-outlasted-the-crashes.md)
+- [A wrong worker hid by sharing its slices with sound ones](bug-wrong-worker-hid-among-sound-ones.md)
+- [A damaged mark on a worker's disk shut that worker out for good](bug-damaged-mark-shut-a-worker-out.md)
+- [After a restart, a worker with little memory refused the keys that it had been proving with](bug-restarted-worker-refused-the-main-keys.md)
+- [systemd stopped a daemon along with its executor](bug-systemd-stopped-a-daemon-with-its-executor.md)
 
 ### Other broken promises
 
@@ -220,6 +245,13 @@ Each has a page that says how it showed, its cause, the fix, the test and the co
 - [A `step_in` that is a bus was refused as an object](bug-bus-state.md)
 - [`status --wait-ready` ignored `--timeout`](bug-wait-ready-ignored-its-timeout.md)
 - [`tutti up` did not resume at once, and could lose a stopped node's port](bug-up-loses-its-ports.md)
+- [Idempotency keys took a pruned ledger past its members' memory](bug-idempotency-keys-outgrew-the-memory.md)
+- [The first pruning of an old ledger slowed every batch](bug-first-packing-slowed-every-batch.md)
+- [A worker with many queues passed its `--memory`](bug-idle-executors-exceed-the-memory.md)
+- [Wrong replies take sound workers past their byte budget](bug-replays-pass-the-byte-budget.md)
+- [During a long upload, the status counted a frozen worker for minutes](bug-status-counted-a-frozen-worker.md)
+- [A batch was refused in the moment that a new leader's last worker joined](bug-refused-as-the-last-worker-joined.md)
+- [On a disk that another program had filled, the status said only to wait](bug-full-disk-said-to-wait.md)
 
 ### The tests
 
