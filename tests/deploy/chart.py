@@ -48,7 +48,7 @@ def main(tutti, image):
         with rollup.load([f"https://{pod.name}.proofs-coordinator.rollup.svc:7700" for pod in sets["coordinator"]]):
             for pods in sets.values():
                 roll(pods)
-        check_metric(rollup.credentials / "api-ca.pem")
+        check_metric(rollup.credentials)
         for pod in list(cluster.running):
             pod.kill()
 
@@ -123,12 +123,14 @@ def check_own_certificate(worker, credentials):
     assert seen == {"worker/ca.pem": (credentials / "worker/ca.pem").read_text(), "worker/own.pem": own}, list(seen)
 
 
-def check_metric(authority):
-    """The autoscaler's metric must be one that coordinators serve."""
+def check_metric(credentials):
+    """The autoscaler's metric must be one that coordinators serve. With several queues, that takes a token."""
     resources = yaml.safe_load_all(render("workers.autoscaling.enabled=true"))
     (autoscaler,) = [resource for resource in resources if resource["kind"] == "HorizontalPodAutoscaler"]
     name = autoscaler["spec"]["metrics"][0]["external"]["metric"]["name"]
-    with urllib.request.urlopen(f"{API}/metrics", context=ssl.create_default_context(cafile=authority)) as metrics:
+    token = (credentials / "token").read_text().strip()
+    request = urllib.request.Request(f"{API}/metrics", headers={"Authorization": f"Bearer {token}"})
+    with urllib.request.urlopen(request, context=ssl.create_default_context(cafile=credentials / "api-ca.pem")) as metrics:
         assert f'\n{name}{{queue="default"}} ' in metrics.read().decode()
 
 
