@@ -127,6 +127,7 @@ Each has a page that says how it showed, its cause, the fix, the test and the co
 - [A member that is resumed from a snapshot votes with its old disk](bug-resumed-snapshot-votes.md)
 - [A refused upload lost the payments that had come down a pipe](bug-piped-payments-lost.md)
 - [A bad bit in etcd's own records kept the ledger down, or had a sound member replaced](bug-bad-bit-in-etcds-own-records.md)
+- [A guard could delete a copy whose database had just come from the leader](bug-leaders-database-did-not-count.md)
 
 ### Forgeries
 
@@ -172,6 +173,7 @@ Each has a page that says how it showed, its cause, the fix, the test and the co
 - [One bad bit in `--batch-max` refused every batch](bug-uploads-refused-by-a-bad-bit.md)
 - [A fleet's folder, and a fleet's settings, guessed the keys](bug-a-fleets-folder-guessed-its-keys.md)
 - [`tutti verify` rejected receipts that the frozen verifier accepts](bug-verify-rejected-odd-json.md)
+- [In a cluster of one worker, a worker that had been replaced still confirmed a crash](bug-replaced-worker-confirmed-a-crash.md)
 
 ### Who gets in, and what they can do
 
@@ -231,6 +233,7 @@ Each has a page that says how it showed, its cause, the fix, the test and the co
 - [A damaged mark on a worker's disk shut that worker out for good](bug-damaged-mark-shut-a-worker-out.md)
 - [After a restart, a worker with little memory refused the keys that it had been proving with](bug-restarted-worker-refused-the-main-keys.md)
 - [systemd stopped a daemon along with its executor](bug-systemd-stopped-a-daemon-with-its-executor.md)
+- [One queue's endless witness got another queue's batches refused](bug-long-tries-got-other-queues-refused.md)
 
 ### Other broken promises
 
