@@ -234,6 +234,7 @@ Each has a page that says how it showed, its cause, the fix, the test and the co
 - [After a restart, a worker with little memory refused the keys that it had been proving with](bug-restarted-worker-refused-the-main-keys.md)
 - [systemd stopped a daemon along with its executor](bug-systemd-stopped-a-daemon-with-its-executor.md)
 - [One queue's endless witness got another queue's batches refused](bug-long-tries-got-other-queues-refused.md)
+- [Copies of each call swamped a ledger that was merely slow](bug-copies-swamped-a-slow-ledger.md)
 
 ### Other broken promises
 

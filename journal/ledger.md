@@ -38,7 +38,8 @@ lists lost watch events. Every write compares the key `seat` instead. See [failo
 that also deletes a key that does not exist cannot be. It costs a sync, and works when etcd is full. Chunks skip
 this, since they never change and their hash is checked.
 
-**Every transaction is harmless when repeated.** So a call can be sent to a second member after 100 ms of silence, and
+**Every transaction is harmless when repeated.** So a call can be sent to a second member after 100 ms of silence
+([later, if the ledger is slow](bug-copies-swamped-a-slow-ledger.md)), and
 nobody has to decide whether the first is dead. If a commit stays in doubt for 5 s the term ends: the next one's write
 to `seat` settles it. "Full" needed care too: by our reading of etcd, it can apply a write and then say "no space".
 

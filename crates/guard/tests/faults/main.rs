@@ -11,6 +11,7 @@ mod hosts;
 mod load;
 mod measure;
 mod rig;
+mod slow;
 mod snapshots;
 mod upkeep;
 

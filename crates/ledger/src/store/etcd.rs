@@ -1,6 +1,6 @@
 //! The replicated engine: three or five etcd members.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::ops::Range;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicI64, AtomicU64, AtomicUsize};
@@ -28,6 +28,10 @@ const FULL_TIME: Duration = Duration::from_secs(2);
 const SMALL_BYTES_MAX: usize = 32 << 10;
 /// The most copies of one call. They are evenly spaced, so that one arrives soon after an election, whenever that ends.
 const COPIES_MAX: usize = 20;
+/// A ledger is slow only if this many answers in a row were.
+const LATENCIES_KEPT: usize = 8;
+/// A slow ledger's copies are spaced this many times wider at most. That leaves time to ask four members.
+const GAP_FACTOR_MAX: u32 = 5;
 
 /// A store in an etcd cluster.
 ///
@@ -59,7 +63,27 @@ pub struct EtcdStore {
 /// A connection to each member. Bodies have their own, so that small transactions do not queue behind them.
 struct Lane {
     clients: Vec<Client>,
+    /// The gap between a call's copies, while the ledger is quick.
     patience: Duration,
+    /// How long the last few answers took, each from when its own copy was sent.
+    latencies: Mutex<VecDeque<Duration>>,
+}
+
+impl Lane {
+    /// How long to wait for an answer before sending another copy. Copies make a ledger that is merely slow slower still.
+    fn gap(&self) -> Duration {
+        let quickest = self.latencies.lock().unwrap().iter().copied().min().unwrap_or_default();
+        (quickest * 2).clamp(self.patience, self.patience * GAP_FACTOR_MAX)
+    }
+
+    async fn call(&self, member: usize, txn: Txn) -> Result<TxnAnswer, CallError> {
+        let sent = Instant::now();
+        let answer = self.clients[member].call(txn, CALL_TIME_MAX).await?;
+        let mut latencies = self.latencies.lock().unwrap();
+        latencies.pop_front();
+        latencies.push_back(sent.elapsed());
+        Ok(answer)
+    }
 }
 
 impl EtcdStore {
@@ -68,7 +92,8 @@ impl EtcdStore {
         assert!(!members.is_empty(), "a ledger has members");
         let lane = |patience_ms| {
             let clients: Result<_, _> = members.iter().map(|member| Client::new(member, identity)).collect();
-            clients.map(|clients| Lane { clients, patience: Duration::from_millis(patience_ms) })
+            let latencies = Mutex::new([Duration::ZERO; LATENCIES_KEPT].into());
+            clients.map(|clients| Lane { clients, patience: Duration::from_millis(patience_ms), latencies })
         };
         Ok(Self {
             small: lane(100)?,
@@ -105,14 +130,18 @@ impl EtcdStore {
         let first = self.favourite.load(Relaxed);
         let attempt = |copy: usize| {
             let (member, txn) = ((first + copy) % members, txn.clone());
-            async move { (member, lane.clients[member].call(txn, CALL_TIME_MAX).await) }
+            async move { (member, lane.call(member, txn).await) }
         };
         let mut attempts = FuturesUnordered::new();
         let mut why = String::from("no member answers");
         let mut suspects = BTreeSet::new();
+        let (gap, mut silence) = (lane.gap(), Duration::ZERO);
         for copy in 0..COPIES_MAX {
+            if silence >= lane.patience * COPIES_MAX as u32 {
+                break;
+            }
             attempts.push(attempt(copy));
-            match timeout(lane.patience, attempts.next()).await {
+            match timeout(gap, attempts.next()).await {
                 Ok(Some((member, Ok(answer)))) if is_suspect(&answer) => {
                     suspects.insert(member);
                     let has_asked_all = copy + 1 >= members;
@@ -127,7 +156,7 @@ impl EtcdStore {
                 }
                 Ok(Some((_, Err(error)))) if copy == 0 && is_no_space(&error) => return Err(StoreError::Full),
                 Ok(Some((_, Err(error)))) => why = error.message().into(),
-                Ok(None) | Err(_) => {}
+                Ok(None) | Err(_) => silence += gap,
             }
         }
         // On a slow disk every copy is late. But an election leaves a copy unanswered, so do not wait long.

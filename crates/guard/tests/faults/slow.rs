@@ -1,0 +1,77 @@
+//! A ledger that is slow, but works.
+
+use std::time::Duration;
+
+use tokio::io::{AsyncReadExt, AsyncWriteExt, copy};
+use tokio::net::{TcpListener, TcpStream};
+use tokio::time::sleep;
+use tutti_ledger::credentials::Identity;
+use tutti_ledger::etcd::Address;
+use tutti_ledger::etcd::messages::Range;
+use tutti_ledger::store::{EtcdStore, Store, Transaction};
+
+use crate::rig::{Rig, until};
+
+const DELAY: Duration = Duration::from_millis(250);
+const WRITES_IN_A_ROW: usize = 3;
+
+/// Another address for a member, through which all that it says comes late.
+async fn answering_late(member: &Address) -> Address {
+    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let late = Address { host: "127.0.0.1".into(), client_port: listener.local_addr().unwrap().port(), ..*member };
+    let member = (member.host.clone(), member.client_port);
+    tokio::spawn(async move {
+        loop {
+            tokio::spawn(relay(listener.accept().await.unwrap().0, member.clone()));
+        }
+    });
+    late
+}
+
+async fn relay(mut caller: TcpStream, member: (String, u16)) -> std::io::Result<()> {
+    let mut member = TcpStream::connect(member).await?;
+    caller.set_nodelay(true)?;
+    member.set_nodelay(true)?;
+    let ((mut from_caller, mut to_caller), (mut from_member, mut to_member)) = (caller.split(), member.split());
+    let (sender, mut held) = tokio::sync::mpsc::unbounded_channel();
+    let hold = async {
+        let mut bytes = Vec::new();
+        while from_member.read_buf(&mut bytes).await? > 0 {
+            let _ = sender.send((sleep(DELAY), std::mem::take(&mut bytes)));
+        }
+        Ok(())
+    };
+    let release = async {
+        while let Some((delay, bytes)) = held.recv().await {
+            delay.await;
+            to_caller.write_all(&bytes).await?;
+        }
+        Ok(())
+    };
+    tokio::select! {
+        ended = copy(&mut from_caller, &mut to_member) => ended.map(drop),
+        ended = hold => ended,
+        ended = release => ended,
+    }
+}
+
+/// etcd counts each copy of a write in the entry's version.
+async fn copies_of_a_write(rig: &Rig, store: &EtcdStore, key: &str) -> Option<i64> {
+    store.commit(Transaction::default().put(key, "slow".into())).await.ok()?;
+    let range = Range { key: key.to_owned().into(), ..Range::default() };
+    Some(rig.etcd(0).call(range, Duration::from_secs(10)).await.ok()?.kvs.first()?.version)
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_slow_ledger_is_not_sent_every_call_several_times() {
+    let rig = Rig::running().await;
+    let members = futures::future::join_all(rig.cluster.members.iter().map(answering_late)).await;
+    let store = EtcdStore::new(&members, &Identity::load(rig.dir.path()).unwrap()).unwrap();
+    // The first writes show how slow it is. On a busy machine, a later one may rightly be late enough for a copy.
+    let mut copies = Vec::new();
+    until("writes in a row are each sent once", async || {
+        copies.push(copies_of_a_write(&rig, &store, &format!("TEST/{}", copies.len())).await);
+        copies.ends_with(&[Some(1); WRITES_IN_A_ROW])
+    })
+    .await;
+}

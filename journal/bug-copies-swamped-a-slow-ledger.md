@@ -1,0 +1,17 @@
+# Copies of each call swamped a ledger that was merely slow
+
+**How it showed.** On a host at a load of 540, a dozen clusters slowed at once to one outcome in 7 s, and stayed so until the load was
+taken off. Each member was answering about 90 calls a second that nobody waited for any more. No batch was lost.
+
+**Cause.** A call that had no answer after 100 ms was sent to the next member too, and so on, up to 20 times. That finds a way round
+a paused member. But when every member was slow, each copy went through etcd's log, and made the next call later still.
+
+**Fix.** Once eight answers in a row have been slow, the gap between copies is twice the quickest of them, up to 500 ms. One quick answer
+brings back the 100 ms. A call is given up after about the same time as before.
+
+A host that cannot run its members at all still stalls them: an idle cluster with three coordinators takes about half a core.
+
+**Test.** `a_slow_ledger_is_not_sent_every_call_several_times`, in the guard's fault tests.
+
+**Cost.** If a member is paused while the ledger is already slow, a call goes round it after up to 500 ms, not 100. For bodies that is
+5 s, not 1.
