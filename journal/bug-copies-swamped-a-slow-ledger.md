@@ -1,7 +1,7 @@
 # Copies of each call swamped a ledger that was merely slow
 
 **How it showed.** On a host at a load of 540, a dozen clusters slowed at once to one outcome in 7 s, and stayed so until the load was
-taken off. Each member was answering about 90 calls a second that nobody waited for any more. No batch was lost.
+taken off. One member was answering about 90 calls a second that nobody waited for any more. No batch was lost.
 
 **Cause.** A call that had no answer after 100 ms was sent to the next member too, and so on, up to 20 times. That finds a way round
 a paused member. But when every member was slow, each copy went through etcd's log, and made the next call later still.
