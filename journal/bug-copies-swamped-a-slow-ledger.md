@@ -1,7 +1,8 @@
 # Copies of each call swamped a ledger that was merely slow
 
-**How it showed.** On a host at a load of 540, a dozen clusters slowed at once to one outcome in 7 s, and stayed so until the load was
-taken off. One member was answering about 90 calls a second that nobody waited for any more. No batch was lost.
+**How it showed.** On a host at a load of 540, whose disk was saturated too, a dozen clusters slowed at once, until the load was taken off.
+One gave an outcome every 7 s, while one of its members answered about 90 calls a second that nobody waited for any more. No batch was lost.
+How much of that stall was due to the copies has not been measured.
 
 **Cause.** A call that had no answer after 100 ms was sent to the next member too, and so on, up to 20 times. That finds a way round
 a paused member. But when every member was slow, each copy went through etcd's log, and made the next call later still.
