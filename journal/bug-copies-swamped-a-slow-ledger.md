@@ -7,12 +7,13 @@ How much of that stall was due to the copies has not been measured.
 **Cause.** A call that had no answer after 100 ms was sent to the next member too, and so on, up to 20 times. That finds a way round
 a paused member. But when every member was slow, each copy went through etcd's log, and made the next call later still.
 
-**Fix.** Once eight answers in a row have been slow, the gap between copies is twice the quickest of them, up to 500 ms. One quick answer
-brings back the 100 ms. A call is given up after about the same time as before.
+**Fix.** Once eight answers in a row have been slow, the second copy waits for twice the quickest of them, up to 500 ms. One quick answer
+brings back the 100 ms.
 
-A host that cannot run its members at all still stalls them: an idle cluster with three coordinators takes about half a core.
+Spacing all the copies so widely was tried first. An election could then swallow them, and the leader lost its seat in 2 trials of 28. So a ledger
+that takes over half a second for every call still gets a copy each 100 ms after that.
 
 **Test.** `a_slow_ledger_is_not_sent_every_call_several_times`, in the guard's fault tests.
 
 **Cost.** If a member is paused while the ledger is already slow, a call goes round it after up to 500 ms, not 100. For bodies that is
-5 s, not 1.
+1.4 s, not 1.

@@ -30,8 +30,8 @@ const SMALL_BYTES_MAX: usize = 32 << 10;
 const COPIES_MAX: usize = 20;
 /// A ledger is slow only if this many answers in a row were.
 const LATENCIES_KEPT: usize = 8;
-/// A slow ledger's copies are spaced this many times wider at most. That leaves time to ask four members.
-const GAP_FACTOR_MAX: u32 = 5;
+/// How much longer a slow ledger may take over a call's first copy. It is less than etcd's election timeout.
+const SLOWNESS_MAX: Duration = Duration::from_millis(400);
 
 /// A store in an etcd cluster.
 ///
@@ -63,17 +63,17 @@ pub struct EtcdStore {
 /// A connection to each member. Bodies have their own, so that small transactions do not queue behind them.
 struct Lane {
     clients: Vec<Client>,
-    /// The gap between a call's copies, while the ledger is quick.
+    /// The gap between a call's copies.
     patience: Duration,
     /// How long the last few answers took, each from when its own copy was sent.
     latencies: Mutex<VecDeque<Duration>>,
 }
 
 impl Lane {
-    /// How long to wait for an answer before sending another copy. Copies make a ledger that is merely slow slower still.
-    fn gap(&self) -> Duration {
+    /// How long to wait before sending a second copy. Copies make a ledger that is merely slow slower still.
+    fn first_gap(&self) -> Duration {
         let quickest = self.latencies.lock().unwrap().iter().copied().min().unwrap_or_default();
-        (quickest * 2).clamp(self.patience, self.patience * GAP_FACTOR_MAX)
+        (quickest * 2).clamp(self.patience, self.patience + SLOWNESS_MAX)
     }
 
     async fn call(&self, member: usize, txn: Txn) -> Result<TxnAnswer, CallError> {
@@ -135,12 +135,9 @@ impl EtcdStore {
         let mut attempts = FuturesUnordered::new();
         let mut why = String::from("no member answers");
         let mut suspects = BTreeSet::new();
-        let (gap, mut silence) = (lane.gap(), Duration::ZERO);
         for copy in 0..COPIES_MAX {
-            if silence >= lane.patience * COPIES_MAX as u32 {
-                break;
-            }
             attempts.push(attempt(copy));
+            let gap = if copy == 0 { lane.first_gap() } else { lane.patience };
             match timeout(gap, attempts.next()).await {
                 Ok(Some((member, Ok(answer)))) if is_suspect(&answer) => {
                     suspects.insert(member);
@@ -156,7 +153,7 @@ impl EtcdStore {
                 }
                 Ok(Some((_, Err(error)))) if copy == 0 && is_no_space(&error) => return Err(StoreError::Full),
                 Ok(Some((_, Err(error)))) => why = error.message().into(),
-                Ok(None) | Err(_) => silence += gap,
+                Ok(None) | Err(_) => {}
             }
         }
         // On a slow disk every copy is late. But an election leaves a copy unanswered, so do not wait long.
