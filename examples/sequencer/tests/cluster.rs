@@ -21,7 +21,9 @@ const PATIENCE: Duration = Duration::from_secs(240);
 const KEY: &str = "keys/verifying-key.hex";
 
 fn main() -> ExitCode {
-    if std::env::var_os(AS_TUTTI).is_some() {
+    // A guard starts its lobby with none of this environment.
+    let is_lobby = std::env::args().nth(1).is_some_and(|argument| argument == "ledger_lobby");
+    if is_lobby || std::env::var_os(AS_TUTTI).is_some() {
         return tutti::main(tutti::Builtin);
     }
     let test = Trial::test("every_block_is_proven_whatever_fails", || {
