@@ -97,6 +97,8 @@ def main():
 
 def parse():
     parser = argparse.ArgumentParser(description=__doc__)
+    # Takes minutes, so that CI can run it. Off, since it tries few faults. Turn it on for a quick check. The time
+    # that it saves was not measured: journal/fault-harness.md.
     parser.add_argument("--short", action="store_true", help="a small cluster and a few faults, as in CI")
     parser.add_argument("--known-issue", metavar="REGEX", help="pass only if there are violations, and all match this")
     parser.add_argument("--seed", type=int, default=1)

@@ -101,6 +101,8 @@
       loop: [tutti-ledger, tutti-coordinator]
 
     # Only when asked: three empty disks may also mean that a ledger was lost, and should be restored.
+    # So tutti_new_cluster is off. It saves running `tutti ledger init` by hand: turn it on for a cluster's first run
+    # alone. There is no gain to measure: journal/deployment.md, "Who creates the ledger".
     - name: Create the ledger
       when: tutti_new_cluster | default(false) | bool
       run_once: true

@@ -18,6 +18,9 @@ pub struct Options {
     #[arg(long, value_name = "ADDRESS", default_value = "0.0.0.0:7700")]
     pub api: SocketAddr,
     /// Serve clients over TLS. They trust api-ca.pem from the credentials
+    // Keeps tokens and batches from being read on the network. Off, since each client must then be given api-ca.pem.
+    // Turn it on wherever the API is reached from another machine, as deploy/ does. Its cost was not measured, but
+    // for 64 KiB for a connection in its handshake: journal/credentials.md.
     #[arg(long)]
     pub api_tls: bool,
     /// More host names or addresses for the API's certificate, besides this host's name and localhost
@@ -51,6 +54,9 @@ pub struct Options {
     pub ledger: Vec<tutti_ledger::Address>,
     /// Delete all but this many of the latest outcomes from the ledger. Give every coordinator the same number
     /// [default: keep them all]
+    // Bounds the ledger, where a batch takes about 3,600 bytes, and would fill etcd's quota in about five years. Off,
+    // since deleting what was confirmed is the operator's choice. Turn it on for a replicated ledger that will run
+    // for a year, once outcomes are copied elsewhere: journal/ledger.md, "Pruning".
     #[arg(long, value_name = "N", value_parser = clap::value_parser!(u64).range(1..))]
     pub keep_outcomes: Option<u64>,
     /// The largest batch to take. A circom circuit's own bound is far above its usual batch, and each queue's uploads may hold four

@@ -45,6 +45,8 @@ pub struct Params {
     /// The chain that signatures must name.
     pub chain_id: u64,
     /// Whether a proof binds its batch to EIP-4844 blobs. That needs BLS12-381.
+    // Makes a batch settle only with its payments published. Off, since it needs BLS12-381, and costs 17 rows a
+    // payment and about 53,000 gas a blob. Turn it on for a rollup that keeps its data on Ethereum: journal/blobs.md.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub blobs: bool,
 }

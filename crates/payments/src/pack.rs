@@ -33,6 +33,8 @@ pub struct Packing {
     /// The key's capacity. With it, the packer refuses a payment that would not fit, and can pad on a timer.
     pub capacity: Option<u32>,
     /// Whether the key binds each batch to blobs. [`Packer::seal`] then gives them too.
+    // Off, since keys without blobs refuse such a batch. Turn it on exactly when the key has them. It has no gain of
+    // its own to measure: journal/blobs.md.
     pub blobs: bool,
 }
 

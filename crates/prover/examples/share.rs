@@ -35,6 +35,8 @@ struct Case {
     #[arg(long, default_value_t = 1)]
     slices: u32,
     /// Use BLS12-381 instead of BN254.
+    // This and the two switches below gain nothing: each measures a slower case. They are off so that the default is
+    // a warm worker on BN254. Turn one on to see what that case costs: journal/slice-speed.md.
     #[arg(long)]
     bls: bool,
     /// How many slices are worked on side by side.

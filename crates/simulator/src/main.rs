@@ -43,6 +43,8 @@ enum Command {
         #[arg(long, default_value_t = 200)]
         seeds: u64,
         /// Only calm batches.
+        // Gives the baseline alone, in less time. Off, since the troubles are what is measured. Turn it on to study a
+        // calm batch. The gain was not measured: journal/simulator.md.
         #[arg(long)]
         calm: bool,
         /// Batches before the one that is measured.
@@ -67,6 +69,9 @@ struct Draw {
     #[arg(long)]
     workers: Option<u32>,
     /// Many slices for each worker, machines of several sizes, hangs, cancellations and batches that crash workers.
+    // This and the next two each reach faults that the plain draw does not. They are off because each gives a seed
+    // another meaning. Run each in turn after changing the scheduler. What they found is in journal/simulator.md; no
+    // other gain was measured.
     #[arg(long, conflicts_with = "workers")]
     mayhem: bool,
     /// All that, on several queues with chains, whose settings and keys change as they run.

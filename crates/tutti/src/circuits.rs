@@ -109,6 +109,9 @@ pub struct Request {
     #[arg(long, value_name = "ID", help_heading = PAYMENTS)]
     pub chain_id: Option<u64>,
     /// Bind each batch of payments to the EIP-4844 blobs that publish it. It needs --curve bls12-381
+    // Makes a batch settle only with its payments published, so that anyone can rebuild the state. Off, since it
+    // needs BLS12-381, and costs 17 rows a payment and about 53,000 gas a blob. The wait was the same, within the
+    // noise. Turn it on for a rollup that keeps its data on Ethereum: journal/blobs.md.
     #[arg(long, help_heading = PAYMENTS)]
     #[serde(default)]
     pub blobs: bool,

@@ -29,12 +29,18 @@ pub struct Options {
     #[arg(long, value_name = "DIR")]
     pub data_dir: PathBuf,
     /// A folder through which this host's workers share their keys, on the same disk as --data-dir. It is safe to lose
+    // Keeps one copy of a key on a host: 7.5 GiB and not 16, for 1,024 slices. Off, since a machine usually has one
+    // worker. Turn it on where several share a disk, as `tutti up` does: journal/local-cluster.md, "Keys filled the
+    // disk".
     #[arg(long, value_name = "DIR")]
     pub shared_dir: Option<PathBuf>,
     /// Threads for proving. Each runs a slice of its own, while there are enough to go round [default: one for each core]
     #[arg(long)]
     pub threads: Option<usize>,
     /// Lower those threads' priority by this much, so that on a crowded host whatever must answer in time goes first
+    // With thirty threads for each core, this took a batch from six epochs to one, and saving from 9 s to 0.5 s.
+    // Off, since a worker usually has its machine to itself. Turn it on where workers crowd a coordinator's host:
+    // journal/local-cluster.md, "The leader flapped".
     #[arg(long, value_name = "0..19", default_value_t = 0, value_parser = clap::value_parser!(i32).range(0..=19))]
     pub nice: i32,
     /// The memory budget. More of it caches more, and holds more slices at once [default: four fifths of the
@@ -46,6 +52,8 @@ pub struct Options {
     pub hang_limit: u32,
     /// Misbehave on purpose, to test a cluster: flip:TASK or stale:TASK, such as flip:r3, gives wrong replies;
     /// refuse calls every input invalid; hang stops computing; nearly-there does too, and goes on reporting progress
+    // Shows that a cluster catches a faulty worker. Off, since that slows batches and has the worker quarantined.
+    // Turn it on only in a test. There is no gain to measure: journal/fault-harness.md.
     #[arg(long, hide_short_help = true, value_name = "FAULT")]
     pub misbehave: Option<Fault>,
 }

@@ -35,6 +35,9 @@ workers:
   minReadySeconds: 30
   autoscaling:
     # Needs the external metric tutti_workers_for_cadence: see docs/kubernetes.md.
+    # Adds workers when the cadence needs them. Off, since it takes a metrics adapter and spare certificates. Turn it
+    # on, with those in place, if the load varies. The gain was not measured. No journal entry covers the switch;
+    # journal/credentials.md says why the certificates come first.
     enabled: false
     # Each needs a certificate in the Secret beforehand.
     maxReplicas: 1024

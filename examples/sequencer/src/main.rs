@@ -60,6 +60,8 @@ enum Command {
         #[arg(long, required = true, value_name = "FILE")]
         key: Vec<PathBuf>,
         /// The keys were made with --blobs. Each block's blobs and their openings go in blobs/
+        // Writes the blobs that such keys bind a block to. Off, since other keys refuse that block. Turn it on for
+        // keys with blobs. Five blobs take 0.2 s at the seal: journal/blobs.md.
         #[arg(long)]
         blobs: bool,
         /// The key's payments for each slice, so that workers get the least to read

@@ -55,9 +55,15 @@ pub struct Options {
     #[arg(long, value_name = "NAME", value_delimiter = ',', conflicts_with_all = ["queue", "files"])]
     queues: Vec<String>,
     /// Spread the queues' batches evenly over the period of --every. Otherwise they arrive together
+    // Shows what a fleet can do when its rollups take turns: eight queues kept the minute, against five that arrive
+    // together. Off, since admission assumes the worst case. Turn it on to model senders that are really spread out:
+    // journal/queues.md.
     #[arg(long, requires_all = ["every", "queues"])]
     stagger: bool,
     /// Fill batches over this time, at an uneven rate, sending each as it fills. Their waits count from their seals
+    // Measures batches that are sent while they fill, which wait 0.65 to 0.75 times as long from the end of their
+    // upload. Off, so that figures are for whole uploads. Turn it on to model a sequencer that streams:
+    // journal/streaming.md.
     #[arg(long, value_name = "SECONDS", value_parser = seconds)]
     fill_time: Option<Duration>,
     /// With --fill-time, what the batches are in turn: `whole`, a full one sent at once, or how full one gets, in percent
@@ -81,6 +87,8 @@ pub struct Options {
     files: Vec<PathBuf>,
     /// Let the first batch, and each of --files, start anywhere. That breaks the chain of any other client's batches,
     /// so it is the default only with test keys
+    // Lets a benchmark run on a cluster that already has a chain. Off, since it breaks that chain. Turn it on only
+    // where no rollup depends on the queue. There is no gain to measure: journal/chain.md.
     #[arg(long)]
     rewind: bool,
     /// A folder for the raw results: batches.jsonl, summary.json, receipts/ and timelines/

@@ -72,12 +72,18 @@ struct Contribute {
     #[arg(long, value_name = "DIR")]
     work: Option<String>,
     /// If your own earlier run left a finished table in that folder, hand it in, and draw no new secrets
+    // Saves computing a finished table again, which can take hours. Off, since a planted record would choose the
+    // contributor's secrets. Turn it on only if your own run left that record. The gain was not measured. See
+    // journal/bug-planted-contribution.md.
     #[arg(long)]
     resume: bool,
     /// Threads for computing [default: one for each core]
     #[arg(long)]
     threads: Option<NonZeroUsize>,
     /// Go on even if the secrets cannot be kept out of swap
+    // Lets a contribution run where memory cannot be locked. Off, since the secrets could then reach the disk. Turn
+    // it on only if the swap is encrypted with a throwaway key, or for a trial. There is no gain to measure:
+    // journal/ceremony.md.
     #[arg(long)]
     allow_swap: bool,
 }

@@ -40,6 +40,9 @@ pub enum Command {
         out: PathBuf,
         /// How long the pipe of steps will stay open. A batch that falls behind is then padded before its end, so that it
         /// waits no longer than a full one. Steps that come after that may not fit
+        // Pads before the seal, so that a part-filled batch waits no longer than a full one. Off, since only the
+        // client knows when it will seal, and late steps may no longer fit. Turn it on for a pipe that closes on a
+        // schedule and seldom fills. The gain was not measured: journal/circom.md, "Part-filled batches".
         #[arg(long, value_name = "SECONDS", value_parser = seconds, requires = "left_over")]
         fill_time: Option<Duration>,
         /// Spread that padding over this last part of the time [default: a third of it]

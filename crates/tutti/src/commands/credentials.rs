@@ -36,9 +36,13 @@ enum Command {
         #[arg(long, value_name = "NAME")]
         queue: Option<String>,
         /// It is for every queue, as a token for the whole fleet's dashboard is
+        // Lets one token reach every queue. Off, so that one rollup's token shows nothing of another's. Turn it on
+        // for the fleet's own dashboard or monitoring. There is no gain to measure: journal/queues.md.
         #[arg(long, conflicts_with = "queue")]
         all_queues: bool,
         /// Begin a new list with only this token, as when the list is lost. Every other token stops working
+        // Lets coordinators start again after the list of tokens is lost. Off, since it ends every other token. Turn
+        // it on only then. There is no gain to measure: journal/bug-removed-token-came-back.md.
         #[arg(long)]
         new_list: bool,
     },

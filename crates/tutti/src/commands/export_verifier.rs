@@ -25,6 +25,9 @@ pub struct Options {
     #[arg(long, value_name = "FILE", conflicts_with = "key")]
     settlement: Option<PathBuf>,
     /// Export an insecure test key all the same. Anyone can forge proofs that its contract accepts
+    // Lets contracts be tried with quick test keys. Off, since anyone can forge proofs for them. Turn it on only for
+    // a test chain. There is no gain to measure. No journal entry covers the switch; the contract's is
+    // journal/verifier.md.
     #[arg(long)]
     force: bool,
 }

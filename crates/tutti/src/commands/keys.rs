@@ -10,6 +10,8 @@ pub enum Command {
     /// Show each set of keys, and how far the workers have got with the next
     List {
         /// Print JSON
+        // Gives a script fields to read. Off, since people read the text. Turn it on in scripts. There is no gain to
+        // measure. No journal entry covers it.
         #[arg(long)]
         json: bool,
         #[command(flatten)]
@@ -20,6 +22,9 @@ pub enum Command {
     /// Wait until the workers hold a set of keys, and then save new batches under it
     Switch {
         /// Do not wait. Batches then wait for the keys that are missing
+        // Switches without waiting for workers to fetch the new keys. Off, since batches then wait for those keys
+        // instead. Turn it on when the present keys are unusable, or the wait cannot end. The gain was not measured.
+        // See journal/changing-keys.md.
         #[arg(long)]
         force: bool,
         #[command(flatten)]

@@ -27,6 +27,9 @@ enum Command {
     /// Say how each member is, and check its copy of the ledger. While all is well, any one member may be stopped
     Status {
         /// Do not check the copies, which reads the whole ledger from each member
+        // Answers in a time that does not grow with the ledger. Off, since it then misses a damaged copy. Turn it on
+        // for a probe that runs often, as the chart's does. The gain was not measured. See journal/deployment.md and
+        // journal/damaged-copies.md.
         #[arg(long)]
         quick: bool,
         #[command(flatten)]

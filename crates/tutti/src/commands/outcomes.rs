@@ -16,6 +16,9 @@ pub struct Options {
     #[arg(long, value_name = "ID", default_value_t = 0)]
     after: u64,
     /// Keep printing new outcomes, through any failover
+    // Gives each outcome as it is published, with no polling. Off, since the command then never ends. Turn it on to
+    // feed another program, or an archive. There is no gain to measure. No journal entry covers the switch; the
+    // client's is journal/client.md.
     #[arg(long, short)]
     follow: bool,
     #[command(flatten)]

@@ -56,6 +56,8 @@ pub struct Pack {
     #[arg(long, value_name = "ACCOUNTS.json")]
     genesis: Option<PathBuf>,
     /// Pack invalid payments as they are and leave the state alone, to test what a cluster does with them
+    // Makes invalid batches. Off, since a cluster fails them. Turn it on only to test a cluster. There is no gain to
+    // measure. Only journal/bug-pack-destroyed-its-state.md speaks of it.
     #[arg(long)]
     unchecked: bool,
     #[command(flatten)]
@@ -66,10 +68,15 @@ pub struct Pack {
     payments_per_slice: Option<u32>,
     /// Pack for keys that were made with --blobs, and write FILE.blobs too, or for a pipe STATE.blobs/POINT.blobs
     /// [default: as the keys were made]
+    // Writes the blobs that such keys bind a batch to. Off, since other keys refuse that batch. Turn it on for keys
+    // with blobs, when no keys are at hand to say so. Five blobs take 0.2 s at the seal: journal/blobs.md.
     #[arg(long)]
     blobs: bool,
     /// How long the pipe of payments will stay open. A batch that falls behind is then padded before its end, so that it
     /// waits no longer than a full one. Payments that come after that may not fit
+    // Pads before the seal. In a model of 64 machines, a half-full batch of payments then waits 45 s and not 59 s.
+    // Off, since only the client knows when it will seal, and in a late rush payments may no longer fit. Turn it on
+    // for a pipe that closes on a schedule and seldom fills: journal/batch-format.md, "A batch that does not fill".
     #[arg(long, value_name = "SECONDS", value_parser = seconds, requires = "left_over", conflicts_with = "unchecked")]
     fill_time: Option<Duration>,
     /// Spread that padding over this last part of the time [default: a third of it]

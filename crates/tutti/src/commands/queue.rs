@@ -21,9 +21,14 @@ pub enum Command {
         #[arg(long, value_name = "FOLDER")]
         keys_folder: Option<String>,
         /// If the queue exists, do as `set` does. This is for scripts that run again and again
+        // Makes adding a queue safe to repeat. Off, so that a mistyped name changes no other queue. Turn it on in a
+        // deployment's scripts. There is no gain to measure. No journal entry covers it.
         #[arg(long)]
         update: bool,
         /// No queue of this name has given out an id that the ledger lacks. A ledger that was restored cannot tell that by itself
+        // Lets a restored ledger add a name that it does not know. Off, since that queue may have given out ids after
+        // the backup, and would reuse them. Turn it on when you know that it has not. There is no gain to measure:
+        // journal/bug-restore-forgets-a-queue.md.
         #[arg(long)]
         new: bool,
         #[command(flatten)]
@@ -34,6 +39,8 @@ pub enum Command {
     /// Show each queue's settings, its use of the fleet, and whether it is late
     List {
         /// Print JSON
+        // Gives a script fields to read. Off, since people read the text. Turn it on in scripts. There is no gain to
+        // measure. No journal entry covers it.
         #[arg(long)]
         json: bool,
         #[command(flatten)]
@@ -60,18 +67,28 @@ pub struct Change {
     #[arg(long, value_name = "SECONDS", value_parser = clap::value_parser!(u32).range(1..))]
     deadline: Option<u32>,
     /// Reserve nothing, and get the time that other queues leave
+    // Lets a queue use a fleet whose time is all reserved. Off, since it then has no deadline. Turn it on for work
+    // that can wait. The gain was not measured. See journal/queues.md.
     #[arg(long)]
     background: bool,
     /// With this many batches waiting, new ones are refused [default: the coordinators' --backlog-max]
     #[arg(long, value_name = "N", value_parser = clap::value_parser!(u32).range(1..))]
     backlog_max: Option<u32>,
     /// Delete all but this many of its latest outcomes [default: the coordinators' --keep-outcomes]
+    // Bounds the ledger, where a batch takes about 3,600 bytes, and would fill etcd's quota in about five years. Off,
+    // since deleting what was confirmed is the operator's choice. Turn it on for a replicated ledger that will run
+    // for a year, once outcomes are copied elsewhere: journal/ledger.md, "Pruning".
     #[arg(long, value_name = "N", value_parser = clap::value_parser!(u64).range(1..))]
     keep_outcomes: Option<u64>,
     /// Only say whether it would fit, and exit with 0 if it would
+    // Tests for room with no change. Off, since the command is meant to make one. Turn it on to plan a fleet. There
+    // is no gain to measure: journal/admission.md, "Whether a queue fits".
     #[arg(long)]
     dry_run: bool,
     /// Go ahead even if it does not fit. Deadlines may then be missed
+    // Overrides a forecast that may be 25% off for new keys. Off, since deadlines may then be missed. Turn it on if
+    // you have measured that it fits, or more workers are coming. The gain was not measured. See
+    // journal/admission.md, "Whether a queue fits".
     #[arg(long)]
     force: bool,
     #[command(flatten)]

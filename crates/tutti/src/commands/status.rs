@@ -18,9 +18,13 @@ use crate::roster::Roster;
 #[command(after_help = "Exits with 0 if the queue admits batches, and with 1 if not.")]
 pub struct Options {
     /// Print JSON
+    // Gives a script fields to read. Off, since people read the text. Turn it on in scripts. There is no gain to
+    // measure. No journal entry covers it.
     #[arg(long)]
     json: bool,
     /// First wait until every worker is connected and holds its keys, or fail after --timeout if that is given
+    // Lets a script go on once the cluster is whole. Off, since the status is needed most when it is not. Turn it on
+    // after starting or restarting nodes. There is no gain to measure: journal/bug-wait-ready-ignored-its-timeout.md.
     #[arg(long)]
     wait_ready: bool,
     #[command(flatten)]

@@ -20,9 +20,14 @@ pub struct Options {
     /// If it then gets no id, it is kept in a file
     file: PathBuf,
     /// Wait for the outcome, and print it: a receipt, unless the batch failed
+    // Gets the receipt in one command. Off, so that the next batch can be sent while this one is proven. Turn it on
+    // when batches go one at a time. There is no gain to measure. No journal entry covers the switch; the client's is
+    // journal/client.md.
     #[arg(long)]
     wait: bool,
     /// Prove it even if it does not start where the last proof ended, as after a reorg
+    // Lets the chain go on from another state. Off, since a replayed or skipped batch would then be proven. Turn it
+    // on for the one batch that follows a reorg. There is no gain to measure: journal/chain.md.
     #[arg(long)]
     rewind: bool,
     /// A name for this batch. Submitting it again under that name gives the same id [default: a random one]

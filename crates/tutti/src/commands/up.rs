@@ -19,6 +19,9 @@ pub struct Options {
     #[arg(long)]
     dir: PathBuf,
     /// Return once the cluster is ready, and leave it running until `tutti down`
+    // Lets a script go on once the cluster is ready, and know by the exit code. Off, since the cluster then outlives
+    // the terminal, and needs `tutti down`. Turn it on in scripts. There is no gain to measure:
+    // journal/local-cluster.md.
     #[arg(long)]
     detach: bool,
     #[command(flatten)]

@@ -25,6 +25,9 @@ pub struct Options {
     #[arg(long, value_name = "PATH", help_heading = "The nodes")]
     pub etcd: Option<PathBuf>,
     /// Serve the API over TLS
+    // Lets a client be tried against TLS, as a real cluster should serve it. Off, since this cluster is on one
+    // machine, and each client would need api-ca.pem. Turn it on for such a trial. Its cost was not measured. The
+    // authorities are in journal/credentials.md.
     #[arg(long, help_heading = "The nodes")]
     pub api_tls: bool,
     /// One more flag for each coordinator, such as --coordinator-flag=--backlog-max=4; may be repeated
