@@ -26,6 +26,7 @@ mod flipped_bits;
 mod forwarding;
 mod hangs;
 mod hiding;
+mod hosts;
 mod javascript;
 mod kernels;
 mod keys;
