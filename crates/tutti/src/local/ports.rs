@@ -4,6 +4,8 @@
 //! a thousand dialling workers may take it first. So ports come from below that range. To keep other launchers off,
 //! each is held by a UDP socket of the same number, which needs no lock file and ends with this process. Where that range
 //! was widened, the kernel is kept off too, by a TCP socket that is bound to the port and never listens.
+//!
+//! No port is drawn that has a UDP socket on any address. So one on 127.0.0.2 keeps a stopped cluster's port for its next launch.
 
 use std::net::{Ipv4Addr, UdpSocket};
 use std::ops::Range;
@@ -32,8 +34,13 @@ impl Port {
             .ok()
             .and_then(|range| range.split_whitespace().next()?.parse::<u16>().ok());
         let end = ephemeral_first.filter(|&first| first > CANDIDATES.start + 1000).unwrap_or(CANDIDATES.end);
-        let draw = |_| Port::exactly(rand::random_range(CANDIDATES.start..end.min(CANDIDATES.end)));
+        let draw = |_| Port::unused(rand::random_range(CANDIDATES.start..end.min(CANDIDATES.end)));
         (0..DRAWS_MAX).find_map(draw).context("found no free port on 127.0.0.1; is the loopback interface up?")
+    }
+
+    fn unused(number: u16) -> Option<Port> {
+        drop(UdpSocket::bind((Ipv4Addr::UNSPECIFIED, number)).ok()?);
+        Port::exactly(number)
     }
 
     pub fn exactly(number: u16) -> Option<Port> {
@@ -76,6 +83,15 @@ mod tests {
     fn a_reserved_port_is_given_to_no_other_socket_while_its_node_is_down() {
         let port = Port::any().unwrap();
         assert!(TcpSocket::new_v4().unwrap().bind((Ipv4Addr::LOCALHOST, port.number).into()).is_err());
+    }
+
+    #[tokio::test]
+    async fn a_port_that_is_held_on_another_address_can_be_resumed_and_is_not_drawn() {
+        let port = Port::any().unwrap();
+        let (number, _held) = (port.number, UdpSocket::bind(("127.0.0.2", port.number)).unwrap());
+        drop(port);
+        drop(Port::once_released(number).await.unwrap());
+        assert!(Port::unused(number).is_none());
     }
 
     #[tokio::test]

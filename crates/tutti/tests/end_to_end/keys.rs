@@ -22,7 +22,8 @@ pub fn real_keys() -> Folder {
 pub fn free_port() -> String {
     loop {
         let address = ("127.0.0.1", rand::random_range(10_000..32_768));
-        if let Ok(reservation) = UdpSocket::bind(address)
+        if !is_taken(address.1)
+            && let Ok(reservation) = UdpSocket::bind(address)
             && TcpListener::bind(address).is_ok()
         {
             std::mem::forget(reservation);

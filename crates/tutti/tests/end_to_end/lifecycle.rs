@@ -73,6 +73,15 @@ async fn restarts_unnoticed(cluster: &mut Cluster, name: &str, load: &Load) -> b
 }
 
 #[tokio::test]
+async fn no_other_test_can_draw_the_ports_of_a_cluster_that_is_stopped() {
+    let cluster = Cluster::start(&format!("{TINY} --workers 1")).await;
+    let port: u16 = cluster.url().rsplit_once(':').unwrap().1.parse().unwrap();
+    let dir = cluster.stop(Signal::TERM).await;
+    assert!(is_taken(port));
+    assert!(Cluster::start_in(dir, "").await.url().ends_with(&format!(":{port}")));
+}
+
+#[tokio::test]
 async fn three_coordinators_resume_name_what_is_down_and_take_wiped_nodes_back() {
     let cluster = Cluster::start(&format!("{TINY} --coordinators 3")).await;
     let first = cluster.prove(1).await;

@@ -1,6 +1,7 @@
 //! Running the program, and a cluster of it.
 
 use std::fs::File;
+use std::net::{Ipv4Addr, UdpSocket};
 use std::path::{Path, PathBuf};
 use std::process::{Child, Command, Output, Stdio};
 use std::time::{Duration, Instant};
@@ -138,6 +139,11 @@ fn process_stat(pid: u32) -> Option<procfs::process::Stat> {
     procfs::process::Process::new(pid as i32).and_then(|process| process.stat()).ok()
 }
 
+/// Whether a port is reserved, so that `tutti up` would not draw it.
+pub fn is_taken(port: u16) -> bool {
+    UdpSocket::bind((Ipv4Addr::UNSPECIFIED, port)).is_err()
+}
+
 /// A child that is killed when it is dropped.
 pub struct Running(pub Child);
 
@@ -183,15 +189,27 @@ struct Restarted {
 }
 
 /// A cluster's folder. If the test fails, the end of each log is printed before the folder goes.
-pub struct Folder(TempDir);
+pub struct Folder {
+    dir: TempDir,
+    held_ports: Vec<UdpSocket>,
+}
 
 impl Folder {
     pub fn new() -> Folder {
-        Folder(tempfile::tempdir().unwrap())
+        Folder { dir: tempfile::tempdir().unwrap(), held_ports: Vec::new() }
     }
 
     pub fn path(&self) -> &Path {
-        self.0.path()
+        self.dir.path()
+    }
+
+    /// Keeps other tests off the ports of the cluster that runs here, until the folder goes. Its launcher does so only
+    /// until it stops.
+    fn hold_ports(&mut self) {
+        let launch: Value = serde_json::from_slice(&std::fs::read(self.path().join("launch.json")).unwrap()).unwrap();
+        let ports: Vec<Vec<u16>> = serde_json::from_value(launch["ports"].clone()).unwrap();
+        // After the first launch they are held already.
+        self.held_ports.extend(ports.concat().into_iter().flat_map(|port| UdpSocket::bind(("127.0.0.2", port))));
     }
 }
 
@@ -222,7 +240,7 @@ impl Cluster {
     }
 
     /// A cluster of the program at `path`.
-    pub async fn launch(path: &str, dir: Folder, flags: &str) -> Cluster {
+    pub async fn launch(path: &str, mut dir: Folder, flags: &str) -> Cluster {
         let (file, log) = (dir.path().join("cluster.json"), dir.path().join("up.log"));
         let _ = std::fs::remove_file(&file);
         let mut up = program(path, dir.path(), &format!("up --dir . --threads 1 {flags}"));
@@ -232,6 +250,7 @@ impl Cluster {
             file.exists()
         })
         .await;
+        dir.hold_ports();
         let description: Value = serde_json::from_slice(&std::fs::read(file).unwrap()).unwrap();
         let urls = description["urls"].as_array().unwrap().iter().map(|url| url.as_str().unwrap().parse().unwrap());
         let ca = description["ca"].as_str().map(|file| std::fs::read(file).unwrap());
