@@ -14,4 +14,4 @@ folder of that queue's name is refused.
 **Test.** `a_fleets_folder_does_not_guess_which_keys_are_in_service` and `a_queue_is_not_given_the_keys_at_the_top_of_the_store`.
 
 **Cost.** A folder cannot tell another queue's keys from new ones, so a fleet with several queues needs `--keys` too. `--keys` with `--queue` makes
-one more request of the store. A `keys` that names the top of a store still means the first keys: for `default`, and for a queue whose folder has another name.
+one more request of the store. A `keys` in the settings that names the top of a store [was fixed later](bug-settings-meant-the-first-keys.md).

@@ -16,12 +16,22 @@ pub struct Connection {
     /// The folder of a cluster that `tutti up` runs [default: the current folder]
     #[arg(long)]
     pub dir: Option<PathBuf>,
-    /// Or the coordinators' URLs, separated by commas
-    #[arg(long, value_delimiter = ',')]
-    pub url: Vec<Url>,
+    #[command(flatten)]
+    pub api: Api,
     /// The queue, on a fleet that serves several [default: `default`]
     #[arg(long, value_name = "NAME")]
     pub queue: Option<String>,
+    /// How long to keep trying while no coordinator answers or admits [default: 600 for batches, else 5]
+    #[arg(long, value_name = "SECONDS")]
+    timeout: Option<u32>,
+}
+
+/// Where a fleet's API is, and what it takes to call it.
+#[derive(Clone, Debug, clap::Args)]
+pub struct Api {
+    /// Or the coordinators' URLs, separated by commas
+    #[arg(long, value_delimiter = ',')]
+    pub url: Vec<Url>,
     /// The API's token, to go with --url. Other users can see a flag, so prefer --token-file or TUTTI_TOKEN
     #[arg(long)]
     token: Option<String>,
@@ -31,9 +41,6 @@ pub struct Connection {
     /// The authority to trust for https URLs: `api-ca.pem` among the credentials [default: the system's]
     #[arg(long, value_name = "FILE")]
     ca: Option<PathBuf>,
-    /// How long to keep trying while no coordinator answers or admits [default: 600 for batches, else 5]
-    #[arg(long, value_name = "SECONDS")]
-    timeout: Option<u32>,
 }
 
 /// For a question that a person is waiting on.
@@ -44,11 +51,10 @@ pub const PATIENTLY: Duration = Duration::from_secs(600);
 impl Connection {
     /// A client that keeps trying for `patience`, unless --timeout says otherwise.
     pub fn client(&self, patience: Duration) -> Result<Client> {
-        let client = if self.url.is_empty() {
+        let client = if self.api.url.is_empty() {
             Description::read(&self.dir.clone().unwrap_or_else(|| ".".into()))?.client()?
         } else {
-            let ca_pem = self.ca.as_deref().map(files::read).transpose()?;
-            Client::new(self.url.clone(), &self.token()?, ca_pem.as_deref())?
+            self.api.client()?
         };
         let client = match &self.queue {
             Some(queue) => client.for_queue(queue),
@@ -59,6 +65,13 @@ impl Connection {
 
     pub fn timeout(&self) -> Option<Duration> {
         self.timeout.map(|seconds| Duration::from_secs(seconds.into()))
+    }
+}
+
+impl Api {
+    pub fn client(&self) -> Result<Client> {
+        let ca_pem = self.ca.as_deref().map(files::read).transpose()?;
+        Ok(Client::new(self.url.clone(), &self.token()?, ca_pem.as_deref())?)
     }
 
     fn token(&self) -> Result<String> {

@@ -9,12 +9,16 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use bytes::Bytes;
+use clap::parser::ValueSource;
+use clap::{ArgMatches, Command};
 use serde::Deserialize;
+use tutti_api::KeyRole;
 use tutti_circuit::{Recipe, Shape};
 use tutti_kernels::Backend;
 use tutti_keys::{FIRST_KEYS, INSECURE_WARNING, KeyKind, KeySet, KeyStore, Secrecy};
 use tutti_ledger::DEFAULT_QUEUE;
 
+use crate::connection::Api;
 use crate::description::{Description, LAUNCH_FILE};
 use crate::shape::{Cut, Forecast, Speed};
 use crate::words::counted;
@@ -34,6 +38,9 @@ const LOOKUP_TIME_MAX: Duration = Duration::from_secs(60);
 #[derive(clap::Args)]
 #[group(id = "location")]
 pub struct Location {
+    /// This is first, since parsing `keys` takes it out of the matches.
+    #[command(flatten)]
+    pub settings: Settings,
     /// The cluster's folder, from `tutti up` or `tutti setup`
     #[arg(long, default_value = ".")]
     pub dir: PathBuf,
@@ -46,11 +53,58 @@ pub struct Location {
     pub queue: Option<String>,
 }
 
+/// What the environment and the settings' file say about the keys.
+#[derive(Default)]
+pub struct Settings {
+    /// Whether `keys` is theirs. The nodes share it, so it may be the top of a store with several sets.
+    have_keys: bool,
+    /// The cluster that they name.
+    api: Option<Api>,
+}
+
+impl clap::Args for Settings {
+    /// A setting reaches only the commands that have its flag. These are of no use on a command line, so they are hidden.
+    fn augment_args(command: Command) -> Command {
+        let flags = Api::augment_args(Command::default());
+        command.args(flags.get_arguments().map(|flag| flag.clone().hide(true)))
+    }
+
+    fn augment_args_for_update(command: Command) -> Command {
+        Self::augment_args(command)
+    }
+}
+
+impl clap::FromArgMatches for Settings {
+    fn from_arg_matches(matches: &ArgMatches) -> Result<Self, clap::Error> {
+        Ok(Settings {
+            have_keys: matches.value_source("keys").is_some_and(|source| source != ValueSource::CommandLine),
+            api: Some(Api::from_arg_matches(matches)?).filter(|api| !api.url.is_empty()),
+        })
+    }
+
+    fn update_from_arg_matches(&mut self, matches: &ArgMatches) -> Result<(), clap::Error> {
+        Self::from_arg_matches(matches).map(|settings| *self = settings)
+    }
+}
+
 impl Location {
     /// Where the manifest of the queue's current keys is.
     pub async fn store(&self) -> Result<String> {
         if let Some(store) = &self.keys {
-            return self.ensure_not_above_the_queues(store).await.map(|()| store.clone());
+            if let Settings { have_keys: true, api: Some(api) } = &self.settings {
+                return self.set_in_service(store, api).await.with_context(|| {
+                    format!(
+                        "cannot tell which set of keys in {store} is in service; give the one that you mean as --keys"
+                    )
+                });
+            }
+            self.ensure_not_above_the_queues(store).await?;
+            ensure!(
+                !self.settings.have_keys || is_folder_with_one_set(store),
+                "the settings' `keys` is {store}, which may have several sets, and only its cluster knows which is in \
+                 service; add `url` to the settings, or give the set that you mean as --keys"
+            );
+            return Ok(store.clone());
         }
         let current = self.current_folder().await?;
         let top = self.dir.join(KEYS);
@@ -59,6 +113,25 @@ impl Location {
             Some(folder) => top.join(folder),
         };
         Ok(store.display().to_string())
+    }
+
+    /// The queue's current set inside `store`, unless `store` is itself the folder of one of the queue's later sets.
+    async fn set_in_service(&self, store: &str, api: &Api) -> Result<String> {
+        let client = api.client()?.with_patience(LOOKUP_TIME_MAX);
+        let sets = client.for_queue(self.queue.as_deref().unwrap_or(DEFAULT_QUEUE)).key_sets().await?.sets;
+        let key_at = async |store: &KeyStore| {
+            anyhow::Ok(receipt::to_hex(&tutti_verifier::key_digest(&store.manifest().await?.verifying_key)))
+        };
+        let top = KeyStore::open(store)?;
+        let key = key_at(&top).await?;
+        if sets.iter().any(|set| set.name != FIRST_KEYS && set.key == key) {
+            return Ok(store.into());
+        }
+        let current =
+            sets.iter().find(|set| set.role == KeyRole::Current).context("the queue has no keys in service")?;
+        let inner = top.named(&current.name)?;
+        ensure!(key_at(&inner).await? == current.key, "the cluster at `url` has other keys than {}", inner.location());
+        Ok(inner.location().into())
     }
 
     /// A fleet's settings name the top of its store, and the keys that lie there are not those of its other queues.
@@ -76,8 +149,7 @@ impl Location {
 
     /// The folder of the queue's current keys, if `dir` is that of a cluster with several sets, and with that queue.
     async fn current_folder(&self) -> Result<Option<String>> {
-        let folders = self.dir.join(KEYS).read_dir().into_iter().flatten().flatten();
-        let sets = Vec::from_iter(folders.filter(|folder| folder.path().join("manifest.json").exists()));
+        let sets = sets_inside(&self.dir.join(KEYS));
         if !self.dir.join(LAUNCH_FILE).exists() {
             let is_the_queues = |set: &DirEntry| self.other_queue().is_some_and(|queue| set.file_name() == queue);
             ensure!(
@@ -124,6 +196,17 @@ impl Location {
         }
         self.open(circuits).await.map(Some)
     }
+}
+
+/// The sets of keys in a store's folder, besides the one at its top.
+fn sets_inside(store: &Path) -> Vec<DirEntry> {
+    let folders = store.read_dir().into_iter().flatten().flatten();
+    folders.filter(|folder| folder.path().join("manifest.json").exists()).collect()
+}
+
+/// A store on a server cannot be listed, so it may have any number.
+fn is_folder_with_one_set(store: &str) -> bool {
+    Path::new(store).is_dir() && sets_inside(Path::new(store)).is_empty()
 }
 
 /// Notes in a cluster's folder that the keys in `store` were made for it, unless its own key store shows that.

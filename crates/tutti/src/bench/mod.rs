@@ -112,7 +112,7 @@ impl Options {
         ensure!(fills_in_time, "--fill-time must be at most --every, since one batch fills at a time");
         let scratch = tempfile::Builder::new().prefix("tutti-bench-").tempdir()?;
         let dir = self.connection.dir.as_deref().unwrap_or(scratch.path());
-        if !self.connection.url.is_empty() {
+        if !self.connection.api.url.is_empty() {
             ensure!(self.fault.is_empty(), "--fault works only on a cluster that the benchmark starts; drop --url");
             let store = self.keys.as_ref().context("--url needs --keys, to make batches and to check their proofs")?;
             let queues = self.open_queues(&self.connection.client(PATIENTLY)?, store, circuits).await?;

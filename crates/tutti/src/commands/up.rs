@@ -8,7 +8,7 @@ use anyhow::Result;
 use tokio::signal::unix::{SignalKind, signal};
 use tutti_circuit::Recipe;
 
-use crate::keys::{Keys, Location};
+use crate::keys::{Keys, Location, Settings};
 use crate::local::{self, Cluster, Role, detach};
 use crate::words::counted;
 use crate::{Circuits, logs};
@@ -74,7 +74,8 @@ impl Options {
 
     /// The default queue's current keys, and where they are.
     async fn keys_in_service(&self, circuits: &Arc<dyn Circuits>) -> Result<(String, Keys)> {
-        let store = Location { dir: self.dir.clone(), keys: None, queue: None }.store().await?;
+        let location = Location { settings: Settings::default(), dir: self.dir.clone(), keys: None, queue: None };
+        let store = location.store().await?;
         let keys = Keys::open(&store, circuits).await?;
         Ok((store, keys))
     }

@@ -86,3 +86,49 @@ fn a_queue_is_not_given_the_keys_at_the_top_of_the_store() {
     succeeds(&mut export("--config fleet.toml --keys store/inkwell"));
     succeeds(&mut export("--config fleet.toml --keys store --queue default"));
 }
+
+#[test]
+fn settings_that_name_no_cluster_do_not_guess_which_keys_of_a_store_are_in_service() {
+    let dir = Folder::new();
+    let export = |keys: &str| {
+        let mut command = tutti(dir.path(), "export-verifier --force");
+        command.env("TUTTI_KEYS", keys);
+        command
+    };
+    set_up(&dir, 8, "--keys store");
+    succeeds(&mut export("store"));
+    set_up(&dir, 9, "--keys store/v2");
+    fails_saying(&mut export("store"), "which is in service");
+    fails_saying(&mut export("http://127.0.0.1:1"), "which is in service");
+    succeeds(&mut export("store/v2"));
+    succeeds(export("store").args(["--keys", "store"]));
+}
+
+#[tokio::test]
+async fn a_fleets_settings_mean_the_keys_that_are_in_service() {
+    let cluster = Cluster::start(&format!("{TINY} --workers 1")).await;
+    let (dir, keys) = (Folder::new(), cluster.dir().join("keys").display().to_string());
+    let settings = format!("keys = '{keys}'\nurl = '{}'\ntoken = '{}'", cluster.url(), cluster.token());
+    std::fs::write(dir.path().join("fleet.toml"), settings).unwrap();
+    let export = |flags: &str| tutti(dir.path(), &format!("export-verifier --force --config fleet.toml {flags}"));
+    let contract = |command: &mut Command| {
+        succeeds(command);
+        std::fs::read_to_string(dir.path().join("TuttiVerifier.sol")).unwrap()
+    };
+    set_up(&dir, 9, &format!("--keys {keys}/v2"));
+    set_up(&dir, 10, "--keys foreign");
+    let [first, second] = ["", "/v2"].map(|folder| contract(&mut export(&format!("--keys {keys}{folder}"))));
+    assert!(first != second);
+
+    succeeds(&mut cluster.tutti("keys add v2"));
+    assert!(contract(&mut export("")) == first);
+    assert!(contract(export("").env("TUTTI_KEYS", format!("{keys}/v2"))) == second);
+    succeeds(&mut cluster.tutti("keys switch v2"));
+    assert!(contract(&mut export("")) == second, "that is the contract of the keys before the switch");
+    assert!(contract(&mut export(&format!("--keys {keys}"))) == first);
+
+    succeeds(&mut cluster.tutti("queue add inkwell --keys-folder v2 --background --force"));
+    succeeds(&mut cluster.tutti("keys switch first"));
+    assert!(contract(export("").env("TUTTI_KEYS", &keys).env("TUTTI_QUEUE", "inkwell")) == second);
+    fails_saying(export("").env("TUTTI_KEYS", "foreign"), "other keys");
+}
