@@ -2,14 +2,15 @@
 //!
 //! Each coordinator has at most one attempt in flight, and a time when its next is due. A paused coordinator accepts
 //! connections and never answers, so the client does not wait for a timeout: it asks the next coordinator too, after a
-//! short delay.
+//! short delay. While a coordinator goes on taking a body, that delay and its timeout both start again, so a slow link is
+//! not taken for a fault.
 //!
 //! An open batch is with one coordinator at a time, and moves on when that one fails or falls silent. From its seal on,
 //! it is a request like any other.
 //!
 //! A rejection speaks only for its own attempt. If another may have been acted on, the error says so.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::error::Error as _;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
@@ -22,6 +23,7 @@ use tokio::time::{Instant, sleep, sleep_until};
 use tutti_api::Problem;
 
 use crate::open::OpenBody;
+use crate::progress::{CHUNK_BYTES, Progress};
 use crate::{Client, Error};
 
 /// How long a coordinator gets to answer before the next one is asked too.
@@ -29,7 +31,8 @@ pub(crate) const HEDGE_DELAY: Duration = Duration::from_millis(750);
 /// A request's body adds its upload time at this rate to the delay, so that two copies of it do not compete for a
 /// healthy link.
 const UPLOAD_BYTES_PER_S: f64 = 10e6;
-/// An attempt times out after this many hedge delays, on top of its long poll's time.
+/// An attempt times out after this many hedge delays, on top of its long poll's time. One that goes on sending holds
+/// the others back for no longer than that, since it may be its coordinator that is slow.
 const ATTEMPT_HEDGE_DELAYS_MAX: u32 = 40;
 /// The pause before a coordinator that gave no hint is asked again.
 const RETRY_PAUSE: Duration = Duration::from_millis(250);
@@ -177,6 +180,7 @@ impl Client {
         // The coordinators whose latest answer was to deny the token.
         let mut denying = BTreeSet::new();
         let mut in_flight = FuturesUnordered::new();
+        let mut progress: BTreeMap<usize, Progress> = BTreeMap::new();
         let mut attempts = 0;
         let mut refusals = 0;
         let mut last = "nothing".to_owned();
@@ -202,6 +206,7 @@ impl Client {
                     }
                 }
                 Some((coordinator, result)) = in_flight.next() => {
+                    progress.remove(&coordinator);
                     // A 503 may come from a leader that was deposed while it wrote.
                     let is_unsure =
                         matches!(result, Err(AttemptError::Failed(_) | AttemptError::Refused { everywhere: false, .. }));
@@ -260,10 +265,17 @@ impl Client {
                     next_warning = Instant::now() + WARNING_PERIOD;
                 }
                 () = sleep_until(due.map_or(start, |(at, _)| at.max(not_before))), if due.is_some() => {
+                    let held_until_max = sealed_at.unwrap_or(start) + hedge_delay() * ATTEMPT_HEDGE_DELAYS_MAX;
+                    if let Some(sent_at) = progress.values().filter_map(Progress::last_sent_at).max() {
+                        hedge_from = hedge_from.max(held_until_max.min(sent_at + hedge_delay()));
+                        if hedge_from > Instant::now() {
+                            continue;
+                        }
+                    }
                     let (_, coordinator) = due.expect("the branch is enabled");
                     untried.next_if_eq(&coordinator);
                     retries.retain(|&(_, k)| k != coordinator);
-                    in_flight.push(self.attempt(coordinator, request));
+                    in_flight.push(self.attempt_with(coordinator, request, progress.entry(coordinator).or_default().clone()));
                     attempts += 1;
                     if due == turn {
                         next_turn = Instant::now() + hedge_delay();
@@ -284,16 +296,35 @@ impl Client {
 
     /// Asks one coordinator once.
     pub(crate) async fn attempt(&self, coordinator: usize, request: &Request) -> (usize, Result<Bytes, AttemptError>) {
+        self.attempt_with(coordinator, request, Progress::default()).await
+    }
+
+    async fn attempt_with(
+        &self,
+        coordinator: usize,
+        request: &Request,
+        progress: Progress,
+    ) -> (usize, Result<Bytes, AttemptError>) {
         let result = tokio::select! {
             biased;
-            result = self.exchange(coordinator, request) => result,
+            result = self.exchange_with(coordinator, request, progress) => result,
             error = self.until_silent(coordinator), if matches!(request.body, Body::Open(_)) => Err(error),
         };
         (coordinator, result)
     }
 
-    /// Sends a request and reads its answer, within a time that counts from when its body is complete.
+    /// Sends a request and reads its answer, within a time that counts from when its body is complete, and from when a
+    /// part of it was last sent.
     pub(crate) async fn exchange(&self, coordinator: usize, request: &Request) -> Result<Bytes, AttemptError> {
+        self.exchange_with(coordinator, request, Progress::default()).await
+    }
+
+    async fn exchange_with(
+        &self,
+        coordinator: usize,
+        request: &Request,
+        progress: Progress,
+    ) -> Result<Bytes, AttemptError> {
         let url = format!("{}/{}", self.urls[coordinator].as_str().trim_end_matches('/'), request.path);
         let mut http = self.http.request(request.method.clone(), url).bearer_auth(&self.token);
         if let Some(key) = &request.idempotency_key {
@@ -301,16 +332,25 @@ impl Client {
         }
         let (http, _sending) = match &request.body {
             Body::Whole(_) if request.method != Method::POST => (http, None),
-            Body::Whole(body) => (http.body(body.clone()), None),
+            Body::Whole(body) if body.len() <= CHUNK_BYTES => (http.body(body.clone()), None),
+            Body::Whole(body) => {
+                let parts = futures::stream::iter([Ok(body.clone())]);
+                (http.header(header::CONTENT_LENGTH, body.len()).body(progress.track(parts)), None)
+            }
             Body::Open(body) => {
-                let (body, sending) = body.replay();
-                (http.body(body), Some(sending))
+                let (parts, sending) = body.replay();
+                (http.body(progress.track(parts)), Some(sending))
             }
         };
         let too_late = async {
             request.sealed().await.map_err(AttemptError::Unsent)?;
             let time_max = request.long_poll_time + request.hedge_delay() * ATTEMPT_HEDGE_DELAYS_MAX;
             sleep(time_max).await;
+            while let Some(until) =
+                progress.last_sent_at().map(|at| at + time_max).filter(|&until| until > Instant::now())
+            {
+                sleep_until(until).await;
+            }
             Err(AttemptError::Failed(format!("{} gave no answer in {} s", self.urls[coordinator], time_max.as_secs())))
         };
         tokio::select! {

@@ -28,6 +28,7 @@
 mod follow;
 mod hedge;
 mod open;
+mod progress;
 mod queues;
 
 use std::sync::Arc;

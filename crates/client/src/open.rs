@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use futures::channel::oneshot;
-use futures::stream::{self, FuturesUnordered, StreamExt};
+use futures::stream::{self, FuturesUnordered, Stream, StreamExt};
 use tokio::sync::watch;
 use tokio::time::sleep;
 
@@ -131,7 +131,7 @@ impl OpenBody {
 
     /// The body from its start. Unless the batch is sealed, it ends in an error, so that no coordinator takes a part of
     /// a batch for the whole.
-    pub fn replay(&self) -> (reqwest::Body, Sending) {
+    pub fn replay(&self) -> (impl Stream<Item = Result<Bytes, Error>> + Send + use<>, Sending) {
         // After an early answer, the connection would otherwise go on sending with nobody waiting for it.
         let (sending, dropped) = oneshot::channel();
         let next_part =
@@ -145,6 +145,6 @@ impl OpenBody {
                 };
                 Ok(part.map(|part: Bytes| (part, (written, dropped, sent + 1))))
             };
-        (reqwest::Body::wrap_stream(stream::try_unfold((self.0.clone(), dropped, 0), next_part)), sending)
+        (stream::try_unfold((self.0.clone(), dropped, 0), next_part), sending)
     }
 }

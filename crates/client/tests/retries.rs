@@ -67,6 +67,18 @@ async fn paused_and_failing_coordinators_are_passed_over() {
 }
 
 #[tokio::test]
+async fn a_long_upload_that_has_stalled_is_sent_to_the_next_coordinator_with_its_length() {
+    const BATCH_BYTES: usize = 1 << 20;
+    let ((paused, _listener), (healthy, listener)) = (silent().await, silent().await);
+    let save = async |headers: HeaderMap, batch: axum::body::Bytes| {
+        assert!(batch.len() == BATCH_BYTES && headers["content-length"] == BATCH_BYTES.to_string());
+        SAVED.1
+    };
+    tokio::spawn(axum::serve(listener, axum::Router::new().fallback(save)).into_future());
+    assert_eq!(client(&[&paused, &healthy]).submit(vec![0; BATCH_BYTES].into(), "key").await.unwrap().batch_id, 7);
+}
+
+#[tokio::test]
 async fn a_rejection_is_final_and_explained() {
     let (url, seen) =
         scripted(&[(422, r#"{"title": "Unprocessable", "status": 422, "detail": "another circuit"}"#)]).await;

@@ -1,0 +1,34 @@
+//! Telling an upload that is slow from one that has stalled.
+
+use std::sync::{Arc, Mutex};
+
+use bytes::Bytes;
+use futures::stream::{self, Stream, TryStreamExt};
+use tokio::time::Instant;
+
+use crate::Error;
+
+/// A body is handed to its connection in chunks of this size. The next is taken only when there is room for it.
+pub(crate) const CHUNK_BYTES: usize = 64 << 10;
+
+/// When one attempt's connection last took a chunk of its body.
+#[derive(Clone, Default)]
+pub(crate) struct Progress(Arc<Mutex<Option<Instant>>>);
+
+impl Progress {
+    pub fn last_sent_at(&self) -> Option<Instant> {
+        *self.0.lock().expect("nothing panics under this lock")
+    }
+
+    /// A body of these parts, whose progress this is.
+    pub fn track(&self, parts: impl Stream<Item = Result<Bytes, Error>> + Send + 'static) -> reqwest::Body {
+        let progress = self.clone();
+        let note = move |_: &Bytes| *progress.0.lock().expect("nothing panics under this lock") = Some(Instant::now());
+        reqwest::Body::wrap_stream(parts.map_ok(chunks).try_flatten().inspect_ok(note))
+    }
+}
+
+fn chunks(part: Bytes) -> impl Stream<Item = Result<Bytes, Error>> {
+    let starts = (0..part.len()).step_by(CHUNK_BYTES);
+    stream::iter(starts.map(move |start| Ok(part.slice(start..part.len().min(start + CHUNK_BYTES)))))
+}
