@@ -107,6 +107,18 @@ pub enum PackError {
     Write(io::Error),
     #[error("cannot write the steps that do not fit to {}: {error}", .path.display())]
     LeftOver { path: PathBuf, error: io::Error },
+    #[error("the batch was written, but {} could not be replaced with the steps that do not fit: {error}", .path.display())]
+    LeftOverBehind { path: PathBuf, error: io::Error },
+    #[error(
+        "{} has {steps} steps that were not among this batch's, so it was not sealed; put them first, or empty that file",
+        .path.display()
+    )]
+    LeftOut { path: PathBuf, steps: usize },
+    #[error(
+        "a packer died at its seal. If its batch was saved, move {} over {}. Otherwise delete it, and pack its input again",
+        .sealing.display(), .left_over.display()
+    )]
+    DiedSealing { left_over: PathBuf, sealing: PathBuf },
     #[error("a batch holds 1 to {capacity} steps, not {steps}; send several batches, or make keys with more --steps")]
     StepCount { steps: usize, capacity: u32 },
     #[error("{place} is {value}; give an integer below the field's order, as a string if it is above 2^63")]

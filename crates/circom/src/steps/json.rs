@@ -11,8 +11,7 @@ use serde::Deserialize;
 use serde_json::{Deserializer, Map, Value};
 use tutti_circuit::Timer;
 
-use super::inputs::is_output;
-use super::step::STATE_IN_NAMES;
+use super::left_over::LeftOver;
 use crate::{BatchStart, Circom, Limits, PackError};
 
 /// How many steps may have been read and not yet run.
@@ -20,7 +19,7 @@ const STEPS_WAITING_MAX: usize = 256;
 /// How often a quiet pipe lets the timer run.
 const TICK: Duration = Duration::from_millis(20);
 
-type StepJson = Map<String, Value>;
+pub(super) type StepJson = Map<String, Value>;
 
 /// The start of the inputs. More steps may follow it, each an object of its own.
 #[derive(Deserialize)]
@@ -38,7 +37,8 @@ struct Opening {
 pub struct Filling<'a> {
     /// When to pad, if at all before the end.
     pub timer: Option<Timer>,
-    /// The file for the steps that do not fit. They are written unchecked, one on each line, before the batch's end.
+    /// The file for the steps that do not fit. They are written unchecked, one on each line. Those that it has
+    /// already must come again among this batch's steps.
     pub left_over: &'a Path,
 }
 
@@ -81,9 +81,7 @@ impl<F: PrimeField> Circom<F> {
         limits: Limits,
     ) -> Result<Bytes, PackError> {
         self.params.steps.ok_or(PackError::NotSteps)?;
-        if let Some(Filling { left_over: path, .. }) = filling {
-            check_replaceable(path).map_err(|error| PackError::LeftOver { path: path.into(), error })?;
-        }
+        let mut left_over = filling.map(|filling| LeftOver::open(filling.left_over)).transpose()?;
         let opened = Instant::now();
         let mut json = BufReader::new(json);
         let Opening { step_in, batch_constants, mut steps } =
@@ -97,10 +95,9 @@ impl<F: PrimeField> Circom<F> {
             out.write_all(&part).and_then(|()| out.flush()).map_err(PackError::Write)
         };
         let mut packer = self.step_packer(&BatchStart { step_in, batch_constants }, limits)?;
-        let mut left_over = Vec::new();
         loop {
-            if filling.is_some() {
-                left_over.extend(steps.split_off(steps.len().min(packer.room())));
+            if let Some(left_over) = &mut left_over {
+                left_over.take_excess(&mut steps, packer.room());
             }
             packer.extend(&steps)?;
             // The timer must not take the room of steps that have come, and only wait for their turn.
@@ -122,58 +119,12 @@ impl<F: PrimeField> Circom<F> {
         }
         let end = packer.finish()?;
         let seal = || write(&mut batch, end).and_then(|()| keep(&batch).map_err(PackError::Write));
-        match filling {
-            Some(Filling { left_over: path, .. }) => save_and_seal(path, left_over, seal)?,
+        match left_over {
+            Some(left_over) => left_over.seal_and_save(seal)?,
             None => seal()?,
         }
         Ok(batch.into())
     }
-}
-
-/// Fails if there is a file here that [`save`] cannot have written.
-fn check_replaceable(path: &Path) -> std::io::Result<()> {
-    let is_step = |line: &[u8]| {
-        serde_json::from_slice::<StepJson>(line)
-            .is_ok_and(|step| !STATE_IN_NAMES.iter().any(|&name| step.contains_key(name)))
-    };
-    let holds_steps = match std::fs::metadata(path) {
-        Err(error) if error.kind() == std::io::ErrorKind::NotFound => true,
-        found => found?.is_file() && std::fs::read(path)?.split_inclusive(|&byte| byte == b'\n').all(is_step),
-    };
-    holds_steps.then_some(()).ok_or_else(|| std::io::Error::other("it holds something else; name another file"))
-}
-
-/// Steps from a pipe cannot be read again, so this replaces the file in one step, and syncs it. Only its owner may read
-/// it, since it has private inputs. A step's `batch_out` is of no use in another batch, so none keeps its outputs.
-fn save(path: &Path, steps: Vec<StepJson>) -> std::io::Result<()> {
-    let line = |mut step: StepJson| {
-        step.retain(|name, _| !is_output(name));
-        format!("{}\n", Value::Object(step))
-    };
-    replace(path, String::from_iter(steps.into_iter().map(line)).as_bytes())
-}
-
-/// Saves the steps that are left over, and then seals the batch. If that fails, the file gets back what it had, since
-/// those steps are then in no batch.
-fn save_and_seal(
-    path: &Path,
-    steps: Vec<StepJson>,
-    seal: impl FnOnce() -> Result<(), PackError>,
-) -> Result<(), PackError> {
-    let failed = |error| PackError::LeftOver { path: path.into(), error };
-    let earlier = if path.is_file() { std::fs::read(path).map_err(failed)? } else { Vec::new() };
-    save(path, steps).map_err(failed)?;
-    seal().or_else(|error| replace(path, &earlier).map_err(failed).and(Err(error)))
-}
-
-fn replace(path: &Path, bytes: &[u8]) -> std::io::Result<()> {
-    let path = &path.canonicalize().unwrap_or_else(|_| path.into()); // A link stays a link.
-    let folder = path.parent().filter(|folder| *folder != Path::new("")).unwrap_or(Path::new("."));
-    let mut file = tempfile::NamedTempFile::new_in(folder)?;
-    file.write_all(bytes)?;
-    file.as_file().sync_all()?;
-    file.persist(path)?;
-    std::fs::File::open(folder)?.sync_all()
 }
 
 fn read_steps(json: impl Read, sender: &SyncSender<serde_json::Result<StepJson>>) {

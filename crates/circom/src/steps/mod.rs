@@ -21,6 +21,7 @@
 mod calculator;
 mod inputs;
 mod json;
+mod left_over;
 mod order;
 mod pack;
 mod step;

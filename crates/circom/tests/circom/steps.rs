@@ -181,12 +181,18 @@ fn a_timer_pads_a_quiet_pipe_and_the_steps_that_it_pushes_out_are_kept() {
 
 #[test]
 fn a_batch_that_cannot_be_sealed_leaves_the_last_ones_left_over_steps_in_their_file() {
-    const EARLIER: &str = "{\"amount\":1}\n";
-    /// A reader that goes away just before the seal, which is when the file is replaced.
-    struct GoneAtTheSeal<'a>(&'a std::path::Path);
+    /// A reader that goes away just before the seal, which is when the left-over steps are written. With `kills`, the
+    /// packer does not get to clean up.
+    struct GoneAtTheSeal<'a> {
+        left_over: &'a std::path::Path,
+        earlier: &'a str,
+        kills: bool,
+    }
     impl Write for GoneAtTheSeal<'_> {
         fn write(&mut self, bytes: &[u8]) -> std::io::Result<usize> {
-            let is_sealing = std::fs::read_to_string(self.0)? != EARLIER;
+            let is_sealing = self.left_over.with_added_extension("sealing").exists()
+                || std::fs::read_to_string(self.left_over)? != self.earlier;
+            assert!(!(is_sealing && self.kills), "the packer is killed");
             if is_sealing { Err(std::io::ErrorKind::BrokenPipe.into()) } else { Ok(bytes.len()) }
         }
 
@@ -195,12 +201,20 @@ fn a_batch_that_cannot_be_sealed_leaves_the_last_ones_left_over_steps_in_their_f
         }
     }
     let dir = TempDir::new().unwrap();
-    let left_over = &dir.path().join("left-over");
-    std::fs::write(left_over, EARLIER).unwrap();
-    let steps = std::io::Cursor::new(inputs(100, 1).to_string());
-    let packed = PURSE.stream_steps(steps, GoneAtTheSeal(left_over), Some(Filling { timer: None, left_over }), LIMITS);
-    assert!(packed.unwrap_err().to_string().contains("broken pipe"));
-    assert_eq!(std::fs::read_to_string(left_over).unwrap(), EARLIER);
+    let (left_over, earlier) = (&dir.path().join("left-over"), &format!("{}\n", inputs(100, 1)["steps"][0]));
+    std::fs::write(left_over, earlier).unwrap();
+    let pack = |kills: bool| {
+        let (steps, out) =
+            (std::io::Cursor::new(inputs(100, 1).to_string()), GoneAtTheSeal { left_over, earlier, kills });
+        PURSE.stream_steps(steps, out, Some(Filling { timer: None, left_over }), LIMITS)
+    };
+    assert!(pack(false).unwrap_err().to_string().contains("broken pipe"));
+    assert_eq!(&std::fs::read_to_string(left_over).unwrap(), earlier);
+    assert!(std::panic::catch_unwind(|| pack(true)).is_err());
+    assert_eq!(&std::fs::read_to_string(left_over).unwrap(), earlier);
+
+    // It might as well have been killed just after the seal, and the next would then run those steps again.
+    assert_says(pack(false), "left-over.sealing");
 }
 
 #[test]
@@ -342,7 +356,7 @@ fn a_circuit_that_is_compiled_again_during_setup_keeps_its_own_hash() {
 }
 
 #[test]
-fn left_over_steps_replace_no_other_kind_of_file() {
+fn left_over_steps_replace_only_steps_that_have_come_again() {
     let dir = TempDir::new().unwrap();
     let (filling, json) = (Filling { timer: None, left_over: &dir.path().join("file") }, inputs(100, 1).to_string());
     let replaces = |text: &str| {
@@ -351,7 +365,9 @@ fn left_over_steps_replace_no_other_kind_of_file() {
         assert_eq!(std::fs::read_to_string(filling.left_over).unwrap(), if packed.is_ok() { "" } else { text });
         packed.is_ok()
     };
-    assert_eq!([&json, "0x1234\n", "{\"spin\": 3}\n"].map(replaces), [false, false, true]);
+    let step = format!("{}\n", inputs(100, 1)["steps"][0]);
+    assert_eq!([&json, "0x1234\n", "{\"spin\": 3}\n", &step.repeat(2)].map(replaces), [false; 4]);
+    assert!(replaces(&step));
 }
 
 #[test]
