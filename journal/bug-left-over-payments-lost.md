@@ -6,7 +6,7 @@ were in no batch and in no file. `circom pack` did the same with steps, and also
 
 **Cause.** The file must be written before the seal, and was not put back when the seal failed.
 
-**Fix.** It is put back, and writing `--out` is part of the seal. The documents' pipelines now also keep each batch's input with `tee`, as their text always asked: a batch can
+**Fix.** It is put back ([and now replaced only after the seal](bug-killed-pack-lost-left-over.md)), and writing `--out` is part of the seal. The documents' pipelines now also keep each batch's input with `tee`, as their text always asked: a batch can
 be refused or fail after its seal, and `pack` kept no payments. [It now does](bug-piped-payments-lost.md).
 
 **Test.** `a_batch_that_cannot_be_sealed_leaves_the_last_ones_left_over_payments_in_their_file`, and its twin for steps.

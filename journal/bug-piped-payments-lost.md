@@ -14,5 +14,8 @@ A file of payments is named by both ends of its batch. Named by its end alone, i
 and `a_rewind_lists_no_piped_payments_that_were_since_packed_in_other_batches`.
 
 **Cost.** About 330 bytes for each payment until it is pruned: 13 MB for 40,000, which are written and synced before the seal.
-If an undone batch is never packed again as it was, `prune` leaves its file, for you to delete.
-What a packer has read when it fails before its seal is still the producer's to keep. So are circom's steps, if `submit` is killed.
+An undone batch's file stays [until none of its payments can be packed](bug-prune-left-undone-payments.md).
+
+**Before the seal** nothing has been confirmed: `pack` has printed no summary, and the cluster has given no id. No packer could promise more, since what waits in a
+pipe dies with its reader. So until then the payments are the producer's to keep, and so are circom's steps until they are proven. Earlier left-over payments had
+been confirmed, and [could be lost](bug-killed-pack-lost-left-over.md).

@@ -1,5 +1,6 @@
 //! The packer's files: payments and a state in, a batch and the next state out.
 
+use std::collections::HashSet;
 use std::fs::{self, File};
 use std::io::{self, Read, Write};
 use std::path::{Path, PathBuf};
@@ -32,6 +33,7 @@ pub struct PackFiles<'a> {
     /// Where the batch goes.
     pub out: Sink<'a>,
     /// Where the payments go that do not fit in the batch, one on each line. Without it, they are an error.
+    /// Those that the file has already stay in it, until they have been packed.
     pub left_over: Option<&'a Path>,
     /// When to pad, counting from when the state has been read.
     pub timer: Option<Timer>,
@@ -60,7 +62,7 @@ pub struct Packed {
     pub payments: usize,
     /// How many slots the timer padded.
     pub padding: usize,
-    /// How many payments did not fit.
+    /// How many payments are in the file of those that did not fit.
     pub left_over: usize,
     /// The batch's length.
     pub bytes: usize,
@@ -79,6 +81,8 @@ pub struct Rewound {
     pub checkpoint: CheckpointWords,
     /// The [kept](Packed::kept) payments of the batches that it has undone, the oldest first.
     pub kept: Vec<PathBuf>,
+    /// Those of other batches that started where it has been: one whose packer died at the seal, or that was undone earlier.
+    pub abandoned: Vec<PathBuf>,
 }
 
 /// Why the files cannot be packed, rewound or rebuilt. Unless it says otherwise, the state is as it was.
@@ -107,6 +111,11 @@ pub enum FileError {
     InUse(PathBuf),
     #[error("writing {} would destroy something other than left-over payments; name another file", .0.display())]
     NotLeftOver(PathBuf),
+    #[error(
+        "a packer died at its seal. If its batch was saved, move {} over {}. Otherwise delete it, and pack its input again",
+        .sealing.display(), .left_over.display()
+    )]
+    DiedSealing { left_over: PathBuf, sealing: PathBuf },
     #[error("there is no curve `{0}`; choose bn254 or bls12-381")]
     Curve(String),
     #[error("{} has accounts on {found}, and this program is built for {expected}", .path.display())]
@@ -222,31 +231,46 @@ pub fn rewind_file(path: &Path, target: Target) -> Result<CheckpointWords, FileE
 
 impl StateFile {
     /// As [`UndoLog::prune`], but it refuses to delete a record that the state needs in order to reach `proven`.
+    /// It also deletes the kept payments of abandoned batches, once no rewind can make any of them valid again.
     pub fn prune(&self, proven: CheckpointWords, keep: usize) -> Result<usize, FileError> {
-        let here = match AnyState::load(self.path())? {
-            AnyState::Bn254(state) => state.checkpoint_words(),
-            AnyState::Bls12_381(state) => state.checkpoint_words(),
-        };
-        let log = UndoLog::of(self.path());
-        match log.route(here, proven)?.forward.len() {
-            batches if batches > keep => Err(FileError::BehindTheProof { batches }),
-            _ => log.prune(proven, keep),
+        match AnyState::load(self.path())? {
+            AnyState::Bn254(state) => prune(&state, self.path(), proven, keep),
+            AnyState::Bls12_381(state) => prune(&state, self.path(), proven, keep),
         }
     }
 
     /// As [`rewind_file`].
     pub fn rewind(&self, target: Target) -> Result<Rewound, FileError> {
-        match AnyState::load(self.path())? {
+        let genesis = UndoLog::of(self.path()).genesis().filter(|_| !self.path().exists());
+        match AnyState::load(genesis.as_deref().unwrap_or(self.path()))? {
             AnyState::Bn254(state) => rewind(state, self.path(), target),
             AnyState::Bls12_381(state) => rewind(state, self.path(), target),
         }
     }
 }
 
+fn prune<F: PaymentField>(
+    state: &State<F>,
+    path: &Path,
+    proven: CheckpointWords,
+    keep: usize,
+) -> Result<usize, FileError> {
+    let log = UndoLog::of(path);
+    let batches = log.route(state.checkpoint_words(), proven)?.forward.len();
+    if batches > keep {
+        return Err(FileError::BehindTheProof { batches });
+    }
+    let deleted = log.prune(proven, keep)?;
+    log.delete_spent_payments(state)?;
+    Ok(deleted)
+}
+
 fn rewind<F: PaymentField>(mut state: State<F>, path: &Path, target: Target) -> Result<Rewound, FileError> {
-    let kept = UndoLog::of(path).rewind(&mut state, target)?;
+    let log = UndoLog::of(path);
+    let rewound = log.rewind(&mut state, target)?;
     replace(path, &state.to_bytes())?;
-    Ok(Rewound { checkpoint: state.checkpoint_words(), kept })
+    log.forget_genesis();
+    Ok(rewound)
 }
 
 fn genesis<F: PaymentField>(path: &Path, bytes: &[u8], settings: &Settings) -> Result<State<F>, FileError> {
@@ -260,9 +284,7 @@ fn pack<F: PaymentField>(
     admit: impl FnOnce(&Bytes) -> Result<(), String>,
 ) -> Result<Packed, FileError> {
     let PackFiles { payments, mut out, left_over: left_over_file, timer, .. } = files;
-    if let Some(path) = left_over_file.filter(|path| path.is_file()) {
-        json::parse_payments::<F>(&read(path)?).map_err(|_| FileError::NotLeftOver(path.into()))?;
-    }
+    let earlier = left_over_file.map(read_left_over::<F>).transpose()?.unwrap_or_default();
     let keeps_payments = matches!(payments, Source::Pipe(_)) && !packing.unchecked;
     let (arrivals, packing): (Box<dyn Iterator<Item = _>>, _) = match payments {
         Source::File(path) => {
@@ -273,10 +295,16 @@ fn pack<F: PaymentField>(
         Source::Pipe(pipe) => (Box::new(Arrivals::new(pipe)), packing),
     };
     admit(&state.packer(packing).finish()).map_err(FileError::WouldBeRefused)?;
-    if packing.blobs && matches!(out, Sink::Pipe(_)) {
+    if packing.blobs {
         create_folder(&files.state.with_added_extension("blobs"))?;
     }
+    let log = UndoLog::of(files.state);
+    if files.genesis.is_some() && !packing.unchecked {
+        log.keep_genesis(&state.to_bytes())?;
+    }
     let (before, first) = (state.snapshot(), state.checkpoint());
+    // The file may have the only copy of an earlier left-over payment, unless that comes again.
+    let mut awaited: HashSet<_> = earlier.iter().filter(|payment| !payment.is_spent(&before.funds)).collect();
 
     let opened = Instant::now();
     let mut packer = state.packer(packing);
@@ -284,6 +312,7 @@ fn pack<F: PaymentField>(
     for payments in arrivals {
         let mut payments = payments.map_err(FileError::PipedJson)?;
         if left_over_file.is_some() {
+            payments.iter().for_each(|payment| _ = awaited.remove(payment));
             left_over.extend(payments.split_off(payments.len().min(packer.room())));
         }
         packer.extend(&payments).map_err(explain)?;
@@ -295,16 +324,13 @@ fn pack<F: PaymentField>(
             packed_json.extend(payments.iter().map(Payment::to_json_line));
         }
     }
+    left_over.extend(earlier.iter().filter(|payment| awaited.contains(payment)));
     let (payments, padding) = (packer.payments(), packer.slots() as usize - packer.payments());
     let Sealed { bytes: end, checkpoint: last, blobs } = packer.seal();
-    let blobs = blobs.map(|blobs| (out.blobs_path(files.state, &blobs), blobs));
 
     // Payments from a pipe cannot be read again. So before the batch is sealed, they are saved, in it or not, and
     // so are its blobs, and the record that can take the state to its end. The state and the openings would hold the seal up.
-    if let Some((path, blobs)) = &blobs {
-        blobs.save(path)?;
-    }
-    let log = UndoLog::of(files.state);
+    let blobs = blobs.map(|blobs| out.save_blobs(files.state, &blobs).map(|path| (path, blobs))).transpose()?;
     let kept = (!packed_json.is_empty())
         .then(|| log.keep_payments(&before, state.checkpoint_words(), &packed_json))
         .transpose()?;
@@ -312,12 +338,13 @@ fn pack<F: PaymentField>(
     let seal = || out.write(&mut batch, &end).and_then(|()| out.close(&batch));
     match left_over_file {
         Some(path) => {
-            replace_and_seal(path, String::from_iter(left_over.iter().map(Payment::to_json_line)).as_bytes(), seal)?
+            seal_and_replace(path, String::from_iter(left_over.iter().map(Payment::to_json_line)).as_bytes(), seal)?
         }
         None => seal()?,
     }
     if !packing.unchecked {
         replace(files.state, &state.to_bytes()).map_err(|error| FileError::StateBehind { error: error.into() })?;
+        log.forget_genesis();
     }
     let mut public_inputs: Vec<_> = batch::public_inputs(first, last).into_iter().map(to_word).collect();
     if let Some((path, blobs)) = &blobs {
@@ -328,12 +355,35 @@ fn pack<F: PaymentField>(
     Ok(Packed { payments, padding, left_over: left_over.len(), bytes: batch.len(), public_inputs, blobs, kept })
 }
 
-/// Replaces the file of left-over payments and then seals the batch. If that fails, the file gets back what it had,
-/// since those payments are then in no batch.
-fn replace_and_seal(path: &Path, bytes: &[u8], seal: impl FnOnce() -> Result<(), FileError>) -> Result<(), FileError> {
-    let earlier = if path.is_file() { read(path)? } else { Vec::new() };
-    replace(path, bytes)?;
-    seal().or_else(|error| replace(path, &earlier).and(Err(error)))
+/// Seals the batch, and then replaces the file of left-over payments. Until then the new ones wait beside it, so a
+/// packer that fails or is killed at any moment loses neither those nor the earlier ones.
+fn seal_and_replace(path: &Path, bytes: &[u8], seal: impl FnOnce() -> Result<(), FileError>) -> Result<(), FileError> {
+    let old = path.metadata().ok();
+    if old.as_ref().is_some_and(|old| !old.is_file() || (old.len() == 0 && bytes.is_empty())) {
+        return replace(path, bytes).and_then(|()| seal());
+    }
+    let (path, sealing) = (follow_links(path), sealing_path(path));
+    replace(&sealing, bytes)?;
+    if let Some(old) = old {
+        let _ = fs::set_permissions(&sealing, old.permissions()); // Some file systems have no modes.
+    }
+    seal().inspect_err(|_| _ = fs::remove_file(&sealing))?;
+    let moved = fs::rename(&sealing, &path).and_then(|()| File::open(folder_of(&path))?.sync_all());
+    moved.map_err(|error| FileError::StateBehind { error: FileError::Write { path, error }.into() })
+}
+
+fn sealing_path(left_over: &Path) -> PathBuf {
+    follow_links(left_over).with_added_extension("sealing")
+}
+
+/// The payments that earlier batches have left over.
+fn read_left_over<F: PaymentField>(path: &Path) -> Result<Vec<Payment<F>>, FileError> {
+    let sealing = sealing_path(path);
+    if sealing.exists() {
+        return Err(FileError::DiedSealing { left_over: follow_links(path), sealing });
+    }
+    let json = if path.is_file() { read(path)? } else { Vec::new() };
+    json::parse_payments(&json).map_err(|_| FileError::NotLeftOver(path.into()))
 }
 
 fn explain(error: PackError) -> FileError {
@@ -355,14 +405,12 @@ impl Sink<'_> {
         }
     }
 
-    /// A pipe has no name to build on, and the next batch must not replace this one's blobs. So their point names them.
-    fn blobs_path(&self, state: &Path, blobs: &Blobs) -> PathBuf {
-        match self {
-            Sink::File(path) => path.with_added_extension("blobs"),
-            Sink::Pipe(_) => {
-                state.with_added_extension("blobs").join(format!("0x{}.blobs", hex::encode(blobs.point())))
-            }
-        }
+    /// Keeps the blobs beside the state, and copies them beside the batch if that is a file. Returns the last of those.
+    fn save_blobs(&self, state: &Path, blobs: &Blobs) -> Result<PathBuf, FileError> {
+        let kept = blobs.keep(state)?;
+        let Sink::File(batch) = self else { return Ok(kept) };
+        let path = batch.with_added_extension("blobs");
+        blobs.save(&path).map(|()| path)
     }
 
     fn close(self, batch: &[u8]) -> Result<(), FileError> {

@@ -3,7 +3,7 @@
 use crate::{PaymentField, Point, Signature};
 
 /// A signed payment. Accounts are named by their place in the tree.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
 pub struct Payment<F> {
     /// The sender.
     pub from: u32,
@@ -45,6 +45,11 @@ impl<F: PaymentField> Payment<F> {
         } else {
             Ok(())
         }
+    }
+
+    /// Whether its sender has used its nonce. It can then be packed in no later batch.
+    pub(crate) fn is_spent(&self, funds: &[Funds]) -> bool {
+        funds.get(self.from as usize).is_some_and(|sender| self.nonce < sender.nonce)
     }
 }
 

@@ -12,7 +12,7 @@ use crate::{Invalid, PaymentField};
 pub type Point<F> = [F; 2];
 
 /// A signature, as it came: nothing about it has been checked.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
 pub struct Signature<F> {
     /// The commitment, `R8`.
     pub r8: Point<F>,

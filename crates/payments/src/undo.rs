@@ -21,9 +21,12 @@ use rayon::prelude::*;
 use tutti_circuit::batch::{Reader, Word, to_word};
 
 use crate::field::hash_all;
-use crate::files::{create_folder, follow_links, read, replace};
+use crate::files::{create_folder, follow_links, read, read_payments, replace};
 use crate::tree::{History, Write};
-use crate::{FileError, Funds, PaymentField, State};
+use crate::{FileError, Funds, PaymentField, Rewound, State};
+
+/// The file in the log's folder that has the first state, until the state has a file of its own.
+const GENESIS: &str = "genesis";
 
 /// A root and a payments hash, as a receipt's public inputs have them.
 pub type CheckpointWords = [Word; 2];
@@ -42,7 +45,7 @@ pub enum Target {
 /// As much of a state as it takes to work out, later, what a batch has changed.
 pub struct Snapshot {
     checkpoint: CheckpointWords,
-    funds: Vec<Funds>,
+    pub(crate) funds: Vec<Funds>,
 }
 
 /// The way from one checkpoint to another: back to the last that they have in common, and forward from there.
@@ -78,6 +81,31 @@ impl UndoLog {
         Ok(unwanted.len())
     }
 
+    /// Deletes each file of an abandoned batch whose payments were all spent by the oldest checkpoint that `state` can
+    /// go back to. A file that cannot be read stays.
+    pub(crate) fn delete_spent_payments<F: PaymentField>(&self, state: &State<F>) -> Result<(), FileError> {
+        let lineage = self.lineage(state.checkpoint_words())?;
+        let in_use: HashSet<_> = lineage.windows(2).map(|batch| self.payments_path(batch[1], batch[0])).collect();
+        let mut abandoned = self.all_kept_payments()?;
+        abandoned.retain(|path| !in_use.contains(path));
+        if abandoned.is_empty() {
+            return Ok(());
+        }
+        let mut oldest = state.snapshot().funds;
+        for &end in &lineage[..lineage.len() - 1] {
+            for Change { account, before, .. } in self.changes(end)? {
+                *oldest.get_mut(account as usize).ok_or_else(|| FileError::DamagedUndo(self.path(end)))? = before;
+            }
+        }
+        for path in abandoned {
+            if read_payments::<F>(&path).is_ok_and(|payments| payments.iter().all(|payment| payment.is_spent(&oldest)))
+            {
+                fs::remove_file(&path).map_err(|error| FileError::Write { path, error })?;
+            }
+        }
+        Ok(())
+    }
+
     /// Durably records how `state` differs from `before`.
     pub fn record<F: PaymentField>(&self, before: &Snapshot, state: &State<F>) -> Result<(), FileError> {
         let after = state.checkpoint_words();
@@ -99,6 +127,21 @@ impl UndoLog {
         replace(&self.path(after), &bytes)
     }
 
+    /// The first state, if its packer has not got as far as writing the state's file. A rewind then starts from this.
+    pub fn genesis(&self) -> Option<PathBuf> {
+        Some(self.folder.join(GENESIS)).filter(|path| path.exists())
+    }
+
+    pub(crate) fn keep_genesis(&self, state: &[u8]) -> Result<(), FileError> {
+        create_folder(&self.folder)?;
+        replace(&self.folder.join(GENESIS), state)
+    }
+
+    /// Call this once the state has a file. If it fails, that costs only the space.
+    pub(crate) fn forget_genesis(&self) {
+        let _ = fs::remove_file(self.folder.join(GENESIS));
+    }
+
     /// Durably keeps the payments of the batch from `before` to `end`, and returns their file.
     pub(crate) fn keep_payments(
         &self,
@@ -111,12 +154,8 @@ impl UndoLog {
         replace(&path, json.as_bytes()).map(|()| path)
     }
 
-    /// Takes `state` to `target`, and returns the kept payments of the batches that this undoes, the oldest first.
-    pub(crate) fn rewind<F: PaymentField>(
-        &self,
-        state: &mut State<F>,
-        target: Target,
-    ) -> Result<Vec<PathBuf>, FileError> {
+    /// Takes `state` to `target`.
+    pub(crate) fn rewind<F: PaymentField>(&self, state: &mut State<F>, target: Target) -> Result<Rewound, FileError> {
         let here = self.lineage(state.checkpoint_words())?;
         let batches = here.len() - 1;
         let target = match target {
@@ -137,7 +176,13 @@ impl UndoLog {
         if state.checkpoint_words() != target {
             return Err(FileError::DamagedUndo(self.folder.clone()));
         }
-        back.into_iter().rev().filter_map(|end| self.kept_payments(end).transpose()).collect()
+        let kept = back.iter().rev().filter_map(|&end| self.kept_payments(end).transpose());
+        let kept = kept.collect::<Result<Vec<_>, _>>()?;
+        let suffixes = Vec::from_iter(back.into_iter().chain([target]).map(payments_suffix));
+        let starts_on_the_way = |path: &Path| suffixes.iter().any(|suffix| path.to_string_lossy().ends_with(suffix));
+        let mut abandoned = self.all_kept_payments()?;
+        abandoned.retain(|path| !kept.contains(path) && starts_on_the_way(path));
+        Ok(Rewound { checkpoint: target, kept, abandoned })
     }
 
     pub(crate) fn route(&self, from: CheckpointWords, to: CheckpointWords) -> Result<Route, FileError> {
@@ -186,13 +231,30 @@ impl UndoLog {
         self.folder.join(hex::encode(payments_hash))
     }
 
-    fn payments_path(&self, [_, start]: CheckpointWords, end: CheckpointWords) -> PathBuf {
-        self.path(end).with_added_extension(hex::encode(start)).with_added_extension("json")
+    fn payments_path(&self, start: CheckpointWords, end: CheckpointWords) -> PathBuf {
+        self.path(end).with_added_extension(payments_suffix(start))
     }
 
     fn kept_payments(&self, end: CheckpointWords) -> Result<Option<PathBuf>, FileError> {
         Ok(self.checkpoint_before(end)?.map(|start| self.payments_path(start, end)).filter(|path| path.exists()))
     }
+
+    /// Every file of kept payments, whether or not a record leads to it.
+    fn all_kept_payments(&self) -> Result<Vec<PathBuf>, FileError> {
+        let is_hash = |text: &str| hex::decode(text).is_ok_and(|bytes| bytes.len() == size_of::<Word>());
+        let is_kept = |name: &str| matches!(Vec::from_iter(name.split('.'))[..], [end, start, "json"] if is_hash(end) && is_hash(start));
+        let entries = match self.folder.read_dir().and_then(Iterator::collect::<Result<Vec<_>, _>>) {
+            Err(error) if error.kind() == ErrorKind::NotFound => Vec::new(),
+            entries => entries.map_err(|error| FileError::Read { path: self.folder.clone(), error })?,
+        };
+        let kept = entries.iter().filter(|entry| entry.file_name().to_str().is_some_and(is_kept));
+        Ok(kept.map(|entry| entry.path()).collect())
+    }
+}
+
+/// How the name of a file of kept payments ends, if its batch starts here.
+fn payments_suffix([_, start]: CheckpointWords) -> String {
+    format!("{}.json", hex::encode(start))
 }
 
 /// What a batch did to one account.

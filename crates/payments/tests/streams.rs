@@ -1,7 +1,7 @@
 //! Batches that are packed and split while their payments are still arriving.
 
 use std::io::{Read, Write};
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -204,36 +204,56 @@ fn a_pipe_of_lines_or_of_a_list_is_packed_as_it_comes_and_loses_no_payment() {
     }
 }
 
+/// A reader that goes away just before the seal, which is when the left-over payments are written. With `kills`, the
+/// packer does not get to clean up.
+struct GoneAtTheSeal {
+    left_over: PathBuf,
+    earlier: String,
+    kills: bool,
+}
+
+impl Write for GoneAtTheSeal {
+    fn write(&mut self, bytes: &[u8]) -> std::io::Result<usize> {
+        let is_sealing = self.left_over.with_added_extension("sealing").exists()
+            || std::fs::read_to_string(&self.left_over)? != self.earlier;
+        assert!(!(is_sealing && self.kills), "the packer is killed");
+        if is_sealing { Err(std::io::ErrorKind::BrokenPipe.into()) } else { Ok(bytes.len()) }
+    }
+
+    fn flush(&mut self) -> std::io::Result<()> {
+        Ok(())
+    }
+}
+
 #[test]
 fn a_batch_that_cannot_be_sealed_leaves_the_last_ones_left_over_payments_in_their_file() {
     let lines = Vec::from_iter(genesis().make_up_payments(1, 5, None).iter().map(Payment::to_json_line));
     let folder = tempfile::tempdir().unwrap();
-    let [state, left_over] = ["state", "left-over"].map(|name| folder.path().join(name));
+    let [state, left_over, sealing] = ["state", "left-over", "left-over.sealing"].map(|name| folder.path().join(name));
     genesis().save(&state, &genesis().snapshot()).unwrap();
     std::fs::write(&left_over, &lines[0]).unwrap();
-
-    /// A reader that goes away just before the seal, which is when the file is replaced.
-    struct GoneAtTheSeal(std::path::PathBuf, String);
-    impl Write for GoneAtTheSeal {
-        fn write(&mut self, bytes: &[u8]) -> std::io::Result<usize> {
-            let is_sealing = std::fs::read_to_string(&self.0)? != self.1;
-            if is_sealing { Err(std::io::ErrorKind::BrokenPipe.into()) } else { Ok(bytes.len()) }
-        }
-
-        fn flush(&mut self) -> std::io::Result<()> {
-            Ok(())
-        }
-    }
-    let files = PackFiles {
-        state: &state,
-        genesis: None,
-        payments: Source::Pipe(Box::new(std::io::Cursor::new(lines.concat()))),
-        out: Sink::Pipe(Box::new(GoneAtTheSeal(left_over.clone(), lines[0].clone()))),
-        left_over: Some(&left_over),
-        timer: None,
+    let pack = |kills: bool| {
+        let files = PackFiles {
+            state: &state,
+            genesis: None,
+            payments: Source::Pipe(Box::new(std::io::Cursor::new(lines.concat()))),
+            out: Sink::Pipe(Box::new(GoneAtTheSeal { left_over: left_over.clone(), earlier: lines[0].clone(), kills })),
+            left_over: Some(&left_over),
+            timer: None,
+        };
+        let packing = Packing { unchecked: false, per_slice: Some(2), capacity: Some(4), blobs: false };
+        pack_files(files, packing, |_| Ok(()))
     };
-    let packing = Packing { unchecked: false, per_slice: Some(2), capacity: Some(4), blobs: false };
-    assert!(matches!(pack_files(files, packing, |_| Ok(())), Err(FileError::Pipe(_))));
-    assert_eq!(std::fs::read_to_string(&left_over).unwrap(), lines[0]);
-    assert_eq!(State::load(&state).unwrap(), genesis());
+    let assert_nothing_changed = || {
+        assert_eq!(std::fs::read_to_string(&left_over).unwrap(), lines[0]);
+        assert_eq!(State::load(&state).unwrap(), genesis());
+    };
+    assert!(matches!(pack(false), Err(FileError::Pipe(_))));
+    assert_nothing_changed();
+    assert!(std::panic::catch_unwind(|| pack(true)).is_err());
+    assert_nothing_changed();
+
+    // It might as well have been killed just after the seal, so the next does not guess.
+    assert!(pack(false).unwrap_err().to_string().contains("left-over.sealing"));
+    assert_eq!(std::fs::read_to_string(&sealing).unwrap(), lines[4]);
 }

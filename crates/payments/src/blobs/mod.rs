@@ -6,7 +6,7 @@
 mod encoding;
 mod rebuild;
 
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::sync::Once;
 
 use ark_bls12_381::Fr;
@@ -21,7 +21,7 @@ use tutti_circuit::batch::{Word, to_word};
 pub use self::encoding::{BLOB_BYTES, BlobError, decode_blobs, encode_blobs};
 pub use self::rebuild::rebuild_files;
 use crate::FileError;
-use crate::files::replace;
+use crate::files::{create_folder, follow_links, replace};
 
 /// The first byte of a blob's versioned hash.
 const KZG_VERSION: u8 = 1;
@@ -102,7 +102,16 @@ impl Blobs {
         json!({ "point": hex(&self.point), "blobs": blobs })
     }
 
-    /// Writes the blobs to `path`, durably. Do this before the seal: no chain takes the proof without them.
+    /// Writes the blobs durably to `STATE.blobs/POINT.blobs`, which no other batch's replace, and returns that path.
+    /// Do this before the seal: no chain takes the proof without them.
+    pub fn keep(&self, state: &Path) -> Result<PathBuf, FileError> {
+        let folder = follow_links(state).with_added_extension("blobs");
+        let path = folder.join(format!("0x{}.blobs", hex::encode(self.point)));
+        create_folder(&folder)?;
+        self.save(&path).map(|()| path)
+    }
+
+    /// Writes the blobs to `path`, durably. If that name may be used again, [keep](Blobs::keep) them first.
     pub fn save(&self, path: &Path) -> Result<(), FileError> {
         replace(path, &self.bytes)
     }

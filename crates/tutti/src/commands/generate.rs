@@ -29,6 +29,7 @@ impl Options {
         keys.generate_and_keep(&state, self.traffic, &mut |batch, blobs| {
             if let Some(blobs) = blobs {
                 let path = self.out.with_added_extension("blobs");
+                blobs.keep(&state)?;
                 blobs.save(&path)?;
                 blobs.save_openings(&path)?;
             }

@@ -10,7 +10,7 @@ use bytes::Bytes;
 use serde_json::json;
 use tutti_client::{Batch, Client, State};
 use tutti_payments::{
-    Blobs, CheckpointWords, KIND, PackFiles, Packed, Packing, Rewound, Sink, Source, StateFile, Target, Timer,
+    Blobs, CheckpointWords, KIND, PackFiles, Packed, Packing, Rewound, Sink, Source, StateFile, Target, Timer, UndoLog,
     pack_files, rebuild_files,
 };
 
@@ -66,7 +66,7 @@ pub struct Pack {
     /// [default: the key's]
     #[arg(long, value_name = "COUNT")]
     payments_per_slice: Option<u32>,
-    /// Pack for keys that were made with --blobs, and write FILE.blobs too, or for a pipe STATE.blobs/POINT.blobs
+    /// Pack for keys that were made with --blobs, and write STATE.blobs/POINT.blobs too, and for a file also FILE.blobs
     /// [default: as the keys were made]
     // Writes the blobs that such keys bind a batch to. Off, since other keys refuse that batch. Turn it on for keys
     // with blobs, when no keys are at hand to say so. Five blobs take 0.2 s at the seal: journal/blobs.md.
@@ -82,7 +82,8 @@ pub struct Pack {
     /// Spread that padding over this last part of the time [default: a third of it]
     #[arg(long, value_name = "SECONDS", value_parser = seconds, requires = "fill_time")]
     pad_over: Option<Duration>,
-    /// Write the payments that do not fit to this file, to go first in the next batch. Otherwise they are an error
+    /// Write the payments that do not fit to this file, to go first in the next batch. Otherwise they are an error.
+    /// Those that it has already stay in it until they are packed
     #[arg(long, value_name = "FILE", conflicts_with = "unchecked")]
     left_over: Option<PathBuf>,
     /// The signed payments. With - they are packed as they come on the standard input, until it ends, and are kept
@@ -189,7 +190,8 @@ pub struct Rewind {
 impl Rewind {
     /// Prints where the next batch will start.
     async fn run(self) -> Result<()> {
-        ensure!(self.state.exists(), "there is no state at {}", self.state.display());
+        let has_state = self.state.exists() || UndoLog::of(&self.state).genesis().is_some();
+        ensure!(has_state, "there is no state at {}", self.state.display());
         // A batch that is being packed would change what "the last batch" means, so this does not wait for it.
         let state = StateFile::try_lock(&self.state)?;
         let target = match (self.back, self.to, &self.receipt) {
@@ -201,10 +203,16 @@ impl Rewind {
             }
             (None, None, None) => self.last_proof_once_idle().await?.map_or(Target::Oldest, Target::Checkpoint),
         };
-        let Rewound { checkpoint, kept } = state.rewind(target)?;
+        let Rewound { checkpoint, kept, abandoned } = state.rewind(target)?;
         if !kept.is_empty() {
             eprintln!("To send the undone payments that came from a pipe, pack these files again, in this order:");
             kept.iter().for_each(|path| eprintln!("  {}", path.display()));
+        }
+        if !abandoned.is_empty() {
+            eprintln!(
+                "These have the payments of batches that were cut short, or undone earlier. Pack any that you still need:"
+            );
+            abandoned.iter().for_each(|path| eprintln!("  {}", path.display()));
         }
         print_checkpoint(checkpoint);
         Ok(())

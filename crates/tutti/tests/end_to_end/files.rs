@@ -241,6 +241,138 @@ fn a_rewind_lists_no_piped_payments_that_were_since_packed_in_other_batches() {
     assert_eq!(files_listed(1), 0, "the file has a payment that was not undone");
 }
 
+/// The files of payments that a rewind names.
+fn files_named_by(rewind: &mut Command) -> Vec<String> {
+    let output = rewind.output().unwrap();
+    let said = String::from_utf8(output.stderr).unwrap();
+    assert!(output.status.success(), "{said}");
+    said.split_whitespace().filter(|word| word.ends_with(".json")).map(String::from).collect()
+}
+
+/// Joins files of `folder_with_a_state` into one, and opens it.
+fn joined(dir: &Path, names: &[&str]) -> File {
+    let list = |name: &&str| serde_json::from_slice::<Vec<Value>>(&fs::read(dir.join(name)).unwrap()).unwrap();
+    fs::write(dir.join("joined"), Value::from_iter(names.iter().flat_map(list)).to_string()).unwrap();
+    File::open(dir.join("joined")).unwrap()
+}
+
+#[test]
+fn left_over_payments_stay_in_their_file_while_an_undone_batch_is_packed_again() {
+    let dir = folder_with_a_state();
+    let run = |args: &str| tutti(dir.path(), &format!("payments {args} --state state"));
+    let left_over = |name: &str| fs::read_to_string(dir.path().join(name)).unwrap().lines().count();
+    succeeds(&mut tutti(dir.path(), "setup --curve bn254 --slices 1 --rows-log2 15 --insecure-test-keys"));
+    succeeds(run("pack - --out batch --left-over one").stdin(joined(dir.path(), &["p1", "p2"])));
+    assert_eq!(left_over("one"), 1);
+
+    let undone = files_named_by(&mut run("rewind --back 1")).remove(0);
+    succeeds(&mut run(&format!("pack {undone} --out batch --left-over one")));
+    assert_eq!(left_over("one"), 1, "the payment that was left over is lost");
+
+    // It leaves the file once it is packed, in this batch or in an earlier one.
+    fs::copy(dir.path().join("one"), dir.path().join("two")).unwrap();
+    succeeds(run("pack - --out batch --left-over one").stdin(File::open(dir.path().join("two")).unwrap()));
+    succeeds(&mut run("pack - --out batch --left-over two"));
+    assert_eq!(["one", "two"].map(left_over), [0, 0]);
+}
+
+#[test]
+fn a_rewind_names_the_payments_of_a_packer_that_died_at_its_seal() {
+    let dir = folder_with_a_state();
+    let run = |args: &str| tutti(dir.path(), &format!("payments {args} --state state"));
+    let state = dir.path().join("state");
+    succeeds(&mut run("pack p1 --out batch"));
+    let before = fs::read(&state).unwrap();
+    succeeds(run("pack - --out batch").stdin(joined(dir.path(), &["p2"])));
+    let packed = fs::read(&state).unwrap();
+    // That is all that the packer writes after the seal.
+    fs::write(&state, before).unwrap();
+
+    let named = files_named_by(&mut run("rewind --back 0"));
+    assert_eq!(named.len(), 1, "nothing leads to the only copy of its payments");
+    assert_eq!(files_named_by(&mut run("rewind --back 1")), named);
+    for payments in ["p1", &named[0]] {
+        succeeds(&mut run(&format!("pack {payments} --out batch")));
+    }
+    assert!(fs::read(&state).unwrap() == packed);
+}
+
+#[test]
+fn a_rewind_takes_the_state_forward_though_its_first_packer_wrote_none() {
+    let dir = folder_with_a_state();
+    let run = |args: &str| tutti(dir.path(), &format!("payments {args}"));
+    let mut pack = run("pack --state new --genesis accounts - --out -");
+    let mut pack = Running(pack.stdin(Stdio::piped()).stdout(Stdio::piped()).stderr(Stdio::null()).spawn().unwrap());
+    let mut batch = pack.0.stdout.take().unwrap();
+    // The batch's header shows that it has read the genesis. A folder in the state's place stops it after the seal.
+    batch.read_exact(&mut [0]).unwrap();
+    fs::create_dir(dir.path().join("new")).unwrap();
+    pack.0.stdin.take().unwrap().write_all(&fs::read(dir.path().join("p0")).unwrap()).unwrap();
+    batch.read_to_end(&mut Vec::new()).unwrap();
+    assert!(!pack.0.wait().unwrap().success());
+    fs::remove_dir(dir.path().join("new")).unwrap();
+
+    let end: Value = serde_json::from_str(&succeeds(&mut run("rewind --state state --back 0"))).unwrap();
+    let public_inputs = ["root", "payments_hash", "root", "payments_hash"].map(|name| &end[name]);
+    let receipt = serde_json::json!({ "batch_id": 1, "public_inputs": public_inputs, "proof": "0x" });
+    fs::write(dir.path().join("receipt"), receipt.to_string()).unwrap();
+    succeeds(&mut run("rewind --state new --receipt receipt"));
+    assert!(fs::read(dir.path().join("new")).unwrap() == fs::read(dir.path().join("state")).unwrap());
+    fails_saying(&mut run("rewind --state other --receipt receipt"), "there is no state");
+}
+
+#[test]
+fn a_batchs_blobs_outlast_the_next_batch_of_that_name() {
+    let (dir, fixtures) = (Folder::new(), repository().join("crates/payments/tests/fixtures/bls12-381"));
+    let run = |args: &str| succeeds(&mut tutti(dir.path(), args));
+    for name in ["accounts.json", "payments.json"] {
+        fs::copy(fixtures.join(name), dir.path().join(name)).unwrap();
+    }
+    run("setup --curve bls12-381 --blobs --slices 4 --rows-log2 15 --insecure-test-keys");
+    let pack = "payments pack --state state";
+    for (state, first, next) in [
+        ("state", &*format!("{pack} --genesis accounts.json payments.json"), &*format!("{pack} -")),
+        ("generator.state", "generate --seed 1 --accounts 10", "generate --seed 2"),
+    ] {
+        run(&format!("{first} --out batch"));
+        let [blobs, openings] =
+            ["batch.blobs", "batch.blobs.json"].map(|name| fs::read(dir.path().join(name)).unwrap());
+        let point = serde_json::from_slice::<Value>(&openings).unwrap()["point"].take();
+        run(&format!("{next} --out batch"));
+        let kept = fs::read(dir.path().join(format!("{state}.blobs/{}.blobs", point.as_str().unwrap())));
+        assert!(kept.is_ok_and(|kept| kept == blobs), "`{next}` has destroyed the blobs of the batch before");
+    }
+}
+
+#[tokio::test]
+async fn a_prune_deletes_an_undone_batchs_payments_only_once_none_of_them_can_be_packed() {
+    let flags = "--circuit payments --slices 2 --rows-log2 15 --workers 1";
+    let cluster = Cluster::start_in(folder_with_a_state(), flags).await;
+    let run = |args: &str| cluster.tutti(&format!("payments {args} --state state"));
+    let prove = |payments: &str| {
+        succeeds(&mut run(&format!("pack {payments} --out batch")));
+        succeeds(&mut cluster.tutti("submit batch --wait"));
+    };
+    succeeds(&mut cluster.tutti("submit batch --wait"));
+    succeeds(run("pack - --out batch").stdin(joined(cluster.dir(), &["p1", "p2"])));
+    let undone = cluster.dir().join(files_named_by(&mut run("rewind --back 1")).remove(0));
+    let outlasts_a_prune = |keep: u32| {
+        succeeds(&mut run(&format!("prune --keep {keep} --timeout {}", PATIENCE.as_secs())));
+        undone.exists()
+    };
+
+    prove("p1");
+    assert!(outlasts_a_prune(0), "its last payment is in no batch");
+    succeeds(&mut run("pack p2 --out batch"));
+    assert!(outlasts_a_prune(0), "its last payment has no proof");
+    succeeds(&mut cluster.tutti("submit batch --wait"));
+    assert!(outlasts_a_prune(1), "its last payment can still be undone");
+    succeeds(&mut run("rewind --back 1"));
+    assert!(outlasts_a_prune(1), "its last payment has been undone");
+    succeeds(&mut run("rewind"));
+    assert!(!outlasts_a_prune(0), "it is left for ever");
+}
+
 #[test]
 fn a_piped_batch_that_gets_no_id_is_kept_in_a_file() {
     let dir = folder_with_a_state();
