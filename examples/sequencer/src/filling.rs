@@ -79,7 +79,7 @@ impl Filling<'_> {
         Ok(Saved { batch_id, state, point: blobs.as_ref().map(Blobs::point) })
     }
 
-    /// Follows the block until it is closed, and seals its batch. `None` if padding has left the block too little room.
+    /// Follows the block until it is closed, and seals its batch. `None` if it must be sent whole instead.
     async fn pack_open<F: PaymentField>(&self, state: &mut State<F>, mut open: OpenBlock) -> Result<Option<Sent>> {
         let (mut writer, upload) = self.open_batch();
         let mut packer = state.packer(self.settings.packing);
@@ -87,7 +87,10 @@ impl Filling<'_> {
         let opened = Instant::now();
         info!(block = self.block, "open");
         loop {
-            let (payments, is_closed) = open.read()?;
+            let Some((payments, is_closed)) = open.read()? else {
+                warn!(block = self.block, "it was closed with other contents than it had, so it will be sent whole");
+                return Ok(None);
+            };
             if payments.len() > packer.room() && !padding.is_empty() {
                 warn!(block = self.block, "its payments came too late for the timer, so it will be sent whole");
                 return Ok(None);
@@ -143,6 +146,7 @@ impl Filling<'_> {
     fn seal<F: PaymentField>(&self, packer: Packer<F>, mut writer: BatchWriter) -> Result<Option<Blobs>> {
         let sealed = packer.seal();
         if let Some(blobs) = &sealed.blobs {
+            blobs.keep(&self.folder.state())?; // After a reorg, another block takes this number.
             blobs.save(&self.folder.blobs(self.block))?;
         }
         writer.write(sealed.bytes);

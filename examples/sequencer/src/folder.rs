@@ -20,20 +20,30 @@ pub struct Folder(PathBuf);
 pub struct OpenBlock {
     file: File,
     closed_path: PathBuf,
-    /// The start of a line whose end has not been written yet.
-    unread: Vec<u8>,
+    /// All that has been read. The last line may not have been written to its end yet.
+    bytes: Vec<u8>,
+    /// How many of those have been parsed.
+    parsed: usize,
 }
 
+/// Some payments, and whether they are the last of their block.
+type Part<F> = (Vec<Payment<F>>, bool);
+
 impl OpenBlock {
-    /// The payments that are new since the last call, and whether they are the last.
-    pub fn read<F: PaymentField>(&mut self) -> Result<(Vec<Payment<F>>, bool)> {
+    /// The payments that are new since the last call. `None` if the closed block is not what was read, as when a mempool
+    /// has left this file behind.
+    pub fn read<F: PaymentField>(&mut self) -> Result<Option<Part<F>>> {
         // This goes first, so that nothing can be added between the read and the answer.
         let is_closed = self.closed_path.exists();
-        self.file.read_to_end(&mut self.unread)?;
-        let lines_end = self.unread.iter().rposition(|&byte| byte == b'\n').map_or(0, |last| last + 1);
-        let end = if is_closed { self.unread.len() } else { lines_end };
-        let payments = parse_payments(self.unread.drain(..end).as_slice())?;
-        Ok((payments, is_closed))
+        self.file.read_to_end(&mut self.bytes)?;
+        if is_closed && fs::read(&self.closed_path)? != self.bytes {
+            return Ok(None);
+        }
+        let unparsed = &self.bytes[self.parsed..];
+        let lines_end = unparsed.iter().rposition(|&byte| byte == b'\n').map_or(0, |last| last + 1);
+        let end = if is_closed { unparsed.len() } else { lines_end };
+        self.parsed += end;
+        Ok(Some((parse_payments(&unparsed[..end])?, is_closed)))
     }
 }
 
@@ -88,7 +98,9 @@ impl Folder {
     pub async fn wait_for_block(&self, block: u64) -> Result<Option<OpenBlock>> {
         while !self.block(block).exists() {
             match File::open(self.open_block(block)) {
-                Ok(file) => return Ok(Some(OpenBlock { file, closed_path: self.block(block), unread: Vec::new() })),
+                Ok(file) => {
+                    return Ok(Some(OpenBlock { file, closed_path: self.block(block), bytes: Vec::new(), parsed: 0 }));
+                }
                 Err(error) if error.kind() == ErrorKind::NotFound => tokio::time::sleep(BLOCK_POLL_PERIOD).await,
                 Err(error) => return Err(error.into()),
             }

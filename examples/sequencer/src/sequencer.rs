@@ -9,7 +9,8 @@
 //!   batch of an attempt asks the cluster to rewind, so it does not matter what the last attempt left there.
 //! - **The loss of a coordinator** is the client library's business, and nothing here notices it.
 //!
-//! It stops if the cluster has lost its ledger: when ids fall, or when an outcome is lost. Somebody must look then.
+//! It stops if the cluster has lost its ledger: when ids fall, or when an outcome is lost. It also stops if a batch has
+//! failed after another rollup's proof. Somebody must look then.
 
 use std::collections::VecDeque;
 use std::fs::File;
@@ -110,6 +111,7 @@ impl<F: PaymentField> Sequencer<F> {
             };
             match outcome {
                 Batch { batch_id, state: tutti_client::State::Failed { reason }, .. } => {
+                    self.check_chain_is_ours(client, batch_id).await?;
                     warn!(block = self.progress.proven + 1, batch_id, reason, "failed, and will be sent again");
                     filling = None;
                     self.begin_attempt(self.progress.proven, self.progress.checkpoint)?;
@@ -149,6 +151,27 @@ impl<F: PaymentField> Sequencer<F> {
             "the cluster's ids have fallen: it gave out {batch_id} after {last}, and such a proof can never settle. Check \
              --url and --queue. If its ledger was lost, restore that with a --last-id of at least {last}"
         );
+        Ok(())
+    }
+
+    /// The next attempt will ask the cluster to rewind, which must not undo another rollup's proofs by mistake.
+    async fn check_chain_is_ours(&self, client: &Client, failed_id: u64) -> Result<()> {
+        let Progress { proven, checkpoint, last_batch_id, rewinding_block, .. } = self.progress;
+        if rewinding_block == Some(proven + 1) {
+            return Ok(());
+        }
+        for batch_id in (last_batch_id + 1..failed_id).rev() {
+            let batch = client.batch(batch_id).await?;
+            if matches!(batch.state, tutti_client::State::Published { .. }) {
+                let end = Receipt::of(&batch)?.end;
+                ensure!(
+                    end == checkpoint || self.in_flight.iter().any(|ours| ours.end == end),
+                    "batch {failed_id} has failed, and the proof before it, of batch {batch_id}, is not this rollup's. Check \
+                     --url and --queue. To take this queue over all the same, run `rewind {proven}`"
+                );
+                break;
+            }
+        }
         Ok(())
     }
 

@@ -27,7 +27,7 @@ fn main() -> ExitCode {
         return tutti::main(tutti::Builtin);
     }
     let test = Trial::test("every_block_is_proven_whatever_fails", || {
-        let rollup = Rollup::start();
+        let rollup = Rollup::start("--coordinators 3");
         crashes_prove_nothing_twice(&rollup);
         the_leader_is_lost(&rollup);
         a_batch_fails(&rollup);
@@ -42,7 +42,50 @@ fn main() -> ExitCode {
         a_stranger_rebuilds_the_settled_root();
         Ok(())
     });
-    libtest_mimic::run(&Arguments::from_args(), vec![test, whole_loop]).exit_code()
+    let stale_block = Trial::test("a_closed_block_counts_whatever_was_in_the_open_one", || {
+        a_closed_block_counts_whatever_was_in_the_open_one();
+        Ok(())
+    });
+    let cancelled = Trial::test("a_cancelled_block_is_sent_again", || {
+        a_cancelled_block_is_sent_again();
+        Ok(())
+    });
+    libtest_mimic::run(&Arguments::from_args(), vec![test, whole_loop, stale_block, cancelled]).exit_code()
+}
+
+/// The first block is empty, so the second is proven all the same, and the next attempt must rewind.
+fn a_cancelled_block_is_sent_again() {
+    let rollup = Rollup::start("--coordinator-flag=--workers-needed=0");
+    let signal_workers = |signal| {
+        for node in rollup.description["processes"].as_array().unwrap().iter().filter(|node| node["role"] == "worker") {
+            kill_process(Pid::from_raw(node["pid"].as_i64().unwrap() as i32).unwrap(), signal).unwrap();
+        }
+    };
+    succeeds(rollup.sequencer("make-up --blocks 1 --payments 0"));
+    succeeds(rollup.sequencer("make-up --blocks 1 --payments 2"));
+    signal_workers(Signal::STOP);
+    let mut running = Running(rollup.run_until(2, KEY).spawn().unwrap());
+    eventually("both blocks are saved", || rollup.status()["last_accepted"] == 2);
+    succeeds(tutti(rollup.dir.path(), &format!("cancel 1 --timeout {}", PATIENCE.as_secs())));
+    signal_workers(Signal::CONT);
+    assert!(running.0.wait().unwrap().success());
+    assert_eq!(rollup.proven_ids(), [3, 4]);
+}
+
+/// A mempool that has restarted leaves its open file behind, and writes the whole block under another name.
+fn a_closed_block_counts_whatever_was_in_the_open_one() {
+    let rollup = Rollup::start("");
+    let path = |name: &str| rollup.dir.path().join("rollup/blocks").join(name);
+    succeeds(rollup.sequencer("make-up --blocks 1 --payments 2"));
+    fs::rename(path("1.json"), path("whole")).unwrap();
+    fs::write(path("1.open"), fs::read_to_string(path("whole")).unwrap().split_inclusive('\n').next().unwrap())
+        .unwrap();
+    let mut running = Running(rollup.run_until(1, KEY).stderr(Stdio::piped()).spawn().unwrap());
+    let mut log = BufReader::new(running.0.stderr.take().unwrap()).lines();
+    assert!(log.any(|line| line.unwrap().contains("open")));
+    fs::rename(path("whole"), path("1.json")).unwrap();
+    assert!(running.0.wait().unwrap().success());
+    assert_eq!(rollup.proven_ids(), [1]);
 }
 
 /// Runs `loop.sh` as it is.
@@ -63,6 +106,10 @@ fn a_stranger_rebuilds_the_settled_root() {
     for line in ["payments 6, blobs 1", "payments 0, blobs 0", "payments 3, blobs 1", &root] {
         assert!(said.contains(line), "{said}");
     }
+    // After a reorg, another block would replace the first of these.
+    let names = ["blobs/3".to_owned(), format!("state.blobs/{}", last_receipt["public_inputs"][4].as_str().unwrap())];
+    let [by_block, by_point] = names.map(|name| fs::read(dir.path().join(format!("loop/rollup/{name}.blobs"))).ok());
+    assert!(by_point.is_some() && by_point == by_block, "the blobs are not kept under their point");
 }
 
 /// Blocks 1 to 5. Wherever the kills land, each block gets one batch.
@@ -102,6 +149,8 @@ fn a_batch_fails(rollup: &Rollup) {
     succeeds(rollup.sequencer("make-up --blocks 1 --payments 2"));
     succeeds(rollup.sequencer("make-up --blocks 1 --payments 0"));
     succeeds(rollup.sequencer("make-up --blocks 1 --payments 1"));
+    fails_saying(rollup.run_until(11, KEY), "is not this rollup's");
+    succeeds(rollup.sequencer("rewind 8"));
     succeeds(rollup.run_until(11, KEY));
     let outcomes = succeeds(tutti(rollup.dir.path(), &format!("outcomes --after 9 --timeout {}", PATIENCE.as_secs())));
     assert!(outcomes.lines().next().unwrap().contains("does not start where the last proof"), "{outcomes}");
@@ -217,11 +266,10 @@ struct Rollup {
 }
 
 impl Rollup {
-    fn start() -> Self {
+    fn start(flags: &str) -> Self {
         let dir = tempfile::tempdir().unwrap();
-        let up = "up --dir . --circuit payments --slices 2 --rows-log2 15 --workers 2 --threads 1 --coordinators 3 \
-                  --worker-memory 256";
-        let mut cluster = Running(tutti(dir.path(), up).spawn().unwrap());
+        let up = "up --dir . --circuit payments --slices 2 --rows-log2 15 --workers 2 --threads 1 --worker-memory 256";
+        let mut cluster = Running(tutti(dir.path(), &format!("{up} {flags}")).spawn().unwrap());
         eventually("the cluster is up", || {
             assert!(cluster.0.try_wait().unwrap().is_none(), "`tutti up` has ended");
             dir.path().join("cluster.json").exists()
