@@ -53,7 +53,7 @@ fn main() -> ExitCode {
     libtest_mimic::run(&Arguments::from_args(), vec![test, whole_loop, stale_block, cancelled]).exit_code()
 }
 
-/// The first block is empty, so the second is proven all the same, and the next attempt must rewind.
+/// The cancelled block is empty, so the one after it is proven all the same, and the next attempt must rewind.
 fn a_cancelled_block_is_sent_again() {
     let rollup = Rollup::start("--coordinator-flag=--workers-needed=0");
     let signal_workers = |signal| {
@@ -61,15 +61,17 @@ fn a_cancelled_block_is_sent_again() {
             kill_process(Pid::from_raw(node["pid"].as_i64().unwrap() as i32).unwrap(), signal).unwrap();
         }
     };
-    succeeds(rollup.sequencer("make-up --blocks 1 --payments 0"));
-    succeeds(rollup.sequencer("make-up --blocks 1 --payments 2"));
+    for payments in [2, 0, 2] {
+        succeeds(rollup.sequencer(&format!("make-up --blocks 1 --payments {payments}")));
+    }
+    succeeds(rollup.run_until(1, KEY));
     signal_workers(Signal::STOP);
-    let mut running = Running(rollup.run_until(2, KEY).spawn().unwrap());
-    eventually("both blocks are saved", || rollup.status()["last_accepted"] == 2);
-    succeeds(tutti(rollup.dir.path(), &format!("cancel 1 --timeout {}", PATIENCE.as_secs())));
+    let mut running = Running(rollup.run_until(3, KEY).spawn().unwrap());
+    eventually("every block is saved", || rollup.status()["last_accepted"] == 3);
+    succeeds(tutti(rollup.dir.path(), &format!("cancel 2 --timeout {}", PATIENCE.as_secs())));
     signal_workers(Signal::CONT);
     assert!(running.0.wait().unwrap().success());
-    assert_eq!(rollup.proven_ids(), [3, 4]);
+    assert_eq!(rollup.proven_ids(), [1, 4, 5]);
 }
 
 /// A mempool that has restarted leaves its open file behind, and writes the whole block under another name.
