@@ -59,7 +59,7 @@ pub struct Settings {
     /// Whether `keys` is theirs. The nodes share it, so it may be the top of a store with several sets.
     have_keys: bool,
     /// The cluster that they name.
-    api: Option<Api>,
+    api: Option<Box<Api>>,
 }
 
 impl clap::Args for Settings {
@@ -78,7 +78,7 @@ impl clap::FromArgMatches for Settings {
     fn from_arg_matches(matches: &ArgMatches) -> Result<Self, clap::Error> {
         Ok(Settings {
             have_keys: matches.value_source("keys").is_some_and(|source| source != ValueSource::CommandLine),
-            api: Some(Api::from_arg_matches(matches)?).filter(|api| !api.url.is_empty()),
+            api: Some(Box::new(Api::from_arg_matches(matches)?)).filter(|api| !api.url.is_empty()),
         })
     }
 
