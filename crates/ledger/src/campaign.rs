@@ -16,7 +16,7 @@ use crate::schema::{BEAT, Beat, SEAT, Seat, decode, encode};
 use crate::store::{StoreError, Transaction, only};
 use crate::{Error, LeaderRecord, Ledger, Term};
 
-const BEAT_PERIOD: Duration = Duration::from_millis(150);
+pub(crate) const BEAT_PERIOD: Duration = Duration::from_millis(150);
 const POLL_PERIOD: Duration = Duration::from_millis(100);
 /// A standby must have read the same heartbeat this many times before it takes over. Time alone is no evidence: while
 /// the store or this host stalls, the leader cannot write either. Each read shows that the store was working.
@@ -101,7 +101,13 @@ impl Ledger {
         if !self.commit(&bid.put(SEAT, mine.clone())).await? {
             return Ok(None);
         }
-        Term::begin(self.clone(), epoch, mine, workers.clone()).await.map(Some)
+        let begun = Term::begin(self.clone(), epoch, mine, workers.clone()).await;
+        if let Some(error) = begun.as_ref().err().filter(|&error| *error != Error::Deposed) {
+            tracing::warn!(epoch, %error, "cannot begin to lead");
+            // Its next bid would come before any standby's, and it may fail in the same way each time.
+            sleep(self.options.takeover_after.map_or(Duration::ZERO, |wait| wait + POLLS_MIN * POLL_PERIOD)).await;
+        }
+        begun.map(Some)
     }
 
     fn is_free(&self, seat: &Seat, name: &str, watch: &Watch) -> bool {

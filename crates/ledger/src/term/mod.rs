@@ -23,6 +23,7 @@ use tokio::task::JoinHandle;
 use tokio_util::sync::DropGuard;
 use writer::Writer;
 
+use crate::campaign::BEAT_PERIOD;
 use crate::schema::{SEAT, Seat, encode};
 use crate::{BatchId, Change, Error, Ledger, QueueChange, QueueName, QueueRecord, StateTransition};
 
@@ -40,7 +41,16 @@ impl Term {
     /// Starts the term of whoever has just written `seat`. No earlier term can write now, so what it reads stays true.
     pub(crate) async fn begin(ledger: Ledger, epoch: u64, seat: Bytes, workers: Arc<AtomicU32>) -> Result<Self, Error> {
         let (sender, changes) = unbounded_channel();
-        let writer = Arc::new(Writer::begin(ledger, epoch, seat, sender).await?);
+        // Reading a long backlog can take longer than a standby waits. The write of the seat serves as the first beat.
+        let beat_meanwhile = async {
+            tokio::time::sleep(BEAT_PERIOD).await;
+            ledger.beat(&seat, &workers).await
+        };
+        let writer = tokio::select! {
+            biased;
+            writer = Writer::begin(ledger.clone(), epoch, seat.clone(), sender) => Arc::new(writer?),
+            error = beat_meanwhile => return Err(error),
+        };
         let end_on_drop = Arc::new(writer.over.clone().drop_guard());
         let term = Self { writer, changes: Arc::new(Mutex::new(Some(changes))), _end_on_drop: end_on_drop };
         term.spawn(|writer| async move { Err::<(), _>(writer.end(writer.ledger.beat(&writer.seat, &workers).await)) });

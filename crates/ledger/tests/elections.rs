@@ -1,0 +1,70 @@
+//! An election ends, however long its winner takes to read what it inherits.
+
+mod common;
+
+use std::ops::Range;
+use std::sync::Arc;
+use std::time::Duration;
+
+use async_trait::async_trait;
+use bytes::Bytes;
+use common::*;
+use futures::FutureExt;
+use futures::future::select_all;
+use tokio::time::{sleep, timeout};
+use tutti_ledger::store::{Key, MemoryStore, Store, StoreError, Transaction};
+use tutti_ledger::{Ledger, Options, Term};
+
+const QUEUES: u64 = 10;
+/// On the simulated clock.
+const PATIENCE: Duration = Duration::from_secs(120);
+
+/// A coordinator's way to the store, on which a read of batches' records takes this long.
+struct SlowBatches(Arc<MemoryStore>, Duration);
+
+#[async_trait]
+impl Store for SlowBatches {
+    async fn read(&self, keys: Range<Key>, limit: usize) -> Result<Vec<(Key, Bytes)>, StoreError> {
+        if keys.start.starts_with("batch/") {
+            sleep(self.1).await;
+        }
+        self.0.read(keys, limit).await
+    }
+
+    async fn commit(&self, transaction: Transaction) -> Result<bool, StoreError> {
+        self.0.commit(transaction).await
+    }
+}
+
+/// Each queue has a waiting batch, and the leader has resigned. Coordinators whose reads take these times then stand for
+/// election, in this order. Returns the first term that begins, and whose it is.
+async fn elect(read_times: &[Duration]) -> (Term, usize) {
+    let store = Arc::new(MemoryStore::default());
+    let old = Ledger::new(store.clone(), Options::default()).campaign("old", "").await;
+    for job in 0..QUEUES {
+        let queue = format!("q{job}");
+        old.change_queue(&queue, add(keys("first"))).await.unwrap();
+        old.accept(batch_for(&queue, job, 10, None)).await.unwrap();
+    }
+    old.resign().await;
+
+    let campaign = |(index, &read_time): (usize, &Duration)| {
+        let ledger = Ledger::new(Arc::new(SlowBatches(store.clone(), read_time)), Options::default());
+        async move { ledger.campaign(&index.to_string(), "").await }.boxed()
+    };
+    let election = select_all(read_times.iter().enumerate().map(campaign));
+    let (term, winner, _) = timeout(PATIENCE, election).await.expect("the election ends");
+    assert_eq!(saved(&term).len() as u64, QUEUES);
+    (term, winner)
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_winner_keeps_its_seat_while_it_reads_a_long_backlog() {
+    let (term, winner) = elect(&[Duration::from_secs(1); 3]).await;
+    assert_eq!((winner, term.epoch()), (0, 2));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_winner_that_cannot_read_the_backlog_gives_way() {
+    assert_eq!(elect(&[PATIENCE, Duration::ZERO]).await.1, 1);
+}
