@@ -22,7 +22,7 @@ use tutti_prover::{Bls12_381, Bn254};
 
 use crate::message::{COMMAND, PIECE_VALUES, Purpose, Question, Reply, Request, Setup, VALUE_BYTES, send};
 use crate::splitting::Splitting;
-use crate::{Failure, SplitBatch};
+use crate::{Failure, SplitBatch, signals};
 
 /// Lets a coordinator and its ledger member go before a check on a busy machine.
 const CHECK_NICENESS: i32 = 5;
@@ -45,6 +45,7 @@ pub fn serve(catalog: &dyn Catalog) -> ! {
 fn start(catalog: &dyn Catalog) -> Result<()> {
     // If the parent died before this line, reading from it fails.
     rustix::process::set_parent_process_death_signal(Some(Signal::KILL))?;
+    signals::give_up_if_sent_one()?;
     // If memory runs out, the kernel should kill this process and not its parent. Neither of these is essential.
     let _ = std::fs::write("/proc/self/oom_score_adj", "1000");
     let _ = std::fs::write("/proc/self/comm", "tutti-executor");

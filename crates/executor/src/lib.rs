@@ -13,6 +13,7 @@ mod child;
 mod message;
 mod meter;
 mod parent;
+mod signals;
 mod split_batch;
 mod splitter;
 mod splitting;

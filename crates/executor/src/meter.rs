@@ -12,7 +12,7 @@ use crate::{Failure, Limits};
 /// A core can fill about 100 MiB in this time, which is how far an executor may pass its limit on memory.
 pub(crate) const POLL_PERIOD: Duration = Duration::from_millis(50);
 /// An executor that is stopped for this long while its parent runs is given up.
-const STOPPED_MAX: Duration = Duration::from_secs(1);
+pub(crate) const STOPPED_MAX: Duration = Duration::from_secs(1);
 /// So is one that has had this many times its limit by the clock, and a minute.
 const WALL_TIME_FACTOR: u32 = 20;
 const WALL_TIME_EXTRA: Duration = Duration::from_secs(60);

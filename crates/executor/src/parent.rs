@@ -1,6 +1,6 @@
 //! Starting an executor, asking it, and telling how it ended.
 
-use std::io::{ErrorKind, Read};
+use std::io::{self, ErrorKind, Read, Write};
 use std::os::fd::OwnedFd;
 use std::os::unix::net::UnixStream;
 use std::os::unix::process::{CommandExt, ExitStatusExt};
@@ -10,20 +10,18 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use procfs::process::Process;
-use rustix::process::Signal;
 use serde::Serialize;
 use tutti_circuit::{Assets, MACHINE_TROUBLE_EXIT_CODE, SliceId, Witness};
 use tutti_kernels::Scalar;
 use tutti_keys::KeySet;
 
 use crate::message::{self, COMMAND, PIECE_VALUES, Purpose, Question, Reply, Request, Setup, VALUE_BYTES};
-use crate::meter::{self, Meter, POLL_PERIOD};
+use crate::meter::{self, Meter, POLL_PERIOD, STOPPED_MAX};
+use crate::signals::CRASH_SIGNALS;
 use crate::{Failure, Limits};
 
 /// This very program, even if its file has since been replaced or deleted.
 const THIS_PROGRAM: &str = "/proc/self/exe";
-/// The signals that a process brings on itself. Any other came from outside.
-const CRASH_SIGNALS: [Signal; 6] = [Signal::ABORT, Signal::SEGV, Signal::BUS, Signal::ILL, Signal::FPE, Signal::TRAP];
 const OPENING_TIME_MAX: Duration = Duration::from_secs(600);
 /// An executor that takes no bytes for this long is given up.
 const SENDING_TIME_MAX: Duration = Duration::from_secs(20);
@@ -123,20 +121,20 @@ impl Executor {
     }
 
     fn try_spawn(keys: &KeySet, purpose: Purpose) -> anyhow::Result<Executor> {
-        let (socket, theirs) = UnixStream::pair()?;
-        socket.set_read_timeout(Some(POLL_PERIOD))?;
-        socket.set_write_timeout(Some(SENDING_TIME_MAX))?;
+        let (socket, theirs) = socket_pair()?;
         let mut command = Command::new(THIS_PROGRAM);
-        command.arg0(std::env::args_os().next().unwrap_or_default()).arg(COMMAND).stdin(OwnedFd::from(theirs));
+        command.arg0(std::env::args_os().next().unwrap_or_default()).arg(COMMAND).stdin(theirs);
         if keys.manifest.shape.rows_log2 >= HUGE_PAGES_ROWS_LOG2_MIN {
             command.env("GLIBC_TUNABLES", "glibc.malloc.hugetlb=1");
         }
         if purpose != Purpose::Witnesses {
             command.stdout(Stdio::null()).stderr(Stdio::piped());
         }
-        let child = command.spawn()?;
+        Executor::of(command.spawn()?, socket, keys.recipe.assets.clone())
+    }
+
+    fn of(child: Child, socket: UnixStream, assets: Assets) -> anyhow::Result<Executor> {
         let process = Process::new(child.id() as i32)?;
-        let assets = keys.recipe.assets.clone();
         let mut executor = Executor { child, process, socket, assets, memory_mib: 0, stderr_tail: None };
         if let Some(stderr) = executor.child.stderr.take() {
             executor.stderr_tail = Some(std::thread::Builder::new().spawn(|| tail_of(stderr))?);
@@ -160,7 +158,7 @@ impl Executor {
     }
 
     fn send(&self, message: &impl Serialize) -> Result<(), Failure> {
-        message::send(&self.socket, message).map_err(|error| Failure::Trouble(format!("its process is deaf: {error}")))
+        message::send(self, message).map_err(|error| Failure::Trouble(format!("its process is deaf: {error}")))
     }
 
     fn receive(&mut self, meter: &mut Meter) -> Result<Reply, Failure> {
@@ -209,11 +207,42 @@ impl Executor {
     }
 }
 
+/// A write waits for the process to take some bytes. As in a [`Meter`], the wait is counted in polls.
+impl Write for &Executor {
+    fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
+        let mut waited = Duration::ZERO;
+        loop {
+            match (&self.socket).write(bytes) {
+                Err(error) if error.kind() == ErrorKind::WouldBlock => waited += POLL_PERIOD,
+                written => return written,
+            }
+            if waited > STOPPED_MAX && self.process.stat().is_ok_and(|stat| stat.state == 'T') {
+                return Err(io::Error::other("it was stopped; check what else runs there"));
+            }
+            if waited > SENDING_TIME_MAX {
+                return Err(ErrorKind::TimedOut.into());
+            }
+        }
+    }
+
+    fn flush(&mut self) -> io::Result<()> {
+        Ok(())
+    }
+}
+
 impl Drop for Executor {
     fn drop(&mut self) {
         let _ = self.child.kill();
         let _ = self.child.wait();
     }
+}
+
+/// The parent's end, and the executor's.
+fn socket_pair() -> io::Result<(UnixStream, OwnedFd)> {
+    let (socket, theirs) = UnixStream::pair()?;
+    socket.set_read_timeout(Some(POLL_PERIOD))?;
+    socket.set_write_timeout(Some(POLL_PERIOD))?;
+    Ok((socket, theirs.into()))
 }
 
 pub(crate) fn garbled() -> Failure {
@@ -231,7 +260,7 @@ fn tail_of(mut stderr: ChildStderr) -> String {
 
 fn judge_death(status: ExitStatus, stderr_tail: &str, memory_mib_max: u64) -> Failure {
     let is_own_doing = match status.signal() {
-        Some(signal) => CRASH_SIGNALS.iter().any(|crash| crash.as_raw() == signal),
+        Some(signal) => CRASH_SIGNALS.iter().any(|&crash| crash as i32 == signal),
         None => status.code() != Some(MACHINE_TROUBLE_EXIT_CODE),
     };
     match failed_allocation_bytes(stderr_tail) {
@@ -251,10 +280,24 @@ fn failed_allocation_bytes(stderr_tail: &str) -> Option<u64> {
 
 #[cfg(test)]
 mod tests {
+    use rustix::process::{Pid, Signal, WaitOptions, kill_process, waitpid};
+
     use super::*;
 
     fn is_blamed(wait_status: i32, stderr_tail: &str) -> bool {
         !matches!(judge_death(ExitStatus::from_raw(wait_status), stderr_tail, 100), Failure::Trouble(_))
+    }
+
+    #[test]
+    fn a_stopped_executor_that_takes_no_bytes_is_given_up_for_being_stopped() {
+        let (socket, theirs) = socket_pair().unwrap();
+        let child = Command::new("sleep").arg("3600").stdin(theirs).spawn().unwrap();
+        let pid = Pid::from_child(&child);
+        let executor = Executor::of(child, socket, Assets::from_iter([])).unwrap();
+        kill_process(pid, Signal::STOP).unwrap();
+        waitpid(Some(pid), WaitOptions::UNTRACED).unwrap();
+        let failure = executor.tell(Question::Append(vec![0; 64 << 20].into())).unwrap_err();
+        assert!(matches!(&failure, Failure::Trouble(why) if why.contains("stopped")), "{failure}");
     }
 
     #[test]

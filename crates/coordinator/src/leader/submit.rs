@@ -171,8 +171,8 @@ impl Attempt<'_> {
     async fn judge<T>(&self, keys: &OpenKeys, step: Result<T, NotSplit>) -> Result<T, NotSaved> {
         let why = match step {
             Ok(done) => return Ok(done),
-            // The first try is never the last, so it needs no control.
-            Err(NotSplit::Crashed(crash)) if self.afresh => keys.splitters.confirm(crash).await,
+            // The first crash needs its control too, or one spell of trouble could cause both and end before the control.
+            Err(NotSplit::Crashed(crash)) => keys.splitters.confirm(crash).await,
             Err(why) => why,
         };
         match why {

@@ -10,7 +10,8 @@
 //! bytes have come, even if its upload stays open. So tests can have early work with a circuit that is tiny.
 //!
 //! A node can also go wrong by itself. If its variable `POISON_SCRIPT` names a file, each witness that it builds takes a
-//! letter from the end of that file, while there are any. With `POISON_NO_EXAMPLE`, its circuits make up no batch.
+//! letter from the end of that file, while there are any. Each split does so from the file `split-script` in the current
+//! folder. With `POISON_NO_EXAMPLE`, its circuits make up no batch.
 
 use std::fs::File;
 use std::hint::black_box;
@@ -64,8 +65,8 @@ fn suffer(letter: u8, input: &[u8]) {
 }
 
 /// Executors share the file, and may be killed at any moment. So it is locked, and changed in one step.
-fn take_scripted_letter() -> Option<u8> {
-    let mut file = File::options().read(true).write(true).open(std::env::var_os("POISON_SCRIPT")?).ok()?;
+fn take_scripted_letter(script: impl AsRef<Path>) -> Option<u8> {
+    let mut file = File::options().read(true).write(true).open(script).ok()?;
     file.lock().ok()?;
     let (rest, mut letter) = (file.seek(SeekFrom::End(-1)).ok()?, [0]);
     file.read_exact(&mut letter).and_then(|()| file.set_len(rest)).ok()?;
@@ -144,6 +145,9 @@ impl<F: PrimeField> Circuit<F> for Poisoned<F> {
         if Path::new("broken-split").exists() {
             std::process::abort();
         }
+        if let Some(letter) = take_scripted_letter("split-script") {
+            suffer(letter, batch);
+        }
         let front = if has_marker_in_front(batch) { MARKER_BYTES } else { 0 };
         let batch = Bytes::from([&batch[front..], &batch[..front]].concat());
         let (rest, marker) = take_marker(&batch);
@@ -166,7 +170,7 @@ impl<F: PrimeField> Circuit<F> for Poisoned<F> {
 
     fn witness(&self, slice: SliceId, input: &[u8]) -> Result<Witness<F>, NoWitness> {
         let (input, marker) = take_marker(input);
-        match marker.map(|(letter, _)| letter).or_else(take_scripted_letter) {
+        match marker.map(|(letter, _)| letter).or_else(|| take_scripted_letter(std::env::var_os("POISON_SCRIPT")?)) {
             Some(b'r') => return Err(Refusal(format!("the input is refused: {}", hex::encode(input))).into()),
             Some(letter) => suffer(letter, input),
             None => {}

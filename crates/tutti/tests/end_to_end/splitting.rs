@@ -97,6 +97,31 @@ async fn a_split_that_crashes_on_everything_blames_no_batch() {
 }
 
 #[tokio::test]
+async fn a_spell_of_crashes_in_splits_is_not_blamed_on_a_batch() {
+    let cluster = start("").await;
+    cluster.prove(1).await;
+    let batch = cluster.generate(2);
+    for crashes in 2..=4 {
+        std::fs::write(cluster.dir().join("split-script"), vec![Poison::Abort as u8; crashes]).unwrap();
+        let answer = Upload::begin(&cluster, COORDINATOR, &batch).await.seal().await;
+        match answer.status {
+            202 => _ = cluster.proof(answer.id()).await,
+            _ => answer.assert_is(503, "no fault of the batch"),
+        }
+    }
+}
+
+/// A control passes after the first crash, which is then the only thing against the batch.
+#[tokio::test]
+async fn one_crash_in_a_split_does_not_refuse_a_batch() {
+    let cluster = start("").await;
+    cluster.prove(1).await;
+    let batch = cluster.generate(2);
+    std::fs::write(cluster.dir().join("split-script"), [Poison::Abort as u8]).unwrap();
+    cluster.proof(Upload::begin(&cluster, COORDINATOR, &batch).await.seal().await.id()).await;
+}
+
+#[tokio::test]
 async fn an_upload_outlasts_the_executor_that_splits_it() {
     let cluster = start("").await;
     let upload = open_upload(&cluster, COORDINATOR).await;
@@ -113,11 +138,18 @@ async fn an_upload_outlasts_the_executor_that_splits_it() {
 async fn killing_or_pausing_a_split_is_not_blamed_on_its_batch() {
     let cluster = start("--coordinator-flag=--check-time=1000").await;
     cluster.prove(2).await;
-    // An abort from outside looks like the batch's own. One is not enough to blame it.
-    for signals in [&[Signal::KILL, Signal::TERM][..], &[Signal::STOP, Signal::ABORT, Signal::KILL]] {
+    // A crash raises most of these signals too.
+    for signals in [
+        [Signal::KILL, Signal::TERM],
+        [Signal::ABORT, Signal::ABORT],
+        [Signal::STOP, Signal::ABORT],
+        [Signal::ILL, Signal::FPE],
+        [Signal::SEGV, Signal::BUS],
+        [Signal::TRAP, Signal::KILL],
+    ] {
         let mut upload = Upload::begin(&cluster, COORDINATOR, &poisoned(&cluster, Poison::Loop)).await;
         upload.send(&[]).await;
-        for &how in signals {
+        for how in signals {
             let executor = busy_executor(cluster.pid(COORDINATOR)).await;
             signal(executor, how);
             eventually("the executor has ended", async || has_ended(executor)).await;
