@@ -96,6 +96,11 @@ pub struct Needs {
 }
 
 impl Needs {
+    /// With what the caller keeps for the circuit between runs, as in [`note_kept_bytes`](crate::Prover::note_kept_bytes).
+    pub fn keeping(self, bytes: usize) -> Needs {
+        Needs { idle_bytes: self.idle_bytes + bytes, ..self }
+    }
+
     /// The least budget in which any one of these provers could have a run, while the others are idle.
     pub fn bytes_min_together(all: &[Needs], threads: usize) -> usize {
         all.iter().map(|own| own.bytes_min + own.bytes_of_others(all.iter(), threads)).max().unwrap_or(0)

@@ -8,7 +8,7 @@ use tutti_circuit::Footprint;
 use tutti_executor::{Failure, Limits, Witnesses};
 use tutti_keys::{CurveName, KeySet, Manifest, NamedCurve};
 use tutti_protocol::{KeyId, KeySetId, RunId, SliceId, TaskTable};
-use tutti_prover::{Bls12_381, Bn254, Needs, Prover, SliceKey, SliceRun, Task};
+use tutti_prover::{Bls12_381, Bn254, Prover, SliceKey, SliceRun, Task};
 use tutti_scheduler::TaskResult;
 
 use crate::shared::Work;
@@ -18,7 +18,6 @@ use crate::{Worker, memory};
 pub(crate) trait SetProver: Send + Sync {
     /// The full table. If the circuit has no fifth powers, the leader never asks for `h3` and `h4`.
     fn tasks(&self) -> Arc<TaskTable>;
-    fn needs(&self, worker: &Worker) -> Needs;
     fn runs_max(&self, worker: &Worker) -> usize;
     fn unload_waiting(&self);
     fn set_expected_slices(&self, slices: &[SliceId]);
@@ -58,11 +57,14 @@ impl<C: NamedCurve> ProverOn<C> {
         let unchecked = keys.circuit::<C>(&*worker.catalog)?;
         let footprint = unchecked.footprint();
         memory::runs_before_slack::<C>(&unchecked.shape(), footprint, worker.threads, worker.memory_mib)?;
-        let needs = Prover::<C>::needs(&unchecked.shape(), footprint, worker.threads);
-        worker.seniority.lock().check(set, needs)?;
-        let prover = Prover::new(keys.check::<C>(unchecked)?, &worker.budget);
-        worker.seniority.lock().claim(set, needs);
+        // Only starting the executors shows what they take. A set that is known not to fit need not start them again.
+        worker.seniority.lock().check(set)?;
         let witnesses = Witnesses::start(keys.clone(), worker.budget.clone());
+        let needs = Prover::<C>::needs(&unchecked.shape(), footprint, worker.threads);
+        worker.seniority.lock().note_needs(set, needs.keeping(witnesses.idle_bytes()));
+        worker.seniority.lock().check(set)?;
+        let prover = Prover::new(keys.check::<C>(unchecked)?, &worker.budget);
+        worker.seniority.lock().set_claim(set, true);
         prover.note_kept_bytes(witnesses.idle_bytes());
         let witness_mib_max = tutti_executor::default_memory_mib(&keys.manifest.shape).max(worker.memory_mib as u64);
         Ok(ProverOn { prover, footprint, manifest: keys.manifest.clone(), witnesses, witness_mib_max })
@@ -108,10 +110,6 @@ impl<C: NamedCurve> ProverOn<C> {
 impl<C: NamedCurve> SetProver for ProverOn<C> {
     fn tasks(&self) -> Arc<TaskTable> {
         Arc::new(Task::table::<C>(false))
-    }
-
-    fn needs(&self, worker: &Worker) -> Needs {
-        Prover::<C>::needs(&self.manifest.shape, self.footprint, worker.threads)
     }
 
     fn runs_max(&self, worker: &Worker) -> usize {

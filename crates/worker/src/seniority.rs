@@ -12,8 +12,16 @@ use crate::memory::least_mib_together;
 pub(crate) struct Seniority {
     threads: usize,
     memory_mib: usize,
-    /// The sets in service, the first named first. Each has its needs once its circuit has been checked.
-    sets: Vec<(KeySetId, Option<Needs>)>,
+    /// The sets in service, the first named first.
+    sets: Vec<Set>,
+}
+
+struct Set {
+    id: KeySetId,
+    /// With its idle executors, as they were when it last started them.
+    needs: Option<Needs>,
+    /// Whether later sets leave room for it. They do from when it is opened, until a try to open it again fails.
+    has_claim: bool,
 }
 
 impl Seniority {
@@ -23,26 +31,35 @@ impl Seniority {
 
     /// Takes the leader's list of the sets in service.
     pub fn follow(&mut self, sets: &[NamedKeys]) {
-        self.sets.retain(|&(known, _)| sets.iter().any(|named| named.id() == known));
+        self.sets.retain(|known| sets.iter().any(|named| named.id() == known.id));
         for named in sets {
-            if self.sets.iter().all(|&(known, _)| known != named.id()) {
-                self.sets.push((named.id(), None));
+            if self.sets.iter().all(|known| known.id != named.id()) {
+                self.sets.push(Set { id: named.id(), needs: None, has_claim: false });
             }
         }
     }
 
-    /// Has later sets leave room for this one.
-    pub fn claim(&mut self, set: KeySetId, needs: Needs) {
-        if let Some((_, claimed)) = self.sets.iter_mut().find(|(known, _)| *known == set) {
-            *claimed = Some(needs);
+    pub fn note_needs(&mut self, set: KeySetId, needs: Needs) {
+        if let Some(known) = self.sets.iter_mut().find(|known| known.id == set) {
+            known.needs = Some(needs);
         }
     }
 
-    /// It is an error unless the set fits beside the earlier ones that do.
-    pub fn check(&self, set: KeySetId, needs: Needs) -> Result<()> {
+    pub fn set_claim(&mut self, set: KeySetId, has_claim: bool) {
+        if let Some(known) = self.sets.iter_mut().find(|known| known.id == set) {
+            known.has_claim = has_claim;
+        }
+    }
+
+    /// It is an error if the set is known not to fit beside the earlier ones that have a claim, and that fit themselves.
+    pub fn check(&self, set: KeySetId) -> Result<()> {
+        let Some(needs) = self.sets.iter().find(|known| known.id == set).and_then(|known| known.needs) else {
+            return Ok(());
+        };
         let mib_with = |others: &[Needs], own| least_mib_together(&[others, &[own]].concat(), self.threads);
         let mut fitting = Vec::new();
-        for earlier in self.sets.iter().take_while(|&&(known, _)| known != set).filter_map(|&(_, needs)| needs) {
+        let earlier_sets = self.sets.iter().take_while(|known| known.id != set);
+        for earlier in earlier_sets.filter(|known| known.has_claim).filter_map(|known| known.needs) {
             if mib_with(&fitting, earlier) <= self.memory_mib {
                 fitting.push(earlier);
             }

@@ -113,7 +113,10 @@ async fn keep_open(worker: Arc<Worker>, named: NamedKeys, store: KeyStore) {
     loop {
         match open_and_serve(&worker, &named, &store).await {
             Ok(()) => pause = RETRY_PAUSE,
-            Err(error) => report_unable(&worker, &named, format!("{error:#}")),
+            Err(error) => {
+                worker.seniority.lock().set_claim(named.id(), false);
+                report_unable(&worker, &named, format!("{error:#}"));
+            }
         }
         worker.open_sets.lock().remove(&named.id());
         tokio::time::sleep(pause).await;
@@ -123,10 +126,9 @@ async fn keep_open(worker: Arc<Worker>, named: NamedKeys, store: KeyStore) {
 
 /// Closes the sets that have to give way to an earlier one, which was slower to open.
 fn close_juniors(worker: &Worker) {
-    let open =
-        Vec::from_iter(worker.open_sets.lock().values().map(|set| (set.named.clone(), set.prover.needs(worker))));
-    for (named, needs) in open {
-        let checked = worker.seniority.lock().check(named.id(), needs);
+    let open = Vec::from_iter(worker.open_sets.lock().values().map(|set| set.named.clone()));
+    for named in open {
+        let checked = worker.seniority.lock().check(named.id());
         if let Err(error) = checked {
             report_unable(worker, &named, error.to_string());
         }
@@ -191,8 +193,9 @@ fn open(worker: &Worker, named: NamedKeys, mut keys: KeySet) -> Result<OpenSet> 
     }
     let held = worker.shared.update(|agenda, _| agenda.held_slices(named.srs));
     let assets = AssetCache::open(&worker.cache.set_dir(&named), &mut keys, &held);
-    let prover = prover::open(worker, named.id(), &keys)?;
+    // This comes first, so that the set takes no memory while its store hangs.
     fetch_assets(&assets, &held)?;
+    let prover = prover::open(worker, named.id(), &keys)?;
     tutti_kernels::release_free_heap();
     Ok(OpenSet { named, keys, assets, prover })
 }

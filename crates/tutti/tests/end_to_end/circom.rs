@@ -369,7 +369,7 @@ fn with_last_slice_of(batch: &[u8], other: &[u8]) -> Vec<u8> {
 }
 
 /// The files at any depth whose names start with `prefix`.
-fn files_under(dir: &Path, prefix: &str) -> Vec<std::path::PathBuf> {
+pub fn files_under(dir: &Path, prefix: &str) -> Vec<std::path::PathBuf> {
     let entries = std::fs::read_dir(dir).into_iter().flatten().flatten();
     let matches = |entry: std::fs::DirEntry| match entry.file_name().to_string_lossy().starts_with(prefix) {
         true => vec![entry.path()],

@@ -9,7 +9,7 @@ use serde_json::Value;
 use tutti_client::{Batch, Client, State};
 use tutti_keys::{KeyStore, SliceKeys};
 
-use crate::circom::compiler;
+use crate::circom::{compiler, files_under};
 use crate::support::*;
 use crate::tokens::{add_token, ask_until_answered, until_every_coordinator_says};
 
@@ -210,21 +210,26 @@ async fn a_queue_whose_keys_are_missing_holds_up_no_other() {
     assert_eq!(upload.send().await.unwrap().headers()["location"], "/v1/queues/bare/batches/2");
 }
 
+/// Restarts the only worker with no memory, to learn the least `--memory` that holds either of these sets of keys.
+async fn memory_for_either(cluster: &mut Cluster, sets: [&str; 2], threads: &str) -> u32 {
+    cluster.end("worker-0", Signal::KILL).await;
+    cluster.restart("worker-0", &["--memory=1".into(), threads.into()]);
+    let needs = || sets.map(|keys| advised_mib(&cluster.log("worker-0"), keys, "needs --memory "));
+    eventually("the worker says what each set needs", async || needs().iter().all(Option::is_some)).await;
+    needs().into_iter().flatten().max().unwrap()
+}
+
+/// The number after `words`, in the first line of a worker's log that has them and names these keys.
+fn advised_mib(log: &str, keys: &str, words: &str) -> Option<u32> {
+    let mut lines = log.lines().filter(|line| line.contains(&format!("\"{keys}\"")));
+    lines.find_map(|line| line.split_once(words))?.1.split(' ').next()?.parse().ok()
+}
+
 #[tokio::test]
 async fn a_worker_with_memory_for_one_queue_serves_the_first_whichever_keys_it_opens_sooner() {
     let mut cluster = Cluster::start("--circuit random --rows-log2 15 --slices 1 --workers 1").await;
     Queue::add(&cluster, "side", "--circuit random --curve bn254 --rows-log2 15 --slices 2", "--background --force");
-    cluster.end("worker-0", Signal::KILL).await;
-    cluster.restart("worker-0", &["--memory=1".into()]);
-    let needed_mib = |cluster: &Cluster, keys: &str| {
-        let log = cluster.log("worker-0");
-        let (_, rest) =
-            log.lines().filter(|line| line.contains(keys)).find_map(|line| line.split_once("needs --memory "))?;
-        rest.split(' ').next()?.parse::<u32>().ok()
-    };
-    let needs = || ["\"first\"", "\"side\""].map(|keys| needed_mib(&cluster, keys));
-    eventually("the worker says what each set needs", async || needs().iter().all(Option::is_some)).await;
-    let for_either = needs().into_iter().flatten().max().unwrap();
+    let for_either = memory_for_either(&mut cluster, ["first", "side"], "--threads=1").await;
 
     cluster.end("worker-0", Signal::KILL).await;
     cluster.wipe("worker-0");
@@ -238,6 +243,51 @@ async fn a_worker_with_memory_for_one_queue_serves_the_first_whichever_keys_it_o
     eventually("one set has to give way", async || says("together with the other sets")).await;
     assert!(says("ready to prove keys=\"first\""), "the first queue's keys were refused");
     cluster.prove(1).await;
+}
+
+#[tokio::test]
+async fn two_sets_of_keys_fit_only_with_their_idle_executors() {
+    const THREADS: u32 = 8;
+    let mut cluster = Cluster::start(&format!("{TINY} --workers 1")).await;
+    Queue::add(&cluster, "side", "--circuit random --curve bn254 --rows-log2 8 --slices 2", "--background");
+    let threads = format!("--threads={THREADS}");
+    let for_either = memory_for_either(&mut cluster, ["first", "side"], &threads).await;
+
+    // The other's template takes far less than a MiB, and each of its executors more than half of one.
+    cluster.end("worker-0", Signal::KILL).await;
+    let logged = cluster.log("worker-0").len();
+    cluster.restart("worker-0", &[threads, format!("--memory={}", for_either + THREADS / 2)]);
+    let log = || cluster.log("worker-0").split_off(logged);
+    eventually("the first set is open", async || log().contains("ready to prove keys=\"first\"")).await;
+    eventually("the other is refused", async || advised_mib(&log(), "side", "these need --memory ").is_some()).await;
+    cluster.prove(1).await;
+}
+
+#[tokio::test]
+async fn a_set_of_keys_that_a_worker_cannot_open_keeps_no_memory_from_the_next() {
+    let dir = Folder::new();
+    let r1cs = compiler::compile("poseidon", "bls12381", "--O1", dir.path());
+    compiler::witness(&r1cs, r#"{"step_in": [1, 2], "value": 3}"#, "witness.wtns");
+    let mut cluster = Cluster::start_in(dir, "--circuit poseidon.r1cs --rows-log2 15 --workers 1").await;
+    succeeds(&mut cluster.tutti("circom pack witness.wtns --out waiting"));
+    let circuit = "--circuit random --curve bn254 --rows-log2 14 --slices 1";
+    Queue::add(&cluster, "side", circuit, "--background --force");
+    let for_either = memory_for_either(&mut cluster, ["first", "side"], "--threads=1").await;
+    cluster.end("worker-0", Signal::KILL).await;
+    let logged = cluster.log("worker-0").len();
+    cluster.restart("worker-0", &[format!("--memory={for_either}")]);
+    let says = |words: &str| cluster.log("worker-0")[logged..].contains(words);
+    eventually("the later set has no room", async || says("together with the other sets")).await;
+    succeeds(&mut cluster.tutti("submit waiting --wait"));
+
+    let [objects, hidden] = ["keys/objects", "hidden"].map(|name| cluster.dir().join(name));
+    std::fs::rename(&objects, &hidden).unwrap();
+    files_under(&cluster.data_dir("worker-0"), "slice-").iter().for_each(|file| std::fs::remove_file(file).unwrap());
+    succeeds(&mut cluster.tutti("submit waiting"));
+    Queue::named(&cluster, "side").prove(1).await;
+
+    std::fs::rename(&hidden, &objects).unwrap();
+    cluster.proof(2).await;
 }
 
 #[tokio::test]
