@@ -47,7 +47,7 @@ async fn a_drained_worker_gives_up_its_slices() {
 async fn every_node_restarts_in_turn_with_no_batch_failed_or_refused() {
     let mut cluster = Cluster::start(&format!("{TINY} --workers 5 --coordinators 3")).await;
     let load = Load::start_unrefused(&cluster);
-    // A stall of the machine is excused, but a restart that met one shows nothing, and is made again.
+    // A refusal fails the test, unless the machine was seen to stall. That restart then shows nothing, and is made again.
     for name in [cluster.names("worker"), cluster.names("coordinator")].concat() {
         let what = format!("{name} restarts with no batch put off");
         eventually(&what, async || restarts_unnoticed(&mut cluster, &name, &load).await).await;

@@ -10,13 +10,14 @@ use reqwest::StatusCode;
 use tokio::task::JoinHandle;
 use tutti_client::{Batch, Client, State};
 
+use crate::stalls::Stalls;
 use crate::support::*;
 
-/// A coordinator holds a request for this long while no leader answers. Only then does it refuse.
-const LEADER_WAIT_MAX: Duration = Duration::from_secs(4);
+/// A cluster rides out any stall that is shorter than this. A standby takes a silent leader's seat after little more.
+const STALL_MIN: Duration = Duration::from_secs(1);
 
-/// Whether a 503 with this text, after this long, may be blamed on an overloaded machine.
-type Excuse = fn(&str, Duration) -> bool;
+/// Whether a 503 with this text, to a request that was sent then, may be blamed on an overloaded machine.
+type Excuse = Box<dyn Fn(&str, Instant) -> bool + Send>;
 
 /// It demands that each batch gets the next id, and a proof, and that none is refused for want of workers or room.
 ///
@@ -39,13 +40,14 @@ pub struct Access {
 impl Load {
     /// The cluster's circuit must carry no state, since the same batch is sent each time.
     pub fn start(cluster: &Cluster) -> Load {
-        Load::with_excuse(cluster, |text, _| !text.contains("batch not saved") || text.contains("still connecting"))
+        let is_excused = |text: &str, _| !text.contains("batch not saved") || text.contains("still connecting");
+        Load::with_excuse(cluster, Box::new(is_excused))
     }
 
-    /// For planned work, which must refuse nothing. The one excuse is a machine that stalls for the whole of a
-    /// coordinator's wait.
+    /// For planned work, which must refuse nothing. The one excuse is that the machine was seen to stall the nodes.
     pub fn start_unrefused(cluster: &Cluster) -> Load {
-        Load::with_excuse(cluster, |text, waited| !text.contains("batch not saved") && waited >= LEADER_WAIT_MAX)
+        let stalls = Stalls::watch(cluster);
+        Load::with_excuse(cluster, Box::new(move |_, sent| stalls.around(sent) >= STALL_MIN))
     }
 
     fn with_excuse(cluster: &Cluster, is_excused: Excuse) -> Load {
@@ -135,9 +137,8 @@ async fn send(
                 // That coordinator is not up yet. It opens its port to say so, if its start is slow.
                 Ok((StatusCode::SERVICE_UNAVAILABLE, text)) if text.contains("this coordinator is starting") => {}
                 Ok((status, text)) => {
-                    let waited = sent.elapsed();
-                    let is_put_off = status == StatusCode::SERVICE_UNAVAILABLE && is_excused(&text, waited);
-                    assert!(is_put_off, "batch {id}, after {waited:?}: {text}");
+                    let is_put_off = status == StatusCode::SERVICE_UNAVAILABLE && is_excused(&text, sent);
+                    assert!(is_put_off, "batch {id}, after {:?}: {text}", sent.elapsed());
                     println!("batch {id} was put off: {text}");
                     times_put_off.fetch_add(1, Relaxed);
                 }

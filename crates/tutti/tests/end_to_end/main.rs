@@ -49,6 +49,7 @@ mod shape;
 mod shares;
 mod shortage;
 mod splitting;
+mod stalls;
 mod strangers;
 mod streaming;
 mod support;

@@ -1,7 +1,8 @@
-//! A standby takes over at once from a leader whose process has died, and from no other.
+//! A standby takes over at once from a leader that has stopped or whose process has died, and from no other.
 
 use rustix::process::Signal;
 use tokio::net::TcpSocket;
+use tutti_ledger::Ledger;
 
 use crate::support::*;
 
@@ -22,6 +23,33 @@ async fn a_killed_leader_is_known_to_be_dead_and_a_paused_one_is_not() {
     cluster.end(&cluster.client.status().await.unwrap().leader, Signal::KILL).await;
     cluster.prove(3).await;
     assert!(has_seen_a_death(&cluster));
+}
+
+/// With no standby left, nothing but the leader itself can have freed its seat.
+#[tokio::test]
+async fn a_leader_that_is_stopped_gives_up_its_seat_before_it_ends() {
+    const LEADER: &str = "coordinator-0";
+    let mut cluster = Cluster::start(&format!("{TINY} --workers 1 --coordinators 3")).await;
+    let members = Vec::from_iter(cluster.flag("ledger-0", "--members").split(',').map(|it| it.parse().unwrap()));
+    let ledger = Ledger::etcd(&members, &cluster.dir().join("credentials")).unwrap();
+    for standby in ["coordinator-1", "coordinator-2"] {
+        cluster.end(standby, Signal::KILL).await;
+    }
+    eventually("the leader has given up its seat", async || {
+        let logged = cluster.log(LEADER).len();
+        assert_eq!(cluster.client.status().await.unwrap().leader, LEADER);
+        cluster.end(LEADER, Signal::TERM).await;
+        let mut seat = None;
+        eventually("the ledger answers", async || ledger.leader().await.map(|now| seat = now).is_ok()).await;
+        let Some(holder) = seat else { return true };
+        // Only a ledger that did not answer, or a standby's last bid, can have kept it from that.
+        let log = cluster.log(LEADER).split_off(logged);
+        let was_kept = ["cannot give up the seat", "no longer leading"].iter().any(|words| log.contains(words));
+        assert!(was_kept || holder.name != LEADER, "it left its seat to lapse");
+        cluster.restart(LEADER, &[]);
+        false
+    })
+    .await;
 }
 
 /// Each coordinator gives the others an address that refuses them, as a firewall would.
