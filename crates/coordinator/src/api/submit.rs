@@ -18,7 +18,7 @@ use axum::response::{IntoResponse, Response};
 use futures::TryStreamExt;
 use serde::Deserialize;
 use tokio::sync::watch;
-use tokio::time::sleep;
+use tokio::time::{sleep, timeout_at};
 use tutti_api::Acknowledgement;
 use tutti_ledger::{Accepted, BatchId, DEFAULT_QUEUE, Digest, LeaderRecord, request_digest};
 
@@ -28,7 +28,7 @@ use super::forward::{self, LEADER_WAIT_MAX, POLL_PERIOD, Route, Unanswered};
 use crate::leader::{Leader, NotSaved};
 use crate::node::Node;
 use crate::problem::Problem;
-use crate::upload::{Received, Upload};
+use crate::upload::{Line, Received, Upload};
 
 const IDEMPOTENCY_KEY: &str = "idempotency-key";
 /// Names the term for which a standby has forwarded an upload.
@@ -83,12 +83,13 @@ async fn receive(call @ Call { node, .. }: &Call, body: Body) -> Answer<Response
     let receive = async {
         uploads.receive(body, &room, &sender).await;
         let _sealed = node.uploads.near_answer.token();
+        let _place = upload.end().and_then(Result::ok).map(|seal| uploads.line.join(seal.at));
         std::future::pending().await
     };
     let answer = tokio::select! {
         never = receive => never,
         answer = save_forwarded(call, &upload), if call.caller.via.is_some() => answer,
-        answer = send_to_leader(call, &upload), if call.caller.via.is_none() => answer,
+        answer = send_to_leader(call, &upload, &uploads.line), if call.caller.via.is_none() => answer,
     }?;
     // A client takes such a refusal as final, and it may have come before the seal, where the copy is checked.
     if answer.status().is_client_error() && answer.status() != StatusCode::TOO_MANY_REQUESTS {
@@ -98,7 +99,7 @@ async fn receive(call @ Call { node, .. }: &Call, body: Body) -> Answer<Response
 }
 
 /// Sends an upload to the leader, which may be this coordinator, and to the next leader if that one is lost.
-async fn send_to_leader(call @ Call { node, .. }: &Call, upload: &Upload) -> Answer<Response> {
+async fn send_to_leader(call @ Call { node, .. }: &Call, upload: &Upload, line: &Line) -> Answer<Response> {
     // The last epoch that may have saved the upload. Only an id, or a later epoch's refusal, ends the doubt.
     let mut doubt: Option<u64> = None;
     // An open upload waits for a leader for as long as it stays open.
@@ -124,6 +125,10 @@ async fn send_to_leader(call @ Call { node, .. }: &Call, upload: &Upload) -> Ans
             return doubt.map(|_| HangUp.into_response()).ok_or_else(forward::no_leader);
         }
         sleep(POLL_PERIOD).await;
+        // The uploads that have waited for a leader go to it in turn, so that it gives them ids in the order of their seals.
+        if let Some((seal, deadline)) = seal.zip(deadline) {
+            let _ = timeout_at(deadline.into(), line.wait_for_earlier(seal.at)).await;
+        }
     }
 }
 

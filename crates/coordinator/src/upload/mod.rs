@@ -5,6 +5,7 @@
 //!
 //! An upload may lie in memory for minutes, and nothing else holds it. So a copy with a bad bit never reaches its seal.
 
+mod line;
 mod room;
 
 use std::sync::Arc;
@@ -15,6 +16,7 @@ use futures::Stream;
 use tokio::sync::{SemaphorePermit, watch};
 use tutti_ledger::{Digest, QueueName};
 
+pub(crate) use self::line::Line;
 use self::room::Room;
 pub(crate) use self::room::Uploads;
 use crate::problem::Problem;

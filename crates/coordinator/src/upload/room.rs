@@ -19,7 +19,7 @@ use tokio_util::task::TaskTracker;
 use tutti_circuit::BatchError;
 use tutti_ledger::{Digest, QueueName, QueueRecord, checksum};
 
-use super::{Received, Seal, damaged};
+use super::{Line, Received, Seal, damaged};
 use crate::options::Options;
 use crate::problem::Problem;
 
@@ -54,6 +54,7 @@ pub(crate) struct QueueUploads {
     of_known_length: Arc<Pool>,
     of_unknown_length: Arc<Pool>,
     split_turns: Arc<SplitTurns>,
+    pub line: Line,
 }
 
 /// Bounds the processes that split one queue's uploads.
@@ -123,7 +124,8 @@ impl QueueUploads {
             while_open: Semaphore::new(SPLIT_WHILE_OPEN_MAX),
             when_sealed: Semaphore::new(SPLIT_WHEN_SEALED_MAX),
         });
-        QueueUploads { circuit_bytes_max: 0.into(), limits, of_known_length, of_unknown_length, split_turns }
+        let (circuit_bytes_max, line) = (0.into(), Line::default());
+        QueueUploads { circuit_bytes_max, limits, of_known_length, of_unknown_length, split_turns, line }
     }
 
     /// Whether a body says how long it is, and is within the bounds that are known so far.
@@ -171,7 +173,8 @@ impl QueueUploads {
         });
     }
 
-    /// A body's digest. It keeps none of the body, and so needs no room.
+    /// A body's digest. It keeps none of the body, and so needs no room. Nor does `--batch-max` hold for it, since the batch
+    /// may have been saved under a higher one.
     pub async fn digest(&self, body: Body) -> Result<Digest, Problem> {
         self.read(body, None, |_, _| ()).await
     }
@@ -183,7 +186,8 @@ impl QueueUploads {
         room: Option<&Room>,
         mut keep: impl FnMut(&[u8], &blake3::Hasher),
     ) -> Result<Digest, Problem> {
-        self.check_length(body.size_hint().lower())?;
+        let check_length = |bytes| if room.is_some() { self.check_length(bytes) } else { self.check_capacity(bytes) };
+        check_length(body.size_hint().lower())?;
         let (mut chunks, mut hasher) = (body.into_data_stream(), blake3::Hasher::new());
         let deadline = Instant::now() + self.limits.open_time_max;
         let timed_out = |why: String| Problem::new(StatusCode::REQUEST_TIMEOUT, format!("batch not saved: {why}"));
@@ -205,7 +209,7 @@ impl QueueUploads {
             };
             let Some(chunk) = chunk else { return Ok(hasher.finalize().into()) };
             let chunk = chunk.map_err(|_| Problem::upload_broke_off())?;
-            self.check_length(hasher.count() + chunk.len() as u64)?;
+            check_length(hasher.count() + chunk.len() as u64)?;
             hasher.update(&chunk);
             keep(&chunk, &hasher);
         }
@@ -231,9 +235,15 @@ impl QueueUploads {
                 let advice = format!("the batch has over {bytes_max} bytes; raise the coordinators' --batch-max");
                 return Problem::new(StatusCode::PAYLOAD_TOO_LARGE, advice);
             }
-            BatchError::TooLarge(format!("no batch for this circuit has over {bytes_max} bytes")).into()
+            over_capacity(bytes_max)
         };
         usize::try_from(bytes).ok().filter(|&bytes| bytes <= bytes_max).ok_or_else(too_large)
+    }
+
+    /// As [`QueueUploads::check_length`], by the circuits' bound alone.
+    fn check_capacity(&self, bytes: u64) -> Result<usize, Problem> {
+        let bytes_max = self.circuit_bytes_max.load(Relaxed);
+        usize::try_from(bytes).ok().filter(|&bytes| bytes <= bytes_max).ok_or_else(|| over_capacity(bytes_max))
     }
 }
 
@@ -251,6 +261,10 @@ impl Pool {
     fn new(permits: u32) -> Arc<Pool> {
         Arc::new(Pool { permits: Semaphore::new(permits as usize).into(), is_needed: Notify::new() })
     }
+}
+
+fn over_capacity(bytes_max: usize) -> Problem {
+    BatchError::TooLarge(format!("no batch for this circuit has over {bytes_max} bytes")).into()
 }
 
 fn room_units(batch_bytes_max: usize) -> u32 {
@@ -273,7 +287,8 @@ mod tests {
         let status = async |limits, body| {
             let uploads = QueueUploads::new(limits);
             uploads.allow_for(100);
-            uploads.digest(body).await.unwrap_err().into_response().status()
+            let room = uploads.room_for(None).await.unwrap();
+            uploads.read(body, Some(&room), |_, _| ()).await.unwrap_err().into_response().status()
         };
         assert_eq!(status(sound, vec![0; 101].into()).await, 413);
         assert_eq!(status(Limits { batch_bytes_max: 0, ..sound }, "a batch".into()).await, 503);

@@ -37,6 +37,7 @@ mod monitoring;
 mod old_ledger;
 mod on_chain;
 mod openapi;
+mod order;
 mod pages;
 mod poison;
 mod pruning;

@@ -53,6 +53,13 @@ impl Upload {
         self.answer().await
     }
 
+    /// `None` if it is refused for now, or if its connection is closed with no answer.
+    pub async fn id_if_saved(&mut self) -> Option<u64> {
+        let first_bytes = tokio::time::timeout(PATIENCE, self.0.fill_buf()).await.expect("an answer");
+        first_bytes.ok().filter(|bytes| !bytes.is_empty())?;
+        Some(self.answer().await).filter(|answer| answer.status != 503).map(|answer| answer.id())
+    }
+
     pub async fn answer(&mut self) -> Answer {
         let read = async {
             let mut head = String::new();

@@ -2,6 +2,8 @@
 
 use std::time::Duration;
 
+use rustix::process::Signal;
+
 use crate::support::*;
 use crate::upload::{Upload, uploads_are_open};
 
@@ -54,6 +56,16 @@ async fn when_too_many_uploads_are_open_the_silent_ones_give_way_and_a_slow_one_
     silent[0].answer().await.assert_is(408, "another needed its room");
     slow.send(&batch[sent..]).await;
     cluster.proof(slow.seal().await.id()).await;
+}
+
+#[tokio::test]
+async fn a_saved_batch_that_is_sent_again_gets_its_id_though_the_limit_is_now_lower() {
+    let mut cluster = Cluster::start(TINY).await;
+    assert_eq!(cluster.submit(1).await, 1);
+    cluster.end(COORDINATOR, Signal::KILL).await;
+    cluster.restart(COORDINATOR, &["--batch-max=0".into()]);
+    assert_eq!(cluster.submit(1).await, 1);
+    fails_saying(&mut cluster.tutti("submit batch --idempotency-key another"), "--batch-max");
 }
 
 #[tokio::test]
