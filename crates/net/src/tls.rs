@@ -2,10 +2,11 @@
 
 use std::sync::Arc;
 
+use rustls::client::verify_server_cert_signed_by_trust_anchor;
 use rustls::crypto::CryptoProvider;
 use rustls::pki_types::pem::{self, PemObject};
-use rustls::pki_types::{CertificateDer, PrivateKeyDer};
-use rustls::server::WebPkiClientVerifier;
+use rustls::pki_types::{CertificateDer, PrivateKeyDer, UnixTime};
+use rustls::server::{ParsedCertificate, WebPkiClientVerifier};
 use rustls::{ClientConfig, RootCertStore, ServerConfig};
 
 /// A node's certificate and key, and the authorities that it trusts.
@@ -18,11 +19,7 @@ pub struct Identity {
 impl Identity {
     /// An identity that shows `certificate`, and trusts only those that one of `authorities` has signed.
     pub fn from_pem(authorities: &str, certificate: &str, key: &str) -> Result<Self, rustls::Error> {
-        let mut roots = RootCertStore::empty();
-        for authority in CertificateDer::pem_slice_iter(authorities.as_bytes()) {
-            roots.add(authority.map_err(malformed)?)?;
-        }
-        Ok(Identity { roots: roots.into(), certificate: decode(certificate)?, key: decode(key)? })
+        Ok(Identity { roots: roots(authorities)?.into(), certificate: decode(certificate)?, key: decode(key)? })
     }
 
     /// The settings for the end that dials.
@@ -51,6 +48,26 @@ pub(crate) fn public_server_config(certificate: &str, key: &str) -> Result<Serve
         .with_safe_default_protocol_versions()?
         .with_no_client_auth()
         .with_single_cert(vec![decode(certificate)?], decode(key)?)
+}
+
+/// Whether one of `authorities` has signed a coordinator's certificate, as a handshake at that time would find.
+pub(crate) fn is_signed_by(
+    authorities: &str,
+    certificate: &CertificateDer,
+    at: UnixTime,
+) -> Result<bool, rustls::Error> {
+    decode::<CertificateDer>(authorities)?; // A file with none is damaged.
+    let (roots, certificate) = (roots(authorities)?, ParsedCertificate::try_from(certificate)?);
+    let algorithms = provider().signature_verification_algorithms.all;
+    Ok(verify_server_cert_signed_by_trust_anchor(&certificate, &roots, &[], at, algorithms).is_ok())
+}
+
+fn roots(authorities: &str) -> Result<RootCertStore, rustls::Error> {
+    let mut roots = RootCertStore::empty();
+    for authority in CertificateDer::pem_slice_iter(authorities.as_bytes()) {
+        roots.add(authority.map_err(malformed)?)?;
+    }
+    Ok(roots)
 }
 
 fn decode<T: PemObject>(text: &str) -> Result<T, rustls::Error> {

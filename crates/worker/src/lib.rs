@@ -116,7 +116,8 @@ pub async fn run(options: Options, catalog: Arc<dyn Catalog>) -> anyhow::Result<
     let worker = Worker::start(options, catalog, boot)?;
     for address in worker.options.coordinators.clone() {
         let mark = marks::keep(&worker.options.data_dir, &address, &worker.options.coordinators);
-        let uplink = Uplink { address, connector: connector.clone(), hello: hello.clone(), mark };
+        let credentials = worker.options.credentials.clone();
+        let uplink = Uplink { address, connector: connector.clone(), credentials, hello: hello.clone(), mark };
         let shared = worker.shared.clone();
         tokio::spawn(keep_running("dials a coordinator", move || uplink.clone().maintain(shared.clone())));
     }

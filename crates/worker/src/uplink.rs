@@ -1,11 +1,13 @@
 //! The link to one coordinator, dialled again whenever it breaks.
 
 use std::convert::Infallible;
+use std::path::PathBuf;
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, SystemTime};
 
 use tokio::sync::mpsc;
 use tracing::{debug, error, info, warn};
+use tutti_net::credentials::{Certificate, workers};
 use tutti_net::{Connector, Error, Link};
 use tutti_protocol::{Assignment, Down, Hello, Order, RecentReplies, Up};
 
@@ -17,6 +19,8 @@ use crate::shared::{CoordinatorLink, SharedAgenda};
 const REDIAL_PAUSE: Duration = Duration::from_millis(400);
 /// The pause after a failed handshake, which does cost bytes, and will fail again until an operator steps in.
 const REFUSED_PAUSE: Duration = Duration::from_secs(5);
+/// How often a link's coordinator is compared with the authorities on disk.
+const TRUST_POLL_PERIOD: Duration = Duration::from_secs(2);
 /// An order holds at most one slice's input. A link outlives the sets of keys, so this allows for any circuit's: no
 /// ledger takes a batch so large. A frame takes memory only as its bytes arrive.
 const FRAME_BYTES_MAX: usize = 4 << 30;
@@ -25,6 +29,7 @@ const FRAME_BYTES_MAX: usize = 4 << 30;
 pub(crate) struct Uplink {
     pub address: String,
     pub connector: Connector,
+    pub credentials: PathBuf,
     pub hello: Hello,
     pub mark: KeptMark,
 }
@@ -65,7 +70,7 @@ impl Uplink {
 
     async fn converse(
         &self,
-        Link { mut sender, mut receiver, .. }: Link,
+        Link { mut sender, mut receiver, peer, .. }: Link,
         shared: &SharedAgenda,
     ) -> Result<Infallible, Error> {
         let (outbox, mut queue) = mpsc::unbounded_channel();
@@ -103,6 +108,19 @@ impl Uplink {
         tokio::select! {
             ended = read => ended,
             ended = write => ended,
+            () = self.until_distrusted(&peer) => Err(std::io::Error::other("its authority is no longer trusted").into()),
+        }
+    }
+
+    /// A coordinator that a rotation is to shut out is not restarted, so nothing else would end its link.
+    async fn until_distrusted(&self, coordinator: &Certificate) {
+        let accepted_at = SystemTime::now();
+        // It takes two polls in a row, since one may read a file that is half copied.
+        let mut polls = 0;
+        while polls < 2 {
+            tokio::time::sleep(TRUST_POLL_PERIOD).await;
+            let is_distrusted = workers::has_stopped_trusting(&self.credentials, coordinator, accepted_at);
+            polls = if is_distrusted { polls + 1 } else { 0 };
         }
     }
 }

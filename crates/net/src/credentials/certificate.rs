@@ -13,6 +13,7 @@ pub struct Certificate {
     /// When it stops working. That is when its authority expires, so it also tells one authority from the next.
     pub expires: OffsetDateTime,
     public_key: Vec<u8>,
+    pub(super) der: CertificateDer<'static>,
 }
 
 impl Certificate {
@@ -24,6 +25,7 @@ impl Certificate {
             worker: if is_for_role { None } else { Some(common_name.ok_or("it names nobody")?.to_owned()) },
             expires: parsed.validity().not_after.to_datetime(),
             public_key: parsed.public_key().subject_public_key.data.to_vec(),
+            der: der.to_vec().into(),
         })
     }
 

@@ -1,14 +1,18 @@
 //! Workers' certificates. Each names one worker, and a coordinator accepts no other name from its holder.
 
 use std::path::{Path, PathBuf};
+use std::time::SystemTime;
 use std::{fs, io};
+
+use rustls::pki_types::UnixTime;
 
 use super::authority::Authority;
 use super::certificate::Certificate;
 use super::error::Error;
 use super::files::{check_name, read, read_text};
-use crate::tls::Identity;
+use crate::tls::{self, Identity};
 
+const AUTHORITIES_FILE: &str = "worker/ca.pem";
 /// On a worker's machine: its copy of `workers/NAME.pem`.
 const OWN_FILE: &str = "worker/own.pem";
 
@@ -55,7 +59,7 @@ pub fn own_name(dir: &Path) -> Option<String> {
 /// A worker that has no certificate of its own, but has the authority's key, certifies itself. That suits a cluster on
 /// one machine, or a benchmark, where every node is given the operator's whole folder.
 pub fn identity(dir: &Path, name: &str) -> Result<Identity, Error> {
-    let trusted = read_text(&dir.join("worker/ca.pem"))?;
+    let trusted = read_text(&dir.join(AUTHORITIES_FILE))?;
     let own = dir.join(OWN_FILE);
     let pem = if own.exists() {
         read_text(&own)?
@@ -70,6 +74,14 @@ pub fn identity(dir: &Path, name: &str) -> Result<Identity, Error> {
     };
     Identity::from_pem(&trusted, &pem, &pem)
         .map_err(|error| Error::Read { path: dir.join("worker"), reason: error.to_string() })
+}
+
+/// Whether the authorities in `dir` no longer include that of a coordinator whose certificate was accepted at this time.
+/// A file that cannot be read shows nothing.
+pub fn has_stopped_trusting(dir: &Path, coordinator: &Certificate, accepted_at: SystemTime) -> bool {
+    let at = UnixTime::since_unix_epoch(accepted_at.duration_since(SystemTime::UNIX_EPOCH).unwrap_or_default());
+    read_text(&dir.join(AUTHORITIES_FILE))
+        .is_ok_and(|trusted| tls::is_signed_by(&trusted, &coordinator.der, at) == Ok(false))
 }
 
 fn can_issue(dir: &Path) -> bool {

@@ -137,6 +137,21 @@ async fn every_authority_and_a_token_are_replaced_while_batches_are_proven() {
     start_stray(&cluster, "thief", &thief, "TLS failed").await;
 }
 
+/// As a thief's coordinator would, this one keeps the old certificate.
+#[tokio::test]
+async fn a_worker_leaves_a_coordinator_that_a_rotation_has_left_behind() {
+    let mut cluster = Cluster::start(&format!("{TINY} --workers 1")).await;
+    for step in ["begin", "switch", "finish"] {
+        succeeds(&mut cluster.tutti(&format!("credentials rotate {step}")));
+    }
+    eventually("the worker cannot dial it again", async || cluster.log("worker-0").contains("TLS failed")).await;
+    eventually("it has no worker", async || cluster.client.status().await.unwrap().workers.alive == 0).await;
+
+    cluster.end("coordinator-0", Signal::TERM).await;
+    cluster.restart("coordinator-0", &[]);
+    cluster.prove(1).await;
+}
+
 async fn give_workers_their_own_certificates(cluster: &mut Cluster) {
     succeeds(&mut cluster.tutti(&format!("credentials add-worker {}", cluster.names("worker").join(" "))));
     copy_to_machines(cluster);
