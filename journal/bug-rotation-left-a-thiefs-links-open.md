@@ -6,9 +6,10 @@ restart that the guide asks for. The workers still proved the thief's batches, a
 **Cause.** A worker looked at its authorities only when it dialled. A rotation counted on each coordinator's restart to end the old links.
 
 **Fix.** Every 2 s a worker verifies the certificate of each link's coordinator against its present `worker/ca.pem`, and ends the link after two failures
-in a row. A file that cannot be read ends no link, and nor does a certificate's expiry.
+in a row. A file that cannot be read ends no link, and nor does a certificate's expiry. The worker also forgets which ledger that
+coordinator kept, even if its link had closed before, since a restored copy would go on outranking the real ledger.
 
-**Test.** `a_worker_leaves_a_coordinator_that_a_rotation_has_left_behind`, end to end.
+**Test.** `a_worker_leaves_a_coordinator_that_a_rotation_has_left_behind`, end to end, and the end of `a_restored_ledger_is_served_instead_of_its_original`.
 
 **Cost.** For each link, the network's thread reads a small file and checks a signature every 2 s. Nothing is sent. A coordinator that is two steps behind
 in a rotation now loses its workers at once, and not only when they next dial.

@@ -10,7 +10,7 @@
 //!    that, since its coordinators are meant to work without each other.
 //!
 //! A ledger that was replaced must not hold the workers for ever. So once any coordinator has gone over from one ledger
-//! to another, rule 2 no longer holds for the first.
+//! to another, rule 2 no longer holds for the first. Nor does it hold for a coordinator whose authority is no longer trusted.
 
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
@@ -50,6 +50,11 @@ impl Ledgers {
         let coordinator = self.coordinator(address);
         coordinator.is_linked = false;
         coordinator.told = None;
+    }
+
+    /// Forgets all that the coordinator at `address` has said. Its link must be closed.
+    pub fn forget(&mut self, address: &str) {
+        *self.coordinator(address) = Coordinator::default();
     }
 
     /// Whether the worker may follow the coordinator at `address`.
@@ -168,6 +173,8 @@ mod tests {
         assert_eq!(served(&ledgers), "b");
         ledgers.note_closed_link("b");
         assert_eq!(served(&ledgers), "");
+        ledgers.forget("b");
+        assert_eq!(served(&ledgers), "ac");
     }
 
     #[test]

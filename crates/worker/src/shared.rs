@@ -123,6 +123,12 @@ impl SharedAgenda {
         self.lock().ledgers.note_ledger(address, ledger);
     }
 
+    /// Forgets which ledger the coordinator at `address` keeps. Its link must be closed.
+    pub fn forget_ledger(&self, address: &str) {
+        self.lock().ledgers.forget(address);
+        self.set_link(address, None);
+    }
+
     /// Records the new state of the link to `address`, or `None` if it has closed. Then follows the connected leader
     /// with the highest epoch, and sends it an inventory if it is new.
     pub fn set_link(&self, address: &str, link: Option<CoordinatorLink>) {

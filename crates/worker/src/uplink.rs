@@ -40,11 +40,17 @@ impl Uplink {
         // An earlier task may have panicked with its link open.
         shared.set_link(coordinator, None);
         let mut last_error = String::new();
+        let mut last_peer = None;
         loop {
+            // Otherwise a stolen coordinator's ledger would keep the worker from serving any other.
+            if last_peer.take_if(|(peer, at)| workers::has_stopped_trusting(&self.credentials, peer, *at)).is_some() {
+                shared.forget_ledger(coordinator);
+            }
             let mut pause = REDIAL_PAUSE;
             match tutti_net::dial(&self.connector, coordinator, &self.hello, FRAME_BYTES_MAX).await {
                 Ok(link) => {
                     info!(coordinator, "connected");
+                    last_peer = Some((link.peer.clone(), SystemTime::now()));
                     let Err(error) = self.converse(link, &shared).await;
                     shared.set_link(coordinator, None);
                     warn!(coordinator, %error, "disconnected");
