@@ -9,7 +9,7 @@ restart that the guide asks for. The workers still proved the thief's batches, a
 in a row. A file that cannot be read ends no link, and nor does a certificate's expiry. The worker also forgets which ledger that
 coordinator kept, even if its link had closed before, since a restored copy would go on outranking the real ledger.
 
-**Test.** `a_worker_leaves_a_coordinator_that_a_rotation_has_left_behind`, end to end, and the end of `a_restored_ledger_is_served_instead_of_its_original`.
+**Test.** `a_worker_leaves_a_coordinator_that_a_rotation_has_left_behind` and `the_ledger_of_a_coordinator_that_is_no_longer_trusted_holds_no_worker`, end to end.
 
 **Cost.** For each link, the network's thread reads a small file and checks a signature every 2 s. Nothing is sent. A coordinator that is two steps behind
 in a rotation now loses its workers at once, and not only when they next dial.

@@ -152,6 +152,25 @@ async fn a_worker_leaves_a_coordinator_that_a_rotation_has_left_behind() {
     cluster.prove(1).await;
 }
 
+/// Workers put the older of two ledgers first, as they would a thief's restored copy.
+#[tokio::test]
+async fn the_ledger_of_a_coordinator_that_is_no_longer_trusted_holds_no_worker() {
+    let flags = format!("{TINY} --workers 1 --coordinators 3");
+    let (mut older, newer) = (Cluster::start(&flags).await, Cluster::start(&flags).await);
+    let (credentials, next) = (older.dir().join("trusted"), older.dir().join("trusted-next"));
+    std::os::unix::fs::symlink(older.dir().join("credentials"), &credentials).unwrap();
+    std::os::unix::fs::symlink(newer.dir().join("credentials"), &next).unwrap();
+    for cluster in [&older, &newer] {
+        cluster.end("worker-0", Signal::KILL).await;
+    }
+    let both = [&older, &newer].map(|cluster| cluster.flag("worker-0", "--coordinators")).join(",");
+    older.restart("worker-0", &[format!("--coordinators={both}"), format!("--credentials={}", credentials.display())]);
+    older.prove(1).await;
+
+    std::fs::rename(next, credentials).unwrap();
+    newer.prove(1).await;
+}
+
 async fn give_workers_their_own_certificates(cluster: &mut Cluster) {
     succeeds(&mut cluster.tutti(&format!("credentials add-worker {}", cluster.names("worker").join(" "))));
     copy_to_machines(cluster);
