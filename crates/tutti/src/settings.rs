@@ -61,10 +61,10 @@ fn alternatives(command: &str, flag: &str) -> &'static [&'static str] {
             | "chain-id" | "blobs" | "steps" | "workers" | "threads" | "worker-memory" | "coordinators" | "etcd"
             | "api-tls" | "coordinator-flag" | "worker-flag" | "fault",
         ) => &["url"],
-        ("export-verifier", "dir" | "queue") => &["keys", "key"],
+        ("export-verifier", "dir" | "queue") => &["url", "keys", "key"],
         ("export-verifier", "keys") => &["key"],
         // A fleet's `keys` is the top of its store, which has the first keys of `default`.
-        ("generate" | "pack" | "audit", "queue") => &["keys"],
+        ("generate" | "pack" | "audit", "queue") => &["url", "keys"],
         ("backup" | "restore", "data-dir") => &["members"],
         (_, "dir") => &["url", "keys", "credentials"],
         (_, "token-file") => &["token"],

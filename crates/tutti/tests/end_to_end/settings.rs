@@ -129,6 +129,7 @@ async fn a_fleets_settings_mean_the_keys_that_are_in_service() {
 
     succeeds(&mut cluster.tutti("queue add inkwell --keys-folder v2 --background --force"));
     succeeds(&mut cluster.tutti("keys switch first"));
-    assert!(contract(export("").env("TUTTI_KEYS", &keys).env("TUTTI_QUEUE", "inkwell")) == second);
+    let variables = [("TUTTI_KEYS", &*keys), ("TUTTI_URL", cluster.url()), ("TUTTI_QUEUE", "inkwell")];
+    assert!(contract(export("").envs(variables)) == second);
     fails_saying(export("").env("TUTTI_KEYS", "foreign"), "other keys");
 }
