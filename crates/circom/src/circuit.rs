@@ -8,7 +8,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use tutti_circuit::batch::{Header, StreamSplitter, container_bytes_max, open_input};
 use tutti_circuit::{
-    Assets, AtTheEnd, BatchError, Circuit, Footprint, Layout, NoWitness, Recipe, Shape, SliceId, Split, Splitter,
+    Assets, AtTheEnd, BatchError, Circuit, Example, Footprint, Layout, NoWitness, Recipe, Shape, SliceId, Split, Splitter,
     Unavailable, Witness, slice_asset,
 };
 
@@ -126,5 +126,10 @@ impl<F: PrimeField> Circuit<F> for Circom<F> {
     fn witness(&self, slice: SliceId, input: &[u8]) -> Result<Witness<F>, NoWitness> {
         let (public_inputs, hints) = open_input(self.shape(), slice, input)?;
         Ok(load::<Slice<F>>(&self.assets, &slice_asset(slice))?.solve(&public_inputs, hints.rest())?)
+    }
+
+    fn example(&self, slice: SliceId) -> Result<Example, Unavailable> {
+        let public_inputs = if slice == 0 { self.shape().public_inputs as usize } else { 0 };
+        Ok(Example::DummyInputs(load::<Slice<F>>(&self.assets, &slice_asset(slice))?.dummy_inputs(public_inputs)))
     }
 }

@@ -40,6 +40,16 @@ pub fn check_slice<F: PrimeField>(
     checked(circuit, slice, input, public_inputs).map(|(_, witness)| witness)
 }
 
+/// Does all the work of [`check_slice`], for a [dummy input](crate::Example::DummyInputs), whose gates need not hold.
+pub fn dry_run<F: PrimeField>(circuit: &dyn Circuit<F>, slice: SliceId, input: &[u8]) -> Result<(), NoWitness> {
+    let witness = circuit.witness(slice, input)?;
+    let template = circuit.layout(slice)?.template;
+    for row in &template.rows {
+        std::hint::black_box(template.gates[row.gate as usize].evaluate(witness.wires(row.wires)));
+    }
+    Ok(())
+}
+
 fn checked<F: PrimeField>(
     circuit: &dyn Circuit<F>,
     slice: SliceId,

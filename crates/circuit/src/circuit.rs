@@ -81,13 +81,21 @@ pub trait Circuit<F: PrimeField>: Send + Sync {
     /// nothing to do with the input, it must return [`NoWitness::Unavailable`].
     fn witness(&self, slice: SliceId, input: &[u8]) -> Result<Witness<F>, NoWitness>;
 
-    /// A valid batch that is as much work as a real one, if the circuit can make one up. It is never proven.
+    /// Something made up, which takes this slice through the same code as a real batch, and is as much work.
     ///
     /// A coordinator that has proven nothing checks it, to tell a batch that crashes on every slice from a program or a
-    /// machine that crashes on every batch. Without one, such a batch waits until a valid one comes, or it is cancelled.
-    fn example(&self) -> Option<Bytes> {
-        None
-    }
+    /// machine that crashes on every batch. So if it skips code that real batches run, a bug there can fail valid ones.
+    fn example(&self, slice: SliceId) -> Result<Example, Unavailable>;
+}
+
+/// What [`Circuit::example`] makes up. It is never proven.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Example {
+    /// Any valid batch.
+    Batch(Bytes),
+    /// For a circuit that knows no valid batch: one or more inputs for that slice, from which [`Circuit::witness`]
+    /// works out every value. Their gates need not hold.
+    DummyInputs(Vec<Bytes>),
 }
 
 /// A batch, cut up for the workers.

@@ -53,9 +53,9 @@ mod timer;
 pub use batch_values::{Accumulator, BatchValues};
 pub use builder::Builder;
 pub use chain::Chain;
-pub use check::{Broken, check, check_slice};
+pub use check::{Broken, check, check_slice, dry_run};
 pub use circuit::{
-    BatchError, Circuit, MACHINE_TROUBLE_EXIT_CODE, NoWitness, PLAIN_SLICE_COST, Refusal, Split, Unavailable, Witness,
+    BatchError, Circuit, Example, MACHINE_TROUBLE_EXIT_CODE, NoWitness, PLAIN_SLICE_COST, Refusal, Split, Unavailable, Witness,
 };
 pub use digest::digest;
 pub use footprint::{Footprint, RareSlices};

@@ -17,7 +17,7 @@ use serde::{Deserialize, Serialize};
 use crate::batch::{self, Header, WORD_BYTES};
 use crate::chain::chain_copies;
 use crate::{
-    BatchError, Circuit, Footprint, Gate, Layout, NoWitness, Row, Shape, ShapeError, SliceId, Split, Template, UNUSED,
+    BatchError, Circuit, Example, Footprint, Gate, Layout, NoWitness, Row, Shape, ShapeError, SliceId, Split, Template, UNUSED,
     Unavailable, Variable, Witness, connect,
 };
 
@@ -181,8 +181,8 @@ impl<F: PrimeField> Circuit<F> for Random<F> {
         Ok(Witness { values })
     }
 
-    fn example(&self) -> Option<Bytes> {
-        Some(self.generate(0))
+    fn example(&self, _: SliceId) -> Result<Example, Unavailable> {
+        Ok(Example::Batch(self.generate(0)))
     }
 }
 

@@ -75,6 +75,10 @@ impl Circuit<Fr> for Sum {
         self.chain.steps().run(&mut witness, &state)?;
         Ok(witness)
     }
+
+    fn example(&self, _: SliceId) -> Result<Example, Unavailable> {
+        unreachable!("no coordinator runs this circuit")
+    }
 }
 
 const GOOD: [[u64; 5]; 3] = [[10, 7, 1, 2, 3], [16, 7, 4, 5, 6], [31, 7, 0, 0, 255]];
@@ -159,6 +163,10 @@ impl Circuit<Fr> for Fees {
         }
         self.chain.steps().run(&mut witness, &carried)?;
         Ok(witness)
+    }
+
+    fn example(&self, _: SliceId) -> Result<Example, Unavailable> {
+        unreachable!("no coordinator runs this circuit")
     }
 }
 

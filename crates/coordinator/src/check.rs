@@ -12,7 +12,7 @@
 //! | anything else, such as a kill from outside | it is the machine's fault, and the check is tried again |
 //!
 //! A *control* shows that this machine can run the check at all. It is the same slice of the last proven batch, or with
-//! no such batch, another slice of this one, or else a batch that the circuit makes up. Without a control that passes, a
+//! no such batch, another slice of this one, or else the example that the circuit makes up. Without a control that passes, a
 //! crash proves nothing. It runs between the two crashes, so that no single spell of trouble can cause both and spare it.
 //!
 //! What the circuit says of a batch can quote the witness. It goes into the batch's outcome, and never into a log or
@@ -29,7 +29,7 @@ use parking_lot::Mutex;
 use tokio::sync::Semaphore;
 use tokio_util::sync::CancellationToken;
 use tracing::{info, warn};
-use tutti_executor::{Failure, Limits, SplitBatch, SplitSummary};
+use tutti_executor::{Failure, Limits, SplitBatch, SplitExample, SplitSummary};
 use tutti_keys::KeySet;
 use tutti_ledger::Digest;
 use tutti_protocol::SliceId;
@@ -192,14 +192,26 @@ impl Checker {
         ))
     }
 
-    /// Whether the circuit has an example of a valid batch, and this slice of it passes a check.
+    /// Whether the circuit's example for this slice can be made, and passes within the limits of a check.
     async fn passes_example(&self, slice: SliceId) -> bool {
         let make = move |keys: &_, limits: Limits| tutti_executor::example(keys, slice, limits);
         // Making a batch up takes less than checking all of it.
         let time = Duration::from_secs(self.seconds.saturating_mul(self.keys.manifest.shape.active.into()));
         match self.within(self.threads, time, self.memory_mib.saturating_mul(self.threads.into()), make).await {
-            Ok(Some(example)) => self.run(example, Some(slice)).await.is_ok(),
-            Ok(None) | Err(_) => false,
+            Ok(SplitExample::Batch(batch)) => self.run(batch, Some(slice)).await.is_ok(),
+            Ok(SplitExample::DummyInputs(inputs)) => {
+                for input in inputs {
+                    let run = move |keys: &_, limits: Limits| tutti_executor::dry_run(keys, slice, input, limits);
+                    if self.within(1, Duration::from_secs(self.seconds), self.memory_mib, run).await.is_err() {
+                        return false;
+                    }
+                }
+                true
+            }
+            Err(failure) => {
+                warn!(slice, "cannot make the circuit's example: {failure}");
+                false
+            }
         }
     }
 

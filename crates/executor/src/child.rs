@@ -14,8 +14,8 @@ use rayon::ThreadPoolBuilder;
 use rustix::process::Signal;
 use serde::de::DeserializeOwned;
 use tutti_circuit::{
-    AssetHash, AssetSource, Assets, Broken, Circuit, MACHINE_TROUBLE_EXIT_CODE, Recipe, Split, Unavailable, check,
-    check_slice,
+    AssetHash, AssetSource, Assets, Broken, Circuit, Example, MACHINE_TROUBLE_EXIT_CODE, Recipe, Split, Unavailable, check,
+    check_slice, dry_run,
 };
 use tutti_keys::{Catalog, CurveName, NamedCurve};
 use tutti_prover::{Bls12_381, Bn254};
@@ -193,11 +193,21 @@ fn answer<F: PrimeField>(
                 Err(broken) => Err(Failure::Invalid(broken.to_string())),
             }
         }
-        Question::Example(slice) => {
-            let Some(body) = circuit.example() else { return Ok(Reply::Example(None).into()) };
-            let mut split = circuit.split(&body).map_err(|_| unavailable("the circuit cannot split its example"))?;
-            (0..).zip(&mut split.inputs).filter(|(other, _)| *other != slice).for_each(|(_, input)| input.clear());
-            Ok(Reply::Example(Some(SplitBatch::new(circuit, split))).into())
+        Question::Example(slice) => match circuit.example(slice).map_err(|error| Failure::Unavailable(error.0))? {
+            Example::Batch(body) => {
+                let mut split = circuit.split(&body).map_err(|_| unavailable("the circuit cannot split its example"))?;
+                (0..).zip(&mut split.inputs).filter(|(other, _)| *other != slice).for_each(|(_, input)| input.clear());
+                Ok(Reply::Example(SplitBatch::new(circuit, split)).into())
+            }
+            Example::DummyInputs(inputs) if inputs.is_empty() => Err(unavailable("the circuit's example is empty")),
+            Example::DummyInputs(inputs) => {
+                let reply = Reply::DummyInputs(inputs.iter().map(Bytes::len).collect());
+                Ok(Answer { inputs, ..reply.into() })
+            }
+        },
+        Question::DryRun { slice, input } => {
+            dry_run(circuit, slice, &input)?;
+            Ok(Reply::Done.into())
         }
     }
 }

@@ -43,10 +43,35 @@ pub fn check(keys: &KeySet, mut batch: SplitBatch, slice: Option<SliceId>, limit
     }
 }
 
-/// The circuit's [example](tutti_circuit::Circuit::example), from a new executor. Every other slice's input is empty.
-pub fn example(keys: &KeySet, slice: SliceId, limits: Limits) -> Result<Option<SplitBatch>, Failure> {
-    match Executor::start(keys, Purpose::Check, limits.is_wanted)?.ask(Question::Example(slice), limits)? {
-        Reply::Example(example) => Ok(example),
+/// A circuit's [example](tutti_circuit::Example) for one slice, ready to be run.
+pub enum SplitExample {
+    /// For [`check`]. Every other slice's input is empty.
+    Batch(SplitBatch),
+    /// Each is for [`dry_run`].
+    DummyInputs(Vec<Bytes>),
+}
+
+/// Has a new executor make the circuit's example.
+pub fn example(keys: &KeySet, slice: SliceId, limits: Limits) -> Result<SplitExample, Failure> {
+    let mut executor = Executor::start(keys, Purpose::Check, limits.is_wanted)?;
+    let meter = &mut executor.meter(limits);
+    match executor.ask_within(Question::Example(slice), meter)? {
+        Reply::Example(batch) => Ok(SplitExample::Batch(batch)),
+        Reply::DummyInputs(lengths) => {
+            let receive = |length| {
+                let mut input = vec![0; length];
+                executor.fill(&mut input, meter).map(|()| input.into())
+            };
+            lengths.into_iter().map(receive).collect::<Result<_, _>>().map(SplitExample::DummyInputs)
+        }
+        _ => Err(garbled()),
+    }
+}
+
+/// Does the work of checking one slice on a dummy input, in a new executor.
+pub fn dry_run(keys: &KeySet, slice: SliceId, input: Bytes, limits: Limits) -> Result<(), Failure> {
+    match Executor::start(keys, Purpose::Check, limits.is_wanted)?.ask(Question::DryRun { slice, input }, limits)? {
+        Reply::Done => Ok(()),
         _ => Err(garbled()),
     }
 }

@@ -69,8 +69,12 @@ pub(crate) enum Question {
         slice: Option<SliceId>,
         batch: SplitBatch,
     },
-    /// Asks for the circuit's own example of a valid batch, with only this slice's input.
+    /// Asks for the circuit's example for this slice.
     Example(SliceId),
+    DryRun {
+        slice: SliceId,
+        input: Bytes,
+    },
 }
 
 /// From the executor.
@@ -86,7 +90,10 @@ pub(crate) enum Reply {
         cpu_time: Duration,
     },
     Split(SplitSummary),
-    Example(Option<SplitBatch>),
+    /// The example is this batch, of which only one slice has its input.
+    Example(SplitBatch),
+    /// The example is inputs of these lengths, whose bytes follow.
+    DummyInputs(Vec<usize>),
     /// These slices' inputs are whole.
     Advanced {
         slices: Vec<SliceId>,

@@ -7,7 +7,7 @@ use bytes::Bytes;
 use rayon::prelude::*;
 use serde::{Deserialize, Serialize};
 use tutti_circuit::{
-    BatchError, Circuit, Footprint, Layout, NoWitness, RareSlices, Refusal, Shape, ShapeError, SliceId, Split,
+    BatchError, Circuit, Example, Footprint, Layout, NoWitness, RareSlices, Refusal, Shape, ShapeError, SliceId, Split,
     Splitter, Steps, Unavailable, Witness,
 };
 
@@ -341,8 +341,8 @@ impl<F: PaymentField> Circuit<F> for Payments<F> {
         }
     }
 
-    fn example(&self) -> Option<Bytes> {
-        Some(generate(&mut State::for_tests(EXAMPLE_ACCOUNTS, self.chain_id), self, Traffic::default()))
+    fn example(&self, _: SliceId) -> Result<Example, Unavailable> {
+        Ok(Example::Batch(generate(&mut State::for_tests(EXAMPLE_ACCOUNTS, self.chain_id), self, Traffic::default())))
     }
 }
 

@@ -66,7 +66,8 @@ fn expected(records: &[u128]) -> [Fr; 3] {
 fn the_example_is_valid_with_blobs_and_without() {
     let without_blobs = Payments::new(Params { chain_id: 7, ..Params::new(16, 8, Some(11)) }).unwrap();
     for circuit in [grouped(), whole(), without_blobs] {
-        assert_eq!(check(&circuit, &circuit.split(&circuit.example().unwrap()).unwrap()), Ok(()));
+        let Ok(tutti_circuit::Example::Batch(example)) = circuit.example(0) else { panic!("it has no valid example") };
+        assert_eq!(check(&circuit, &circuit.split(&example).unwrap()), Ok(()));
     }
 }
 

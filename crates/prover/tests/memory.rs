@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use tutti_circuit::random::{Params, Random};
-use tutti_circuit::{BatchError, Circuit, Footprint, Layout, NoWitness, Shape, SliceId, Split, Unavailable, Witness};
+use tutti_circuit::{Example, BatchError, Circuit, Footprint, Layout, NoWitness, Shape, SliceId, Split, Unavailable, Witness};
 use tutti_kernels::{Backend, Scalar, msm_thread_bytes};
 use tutti_prover::{Bls12_381, Bn254, Budget, Curve, Prover, SliceKey, Task};
 
@@ -202,6 +202,10 @@ impl<F: Scalar> Circuit<F> for Unshared<F> {
 
     fn witness(&self, slice: SliceId, input: &[u8]) -> Result<Witness<F>, NoWitness> {
         self.0.witness(slice, input)
+    }
+
+    fn example(&self, _: SliceId) -> Result<Example, Unavailable> {
+        unreachable!("no coordinator runs this circuit")
     }
 }
 

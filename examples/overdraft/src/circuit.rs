@@ -12,7 +12,7 @@ use ark_ff::PrimeField;
 use bytes::Bytes;
 use tutti_circuit::batch::{Header, container_bytes_max, open_input};
 use tutti_circuit::{
-    BatchError, Builder, Circuit, Layout, NoWitness, Program, Refusal, Shape, ShapeError, SliceId, Split, Unavailable,
+    BatchError, Builder, Circuit, Example, Layout, NoWitness, Program, Refusal, Shape, ShapeError, SliceId, Split, Unavailable,
     Variable, Witness, connect,
 };
 
@@ -112,8 +112,8 @@ impl<F: PrimeField> Circuit<F> for Overdraft<F> {
     }
 
     /// Any valid batch. It lets a new cluster tell a batch that crashes this code from a machine that does.
-    fn example(&self) -> Option<Bytes> {
-        Some(self.pack(0, std::iter::repeat(1)))
+    fn example(&self, _: SliceId) -> Result<Example, Unavailable> {
+        Ok(Example::Batch(self.pack(0, std::iter::repeat(1))))
     }
 }
 

@@ -10,7 +10,7 @@ use bytes::Bytes;
 use serde::Deserialize;
 use sha3::{Digest, Keccak256};
 use tutti_ceremony::{Chain, Curve, Error, Hash, HashedCircuit, Header, audit};
-use tutti_circuit::{
+use tutti_circuit::{Example, 
     BatchError, Cell, Circuit, Gate, Layout, Link, NoWitness, Row, Shape, SliceId, Split, Template, Unavailable,
     Witness,
 };
@@ -188,6 +188,10 @@ impl<F: PrimeField> Circuit<F> for ModelCircuit {
 
     fn witness(&self, _: SliceId, _: &[u8]) -> Result<Witness<F>, NoWitness> {
         unreachable!("keys need no witness")
+    }
+
+    fn example(&self, _: SliceId) -> Result<Example, Unavailable> {
+        unreachable!("no coordinator runs this circuit")
     }
 }
 

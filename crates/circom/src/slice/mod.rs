@@ -1,6 +1,7 @@
 //! One slice as it is stored, and how a worker gets its whole witness from a few hints.
 
 pub(crate) mod bits;
+mod dummy;
 pub(crate) mod plan;
 
 use std::sync::Arc;
@@ -39,6 +40,22 @@ impl<F> From<StoredLayout<F>> for Layout<F> {
     }
 }
 
+/// Where a plan takes its hints from. `None` ends the plan.
+trait HintSource {
+    fn bit(&mut self) -> Option<bool>;
+    fn value<F: PrimeField>(&mut self) -> Option<F>;
+}
+
+impl HintSource for BitReader<'_> {
+    fn bit(&mut self) -> Option<bool> {
+        BitReader::bit(self)
+    }
+
+    fn value<F: PrimeField>(&mut self) -> Option<F> {
+        BitReader::value(self)
+    }
+}
+
 impl<F: PrimeField> Slice<F> {
     pub fn new(Template { gates, rows, variables, labels }: Template<F>, links: Vec<Link>, plan: Plan<F>) -> Self {
         Slice { layout: StoredLayout { gates, rows, variables, labels, links }, plan }
@@ -63,7 +80,7 @@ impl<F: PrimeField> Slice<F> {
         Ok(Witness { values })
     }
 
-    fn follow_plan(&self, values: &mut [F], hints: &mut BitReader) -> Option<()> {
+    fn follow_plan(&self, values: &mut [F], hints: &mut impl HintSource) -> Option<()> {
         // A row is `k·x + rest = 0` in its unknown `x`, which is still zero in `values`. So `x = rest · (−1/k)`.
         let mut scales: Vec<F> = self.layout.gates.iter().flat_map(|gate| [gate.qa, gate.qb, gate.qc]).collect();
         serial_batch_inversion_and_mul(&mut scales, &-F::ONE);
@@ -85,7 +102,7 @@ impl<F: PrimeField> Slice<F> {
         Some(())
     }
 
-    fn divide(&self, Cell { column, row }: Cell, values: &[F], hints: &mut BitReader) -> Option<(Variable, F)> {
+    fn divide(&self, Cell { column, row }: Cell, values: &[F], hints: &mut impl HintSource) -> Option<(Variable, F)> {
         let row = self.layout.rows[row as usize];
         let [constant, slope] = plan::divisor(&self.layout.gates[row.gate as usize], column);
         let divisor = constant + slope * values[row.wires[1 - column as usize] as usize];

@@ -4,7 +4,7 @@ use ark_ff::PrimeField;
 use serde::Deserialize;
 use serde_json::Value;
 use tutti_circom::{Circom, Files, Limits, Lowered};
-use tutti_circuit::{Circuit, check};
+use tutti_circuit::{Circuit, Example, check, dry_run};
 
 use crate::{compiler, number, setup};
 
@@ -72,5 +72,14 @@ fn run<F: PrimeField>(name: &str, prime: &str, optimisation: &str, rows_log2: u3
     let split = ordinary.split(&batch).unwrap();
     assert_eq!(split.public_inputs, witnesses[0][1..=2 * n]);
     check(&ordinary, &split).unwrap();
+    [steps, ordinary].iter().for_each(run_dummy_inputs);
     rows
+}
+
+/// Every slice's dummy inputs must take it to the end of its plan.
+fn run_dummy_inputs<F: PrimeField>(circuit: &Circom<F>) {
+    for slice in 0..circuit.shape().active {
+        let Ok(Example::DummyInputs(inputs)) = circuit.example(slice) else { panic!("slice {slice} has no example") };
+        assert_eq!(Vec::from_iter(inputs.iter().map(|input| dry_run(circuit, slice, input))), [Ok(()), Ok(())]);
+    }
 }

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use ark_ff::PrimeField;
 use bytes::Bytes;
-use tutti_circuit::{
+use tutti_circuit::{Example, 
     BatchError, Circuit, Gate, Layout, NoWitness, Row, Shape, SliceId, Split, Template, UNUSED, Unavailable, Witness,
     connect,
 };
@@ -79,6 +79,10 @@ impl<F: PrimeField> Circuit<F> for Squares {
         let number = input.first().map_or(0, |&byte| u32::from(byte));
         let square = input.get(1).map_or(number * number, |&byte| byte.into());
         Ok(Witness { values: [0, number, square].map(F::from).to_vec() })
+    }
+
+    fn example(&self, _: SliceId) -> Result<Example, Unavailable> {
+        unreachable!("no coordinator runs this circuit")
     }
 }
 

@@ -7,7 +7,7 @@ use ark_ec::short_weierstrass::Projective;
 use ark_ff::{FftField, Field, PrimeField};
 use bytes::Bytes;
 use serde::Deserialize;
-use tutti_circuit::{
+use tutti_circuit::{Example, 
     BatchError, Cell, Circuit, Gate, Layout, Link, NoWitness, Row, Shape, SliceId, Split, Template, Unavailable,
     Witness,
 };
@@ -91,6 +91,10 @@ impl<F: PrimeField> Circuit<F> for Vector {
     fn witness(&self, slice: SliceId, _: &[u8]) -> Result<Witness<F>, NoWitness> {
         let cells = self.trace.wires[slice as usize].iter().flat_map(|wire| scalars::<F>(wire));
         Ok(Witness { values: [F::ZERO].into_iter().chain(cells).collect() })
+    }
+
+    fn example(&self, _: SliceId) -> Result<Example, Unavailable> {
+        unreachable!("no coordinator runs this circuit")
     }
 }
 

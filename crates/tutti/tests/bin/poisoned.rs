@@ -10,7 +10,7 @@
 //! bytes have come, even if its upload stays open. So tests can have early work with a circuit that is tiny.
 //!
 //! A node can also go wrong by itself. If its variable `POISON_SCRIPT` names a file, each witness that it builds takes a
-//! letter from the end of that file, while there are any. With `POISON_NO_EXAMPLE`, its circuits make up no batch.
+//! letter from the end of that file, while there are any. With `POISON_NO_EXAMPLE`, its circuits fail to make their example.
 
 use std::fs::File;
 use std::hint::black_box;
@@ -26,7 +26,7 @@ use bytes::Bytes;
 use rustix::process::{Signal, getpid, kill_process};
 use tutti::{Builtin, Catalog, Circuits, CurveName, Request, Traffic};
 use tutti_circuit::{
-    BatchError, Circuit, Layout, NoWitness, Recipe, Refusal, Shape, SliceId, Split, Splitter, Unavailable, Witness,
+    BatchError, Circuit, Example, Layout, NoWitness, Recipe, Refusal, Shape, SliceId, Split, Splitter, Unavailable, Witness,
 };
 
 const MAGIC: &[u8] = b"POISON";
@@ -174,8 +174,11 @@ impl<F: PrimeField> Circuit<F> for Poisoned<F> {
         self.0.witness(slice, input)
     }
 
-    fn example(&self) -> Option<Bytes> {
-        self.0.example().filter(|_| std::env::var_os("POISON_NO_EXAMPLE").is_none())
+    fn example(&self, slice: SliceId) -> Result<Example, Unavailable> {
+        match std::env::var_os("POISON_NO_EXAMPLE") {
+            Some(_) => Err(Unavailable("the example's file cannot be read".into())),
+            None => self.0.example(slice),
+        }
     }
 }
 

@@ -153,6 +153,20 @@ async fn a_valid_batch_waits_while_every_node_crashes_on_every_input() {
     cluster.proof(id).await;
 }
 
+/// The same for a circuit whose example is dummy inputs.
+#[tokio::test]
+async fn a_valid_circom_batch_waits_while_every_node_crashes_on_every_input() {
+    let (mut cluster, batch) = crate::poison::start_circom().await;
+    for name in ["coordinator-0", "worker-0"] {
+        make_faulty(&mut cluster, name, &[Poison::Abort; 100_000]).await;
+    }
+    let id = cluster.client.submit(batch.into(), "valid").await.unwrap().batch_id;
+    waits_with_problem(&cluster, id, "nothing has passed a check here").await;
+    make_faulty(&mut cluster, "worker-0", &[]).await;
+    make_faulty(&mut cluster, "coordinator-0", &[]).await;
+    cluster.proof(id).await;
+}
+
 #[tokio::test]
 async fn a_check_dies_with_its_coordinator() {
     let mut cluster = Cluster::start_poisoned(&format!("{TINY} --coordinator-flag=--check-time=1000")).await;

@@ -4,6 +4,7 @@ use procfs::process::Stat;
 use rustix::process::Signal;
 use tutti_client::State;
 
+use crate::circom::compiler;
 use crate::support::*;
 
 const FLAGS: &str = "--circuit random --slices 4 --rows-log2 8 --workers 8 \
@@ -61,7 +62,7 @@ async fn a_batch_that_loops_fails() {
     fails_and_the_next_is_proven(Poison::Loop, "--check-time").await;
 }
 
-/// A cluster whose circuit cannot make a valid batch up, as circom's cannot.
+/// A cluster whose leader fails to make its circuit's example.
 async fn start_without_example(flags: &str) -> Cluster {
     let mut cluster = Cluster::start_poisoned(flags).await;
     cluster.end("coordinator-0", Signal::KILL).await;
@@ -89,17 +90,28 @@ async fn a_batch_that_aborts_on_every_slice_fails_with_none_behind_it() {
     }
 }
 
+/// A cluster for a circom circuit, of which nobody can make a valid batch up, and a valid batch for it.
+pub async fn start_circom() -> (Cluster, Vec<u8>) {
+    let dir = Folder::new();
+    let r1cs = compiler::compile("factors", "bn128", "--O1", dir.path());
+    compiler::witness(&r1cs, r#"{"product": 35, "factors": [5, 7]}"#, "witness.wtns");
+    let cluster = Cluster::launch(env!("CARGO_BIN_EXE_tutti-poisoned"), dir, "--circuit factors.r1cs --workers 1").await;
+    succeeds(&mut cluster.tutti("circom pack witness.wtns --out batch"));
+    let batch = std::fs::read(cluster.dir().join("batch")).unwrap();
+    (cluster, batch)
+}
+
 #[tokio::test]
-#[should_panic(expected = "known issue: with no control, a poisoned batch waits")]
-async fn a_batch_that_aborts_on_every_slice_fails_though_its_circuit_has_no_example() {
-    let cluster = start_without_example(&format!("{TINY} --workers 1")).await;
-    let id = cluster.submit_poisoned(1, Poison::Abort, u8::MAX).await;
+async fn a_batch_that_aborts_on_every_slice_fails_though_its_circuit_knows_no_valid_batch() {
+    let (cluster, batch) = start_circom().await;
+    let poisoned = [&batch[..], b"POISON", &[Poison::Abort as u8, u8::MAX]].concat();
+    let id = cluster.client.submit(poisoned.into(), "poisoned").await.unwrap().batch_id;
     let has_failed = async || matches!(cluster.client.batch(id).await.unwrap().state, State::Failed { .. });
     eventually("it has failed, or needs a control", async || {
         has_failed().await || cluster.has_problem("submit a valid batch").await
     })
     .await;
-    assert!(has_failed().await, "known issue: with no control, a poisoned batch waits for an operator");
+    assert!(has_failed().await, "with no control, a poisoned batch waits for an operator");
 }
 
 #[tokio::test]

@@ -8,7 +8,7 @@ use ark_bls12_381::Fr;
 use ark_ff::PrimeField;
 use bytes::Bytes;
 use tutti_circuit::batch::to_word;
-use tutti_circuit::{BatchError, Circuit, Footprint, Layout, NoWitness, Shape, SliceId, Split, Unavailable, Witness};
+use tutti_circuit::{Example, BatchError, Circuit, Footprint, Layout, NoWitness, Shape, SliceId, Split, Unavailable, Witness};
 use tutti_payments::{Blobs, Params, Payments, State, Traffic, decode_blobs, encode_blobs, generate_sealed};
 use tutti_prover::{Bls12_381, CoordinatorKey, ProveError, Secrets, SliceKey};
 
@@ -71,5 +71,9 @@ impl Circuit<Fr> for Forger {
 
     fn witness(&self, slice: SliceId, input: &[u8]) -> Result<Witness<Fr>, NoWitness> {
         self.circuit.witness(slice, input)
+    }
+
+    fn example(&self, _: SliceId) -> Result<Example, Unavailable> {
+        unreachable!("no coordinator runs this circuit")
     }
 }

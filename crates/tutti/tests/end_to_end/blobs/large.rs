@@ -10,7 +10,7 @@ use std::sync::Arc;
 use ark_bls12_381::Fr;
 use bytes::Bytes;
 use tutti_circuit::batch::{Header, container_bytes_max, open_input, to_word};
-use tutti_circuit::{
+use tutti_circuit::{Example, 
     BatchError, Builder, Circuit, Layout, NoWitness, Program, Shape, SliceId, Split, Unavailable, Variable, Witness,
     check_slice, connect,
 };
@@ -125,5 +125,9 @@ impl Circuit<Fr> for StandIn {
     fn witness(&self, slice: SliceId, input: &[u8]) -> Result<Witness<Fr>, NoWitness> {
         let (values, _) = open_input::<Fr>(SHAPE, slice, input)?;
         Ok(self.program.witness(&Vec::from_iter(self.inputs.iter().copied().zip(values))).unwrap())
+    }
+
+    fn example(&self, _: SliceId) -> Result<Example, Unavailable> {
+        unreachable!("no coordinator runs this circuit")
     }
 }
