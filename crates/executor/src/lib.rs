@@ -10,6 +10,7 @@
 //! This crate knows nothing of proofs, key stores or whose fault a failure is.
 
 mod child;
+mod container;
 mod message;
 mod meter;
 mod parent;

@@ -7,10 +7,13 @@ use std::time::Duration;
 use procfs::ProcResult;
 use procfs::process::Process;
 
+use crate::container::Container;
 use crate::{Failure, Limits};
 
 /// A core can fill about 100 MiB in this time, which is how far an executor may pass its limit on memory.
 pub(crate) const POLL_PERIOD: Duration = Duration::from_millis(50);
+/// What an executor must leave free in a [`Container`]: several times what it can fill between two polls.
+const CONTAINER_MARGIN_MIB: u64 = 512;
 /// An executor that is stopped for this long while its parent runs is given up.
 const STOPPED_MAX: Duration = Duration::from_secs(1);
 /// So is one that has had this many times its limit by the clock, and a minute.
@@ -20,6 +23,7 @@ const WALL_TIME_EXTRA: Duration = Duration::from_secs(60);
 pub(crate) struct Meter<'a> {
     pub limits: Limits<'a>,
     memory_mib_before: u64,
+    container: Option<&'a Container>,
     /// The process's processor time at the first poll and at the last. A short request is never polled.
     processor: Option<(Duration, Duration)>,
     waited: Duration,
@@ -30,7 +34,8 @@ pub(crate) struct Meter<'a> {
 impl<'a> Meter<'a> {
     pub fn new(limits: Limits<'a>, memory_mib_before: u64) -> Self {
         let zero = Duration::ZERO;
-        Meter { limits, memory_mib_before, processor: None, waited: zero, asleep: zero, stopped: zero }
+        let container = Container::ours();
+        Meter { limits, memory_mib_before, container, processor: None, waited: zero, asleep: zero, stopped: zero }
     }
 
     /// Looks at a process for which the caller has just `waited`, and fails if it must not go on.
@@ -46,17 +51,25 @@ impl<'a> Meter<'a> {
         }
 
         let wall_time_max = self.limits.time.saturating_mul(WALL_TIME_FACTOR).saturating_add(WALL_TIME_EXTRA);
+        let taken_mib = memory_mib(process)?.saturating_sub(self.memory_mib_before);
         if !(self.limits.is_wanted)() {
             Err(Failure::Trouble("its answer is no longer wanted".into()))
         } else if used.saturating_sub(first) + self.asleep > self.limits.time {
             Err(Failure::OutOfTime(self.limits.time))
-        } else if memory_mib(process)?.saturating_sub(self.memory_mib_before) > self.limits.memory_mib {
+        } else if taken_mib > self.limits.memory_mib {
             Err(Failure::OutOfMemory(self.limits.memory_mib))
+        } else if self.is_filling_container(taken_mib) {
+            Err(Failure::Trouble("its container was about to run out of memory; raise the container's limit".into()))
         } else if self.stopped > STOPPED_MAX || self.waited > wall_time_max {
             Err(Failure::Trouble("its process was stopped or got no processor time; check what else runs there".into()))
         } else {
             Ok(())
         }
+    }
+
+    /// A container may be nearly full with its parent's work, so an executor may always take as much as it leaves.
+    fn is_filling_container(&self, taken_mib: u64) -> bool {
+        self.container.and_then(Container::free_mib).is_some_and(|free| free < CONTAINER_MARGIN_MIB.min(taken_mib))
     }
 }
 
@@ -71,4 +84,41 @@ fn is_asleep(process: &Process) -> ProcResult<bool> {
 
 fn unreadable(error: procfs::ProcError) -> Failure {
     Failure::Trouble(format!("it cannot watch its process: {error}"))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Polls this process, which has taken some hundred MiB, in a control group that has these files.
+    fn poll_in(oom_group: u8, limit: &str, own_mib: u64, files_mib: u64) -> Result<(), Failure> {
+        let root = tempfile::tempdir().unwrap();
+        let half_of_files = files_mib << 19;
+        for (name, text) in [
+            ("proc/self/cgroup", "0::/".to_owned()),
+            ("sys/fs/cgroup/memory.oom.group", oom_group.to_string()),
+            ("sys/fs/cgroup/memory.max", limit.to_owned()),
+            ("sys/fs/cgroup/memory.current", ((own_mib + files_mib) << 20).to_string()),
+            ("sys/fs/cgroup/memory.stat", format!("anon 1\ninactive_file {half_of_files}\nactive_file {half_of_files}")),
+        ] {
+            let path = root.path().join(name);
+            std::fs::create_dir_all(path.parent().unwrap()).unwrap();
+            std::fs::write(path, text + "\n").unwrap();
+        }
+        let container = Container::under(root.path());
+        let limits = Limits { threads: 1, time: Duration::MAX, memory_mib: 4096, is_wanted: &|| true };
+        let _taken = std::hint::black_box(vec![1_u8; 100 << 20]);
+        let mut meter = Meter { container: container.as_ref(), ..Meter::new(limits, 0) };
+        meter.poll(&Process::myself().unwrap(), Duration::ZERO)
+    }
+
+    #[test]
+    fn an_executor_is_given_up_before_the_kernel_would_kill_its_whole_container() {
+        let limit = &(4_u64 << 30).to_string();
+        assert!(matches!(poll_in(1, limit, 4050, 0), Err(Failure::Trouble(_))), "it goes on, or the batch is blamed");
+        assert_eq!(poll_in(1, limit, 3700, 0), Ok(()), "it has taken less than is left");
+        assert_eq!(poll_in(1, limit, 2000, 2090), Ok(()), "the page cache can go");
+        assert_eq!(poll_in(1, "max", 4050, 0), Ok(()));
+        assert_eq!(poll_in(0, limit, 4050, 0), Ok(()), "the kernel would kill only the executor");
+    }
 }
