@@ -185,7 +185,7 @@ async fn survey(peers: &Peers) -> Vec<MemberStatus> {
                 let objection = history.and_then(|history| history.objection(&reports, &report));
                 let activity = activity(&report, commits, objection, advice);
                 let news = String::from_iter(
-                    [trouble_news(&report), replacement_news(&report), earlier_copies_news(&report)]
+                    [trouble_news(&report), memory_news(&report), replacement_news(&report), earlier_copies_news(&report)]
                         .into_iter()
                         .flatten(),
                 );
@@ -234,6 +234,11 @@ fn replacement_news(report: &Report) -> Option<String> {
 fn trouble_news(report: &Report) -> Option<String> {
     let advice = "so free some space there, or mend what its log names; do not empty its disk while the ledger waits";
     report.trouble.as_ref().map(|trouble| format!("; its last start failed ({trouble}), {advice}"))
+}
+
+fn memory_news(report: &Report) -> Option<String> {
+    let advice = "so new batches are refused; prune with --keep-outcomes, or raise every member's --memory-mib";
+    (report.quota_bytes == 0).then(|| format!("; it has as many entries as fit in its memory, {advice}"))
 }
 
 fn earlier_copies_news(report: &Report) -> Option<String> {

@@ -348,8 +348,8 @@ impl Guard {
     }
 
     async fn tend(&self, etcd: &mut Etcd) -> Result<Infallible, Error> {
-        let Self { peers, me, copies, ledger, report, scrub_wanted, .. } = self;
-        let inspection = Inspection { peers, me: *me, copies, ledger, report, scrub_wanted };
+        let Self { options, peers, me, copies, ledger, report, scrub_wanted, .. } = self;
+        let inspection = Inspection { options, peers, me: *me, copies, ledger, report, scrub_wanted };
         tokio::select! {
             why = etcd.ended() => Err(why),
             flaw = inspection.run() => {

@@ -23,7 +23,7 @@ use crate::copies::Copies;
 use crate::peers::Peers;
 use crate::plan::Report;
 use crate::scrub::scrub;
-use crate::{rejoin, upkeep};
+use crate::{Options, rejoin, upkeep};
 
 const COMPARE_PERIOD: Duration = Duration::from_secs(1);
 const RETRY_PAUSE: Duration = Duration::from_millis(250);
@@ -34,6 +34,7 @@ const SCRUB_REST_FACTOR: u32 = 19;
 
 /// What a guard needs to inspect its member.
 pub struct Inspection<'a> {
+    pub options: &'a Options,
     pub peers: &'a Peers,
     pub me: usize,
     pub copies: &'a Copies,
@@ -61,8 +62,8 @@ impl Inspection<'_> {
                 continue;
             }
             let began = Instant::now();
-            let damage = match scrub(&self.peers.etcd[self.me]).await {
-                Ok(damage) => damage.describe(),
+            let (damage, entries) = match scrub(&self.peers.etcd[self.me]).await {
+                Ok((damage, entries)) => (damage.describe(), entries),
                 Err(error) => {
                     tracing::debug!(%error, "cannot scrub this member's copy now");
                     sleep(RETRY_PAUSE).await;
@@ -75,6 +76,7 @@ impl Inspection<'_> {
             self.report.send_modify(|report| {
                 report.scrubs.ended = report.scrubs.begun;
                 report.flaw = damage;
+                report.quota_bytes = if entries < self.options.entries_max() { self.options.quota_mib << 20 } else { 0 };
             });
             let rest = (began.elapsed() * SCRUB_REST_FACTOR).clamp(SCRUB_REST_MIN, SCRUB_REST_MAX);
             timeout(rest, self.scrub_wanted.notified()).await.ok();

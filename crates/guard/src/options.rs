@@ -8,6 +8,11 @@ use tutti_ledger::Address;
 
 use crate::Error;
 
+/// etcd's memory apart from its index: the program, its log, and the bodies that are on their way.
+const BASE_MIB: u64 = 256;
+/// etcd keeps an index of all its entries in memory.
+const ENTRIES_PER_MIB: u64 = 1024;
+
 /// Where a ledger's members are, and how to be trusted by them.
 #[derive(Clone, Debug, clap::Args)]
 pub struct Cluster {
@@ -53,9 +58,18 @@ pub struct Options {
     /// The size at which etcd refuses to store more. Keep it well above the 2 GiB that a backlog may take
     #[arg(long, default_value_t = 8192, value_name = "MIB", value_parser = clap::value_parser!(u64).range(1..1 << 20))]
     pub quota_mib: u64,
+    /// The memory that etcd may take. The ledger counts as full once it has as many entries as fit in that
+    #[arg(long, default_value_t = 1024, value_name = "MIB")]
+    #[arg(value_parser = clap::value_parser!(u64).range(BASE_MIB + 1..1 << 20))]
+    pub memory_mib: u64,
 }
 
 impl Options {
+    /// How many entries fit in this member's memory.
+    pub(crate) fn entries_max(&self) -> u64 {
+        self.memory_mib.saturating_sub(BASE_MIB) * ENTRIES_PER_MIB
+    }
+
     /// This member's address.
     pub(crate) fn address(&self) -> &Address {
         &self.cluster.members[self.member]

@@ -30,6 +30,7 @@ pub struct Report {
     pub name: String,
     pub members: Vec<Address>,
     pub place: usize,
+    /// Its quota, or 0 while it has as many entries as fit in its memory. Only the admission of batches goes by it.
     pub quota_bytes: u64,
     /// Random, and new whenever etcd has stopped. The order, the failures, the trouble, and a stopped disk and its flaw
     /// are fixed within it.

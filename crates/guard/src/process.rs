@@ -152,7 +152,8 @@ pub fn spawn(options: &Options, identity: &Identity, birth: &Birth, detour: &Det
         command.arg(format!("--{flag}")).arg(tls.join(file)).arg(format!("--peer-{flag}")).arg(tls.join(file));
     }
     // etcd takes flags from ETCD_* variables, and proxies from others.
-    command.env_clear().envs(std::env::var_os("PATH").map(|path| ("PATH", path))).env("GOMEMLIMIT", "1GiB");
+    command.env_clear().envs(std::env::var_os("PATH").map(|path| ("PATH", path)));
+    command.env("GOMEMLIMIT", format!("{}MiB", options.memory_mib));
     if let Some(proxy) = detour.proxy {
         let direct: Vec<_> =
             options.cluster.members.iter().map(|member| authority(&member.peer_url()).to_owned()).collect();

@@ -35,16 +35,17 @@ impl Damage {
     }
 }
 
-/// Checks every entry that the member had before the call, and still has.
-pub async fn scrub(etcd: &Client) -> Result<Damage, CallError> {
-    let mut damage = Damage::default();
+/// Checks every entry that the member had before the call, and still has. Also returns how many it has read.
+pub async fn scrub(etcd: &Client) -> Result<(Damage, u64), CallError> {
+    let (mut damage, mut entries) = (Damage::default(), 0);
     let mut cursor = Some(Cursor::first());
     while let Some(at) = cursor {
         let page = etcd.call(at.range(), CALL_TIME_MAX).await?;
         page.kvs.iter().for_each(|entry| damage.check(entry));
+        entries += page.kvs.len() as u64;
         cursor = at.after(&page);
     }
-    Ok(damage)
+    Ok((damage, entries))
 }
 
 /// Where the next page begins.

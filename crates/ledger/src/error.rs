@@ -12,7 +12,7 @@ pub enum Error {
     /// Nothing was written, for lack of room.
     #[error(
         "the ledger is full; wait for the backlog to drain. If it does not, or there is none, free space on the ledger's \
-         disks, raise its members' --quota-mib, or prune with --keep-outcomes"
+         disks, raise its members' --quota-mib or --memory-mib, or prune with --keep-outcomes"
     )]
     Full,
     /// The store did not answer in time. Nothing was written, and the term, if any, goes on.

@@ -188,19 +188,3 @@ async fn a_pack_that_is_damaged_or_missing_is_not_written_over_and_stops_no_prun
         assert_keys_count(&ledger, 1..=700).await;
     }
 }
-
-/// A member passes 1 GiB of memory at about a million entries.
-#[should_panic(expected = "known issue: kept outcomes outgrow a member's memory")]
-#[tokio::test]
-async fn a_ledger_that_is_not_pruned_is_full_before_it_outgrows_a_members_memory() {
-    let (store, _ledger, term) = new_ledger().await;
-    for id in 1..=100 {
-        term.accept(batch(id, 10, Some(&id.to_string()))).await.unwrap();
-        prove(&term, id, vec![0; 3000].into()).await.unwrap();
-    }
-    let mut entries = store.scan("a".into().."z".into(), usize::MAX);
-    entries.retain(|(key, _)| !key.starts_with("revision/"));
-    let bytes: usize = entries.iter().map(|(key, value)| key.len() + value.len()).sum();
-    let entries_when_full = entries.len() * (6 << 30) / bytes;
-    assert!(entries_when_full <= 1_000_000, "known issue: kept outcomes outgrow a member's memory");
-}

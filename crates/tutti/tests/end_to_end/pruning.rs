@@ -94,3 +94,38 @@ async fn a_chain_outlasts_pruning_while_other_keys_are_current_and_while_its_own
     a_replay_fails();
     run("submit batch-3 --wait");
 }
+
+/// A restore leaves an outcome for each lost id, which is the quick way to many entries.
+#[tokio::test]
+async fn a_ledger_that_is_not_pruned_is_full_before_it_outgrows_a_members_memory() {
+    let mut cluster = Cluster::start(&format!("{TINY} --workers 1 --coordinators 3 {ALWAYS_ADMIT}")).await;
+    cluster.hold([cluster.generate(1)]).await;
+    succeeds_once_answered(&mut cluster.ledger("backup --out backup"));
+    for name in cluster.names("coordinator") {
+        cluster.end(&name, Signal::KILL).await;
+    }
+    for name in cluster.names("ledger") {
+        let etcd = cluster.children(&name);
+        cluster.end(&name, Signal::KILL).await;
+        eventually("its etcd has ended", async || etcd.iter().all(|&pid| has_ended(pid))).await;
+        cluster.wipe(&name);
+    }
+    // That has room for about 2,000 entries.
+    cluster.names("ledger").iter().for_each(|name| cluster.restart(name, &["--memory-mib=258".into()]));
+    succeeds_once_answered(&mut cluster.ledger("restore --from backup --last-id 3000"));
+    cluster.names("coordinator").iter().for_each(|name| cluster.restart(name, &[]));
+
+    eventually("the ledger is full", async || cluster.has_problem("the ledger is full").await).await;
+    let body = cluster.generate(2);
+    eventually("an upload is refused with advice", async || {
+        let answer = cluster.request("coordinator-0", "POST", "/v1/batches").body(body.clone()).send().await;
+        let Ok(answer) = answer else { return false };
+        answer.status() == 503 && answer.text().await.is_ok_and(|text| text.contains("--memory-mib"))
+    })
+    .await;
+    cluster.signal_workers(Signal::CONT);
+    cluster.proof(1).await;
+
+    succeeds(&mut cluster.tutti("queue set default --keep-outcomes 10 --force"));
+    cluster.prove(3).await;
+}
