@@ -238,6 +238,7 @@ paths:
       description: It is safe to repeat. After 503 or no answer the change may or may not be made, so ask again.
       parameters: &addKeysParameters
         - $ref: "#/components/parameters/KeysName"
+        - $ref: "#/components/parameters/Ticket"
       responses: &addKeysResponses
         "204": { description: The ledger has the change. }
         "400": { $ref: "#/components/responses/Problem" }
@@ -245,6 +246,7 @@ paths:
         "403": { $ref: "#/components/responses/Forbidden" }
         "404": { $ref: "#/components/responses/NoSuchQueue" }
         "409": { $ref: "#/components/responses/Problem", description: "Two sets are in service, or the name or the keys are known as others." }
+        "412": { $ref: "#/components/responses/NeedsTicket" }
         "422": { $ref: "#/components/responses/Problem", description: "The folder holds no keys, or the leader cannot build their circuit." }
         "503": { $ref: "#/components/responses/Retry" }
   /v1/keys/{name}/switch:
@@ -258,6 +260,7 @@ paths:
           in: query
           description: Switch even if the workers do not hold the keys yet. Batches then wait for them.
           schema: { type: boolean, default: false }
+        - $ref: "#/components/parameters/Ticket"
       responses: &switchKeysResponses
         "204": { description: The ledger has the change. }
         "400": { $ref: "#/components/responses/Problem" }
@@ -265,6 +268,7 @@ paths:
         "403": { $ref: "#/components/responses/Forbidden" }
         "404": { $ref: "#/components/responses/NoSuchQueue" }
         "409": { $ref: "#/components/responses/Problem", description: "The set has not been added." }
+        "412": { $ref: "#/components/responses/NeedsTicket" }
         "503": { $ref: "#/components/responses/Retry", description: "The workers do not hold the keys yet, or there is no leader." }
   /v1/keys/{name}/remove:
     post:
@@ -273,6 +277,7 @@ paths:
       description: It is safe to repeat. After 503 or no answer the change may or may not be made, so ask again.
       parameters: &removeKeysParameters
         - $ref: "#/components/parameters/KeysName"
+        - $ref: "#/components/parameters/Ticket"
       responses: &removeKeysResponses
         "204": { description: The ledger has the change. }
         "400": { $ref: "#/components/responses/Problem" }
@@ -280,6 +285,7 @@ paths:
         "403": { $ref: "#/components/responses/Forbidden" }
         "404": { $ref: "#/components/responses/NoSuchQueue" }
         "409": { $ref: "#/components/responses/Problem", description: "The set is the current one, or a batch that is saved under it has no outcome yet." }
+        "412": { $ref: "#/components/responses/NeedsTicket" }
         "503": { $ref: "#/components/responses/Retry" }
   /v1/status:
     get:
@@ -332,6 +338,7 @@ paths:
         - $ref: "#/components/parameters/KeepOutcomes"
         - $ref: "#/components/parameters/DryRun"
         - $ref: "#/components/parameters/Force"
+        - $ref: "#/components/parameters/Ticket"
       responses:
         "200":
           description: The ledger has the change, unless this was a dry run.
@@ -345,6 +352,7 @@ paths:
         "409":
           $ref: "#/components/responses/Problem"
           description: It does not fit, and `detail` gives the workers and the disk that it needs. Or it exists with other keys or settings, or it needs `new`.
+        "412": { $ref: "#/components/responses/NeedsTicket" }
         "422": { $ref: "#/components/responses/Problem", description: "The folder holds no keys, or the leader cannot build their circuit." }
         "503": { $ref: "#/components/responses/Retry" }
     patch:
@@ -359,6 +367,7 @@ paths:
         - $ref: "#/components/parameters/KeepOutcomes"
         - $ref: "#/components/parameters/DryRun"
         - $ref: "#/components/parameters/Force"
+        - $ref: "#/components/parameters/Ticket"
       responses:
         "200":
           description: The ledger has the change, unless this was a dry run.
@@ -370,17 +379,21 @@ paths:
         "403": { $ref: "#/components/responses/Forbidden" }
         "404": { $ref: "#/components/responses/NoSuchQueue" }
         "409": { $ref: "#/components/responses/Problem", description: "It would not fit, and `detail` gives the workers that it needs." }
+        "412": { $ref: "#/components/responses/NeedsTicket" }
         "503": { $ref: "#/components/responses/Retry" }
     delete:
       operationId: removeQueue
       summary: Take a queue out of service. Its outcomes can still be read
       description: It is safe to repeat. After 503 or no answer the change may or may not be made, so ask again.
+      parameters:
+        - $ref: "#/components/parameters/Ticket"
       responses:
         "204": { description: The ledger has the change. }
         "401": { $ref: "#/components/responses/Problem" }
         "403": { $ref: "#/components/responses/Forbidden" }
         "404": { $ref: "#/components/responses/NoSuchQueue" }
         "409": { $ref: "#/components/responses/Problem", description: One of its saved batches has no outcome yet. }
+        "412": { $ref: "#/components/responses/NeedsTicket" }
         "503": { $ref: "#/components/responses/Retry" }
   /v1/queues/{queue}/batches:
     parameters: *inQueue
@@ -490,6 +503,7 @@ paths:
       summary: Move a worker's slices to others, and then have it exit
       parameters:
         - { name: name, in: path, required: true, schema: { type: string } }
+        - $ref: "#/components/parameters/Ticket"
       responses:
         "202":
           description: The worker is draining.
@@ -499,6 +513,7 @@ paths:
         "401": { $ref: "#/components/responses/Problem" }
         "403": { $ref: "#/components/responses/Forbidden" }
         "404": { $ref: "#/components/responses/Problem" }
+        "412": { $ref: "#/components/responses/NeedsTicket" }
         "503": { $ref: "#/components/responses/Retry" }
   /v1/workers/{name}/revoke:
     post:
@@ -609,6 +624,14 @@ components:
       in: query
       description: Go ahead even if the queue does not fit. Deadlines may then be missed.
       schema: { type: boolean, default: false }
+    Ticket:
+      name: Tutti-Ticket
+      in: header
+      description: >-
+        Keeps a copy of this request that arrives late from undoing a later change. Send `none` first, and then the ticket
+        that comes with the 412. A ticket is out of date once the queue has had another change, or the leader has changed.
+        Without this header the change is made whenever the request arrives.
+      schema: { type: string }
     KeysName:
       name: name
       in: path
@@ -630,6 +653,16 @@ components:
           schema: { $ref: "#/components/schemas/Problem" }
     NoSuchQueue:
       description: There is no such queue.
+      content:
+        application/problem+json:
+          schema: { $ref: "#/components/schemas/Problem" }
+    NeedsTicket:
+      description: Nothing was changed, since the request's ticket is out of date.
+      headers:
+        Tutti-Ticket:
+          required: true
+          description: The ticket to send it with, if the change is still wanted.
+          schema: { type: string }
       content:
         application/problem+json:
           schema: { $ref: "#/components/schemas/Problem" }

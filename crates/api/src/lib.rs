@@ -38,3 +38,6 @@ pub use queue::*;
 pub use stats::*;
 pub use status::*;
 pub use timeline::*;
+
+/// The header with which a change is made only if no other has come before it. docs/openapi.yaml describes it.
+pub const TICKET_HEADER: &str = "tutti-ticket";

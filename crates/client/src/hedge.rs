@@ -7,6 +7,9 @@
 //! An open batch is with one coordinator at a time, and moves on when that one fails or falls silent. From its seal on,
 //! it is a request like any other.
 //!
+//! A copy that was given up may still arrive, at any time. So a change that a later one could reverse carries a *ticket*,
+//! which that later one puts out of date.
+//!
 //! A rejection speaks only for its own attempt. If another may have been acted on, the error says so.
 
 use std::collections::BTreeSet;
@@ -16,10 +19,10 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use futures::{StreamExt, stream::FuturesUnordered};
-use reqwest::{Method, Response, StatusCode, header};
+use reqwest::{Method, RequestBuilder, Response, StatusCode, header};
 use rustls::CertificateError;
 use tokio::time::{Instant, sleep, sleep_until};
-use tutti_api::Problem;
+use tutti_api::{Problem, TICKET_HEADER};
 
 use crate::open::OpenBody;
 use crate::{Client, Error};
@@ -39,6 +42,8 @@ const RETRY_AFTER_MAX: Duration = Duration::from_secs(24 * 3600);
 /// A request that is still being retried is logged after this long, and again after each period.
 const FIRST_WARNING_AFTER: Duration = Duration::from_secs(5);
 const WARNING_PERIOD: Duration = Duration::from_secs(30);
+/// One attempt asks again with a newer ticket this often. Each means that another change has come first.
+const TICKETS_MAX: u32 = 8;
 const ANSWER_BYTES_MAX: usize = 64 << 20;
 
 pub(crate) struct Request {
@@ -50,6 +55,7 @@ pub(crate) struct Request {
     long_poll_time: Duration,
     /// Whether a coordinator's yes is a 204. Any other request's answer is known by its body.
     has_empty_answer: bool,
+    has_ticket: bool,
 }
 
 enum Body {
@@ -108,6 +114,7 @@ impl Request {
             idempotency_key: None,
             long_poll_time,
             has_empty_answer: false,
+            has_ticket: false,
         }
     }
 
@@ -119,9 +126,9 @@ impl Request {
         Request { method: Method::POST, body: Body::Whole(body), ..Request::get(path) }
     }
 
-    /// A request with no body that changes something, and is safe to repeat.
+    /// A request with no body that changes something, and is safe to repeat until the next change.
     pub fn change(method: Method, path: &str) -> Self {
-        Request { method, ..Request::get(path) }
+        Request { method, has_ticket: true, ..Request::get(path) }
     }
 
     pub fn with_key(self, idempotency_key: &str) -> Self {
@@ -315,10 +322,24 @@ impl Client {
         };
         tokio::select! {
             biased;
-            result = async { read(request, http.send().await?).await } => result,
+            result = async { read(request, send(request, http).await?).await } => result,
             result = too_late => result,
         }
     }
+}
+
+/// Sends a request. A change goes first with a ticket that is never right, so as to be told the one that is.
+async fn send(request: &Request, http: RequestBuilder) -> Result<Response, AttemptError> {
+    let mut ticket = header::HeaderValue::from_static("none");
+    for _ in 0..TICKETS_MAX {
+        let Some(copy) = request.has_ticket.then(|| http.try_clone()).flatten() else { return Ok(http.send().await?) };
+        let response = copy.header(TICKET_HEADER, ticket).send().await?;
+        match response.headers().get(TICKET_HEADER) {
+            Some(due) if response.status() == StatusCode::PRECONDITION_FAILED => ticket = due.clone(),
+            _ => return Ok(response),
+        }
+    }
+    Err(AttemptError::Failed("other changes keep coming first".into()))
 }
 
 async fn read(request: &Request, mut response: Response) -> Result<Bytes, AttemptError> {

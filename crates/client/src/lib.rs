@@ -41,6 +41,7 @@ use hedge::Request;
 pub use open::BatchWriter;
 use percent_encoding::{NON_ALPHANUMERIC, utf8_percent_encode};
 pub use queues::QueueSettings;
+use reqwest::Method;
 pub use reqwest::Url;
 use serde::de::{self, DeserializeOwned};
 pub use tutti_api as api;
@@ -182,7 +183,8 @@ impl Client {
     /// Makes a batch fail in its turn. Once this returns `Ok`, the batch has no proof and never will have.
     /// A batch that is published is [`Error::Rejected`] with 409.
     pub async fn cancel(&self, batch_id: u64) -> Result<(), Error> {
-        self.post_expecting(&self.in_queue(&format!("batches/{batch_id}/cancel")), Acknowledgement { batch_id }).await
+        let request = Request::post(&self.in_queue(&format!("batches/{batch_id}/cancel")), Bytes::new());
+        self.send_expecting(&request, Acknowledgement { batch_id }).await
     }
 
     /// Waits until a batch is published or failed, for as long as the cluster keeps answering. One that a restore
@@ -256,12 +258,12 @@ impl Client {
     pub async fn drain(&self, worker: &str) -> Result<(), Error> {
         // A name may hold any character, such as the slash in rack1/host2.
         let path = format!("v1/workers/{}/drain", utf8_percent_encode(worker, NON_ALPHANUMERIC));
-        self.post_expecting(&path, Draining { draining: worker.into() }).await
+        self.send_expecting(&Request::change(Method::POST, &path), Draining { draining: worker.into() }).await
     }
 
     /// A 200 alone confirms nothing: a gateway gives one with its sign-in page.
-    async fn post_expecting<T: DeserializeOwned + PartialEq>(&self, path: &str, confirmation: T) -> Result<(), Error> {
-        let answer: T = serde_json::from_slice(&self.send_hedged(&Request::post(path, Bytes::new())).await?.body)?;
+    async fn send_expecting<T: DeserializeOwned + PartialEq>(&self, request: &Request, confirmation: T) -> Result<(), Error> {
+        let answer: T = serde_json::from_slice(&self.send_hedged(request).await?.body)?;
         if answer == confirmation {
             Ok(())
         } else {
@@ -298,7 +300,7 @@ impl Client {
 
     async fn change_keys(&self, name: &str, step: &str) -> Result<(), Error> {
         let name = utf8_percent_encode(name, NON_ALPHANUMERIC);
-        let request = Request::post(&self.in_queue(&format!("keys/{name}/{step}")), Bytes::new());
+        let request = Request::change(Method::POST, &self.in_queue(&format!("keys/{name}/{step}")));
         self.send_hedged(&request.with_empty_answer()).await.map(drop)
     }
 

@@ -24,6 +24,8 @@ pub(crate) struct Problem {
     status: StatusCode,
     detail: String,
     retry_after: Option<Duration>,
+    /// The ticket to send the request with.
+    ticket: Option<String>,
     /// Whether any caller may read `detail`.
     is_public: bool,
     /// Whether the cause may be the ledger's state, which `api::gate` knows better.
@@ -33,7 +35,7 @@ pub(crate) struct Problem {
 impl Problem {
     pub fn new(status: StatusCode, detail: impl ToString) -> Self {
         let is_public = status.is_client_error();
-        Problem { status, detail: detail.to_string(), retry_after: None, is_public, blames_ledger: false }
+        Problem { status, detail: detail.to_string(), retry_after: None, ticket: None, is_public, blames_ledger: false }
     }
 
     pub fn bad_request(detail: impl ToString) -> Self {
@@ -46,6 +48,11 @@ impl Problem {
 
     pub fn conflict(detail: impl ToString) -> Self {
         Problem::new(StatusCode::CONFLICT, detail)
+    }
+
+    pub fn needs_ticket(ticket: String) -> Self {
+        let detail = "the request's ticket is out of date; if the change is still wanted, send it with this answer's";
+        Problem { ticket: Some(ticket), ..Problem::new(StatusCode::PRECONDITION_FAILED, detail) }
     }
 
     /// An error that should pass in a moment. The response has a short `Retry-After`.
@@ -84,7 +91,8 @@ impl IntoResponse for Problem {
         let retry_after = self.retry_after.map(|wait| [(header::RETRY_AFTER, wait.as_secs())]);
         let challenge = (self.status == StatusCode::UNAUTHORIZED).then_some([(header::WWW_AUTHENTICATE, "Bearer")]);
         let content_type = [(header::CONTENT_TYPE, "application/problem+json")];
-        (self.status, content_type, retry_after, challenge, Extension(self), Json(body)).into_response()
+        let ticket = self.ticket.clone().map(|ticket| [(tutti_api::TICKET_HEADER, ticket)]);
+        (self.status, content_type, retry_after, challenge, ticket, Extension(self), Json(body)).into_response()
     }
 }
 

@@ -10,6 +10,7 @@ use axum::middleware::Next;
 use axum::response::Response;
 use hyper_util::rt::TokioIo;
 use tokio::time::{sleep, timeout};
+use tutti_api::TICKET_HEADER;
 use tutti_ledger::LeaderRecord;
 
 use super::call::{Answer, Call};
@@ -77,7 +78,10 @@ pub(super) async fn to_leader(call: Call, _: Request, next: Next) -> Answer<Resp
                 }
                 _ if call.caller.via.is_some() => return Err(misdirected()),
                 Some(Route::There(leader)) => {
-                    let request = http::Request::builder().method(&head.method).uri(&head.uri);
+                    let mut request = http::Request::builder().method(&head.method).uri(&head.uri);
+                    if let Some(ticket) = head.headers.get(TICKET_HEADER) {
+                        request = request.header(TICKET_HEADER, ticket);
+                    }
                     if let Ok(response) = ask(&call, &leader, request, Body::empty()).await {
                         return Ok(response);
                     }

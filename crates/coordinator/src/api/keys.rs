@@ -70,20 +70,20 @@ pub(super) async fn list(Call { node, queue, .. }: Call, leader: Leading) -> Ans
     Ok(Json(KeySets { sets: (0..).zip(&sets.all).map(describe).collect(), fetching }))
 }
 
-pub(super) async fn add(Call { node, queue, item: folder, .. }: Call, leader: Leading) -> Answer<StatusCode> {
-    let keys = open_folder(&node, &folder).await?;
-    change(&leader, &queue, QueueChange::Keys(KeyChange::Add(keys.record.clone()))).await
+pub(super) async fn add(call: Call, leader: Leading) -> Answer<StatusCode> {
+    let keys = open_folder(&call.node, &call.item).await?;
+    change(&call, &leader, QueueChange::Keys(KeyChange::Add(keys.record.clone()))).await
 }
 
 pub(super) async fn switch(call: Call, leader: Leading) -> Answer<StatusCode> {
-    let (Force { force }, Call { queue, item: name, .. }) = (call.query()?, call);
-    let fetching = leader.view(|scheduler, _| scheduler.fetch_progress(&queue));
-    if let Some(fetching) = fetching.filter(|fetching| !force && fetching.name == name && !fetching.ready) {
+    let (Force { force }, Call { queue, item: name, .. }) = (call.query()?, &call);
+    let fetching = leader.view(|scheduler, _| scheduler.fetch_progress(queue));
+    if let Some(fetching) = fetching.filter(|fetching| !force && fetching.name == *name && !fetching.ready) {
         return Err(Problem::unavailable(format!("{fetching}; wait, or switch with force")).public());
     }
-    change(&leader, &queue, QueueChange::Keys(KeyChange::Switch(name))).await
+    change(&call, &leader, QueueChange::Keys(KeyChange::Switch(name.clone()))).await
 }
 
-pub(super) async fn remove(Call { queue, item: name, .. }: Call, leader: Leading) -> Answer<StatusCode> {
-    change(&leader, &queue, QueueChange::Keys(KeyChange::Remove(name))).await
+pub(super) async fn remove(call: Call, leader: Leading) -> Answer<StatusCode> {
+    change(&call, &leader, QueueChange::Keys(KeyChange::Remove(call.item.clone()))).await
 }

@@ -14,6 +14,7 @@ mod queues;
 mod shares;
 mod status;
 mod submit;
+mod ticket;
 mod workers;
 
 use std::sync::Arc;

@@ -13,6 +13,7 @@ use tutti_keys::FIRST_KEYS;
 use tutti_ledger::{DEFAULT_QUEUE, Error, QueueChange, QueueSettings};
 
 use super::call::{Answer, Call, Leading};
+use super::ticket;
 use crate::keyring::OpenKeys;
 use crate::leader::Leader;
 use crate::node::Node;
@@ -55,25 +56,25 @@ impl Wanted {
 
 pub(super) async fn list(call: Call, leader: Leading) -> Json<Vec<Queue>> {
     let mut queues = leader.view(|scheduler, _| scheduler.queues());
-    queues.retain(|queue| call.caller.sees(&queue.name));
+    queues.retain(|queue| call.caller.sees(queue.name));
     Json(queues)
 }
 
 pub(super) async fn add(call: Call, leader: Leading) -> Answer<Json<Fit>> {
-    let (wanted, Call { node, queue, .. }) = (call.query::<Wanted>()?, call);
+    let (wanted, Call { node, queue, .. }) = (call.query::<Wanted>()?, &call);
     if !wanted.new {
-        check_not_forgotten(&node, &queue).await?;
+        check_not_forgotten(node, queue).await?;
     }
-    let own_folder = if *queue == *DEFAULT_QUEUE { FIRST_KEYS } else { &queue };
-    let keys = open_folder(&node, wanted.keys.as_deref().unwrap_or(own_folder)).await?;
-    check_no_tokens_are_left(&node, &queue, &keys).await?;
+    let own_folder = if **queue == *DEFAULT_QUEUE { FIRST_KEYS } else { queue };
+    let keys = open_folder(node, wanted.keys.as_deref().unwrap_or(own_folder)).await?;
+    check_no_tokens_are_left(node, queue, &keys).await?;
     let settings = wanted.over(QueueSettings::default());
-    let fit = leader.view(|scheduler, _| scheduler.fit(&queue, &settings, &keys.record, &keys.proof_system.workload()));
+    let fit = leader.view(|scheduler, _| scheduler.fit(queue, &settings, &keys.record, &keys.proof_system.workload()));
     // A queue that is there already is no new load. The ledger says whether this request repeats the one that added it.
-    let must_fit = !wanted.force && leader.queue(&queue).is_err();
+    let must_fit = !wanted.force && leader.queue(queue).is_err();
     if !wanted.dry_run {
         refuse_unless(fit.fits || !must_fit, fit)?;
-        change(&leader, &queue, QueueChange::Add { settings, keys: keys.record.clone() }).await?;
+        change(&call, &leader, QueueChange::Add { settings, keys: keys.record.clone() }).await?;
     }
     Ok(Json(fit))
 }
@@ -96,28 +97,28 @@ async fn check_not_forgotten(node: &Node, queue: &str) -> Answer<()> {
 }
 
 pub(super) async fn set(call: Call, leader: Leading) -> Answer<Json<Fit>> {
-    let (wanted, Call { node, queue, .. }) = (call.query::<Wanted>()?, call);
+    let (wanted, Call { node, queue, .. }) = (call.query::<Wanted>()?, &call);
     if wanted.keys.is_some() {
         return Err(Problem::bad_request("a queue's keys are changed with `tutti keys`"));
     }
     let _turn = leader.changing_settings.lock().await;
-    leader.queue(&queue)?;
+    leader.queue(queue)?;
     // The settings that stay are written back, so they come from the ledger: the scheduler's copy has no checksum.
-    let record = node.ledger.queue(&queue).await?;
+    let record = node.ledger.queue(queue).await?;
     let keys = node.keyring.open_soon(&record.sets[record.sets.current]).await?;
     let (settings, workload) = (wanted.over(record.settings), keys.proof_system.workload());
     let [before, fit] = [record.settings, settings]
-        .map(|settings| leader.view(|scheduler, _| scheduler.fit(&queue, &settings, &keys.record, &workload)));
+        .map(|settings| leader.view(|scheduler, _| scheduler.fit(queue, &settings, &keys.record, &workload)));
     if !wanted.dry_run {
         // On a fleet that is too small already, a change that asks for no more is allowed.
         refuse_unless(fit.fits || wanted.force || fit.workers_needed <= before.workers_needed, fit)?;
-        change(&leader, &queue, QueueChange::Set(settings)).await?;
+        change(&call, &leader, QueueChange::Set(settings)).await?;
     }
     Ok(Json(fit))
 }
 
 pub(super) async fn remove(call: Call, leader: Leading) -> Answer<StatusCode> {
-    change(&leader, &call.queue, QueueChange::Remove).await
+    change(&call, &leader, QueueChange::Remove).await
 }
 
 /// A removed queue's name with keys that it never had may be another tenant's, whom the old tokens must not reach.
@@ -149,7 +150,11 @@ pub(super) async fn open_folder(node: &Node, name: &str) -> Answer<Arc<OpenKeys>
     node.keyring.open(name, manifest.digest().0).await.map_err(|error| refuse(error.may_pass, error.to_string()))
 }
 
-pub(super) async fn change(leader: &Arc<Leader>, queue: &str, change: QueueChange) -> Answer<StatusCode> {
+pub(super) async fn change(call: &Call, leader: &Arc<Leader>, change: QueueChange) -> Answer<StatusCode> {
+    ticket::redeem(call, leader, write(leader, &call.queue, change)).await
+}
+
+async fn write(leader: &Arc<Leader>, queue: &str, change: QueueChange) -> Answer<StatusCode> {
     match leader.change_queue(queue, change).await {
         Ok(record) => {
             let sets = &record.sets;

@@ -8,13 +8,19 @@ use tutti_ledger::Error;
 use tutti_scheduler::Event;
 
 use super::call::{Answer, Call, Leading};
+use super::ticket;
 use crate::problem::Problem;
 
-pub(super) async fn drain(Call { item: name, .. }: Call, leader: Leading) -> Answer<(StatusCode, Json<Draining>)> {
+pub(super) async fn drain(call: Call, leader: Leading) -> Answer<(StatusCode, Json<Draining>)> {
+    let name = call.item.clone();
     if !leader.view(|scheduler, _| scheduler.knows_worker(&name)) {
         return Err(Problem::not_found(format!("no worker is named {name}; /v1/cluster lists them")));
     }
-    leader.handle(Event::Drain(name.clone()));
+    let order = async {
+        leader.handle(Event::Drain(name.clone()));
+        Ok(())
+    };
+    ticket::redeem(&call, &leader, order).await?;
     Ok((StatusCode::ACCEPTED, Json(Draining { draining: name })))
 }
 

@@ -1,6 +1,7 @@
-//! What a coordinator does with a batch that a standby has passed on.
+//! What a coordinator does with a request that a standby has passed on, or that was held up on its way.
 
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tutti_client::{Client, QueueSettings};
 use tutti_net::Connector;
 use tutti_net::credentials;
 
@@ -29,4 +30,53 @@ async fn a_batch_that_was_held_up_until_a_later_term_is_not_saved() {
     assert_eq!(cluster.client.status().await.unwrap().last_accepted, 0);
     assert_eq!(forward(&cluster, epoch, &batch).await, "202");
     cluster.proof(1).await;
+}
+
+/// Stands for a slow link to a coordinator. It gives the first request that it gets, and never answers.
+async fn held_up_request(link: tokio::net::TcpListener) -> Vec<u8> {
+    let (mut stream, mut request) = (link.accept().await.unwrap().0, Vec::new());
+    while !request.ends_with(b"\r\n\r\n") {
+        request.push(stream.read_u8().await.unwrap());
+    }
+    request
+}
+
+/// Sends the bytes of a request to a coordinator, and returns the answer's status.
+async fn deliver(cluster: &Cluster, coordinator: &str, request: &[u8]) -> String {
+    let mut stream = tokio::net::TcpStream::connect(cluster.flag(coordinator, "--api")).await.unwrap();
+    stream.write_all(request).await.unwrap();
+    let mut start = [0; "HTTP/1.1 200".len()];
+    stream.read_exact(&mut start).await.unwrap();
+    String::from_utf8_lossy(&start[9..]).into()
+}
+
+#[tokio::test]
+async fn a_late_copy_of_a_change_does_not_undo_the_next_change() {
+    let cluster = Cluster::start(&format!("{TINY} --workers 1 --coordinators 3")).await;
+    let keeping = |count| QueueSettings { keep_outcomes: Some(count), force: true, ..QueueSettings::default() };
+    let link = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let urls = [&format!("http://{}", link.local_addr().unwrap()), cluster.url()].map(|url| url.parse().unwrap());
+    let (client, mistake) = (Client::new(urls.into(), cluster.token(), None).unwrap(), keeping(1));
+    let (first_copy, confirmed) = tokio::join!(held_up_request(link), client.set_queue("default", &mistake));
+    confirmed.unwrap();
+
+    // A copy may also be held up after it has been given a ticket.
+    let patch = || cluster.request("coordinator-0", "PATCH", "/v1/queues/default?keep_outcomes=1&force=true");
+    let mut ticket = None;
+    eventually("the leader gives a ticket", async || {
+        let answer = patch().header("tutti-ticket", "none").send().await.unwrap();
+        ticket = answer.headers().get("tutti-ticket").map(|ticket| ticket.to_str().unwrap().to_owned());
+        answer.status() != 503
+    })
+    .await;
+    let with_ticket = format!("tutti-ticket: {}", ticket.unwrap_or_default());
+    let second_copy = String::from_utf8_lossy(&first_copy).replace("tutti-ticket: none", &with_ticket);
+
+    cluster.client.set_queue("default", &keeping(1000)).await.unwrap();
+    for coordinator in cluster.names("coordinator") {
+        for copy in [&first_copy, second_copy.as_bytes()] {
+            eventually("it is answered", async || deliver(&cluster, &coordinator, copy).await != "503").await;
+            assert_eq!(cluster.client.queues().await.unwrap()[0].keep_outcomes, Some(1000));
+        }
+    }
 }
