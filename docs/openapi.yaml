@@ -320,8 +320,8 @@ paths:
       operationId: addQueue
       summary: Add a queue if it fits. A setting that is left out follows the coordinators' flag
       description: >-
-        A name that was removed carries on from its last id. It is safe to repeat. After 503 or no answer the queue may
-        or may not be added, so ask again.
+        A name that was removed carries on from its last id, and keeps its `keep_outcomes` if the flag is lower. It is safe to
+        repeat. After 503 or no answer the queue may or may not be added, so ask again.
       parameters:
         - name: keys
           in: query

@@ -68,7 +68,8 @@ pub(super) async fn add(call: Call, leader: Leading) -> Answer<Json<Fit>> {
     let own_folder = if **queue == *DEFAULT_QUEUE { FIRST_KEYS } else { queue };
     let keys = open_folder(node, wanted.keys.as_deref().unwrap_or(own_folder)).await?;
     check_no_tokens_are_left(node, queue, &keys).await?;
-    let settings = wanted.over(QueueSettings::default());
+    let keep_outcomes = outcomes_kept_before(node, queue).await?;
+    let settings = wanted.over(QueueSettings { keep_outcomes, ..QueueSettings::default() });
     let fit = leader.view(|scheduler, _| scheduler.fit(queue, &settings, &keys.record, &keys.proof_system.workload()));
     // A queue that is there already is no new load. The ledger says whether this request repeats the one that added it.
     let must_fit = !wanted.force && leader.queue(queue).is_err();
@@ -77,6 +78,13 @@ pub(super) async fn add(call: Call, leader: Leading) -> Answer<Json<Fit>> {
         change(&call, &leader, QueueChange::Add { settings, keys: keys.record.clone() }).await?;
     }
     Ok(Json(fit))
+}
+
+/// The name's own `keep_outcomes`, if the coordinators' flag would delete outcomes that it has kept.
+async fn outcomes_kept_before(node: &Node, queue: &str) -> Answer<Option<u64>> {
+    let earlier = node.ledger.queues().await?.into_iter().find(|record| *record.name == *queue);
+    let own = earlier.and_then(|record| record.settings.keep_outcomes);
+    Ok(own.filter(|&own| node.options.keep_outcomes.is_some_and(|default| default < own)))
 }
 
 /// A restore is given the last id of each queue in service. Any other may have been added after the backup, or added again.

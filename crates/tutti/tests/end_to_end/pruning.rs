@@ -129,3 +129,17 @@ async fn a_ledger_that_is_not_pruned_is_full_before_it_outgrows_a_members_memory
     succeeds(&mut cluster.tutti("queue set default --keep-outcomes 10 --force"));
     cluster.prove(3).await;
 }
+
+#[tokio::test]
+async fn a_queue_that_is_added_again_keeps_as_many_outcomes_as_before() {
+    let cluster = Cluster::start(&format!("{TINY} --workers 1 --coordinator-flag=--keep-outcomes=1")).await;
+    succeeds(&mut cluster.tutti("queue set default --keep-outcomes 1000 --force"));
+    for seed in 1..=2 {
+        cluster.prove(seed).await;
+    }
+    for step in ["remove default", "add default --force", "add default --force"] {
+        succeeds(&mut cluster.tutti(&format!("queue {step}")));
+    }
+    assert_eq!(cluster.client.queues().await.unwrap()[0].keep_outcomes, Some(1000));
+    cluster.proof(1).await;
+}
