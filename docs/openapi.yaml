@@ -506,7 +506,7 @@ paths:
         - $ref: "#/components/parameters/Ticket"
       responses:
         "202":
-          description: The worker is draining.
+          description: The worker is draining. That outlasts a change of leader, unless the worker hears nothing more from this one.
           content:
             application/json:
               schema: { $ref: "#/components/schemas/Draining" }

@@ -96,6 +96,8 @@ pub enum Order {
     /// The worker's memory may be damaged, and nothing says where: start the program again in place, under the same
     /// [`Inventory::boot`].
     Restart,
+    /// An operator wants the worker to stop. It answers with [`Report::Draining`], and tells each later leader.
+    Drain,
 }
 
 /// The tasks of one run that a worker is to deliver.

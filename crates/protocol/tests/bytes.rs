@@ -60,6 +60,7 @@ fn from_a_coordinator() {
         (Down::Order(Order::Dismiss), "0008"),
         (Down::Order(Order::Expect(Some(JobId(7)))), "00090107"),
         (Down::Order(Order::Restart), "000a"),
+        (Down::Order(Order::Drain), "000b"),
         (Down::Leads(Some(4)), "010104"),
         (Down::Ledger(ledger), "0201020301"),
         (Down::Mark(Bytes::from_static(b"m")), "03016d"),

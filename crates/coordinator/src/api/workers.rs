@@ -1,15 +1,21 @@
 //! Taking a worker out of the cluster.
 
+use std::time::Duration;
+
 use axum::Json;
 use axum::http::StatusCode;
+use tokio::time::{Instant, sleep};
 use tracing::warn;
 use tutti_api::{Draining, Revoked};
 use tutti_ledger::Error;
 use tutti_scheduler::Event;
 
 use super::call::{Answer, Call, Leading};
+use super::forward::POLL_PERIOD;
 use super::ticket;
 use crate::problem::Problem;
+
+const DRAIN_ANSWER_WAIT_MAX: Duration = Duration::from_secs(2);
 
 pub(super) async fn drain(call: Call, leader: Leading) -> Answer<(StatusCode, Json<Draining>)> {
     let name = call.item.clone();
@@ -21,6 +27,11 @@ pub(super) async fn drain(call: Call, leader: Leading) -> Answer<(StatusCode, Js
         Ok(())
     };
     ticket::redeem(&call, &leader, order).await?;
+    // Until the worker knows, the drain would end with this term. One that is stuck can be drained all the same.
+    let deadline = Instant::now() + DRAIN_ANSWER_WAIT_MAX;
+    while leader.view(|scheduler, _| scheduler.is_unaware_of_drain(&name)) && Instant::now() < deadline {
+        sleep(POLL_PERIOD).await;
+    }
     Ok((StatusCode::ACCEPTED, Json(Draining { draining: name })))
 }
 

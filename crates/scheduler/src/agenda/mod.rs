@@ -208,6 +208,7 @@ impl<S> Agenda<S> {
                 let is_computing = !self.running.is_empty() || !self.runnable().is_empty();
                 reports.push(Report::Echo { number, is_computing });
             }
+            Order::Drain => self.drain(reports),
             Order::Dismiss => self.is_dismissed = true,
             Order::Expect(job) => self.expected = job,
         }

@@ -176,7 +176,7 @@ impl Scheduler {
                     self.on_report(id, report);
                 }
             }
-            Event::Drain(name) => self.workers.named(&name).into_iter().for_each(|id| self.drain(id)),
+            Event::Drain(name) => self.workers.named(&name).into_iter().for_each(|id| self.drain(id, false)),
             Event::Ledger(change) => self.on_change(change),
             Event::KeysOpened { set, workload } => self.key_sets.on_opened(set, workload),
             Event::Opened { job, queue, set, idempotency_key, began_at } => {
@@ -468,8 +468,13 @@ impl Scheduler {
         self.tick_soon();
     }
 
-    fn drain(&mut self, id: WorkerId) {
+    /// No ledger holds a drain, so the worker must know of it, to tell the next leader.
+    fn drain(&mut self, id: WorkerId, is_workers_word: bool) {
         self.workers[id].is_draining = true;
+        self.workers[id].knows_of_drain |= is_workers_word;
+        if !self.workers[id].knows_of_drain {
+            self.out.send(&self.workers[id], Order::Drain);
+        }
         self.workers.has_changed = true;
     }
 

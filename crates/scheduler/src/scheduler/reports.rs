@@ -29,7 +29,7 @@ impl Scheduler {
             }
             Report::KeyLost(key) => self.on_key_lost(id, key),
             Report::Ability(set, ability) => self.on_ability(id, set, &ability),
-            Report::Draining => self.drain(id),
+            Report::Draining => self.drain(id, true),
             Report::Problems(problems) => self.workers[id].set_problems(&problems),
         }
         if self.workers[id].health != before {
@@ -86,6 +86,9 @@ impl Scheduler {
         }
         self.on_abandoned(id, |_| true);
         self.workers.on_inventory(id, inventory, self.now);
+        if self.workers[id].is_draining {
+            self.drain(id, false);
+        }
         // An inventory is no older than the term. Later in a term, it may have been held up by a partition and have
         // outlived its sender.
         if self.now > self.began_at + self.config.tuning.down_after {

@@ -26,6 +26,11 @@ impl Scheduler {
         self.workers.named(name).is_some_and(|id| self.workers[id].link.is_some())
     }
 
+    /// Whether a worker of this name is connected, and has yet to say that it is draining.
+    pub fn is_unaware_of_drain(&self, name: &str) -> bool {
+        self.knows_worker(name) && self.workers.named(name).is_some_and(|id| !self.workers[id].knows_of_drain)
+    }
+
     /// The fleet in a few numbers, as the clients of one queue see it. `None` if there is no such queue.
     pub fn summary(&self, queue: &str) -> Option<Summary> {
         let queue = self.queues.named(queue)?;

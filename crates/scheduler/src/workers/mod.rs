@@ -159,6 +159,7 @@ impl Workers {
         worker.running = None;
         worker.problems.clear();
         worker.is_draining |= inventory.is_draining;
+        worker.knows_of_drain = inventory.is_draining;
         worker.cores = inventory.cores.clamp(1, CORES_MAX);
         worker.disk_bytes = inventory.disk_bytes;
         worker.point_ns = inventory.point_ns.max(1);

@@ -80,6 +80,8 @@ pub(crate) struct Worker {
     pub contact: Contact,
     /// Whether it wants to stop, or an operator wants it to.
     pub is_draining: bool,
+    /// Whether it has said that it is draining. It will then tell the next leader too.
+    pub knows_of_drain: bool,
     /// What the worker says is wrong with the stores of sets of keys, for an operator to read. It decides nothing.
     pub problems: Vec<(KeySetId, String)>,
 

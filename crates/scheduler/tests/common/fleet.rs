@@ -115,6 +115,19 @@ impl Fleet {
         }
     }
 
+    /// A new leader takes over the batch, and every worker dials it.
+    pub fn replace_leader(&mut self, job: JobId) {
+        let workers = self.agendas.len();
+        self.scheduler = super::scheduler_with(self.slices, Config::new(workers as u32));
+        (0..workers).for_each(|worker| self.connect(worker));
+        self.events.extend(super::upload(job, vec![Bytes::new(); self.slices as usize]));
+        self.handle(super::saved(1, super::record(job)));
+    }
+
+    pub fn is_dismissed(&self, worker: usize) -> bool {
+        self.agendas[worker].is_dismissed()
+    }
+
     pub fn is_proven(&self) -> bool {
         matches!(self.outcomes[..], [Outcome::Proof(_)])
     }
