@@ -11,9 +11,7 @@ Pruning [reads the single keys a page at a time](bug-first-packing-slowed-every-
 
 To tell every old key from a new one takes some bytes for each, so the file must still grow: by 27 MiB and under 3,000 entries a year.
 
-**Still open.** A ledger that keeps every outcome has three entries for each batch, and so has a million after a year. Packing outcomes too would not
-be enough: they take a gigabyte a year, and etcd maps its whole file into memory. Neither the chart nor the systemd unit limits a member's memory, so none
-is killed for it. `a_ledger_that_is_not_pruned_is_full_before_it_outgrows_a_members_memory` shows it, and is expected to fail.
+A ledger that keeps every outcome has three entries for each batch. It [counts as full](bug-kept-outcomes-outgrew-the-memory.md) before they outgrow the memory.
 
 **Test.** `a_ledger_that_is_pruned_stops_growing` and the two after it, in `crates/ledger/tests/pruning.rs`. Also
 `a_key_that_is_packed_while_it_is_being_read_is_not_missed`, and on each engine `the_idempotency_keys_of_an_old_ledger_are_packed_when_it_is_first_pruned`.

@@ -185,9 +185,14 @@ async fn survey(peers: &Peers) -> Vec<MemberStatus> {
                 let objection = history.and_then(|history| history.objection(&reports, &report));
                 let activity = activity(&report, commits, objection, advice);
                 let news = String::from_iter(
-                    [trouble_news(&report), memory_news(&report), replacement_news(&report), earlier_copies_news(&report)]
-                        .into_iter()
-                        .flatten(),
+                    [
+                        trouble_news(&report),
+                        memory_news(&report),
+                        replacement_news(&report),
+                        earlier_copies_news(&report),
+                    ]
+                    .into_iter()
+                    .flatten(),
                 );
                 format!("{}, release {}, {activity}{news}", report.name, report.release)
             }

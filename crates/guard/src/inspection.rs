@@ -76,7 +76,8 @@ impl Inspection<'_> {
             self.report.send_modify(|report| {
                 report.scrubs.ended = report.scrubs.begun;
                 report.flaw = damage;
-                report.quota_bytes = if entries < self.options.entries_max() { self.options.quota_mib << 20 } else { 0 };
+                report.quota_bytes =
+                    if entries < self.options.entries_max() { self.options.quota_mib << 20 } else { 0 };
             });
             let rest = (began.elapsed() * SCRUB_REST_FACTOR).clamp(SCRUB_REST_MIN, SCRUB_REST_MAX);
             timeout(rest, self.scrub_wanted.notified()).await.ok();

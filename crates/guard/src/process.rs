@@ -153,7 +153,8 @@ pub fn spawn(options: &Options, identity: &Identity, birth: &Birth, detour: &Det
     }
     // etcd takes flags from ETCD_* variables, and proxies from others.
     command.env_clear().envs(std::env::var_os("PATH").map(|path| ("PATH", path)));
-    command.env("GOMEMLIMIT", format!("{}MiB", options.memory_mib));
+    // Go lets garbage fill this much. The rest is for the guard, the lobby, and what Go does not count.
+    command.env("GOMEMLIMIT", format!("{}MiB", options.memory_mib / 8 * 7));
     if let Some(proxy) = detour.proxy {
         let direct: Vec<_> =
             options.cluster.members.iter().map(|member| authority(&member.peer_url()).to_owned()).collect();

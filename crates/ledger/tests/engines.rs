@@ -36,7 +36,8 @@ async fn etcd() -> Engine {
     for member in 0..3 {
         let (name, data_dir) = (format!("ledger-{member}"), dir.path().join(member.to_string()));
         let (cluster, etcd) = (cluster.clone(), "etcd".into());
-        let options = tutti_guard::Options { name, member, cluster, data_dir, etcd, bind: None, quota_mib: 64, memory_mib: 1024 };
+        let options =
+            tutti_guard::Options { name, member, cluster, data_dir, etcd, bind: None, quota_mib: 64, memory_mib: 1024 };
         tokio::spawn(async { tutti_guard::run_until(options, std::future::pending()).await.unwrap() });
     }
     tutti_guard::find_etcd("etcd".as_ref()).unwrap_or_else(|error| panic!("{error}"));

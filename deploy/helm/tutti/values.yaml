@@ -66,6 +66,7 @@ ledger:
   # Create the ledger on `helm install`, and never on an upgrade. If your tool renders the chart afresh each time, as
   # Argo CD does, set this to false once the ledger exists. Set it to false too if a lost ledger is to be restored.
   init: true
+  # A member keeps to 1 GiB. To keep more outcomes than fit in that, put --memory-mib in extraArgs: see docs/ledger.md.
   resources:
     requests: { cpu: 1, memory: 2Gi }
   # It must sync quickly.
