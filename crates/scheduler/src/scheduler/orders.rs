@@ -150,8 +150,9 @@ impl Scheduler {
                 witness_ms_max: 0,
             };
             if let Some(batch) = self.queues.batch_mut(job) {
-                let usual_limit =
-                    self.key_sets.costs_in_use(set).witness_limit(slice, self.workers.task_time(batch.srs));
+                let costs = self.key_sets.costs_in_use(set);
+                let task_time = self.workers.task_time_for_witness(id, batch.srs, costs.workload.msm_points);
+                let usual_limit = costs.witness_limit(slice, task_time);
                 let limit = batch.crashes.limit(usual_limit);
                 assignment.witness_ms_max = u32::try_from(limit.as_millis()).unwrap_or(u32::MAX);
                 assignment.generation = batch.generation;

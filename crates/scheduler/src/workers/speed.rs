@@ -11,6 +11,8 @@ use crate::costs::TIME_RATIO_MAX;
 /// The seconds that a task of cost 1 is assumed to take until any worker has reported one. It errs on the long
 /// side, so that nobody is called late or hung on a guess.
 const PACE_UNKNOWN: f32 = 1.0;
+/// No task takes more processor time than this many times what the worker measured at its start.
+const BENCHMARK_RATIO_MAX: f32 = 16.0;
 /// A worker's reports cannot put its pace outside this range, in seconds for a task of cost 1, so that no forecast
 /// overflows or divides by zero.
 pub(super) const PACE_RANGE: (f32, f32) = (1e-6, 1e4);
@@ -30,6 +32,14 @@ impl Workers {
     /// The typical pace as a duration, or [`PACE_UNKNOWN`] before any task has been reported.
     pub fn task_time(&self, srs: SrsId) -> Duration {
         Duration::from_secs_f32(self.typical_pace(srs).unwrap_or(PACE_UNKNOWN))
+    }
+
+    /// The task time that a worker's limit for a witness goes by. Paces are by the clock, so one long pause can raise
+    /// them a thousandfold. That must not let an endless witness keep the worker for an hour.
+    pub fn task_time_for_witness(&self, id: WorkerId, srs: SrsId, msm_points: f32) -> Duration {
+        let benchmark = self[id].point_ns as f32 / 1e9 * msm_points;
+        let seconds = self.typical_pace(srs).unwrap_or(PACE_UNKNOWN);
+        Duration::from_secs_f32(seconds.min((benchmark * BENCHMARK_RATIO_MAX).max(PACE_UNKNOWN)))
     }
 
     /// Learns from a finished task, and returns how many times longer it took than was forecast.

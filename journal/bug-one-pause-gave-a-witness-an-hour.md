@@ -1,0 +1,14 @@
+# After one long pause, an endless witness could keep a worker for an hour
+
+**How it showed.** In the simulator, with [checks that crash](bug-old-orders-held-a-workers-memory.md), at mayhem's seed 161. The only worker hung for 96 s in its first task. A batch whose
+witness never ends then had it for 330 s, and next for an hour, while every other batch waited.
+
+**Cause.** A witness's limit is in processor time, but came from the fleet's pace, which is by the clock. The first task sets that pace, however long it takes.
+
+**Fix.** For this limit, the pace counts as at most 16 times what the worker measured at its start, or 1 s if that is more. A witness that needs longer is given longer, as before.
+
+**Test.** `one_long_task_does_not_give_an_endless_witness_an_hour`, in `simulator/tests/chaos.rs`.
+
+**Cost.** None that we have seen.
+
+**Found by** the developers, with the simulator.
