@@ -26,6 +26,8 @@ pub(crate) struct Run {
     pub cause: Option<Cause>,
     /// The unsealed upload whose work on this slice the worker may still have.
     pub resumes: Option<JobId>,
+    /// Whether the worker may still follow an order for it from an earlier leader or connection.
+    pub has_old_order: bool,
     /// Whether the worker has yet to be told of a change.
     pub is_changed: bool,
 }
@@ -56,6 +58,7 @@ impl Assignments {
     pub fn adopt(&mut self, worker: WorkerId, id: RunId, done: TaskSet) {
         let run = self.find_or_add(worker, id, None);
         run.done = done;
+        run.has_old_order = true;
         run.has_input = true;
     }
 
@@ -83,9 +86,18 @@ impl Assignments {
         }
     }
 
-    /// No longer asks any worker for anything of a batch.
+    /// No longer asks any worker for anything of a batch. A run that was left waiting for a challenge would keep its
+    /// memory from every later batch, so old orders are taken back too.
     pub fn take_all(&mut self, job: JobId) {
-        self.update_job(job, |run| std::mem::take(&mut run.wanted) != TaskSet::NONE);
+        self.update_job(job, |run| std::mem::take(&mut run.wanted) != TaskSet::NONE || run.has_old_order);
+    }
+
+    /// As [`Assignments::take_all`], for a worker that has dialled since the batch ended.
+    pub fn take_old_orders(&mut self, worker: WorkerId, job: JobId) {
+        for run in self.runs.get_mut(worker.index()).into_iter().flatten().filter(|run| run.id.job == job) {
+            run.is_changed = true;
+            self.changed.insert(worker);
+        }
     }
 
     /// Applies `change` to each run of a batch. Where `change` returns true, the run's worker is sent a new order.
@@ -121,6 +133,7 @@ impl Assignments {
             for run in runs.iter_mut().filter(|run| run.is_changed) {
                 changes.push((worker, *run));
                 run.is_changed = false;
+                run.has_old_order = false;
                 run.has_input = true;
             }
         }

@@ -34,6 +34,11 @@ impl Queues {
         self.list.iter().find(|queue| queue.batches.iter().any(|batch| batch.job == job))
     }
 
+    /// The batches whose rounds have ended, and that wait to be published.
+    pub fn ended_jobs(&self) -> impl Iterator<Item = JobId> {
+        self.list.iter().flat_map(|queue| &queue.batches).filter(|batch| batch.has_ended()).map(|batch| batch.job)
+    }
+
     /// The keys that a batch is proven with.
     pub fn set_of(&self, job: JobId) -> Option<KeySetId> {
         self.list.iter().flat_map(|queue| &queue.batches).find(|batch| batch.job == job).map(|batch| batch.set)

@@ -128,6 +128,7 @@ impl Scheduler {
                 self.assignments.adopt(id, run, done);
             }
         }
+        self.queues.ended_jobs().for_each(|job| self.assignments.take_old_orders(id, job));
     }
 
     fn on_done(&mut self, id: WorkerId, done: Done) {
