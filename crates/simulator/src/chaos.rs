@@ -41,6 +41,7 @@ impl Scenario {
             queues: vec![Queue::default()],
             batches,
             faults: Vec::new(),
+            do_checks_crash: false,
             defect: None,
             is_traced: false,
         };

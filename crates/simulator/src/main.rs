@@ -75,6 +75,9 @@ struct Draw {
     /// Any of the three, with most batches sent while they fill, and some of those broken off and sent again.
     #[arg(long, conflicts_with_all = ["workers", "mayhem", "rollups"])]
     streams: bool,
+    /// The leader's checks crash on what crashes workers, so that workers must confirm it.
+    #[arg(long)]
+    crashing_checks: bool,
 }
 
 #[derive(Clone, Copy, ValueEnum)]
@@ -111,13 +114,14 @@ fn main() -> ExitCode {
 
 impl Draw {
     fn scenario(self, seed: u64) -> Scenario {
-        match self.workers {
+        let scenario = match self.workers {
             Some(workers) => Scenario::chaos_on(seed, (workers * 7).div_ceil(8), workers),
             None if self.mayhem => Scenario::mayhem(seed),
             None if self.rollups => Scenario::rollups(seed),
             None if self.streams => Scenario::streams(seed),
             None => Scenario::chaos(seed),
-        }
+        };
+        Scenario { do_checks_crash: self.crashing_checks, ..scenario }
     }
 }
 

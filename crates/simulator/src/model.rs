@@ -200,6 +200,11 @@ impl Statement {
         self.flaw.filter(|_| is_seen).map_or(Ok(()), |flaw| Err(format!("{subject} is invalid: {flaw:?}")))
     }
 
+    /// Whether the circuit's code crashes or hangs on this slice, so that its check has no answer.
+    pub fn crashes_on(&self, slice: SliceId) -> bool {
+        matches!(self.input(slice), Input::Fatal | Input::Endless)
+    }
+
     pub fn combine(&self, id: u64, round: usize, replies: &[SliceReplies], verifies: bool) -> Verdict {
         let due: TaskSet = (0..=round).map(|round| self.table.replies_of(round)).collect();
         let reply = |slice: SliceId, task: TaskId| &replies[slice as usize][task.index()];

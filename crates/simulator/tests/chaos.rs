@@ -26,6 +26,28 @@ fn clusters_with_hangs_poison_cancellations_and_mixed_machines() {
     assert!(failures.is_empty(), "`tutti-simulator replay SEED --mayhem` shows each step of {failures:#?}");
 }
 
+fn mayhem_with_crashing_checks(seed: u64) -> Scenario {
+    Scenario { do_checks_crash: true, ..Scenario::mayhem(seed) }
+}
+
+#[test]
+fn clusters_whose_checks_crash_too() {
+    let failures = failures((0..500).collect(), mayhem_with_crashing_checks);
+    assert!(failures.is_empty(), "`tutti-simulator replay SEED --mayhem --crashing-checks` shows {failures:#?}");
+}
+
+/// A worker dials again, and keeps runs of a batch that is then proven without it, and waits behind one that needs it.
+#[test]
+fn old_orders_for_a_proven_batch_keep_no_memory_from_the_others() {
+    assert_eq!(run(&mayhem_with_crashing_checks(192)).err(), None);
+}
+
+/// The only worker hangs for 96 s in its very first task, which sets the fleet's pace.
+#[test]
+fn one_long_task_does_not_give_an_endless_witness_an_hour() {
+    assert_eq!(run(&mayhem_with_crashing_checks(161)).err(), None);
+}
+
 #[test]
 fn several_queues_with_chains_whose_keys_and_settings_change() {
     let failures =

@@ -63,7 +63,13 @@ impl World<'_> {
                 }
                 let msm = self.scenario.machines.msm.mul_f64(self.scenario.keys[statement.keys].slice_size);
                 let time = msm * if slice.is_some() { 8 } else { statement.slices } / 8;
-                self.tell_after(index, time, News::Event(Event::Checked { job, slice, result }));
+                let event = match (slice, result) {
+                    (Some(slice), Err(reason)) if self.scenario.do_checks_crash && statement.crashes_on(slice) => {
+                        Event::CheckCrashed { job, slice, reason }
+                    }
+                    (slice, result) => Event::Checked { job, slice, result },
+                };
+                self.tell_after(index, time, News::Event(event));
             }
             // Its answer is as good as on its way.
             Action::StopCheck { .. } => {}
