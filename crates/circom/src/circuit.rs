@@ -8,8 +8,8 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use tutti_circuit::batch::{Header, StreamSplitter, container_bytes_max, open_input};
 use tutti_circuit::{
-    Assets, AtTheEnd, BatchError, Circuit, Example, Footprint, Layout, NoWitness, Recipe, Shape, SliceId, Split, Splitter,
-    Unavailable, Witness, slice_asset,
+    Assets, AtTheEnd, BatchError, Circuit, Example, Footprint, Layout, NoWitness, Recipe, Shape, SliceId, Split,
+    Splitter, Unavailable, Witness, slice_asset,
 };
 
 use crate::encoding::load;

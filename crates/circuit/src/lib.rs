@@ -55,7 +55,8 @@ pub use builder::Builder;
 pub use chain::Chain;
 pub use check::{Broken, check, check_slice, dry_run};
 pub use circuit::{
-    BatchError, Circuit, Example, MACHINE_TROUBLE_EXIT_CODE, NoWitness, PLAIN_SLICE_COST, Refusal, Split, Unavailable, Witness,
+    BatchError, Circuit, Example, MACHINE_TROUBLE_EXIT_CODE, NoWitness, PLAIN_SLICE_COST, Refusal, Split, Unavailable,
+    Witness,
 };
 pub use digest::digest;
 pub use footprint::{Footprint, RareSlices};

@@ -17,8 +17,8 @@ use serde::{Deserialize, Serialize};
 use crate::batch::{self, Header, WORD_BYTES};
 use crate::chain::chain_copies;
 use crate::{
-    BatchError, Circuit, Example, Footprint, Gate, Layout, NoWitness, Row, Shape, ShapeError, SliceId, Split, Template, UNUSED,
-    Unavailable, Variable, Witness, connect,
+    BatchError, Circuit, Example, Footprint, Gate, Layout, NoWitness, Row, Shape, ShapeError, SliceId, Split, Template,
+    UNUSED, Unavailable, Variable, Witness, connect,
 };
 
 /// How many distinct gates the rows draw from.

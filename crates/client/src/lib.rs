@@ -262,7 +262,11 @@ impl Client {
     }
 
     /// A 200 alone confirms nothing: a gateway gives one with its sign-in page.
-    async fn send_expecting<T: DeserializeOwned + PartialEq>(&self, request: &Request, confirmation: T) -> Result<(), Error> {
+    async fn send_expecting<T: DeserializeOwned + PartialEq>(
+        &self,
+        request: &Request,
+        confirmation: T,
+    ) -> Result<(), Error> {
         let answer: T = serde_json::from_slice(&self.send_hedged(request).await?.body)?;
         if answer == confirmation {
             Ok(())

@@ -14,8 +14,8 @@ use rayon::ThreadPoolBuilder;
 use rustix::process::Signal;
 use serde::de::DeserializeOwned;
 use tutti_circuit::{
-    AssetHash, AssetSource, Assets, Broken, Circuit, Example, MACHINE_TROUBLE_EXIT_CODE, Recipe, Split, Unavailable, check,
-    check_slice, dry_run,
+    AssetHash, AssetSource, Assets, Broken, Circuit, Example, MACHINE_TROUBLE_EXIT_CODE, Recipe, Split, Unavailable,
+    check, check_slice, dry_run,
 };
 use tutti_keys::{Catalog, CurveName, NamedCurve};
 use tutti_prover::{Bls12_381, Bn254};
@@ -195,7 +195,8 @@ fn answer<F: PrimeField>(
         }
         Question::Example(slice) => match circuit.example(slice).map_err(|error| Failure::Unavailable(error.0))? {
             Example::Batch(body) => {
-                let mut split = circuit.split(&body).map_err(|_| unavailable("the circuit cannot split its example"))?;
+                let mut split =
+                    circuit.split(&body).map_err(|_| unavailable("the circuit cannot split its example"))?;
                 (0..).zip(&mut split.inputs).filter(|(other, _)| *other != slice).for_each(|(_, input)| input.clear());
                 Ok(Reply::Example(SplitBatch::new(circuit, split)).into())
             }

@@ -99,7 +99,10 @@ mod tests {
             ("sys/fs/cgroup/memory.oom.group", oom_group.to_string()),
             ("sys/fs/cgroup/memory.max", limit.to_owned()),
             ("sys/fs/cgroup/memory.current", ((own_mib + files_mib) << 20).to_string()),
-            ("sys/fs/cgroup/memory.stat", format!("anon 1\ninactive_file {half_of_files}\nactive_file {half_of_files}")),
+            (
+                "sys/fs/cgroup/memory.stat",
+                format!("anon 1\ninactive_file {half_of_files}\nactive_file {half_of_files}"),
+            ),
         ] {
             let path = root.path().join(name);
             std::fs::create_dir_all(path.parent().unwrap()).unwrap();

@@ -5,7 +5,9 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use tutti_circuit::random::{Params, Random};
-use tutti_circuit::{Example, BatchError, Circuit, Footprint, Layout, NoWitness, Shape, SliceId, Split, Unavailable, Witness};
+use tutti_circuit::{
+    BatchError, Circuit, Example, Footprint, Layout, NoWitness, Shape, SliceId, Split, Unavailable, Witness,
+};
 use tutti_kernels::{Backend, Scalar, msm_thread_bytes};
 use tutti_prover::{Bls12_381, Bn254, Budget, Curve, Prover, SliceKey, Task};
 

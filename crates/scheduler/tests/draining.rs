@@ -4,28 +4,39 @@ mod common;
 
 use std::time::Duration;
 
-use tutti_protocol::JobId;
-use tutti_scheduler::{Event, LinkId};
+use tutti_protocol::{JobId, Order};
+use tutti_scheduler::{Action, Event, LinkId};
 
 use crate::common::fleet::{Fleet, right};
 
 const JOB: JobId = JobId(1);
 
+fn at_work() -> Fleet {
+    let mut fleet = Fleet::new(4, 2, JOB);
+    while !fleet.actions.iter().any(|action| matches!(action, Action::Send(LinkId(0), Order::Assign(_)))) {
+        fleet.run(Duration::from_millis(10), |_, work| right(work));
+    }
+    fleet
+}
+
 #[test]
 fn an_operators_drain_outlasts_a_change_of_leader() {
-    for is_first_order_lost in [false, true] {
-        let mut fleet = Fleet::new(4, 2, JOB);
-        fleet.run(Duration::from_millis(50), |_, work| right(work));
-        fleet.frozen = is_first_order_lost.then_some(LinkId(0));
-        fleet.handle(Event::Drain("0".into()));
-        if fleet.frozen.take().is_some() {
-            fleet.handle(Event::Left(LinkId(0)));
-            fleet.connect(0);
-            fleet.handle(Event::Tick);
-        }
-        assert!(!fleet.is_dismissed(0), "it has left too soon to show anything");
-        fleet.replace_leader(JOB);
-        fleet.run(Duration::from_secs(10), |_, work| right(work));
-        assert!(fleet.is_proven() && fleet.is_dismissed(0) && !fleet.is_dismissed(1));
-    }
+    let mut fleet = at_work();
+    fleet.handle(Event::Drain("0".into()));
+    assert!(!fleet.is_dismissed(0), "it has left too soon to show anything");
+    fleet.replace_leader(JOB);
+    fleet.run(Duration::from_secs(10), |_, work| right(work));
+    assert!(fleet.is_proven() && fleet.is_dismissed(0) && !fleet.is_dismissed(1));
+}
+
+#[test]
+fn a_worker_that_has_missed_its_drain_is_told_on_its_next_link() {
+    let mut fleet = at_work();
+    fleet.frozen = Some(LinkId(0));
+    fleet.handle(Event::Drain("0".into()));
+    fleet.handle(Event::Left(LinkId(0)));
+    (fleet.frozen, fleet.actions) = (None, Vec::new());
+    fleet.connect(0);
+    fleet.handle(Event::Tick);
+    assert!(fleet.actions.iter().any(|action| matches!(action, Action::Send(LinkId(0), Order::Drain))));
 }

@@ -12,8 +12,8 @@ use ark_ff::PrimeField;
 use bytes::Bytes;
 use tutti_circuit::batch::{Header, container_bytes_max, open_input};
 use tutti_circuit::{
-    BatchError, Builder, Circuit, Example, Layout, NoWitness, Program, Refusal, Shape, ShapeError, SliceId, Split, Unavailable,
-    Variable, Witness, connect,
+    BatchError, Builder, Circuit, Example, Layout, NoWitness, Program, Refusal, Shape, ShapeError, SliceId, Split,
+    Unavailable, Variable, Witness, connect,
 };
 
 pub const KIND: &str = "overdraft";

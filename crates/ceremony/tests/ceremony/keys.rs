@@ -7,7 +7,7 @@ use ark_ff::PrimeField;
 use bytes::Bytes;
 use tutti_ceremony::{Curve, Error, HashedCircuit, Invalid, Progress, Runner, audit};
 use tutti_circuit::random::{Params, Random};
-use tutti_circuit::{Example, BatchError, Circuit, Layout, NoWitness, Shape, SliceId, Split, Unavailable, Witness};
+use tutti_circuit::{BatchError, Circuit, Example, Layout, NoWitness, Shape, SliceId, Split, Unavailable, Witness};
 use tutti_keys::{Hash, Manifest, SliceKeys};
 use tutti_prover::{Bn254, CoordinatorKey, SliceKey};
 

@@ -10,9 +10,9 @@ use bytes::Bytes;
 use serde::Deserialize;
 use sha3::{Digest, Keccak256};
 use tutti_ceremony::{Chain, Curve, Error, Hash, HashedCircuit, Header, audit};
-use tutti_circuit::{Example, 
-    BatchError, Cell, Circuit, Gate, Layout, Link, NoWitness, Row, Shape, SliceId, Split, Template, Unavailable,
-    Witness,
+use tutti_circuit::{
+    BatchError, Cell, Circuit, Example, Gate, Layout, Link, NoWitness, Row, Shape, SliceId, Split, Template,
+    Unavailable, Witness,
 };
 use tutti_kernels::Backend;
 use tutti_verifier::Rejected;

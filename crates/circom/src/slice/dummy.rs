@@ -14,7 +14,8 @@ impl<F: PrimeField> Slice<F> {
     /// One input of small values, which meets zero divisors, and one of large values, which is the most work.
     pub fn dummy_inputs(&self, public_inputs: usize) -> Vec<Bytes> {
         let input = |is_small| {
-            let mut hints = DummyHints { is_small, random: blake3::Hasher::new().finalize_xof(), given: BitWriter::default() };
+            let mut hints =
+                DummyHints { is_small, random: blake3::Hasher::new().finalize_xof(), given: BitWriter::default() };
             let mut values = vec![F::ZERO; self.layout.variables as usize];
             values[1..=public_inputs].fill_with(|| hints.draw());
             self.follow_plan(&mut values, &mut hints).expect("dummy hints never run out");

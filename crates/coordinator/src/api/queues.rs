@@ -56,7 +56,7 @@ impl Wanted {
 
 pub(super) async fn list(call: Call, leader: Leading) -> Json<Vec<Queue>> {
     let mut queues = leader.view(|scheduler, _| scheduler.queues());
-    queues.retain(|queue| call.caller.sees(queue.name));
+    queues.retain(|queue| call.caller.sees(&queue.name));
     Json(queues)
 }
 

@@ -4,9 +4,9 @@ use std::sync::Arc;
 
 use ark_ff::PrimeField;
 use bytes::Bytes;
-use tutti_circuit::{Example, 
-    BatchError, Circuit, Gate, Layout, NoWitness, Row, Shape, SliceId, Split, Template, UNUSED, Unavailable, Witness,
-    connect,
+use tutti_circuit::{
+    BatchError, Circuit, Example, Gate, Layout, NoWitness, Row, Shape, SliceId, Split, Template, UNUSED, Unavailable,
+    Witness, connect,
 };
 use tutti_kernels::Backend;
 use tutti_protocol::Verdict;

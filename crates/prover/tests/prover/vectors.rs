@@ -7,9 +7,9 @@ use ark_ec::short_weierstrass::Projective;
 use ark_ff::{FftField, Field, PrimeField};
 use bytes::Bytes;
 use serde::Deserialize;
-use tutti_circuit::{Example, 
-    BatchError, Cell, Circuit, Gate, Layout, Link, NoWitness, Row, Shape, SliceId, Split, Template, Unavailable,
-    Witness,
+use tutti_circuit::{
+    BatchError, Cell, Circuit, Example, Gate, Layout, Link, NoWitness, Row, Shape, SliceId, Split, Template,
+    Unavailable, Witness,
 };
 use tutti_kernels::Backend;
 use tutti_protocol::Verdict;

@@ -26,7 +26,8 @@ use bytes::Bytes;
 use rustix::process::{Signal, getpid, kill_process};
 use tutti::{Builtin, Catalog, Circuits, CurveName, Request, Traffic};
 use tutti_circuit::{
-    BatchError, Circuit, Example, Layout, NoWitness, Recipe, Refusal, Shape, SliceId, Split, Splitter, Unavailable, Witness,
+    BatchError, Circuit, Example, Layout, NoWitness, Recipe, Refusal, Shape, SliceId, Split, Splitter, Unavailable,
+    Witness,
 };
 
 const MAGIC: &[u8] = b"POISON";

@@ -95,7 +95,8 @@ pub async fn start_circom() -> (Cluster, Vec<u8>) {
     let dir = Folder::new();
     let r1cs = compiler::compile("factors", "bn128", "--O1", dir.path());
     compiler::witness(&r1cs, r#"{"product": 35, "factors": [5, 7]}"#, "witness.wtns");
-    let cluster = Cluster::launch(env!("CARGO_BIN_EXE_tutti-poisoned"), dir, "--circuit factors.r1cs --workers 1").await;
+    let cluster =
+        Cluster::launch(env!("CARGO_BIN_EXE_tutti-poisoned"), dir, "--circuit factors.r1cs --workers 1").await;
     succeeds(&mut cluster.tutti("circom pack witness.wtns --out batch"));
     let batch = std::fs::read(cluster.dir().join("batch")).unwrap();
     (cluster, batch)

@@ -8,7 +8,9 @@ use ark_bls12_381::Fr;
 use ark_ff::PrimeField;
 use bytes::Bytes;
 use tutti_circuit::batch::to_word;
-use tutti_circuit::{Example, BatchError, Circuit, Footprint, Layout, NoWitness, Shape, SliceId, Split, Unavailable, Witness};
+use tutti_circuit::{
+    BatchError, Circuit, Example, Footprint, Layout, NoWitness, Shape, SliceId, Split, Unavailable, Witness,
+};
 use tutti_payments::{Blobs, Params, Payments, State, Traffic, decode_blobs, encode_blobs, generate_sealed};
 use tutti_prover::{Bls12_381, CoordinatorKey, ProveError, Secrets, SliceKey};
 

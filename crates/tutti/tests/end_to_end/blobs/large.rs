@@ -10,9 +10,9 @@ use std::sync::Arc;
 use ark_bls12_381::Fr;
 use bytes::Bytes;
 use tutti_circuit::batch::{Header, container_bytes_max, open_input, to_word};
-use tutti_circuit::{Example, 
-    BatchError, Builder, Circuit, Layout, NoWitness, Program, Shape, SliceId, Split, Unavailable, Variable, Witness,
-    check_slice, connect,
+use tutti_circuit::{
+    BatchError, Builder, Circuit, Example, Layout, NoWitness, Program, Shape, SliceId, Split, Unavailable, Variable,
+    Witness, check_slice, connect,
 };
 use tutti_payments::{
     BLOB_BYTES, Blobs, Params, Payments, State, Traffic, decode_blobs, encode_blobs, generate_sealed,
