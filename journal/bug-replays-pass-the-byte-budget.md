@@ -31,6 +31,9 @@ replaying would keep P4 and break P1, which matters more.
 | Have two workers make each commitment | twice the work in every proof, and two may be wrong alike |
 | Check each commitment as it comes | only the rest of the proof can |
 | Have workers connect again, for a new budget | sends more, to satisfy the count |
+| After one failed proof, have two workers agree on the disputed slice | helps only if the next fault is on that slice too. To do so for all is the second option again, and a key with one holder has no second |
+| Keep a part of the budget from the probes, so that one replay always fits | a long upload's probes and a stall's take a fifth each. With fewer, a frozen worker counts as alive for longer, and a second replay still does not fit |
+| Count each replay as a new proof | changes the promise, and no byte that is sent |
 
 What is bounded is [the replays for each wrong worker](bug-all-holders-of-a-slice-were-wrong.md), and the bytes for each replay.
 

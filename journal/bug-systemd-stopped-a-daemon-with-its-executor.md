@@ -10,3 +10,4 @@ Under our systemd units, that kill would have stopped its worker or coordinator 
 **Test.** `the_services_outlast_an_executor_that_runs_out_of_memory` only reads the units. No test runs systemd out of memory.
 
 **Cost.** None. A chart cannot ask the same of Kubernetes, which with cgroup v2 kills a whole container unless its kubelet has `singleProcessOOMKill`.
+There [the executor is given up first](bug-container-was-killed-with-its-executor.md).

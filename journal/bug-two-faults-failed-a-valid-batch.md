@@ -30,6 +30,17 @@ core for 16 s or more. One that crashes waits while only one worker of several i
 That is a known issue, and `a_batch_that_crashes_fails_though_only_one_worker_of_several_is_left` is expected to fail: the leader
 sees just what it saw in the third way above, so no time limit could end the wait without failing that valid batch too.
 
+We looked again for evidence that could stand in for the second worker, and found none:
+
+| Evidence | Trouble |
+|---|---|
+| The one worker passes a control between two crashes | the faulty worker of the third way does that already: it builds every other slice |
+| More runs on the leader, or on that worker | a lasting fault repeats, and these are still the same two machines |
+| A standby runs the check too | a lone coordinator has none. With three it is a third machine, but needs a new request between coordinators, which is not built |
+| The absent workers have been gone for long | that says nothing of the one that is left |
+
+Meanwhile the batch is saved, and the status names both ways out. A failure cannot be taken back, so we keep the wait.
+
 ## Limit
 
 A batch is known to be bad only by what it does to machines. So a valid one still fails if the faults copy that exactly: the leader
