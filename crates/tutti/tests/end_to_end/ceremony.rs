@@ -60,6 +60,8 @@ async fn from_the_start_to_the_evm(curve: &str, circuit: &str, other_circuit: &s
     succeeds(&mut run(&format!("setup --ceremony c --dir other {other_circuit}")));
     std::fs::remove_dir_all(dir.path().join("c")).unwrap();
     succeeds(&mut run("audit"));
+    std::fs::write(dir.path().join("settings.toml"), "[audit]\ncontract = '0xdead'").unwrap();
+    fails_saying(run("audit").env("TUTTI_CONFIG", "settings.toml"), "give --rpc too");
     succeeds(&mut run(&format!("audit {circuit} --trust {ada} --trust {ben}")));
     fails_saying(&mut run(&format!("audit {circuit} --trust {impostor}")), "not in the chain");
     fails_saying(&mut run(&format!("audit {other_circuit}")), "not this circuit's");

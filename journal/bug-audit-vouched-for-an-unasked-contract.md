@@ -1,0 +1,13 @@
+# `tutti audit` said that a contract held the key, without asking it
+
+**How it showed.** The file of settings had `contract`, and no `rpc`. The audit passed, and said that the contract holds the key.
+
+**Cause.** The file's values reach clap as defaults, for which it checks no `requires`. The call was skipped without `rpc`, and the claim was printed from `contract` alone.
+
+**Fix.** The command itself refuses a contract with no endpoint.
+
+**Test.** The audits in the first test of `end_to_end/ceremony.rs`.
+
+**Cost.** None.
+
+**Found by** a tester of the operator's tools.
