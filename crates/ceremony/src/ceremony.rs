@@ -101,8 +101,7 @@ impl<C: Curve> Ceremony<C> {
             incoming.discard();
         }
         let Err(error) = saved else {
-            let names = tables.list().unwrap_or_default();
-            names.iter().filter(|name| self.has_passed(name)).for_each(|name| tables.within(name).discard());
+            self.discard_old_tables();
             return Ok(());
         };
         let Ok(now) = Self::open(self.store.clone()) else { return Err(error) };
@@ -114,6 +113,13 @@ impl<C: Curve> Ceremony<C> {
             return Ok(());
         }
         self.for_each_file(Store::admits).and(Err(error))
+    }
+
+    /// Deletes the tables that the chain has passed, as far as the store lets it.
+    pub fn discard_old_tables(&self) {
+        let tables = self.store.within(TABLES);
+        let names = tables.list().unwrap_or_default();
+        names.iter().filter(|name| self.has_passed(name)).for_each(|name| tables.within(name).discard());
     }
 
     /// Moves a table's files to their own folder, and reads them back from there.

@@ -160,6 +160,13 @@ impl Command {
                 let ceremony = Ceremony::<C>::open(store)?;
                 let accept = || -> Result<()> {
                     let upload = Ceremony::open(Store::open(&upload)?)?;
+                    // An earlier run may have been killed just after it had added the record.
+                    if upload.chain().as_bytes() == ceremony.chain().as_bytes() {
+                        let done = "Nothing was added: the upload's last contribution is the ceremony's last already.";
+                        return check.run(upload.chain(), done, |work, runner| {
+                            ceremony.check(work, runner).map(|()| ceremony.discard_old_tables())
+                        });
+                    }
                     let done = "The upload has passed, and is now the ceremony's last contribution.";
                     check.run(upload.chain(), done, |work, runner| ceremony.accept(&upload, work, runner))
                 };

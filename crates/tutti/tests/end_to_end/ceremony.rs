@@ -49,6 +49,7 @@ async fn from_the_start_to_the_evm(curve: &str, circuit: &str, other_circuit: &s
     let ben = fingerprint(&mut run("ceremony contribute c --name Ben --out upload"));
     let impostor = fingerprint(&mut run("ceremony contribute c --name Ben --out late"));
     succeeds(&mut run("ceremony accept c upload"));
+    assert!(succeeds(&mut run("ceremony accept c upload")).contains("Nothing was added"));
     fails_saying(&mut run("ceremony accept c late"), "came first");
     let listing = succeeds(&mut run("ceremony check c"));
     assert!(listing.contains(&format!("{ada}  Ada")) && listing.contains(&format!("{ben}  Ben")), "{listing}");

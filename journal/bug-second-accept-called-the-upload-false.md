@@ -1,0 +1,13 @@
+# A second `ceremony accept` called an accepted upload damaged or false
+
+**How it showed.** `accept` was killed after it had added the record, while it deleted the old table. Run again, it failed, and blamed the contributor.
+
+**Cause.** An upload had to be one record longer than the ceremony, and by then it was as long.
+
+**Fix.** If the two chains are the same, `accept` checks the ceremony's own table, deletes the old ones, and says that nothing was added.
+
+**Test.** The repeated `accept` in the first test of `end_to_end/ceremony.rs`.
+
+**Cost.** An upload that merely copies the ceremony now exits with 0 too, and says so.
+
+**Found by** a tester of the operator's tools.
