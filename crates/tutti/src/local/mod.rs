@@ -126,10 +126,13 @@ impl Cluster {
     }
 
     /// Why the cluster is not whole yet. It admits batches with less, but then one fault could stop it.
-    async fn hindrance(&self) -> Result<Option<String>> {
+    async fn hindrance(&mut self) -> Result<Option<String>> {
         match self.client.clone().with_patience(Duration::from_secs(1)).status_of_any_queue().await {
             Ok(Some(status)) if status.ready && status.admitting => {}
-            Ok(Some(status)) => return Ok(Some(status.problems.first().cloned().unwrap_or_default())),
+            Ok(Some(status)) => {
+                self.replace_workers(&status.credentials.map(|it| it.revoked).unwrap_or_default()).await?;
+                return Ok(Some(status.problems.first().cloned().unwrap_or_default()));
+            }
             Ok(None) => {} // With no queue, there are no keys to wait for.
             Err(_) => return Ok(Some("no coordinator leads yet".into())),
         }
@@ -138,6 +141,19 @@ impl Cluster {
         }
         let Some(ledger) = &self.ledger else { return Ok(None) };
         Ok(tutti_guard::status(ledger).await?.iter().find(|member| !member.works).map(ToString::to_string))
+    }
+
+    /// A name is revoked for good, so a worker that has one of these makes way for one with the next free name.
+    async fn replace_workers(&mut self, revoked: &[String]) -> Result<()> {
+        let is_revoked = |node: &Node| node.role == Role::Worker && revoked.contains(&node.name);
+        while let Some(index) = self.description.processes.iter().position(is_revoked) {
+            let nodes = &mut self.description.processes;
+            let is_free = |name: &String| !revoked.contains(name) && nodes.iter().all(|node| node.name != *name);
+            let name = (0_u64..).map(|k| format!("worker-{k}")).find(is_free).expect("the names never end");
+            nodes[index] = nodes::renamed(&nodes[index], name);
+            self.restart(index, &[]).await?;
+        }
+        Ok(())
     }
 
     /// The nodes of one role, each with the index that the other methods take.

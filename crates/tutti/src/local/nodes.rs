@@ -124,6 +124,13 @@ impl<'a> Plan<'a> {
     }
 }
 
+/// The same node under another name, with a disk and a log of its own.
+pub fn renamed(node: &Node, name: String) -> Node {
+    let (data_dir, log) = (node.data_dir.with_file_name(&name), node.log.with_file_name(format!("{name}.log")));
+    let argv = overridden(node.argv.clone(), &[format!("--name={name}"), format!("--data-dir={}", data_dir.display())]);
+    Node { role: node.role, name, pid: 0, data_dir, log, argv }
+}
+
 /// `flags` and `more`, which take the place of any with the same name.
 fn overridden(mut flags: Vec<String>, more: &[String]) -> Vec<String> {
     flags.retain(|flag| more.iter().all(|other| other.split('=').next() != flag.split('=').next()));

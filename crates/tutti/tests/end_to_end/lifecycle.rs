@@ -29,6 +29,15 @@ async fn a_killed_cluster_resumes_and_proves_what_it_had_acknowledged() {
 }
 
 #[tokio::test]
+async fn a_cluster_resumes_with_another_worker_in_place_of_a_revoked_one() {
+    let cluster = Cluster::start(&format!("{TINY} --workers 2")).await;
+    succeeds(&mut cluster.tutti("revoke worker-0"));
+    let cluster = Cluster::start_in(cluster.stop(Signal::TERM).await, "").await;
+    assert_eq!(cluster.names("worker"), ["worker-2", "worker-1"]);
+    cluster.prove(1).await;
+}
+
+#[tokio::test]
 async fn a_drained_worker_gives_up_its_slices() {
     let cluster = Cluster::start(&format!("{TINY} --workers 5")).await;
     let serving = async || {
