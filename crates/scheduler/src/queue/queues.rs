@@ -34,6 +34,10 @@ impl Queues {
         self.list.iter().find(|queue| queue.batches.iter().any(|batch| batch.job == job))
     }
 
+    pub fn has_open_batch(&self) -> bool {
+        self.list.iter().flat_map(|queue| &queue.batches).any(|batch| batch.is_open())
+    }
+
     /// The batches whose rounds have ended, and that wait to be published.
     pub fn ended_jobs(&self) -> impl Iterator<Item = JobId> {
         self.list.iter().flat_map(|queue| &queue.batches).filter(|batch| batch.has_ended()).map(|batch| batch.job)

@@ -276,7 +276,10 @@ impl Scheduler {
 
     fn activity(&self) -> Activity {
         let of_batches = self.queues.proving().map(|it| if it.is_open { Activity::Filling } else { Activity::Proving });
-        of_batches.max().unwrap_or(Activity::Idle)
+        // An upload's byte budget counts from its start, even if no input is whole for a long time.
+        of_batches
+            .max()
+            .unwrap_or_else(|| if self.queues.has_open_batch() { Activity::Filling } else { Activity::Idle })
     }
 
     /// Has the leader step aside if a saved batch waits for keys that workers can open, and it cannot. That costs every
