@@ -7,7 +7,10 @@ witness never ends then had it for 330 s, and next for an hour, while every othe
 
 **Fix.** For this limit, the pace counts as at most 16 times what the worker measured at its start, or 1 s if that is more. A witness that needs longer is given longer, as before.
 
-**Test.** `one_long_task_does_not_give_an_endless_witness_an_hour`, in `simulator/tests/chaos.rs`.
+Seeds 1517 and 2206 got to the hour another way. The limit grew sixteenfold with each try that was given out, even if the last had only been cut short, as by a quarantine.
+It now grows past the first step only for a try that has crashed.
+
+**Test.** `one_long_task_does_not_give_an_endless_witness_an_hour` and the one after it, in `simulator/tests/chaos.rs`.
 
 **Cost.** None that we have seen.
 

@@ -48,6 +48,12 @@ fn one_long_task_does_not_give_an_endless_witness_an_hour() {
     assert_eq!(run(&mayhem_with_crashing_checks(161)).err(), None);
 }
 
+/// Workers lose their long tries of an endless witness, to a quarantine or to another slice's crash.
+#[test]
+fn tries_that_were_cut_short_do_not_give_an_endless_witness_an_hour() {
+    assert_eq!(failures(vec![1517, 2206], mayhem_with_crashing_checks), [""; 0]);
+}
+
 #[test]
 fn several_queues_with_chains_whose_keys_and_settings_change() {
     let failures =

@@ -27,8 +27,10 @@ const LIMIT_MAX: Duration = Duration::from_secs(3600);
 #[derive(Debug, Default)]
 pub(crate) struct Crashes {
     state: State,
-    /// How many times the limit has grown.
+    /// How many times the limit has grown, if each long try has needed that.
     raises: u32,
+    /// How many of a suspect's long tries have crashed. One that was cut short does not show that it needs longer.
+    long_tries_crashed: u32,
     /// Whether the suspect's next try holds nothing back, so that a second worker may try it meanwhile.
     is_next_try_shared: bool,
     /// The slices that workers were given after the limit had grown.
@@ -55,9 +57,15 @@ enum State {
 impl Crashes {
     /// Takes a worker's report, and returns the slice to check. That is one at a time, however many workers report.
     pub fn on_report(&mut self, slice: SliceId, worker: WorkerId, now: Duration) -> SliceId {
+        let suspect = self.choose_suspect(slice, now);
         if self.long_tries.contains(&(slice, worker)) {
             self.confirmed.insert((slice, worker));
+            self.long_tries_crashed = self.long_tries_crashed.saturating_add((slice == suspect).into());
         }
+        suspect
+    }
+
+    fn choose_suspect(&mut self, slice: SliceId, now: Duration) -> SliceId {
         match self.state {
             State::Checking { suspect } => {
                 self.hold(suspect, now + RETRY_GAP);
@@ -88,7 +96,7 @@ impl Crashes {
     pub fn retry_now(&mut self, slice: SliceId, now: Duration) {
         if self.is_suspect(slice) {
             self.state = State::Holding { suspect: slice, retry_at: now };
-            self.raises = 1;
+            (self.raises, self.long_tries_crashed) = (1, 0);
             self.is_next_try_shared = !self.is_confirmed(slice);
         }
     }
@@ -137,7 +145,8 @@ impl Crashes {
 
     /// This batch's limit for a witness, given the usual one.
     pub fn limit(&self, usual: Duration) -> Duration {
-        usual.saturating_mul(LIMIT_GROWTH.saturating_pow(self.raises)).min(LIMIT_MAX)
+        let raises = self.raises.min(self.long_tries_crashed.saturating_add(1));
+        usual.saturating_mul(LIMIT_GROWTH.saturating_pow(raises)).min(LIMIT_MAX)
     }
 
     /// When a try that is given out now must have ended, if it is a long one.
@@ -192,6 +201,8 @@ mod tests {
         assert_eq!(held(&crashes, RETRY_GAP), [2]);
         crashes.on_input_sent(1, WORKER, crashes.limit(SECOND), RETRY_GAP);
         assert_eq!(held(&crashes, 2 * RETRY_GAP), [1, 2]);
+        assert_eq!(crashes.limit(SECOND), 16 * SECOND, "that try may only have been cut short");
+        crashes.on_report(1, WORKER, RETRY_GAP + 16 * SECOND);
         assert_eq!(crashes.limit(SECOND), 256 * SECOND);
         assert!(held(&crashes, 4 * RETRY_GAP).is_empty());
     }
