@@ -5,7 +5,7 @@ witness never ends then had it for 330 s, and next for an hour, while every othe
 
 **Cause.** A witness's limit is in processor time, but came from the fleet's pace, which is by the clock. The first task sets that pace, however long it takes.
 
-**Fix.** For this limit, the pace counts as at most 16 times what the worker measured at its start, or 1 s if that is more. A witness that needs longer is given longer, as before.
+**Fix.** For this limit, the pace counts as at most four times what the worker measured at its start, or 1 s if that is more. A witness that needs longer is given longer, as before.
 
 Seeds 1517 and 2206 got to the hour another way. The limit grew sixteenfold with each try that was given out, even if the last had only been cut short, as by a quarantine.
 It now grows past the first step only for a try that has crashed.

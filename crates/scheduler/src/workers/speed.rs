@@ -11,8 +11,8 @@ use crate::costs::TIME_RATIO_MAX;
 /// The seconds that a task of cost 1 is assumed to take until any worker has reported one. It errs on the long
 /// side, so that nobody is called late or hung on a guess.
 const PACE_UNKNOWN: f32 = 1.0;
-/// No task takes more processor time than this many times what the worker measured at its start.
-const BENCHMARK_RATIO_MAX: f32 = 16.0;
+/// A task is expected to take no more processor time than this many times what the worker measured at its start.
+const BENCHMARK_RATIO_MAX: f32 = 4.0;
 /// A worker's reports cannot put its pace outside this range, in seconds for a task of cost 1, so that no forecast
 /// overflows or divides by zero.
 pub(super) const PACE_RANGE: (f32, f32) = (1e-6, 1e4);
