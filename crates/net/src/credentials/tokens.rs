@@ -141,12 +141,13 @@ pub fn admin_token(dir: &Path) -> Result<String, Error> {
 
 fn parse_line(line: &str) -> Result<(String, Grant), String> {
     let (name, role, hash, queue) = match line.split_whitespace().collect::<Vec<_>>()[..] {
-        [name, role, hash, queue] => (name, role, hash, queue),
+        // One queue's name may begin another's, so only the newline shows that a name is whole.
+        [name, role, hash, queue] if line.ends_with('\n') || queue == ALL_QUEUES => (name, role, hash, queue),
         // A list from before there were queues. Without its newline, this may be a line that is still being copied.
         [name, role, hash] if line.ends_with('\n') => {
             (name, role, hash, if role.parse() == Ok(TokenRole::Admin) { ALL_QUEUES } else { FIRST_QUEUE })
         }
-        _ => return Err("each line must have a name, a role, a hash and a queue".into()),
+        _ => return Err("each line must have a name, a role, a hash and a queue, and end with a newline".into()),
     };
     let hash = hash.parse().map_err(|_| format!("the hash of {name} is not 64 hex digits"))?;
     Ok((name.into(), Grant { role: role.parse()?, queue: (queue != ALL_QUEUES).then(|| queue.into()), hash }))
