@@ -15,7 +15,8 @@ Go's collector is held to seven eighths of that memory, where it had all of it.
 | Charge each kept id against `--quota-mib` | a small quota would refuse batches with memory to spare, and an id that a restore lost has one entry, not three |
 | Go by etcd's resident memory | it swings twofold with Go's collector, and does not fall when outcomes are pruned |
 
-**Test.** `a_ledger_that_is_not_pruned_is_full_before_it_outgrows_a_members_memory`, in `end_to_end/pruning.rs`.
+**Test.** `a_ledger_that_is_not_pruned_is_full_before_it_outgrows_a_members_memory`, in `end_to_end/pruning.rs`. By hand, with 800,000 entries and the
+default: uploads were refused within 40 s of the restore, and taken again after pruning. No etcd was seen to have over 800 MiB beside its file's pages.
 
 **Cost.** A default ledger that is never pruned refuses batches after about 250,000, in all its queues. Room shows only at the next scrub, up to a minute after pruning.
 
