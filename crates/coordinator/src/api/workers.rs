@@ -1,20 +1,37 @@
 //! Taking a worker out of the cluster.
 
+use std::time::Duration;
+
 use axum::Json;
 use axum::http::StatusCode;
+use tokio::time::{Instant, sleep};
 use tracing::warn;
 use tutti_api::{Draining, Revoked};
 use tutti_ledger::Error;
 use tutti_scheduler::Event;
 
 use super::call::{Answer, Call, Leading};
+use super::forward::POLL_PERIOD;
+use super::ticket;
 use crate::problem::Problem;
 
-pub(super) async fn drain(Call { item: name, .. }: Call, leader: Leading) -> Answer<(StatusCode, Json<Draining>)> {
+const DRAIN_ANSWER_WAIT_MAX: Duration = Duration::from_secs(2);
+
+pub(super) async fn drain(call: Call, leader: Leading) -> Answer<(StatusCode, Json<Draining>)> {
+    let name = call.item.clone();
     if !leader.view(|scheduler, _| scheduler.knows_worker(&name)) {
         return Err(Problem::not_found(format!("no worker is named {name}; /v1/cluster lists them")));
     }
-    leader.handle(Event::Drain(name.clone()));
+    let order = async {
+        leader.handle(Event::Drain(name.clone()));
+        Ok(())
+    };
+    ticket::redeem(&call, &leader, order).await?;
+    // Until the worker knows, the drain would end with this term. One that is stuck can be drained all the same.
+    let deadline = Instant::now() + DRAIN_ANSWER_WAIT_MAX;
+    while leader.view(|scheduler, _| scheduler.is_unaware_of_drain(&name)) && Instant::now() < deadline {
+        sleep(POLL_PERIOD).await;
+    }
     Ok((StatusCode::ACCEPTED, Json(Draining { draining: name })))
 }
 

@@ -11,8 +11,8 @@ use ark_bls12_381::Fr;
 use bytes::Bytes;
 use tutti_circuit::batch::{Header, container_bytes_max, open_input, to_word};
 use tutti_circuit::{
-    BatchError, Builder, Circuit, Layout, NoWitness, Program, Shape, SliceId, Split, Unavailable, Variable, Witness,
-    check_slice, connect,
+    BatchError, Builder, Circuit, Example, Layout, NoWitness, Program, Shape, SliceId, Split, Unavailable, Variable,
+    Witness, check_slice, connect,
 };
 use tutti_payments::{
     BLOB_BYTES, Blobs, Params, Payments, State, Traffic, decode_blobs, encode_blobs, generate_sealed,
@@ -125,5 +125,9 @@ impl Circuit<Fr> for StandIn {
     fn witness(&self, slice: SliceId, input: &[u8]) -> Result<Witness<Fr>, NoWitness> {
         let (values, _) = open_input::<Fr>(SHAPE, slice, input)?;
         Ok(self.program.witness(&Vec::from_iter(self.inputs.iter().copied().zip(values))).unwrap())
+    }
+
+    fn example(&self, _: SliceId) -> Result<Example, Unavailable> {
+        unreachable!("no coordinator runs this circuit")
     }
 }
