@@ -13,7 +13,7 @@
 **Cause.** The guard's check of a stopped member's database read only the ledger's entries.
 
 **Fix.** It now also wants both buckets, an applied index between the log's snapshot and its end, and no compaction finished that was not begun (`disk/database.rs`).
-The index may be up to 1,000 past the end, since etcd 3.4.20 can apply entries before it has saved them. Such a disk counts as damaged, and in the same trials each was named and replaced.
+An index that fits the log and is still wrong [was dealt with later](bug-applied-index-skipped-a-write.md). Such a disk counts as damaged, and in the same trials each was named and replaced.
 
 **Test.** `bits::a_bad_bit_in_etcds_own_records_is_found_before_it_starts`, in the guard's fault tests.
 

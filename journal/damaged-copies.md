@@ -96,8 +96,8 @@ for the others' scrubs before it leaves, and needs room for two copies.
 - etcd itself sends its leader's database to a member that lags far behind, and asks no guard. Damage that is younger than the last
   scrub can spread that way. Both copies are then replaced from the third, which a test shows. After a stop of all, a member need
   not lag far, and its own copy is overwritten. So damage that the check of the file misses [can reach all three](bug-bad-bit-in-a-revision.md).
-- Of etcd's own records, that check reads [only those that were seen to do harm](bug-bad-bit-in-etcds-own-records.md). It misses an index of
-  the last applied entry that is wrong but fits the log. The thousand trials flip no bit in those records.
+- Of etcd's own records, that check reads [only those that were seen to do harm](bug-bad-bit-in-etcds-own-records.md). It [holds the index of
+  the last applied entry against the log](bug-applied-index-skipped-a-write.md), unless etcd has an alarm. The thousand trials flip no bit in those records.
 - If etcd's leader dies of a flip in the moment between a learner's promotion and its commit, and the learner's log is the longer,
   the guards cannot tell that nothing is lost, and wait for `tutti ledger recover`.
 - A bit that flips in etcd's memory, in a transaction's condition, makes that member skip it. The guard stops it within seconds,

@@ -23,6 +23,8 @@ use crate::Error;
 use crate::disk::{self, Disk};
 use crate::recovery::Recovery;
 
+/// The flaw of a copy that has not applied the same writes as the others.
+pub const OTHER_WRITES: &str = "its writes differ from the other members'";
 const FLAW: &str = "flaw";
 const PREVIOUS: &str = "previous";
 const SET_ASIDE: &str = "set-aside";
@@ -51,7 +53,9 @@ impl Copies {
             return (Disk::Damaged("the file etcd/recovery cannot be read".into()), Recovery::default(), None);
         };
         let noted = fs::read_to_string(self.flaw_file()).await.ok();
-        (disk, recovery, disk::find_flaw(&self.in_use()).await.or(noted))
+        // Damage is excused if every disk has it, and writes that differ never are.
+        let found = if noted.as_deref() == Some(OTHER_WRITES) { None } else { disk::find_flaw(&self.in_use()).await };
+        (disk, recovery, found.or(noted))
     }
 
     async fn recovery(&self) -> Option<Recovery> {
@@ -89,7 +93,7 @@ impl Copies {
     pub async fn keep_as_previous(&self) -> io::Result<()> {
         let copy = self.in_use();
         if fs::try_exists(copy.join("member/wal")).await?
-            || disk::milestones(&copy).await.is_none_or(|all| !all.is_empty())
+            || disk::milestones(&copy, None).await.is_none_or(|all| !all.is_empty())
         {
             // etcd keeps an empty segment of 64 MB ready for its log, under one of these names.
             for name in ["0.tmp", "1.tmp"] {
@@ -104,7 +108,7 @@ impl Copies {
     /// Deletes the previous copies that are covered, and sets the others aside. The copy in use must have passed its checks.
     pub async fn settle_previous(&self, ledger: &Ledger) -> Result<(), Error> {
         for (_, copy) in self.list(PREVIOUS).await? {
-            if is_covered(&copy, ledger, &self.list(SET_ASIDE).await?).await? {
+            if is_covered(&copy, ledger, &self.list(SET_ASIDE).await?, None).await? {
                 self.discard(&copy).await?;
                 tracing::info!("a sound copy has all that the previous one has, so that is deleted");
             } else {
@@ -119,11 +123,14 @@ impl Copies {
     }
 
     /// Deletes the previous copies that are covered, but for the first, so that failed rejoins do not fill the disk.
-    /// The other members must have passed their checks.
-    pub async fn thin_previous(&self, ledger: &Ledger) -> Result<(), Error> {
+    /// The other members must have passed their checks, or all have `shared_flaw`.
+    pub async fn thin_previous(&self, ledger: &Ledger, shared_flaw: Option<&str>) -> Result<(), Error> {
         let mut kept = self.list(SET_ASIDE).await?;
         for (position, (number, copy)) in self.list(PREVIOUS).await?.into_iter().enumerate() {
-            if position > 0 && is_covered(&copy, ledger, &kept).await? {
+            if position > 0
+                && !may_be_sounder(&copy, shared_flaw).await
+                && is_covered(&copy, ledger, &kept, shared_flaw).await?
+            {
                 self.discard(&copy).await?;
             } else {
                 kept.push((number, copy));
@@ -183,14 +190,26 @@ impl Copies {
 }
 
 /// Whether `ledger`, or one of the `kept` copies, is known to have all that `copy` has.
-async fn is_covered(copy: &Path, ledger: &Ledger, kept: &[(u64, PathBuf)]) -> Result<bool, Error> {
-    let Some(milestones) = disk::milestones(copy).await else { return Ok(false) };
+async fn is_covered(
+    copy: &Path,
+    ledger: &Ledger,
+    kept: &[(u64, PathBuf)],
+    shared_flaw: Option<&str>,
+) -> Result<bool, Error> {
+    let Some(milestones) = disk::milestones(copy, shared_flaw).await else { return Ok(false) };
     if ledger.has_passed(&milestones).await.map_err(Error::Ledger)? {
         return Ok(true);
     }
     let latest_first = kept.iter().rev().map(|(_, kept)| kept.clone());
     let unflawed = Vec::from_iter(latest_first.filter(|kept| !kept.join(FLAW).exists()));
-    Ok(!unflawed.is_empty() && disk::is_superseded(copy, unflawed).await)
+    Ok(!unflawed.is_empty() && disk::is_superseded(copy, unflawed, shared_flaw).await)
+}
+
+/// Whether `copy` may have whole what is damaged in all the running members. One with no milestone has nothing.
+async fn may_be_sounder(copy: &Path, shared_flaw: Option<&str>) -> bool {
+    shared_flaw.is_some()
+        && disk::find_flaw(copy).await.as_deref() != shared_flaw
+        && disk::milestones(copy, None).await.is_none_or(|all| !all.is_empty())
 }
 
 async fn sync(path: &Path) -> io::Result<()> {

@@ -240,9 +240,7 @@ impl Guard {
         let id = rejoin::enrol(&self.peers, self.me, clearance).await?;
         self.copies.keep_as_previous().await?;
         self.note_replacement();
-        if clearance.source.shared_flaw.is_none()
-            && let Err(error) = self.copies.thin_previous(&self.ledger).await
-        {
+        if let Err(error) = self.copies.thin_previous(&self.ledger, clearance.source.shared_flaw.as_deref()).await {
             tracing::warn!(%error, "cannot delete the copies of earlier attempts");
         }
         self.follow(clearance.source.recovery).await?;

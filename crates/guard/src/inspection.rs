@@ -19,7 +19,7 @@ use tokio::time::{Instant, sleep, timeout};
 use tutti_ledger::Ledger;
 
 use crate::compare::{Depth, compare, is_outvoted};
-use crate::copies::Copies;
+use crate::copies::{Copies, OTHER_WRITES};
 use crate::peers::Peers;
 use crate::plan::Report;
 use crate::scrub::scrub;
@@ -98,7 +98,7 @@ impl Inspection<'_> {
                     self.scrub_wanted.notify_one();
                     if is_outvoted(&comparisons) && self.is_outvoted_by_sound_members().await {
                         let damage = self.report.borrow().flaw.clone();
-                        return damage.unwrap_or_else(|| "its writes differ from the other members'".into());
+                        return damage.unwrap_or_else(|| OTHER_WRITES.into());
                     }
                 }
                 None if depth == Depth::Counts && !comparisons.is_empty() => {

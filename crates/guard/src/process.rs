@@ -46,7 +46,8 @@ const FIXED_FLAGS: [&str; 14] = [
 /// Those files are private to etcd, and any other series may change them: the guard would then misjudge which disk is
 /// the newest. An older release refuses every transaction once its database is over the quota, even one that only
 /// reads or deletes, so a ledger that fills could never be emptied. 3.5.0 to 3.5.2 can also lose writes in a crash.
-const KNOWN_SERIES: [(&str, u32); 2] = [("3.4.", 20), ("3.5.", 7)];
+/// 3.4.20 can apply an entry before it has saved it, so a sound database of its might pass for a damaged one.
+const KNOWN_SERIES: [(&str, u32); 2] = [("3.4.", 21), ("3.5.", 7)];
 /// The folder with etcd's sockets, in the data folder.
 const SOCKETS: &str = "sockets";
 const VERSION_TRIES_MAX: usize = 5;
@@ -219,10 +220,10 @@ mod tests {
     #[test]
     fn only_known_releases_that_keep_their_data_and_can_be_emptied_are_run() {
         let check = |version| check_version("etcd".as_ref(), &format!("etcd Version: {version}\nGit SHA: none\n"));
-        for version in ["3.4.20", "3.4.23", "3.5.7", "3.5.10", "3.5.21"] {
+        for version in ["3.4.21", "3.4.23", "3.5.7", "3.5.10", "3.5.21"] {
             assert!(check(version).is_ok(), "{version}");
         }
-        for version in ["3.4.0", "3.4.19", "3.5.0", "3.5.0-rc.1", "3.5.1", "3.5.2", "3.5.3", "3.5.6"] {
+        for version in ["3.4.0", "3.4.19", "3.4.20", "3.5.0", "3.5.0-rc.1", "3.5.1", "3.5.2", "3.5.3", "3.5.6"] {
             assert!(matches!(check(version), Err(Error::OldEtcd { .. })), "{version}");
         }
         for version in ["3.3.27", "3.6.0", "3.50.1", ""] {

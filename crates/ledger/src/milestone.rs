@@ -6,7 +6,7 @@
 use bytes::Bytes;
 
 use crate::revision::Revision;
-use crate::schema::{self, BEAT, HALT, RESTORE, REVISION, decode, encode};
+use crate::schema::{self, BEAT, BINDING, Binding, HALT, RESTORE, REVISION, decode, encode};
 use crate::{Error, Ledger};
 
 /// A point in a ledger's history. A ledger that has passed it has had every change up to there.
@@ -62,6 +62,11 @@ impl Ledger {
         }
         Ok(self.get(HALT).await?.is_none())
     }
+}
+
+/// Whether a write of this entry is the one with which a restore erases the ledger.
+pub fn is_erasure(key: &[u8], value: &Bytes) -> bool {
+    key == BINDING.as_bytes() && *value == encode(&Binding::Restoring)
 }
 
 /// Whether the entry under `key` only shows that a coordinator lives. Nobody is promised such a write.

@@ -9,11 +9,13 @@ use std::path::Path;
 
 use bytes::{Buf, Bytes};
 use prost::Message;
-use tutti_ledger::Milestone;
 use tutti_ledger::etcd::messages::KeyValue;
+use tutti_ledger::etcd::with_checksum;
+use tutti_ledger::{Milestone, is_erasure};
 
 use super::invalid;
 use super::tree::Trees;
+use super::writes::{Transactions, Values, fingerprint};
 use crate::scrub::Damage;
 
 /// bbolt's mark, in the machine's byte order, and where it lies in a header's page.
@@ -29,6 +31,59 @@ const EMPTY_BYTES_MAX: u64 = 16 << 10;
 const ENTRIES: &str = "key";
 /// The bucket in which etcd notes how far it has applied its log, and its compactions. It is made no later than the other.
 const NOTES: &str = "meta";
+/// The bucket of the alarms that are raised. Under one, etcd refuses writes whose conditions hold.
+const ALARMS: &str = "alarm";
+
+/// What a member's log says of its database.
+pub struct Expected<'a> {
+    /// How far in the log it can have got.
+    pub applied: RangeInclusive<u64>,
+    /// The log's transactions, if nothing else there bears on what the database holds.
+    pub transactions: Option<&'a Transactions>,
+}
+
+/// How far a database has come.
+#[derive(Default)]
+pub struct Progress {
+    /// The last that was written to it.
+    pub milestone: Option<Milestone>,
+    /// Whether a restore has erased the ledger since.
+    pub is_erased: bool,
+}
+
+/// What a reading of all the entries has found.
+#[derive(Default)]
+struct Contents {
+    progress: Progress,
+    damage: Damage,
+    is_damaged_after_milestone: bool,
+    /// Those that were asked for.
+    values: Values,
+}
+
+impl Contents {
+    /// Takes the entries in the order in which they were written.
+    fn add(&mut self, entry: &KeyValue, is_deletion: bool) {
+        if !is_deletion && !entry.is_intact() {
+            self.damage.check(entry);
+            self.is_damaged_after_milestone = true;
+            return;
+        }
+        if let Some(value) = self.values.get_mut(&entry.key[..]) {
+            *value = fingerprint(&entry.value);
+        }
+        let value = entry.value_without_checksum();
+        if let Some(milestone) = Milestone::of_entry(&entry.key, &value) {
+            self.progress = Progress { milestone: Some(milestone), is_erased: false };
+            self.is_damaged_after_milestone = false;
+        }
+        self.progress.is_erased |= is_erasure(&entry.key, &value);
+    }
+
+    fn check_sound(&self, shared_flaw: Option<&str>) -> io::Result<()> {
+        self.damage.describe().filter(|flaw| Some(&**flaw) != shared_flaw).map_or(Ok(()), |flaw| Err(invalid(&flaw)))
+    }
+}
 
 /// Whether etcd is sure to refuse the database at `path`.
 ///
@@ -46,44 +101,52 @@ pub fn is_ruined(path: &Path) -> bool {
 }
 
 /// What is wrong with the database at `path`, in which etcd would start all the same. In doubt, nothing is.
-///
-/// `applied` is how far in its log it can have got.
-pub fn find_flaw(path: &Path, applied: &RangeInclusive<u64>) -> Option<String> {
+pub fn find_flaw(path: &Path, expected: &Expected) -> Option<String> {
     let (trees, buckets) = open(path)?;
-    match check(&trees, buckets, applied, |_| {}) {
-        Ok(damage) => damage.describe(),
+    match check(&trees, buckets, expected, &[]) {
+        Ok(contents) => contents.damage.describe(),
         Err(error) if error.kind() == io::ErrorKind::InvalidData => Some(format!("in etcd's database, {error}")),
         Err(_) => None,
     }
 }
 
-/// The last milestone that was written to the database at `path`. Any damage is an error, since it may hide one.
-pub fn last_milestone(path: &Path) -> io::Result<Option<Milestone>> {
+/// Reads the database at `path`, to learn its last milestone. Damage that may hide that is an error.
+///
+/// `shared_flaw` hides nothing that the running members have, since they all have it too.
+pub fn progress(path: &Path, shared_flaw: Option<&str>) -> io::Result<Progress> {
     if !path.try_exists()? || path.metadata()?.len() <= EMPTY_BYTES_MAX {
-        return Ok(None);
+        return Ok(Progress::default());
     }
-    let mut last = None;
-    read_sound(path, &(0..=u64::MAX), |entry| {
-        last = Milestone::of_entry(&entry.key, &entry.value_without_checksum()).or(last.take());
-    })?;
-    Ok(last)
+    let contents = read(path, &Expected { applied: 0..=u64::MAX, transactions: None }, &[])?;
+    if contents.is_damaged_after_milestone {
+        contents.check_sound(shared_flaw)?;
+    }
+    Ok(contents.progress)
 }
 
-/// Whether the database at `path` has passed all these milestones. Whatever [`find_flaw`] finds is an error.
-pub fn has_passed(path: &Path, applied: &RangeInclusive<u64>, milestones: &[&Milestone]) -> io::Result<bool> {
-    let wanted = Vec::from_iter(milestones.iter().map(|milestone| milestone.evidence()));
-    let mut found = BTreeMap::from_iter(wanted.iter().map(|(key, _)| (key.as_bytes(), Vec::new())));
-    read_sound(path, applied, |entry| {
-        if let Some(value) = found.get_mut(&entry.key[..]) {
-            *value = entry.value_without_checksum().to_vec();
-        }
-    })?;
-    Ok(wanted.iter().all(|(key, value)| found[key.as_bytes()] == *value))
+/// How far the database at `path` has come, if it has passed all these milestones. Whatever [`find_flaw`] finds is an
+/// error, unless it is `shared_flaw`.
+pub fn progress_past(
+    path: &Path,
+    expected: &Expected,
+    milestones: &[&Milestone],
+    shared_flaw: Option<&str>,
+) -> io::Result<Option<Progress>> {
+    let keys = Vec::from_iter(milestones.iter().map(|milestone| milestone.evidence().0));
+    let contents = read(path, expected, &keys)?;
+    contents.check_sound(shared_flaw)?;
+    let has_passed = |milestone: &&Milestone| {
+        let (key, value) = milestone.evidence();
+        // A restore erases the evidence.
+        contents.progress.milestone.as_ref() == Some(milestone)
+            || contents.values[key.as_bytes()] == fingerprint(&with_checksum(&key, &value))
+    };
+    Ok(milestones.iter().all(has_passed).then_some(contents.progress))
 }
 
-fn read_sound(path: &Path, applied: &RangeInclusive<u64>, visit: impl FnMut(&KeyValue)) -> io::Result<()> {
+fn read(path: &Path, expected: &Expected, keys: &[String]) -> io::Result<Contents> {
     let (trees, buckets) = open(path).ok_or_else(|| invalid("it has no header"))?;
-    check(&trees, buckets, applied, visit)?.describe().map_or(Ok(()), |flaw| Err(invalid(&flaw)))
+    check(&trees, buckets, expected, keys)
 }
 
 /// Whether the database at `path` holds a ledger from before there were queues. In doubt, it does not.
@@ -108,13 +171,8 @@ fn open(path: &Path) -> Option<(Trees, Bytes)> {
     Some((Trees { file, page_bytes: header.page_bytes }, header.buckets))
 }
 
-/// Also visits the entries, in the order in which they were written. A deletion is an entry with no value.
-fn check(
-    trees: &Trees,
-    buckets: Bytes,
-    applied: &RangeInclusive<u64>,
-    visit: impl FnMut(&KeyValue),
-) -> io::Result<Damage> {
+/// Also finds the values of `keys`.
+fn check(trees: &Trees, buckets: Bytes, expected: &Expected, keys: &[String]) -> io::Result<Contents> {
     let mut notes = BTreeMap::new();
     let has_notes = trees.read(buckets.clone(), NOTES, &mut |name, value| {
         notes.insert(name, value);
@@ -123,23 +181,35 @@ fn check(
     let note = |name: &str| notes.get(name.as_bytes());
     // etcd would skip the writes up to an index that is too high, and refuses one from before its snapshot.
     let index = note("consistent_index").and_then(|index| index.first_chunk().copied()).map_or(0, u64::from_be_bytes);
-    if !applied.contains(&index) {
+    if !expected.applied.contains(&index) {
         return Err(invalid("the index of the last applied entry does not fit the log"));
     }
     // etcd would count its writes on from that revision, and the sound members would seem to be behind.
     if note("finishedCompactRev").zip(note("scheduledCompactRev")).is_some_and(|(finished, begun)| finished > begun) {
         return Err(invalid("a compaction has finished that never began"));
     }
-    match check_entries(trees, buckets, visit)? {
-        Some(damage) if has_notes => Ok(damage),
-        None if index == 0 => Ok(Damage::default()),
-        _ => Err(invalid("a bucket is missing")),
+    let mut transactions = expected.transactions;
+    trees.read(buckets.clone(), ALARMS, &mut |_, _| {
+        transactions = None;
+        Ok(())
+    })?;
+    let keys = keys.iter().chain(transactions.into_iter().flat_map(Transactions::keys));
+    let values = keys.map(|key| (key.clone().into(), Vec::new())).collect();
+    let mut contents = Contents { values, ..Contents::default() };
+    let has_entries = read_entries(trees, buckets, &mut contents)?;
+    if (has_entries && !has_notes) || (!has_entries && index != 0) {
+        return Err(invalid("a bucket is missing"));
     }
+    // A damaged entry would seem to be missing too, and has better words of its own.
+    let is_whole = contents.damage.describe().is_none();
+    if is_whole && transactions.is_some_and(|transactions| !transactions.can_lead_to(index, &contents.values)) {
+        return Err(invalid("the entries are not what the log leads to"));
+    }
+    Ok(contents)
 }
 
-/// `None` if they have no bucket.
-fn check_entries(trees: &Trees, buckets: Bytes, mut visit: impl FnMut(&KeyValue)) -> io::Result<Option<Damage>> {
-    let mut damage = Damage::default();
+/// Says whether they have a bucket.
+fn read_entries(trees: &Trees, buckets: Bytes, contents: &mut Contents) -> io::Result<bool> {
     // etcd goes on counting from the last record's revision. The order of the keys vouches for the others.
     let mut is_last_revision_right = true;
     let mut check = |mut revision: Bytes, record: Bytes| {
@@ -148,12 +218,11 @@ fn check_entries(trees: &Trees, buckets: Bytes, mut visit: impl FnMut(&KeyValue)
         // the `_` when it starts, but later searches with it, and ends if it finds nothing.
         match (revision.get(8), revision.get(17..)) {
             (Some(b'_'), Some(b"")) => {
-                damage.check(&entry);
-                visit(&entry);
+                contents.add(&entry, false);
                 is_last_revision_right = revision.get_i64() == entry.mod_revision;
             }
             (Some(b'_'), Some(b"t")) => {
-                visit(&entry);
+                contents.add(&entry, true);
                 is_last_revision_right = true;
             }
             _ => return Err(invalid("a revision cannot be read")),
@@ -161,11 +230,7 @@ fn check_entries(trees: &Trees, buckets: Bytes, mut visit: impl FnMut(&KeyValue)
         Ok(())
     };
     let is_found = trees.read(buckets, ENTRIES, &mut check)?;
-    if is_last_revision_right {
-        Ok(is_found.then_some(damage))
-    } else {
-        Err(invalid("the last entry is under the wrong revision"))
-    }
+    if is_last_revision_right { Ok(is_found) } else { Err(invalid("the last entry is under the wrong revision")) }
 }
 
 /// One of the two headers. bbolt writes them in turn, and starts from the later one that is whole.
@@ -198,7 +263,6 @@ fn fnv(bytes: &[u8]) -> u64 {
 #[cfg(test)]
 mod tests {
     use bytes::BufMut;
-    use tutti_ledger::etcd::with_checksum;
 
     use super::*;
 
@@ -243,7 +307,7 @@ mod tests {
     fn flaw(database: &[u8]) -> Option<String> {
         let file = tempfile::NamedTempFile::new().unwrap();
         std::fs::write(&file, database).unwrap();
-        find_flaw(file.path(), &(0..=0))
+        find_flaw(file.path(), &Expected { applied: 0..=0, transactions: None })
     }
 
     /// etcd starts with any of these, and may send the database to another member before it ends or misses the entry.

@@ -60,10 +60,16 @@ impl Entry {
 /// `etcdserverpb.InternalRaftRequest`, which is what any other entry holds.
 #[derive(Message)]
 pub struct Request {
+    #[prost(message, optional, tag = 4)]
+    pub put: Option<()>,
+    #[prost(message, optional, tag = 5)]
+    pub delete_range: Option<()>,
     #[prost(message, optional, tag = 6)]
     pub txn: Option<Txn>,
     #[prost(message, optional, tag = 7)]
     pub compaction: Option<Compact>,
+    #[prost(message, optional, tag = 10)]
+    pub alarm: Option<()>,
 }
 
 /// `raftpb.ConfChange`

@@ -10,22 +10,21 @@ mod segment;
 #[cfg(test)]
 mod tests;
 mod tree;
+mod writes;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::io;
-use std::ops::RangeInclusive;
 use std::path::{Path, PathBuf};
 
+use database::{Expected, Progress};
 use format::{ConfChange, Entry, HardState, Metadata, Record, Request, SnapshotFile, SnapshotMark};
 use prost::Message;
 use roster::{Members, Roster};
 use serde::{Deserialize, Serialize};
 use tutti_ledger::etcd::barrier;
 use tutti_ledger::etcd::messages::{KeyValue, Operation};
-use tutti_ledger::{Milestone, is_heartbeat};
-
-/// How far a sound database may be ahead of its log. etcd 3.4.20 can apply entries while it is still saving them.
-const UNLOGGED_ENTRIES_MAX: u64 = 1000;
+use tutti_ledger::{Milestone, is_erasure, is_heartbeat};
+use writes::Transactions;
 
 /// What a guard finds in its data folder.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -79,9 +78,11 @@ pub async fn find_flaw(dir: &Path) -> Option<String> {
     let dir = dir.join("member");
     let find = move || {
         let log = replay(&dir).ok()?;
-        let (applied_min, applied_max) = log.applied().into_inner();
-        let applied_min = if log.leaders_database(&dir).try_exists().ok()? { 0 } else { applied_min };
-        database::find_flaw(&dir.join("snap/db"), &(applied_min..=applied_max))
+        let mut expected = log.expected();
+        if log.leaders_database(&dir).try_exists().ok()? {
+            expected.applied = 0..=log.end.1;
+        }
+        database::find_flaw(&dir.join("snap/db"), &expected)
     };
     tokio::task::spawn_blocking(find).await.ok()?
 }
@@ -93,48 +94,58 @@ pub async fn holds_older_ledger(dir: &Path) -> bool {
 }
 
 /// The last milestones in a copy that is not in use: its database's, and its log's, which may be further on. `None` if
-/// damage may hide a later one.
-pub async fn milestones(dir: &Path) -> Option<Vec<Milestone>> {
-    let dir = dir.join("member");
+/// damage may hide a later one. `shared_flaw` is the damage that all the running members have, if any.
+pub async fn milestones(dir: &Path, shared_flaw: Option<&str>) -> Option<Vec<Milestone>> {
+    let (dir, shared_flaw) = (dir.join("member"), shared_flaw.map(String::from));
     let read = move || {
         let has_log = dir.join("wal").try_exists().ok()?;
         let log = if has_log { Some(replay(&dir).ok()?) } else { None };
-        let in_database = applied_milestones(&dir, log.as_ref());
+        let applied = applied_progress(&dir, log.as_ref(), shared_flaw.as_deref());
         let in_log = log.and_then(|log| log.milestones.into_values().reduce(Milestone::or_further));
-        match in_database {
-            Ok(in_database) => Some(in_database.into_iter().chain(in_log).collect()),
+        match applied {
+            Ok(applied) => Some(applied.into_iter().filter_map(|progress| progress.milestone).chain(in_log).collect()),
             Err(_) => in_log.map(|milestone| vec![milestone]),
         }
     };
     tokio::task::spawn_blocking(read).await.ok()?
 }
 
-/// The last milestone in a copy's database, and in the leader's if that is about to take its place.
-fn applied_milestones(dir: &Path, log: Option<&Replay>) -> io::Result<Vec<Milestone>> {
+/// How far a copy's database has come, and the leader's if that is about to take its place.
+fn applied_progress(dir: &Path, log: Option<&Replay>, shared_flaw: Option<&str>) -> io::Result<Vec<Progress>> {
     let databases = [dir.join("snap/db")].into_iter().chain(log.map(|log| log.leaders_database(dir)));
-    databases.filter_map(|path| database::last_milestone(&path).transpose()).collect()
+    databases.map(|path| database::progress(&path, shared_flaw)).collect()
 }
 
-/// Whether one of the copies in `kept` is sound, and as good to go on from as the one in `dir`. None may be in use.
-pub async fn is_superseded(dir: &Path, kept: Vec<PathBuf>) -> bool {
-    let dir = dir.join("member");
+/// Whether one of the copies in `kept` is as good to go on from as the one in `dir`, and is sound but for `shared_flaw`.
+/// None may be in use.
+pub async fn is_superseded(dir: &Path, kept: Vec<PathBuf>, shared_flaw: Option<&str>) -> bool {
+    let (dir, shared_flaw) = (dir.join("member"), shared_flaw.map(String::from));
     let compare = move || {
-        let log = replay(&dir).ok()?;
-        let applied = applied_milestones(&dir, Some(&log)).ok()?;
-        Some(kept.iter().any(|kept| supersedes(&kept.join("member"), &applied, &log).unwrap_or(false)))
+        let (log, shared_flaw) = (replay(&dir).ok()?, shared_flaw.as_deref());
+        let applied = applied_progress(&dir, Some(&log), shared_flaw).ok()?;
+        Some(kept.iter().any(|kept| supersedes(&kept.join("member"), &applied, &log, shared_flaw).unwrap_or(false)))
     };
     matches!(tokio::task::spawn_blocking(compare).await, Ok(Some(true)))
 }
 
 /// Whether the copy in `dir` has every change of another copy, whose database has reached `applied`, and whose log is `other`.
-fn supersedes(dir: &Path, applied: &[Milestone], other: &Replay) -> io::Result<bool> {
+fn supersedes(dir: &Path, applied: &[Progress], other: &Replay, shared_flaw: Option<&str>) -> io::Result<bool> {
     let log = replay(dir)?;
+    // A recovery cannot go on from a learner's copy.
+    if !log.summary()?.can_lead() && other.summary()?.can_lead() {
+        return Ok(false);
+    }
     // A write that failed is in both logs, and in neither database.
     let not_logged = other.milestones.iter().filter(|&(index, milestone)| log.milestones.get(index) != Some(milestone));
-    let wanted = Vec::from_iter(not_logged.map(|(_, milestone)| milestone).chain(applied));
-    // A recovery cannot go on from a learner's copy.
-    let is_as_usable = log.summary()?.can_lead() || !other.summary()?.can_lead();
-    Ok(is_as_usable && database::has_passed(&dir.join("snap/db"), &log.applied(), &wanted)?)
+    let not_logged = not_logged.map(|(_, milestone)| milestone);
+    let wanted = Vec::from_iter(not_logged.chain(applied.iter().filter_map(|progress| progress.milestone.as_ref())));
+    let Some(own) = database::progress_past(&dir.join("snap/db"), &log.expected(), &wanted, shared_flaw)? else {
+        return Ok(false);
+    };
+    // A copy that a restore has erased has passed its milestones, but no longer holds what they stand for.
+    let may_be_erased = own.is_erased || log.has_erasure;
+    let latest = applied.iter().rfind(|progress| progress.is_erased || progress.milestone.is_some());
+    Ok(!may_be_erased || latest.is_some_and(|progress| progress.is_erased))
 }
 
 fn read(dir: &Path) -> Disk {
@@ -208,6 +219,11 @@ struct Replay {
     milestones: BTreeMap<u64, Milestone>,
     /// The indexes after the base of all entries but heartbeats, reads and compactions.
     writes: BTreeSet<u64>,
+    transactions: Transactions,
+    /// Whether the transactions do not tell what was written, since there is an alarm or some other kind of write.
+    is_unclear: bool,
+    /// Whether a restore has tried to erase the ledger.
+    has_erasure: bool,
 }
 
 impl Replay {
@@ -222,6 +238,9 @@ impl Replay {
             changes: BTreeMap::new(),
             milestones: BTreeMap::new(),
             writes: BTreeSet::new(),
+            transactions: Transactions::default(),
+            is_unclear: false,
+            has_erasure: false,
         }
     }
 
@@ -247,21 +266,34 @@ impl Replay {
             self.milestones.split_off(&entry.index);
             self.writes.split_off(&entry.index);
             self.writes.insert(entry.index);
+            self.transactions.truncate(entry.index);
             if entry.kind == Entry::CONF_CHANGE {
                 self.changes.insert(entry.index, ConfChange::decode(entry.data)?);
             } else if let Ok(request) = Request::decode(entry.data) {
-                self.milestones.extend(milestone(&request).map(|milestone| (entry.index, milestone)));
-                if is_idle(&request) {
-                    self.writes.remove(&entry.index);
-                }
+                self.add_request(entry.index, &request);
             }
         }
         Ok(())
     }
 
-    /// How far in this log a sound database can have got.
-    fn applied(&self) -> RangeInclusive<u64> {
-        self.base.index..=self.end.1.saturating_add(UNLOGGED_ENTRIES_MAX)
+    fn add_request(&mut self, index: u64, request: &Request) {
+        if is_idle(request) {
+            self.writes.remove(&index);
+        }
+        self.is_unclear |= request.alarm.or(request.put).or(request.delete_range).is_some();
+        let Some(txn) = &request.txn else { return };
+        self.transactions.add(index, txn);
+        for put in txn.success.iter().filter_map(|operation| operation.put.as_ref()) {
+            let value = KeyValue { value: put.value.clone(), ..KeyValue::default() }.value_without_checksum();
+            self.milestones.extend(Milestone::of_entry(put.key.as_bytes(), &value).map(|found| (index, found)));
+            self.has_erasure |= is_erasure(put.key.as_bytes(), &value);
+        }
+    }
+
+    /// etcd saves an entry in its log before it applies it, and its database before it takes a snapshot.
+    fn expected(&self) -> Expected<'_> {
+        let transactions = (!self.is_unclear).then_some(&self.transactions);
+        Expected { applied: self.base.index..=self.end.1, transactions }
     }
 
     /// Where the database that came with the leader's snapshot lies, until etcd puts it in the place of its own.
@@ -282,13 +314,6 @@ impl Replay {
         let Metadata { cluster_id, member_id } = self.metadata;
         Ok(Log { cluster_id, member_id, end: self.end, last_write, members, members_at_end })
     }
-}
-
-fn milestone(request: &Request) -> Option<Milestone> {
-    request.txn.as_ref()?.success.iter().filter_map(|operation| operation.put.as_ref()).find_map(|put| {
-        let entry = KeyValue { value: put.value.clone(), ..KeyValue::default() };
-        Milestone::of_entry(put.key.as_bytes(), &entry.value_without_checksum())
-    })
 }
 
 /// Whether a request is sure to change nothing but heartbeats.

@@ -40,7 +40,7 @@ impl Segment {
         let mut txn = barrier();
         txn.success
             .push(Operation { put: Some(Put { key: key.into(), value: "a value".into() }), ..Operation::default() });
-        let data = Request { txn: Some(txn), compaction: None }.encode_to_vec().into();
+        let data = Request { txn: Some(txn), ..Request::default() }.encode_to_vec().into();
         self.with(Record::ENTRY, Entry { kind: 0, term, index, data })
     }
 
@@ -107,7 +107,7 @@ async fn a_milestone_counts_before_the_database_has_it_and_damage_may_hide_one()
     let count = async |segment: &Segment, database: &[u8]| {
         let dir = folder(&segment.bytes(), &snapshot());
         fs::write(dir.path().join("member/snap/db"), database).unwrap();
-        milestones(dir.path()).await.map(|milestones| milestones.len())
+        milestones(dir.path(), None).await.map(|milestones| milestones.len())
     };
     let restored = Segment::founded().put(2, 4, "progress/restore");
     assert_eq!(count(&restored, &[]).await, Some(1));

@@ -11,19 +11,21 @@ use tutti_ledger::etcd::messages::{MemberList, MoveLeader, Operation, Put, Statu
 use tutti_ledger::etcd::{Client, with_checksum};
 use tutti_ledger::store::{EtcdStore, Store, Transaction, only};
 
+use crate::disks::{assert_saved, save};
 use crate::load::Load;
 use crate::rig::{Rig, signal, until};
+use crate::snapshots::pause_with_descendants;
 
 /// An entry of the tests' own, beside the ledger's.
 const KEY: &str = "TEST/entry";
 const VALUE: &[u8] = b"a value that stays the same";
 const FLIPPED: &[u8] = b"a value that stays the samd";
 
-fn store(rig: &Rig) -> EtcdStore {
+pub fn store(rig: &Rig) -> EtcdStore {
     EtcdStore::new(&rig.cluster.members, &Identity::load(rig.dir.path()).unwrap()).unwrap()
 }
 
-async fn commit(store: &EtcdStore, write: Transaction) {
+pub async fn commit(store: &EtcdStore, write: Transaction) {
     until("a write is applied", async || store.commit(write.clone()).await == Ok(true)).await;
 }
 
@@ -42,7 +44,7 @@ async fn write_fenced(store: &EtcdStore, key: &str) {
     commit(store, Transaction::default().check(KEY, Some(VALUE.into())).put(key, "fenced".into())).await;
 }
 
-fn database(rig: &Rig, member: usize) -> PathBuf {
+pub fn database(rig: &Rig, member: usize) -> PathBuf {
     rig.data_dir(member).join("etcd/member/snap/db")
 }
 
@@ -215,22 +217,76 @@ async fn a_bad_bit_in_etcds_own_records_is_found_before_it_starts() {
         ("consistent_index", 19, "the index of the last applied entry does not fit"),
         ("consistent_index", 0, "the index of the last applied entry does not fit"),
     ] {
-        rig.kill(0);
         fs::write(&path, &sound).unwrap();
         let mut damaged = sound.clone();
         offsets(&path, name.as_bytes()).into_iter().for_each(|at| damaged[at.strict_add_signed(distance)] ^= 1);
         fs::write(&path, damaged).unwrap();
-        rig.start(0);
-        let mut detail = String::new();
-        until("its guard has read the disk", async || {
-            detail = tutti_guard::status(&rig.cluster).await.unwrap().remove(0).detail;
-            detail.contains("waits for the other members")
-        })
-        .await;
+        let detail = verdict(&mut rig, 0).await;
         assert!(detail.contains(flaw), "{name}, {distance}: {detail}");
     }
     rig.start_all();
     assert_whole(&rig, &[]).await;
+}
+
+/// Starts one guard alone, and returns what it says of its disk.
+async fn verdict(rig: &mut Rig, member: usize) -> String {
+    rig.start(member);
+    let mut detail = String::new();
+    until("its guard has read the disk", async || {
+        detail = tutti_guard::status(&rig.cluster).await.unwrap().remove(member).detail;
+        detail.contains("waits for the other members")
+    })
+    .await;
+    rig.kill(member);
+    detail
+}
+
+/// etcd would skip the batch, and might send its database to the other member that starts.
+#[tokio::test]
+async fn an_applied_index_that_skips_a_write_in_the_log_is_found_before_etcd_starts() {
+    let mut rig = with_entry().await;
+    let path = database(&rig, 0);
+    let earlier = rig.dir.path().join("earlier");
+    let applied = |path: &Path| {
+        let (bytes, name) = (fs::read(path).unwrap(), b"consistent_index");
+        let index = |at: usize| (u64::from_be_bytes(*bytes[at..].first_chunk().unwrap()), at);
+        offsets(path, name).into_iter().map(|at| index(at + name.len())).collect::<Vec<_>>()
+    };
+    // A database may be behind its log, back to the last snapshot. So try again if there has been another.
+    for job in 1.. {
+        assert!(job < 20, "a snapshot always comes between");
+        rig.healed().await;
+        let snapshot = rig.snapshots(0).pop_last();
+        let paused = pause_with_descendants(rig.etcd_pid(0).unwrap()).await;
+        fs::copy(&path, &earlier).unwrap();
+        paused.into_iter().for_each(|pid| signal("CONT", Some(pid)));
+        save(&rig, job).await;
+        // etcd writes its header after the entries, so the first mark is whole once the second is there.
+        for mark in ["first", "second"].map(|mark| format!("the {mark} mark after {job}")) {
+            commit(&store(&rig), Transaction::default().put("TEST/mark", mark.clone().into())).await;
+            until("the mark is on the disk", async || holds(&path, mark.as_bytes())).await;
+        }
+        rig.kill_all();
+        if rig.snapshots(0).pop_last() == snapshot {
+            break;
+        }
+        rig.start_all();
+    }
+    let latest = applied(&path).into_iter().max().unwrap().0;
+    let mut bytes = fs::read(&earlier).unwrap();
+    fs::write(&path, &bytes).unwrap();
+    let detail = verdict(&mut rig, 0).await;
+    assert!(!detail.contains("damaged"), "{detail}");
+
+    for (index, flaw) in [(latest, "not what the log leads to"), (latest + 900, "does not fit the log")] {
+        applied(&earlier).into_iter().for_each(|(_, at)| bytes[at..at + 8].copy_from_slice(&index.to_be_bytes()));
+        fs::write(&path, &bytes).unwrap();
+        let detail = verdict(&mut rig, 0).await;
+        assert!(detail.contains(flaw), "{detail}");
+    }
+    rig.start_all();
+    assert_whole(&rig, &[]).await;
+    assert_saved(&rig, 1).await;
 }
 
 #[tokio::test]

@@ -2,14 +2,16 @@
 
 use std::fs;
 use std::path::Path;
+use std::time::Duration;
 
-use tutti_ledger::credentials::Identity;
-use tutti_ledger::store::{EtcdStore, Store, Transaction, only};
+use tutti_ledger::etcd::barrier;
+use tutti_ledger::etcd::messages::{Operation, Put, Txn};
+use tutti_ledger::store::{Transaction, only};
 
-use crate::bits::offsets;
+use crate::bits::{commit, database, offsets, store};
 use crate::disks::{assert_saved, save};
 use crate::load::batch;
-use crate::rig::{QUEUE, Rig, until};
+use crate::rig::{PATIENCE, QUEUE, Rig, until};
 
 const HALT: &str = "progress/halt";
 
@@ -30,13 +32,10 @@ async fn restart(rig: &mut Rig, member: usize) {
 
 /// Saves a batch, and leaves the ledger halted.
 async fn save_and_halt(rig: &Rig, job: u64) {
-    let store = EtcdStore::new(&rig.cluster.members, &Identity::load(rig.dir.path()).unwrap()).unwrap();
-    let commit = async |write: Transaction| {
-        until("a write is applied", async || store.commit(write.clone()).await == Ok(true)).await;
-    };
-    commit(Transaction::default().delete(only(HALT))).await;
+    let store = store(rig);
+    commit(&store, Transaction::default().delete(only(HALT))).await;
     save(rig, job).await;
-    commit(Transaction::default().put(HALT, "".into())).await;
+    commit(&store, Transaction::default().put(HALT, "".into())).await;
     rig.healed().await;
 }
 
@@ -59,7 +58,7 @@ async fn a_disk_that_holds_more_than_the_running_members_is_kept_and_can_be_gone
     rig.start_all();
     rig.healed().await;
     save(&rig, LOST).await;
-    let has_it = async || rig.etcd(2).call(tutti_ledger::etcd::barrier(), crate::rig::PATIENCE).await.is_ok();
+    let has_it = async || rig.etcd(2).call(barrier(), PATIENCE).await.is_ok();
     until("the third member has applied it", has_it).await;
     rig.kill_all();
     let (third, good) = (rig.data_dir(2), rig.dir.path().join("good"));
@@ -169,4 +168,69 @@ async fn a_database_that_has_just_come_from_the_leader_counts() {
     fs::copy(set_aside.join("1/member/snap/db"), folder.join("db")).unwrap();
     restart(&mut rig, 1).await;
     assert!(holds_body(&set_aside, JOB), "a copy that held more is gone");
+}
+
+/// The ledger here goes back to before the second restore, as it does on old disks, and is halted again.
+#[tokio::test]
+async fn a_copy_that_a_restore_has_erased_stands_only_for_another_such() {
+    const JOB: u64 = 0x0123_4567_89ab_cdef;
+    const RESTARTS: usize = 3;
+    let mut rig = Rig::running().await;
+    let (store, set_aside) = (store(&rig), rig.data_dir(1).join("set-aside"));
+    let count = || fs::read_dir(&set_aside).into_iter().flatten().count();
+    let restart_after = async |rig: &mut Rig, write: Transaction| {
+        commit(&store, write).await;
+        rig.takes_a_snapshot(1).await;
+        restart(rig, 1).await;
+    };
+    // What a restore writes first, and what it writes last. The first is `Binding::Restoring`.
+    let restoring = [&[0], &tutti_ledger::digest(&[0])[..8]].concat();
+    let erase = Transaction::default().put("binding", restoring.into()).delete("body/".into().."body0".into());
+    let open = Transaction::default().put("progress/restore", "the first".into()).delete(only("binding"));
+    commit(&store, open.put(HALT, "".into())).await;
+    restart_after(&mut rig, erase).await;
+    for _ in 0..RESTARTS {
+        restart(&mut rig, 1).await;
+    }
+    assert!(count() < RESTARTS, "restarts have left {} copies", count());
+
+    let restored = Transaction::default().put("body/1", batch(JOB).body).put("progress/restore", "the first".into());
+    restart_after(&mut rig, restored.delete(only("binding"))).await;
+    assert!(holds_body(&set_aside, JOB), "a whole copy is gone, and an erased one is kept");
+}
+
+#[tokio::test]
+async fn a_damaged_copy_is_not_set_aside_if_the_damage_can_hide_no_change() {
+    const VALUE: &[u8] = b"written before the last change";
+    let mut rig = Rig::running().await;
+    commit(&store(&rig), Transaction::default().put("TEST/entry", VALUE.into())).await;
+    save(&rig, 1).await;
+    rig.takes_a_snapshot(1).await;
+    rig.kill(1);
+    let (path, mut bytes) = (database(&rig, 1), fs::read(database(&rig, 1)).unwrap());
+    offsets(&path, VALUE).into_iter().for_each(|at| bytes[at] ^= 1);
+    fs::write(path, bytes).unwrap();
+    restart(&mut rig, 1).await;
+    rig.says(1, "TEST/entry fails its checksum").await;
+    assert!(!rig.data_dir(1).join("set-aside").exists(), "a failing disk would fill with such copies");
+}
+
+#[tokio::test]
+async fn restarts_under_damage_that_every_member_has_do_not_fill_the_disk() {
+    const RESTARTS: usize = 5;
+    const COPIES_MAX: usize = 3;
+    let mut rig = Rig::running().await;
+    let folders = ["previous", "set-aside"].map(|folder| rig.data_dir(1).join(folder));
+    // A bit has flipped on the way to etcd, so the value has no checksum that fits.
+    let put = Put { key: "TEST/entry".into(), value: "damaged".into() };
+    let write = Txn { success: vec![Operation { put: Some(put), ..Operation::default() }], ..Txn::default() };
+    until("it is written", async || rig.etcd(0).call(write.clone(), PATIENCE).await.is_ok()).await;
+    for _ in 0..RESTARTS {
+        rig.takes_a_snapshot(1).await;
+        rig.kill(1);
+        rig.start(1);
+        until("it votes again", async || rig.etcd(1).call(barrier(), Duration::from_secs(3)).await.is_ok()).await;
+    }
+    let count = folders.iter().flat_map(fs::read_dir).flatten().count();
+    assert!(count <= COPIES_MAX, "restarts have left {count} copies");
 }

@@ -52,7 +52,7 @@ async fn a_member_that_is_resumed_from_a_snapshot_does_not_vote_with_its_old_dis
 }
 
 /// Returns the processes, once all their threads have stopped.
-async fn pause_with_descendants(root: u32) -> Vec<u32> {
+pub async fn pause_with_descendants(root: u32) -> Vec<u32> {
     let (mut paused, mut running) = (Vec::new(), vec![root]);
     while let Some(pid) = running.pop() {
         let of_each_thread = |file| {
