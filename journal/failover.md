@@ -57,8 +57,8 @@ added 0.9 to 1.3 s to a proof (6 runs).
 - **The two waits added up.** With etcd's leader paused, a takeover took 1,621 (2,564). The standby often saw the dead
   leader's last beat only after etcd's election, and started its 1.2 s then. It now counts from its look before that.
 - **Backing off cost a live leader its seat**, in 1 run of 10 with etcd's leader paused. Copies of a call were sent at
-  growing intervals, and my reading is that the standby got five looks in between two of the leader's tries. They are
-  now evenly spaced, and it has not happened in 20 runs since.
+  growing intervals, and my reading is that the standby got five looks in between two of the leader's tries. They were
+  then spaced evenly, and it did not happen in 20 runs. They [back off again](bug-copies-swamped-a-slow-ledger.md), now that a call looks out for elections.
 
 ## A leader whose process has died
 

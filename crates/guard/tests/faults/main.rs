@@ -111,6 +111,19 @@ async fn a_replacement_may_have_a_new_address() {
 }
 
 #[tokio::test]
+async fn a_coordinator_that_has_not_heard_of_a_move_works_with_another_member_down() {
+    let mut rig = Rig::running().await;
+    let ledger = rig.ledger();
+    rig.kill(2);
+    rig.wipe(2);
+    rig.cluster.members[2] = format!("{}:2430", rig.cluster.members[2].host).parse().unwrap();
+    rig.start(2);
+    rig.healed().await;
+    rig.terminate(0);
+    until("the ledger answers", async || ledger.all_progress().await.is_ok()).await;
+}
+
+#[tokio::test]
 async fn members_move_from_etcd_3_4_to_3_5_one_at_a_time() {
     tutti_guard::find_etcd("etcd-3.5".as_ref()).expect("`cargo xtask tools` installs it");
     let mut rig = Rig::running().await;

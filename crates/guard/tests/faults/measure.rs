@@ -7,12 +7,13 @@ use tokio::time::{Instant, sleep};
 use tutti_ledger::credentials::Identity;
 use tutti_ledger::etcd::Client;
 use tutti_ledger::etcd::messages::{MemberList, Status};
-use tutti_ledger::store::{EtcdStore, Store};
+use tutti_ledger::store::{EtcdStore, Store, Transaction};
 use tutti_ledger::{Accepted, Ledger, Options, Term};
 
 use crate::hosts::{hosts, on_host};
 use crate::load::{Load, sized_batch};
 use crate::rig::{QUEUE, Rig, run, signal, until};
+use crate::slow::{copies_of_a_write, slow_store};
 
 const BODY_BYTES: usize = 35_000_000;
 
@@ -142,6 +143,31 @@ async fn fail_once(rig: &mut Rig, fault: &str, hits_etcd_leader: bool, coordinat
     signal("CONT", pid);
     rig.healed().await;
     (took, was_replaced)
+}
+
+/// How many copies a slow ledger gets of each write, and how long one takes when a member is paused.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+#[ignore = "a measurement"]
+async fn hedging() {
+    let rig = Rig::running().await;
+    for delay_ms in [0, 250, 650, 900] {
+        let store = slow_store(&rig, Duration::from_millis(delay_ms)).await;
+        let write = async || copies_of_a_write(&rig, &store, &format!("TEST/{}", rand::random::<u64>())).await;
+        let (mut copies, mut times) = (Vec::new(), Vec::new());
+        for _ in 0..6 {
+            for _ in 0..10 {
+                copies.extend(write().await);
+            }
+            let (pid, start) = (rig.etcd_pid(etcd_leader(&rig).await.0), Instant::now());
+            signal("STOP", pid);
+            while store.commit(Transaction::default()).await.is_err() {}
+            times.push(start.elapsed());
+            signal("CONT", pid);
+            rig.healed().await;
+        }
+        let mean = copies[10..].iter().sum::<i64>() as f64 / (copies.len() - 10) as f64;
+        println!("answers {delay_ms} ms late: {mean:.1} copies a write; with etcd's leader paused, {}", spread(times));
+    }
 }
 
 /// Run it under taskset, with SPINNERS set to the number of busy threads that should share those cores.

@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use futures::future::join_all;
 use tokio::io::{AsyncReadExt, AsyncWriteExt, copy};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::time::sleep;
@@ -12,23 +13,28 @@ use tutti_ledger::store::{EtcdStore, Store, Transaction};
 
 use crate::rig::{Rig, until};
 
-const DELAY: Duration = Duration::from_millis(250);
 const WRITES_IN_A_ROW: usize = 3;
 
+/// A store that gets each answer late.
+pub async fn slow_store(rig: &Rig, delay: Duration) -> EtcdStore {
+    let members = join_all(rig.cluster.members.iter().map(|member| answering_late(member, delay))).await;
+    EtcdStore::new(&members, &Identity::load(rig.dir.path()).unwrap()).unwrap()
+}
+
 /// Another address for a member, through which all that it says comes late.
-async fn answering_late(member: &Address) -> Address {
+async fn answering_late(member: &Address, delay: Duration) -> Address {
     let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
     let late = Address { host: "127.0.0.1".into(), client_port: listener.local_addr().unwrap().port(), ..*member };
     let member = (member.host.clone(), member.client_port);
     tokio::spawn(async move {
         loop {
-            tokio::spawn(relay(listener.accept().await.unwrap().0, member.clone()));
+            tokio::spawn(relay(listener.accept().await.unwrap().0, member.clone(), delay));
         }
     });
     late
 }
 
-async fn relay(mut caller: TcpStream, member: (String, u16)) -> std::io::Result<()> {
+async fn relay(mut caller: TcpStream, member: (String, u16), delay: Duration) -> std::io::Result<()> {
     let mut member = TcpStream::connect(member).await?;
     caller.set_nodelay(true)?;
     member.set_nodelay(true)?;
@@ -37,7 +43,7 @@ async fn relay(mut caller: TcpStream, member: (String, u16)) -> std::io::Result<
     let hold = async {
         let mut bytes = Vec::new();
         while from_member.read_buf(&mut bytes).await? > 0 {
-            let _ = sender.send((sleep(DELAY), std::mem::take(&mut bytes)));
+            let _ = sender.send((sleep(delay), std::mem::take(&mut bytes)));
         }
         Ok(())
     };
@@ -56,7 +62,7 @@ async fn relay(mut caller: TcpStream, member: (String, u16)) -> std::io::Result<
 }
 
 /// etcd counts each copy of a write in the entry's version.
-async fn copies_of_a_write(rig: &Rig, store: &EtcdStore, key: &str) -> Option<i64> {
+pub async fn copies_of_a_write(rig: &Rig, store: &EtcdStore, key: &str) -> Option<i64> {
     store.commit(Transaction::default().put(key, "slow".into())).await.ok()?;
     let range = Range { key: key.to_owned().into(), ..Range::default() };
     Some(rig.etcd(0).call(range, Duration::from_secs(10)).await.ok()?.kvs.first()?.version)
@@ -64,9 +70,17 @@ async fn copies_of_a_write(rig: &Rig, store: &EtcdStore, key: &str) -> Option<i6
 
 #[tokio::test(flavor = "multi_thread")]
 async fn a_slow_ledger_is_not_sent_every_call_several_times() {
+    is_sent_each_call_once(Duration::from_millis(250)).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_ledger_that_takes_over_half_a_second_is_sent_each_call_once() {
+    is_sent_each_call_once(Duration::from_millis(650)).await;
+}
+
+async fn is_sent_each_call_once(delay: Duration) {
     let rig = Rig::running().await;
-    let members = futures::future::join_all(rig.cluster.members.iter().map(answering_late)).await;
-    let store = EtcdStore::new(&members, &Identity::load(rig.dir.path()).unwrap()).unwrap();
+    let store = slow_store(&rig, delay).await;
     // The first writes show how slow it is. On a busy machine, a later one may rightly be late enough for a copy.
     let mut copies = Vec::new();
     until("writes in a row are each sent once", async || {

@@ -1,6 +1,6 @@
 //! The replicated engine: three or five etcd members.
 
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicI64, AtomicU64, AtomicUsize};
@@ -12,11 +12,15 @@ use bytes::Bytes;
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use prost::Message;
-use tokio::time::{Instant, timeout};
+use tokio::sync::watch;
+use tokio::time::{Instant, sleep, timeout};
 
+use super::pacing::Pacing;
 use super::{Key, Store, StoreError, Transaction, only};
 use crate::credentials::{self, Identity};
-use crate::etcd::messages::{self, Compare, DeleteRange, Header, KeyValue, Operation, Put, Status, Txn, TxnAnswer};
+use crate::etcd::messages::{
+    self, Compare, DeleteRange, Header, KeyValue, MemberList, Operation, Put, Status, Txn, TxnAnswer,
+};
 use crate::etcd::{Address, CallError, Client, barrier, with_checksum};
 
 const CALL_TIME_MAX: Duration = Duration::from_secs(10);
@@ -26,17 +30,18 @@ const BARRIER_TIME_MAX: Duration = Duration::from_secs(2);
 const FULL_TIME: Duration = Duration::from_secs(2);
 /// A transaction larger than this takes the bulk lane.
 const SMALL_BYTES_MAX: usize = 32 << 10;
-/// The most copies of one call. They are evenly spaced, so that one arrives soon after an election, whenever that ends.
+/// The most copies of one call.
 const COPIES_MAX: usize = 20;
-/// A ledger is slow only if this many answers in a row were.
-const LATENCIES_KEPT: usize = 8;
-/// How much longer a slow ledger may take over a call's first copy. It is less than etcd's election timeout.
-const SLOWNESS_MAX: Duration = Duration::from_millis(400);
+/// How long a member may take over a question that it answers from its memory.
+const STATUS_TIME_MAX: Duration = Duration::from_secs(1);
+/// However many calls are late, the members are asked about elections no more often than this.
+const LOOK_GAP_MIN: Duration = Duration::from_millis(50);
 
 /// A store in an etcd cluster.
 ///
 /// A member that is paused or cut off does not refuse a call: it says nothing, and so does one that passed the call to
 /// such a leader. So a call that is not answered soon is sent to the next member too, and the first answer counts.
+/// Further copies back off. An election may swallow them all, so another is sent as soon as one has ended.
 ///
 /// A member with a damaged copy may answer wrongly until its guard stops it. So an answer is *suspect* if an entry in
 /// it fails its checksum, or if the member has applied fewer writes than an earlier answer showed. The call then goes
@@ -52,10 +57,17 @@ pub struct EtcdStore {
     favourite: Arc<AtomicUsize>,
     /// The last term of etcd's in which we looked for its leader.
     raft_term: AtomicU64,
+    /// The last that a late call has found, and when one last looked.
+    election: watch::Sender<Election>,
+    looked_at: Mutex<Option<Instant>>,
     /// The highest revision, which is etcd's count of writes, that an answer has shown.
     revision: AtomicI64,
     /// The last term of etcd's in which each member, by its id, was seen to have as many entries as another.
     vouched_for: Mutex<BTreeMap<u64, u64>>,
+    /// The members that etcd has at other addresses than we were given, as after one has moved. They only vouch.
+    unlisted: Mutex<Vec<Client>>,
+    listed_urls: BTreeSet<String>,
+    identity: Identity,
     /// When etcd last refused a write for lack of space.
     refused_at: Mutex<Option<Instant>>,
 }
@@ -63,45 +75,46 @@ pub struct EtcdStore {
 /// A connection to each member. Bodies have their own, so that small transactions do not queue behind them.
 struct Lane {
     clients: Vec<Client>,
-    /// The gap between a call's copies.
-    patience: Duration,
-    /// How long the last few answers took, each from when its own copy was sent.
-    latencies: Mutex<VecDeque<Duration>>,
+    pacing: Pacing,
 }
 
 impl Lane {
-    /// How long to wait before sending a second copy. Copies make a ledger that is merely slow slower still.
-    fn first_gap(&self) -> Duration {
-        let quickest = self.latencies.lock().unwrap().iter().copied().min().unwrap_or_default();
-        (quickest * 2).clamp(self.patience, self.patience + SLOWNESS_MAX)
-    }
-
     async fn call(&self, member: usize, txn: Txn) -> Result<TxnAnswer, CallError> {
         let sent = Instant::now();
         let answer = self.clients[member].call(txn, CALL_TIME_MAX).await?;
-        let mut latencies = self.latencies.lock().unwrap();
-        latencies.pop_front();
-        latencies.push_back(sent.elapsed());
+        self.pacing.note_answer(sent.elapsed());
         Ok(answer)
     }
+}
+
+/// A term of etcd's that has a leader, and the member that told of it.
+#[derive(Clone, Copy, Default)]
+struct Election {
+    raft_term: u64,
+    witness: usize,
 }
 
 impl EtcdStore {
     /// Connects when first used. Must be called inside a tokio runtime.
     pub fn new(members: &[Address], identity: &Identity) -> Result<Self, credentials::Error> {
         assert!(!members.is_empty(), "a ledger has members");
-        let lane = |patience_ms| {
+        let lane = |gap_min_ms| {
             let clients: Result<_, _> = members.iter().map(|member| Client::new(member, identity)).collect();
-            let latencies = Mutex::new([Duration::ZERO; LATENCIES_KEPT].into());
-            clients.map(|clients| Lane { clients, patience: Duration::from_millis(patience_ms), latencies })
+            let pacing = Pacing::new(Duration::from_millis(gap_min_ms), members.len());
+            clients.map(|clients| Lane { clients, pacing })
         };
         Ok(Self {
             small: lane(100)?,
             bulk: lane(1000)?,
             favourite: Arc::default(),
             raft_term: AtomicU64::default(),
+            election: watch::Sender::default(),
+            looked_at: Mutex::default(),
             revision: AtomicI64::default(),
             vouched_for: Mutex::default(),
+            unlisted: Mutex::default(),
+            listed_urls: members.iter().map(Address::client_url).collect(),
+            identity: identity.clone(),
             refused_at: Mutex::default(),
         })
     }
@@ -128,38 +141,91 @@ impl EtcdStore {
     ) -> Result<TxnAnswer, StoreError> {
         let members = lane.clients.len();
         let first = self.favourite.load(Relaxed);
-        let attempt = |copy: usize| {
-            let (member, txn) = ((first + copy) % members, txn.clone());
+        let attempt = |member: usize| {
+            let txn = txn.clone();
             async move { (member, lane.call(member, txn).await) }
         };
         let mut attempts = FuturesUnordered::new();
+        let mut elections = self.election.subscribe();
         let mut why = String::from("no member answers");
-        let mut suspects = BTreeSet::new();
+        let [mut asked, mut suspects, mut refusing] = [(); 3].map(|()| BTreeSet::new());
+        let mut next = first;
         for copy in 0..COPIES_MAX {
-            attempts.push(attempt(copy));
-            let gap = if copy == 0 { lane.first_gap() } else { lane.patience };
-            match timeout(gap, attempts.next()).await {
-                Ok(Some((member, Ok(answer)))) if is_suspect(&answer) => {
+            attempts.push(attempt(next));
+            asked.insert(next);
+            next = (next + 1) % members;
+            let unanswered = attempts.len();
+            let (member, answer) = tokio::select! {
+                biased;
+                Some(ended) = attempts.next() => ended,
+                Ok(()) = elections.changed() => {
+                    next = elections.borrow_and_update().witness;
+                    refusing.clear();
+                    continue;
+                }
+                () = self.wait_for_gap(&lane.pacing, unanswered) => {
+                    refusing.clear();
+                    continue;
+                }
+            };
+            match answer {
+                Ok(answer) if is_suspect(&answer) => {
                     suspects.insert(member);
-                    let has_asked_all = copy + 1 >= members;
-                    if has_asked_all && suspects.len() > members / 2 {
+                    if asked.len() == members && suspects.len() > members / 2 {
                         return Ok(answer);
                     }
                     why = format!("member {member} has a damaged copy, and no other answers");
                 }
-                Ok(Some((member, Ok(answer)))) => {
+                Ok(answer) => {
                     self.follow_leader(member != first, member, answer.header.raft_term);
                     return Ok(answer);
                 }
-                Ok(Some((_, Err(error)))) if copy == 0 && is_no_space(&error) => return Err(StoreError::Full),
-                Ok(Some((_, Err(error)))) => why = error.message().into(),
-                Ok(None) | Err(_) => {}
+                Err(error) if copy == 0 && is_no_space(&error) => return Err(StoreError::Full),
+                Err(error) => {
+                    why = error.message().into();
+                    refusing.insert(member);
+                    if refusing.len() == members {
+                        return Err(StoreError::Unavailable(why));
+                    }
+                }
             }
         }
         // On a slow disk every copy is late. But an election leaves a copy unanswered, so do not wait long.
-        match timeout(lane.patience * 10, attempts.next()).await {
+        match timeout(lane.pacing.gap_min * 10, attempts.next()).await {
             Ok(Some((_, Ok(answer)))) if !is_suspect(&answer) => Ok(answer),
             _ => Err(StoreError::Unavailable(why)),
+        }
+    }
+
+    /// Waits until the next copy of a call is due, and looks out for an election meanwhile.
+    async fn wait_for_gap(&self, pacing: &Pacing, unanswered: usize) {
+        let sent = Instant::now();
+        loop {
+            sleep(pacing.gap_min).await;
+            if sent.elapsed() >= pacing.gap(unanswered) {
+                return;
+            }
+            self.look_for_election();
+        }
+    }
+
+    /// A member answers this from its memory, so it costs the log nothing.
+    fn look_for_election(&self) {
+        let mut looked_at = self.looked_at.lock().expect("no holder of the lock panics");
+        if looked_at.is_some_and(|at| at.elapsed() < LOOK_GAP_MIN) {
+            return;
+        }
+        *looked_at = Some(Instant::now());
+        for (witness, client) in self.small.clients.iter().cloned().enumerate() {
+            let election = self.election.clone();
+            tokio::spawn(async move {
+                let Ok(status) = client.call(Status {}, STATUS_TIME_MAX).await else { return };
+                let found = Election { raft_term: status.header.raft_term, witness };
+                // A lower term counts too, since a restore to new members begins again at 1.
+                if status.leader != 0 {
+                    election.send_if_modified(|known| std::mem::replace(known, found).raft_term != found.raft_term);
+                }
+            });
         }
     }
 
@@ -177,7 +243,8 @@ impl EtcdStore {
             let answer = member.call(messages::Range::count_all(header.revision), BARRIER_TIME_MAX).await?;
             Ok::<_, CallError>((now.member_id, answer.count))
         };
-        let mut answers: FuturesUnordered<_> = self.small.clients.iter().map(count).collect();
+        let unlisted = self.unlisted.lock().expect("no holder of the lock panics").clone();
+        let mut answers: FuturesUnordered<_> = self.small.clients.iter().chain(&unlisted).map(count).collect();
         let mut counts = BTreeMap::new();
         while let Some(answer) = answers.next().await {
             counts.extend(answer.ok());
@@ -188,7 +255,17 @@ impl EtcdStore {
                 return;
             }
         }
-        self.favourite.store((self.favourite.load(Relaxed) + 1) % self.replicas(), Relaxed);
+        let favourite = self.favourite.load(Relaxed);
+        self.find_unlisted(&self.small.clients[favourite]).await;
+        self.favourite.store((favourite + 1) % self.replicas(), Relaxed);
+    }
+
+    async fn find_unlisted(&self, asked: &Client) {
+        let Ok(list) = asked.call(MemberList {}, STATUS_TIME_MAX).await else { return };
+        let urls = list.members.into_iter().flat_map(|member| member.client_urls);
+        let unlisted = urls.filter(|url| !self.listed_urls.contains(url));
+        let clients = unlisted.filter_map(|url| Client::at(url, &self.identity).ok()).collect();
+        *self.unlisted.lock().expect("no holder of the lock panics") = clients;
     }
 
     /// Favours the member that has just answered, and after any change asks all the members which one leads.
@@ -202,7 +279,7 @@ impl EtcdStore {
         for (member, client) in self.small.clients.iter().cloned().enumerate() {
             let favourite = self.favourite.clone();
             tokio::spawn(async move {
-                let status = client.call(Status {}, Duration::from_secs(1)).await;
+                let status = client.call(Status {}, STATUS_TIME_MAX).await;
                 if status.is_ok_and(|status| status.is_leader() && status.header.raft_term >= raft_term) {
                     favourite.store(member, Relaxed);
                 }

@@ -5,6 +5,7 @@ mod embedded;
 mod etcd;
 mod memory;
 mod overlay;
+mod pacing;
 mod table;
 
 use std::ops::Range;
