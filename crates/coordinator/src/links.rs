@@ -8,6 +8,7 @@ use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::Arc;
 
 use anyhow::Context;
+use bytes::Bytes;
 use tokio::net::TcpListener;
 use tokio::runtime::{Builder, Handle};
 use tokio::sync::{mpsc, oneshot};
@@ -85,11 +86,12 @@ async fn serve_worker(node: &Node, witnesses: &Witnesses, hello: &Hello, link: L
     // Four loops run side by side: one gives the worker the ledger's marks to keep, one tells it which ledger this
     // coordinator keeps and whether it leads, one writes the queued messages, and one reads the worker's.
     let entrust = async {
-        let _ = mark_was_checked.await;
-        let mut last = None;
+        let kept: Option<Bytes> = mark_was_checked.await.unwrap_or_default();
+        let mut mark = witnesses.first_mark(kept.as_ref()).await;
+        drop(kept);
         loop {
-            let mark = witnesses.next_mark(last.as_ref()).await;
-            let _ = follower.outbox.send(Down::Mark(last.insert(mark).clone())).await;
+            let _ = follower.outbox.send(Down::Mark(mark.clone())).await;
+            mark = witnesses.next_mark(&mark).await;
         }
     };
     let announce = async {
@@ -143,8 +145,11 @@ async fn serve_worker(node: &Node, witnesses: &Witnesses, hello: &Hello, link: L
                 (Up::LedgerConflict(conflict), _) => entry.update(|link| link.conflict = conflict),
                 (Up::Mark(mark), _) => {
                     let done = mark_is_checked.take().ok_or_else(|| Error::Refused("it sent a second mark".into()))?;
-                    witnesses.hear(&hello.name, mark).await.map_err(|error| Error::Refused(error.to_string()))?;
-                    let _ = done.send(());
+                    witnesses
+                        .hear(&hello.name, mark.clone())
+                        .await
+                        .map_err(|error| Error::Refused(error.to_string()))?;
+                    let _ = done.send(mark);
                 }
                 (Up::Follows(epoch), _) => {
                     drop(following.take());

@@ -63,9 +63,14 @@ impl Witnesses {
         checked
     }
 
+    /// The mark to send a worker that has shown `kept`, once there is one.
+    pub async fn first_mark(&self, kept: Option<&Bytes>) -> Bytes {
+        self.signer.first(kept).await
+    }
+
     /// The mark to send a worker after `last`, once there is one.
-    pub async fn next_mark(&self, last: Option<&Bytes>) -> Bytes {
-        self.signer.next(last).await
+    pub async fn next_mark(&self, last: &Bytes) -> Bytes {
+        self.signer.next(Some(last)).await
     }
 
     /// Waits until this many workers have been heard, or the time is up.

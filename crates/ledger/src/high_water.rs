@@ -119,6 +119,11 @@ impl State {
 }
 
 impl Mark {
+    /// Whether its ledger had given out an id since it was made or restored.
+    pub fn is_of_used_ledger(&self) -> bool {
+        self.last_ids.first_beyond(&self.restore.last_ids).is_some()
+    }
+
     /// Says whether the mark has moved. Reads end in any order, so `seen` may be older than the mark.
     ///
     /// A mark passes a restore only if that has skipped all its ids. Otherwise it stays before that restore, or goes back

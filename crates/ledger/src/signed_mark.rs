@@ -41,18 +41,30 @@ impl Ledger {
 
     /// Whether this coordinator has seen the ledger give out an id since it was made or restored. It asks nobody.
     pub fn is_known_to_be_used(&self) -> bool {
-        let Mark { restore, last_ids, .. } = self.high_water.mark();
-        last_ids.first_beyond(&restore.last_ids).is_some()
+        self.high_water.mark().is_of_used_ledger()
     }
 }
 
 impl MarkSigner {
+    /// The first mark for a keeper that already has `kept`.
+    ///
+    /// The mark of a replicated ledger that has only been restored would not halt an old copy of the original. So it
+    /// takes no other's place.
+    pub async fn first(&self, kept: Option<&Bytes>) -> Bytes {
+        if matches!(self.subject, Subject::Replicated(_)) && kept.is_some_and(|kept| self.verify(kept).is_some()) {
+            self.ledger.high_water.wait_for(|mark| mark.is_of_used_ledger().then_some(())).await;
+        }
+        self.next(None).await
+    }
+
     /// The mark, signed, once it has moved on from `last`.
     pub async fn next(&self, last: Option<&Bytes>) -> Bytes {
         let last = last.and_then(|last| self.verify(last)).map(|(_, mark)| mark);
         let is_news = |mark: &Mark| match self.subject {
             Subject::Embedded(_) => last.as_ref() != Some(mark),
-            Subject::Replicated(_) => last.as_ref().is_none_or(|last| last.last_ids != mark.last_ids),
+            Subject::Replicated(_) => {
+                last.as_ref().is_none_or(|last| last.last_ids != mark.last_ids && mark.is_of_used_ledger())
+            }
         };
         self.ledger.high_water.wait_for(|mark| is_news(mark).then(|| self.sign(mark))).await
     }
@@ -77,8 +89,10 @@ impl MarkSigner {
         }
         if mark.last_ids.first_beyond(&own.last_ids).is_some() {
             let found = self.ledger.identity().await?;
-            // The mark of a later restore may come from a copy that was only tried out.
-            if id == Some(found.id) && mark.restore.epoch <= found.restore_epoch {
+            // A later restore that has given out no id may only have been tried out. Any other has taken this ledger's place.
+            let is_later = mark.restore.epoch > found.restore_epoch;
+            let applies = if is_later { mark.is_of_used_ledger() } else { id == Some(found.id) };
+            if applies {
                 self.ledger.check_against(mark).await?;
             }
         }

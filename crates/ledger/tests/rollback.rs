@@ -371,6 +371,48 @@ async fn signed_last_ids_halt_a_ledger_in_use_that_has_gone_back_and_no_other() 
     assert_eq!(check(&rig, &mark).await, Ok(()));
 }
 
+#[tokio::test]
+async fn signed_last_ids_halt_a_ledger_from_before_a_restore_that_has_given_out_ids() {
+    for has_backup in [true, false] {
+        let (rig, restored) = (Rig::new().await, Rig::new().await);
+        let backup = rig.dir.path().join("backup");
+        rig.forgetful().backup(&backup).await.unwrap();
+        restored.replace(Vec::new());
+        restored.restore(has_backup.then_some(&backup), 1).await.unwrap();
+        restored.forgetful().bind(KEY).await.unwrap();
+        assert_eq!(accept(&restored.forgetful(), 2).await, Accepted::New(2));
+        let mark = last_ids_signer(&restored.forgetful()).await.next(None).await;
+
+        let check = async || last_ids_signer(&rig.forgetful()).await.check(&mark).await;
+        assert_halted(check().await, "from before the last restore", 2);
+        restore_as_advised(&rig, check().await).await;
+        assert_eq!(check().await, Ok(()));
+    }
+}
+
+/// Until then only the original's mark would halt an old copy of the original.
+#[tokio::test(start_paused = true)]
+async fn a_restored_ledger_replaces_no_signed_last_ids_until_it_has_given_out_an_id() {
+    let rig = Rig::new().await;
+    let backup = rig.dir.path().join("backup");
+    accept(&rig.forgetful(), 2).await;
+    rig.forgetful().backup(&backup).await.unwrap();
+    let kept = last_ids_signer(&rig.forgetful()).await.first(None).await;
+    rig.replace(Vec::new());
+    rig.restore(Some(&backup), 9).await.unwrap();
+
+    let ledger = rig.forgetful();
+    let signer = last_ids_signer(&ledger).await;
+    let replaces = async || {
+        let long = Duration::from_secs(60);
+        [timeout(long, signer.first(Some(&kept))).await.is_ok(), timeout(long, signer.next(Some(&kept))).await.is_ok()]
+    };
+    signer.first(None).await;
+    assert_eq!(replaces().await, [false; 2]);
+    accept(&ledger, 10).await;
+    assert_eq!(replaces().await, [true; 2]);
+}
+
 /// A ledger keeps its last 30,000 revisions.
 #[tokio::test]
 async fn a_lost_cancel_is_noticed_however_far_the_ledger_has_grown_since() {
