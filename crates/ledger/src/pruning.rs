@@ -4,7 +4,10 @@
 //! reader can tell an outcome that was pruned from one that is lost. Idempotency keys stay: a repeated request must
 //! never get a second id, however late it comes. They are only [packed](crate::requests).
 
-use crate::requests::LooseKeys;
+use std::ops::RangeInclusive;
+
+use serde::{Deserialize, Serialize};
+
 use crate::schema::{self, encode};
 use crate::store::Transaction;
 use crate::{BatchId, Error, Ledger};
@@ -12,40 +15,57 @@ use crate::{BatchId, Error, Ledger};
 /// The most ids that one transaction deletes, so that a first pruning of millions holds up no other write.
 const STEP_IDS_MAX: u64 = 1000;
 
+/// A queue's ids that have an outcome and no batch, in runs, from the newest. A restore may skip far more ids than the
+/// queue keeps outcomes, so these do not count among those.
+#[derive(Default, Serialize, Deserialize)]
+pub(crate) struct Skipped(Vec<RangeInclusive<BatchId>>);
+
+impl Skipped {
+    /// Adds an id that is below all the others.
+    pub fn push(&mut self, id: BatchId) {
+        match self.0.last_mut() {
+            Some(run) if run.start().checked_sub(1) == Some(id) => *run = id..=*run.end(),
+            _ => self.0.push(id..=id),
+        }
+    }
+
+    /// These, and `later` above them. `None` if there are none at all.
+    pub fn and(mut self, later: RangeInclusive<BatchId>) -> Option<Self> {
+        if !later.is_empty() {
+            self.0.insert(0, later);
+        }
+        (!self.0.is_empty()).then_some(self)
+    }
+
+    /// The highest id after which there are `count` ids up to `last` that were not skipped; 0 if there are fewer in all.
+    pub fn count_back(&self, last: BatchId, count: u64) -> BatchId {
+        let mut before = last.saturating_sub(count);
+        for run in self.0.iter().filter(|run| *run.start() <= last) {
+            let end = last.min(*run.end());
+            if end > before {
+                before = before.saturating_sub(end - run.start() + 1);
+            }
+        }
+        before
+    }
+}
+
 impl Ledger {
     /// The queue's last id whose outcome has been pruned; 0 if none has.
     pub async fn last_pruned(&self, queue: &str) -> Result<BatchId, Error> {
         Ok(self.queue_entry(queue, &schema::pruned(queue)).await?.unwrap_or_default())
     }
 
-    /// The next step in pruning the ids up to `last`, which must have their outcomes. `None` if they are all pruned, and
-    /// the queue's idempotency keys are packed.
-    pub(crate) async fn pruning_step(
-        &self,
-        queue: &str,
-        last: BatchId,
-        loose: &mut LooseKeys,
-    ) -> Result<Option<Transaction>, Error> {
+    /// The next step in pruning the ids up to `last`, which must have their outcomes. It is empty if they are all pruned.
+    pub(crate) async fn pruning_step(&self, queue: &str, last: BatchId) -> Result<Transaction, Error> {
         let pruned = self.last_pruned(queue).await?;
-        // Packing needs room, and must not keep pruning from making some.
-        let packing = if last > 0 && !self.is_full() {
-            self.packing_step(queue, loose).await
-        } else {
-            Ok(Transaction::default())
-        };
-        let mut step = match packing {
-            Err(error @ Error::Damaged(_)) => {
-                tracing::warn!(queue, %error, "cannot pack idempotency keys");
-                Transaction::default()
-            }
-            packing => packing?,
-        };
+        let mut step = Transaction::default();
         if pruned < last {
             let next = last.min(pruned.saturating_add(STEP_IDS_MAX));
             step = step.put(schema::pruned(queue), encode(&next));
             // From id 0, since a repair that overlapped an earlier step may have written a value back.
             step.deletes.extend([schema::batch, schema::outcome].map(|key| key(queue, 0)..key(queue, next + 1)));
         }
-        Ok((step != Transaction::default()).then_some(step))
+        Ok(step)
     }
 }

@@ -16,7 +16,7 @@ use serde::{Deserialize, Serialize};
 use crate::pages::Pages;
 use crate::schema::{self, decode, encode};
 use crate::store::{Key, Transaction, only};
-use crate::{BatchId, Digest, Error, Ledger, census};
+use crate::{BatchId, Digest, Error, Ledger, QueueName, census};
 
 /// A pack with more keys is split. A full one has 19 kB, and each upload reads one.
 const PACK_KEYS_MAX: usize = 256;
@@ -41,6 +41,37 @@ pub(crate) struct LooseKeys {
     page: Vec<(Key, Bytes)>,
 }
 
+/// A pack, and loose keys to move into it, each still under the checksum that it was read with.
+pub(crate) struct Packing {
+    queue: QueueName,
+    pack: Bytes,
+    loose: Vec<(Key, Bytes)>,
+}
+
+impl Packing {
+    /// The writes that move the keys. `None` if a bit has flipped in memory.
+    ///
+    /// They give the only copy of many old keys a new checksum, so they are worked out twice.
+    pub fn writes(&self) -> Option<Transaction> {
+        let writes = self.work_out()?;
+        (self.work_out()? == writes).then_some(writes)
+    }
+
+    fn work_out(&self) -> Option<Transaction> {
+        let mut pack: Pack = decode("", &self.pack).ok()?;
+        let mut writes = Transaction::default();
+        for (key, value) in &self.loose {
+            pack.requests.insert(hash_in(key).ok()?, decode(key, value).ok()?);
+            // One by one, so that nothing is deleted that was not read.
+            writes = writes.delete(only(key));
+        }
+        #[cfg(test)]
+        tests::maybe_flip_a_bit_in(&mut pack);
+        writes.puts.extend(pack.split().into_iter().chain([pack]).map(|pack| (pack.key(&self.queue), encode(&pack))));
+        Some(writes)
+    }
+}
+
 impl LooseKeys {
     pub fn of(queue: &str) -> Self {
         Self { pages: Pages::new(schema::requests(queue), STEP_KEYS_MAX), page: Vec::new() }
@@ -57,43 +88,57 @@ impl Ledger {
         Ok(self.pack_for(queue, hash).await?.requests.get(&hash).copied())
     }
 
-    /// The writes that move the next loose keys into their pack. There are none once all have been passed.
-    pub(crate) async fn packing_step(&self, queue: &str, loose: &mut LooseKeys) -> Result<Transaction, Error> {
+    /// The next loose keys and their pack. `None` once all have been passed.
+    pub(crate) async fn next_packing(&self, queue: &str, loose: &mut LooseKeys) -> Result<Option<Packing>, Error> {
         while loose.page.is_empty()
             && let Some(keys) = loose.pages.range()
         {
             loose.page = self.read_first(keys, STEP_KEYS_MAX).await?;
             loose.pages.advance(&loose.page);
         }
-        let mut step = Transaction::default();
         let page = std::mem::take(&mut loose.page);
-        let Some((first, _)) = page.first() else { return Ok(step) };
-        let mut pack = self.pack_for(queue, hash_in(first)?).await?;
+        let Some((first, _)) = page.first() else { return Ok(None) };
+        let (pack, sealed) = self.sealed_pack_for(queue, hash_in(first)?).await?;
+        let mut packing = Packing { queue: queue.into(), pack: sealed, loose: Vec::new() };
         for (key, value) in page {
-            let hash = hash_in(&key)?;
-            if hash <= pack.last {
-                pack.requests.insert(hash, decode(&key, &value)?);
-                // One by one, so that nothing is deleted that was not read.
-                step = step.delete(only(&key));
+            if pack.covers(hash_in(&key)?) {
+                decode::<Request>(&key, &value)?;
+                packing.loose.push((key, value));
             } else {
                 loose.page.push((key, value));
             }
         }
-        step.puts.extend(pack.split().into_iter().chain([pack]).map(|pack| (pack.key(queue), encode(&pack))));
-        Ok(step)
+        Ok(Some(packing))
+    }
+
+    /// Whether these entries read back as they were meant to be written.
+    pub(crate) async fn reads_back(&self, entries: &[(Key, Bytes)]) -> Result<bool, Error> {
+        for (key, value) in entries {
+            match self.get(key).await {
+                Ok(found) if found.as_ref() == Some(value) => {}
+                Ok(_) | Err(Error::Damaged(_)) => return Ok(false),
+                Err(error) => return Err(error),
+            }
+        }
+        Ok(true)
     }
 
     /// The pack whose range has this hash. It is an error if that one is missing and another is not.
     pub(crate) async fn pack_for(&self, queue: &str, hash: Digest) -> Result<Pack, Error> {
+        Ok(self.sealed_pack_for(queue, hash).await?.0)
+    }
+
+    /// As [`Ledger::pack_for`], with the bytes that it was decoded from.
+    async fn sealed_pack_for(&self, queue: &str, hash: Digest) -> Result<(Pack, Bytes), Error> {
         let all = schema::packs(queue);
         if self.read_first(all.clone(), 1).await?.is_empty() {
-            return Ok(Pack::empty());
+            return Ok((Pack::empty(), encode(&Pack::empty())));
         }
         let found = self.read_first(schema::pack(queue, hash)..all.end, 1).await?.pop();
         let (key, value) = found.ok_or_else(|| census::missing(&Pack::empty().key(queue)))?;
         match decode::<Pack>(&key, &value)? {
             Pack { after: Some(before), .. } if hash <= before => Err(census::missing(&schema::pack(queue, before))),
-            pack => Ok(pack),
+            pack => Ok((pack, value)),
         }
     }
 
@@ -114,6 +159,10 @@ impl Pack {
         schema::pack(queue, self.last)
     }
 
+    fn covers(&self, hash: Digest) -> bool {
+        self.after < Some(hash) && hash <= self.last
+    }
+
     /// If this pack has too many keys, makes another of the first part of its range.
     pub fn split(&mut self) -> Option<Pack> {
         if self.requests.len() <= PACK_KEYS_MAX {
@@ -128,4 +177,55 @@ impl Pack {
 /// The hash that a key ends in.
 pub(crate) fn hash_in(key: &str) -> Result<Digest, Error> {
     Digest::from_hex(schema::last_part(key)).map_err(|_| Error::Damaged(format!("the key {key} holds no hash")))
+}
+
+#[cfg(test)]
+mod tests {
+    use std::cell::Cell;
+    use std::sync::Arc;
+
+    use super::*;
+    use crate::store::MemoryStore;
+    use crate::{KeySetRecord, NewBatch, Options, QueueChange, Seed};
+
+    thread_local! {
+        static IS_FLIP_DUE: Cell<bool> = const { Cell::new(false) };
+    }
+
+    pub fn maybe_flip_a_bit_in(pack: &mut Pack) {
+        if IS_FLIP_DUE.take() {
+            pack.requests.first_entry().unwrap().get_mut().0 ^= 8;
+        }
+    }
+
+    #[tokio::test]
+    async fn a_bit_that_flips_in_a_decoded_pack_gets_no_new_checksum() {
+        let ledger = Ledger::new(Arc::new(MemoryStore::default()), Options::default());
+        let term = ledger.campaign("a", "").await;
+        let add = QueueChange::Add { settings: Default::default(), keys: KeySetRecord::default() };
+        term.change_queue("q", add).await.unwrap();
+        for id in 1..=2 {
+            let batch = NewBatch {
+                queue: "q".into(),
+                job: id,
+                idempotency_key: Some(id.to_string()),
+                digest: crate::digest(b"body"),
+                rewinds: false,
+                body: "body".into(),
+                accepted_at_ms: 0,
+                sealed_at_ms: 0,
+                link: None,
+                key_set: 0,
+                seed: Seed::insecure([0; 32]),
+            };
+            term.accept(batch).await.unwrap();
+            term.publish("q", id, "proof".into(), true, false).await.unwrap();
+        }
+        IS_FLIP_DUE.set(true);
+        let pruned = term.prune("q", 1).await;
+        for id in 1..=2 {
+            assert_eq!(ledger.request("q", &id.to_string()).await, Ok(Some((id, crate::digest(b"body")))));
+        }
+        assert!(pruned == Err(Error::Deposed) && term.bad_memory().is_some());
+    }
 }

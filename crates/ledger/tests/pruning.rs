@@ -2,11 +2,14 @@
 
 mod common;
 
-use std::ops::RangeInclusive;
+use std::ops::{Range, RangeInclusive};
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
+use async_trait::async_trait;
+use bytes::Bytes;
 use common::*;
-use tutti_ledger::store::{MemoryStore, Transaction, only};
+use tutti_ledger::store::{Key, MemoryStore, Store, StoreError, Transaction, only};
 use tutti_ledger::{Accepted, Cancellation, Error, Ledger, Options, QueueChange, QueueSettings, Term};
 
 const KEY: [u8; 32] = [1; 32];
@@ -88,6 +91,34 @@ async fn a_backup_of_a_pruned_ledger_restores() {
     assert_eq!(restored.outcome(QUEUE, 3).await, Err(Error::Pruned(3)));
     assert_eq!(restored.outcome(QUEUE, 4).await, Ok(Some("4".into())));
     assert_eq!(restored.campaign("a", "").await.accept(batch(1, 10, Some("1"))).await, Ok(Accepted::Repeat(1)));
+}
+
+#[tokio::test]
+async fn the_ids_that_restores_have_skipped_do_not_count_among_the_outcomes_that_are_kept() {
+    const KEPT: usize = 4;
+    let (_, mut ledger, mut term) = new_ledger().await;
+    let dir = tempfile::tempdir().unwrap();
+    let mut published = vec![1, 2];
+    publish(&term, 1..=2).await;
+    // Each backup has a batch that waits, and each restore skips 100 ids after it.
+    for (waiting, later) in [(3, 104..=104), (105, 206..=211)] {
+        term.accept(batch(waiting, 10, None)).await.unwrap();
+        let file = dir.path().join(waiting.to_string());
+        ledger.backup(&file).await.unwrap();
+        ledger = open(&Arc::default()).keeping_outcomes(Some(KEPT as u64));
+        ledger.restore(Some(&file), &last_id(waiting + 100), |_| "lost".into()).await.unwrap();
+        term = ledger.campaign("a", "").await;
+        for id in [waiting].into_iter().chain(later) {
+            if id != waiting {
+                assert_eq!(term.accept(batch(id, 10, None)).await, Ok(Accepted::New(id)));
+            }
+            prove(&term, id, "proof".into()).await.unwrap();
+            published.push(id);
+            term.prune(QUEUE, u64::MAX).await.unwrap();
+            let oldest_kept = published[published.len().saturating_sub(KEPT)];
+            assert_eq!(ledger.last_pruned(QUEUE).await, Ok(oldest_kept - 1), "after batch {id}");
+        }
+    }
 }
 
 /// The leader works out what may go from its own memory, where a bit may have flipped.
@@ -187,6 +218,60 @@ async fn a_pack_that_is_damaged_or_missing_is_not_written_over_and_stops_no_prun
         store.apply(Transaction { puts: good, ..Transaction::default() });
         assert_keys_count(&ledger, 1..=700).await;
     }
+}
+
+/// A leader's way to the store, on which a bit flips in the next loose keys that it reads, or in the next pack that it writes.
+#[derive(Default)]
+struct Flipping {
+    store: Arc<MemoryStore>,
+    spoils_read: AtomicBool,
+    spoils_write: AtomicBool,
+}
+
+#[async_trait]
+impl Store for Flipping {
+    async fn read(&self, keys: Range<Key>, limit: usize) -> Result<Vec<(Key, Bytes)>, StoreError> {
+        let mut entries = self.store.scan(keys, limit);
+        if let [(first, _), _, ..] = &mut entries[..]
+            && let Some(rest) = first.strip_prefix("request/default/0")
+            && self.spoils_read.swap(false, Relaxed)
+        {
+            *first = format!("request/default/8{rest}");
+        }
+        Ok(entries)
+    }
+
+    async fn commit(&self, mut transaction: Transaction) -> Result<bool, StoreError> {
+        if let Some((_, pack)) = transaction.puts.iter_mut().find(|(key, _)| key.starts_with("request-pack/"))
+            && self.spoils_write.swap(false, Relaxed)
+        {
+            *pack = [&[pack[0] ^ 1], &pack[1..]].concat().into();
+        }
+        Ok(self.store.apply(transaction))
+    }
+}
+
+async fn assert_packing_loses_no_key(flip: fn(&Flipping) -> &AtomicBool) {
+    let (store, ledger, term) = new_ledger().await;
+    publish(&term, 1..=600).await;
+    term.prune(QUEUE, u64::MAX).await.unwrap();
+    publish(&term, 601..=700).await;
+    let path = Arc::new(Flipping { store, ..Flipping::default() });
+    flip(&path).store(true, Relaxed);
+    let leader = Ledger::new(path.clone(), Options { takeover_after: None, ..Options::default() });
+    leader.campaign("b", "").await.prune(QUEUE, u64::MAX).await.unwrap();
+    assert!(!flip(&path).load(Relaxed), "no bit has flipped");
+    assert_keys_count(&ledger, 1..=700).await;
+}
+
+#[tokio::test]
+async fn a_bad_bit_in_one_loose_key_puts_no_other_in_the_wrong_pack() {
+    assert_packing_loses_no_key(|path| &path.spoils_read).await;
+}
+
+#[tokio::test]
+async fn a_pack_that_is_damaged_on_its_way_to_the_store_is_saved_again() {
+    assert_packing_loses_no_key(|path| &path.spoils_write).await;
 }
 
 /// A member passes 1 GiB of memory at about a million entries.

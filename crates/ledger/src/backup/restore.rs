@@ -12,6 +12,7 @@ use super::checked::Backup;
 use super::cover::Cover;
 use super::file::{Head, Item, Reader, SavedQueue};
 use super::{BackupError, before_queues, last_ids};
+use crate::pruning::Skipped;
 use crate::requests::{Pack, hash_in};
 use crate::schema::{
     self, BINDING, Binding, FORMAT, HALT, LastRestore, RESTORE, REVISION, Record, SEAT, Seat, Upload, decode, encode,
@@ -124,6 +125,8 @@ struct Restore<'a> {
     waiting: BTreeMap<QueueName, Vec<BatchId>>,
     /// Each queue's last pack of idempotency keys, which is not yet written. The keys come in order.
     packs: BTreeMap<QueueName, Pack>,
+    /// By queue, the ids in the backup that have no batch.
+    skipped: BTreeMap<QueueName, Skipped>,
 }
 
 impl<'a> Restore<'a> {
@@ -144,8 +147,8 @@ impl<'a> Restore<'a> {
             // If only the answer was lost, the next claim takes the seat from this one.
             if ledger.commit(&claim).await.map_err(Error::from)? {
                 let fenced = Transaction::default().check(SEAT, Some(mine)).check(BINDING, Some(restoring));
-                let (chunks, waiting, packs) = Default::default();
-                return Ok(Self { ledger, fenced, epoch, puts: Vec::new(), chunks, waiting, packs });
+                let (chunks, waiting, packs, skipped) = Default::default();
+                return Ok(Self { ledger, fenced, epoch, puts: Vec::new(), chunks, waiting, packs, skipped });
             }
         }
         Err(BackupError::InUse)
@@ -165,6 +168,8 @@ impl<'a> Restore<'a> {
                     let chunks = self.chunks.remove(&(queue.clone(), id)).unwrap_or(0);
                     let record = Record { upload: self.upload(id), chunks, ..record };
                     self.put_record(schema::batch(&queue, id), &record).await?;
+                } else {
+                    self.skipped.entry(queue.clone()).or_default().push(id);
                 }
                 match outcome {
                     Some(outcome) => self.put(schema::outcome(&queue, id), &outcome).await?,
@@ -199,6 +204,9 @@ impl<'a> Restore<'a> {
         let lost = standing.progress.last_accepted + 1..=last_id;
         for id in lost.clone() {
             self.put(schema::outcome(name, id), &lost_outcome(id)).await?;
+        }
+        if let Some(skipped) = self.skipped.remove(name).unwrap_or_default().and(lost.clone()) {
+            self.put_record(schema::skipped(name), &skipped).await?;
         }
         let last_published = waiting.first().map_or(last_id, |first| first.saturating_sub(1));
         standing.progress = Progress { last_accepted: last_id, last_published };

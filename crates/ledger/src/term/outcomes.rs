@@ -2,9 +2,10 @@
 
 use bytes::Bytes;
 
-use super::head::Queue;
+use super::head::{Head, Queue};
 use super::writer::Writer;
-use crate::requests::LooseKeys;
+use crate::pruning::Skipped;
+use crate::requests::{LooseKeys, Packing};
 use crate::schema::{self, Record, Standing, encode};
 use crate::store::Transaction;
 use crate::{BatchId, Change, Error, LastIds, Progress, QueueName, StateTransition, Tip};
@@ -103,20 +104,56 @@ impl Writer {
 
     pub(super) async fn prune(&self, name: &str, last: BatchId) -> Result<(), Error> {
         let mut loose = LooseKeys::of(name);
+        let skipped: Skipped = self.ledger.record(&schema::skipped(name)).await?.unwrap_or_default();
         loop {
             let mut head = self.head.lock().await;
-            let last = last.min(self.last_prunable(&self.queue(&head, name)?)?);
-            let Some(step) = self.ledger.pruning_step(name, last, &mut loose).await? else { return Ok(()) };
-            self.advance(&mut head, step, LastIds::default()).await?;
+            let last = last.min(self.last_prunable(&self.queue(&head, name)?, &skipped)?);
+            let step = self.ledger.pruning_step(name, last).await?;
+            // Packing needs room, and must not keep pruning from making some.
+            let may_pack = last > 0 && !self.ledger.is_full();
+            match if may_pack { self.next_packing(name, &mut loose).await? } else { None } {
+                Some(packing) => self.advance_and_pack(&mut head, step, &packing).await?,
+                None if step == Transaction::default() => return Ok(()),
+                None => self.advance(&mut head, step, LastIds::default()).await?,
+            }
         }
     }
 
+    /// Damage stops only the packing.
+    async fn next_packing(&self, queue: &str, loose: &mut LooseKeys) -> Result<Option<Packing>, Error> {
+        match self.ledger.next_packing(queue, loose).await {
+            Err(error @ Error::Damaged(_)) => {
+                tracing::warn!(queue, %error, "cannot pack idempotency keys");
+                Ok(None)
+            }
+            packing => packing,
+        }
+    }
+
+    /// A bit that flips on the way to the store spoils every copy of a pack, and only `packing` then has its keys. So
+    /// the pack is read back.
+    async fn advance_and_pack(&self, head: &mut Head, pruning: Transaction, packing: &Packing) -> Result<(), Error> {
+        let writes = || packing.writes().ok_or_else(|| self.distrust_memory("a pack of idempotency keys has changed"));
+        let mut step = writes()?;
+        step.deletes.extend(pruning.deletes);
+        step.puts.extend(pruning.puts);
+        self.advance(head, step, LastIds::default()).await?;
+        let again = writes()?;
+        if !self.ledger.reads_back(&again.puts).await? {
+            tracing::warn!(
+                "a pack of idempotency keys was damaged as it was saved, and is saved again; test this machine's memory"
+            );
+            self.advance(head, again, LastIds::default()).await?;
+        }
+        Ok(())
+    }
+
     /// The last id whose outcome the queue need not keep. Unlike the leader's figure, it rests only on checksummed values.
-    fn last_prunable(&self, Queue { record, standing, .. }: &Queue) -> Result<BatchId, Error> {
+    fn last_prunable(&self, Queue { record, standing, .. }: &Queue, skipped: &Skipped) -> Result<BatchId, Error> {
         let default = self.ledger.keep_outcomes.get();
         let default = default.ok_or_else(|| self.distrust_memory("its --keep-outcomes does not match its checksum"))?;
         let Some(keep) = record.settings.keep_outcomes.or(default) else { return Ok(0) };
-        let mut last = standing.progress.last_published.saturating_sub(keep.max(1));
+        let mut last = skipped.count_back(standing.progress.last_published, keep.max(1));
         for set in record.sets.taking_batches() {
             if let Some(Tip::Proof { id, .. }) = standing.tips.get(&record.sets[set].chain) {
                 last = last.min(id - 1);
