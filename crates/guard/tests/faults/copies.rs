@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use tutti_ledger::etcd::barrier;
 use tutti_ledger::etcd::messages::{Operation, Put, Txn};
-use tutti_ledger::store::{Transaction, only};
+use tutti_ledger::store::{Store, Transaction, only};
 
 use crate::bits::{commit, database, offsets, store};
 use crate::disks::{assert_saved, save};
@@ -178,8 +178,13 @@ async fn a_copy_that_a_restore_has_erased_stands_only_for_another_such() {
     let mut rig = Rig::running().await;
     let (store, set_aside) = (store(&rig), rig.data_dir(1).join("set-aside"));
     let count = || fs::read_dir(&set_aside).into_iter().flatten().count();
-    let restart_after = async |rig: &mut Rig, write: Transaction| {
-        commit(&store, write).await;
+    // A late copy of one step must not undo the next.
+    let write_once = async |step: &str, write: Transaction| {
+        let write = write.check(step, None).put(step, "done".into());
+        until("a write is applied", async || store.commit(write.clone()).await.is_ok()).await;
+    };
+    let restart_after = async |rig: &mut Rig, step: &str, write: Transaction| {
+        write_once(step, write).await;
         rig.takes_a_snapshot(1).await;
         restart(rig, 1).await;
     };
@@ -187,15 +192,15 @@ async fn a_copy_that_a_restore_has_erased_stands_only_for_another_such() {
     let restoring = [&[0], &tutti_ledger::digest(&[0])[..8]].concat();
     let erase = Transaction::default().put("binding", restoring.into()).delete("body/".into().."body0".into());
     let open = Transaction::default().put("progress/restore", "the first".into()).delete(only("binding"));
-    commit(&store, open.put(HALT, "".into())).await;
-    restart_after(&mut rig, erase).await;
+    write_once("TEST/1", open.put(HALT, "".into())).await;
+    restart_after(&mut rig, "TEST/2", erase).await;
     for _ in 0..RESTARTS {
         restart(&mut rig, 1).await;
     }
     assert!(count() < RESTARTS, "restarts have left {} copies", count());
 
     let restored = Transaction::default().put("body/1", batch(JOB).body).put("progress/restore", "the first".into());
-    restart_after(&mut rig, restored.delete(only("binding"))).await;
+    restart_after(&mut rig, "TEST/3", restored.delete(only("binding"))).await;
     assert!(holds_body(&set_aside, JOB), "a whole copy is gone, and an erased one is kept");
 }
 
