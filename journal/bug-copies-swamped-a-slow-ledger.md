@@ -24,6 +24,8 @@ go through the log, and sends a copy as soon as one tells of a new term with a l
 | 650 ms | 3.0 | 1.2 | 1,467 ms | 1,931 ms |
 | 900 ms | 5.2 | 1.0 | 1,716 ms | 2,529 ms |
 
+On a quick ledger, the eight medians of `measure::failover` were between 82 ms lower and 130 ms higher than before, and no live leader lost its seat in 40 trials.
+
 **Test.** `a_slow_ledger_is_not_sent_every_call_several_times` and `a_ledger_that_takes_over_half_a_second_is_sent_each_call_once`, in the guard's fault
 tests, and `copies_reach_every_member_soon_and_then_back_off`, in `store/pacing.rs`.
 
