@@ -1,5 +1,7 @@
 //! The etcd process.
 
+use std::env;
+use std::ffi::OsString;
 use std::fs::{self, DirBuilder, File};
 use std::io;
 use std::net::{SocketAddr, TcpListener};
@@ -153,7 +155,7 @@ pub fn spawn(options: &Options, identity: &Identity, birth: &Birth, detour: &Det
         command.arg(format!("--{flag}")).arg(tls.join(file)).arg(format!("--peer-{flag}")).arg(tls.join(file));
     }
     // etcd takes flags from ETCD_* variables, and proxies from others.
-    command.env_clear().envs(std::env::var_os("PATH").map(|path| ("PATH", path))).env("GOMEMLIMIT", "1GiB");
+    command.env_clear().envs(search_path()?.map(|path| ("PATH", path))).env("GOMEMLIMIT", "1GiB");
     if let Some(proxy) = detour.proxy {
         let direct: Vec<_> =
             options.cluster.members.iter().map(|member| authority(&member.peer_url()).to_owned()).collect();
@@ -162,6 +164,13 @@ pub fn spawn(options: &Options, identity: &Identity, birth: &Birth, detour: &Det
     let [clients, peers] = ports(options);
     let settings = serde_json::to_string(&Settings { clients, peers, tls }).map_err(io::Error::from)?;
     Ok(Etcd(command.env(SETTINGS_VARIABLE, settings).kill_on_drop(true).spawn()?))
+}
+
+/// Our PATH, for a process with another working folder.
+fn search_path() -> io::Result<Option<OsString>> {
+    let Some(path) = env::var_os("PATH") else { return Ok(None) };
+    let folders = env::split_paths(&path).map(|folder| absolute(Path::new(".").join(&folder)).unwrap_or(folder));
+    env::join_paths(folders).map(Some).map_err(io::Error::other)
 }
 
 fn empty_socket_folder(data_dir: &Path) -> io::Result<PathBuf> {

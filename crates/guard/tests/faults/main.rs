@@ -91,6 +91,16 @@ async fn a_guard_killed_as_it_starts_etcd_leaves_none_behind() {
 }
 
 #[tokio::test]
+async fn etcd_is_found_in_a_relative_entry_of_the_path() {
+    let mut rig = Rig::on_loopback();
+    let began = rig.dir.path().join("began");
+    rig.intercept("etcd", &format!("case $* in *--pre-vote*) touch {};; esac", began.display()));
+    rig.has_relative_path = true;
+    let _rig = rig.found().await;
+    assert!(began.exists(), "the etcd that was checked is not the one that runs");
+}
+
+#[tokio::test]
 async fn a_replacement_may_have_a_new_address() {
     let mut rig = Rig::running().await;
     let mut load = Load::start(&rig);

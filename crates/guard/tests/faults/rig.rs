@@ -47,6 +47,8 @@ pub struct Rig {
     pub dir: TempDir,
     pub quota_mib: u64,
     pub bind: Option<String>,
+    /// Whether the guards run in `dir`, and their PATH names it as `.`.
+    pub has_relative_path: bool,
     /// Whether member K runs in the network namespace "hostK".
     has_namespaces: bool,
     guards: Vec<Option<Child>>,
@@ -80,7 +82,15 @@ impl Rig {
         credentials::create(dir.path()).unwrap();
         let members = members.iter().map(|member| member.parse().unwrap()).collect();
         let cluster = Cluster { members, credentials: dir.path().into() };
-        Self { cluster, dir, quota_mib: 8192, bind: None, has_namespaces, guards: (0..N).map(|_| None).collect() }
+        Self {
+            cluster,
+            dir,
+            quota_mib: 8192,
+            bind: None,
+            has_relative_path: false,
+            has_namespaces,
+            guards: (0..N).map(|_| None).collect(),
+        }
     }
 
     pub async fn found(mut self) -> Self {
@@ -126,6 +136,9 @@ impl Rig {
         ]);
         let log = File::options().create(true).append(true).open(self.log(member)).unwrap();
         command.env("PATH", format!("{}:{}", self.dir.path().display(), std::env::var("PATH").unwrap()));
+        if self.has_relative_path {
+            command.current_dir(&self.dir).env("PATH", format!(".:{}", std::env::var("PATH").unwrap()));
+        }
         command.env(GUARD_FLAGS, flags).stdout(Stdio::null()).stderr(log);
         self.guards[member].get_or_insert_with(|| command.spawn().unwrap());
     }
