@@ -7,7 +7,7 @@ back from snapshots. The next batch got id 2, which had been proven already. Eve
 Any other passed them, and then replaced them with its own.
 
 **Fix.** They name their ledger, and hold its revision. One with an id that the coordinator has not seen is compared with that ledger,
-as the coordinator's own mark is. Another ledger's mark still halts no ledger in use, unless it is [from a later restore](bug-snapshot-from-before-a-restore.md).
+as the coordinator's own mark is. Another ledger's mark still halts no ledger in use, unless it is [from a later restore](bug-snapshot-from-before-a-restore.md) or [an older ledger](bug-late-worker-let-a-new-ledger-pass.md).
 
 Such a mark does not show a lost change that gave out no id, nor a ledger that has grown past it before the worker comes.
 

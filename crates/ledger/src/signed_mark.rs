@@ -84,27 +84,38 @@ impl MarkSigner {
     /// Most marks pass this with no read. So a worker can link while the store does not answer.
     async fn check_last_ids(&self, id: Option<LedgerId>, mark: &Mark) -> Result<(), Error> {
         let own = self.ledger.high_water.mark();
-        if !self.ledger.is_known_to_be_used() && mark.last_ids.first_beyond(&own.restore.last_ids).is_some() {
+        let has_unskipped_ids = mark.last_ids.first_beyond(&own.restore.last_ids).is_some();
+        if has_unskipped_ids && !self.ledger.is_known_to_be_used() {
             self.ledger.check_successor_of(mark, false).await?;
         }
-        if mark.last_ids.first_beyond(&own.last_ids).is_some() {
-            let found = self.ledger.identity().await?;
-            // A later restore that has given out no id may only have been tried out. Any other has taken this ledger's place.
-            let is_later = mark.restore.epoch > found.restore_epoch;
-            let applies = if is_later { mark.is_of_used_ledger() } else { id == Some(found.id) };
-            if applies {
+        let is_older_than = |other: LedgerId| id.is_some_and(|id| id.made_ms < other.made_ms);
+        let may_be_replaced = has_unskipped_ids && self.id().is_some_and(is_older_than);
+        if !may_be_replaced && mark.last_ids.first_beyond(&own.last_ids).is_none() {
+            return Ok(());
+        }
+        let found = self.ledger.identity().await?;
+        if mark.restore.epoch > found.restore_epoch {
+            // A later restore that has given out no id may only have been tried out.
+            if mark.is_of_used_ledger() {
                 self.ledger.check_against(mark).await?;
             }
+        } else if id == Some(found.id) {
+            self.ledger.check_against(mark).await?;
+        } else if is_older_than(found.id) {
+            self.ledger.check_successor_of(mark, true).await?;
         }
         Ok(())
     }
 
-    fn sign(&self, mark: &Mark) -> Bytes {
-        let id = match &self.subject {
+    fn id(&self) -> Option<LedgerId> {
+        match &self.subject {
             Subject::Embedded(id) => Some(*id),
             Subject::Replicated(identity) => identity.borrow().map(|identity| identity.id),
-        };
-        let bytes = encode(&(id, mark));
+        }
+    }
+
+    fn sign(&self, mark: &Mark) -> Bytes {
+        let bytes = encode(&(self.id(), mark));
         [&bytes, &blake3::keyed_hash(&self.secret, &bytes).as_bytes()[..]].concat().into()
     }
 

@@ -350,7 +350,9 @@ async fn signed_last_ids_halt_a_new_ledger_once_and_no_ledger_that_has_them() {
 
 #[tokio::test]
 async fn signed_last_ids_halt_a_ledger_in_use_that_has_gone_back_and_no_other() {
-    let (rig, other) = (Rig::new().await, Rig::new().await);
+    let other = Rig::new().await;
+    sleep(Duration::from_millis(2)).await; // A ledger's age is in milliseconds.
+    let rig = Rig::new().await;
     let backup = rig.dir.path().join("backup");
     let mark_of = async |rig: &Rig| last_ids_signer(&rig.forgetful()).await.next(None).await;
     let check = async |rig: &Rig, mark| last_ids_signer(&rig.forgetful()).await.check(mark).await;
@@ -369,6 +371,26 @@ async fn signed_last_ids_halt_a_ledger_in_use_that_has_gone_back_and_no_other() 
     assert_halted(check(&rig, &mark).await, "change 3 was saved", 2);
     rig.restore(Some(&backup), 2).await.unwrap();
     assert_eq!(check(&rig, &mark).await, Ok(()));
+}
+
+#[tokio::test]
+async fn signed_last_ids_halt_a_new_ledger_that_has_begun_to_give_them_out_again() {
+    for last_reused in [1, 3] {
+        let rig = Rig::new().await;
+        accept(&rig.forgetful(), 2).await;
+        let mark = last_ids_signer(&rig.forgetful()).await.next(None).await;
+        sleep(Duration::from_millis(2)).await; // A ledger's age is in milliseconds.
+        rig.replace(Vec::new());
+        rig.forgetful().bind(KEY).await.unwrap();
+        for job in 1..=last_reused {
+            accept(&rig.forgetful(), job).await;
+        }
+
+        let check = async || last_ids_signer(&rig.forgetful()).await.check(&mark).await;
+        assert_halted(check().await, "it is new", last_reused.max(2));
+        restore_as_advised(&rig, check().await).await;
+        assert_eq!(check().await, Ok(()));
+    }
 }
 
 #[tokio::test]
