@@ -60,13 +60,14 @@ impl Transactions {
     /// Whether applying the transactions up to `applied` can have led to `values`, which must have all the [keys](Self::keys).
     pub fn can_lead_to(&self, applied: u64, values: &Values) -> bool {
         let holds = |(key, value): &(String, Fingerprint)| values[key.as_bytes()] == *value;
-        // The keys that may have got their values from this transaction, or from a later one.
+        // The keys that may have got their values from the transactions that have been passed.
         let mut unsettled = BTreeSet::new();
         let absent = BTreeSet::from_iter(self.keys().filter(|key| values[key.as_bytes()].is_empty()).cloned());
         for (_, Transaction { checks, deletes, puts }) in self.0.range(..=applied).rev() {
+            // Had it failed, it would have found these values as it left them, and so would not have failed.
+            let has_succeeded = checks.iter().all(|check| holds(check) && !unsettled.contains(&check.0));
             unsettled.extend(puts.iter().filter(|put| holds(put)).map(|(key, _)| key));
             unsettled.extend(deletes.iter().flat_map(|keys| absent.range(keys.clone())));
-            let has_succeeded = checks.iter().all(|check| holds(check) && !unsettled.contains(&check.0));
             if has_succeeded && puts.iter().any(|(key, _)| !unsettled.contains(key)) {
                 return false;
             }
