@@ -1,5 +1,7 @@
 //! The etcd process.
 
+use std::env;
+use std::ffi::OsString;
 use std::fs::{self, DirBuilder, File};
 use std::io;
 use std::net::{SocketAddr, TcpListener};
@@ -46,7 +48,8 @@ const FIXED_FLAGS: [&str; 14] = [
 /// Those files are private to etcd, and any other series may change them: the guard would then misjudge which disk is
 /// the newest. An older release refuses every transaction once its database is over the quota, even one that only
 /// reads or deletes, so a ledger that fills could never be emptied. 3.5.0 to 3.5.2 can also lose writes in a crash.
-const KNOWN_SERIES: [(&str, u32); 2] = [("3.4.", 20), ("3.5.", 7)];
+/// 3.4.20 can apply an entry before it has saved it, so a sound database of its might pass for a damaged one.
+const KNOWN_SERIES: [(&str, u32); 2] = [("3.4.", 21), ("3.5.", 7)];
 /// The folder with etcd's sockets, in the data folder.
 const SOCKETS: &str = "sockets";
 const VERSION_TRIES_MAX: usize = 5;
@@ -152,7 +155,7 @@ pub fn spawn(options: &Options, identity: &Identity, birth: &Birth, detour: &Det
         command.arg(format!("--{flag}")).arg(tls.join(file)).arg(format!("--peer-{flag}")).arg(tls.join(file));
     }
     // etcd takes flags from ETCD_* variables, and proxies from others.
-    command.env_clear().envs(std::env::var_os("PATH").map(|path| ("PATH", path)));
+    command.env_clear().envs(search_path()?.map(|path| ("PATH", path)));
     // Go lets garbage fill this much. The rest is for the guard, the lobby, and what Go does not count.
     command.env("GOMEMLIMIT", format!("{}MiB", options.memory_mib / 8 * 7));
     if let Some(proxy) = detour.proxy {
@@ -163,6 +166,13 @@ pub fn spawn(options: &Options, identity: &Identity, birth: &Birth, detour: &Det
     let [clients, peers] = ports(options);
     let settings = serde_json::to_string(&Settings { clients, peers, tls }).map_err(io::Error::from)?;
     Ok(Etcd(command.env(SETTINGS_VARIABLE, settings).kill_on_drop(true).spawn()?))
+}
+
+/// Our PATH, for a process with another working folder.
+fn search_path() -> io::Result<Option<OsString>> {
+    let Some(path) = env::var_os("PATH") else { return Ok(None) };
+    let folders = env::split_paths(&path).map(|folder| absolute(Path::new(".").join(&folder)).unwrap_or(folder));
+    env::join_paths(folders).map(Some).map_err(io::Error::other)
 }
 
 fn empty_socket_folder(data_dir: &Path) -> io::Result<PathBuf> {
@@ -221,10 +231,10 @@ mod tests {
     #[test]
     fn only_known_releases_that_keep_their_data_and_can_be_emptied_are_run() {
         let check = |version| check_version("etcd".as_ref(), &format!("etcd Version: {version}\nGit SHA: none\n"));
-        for version in ["3.4.20", "3.4.23", "3.5.7", "3.5.10", "3.5.21"] {
+        for version in ["3.4.21", "3.4.23", "3.5.7", "3.5.10", "3.5.21"] {
             assert!(check(version).is_ok(), "{version}");
         }
-        for version in ["3.4.0", "3.4.19", "3.5.0", "3.5.0-rc.1", "3.5.1", "3.5.2", "3.5.3", "3.5.6"] {
+        for version in ["3.4.0", "3.4.19", "3.4.20", "3.5.0", "3.5.0-rc.1", "3.5.1", "3.5.2", "3.5.3", "3.5.6"] {
             assert!(matches!(check(version), Err(Error::OldEtcd { .. })), "{version}");
         }
         for version in ["3.3.27", "3.6.0", "3.50.1", ""] {

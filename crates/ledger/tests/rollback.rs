@@ -350,7 +350,9 @@ async fn signed_last_ids_halt_a_new_ledger_once_and_no_ledger_that_has_them() {
 
 #[tokio::test]
 async fn signed_last_ids_halt_a_ledger_in_use_that_has_gone_back_and_no_other() {
-    let (rig, other) = (Rig::new().await, Rig::new().await);
+    let other = Rig::new().await;
+    sleep(Duration::from_millis(2)).await; // A ledger's age is in milliseconds.
+    let rig = Rig::new().await;
     let backup = rig.dir.path().join("backup");
     let mark_of = async |rig: &Rig| last_ids_signer(&rig.forgetful()).await.next(None).await;
     let check = async |rig: &Rig, mark| last_ids_signer(&rig.forgetful()).await.check(mark).await;
@@ -369,6 +371,68 @@ async fn signed_last_ids_halt_a_ledger_in_use_that_has_gone_back_and_no_other() 
     assert_halted(check(&rig, &mark).await, "change 3 was saved", 2);
     rig.restore(Some(&backup), 2).await.unwrap();
     assert_eq!(check(&rig, &mark).await, Ok(()));
+}
+
+#[tokio::test]
+async fn signed_last_ids_halt_a_new_ledger_that_has_begun_to_give_them_out_again() {
+    for last_reused in [1, 3] {
+        let rig = Rig::new().await;
+        accept(&rig.forgetful(), 2).await;
+        let mark = last_ids_signer(&rig.forgetful()).await.next(None).await;
+        sleep(Duration::from_millis(2)).await; // A ledger's age is in milliseconds.
+        rig.replace(Vec::new());
+        rig.forgetful().bind(KEY).await.unwrap();
+        for job in 1..=last_reused {
+            accept(&rig.forgetful(), job).await;
+        }
+
+        let check = async || last_ids_signer(&rig.forgetful()).await.check(&mark).await;
+        assert_halted(check().await, "it is new", last_reused.max(2));
+        restore_as_advised(&rig, check().await).await;
+        assert_eq!(check().await, Ok(()));
+    }
+}
+
+#[tokio::test]
+async fn signed_last_ids_halt_a_ledger_from_before_a_restore_that_has_given_out_ids() {
+    for has_backup in [true, false] {
+        let (rig, restored) = (Rig::new().await, Rig::new().await);
+        let backup = rig.dir.path().join("backup");
+        rig.forgetful().backup(&backup).await.unwrap();
+        restored.replace(Vec::new());
+        restored.restore(has_backup.then_some(&backup), 1).await.unwrap();
+        restored.forgetful().bind(KEY).await.unwrap();
+        assert_eq!(accept(&restored.forgetful(), 2).await, Accepted::New(2));
+        let mark = last_ids_signer(&restored.forgetful()).await.next(None).await;
+
+        let check = async || last_ids_signer(&rig.forgetful()).await.check(&mark).await;
+        assert_halted(check().await, "from before the last restore", 2);
+        restore_as_advised(&rig, check().await).await;
+        assert_eq!(check().await, Ok(()));
+    }
+}
+
+/// Until then only the original's mark would halt an old copy of the original.
+#[tokio::test(start_paused = true)]
+async fn a_restored_ledger_replaces_no_signed_last_ids_until_it_has_given_out_an_id() {
+    let rig = Rig::new().await;
+    let backup = rig.dir.path().join("backup");
+    accept(&rig.forgetful(), 2).await;
+    rig.forgetful().backup(&backup).await.unwrap();
+    let kept = last_ids_signer(&rig.forgetful()).await.first(None).await;
+    rig.replace(Vec::new());
+    rig.restore(Some(&backup), 9).await.unwrap();
+
+    let ledger = rig.forgetful();
+    let signer = last_ids_signer(&ledger).await;
+    let replaces = async || {
+        let long = Duration::from_secs(60);
+        [timeout(long, signer.first(Some(&kept))).await.is_ok(), timeout(long, signer.next(Some(&kept))).await.is_ok()]
+    };
+    signer.first(None).await;
+    assert_eq!(replaces().await, [false; 2]);
+    accept(&ledger, 10).await;
+    assert_eq!(replaces().await, [true; 2]);
 }
 
 /// A ledger keeps its last 30,000 revisions.
