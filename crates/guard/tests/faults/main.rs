@@ -91,6 +91,16 @@ async fn a_guard_killed_as_it_starts_etcd_leaves_none_behind() {
 }
 
 #[tokio::test]
+async fn etcd_is_found_in_a_relative_entry_of_the_path() {
+    let mut rig = Rig::on_loopback();
+    let began = rig.dir.path().join("began");
+    rig.intercept("etcd", &format!("case $* in *--pre-vote*) touch {};; esac", began.display()));
+    rig.has_relative_path = true;
+    let _rig = rig.found().await;
+    assert!(began.exists(), "the etcd that was checked is not the one that runs");
+}
+
+#[tokio::test]
 async fn a_replacement_may_have_a_new_address() {
     let mut rig = Rig::running().await;
     let mut load = Load::start(&rig);
@@ -108,6 +118,19 @@ async fn a_replacement_may_have_a_new_address() {
     rig.kill_all();
     rig.start_all();
     load.check(&rig).await;
+}
+
+#[tokio::test]
+async fn a_coordinator_that_has_not_heard_of_a_move_works_with_another_member_down() {
+    let mut rig = Rig::running().await;
+    let ledger = rig.ledger();
+    rig.kill(2);
+    rig.wipe(2);
+    rig.cluster.members[2] = format!("{}:2430", rig.cluster.members[2].host).parse().unwrap();
+    rig.start(2);
+    rig.healed().await;
+    rig.terminate(0);
+    until("the ledger answers", async || ledger.all_progress().await.is_ok()).await;
 }
 
 #[tokio::test]

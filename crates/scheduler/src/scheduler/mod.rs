@@ -176,7 +176,7 @@ impl Scheduler {
                     self.on_report(id, report);
                 }
             }
-            Event::Drain(name) => self.workers.named(&name).into_iter().for_each(|id| self.drain(id)),
+            Event::Drain(name) => self.workers.named(&name).into_iter().for_each(|id| self.drain(id, false)),
             Event::Ledger(change) => self.on_change(change),
             Event::KeysOpened { set, workload } => self.key_sets.on_opened(set, workload),
             Event::Opened { job, queue, set, idempotency_key, began_at } => {
@@ -276,7 +276,10 @@ impl Scheduler {
 
     fn activity(&self) -> Activity {
         let of_batches = self.queues.proving().map(|it| if it.is_open { Activity::Filling } else { Activity::Proving });
-        of_batches.max().unwrap_or(Activity::Idle)
+        // An upload's byte budget counts from its start, even if no input is whole for a long time.
+        of_batches
+            .max()
+            .unwrap_or_else(|| if self.queues.has_open_batch() { Activity::Filling } else { Activity::Idle })
     }
 
     /// Has the leader step aside if a saved batch waits for keys that workers can open, and it cannot. That costs every
@@ -468,8 +471,13 @@ impl Scheduler {
         self.tick_soon();
     }
 
-    fn drain(&mut self, id: WorkerId) {
+    /// No ledger holds a drain, so the worker must know of it, to tell the next leader.
+    fn drain(&mut self, id: WorkerId, is_workers_word: bool) {
         self.workers[id].is_draining = true;
+        self.workers[id].knows_of_drain |= is_workers_word;
+        if !self.workers[id].knows_of_drain {
+            self.out.send(&self.workers[id], Order::Drain);
+        }
         self.workers.has_changed = true;
     }
 
