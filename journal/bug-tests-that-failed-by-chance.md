@@ -16,6 +16,18 @@
 | `with_too_few_workers_a_change_of_keys_admits_no_batch` | A killed worker was taken to have ended with its first thread, while a starved one kept its link open. | Every test waits for a process's last thread, and this one also until the leader has missed the worker. |
 | `a_published_circuit_is_split_over_workers_that_fail` | It read the greeting of `tutti up` as soon as the cluster was ready, a moment before that is printed. | It and two others wait for the greeting's last line. |
 
+Nine of the guard's fault tests later failed in one run, at a load of over 400 on 32 cores. One cause was the system's:
+[`recover` gave up on a slow guard](bug-recover-gave-up-on-a-slow-guard.md).
+
+| Test | Cause | Now |
+|---|---|---|
+| Each that read a saved batch back once | "No answer in 5s" says nothing of a loss. | They ask until the answer is any other, and judge that one as before. |
+| `empty_disks_make_no_ledger_until_one_is_ordered_and_restored` | The same, in its restore. | It runs that again, as an operator would. Only after a try with no answer may it find the work done. |
+| `a_recovery_starts_its_two_empty_members_in_turn` | The guards waited for an order. `recover` had most likely given up, and the test hid its error while it waited for a member. | It, and one other, fail at once with that error. |
+| `a_restarted_member_does_not_copy_from_a_damaged_leader` | The member joined without waiting, so the sound one must have taken the lead during the 6,000 writes. | The damaged one is made leader just before. A join is excused only by an election, and the restart is then made again. |
+| `the_no_space_alarm_lifts_itself` | It took any error for a full store, even a timeout, and ended the term that sweeps up. The logs do not show which of the two it met. | It uploads until the store has been full, and keeps its term. |
+| `a_recovery_of_five_works_when_three_replacements_have_new_addresses` | Five starved guards took 95 s to agree, and the 120 s of `init` ran out as the members came up. | Unchanged. `init` can be run again. |
+
 `.ci/run` ends with the names and messages of what failed.
 
 **Test.** Those above, repeated on a crowded machine.

@@ -1,6 +1,10 @@
 //! An operator's commands.
 
 use std::fmt;
+use std::io::{
+    self,
+    ErrorKind::{BrokenPipe, ConnectionReset, TimedOut, UnexpectedEof},
+};
 use std::time::{Duration, SystemTime};
 
 use futures::future::{join, join_all};
@@ -69,12 +73,7 @@ pub async fn init(cluster: &Cluster) -> Result<(), Error> {
 pub async fn recover(cluster: &Cluster) -> Result<(), Error> {
     let peers = connect(cluster)?;
     let works = || join_all(peers.places().map(|place| peers.works(place)));
-    if works().await.contains(&true) {
-        return Err(Error::Works);
-    }
-    if peers.reports().await.is_none_or(|reports| have_all_stopped(&reports) && !can_recover(&reports)) {
-        return Err(Error::NotWorking(describe(&peers).await));
-    }
+    wait(&peers, check_recoverable(&peers)).await??;
     give(&peers, Order::Recover).await;
     wait(&peers, async {
         // A guard forgets an order after a while, or if it restarts, so an attempt that fails needs the order again.
@@ -90,6 +89,23 @@ pub async fn recover(cluster: &Cluster) -> Result<(), Error> {
         }
     })
     .await
+}
+
+/// Asks until each guard has answered, or is seen to be down or wrongly set up. A slow one is no reason to give up.
+async fn check_recoverable(peers: &Peers) -> Result<(), Error> {
+    // A guard that runs out of time for an exchange hangs up.
+    let is_slow = |error: &io::Error| matches!(error.kind(), TimedOut | BrokenPipe | ConnectionReset | UnexpectedEof);
+    loop {
+        if join_all(peers.places().map(|place| peers.works(place))).await.contains(&true) {
+            return Err(Error::Works);
+        }
+        let answers = join_all(peers.places().map(|place| peers.ask(place, None))).await;
+        match answers.into_iter().collect::<io::Result<Vec<_>>>() {
+            Ok(reports) if !have_all_stopped(&reports) || can_recover(&reports) => return Ok(()),
+            Err(error) if is_slow(&error) => sleep(POLL_PERIOD).await,
+            _ => return Err(Error::NotWorking(describe(peers).await)),
+        }
+    }
 }
 
 /// Asks each member how it is.
@@ -149,9 +165,9 @@ async fn give(peers: &Peers, order: Order) {
     join_all(peers.places().map(|place| peers.ask(place, Some(order)))).await;
 }
 
-async fn wait(peers: &Peers, work: impl Future<Output = ()>) -> Result<(), Error> {
+async fn wait<T>(peers: &Peers, work: impl Future<Output = T>) -> Result<T, Error> {
     match timeout(WAIT_TIME_MAX, work).await {
-        Ok(()) => Ok(()),
+        Ok(result) => Ok(result),
         Err(_) => Err(Error::NotWorking(describe(peers).await)),
     }
 }

@@ -13,7 +13,7 @@ use tutti_ledger::store::{EtcdStore, Store, Transaction, only};
 
 use crate::disks::{assert_saved, save};
 use crate::load::Load;
-use crate::rig::{Rig, signal, until};
+use crate::rig::{Rig, answer, signal, until};
 use crate::snapshots::pause_with_descendants;
 
 /// An entry of the tests' own, beside the ledger's.
@@ -71,17 +71,21 @@ async fn overwrite(rig: &Rig, member: usize, old: &[u8], new: &[u8]) {
     .await;
 }
 
-async fn make_leader(rig: &Rig, member: usize) {
+/// Returns etcd's term in which the member leads.
+async fn make_leader(rig: &Rig, member: usize) -> u64 {
     let (identity, deadline) = (Identity::load(rig.dir.path()).unwrap(), Duration::from_secs(3));
     let etcd: Vec<_> = rig.cluster.members.iter().map(|member| Client::new(member, &identity).unwrap()).collect();
+    let mut term = 0;
     until("the member leads", async || {
         let Ok(status) = etcd[member].call(Status {}, deadline).await else { return false };
         for other in etcd.iter().filter(|_| !status.is_leader()) {
             other.call(MoveLeader { target_id: status.header.member_id }, deadline).await.ok();
         }
+        term = status.raft_term;
         status.is_leader()
     })
     .await;
+    term
 }
 
 /// Checks that each member's own copy has the entry, and each of `fenced`.
@@ -112,7 +116,7 @@ async fn a_member_that_skips_writes_is_named_and_mended_and_restarts_lose_nothin
     overwrite(&rig, 0, VALUE, FLIPPED).await;
     let store = store(&rig);
     write_fenced(&store, "TEST/1").await;
-    assert_eq!(store.read(only("TEST/1"), 1).await.unwrap().len(), 1);
+    assert_eq!(answer(async || Ok(store.read(only("TEST/1"), 1).await?)).await.unwrap().len(), 1);
     load.advances().await;
     signal("CONT", rig.guard_pid(0));
 
@@ -180,8 +184,20 @@ async fn a_restarted_member_does_not_copy_from_a_damaged_leader() {
     rig.kill(2);
     signal("STOP", rig.guard_pid(0));
     overwrite(&rig, 0, VALUE, FLIPPED).await;
-    rig.start(2);
-    until("it waits", async || fs::read_to_string(rig.log(2)).unwrap().contains("cannot be copied from")).await;
+    // An election may put the sound member in the lead, and it is right to copy from that one.
+    for attempt in 1.. {
+        assert!(attempt < 20, "an election always comes between");
+        let (term, log) = (make_leader(&rig, 0).await, rig.log(2));
+        let earlier = fs::read_to_string(&log).unwrap().len();
+        let has_logged = |words| fs::read_to_string(&log).unwrap()[earlier..].contains(words);
+        rig.start(2);
+        until("it waits, or joins", async || has_logged("cannot be copied from") || has_logged("joining them")).await;
+        if !has_logged("joining them") {
+            break;
+        }
+        rig.kill(2);
+        assert!(make_leader(&rig, 0).await > term, "it did not wait, though the damaged member led throughout");
+    }
     signal("CONT", rig.guard_pid(0));
     rig.says(0, "replaced a damaged copy").await;
     assert_whole(&rig, &[]).await;

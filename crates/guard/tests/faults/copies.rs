@@ -11,7 +11,7 @@ use tutti_ledger::store::{Store, Transaction, only};
 use crate::bits::{commit, database, offsets, store};
 use crate::disks::{assert_saved, save};
 use crate::load::batch;
-use crate::rig::{PATIENCE, QUEUE, Rig, until};
+use crate::rig::{PATIENCE, QUEUE, Rig, answer, until};
 
 const HALT: &str = "progress/halt";
 
@@ -88,7 +88,8 @@ async fn a_disk_that_holds_more_than_the_running_members_is_kept_and_can_be_gone
     rig.start_all();
     rig.says(0, "tutti ledger recover").await;
     tutti_guard::recover(&rig.cluster).await.unwrap();
-    assert_eq!(rig.ledger().body(QUEUE, 1).await, Ok(Some(batch(LOST).body)));
+    let ledger = rig.ledger();
+    assert_eq!(answer(async || ledger.body(QUEUE, 1).await).await, Ok(Some(batch(LOST).body)));
 }
 
 #[tokio::test]

@@ -5,15 +5,16 @@ use std::fs;
 use std::os::unix::ffi::OsStrExt;
 use std::time::Duration;
 
+use futures::FutureExt;
 use futures::future::join_all;
 use tutti_guard::Error;
 use tutti_ledger::credentials::Identity;
 use tutti_ledger::etcd::messages::{Operation, Put, Status, Txn};
 use tutti_ledger::etcd::{Client, barrier, with_checksum};
-use tutti_ledger::{Accepted, Address};
+use tutti_ledger::{Accepted, Address, BackupError};
 
 use crate::load::{Load, batch};
-use crate::rig::{QUEUE, Rig, until};
+use crate::rig::{PATIENCE, QUEUE, Rig, answer, signal, until};
 
 /// Leaves all three down, with batch 1 on the disks of 0 and 1 only, and with a copy of 1's disk from before it.
 /// Returns the command lines of the three etcd processes.
@@ -22,9 +23,9 @@ async fn write_to_two(rig: &mut Rig) -> [Vec<u8>; 3] {
         [0, 1, 2].map(|member| fs::read(format!("/proc/{}/cmdline", rig.etcd_pid(member).unwrap())).unwrap());
     rig.kill(2);
     let pid = rig.etcd_pid(1);
-    crate::rig::signal("STOP", pid);
+    signal("STOP", pid);
     rig.keep_copy(1);
-    crate::rig::signal("CONT", pid);
+    signal("CONT", pid);
     save(rig, 1).await;
     rig.kill_all();
     commands
@@ -40,7 +41,8 @@ pub async fn save(rig: &Rig, job: u64) {
 
 pub async fn assert_saved(rig: &Rig, job: u64) {
     rig.healed().await;
-    assert_eq!(rig.ledger().body(QUEUE, job).await, Ok(Some(batch(job).body)));
+    let ledger = rig.ledger();
+    assert_eq!(answer(async || ledger.body(QUEUE, job).await).await, Ok(Some(batch(job).body)));
 }
 
 #[tokio::test]
@@ -63,7 +65,8 @@ async fn without_guards_an_old_disk_loses_an_acknowledged_write() {
         command.stderr(std::process::Stdio::null()).kill_on_drop(true).spawn().unwrap()
     });
     until("the two make a quorum", async || rig.working().await == [false, true, true]).await;
-    assert_eq!(rig.ledger().batch(QUEUE, 1).await, Ok(None));
+    let ledger = rig.ledger();
+    assert_eq!(answer(async || ledger.batch(QUEUE, 1).await).await, Ok(None));
 }
 
 async fn a_bad_disk_waits_for_the_write(spoil: fn(&Rig, usize)) {
@@ -238,8 +241,34 @@ async fn a_recovery_outlasts_guards_that_forget_its_order() {
         rig.kill_all();
         rig.release_empty_members();
         rig.start_all();
+        Ok(())
     };
-    tokio::join!(tutti_guard::recover(&cluster), interrupt).0.unwrap();
+    tokio::try_join!(tutti_guard::recover(&cluster), interrupt).unwrap();
+    assert_saved(&rig, 1).await;
+}
+
+#[tokio::test]
+async fn a_recovery_waits_for_a_slow_guard_and_names_one_that_is_down() {
+    let mut rig = Rig::running().await;
+    save(&rig, 1).await;
+    rig.healed().await;
+    rig.kill_all();
+    (0..2).for_each(|member| rig.wipe(member));
+    let refusal = tutti_guard::recover(&rig.cluster).await.unwrap_err();
+    assert!(refusal.to_string().contains("no guard that answers"), "{refusal}");
+
+    rig.start_all();
+    rig.says(0, "tutti ledger recover").await;
+    signal("STOP", rig.guard_pid(2));
+    let wake = async {
+        // Each of these lasts until a call to that guard has timed out.
+        for _ in 0..3 {
+            rig.says(2, "no guard that answers").await;
+        }
+        signal("CONT", rig.guard_pid(2));
+        Ok(())
+    };
+    tokio::try_join!(tutti_guard::recover(&rig.cluster), wake).unwrap();
     assert_saved(&rig, 1).await;
 }
 
@@ -249,8 +278,8 @@ async fn empty_disks_make_no_ledger_until_one_is_ordered_and_restored() {
     save(&rig, 1).await;
     tutti_guard::init(&rig.cluster).await.unwrap();
     let (survivor, backup) = (rig.ledger(), rig.dir.path().join("backup"));
-    survivor.bind([7; 32]).await.unwrap();
-    survivor.backup(&backup).await.unwrap();
+    answer(async || survivor.bind([7; 32]).await).await.unwrap();
+    answer(async || survivor.backup(&backup).await.map_err(ledger_error)).await.unwrap();
 
     rig.kill_all();
     (0..3).for_each(|member| rig.wipe(member));
@@ -258,10 +287,34 @@ async fn empty_disks_make_no_ledger_until_one_is_ordered_and_restored() {
     rig.says(0, "tutti ledger init").await;
     rig.stays_shut().await;
     tutti_guard::init(&rig.cluster).await.unwrap();
-    assert!(matches!(survivor.progress(QUEUE).await, Err(tutti_ledger::Error::WentBack(_))));
-    rig.ledger().restore(Some(&backup), &[(QUEUE.into(), 3)].into(), |_| "lost".into()).await.unwrap();
+    assert!(matches!(answer(async || survivor.progress(QUEUE).await).await, Err(tutti_ledger::Error::WentBack(_))));
+    // A try that got no answer may have worked all the same.
+    let mut tries = 0;
+    let restore = async || {
+        tries += 1;
+        match rig.ledger().restore(Some(&backup), &[(QUEUE.into(), 3)].into(), |_| "lost".into()).await {
+            Err(BackupError::InUse) if tries > 1 => Ok(()),
+            restored => restored.map(drop).map_err(ledger_error),
+        }
+    };
+    answer(restore).await.unwrap();
     assert_saved(&rig, 1).await;
-    assert_eq!(survivor.campaign("a", "").await.accept(batch(4)).await, Ok(Accepted::New(4)));
+    let mut tries = 0;
+    until("the next batch is saved", async || {
+        tries += 1;
+        match survivor.campaign("a", "").await.accept(batch(4)).await {
+            Err(tutti_ledger::Error::Unavailable(_) | tutti_ledger::Error::Deposed) => return false,
+            Ok(Accepted::Repeat(4)) if tries > 1 => {}
+            accepted => assert_eq!(accepted, Ok(Accepted::New(4))),
+        }
+        true
+    })
+    .await;
+}
+
+fn ledger_error(error: BackupError) -> tutti_ledger::Error {
+    let BackupError::Ledger(error) = error else { panic!("{error}") };
+    error
 }
 
 #[tokio::test]
@@ -308,9 +361,18 @@ async fn the_no_space_alarm_lifts_itself() {
     let mut rig = Rig::on_loopback();
     rig.quota_mib = 16;
     let rig = rig.found().await;
-    let oversized = rig.ledger().campaign("a", "").await.accept(crate::load::sized_batch(9, 40 << 20)).await;
-    assert!(oversized.is_err());
     let was_lifted = |member| fs::read_to_string(rig.log(member)).unwrap().contains("the ledger has space again");
+    // An upload may time out before it has filled the store. Its term lives on, to sweep again if the first sweep fails.
+    let ledger = rig.ledger();
+    let mut term = ledger.campaign("a", "").await;
+    until("an upload fills the store", async || {
+        if term.lost().now_or_never().is_some() {
+            term = tokio::time::timeout(PATIENCE, ledger.campaign("a", "")).await.expect("the store stays full");
+        }
+        let error = term.accept(crate::load::sized_batch(9, 40 << 20)).await.unwrap_err();
+        error == tutti_ledger::Error::Full || (0..3).any(was_lifted)
+    })
+    .await;
     until("an alarm is raised and lifted", async || (0..3).any(was_lifted)).await;
     save(&rig, 1).await;
     assert_saved(&rig, 1).await;

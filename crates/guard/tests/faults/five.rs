@@ -170,8 +170,9 @@ async fn a_recovery_starts_its_two_empty_members_in_turn() {
         rig.stays_shut().await;
         assert_eq!(rig.held_members(), 1);
         rig.release_empty_members();
+        Ok(())
     };
-    tokio::join!(tutti_guard::recover(&rig.cluster), watch).0.unwrap();
+    tokio::try_join!(tutti_guard::recover(&rig.cluster), watch).unwrap();
     assert_saved(&rig, 1).await;
 }
 

@@ -7,7 +7,7 @@ use tutti_ledger::{Accepted, Address, Error, Ledger};
 
 use crate::disks::recover_at_new_addresses;
 use crate::load::{Load, batch, sized_batch};
-use crate::rig::{QUEUE, Rig, add_queue, run, until};
+use crate::rig::{QUEUE, Rig, add_queue, answer, run, until};
 
 const INSIDE: &str = "INSIDE_NAMESPACES";
 
@@ -112,7 +112,7 @@ async fn an_old_disk_does_not_elect_a_member_that_was_cut_off() {
     rig.stays_shut().await;
     mend();
     rig.healed().await;
-    assert_eq!(ledger.body(QUEUE, 1).await, Ok(Some(batch(1).body)));
+    assert_eq!(answer(async || ledger.body(QUEUE, 1).await).await, Ok(Some(batch(1).body)));
 }
 
 #[tokio::test]

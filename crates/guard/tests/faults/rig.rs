@@ -12,7 +12,7 @@ use tempfile::TempDir;
 use tokio::time::{Instant, sleep};
 use tutti_guard::{Cluster, Options};
 use tutti_ledger::etcd::{Client, barrier};
-use tutti_ledger::{KeySetRecord, Ledger, QueueChange, QueueSettings, credentials};
+use tutti_ledger::{Error, KeySetRecord, Ledger, QueueChange, QueueSettings, credentials};
 
 /// Only a hang should reach this, even on a loaded machine.
 pub const PATIENCE: Duration = Duration::from_secs(180);
@@ -287,6 +287,13 @@ pub async fn until(what: &str, mut holds: impl AsyncFnMut() -> bool) {
         assert!(Instant::now() < deadline, "waited in vain for: {what}");
         sleep(Duration::from_millis(50)).await;
     }
+}
+
+/// The ledger's first definite answer. That it gave none in time says nothing of what it holds.
+pub async fn answer<T>(mut ask: impl AsyncFnMut() -> Result<T, Error>) -> Result<T, Error> {
+    let mut answer = None;
+    until("the ledger answers", async || !matches!(answer.insert(ask().await), Err(Error::Unavailable(_)))).await;
+    answer.unwrap()
 }
 
 /// Runs a command whose arguments hold no spaces.

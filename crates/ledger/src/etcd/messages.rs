@@ -254,6 +254,8 @@ pub struct StatusAnswer {
     pub db_size: u64,
     #[prost(uint64, tag = 4)]
     pub leader: u64,
+    #[prost(uint64, tag = 6)]
+    pub raft_term: u64,
     #[prost(string, repeated, tag = 8)]
     pub errors: Vec<String>,
     #[prost(uint64, tag = 9)]
