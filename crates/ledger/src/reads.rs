@@ -94,10 +94,11 @@ impl Ledger {
         (id + 1..=last).zip(entries).map(|(id, (key, sealed))| Ok((id, schema::unseal(&key, &sealed)?))).collect()
     }
 
-    /// The id and the [`crate::request_digest`] of the batch that was saved with this key.
+    /// The id and the [`crate::request_digest`] of the batch that was saved with this key. A ledger that has gone
+    /// back gives none, as in [`Ledger::all_progress`].
     pub async fn find(&self, queue: &str, idempotency_key: &str) -> Result<Option<(BatchId, Digest)>, Error> {
         match self.request(queue, idempotency_key).await? {
-            Some(request) => Ok(Some(request)),
+            Some(request) => self.checked_standings().await.map(|_| Some(request)),
             None => self.standing(queue).await.map(|_| None),
         }
     }

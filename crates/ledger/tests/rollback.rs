@@ -516,3 +516,18 @@ async fn no_mark_of_its_own_past_halts_a_sound_ledger() {
         rig.restore(has_backup.then_some(&backup), id).await.unwrap();
     }
 }
+
+#[tokio::test]
+async fn a_halted_ledger_gives_no_id_for_a_repeated_idempotency_key() {
+    let rig = Rig::new().await;
+    let ledger = rig.forgetful();
+    lead(&ledger, "a", "").await.accept(batch(2, 10, Some("k"))).await.unwrap();
+    let old = rig.store.scan("a".into().."z".into(), usize::MAX);
+    accept(&ledger, 3).await;
+    rig.replace(old);
+    // The first remembers batch 3. The second finds the halt that the first has written.
+    for ledger in [ledger, rig.forgetful()] {
+        let found = ledger.find(QUEUE, "k").await;
+        assert!(matches!(found, Err(Error::WentBack(_))), "{found:?}");
+    }
+}
