@@ -99,7 +99,13 @@ fn overridden(program: &Command, args: &[OsString], file: &Table) -> BTreeSet<St
     let overrides = |strong: &Arg, weak: &Arg| {
         let listed = alternatives(command.get_name(), strong.get_long().unwrap_or_default());
         let is_listed = weak.get_long().is_some_and(|flag| listed.contains(&flag));
-        source(strong) > source(weak) && (is_listed || conflicts(strong, weak) || conflicts(weak, strong))
+        // In `[ledger]` this is a member's folder, which goes with `members` and holds no embedded ledger.
+        let is_members_folder = matches!(command.get_name(), "backup" | "restore")
+            && strong.get_long() == Some("data-dir")
+            && source(strong) == Some(Source::File(1));
+        source(strong) > source(weak)
+            && !is_members_folder
+            && (is_listed || conflicts(strong, weak) || conflicts(weak, strong))
     };
     let overridden = command.get_arguments().filter(|weak| command.get_arguments().any(|arg| overrides(arg, weak)));
     overridden.filter_map(Arg::get_long).map(String::from).collect()

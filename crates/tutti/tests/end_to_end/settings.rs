@@ -86,3 +86,15 @@ fn a_queue_is_not_given_the_keys_at_the_top_of_the_store() {
     succeeds(&mut export("--config fleet.toml --keys store/inkwell"));
     succeeds(&mut export("--config fleet.toml --keys store --queue default"));
 }
+
+#[test]
+fn a_members_folder_is_not_taken_for_an_embedded_ledger() {
+    let dir = Folder::new();
+    let settings = "members = ['127.0.0.1:7702', '127.0.0.2:7702', '127.0.0.3:7702']\n[ledger]\ndata-dir = 'member'";
+    std::fs::write(dir.path().join("fleet.toml"), settings).unwrap();
+    for command in ["restore --last-id 1", "backup --out backup"] {
+        let mut command = tutti(dir.path(), &format!("ledger {command}"));
+        fails_saying(command.env("TUTTI_CONFIG", "fleet.toml"), "--members needs --credentials");
+    }
+    assert!(!dir.path().join("member").exists());
+}
