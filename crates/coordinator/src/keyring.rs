@@ -107,8 +107,20 @@ impl Keyring {
         Ok(opened.with_context(|| format!("the keys `{}` are not open yet", set.name))??)
     }
 
-    pub fn open_first(self: &Arc<Self>) -> Opening {
-        self.open(FIRST_KEYS, self.first_manifest)
+    /// Opens the keys that `default` starts with in a ledger with no queue. If that ledger was restored, they may have
+    /// been removed and deleted long ago. Then there are none, and an operator must add the queue.
+    pub async fn open_for_default(self: &Arc<Self>, was_restored: bool) -> Result<Option<KeySetRecord>, Unopened> {
+        match self.open(FIRST_KEYS, self.first_manifest).await {
+            Ok(keys) => Ok(Some(keys.record.clone())),
+            Err(error) if was_restored && !error.may_pass => {
+                warn!(
+                    "the restored ledger has no queue, and the keys `{FIRST_KEYS}` cannot be opened; run `tutti queue add \
+                     default --keys-folder NAME` with the set that was in service"
+                );
+                Ok(None)
+            }
+            Err(error) => Err(error),
+        }
     }
 
     /// The digest of the first verifying key, to which a ledger is tied for ever. It is right whichever copy has a bad bit.

@@ -47,7 +47,8 @@ pub(crate) async fn start(node: &Arc<Node>) -> anyhow::Result<()> {
     spawn(node, watch_progress);
     if let Ok(queues) = node.ledger.queues().await {
         if queues.is_empty() {
-            node.keyring.open_first().await?;
+            let was_restored = node.ledger_identity.borrow().is_some_and(|identity| identity.restore_epoch > 0);
+            node.keyring.open_for_default(was_restored).await?;
         }
         node.keyring.open_any(&queues).await?;
     }

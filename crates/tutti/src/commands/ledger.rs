@@ -131,6 +131,12 @@ impl Command {
                 for (queue, restored) in ledger.open()?.restore(from.as_deref(), &last_ids, lost_in_restore).await? {
                     print_restored(&queue, restored);
                 }
+                if from.is_none() {
+                    println!(
+                        "With no backup, `default` has the keys `first` again, if they are still in the store. Before \
+                         clients return, repeat every revocation, and every change of a queue or its keys."
+                    );
+                }
             }
         }
         Ok(())

@@ -556,3 +556,29 @@ async fn a_forced_switch_to_keys_that_are_too_large_ends_no_worker_and_can_be_un
     proven_under(&cluster, "first", cluster.submit(2).await).await;
     assert!(cluster.names("worker").iter().all(|worker| is_running(cluster.pid(worker))));
 }
+
+#[tokio::test]
+async fn a_restore_with_no_backup_goes_on_after_the_first_keys_are_deleted() {
+    let mut cluster = Cluster::start_in(real_keys(), "--workers 2").await;
+    succeeds(&mut cluster.tutti(&format!("setup --keys keys/v2 --curve bn254 {TINY}")));
+    for step in ["add v2", "switch v2", "remove first"] {
+        keys_command(&cluster, step).await;
+    }
+    cluster.end("coordinator-0", Signal::KILL).await;
+    cluster.wipe("coordinator-0");
+    std::fs::remove_dir_all(cluster.dir().join("keys/objects")).unwrap();
+    succeeds(cluster.tutti("ledger restore --last-id 2 --data-dir").arg(cluster.data_dir("coordinator-0")));
+
+    cluster.restart("coordinator-0", &[]);
+    eventually("the coordinator says what to do", async || {
+        assert!(!has_ended(cluster.pid("coordinator-0")), "{}", cluster.log("coordinator-0"));
+        cluster.log("coordinator-0").contains("tutti queue add default --keys-folder")
+    })
+    .await;
+    let is_added =
+        async || cluster.tutti("queue add default --keys-folder v2 --force").output().unwrap().status.success();
+    eventually("the queue is added", is_added).await;
+    let batch = generate(&cluster, "v2", 1);
+    assert_eq!(cluster.client.submit(batch, "after the restore").await.unwrap().batch_id, 3);
+    proven_under(&cluster, "v2", 3).await;
+}
