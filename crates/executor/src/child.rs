@@ -14,15 +14,15 @@ use rayon::ThreadPoolBuilder;
 use rustix::process::Signal;
 use serde::de::DeserializeOwned;
 use tutti_circuit::{
-    AssetHash, AssetSource, Assets, Broken, Circuit, MACHINE_TROUBLE_EXIT_CODE, Recipe, Split, Unavailable, check,
-    check_slice,
+    AssetHash, AssetSource, Assets, Broken, Circuit, Example, MACHINE_TROUBLE_EXIT_CODE, Recipe, Split, Unavailable,
+    check, check_slice, dry_run,
 };
 use tutti_keys::{Catalog, CurveName, NamedCurve};
 use tutti_prover::{Bls12_381, Bn254};
 
 use crate::message::{COMMAND, PIECE_VALUES, Purpose, Question, Reply, Request, Setup, VALUE_BYTES, send};
 use crate::splitting::Splitting;
-use crate::{Failure, SplitBatch};
+use crate::{Failure, SplitBatch, signals};
 
 /// Lets a coordinator and its ledger member go before a check on a busy machine.
 const CHECK_NICENESS: i32 = 5;
@@ -45,6 +45,7 @@ pub fn serve(catalog: &dyn Catalog) -> ! {
 fn start(catalog: &dyn Catalog) -> Result<()> {
     // If the parent died before this line, reading from it fails.
     rustix::process::set_parent_process_death_signal(Some(Signal::KILL))?;
+    signals::give_up_if_sent_one()?;
     // If memory runs out, the kernel should kill this process and not its parent. Neither of these is essential.
     let _ = std::fs::write("/proc/self/oom_score_adj", "1000");
     let _ = std::fs::write("/proc/self/comm", "tutti-executor");
@@ -193,11 +194,22 @@ fn answer<F: PrimeField>(
                 Err(broken) => Err(Failure::Invalid(broken.to_string())),
             }
         }
-        Question::Example(slice) => {
-            let Some(body) = circuit.example() else { return Ok(Reply::Example(None).into()) };
-            let mut split = circuit.split(&body).map_err(|_| unavailable("the circuit cannot split its example"))?;
-            (0..).zip(&mut split.inputs).filter(|(other, _)| *other != slice).for_each(|(_, input)| input.clear());
-            Ok(Reply::Example(Some(SplitBatch::new(circuit, split))).into())
+        Question::Example(slice) => match circuit.example(slice).map_err(|error| Failure::Unavailable(error.0))? {
+            Example::Batch(body) => {
+                let mut split =
+                    circuit.split(&body).map_err(|_| unavailable("the circuit cannot split its example"))?;
+                (0..).zip(&mut split.inputs).filter(|(other, _)| *other != slice).for_each(|(_, input)| input.clear());
+                Ok(Reply::Example(SplitBatch::new(circuit, split)).into())
+            }
+            Example::DummyInputs(inputs) if inputs.is_empty() => Err(unavailable("the circuit's example is empty")),
+            Example::DummyInputs(inputs) => {
+                let reply = Reply::DummyInputs(inputs.iter().map(Bytes::len).collect());
+                Ok(Answer { inputs, ..reply.into() })
+            }
+        },
+        Question::DryRun { slice, input } => {
+            dry_run(circuit, slice, &input)?;
+            Ok(Reply::Done.into())
         }
     }
 }

@@ -11,8 +11,8 @@ use serde::Deserialize;
 use sha3::{Digest, Keccak256};
 use tutti_ceremony::{Chain, Curve, Error, Hash, HashedCircuit, Header, audit};
 use tutti_circuit::{
-    BatchError, Cell, Circuit, Gate, Layout, Link, NoWitness, Row, Shape, SliceId, Split, Template, Unavailable,
-    Witness,
+    BatchError, Cell, Circuit, Example, Gate, Layout, Link, NoWitness, Row, Shape, SliceId, Split, Template,
+    Unavailable, Witness,
 };
 use tutti_kernels::Backend;
 use tutti_verifier::Rejected;
@@ -188,6 +188,10 @@ impl<F: PrimeField> Circuit<F> for ModelCircuit {
 
     fn witness(&self, _: SliceId, _: &[u8]) -> Result<Witness<F>, NoWitness> {
         unreachable!("keys need no witness")
+    }
+
+    fn example(&self, _: SliceId) -> Result<Example, Unavailable> {
+        unreachable!("no coordinator runs this circuit")
     }
 }
 

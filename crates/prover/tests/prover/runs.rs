@@ -5,8 +5,8 @@ use std::sync::Arc;
 use ark_ff::PrimeField;
 use bytes::Bytes;
 use tutti_circuit::{
-    BatchError, Circuit, Gate, Layout, NoWitness, Row, Shape, SliceId, Split, Template, UNUSED, Unavailable, Witness,
-    connect,
+    BatchError, Circuit, Example, Gate, Layout, NoWitness, Row, Shape, SliceId, Split, Template, UNUSED, Unavailable,
+    Witness, connect,
 };
 use tutti_kernels::Backend;
 use tutti_protocol::Verdict;
@@ -79,6 +79,10 @@ impl<F: PrimeField> Circuit<F> for Squares {
         let number = input.first().map_or(0, |&byte| u32::from(byte));
         let square = input.get(1).map_or(number * number, |&byte| byte.into());
         Ok(Witness { values: [0, number, square].map(F::from).to_vec() })
+    }
+
+    fn example(&self, _: SliceId) -> Result<Example, Unavailable> {
+        unreachable!("no coordinator runs this circuit")
     }
 }
 
