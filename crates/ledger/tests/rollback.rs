@@ -12,7 +12,7 @@ use common::*;
 use tokio::sync::watch;
 use tokio::time::{sleep, timeout};
 use tutti_ledger::store::{Key, MemoryStore, Transaction};
-use tutti_ledger::{Accepted, BackupError, Error, Ledger, MarkSigner, Options, Progress};
+use tutti_ledger::{Accepted, BackupError, Cancellation, Error, Ledger, MarkSigner, Options, Progress};
 
 const KEY: [u8; 32] = [1; 32];
 
@@ -515,4 +515,32 @@ async fn no_mark_of_its_own_past_halts_a_sound_ledger() {
         rig.replace(Vec::new());
         rig.restore(has_backup.then_some(&backup), id).await.unwrap();
     }
+}
+
+#[tokio::test]
+async fn a_halted_ledger_gives_no_id_for_a_repeated_idempotency_key() {
+    let rig = Rig::new().await;
+    let ledger = rig.forgetful();
+    lead(&ledger, "a", "").await.accept(batch(2, 10, Some("k"))).await.unwrap();
+    let old = rig.store.scan("a".into().."z".into(), usize::MAX);
+    accept(&ledger, 3).await;
+    rig.replace(old);
+    // The first remembers batch 3. The second finds the halt that the first has written.
+    for ledger in [ledger, rig.forgetful()] {
+        let found = ledger.find(QUEUE, "k").await;
+        assert!(matches!(found, Err(Error::WentBack(_))), "{found:?}");
+    }
+}
+
+#[should_panic(expected = "known issue: a batch that was proven after the backup can be cancelled")]
+#[tokio::test]
+async fn a_batch_that_was_proven_after_the_backup_cannot_be_cancelled() {
+    let rig = Rig::new().await;
+    let backup = rig.dir.path().join("backup");
+    rig.forgetful().backup(&backup).await.unwrap();
+    prove(&lead(&rig.forgetful(), "a", "").await, 1, "proof".into()).await.unwrap();
+    rig.replace(Vec::new());
+    rig.restore(Some(&backup), 1).await.unwrap();
+    let answer = lead(&rig.forgetful(), "a", "").await.cancel(QUEUE, 1).await.unwrap();
+    assert!(answer != Cancellation::Recorded, "known issue: a batch that was proven after the backup can be cancelled");
 }
