@@ -37,6 +37,8 @@ agree the three cannot fall, so there is no false alarm.
 | Write the good value again | Kept, as `tutti ledger repair`, for when no member can be spared. It suits only values that never change: "write this if it is still that" fails on just the member that needs it. And it cannot bring back skipped writes. |
 | **Join again** | Chosen. We had rejected it because it copies from etcd's leader, which may be bad too. So the leader is now scrubbed first, and the old copy is kept until the new one has been. |
 
+A scrub [also reads the running member's file](bug-misfiled-record-was-copied.md), since that is what a new member gets.
+
 A damaged member whose writes still agree goes on voting until the others can do without it. Its log is sound.
 
 ## The trials

@@ -203,7 +203,16 @@ impl Guard {
     }
 
     async fn wait_for_others(&self) -> Clearance {
-        persist("cannot join the other members yet", || rejoin::clear(&self.peers, self.me)).await
+        let clear = || persist("cannot join the other members yet", || rejoin::clear(&self.peers, self.me));
+        let clearance = clear().await;
+        let Report { failures, trouble, .. } = self.report.borrow().clone();
+        // The source may have damage that no check knows. The fault may as well be ours, so it is changed ever more rarely.
+        if trouble.is_none() || failures < 2 || !failures.is_power_of_two() {
+            return clearance;
+        }
+        tracing::warn!(failures, "joining keeps failing, so another member is asked to lead, and to be copied from");
+        upkeep::hand_over(&self.peers, clearance.source.place).await.ok();
+        clear().await
     }
 
     /// Pledges to a round as soon as there is one, and returns it once all have pledged, if we have a part in it.

@@ -1,4 +1,5 @@
-//! Finding a *flaw* in the copy of a running member: an entry that is damaged, or writes that differ from the others'.
+//! Finding a *flaw* in the copy of a running member: an entry that is damaged or misfiled, or writes that differ from
+//! the others'.
 //!
 //! | The member | Its guard |
 //! |---|---|
@@ -23,7 +24,7 @@ use crate::copies::{Copies, OTHER_WRITES};
 use crate::peers::Peers;
 use crate::plan::Report;
 use crate::scrub::scrub;
-use crate::{Options, rejoin, upkeep};
+use crate::{Options, disk, rejoin, upkeep};
 
 const COMPARE_PERIOD: Duration = Duration::from_secs(1);
 const RETRY_PAUSE: Duration = Duration::from_millis(250);
@@ -62,7 +63,7 @@ impl Inspection<'_> {
                 continue;
             }
             let began = Instant::now();
-            let (damage, entries) = match scrub(&self.peers.etcd[self.me]).await {
+            let (mut damage, entries) = match scrub(&self.peers.etcd[self.me]).await {
                 Ok((damage, entries)) => (damage.describe(), entries),
                 Err(error) => {
                     tracing::debug!(%error, "cannot scrub this member's copy now");
@@ -70,6 +71,10 @@ impl Inspection<'_> {
                     continue;
                 }
             };
+            if damage.is_none() {
+                // etcd answers from an index in its memory, but a new member builds its own from the file.
+                damage = disk::find_flaw_in_use(&self.copies.in_use()).await;
+            }
             if let Some(flaw) = damage.as_ref().filter(|_| damage != self.report.borrow().flaw) {
                 tracing::error!(flaw, "this member's copy is damaged; test this machine's disk and memory");
             }

@@ -40,6 +40,7 @@ pub struct Clearance {
 
 /// The member that a new one would copy from has been checked.
 pub struct Source {
+    pub place: usize,
     /// Its flaw, if it has one. All the other members then have the same, so no better copy is to be had.
     pub shared_flaw: Option<String>,
     pub recovery: Recovery,
@@ -99,7 +100,7 @@ pub async fn check_source(peers: &Peers, me: usize) -> Result<Source, Error> {
     }
     let report = peers.report_of(leader).await.ok().filter(|report| report.state == State::Voting);
     let recovery = report.ok_or_else(|| unfit("it has just stopped".into()))?.recovery;
-    Ok(Source { shared_flaw: flaw, recovery })
+    Ok(Source { place: leader, shared_flaw: flaw, recovery })
 }
 
 /// The place of etcd's leader, as the member at `asked` knows it.

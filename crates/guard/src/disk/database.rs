@@ -33,6 +33,8 @@ const ENTRIES: &str = "key";
 const NOTES: &str = "meta";
 /// The bucket of the alarms that are raised. Under one, etcd refuses writes whose conditions hold.
 const ALARMS: &str = "alarm";
+/// How many of etcd's commits may interrupt one reading. It makes about ten a second.
+const INTERRUPTIONS_MAX: usize = 100_000;
 
 /// What a member's log says of its database.
 pub struct Expected<'a> {
@@ -40,6 +42,10 @@ pub struct Expected<'a> {
     pub applied: RangeInclusive<u64>,
     /// The log's transactions, if nothing else there bears on what the database holds.
     pub transactions: Option<&'a Transactions>,
+}
+
+impl Expected<'_> {
+    const ANYTHING: Self = Self { applied: 0..=u64::MAX, transactions: None };
 }
 
 /// How far a database has come.
@@ -103,11 +109,27 @@ pub fn is_ruined(path: &Path) -> bool {
 /// What is wrong with the database at `path`, in which etcd would start all the same. In doubt, nothing is.
 pub fn find_flaw(path: &Path, expected: &Expected) -> Option<String> {
     let (trees, buckets) = open(path)?;
-    match check(&trees, buckets, expected, &[]) {
-        Ok(contents) => contents.damage.describe(),
-        Err(error) if error.kind() == io::ErrorKind::InvalidData => Some(format!("in etcd's database, {error}")),
-        Err(_) => None,
+    check(&trees, buckets, expected, &[], &mut None).map_or_else(as_flaw, |contents| contents.damage.describe())
+}
+
+/// What is wrong with the way in which a running etcd's database files its entries. In doubt, nothing is.
+///
+/// Checksums are left to a scrub, since the file also has the entries that await the next compaction.
+pub fn find_flaw_in_use(path: &Path) -> Option<String> {
+    let (mut trees, _) = open(path)?;
+    let mut from = None;
+    for _ in 0..INTERRUPTIONS_MAX {
+        trees.headers_before = Some(trees.headers().ok()?);
+        match check(&trees, Header::latest(&trees.file)?.buckets, &Expected::ANYTHING, &[], &mut from) {
+            Err(error) if error.kind() == io::ErrorKind::Interrupted => {}
+            result => return result.err().and_then(as_flaw),
+        }
     }
+    None
+}
+
+fn as_flaw(error: io::Error) -> Option<String> {
+    (error.kind() == io::ErrorKind::InvalidData).then(|| format!("in etcd's database, {error}"))
 }
 
 /// Reads the database at `path`, to learn its last milestone. Damage that may hide that is an error.
@@ -117,7 +139,7 @@ pub fn progress(path: &Path, shared_flaw: Option<&str>) -> io::Result<Progress> 
     if !path.try_exists()? || path.metadata()?.len() <= EMPTY_BYTES_MAX {
         return Ok(Progress::default());
     }
-    let contents = read(path, &Expected { applied: 0..=u64::MAX, transactions: None }, &[])?;
+    let contents = read(path, &Expected::ANYTHING, &[])?;
     if contents.is_damaged_after_milestone {
         contents.check_sound(shared_flaw)?;
     }
@@ -146,7 +168,7 @@ pub fn progress_past(
 
 fn read(path: &Path, expected: &Expected, keys: &[String]) -> io::Result<Contents> {
     let (trees, buckets) = open(path).ok_or_else(|| invalid("it has no header"))?;
-    check(&trees, buckets, expected, keys)
+    check(&trees, buckets, expected, keys, &mut None)
 }
 
 /// Whether the database at `path` holds a ledger from before there were queues. In doubt, it does not.
@@ -166,21 +188,27 @@ pub fn holds_older_ledger(path: &Path) -> bool {
 /// The database's trees, and the bucket that lists all the others.
 fn open(path: &Path) -> Option<(Trees, Bytes)> {
     let file = File::open(path).ok()?;
-    let headers = HEADER_OFFSETS.into_iter().filter_map(|page| Header::read(&file, page));
-    let header = headers.max_by_key(|header| header.transaction)?;
-    Some((Trees { file, page_bytes: header.page_bytes }, header.buckets))
+    let header = Header::latest(&file)?;
+    Some((Trees { file, page_bytes: header.page_bytes, headers_before: None }, header.buckets))
 }
 
-/// Also finds the values of `keys`.
-fn check(trees: &Trees, buckets: Bytes, expected: &Expected, keys: &[String]) -> io::Result<Contents> {
+/// Also finds the values of `keys`. The entries are [read from](Trees::read_from) the revision `from`.
+fn check(
+    trees: &Trees,
+    buckets: Bytes,
+    expected: &Expected,
+    keys: &[String],
+    from: &mut Option<Bytes>,
+) -> io::Result<Contents> {
     let mut notes = BTreeMap::new();
     let has_notes = trees.read(buckets.clone(), NOTES, &mut |name, value| {
         notes.insert(name, value);
         Ok(())
     })?;
     let note = |name: &str| notes.get(name.as_bytes());
+    let number = |name| note(name).and_then(|bytes| bytes.first_chunk().copied()).map_or(0, u64::from_be_bytes);
     // etcd would skip the writes up to an index that is too high, and refuses one from before its snapshot.
-    let index = note("consistent_index").and_then(|index| index.first_chunk().copied()).map_or(0, u64::from_be_bytes);
+    let index = number("consistent_index");
     if !expected.applied.contains(&index) {
         return Err(invalid("the index of the last applied entry does not fit the log"));
     }
@@ -196,7 +224,7 @@ fn check(trees: &Trees, buckets: Bytes, expected: &Expected, keys: &[String]) ->
     let keys = keys.iter().chain(transactions.into_iter().flat_map(Transactions::keys));
     let values = keys.map(|key| (key.clone().into(), Vec::new())).collect();
     let mut contents = Contents { values, ..Contents::default() };
-    let has_entries = read_entries(trees, buckets, &mut contents)?;
+    let has_entries = read_entries(trees, buckets, number("scheduledCompactRev"), from, &mut contents)?;
     if (has_entries && !has_notes) || (!has_entries && index != 0) {
         return Err(invalid("a bucket is missing"));
     }
@@ -208,28 +236,39 @@ fn check(trees: &Trees, buckets: Bytes, expected: &Expected, keys: &[String]) ->
     Ok(contents)
 }
 
-/// Says whether they have a bucket.
-fn read_entries(trees: &Trees, buckets: Bytes, contents: &mut Contents) -> io::Result<bool> {
+/// Says whether they have a bucket. `compacted` is the revision of the last compaction that has begun.
+fn read_entries(
+    trees: &Trees,
+    buckets: Bytes,
+    compacted: u64,
+    from: &mut Option<Bytes>,
+    contents: &mut Contents,
+) -> io::Result<bool> {
     // etcd goes on counting from the last record's revision. The order of the keys vouches for the others.
     let mut is_last_revision_right = true;
+    // The revision of the record before, unless that is not read. An empty database is at revision 1.
+    let mut previous = from.is_none().then_some(1);
     let mut check = |mut revision: Bytes, record: Bytes| {
         let entry = KeyValue::decode(record).map_err(|_| invalid("an entry cannot be read"))?;
         // A revision is two numbers of 8 bytes with a `_` between them, and a `t` after them marks a deletion. etcd skips
         // the `_` when it starts, but later searches with it, and ends if it finds nothing.
-        match (revision.get(8), revision.get(17..)) {
-            (Some(b'_'), Some(b"")) => {
-                contents.add(&entry, false);
-                is_last_revision_right = revision.get_i64() == entry.mod_revision;
-            }
-            (Some(b'_'), Some(b"t")) => {
-                contents.add(&entry, true);
-                is_last_revision_right = true;
-            }
+        let is_deletion = match (revision.get(8), revision.get(17..)) {
+            (Some(b'_'), Some(b"")) => false,
+            (Some(b'_'), Some(b"t")) => true,
             _ => return Err(invalid("a revision cannot be read")),
-        }
+        };
+        contents.add(&entry, is_deletion);
+        let revision = revision.get_u64();
+        is_last_revision_right = if is_deletion {
+            // A deletion does not repeat its revision. But each revision has a record, until it is compacted.
+            previous.is_none_or(|previous| revision.saturating_sub(1) <= compacted.max(previous))
+        } else {
+            revision.cast_signed() == entry.mod_revision
+        };
+        previous = Some(revision);
         Ok(())
     };
-    let is_found = trees.read(buckets, ENTRIES, &mut check)?;
+    let is_found = trees.read_from(buckets, ENTRIES, from, &mut check)?;
     if is_last_revision_right { Ok(is_found) } else { Err(invalid("the last entry is under the wrong revision")) }
 }
 
@@ -242,6 +281,10 @@ struct Header {
 }
 
 impl Header {
+    fn latest(file: &File) -> Option<Self> {
+        HEADER_OFFSETS.into_iter().filter_map(|page| Self::read(file, page)).max_by_key(|header| header.transaction)
+    }
+
     fn read(file: &File, page: u64) -> Option<Self> {
         let mut bytes = [0; HEADER_BYTES];
         file.read_exact_at(&mut bytes, page + MAGIC_OFFSET).ok()?;
@@ -327,5 +370,52 @@ mod tests {
             flaw(&damaged).is_none()
         });
         assert_eq!(flips, [], "these passed");
+    }
+
+    /// etcd would count its writes on from there, and the sound members would seem to be behind.
+    #[test]
+    fn a_last_deletion_that_is_filed_in_the_future_is_a_flaw() {
+        let mut damaged = database();
+        let at = damaged.windows(DELETION.len()).position(|window| window == DELETION).unwrap();
+        damaged[at + 7] ^= 4;
+        assert_eq!(flaw(&damaged).unwrap(), "in etcd's database, the last entry is under the wrong revision");
+    }
+
+    #[test]
+    fn a_reading_that_commits_interrupt_goes_on_and_misses_no_key() {
+        let branch = |number: u64, children: [(u8, u64); 2]| {
+            let mut page = number.to_ne_bytes().to_vec();
+            [1, 2, 0, 0].into_iter().for_each(|field| page.put_u16_ne(field));
+            for (offset, (_, child)) in [32, 17].into_iter().zip(children) {
+                [offset, 1].into_iter().for_each(|field| page.put_u32_ne(field));
+                page.put_u64_ne(child);
+            }
+            [page, children.map(|(key, _)| key).into()].concat()
+        };
+        // The entries are now a tree of three levels, whose root is page 3.
+        let mut pages = vec![branch(3, [(b'a', 4), (b'c', 5)]), branch(4, [(b'a', 6), (b'b', 7)])];
+        pages.push(branch(5, [(b'c', 8), (b'd', 9)]));
+        pages.extend((6..).zip(*b"abcd").map(|(number, key)| leaf(number, 0, &[(&[key], b"")])));
+        pages.iter_mut().for_each(|page| page.resize(PAGE_BYTES, 0));
+        let file = tempfile::NamedTempFile::new().unwrap();
+        std::fs::write(&file, [&database()[..3 * PAGE_BYTES], &pages.concat()].concat()).unwrap();
+
+        let (mut trees, buckets) = open(file.path()).unwrap();
+        let (mut from, mut seen) = (None, Vec::new());
+        let mut read = || {
+            trees.headers_before = Some(trees.headers().unwrap());
+            // A commit comes at the first sight of each key.
+            let mut visit = |key: Bytes, _| {
+                if !seen.contains(&key[0]) {
+                    file.as_file().write_all_at(&key, PAGE_BYTES as u64)?;
+                }
+                seen.push(key[0]);
+                Ok(())
+            };
+            trees.read_from(buckets.clone(), ENTRIES, &mut from, &mut visit).map_err(|error| error.kind())
+        };
+        let interrupted = Err(io::ErrorKind::Interrupted);
+        assert_eq!([(); 4].map(|()| read()), [interrupted, interrupted, interrupted, Ok(true)]);
+        assert_eq!(seen, b"aabbccd");
     }
 }

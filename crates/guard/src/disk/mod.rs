@@ -87,6 +87,12 @@ pub async fn find_flaw(dir: &Path) -> Option<String> {
     tokio::task::spawn_blocking(find).await.ok()?
 }
 
+/// Reads the whole of a running member's database, for damage that its etcd does not meet, but one that copies it would.
+pub async fn find_flaw_in_use(dir: &Path) -> Option<String> {
+    let path = dir.join("member/snap/db");
+    tokio::task::spawn_blocking(move || database::find_flaw_in_use(&path)).await.ok()?
+}
+
 /// Whether a stopped member's database holds a ledger that this release refuses. Its entries would all seem damaged.
 pub async fn holds_older_ledger(dir: &Path) -> bool {
     let path = dir.join("member/snap/db");

@@ -9,6 +9,9 @@
 //!
 //! Numbers are in the machine's byte order. An offset counts from its element. Keys and values follow the elements,
 //! in order and with no gaps.
+//!
+//! A commit writes only to pages that the latest trees do not use, and then writes a header. So the file can be read
+//! while etcd runs: a page of those trees is whole if the headers are still the same after it has been read.
 
 use std::fs::File;
 use std::io;
@@ -32,9 +35,22 @@ const DEPTH_MAX: usize = 32;
 pub struct Trees {
     pub file: File,
     pub page_bytes: u64,
+    /// If etcd runs, its [headers](Self::headers) from before the trees were looked up. Once those have changed, reading
+    /// gives an error of the kind `Interrupted`.
+    pub headers_before: Option<Headers>,
 }
 
+/// The start of each of the first two pages.
+type Headers = [[u8; 80]; 2];
+
 impl Trees {
+    pub fn headers(&self) -> io::Result<Headers> {
+        let mut headers: Headers = [[0; _]; _];
+        self.file.read_exact_at(&mut headers[0], 0)?;
+        self.file.read_exact_at(&mut headers[1], self.page_bytes)?;
+        Ok(headers)
+    }
+
     /// Visits in order the keys and values of the bucket `name`, and says whether the bucket `list` has one.
     pub fn read(
         &self,
@@ -42,15 +58,27 @@ impl Trees {
         name: &str,
         visit: &mut impl FnMut(Bytes, Bytes) -> io::Result<()>,
     ) -> io::Result<bool> {
+        self.read_from(list, name, &mut None, visit)
+    }
+
+    /// Does as [`read`](Self::read), from the leaf in which the key `from` belongs. It moves `from` on with each leaf, so
+    /// a reading that is interrupted can go on in the next trees.
+    pub fn read_from(
+        &self,
+        list: Bytes,
+        name: &str,
+        from: &mut Option<Bytes>,
+        visit: &mut impl FnMut(Bytes, Bytes) -> io::Result<()>,
+    ) -> io::Result<bool> {
         let mut is_found = false;
         let mut visit_value = |key, leaf: Leaf| match leaf.is_bucket {
             false => visit(key, leaf.bytes),
             true => Err(invalid("a value is marked as a bucket")),
         };
-        self.read_leaves(list, &mut |key, leaf| match leaf.is_bucket {
+        self.read_leaves(list, &mut None, &mut |key, leaf| match leaf.is_bucket {
             true if key == name => {
                 is_found = true;
-                self.read_leaves(leaf.bytes, &mut visit_value)
+                self.read_leaves(leaf.bytes, from, &mut visit_value)
             }
             true => Ok(()),
             false => Err(invalid("a bucket is marked as a value")),
@@ -58,13 +86,18 @@ impl Trees {
         Ok(is_found)
     }
 
-    fn read_leaves(&self, mut bucket: Bytes, visit: &mut impl FnMut(Bytes, Leaf) -> io::Result<()>) -> io::Result<()> {
+    fn read_leaves(
+        &self,
+        mut bucket: Bytes,
+        from: &mut Option<Bytes>,
+        visit: &mut impl FnMut(Bytes, Leaf) -> io::Result<()>,
+    ) -> io::Result<()> {
         if bucket.len() < HEADER_BYTES {
             return Err(invalid("a bucket is cut short"));
         }
         let (root, _counter) = (bucket.get_u64_ne(), bucket.get_u64_ne());
         let page = if root == 0 { bucket } else { self.page(root)? };
-        self.walk(&page, 0, &mut None, visit)
+        self.walk(&page, 0, &mut None, from, visit)
     }
 
     /// `last` is the key that was visited last.
@@ -73,9 +106,15 @@ impl Trees {
         page: &Bytes,
         depth: usize,
         last: &mut Option<Bytes>,
+        from: &mut Option<Bytes>,
         visit: &mut impl FnMut(Bytes, Leaf) -> io::Result<()>,
     ) -> io::Result<()> {
-        for (index, (key, content)) in elements(page)?.into_iter().enumerate() {
+        let all = elements(page)?;
+        let passed = |(key, content): &&(Bytes, Content)| {
+            last.is_none() && matches!(content, Content::Child(_)) && Some(key) <= from.as_ref()
+        };
+        let first = all.iter().skip(1).take_while(passed).count();
+        for (index, (key, content)) in all.into_iter().enumerate().skip(first) {
             // A search goes to a branch's first child whatever its key says.
             let is_searched_by = index > 0 || matches!(content, Content::Leaf(_));
             if is_searched_by && last.as_ref().is_some_and(|last| *last >= key) {
@@ -92,7 +131,10 @@ impl Trees {
                     if is_searched_by && elements(&child)?.first().is_some_and(|(first, _)| *first < key) {
                         return Err(invalid("its keys are out of order"));
                     }
-                    self.walk(&child, depth + 1, last, visit)?;
+                    if index > first {
+                        *from = Some(key);
+                    }
+                    self.walk(&child, depth + 1, last, from, visit)?;
                 }
             }
         }
@@ -115,6 +157,11 @@ impl Trees {
         }
         let mut bytes = vec![0; length as usize];
         self.file.read_exact_at(&mut bytes, start)?;
+        if let Some(before) = self.headers_before
+            && self.headers()? != before
+        {
+            return Err(io::ErrorKind::Interrupted.into());
+        }
         Ok(bytes.into())
     }
 }

@@ -8,7 +8,7 @@ use std::time::Duration;
 use tokio::time::sleep;
 use tutti_ledger::credentials::Identity;
 use tutti_ledger::etcd::messages::{MemberList, MoveLeader, Operation, Put, Status, Txn};
-use tutti_ledger::etcd::{Client, with_checksum};
+use tutti_ledger::etcd::{Client, barrier, with_checksum};
 use tutti_ledger::store::{EtcdStore, Store, Transaction, only};
 
 use crate::disks::{assert_saved, save};
@@ -86,6 +86,14 @@ async fn make_leader(rig: &Rig, member: usize) -> u64 {
     })
     .await;
     term
+}
+
+/// So many writes make etcd send its database to a new member, and not its log.
+async fn outgrow_the_log(store: &EtcdStore) {
+    let write = async |_| commit(store, Transaction::default().put("TEST/filler", "".into())).await;
+    for _ in 0..60 {
+        futures::future::join_all((0..100).map(write)).await;
+    }
 }
 
 /// Checks that each member's own copy has the entry, and each of `fenced`.
@@ -175,12 +183,7 @@ async fn two_members_with_the_same_damage_do_not_outvote_the_sound_one() {
 async fn a_restarted_member_does_not_copy_from_a_damaged_leader() {
     let mut rig = with_entry().await;
     make_leader(&rig, 0).await;
-    // So many writes make etcd send its database to a new member, and not its log.
-    let store = store(&rig);
-    let write = async |_| commit(&store, Transaction::default().put("TEST/filler", "".into())).await;
-    for _ in 0..60 {
-        futures::future::join_all((0..100).map(write)).await;
-    }
+    outgrow_the_log(&store(&rig)).await;
     rig.kill(2);
     signal("STOP", rig.guard_pid(0));
     overwrite(&rig, 0, VALUE, FLIPPED).await;
@@ -202,6 +205,67 @@ async fn a_restarted_member_does_not_copy_from_a_damaged_leader() {
     rig.says(0, "replaced a damaged copy").await;
     assert_whole(&rig, &[]).await;
     assert!(!fs::read_to_string(rig.log(2)).unwrap().contains("copy is damaged"), "it copied the damage");
+}
+
+#[tokio::test]
+async fn a_restarted_member_does_not_copy_an_old_value_that_is_filed_in_the_future() {
+    restart_beside_a_misfiled_record(false).await;
+}
+
+#[tokio::test]
+async fn a_restarted_member_does_not_copy_a_deletion_that_is_filed_in_the_future() {
+    restart_beside_a_misfiled_record(true).await;
+}
+
+/// The leader's etcd never reads the record again, and never compacts it. One that starts from its file does read it.
+async fn restart_beside_a_misfiled_record(is_deletion: bool) {
+    const MISFILED: &str = "TEST/misfiled";
+    let mut rig = with_entry().await;
+    let (store, put) = (store(&rig), |value: &'static str| Transaction::default().put(MISFILED, value.into()));
+    outgrow_the_log(&store).await;
+    commit(&store, put("first")).await;
+    make_leader(&rig, 0).await;
+    rig.kill(2);
+    // Sleeping guards neither scrub nor compact.
+    [0, 1].into_iter().for_each(|member| signal("STOP", rig.guard_pid(member)));
+    commit(&store, if is_deletion { Transaction::default().delete(only(MISFILED)) } else { put("second") }).await;
+    let mut revision = None;
+    until("the member has applied it", async || {
+        revision = rig.etcd(0).call(barrier(), Duration::from_secs(3)).await.ok().map(|answer| answer.header.revision);
+        revision.is_some()
+    })
+    .await;
+    let record = |revision: i64| {
+        let mark: &[u8] = if is_deletion { b"t" } else { b"" };
+        [&revision.to_be_bytes(), &b"_"[..], &[0; 8], mark, &[0x0a, MISFILED.len() as u8], MISFILED.as_bytes()].concat()
+    };
+    let [sound, misfiled] = [0, 1 << 47].map(|bit| record(revision.unwrap() ^ bit));
+    overwrite(&rig, 0, &sound, &misfiled).await;
+    commit(&store, put("fenced")).await;
+    [0, 1].into_iter().for_each(|member| signal("CONT", rig.guard_pid(member)));
+
+    rig.start(2);
+    until("the damaged copy is replaced", async || {
+        assert!(!holds(&database(&rig, 2), &misfiled), "the restarted member has copied the damage");
+        let detail = tutti_guard::status(&rig.cluster).await.unwrap().remove(0).detail;
+        detail.contains("replaced a damaged copy (in etcd's database")
+    })
+    .await;
+    assert_whole(&rig, &[MISFILED]).await;
+}
+
+/// The script stands for damage in the leader's database that no check knows, and that ends whoever copies it.
+#[tokio::test]
+async fn a_member_whose_joins_fail_tries_another_source() {
+    let mut rig = Rig::running().await;
+    make_leader(&rig, 0).await;
+    rig.kill(2);
+    rig.intercept("etcd", "case $* in *data-2/*) exit 2;; esac");
+    rig.start(2);
+    let leads = async || rig.etcd(1).call(Status {}, Duration::from_secs(3)).await.is_ok_and(|it| it.is_leader());
+    until("another member leads", leads).await;
+    rig.intercept("etcd", "");
+    rig.healed().await;
 }
 
 #[tokio::test]
