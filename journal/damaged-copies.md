@@ -55,6 +55,7 @@ ten machines of four cores, with four clusters on each. The others shared one ho
 | Third, after the first form of that fix | 500 | All passed, with 4,278 proofs. |
 | Fourth, with the fix as it is now | 126 | All passed, with 1,021 proofs. |
 | Fifth, at `13b2ed1`, with new seeds | 1,000 | All passed, with 10,689 proofs. [The list](../harness/records/bits.tsv) has this run. |
+| Sixth, at `48d1174`, seeds 20000 to 20545 | 538, and some on clusters that were stopped unjudged | One member [could not rejoin](bug-misfiled-record-was-copied.md) for two minutes, which ended its cluster's trials. The others passed. |
 
 No run was seen to lose a batch. The fifth had 67 to 74 trials for each of 14 kinds of record. A guard named the damage in 768 of
 them, and one that was running and awake took 1.2 s at the median and 9.5 s at most. We did not trace the others. In the third
