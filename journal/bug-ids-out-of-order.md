@@ -12,6 +12,7 @@ the earlier ones have their answers, or until its own wait for a leader is over.
 The first has no fix. An upload that ends at a paused coordinator is known only to that machine's kernel, so the leader could keep its place only by
 waiting for every coordinator, and the cluster must work with one paused. For the second, every upload of a queue would have to wait for the split
 and the save of all before it, so that one which hangs its split held up the rest. We did not try that, since a client would still have to wait for each id.
+The second is likely just after a change of leader, when a fresh upload passes those that still wait their turn.
 
 **Test.** `uploads_that_wait_at_one_coordinator_for_a_leader_keep_their_order`, in `end_to_end/order.rs`. Beside it,
 `an_upload_that_ended_at_a_paused_coordinator_keeps_its_place` is expected to fail.

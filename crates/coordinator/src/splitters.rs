@@ -74,7 +74,7 @@ impl Splitters {
         Splitters {
             keys: Arc::new(keys.clone()),
             recipe: recipe_digest(keys),
-            time: Duration::from_secs(options.check_time.unwrap_or(SECONDS_DEFAULT)),
+            time: piece_time_max(options),
             memory_mib: options.check_memory.unwrap_or(tutti_executor::default_memory_mib(&keys.manifest.shape)),
             may_have_standbys: !options.ledger.is_empty(),
             idle: Mutex::default(),
@@ -234,6 +234,15 @@ impl Executor {
         self.0.send(Box::new(call)).map_err(thread_is_lost)?;
         answered.await.map_err(thread_is_lost)?
     }
+}
+
+/// How long by the clock a leader with these options may take to refuse an upload that hangs both its splits.
+pub(crate) fn refusal_time_max(options: &Options) -> Duration {
+    tutti_executor::wall_time_max(piece_time_max(options)).saturating_mul(2)
+}
+
+fn piece_time_max(options: &Options) -> Duration {
+    Duration::from_secs(options.check_time.unwrap_or(SECONDS_DEFAULT))
 }
 
 fn thread_is_lost(error: impl std::fmt::Display) -> Failure {

@@ -23,6 +23,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 pub use child::{is_executor, serve};
+pub use meter::wall_time_max;
 use serde::{Deserialize, Serialize};
 pub use split_batch::{SplitBatch, SplitSummary};
 pub use splitter::{SplitResult, Splitter};

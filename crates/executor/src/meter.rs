@@ -45,19 +45,23 @@ impl<'a> Meter<'a> {
             self.asleep += waited;
         }
 
-        let wall_time_max = self.limits.time.saturating_mul(WALL_TIME_FACTOR).saturating_add(WALL_TIME_EXTRA);
         if !(self.limits.is_wanted)() {
             Err(Failure::Trouble("its answer is no longer wanted".into()))
         } else if used.saturating_sub(first) + self.asleep > self.limits.time {
             Err(Failure::OutOfTime(self.limits.time))
         } else if memory_mib(process)?.saturating_sub(self.memory_mib_before) > self.limits.memory_mib {
             Err(Failure::OutOfMemory(self.limits.memory_mib))
-        } else if self.stopped > STOPPED_MAX || self.waited > wall_time_max {
+        } else if self.stopped > STOPPED_MAX || self.waited > wall_time_max(self.limits.time) {
             Err(Failure::Trouble("its process was stopped or got no processor time; check what else runs there".into()))
         } else {
             Ok(())
         }
     }
+}
+
+/// How long by the clock a request with this limit on time is waited for.
+pub fn wall_time_max(time: Duration) -> Duration {
+    time.saturating_mul(WALL_TIME_FACTOR).saturating_add(WALL_TIME_EXTRA)
 }
 
 pub(crate) fn memory_mib(process: &Process) -> Result<u64, Failure> {

@@ -28,6 +28,7 @@ use super::forward::{self, LEADER_WAIT_MAX, POLL_PERIOD, Route, Unanswered};
 use crate::leader::{Leader, NotSaved};
 use crate::node::Node;
 use crate::problem::Problem;
+use crate::splitters;
 use crate::upload::{Line, Received, Upload};
 
 const IDEMPOTENCY_KEY: &str = "idempotency-key";
@@ -38,7 +39,8 @@ const AGE: &str = "tutti-age";
 const KEY_BYTES_MAX: usize = 255;
 /// How long an upload that may or may not have been saved waits for a leader that can tell.
 const DOUBT_TIME_MAX: Duration = Duration::from_secs(15);
-/// How long after its seal a forwarded upload waits for the leader's answer.
+/// How long after its seal a forwarded upload waits for the leader's answer, beyond the time that its splits may take. A
+/// leader that is lost, or a link that is dead, shows far sooner.
 const FORWARD_TIME_MAX: Duration = Duration::from_secs(60);
 
 #[derive(Deserialize)]
@@ -73,7 +75,11 @@ async fn receive(call @ Call { node, .. }: &Call, body: Body) -> Answer<Response
     if let Some(key) = &key
         && let Some((id, digest)) = call.read(node.ledger.find(&queue, key)).await?
     {
-        return answer_repeat(&queue, id, digest, request_digest(uploads.digest(body).await?, rewind));
+        // A standby may be in doubt about this very upload, and any other refusal would tell it that it was not saved.
+        let cut_short = || Problem::unavailable("the batch did not reach the leader whole; send it again").public();
+        let sent =
+            uploads.digest(body).await.map_err(|why| if call.caller.via.is_some() { cut_short() } else { why })?;
+        return answer_repeat(&queue, id, digest, request_digest(sent, rewind));
     }
     let room = Arc::new(uploads.room_for(length).await?);
     let (sender, received) = watch::channel(Received::default());
@@ -141,7 +147,7 @@ async fn pass_on(call: &Call, leader: &LeaderRecord, upload: &Upload) -> Result<
     }
     let overdue = async {
         if upload.sealed().await.is_ok() {
-            sleep(FORWARD_TIME_MAX).await;
+            sleep(FORWARD_TIME_MAX.saturating_add(splitters::refusal_time_max(&call.node.options))).await;
         }
     };
     let (break_off, broke_off) = watch::channel(None);

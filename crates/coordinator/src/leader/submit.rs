@@ -54,19 +54,13 @@ struct Attempt<'a> {
 
 impl Leader {
     /// Has the workers start on an upload while it comes, and saves it at its seal.
-    ///
-    /// A client takes the circuit's refusal as final, and an executor may have a bad bit, or be killed. So after either
-    /// the upload starts again in a new executor, and it is blamed only the second time that the circuit fails on it.
     pub async fn submit(self: &Arc<Self>, upload: Upload) -> Result<Accepted, NotSaved> {
         // On a task of its own, so that a client that hangs up cannot leave a batch open for ever.
         let leader = self.clone();
         let saving = tokio::spawn(async move {
-            let (mut was_invalid, mut had_trouble) = (false, false);
             loop {
-                match leader.submit_to_first_fit(&upload, was_invalid || had_trouble).await {
+                match leader.submit_to_first_fit(&upload).await {
                     Err(NotSaved::Ledger(Error::KeysChanged)) => leader.catch_up(),
-                    Err(NotSaved::Invalid(_)) if !was_invalid => was_invalid = true,
-                    Err(NotSaved::Trouble) if !had_trouble => had_trouble = true,
                     saved => return saved,
                 }
             }
@@ -76,17 +70,11 @@ impl Leader {
 
     /// Saves an upload under the first of its queue's sets of keys that it fits. If it fits none, the error is that of
     /// the set that it came nearest to fitting, or else of the current one.
-    async fn submit_to_first_fit(self: &Arc<Self>, upload: &Upload, afresh: bool) -> Result<Accepted, NotSaved> {
+    async fn submit_to_first_fit(self: &Arc<Self>, upload: &Upload) -> Result<Accepted, NotSaved> {
         let sets = self.queue(&upload.queue).map_err(NotSaved::Ledger)?.sets;
         let mut errors = Vec::new();
         for key_set in sets.taking_batches() {
-            let job = JobId(rand::random());
-            let saved = Attempt { leader: self, upload, job, sets: &sets, key_set, afresh }.run().await;
-            // After `Deposed` the batch may have been saved after all, and the next term would then prove it.
-            if !matches!(saved, Ok(Accepted::New(_)) | Err(NotSaved::Ledger(Error::Deposed))) {
-                self.handle(Event::Withdrawn { job });
-            }
-            match saved {
+            match self.submit_under(upload, &sets, key_set).await {
                 Err(NotSaved::Invalid(error)) => errors.push(error),
                 saved => return saved,
             }
@@ -97,6 +85,32 @@ impl Leader {
             BatchError::OtherCircuit(_) => 2,
         });
         Err(NotSaved::Invalid(error.expect("the current set takes batches")))
+    }
+
+    /// Saves an upload under one set of keys, if it fits them.
+    ///
+    /// The circuit's refusal is final, or sends the batch to older keys, and an executor may have a bad bit, or be killed. So
+    /// after either the upload starts again in a new executor, and it is blamed only the second time that the circuit fails on it.
+    async fn submit_under(
+        self: &Arc<Self>,
+        upload: &Upload,
+        sets: &KeySets,
+        key_set: KeySetIndex,
+    ) -> Result<Accepted, NotSaved> {
+        let (mut was_invalid, mut had_trouble) = (false, false);
+        loop {
+            let (job, afresh) = (JobId(rand::random()), was_invalid || had_trouble);
+            let saved = Attempt { leader: self, upload, job, sets, key_set, afresh }.run().await;
+            // After `Deposed` the batch may have been saved after all, and the next term would then prove it.
+            if !matches!(saved, Ok(Accepted::New(_)) | Err(NotSaved::Ledger(Error::Deposed))) {
+                self.handle(Event::Withdrawn { job });
+            }
+            match saved {
+                Err(NotSaved::Invalid(_)) if !was_invalid => was_invalid = true,
+                Err(NotSaved::Trouble) if !had_trouble => had_trouble = true,
+                saved => return saved,
+            }
+        }
     }
 }
 

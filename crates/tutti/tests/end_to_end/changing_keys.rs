@@ -90,6 +90,20 @@ impl Clients {
 }
 
 #[tokio::test]
+async fn one_crash_in_a_split_does_not_send_a_batch_to_the_old_keys() {
+    let cluster = Cluster::start_poisoned(&format!("{TINY} --workers 1")).await;
+    succeeds(&mut cluster.tutti(&format!("setup --keys keys/v2 --curve bn254 {TINY}")));
+    keys_command(&cluster, "add v2").await;
+    keys_command(&cluster, "switch v2").await;
+    // It fits both sets. Once it has been proven, it is the control too.
+    let batch = generate(&cluster, "first", 1);
+    for (key, script) in [("sound", &[][..]), ("crashes once", &[Poison::Abort as u8])] {
+        std::fs::write(cluster.dir().join("split-script"), script).unwrap();
+        proven_under(&cluster, "v2", cluster.client.submit(batch.clone(), key).await.unwrap().batch_id).await;
+    }
+}
+
+#[tokio::test]
 async fn another_circuit_on_another_curve_takes_over_under_load_and_no_batch_is_refused() {
     let mut cluster = Cluster::start_in(real_keys(), "--workers 4 --worker-memory 256").await;
     succeeds(

@@ -98,7 +98,7 @@ async fn a_split_that_crashes_on_everything_blames_no_batch() {
 
 #[tokio::test]
 async fn a_spell_of_crashes_in_splits_is_not_blamed_on_a_batch() {
-    let cluster = start("").await;
+    let cluster = start(ALWAYS_ADMIT).await;
     cluster.prove(1).await;
     let batch = cluster.generate(2);
     for crashes in 2..=4 {
@@ -114,9 +114,14 @@ async fn a_spell_of_crashes_in_splits_is_not_blamed_on_a_batch() {
 /// A control passes after the first crash, which is then the only thing against the batch.
 #[tokio::test]
 async fn one_crash_in_a_split_does_not_refuse_a_batch() {
-    let cluster = start("").await;
+    let cluster = start(ALWAYS_ADMIT).await;
     cluster.prove(1).await;
     let batch = cluster.generate(2);
+    std::fs::write(cluster.dir().join("split-script"), [Poison::Abort as u8]).unwrap();
+    cluster.proof(Upload::begin(&cluster, COORDINATOR, &batch).await.seal().await.id()).await;
+
+    // Nor does it in a second try, after the first has met an executor that was killed.
+    kill_executors(&cluster, COORDINATOR).await;
     std::fs::write(cluster.dir().join("split-script"), [Poison::Abort as u8]).unwrap();
     cluster.proof(Upload::begin(&cluster, COORDINATOR, &batch).await.seal().await.id()).await;
 }
@@ -157,6 +162,22 @@ async fn killing_or_pausing_a_split_is_not_blamed_on_its_batch() {
         upload.answer().await.assert_is(503, "no fault of the batch");
     }
     assert_eq!(cluster.prove(3).await.batch_id, 2);
+}
+
+/// Its two splits take over a minute, in which they only sleep. A starved leader counts that time slowly.
+#[tokio::test]
+async fn a_standby_waits_for_the_answer_to_an_upload_that_hangs_its_split() {
+    let cluster = start("--coordinators 3 --coordinator-flag=--check-time=31").await;
+    cluster.prove(2).await;
+    let before = cluster.client.status().await.unwrap();
+    let standby = cluster.names("coordinator").into_iter().find(|name| *name != before.leader).unwrap();
+    let mut upload = Upload::begin(&cluster, &standby, &poisoned(&cluster, Poison::Deadlock)).await;
+    upload.send(&[]).await;
+    match upload.answer_if_any(4 * PATIENCE).await {
+        Some(answer) => assert!(matches!(answer.status, 400 | 503), "{answer:?}"),
+        // Only a change of leader leaves it in doubt.
+        None => assert_ne!(cluster.client.status().await.unwrap().epoch, before.epoch, "it got no answer"),
+    }
 }
 
 #[tokio::test]

@@ -1,5 +1,7 @@
 //! An upload over plain HTTP, which a test can keep open, break off or seal.
 
+use std::time::Duration;
+
 use serde_json::Value;
 use tokio::io::{AsyncBufReadExt, AsyncReadExt, AsyncWriteExt, BufReader};
 use tokio::net::TcpStream;
@@ -55,9 +57,14 @@ impl Upload {
 
     /// `None` if it is refused for now, or if its connection is closed with no answer.
     pub async fn id_if_saved(&mut self) -> Option<u64> {
-        let first_bytes = tokio::time::timeout(PATIENCE, self.0.fill_buf()).await.expect("an answer");
+        self.answer_if_any(PATIENCE).await.filter(|answer| answer.status != 503).map(|answer| answer.id())
+    }
+
+    /// `None` if its connection is closed with no answer.
+    pub async fn answer_if_any(&mut self, patience: Duration) -> Option<Answer> {
+        let first_bytes = tokio::time::timeout(patience, self.0.fill_buf()).await.expect("an answer");
         first_bytes.ok().filter(|bytes| !bytes.is_empty())?;
-        Some(self.answer().await).filter(|answer| answer.status != 503).map(|answer| answer.id())
+        Some(self.answer().await)
     }
 
     pub async fn answer(&mut self) -> Answer {
