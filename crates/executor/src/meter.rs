@@ -50,7 +50,6 @@ impl<'a> Meter<'a> {
             self.asleep += waited;
         }
 
-        let wall_time_max = self.limits.time.saturating_mul(WALL_TIME_FACTOR).saturating_add(WALL_TIME_EXTRA);
         let taken_mib = memory_mib(process)?.saturating_sub(self.memory_mib_before);
         if !(self.limits.is_wanted)() {
             Err(Failure::Trouble("its answer is no longer wanted".into()))
@@ -60,7 +59,7 @@ impl<'a> Meter<'a> {
             Err(Failure::OutOfMemory(self.limits.memory_mib))
         } else if self.is_filling_container(taken_mib) {
             Err(Failure::Trouble("its container was about to run out of memory; raise the container's limit".into()))
-        } else if self.stopped > STOPPED_MAX || self.waited > wall_time_max {
+        } else if self.stopped > STOPPED_MAX || self.waited > wall_time_max(self.limits.time) {
             Err(Failure::Trouble("its process was stopped or got no processor time; check what else runs there".into()))
         } else {
             Ok(())
@@ -71,6 +70,11 @@ impl<'a> Meter<'a> {
     fn is_filling_container(&self, taken_mib: u64) -> bool {
         self.container.and_then(Container::free_mib).is_some_and(|free| free < CONTAINER_MARGIN_MIB.min(taken_mib))
     }
+}
+
+/// How long by the clock a request with this limit on time is waited for.
+pub fn wall_time_max(time: Duration) -> Duration {
+    time.saturating_mul(WALL_TIME_FACTOR).saturating_add(WALL_TIME_EXTRA)
 }
 
 pub(crate) fn memory_mib(process: &Process) -> Result<u64, Failure> {
