@@ -325,7 +325,7 @@ paths:
       parameters:
         - name: keys
           in: query
-          description: The keys' folder inside the key store, or `first` for those at its top. By default, the queue's name.
+          description: The keys' folder inside the key store, or `first` for those at its top. By default, the queue's name, unless the queue has switched from those keys to others.
           schema: { type: string }
         - name: new
           in: query

@@ -140,11 +140,16 @@ impl KeySets {
         Ok(self)
     }
 
-    /// The sets of a removed queue that is added again with `keys`, which are then the only ones in service.
+    /// The sets of a removed queue that is added again with `keys`. Any but its current ones are then the only ones
+    /// in service.
     ///
     /// Unlike a change of keys, this lets a name stand for other keys than it once did: a queue's folder in the key store
     /// has the queue's name, whatever keys it holds now.
     pub(crate) fn resumed_with(mut self, keys: KeySetRecord, next_id: BatchId) -> Result<Self, String> {
+        let current = &self[self.current];
+        if current.manifest == keys.manifest && current.name == keys.name {
+            return Ok(self); // To retire the alternate would let its chain's last proof be pruned.
+        }
         self.retire_alternate();
         match self.all.iter().position(|known| known.manifest == keys.manifest) {
             Some(known) => {

@@ -167,6 +167,27 @@ async fn each_chain_keeps_its_tip_when_its_last_proof_is_pruned() {
 }
 
 #[tokio::test]
+async fn a_name_that_is_added_again_keeps_the_last_proof_of_its_previous_keys() {
+    let ledger = new_ledger();
+    let term = lead(&ledger, "a", "").await;
+    let new = KeySetRecord { chain: [5; 32], ..keys("new") };
+    for change in [KeyChange::Add(new.clone()), KeyChange::Switch("new".into())] {
+        term.change_queue(QUEUE, QueueChange::Keys(change)).await.unwrap();
+    }
+    for (id, key_set) in [(1, 0), (2, 1), (3, 1)] {
+        term.accept(NewBatch { key_set, link: Some(link(id as u8 - 1, id as u8)), ..batch(id, 10, None) })
+            .await
+            .unwrap();
+        term.publish(QUEUE, id, "proof".into(), true, false).await.unwrap();
+    }
+    for change in [QueueChange::Remove, add(new)] {
+        term.change_queue(QUEUE, change).await.unwrap();
+    }
+    term.prune(QUEUE, 3).await.unwrap();
+    assert_eq!(ledger.last_pruned(QUEUE).await, Ok(0));
+}
+
+#[tokio::test]
 async fn a_corrected_link_becomes_the_tip_and_undoes_no_cancellation() {
     let ledger = new_ledger();
     let term = lead(&ledger, "a", "").await;

@@ -10,7 +10,7 @@ use serde::Deserialize;
 use tracing::info;
 use tutti_api::{Fit, Queue};
 use tutti_keys::FIRST_KEYS;
-use tutti_ledger::{DEFAULT_QUEUE, Error, QueueChange, QueueSettings};
+use tutti_ledger::{DEFAULT_QUEUE, Digest, Error, QueueChange, QueueRecord, QueueSettings};
 
 use super::call::{Answer, Call, Leading};
 use super::ticket;
@@ -65,10 +65,13 @@ pub(super) async fn add(call: Call, leader: Leading) -> Answer<Json<Fit>> {
     if !wanted.new {
         check_not_forgotten(node, queue).await?;
     }
-    let own_folder = if **queue == *DEFAULT_QUEUE { FIRST_KEYS } else { queue };
-    let keys = open_folder(node, wanted.keys.as_deref().unwrap_or(own_folder)).await?;
-    check_no_tokens_are_left(node, queue, &keys).await?;
-    let keep_outcomes = outcomes_kept_before(node, queue).await?;
+    let earlier = node.ledger.queues().await?.into_iter().find(|record| record.name == *queue);
+    let keys = match &wanted.keys {
+        Some(folder) => open_folder(node, folder).await?,
+        None => open_own_keys(node, queue, earlier.as_ref()).await?,
+    };
+    check_no_tokens_are_left(node, queue, earlier.as_ref(), &keys)?;
+    let keep_outcomes = earlier.and_then(|earlier| outcomes_kept_before(node, &earlier));
     let settings = wanted.over(QueueSettings { keep_outcomes, ..QueueSettings::default() });
     let fit = leader.view(|scheduler, _| scheduler.fit(queue, &settings, &keys.record, &keys.proof_system.workload()));
     // A queue that is there already is no new load. The ledger says whether this request repeats the one that added it.
@@ -80,11 +83,20 @@ pub(super) async fn add(call: Call, leader: Leading) -> Answer<Json<Fit>> {
     Ok(Json(fit))
 }
 
+/// Opens the keys in the folder that has the queue's name, unless the queue has changed from those to others.
+async fn open_own_keys(node: &Node, queue: &str, earlier: Option<&QueueRecord>) -> Answer<Arc<OpenKeys>> {
+    let folder = if queue == DEFAULT_QUEUE { FIRST_KEYS } else { queue };
+    let manifest = manifest_in(node, folder).await?;
+    let sets = earlier.map(|record| &record.sets).filter(|sets| sets.all.iter().any(|set| set.manifest == manifest));
+    match sets.map(|sets| &sets[sets.current]) {
+        Some(current) if current.manifest != manifest => open(node, &current.name, current.manifest).await,
+        _ => open(node, folder, manifest).await,
+    }
+}
+
 /// The name's own `keep_outcomes`, if the coordinators' flag would delete outcomes that it has kept.
-async fn outcomes_kept_before(node: &Node, queue: &str) -> Answer<Option<u64>> {
-    let earlier = node.ledger.queues().await?.into_iter().find(|record| *record.name == *queue);
-    let own = earlier.and_then(|record| record.settings.keep_outcomes);
-    Ok(own.filter(|&own| node.options.keep_outcomes.is_some_and(|default| default < own)))
+fn outcomes_kept_before(node: &Node, earlier: &QueueRecord) -> Option<u64> {
+    earlier.settings.keep_outcomes.filter(|&own| node.options.keep_outcomes.is_some_and(|default| default < own))
 }
 
 /// A restore is given the last id of each queue in service. Any other may have been added after the backup, or added again.
@@ -130,8 +142,8 @@ pub(super) async fn remove(call: Call, leader: Leading) -> Answer<StatusCode> {
 }
 
 /// A removed queue's name with keys that it never had may be another tenant's, whom the old tokens must not reach.
-async fn check_no_tokens_are_left(node: &Node, queue: &str, keys: &OpenKeys) -> Answer<()> {
-    let earlier = node.ledger.queues().await?.into_iter().find(|record| *record.name == *queue && record.is_removed);
+fn check_no_tokens_are_left(node: &Node, queue: &str, earlier: Option<&QueueRecord>, keys: &OpenKeys) -> Answer<()> {
+    let earlier = earlier.filter(|record| record.is_removed);
     if earlier.is_none_or(|earlier| earlier.sets.all.iter().any(|set| set.manifest == keys.record.manifest)) {
         return Ok(());
     }
@@ -148,14 +160,22 @@ async fn check_no_tokens_are_left(node: &Node, queue: &str, keys: &OpenKeys) -> 
 
 /// Opens the keys that are now in this folder of the key store.
 pub(super) async fn open_folder(node: &Node, name: &str) -> Answer<Arc<OpenKeys>> {
-    let refuse = |may_pass, why: String| match may_pass {
-        true => Problem::unavailable(why),
-        false => Problem::new(StatusCode::UNPROCESSABLE_ENTITY, why),
-    };
-    let manifest = async { node.keyring.first.store.named(name)?.manifest().await }.await;
-    let manifest =
-        manifest.map_err(|error| refuse(matches!(error, tutti_keys::Error::Unreachable { .. }), error.to_string()))?;
-    node.keyring.open(name, manifest.digest().0).await.map_err(|error| refuse(error.may_pass, error.to_string()))
+    open(node, name, manifest_in(node, name).await?).await
+}
+
+async fn manifest_in(node: &Node, folder: &str) -> Answer<Digest> {
+    match async { node.keyring.first.store.named(folder)?.manifest().await }.await {
+        Ok(manifest) => Ok(manifest.digest().0),
+        Err(error) => Err(cannot_open(matches!(error, tutti_keys::Error::Unreachable { .. }), error.to_string())),
+    }
+}
+
+async fn open(node: &Node, folder: &str, manifest: Digest) -> Answer<Arc<OpenKeys>> {
+    node.keyring.open(folder, manifest).await.map_err(|error| cannot_open(error.may_pass, error.to_string()))
+}
+
+fn cannot_open(may_pass: bool, why: String) -> Problem {
+    if may_pass { Problem::unavailable(why) } else { Problem::new(StatusCode::UNPROCESSABLE_ENTITY, why) }
 }
 
 pub(super) async fn change(call: &Call, leader: &Arc<Leader>, change: QueueChange) -> Answer<StatusCode> {

@@ -342,6 +342,22 @@ async fn a_clusters_folder_means_the_keys_that_are_in_service() {
     assert!(greeting.contains("--key ./keys/v2/verifying-key.hex"), "{greeting}");
 }
 
+#[tokio::test]
+async fn a_queue_that_is_added_again_has_the_keys_that_it_had() {
+    let cluster = Cluster::start(&format!("{TINY} --workers 1")).await;
+    let flags = "--curve bn254 --insecure-test-keys --circuit random --slices 2 --rows-log2 9";
+    succeeds(&mut cluster.tutti(&format!("setup --keys keys/v2 {flags}")));
+    keys_command(&cluster, "add v2").await;
+    for (step, role_of_first) in [("switch v2", KeyRole::Previous), ("remove first", KeyRole::Removed)] {
+        keys_command(&cluster, step).await;
+        for step in ["remove default", "add default --force", "add default --force"] {
+            succeeds(&mut cluster.tutti(&format!("queue {step}")));
+        }
+        let sets = cluster.client.key_sets().await.unwrap().sets;
+        assert_eq!(Vec::from_iter(sets.iter().map(|set| set.role)), [role_of_first, KeyRole::Current]);
+    }
+}
+
 /// With no batch under the new keys, the last outcome is under the old ones, which have left the workers' disks.
 #[tokio::test]
 async fn going_back_at_once_after_a_removal_refuses_no_batch() {
