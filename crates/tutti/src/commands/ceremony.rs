@@ -160,10 +160,10 @@ impl Command {
                 let ceremony = Ceremony::<C>::open(store)?;
                 let accept = || -> Result<()> {
                     let upload = Ceremony::open(Store::open(&upload)?)?;
-                    // An earlier run may have been killed just after it had added the record.
-                    if upload.chain().as_bytes() == ceremony.chain().as_bytes() {
-                        let done = "Nothing was added: the upload's last contribution is the ceremony's last already.";
-                        return check.run(upload.chain(), done, |work, runner| {
+                    // An earlier run may have been killed just after it had added the record, and others may have followed.
+                    if ceremony.chain().as_bytes().starts_with(upload.chain().as_bytes()) {
+                        let done = "Nothing was added: the ceremony has all of the upload's contributions already.";
+                        return check.run(ceremony.chain(), done, |work, runner| {
                             ceremony.check(work, runner).map(|()| ceremony.discard_old_tables())
                         });
                     }

@@ -234,3 +234,15 @@ async fn a_crashed_contributor_dumps_nothing_and_each_killed_step_carries_on() {
     }
     succeeds(&mut run("audit --circuit random"));
 }
+
+#[test]
+fn an_accept_can_be_run_again_after_the_next_contribution() {
+    let dir = Folder::new();
+    let run = |args: &str| succeeds(&mut tutti(dir.path(), &format!("ceremony {args}")));
+    run("new c --curve bn254 --slices 2 --rows-log2 4");
+    run("contribute c --name Ada --out upload --allow-swap");
+    run("accept c upload");
+    run("contribute c --name Ben --allow-swap");
+    assert!(run("accept c upload").contains("Nothing was added"));
+    assert!(run("check c").contains("Ben"));
+}
