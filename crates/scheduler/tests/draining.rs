@@ -40,3 +40,16 @@ fn a_worker_that_has_missed_its_drain_is_told_on_its_next_link() {
     fleet.handle(Event::Tick);
     assert!(fleet.actions.iter().any(|action| matches!(action, Action::Send(LinkId(0), Order::Drain))));
 }
+
+#[test]
+#[should_panic(expected = "known issue: the drain is forgotten")]
+fn the_drain_of_a_worker_that_is_cut_off_outlasts_a_change_of_leader() {
+    let mut fleet = at_work();
+    fleet.frozen = Some(LinkId(0));
+    fleet.handle(Event::Drain("0".into()));
+    fleet.frozen = None;
+    fleet.replace_leader(JOB);
+    fleet.run(Duration::from_secs(10), |_, work| right(work));
+    assert!(fleet.is_proven());
+    assert!(fleet.is_dismissed(0), "known issue: the drain is forgotten");
+}
