@@ -2,6 +2,9 @@
 
 use serde::{Deserialize, Serialize};
 
+/// The detail of the one 400 that is no fault of its request, as when a proxy has cut the body short.
+pub const UPLOAD_BROKE_OFF: &str = "batch not saved: the upload broke off; send it again";
+
 /// The body of every error: a problem document, as RFC 9457 defines one.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[cfg_attr(test, derive(schemars::JsonSchema))]

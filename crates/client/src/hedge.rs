@@ -3,7 +3,7 @@
 //! Each coordinator has at most one attempt in flight, and a time when its next is due. A paused coordinator accepts
 //! connections and never answers, so the client does not wait for a timeout: it asks the next coordinator too, after a
 //! short delay. While a coordinator goes on taking a body, that delay and its timeout both start again, so a slow link is
-//! not taken for a fault.
+//! not taken for a fault. Nor is an answer broken off while it keeps coming.
 //!
 //! An open batch is with one coordinator at a time, and moves on when that one fails or falls silent. From its seal on,
 //! it is a request like any other.
@@ -23,7 +23,7 @@ use futures::{StreamExt, stream::FuturesUnordered};
 use reqwest::{Method, RequestBuilder, Response, StatusCode, header};
 use rustls::CertificateError;
 use tokio::time::{Instant, sleep, sleep_until};
-use tutti_api::{Problem, TICKET_HEADER};
+use tutti_api::{Problem, TICKET_HEADER, UPLOAD_BROKE_OFF};
 
 use crate::open::OpenBody;
 use crate::progress::{CHUNK_BYTES, Progress};
@@ -198,9 +198,18 @@ impl Client {
             let turn = untried.peek().map(|&k| (next_turn, k));
             let repeat = retries.iter().min().copied();
             let is_open_and_sending = sealed_at.is_none() && !in_flight.is_empty();
-            let due = turn.into_iter().chain(repeat).min().filter(|_| !is_open_and_sending);
-            let not_before = if in_flight.is_empty() { quiet_until } else { quiet_until.max(hedge_from) };
             let give_up_at = sealed_at.unwrap_or(start) + self.patience + request.long_poll_time;
+            // From then on the client only reads the answers that have begun.
+            let is_overdue = sealed_at.is_some() && Instant::now() >= give_up_at;
+            let due = turn.into_iter().chain(repeat).min().filter(|_| !is_open_and_sending && !is_overdue);
+            let not_before = if in_flight.is_empty() { quiet_until } else { quiet_until.max(hedge_from) };
+            let read_until = |progress: &BTreeMap<_, _>| {
+                progress
+                    .values()
+                    .filter_map(Progress::last_received_at)
+                    .map(|at| at + self.patience)
+                    .fold(give_up_at, Instant::max)
+            };
             tokio::select! {
                 biased;
                 sealed = request.sealed(), if sealed_at.is_none() => {
@@ -264,8 +273,10 @@ impl Client {
                         last = detail;
                     }
                 }
-                () = sleep_until(give_up_at), if sealed_at.is_some() => {
-                    return Err(Error::GaveUp { patience: self.patience, last });
+                () = sleep_until(read_until(&progress)), if sealed_at.is_some() => {
+                    if Instant::now() >= read_until(&progress) {
+                        return Err(Error::GaveUp { patience: self.patience, last });
+                    }
                 }
                 () = sleep_until(next_warning), if !is_open_and_sending => {
                     tracing::warn!("still trying after {} s: {last}", sealed_at.unwrap_or(start).elapsed().as_secs());
@@ -312,16 +323,24 @@ impl Client {
         request: &Request,
         progress: Progress,
     ) -> (usize, Result<Bytes, AttemptError>) {
+        // An upload that fills a slow link can make its own coordinator seem silent. After the seal, the hedge delay will do.
+        let silent_while_open = async {
+            tokio::select! {
+                biased;
+                _ = request.sealed() => None,
+                error = self.until_silent(coordinator) => Some(error),
+            }
+        };
         let result = tokio::select! {
             biased;
             result = self.exchange_with(coordinator, request, progress) => result,
-            error = self.until_silent(coordinator), if matches!(request.body, Body::Open(_)) => Err(error),
+            Some(error) = silent_while_open => Err(error),
         };
         (coordinator, result)
     }
 
     /// Sends a request and reads its answer, within a time that counts from when its body is complete, and from when a
-    /// part of it was last sent.
+    /// part of either last moved.
     pub(crate) async fn exchange(&self, coordinator: usize, request: &Request) -> Result<Bytes, AttemptError> {
         self.exchange_with(coordinator, request, Progress::default()).await
     }
@@ -354,7 +373,7 @@ impl Client {
             let time_max = request.long_poll_time + request.hedge_delay() * ATTEMPT_HEDGE_DELAYS_MAX;
             sleep(time_max).await;
             while let Some(until) =
-                progress.last_sent_at().map(|at| at + time_max).filter(|&until| until > Instant::now())
+                progress.last_moved_at().map(|at| at + time_max).filter(|&until| until > Instant::now())
             {
                 sleep_until(until).await;
             }
@@ -362,7 +381,7 @@ impl Client {
         };
         tokio::select! {
             biased;
-            result = async { read(request, send(request, http).await?).await } => result,
+            result = async { read(request, send(request, http).await?, &progress).await } => result,
             result = too_late => result,
         }
     }
@@ -382,13 +401,14 @@ async fn send(request: &Request, http: RequestBuilder) -> Result<Response, Attem
     Err(AttemptError::Failed("other changes keep coming first".into()))
 }
 
-async fn read(request: &Request, mut response: Response) -> Result<Bytes, AttemptError> {
+async fn read(request: &Request, mut response: Response, progress: &Progress) -> Result<Bytes, AttemptError> {
     let mut body = Vec::new();
     while let Some(chunk) = response.chunk().await? {
         if body.len() + chunk.len() > ANSWER_BYTES_MAX {
             return Err(AttemptError::Failed(format!("an answer of more than {ANSWER_BYTES_MAX} bytes")));
         }
         body.extend_from_slice(&chunk);
+        progress.note_received();
     }
     match response.status() {
         status if status.is_success() && request.has_empty_answer == (status == StatusCode::NO_CONTENT) => {
@@ -409,6 +429,7 @@ async fn read(request: &Request, mut response: Response) -> Result<Bytes, Attemp
         status if status.is_server_error() || status == StatusCode::REQUEST_TIMEOUT => {
             Err(AttemptError::Failed(format!("{status}: {}", detail(&body))))
         }
+        StatusCode::BAD_REQUEST if detail(&body) == UPLOAD_BROKE_OFF => Err(AttemptError::Failed(detail(&body))),
         status => Err(AttemptError::Rejected { status: status.as_u16(), detail: detail(&body) }),
     }
 }

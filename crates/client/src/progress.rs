@@ -1,6 +1,6 @@
-//! Telling an upload that is slow from one that has stalled.
+//! Telling an upload or an answer that is slow from one that has stalled.
 
-use std::sync::{Arc, Mutex};
+use std::sync::{Arc, Mutex, MutexGuard};
 
 use bytes::Bytes;
 use futures::stream::{self, Stream, TryStreamExt};
@@ -11,20 +11,43 @@ use crate::Error;
 /// A body is handed to its connection in chunks of this size. The next is taken only when there is room for it.
 pub(crate) const CHUNK_BYTES: usize = 64 << 10;
 
-/// When one attempt's connection last took a chunk of its body.
+/// When one attempt's connection last took a chunk of its body, and last brought one of its answer.
 #[derive(Clone, Default)]
-pub(crate) struct Progress(Arc<Mutex<Option<Instant>>>);
+pub(crate) struct Progress(Arc<Mutex<Times>>);
+
+#[derive(Default)]
+struct Times {
+    sent: Option<Instant>,
+    received: Option<Instant>,
+}
 
 impl Progress {
     pub fn last_sent_at(&self) -> Option<Instant> {
-        *self.0.lock().expect("nothing panics under this lock")
+        self.times().sent
+    }
+
+    pub fn last_received_at(&self) -> Option<Instant> {
+        self.times().received
+    }
+
+    pub fn last_moved_at(&self) -> Option<Instant> {
+        let times = self.times();
+        times.sent.max(times.received)
+    }
+
+    pub fn note_received(&self) {
+        self.times().received = Some(Instant::now());
     }
 
     /// A body of these parts, whose progress this is.
     pub fn track(&self, parts: impl Stream<Item = Result<Bytes, Error>> + Send + 'static) -> reqwest::Body {
         let progress = self.clone();
-        let note = move |_: &Bytes| *progress.0.lock().expect("nothing panics under this lock") = Some(Instant::now());
+        let note = move |_: &Bytes| progress.times().sent = Some(Instant::now());
         reqwest::Body::wrap_stream(parts.map_ok(chunks).try_flatten().inspect_ok(note))
+    }
+
+    fn times(&self) -> MutexGuard<'_, Times> {
+        self.0.lock().expect("nothing panics under this lock")
     }
 }
 

@@ -79,6 +79,14 @@ async fn a_long_upload_that_has_stalled_is_sent_to_the_next_coordinator_with_its
 }
 
 #[tokio::test]
+async fn an_upload_that_broke_off_on_its_way_is_sent_again() {
+    const BROKE_OFF: &str =
+        r#"{"title":"Bad Request","status":400,"detail":"batch not saved: the upload broke off; send it again"}"#;
+    let (url, _) = scripted(&[(400, BROKE_OFF), SAVED]).await;
+    assert_eq!(client(&[&url]).submit("batch".into(), "key").await.unwrap().attempts, 2);
+}
+
+#[tokio::test]
 async fn a_rejection_is_final_and_explained() {
     let (url, seen) =
         scripted(&[(422, r#"{"title": "Unprocessable", "status": 422, "detail": "another circuit"}"#)]).await;

@@ -1,10 +1,10 @@
-//! Uploads that are slow, on a clock that moves only when the test says.
+//! Uploads and answers that are slow, on a clock that moves only when the test says.
 
 use std::time::Duration;
 
 use tokio::io::{AsyncBufReadExt, AsyncReadExt, AsyncWriteExt, BufReader};
 use tokio::net::{TcpListener, TcpSocket};
-use tutti_client::{Client, Url};
+use tutti_client::{Batch, Client, Error, Url};
 
 /// More than a connection's buffers hold, so whoever has read a part has seen the client send.
 const PART_BYTES: usize = 16 << 20;
@@ -48,11 +48,16 @@ async fn take_slowly(listener: TcpListener, is_open: bool, pause: Duration) {
     std::future::pending().await
 }
 
+/// While a blocking task runs, the clock does not move by itself. Once it does, a client that is stuck gives up.
+fn hold_the_clock() -> std::sync::mpsc::Sender<()> {
+    let (running, ended) = std::sync::mpsc::channel();
+    tokio::task::spawn_blocking(move || ended.recv_timeout(Duration::from_secs(240)));
+    running
+}
+
 /// How often a batch is sent, if the first of these coordinators takes it slowly and the others are paused.
 async fn attempts(coordinators: usize, is_open: bool, pause: Duration) -> u32 {
-    // While a blocking task runs, the clock does not move by itself. Once it does, a client that is stuck gives up.
-    let (_running, ended) = std::sync::mpsc::channel::<()>();
-    tokio::task::spawn_blocking(move || ended.recv_timeout(Duration::from_secs(240)));
+    let _held = hold_the_clock();
     let (urls, mut listeners): (Vec<_>, Vec<_>) = (0..coordinators).map(|_| listen()).unzip();
     let client = Client::new(urls, "token", None).unwrap().with_patience(Duration::from_secs(3600));
     let batch = vec![b'x'; PARTS * PART_BYTES].into();
@@ -81,4 +86,63 @@ async fn an_upload_that_is_moving_is_not_timed_out() {
     for is_open in [false, true] {
         assert_eq!(attempts(1, is_open, Duration::from_secs(200)).await, 1);
     }
+}
+
+/// Reads a page of outcomes that comes in three parts, 20 s apart. Its patience is 25 s, and an attempt's timeout is 30 s.
+async fn read_slowly(stalls: bool) -> Result<Vec<Batch>, Error> {
+    let (held, (url, listener)) = (hold_the_clock(), listen());
+    let answer = async {
+        let (mut connection, part) = (listener.accept().await.unwrap().0, vec![b' '; PART_BYTES]);
+        connection.readable().await.unwrap();
+        let head = format!("HTTP/1.1 200 \r\ncontent-length: {}\r\n\r\n", 3 * PART_BYTES + 2);
+        connection.write_all(head.as_bytes()).await?;
+        for _ in 0..3 {
+            // In pieces, so that the client runs in between, however large its buffer has grown.
+            for piece in part.chunks(1 << 16) {
+                connection.write_all(piece).await?;
+                tokio::task::yield_now().await;
+            }
+            tokio::time::advance(Duration::from_secs(20)).await;
+        }
+        if stalls {
+            // The clock moves by itself from now on.
+            drop(held);
+            std::future::pending::<()>().await;
+        }
+        connection.write_all(b"[]").await?;
+        std::future::pending::<std::io::Result<()>>().await
+    };
+    let client = Client::new(vec![url], "token", None).unwrap().with_patience(Duration::from_secs(25));
+    tokio::select! {
+        page = client.outcomes_after(0) => page,
+        Ok(()) = answer => unreachable!(),
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_answer_is_read_for_as_long_as_it_keeps_coming() {
+    assert!(read_slowly(false).await.unwrap().is_empty());
+    assert!(matches!(read_slowly(true).await, Err(Error::GaveUp { .. })));
+}
+
+/// The upload fills the link, so the questions to its coordinator are lost, while one to another gets through.
+#[tokio::test(start_paused = true)]
+async fn a_sealed_upload_that_is_moving_outlasts_its_coordinators_silence() {
+    let (_held, (slow_url, slow), (ready_url, ready)) = (hold_the_clock(), listen(), listen());
+    let routes =
+        axum::Router::new().route("/readyz", axum::routing::get(async || "")).fallback(std::future::pending::<()>);
+    tokio::spawn(axum::serve(ready, routes).into_future());
+    let (mut writer, upload) = Client::new(vec![slow_url, ready_url], "token", None).unwrap().open_batch("key", false);
+    writer.write(vec![b'x'; PARTS * PART_BYTES].into());
+    writer.seal();
+    tokio::select! {
+        submitted = upload => assert_eq!(submitted.unwrap().attempts, 1),
+        () = take_slowly(slow, true, Duration::from_secs(2)) => unreachable!(),
+    }
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "known issue: a very slow upload gets rivals")]
+async fn a_very_slow_upload_keeps_its_link_to_itself() {
+    assert!(attempts(3, false, Duration::from_secs(200)).await == 1, "known issue: a very slow upload gets rivals");
 }

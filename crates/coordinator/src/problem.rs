@@ -70,7 +70,7 @@ impl Problem {
     }
 
     pub fn upload_broke_off() -> Self {
-        Problem::bad_request("batch not saved: the upload broke off; send it again")
+        Problem::bad_request(tutti_api::UPLOAD_BROKE_OFF)
     }
 
     /// Shows the detail to any caller. It must tell of no queue but the one that the request is for.

@@ -160,17 +160,23 @@ impl<F: PaymentField> Sequencer<F> {
         if rewinding_block == Some(proven + 1) {
             return Ok(());
         }
-        for batch_id in (last_batch_id + 1..failed_id).rev() {
+        // On another queue, even the id of the last receipt is another rollup's.
+        for batch_id in (last_batch_id.max(1)..failed_id).rev() {
             let batch = client.batch(batch_id).await?;
-            if matches!(batch.state, tutti_client::State::Published { .. }) {
+            let is_ours = if matches!(batch.state, tutti_client::State::Published { .. }) {
                 let end = Receipt::of(&batch)?.end;
-                ensure!(
-                    end == checkpoint || self.in_flight.iter().any(|ours| ours.end == end),
-                    "batch {failed_id} has failed, and the proof before it, of batch {batch_id}, is not this rollup's. Check \
-                     --url and --queue. To take this queue over all the same, run `rewind {proven}`"
-                );
-                break;
-            }
+                end == checkpoint || self.in_flight.iter().any(|ours| ours.end == end)
+            } else if batch_id == last_batch_id {
+                batch.lost // A restore has lost that proof, so the cluster's chain is behind.
+            } else {
+                continue;
+            };
+            ensure!(
+                is_ours,
+                "batch {failed_id} has failed, and batch {batch_id} before it is not this rollup's. Check --url and \
+                 --queue. To take this queue over all the same, run `rewind {proven}`"
+            );
+            break;
         }
         Ok(())
     }

@@ -50,7 +50,24 @@ fn main() -> ExitCode {
         a_cancelled_block_is_sent_again();
         Ok(())
     });
-    libtest_mimic::run(&Arguments::from_args(), vec![test, whole_loop, stale_block, cancelled]).exit_code()
+    let in_step = Trial::test("another_rollup_with_the_same_last_id_keeps_its_chain", || {
+        another_rollup_with_the_same_last_id_keeps_its_chain();
+        Ok(())
+    });
+    libtest_mimic::run(&Arguments::from_args(), vec![test, whole_loop, stale_block, cancelled, in_step]).exit_code()
+}
+
+/// Each of two queues has proven one batch, and the sequencer is then started on the wrong one.
+fn another_rollup_with_the_same_last_id_keeps_its_chain() {
+    let rollup = Rollup::start("");
+    let tutti = |args: &str| succeeds(tutti(rollup.dir.path(), args));
+    tutti("generate --dir . --seed 1 --out stray");
+    tutti("submit stray --wait");
+    tutti(&format!("queue add ours --keys-folder first --background --force --timeout {}", PATIENCE.as_secs()));
+    succeeds(rollup.sequencer("make-up --blocks 2 --payments 2"));
+    succeeds(rollup.run_until(1, &format!("{KEY} --queue ours")));
+    fails_saying(rollup.run_until(2, KEY), "is not this rollup's");
+    assert_eq!(rollup.status()["last_accepted"], 2);
 }
 
 /// The cancelled block is empty, so the one after it is proven all the same, and the next attempt must rewind.
