@@ -1,6 +1,6 @@
-# On a slow link, a piped batch was never saved
+# On a slow link, a client broke off a sealed upload that was moving
 
-**How it showed.** Over 800 kbit/s, `submit -` sent 15 MB of a 6 MB batch in 150 s, said that each coordinator had "stopped answering", and gave up.
+**How it showed.** Over 800 kbit/s, `submit -` said that a healthy coordinator had "stopped answering", and began again. A batch of 6 MB took 185 s, and 66 s with one URL.
 
 **Cause.** The upload filled the link, so a question to its coordinator was now and then late by a second, while one to another got through. That broke
 the upload off, even after the seal, and it began again.
@@ -10,6 +10,6 @@ the upload off, even after the seal, and it began again.
 **Test.** `a_sealed_upload_that_is_moving_outlasts_its_coordinators_silence`.
 
 **Cost.** A coordinator that is paused at the seal is left after the hedge delay, which for 26 MB is 3.4 s, and not after about 1 s. Before the seal, a slow
-link can still make an upload begin again, which loses its head start. After it, a link as slow as this one still carries a copy for each coordinator: that is a known issue.
+link can still make an upload begin again, which loses its head start. After it, a link as slow as this one still carries a copy for each coordinator, so that batch still takes 180 s: that is a known issue.
 
 **Found by** a tester of the fix for [uploads on a slow link](bug-upload-starved-itself.md).
