@@ -5,8 +5,8 @@
 
 **Cause.** etcd has an index of all its entries in memory, and the ledger was full only by its bytes, which would take four years.
 
-**Fix.** `tutti ledger --memory-mib`, by default 1024, says how many entries fit: 1,024 for each MiB beyond 256. Each scrub counts them. While there are too many, the guard reports a
-quota of 0, so coordinators [refuse uploads](bug-full-ledger-strands-batches.md) and say what to do. etcd's own quota is untouched, so saved batches end, and pruning works.
+**Fix.** `tutti ledger --memory-mib`, by default 1024, says how many entries fit: 1,024 for each MiB beyond 256. Each scrub counts them. While there are too many, the guard reports
+that it is *crowded*, so coordinators [refuse uploads](bug-full-ledger-strands-batches.md) and say what to do. etcd's own quota is untouched, so saved batches end, and pruning works.
 Go's collector is held to seven eighths of that memory, where it had all of it.
 
 | Other fix | Trouble |
@@ -18,6 +18,8 @@ Go's collector is held to seven eighths of that memory, where it had all of it.
 **Test.** `a_ledger_that_is_not_pruned_is_full_before_it_outgrows_a_members_memory`, in `end_to_end/pruning.rs`. By hand, with 800,000 entries and the
 default: uploads were refused within 40 s of the restore, and taken again after pruning. No etcd was seen to have over 800 MiB beside its file's pages.
 
-**Cost.** A default ledger that is never pruned refuses batches after about 250,000, in all its queues. Room shows only at the next scrub, up to a minute after pruning.
+At first there were three ways in which it [stayed full however it was pruned](bug-pruning-made-no-room.md).
+
+**Cost.** A default ledger that is never pruned refuses batches after about 260,000, in all its queues. Room shows only at the next scrub, up to a minute after pruning.
 
 **Found by** the developers, by reading.

@@ -163,6 +163,7 @@ async fn watch_members(node: Arc<Node>) {
     let hear = |members: Vec<MemberStatus>| {
         // One member that is over its quota stops them all. If none says, the last figure must not refuse batches for ever.
         node.ledger.note_free_bytes(members.iter().filter_map(|member| member.free_bytes).min().unwrap_or(u64::MAX));
+        node.ledger.note_crowded(members.iter().any(|member| member.is_crowded));
         *node.ledger_members.lock() = members;
     };
     let _ = tutti_guard::watch(&ledger, MEMBERS_PERIOD, hear).await;

@@ -37,6 +37,8 @@ pub struct MemberStatus {
     /// How much more its database can take before a quarter of its quota is left; `None` if it does not answer. That
     /// quarter is for uploads that pass the limit together: once etcd is over its quota, it takes no outcome and no leader.
     pub free_bytes: Option<u64>,
+    /// Whether it has as many entries as fit in its memory.
+    pub is_crowded: bool,
     /// What its guard says; `None` if the guard does not answer.
     state: Option<State>,
     /// Whether it votes and can commit.
@@ -176,6 +178,7 @@ async fn survey(peers: &Peers) -> Vec<MemberStatus> {
     let statuses = statuses.map(|(((report, commits), size), address)| {
         let room = report.as_ref().ok().map(|report| report.quota_bytes / 4 * 3);
         let free_bytes = room.zip(size.ok()).map(|(room, size)| room.saturating_sub(size.db_size_in_use));
+        let is_crowded = report.as_ref().is_ok_and(Report::is_crowded);
         let state = report.as_ref().ok().map(|report| report.state.clone());
         let release = report.as_ref().ok().map(|report| report.release.clone());
         let works = commits && !report.as_ref().is_ok_and(|report| report.flaw.is_some());
@@ -198,7 +201,7 @@ async fn survey(peers: &Peers) -> Vec<MemberStatus> {
             }
             Err(why) => format!("has no guard that answers ({why}); run `tutti ledger` there, or on a replacement"),
         };
-        MemberStatus { address, works, was_mended, detail, release, free_bytes, state, commits }
+        MemberStatus { address, works, was_mended, detail, release, free_bytes, is_crowded, state, commits }
     });
     statuses.collect()
 }
@@ -243,7 +246,7 @@ fn trouble_news(report: &Report) -> Option<String> {
 
 fn memory_news(report: &Report) -> Option<String> {
     let advice = "so new batches are refused; prune with --keep-outcomes, or raise every member's --memory-mib";
-    (report.quota_bytes == 0).then(|| format!("; it has as many entries as fit in its memory, {advice}"))
+    report.is_crowded().then(|| format!("; it has as many entries as fit in its memory, {advice}"))
 }
 
 fn earlier_copies_news(report: &Report) -> Option<String> {

@@ -76,8 +76,7 @@ impl Inspection<'_> {
             self.report.send_modify(|report| {
                 report.scrubs.ended = report.scrubs.begun;
                 report.flaw = damage;
-                report.quota_bytes =
-                    if entries < self.options.entries_max() { self.options.quota_mib << 20 } else { 0 };
+                report.set_crowded(entries >= self.options.entries_max());
             });
             let rest = (began.elapsed() * SCRUB_REST_FACTOR).clamp(SCRUB_REST_MIN, SCRUB_REST_MAX);
             timeout(rest, self.scrub_wanted.notified()).await.ok();

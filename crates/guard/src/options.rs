@@ -8,7 +8,7 @@ use tutti_ledger::Address;
 
 use crate::Error;
 
-/// etcd's memory apart from its index: the program, its log, and the bodies that are on their way.
+/// etcd's memory apart from its index: the program, its log, the latest revisions, and the bodies that are on their way.
 const BASE_MIB: u64 = 256;
 /// etcd keeps an index of all its entries in memory.
 const ENTRIES_PER_MIB: u64 = 1024;

@@ -30,7 +30,8 @@ pub struct Report {
     pub name: String,
     pub members: Vec<Address>,
     pub place: usize,
-    /// Its quota, or 0 while it has as many entries as fit in its memory. Only the admission of batches goes by it.
+    /// Its quota, which is whole MiB. The lowest bit says whether it [is crowded](Report::is_crowded), so that guards of
+    /// earlier releases can still read the report.
     pub quota_bytes: u64,
     /// Random, and new whenever etcd has stopped. The order, the failures, the trouble, and a stopped disk and its flaw
     /// are fixed within it.
@@ -120,6 +121,15 @@ pub enum Start {
 }
 
 impl Report {
+    /// Whether it has as many entries as fit in its memory.
+    pub fn is_crowded(&self) -> bool {
+        self.quota_bytes & 1 == 1
+    }
+
+    pub fn set_crowded(&mut self, is_crowded: bool) {
+        self.quota_bytes = self.quota_bytes & !1 | u64::from(is_crowded);
+    }
+
     pub fn sessions(reports: &[Report]) -> Vec<u64> {
         reports.iter().map(|report| report.session).collect()
     }

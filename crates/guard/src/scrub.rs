@@ -6,6 +6,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use tutti_ledger::etcd::messages::{KeyValue, Range, RangeAnswer};
 use tutti_ledger::etcd::{CallError, Client};
+use tutti_ledger::is_revision;
 
 const CALL_TIME_MAX: Duration = Duration::from_secs(10);
 /// A page of a body's chunks is then 8 MiB.
@@ -35,17 +36,22 @@ impl Damage {
     }
 }
 
-/// Checks every entry that the member had before the call, and still has. Also returns how many it has read.
+/// Checks every entry that the member had before the call, and still has. Also returns their [count].
 pub async fn scrub(etcd: &Client) -> Result<(Damage, u64), CallError> {
     let (mut damage, mut entries) = (Damage::default(), 0);
     let mut cursor = Some(Cursor::first());
     while let Some(at) = cursor {
         let page = etcd.call(at.range(), CALL_TIME_MAX).await?;
         page.kvs.iter().for_each(|entry| damage.check(entry));
-        entries += page.kvs.len() as u64;
+        entries += count(&page.kvs);
         cursor = at.after(&page);
     }
     Ok((damage, entries))
+}
+
+/// Leaves out the revisions. They have a bound of their own, and nothing that an operator does makes them fewer.
+fn count(entries: &[KeyValue]) -> u64 {
+    entries.iter().filter(|entry| !is_revision(&entry.key)).count() as u64
 }
 
 /// Where the next page begins.
@@ -93,6 +99,12 @@ mod tests {
     use tutti_ledger::etcd::with_checksum;
 
     use super::*;
+
+    #[test]
+    fn revisions_do_not_fill_a_members_memory() {
+        let keys = ["outcome/revision/0000000000000001", "revision/0000000000000001", "revoked/worker"];
+        assert_eq!(count(&keys.map(|key| KeyValue { key: key.into(), ..KeyValue::default() })), 2);
+    }
 
     #[test]
     fn the_pages_hold_each_key_once_and_etcd_walks_few_others() {

@@ -77,6 +77,8 @@ pub struct Ledger {
     awaits_declaration: bool,
     /// The last figure given to [`Ledger::note_free_bytes`], less the chunks written since.
     pub(crate) noted_free_bytes: Arc<AtomicU64>,
+    /// See [`Ledger::note_crowded`].
+    is_crowded: Arc<AtomicBool>,
 }
 
 impl Ledger {
@@ -93,6 +95,7 @@ impl Ledger {
             keep_outcomes: Sealed::new(&Some(1)),
             awaits_declaration: false,
             noted_free_bytes: Arc::new(u64::MAX.into()),
+            is_crowded: Arc::default(),
         }
     }
 
@@ -180,6 +183,16 @@ impl Ledger {
     /// Tells the ledger how much more its store can take, if the store does not know that itself. Call it often.
     pub fn note_free_bytes(&self, bytes: u64) {
         self.noted_free_bytes.store(bytes, Relaxed);
+    }
+
+    /// Tells the ledger whether its store has as many entries as it should. If so, batches are refused. It has bytes to
+    /// spare all the same, so idempotency keys are still packed, which makes room.
+    pub fn note_crowded(&self, is_crowded: bool) {
+        self.is_crowded.store(is_crowded, Relaxed);
+    }
+
+    pub(crate) fn is_crowded(&self) -> bool {
+        self.is_crowded.load(Relaxed)
     }
 
     pub(crate) fn free_bytes(&self) -> u64 {

@@ -53,6 +53,11 @@ impl Revision {
     }
 }
 
+/// Whether this is the key of one of the latest revisions.
+pub fn is_revision(key: &[u8]) -> bool {
+    key.starts_with(schema::REVISIONS.as_bytes())
+}
+
 impl Ledger {
     /// Whether the ledger, which is at `latest`, has got there without passing through `earlier`.
     pub(crate) async fn has_forked_from(&self, earlier: Revision, latest: Revision) -> Result<bool, Error> {

@@ -111,6 +111,41 @@ async fn a_queue_with_no_setting_keeps_as_many_outcomes_as_the_coordinator_was_t
     }
 }
 
+#[tokio::test]
+async fn a_crowded_ledger_takes_the_batches_that_let_pruning_pass_a_restore_and_no_others() {
+    let (_, ledger, term) = new_ledger().await;
+    publish(&term, 1..=5).await;
+    let dir = tempfile::tempdir().unwrap();
+    let file = dir.path().join("backup");
+    ledger.backup(&file).await.unwrap();
+    let store = Arc::default();
+    let restored = open(&store).keeping_outcomes(None);
+    restored.restore(Some(&file), &last_id(100), |_| "lost".into()).await.unwrap();
+    restored.note_crowded(true);
+
+    let term = restored.campaign("a", "").await;
+    for (keep_outcomes, has_room) in [(None, false), (Some(100), false), (Some(10), true)] {
+        let settings = QueueSettings { keep_outcomes, ..QueueSettings::default() };
+        term.change_queue(QUEUE, QueueChange::Set(settings)).await.unwrap();
+        assert_eq!(term.has_room(QUEUE), has_room, "it keeps {keep_outcomes:?}");
+    }
+    let next = open(&store);
+    next.note_crowded(true);
+    let term = next.campaign("b", "").await;
+    publish(&term, 101..=1110).await;
+    assert_eq!(term.accept(batch(1111, 10, None)).await, Err(Error::Full));
+}
+
+#[tokio::test]
+async fn a_crowded_ledger_packs_its_idempotency_keys() {
+    let (store, ledger, term) = new_ledger().await;
+    publish(&term, 1..=100).await;
+    ledger.note_crowded(true);
+    assert_eq!(term.accept(batch(101, 10, None)).await, Err(Error::Full));
+    term.prune(QUEUE, u64::MAX).await.unwrap();
+    assert_eq!(request_entries(&store).len(), 1);
+}
+
 /// etcd keeps an index of all its keys in memory, so a member's memory is bounded only if their number is.
 #[tokio::test]
 async fn a_ledger_that_is_pruned_stops_growing() {

@@ -112,23 +112,27 @@ impl Writer {
         accepted
     }
 
-    /// The store's free space, beyond what it keeps for the outcome of every live upload. `None` if it lacks even that.
+    /// The store's free space, beyond what it keeps for the outcome of every live upload. `None` if it lacks even that,
+    /// or has no entries to spare for this queue.
     ///
     /// A body is freed only once its outcome is written. So a store that took batches to its last byte would never drain.
-    pub(super) fn spare_bytes(&self) -> Option<u64> {
+    pub(super) fn spare_bytes(&self, queue: &str) -> Option<u64> {
+        if self.ledger.is_crowded() && !self.uploads().is_passing_a_restore(queue) {
+            return None;
+        }
         let reserved_bytes = FREE_BYTES_MIN + self.uploads().count() * OUTCOME_BYTES_MAX as u64;
         self.ledger.free_bytes().checked_sub(reserved_bytes)
     }
 
     async fn save(&self, new: &NewBatch, upload: Upload, throttle: &Throttle) -> Result<Accepted, Error> {
-        if self.spare_bytes() < Some(new.body.len() as u64) {
+        if self.spare_bytes(&new.queue) < Some(new.body.len() as u64) {
             return Err(Error::Full);
         }
         let chunks = self.ledger.put_chunks(&self.fenced(), &new.queue, upload, &new.body, &throttle.chunks).await;
         let chunks = chunks.map_err(|error| if error == Error::Deposed { self.end(error) } else { error })?;
 
         let _turn = throttle.turn.lock().await;
-        self.spare_bytes().ok_or(Error::Full)?; // Other uploads may have taken the room meanwhile.
+        self.spare_bytes(&new.queue).ok_or(Error::Full)?; // Other uploads may have taken the room meanwhile.
         self.give_id(new, Record { batch: new.to_batch(), upload, chunks }).await.map(Accepted::New)
     }
 

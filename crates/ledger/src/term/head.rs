@@ -9,8 +9,11 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::revision::Revision;
-use crate::schema::{Record, Standing, decode, encode};
+use crate::schema::{LastRestore, Record, Standing, decode, encode};
 use crate::{BatchId, Change, Error, Ledger, QueueName, QueueRecord};
+
+/// For the batches that fail after a restore, and those that come before the store is seen to have room again.
+const PASSING_SLACK_IDS: u64 = 1000;
 
 pub struct Head {
     /// The ledger's revision, which every write checks and raises. `None` before its first change.
@@ -99,6 +102,15 @@ impl Queue {
         let (record, standing) = (record?, standing?);
         let backlog = ledger.backlog(&record.name, standing.progress).await?;
         Ok(Queue { record, standing, backlog })
+    }
+
+    /// Whether pruning may wait for new batches before it can delete the ids that the restore skipped. Those go only once
+    /// they are followed by as many outcomes as the queue keeps, and by a proof for its chain.
+    pub fn is_passing(&self, restore: &LastRestore, ledger: &Ledger) -> bool {
+        let restored = restore.last_ids.of(&self.record.name);
+        let since = self.standing.progress.last_accepted.saturating_sub(restored);
+        let keep = self.record.settings.keep_outcomes.or(ledger.keep_outcomes.get().flatten());
+        keep.is_some_and(|keep| keep < restored && since < keep.saturating_add(PASSING_SLACK_IDS))
     }
 
     pub fn seal(&self) -> SealedQueue {

@@ -83,7 +83,7 @@ impl Term {
 
     /// Whether a batch as large as this queue's last would fit, both in its share of the backlog and in the store.
     pub fn has_room(&self, queue: &str) -> bool {
-        let spare_bytes = self.writer.spare_bytes();
+        let spare_bytes = self.writer.spare_bytes(queue);
         let uploads = self.writer.uploads();
         let needed_bytes = uploads.last_bytes(queue) + outcomes::OUTCOME_BYTES_MAX as u64;
         uploads.has_room(queue) && spare_bytes >= Some(needed_bytes)

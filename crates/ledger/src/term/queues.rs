@@ -28,7 +28,6 @@ impl Writer {
         };
         let writes = Transaction::default().put(schema::queue(&name), encode(&queue.record));
         self.advance_queue(&mut head, &queue, writes).await?;
-        self.uploads().set_in_service(&name, !queue.record.is_removed);
         self.report(queue.to_change());
         Ok(queue.record)
     }

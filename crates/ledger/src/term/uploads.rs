@@ -43,6 +43,8 @@ struct QueueUploads {
     /// The size of the last body that was offered, which is the best guess at the next.
     last_bytes: u64,
     is_in_service: bool,
+    /// Whether it takes batches even while the store is crowded, since only they let pruning pass a restore's lost ids.
+    is_passing_a_restore: bool,
     throttle: Arc<Throttle>,
 }
 
@@ -89,8 +91,19 @@ impl Uploads {
     pub fn set_in_service(&mut self, queue: &QueueName, is_in_service: bool) {
         let chunks = Semaphore::new(self.options.chunks_in_flight);
         let throttle = Arc::new(Throttle { chunks, turn: Mutex::default(), requests: Mutex::default() });
-        let new = QueueUploads { live: BTreeMap::new(), last_bytes: 0, is_in_service, throttle };
+        let new =
+            QueueUploads { live: BTreeMap::new(), last_bytes: 0, is_in_service, is_passing_a_restore: false, throttle };
         self.queues.entry(queue.clone()).or_insert(new).is_in_service = is_in_service;
+    }
+
+    pub fn set_passing_a_restore(&mut self, queue: &str, is_passing: bool) {
+        if let Some(uploads) = self.queues.get_mut(queue) {
+            uploads.is_passing_a_restore = is_passing;
+        }
+    }
+
+    pub fn is_passing_a_restore(&self, queue: &str) -> bool {
+        self.queues.get(queue).is_some_and(|uploads| uploads.is_passing_a_restore)
     }
 
     pub fn queues(&self) -> Vec<QueueName> {

@@ -49,11 +49,13 @@ impl Writer {
         for (queue, error) in &damaged {
             tracing::error!(%queue, %error, "this queue is stopped; the others go on");
         }
+        let restore = ledger.high_water.mark().restore; // Reading the queues has compared the ledger with the mark.
         let mut uploads = Uploads::new(epoch, ledger.options);
         for queue in queues {
             let name = &queue.record.name;
             head.put(queue.seal());
             uploads.set_in_service(name, !queue.record.is_removed);
+            uploads.set_passing_a_restore(name, queue.is_passing(&restore, &ledger));
             if !queue.record.is_removed {
                 let _ = changes.send(queue.to_change());
             }
@@ -62,7 +64,6 @@ impl Writer {
                 let _ = changes.send(Change::Saved { queue: name.clone(), id, batch: record.batch });
             }
         }
-        let restore = ledger.high_water.mark().restore; // Reading the queues has compared the ledger with the mark.
         let over = CancellationToken::new();
         let (head, uploads, bad_memory) = (head.into(), uploads.into(), OnceLock::new());
         Ok(Self { ledger, epoch, seat, head, damaged, over, bad_memory, restore, uploads, changes })
@@ -94,6 +95,9 @@ impl Writer {
         let last_ids = LastIds::from([(name.clone(), queue.standing.progress.last_accepted)]);
         self.advance(head, writes.put(schema::standing(name), encode(&queue.standing)), last_ids).await?;
         head.put(sealed);
+        let mut uploads = self.uploads();
+        uploads.set_in_service(name, !queue.record.is_removed);
+        uploads.set_passing_a_restore(name, queue.is_passing(&self.restore, &self.ledger));
         Ok(())
     }
 

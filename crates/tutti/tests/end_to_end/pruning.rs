@@ -127,7 +127,16 @@ async fn a_ledger_that_is_not_pruned_is_full_before_it_outgrows_a_members_memory
     cluster.proof(1).await;
 
     succeeds(&mut cluster.tutti("queue set default --keep-outcomes 10 --force"));
-    cluster.prove(3).await;
+    for seed in 3..=13 {
+        cluster.prove(seed).await;
+    }
+    // It takes those batches for the restore's sake. Once it keeps more, it takes one only if pruning has made room.
+    eventually("the lost ids are pruned", async || {
+        cluster.client.status().await.is_ok_and(|it| it.last_pruned >= 3000)
+    })
+    .await;
+    succeeds(&mut cluster.tutti("queue set default --keep-outcomes 1000000 --force"));
+    cluster.prove(14).await;
 }
 
 #[tokio::test]
