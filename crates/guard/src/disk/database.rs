@@ -281,8 +281,10 @@ struct Header {
 }
 
 impl Header {
+    /// The first whole header tells where the second lies. The other offsets may hold a batch, which can look like anything.
     fn latest(file: &File) -> Option<Self> {
-        HEADER_OFFSETS.into_iter().filter_map(|page| Self::read(file, page)).max_by_key(|header| header.transaction)
+        let page_bytes = HEADER_OFFSETS.into_iter().find_map(|page| Self::read(file, page))?.page_bytes;
+        [0, page_bytes].into_iter().filter_map(|page| Self::read(file, page)).max_by_key(|header| header.transaction)
     }
 
     fn read(file: &File, page: u64) -> Option<Self> {
@@ -326,18 +328,22 @@ mod tests {
         page
     }
 
+    fn header(page_bytes: usize, transaction: u64) -> Vec<u8> {
+        let mut header = Vec::new();
+        [MAGIC, 2, page_bytes as u32, 0].into_iter().for_each(|field| header.put_u32_ne(field));
+        [2, 0, 0, 5, transaction].into_iter().for_each(|field| header.put_u64_ne(field));
+        header.put_u64_ne(fnv(&header));
+        [vec![0; MAGIC_OFFSET as usize], header].concat()
+    }
+
     /// A header, the list of buckets on page 2, on page 3 one entry and the deletion of another, and on page 4 no notes.
     fn database() -> Vec<u8> {
-        let mut header = Vec::new();
-        [MAGIC, 2, PAGE_BYTES as u32, 0].into_iter().for_each(|field| header.put_u32_ne(field));
-        [2, 0, 0, 5, 1].into_iter().for_each(|field| header.put_u64_ne(field));
-        header.put_u64_ne(fnv(&header));
         let value = with_checksum("a", b"1");
         let put = KeyValue { key: "a".into(), create_revision: 2, mod_revision: 2, version: 1, value, lease: 0 };
         let deletion = KeyValue { key: "b".into(), ..KeyValue::default() };
         let bucket = |root: u64| [root, 0].map(u64::to_ne_bytes).concat();
         let mut pages = [
-            [vec![0; MAGIC_OFFSET as usize], header].concat(),
+            header(PAGE_BYTES, 1),
             Vec::new(),
             leaf(2, 1, &[(ENTRIES.as_bytes(), &bucket(3)), (NOTES.as_bytes(), &bucket(4))]),
             leaf(3, 0, &[(PUT, &put.encode_to_vec()), (DELETION, &deletion.encode_to_vec())]),
@@ -379,6 +385,14 @@ mod tests {
         let at = damaged.windows(DELETION.len()).position(|window| window == DELETION).unwrap();
         damaged[at + 7] ^= 4;
         assert_eq!(flaw(&damaged).unwrap(), "in etcd's database, the last entry is under the wrong revision");
+    }
+
+    #[test]
+    fn a_batch_that_looks_like_a_header_for_larger_pages_is_no_flaw() {
+        let mut sound = database();
+        sound.resize(64 << 10, 0);
+        sound.extend(header(64 << 10, u64::MAX));
+        assert_eq!(flaw(&sound), None);
     }
 
     #[test]
