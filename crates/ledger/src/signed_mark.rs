@@ -60,13 +60,28 @@ impl MarkSigner {
     /// The mark, signed, once it has moved on from `last`.
     pub async fn next(&self, last: Option<&Bytes>) -> Bytes {
         let last = last.and_then(|last| self.verify(last)).map(|(_, mark)| mark);
-        let is_news = |mark: &Mark| match self.subject {
-            Subject::Embedded(_) => last.as_ref() != Some(mark),
-            Subject::Replicated(_) => {
-                last.as_ref().is_none_or(|last| last.last_ids != mark.last_ids && mark.is_of_used_ledger())
+        let high_water = &self.ledger.high_water;
+        let mut identity = match &self.subject {
+            &Subject::Embedded(id) => {
+                return high_water.wait_for(|mark| (last.as_ref() != Some(mark)).then(|| self.sign(id, mark))).await;
             }
+            Subject::Replicated(identity) => identity.clone(),
         };
-        self.ledger.high_water.wait_for(|mark| is_news(mark).then(|| self.sign(mark))).await
+        let is_news =
+            |mark: &Mark| last.as_ref().is_none_or(|last| last.last_ids != mark.last_ids && mark.is_of_used_ledger());
+        loop {
+            // The mark passes a restore before the identity does, and a restore may change the ledger's id.
+            let known = *identity.borrow_and_update();
+            let sign = |mark: &Mark| {
+                let known = known.filter(|known| known.restore_epoch == mark.restore.epoch && is_news(mark))?;
+                Some(self.sign(known.id, mark))
+            };
+            tokio::select! {
+                biased;
+                signed = high_water.wait_for(sign) => return signed,
+                Ok(()) = identity.changed() => {}
+            }
+        }
     }
 
     /// Halts the ledger if it is behind a mark that was signed earlier. Any other bytes are ignored.
@@ -114,8 +129,8 @@ impl MarkSigner {
         }
     }
 
-    fn sign(&self, mark: &Mark) -> Bytes {
-        let bytes = encode(&(self.id(), mark));
+    fn sign(&self, id: LedgerId, mark: &Mark) -> Bytes {
+        let bytes = encode(&(Some(id), mark));
         [&bytes, &blake3::keyed_hash(&self.secret, &bytes).as_bytes()[..]].concat().into()
     }
 

@@ -435,6 +435,28 @@ async fn a_restored_ledger_replaces_no_signed_last_ids_until_it_has_given_out_an
     assert_eq!(replaces().await, [true; 2]);
 }
 
+/// A restore with no backup gives the ledger a new id, of which a standby learns only after its mark has moved.
+#[tokio::test(start_paused = true)]
+async fn last_ids_are_not_signed_in_the_name_of_the_ledger_before_a_restore() {
+    let rig = Rig::new().await;
+    let standby = rig.forgetful();
+    let identity = watch::Sender::new(standby.identity().await.ok());
+    let signer = standby.last_ids_signer(SECRET, identity.subscribe());
+    std::thread::sleep(Duration::from_millis(2)); // A ledger's age is in milliseconds.
+    rig.replace(Vec::new());
+    rig.restore(None, 1).await.unwrap();
+    rig.forgetful().bind(KEY).await.unwrap();
+    accept(&rig.forgetful(), 2).await;
+
+    standby.bind(KEY).await.unwrap();
+    let learn = async {
+        sleep(Duration::from_secs(1)).await;
+        identity.send_replace(standby.identity().await.ok());
+    };
+    let (mark, ()) = tokio::join!(signer.next(None), learn);
+    assert_eq!(signer.check(&mark).await, Ok(()));
+}
+
 /// A ledger keeps its last 30,000 revisions.
 #[tokio::test]
 async fn a_lost_cancel_is_noticed_however_far_the_ledger_has_grown_since() {
