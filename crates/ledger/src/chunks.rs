@@ -10,6 +10,10 @@ use crate::schema::{Record, Upload};
 use crate::store::Transaction;
 use crate::{Error, Ledger};
 
+pub(crate) fn damaged_in_saving() -> Error {
+    Error::Unavailable("a body was damaged as it was saved; if this recurs, test this machine's memory".into())
+}
+
 impl Ledger {
     /// Writes a body, each chunk under the checks of `fenced`, and returns how many chunks it took. A chunk holds
     /// one of `permits` while it waits for the window that all bodies share, and while it is on its way.
@@ -30,10 +34,14 @@ impl Ledger {
             let chunk = body.slice(start..body.len().min(start + size));
             let less_chunk = |free: u64| Some(free.saturating_sub(chunk.len() as u64));
             let _ = self.noted_free_bytes.fetch_update(Relaxed, Relaxed, less_chunk);
-            self.commit(&fenced.clone().put(upload.chunk(queue, index), chunk))
-                .await?
-                .then_some(())
-                .ok_or(Error::Deposed)
+            let key = upload.chunk(queue, index);
+            if !self.commit(&fenced.clone().put(&key, chunk.clone())).await? {
+                return Err(Error::Deposed);
+            }
+            // A bit that flips on the way to the store spoils every copy.
+            let is_whole = self.retry(|| self.store.peek(&key)).await?.as_ref() == Some(&chunk)
+                || self.reads_back(&[(key, chunk)]).await?;
+            is_whole.then_some(()).ok_or_else(damaged_in_saving)
         };
         let puts = stream::iter(0..chunks).map(put).buffer_unordered(self.options.chunks_in_flight);
         puts.try_collect::<()>().await?;

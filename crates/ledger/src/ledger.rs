@@ -8,6 +8,7 @@ use std::sync::atomic::{AtomicBool, AtomicU64};
 use std::time::Duration;
 
 use bytes::Bytes;
+use futures::future::join_all;
 use serde::de::DeserializeOwned;
 use tokio::sync::Semaphore;
 use tokio::time::{Instant, sleep, timeout_at};
@@ -200,6 +201,19 @@ impl Ledger {
 
     pub(crate) async fn get(&self, key: &str) -> Result<Option<Bytes>, Error> {
         Ok(self.retry(|| self.store.read(only(key), 1)).await?.pop().map(|(_, value)| value))
+    }
+
+    /// Whether these entries read back as they were meant to be written.
+    pub(crate) async fn reads_back(&self, entries: &[(Key, Bytes)]) -> Result<bool, Error> {
+        let found = join_all(entries.iter().map(|(key, _)| self.get(key))).await;
+        for ((_, value), found) in entries.iter().zip(found) {
+            match found {
+                Ok(found) if found.as_ref() == Some(value) => {}
+                Ok(_) | Err(Error::Damaged(_)) => return Ok(false),
+                Err(error) => return Err(error),
+            }
+        }
+        Ok(true)
     }
 
     /// The entries in `keys`, which must not be chunks. A damaged value is taken from another replica if it can be.

@@ -111,18 +111,6 @@ impl Ledger {
         Ok(Some(packing))
     }
 
-    /// Whether these entries read back as they were meant to be written.
-    pub(crate) async fn reads_back(&self, entries: &[(Key, Bytes)]) -> Result<bool, Error> {
-        for (key, value) in entries {
-            match self.get(key).await {
-                Ok(found) if found.as_ref() == Some(value) => {}
-                Ok(_) | Err(Error::Damaged(_)) => return Ok(false),
-                Err(error) => return Err(error),
-            }
-        }
-        Ok(true)
-    }
-
     /// The pack whose range has this hash. It is an error if that one is missing and another is not.
     pub(crate) async fn pack_for(&self, queue: &str, hash: Digest) -> Result<Pack, Error> {
         Ok(self.sealed_pack_for(queue, hash).await?.0)

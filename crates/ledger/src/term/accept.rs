@@ -7,6 +7,7 @@ use bytes::Bytes;
 use super::outcomes::OUTCOME_BYTES_MAX;
 use super::uploads::Throttle;
 use super::writer::Writer;
+use crate::chunks::damaged_in_saving;
 use crate::ledger::FREE_BYTES_MIN;
 use crate::schema::{self, Record, Upload, encode};
 use crate::store::Transaction;
@@ -126,6 +127,10 @@ impl Writer {
         }
         let chunks = self.ledger.put_chunks(&self.fenced(), &new.queue, upload, &new.body, &throttle.chunks).await;
         let chunks = chunks.map_err(|error| if error == Error::Deposed { self.end(error) } else { error })?;
+        // The chunks were compared with the body, which may itself have changed while it waited.
+        if crate::digest(&new.body) != new.digest {
+            return Err(damaged_in_saving());
+        }
 
         let _turn = throttle.turn.lock().await;
         self.spare_bytes().ok_or(Error::Full)?; // Other uploads may have taken the room meanwhile.

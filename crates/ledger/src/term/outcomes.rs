@@ -130,22 +130,12 @@ impl Writer {
         }
     }
 
-    /// A bit that flips on the way to the store spoils every copy of a pack, and only `packing` then has its keys. So
-    /// the pack is read back.
     async fn advance_and_pack(&self, head: &mut Head, pruning: Transaction, packing: &Packing) -> Result<(), Error> {
-        let writes = || packing.writes().ok_or_else(|| self.distrust_memory("a pack of idempotency keys has changed"));
-        let mut step = writes()?;
+        let mut step =
+            packing.writes().ok_or_else(|| self.distrust_memory("a pack of idempotency keys has changed"))?;
         step.deletes.extend(pruning.deletes);
         step.puts.extend(pruning.puts);
-        self.advance(head, step, LastIds::default()).await?;
-        let again = writes()?;
-        if !self.ledger.reads_back(&again.puts).await? {
-            tracing::warn!(
-                "a pack of idempotency keys was damaged as it was saved, and is saved again; test this machine's memory"
-            );
-            self.advance(head, again, LastIds::default()).await?;
-        }
-        Ok(())
+        self.advance(head, step, LastIds::default()).await
     }
 
     /// The last id whose outcome the queue need not keep. Unlike the leader's figure, it rests only on checksummed values.

@@ -10,8 +10,10 @@ use tokio_util::sync::CancellationToken;
 use super::head::{Head, Queue};
 use super::uploads::Uploads;
 use crate::high_water::Mark;
+use crate::revision::Revision;
 use crate::schema::{self, LastRestore, REVISION, SEAT, encode};
-use crate::store::{StoreError, Transaction};
+use crate::sealed::Sealed;
+use crate::store::{Key, StoreError, Transaction};
 use crate::{Change, Error, LastIds, Ledger, QueueName};
 
 /// The state of a term that its tasks share.
@@ -105,7 +107,9 @@ impl Writer {
         let unchanged = self.fenced().check(REVISION, head.revision.as_ref().map(encode));
         let change = Transaction { checks: unchanged.checks, ..writes };
         let revision = head.revision.unwrap_or_default().after(&change);
-        let answer = match self.ledger.commit(&revision.record_in(change)).await {
+        let change = revision.record_in(change);
+        let meant = Sealed::new(&change.puts);
+        let answer = match self.ledger.commit(&change).await {
             Err(StoreError::Unavailable(why)) => return Err(self.end(Error::Unavailable(why))),
             answer => answer,
         };
@@ -116,6 +120,7 @@ impl Writer {
         if answer != Ok(true) && self.ledger.record(&key).await.map_err(|error| self.end(error))? != Some(revision) {
             return Err(answer.map_or_else(Error::from, |_| self.end(Error::Deposed)));
         }
+        self.mend(revision, &meant).await.map_err(|error| self.end(error))?;
         head.revision = Some(revision);
         let was_restored_since = self.ledger.high_water.mark().restore.epoch > self.restore.epoch;
         // The change is marked on this coordinator's own disk before any client hears of it.
@@ -123,6 +128,22 @@ impl Writer {
         self.ledger.high_water.raise(mark).await;
         // This process has slept through a restore, which may have taken the change back.
         if was_restored_since { Err(self.end(Error::Deposed)) } else { Ok(()) }
+    }
+
+    /// A bit that flips on the way to the store spoils every copy of an entry. So the entries of the change that led to
+    /// `revision` are read back, and written again if they are not as they were `meant`.
+    async fn mend(&self, revision: Revision, meant: &Sealed<Vec<(Key, Bytes)>>) -> Result<(), Error> {
+        let puts =
+            meant.get().ok_or_else(|| self.distrust_memory("its copy of a change does not match its checksum"))?;
+        if self.ledger.reads_back(&puts).await? {
+            return Ok(());
+        }
+        // A late copy of this must not undo the next change.
+        let again = Transaction { puts, ..self.fenced().check(schema::revision(revision.number + 1), None) };
+        if self.ledger.commit(&again).await? {
+            tracing::warn!("a change was damaged as it was saved, and is saved again; test this machine's memory");
+        }
+        Ok(())
     }
 
     /// Tells the leader of a change. Call it before unlocking the head, so that changes are reported in order.

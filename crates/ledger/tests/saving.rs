@@ -1,0 +1,86 @@
+//! One bit flips in a write on its way to the store, and so in every copy.
+
+mod common;
+
+use std::ops::Range;
+use std::sync::{Arc, Mutex};
+
+use async_trait::async_trait;
+use bytes::Bytes;
+use common::*;
+use tutti_ledger::store::{Key, MemoryStore, Store, StoreError, Transaction};
+use tutti_ledger::{Accepted, Error, Ledger, Options, Term};
+
+type Flip = fn(&mut (Key, Bytes));
+
+#[derive(Default)]
+struct Flipping {
+    store: MemoryStore,
+    /// Applies to the next entry whose key begins so.
+    due: Mutex<Option<(&'static str, Flip)>>,
+}
+
+#[async_trait]
+impl Store for Flipping {
+    async fn read(&self, keys: Range<Key>, limit: usize) -> Result<Vec<(Key, Bytes)>, StoreError> {
+        Ok(self.store.scan(keys, limit))
+    }
+
+    async fn commit(&self, mut transaction: Transaction) -> Result<bool, StoreError> {
+        for entry in &mut transaction.puts {
+            if let Some((_, flip)) = self.due.lock().unwrap().take_if(|(start, _)| entry.0.starts_with(*start)) {
+                flip(entry);
+            }
+        }
+        Ok(self.store.apply(transaction))
+    }
+}
+
+fn flip_in_value((_, value): &mut (Key, Bytes)) {
+    *value = [&[value[0] ^ 1], &value[1..]].concat().into();
+}
+
+async fn with_flip_due(start: &'static str, flip: Flip) -> (Ledger, Term, Arc<Flipping>) {
+    let store = Arc::new(Flipping::default());
+    let ledger = Ledger::new(store.clone(), Options { takeover_after: None, ..Options::default() });
+    ledger.bind([1; 32]).await.unwrap();
+    let term = lead(&ledger, "a", "").await;
+    for id in 1..=2 {
+        term.accept(batch(id, 10, None)).await.unwrap();
+        prove(&term, id, "earlier".into()).await.unwrap();
+    }
+    *store.due.lock().unwrap() = Some((start, flip));
+    (ledger, term, store)
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_body_that_is_damaged_on_its_way_gets_no_id() {
+    let (ledger, term, _) = with_flip_due("body/", flip_in_value).await;
+    let new = batch(3, 10, Some("key"));
+    assert!(matches!(term.accept(new.clone()).await, Err(Error::Unavailable(_))));
+    assert_eq!(term.accept(new.clone()).await, Ok(Accepted::New(3)));
+    assert_eq!(ledger.body(QUEUE, 3).await, Ok(Some(new.body)));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_record_that_is_damaged_on_its_way_is_saved_again() {
+    for start in ["batch/", "request/", "outcome/", "progress/queue/", "progress/revision", "revision/", "term/"] {
+        let (ledger, term, store) = with_flip_due(start, flip_in_value).await;
+        assert_eq!(term.accept(batch(3, 10, Some("key"))).await, Ok(Accepted::New(3)), "{start}");
+        assert_eq!(ledger.scrub().await, Ok(Vec::new()), "{start}");
+        prove(&term, 3, "proof".into()).await.unwrap();
+        assert!(store.due.lock().unwrap().is_none(), "no bit has flipped in {start}");
+        assert_eq!(ledger.outcome(QUEUE, 3).await, Ok(Some("proof".into())), "{start}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "known issue: another entry is overwritten")]
+async fn a_bad_bit_in_a_key_on_its_way_spoils_no_other_entry() {
+    let (ledger, term, _) = with_flip_due("outcome/", |(key, _)| *key = key.replace("03", "02")).await;
+    term.accept(batch(3, 10, None)).await.unwrap();
+    prove(&term, 3, "proof".into()).await.unwrap();
+    assert_eq!(ledger.outcome(QUEUE, 3).await, Ok(Some("proof".into())));
+    let earlier = ledger.outcome(QUEUE, 2).await;
+    assert_eq!(earlier, Ok(Some("earlier".into())), "known issue: another entry is overwritten");
+}

@@ -1,0 +1,19 @@
+# One bad bit in the leader, in a write that was on its way, lost an acknowledged batch
+
+**How it showed.** The leader could not reach etcd for a second, and a bit flipped in what it was trying to write. If that was a body, the client got 202, and
+the next leader found every copy damaged. If it was an outcome, the same write deleted the body, and the id answered 503 for good.
+
+**Cause.** A body was hashed only before its chunks were sent, and nothing but [a pack of keys](bug-bad-bit-in-a-pack.md) was read back. All members store what they are sent.
+
+**Fix.** Each chunk is read back, and the body is hashed again after the last. If either differs, the client gets 503 and no id. Every change keeps a second copy of
+its entries under a checksum, reads them back before anybody hears of it, and writes them again if they differ. That takes the place of the packs' own check.
+
+**What is left.** A bit that flips in a key, or in a range to delete, has spoiled another entry by the time that anything is read back. etcd has no checksum of a request
+with which to refuse it. That is a known issue.
+
+**Test.** `a_body_that_is_damaged_on_its_way_gets_no_id` and `a_record_that_is_damaged_on_its_way_is_saved_again`, in `crates/ledger/tests/saving.rs`.
+
+**Cost.** A body crosses the network twice, and is hashed once more, before its 202. Each change waits for one more round trip, of about six reads at once.
+We have not measured the time.
+
+**Found by** a tester of the fix for a bad bit in a pack, on a lead from its author.
