@@ -518,6 +518,16 @@ async fn no_mark_of_its_own_past_halts_a_sound_ledger() {
 }
 
 #[tokio::test]
+async fn a_cancel_knows_the_restored_ids_of_a_queue_that_is_not_yet_added() {
+    let rig = Rig::new().await;
+    rig.replace(Vec::new());
+    rig.restore(None, 2).await.unwrap();
+    let term = rig.forgetful().campaign("a", "").await;
+    assert_eq!(term.cancel(QUEUE, 2).await, Ok(Cancellation::HasOutcome));
+    assert_eq!(term.cancel(QUEUE, 3).await, Err(Error::NoSuchQueue(QUEUE.into())));
+}
+
+#[tokio::test]
 async fn a_halted_ledger_gives_no_id_for_a_repeated_idempotency_key() {
     let rig = Rig::new().await;
     let ledger = rig.forgetful();

@@ -74,7 +74,13 @@ impl Writer {
     pub(super) async fn cancel(&self, name: QueueName, id: BatchId) -> Result<Cancellation, Error> {
         // Holding the lock orders this before or after the batch's publication, never during it.
         let mut head = self.head.lock().await;
-        let mut queue = self.queue(&head, &name)?;
+        let mut queue = match self.queue(&head, &name) {
+            // A restore may have left ids under a name that is not yet added again.
+            Err(Error::NoSuchQueue(_)) if (1..=self.ledger.progress(&name).await?.last_published).contains(&id) => {
+                return Ok(Cancellation::HasOutcome);
+            }
+            queue => queue?,
+        };
         let Some(record) = queue.backlog.get_mut(&id) else {
             let was_given_out = (1..=queue.standing.progress.last_accepted).contains(&id);
             return Ok(if was_given_out { Cancellation::HasOutcome } else { Cancellation::NoSuchBatch });
