@@ -129,11 +129,14 @@ impl Ledger {
         loop {
             count += 1;
             let beat = Beat { count, workers: workers.load(Relaxed) };
-            let answer = match self.commit(&fenced.clone().put(BEAT, encode(&beat))).await {
-                Err(StoreError::Full) => self.commit(&fenced).await, // Nobody can take the seat of a full store.
-                answer => answer,
+            // Nobody can take the seat of a full store, so there it is enough to check it, even if a beat is in doubt.
+            let write_or_check = || async {
+                match self.store.commit(fenced.clone().put(BEAT, encode(&beat))).await {
+                    Err(StoreError::Full) => self.store.commit(fenced.clone()).await,
+                    answer => answer,
+                }
             };
-            match answer {
+            match self.retry(write_or_check).await {
                 Ok(true) => sleep(BEAT_PERIOD).await,
                 Ok(false) => return Error::Deposed,
                 Err(error) => return error.into(),

@@ -1,7 +1,5 @@
 //! A body is too large for one value, so it is saved in chunks.
 
-use std::sync::atomic::Ordering::Relaxed;
-
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
 use tokio::sync::Semaphore;
@@ -28,8 +26,7 @@ impl Ledger {
             let _turn = self.chunk_window.acquire().await.expect("the semaphore is never closed");
             let start = index as usize * size;
             let chunk = body.slice(start..body.len().min(start + size));
-            let less_chunk = |free: u64| Some(free.saturating_sub(chunk.len() as u64));
-            let _ = self.noted_free_bytes.fetch_update(Relaxed, Relaxed, less_chunk);
+            self.note_written_bytes(chunk.len() as u64);
             self.commit(&fenced.clone().put(upload.chunk(queue, index), chunk))
                 .await?
                 .then_some(())

@@ -2,9 +2,9 @@
 
 use std::ops::Range;
 use std::path::Path;
-use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicBool, AtomicU64};
+use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -75,8 +75,15 @@ pub struct Ledger {
     pub(crate) keep_outcomes: Sealed<Option<u64>>,
     /// Whether an empty store is bound only once it has been [declared new](Ledger::declare_new).
     awaits_declaration: bool,
-    /// The last figure given to [`Ledger::note_free_bytes`], less the chunks written since.
-    pub(crate) noted_free_bytes: Arc<AtomicU64>,
+    noted_space: Arc<Mutex<NotedSpace>>,
+}
+
+/// What is known of the free space of a store that does not know it itself.
+struct NotedSpace {
+    /// The last figure given to [`Ledger::note_free_bytes`], less the chunks that it may not count.
+    free_bytes: u64,
+    /// The chunks written since that call.
+    written_bytes: u64,
 }
 
 impl Ledger {
@@ -92,7 +99,7 @@ impl Ledger {
             is_embedded: false,
             keep_outcomes: Sealed::new(&Some(1)),
             awaits_declaration: false,
-            noted_free_bytes: Arc::new(u64::MAX.into()),
+            noted_space: Arc::new(Mutex::new(NotedSpace { free_bytes: u64::MAX, written_bytes: 0 })),
         }
     }
 
@@ -178,12 +185,24 @@ impl Ledger {
     }
 
     /// Tells the ledger how much more its store can take, if the store does not know that itself. Call it often.
+    /// The figure may have been measured at any time since the last call.
     pub fn note_free_bytes(&self, bytes: u64) {
-        self.noted_free_bytes.store(bytes, Relaxed);
+        let mut space = self.noted_space();
+        *space = NotedSpace { free_bytes: bytes.saturating_sub(space.written_bytes), written_bytes: 0 };
+    }
+
+    pub(crate) fn note_written_bytes(&self, bytes: u64) {
+        let mut space = self.noted_space();
+        space.free_bytes = space.free_bytes.saturating_sub(bytes);
+        space.written_bytes += bytes;
+    }
+
+    fn noted_space(&self) -> MutexGuard<'_, NotedSpace> {
+        self.noted_space.lock().expect("no holder of the lock panics")
     }
 
     pub(crate) fn free_bytes(&self) -> u64 {
-        self.store.free_bytes().min(self.noted_free_bytes.load(Relaxed))
+        self.store.free_bytes().min(self.noted_space().free_bytes)
     }
 
     /// Who won the last campaign, unless it has resigned. It may have died since.

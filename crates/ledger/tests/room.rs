@@ -4,11 +4,14 @@ mod common;
 
 use std::ops::Range;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::time::Duration;
 
 use async_trait::async_trait;
 use bytes::Bytes;
 use common::*;
 use futures::future::join_all;
+use tokio::time::timeout;
 use tutti_ledger::store::{Key, MemoryStore, Store, StoreError, Transaction};
 use tutti_ledger::*;
 
@@ -20,6 +23,10 @@ struct Small {
     store: MemoryStore,
     /// As etcd, which does not tell its quota.
     hides_free_bytes: bool,
+    /// As etcd's alarm, which refuses every put.
+    is_alarmed: AtomicBool,
+    /// Whether the next commit gets no answer.
+    is_late: AtomicBool,
 }
 
 fn bytes_of(entries: &[(Key, Bytes)]) -> u64 {
@@ -44,7 +51,10 @@ impl Store for Small {
 
     async fn commit(&self, transaction: Transaction) -> Result<bool, StoreError> {
         tokio::task::yield_now().await;
-        if bytes_of(&transaction.puts) > self.room() {
+        let room = if self.is_alarmed.load(Relaxed) { 0 } else { self.room() };
+        if self.is_late.swap(false, Relaxed) {
+            Err(StoreError::Unavailable("late".into()))
+        } else if bytes_of(&transaction.puts) > room {
             Err(StoreError::Full)
         } else {
             Ok(self.store.apply(transaction))
@@ -74,4 +84,53 @@ async fn every_batch_that_got_an_id_has_room_for_its_outcome() {
             assert_eq!(prove(&term, id, vec![0; 256 << 10].into()).await, Ok(()), "batch {id}");
         }
     }
+}
+
+/// A store that does not tell its room, and is said to have three quarters of what it has.
+async fn store_with_a_margin() -> (Arc<Small>, Ledger, Term) {
+    let store = Arc::new(Small { hides_free_bytes: true, ..Small::default() });
+    let options = Options { takeover_after: None, chunks_in_flight: 1, ..Options::default() };
+    let ledger = Ledger::new(store.clone(), options);
+    let term = lead(&ledger, "a", "").await;
+    ledger.note_free_bytes(CAPACITY / 4 * 3);
+    (store, ledger, term)
+}
+
+#[tokio::test(start_paused = true)]
+async fn uploads_that_come_at_once_do_not_overfill_the_store() {
+    let (store, _, term) = store_with_a_margin().await;
+    let uploads = join_all((0..2).map(|job| term.accept(batch(job, 2_000_000, None))));
+    let keep_checking = async {
+        loop {
+            assert!(store.room() >= CAPACITY / 4, "the margin is used up");
+            tokio::task::yield_now().await;
+        }
+    };
+    let answers = tokio::select! {
+        answers = uploads => answers,
+        never = keep_checking => never,
+    };
+    assert!(answers.contains(&Ok(Accepted::New(1))), "{answers:?}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_late_report_of_free_space_does_not_overfill_the_store() {
+    let (_, ledger, term) = store_with_a_margin().await;
+    term.accept(batch(1, 2_000_000, None)).await.unwrap();
+    ledger.note_free_bytes(CAPACITY / 4 * 3); // It was measured before that upload.
+    assert_eq!(term.accept(batch(2, 2_000_000, None)).await, Err(Error::Full));
+    prove(&term, 1, "proof".into()).await.unwrap();
+    ledger.note_free_bytes(CAPACITY / 4 * 3);
+    assert_eq!(term.accept(batch(2, 2_000_000, None)).await, Ok(Accepted::New(2)));
+}
+
+/// No successor could take the seat, and only a leader deletes the bodies that have filled the store.
+#[tokio::test(start_paused = true)]
+async fn a_late_heartbeat_does_not_end_a_term_in_a_full_store() {
+    let store = Arc::new(Small::default());
+    let term = lead(&Ledger::new(store.clone(), Options::default()), "a", "").await;
+    tokio::time::sleep(Duration::from_secs(1)).await; // The first sweep is over.
+    store.is_alarmed.store(true, Relaxed);
+    store.is_late.store(true, Relaxed);
+    assert!(timeout(Duration::from_secs(60), term.lost()).await.is_err(), "the term has ended");
 }

@@ -1,6 +1,7 @@
 //! Saving a batch: first its body, in chunks, and then one transaction that gives it an id.
 
 use std::sync::Arc;
+use std::sync::atomic::Ordering::SeqCst;
 
 use bytes::Bytes;
 
@@ -121,10 +122,12 @@ impl Writer {
     }
 
     async fn save(&self, new: &NewBatch, upload: Upload, throttle: &Throttle) -> Result<Accepted, Error> {
-        if self.spare_bytes() < Some(new.body.len() as u64) {
-            return Err(Error::Full);
-        }
+        // The bodies that are on their way must all fit together. Nobody can take the seat of a store that they overfill.
+        let bytes = new.body.len() as u64;
+        let with_this = |others: u64| Some(others + bytes).filter(|&all| Some(all) <= self.spare_bytes());
+        self.arriving_bytes.fetch_update(SeqCst, SeqCst, with_this).map_err(|_| Error::Full)?;
         let chunks = self.ledger.put_chunks(&self.fenced(), &new.queue, upload, &new.body, &throttle.chunks).await;
+        self.arriving_bytes.fetch_sub(bytes, SeqCst);
         let chunks = chunks.map_err(|error| if error == Error::Deposed { self.end(error) } else { error })?;
 
         let _turn = throttle.turn.lock().await;

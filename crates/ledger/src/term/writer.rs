@@ -1,6 +1,7 @@
 //! Making one durable change at a time, and learning for certain whether it was made.
 
 use std::collections::BTreeMap;
+use std::sync::atomic::AtomicU64;
 use std::sync::{Mutex, MutexGuard, OnceLock};
 
 use bytes::Bytes;
@@ -27,6 +28,8 @@ pub struct Writer {
     pub over: CancellationToken,
     /// What has shown that this process's memory is damaged, if anything has.
     pub bad_memory: OnceLock<&'static str>,
+    /// The size of the bodies that are being written.
+    pub arriving_bytes: AtomicU64,
     restore: LastRestore,
     uploads: Mutex<Uploads>,
     changes: UnboundedSender<Change>,
@@ -64,8 +67,8 @@ impl Writer {
         }
         let restore = ledger.high_water.mark().restore; // Reading the queues has compared the ledger with the mark.
         let over = CancellationToken::new();
-        let (head, uploads, bad_memory) = (head.into(), uploads.into(), OnceLock::new());
-        Ok(Self { ledger, epoch, seat, head, damaged, over, bad_memory, restore, uploads, changes })
+        let (head, uploads, bad_memory, arriving_bytes) = (head.into(), uploads.into(), OnceLock::new(), 0.into());
+        Ok(Self { ledger, epoch, seat, head, damaged, over, bad_memory, arriving_bytes, restore, uploads, changes })
     }
 
     /// A copy of a queue, to change and give to [`Writer::advance_queue`].
